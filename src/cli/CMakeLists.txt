@@ -1,0 +1,9 @@
+kvod_library(cli USES
+  kvod_core
+  spdlog::spdlog
+)
+target_compile_definitions(kvod_cli PUBLIC KVOD_VERSION="${PROJECT_VERSION}")
+
+add_executable(kvod main.cpp)
+target_link_libraries(kvod kvod_cli)
+set_target_properties(kvod PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -1,0 +1,32 @@
+#include <cstdio>
+
+#include "cli/commands.h"
+#include "core/error.h"
+
+namespace {
+
+int run(int argc, char** argv) {
+  CLI::App app{"Video on demand over shared multicast streams", "kvod"};
+  app.set_version_flag("--version", "kvod " KVOD_VERSION);
+  app.require_subcommand(1);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& exit) {
+    return exit.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  return 0;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  try {
+    return run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "kvod: %s\n", error.what());
+    return dynamic_cast<const kvod::UsageError*>(&error) != nullptr ? 2 : 1;
+  }
+}

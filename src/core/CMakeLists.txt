@@ -1,0 +1,1 @@
+kvod_library(core USES fmt::fmt absl::flat_hash_map absl::flat_hash_set absl::inlined_vector)

@@ -1,0 +1,11 @@
+#include "core/address.h"
+
+#include <fmt/core.h>
+
+namespace kvod {
+
+std::string Address::to_string() const {
+  return fmt::format("{}.{}.{}.{}:{}", ip >> 24, ip >> 16 & 0xFF, ip >> 8 & 0xFF, ip & 0xFF, port);
+}
+
+}  // namespace kvod

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <utility>
+
+namespace kvod {
+
+// An IPv4 host or multicast group, and a UDP port, both in host byte order.
+struct Address {
+  std::uint32_t ip = 0;
+  std::uint16_t port = 0;
+
+  bool is_multicast() const { return ip >> 28 == 0xE; }
+  std::string to_string() const;
+
+  auto operator<=>(const Address&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const Address& address) {
+    return Hash::combine(std::move(hash), address.ip, address.port);
+  }
+};
+
+// The multicast groups that one node may send to.
+struct GroupRange {
+  Address first;
+  std::uint32_t count = 0;
+
+  Address operator[](std::uint32_t index) const { return {first.ip + index, first.port}; }
+};
+
+}  // namespace kvod

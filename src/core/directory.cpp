@@ -1,0 +1,46 @@
+#include "core/directory.h"
+
+#include <algorithm>
+
+#include "core/random.h"
+
+namespace kvod {
+
+void Directory::put(Title title) {
+  erase(title.id);
+  if (!title.retired) by_name_[title.name] = title.id;
+  titles_.emplace(title.id, std::move(title));
+}
+
+void Directory::erase(TitleId id) {
+  const Title* title = find(id);
+  if (title == nullptr) return;
+  if (find(title->name) == title) by_name_.erase(title->name);
+  titles_.erase(id);
+}
+
+const Title* Directory::find(TitleId id) const {
+  const auto found = titles_.find(id);
+  return found == titles_.end() ? nullptr : &found->second;
+}
+
+const Title* Directory::find(std::string_view name) const {
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? nullptr : find(found->second);
+}
+
+std::vector<ServerId> Directory::rank_servers(TitleId id) const {
+  std::vector<ServerId> ranked;
+  ranked.reserve(servers.size());
+  for (const auto& [server, address] : servers) ranked.push_back(server);
+  std::ranges::sort(ranked, {}, [id](ServerId server) { return mix(mix(raw(id)) + raw(server)); });
+  return ranked;
+}
+
+std::vector<ServerId> Directory::holders(TitleId id) const {
+  std::vector<ServerId> ranked = rank_servers(id);
+  ranked.resize(std::min(ranked.size(), kCopies));
+  return ranked;
+}
+
+}  // namespace kvod

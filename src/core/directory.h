@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/address.h"
+#include "core/title.h"
+
+namespace kvod {
+
+// What the cluster consists of: its titles and nodes. A shell keeps it up to date, on the thread
+// of the logic that reads it.
+class Directory {
+ public:
+  static constexpr std::size_t kCopies = 3;
+
+  struct AccessEntry {
+    Address address;  // where boxes reach it
+    Address beacon;   // the group on which it says that it is alive
+  };
+
+  void put(Title title);
+  void erase(TitleId id);
+  const Title* find(TitleId id) const;
+  const Title* find(std::string_view name) const;  // never a retired one
+  const std::map<TitleId, Title>& titles() const { return titles_; }
+
+  // Every server, best first, by rendezvous hashing. The first kCopies should hold the title.
+  std::vector<ServerId> rank_servers(TitleId id) const;
+  std::vector<ServerId> holders(TitleId id) const;
+
+  std::map<ServerId, Address> servers;
+  std::map<AccessId, AccessEntry> access_nodes;
+
+ private:
+  std::map<TitleId, Title> titles_;
+  std::map<std::string, TitleId, std::less<>> by_name_;
+};
+
+}  // namespace kvod

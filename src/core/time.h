@@ -1,0 +1,28 @@
+#pragma once
+
+#include <chrono>
+
+namespace kvod {
+
+// A node's own monotonic clock. No two nodes' clocks need agree, and only shells read one.
+using Duration = std::chrono::nanoseconds;
+using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+inline constexpr Time kNever = Time::max();
+
+// Film positions, and clock times where they are added to film positions.
+using Seconds = double;
+
+constexpr Seconds to_seconds(Duration duration) {
+  return std::chrono::duration<Seconds>(duration).count();
+}
+constexpr Seconds to_seconds(Time time) { return to_seconds(time.time_since_epoch()); }
+
+// Rounds up, so that a timer set for the result never fires early.
+constexpr Duration to_duration(Seconds seconds) {
+  return std::chrono::ceil<Duration>(std::chrono::duration<Seconds>(seconds));
+}
+constexpr Time to_time(Seconds seconds) {
+  return seconds >= to_seconds(kNever) ? kNever : Time(to_duration(seconds));
+}
+
+}  // namespace kvod

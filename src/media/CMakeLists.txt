@@ -1,0 +1,1 @@
+kvod_library(media USES kvod_wire)

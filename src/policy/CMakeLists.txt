@@ -1,0 +1,1 @@
+kvod_library(policy USES kvod_core)

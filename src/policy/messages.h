@@ -1,0 +1,73 @@
+#pragma once
+
+#include <variant>
+
+#include "policy/streams.h"
+
+// What access nodes and servers tell each other, over a link that keeps order and loses nothing
+// until it is declared down. The link converts each `phase` to the receiver's clock.
+namespace kvod::policy {
+
+// Who gets capacity first.
+enum class Priority : std::uint8_t { kFailover, kControl, kRegroup, kNewcomer };
+
+// Reserves a stream, or a place on one. Answered by Granted or Denied.
+struct Subscribe {
+  FeedId feed{};
+  TitleId title{};
+  StreamId stream{};        // none: open one
+  Span span;                // `until` only says when the node expects to leave; empty for a scan
+  Seconds phase = kParked;  // the least that serves this node's foremost rider in time
+  Priority priority = Priority::kControl;
+  FeedId replaces{};  // will be given up once this is granted, so its reservation can be reused
+};
+
+// Changes what a granted feed needs. It never gives up the reservation.
+struct Amend {
+  FeedId feed{};
+  Span span;
+  Seconds phase = kParked;
+};
+
+struct Unsubscribe {
+  FeedId feed{};
+  Seconds until = 0;  // the node counts on the film before this, which may still be on its way
+};
+
+// Starts or stops the news of a title's streams.
+struct Watch {
+  TitleId title{};
+  bool on = true;
+};
+
+using ToServer = std::variant<Subscribe, Amend, Unsubscribe, Watch>;
+
+struct Granted {
+  FeedId feed{};
+  StreamId stream{};
+  Seconds phase = kParked;
+};
+
+struct Denied {
+  enum class Reason : std::uint8_t { kFull, kNoCopy, kStreamGone };
+  FeedId feed{};
+  Reason reason = Reason::kFull;
+};
+
+// A stream as it is now, sent to its subscribers and to those who watch its title.
+struct StreamNews {
+  TitleId title{};
+  StreamId stream{};
+  Span span;  // it sends nothing before `from`, and is expected to end at `until`
+  Seconds phase = kParked;
+  std::uint32_t subscribers = 0;  // none: it has ended
+};
+
+struct Load {
+  std::uint32_t reserved = 0;
+  std::uint32_t capacity = 0;
+};
+
+using ToAccess = std::variant<Granted, Denied, StreamNews, Load>;
+
+}  // namespace kvod::policy

@@ -1,0 +1,1 @@
+kvod_library(store USES kvod_core)

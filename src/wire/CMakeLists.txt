@@ -1,0 +1,1 @@
+kvod_library(wire USES kvod_core Boost::headers)

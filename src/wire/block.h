@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "wire/packet.h"
+
+namespace kvod::wire {
+
+// A block's packets, or a run of its parity packets, lying back to back as they go on the wire.
+// Once filled it is shared and never changes.
+class Block {
+ public:
+  // Writes the headers and leaves the payloads for the caller to fill.
+  Block(BlockName name, Shape shape) : Block(name, shape, 0, shape.packets()) {}
+  Block(BlockName name, Shape shape, PacketIndex first, std::size_t count);
+
+  const BlockName& name() const { return name_; }
+  const Shape& shape() const { return shape_; }
+  PacketIndex first() const { return first_; }
+  std::size_t count() const { return count_; }
+
+  // `slot` counts from 0 within this run.
+  ByteView datagram(std::size_t slot) const { return {at(slot), stride_}; }
+  ByteView payload(std::size_t slot) const { return datagram(slot).subspan(kHeaderBytes); }
+  std::span<std::uint8_t> payload(std::size_t slot) {
+    return {at(slot) + kHeaderBytes, stride_ - kHeaderBytes};
+  }
+  ByteView datagrams() const { return {at(0), count_ * stride_}; }
+  std::span<std::uint8_t> datagrams() { return {at(0), count_ * stride_}; }
+
+ private:
+  std::uint8_t* at(std::size_t slot) const { return bytes_.get() + slot * stride_; }
+
+  BlockName name_;
+  Shape shape_;
+  PacketIndex first_;
+  std::size_t count_;
+  std::size_t stride_;
+  std::unique_ptr<std::uint8_t[]> bytes_;
+};
+
+using BlockRef = std::shared_ptr<const Block>;
+
+}  // namespace kvod::wire

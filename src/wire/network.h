@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "core/address.h"
+#include "core/time.h"
+#include "wire/block.h"
+
+// The seam between logic and I/O. Servers, access nodes and boxes are Endpoints that act through a
+// Network; a daemon backs that with sockets, and the simulator with queues.
+namespace kvod::wire {
+
+enum class Purpose : std::uint8_t { kService, kInteraction, kParity, kRepair };
+
+// Packets of one block that leave together.
+struct Train {
+  BlockRef block;
+  Purpose purpose = Purpose::kService;
+  absl::InlinedVector<PacketIndex, 12> slots;  // empty: all of them
+
+  std::size_t packets() const { return slots.empty() ? block->count() : slots.size(); }
+
+  // What budgets and reports count: no headers, and no authentication tag.
+  double payload_bytes() const {
+    const Shape& shape = block->shape();
+    return static_cast<double>(packets() * (shape.bytes - kTagBytes)) /
+           static_cast<double>(shape.packets());
+  }
+};
+
+// No call blocks, fails or calls back into its caller.
+class Network {
+ public:
+  virtual ~Network() = default;
+  virtual void send(Address to, ByteView datagram) = 0;
+  virtual void send(Address to, Train train) = 0;
+  virtual void join(Address group) = 0;
+  virtual void leave(Address group) = 0;
+};
+
+// Logic that touches no socket, disk, clock or unseeded randomness. One thread drives it. The
+// deadline can change with any call.
+class Endpoint {
+ public:
+  virtual ~Endpoint() = default;
+  virtual void receive(Time now, Address from, ByteView datagram) = 0;
+  virtual void advance(Time now) = 0;
+  virtual Time deadline() const = 0;
+};
+
+}  // namespace kvod::wire
