@@ -1,0 +1,1 @@
+kvod_library(access USES kvod_transport kvod_store)

@@ -1,0 +1,1 @@
+kvod_library(server USES kvod_transport kvod_media)

@@ -1,0 +1,1 @@
+kvod_library(transport USES kvod_wire kvod_policy PkgConfig::isal TEST_USES rapidcheck)
