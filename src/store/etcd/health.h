@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "store/store_config.h"
+
+namespace kvod::store {
+
+struct MemberHealth {
+  bool answers = false;
+  bool votes = false;  // false while it catches up
+  bool leads = false;
+  std::uint64_t term = 0;
+  std::uint64_t database_bytes = 0;
+};
+
+// Asks every member at once, and blocks for at most about half a second.
+std::vector<MemberHealth> probe_members(const StoreConfig& config);
+std::optional<std::size_t> find_leader(const StoreConfig& config);
+
+// Blocks until every member votes and one leads. Throws Error after `patience`.
+void await_healthy(const StoreConfig& config, Duration patience);
+
+}  // namespace kvod::store

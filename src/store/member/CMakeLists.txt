@@ -1,0 +1,1 @@
+kvod_library(store_member USES kvod_store_etcd)

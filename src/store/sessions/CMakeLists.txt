@@ -1,0 +1,1 @@
+kvod_library(store_sessions USES kvod_store_etcd)

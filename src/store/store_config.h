@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "core/address.h"
+#include "core/bytes.h"
+#include "core/time.h"
+
+namespace kvod::store {
+
+// A member listens on this many TCP ports, from its address's own on: for clients, for the other
+// members' etcd, and for their guards.
+inline constexpr std::uint16_t kPortsPerMember = 3;
+
+// All that a member or a client needs to know of the store.
+struct StoreConfig {
+  std::vector<Address> members;  // the same, in the same order, on every machine
+  Key secret{};                  // the certificates for mutual TLS are derived from it
+};
+
+// Runs a task on the daemon's own thread, with the time there. Called from other threads.
+using Post = std::function<void(std::function<void(Time)>)>;
+
+}  // namespace kvod::store
