@@ -1,0 +1,1 @@
+kvod_library(box USES kvod_transport)
