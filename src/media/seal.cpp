@@ -1,0 +1,101 @@
+#include "media/seal.h"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+
+#include "core/error.h"
+
+namespace kvod::media {
+namespace {
+
+enum class Direction { kOpen = 0, kSeal = 1 };
+using Tag = std::array<std::uint8_t, wire::kTagBytes>;
+
+// This thread's cipher, keyed and ready for the first byte of the named block.
+EVP_CIPHER_CTX* begin(Direction direction, const Key& key, wire::BlockName name) {
+  using Context = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
+  thread_local const Context context = [] {
+    Context made(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+    ensure(EVP_CipherInit_ex2(made.get(), EVP_aes_256_gcm(), nullptr, nullptr, 1, nullptr) == 1,
+           "OpenSSL has AES-256-GCM");
+    return made;
+  }();
+
+  // The nonce is the first twelve bytes, which differ for every block under one title's key.
+  std::array<std::uint8_t, 13> label{};
+  label[0] = raw(name.track);
+  boost::endian::store_big_s32(&label[1], name.index);
+  boost::endian::store_big_u64(&label[5], raw(name.title));
+  int written = 0;
+  ensure(EVP_CipherInit_ex2(context.get(), nullptr, key.data(), label.data(), raw(direction),
+                            nullptr) == 1 &&
+             EVP_CipherUpdate(context.get(), nullptr, &written, label.data(), label.size()) == 1,
+         "the cipher takes its key");
+  return context.get();
+}
+
+void transform(EVP_CIPHER_CTX* cipher, ByteView in, std::uint8_t* out) {
+  int written = 0;
+  ensure(EVP_CipherUpdate(cipher, out, &written, in.data(), static_cast<int>(in.size())) == 1,
+         "the cipher takes its input");
+}
+
+bool finish(EVP_CIPHER_CTX* cipher) {
+  Tag unused;
+  int written = 0;
+  return EVP_CipherFinal_ex(cipher, unused.data(), &written) == 1;
+}
+
+// Byte `offset` of a block's payloads taken end to end. The tag may straddle two of them.
+auto& byte_at(auto& block, std::size_t offset) {
+  const std::size_t payload = block.shape().payload();
+  return block.payload(offset / payload)[offset % payload];
+}
+
+}  // namespace
+
+wire::BlockRef seal(const Key& key, wire::BlockName name, ByteView plaintext) {
+  ensure(plaintext.size() <= kMaxPlaintextBytes, "a block fits the wire");
+  const wire::Shape shape{static_cast<std::uint32_t>(plaintext.size() + wire::kTagBytes)};
+  auto block = std::make_shared<wire::Block>(name, shape);
+  const std::size_t payload = shape.payload();
+
+  EVP_CIPHER_CTX* cipher = begin(Direction::kSeal, key, name);
+  for (std::size_t slot = 0, at = 0; at < plaintext.size(); ++slot, at += payload) {
+    transform(cipher, plaintext.subspan(at, std::min(payload, plaintext.size() - at)),
+              block->payload(slot).data());
+  }
+  Tag tag;
+  ensure(finish(cipher) &&
+             EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_GCM_GET_TAG, tag.size(), tag.data()) == 1,
+         "the cipher gives its tag");
+
+  std::size_t at = plaintext.size();
+  for (const std::uint8_t byte : tag) byte_at(*block, at++) = byte;
+  while (at < payload * block->count()) byte_at(*block, at++) = 0;
+  return block;
+}
+
+bool unseal(const Key& key, const wire::Block& block, Bytes& plaintext) {
+  const wire::Shape& shape = block.shape();
+  if (shape.bytes < wire::kTagBytes || block.first() != 0 || block.count() != shape.packets()) {
+    return false;
+  }
+  plaintext.resize(shape.bytes - wire::kTagBytes);
+  const std::size_t payload = shape.payload();
+
+  EVP_CIPHER_CTX* cipher = begin(Direction::kOpen, key, block.name());
+  for (std::size_t slot = 0, at = 0; at < plaintext.size(); ++slot, at += payload) {
+    transform(cipher, block.payload(slot).first(std::min(payload, plaintext.size() - at)),
+              &plaintext[at]);
+  }
+  Tag tag;
+  std::size_t at = plaintext.size();
+  for (std::uint8_t& byte : tag) byte = byte_at(block, at++);
+  return EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_GCM_SET_TAG, tag.size(), tag.data()) == 1 &&
+         finish(cipher);
+}
+
+}  // namespace kvod::media
