@@ -1,0 +1,1 @@
+kvod_library(audience USES kvod_scenario)

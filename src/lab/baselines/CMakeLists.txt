@@ -1,0 +1,1 @@
+kvod_library(baselines USES kvod_audience kvod_report)

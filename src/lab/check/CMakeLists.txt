@@ -1,0 +1,1 @@
+kvod_library(check USES kvod_history)

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "core/ids.h"
+#include "core/time.h"
+#include "core/title.h"
+#include "lab/scenario/node_name.h"
+
+// The lines of a history. docs/scenarios.md describes each field.
+namespace kvod::lab::history {
+
+using ViewerNumber = std::uint64_t;
+
+struct Open {
+  std::string title;
+  std::optional<FrameIndex> frame;  // absent: resume from the store
+  std::optional<Timeline> timeline;
+  double line_loss = 0;
+};
+
+struct Admitted {
+  std::optional<FrameIndex> frame;
+  std::vector<FrameIndex> bookmarks;
+  int node = 0;
+};
+
+struct Refused {
+  std::string reason;
+};
+
+struct Command {
+  enum class Kind : std::uint8_t { kPlay, kPause, kScan, kSeek };
+  std::int64_t id = 0;
+  Kind kind = Kind::kPlay;
+  std::optional<FrameIndex> frame;
+  int speed = 1;
+};
+
+struct Effect {
+  std::int64_t id = 0;
+};
+
+struct Frames {
+  FrameIndex first = 0;
+  FrameIndex last = 0;
+  std::int64_t count = 0;
+  Seconds t_last = 0;
+  bool intact = true;
+};
+
+struct Gap {
+  FrameIndex first = 0;
+  std::int64_t count = 0;
+  std::string reason;
+};
+
+// Its time is when the frame was due.
+struct Stall {
+  FrameIndex frame = 0;
+  double ms = 0;
+};
+
+struct Interrupted {};
+
+struct Save {
+  std::int64_t id = 0;
+  FrameIndex frame = 0;
+  bool bookmark = false;
+};
+
+struct Saved {
+  std::int64_t id = 0;
+};
+
+struct Moved {
+  int node = 0;
+};
+
+struct Close {
+  enum class Reason : std::uint8_t { kEnd, kQuit, kReboot, kRunOver };
+  Reason reason = Reason::kQuit;
+};
+
+// The most that a box held, and that its line carried over 100 ms, during the session.
+struct BoxPeaks {
+  Seconds buffer = 0;
+  double line_streams = 0;
+};
+
+using Event = std::variant<Open, Admitted, Refused, Command, Effect, Frames, Gap, Stall,
+                           Interrupted, Save, Saved, Moved, Close, BoxPeaks>;
+
+struct Line {
+  Seconds t = 0;
+  Event event;
+};
+
+// A `fault` line, or with `healed` set a `healed` line.
+struct Fault {
+  Seconds t = 0;
+  bool healed = false;
+  std::string kind;  // name_of(FaultKind)
+  NodeName target;
+  std::optional<Role> from;
+};
+
+// What one node did in the second that starts at `t`. Streams are payload bytes over the bytes of
+// one stream-second. Store members and box hosts give only `cpu_cores`.
+struct Usage {
+  Seconds t = 0;
+  NodeName node;
+  double streams = 0;
+  Seconds buffer = 0;
+  double interaction_streams = 0;  // a server's: the private part of `streams`
+  double repair_streams = 0;       // the parity and repair part of `streams`
+  std::optional<double> feedback;  // datagrams received that ask for repair
+  std::optional<double> cpu_cores;
+  std::uint64_t merges = 0;
+  std::uint64_t merges_failed = 0;
+  std::vector<Seconds> merge_times;
+};
+
+}  // namespace kvod::lab::history

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/directory.h"
+#include "lab/scenario/scenario.h"
+
+namespace kvod::lab::history {
+
+// What a history's lines do not say about their run. It lies beside them, in DIR/facts.json.
+struct Facts {
+  std::string scenario;
+  std::string mode;  // "run", "simulate" or "plan"
+  std::uint64_t seed = 0;
+  Seconds duration = 0;
+  Seconds measure_from = 0;
+  double bitrate_kbps = 0;
+  ClusterSpec cluster;
+  std::map<std::string, std::vector<int>> holders;  // by title: N of each "server:N" that has it
+};
+
+// "server:N" is the N-th of the directory's servers.
+Facts facts_of(const Scenario& scenario, std::string mode, const Directory& directory);
+
+// Makes DIR, removes the history and reports of any earlier run from it, and writes the facts.
+void begin_run(const std::filesystem::path& dir, const Facts& facts);
+std::optional<Facts> read_facts(const std::filesystem::path& dir);
+
+}  // namespace kvod::lab::history

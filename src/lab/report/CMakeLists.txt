@@ -1,0 +1,1 @@
+kvod_library(report USES kvod_check)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lab/check/verdict.h"
+#include "lab/history/facts.h"
+#include "lab/report/tally.h"
+
+namespace kvod::lab {
+
+// What another design would have needed for the same audience.
+struct Baseline {
+  std::string key;    // in report.json
+  std::string label;  // for people
+  Series server_streams;
+};
+
+// What one size of synch buffer needs.
+struct SizingPoint {
+  Seconds synch_buffer = 0;
+  double server_streams = 0;  // in the busiest minute
+  int servers = 0;            // to buy, with one down
+};
+
+// All that report.json and report.html are made from. A figure with nothing behind it is written
+// as null: a series that nothing was added to, and in `plan` all that is counted in frames.
+struct Report {
+  history::Facts facts;
+  Tally tally;
+  Verdict verdict;
+  std::vector<history::Fault> faults;
+  std::vector<Baseline> baselines;
+  std::vector<SizingPoint> sizing;
+  std::map<std::string, double> counters;  // anything else worth keeping, under "counters"
+
+  double busiest_minute(const Series& series) const;  // of those measured
+};
+
+// Writes DIR/report.json and DIR/report.html.
+void write_report(const std::filesystem::path& dir, const Report& report);
+
+// For the terminal: viewers, streams, sharing, latency and the verdict.
+std::string summarize(const Report& report);
+
+}  // namespace kvod::lab

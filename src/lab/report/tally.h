@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "lab/history/events.h"
+#include "lab/report/distribution.h"
+#include "lab/report/series.h"
+
+namespace kvod::lab {
+
+// The raw figures of a run, or of some of its viewers and nodes; parts add up with merge(). Series
+// cover the whole run, and everything else only what began in the measured period. `run` and
+// `simulate` get theirs from the history; `plan` fills one in.
+struct Tally {
+  Seconds measure_from = 0;
+  Seconds measure_until = 0;
+
+  Series viewers;
+  std::uint64_t sessions_refused = 0;
+  Distribution start_ms;
+  Distribution control_ms;
+  Distribution save_ms;
+  std::optional<double> scan_fps_min;
+  std::uint64_t frames_presented = 0;
+  std::uint64_t gap_frames = 0;
+  Distribution stall_ms;
+
+  // Kept by add(Usage).
+  Series server_streams;
+  Series interaction_streams;
+  Series plant_streams;
+  Series plant_repair_streams;
+  Series server_feedback;
+  Series access_feedback;
+  std::array<Series, 4> cpu_cores;  // by Role
+  Seconds synch_buffer_peak = 0;
+  std::uint64_t merges = 0;
+  std::uint64_t merges_failed = 0;
+  Distribution merge_s;
+
+  bool measures(Seconds t) const { return t >= measure_from && t < measure_until; }
+  void add(const history::Usage& usage);
+  void merge(const Tally& other);
+};
+
+}  // namespace kvod::lab

@@ -1,0 +1,1 @@
+kvod_library(scenario USES kvod_core kvod_media)

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/random.h"
+#include "core/time.h"
+#include "io/impairment.h"
+#include "lab/scenario/node_name.h"
+#include "media/generated.h"
+
+// A scenario file, read and validated. docs/scenarios.md describes every key.
+namespace kvod::lab {
+
+// A number that is drawn: uniformly from [low, high], or exponentially with the mean `low`.
+struct Draw {
+  double low = 0;
+  double high = 0;
+  bool exponential = false;
+
+  double operator()(Random& random) const {
+    return exponential ? random.exponential(low) : random.between(low, high);
+  }
+};
+
+struct ClusterSpec {
+  static constexpr int kStoreMembers = 3;
+
+  int servers = 40;
+  int access_nodes = 16;
+  double server_streams = 750;
+  double access_streams = 4200;
+  Seconds synch_buffer = 183000;
+  Seconds box_buffer = 44;
+};
+
+struct NetworkSpec {
+  io::Impairment core;
+  io::Impairment plant;
+};
+
+struct ControlSpec {
+  enum class Kind : std::uint8_t { kPause, kScan, kSkip, kJump, kBookmark, kReboot };
+
+  Kind kind = Kind::kPause;
+  double weight = 1;
+  Draw lasts;              // pause, scan
+  int speed = 0;           // scan
+  Draw by;                 // skip
+  std::optional<Draw> to;  // jump; absent: anywhere
+  Draw presses{1, 1};
+  Draw every;
+};
+
+struct AudienceSpec {
+  enum class Start : std::uint8_t { kSpread, kAt, kTogether };
+
+  std::string name;
+  int viewers = 0;
+  Draw arrive;
+  int first_rank = 1;
+  int last_rank = 1;
+  double zipf = 1;
+  Start start = Start::kAt;
+  Draw start_at;
+  bool replace = false;
+  std::vector<int> nodes;  // never empty
+  double quit_share = 0;
+  Draw quit_after;
+  io::Impairment plant;  // the network's, with this audience's own keys laid over it
+  Seconds save_every = 10;
+  double controls_per_hour = 0;
+  std::vector<ControlSpec> controls;
+};
+
+struct EventSpec {
+  Seconds at = 0;
+  Seconds over = 0;
+  std::size_t audience = 0;  // an index into Scenario::audiences
+  int viewers = 0;
+  ControlSpec control;
+};
+
+enum class FaultKind : std::uint8_t { kKill, kPause, kCut, kWipe, kRollback };
+std::string_view name_of(FaultKind kind);
+
+struct FaultSpec {
+  Seconds at = 0;
+  Seconds lasts = 0;
+  FaultKind kind = FaultKind::kKill;
+  Role role = Role::kServer;
+  std::optional<int> index;  // absent: the busiest, or the store's leader
+  std::optional<Role> from;  // a cut from these only
+  bool one_way = false;      // a cut that loses only what the target sends
+};
+
+struct Scenario {
+  std::string name;
+  std::uint64_t seed = 1;
+  Seconds duration = 0;
+  Seconds measure_from = 0;
+  ClusterSpec cluster;
+  media::CatalogSpec catalog;                // its seed is the scenario's
+  std::vector<std::filesystem::path> films;  // real ones, which replace the top ranks
+  NetworkSpec network;
+  std::vector<AudienceSpec> audiences;
+  std::vector<EventSpec> events;
+  std::vector<FaultSpec> faults;
+
+  double stream_bytes_per_s() const { return catalog.bitrate_kbps * 125.0; }
+};
+
+// Each of `settings` is KEY=VALUE, as given to --set. These throw UsageError, naming the key.
+Scenario load_scenario(const std::filesystem::path& file,
+                       const std::vector<std::string>& settings = {});
+Scenario parse_scenario(std::string_view text, const std::vector<std::string>& settings = {});
+
+}  // namespace kvod::lab

@@ -1,0 +1,1 @@
+kvod_library(viewer USES kvod_audience kvod_box kvod_history)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/address.h"
+#include "core/bytes.h"
+#include "lab/audience/script.h"
+#include "lab/history/writer.h"
+#include "media/generated.h"
+#include "wire/network.h"
+
+namespace kvod::lab {
+
+// Running totals, for showing progress.
+struct Progress {
+  std::int64_t watching = 0;
+  std::uint64_t refusals = 0;
+  std::uint64_t frames = 0;
+  std::uint64_t gap_frames = 0;
+  std::uint64_t stalls = 0;
+};
+
+// What the viewers on one thread share. It must outlive them.
+struct Stage {
+  const Audience& audience;  // its catalog has the cluster's real ids
+  const media::GeneratedCatalog& films;
+  history::Writer& history;
+  std::vector<Address> access_nodes;  // "access:N" is the N-th, and has AccessId N
+  Key token_key{};                    // signs the viewers' tokens, as billing would
+  Time origin;                        // when the run began, on the clock that viewers are given
+  Progress progress;
+};
+
+// One seat's simulated viewers, with their box. It follows the script, verifies every frame of a
+// generated film, watches the box's budgets and records the history.
+class Viewer final : public wire::Endpoint {
+ public:
+  Viewer(Stage& stage, SeatIndex seat, wire::Network& network);
+  ~Viewer() override;
+
+  void receive(Time now, Address from, ByteView datagram) override;
+  void advance(Time now) override;
+  Time deadline() const override;
+  // The run is over: closes the session in the history, and does nothing more.
+  void finish(Time now);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace kvod::lab
