@@ -1,0 +1,1 @@
+kvod_library(config USES kvod_core tomlplusplus::tomlplusplus)

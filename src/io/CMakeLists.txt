@@ -1,0 +1,1 @@
+kvod_library(io USES kvod_wire kvod_line Threads::Threads)

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/loop.h"
+#include "io/usage.h"
+#include "line/line.h"
+#include "wire/network.h"
+
+namespace kvod::io {
+
+struct UdpOptions {
+  // Interfaces by name. Empty: the one that has the port's own address.
+  std::string join_interface;
+  std::string send_interface;  // for multicast
+  int ttl = 0;                 // of multicast; 0 never leaves this machine
+  int dscp = 0;
+  bool gro = true;
+  int send_workers = 0;  // none: trains leave from the loop's own thread
+};
+
+struct UdpCounters {
+  std::uint64_t datagrams_received = 0;
+  std::uint64_t datagrams_sent = 0;
+  std::uint64_t bytes_sent = 0;         // whole datagrams, without IP and UDP headers
+  std::uint64_t receive_overflows = 0;  // trains and datagrams that a full socket buffer lost
+  std::uint64_t send_drops = 0;         // the kernel refused them, or the send queue was full
+  std::uint64_t join_failures = 0;
+  std::uint64_t groups = 0;  // joined now
+};
+
+// The UDP path that all the ports on one loop share: send workers, receive buffers, and one socket
+// for each joined group, whose datagrams go to every port that is a member. It outlives its ports.
+class Udp {
+ public:
+  Udp(Loop& loop, UdpOptions options);
+  ~Udp();
+
+  UdpCounters counters() const;
+  std::vector<Usage> take_usage();
+
+ private:
+  friend class Port;
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+// An emulated line between a port and the network. The endpoint cannot tell it from a real one.
+struct Emulation {
+  std::optional<line::Line> inbound;
+  // Which senders `inbound` applies to. Unset: all.
+  std::function<bool(Address from)> behind_inbound;
+  // Strikes what the port sends, but for trains: a box's own line carries both directions.
+  std::optional<line::Line> outbound;
+  // Takes datagrams out of what the port multicasts, after they are metered.
+  std::optional<line::Strikes> shared_loss;
+  // Told of all that enters the inbound line, lost or not: `count` datagrams, `bytes` in all, of
+  // which `first` is the first.
+  std::function<void(Time now, ByteView first, std::size_t count, std::size_t bytes)> tap;
+};
+
+// One endpoint's unicast socket, memberships and timer:
+//
+//   io::Port port(udp, address);
+//   server::Server server(..., port);
+//   port.drive(server);
+//   loop.run();
+//
+// A port may not be destroyed from within a call to its own endpoint.
+class Port final : public wire::Network {
+ public:
+  // Port 0 takes any free one. Throws Error if it cannot bind.
+  Port(Udp& udp, Address address, Emulation emulation = {});
+  ~Port() override;
+
+  Address address() const;
+
+  // Feeds the endpoint datagrams and time, and reads its deadline before the loop sleeps.
+  void drive(wire::Endpoint& endpoint);
+  // For thousands on one loop: reads the deadline only after the port's own calls to the endpoint,
+  // and at `refresh`, which must follow any other call. It replaces an earlier endpoint.
+  void drive_among_many(wire::Endpoint& endpoint);
+  void refresh();
+
+  void send(Address to, ByteView datagram) override;
+  void send(Address to, wire::Train train) override;
+  void join(Address group) override;  // joining twice is joining once
+  void leave(Address group) override;
+
+ private:
+  friend class Udp;
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+// Call once at the start of a process that moves film: raises its open-file limit, and has the
+// allocator keep freed blocks, which would otherwise be unmapped and faulted in again.
+void tune_process();
+
+}  // namespace kvod::io

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "wire/network.h"
+
+namespace kvod::io {
+
+// The media payload that left in one second of the wall clock. A multicast packet counts once.
+struct Usage {
+  std::int64_t unix_second = 0;
+  std::array<double, 4> payload_bytes{};  // by wire::Purpose
+};
+
+// Counts payload at the moment that it is handed to the kernel. Any thread may call it.
+class UsageMeter {
+ public:
+  void count(wire::Purpose purpose, double payload_bytes);
+  // The whole seconds since the last call, oldest first, idle ones too.
+  std::vector<Usage> take();
+
+ private:
+  std::mutex mutex_;
+  std::map<std::int64_t, Usage> seconds_;
+  std::int64_t next_ = 0;
+};
+
+}  // namespace kvod::io

@@ -1,0 +1,1 @@
+kvod_library(line USES kvod_core kvod_config)

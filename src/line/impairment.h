@@ -1,0 +1,26 @@
+#pragma once
+
+namespace kvod::config {
+class Table;
+}
+
+namespace kvod::line {
+
+// What an emulated line does to datagrams, in the words of a scenario's [network] table.
+struct Impairment {
+  double loss = 0;         // the share that each receiver loses on its own
+  double burst = 1;        // the mean run of lost datagrams; 1: losses are independent
+  double shared_loss = 0;  // the share of multicast datagrams that all receivers lose
+  double delay_ms = 0;
+  double jitter_ms = 0;  // up to this much more delay
+  double reorder = 0;    // the share that is held back so that later ones pass it
+  double duplicate = 0;  // the share that arrives twice
+  double join_ms = 0;    // from joining a group to hearing it
+
+  bool operator==(const Impairment&) const = default;
+};
+
+// Keys that `table` leaves out keep the value in `base`. Rejects unknown keys.
+Impairment read_impairment(config::Table table, Impairment base = {});
+
+}  // namespace kvod::line
