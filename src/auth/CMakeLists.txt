@@ -1,0 +1,1 @@
+kvod_library(auth USES kvod_wire PkgConfig::sodium)
