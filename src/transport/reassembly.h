@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <memory>
@@ -9,16 +8,16 @@
 
 #include "core/address.h"
 #include "core/time.h"
-#include "wire/block.h"
+#include "transport/partial_block.h"
 
 namespace kvod::transport {
 
 // The packets that would make a block whole, given the parity that has come.
 struct Hole {
   wire::BlockName block;
-  Address source;                                      // who sent its latest packet
-  int asked = 0;                                       // how often it was asked for before
-  absl::InlinedVector<wire::PacketIndex, 12> packets;  // empty: most of it, so send it all
+  Address source;      // who sent its latest packet
+  int asked = 0;       // how often it was asked for before
+  PacketList packets;  // empty: most of it, so send it all
 };
 
 struct ReassemblyLimits {
@@ -46,6 +45,8 @@ class Reassembler {
     virtual ~Owner() = default;
     // Asked before a block is begun, and again before each repair. False for one that is held.
     virtual bool wants(Time now, const wire::BlockName& name) = 0;
+    // A block that is not urgent waits longer for stragglers before it asks for repair.
+    virtual bool urgent(Time /*now*/, const wire::BlockName& /*name*/) { return true; }
     // May call back into the reassembler.
     virtual void assembled(Time now, wire::BlockRef block) = 0;
   };
@@ -70,8 +71,9 @@ class Reassembler {
 
   Entry* begin(Time now, const wire::PacketHeader& header);
   void make_room(std::size_t bytes);
-  void learn(Time now, Entry& entry, wire::PacketIndex index);
-  Time ask_time(const Entry& entry) const;
+  void learn(Time now, Entry& entry);
+  Time ask_time(Time now, const Entry& entry) const;
+  std::unique_ptr<Entry> remove(wire::BlockName name);
 
   ReassemblyLimits limits_;
   Owner& owner_;
