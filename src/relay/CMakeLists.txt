@@ -1,0 +1,1 @@
+kvod_library(relay USES kvod_wire PkgConfig::sodium)
