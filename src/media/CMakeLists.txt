@@ -1,1 +1,1 @@
-kvod_library(media USES kvod_wire OpenSSL::Crypto PkgConfig::xxhash Threads::Threads)
+kvod_library(media USES kvod_wire OpenSSL::Crypto PkgConfig::xxhash spdlog::spdlog Threads::Threads)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+
+#include "core/bytes.h"
+
+namespace kvod::media {
+
+// An open file. Every call does all that it was asked, or throws Error naming the file.
+class File {
+ public:
+  enum class Mode { kRead, kWrite };  // writing creates the file, and keeps what it had
+
+  File(std::filesystem::path path, Mode mode);
+  ~File();
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+
+  std::uint64_t size() const;
+  void read(std::uint64_t offset, std::span<std::uint8_t> out) const;
+  Bytes read(std::uint64_t offset, std::size_t bytes) const;
+  void write(std::uint64_t offset, ByteView bytes);
+  void resize(std::uint64_t bytes);
+  void sync();
+
+ private:
+  void check(bool succeeded, const char* action) const;
+
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+// Once this returns, `to` has its new name and all its bytes even after a power cut.
+void move_durably(const std::filesystem::path& from, const std::filesystem::path& to);
+
+}  // namespace kvod::media

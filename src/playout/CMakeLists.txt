@@ -1,0 +1,1 @@
+kvod_library(playout USES kvod_media)

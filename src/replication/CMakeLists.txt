@@ -1,0 +1,1 @@
+kvod_library(replication USES kvod_media)
