@@ -41,8 +41,8 @@ class Loop {
   friend class Watch;
 
   void turn();
-  void wait(Time until);
-  void run_posted(Time now);
+  bool wait(Time until);
+  void run_posted();
   void run_timers();
   void place(Timer* timer, std::size_t index);
   void sift(std::size_t index);

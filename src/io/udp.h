@@ -20,6 +20,9 @@ struct UdpOptions {
   int dscp = 0;
   bool gro = true;
   int send_workers = 0;  // none: trains leave from the loop's own thread
+  // Sockets that share each port's address. The first takes control messages and the others take
+  // media by title, so that one socket's buffer is not the limit and film cannot crowd out control.
+  int lanes = 1;
 };
 
 struct UdpCounters {
@@ -40,7 +43,7 @@ class Udp {
   ~Udp();
 
   UdpCounters counters() const;
-  std::vector<Usage> take_usage();
+  std::deque<Usage> take_usage();
 
  private:
   friend class Port;
@@ -53,6 +56,8 @@ struct Emulation {
   std::optional<line::Line> inbound;
   // Which senders `inbound` applies to. Unset: all.
   std::function<bool(Address from)> behind_inbound;
+  // Senders that the port is cut off from.
+  std::function<bool(Address from)> deaf_to;
   // Strikes what the port sends, but for trains: a box's own line carries both directions.
   std::optional<line::Line> outbound;
   // Takes datagrams out of what the port multicasts, after they are metered.
@@ -69,7 +74,8 @@ struct Emulation {
 //   port.drive(server);
 //   loop.run();
 //
-// A port may not be destroyed from within a call to its own endpoint.
+// A port may not be destroyed from within a call to its own endpoint, nor outlive it while the loop
+// runs.
 class Port final : public wire::Network {
  public:
   // Port 0 takes any free one. Throws Error if it cannot bind.
@@ -95,6 +101,9 @@ class Port final : public wire::Network {
   class State;
   std::unique_ptr<State> state_;
 };
+
+// This machine's address on the way to `peer`, for a box to bind. Sends nothing.
+std::uint32_t local_ip_toward(Address peer);
 
 // Call once at the start of a process that moves film: raises its open-file limit, and has the
 // allocator keep freed blocks, which would otherwise be unmapped and faulted in again.

@@ -2,9 +2,8 @@
 
 #include <array>
 #include <cstdint>
-#include <map>
+#include <deque>
 #include <mutex>
-#include <vector>
 
 #include "wire/network.h"
 
@@ -19,14 +18,18 @@ struct Usage {
 // Counts payload at the moment that it is handed to the kernel. Any thread may call it.
 class UsageMeter {
  public:
+  UsageMeter();
+
   void count(wire::Purpose purpose, double payload_bytes);
   // The whole seconds since the last call, oldest first, idle ones too.
-  std::vector<Usage> take();
+  std::deque<Usage> take();
 
  private:
+  void close_past_seconds();
+
   std::mutex mutex_;
-  std::map<std::int64_t, Usage> seconds_;
-  std::int64_t next_ = 0;
+  Usage current_;
+  std::deque<Usage> closed_;
 };
 
 }  // namespace kvod::io

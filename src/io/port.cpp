@@ -1,0 +1,112 @@
+#include <bit>
+
+#include "io/udp_state.h"
+
+namespace kvod::io {
+
+Port::Port(Udp& udp, Address address, Emulation emulation)
+    : state_(std::make_unique<State>(*udp.state_, address, std::move(emulation))) {}
+
+Port::~Port() { state_->udp.forget(*state_); }
+
+Address Port::address() const { return state_->address; }
+
+void Port::drive(wire::Endpoint& endpoint) {
+  state_->endpoint = &endpoint;
+  state_->timer.follow([&endpoint] { return endpoint.deadline(); });
+}
+
+void Port::drive_among_many(wire::Endpoint& endpoint) {
+  state_->endpoint = &endpoint;
+  state_->among_many = true;
+  refresh();
+}
+
+void Port::refresh() { state_->refresh(); }
+void Port::send(Address to, ByteView datagram) { state_->send(to, datagram); }
+void Port::send(Address to, wire::Train train) { state_->send(to, std::move(train)); }
+
+void Port::join(Address group) {
+  const std::optional<line::Line>& inbound = state_->emulation.inbound;
+  state_->udp.join(group, *state_, inbound ? inbound->joined(Loop::now()) : Time());
+}
+
+void Port::leave(Address group) { state_->udp.leave(group, *state_); }
+
+Port::State::State(Udp::State& udp, Address address, Emulation emulation)
+    : udp(udp),
+      emulation(std::move(emulation)),
+      lanes(std::make_shared<std::vector<Socket>>(open_lanes(address, udp.options))),
+      address(bound_address(lanes->front().fd)),
+      timer(udp.loop, [this](Time now) {
+        endpoint->advance(now);
+        refresh();
+      }) {
+  for (Socket& socket : *lanes) {
+    watches_.emplace_back(udp.loop, socket.fd.get(), [this, &socket](Time now) {
+      this->udp.read_unicast(now, socket, *this);
+    });
+  }
+}
+
+void Port::State::refresh() {
+  if (among_many) timer.set(endpoint->deadline());
+}
+
+void Port::State::offer(Time now, const ParcelRef& parcel) {
+  if (endpoint == nullptr || (emulation.deaf_to && emulation.deaf_to(parcel->from()))) return;
+  const std::size_t count = parcel->count();
+  if (emulation.tap) emulation.tap(now, parcel->datagram(0), count, parcel->bytes());
+  const bool impaired =
+      emulation.inbound && (!emulation.behind_inbound || emulation.behind_inbound(parcel->from()));
+
+  for (std::size_t first = 0; first < count; first += line::kMaxBatch) {
+    const std::size_t batch = std::min(line::kMaxBatch, count - first);
+    const line::Arrivals arrivals = impaired ? emulation.inbound->carry(now, batch)
+                                             : line::Arrivals{{now, line::all_of(batch)}};
+    for (const line::Arrival& arrival : arrivals) {
+      udp.arriving.add(arrival.at, {this, parcel, first, arrival.datagrams});
+    }
+  }
+}
+
+void Port::State::deliver(Time now, const Udp::State::Delivery& delivery) {
+  const Parcel& parcel = *delivery.parcel;
+  for (line::Mask left = delivery.datagrams; left != 0; left &= left - 1) {
+    endpoint->receive(now, parcel.from(), parcel.datagram(delivery.first + std::countr_zero(left)));
+  }
+  refresh();
+}
+
+void Port::State::send(Address to, ByteView datagram) {
+  if (emulation.shared_loss && to.is_multicast() && emulation.shared_loss->next(1) != 0) return;
+  if (!emulation.outbound) {
+    udp.sender.send(lanes->front(), to, datagram);
+    return;
+  }
+  for (const line::Arrival& arrival : emulation.outbound->carry(Loop::now(), 1)) {
+    udp.leaving.add(arrival.at, {lanes, to, Bytes(datagram.begin(), datagram.end())});
+  }
+}
+
+void Port::State::send(Address to, wire::Train train) {
+  if (emulation.shared_loss && to.is_multicast() && !strike_shared(train)) return;
+  udp.sender.send({lanes, to, std::move(train)});
+}
+
+// False if nothing is left of the train. What is struck was sent all the same, so it is metered.
+bool Port::State::strike_shared(wire::Train& train) {
+  const std::size_t packets = train.packets();
+  decltype(train.slots) kept;
+  for (std::size_t i = 0; i < packets; ++i) {
+    if (emulation.shared_loss->next(1) != 0) continue;
+    kept.push_back(train.slots.empty() ? static_cast<wire::PacketIndex>(i) : train.slots[i]);
+  }
+  if (kept.size() == packets) return true;
+  udp.sender.tally().usage.count(train.purpose,
+                                 train.payload_bytes() * (packets - kept.size()) / packets);
+  train.slots = std::move(kept);
+  return !train.slots.empty();
+}
+
+}  // namespace kvod::io

@@ -1,0 +1,86 @@
+#include "io/receiver.h"
+
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cstring>
+
+namespace kvod::io {
+namespace {
+
+constexpr std::size_t kMessagesPerCall = 8;
+constexpr std::size_t kMostBytesPerRead = 384 << 10;
+constexpr std::size_t kMostParcelsPerRead = 256;
+// Only an emulated delay holds parcels for long. Past this they are dropped as overflows.
+constexpr std::size_t kMostHeldBytes = std::size_t{2} << 30;
+
+struct Slot {
+  sockaddr_in from;
+  iovec bytes;
+  alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(std::uint32_t))> control;
+};
+
+}  // namespace
+
+void Parcel::release() {
+  if (--holders_ == 0) home_.free_.push_back(this);
+}
+
+// Longer datagrams than ours are cut short, and then refused by whoever reads them.
+Receiver::Receiver(bool gro) : capacity_(gro ? 65'536 : 2'048) {}
+
+void Receiver::read(Socket& socket, std::vector<ParcelRef>& parcels) {
+  std::size_t bytes = 0;
+  for (std::size_t seen = parcels.size(); read_once(socket, parcels);) {
+    while (seen < parcels.size()) bytes += parcels[seen++]->bytes();
+    if (bytes >= kMostBytesPerRead || parcels.size() >= kMostParcelsPerRead) return;
+  }
+}
+
+// True if more may be waiting.
+bool Receiver::read_once(Socket& socket, std::vector<ParcelRef>& parcels) {
+  while (free_.size() < kMessagesPerCall) {
+    free_.push_back(all_.emplace_back(std::make_unique<Parcel>(*this, capacity_)).get());
+  }
+  std::array<Slot, kMessagesPerCall> slots;
+  std::array<mmsghdr, kMessagesPerCall> messages;
+  for (std::size_t i = 0; i < kMessagesPerCall; ++i) {
+    slots[i].bytes = {free_[free_.size() - 1 - i]->bytes_.get(), capacity_};
+    messages[i].msg_hdr = {.msg_name = &slots[i].from,
+                           .msg_namelen = sizeof slots[i].from,
+                           .msg_iov = &slots[i].bytes,
+                           .msg_iovlen = 1,
+                           .msg_control = slots[i].control.data(),
+                           .msg_controllen = slots[i].control.size()};
+  }
+  const int count =
+      recvmmsg(socket.fd.get(), messages.data(), kMessagesPerCall, MSG_DONTWAIT, nullptr);
+  if (count > 0 && (all_.size() - free_.size()) * capacity_ > kMostHeldBytes) {
+    overflows_ += count;
+    return false;
+  }
+  for (int i = 0; i < count; ++i) {
+    describe(*parcels.emplace_back(free_.back()), messages[i], socket);
+    free_.pop_back();
+  }
+  return count == kMessagesPerCall;
+}
+
+void Receiver::describe(Parcel& parcel, mmsghdr& message, Socket& socket) {
+  msghdr& header = message.msg_hdr;
+  parcel.from_ = to_address(*static_cast<const sockaddr_in*>(header.msg_name));
+  parcel.size_ = parcel.stride_ = message.msg_len;
+  for (cmsghdr* note = CMSG_FIRSTHDR(&header); note != nullptr; note = CMSG_NXTHDR(&header, note)) {
+    std::uint32_t value = 0;
+    std::memcpy(&value, CMSG_DATA(note), sizeof value);
+    if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO) {
+      parcel.stride_ = value;
+    } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SO_RXQ_OVFL) {
+      overflows_ += value - std::exchange(socket.overflows, value);
+    }
+  }
+  datagrams_ += parcel.count();
+}
+
+}  // namespace kvod::io

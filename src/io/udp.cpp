@@ -1,0 +1,81 @@
+#include "io/udp_state.h"
+
+namespace kvod::io {
+
+Udp::Udp(Loop& loop, UdpOptions options)
+    : state_(std::make_unique<State>(loop, std::move(options))) {}
+Udp::~Udp() = default;
+
+UdpCounters Udp::counters() const { return state_->counters(); }
+std::deque<Usage> Udp::take_usage() { return state_->sender.tally().usage.take(); }
+
+Udp::State::State(Loop& loop, UdpOptions options)
+    : loop(loop),
+      options(std::move(options)),
+      receiver(this->options.gro),
+      sender(loop, this->options.send_workers),
+      arriving(loop, [](Time now, Delivery& delivery) { delivery.port->deliver(now, delivery); }),
+      leaving(loop, [this](Time, HeldDatagram& held) {
+        sender.send(held.lanes->front(), held.to, held.bytes);
+      }) {}
+
+void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
+  receiver.read(socket, parcels_);
+  for (const ParcelRef& parcel : parcels_) port.offer(now, parcel);
+  parcels_.clear();
+  arriving.release_due(now);
+}
+
+// No endpoint is called until every member has been offered the parcels, as it may join or leave.
+void Udp::State::read_group(Time now, Group& group) {
+  receiver.read(group.socket, parcels_);
+  for (const auto& [port, heard_from] : group.members) {
+    if (now < heard_from) continue;
+    for (const ParcelRef& parcel : parcels_) port->offer(now, parcel);
+  }
+  parcels_.clear();
+  arriving.release_due(now);
+}
+
+void Udp::State::join(Address address, Port::State& port, Time heard_from) {
+  Group& group = groups_[address];
+  if (!group.watch) {
+    try {
+      group.socket = open_group(address, port.address.ip, options);
+      group.watch.emplace(loop, group.socket.fd.get(),
+                          [this, &group](Time now) { read_group(now, group); });
+    } catch (const Error&) {
+      // The endpoint hears nothing on this group, and fetches what it lacks by unicast.
+      ++join_failures_;
+      groups_.erase(address);
+      return;
+    }
+  }
+  if (group.members.try_emplace(&port, heard_from).second) port.groups.insert(address);
+}
+
+void Udp::State::leave(Address address, Port::State& port) {
+  if (port.groups.erase(address) == 0) return;
+  Group& group = groups_.at(address);
+  group.members.erase(&port);
+  if (group.members.empty()) groups_.erase(address);
+}
+
+void Udp::State::forget(Port::State& port) {
+  for (const Address group : std::vector(port.groups.begin(), port.groups.end())) {
+    leave(group, port);
+  }
+  arriving.cancel([&](const Delivery& delivery) { return delivery.port == &port; });
+}
+
+UdpCounters Udp::State::counters() {
+  return {.datagrams_received = receiver.datagrams(),
+          .datagrams_sent = sender.tally().datagrams,
+          .bytes_sent = sender.tally().bytes,
+          .receive_overflows = receiver.overflows(),
+          .send_drops = sender.tally().drops,
+          .join_failures = join_failures_,
+          .groups = groups_.size()};
+}
+
+}  // namespace kvod::io

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <list>
+
+#include "io/receiver.h"
+#include "io/schedule.h"
+#include "io/sender.h"
+#include "io/udp.h"
+
+// What udp.cpp and port.cpp share. A datagram is read from its socket, offered to each port that
+// hears that socket, struck or delayed by the port's line if it has one, and then delivered.
+namespace kvod::io {
+
+class Udp::State {
+ public:
+  struct Delivery {
+    Port::State* port;
+    ParcelRef parcel;
+    std::size_t first;  // the datagram that bit 0 stands for
+    line::Mask datagrams;
+  };
+  struct HeldDatagram {
+    Lanes lanes;
+    Address to;
+    Bytes bytes;
+  };
+
+  State(Loop& loop, UdpOptions options);
+
+  void read_unicast(Time now, Socket& socket, Port::State& port);
+  void join(Address group, Port::State& port, Time heard_from);
+  void leave(Address group, Port::State& port);
+  void forget(Port::State& port);
+  UdpCounters counters();
+
+  Loop& loop;
+  const UdpOptions options;
+  Receiver receiver;
+  Sender sender;
+  Schedule<Delivery> arriving;
+  Schedule<HeldDatagram> leaving;
+
+ private:
+  struct Group {
+    Socket socket;
+    std::optional<Watch> watch;
+    absl::flat_hash_map<Port::State*, Time> members;  // and from when each hears it
+  };
+
+  void read_group(Time now, Group& group);
+
+  absl::node_hash_map<Address, Group> groups_;
+  std::vector<ParcelRef> parcels_;
+  std::uint64_t join_failures_ = 0;
+};
+
+class Port::State {
+ public:
+  State(Udp::State& udp, Address address, Emulation emulation);
+
+  void offer(Time now, const ParcelRef& parcel);
+  void deliver(Time now, const Udp::State::Delivery& delivery);
+  void send(Address to, ByteView datagram);
+  void send(Address to, wire::Train train);
+  void refresh();
+
+  Udp::State& udp;
+  Emulation emulation;
+  const Lanes lanes;
+  const Address address;
+  wire::Endpoint* endpoint = nullptr;
+  bool among_many = false;
+  Timer timer;
+  absl::flat_hash_set<Address> groups;
+
+ private:
+  bool strike_shared(wire::Train& train);
+
+  std::list<Watch> watches_;
+};
+
+}  // namespace kvod::io

@@ -1,0 +1,217 @@
+#include "io/udp.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <numeric>
+
+namespace kvod::io {
+
+void PrintTo(const UdpOptions& options, std::ostream* out) {
+  *out << "gro_" << options.gro << "_workers_" << options.send_workers;
+}
+
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr Address kLoopback{0x7F000001, 0};
+
+struct Listener : wire::Endpoint {
+  Listener(Udp& udp, Emulation emulation = {}) : port(udp, kLoopback, std::move(emulation)) {
+    port.drive_among_many(*this);
+  }
+  void receive(Time now, Address from, ByteView datagram) override {
+    heard.emplace_back(datagram.begin(), datagram.end());
+    last_from = from;
+    last_at = now;
+    if (on_receive) on_receive();
+  }
+  void advance(Time) override {}
+  Time deadline() const override { return kNever; }
+
+  std::vector<int> indexes() const {
+    std::vector<int> result;
+    result.reserve(heard.size());
+    for (const Bytes& datagram : heard) result.push_back(wire::read_header(datagram)->index);
+    return result;
+  }
+
+  Port port;
+  std::vector<Bytes> heard;
+  Address last_from;
+  Time last_at;
+  std::function<void()> on_receive;
+};
+
+wire::BlockRef make_block(std::uint32_t bytes, std::uint64_t title = 7) {
+  auto block = std::make_shared<wire::Block>(wire::BlockName{TitleId{title}}, wire::Shape{bytes});
+  for (std::size_t slot = 0; slot < block->count(); ++slot) {
+    std::ranges::fill(block->payload(slot), static_cast<std::uint8_t>(slot));
+  }
+  return block;
+}
+
+class UdpTest : public testing::Test {
+ protected:
+  void run_until(const std::function<bool()>& done) {
+    const Time give_up = Loop::now() + 30s;
+    Timer check(loop, [&](Time now) {
+      if (done() || now > give_up) loop.stop();
+      check.set(now + 1ms);
+    });
+    check.set(Time());
+    loop.run();
+    ASSERT_TRUE(done());
+  }
+
+  // On a port number that `owner` holds, so that tests in parallel never share a group.
+  static Address group(const Listener& owner, std::uint32_t index = 0) {
+    return {0xEFFF0000 + index, owner.port.address().port};
+  }
+
+  Loop loop;
+  Udp udp{loop, {}};
+  const Bytes hello{1, 2, 3};
+};
+
+class UdpPathTest : public UdpTest, public testing::WithParamInterface<UdpOptions> {};
+
+TEST_P(UdpPathTest, CarriesWholeBlocksAndChosenSlotsIntactAndInOrder) {
+  Udp tuned(loop, GetParam());
+  Listener sender(tuned);
+  Listener receiver(tuned);
+  const wire::BlockRef block = make_block(150'000);
+  sender.port.send(receiver.port.address(), wire::Train{block});
+  sender.port.send(receiver.port.address(), {block, wire::Purpose::kRepair, {90, 3, 4}});
+  run_until([&] { return receiver.heard.size() == block->count() + 3; });
+
+  std::vector<int> expected(block->count());
+  std::iota(expected.begin(), expected.end(), 0);
+  expected.insert(expected.end(), {90, 3, 4});
+  ASSERT_EQ(receiver.indexes(), expected);
+  for (std::size_t i = 0; i < expected.size(); ++i) {
+    EXPECT_TRUE(std::ranges::equal(receiver.heard[i], block->datagram(expected[i])));
+  }
+  EXPECT_EQ(receiver.last_from, sender.port.address());
+}
+
+INSTANTIATE_TEST_SUITE_P(Options, UdpPathTest,
+                         testing::Values(UdpOptions{}, UdpOptions{.gro = false},
+                                         UdpOptions{.send_workers = 3, .lanes = 8}));
+
+TEST_F(UdpTest, HearsHundredsOfGroupsAndOnlyThoseJoined) {
+  Listener sender(udp);
+  Listener many(udp);
+  Listener one(udp);
+  for (std::uint32_t i = 0; i < 500; ++i) many.port.join(group(sender, i));
+  one.port.join(group(sender, 3));
+  one.port.join(group(sender, 3));
+  one.port.join(group(sender, 4));
+  one.port.leave(group(sender, 4));
+  for (std::uint32_t i = 0; i < 600; ++i) sender.port.send(group(sender, i), hello);
+  run_until([&] { return many.heard.size() == 500; });
+
+  EXPECT_THAT(one.heard, ElementsAre(hello));
+  EXPECT_EQ(udp.counters().groups, 500);
+  EXPECT_EQ(udp.counters().datagrams_received, 500);
+}
+
+TEST_F(UdpTest, AnEndpointMayLeaveTheGroupThatItIsHearing) {
+  Listener sender(udp);
+  Listener member(udp);
+  member.port.join(group(sender));
+  member.on_receive = [&] { member.port.leave(group(sender)); };
+  sender.port.send(group(sender), wire::Train{make_block(5000)});
+  run_until([&] { return !member.heard.empty(); });
+  EXPECT_EQ(udp.counters().groups, 0);
+}
+
+TEST_F(UdpTest, EachBoxLosesItsOwnDatagramsOfOneTrain) {
+  const line::Impairment impairment{.loss = 0.2, .delay_ms = 5};
+  Listener sender(udp);
+  std::deque<Listener> boxes;
+  std::size_t tapped = 0;
+  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+    boxes.emplace_back(
+        udp, Emulation{.inbound = line::Line(impairment, Random(seed)),
+                       .tap = [&](Time, ByteView, std::size_t count, auto) { tapped += count; }});
+    boxes.back().port.join(group(sender));
+  }
+  const Time sent_at = Loop::now();
+  sender.port.send(group(sender), wire::Train{make_block(40 * wire::kMaxPayload)});
+  run_until(
+      [&] { return std::ranges::none_of(boxes, [](auto& box) { return box.heard.empty(); }); });
+
+  std::size_t heard = 0;
+  for (const Listener& box : boxes) heard += box.heard.size();
+  EXPECT_NEAR(heard, 1600, 80);
+  EXPECT_EQ(tapped, 2000);
+  EXPECT_NE(boxes[0].indexes(), boxes[1].indexes());
+  EXPECT_GE(boxes[0].last_at, sent_at + 5ms);
+  EXPECT_EQ(udp.counters().datagrams_received, 40);
+}
+
+TEST_F(UdpTest, SharedLossStrikesEveryReceiverAlikeAndIsStillMetered) {
+  Listener sender(udp, {.shared_loss = line::Strikes(0.5, 1, Random(1))});
+  Listener first(udp);
+  Listener second(udp);
+  first.port.join(group(sender));
+  second.port.join(group(sender));
+  const wire::Train train{make_block(40 * wire::kMaxPayload), wire::Purpose::kInteraction};
+  sender.port.send(group(sender), train);
+  double metered = 0;
+  run_until([&] {
+    for (const Usage& usage : udp.take_usage()) metered += usage.payload_bytes[raw(train.purpose)];
+    return metered > train.payload_bytes() - 1;
+  });
+
+  EXPECT_NEAR(metered, train.payload_bytes(), 0.01);
+  EXPECT_NEAR(first.heard.size(), 20, 10);
+  EXPECT_EQ(first.indexes(), second.indexes());
+}
+
+TEST_F(UdpTest, AFloodOfFilmOverflowsItsLaneButNotTheControlLane) {
+  Udp laned(loop, {.lanes = 4});
+  Listener sender(udp);
+  Listener node(laned);
+  const wire::BlockRef block = make_block(1'000'000);
+  for (int i = 0; i < 20; ++i) sender.port.send(node.port.address(), wire::Train{block});
+  for (int i = 0; i < 100; ++i) sender.port.send(node.port.address(), hello);
+  run_until([&] { return std::ranges::count(node.heard, hello) == 100; });
+
+  // The kernel reports drops with the next datagram that it does queue.
+  run_until([&] {
+    sender.port.send(node.port.address(), {block, wire::Purpose::kRepair, {0}});
+    return laned.counters().receive_overflows > 0;
+  });
+}
+
+TEST_F(UdpTest, RefusesAnAddressInUseAndAnUnknownInterface) {
+  Udp laned(loop, {.lanes = 4});
+  const Port first(laned, kLoopback);
+  EXPECT_THROW(Port(laned, first.address()), Error);
+  Udp misnamed(loop, {.join_interface = "no-such-if"});
+  EXPECT_THROW(Port(misnamed, kLoopback), Error);
+}
+
+TEST_F(UdpTest, ACutSenderIsNotHeardAndADestroyedPortGetsNothingLate) {
+  Listener cut(udp);
+  Listener other(udp, {.outbound = line::Line({.delay_ms = 20}, Random(1))});
+  Listener node(udp, {.deaf_to = [&](Address from) { return from == cut.port.address(); }});
+  auto gone = std::make_unique<Listener>(
+      udp, Emulation{.inbound = line::Line({.delay_ms = 10}, Random(1))});
+  cut.port.send(gone->port.address(), hello);
+  run_until([&] { return udp.counters().datagrams_received == 1; });
+  gone.reset();
+
+  cut.port.send(node.port.address(), hello);
+  other.port.send(node.port.address(), hello);
+  run_until([&] { return udp.counters().datagrams_received == 3; });
+  EXPECT_EQ(node.heard.size(), 1);
+  EXPECT_EQ(node.last_from, other.port.address());
+}
+
+}  // namespace
+}  // namespace kvod::io
