@@ -81,7 +81,7 @@ void Port::State::deliver(Time now, const Udp::State::Delivery& delivery) {
 void Port::State::send(Address to, ByteView datagram) {
   if (emulation.shared_loss && to.is_multicast() && emulation.shared_loss->next(1) != 0) return;
   if (!emulation.outbound) {
-    udp.sender.send(lanes->front(), to, datagram);
+    udp.send(lanes, to, datagram);
     return;
   }
   for (const line::Arrival& arrival : emulation.outbound->carry(Loop::now(), 1)) {
@@ -91,7 +91,7 @@ void Port::State::send(Address to, ByteView datagram) {
 
 void Port::State::send(Address to, wire::Train train) {
   if (emulation.shared_loss && to.is_multicast() && !strike_shared(train)) return;
-  udp.sender.send({lanes, to, std::move(train)});
+  udp.sender.send({lanes, to, std::move(train), udp.detour(to)});
 }
 
 // False if nothing is left of the train. What is struck was sent all the same, so it is metered.

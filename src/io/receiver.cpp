@@ -38,11 +38,25 @@ void Receiver::read(Socket& socket, std::vector<ParcelRef>& parcels) {
   }
 }
 
-// True if more may be waiting.
-bool Receiver::read_once(Socket& socket, std::vector<ParcelRef>& parcels) {
+ParcelRef Receiver::copy(Address from, ByteView datagram) {
+  stock();
+  ParcelRef parcel = free_.back();
+  free_.pop_back();
+  parcel->from_ = from;
+  parcel->size_ = parcel->stride_ = datagram.size();
+  std::ranges::copy(datagram, parcel->bytes_.get());
+  return parcel;
+}
+
+void Receiver::stock() {
   while (free_.size() < kMessagesPerCall) {
     free_.push_back(all_.emplace_back(std::make_unique<Parcel>(*this, capacity_)).get());
   }
+}
+
+// True if more may be waiting.
+bool Receiver::read_once(Socket& socket, std::vector<ParcelRef>& parcels) {
+  stock();
   std::array<Slot, kMessagesPerCall> slots;
   std::array<mmsghdr, kMessagesPerCall> messages;
   for (std::size_t i = 0; i < kMessagesPerCall; ++i) {

@@ -49,12 +49,16 @@ class Receiver {
   // Appends what is waiting, up to an amount that is still in the cache when it is delivered.
   void read(Socket& socket, std::vector<ParcelRef>& parcels);
 
+  // As if `datagram` had been read alone.
+  ParcelRef copy(Address from, ByteView datagram);
+
   std::uint64_t datagrams() const { return datagrams_; }
   std::uint64_t overflows() const { return overflows_; }
 
  private:
   friend class Parcel;
 
+  void stock();
   bool read_once(Socket& socket, std::vector<ParcelRef>& parcels);
   void describe(Parcel& parcel, mmsghdr& message, Socket& socket);
 

@@ -20,8 +20,7 @@ void SendBatch::send(std::span<const Departure> departures) {
     if (fd != fd_) flush();
     fd_ = fd;
 
-    const std::size_t most =
-        std::min(kMaxSegments, kMaxMessageBytes / departure.train.block->shape().datagram());
+    const std::size_t most = std::min(kMaxSegments, kMaxMessageBytes / departure.stride());
     const std::size_t packets = departure.train.packets();
     for (std::size_t first = 0; first < packets; first += most) {
       if (size_ == kMaxMessages) flush();
@@ -33,18 +32,20 @@ void SendBatch::send(std::span<const Departure> departures) {
 
 void SendBatch::add(const Departure& departure, std::size_t first, std::size_t count) {
   const wire::Train& train = departure.train;
-  const auto stride = static_cast<std::uint16_t>(train.block->shape().datagram());
+  const auto stride = static_cast<std::uint16_t>(departure.stride());
   Message& message = messages_[size_];
-  message.to = to_sockaddr(departure.to);
+  message.to = to_sockaddr(departure.detour ? departure.detour->relay : departure.to);
   message.datagrams = count;
   message.purpose = train.purpose;
   message.payload_bytes = train.payload_bytes() * count / train.packets();
 
-  if (train.slots.empty()) {
-    message.pieces[0] = piece_of(train.block->datagrams().subspan(first * stride, count * stride));
+  iovec* piece = message.pieces.data();
+  if (train.slots.empty() && !departure.detour) {
+    *piece++ = piece_of(train.block->datagrams().subspan(first * stride, count * stride));
   } else {
-    for (std::size_t i = 0; i < count; ++i) {
-      message.pieces[i] = piece_of(train.block->datagram(train.slots[first + i]));
+    for (std::size_t i = first; i < first + count; ++i) {
+      if (departure.detour) *piece++ = piece_of(departure.detour->prefix);
+      *piece++ = piece_of(train.block->datagram(train.slots.empty() ? i : train.slots[i]));
     }
   }
 
@@ -52,7 +53,7 @@ void SendBatch::add(const Departure& departure, std::size_t first, std::size_t c
   header = {.msg_name = &message.to,
             .msg_namelen = sizeof message.to,
             .msg_iov = message.pieces.data(),
-            .msg_iovlen = train.slots.empty() ? 1 : count,
+            .msg_iovlen = static_cast<std::size_t>(piece - message.pieces.data()),
             .msg_control = message.control.data(),
             .msg_controllen = message.control.size()};
   cmsghdr* segment = CMSG_FIRSTHDR(&header);

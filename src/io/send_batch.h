@@ -25,7 +25,7 @@ class SendBatch {
   struct Message {
     sockaddr_in to;
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> control;
-    std::array<iovec, kMaxSegments> pieces;
+    std::array<iovec, 2 * kMaxSegments> pieces;
     std::size_t datagrams;
     wire::Purpose purpose;
     double payload_bytes;

@@ -7,6 +7,7 @@
 
 #include "io/socket.h"
 #include "io/usage.h"
+#include "relay/message.h"
 
 namespace kvod::io {
 
@@ -24,6 +25,12 @@ struct Departure {
   Lanes lanes;
   Address to;
   wire::Train train;
+  std::optional<relay::Detour> detour;
+
+  // Of each datagram, as it leaves.
+  std::size_t stride() const {
+    return train.block->shape().datagram() + (detour ? relay::kHeaderBytes : 0);
+  }
 };
 
 // Hands datagrams and trains to the kernel. A train goes straight from its block, up to 64 KiB to a

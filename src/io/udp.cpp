@@ -1,9 +1,13 @@
+#include <random>
+
 #include "io/udp_state.h"
 
 namespace kvod::io {
 
 Udp::Udp(Loop& loop, UdpOptions options)
-    : state_(std::make_unique<State>(loop, std::move(options))) {}
+    : state_(std::make_unique<State>(loop, std::move(options))) {
+  if (!state_->options.relays.empty()) state_->open_overlay(*this);
+}
 Udp::~Udp() = default;
 
 UdpCounters Udp::counters() const { return state_->counters(); }
@@ -15,9 +19,32 @@ Udp::State::State(Loop& loop, UdpOptions options)
       receiver(this->options.gro),
       sender(loop, this->options.send_workers),
       arriving(loop, [](Time now, Delivery& delivery) { delivery.port->deliver(now, delivery); }),
-      leaving(loop, [this](Time, HeldDatagram& held) {
-        sender.send(held.lanes->front(), held.to, held.bytes);
-      }) {}
+      leaving(loop, [this](Time, HeldDatagram& held) { send(held.lanes, held.to, held.bytes); }) {}
+
+void Udp::State::open_overlay(Udp& udp) {
+  overlay_port_.emplace(udp, Address{options.own_ip, 0});
+  overlay_.emplace(*overlay_port_, options.relays, std::random_device()(),
+                   [this](Time now, const relay::Cargo& cargo) {
+                     const ParcelRef parcel = receiver.copy(cargo.source, cargo.datagram);
+                     offer(now, groups_.at(cargo.group), {&parcel, 1});
+                   });
+  overlay_port_->drive(*overlay_);
+}
+
+std::optional<relay::Detour> Udp::State::detour(Address to) {
+  if (!overlay_ || !to.is_multicast()) return std::nullopt;
+  return overlay_->detour(to);
+}
+
+void Udp::State::send(const Lanes& lanes, Address to, ByteView datagram) {
+  if (const std::optional<relay::Detour> way = detour(to)) {
+    Bytes cargo(way->prefix.size() + datagram.size());
+    std::ranges::copy(datagram, std::ranges::copy(way->prefix, cargo.begin()).out);
+    sender.send(lanes->front(), way->relay, cargo);
+  } else {
+    sender.send(lanes->front(), to, datagram);
+  }
+}
 
 void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
   receiver.read(socket, parcels_);
@@ -29,17 +56,23 @@ void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
 // No endpoint is called until every member has been offered the parcels, as it may join or leave.
 void Udp::State::read_group(Time now, Group& group) {
   receiver.read(group.socket, parcels_);
-  for (const auto& [port, heard_from] : group.members) {
-    if (now < heard_from) continue;
-    for (const ParcelRef& parcel : parcels_) port->offer(now, parcel);
-  }
+  offer(now, group, parcels_);
   parcels_.clear();
   arriving.release_due(now);
 }
 
+void Udp::State::offer(Time now, const Group& group, std::span<const ParcelRef> parcels) {
+  for (const auto& [port, heard_from] : group.members) {
+    if (now < heard_from) continue;
+    for (const ParcelRef& parcel : parcels) port->offer(now, parcel);
+  }
+}
+
 void Udp::State::join(Address address, Port::State& port, Time heard_from) {
   Group& group = groups_[address];
-  if (!group.watch) {
+  if (overlay_) {
+    overlay_->join(address);
+  } else if (!group.watch) {
     try {
       group.socket = open_group(address, port.address.ip, options);
       group.watch.emplace(loop, group.socket.fd.get(),
@@ -58,7 +91,9 @@ void Udp::State::leave(Address address, Port::State& port) {
   if (port.groups.erase(address) == 0) return;
   Group& group = groups_.at(address);
   group.members.erase(&port);
-  if (group.members.empty()) groups_.erase(address);
+  if (!group.members.empty()) return;
+  groups_.erase(address);
+  if (overlay_) overlay_->leave(address);
 }
 
 void Udp::State::forget(Port::State& port) {

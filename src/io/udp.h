@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "io/loop.h"
 #include "io/usage.h"
@@ -23,6 +24,9 @@ struct UdpOptions {
   // Sockets that share each port's address. The first takes control messages and the others take
   // media by title, so that one socket's buffer is not the limit and film cannot crowd out control.
   int lanes = 1;
+  // If there are any, multicast goes through them instead of the network's own routers.
+  std::vector<Address> relays;
+  std::uint32_t own_ip = 0;  // toward the relays; every port that multicasts must be on it
 };
 
 struct UdpCounters {

@@ -10,6 +10,7 @@
 #include "io/schedule.h"
 #include "io/sender.h"
 #include "io/udp.h"
+#include "relay/overlay.h"
 
 // What udp.cpp and port.cpp share. A datagram is read from its socket, offered to each port that
 // hears that socket, struck or delayed by the port's line if it has one, and then delivered.
@@ -31,6 +32,9 @@ class Udp::State {
 
   State(Loop& loop, UdpOptions options);
 
+  void open_overlay(Udp& udp);
+  std::optional<relay::Detour> detour(Address to);
+  void send(const Lanes& lanes, Address to, ByteView datagram);
   void read_unicast(Time now, Socket& socket, Port::State& port);
   void join(Address group, Port::State& port, Time heard_from);
   void leave(Address group, Port::State& port);
@@ -52,10 +56,13 @@ class Udp::State {
   };
 
   void read_group(Time now, Group& group);
+  static void offer(Time now, const Group& group, std::span<const ParcelRef> parcels);
 
   absl::node_hash_map<Address, Group> groups_;
   std::vector<ParcelRef> parcels_;
   std::uint64_t join_failures_ = 0;
+  std::optional<relay::Overlay> overlay_;
+  std::optional<Port> overlay_port_;
 };
 
 class Port::State {

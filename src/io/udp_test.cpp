@@ -5,6 +5,8 @@
 #include <deque>
 #include <numeric>
 
+#include "relay/relay.h"
+
 namespace kvod::io {
 
 void PrintTo(const UdpOptions& options, std::ostream* out) {
@@ -211,6 +213,31 @@ TEST_F(UdpTest, ACutSenderIsNotHeardAndADestroyedPortGetsNothingLate) {
   run_until([&] { return udp.counters().datagrams_received == 3; });
   EXPECT_EQ(node.heard.size(), 1);
   EXPECT_EQ(node.last_from, other.port.address());
+}
+
+TEST_F(UdpTest, ARelayCarriesOneCopyOfATrainToEachProcess) {
+  Port relay_port(udp, kLoopback);
+  relay::Relay relay(relay_port, Key{});
+  relay_port.drive(relay);
+  const UdpOptions relayed{.relays = {relay_port.address()}, .own_ip = kLoopback.ip};
+  Udp sending(loop, relayed);
+  Udp listening(loop, relayed);
+  Listener sender(sending);
+  Listener first(listening);
+  Listener second(listening);
+  for (Listener* member : {&sender, &first, &second}) member->port.join(group(sender));
+  run_until([&] { return relay.memberships() == 2; });
+
+  const wire::BlockRef block = make_block(50 * wire::kMaxPayload);
+  sender.port.send(group(sender), wire::Train{block});
+  sender.port.send(group(sender), block->datagram(3));
+  run_until([&] { return first.heard.size() == 51 && second.heard.size() == 51; });
+
+  EXPECT_THAT(first.heard[49], testing::ElementsAreArray(block->datagram(49)));
+  EXPECT_EQ(second.indexes().back(), 3);
+  EXPECT_EQ(first.last_from, sender.port.address());
+  EXPECT_EQ(relay.counters().carried, 51);
+  EXPECT_EQ(relay.counters().copies, 2 * 51);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ using boost::endian::big_uint16_t;
 using boost::endian::big_uint32_t;
 using boost::endian::big_uint64_t;
 
-enum class Type : std::uint8_t { kReport = 1, kReceipt = 2, kParcel = 3 };
+enum class Type : std::uint8_t { kReport = 1, kReceipt = 2, kCargo = 3 };
 
 struct AddressLayout {
   big_uint32_t ip;
@@ -41,7 +41,7 @@ struct ControlLayout {
   big_uint32_t sequence;
 };
 
-struct ParcelLayout {
+struct CargoLayout {
   Prefix prefix;
   AddressLayout group;
   AddressLayout source;
@@ -52,7 +52,7 @@ struct ChangeLayout {
   std::uint8_t joined;
 };
 
-static_assert(sizeof(ControlLayout) == kHeaderBytes && sizeof(ParcelLayout) == kHeaderBytes);
+static_assert(sizeof(ControlLayout) == kHeaderBytes && sizeof(CargoLayout) == kHeaderBytes);
 static_assert(kMaxChanges * sizeof(ChangeLayout) <= wire::kMaxDatagram);
 
 template <typename Layout>
@@ -93,9 +93,9 @@ std::optional<Message> decode(ByteView datagram) {
       return decode_report({cookie, control.session, control.sequence}, body);
     case Type::kReceipt:
       return Receipt{cookie, control.session, control.sequence, control.prefix.known != 0};
-    case Type::kParcel: {
-      const auto parcel = read<ParcelLayout>(datagram);
-      return Parcel{cookie, parcel.group.value(), parcel.source.value(), body};
+    case Type::kCargo: {
+      const auto cargo = read<CargoLayout>(datagram);
+      return Cargo{cookie, cargo.group.value(), cargo.source.value(), body};
     }
   }
   return std::nullopt;
@@ -119,12 +119,12 @@ ByteView encode(const Receipt& receipt, Bytes& out) {
   return out;
 }
 
-ByteView encode(const Parcel& parcel, Bytes& out) {
+ByteView encode(const Cargo& cargo, Bytes& out) {
   out.clear();
-  append(ParcelLayout{Prefix::of(Type::kParcel, parcel.cookie), AddressLayout::of(parcel.group),
-                      AddressLayout::of(parcel.source)},
+  append(CargoLayout{Prefix::of(Type::kCargo, cargo.cookie), AddressLayout::of(cargo.group),
+                     AddressLayout::of(cargo.source)},
          out);
-  out.insert(out.end(), parcel.datagram.begin(), parcel.datagram.end());
+  out.insert(out.end(), cargo.datagram.begin(), cargo.datagram.end());
   return out;
 }
 

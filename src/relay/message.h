@@ -40,26 +40,26 @@ struct Receipt {
 };
 
 // A multicast datagram on its way to a relay, or from there to a member.
-struct Parcel {
+struct Cargo {
   Cookie cookie{};  // toward the relay only
   Address group;
   Address source;  // from the relay only, which stamps what it saw
   ByteView datagram;
 };
 
-// A datagram reaches a group by going to `relay` behind `prefix`, which makes it a parcel.
+// A datagram reaches a group by going to `relay` behind `prefix`, which makes it cargo.
 struct Detour {
   Address relay;
   std::array<std::uint8_t, kHeaderBytes> prefix{};
 };
 
-using Message = std::variant<Report, Receipt, Parcel>;
+using Message = std::variant<Report, Receipt, Cargo>;
 
 std::optional<Message> decode(ByteView datagram);
 
 // Each overwrites `out`, and returns a view of it.
 ByteView encode(const Report& report, Bytes& out);
 ByteView encode(const Receipt& receipt, Bytes& out);
-ByteView encode(const Parcel& parcel, Bytes& out);
+ByteView encode(const Cargo& cargo, Bytes& out);
 
 }  // namespace kvod::relay

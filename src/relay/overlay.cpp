@@ -36,8 +36,8 @@ void Overlay::receive(Time now, Address from, ByteView datagram) {
   if (uplink == uplinks_.end() || uplink->relay() != from || !message ||
       std::holds_alternative<Report>(*message)) {
     ++malformed_;
-  } else if (const auto* parcel = std::get_if<Parcel>(&*message)) {
-    if (uplink->joined(parcel->group)) deliver_(now, *parcel);
+  } else if (const auto* cargo = std::get_if<Cargo>(&*message)) {
+    if (uplink->joined(cargo->group)) deliver_(now, *cargo);
   } else {
     uplink->receive(now, std::get<Receipt>(*message));
     note_deadline(*uplink);

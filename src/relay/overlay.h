@@ -13,7 +13,7 @@ namespace kvod::relay {
 // moves no state.
 class Overlay : public wire::Endpoint {
  public:
-  using Deliver = std::function<void(Time now, const Parcel& parcel)>;
+  using Deliver = std::function<void(Time now, const Cargo& cargo)>;
 
   // `relays` must be the same set on every machine, and `seed` must differ at each start.
   Overlay(wire::Network& network, const std::vector<Address>& relays, std::uint64_t seed,

@@ -11,8 +11,8 @@ void Relay::receive(Time now, Address from, ByteView datagram) {
   const std::optional<Message> message = decode(datagram);
   if (!message || std::holds_alternative<Receipt>(*message)) {
     ++counters_.malformed;
-  } else if (const auto* parcel = std::get_if<Parcel>(&*message)) {
-    forward(from, *parcel);
+  } else if (const auto* cargo = std::get_if<Cargo>(&*message)) {
+    forward(from, *cargo);
   } else {
     answer(now, from, std::get<Report>(*message));
   }
@@ -35,15 +35,15 @@ Cookie Relay::cookie_of(Address address) const {
   return std::bit_cast<Cookie>(hash);
 }
 
-void Relay::forward(Address from, const Parcel& parcel) {
-  if (parcel.cookie != cookie_of(from)) {
+void Relay::forward(Address from, const Cargo& cargo) {
+  if (cargo.cookie != cookie_of(from)) {
     ++counters_.unproven;
     return;
   }
-  ++counters_.parcels;
-  const auto group = groups_.find(parcel.group);
+  ++counters_.carried;
+  const auto group = groups_.find(cargo.group);
   if (group == groups_.end()) return;
-  const ByteView copy = encode(Parcel{{}, parcel.group, from, parcel.datagram}, scratch_);
+  const ByteView copy = encode(Cargo{{}, cargo.group, from, cargo.datagram}, scratch_);
   for (const Address member : group->second) network_.send(member, copy);
   counters_.copies += group->second.size();
 }

@@ -8,7 +8,7 @@
 
 namespace kvod::relay {
 
-// Plays a multicast router's part over unicast: it copies each parcel to its group's members.
+// Plays a multicast router's part over unicast: it copies cargo to its group's members.
 // All that it knows is leased from the overlays, which restore it after a restart.
 class Relay : public wire::Endpoint {
  public:
@@ -17,10 +17,10 @@ class Relay : public wire::Endpoint {
   static constexpr std::size_t kMaxMemberships = 4'000'000;
 
   struct Counters {
-    std::uint64_t parcels = 0;
+    std::uint64_t carried = 0;
     std::uint64_t copies = 0;
     std::uint64_t malformed = 0;
-    std::uint64_t unproven = 0;  // parcels without their sender's cookie
+    std::uint64_t unproven = 0;  // cargo without its sender's cookie
     std::uint64_t refused = 0;   // reports that would have passed a limit
   };
 
@@ -43,7 +43,7 @@ class Relay : public wire::Endpoint {
   };
 
   Cookie cookie_of(Address address) const;
-  void forward(Address from, const Parcel& parcel);
+  void forward(Address from, const Cargo& cargo);
   void answer(Time now, Address from, const Report& report);
   bool accept(Time now, Address from, const Report& report);
   void apply(Address from, Member& member, const Change& change);

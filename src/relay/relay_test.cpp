@@ -60,17 +60,17 @@ class Overlaid : public testing::Test {
   void start_overlay(Machine& host) {
     const std::vector relays = {machines[0].address, machines[1].address, machines[2].address};
     host.overlay =
-        std::make_unique<Overlay>(host, relays, random.next(), [&host](Time, const Parcel& parcel) {
-          host.heard.insert(parcel.group);
-          host.last_source = parcel.source;
+        std::make_unique<Overlay>(host, relays, random.next(), [&host](Time, const Cargo& cargo) {
+          host.heard.insert(cargo.group);
+          host.last_source = cargo.source;
         });
   }
 
   void multicast(Address to) {
     const Detour detour = sender().overlay->detour(to);
-    Bytes parcel(detour.prefix.begin(), detour.prefix.end());
-    parcel.push_back(42);
-    sender().send(detour.relay, parcel);
+    Bytes cargo(detour.prefix.begin(), detour.prefix.end());
+    cargo.push_back(42);
+    sender().send(detour.relay, cargo);
   }
 
   // Sends once to each of the first `count` groups, and returns what `host` hears.
@@ -130,12 +130,12 @@ TEST_F(Overlaid, SendsOnceAndEachMemberGetsOneCopy) {
   EXPECT_EQ(sweep(member(0), 1000), many);
   EXPECT_EQ(member(1).heard, few);
   EXPECT_EQ(member(1).last_source, sender().address);
-  std::uint64_t parcels = 0;
+  std::uint64_t carried = 0;
   for (int i = 0; i < 3; ++i) {
-    EXPECT_GT(machines[i].relay->counters().parcels, 250);
-    parcels += machines[i].relay->counters().parcels;
+    EXPECT_GT(machines[i].relay->counters().carried, 250);
+    carried += machines[i].relay->counters().carried;
   }
-  EXPECT_EQ(parcels, 1000);
+  EXPECT_EQ(carried, 1000);
 }
 
 TEST_F(Overlaid, LosingAnyRelayCostsAtMost130Milliseconds) {
@@ -203,7 +203,7 @@ TEST_F(Overlaid, AnUnprovenAddressGetsNoMoreThanItSentAndSendsNothing) {
 
   relay.receive(now, {77, 1}, encode(Report{Cookie{5}, 1, 1, {{group(0), true}}}, bytes));
   for (std::uint32_t number = 0; number < 10; ++number) {
-    relay.receive(now, {77, 1}, encode(Parcel{Cookie{5}, group(number)}, bytes));
+    relay.receive(now, {77, 1}, encode(Cargo{Cookie{5}, group(number)}, bytes));
   }
 
   EXPECT_EQ(relay.memberships(), before);

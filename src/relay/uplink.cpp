@@ -13,7 +13,7 @@ void Uplink::set_joined(Address group, bool joined) {
 Detour Uplink::detour(Address group) {
   sent_since_report_ = true;
   Detour detour{relay_};
-  std::ranges::copy(encode(Parcel{report_.cookie, group}, scratch_), detour.prefix.begin());
+  std::ranges::copy(encode(Cargo{report_.cookie, group}, scratch_), detour.prefix.begin());
   return detour;
 }
 
