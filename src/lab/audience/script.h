@@ -98,7 +98,10 @@ class Seat {
   enum class State : std::uint8_t { kArriving, kWaiting, kWatching, kInControl, kEmpty };
 
   const AudienceSpec& spec() const { return audience_->scenario_.audiences[group_]; }
-  Seconds film_length() const { return audience_->catalog_[visit_.title].timeline.length(); }
+  const Timeline& timeline() const { return audience_->catalog_[visit_.title].timeline; }
+  Seconds film_length() const { return timeline().length(); }
+  Seconds clamp_to_film(Seconds position) const;
+  Seconds next_cue_at() const;
   void begin_visit(std::uint64_t viewer);
   void watch(Seconds now);
   Action open(Seconds now);
@@ -112,6 +115,7 @@ class Seat {
   Visit visit_;
   State state_ = State::kArriving;
   Seconds next_at_ = 0;
+  Seconds watching_since_ = 0;
   Seconds start_ = 0;
   Seconds quit_after_ = kNotDue;  // until admitted
   Seconds quit_at_ = kNotDue;
