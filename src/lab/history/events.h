@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <variant>
 #include <vector>
 
@@ -40,6 +42,7 @@ struct Command {
   std::optional<FrameIndex> frame;
   int speed = 1;
 };
+inline constexpr std::array<std::string_view, 4> kCommandKinds = {"play", "pause", "scan", "seek"};
 
 struct Effect {
   std::int64_t id = 0;
@@ -85,6 +88,7 @@ struct Close {
   enum class Reason : std::uint8_t { kEnd, kQuit, kReboot, kRunOver };
   Reason reason = Reason::kQuit;
 };
+inline constexpr std::array<std::string_view, 4> kCloseReasons = {"end", "quit", "reboot", "run_over"};
 
 // The most that a box held, and that its line carried over 100 ms, during the session.
 struct BoxPeaks {

@@ -19,6 +19,7 @@ struct Facts {
   Seconds duration = 0;
   Seconds measure_from = 0;
   double bitrate_kbps = 0;
+  std::uint64_t seats = 0;  // those whose first viewer is sure to arrive before the end
   ClusterSpec cluster;
   std::map<std::string, std::vector<int>> holders;  // by title: N of each "server:N" that has it
 };
@@ -29,5 +30,8 @@ Facts facts_of(const Scenario& scenario, std::string mode, const Directory& dire
 // Makes DIR, removes the history and reports of any earlier run from it, and writes the facts.
 void begin_run(const std::filesystem::path& dir, const Facts& facts);
 std::optional<Facts> read_facts(const std::filesystem::path& dir);
+
+// In order of name; none if there is no such folder.
+std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder, std::string_view extension);
 
 }  // namespace kvod::lab::history

@@ -37,7 +37,10 @@ struct Report {
   std::vector<SizingPoint> sizing;
   std::map<std::string, double> counters;  // anything else worth keeping, under "counters"
 
-  double busiest_minute(const Series& series) const;  // of those measured
+  bool has_boxes() const { return facts.mode != "plan"; }
+  // Both over the measured period.
+  double mean(const Series& series) const { return series.mean(facts.measure_from, facts.duration); }
+  double busiest_minute(const Series& series) const;
 };
 
 // Writes DIR/report.json and DIR/report.html.

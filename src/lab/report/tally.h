@@ -41,6 +41,7 @@ struct Tally {
 
   bool measures(Seconds t) const { return t >= measure_from && t < measure_until; }
   void add(const history::Usage& usage);
+  void add_scan(double fps);
   void merge(const Tally& other);
 };
 

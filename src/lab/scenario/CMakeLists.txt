@@ -1,1 +1,1 @@
-kvod_library(scenario USES kvod_core kvod_media)
+kvod_library(scenario USES kvod_config kvod_line kvod_media absl::strings)

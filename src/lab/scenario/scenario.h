@@ -9,8 +9,8 @@
 
 #include "core/random.h"
 #include "core/time.h"
-#include "io/impairment.h"
 #include "lab/scenario/node_name.h"
+#include "line/impairment.h"
 #include "media/generated.h"
 
 // A scenario file, read and validated. docs/scenarios.md describes every key.
@@ -39,8 +39,8 @@ struct ClusterSpec {
 };
 
 struct NetworkSpec {
-  io::Impairment core;
-  io::Impairment plant;
+  line::Impairment core;
+  line::Impairment plant;
 };
 
 struct ControlSpec {
@@ -71,7 +71,7 @@ struct AudienceSpec {
   std::vector<int> nodes;  // never empty
   double quit_share = 0;
   Draw quit_after;
-  io::Impairment plant;  // the network's, with this audience's own keys laid over it
+  line::Impairment plant;  // the network's, with this audience's own keys laid over it
   Seconds save_every = 10;
   double controls_per_hour = 0;
   std::vector<ControlSpec> controls;

@@ -1,0 +1,25 @@
+#include "lab/history/outage.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace kvod::lab::history {
+
+std::vector<Outage> outages_of(std::vector<Fault> lines) {
+  constexpr Seconds kUnhealed = std::numeric_limits<Seconds>::infinity();
+  std::ranges::stable_sort(lines, {}, &Fault::t);
+  std::vector<Outage> outages;
+  for (const Fault& line : lines) {
+    if (!line.healed) {
+      outages.push_back({line.t, kUnhealed, line.kind, line.target, line.from});
+      continue;
+    }
+    const auto healed = std::ranges::find_if(outages, [&](const Outage& outage) {
+      return outage.until == kUnhealed && outage.target == line.target && outage.kind == line.kind;
+    });
+    if (healed != outages.end()) healed->until = line.t;
+  }
+  return outages;
+}
+
+}  // namespace kvod::lab::history

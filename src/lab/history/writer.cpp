@@ -1,0 +1,132 @@
+#include "lab/history/writer.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/error.h"
+
+namespace kvod::lab::history {
+namespace {
+
+std::string quote(const std::string& text) {
+  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+template <typename Number>
+std::string or_null(const std::optional<Number>& number) {
+  return number ? fmt::to_string(*number) : "null";
+}
+
+// Appends each event's name and fields. Lines are formatted rather than built as JSON values
+// because the threads that write them are also playing films in real time.
+class Fields {
+ public:
+  explicit Fields(std::string& line) : out_(line) {}
+
+  void operator()(const Open& open) {
+    add(R"("open","title":{},"frame":{},"line_loss":{:.6g})", quote(open.title),
+        or_null(open.frame), open.line_loss);
+    if (const std::optional<Timeline>& film = open.timeline) {
+      add(R"(,"film_frames":{},"key_every":{},"rate_num":{},"rate_den":{})", film->frames,
+          film->frames_per_block, film->rate_num, film->rate_den);
+    }
+  }
+  void operator()(const Admitted& admitted) {
+    add(R"("admitted","frame":{},"bookmarks":[{}],"node":"access:{}")", or_null(admitted.frame),
+        fmt::join(admitted.bookmarks, ","), admitted.node);
+  }
+  void operator()(const Refused& refused) {
+    add(R"("refused","reason":{})", quote(refused.reason));
+  }
+  void operator()(const Command& command) {
+    add(R"("command","id":{},"kind":"{}","frame":{},"speed":{})", command.id,
+        kCommandKinds[raw(command.kind)], or_null(command.frame), command.speed);
+  }
+  void operator()(const Effect& effect) { add(R"("effect","id":{})", effect.id); }
+  void operator()(const Frames& run) {
+    add(R"("frames","first":{},"last":{},"count":{},"t_last":{:.6f},"intact":{})", run.first,
+        run.last, run.count, run.t_last, run.intact);
+  }
+  void operator()(const Gap& gap) {
+    add(R"("gap","first":{},"count":{},"reason":{})", gap.first, gap.count, quote(gap.reason));
+  }
+  void operator()(const Stall& stall) {
+    add(R"("stall","frame":{},"ms":{:.3f})", stall.frame, stall.ms);
+  }
+  void operator()(const Interrupted&) { add(R"("interrupted")"); }
+  void operator()(const Save& save) {
+    add(R"("save","id":{},"frame":{},"kind":"{}")", save.id, save.frame,
+        save.bookmark ? "bookmark" : "position");
+  }
+  void operator()(const Saved& saved) { add(R"("saved","id":{})", saved.id); }
+  void operator()(const Moved& moved) { add(R"("moved","node":"access:{}")", moved.node); }
+  void operator()(const Close& close) {
+    add(R"("close","reason":"{}")", kCloseReasons[raw(close.reason)]);
+  }
+  void operator()(const BoxPeaks& peaks) {
+    add(R"("box_peaks","buffer_s":{:.3f},"line_streams":{:.3f})", peaks.buffer, peaks.line_streams);
+  }
+
+  template <typename... Args>
+  void add(fmt::format_string<Args...> format, Args&&... args) {
+    fmt::format_to(std::back_inserter(out_), format, std::forward<Args>(args)...);
+  }
+
+ private:
+  std::string& out_;
+};
+
+}  // namespace
+
+Writer::Writer(const std::filesystem::path& dir, const std::string& name)
+    : path_(dir / "history" / (name + ".jsonl")) {
+  create_directories(path_.parent_path());
+  file_.open(path_);
+  flush();
+}
+
+void Writer::write(Seconds t, ViewerNumber viewer, const Event& event) {
+  Fields fields(line_);
+  fields.add(R"({{"t":{:.6f},"viewer":{},"event":)", t, viewer);
+  std::visit(fields, event);
+  end_line();
+}
+
+void Writer::write(const Fault& fault) {
+  Fields fields(line_);
+  fields.add(R"({{"t":{:.6f},"viewer":null,"event":"{}","kind":{},"target":"{}")", fault.t,
+             fault.healed ? "healed" : "fault", quote(fault.kind), fault.target.to_string());
+  if (fault.from) fields.add(R"(,"from":"{}")", group_name(*fault.from));
+  end_line();
+}
+
+void Writer::write(const Usage& usage) {
+  Fields fields(line_);
+  fields.add(R"({{"t":{:.6f},"viewer":null,"event":"usage","node":"{}",)", usage.t,
+             usage.node.to_string());
+  fields.add(R"("streams":{:.4f},"buffer_s":{:.3f})", usage.streams, usage.buffer);
+  if (usage.interaction_streams > 0) {
+    fields.add(R"(,"interaction_streams":{:.4f})", usage.interaction_streams);
+  }
+  if (usage.repair_streams > 0) fields.add(R"(,"repair_streams":{:.4f})", usage.repair_streams);
+  if (usage.feedback) fields.add(R"(,"feedback":{})", *usage.feedback);
+  if (usage.cpu_cores) fields.add(R"(,"cpu_cores":{:.4f})", *usage.cpu_cores);
+  if (usage.merges + usage.merges_failed + usage.merge_times.size() > 0) {
+    fields.add(R"(,"merges":{},"merges_failed":{},"merge_s":[{:.3f}])", usage.merges,
+               usage.merges_failed, fmt::join(usage.merge_times, ","));
+  }
+  end_line();
+}
+
+void Writer::flush() {
+  if (!file_.flush()) throw Error("cannot write {}", path_.string());
+}
+
+void Writer::end_line() {
+  line_ += "}\n";
+  if (!(file_ << line_)) throw Error("cannot write {}", path_.string());
+  line_.clear();
+}
+
+}  // namespace kvod::lab::history

@@ -1,0 +1,43 @@
+#include "lab/report/report.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "lab/report/highlights.h"
+#include "lab/report/html.h"
+#include "lab/report/report_json.h"
+
+namespace kvod::lab {
+
+// Minutes are those of server_streams_by_minute. Only whole measured ones count, if there are any.
+double Report::busiest_minute(const Series& series) const {
+  constexpr Seconds kMinute = 60;
+  std::optional<double> busiest;
+  for (int minute = static_cast<int>(std::ceil(facts.measure_from / kMinute));
+       (minute + 1) * kMinute <= facts.duration; ++minute) {
+    busiest = std::max(busiest.value_or(0), series.mean(minute * kMinute, (minute + 1) * kMinute));
+  }
+  return busiest.value_or(mean(series));
+}
+
+void write_report(const std::filesystem::path& dir, const Report& report) {
+  create_directories(dir);
+  write_text(dir / "report.json",
+             report_json(report).dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  write_text(dir / "report.html", report_html(report));
+}
+
+std::string summarize(const Report& report) {
+  std::string text = fmt::format("{}: {}\n", report.facts.scenario, describe_run(report.facts));
+  for (const Highlight& one : highlights(report)) {
+    text += fmt::format("  {:<17}{:>10}  {}\n", one.label, one.value, one.detail);
+  }
+  if (!report.baselines.empty()) text += "Server streams in the busiest minute, for comparison:\n";
+  for (const Baseline& baseline : report.baselines) {
+    text += fmt::format("  {:>27}  {}\n", readable(report.busiest_minute(baseline.server_streams)),
+                        baseline.label);
+  }
+  return text + report.verdict.to_string();
+}
+
+}  // namespace kvod::lab

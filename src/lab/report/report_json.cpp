@@ -1,0 +1,122 @@
+#include "lab/report/report_json.h"
+
+#include <cmath>
+
+namespace kvod::lab {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double rounded(double value) { return std::round(value * 1000) / 1000; }
+
+Json quantiles(const Distribution& values) {
+  const auto at = [&](double share) {
+    return values.count == 0 ? Json() : Json(rounded(values.quantile(share)));
+  };
+  return {{"count", values.count}, {"p50", at(0.5)}, {"p99", at(0.99)}, {"max", at(1)}};
+}
+
+// The figures of a series over the measured period; null if nothing was ever added to it.
+class Figures {
+ public:
+  explicit Figures(const Report& report) : report_(report), facts_(report.facts) {}
+
+  Json mean(const Series& series) const {
+    return known(series, series.mean(facts_.measure_from, facts_.duration));
+  }
+  Json peak(const Series& series) const {
+    return known(series, series.peak(facts_.measure_from, facts_.duration));
+  }
+  Json busiest_minute(const Series& series) const {
+    return known(series, report_.busiest_minute(series));
+  }
+  Json by_minute(const Series& series) const {
+    Json minutes;
+    if (series.values.empty()) return minutes;
+    for (const double mean : series.means(60, facts_.duration)) minutes.push_back(rounded(mean));
+    return minutes;
+  }
+  static Json known(const Series& series, double value) {
+    return series.values.empty() ? Json() : Json(rounded(value));
+  }
+
+ private:
+  const Report& report_;
+  const history::Facts& facts_;
+};
+
+void add_streams(const Report& report, Json& json) {
+  const Tally& tally = report.tally;
+  const Figures figures(report);
+  json["server_streams_mean"] = figures.mean(tally.server_streams);
+  json["server_streams_peak"] = figures.peak(tally.server_streams);
+  json["server_streams_busiest_minute"] = figures.busiest_minute(tally.server_streams);
+  json["interaction_streams_mean"] = figures.mean(tally.interaction_streams);
+  json["interaction_streams_peak"] = figures.peak(tally.interaction_streams);
+  json["merges"] = tally.merges;
+  json["merges_failed"] = tally.merges_failed;
+  json["merge_s"] = quantiles(tally.merge_s);
+  json["plant_streams_mean"] = figures.mean(tally.plant_streams);
+  json["plant_streams_peak"] = figures.peak(tally.plant_streams);
+  json["plant_repair_streams_mean"] = figures.mean(tally.plant_repair_streams);
+  json["synch_buffer_peak_s"] = Figures::known(tally.plant_streams, tally.synch_buffer_peak);
+  json["server_feedback_per_s"] = figures.mean(tally.server_feedback);
+  json["access_feedback_per_s"] = figures.mean(tally.access_feedback);
+  for (const Role role : {Role::kServer, Role::kAccess, Role::kBoxes, Role::kStore}) {
+    json["cpu_cores"][std::string(group_name(role))] = figures.mean(tally.cpu_cores[raw(role)]);
+  }
+}
+
+void add_playback(const Report& report, Json& json) {
+  const Tally& tally = report.tally;
+  const auto from_boxes = [&](Json value) { return report.has_boxes() ? std::move(value) : Json(); };
+  json["start_ms"] = quantiles(tally.start_ms);
+  json["control_ms"] = quantiles(tally.control_ms);
+  json["scan_fps_min"] = tally.scan_fps_min ? Json(rounded(*tally.scan_fps_min)) : Json();
+  json["frames_presented"] = from_boxes(tally.frames_presented);
+  json["gap_frames"] = from_boxes(tally.gap_frames);
+  json["stalls"] = from_boxes(tally.stall_ms.count);
+  json["stall_ms_max"] = from_boxes(rounded(tally.stall_ms.max));
+  json["save_ms"] = from_boxes(quantiles(tally.save_ms));
+}
+
+void add_verdict(const Verdict& verdict, Json& json) {
+  json["passed"] = verdict.passed();
+  for (std::size_t promise = 0; promise < kPromiseNames.size(); ++promise) {
+    json["violations"][std::string(kPromiseNames[promise])] = verdict.counts[promise];
+  }
+  Json& examples = json["violation_examples"] = Json::array();
+  for (const Violation& example : verdict.examples) examples.push_back(example.to_string());
+}
+
+}  // namespace
+
+Json report_json(const Report& report) {
+  const Figures figures(report);
+  Json json = {{"name", report.facts.scenario},
+               {"mode", report.facts.mode},
+               {"seed", report.facts.seed},
+               {"duration_s", report.facts.duration},
+               {"measure_from_s", report.facts.measure_from},
+               {"bitrate_kbps", report.facts.bitrate_kbps},
+               {"viewers_mean", rounded(report.mean(report.tally.viewers))},
+               {"sessions_refused", report.tally.sessions_refused}};
+  add_streams(report, json);
+  add_playback(report, json);
+  add_verdict(report.verdict, json);
+  for (const Baseline& baseline : report.baselines) {
+    json["baselines"][baseline.key] = {
+        {"server_streams_mean", figures.mean(baseline.server_streams)},
+        {"server_streams_busiest_minute", figures.busiest_minute(baseline.server_streams)}};
+  }
+  for (const SizingPoint& point : report.sizing) {
+    json["sizing"].push_back({{"synch_buffer_s", point.synch_buffer},
+                              {"server_streams", rounded(point.server_streams)},
+                              {"servers", point.servers}});
+  }
+  json["counters"] = report.counters;
+  json["server_streams_by_minute"] = figures.by_minute(report.tally.server_streams);
+  return json;
+}
+
+}  // namespace kvod::lab

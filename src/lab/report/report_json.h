@@ -1,0 +1,11 @@
+#pragma once
+
+#include "lab/history/json_file.h"
+#include "lab/report/report.h"
+
+namespace kvod::lab {
+
+// The contents of report.json.
+nlohmann::ordered_json report_json(const Report& report);
+
+}  // namespace kvod::lab

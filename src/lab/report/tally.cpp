@@ -1,0 +1,50 @@
+#include "lab/report/tally.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace kvod::lab {
+
+void Tally::add(const history::Usage& usage) {
+  const Seconds second = std::round(usage.t);
+  if (usage.cpu_cores) cpu_cores[raw(usage.node.role)].add(second, *usage.cpu_cores);
+  if (usage.node.role == Role::kServer) {
+    server_streams.add(second, usage.streams);
+    interaction_streams.add(second, usage.interaction_streams);
+    if (usage.feedback) server_feedback.add(second, *usage.feedback);
+  }
+  if (usage.node.role != Role::kAccess) return;
+  plant_streams.add(second, usage.streams);
+  plant_repair_streams.add(second, usage.repair_streams);
+  if (usage.feedback) access_feedback.add(second, *usage.feedback);
+  if (!measures(second)) return;
+  synch_buffer_peak = std::max(synch_buffer_peak, usage.buffer);
+  merges += usage.merges;
+  merges_failed += usage.merges_failed;
+  for (const Seconds time : usage.merge_times) merge_s.add(time);
+}
+
+void Tally::merge(const Tally& other) {
+  for (const auto series :
+       {&Tally::viewers, &Tally::server_streams, &Tally::interaction_streams, &Tally::plant_streams,
+        &Tally::plant_repair_streams, &Tally::server_feedback, &Tally::access_feedback}) {
+    (this->*series).merge(other.*series);
+  }
+  for (const auto distribution :
+       {&Tally::start_ms, &Tally::control_ms, &Tally::save_ms, &Tally::stall_ms, &Tally::merge_s}) {
+    (this->*distribution).merge(other.*distribution);
+  }
+  for (const auto count : {&Tally::sessions_refused, &Tally::frames_presented, &Tally::gap_frames,
+                           &Tally::merges, &Tally::merges_failed}) {
+    this->*count += other.*count;
+  }
+  for (std::size_t role = 0; role < cpu_cores.size(); ++role) {
+    cpu_cores[role].merge(other.cpu_cores[role]);
+  }
+  if (other.scan_fps_min) add_scan(*other.scan_fps_min);
+  synch_buffer_peak = std::max(synch_buffer_peak, other.synch_buffer_peak);
+}
+
+void Tally::add_scan(double fps) { scan_fps_min = std::min(scan_fps_min.value_or(fps), fps); }
+
+}  // namespace kvod::lab

@@ -1,0 +1,111 @@
+#include "lab/scenario/scenario.h"
+
+#include <limits>
+
+#include "core/error.h"
+#include "lab/scenario/sections.h"
+#include "lab/scenario/settings.h"
+
+namespace kvod::lab {
+namespace {
+
+using config::Table;
+
+constexpr int kMostNodes = 1000;  // of each role
+constexpr int kMostTitles = 1'000'000;
+constexpr int kFridayTitles = 6000;
+
+ClusterSpec read_cluster(Table table) {
+  const ClusterSpec friday;
+  const ClusterSpec cluster{
+      .servers = static_cast<int>(table.integer("servers", 1, kMostNodes, friday.servers)),
+      .access_nodes =
+          static_cast<int>(table.integer("access_nodes", 1, kMostNodes, friday.access_nodes)),
+      .server_streams = table.number("server_streams", 1, 1e6, friday.server_streams),
+      .access_streams = table.number("access_streams", 1, 1e6, friday.access_streams),
+      .synch_buffer = table.number("synch_buffer_s", 1, 1e9, friday.synch_buffer),
+      .box_buffer = table.number("box_buffer_s", 4, 36'000, friday.box_buffer),
+  };
+  table.finish();
+  return cluster;
+}
+
+void read_catalog(Table table, const std::filesystem::path& folder, Scenario& scenario) {
+  media::CatalogSpec& catalog = scenario.catalog;
+  catalog.seed = scenario.seed;
+  catalog.titles = static_cast<int>(table.integer("titles", 1, kMostTitles, kFridayTitles));
+  std::tie(catalog.shortest, catalog.longest) =
+      table.range("length_s", 1, kLongestRun, {{catalog.shortest, catalog.longest}});
+  catalog.bitrate_kbps =
+      static_cast<int>(table.integer("bitrate_kbps", 1, 1'000'000, catalog.bitrate_kbps));
+  catalog.fps = static_cast<int>(table.integer("fps", 1, 1000, catalog.fps));
+  for (const std::string& file : table.texts("files")) {
+    // Beside the scenario if it is there, and otherwise from the current folder.
+    const std::filesystem::path beside = folder / file;
+    scenario.films.push_back(exists(beside) ? beside : std::filesystem::path(file));
+    if (!is_regular_file(scenario.films.back())) table.reject("files", "cannot find " + file);
+  }
+  if (std::cmp_greater(scenario.films.size(), catalog.titles)) {
+    table.reject("files", "there are more of them than titles");
+  }
+  table.finish();
+
+  media::CatalogSpec no_titles = catalog;
+  no_titles.titles = 0;
+  const media::GeneratedCatalog refuses_impossible_rates(no_titles);
+}
+
+NetworkSpec read_network(Table table) {
+  const NetworkSpec network{
+      line::read_impairment(table.table("core"), {.loss = 0.001, .delay_ms = 1}),
+      line::read_impairment(table.table("plant"), {.loss = 0.01, .delay_ms = 8})};
+  table.finish();
+  return network;
+}
+
+Scenario read_scenario(toml::table document, const std::vector<std::string>& settings,
+                       const std::filesystem::path& file) {
+  for (const std::string& setting : settings) apply_setting(document, setting);
+  Table table(document);
+  Scenario scenario;
+  scenario.name = table.text("name", file.stem().string());
+  scenario.seed = table.integer("seed", 0, std::numeric_limits<std::int64_t>::max(), 1);
+  scenario.duration = table.number("duration_s", 1, kLongestRun);
+  scenario.measure_from = table.number("measure_from_s", 0, kLongestRun, 0);
+  if (scenario.measure_from + 1 > scenario.duration) {
+    table.reject("measure_from_s",
+                 fmt::format("must be at least 1 under duration_s, which is {}", scenario.duration));
+  }
+  scenario.cluster = read_cluster(table.table("cluster"));
+  read_catalog(table.table("catalog"), file.parent_path(), scenario);
+  scenario.network = read_network(table.table("network"));
+  for (Table& audience : table.tables("audience")) {
+    scenario.audiences.push_back(read_audience(std::move(audience), scenario));
+  }
+  for (Table& event : table.tables("event")) {
+    scenario.events.push_back(read_event(std::move(event), scenario));
+  }
+  for (Table& fault : table.tables("fault")) {
+    scenario.faults.push_back(read_fault(std::move(fault), scenario));
+  }
+  table.finish();
+  if (scenario.audiences.empty()) table.reject("audience", "at least one is required");
+  return scenario;
+}
+
+}  // namespace
+
+Scenario load_scenario(const std::filesystem::path& file,
+                       const std::vector<std::string>& settings) {
+  return read_scenario(config::parse_file(file), settings, file);
+}
+
+Scenario parse_scenario(std::string_view text, const std::vector<std::string>& settings) {
+  try {
+    return read_scenario(toml::parse(text), settings, "scenario");
+  } catch (const toml::parse_error& error) {
+    throw UsageError("line {}: {}", error.source().begin.line, error.description());
+  }
+}
+
+}  // namespace kvod::lab

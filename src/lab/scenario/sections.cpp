@@ -1,0 +1,214 @@
+#include "lab/scenario/sections.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+#include <span>
+
+namespace kvod::lab {
+namespace {
+
+using config::Table;
+
+constexpr std::array<std::string_view, 6> kControlKinds = {"pause", "scan",     "skip",
+                                                           "jump",  "bookmark", "reboot"};
+constexpr std::array<std::string_view, 5> kFaultKinds = {"kill", "pause", "cut", "wipe",
+                                                         "rollback"};
+constexpr double kMostControlsPerHour = 360'000;
+constexpr double kMostPresses = 100'000;
+
+std::size_t read_choice(Table& table, std::string_view key,
+                        std::span<const std::string_view> names) {
+  const auto found = std::ranges::find(names, table.text(key));
+  if (found == names.end()) {
+    table.reject(key, fmt::format("must be one of {}", fmt::join(names, ", ")));
+  }
+  return found - names.begin();
+}
+
+Draw read_range(Table& table, std::string_view key, double least, double most,
+                std::optional<std::pair<double, double>> fallback = {}) {
+  const auto [low, high] = table.range(key, least, most, fallback);
+  return {low, high};
+}
+
+Draw read_whole_range(Table& table, std::string_view key, double most, double fallback_high) {
+  const Draw range = read_range(table, key, 1, most, {{1, fallback_high}});
+  if (range.low != std::floor(range.low) || range.high != std::floor(range.high)) {
+    table.reject(key, "must be whole numbers");
+  }
+  return range;
+}
+
+// `KEY = [a, b]` or `mean_KEY = x`.
+Draw read_time(Table& table, const std::string& key) {
+  const std::string mean_key = "mean_" + key;
+  if (table.has(key) == table.has(mean_key)) {
+    table.reject(key, fmt::format("give either this or {}", mean_key));
+  }
+  if (table.has(key)) return read_range(table, key, 0, kLongestRun);
+  const double mean = table.number(mean_key, 0.001, kLongestRun);
+  return {mean, mean, true};
+}
+
+ControlSpec read_control(Table table) {
+  using enum ControlSpec::Kind;
+  ControlSpec control;
+  control.kind = static_cast<ControlSpec::Kind>(read_choice(table, "kind", kControlKinds));
+  control.weight = table.number("weight", 0, 1e9, 1);
+  if (control.kind == kPause || control.kind == kScan) control.lasts = read_time(table, "for_s");
+  if (control.kind == kScan) {
+    control.speed = static_cast<int>(table.integer("speed", -32, 32));
+    if (std::abs(control.speed) < 2) table.reject("speed", "must be from 2 to 32, of either sign");
+  }
+  if (control.kind == kSkip) control.by = read_range(table, "by_s", -kLongestRun, kLongestRun);
+  if (control.kind == kJump && table.has("to_s")) {
+    control.to = read_range(table, "to_s", 0, kLongestRun);
+  }
+  if (control.kind == kSkip || control.kind == kJump || control.kind == kBookmark) {
+    control.presses = read_whole_range(table, "repeat", kMostPresses, 1);
+    control.every = read_range(table, "every_s", 0, kLongestRun, {{0.4, 0.4}});
+  }
+  table.finish();
+  return control;
+}
+
+void read_start(Table& table, AudienceSpec& audience) {
+  const toml::node* start = table.node("start");
+  if (start == nullptr || start->value<std::string>() == "beginning") return;
+  if (start->is_table()) {
+    Table at = table.table("start");
+    audience.start_at = read_range(at, "at_s", 0, kLongestRun);
+    at.finish();
+  } else if (start->value<std::string>() == "spread") {
+    audience.start = AudienceSpec::Start::kSpread;
+  } else if (start->value<std::string>() == "together") {
+    audience.start = AudienceSpec::Start::kTogether;
+  } else {
+    table.reject("start", R"(must be "spread", "beginning", "together" or { at_s = 60 })");
+  }
+}
+
+std::vector<int> read_homes(Table& table, int access_nodes) {
+  std::vector<int> homes;
+  const toml::node* listed = table.node("nodes");
+  if (listed == nullptr) {
+    homes.resize(access_nodes);
+    std::iota(homes.begin(), homes.end(), 0);
+    return homes;
+  }
+  const std::string rule = fmt::format("must list access nodes from 0 to {}", access_nodes - 1);
+  if (!listed->is_array() || listed->as_array()->empty()) table.reject("nodes", rule);
+  for (const toml::node& item : *listed->as_array()) {
+    const std::int64_t home = item.value_exact<std::int64_t>().value_or(-1);
+    if (home < 0 || home >= access_nodes) table.reject("nodes", rule);
+    homes.push_back(static_cast<int>(home));
+  }
+  return homes;
+}
+
+void read_controls(Table& table, AudienceSpec& audience) {
+  audience.controls_per_hour = table.number("controls_per_hour", 0, kMostControlsPerHour, 0);
+  for (Table& control : table.tables("controls")) {
+    audience.controls.push_back(read_control(std::move(control)));
+  }
+  if (audience.controls_per_hour > 0 &&
+      std::ranges::none_of(audience.controls, [](const auto& one) { return one.weight > 0; })) {
+    table.reject("controls", "needs one with a weight, unless controls_per_hour is 0");
+  }
+}
+
+void read_target(Table& table, const ClusterSpec& cluster, FaultSpec& fault) {
+  const std::string target = table.text("target");
+  if (target == "server:busiest" || target == "access:busiest" || target == "store:leader") {
+    fault.role = *parse_role(target.substr(0, target.find(':')));
+    return;
+  }
+  const std::array<int, 4> nodes = {cluster.servers, cluster.access_nodes,
+                                    ClusterSpec::kStoreMembers, 0};
+  const std::optional<NodeName> node = NodeName::parse(target);
+  if (!node || node->index >= nodes[raw(node->role)]) {
+    table.reject("target", fmt::format("must be server:0 to {}, access:0 to {}, store:0 to {}, "
+                                       "server:busiest, access:busiest or store:leader",
+                                       nodes[0] - 1, nodes[1] - 1, nodes[2] - 1));
+  }
+  fault.role = node->role;
+  fault.index = node->index;
+}
+
+}  // namespace
+
+std::string_view name_of(FaultKind kind) { return kFaultKinds[raw(kind)]; }
+
+AudienceSpec read_audience(Table table, const Scenario& scenario) {
+  AudienceSpec audience;
+  audience.name = table.text("name", fmt::format("audience-{}", scenario.audiences.size()));
+  int seats_left = kMostViewers;
+  for (const AudienceSpec& earlier : scenario.audiences) {
+    if (earlier.name == audience.name) table.reject("name", "another audience has that name");
+    seats_left -= earlier.viewers;
+  }
+  audience.viewers = static_cast<int>(table.integer("viewers", 0, seats_left));
+  audience.arrive = read_range(table, "arrive_s", 0, kLongestRun, {{0, 0}});
+
+  Table titles = table.table("titles");
+  const Draw ranks =
+      read_whole_range(titles, "ranks", scenario.catalog.titles, scenario.catalog.titles);
+  audience.first_rank = static_cast<int>(ranks.low);
+  audience.last_rank = static_cast<int>(ranks.high);
+  audience.zipf = titles.number("zipf", 0, 20, 1);
+  titles.finish();
+
+  read_start(table, audience);
+  audience.replace = table.boolean("replace", false);
+  audience.nodes = read_homes(table, scenario.cluster.access_nodes);
+  Table quit = table.table("quit");
+  if (table.has("quit")) {
+    audience.quit_share = quit.number("share", 0, 1);
+    audience.quit_after = read_time(quit, "after_s");
+    if (audience.quit_after.high <= 0) quit.reject("after_s", "must be above 0");
+    quit.finish();
+  }
+  audience.plant = line::read_impairment(table.table("plant"), scenario.network.plant);
+  audience.save_every = table.number("save_every_s", 0.1, kLongestRun, audience.save_every);
+  read_controls(table, audience);
+  table.finish();
+  return audience;
+}
+
+EventSpec read_event(Table table, const Scenario& scenario) {
+  EventSpec event;
+  event.at = table.number("at_s", 0, kLongestRun);
+  event.over = table.number("over_s", 0, kLongestRun, 0);
+  const auto audience =
+      std::ranges::find(scenario.audiences, table.text("audience"), &AudienceSpec::name);
+  if (audience == scenario.audiences.end()) table.reject("audience", "no audience has that name");
+  event.audience = audience - scenario.audiences.begin();
+  event.viewers = static_cast<int>(table.integer("viewers", 0, audience->viewers));
+  event.control = read_control(table.table("control"));
+  table.finish();
+  return event;
+}
+
+FaultSpec read_fault(Table table, const Scenario& scenario) {
+  FaultSpec fault;
+  fault.at = table.number("at_s", 0, kLongestRun);
+  fault.lasts = table.number("for_s", 0, kLongestRun, kLongestRun);
+  fault.kind = static_cast<FaultKind>(read_choice(table, "kind", kFaultKinds));
+  read_target(table, scenario.cluster, fault);
+  for (const char* key : {"from", "one_way"}) {
+    if (table.has(key) && fault.kind != FaultKind::kCut) table.reject(key, "is only for a cut");
+  }
+  if (table.has("from")) {
+    fault.from = parse_role(table.text("from"));
+    if (!fault.from) table.reject("from", "must be one of servers, access, boxes, store");
+  }
+  fault.one_way = table.boolean("one_way", false);
+  table.finish();
+  return fault;
+}
+
+}  // namespace kvod::lab
