@@ -1,5 +1,6 @@
 kvod_library(cli USES
   kvod_core
+  kvod_report
   spdlog::spdlog
 )
 target_compile_definitions(kvod_cli PUBLIC KVOD_VERSION="${PROJECT_VERSION}")

@@ -64,7 +64,8 @@ void Audience::deal_cues() {
       left.pop_back();
     }
   }
-  std::ranges::sort(cues_, {}, [](const Cue& cue) { return std::tie(cue.seat, cue.at, cue.event); });
+  std::ranges::sort(cues_, {},
+                    [](const Cue& cue) { return std::tie(cue.seat, cue.at, cue.event); });
 }
 
 }  // namespace kvod::lab

@@ -86,7 +86,8 @@ void Seat::ended(Seconds now) {
   start_ = 0;
 }
 
-// A cue that came up while the viewer was busy or not yet admitted is acted on as soon as they play.
+// A cue that came up while the viewer was busy or not yet admitted is acted on as soon as they
+// play.
 Seconds Seat::next_cue_at() const {
   return cues_.empty() ? kNotDue : std::max(cues_.front().at, watching_since_);
 }

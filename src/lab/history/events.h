@@ -88,7 +88,8 @@ struct Close {
   enum class Reason : std::uint8_t { kEnd, kQuit, kReboot, kRunOver };
   Reason reason = Reason::kQuit;
 };
-inline constexpr std::array<std::string_view, 4> kCloseReasons = {"end", "quit", "reboot", "run_over"};
+inline constexpr std::array<std::string_view, 4> kCloseReasons = {"end", "quit", "reboot",
+                                                                  "run_over"};
 
 // The most that a box held, and that its line carried over 100 ms, during the session.
 struct BoxPeaks {

@@ -32,6 +32,7 @@ void begin_run(const std::filesystem::path& dir, const Facts& facts);
 std::optional<Facts> read_facts(const std::filesystem::path& dir);
 
 // In order of name; none if there is no such folder.
-std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder, std::string_view extension);
+std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder,
+                                            std::string_view extension);
 
 }  // namespace kvod::lab::history

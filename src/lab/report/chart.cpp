@@ -36,8 +36,8 @@ class Axis {
 
   const std::vector<double>& ticks() const { return ticks_; }
   double operator()(double value) const {
-    const double share = (scaled(value) - scaled(ticks_.front())) /
-                         (scaled(ticks_.back()) - scaled(ticks_.front()));
+    const double share =
+        (scaled(value) - scaled(ticks_.front())) / (scaled(ticks_.back()) - scaled(ticks_.front()));
     return std::lerp(from_px_, to_px_, std::clamp(share, 0.0, 1.0));
   }
 
@@ -123,13 +123,14 @@ std::string Chart::html() const {
   for (std::size_t index = 0; index < curves.size(); ++index) {
     if (curves[index].points.empty()) continue;
     lines.insert(0, draw_curve(curves[index], index, x, y));
-    legend += fmt::format(R"(<li><i class="c{}"></i>{}</li>)", index,
-                          escape_html(curves[index].label));
+    legend +=
+        fmt::format(R"(<li><i class="c{}"></i>{}</li>)", index, escape_html(curves[index].label));
   }
-  return fmt::format(R"(<figure><h2>{0}</h2><svg viewBox="0 0 960 325" role="img" aria-label="{0}">)"
-                     R"({1}{2}<text x="496" y="320">{3}</text></svg><ul>{4}</ul></figure>)"
-                     "\n",
-                     escape_html(title), svg, lines, escape_html(x_label), legend);
+  return fmt::format(
+      R"(<figure><h2>{0}</h2><svg viewBox="0 0 960 325" role="img" aria-label="{0}">)"
+      R"({1}{2}<text x="496" y="320">{3}</text></svg><ul>{4}</ul></figure>)"
+      "\n",
+      escape_html(title), svg, lines, escape_html(x_label), legend);
 }
 
 }  // namespace kvod::lab

@@ -49,10 +49,10 @@ std::vector<Highlight> highlights(const Report& report) {
   add_latency(all, "Controls", tally.control_ms);
   add_latency(all, "Saves", tally.save_ms);
   if (report.has_boxes()) {
-    all.push_back({"Frames", counted(tally.frames_presented),
-                   fmt::format("presented; {} in gaps; {} stalls, longest {} ms",
-                               counted(tally.gap_frames), counted(tally.stall_ms.count),
-                               readable(tally.stall_ms.max))});
+    all.push_back(
+        {"Frames", counted(tally.frames_presented),
+         fmt::format("presented; {} in gaps; {} stalls, longest {} ms", counted(tally.gap_frames),
+                     counted(tally.stall_ms.count), readable(tally.stall_ms.max))});
   }
   return all;
 }

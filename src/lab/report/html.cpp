@@ -151,7 +151,8 @@ std::string report_html(const Report& report) {
       report.facts.cluster.servers, report.facts.cluster.access_nodes,
       report.verdict.passed() ? "good" : "bad", escape_html(report.verdict.to_string()));
   for (const Highlight& one : highlights(report)) {
-    page += fmt::format("<div>{}<b>{}</b><small>{}</small></div>", one.label, one.value, one.detail);
+    page +=
+        fmt::format("<div>{}<b>{}</b><small>{}</small></div>", one.label, one.value, one.detail);
   }
   return page + "</div>\n" + streams_chart(report) + baselines_table(report) +
          sizing_chart(report) + latency_chart(report.tally) + plant_chart(report) + "</html>";

@@ -39,7 +39,9 @@ struct Report {
 
   bool has_boxes() const { return facts.mode != "plan"; }
   // Both over the measured period.
-  double mean(const Series& series) const { return series.mean(facts.measure_from, facts.duration); }
+  double mean(const Series& series) const {
+    return series.mean(facts.measure_from, facts.duration);
+  }
   double busiest_minute(const Series& series) const;
 };
 

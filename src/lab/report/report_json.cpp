@@ -69,7 +69,9 @@ void add_streams(const Report& report, Json& json) {
 
 void add_playback(const Report& report, Json& json) {
   const Tally& tally = report.tally;
-  const auto from_boxes = [&](Json value) { return report.has_boxes() ? std::move(value) : Json(); };
+  const auto from_boxes = [&](Json value) {
+    return report.has_boxes() ? std::move(value) : Json();
+  };
   json["start_ms"] = quantiles(tally.start_ms);
   json["control_ms"] = quantiles(tally.control_ms);
   json["scan_fps_min"] = tally.scan_fps_min ? Json(rounded(*tally.scan_fps_min)) : Json();

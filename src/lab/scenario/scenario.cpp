@@ -73,8 +73,8 @@ Scenario read_scenario(toml::table document, const std::vector<std::string>& set
   scenario.duration = table.number("duration_s", 1, kLongestRun);
   scenario.measure_from = table.number("measure_from_s", 0, kLongestRun, 0);
   if (scenario.measure_from + 1 > scenario.duration) {
-    table.reject("measure_from_s",
-                 fmt::format("must be at least 1 under duration_s, which is {}", scenario.duration));
+    table.reject("measure_from_s", fmt::format("must be at least 1 under duration_s, which is {}",
+                                               scenario.duration));
   }
   scenario.cluster = read_cluster(table.table("cluster"));
   read_catalog(table.table("catalog"), file.parent_path(), scenario);
