@@ -7,9 +7,10 @@
 namespace kvod {
 
 void Directory::put(Title title) {
-  erase(title.id);
-  if (!title.retired) by_name_[title.name] = title.id;
-  titles_.emplace(title.id, std::move(title));
+  Title& entry = titles_[title.id];  // in place: sessions point at it
+  if (find(entry.name) == &entry) by_name_.erase(entry.name);
+  entry = std::move(title);
+  if (!entry.retired) by_name_[entry.name] = entry.id;
 }
 
 void Directory::erase(TitleId id) {

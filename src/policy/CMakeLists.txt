@@ -1,1 +1,1 @@
-kvod_library(policy USES kvod_core)
+kvod_library(policy USES kvod_core absl::btree)

@@ -10,9 +10,6 @@
 
 namespace kvod::policy {
 
-// A box is sent film at least this far ahead of its picture: enough to ride out a failover.
-inline constexpr Seconds kLead = 2.0;
-
 struct AccessLimits {
   double streams = 0;
   Seconds synch_buffer = 0;
@@ -116,6 +113,9 @@ class AccessPolicy {
 
  private:
   class State;
+  template <typename Event>
+  void apply(Seconds now, const Event& event);
+
   std::unique_ptr<State> state_;
 };
 

@@ -42,6 +42,7 @@ struct Watch {
 
 using ToServer = std::variant<Subscribe, Amend, Unsubscribe, Watch>;
 
+// Sent again whenever the stream's phase changes.
 struct Granted {
   FeedId feed{};
   StreamId stream{};

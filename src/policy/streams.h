@@ -13,6 +13,11 @@ namespace kvod::policy {
 inline constexpr Seconds kForever = std::numeric_limits<Seconds>::infinity();
 inline constexpr Seconds kParked = -kForever;  // the phase of something that stands still
 
+// A box is sent film at least this far ahead of its picture: enough to ride out a failover.
+inline constexpr Seconds kLead = 2.0;
+// A viewer gives up this much lead rather than take a stream of their own.
+inline constexpr Seconds kLeadSlack = 0.4;
+
 // Film from `from` up to `until`. It stands for the blocks that start in it.
 struct Span {
   Seconds from = 0;

@@ -1,0 +1,42 @@
+#include "policy/buffer_price.h"
+
+#include <cmath>
+
+namespace kvod::policy {
+namespace {
+
+constexpr Seconds kMostWorth = 3600;
+constexpr Seconds kMostHistory = 600;
+constexpr double kCrowd = 8;  // riders
+
+}  // namespace
+
+void BufferPrice::steer(Seconds now, Seconds held, Seconds limit, std::size_t viewers) {
+  const Seconds elapsed = std::min(now - steered_at_, kSteerEvery);
+  steered_at_ = now;
+  limit_ = limit;
+  const double crowd = static_cast<double>(viewers) + 1;
+  // The fewer the viewers, the more the buffer's fill swings, and the more room it needs.
+  const double target = 1 - std::min(0.25, 0.5 / std::sqrt(crowd));
+  const double excess = std::clamp(held / std::max(limit, 1.0) - target, -0.1, 0.1);
+
+  // A merge takes about `worth_` seconds to fill its memory, and steering faster would oscillate.
+  per_share_ *= std::exp(-4 * excess * elapsed / std::max(worth_, 10.0));
+  per_share_ = std::clamp(per_share_, 0.2, 16.0);
+  worth_ = std::min(kMostWorth, per_share_ * std::exp(-6 * excess) * limit / crowd);
+}
+
+Seconds BufferPrice::reach(const Film& film) const {
+  // With N viewers on a film of length L, streams r apart cost L/r streams and about N*r/2 buffered
+  // seconds. That sum is least at this r.
+  const double audience = static_cast<double>(film.viewers) * access_nodes_;
+  return std::min(worth_, std::sqrt(2 * film.length * worth_ / std::max(audience, 1.0)));
+}
+
+Seconds BufferPrice::history(const Cursor& cursor) const {
+  const double crowd = static_cast<double>(cursor.rides.size()) - kCrowd;
+  if (crowd <= 0) return 0;
+  return std::min({kMostHistory, limit_ / 16, worth_ * crowd / 50});
+}
+
+}  // namespace kvod::policy

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "policy/model.h"
+
+namespace kvod::policy {
+
+// What one server stream is worth in buffered seconds. The node steers this one number by how full
+// its buffer is, and every choice between memory and streams follows from it.
+class BufferPrice {
+ public:
+  explicit BufferPrice(int access_nodes) : access_nodes_(access_nodes) {}
+
+  void steer(Seconds now, Seconds held, Seconds limit, std::size_t viewers);
+  Seconds deadline() const { return steered_at_ + kSteerEvery; }
+
+  Seconds stream_worth() const { return worth_; }
+  // The most memory that one merge on this film may take.
+  Seconds reach(const Film& film) const;
+  // What is kept behind a crowded stream, so that a storm of rewinds needs no server.
+  Seconds history(const Cursor& cursor) const;
+
+ private:
+  static constexpr Seconds kSteerEvery = 1.0;
+
+  int access_nodes_;
+  Seconds steered_at_ = -kForever;
+  Seconds limit_ = 0;
+  double per_share_ = 8;  // the slow part: worth over each viewer's share of the buffer
+  Seconds worth_ = 0;
+};
+
+}  // namespace kvod::policy

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstddef>
+
+namespace kvod::policy {
+
+// How a node's stream budget is layered. Each limit counts all reservations, so the interaction
+// pool is a floor within one budget and not a pool of its own.
+struct Capacity {
+  std::size_t whole = 0;          // all that may be reserved; the rest is for repair and bursts
+  std::size_t unharmed = 0;       // leaves room for this node's share of a failed peer's load
+  std::size_t for_newcomers = 0;  // leaves the interaction pool too
+
+  Capacity(double streams, int peers, double pool_share) {
+    constexpr double kReservable = 0.95;
+    const double reservable = std::max(1.0, std::floor(streams * kReservable));
+    const double kept = peers > 1 ? std::floor(reservable * (peers - 1) / peers) : reservable;
+    // Demand for controls is Poisson, so a small node needs a larger share for the same odds.
+    const double pool = std::max(kept * pool_share, std::sqrt(kept) / 2);
+    whole = static_cast<std::size_t>(reservable);
+    unharmed = static_cast<std::size_t>(std::max(1.0, kept));
+    for_newcomers = static_cast<std::size_t>(std::max(1.0, kept - pool));
+  }
+};
+
+}  // namespace kvod::policy

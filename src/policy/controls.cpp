@@ -1,0 +1,232 @@
+#include "policy/controls.h"
+
+namespace kvod::policy {
+namespace {
+
+constexpr Seconds kRetryEvery = 0.2;
+// A box whose node has lost the servers moves on well before this.
+constexpr Seconds kNewcomerPatience = 3.0;
+// Less film than this in the box is not worth a second stream to step over.
+constexpr Seconds kLeastKept = 4.0;
+
+bool supplied(const Cursor* mark) {
+  if (mark == nullptr) return true;
+  const Ring& ring = *mark->ring;
+  const Seconds need = mark->need_beyond(ring.head);
+  return need == kParked || ring.head >= ring.film->length - kTiny || ring.feed_serves(need);
+}
+
+// The plant streams that the viewer's next control would free.
+std::size_t own_streams(const Viewer& viewer) {
+  const auto own = [](const Cursor* cursor) {
+    return std::size_t{cursor != nullptr && !cursor->is_mark() && cursor->rides.size() == 1};
+  };
+  return own(viewer.main) + own(viewer.patch) + std::size_t{viewer.mode == Mode::kScan};
+}
+
+auto queue_key(const Viewer& viewer) {
+  return std::tuple{viewer.wish->priority, viewer.wish->since, viewer.id};
+}
+
+}  // namespace
+
+const Wish* wish_of(const Cursor& cursor) {
+  const auto& wish = cursor.rides.front().viewer->wish;
+  return wish && (wish->main == &cursor || wish->patch == &cursor) ? &*wish : nullptr;
+}
+
+FeedId own_feed(const Viewer& viewer) {
+  if (viewer.scan) return viewer.scan->id;
+  if (viewer.main == nullptr) return {};
+  const Ring& ring = *viewer.main->ring;
+  const bool alone = std::ranges::all_of(ring.cursors, [&](const auto& cursor) {
+    return cursor->rides.size() == 1 && cursor->rides.front().viewer == &viewer;
+  });
+  return alone && ring.feed ? ring.feed->id : FeedId{};
+}
+
+void Controls::wish(Viewer& viewer, const Control& control, Priority priority, Seconds now) {
+  // A wish that overtakes another keeps its place, so pressing again neither gains nor loses.
+  Wish wish{.control = control, .priority = priority, .since = now};
+  if (viewer.wish) {
+    wish.priority = viewer.wish->priority;
+    wish.since = viewer.wish->since;
+    dequeue(viewer);
+    withdraw(viewer, now);
+  }
+  viewer.wish = wish;
+  attempt(viewer, now);
+}
+
+void Controls::leave(Viewer& viewer, Seconds now) {
+  if (viewer.wish) {
+    dequeue(viewer);
+    withdraw(viewer, now);
+    viewer.wish.reset();
+  }
+  plant_.drop(viewer, now);
+  end_scan(viewer);
+}
+
+void Controls::attempt(Viewer& viewer, Seconds now) {
+  Wish& wish = *viewer.wish;
+  const bool newcomer = wish.priority == Priority::kNewcomer;
+  if (newcomer && now < starved_at_ + 2 * kRetryEvery) return wait(viewer, true, now);
+  if (wish.control.mode == Mode::kPause && !newcomer) return commit(viewer, now);
+  if (own_streams(viewer) == 0 && !plant_.has_room(1, wish.priority)) {
+    return wait(viewer, true, now);
+  }
+  if (wish.control.mode == Mode::kPlay) return mark_play(viewer, now);
+  if (wish.control.mode == Mode::kPause || viewer.scan) return commit(viewer, now);
+
+  wish.scan = feeds_.open(&viewer, *viewer.film,
+                          {.priority = wish.priority, .replaces = own_feed(viewer)}, now);
+  if (!wish.scan) return wait(viewer, false, now);
+  plant_.reserve(1);
+}
+
+// Marks where the viewer's film must start. The rings that get a mark then see to their feeds.
+void Controls::mark_play(Viewer& viewer, Seconds now) {
+  Wish& wish = *viewer.wish;
+  Film& film = *viewer.film;
+  const Control& control = wish.control;
+  const Timeline& timeline = film.timeline;
+  const Seconds block_start =
+      timeline.start_of(timeline.block_of(timeline.frame_at(control.position)));
+  const auto mark = [&](Span span) {
+    span.from = std::min(span.from, film.length);
+    plant_.reserve(1);
+    return &rings_.add_mark(rings_.find_or_open(film, span.from, now),
+                            {&viewer, span, control.position - now}, now);
+  };
+
+  Seconds from = std::max(block_start, control.in_hand_until);
+  const Span kept = control.kept;
+  if (kept.length() >= kLeastKept && kept.from > from && !wish.retried &&
+      kept.from - from <= std::max(price_.reach(film), 2 * film.box_room) &&
+      plant_.has_room(2, Priority::kRegroup)) {
+    wish.patch = mark({from, kept.from});
+    from = kept.until;
+  }
+  wish.main = mark({from, kForever});
+}
+
+void Controls::withdraw(Viewer& viewer, Seconds now) {
+  Wish& wish = *viewer.wish;
+  plant_.reserve(
+      -(int{wish.main != nullptr} + int{wish.patch != nullptr} + int{wish.scan.has_value()}));
+  rings_.remove(wish.main, now);
+  rings_.remove(wish.patch, now);
+  feeds_.cancel(wish.scan);
+}
+
+void Controls::wait(Viewer& viewer, bool short_of_capacity, Seconds now) {
+  Wish& wish = *viewer.wish;
+  withdraw(viewer, now);
+  if (wish.priority == Priority::kNewcomer &&
+      (short_of_capacity || now > wish.since + kNewcomerPatience)) {
+    viewer.wish.reset();
+    refused_.push_back(viewer.id);
+    effects_.refused(now, viewer.id,
+                     short_of_capacity ? "the service is full" : "no server has this title now");
+    return;
+  }
+  if (short_of_capacity && now > wish.since + 2 * kRetryEvery) starved_at_ = now;
+  if (!std::exchange(wish.retried, true)) ++delayed_;
+  if (queue_.empty()) retry_at_ = now + kRetryEvery;
+  wish.queued = true;
+  queue_.emplace(queue_key(viewer), &viewer);
+}
+
+void Controls::dequeue(Viewer& viewer) {
+  if (std::exchange(viewer.wish->queued, false)) queue_.erase(queue_key(viewer));
+}
+
+void Controls::advance(Seconds now) {
+  if (now < deadline()) return;
+  retry_at_ = now + kRetryEvery;
+  for (const auto& [key, viewer] : std::exchange(queue_, {})) {
+    viewer->wish->queued = false;
+    attempt(*viewer, now);
+  }
+}
+
+bool Controls::grant_one(Ring& ring, Seconds now) {
+  for (const auto& cursor : ring.cursors) {
+    const Wish* wish = cursor->is_mark() ? wish_of(*cursor) : nullptr;
+    if (wish != nullptr && supplied(wish->main) && supplied(wish->patch)) {
+      commit(*cursor->rides.front().viewer, now);
+      return true;
+    }
+  }
+  return false;
+}
+
+void Controls::postpone(Ring& ring, bool servers_full, Seconds now) {
+  std::vector<Viewer*> viewers;
+  for (const auto& cursor : ring.cursors) {
+    Viewer* viewer = cursor->rides.front().viewer;
+    if (wish_of(*cursor) != nullptr && !supplied(cursor.get()) &&
+        std::ranges::count(viewers, viewer) == 0) {
+      viewers.push_back(viewer);
+    }
+  }
+  for (Viewer* viewer : viewers) wait(*viewer, servers_full, now);
+}
+
+void Controls::scan_granted(Viewer& viewer, const Granted& granted, Seconds now) {
+  viewer.scan = Feeds::accept(*viewer.wish->scan, granted);
+  viewer.wish->scan.reset();
+  plant_.reserve(-1);
+  commit(viewer, now);
+}
+
+void Controls::scan_denied(Viewer& viewer, Seconds now) {
+  if (feeds_.retry(*viewer.wish->scan)) return;
+  wait(viewer, viewer.wish->scan->met_full_server, now);
+}
+
+void Controls::move_scan(Viewer& viewer, Seconds now) {
+  feeds_.release(viewer.scan, 0);
+  if (!viewer.wish) {
+    wish(viewer, {viewer.command, Mode::kScan, viewer.stopped_at}, Priority::kFailover, now);
+  }
+}
+
+void Controls::commit(Viewer& viewer, Seconds now) {
+  const Wish wish = *std::exchange(viewer.wish, std::nullopt);
+  const Control& control = wish.control;
+  if (control.mode == Mode::kPlay) {
+    plant_.drop(viewer, now);
+    end_scan(viewer);
+    viewer.picture = control.position - now;
+    viewer.main = wish.main;
+    viewer.patch = wish.patch;
+    viewer.split_at = now;
+    viewer.regrouped_at = -kForever;
+    for (Cursor* mark : {wish.patch, wish.main}) {
+      if (mark == nullptr) continue;
+      Ride& ride = mark->rides.front();
+      ride.picture = viewer.picture;
+      const Seconds room = viewer.picture + viewer.film->box_room;
+      plant_.reserve(-1);
+      plant_.start(*mark, std::clamp(mark->from - now, ride.need(), room), now);
+    }
+  } else {
+    if (viewer.mode != Mode::kScan) viewer.stopped_at = control.position;
+    plant_.park(viewer, now);
+    viewer.split_at.reset();
+    if (control.mode == Mode::kPause) end_scan(viewer);
+    if (control.mode == Mode::kScan && viewer.mode != Mode::kScan) plant_.reserve(1);
+  }
+  viewer.mode = control.mode;
+  viewer.command = control.command;
+  effects_.granted(now, viewer.id, control.command);
+}
+
+void Controls::end_scan(Viewer& viewer) {
+  feeds_.release(viewer.scan, 0);
+  if (viewer.mode == Mode::kScan) plant_.reserve(-1);
+}
+
+}  // namespace kvod::policy

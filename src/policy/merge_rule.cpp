@@ -1,0 +1,188 @@
+#include "policy/merge_rule.h"
+
+#include <cmath>
+#include <ranges>
+
+#include "policy/rings.h"
+
+namespace kvod::policy {
+namespace {
+
+// A subscription must reach the server before its stream passes the first block.
+constexpr Seconds kJoinMargin = 0.1;
+// A split undoes a merge, so it takes a clearly better bargain.
+constexpr double kOverReach = 1.3;
+constexpr double kNearerBy = 0.25;  // of the reach
+constexpr Seconds kLeastSaving = 1.0;
+
+bool same(const KnownStream& known, const Feed& feed) {
+  return known.stream == feed.stream && known.server == feed.server;
+}
+
+// The greatest phase that the cursor's boxes have room for.
+Seconds furthest(const Cursor& cursor) {
+  return cursor.hindmost_picture() + cursor.ring->film->box_room;
+}
+
+auto streams_from(const Film& film, Seconds phase) {
+  return std::ranges::subrange(
+      std::ranges::lower_bound(film.streams, phase, {}, &KnownStream::phase), film.streams.end());
+}
+
+// The nearest lasting stream that is early enough for `need` and has yet to pass `cut`.
+const KnownStream* nearest_stream(const Ring& ring, Seconds need, Seconds cut, Seconds now) {
+  for (const KnownStream& known : streams_from(*ring.film, need - kLeadSlack / 2)) {
+    if (now + known.phase > cut - kJoinMargin) break;
+    if (known.span.until == kForever && known.span.from <= cut && !same(known, *ring.feed)) {
+      return &known;
+    }
+  }
+  return nullptr;
+}
+
+// The foremost viewer who will read past the ring's head and is not merging yet.
+const Ride* foremost_unmerged(const Ring& ring) {
+  const Ride* foremost = nullptr;
+  for (const auto& cursor : ring.cursors) {
+    if (cursor->is_mark()) continue;
+    for (const Ride& ride : cursor->rides) {
+      if (ride.span.until == kForever && ride.viewer->claim == nullptr &&
+          (foremost == nullptr || ride.picture > foremost->picture)) {
+        foremost = &ride;
+      }
+    }
+  }
+  return foremost;
+}
+
+struct Offer {
+  Seconds cost = kForever;
+  Merge merge{};
+};
+
+Offer nearest_ring_ahead(const Ring& ring, const Ride& ride, Seconds reach, Seconds now) {
+  const Film& film = *ring.film;
+  const Seconds room = ride.picture + film.box_room;
+  for (std::size_t index = film.index_of(ring) + 1; index < film.rings.size(); ++index) {
+    Ring& ahead = *film.rings[index];
+    const Seconds tail = ahead.tail_at(now);
+    if (tail > now + room + reach + film.box_room) break;
+    if (!ahead.feed_serves(ride.need())) continue;
+    Seconds source = ahead.feed->phase;
+    for (const auto& cursor : ahead.cursors) {
+      if (cursor->need_beyond(film.length) > kParked) source = std::min(source, furthest(*cursor));
+    }
+    if (source < ride.need() + kLeadSlack && ahead.feed->phase <= ring.feed->phase) continue;
+    return {std::max(0.0, source - room), {ride.viewer, tail, &ahead, nullptr}};
+  }
+  return {};
+}
+
+Offer nearest_stream_ahead(const Ring& ring, const Ride& ride, Seconds reach, Seconds now) {
+  const Film& film = *ring.film;
+  const Feed& feed = *ring.feed;
+  const Seconds room = ride.picture + film.box_room;
+  constexpr Seconds kTie = 0.02;  // clocks are matched no better, so names break the tie
+  for (const KnownStream& known : streams_from(film, feed.phase - kTie)) {
+    if (known.phase > room + reach) break;
+    if (known.phase < feed.phase + kTie &&
+        std::pair{known.server, known.stream} <= std::pair{feed.server, feed.stream}) {
+      continue;
+    }
+    const Seconds from = std::max({now + known.phase + kJoinMargin, known.span.from, ring.head});
+    if (same(known, feed) || from + kLeastSaving >= std::min(known.span.until, film.length))
+      continue;
+    const Ring* holder = Rings::find(film, from, now);
+    if (holder != nullptr && holder != &ring) continue;
+    return {std::max(0.0, known.phase - room), {ride.viewer, from, nullptr, &known}};
+  }
+  return {};
+}
+
+}  // namespace
+
+bool leads(const Ring& ring, const Ride& ride) {
+  constexpr Seconds kAboutEqual = 0.1;
+  return ring.feed && ring.feed->phase <= ride.need() + kAboutEqual;
+}
+
+std::optional<Detach> choose_detach(const Ring& ring, const BufferPrice& price, Seconds now,
+                                    Seconds& next) {
+  const Film& film = *ring.film;
+  Seconds wanted_until = 0;
+  for (std::size_t index = 0; index < ring.cursors.size(); ++index) {
+    const Cursor& cursor = *ring.cursors[index];
+    const Cursor* ahead = index + 1 < ring.cursors.size() ? ring.cursors[index + 1].get() : nullptr;
+    const Seconds kept_until = ahead != nullptr ? ahead->from - price.history(*ahead) : ring.head;
+    if (cursor.hindmost_picture() > kParked) {
+      wanted_until = std::max(wanted_until, cursor.reads_until());
+    } else {
+      // A viewer who has stopped keeps what passes, for as long as resuming would be a merge.
+      const Seconds within_reach =
+          cursor.rides.front().viewer->stopped_at + film.box_room + price.reach(film);
+      wanted_until = std::max({wanted_until, within_reach, cursor.from + kLeastSaving});
+      const Seconds source = ahead != nullptr ? ahead->phase
+                             : ring.feed      ? ring.feed->phase
+                                              : kParked;
+      if (const Seconds at = wanted_until - source; at > now + kTiny) next = std::min(next, at);
+      if (kept_until >= wanted_until - kTiny) wanted_until = kept_until;
+    }
+    if (wanted_until == kForever) break;
+    if (wanted_until > kept_until + kTiny) continue;
+    if (ahead != nullptr) return Detach{wanted_until};
+    if (ring.feed) return Detach{kForever};
+  }
+  return std::nullopt;
+}
+
+std::optional<Split> choose_split(const Ring& ring, const BufferPrice& price, Seconds now) {
+  const Seconds reach = price.reach(*ring.film);
+  Seconds source = ring.feed->phase;
+  Seconds cut = kForever;
+  for (const auto& cursor : std::views::reverse(ring.cursors)) {
+    if (cursor->need_beyond(ring.film->length) == kParked) continue;
+    const Seconds room = furthest(*cursor);
+    const Seconds cost = source - room;
+    const Seconds at = std::min(cut, ring.head);
+    if (cost > std::max(kLeastSaving, kNearerBy * reach) && cursor->from < cut - kLeastSaving) {
+      const Seconds need = ring.need(cut);
+      const KnownStream* nearer = nearest_stream(ring, need, at, now);
+      const Seconds instead = nearer != nullptr ? std::max(0.0, nearer->phase - room) : kForever;
+      if (instead <= reach && cost - instead > std::max(kLeastSaving, kNearerBy * reach)) {
+        return Split{cut, nearer};
+      }
+      if (cost > kOverReach * reach && source - need > kLeastSaving &&
+          (cut == kForever || now + need < at - kLeastSaving)) {
+        return Split{cut, nullptr};
+      }
+    }
+    const Seconds history = price.history(*cursor);
+    source = std::min({source, room, history > 0 ? cursor->phase - history : kForever});
+    cut = std::min(cut, cursor->from - history);
+  }
+  return std::nullopt;
+}
+
+std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, Seconds reach,
+                                                        Seconds now) {
+  const Ride* ride = foremost_unmerged(ring);
+  if (ride == nullptr) return {};
+  // Leaving a stream that runs for another node anyway would save nothing.
+  if (!leads(ring, *ride)) {
+    if (ring.need() <= ride->need() + kTiny) return {};
+    const KnownStream* own = ring.film->stream_of(*ring.feed);
+    if (own == nullptr || own->shared) return {};
+  }
+  const Offer local = nearest_ring_ahead(ring, *ride, reach, now);
+  const Offer remote = nearest_stream_ahead(ring, *ride, reach, now);
+  const Offer& best = local.cost <= remote.cost ? local : remote;
+  if (best.cost > reach) return {};
+  // A stream that has yet to pass the ring's head can simply take over.
+  if (best.merge.stream != nullptr && Rings::find(*ring.film, best.merge.position, now) == &ring) {
+    if (best.merge.stream->phase < ring.need() - kLeadSlack / 2) return {};
+    return Split{kForever, best.merge.stream};
+  }
+  return best.merge;
+}
+
+}  // namespace kvod::policy

@@ -1,0 +1,164 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "policy/access_policy.h"
+
+// What an access node's policy knows. Everything either stands still or moves at normal speed, so
+// nothing here changes between events:
+//
+//   a server's stream --Feed--> Ring --Cursor--> Ride --> Viewer
+namespace kvod::policy {
+
+// Positions closer than this are the same position.
+inline constexpr Seconds kTiny = 1e-6;
+
+struct Film;
+struct Ring;
+struct Viewer;
+
+struct Ride {
+  Viewer* viewer = nullptr;
+  Span span;
+  Seconds picture = kParked;  // the phase of the viewer's picture
+
+  // The least phase that brings film in time.
+  Seconds need() const { return picture + kLead; }
+};
+
+// A place where a ring is read. A virtual stream moves, and sends film to its riders. A mark stands
+// still, and only keeps the film ahead of it for one viewer.
+struct Cursor {
+  Ring* ring = nullptr;
+  StreamId stream{};  // none: a mark
+  Seconds from = 0;   // it waits here until its phase comes by
+  Seconds phase = kParked;
+  absl::InlinedVector<Ride, 1> rides;
+  bool interaction = false;  // as transport was last told
+
+  bool is_mark() const { return stream == StreamId{}; }
+  Seconds at(Seconds now) const { return std::max(from, now + phase); }
+  bool moving(Seconds now) const { return now + phase >= from - kTiny; }
+
+  // Of the riders who read on past `position`.
+  Seconds need_beyond(Seconds position) const;
+  Seconds hindmost_picture() const;
+  Seconds reads_until() const;
+  Ride& ride_of(const Viewer& viewer);
+};
+
+// A granted subscription to a server's stream.
+struct Feed {
+  FeedId id{};
+  ServerId server{};
+  StreamId stream{};
+  Seconds phase = kParked;
+  Span told_span;  // what the server believes that this node wants
+  Seconds told_need = kParked;
+  // Its server is gone or going. The ring's head moves on regardless, and transport fetches what
+  // is missing, until another feed is granted.
+  bool lost = false;
+};
+
+// A subscription that has been asked for.
+struct Request {
+  Subscribe message;
+  ServerId server{};
+  std::vector<ServerId> untried;
+  Seconds cut = kForever;  // once granted, it feeds the part of the ring behind this
+  bool met_full_server = false;
+};
+
+// A stretch of one film in the synch buffer. A feed extends its head, and its tail follows its
+// hindmost cursor. Rings of one film never overlap.
+struct Ring {
+  Film* film = nullptr;
+  std::uint64_t serial = 0;
+  Seconds head = 0;
+  Seconds tail = 0;
+  Seconds tail_phase = kParked;
+  Seconds tail_stop = 0;
+  std::vector<std::unique_ptr<Cursor>> cursors;
+  std::optional<Feed> feed;
+  std::optional<Request> request;
+  Seconds ask_after = -kForever;
+  Seconds wake_at = kForever;
+  Seconds booked_base = 0;  // the buffer has its size on the books as base + growth * time
+  int booked_growth = 0;
+
+  Seconds head_at(Seconds now) const;
+  Seconds tail_at(Seconds now) const;
+  bool head_moving(Seconds now) const;
+  // The least phase that serves the cursors behind `cut`, from there on.
+  Seconds need(Seconds cut = kForever) const;
+  bool feed_serves(Seconds need) const {
+    return feed && !feed->lost && feed->phase >= need - kLeadSlack - kTiny;
+  }
+};
+
+// A stream that some server runs, whoever subscribes to it.
+struct KnownStream {
+  ServerId server{};
+  StreamId stream{};
+  Seconds phase = kParked;
+  Span span;
+  bool shared = false;
+};
+
+// One title that has viewers on this node.
+struct Film {
+  TitleId id{};
+  Timeline timeline;
+  Seconds length = 0;
+  Seconds box_room = 0;  // how far ahead of its picture a box can hold film
+  std::size_t viewers = 0;
+  std::vector<std::unique_ptr<Ring>> rings;  // in order of position
+  std::vector<KnownStream> streams;          // in order of phase
+  std::vector<ServerId> watched;
+  std::vector<std::pair<ServerId, Seconds>> avoided_until;
+
+  // How many rings begin at or before `position`.
+  std::size_t rings_up_to(Seconds position, Seconds now) const;
+  std::size_t index_of(const Ring& ring) const;
+  const KnownStream* stream_of(const Feed& feed) const;
+};
+
+// A control that has not been granted yet. The marks stand where its streams will start.
+struct Wish {
+  Control control;
+  Priority priority = Priority::kControl;
+  Seconds since = 0;
+  bool queued = false;
+  bool retried = false;
+  Cursor* main = nullptr;
+  Cursor* patch = nullptr;
+  std::optional<Request> scan;
+};
+
+struct Viewer {
+  ViewerId id{};
+  Film* film = nullptr;
+  bool guest = false;         // adopted, so it uses the room that is kept for a failure
+  std::uint32_t command = 0;  // the one that was granted last
+  Mode mode = Mode::kPause;
+  Seconds picture = kParked;  // a phase, while it plays
+  Seconds stopped_at = 0;     // a position, while it does not
+
+  Cursor* main = nullptr;   // open-ended; a mark while the viewer is not playing
+  Cursor* patch = nullptr;  // the interaction stream that fills the box up to where `main` began
+  Cursor* claim = nullptr;  // a mark in a ring further ahead, which the viewer is merging into
+  std::optional<Feed> scan;
+  std::optional<Wish> wish;
+
+  std::optional<Seconds> split_at;  // when it last resumed, until it has merged or failed to
+  Seconds regrouped_at = -kForever;
+
+  Seconds position(Seconds now) const { return mode == Mode::kPlay ? now + picture : stopped_at; }
+};
+
+}  // namespace kvod::policy
