@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -12,7 +13,20 @@
 // What the cluster file says. Every node and every operator's command reads the same one.
 namespace kvod::cluster {
 
-enum class Role : std::uint8_t { kStore, kServer, kAccess, kGateway };
+enum class Role : std::uint8_t { kStore, kServer, kAccess, kGateway, kRelay };
+
+struct RoleFacts {
+  Role role;
+  std::string_view name;  // of its command, and of its list in the cluster file
+  std::uint16_t default_port;
+  std::uint16_t ports;  // how many it takes, from its address's own on
+};
+inline constexpr std::array kRoles{
+    RoleFacts{Role::kStore, "store", 7400, 3},   RoleFacts{Role::kServer, "server", 7410, 2},
+    RoleFacts{Role::kAccess, "access", 7420, 2}, RoleFacts{Role::kGateway, "gateway", 7554, 2},
+    RoleFacts{Role::kRelay, "relay", 7440, 1},
+};
+constexpr const RoleFacts& facts_of(Role role) { return kRoles[raw(role)]; }
 
 // Written "server:3". Numbers count from 0 within a role, and are the ServerId or AccessId.
 struct NodeName {
@@ -21,21 +35,19 @@ struct NodeName {
 
   static NodeName parse(std::string_view text);  // throws UsageError
   std::string to_string() const;
+  std::string file_name() const;  // "server-3"
   auto operator<=>(const NodeName&) const = default;
 };
 
 struct Node {
   NodeName name;
-  // Servers and access nodes: UDP. Store members: TCP for clients. Gateways: TCP for RTSP.
+  // Servers and access nodes: UDP, and a server's films over TCP too. Store members: TCP for
+  // clients. Gateways: TCP for RTSP. Relays: UDP.
   Address address;
   // TCP, on the next port. Servers and access nodes: administration. Store members: their peers.
   // Gateways: the web site.
   Address second_address() const {
     return {address.ip, static_cast<std::uint16_t>(address.port + 1)};
-  }
-  // TCP, on the port after that: a server's films, for ingest and for its peers.
-  Address third_address() const {
-    return {address.ip, static_cast<std::uint16_t>(address.port + 2)};
   }
   std::filesystem::path folder;  // absolute; all that the node keeps on disk
 };
@@ -67,8 +79,9 @@ struct GeneratedCatalog {
 };
 
 // For test runs. Nodes apply `core` to all that they hear from other nodes, take each hop's shared
-// loss out of their own multicast, and write each second's figures to their usage file. The rest
-// of `plant` is applied where the boxes are, in both directions.
+// loss out of their own multicast, and write each second's figures to their usage file. They hear
+// nothing from the addresses in their deaf file, one a line. The rest of `plant` is applied where
+// the boxes are, in both directions.
 struct Emulation {
   std::uint64_t seed = 1;
   line::Impairment core;
@@ -77,28 +90,36 @@ struct Emulation {
 
 struct Cluster {
   std::filesystem::path file;  // absolute; where it was read from, or is to be written
-  std::filesystem::path keys;  // absolute; the folder of the cluster's credentials
+  std::filesystem::path keys;  // absolute; the file of the cluster's credentials
   Budgets budgets;
-  Hop core;
-  Hop plant;
-  int send_workers = 2;  // threads, on each server and access node
+  Hop core{.first_group = {0xEF400000, 7430}};   // 239.64.0.0
+  Hop plant{.first_group = {0xEF800000, 7431}};  // 239.128.0.0
+  int send_workers = 2;                          // threads, on each server and access node
   bool gro = true;
-  std::vector<Node> nodes;  // ordered by name
+  Seconds gone_after_s = 600;  // a node that is silent for this long gives up its films
+  std::vector<Node> nodes;     // ordered by name
   GeneratedCatalog generated;
   std::optional<Emulation> emulation;
 
   const Node& node(NodeName name) const;  // throws UsageError if there is none
   std::vector<Node> all(Role role) const;
+  std::vector<Node> streaming_nodes() const;  // the servers, then the access nodes
 
   GroupRange groups(NodeName sender) const;  // never holds the beacon
   Address beacon(NodeName access_node) const;
+  std::vector<Address> relays() const;  // none: the network has multicast of its own
   // Its servers and access nodes, with no titles yet.
   Directory directory() const;
 
   // Beside the cluster file rather than in the node's folder, so that they survive its disk.
   std::filesystem::path log_file(NodeName name) const;
   std::filesystem::path usage_file(NodeName name) const;
+  std::filesystem::path deaf_file(NodeName name) const;
+  std::filesystem::path pid_file(NodeName name) const;
 };
+
+// "10.0.0.1:7410", or with no port. Empty if it is neither.
+std::optional<Address> parse_address(std::string_view text, std::uint16_t default_port);
 
 // Where `kvod up` keeps its cluster: $XDG_STATE_HOME/kvod, or ~/.local/state/kvod.
 std::filesystem::path default_state_folder();

@@ -35,20 +35,20 @@ class LoopbackSlice {
   io::Descriptor claim_;
 };
 
-// Fills `cluster.keys` with whatever credentials it lacks.
-void make_keys(const Cluster& cluster);
-
 // Runs each node as a child: `kvod ROLE --cluster FILE --id N`. Use it from one long-lived thread.
 class LocalCluster {
  public:
-  // Saves the cluster file if there is none and makes the keys. Starts nothing.
+  // Makes the cluster file and the keys, unless they exist. Starts nothing.
   explicit LocalCluster(Cluster cluster, std::filesystem::path program = this_program());
   ~LocalCluster();  // stops every node, gently at first
 
   const Cluster& cluster() const { return cluster_; }
 
+  // From now on the node's command line begins with `prefix`, such as a call of nsenter.
+  void wrap(NodeName name, std::vector<std::string> prefix);
+
   void start_all();
-  // Until every server and access node is healthy. Throws Error, with the end of the node's log,
+  // Until every node is healthy. Throws Error, with the end of the node's log,
   // if one exits or time runs out.
   void wait_until_healthy(Duration patience);
 
@@ -57,7 +57,7 @@ class LocalCluster {
   void pause(NodeName name);
   void wake(NodeName name);
 
-  // The nodes that have exited unasked since the last call.
+  // The nodes that have exited, other than by `kill`, since the last call.
   std::vector<NodeName> take_crashed();
   std::string log_tail(NodeName name) const;
   // Over all the node's lives.
@@ -69,6 +69,7 @@ class LocalCluster {
   Cluster cluster_;
   std::filesystem::path program_;
   std::map<NodeName, std::unique_ptr<Process>> running_;
+  std::map<NodeName, std::vector<std::string>> prefixes_;
   std::map<NodeName, Seconds> past_cpu_time_;
 };
 

@@ -25,6 +25,7 @@ class Process {
 
   pid_t pid() const { return pid_; }
   void signal(int number);  // to the whole group
+  void kill();              // returns when the whole group has let go of its files and ports
 
   // Empty while it runs. Death by a signal is 128 plus the signal's number.
   std::optional<int> exit_code();
@@ -35,7 +36,6 @@ class Process {
 
  private:
   pid_t pid_;
-  std::optional<int> exit_code_;
   Seconds cpu_time_ = 0;
 };
 

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "auth/keys.h"
+#include "cluster/cluster.h"
+#include "store/store_config.h"
+
+namespace kvod::cluster {
+
+// Writes new keys unless the cluster has some. True if it did.
+bool make_keys(const Cluster& cluster);
+// Throws Error if there are none, or this user may not read them.
+auth::Keys load_keys(const Cluster& cluster);
+store::StoreConfig store_config(const Cluster& cluster);
+
+}  // namespace kvod::cluster
