@@ -1,0 +1,96 @@
+#include "box/attachment.h"
+
+#include <algorithm>
+
+namespace kvod::box {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRepeat = 30ms;
+constexpr Duration kSlowRepeat = 250ms;
+constexpr Duration kAnswerWait = 100ms;
+constexpr Duration kKeepAlive = 1s;
+
+// Three beacons missed may be a burst of loss, or this box's own lateness, so the node is asked
+// before it is given up. Counting tries instead of time is what makes a late box safe.
+constexpr Duration kSilence = 160ms;
+constexpr int kProbes = 4;
+constexpr int kDeafAfter = 16;
+
+}  // namespace
+
+Attachment::Attachment(Time now, Node node, std::uint32_t command, Uplink& uplink)
+    : node_(node),
+      uplink_(uplink),
+      groups_(uplink.network()),
+      command_(command),
+      demanded_(now),
+      sent_(now),
+      heard_(now) {}
+
+void Attachment::demand(Time now, std::uint32_t command) {
+  command_ = command;
+  demanded_ = now;
+  copies_owed_ = 2;
+}
+
+Time Attachment::want_due() const {
+  if (copies_owed_ > 0) return sent_;
+  if (unanswered_ > kDeafAfter) return sent_ + kSlowRepeat;
+  Duration interval = unanswered_ > 0 ? kAnswerWait : kKeepAlive;
+  if (!granted()) {
+    interval = std::min(interval, std::clamp((sent_ - demanded_) / 8, kRepeat, kSlowRepeat));
+  }
+  return std::min(sent_ + interval, std::max(heard_ + kSilence, sent_ + kRepeat));
+}
+
+void Attachment::send(Time now, wire::Want want) {
+  wire::FromBox message;
+  want.set_groups_seen(groups_version_);
+  *message.mutable_want() = std::move(want);
+  for (int copies = std::max(std::exchange(copies_owed_, 0), 1); copies > 0; --copies) {
+    uplink_.send(node_.address, message);
+  }
+  // Wants that follow each other within a round trip prove nothing.
+  if (now >= sent_ + kRepeat || unanswered_ == 0) {
+    ++unanswered_;
+    if (now >= heard_ + kSilence) ++probes_;
+  }
+  sent_ = now;
+}
+
+void Attachment::say_goodbye(std::uint64_t session) {
+  wire::FromBox message;
+  message.mutable_leave()->set_session(session);
+  uplink_.send(node_.address, message);
+  uplink_.send(node_.address, message);
+}
+
+void Attachment::receive(Time now, const wire::Status& status) {
+  heard(now);
+  unanswered_ = 0;
+  sends_away_ = status.go_elsewhere();
+  // The latest word counts, not the highest: a node that has restarted counts from nothing.
+  granted_ = status.granted();
+  follow(status);
+}
+
+void Attachment::receive(Time now, const wire::Beacon& beacon) {
+  heard(now);
+  serving_ = beacon.serving();
+}
+
+void Attachment::follow(const wire::Status& status) {
+  std::vector<Address> groups;
+  for (const wire::Location& group : status.groups()) groups.push_back(address_of(group));
+  groups_.change_to(std::move(groups));
+  if (groups_version_ != status.groups_version()) copies_owed_ = std::max(copies_owed_, 1);
+  groups_version_ = status.groups_version();
+}
+
+bool Attachment::failed() const {
+  return !serving_ || probes_ > kProbes || unanswered_ > kDeafAfter;
+}
+
+}  // namespace kvod::box

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "box/memberships.h"
+#include "box/uplink.h"
+#include "core/time.h"
+
+namespace kvod::box {
+
+// A session's dealings with one access node: when to repeat its Want, the groups that the node
+// has told it to join, and whether the node is alive.
+class Attachment {
+ public:
+  Attachment(Time now, Node node, std::uint32_t command, Uplink& uplink);
+
+  // There is a new command, to be sent now and repeated until it is granted.
+  void demand(Time now, std::uint32_t command);
+  Time want_due() const;
+  void send(Time now, wire::Want want);
+  void say_goodbye(std::uint64_t session);
+
+  void heard(Time now) {
+    heard_ = now;
+    probes_ = 0;
+  }
+  void receive(Time now, const wire::Status& status);
+  void receive(Time now, const wire::Beacon& beacon);
+
+  const Node& node() const { return node_; }
+  bool granted() const { return granted_ >= command_; }
+  // It is silent, deaf, or says that it cannot serve.
+  bool failed() const;
+  bool sends_away() const { return sends_away_; }
+
+ private:
+  void follow(const wire::Status& status);
+
+  Node node_;
+  Uplink& uplink_;
+  Memberships groups_;
+  std::uint32_t groups_version_ = 0;
+
+  std::uint32_t command_;
+  std::uint32_t granted_ = 0;
+  Time demanded_;
+  Time sent_;
+  int copies_owed_ = 2;  // to be sent at once
+
+  Time heard_;
+  int probes_ = 0;      // Wants sent since it fell silent
+  int unanswered_ = 0;  // Wants sent since its last Status
+  bool serving_ = true;
+  bool sends_away_ = false;
+};
+
+}  // namespace kvod::box

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "auth/channel.h"
+#include "wire/session.pb.h"
+
+namespace kvod::box {
+
+struct Node {
+  AccessId id{};
+  Address address;
+  Address beacon;
+};
+
+// The box's messages to and from access nodes, inside their envelope.
+class Uplink {
+ public:
+  Uplink(const auth::Token& token, std::uint64_t seed, wire::Network& network)
+      : network_(network), channel_(token, seed, network) {}
+
+  void send(Address node, const wire::FromBox& message) {
+    Bytes bytes(message.ByteSizeLong());
+    message.SerializeWithCachedSizesToArray(bytes.data());
+    channel_.send(node, bytes);
+  }
+
+  std::optional<wire::ToBox> receive(Address node, ByteView datagram) {
+    const std::optional<Bytes> bytes = channel_.receive(node, datagram);
+    wire::ToBox message;
+    if (!bytes || !message.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) {
+      return std::nullopt;
+    }
+    return message;
+  }
+
+  wire::Network& network() { return network_; }
+  std::uint64_t rejected() const { return channel_.rejected(); }
+
+ private:
+  wire::Network& network_;
+  auth::Channel channel_;
+};
+
+inline Address address_of(const wire::Location& location) {
+  return {location.ip(), static_cast<std::uint16_t>(location.port())};
+}
+
+}  // namespace kvod::box
