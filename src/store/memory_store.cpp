@@ -5,35 +5,10 @@ namespace kvod::store {
 MemoryStore::MemoryStore(Schedule schedule, std::uint64_t seed)
     : schedule_(std::move(schedule)), random_(seed) {}
 
-Recalled MemoryStore::recall(Viewing viewing, std::uint64_t session) {
-  Record& record = records_[viewing];
-  if (record.epoch == 0 || record.session != session) {
-    ++record.epoch;
-    record.session = session;
-  }
-  return {.epoch = record.epoch,
-          .frame = record.frame,
-          .bookmarks = {record.bookmarks.begin(), record.bookmarks.end()},
-          .left_open = record.frame && !record.closed};
-}
-
 SaveOutcome MemoryStore::save(const Save& save) {
-  Record& record = records_[save.viewing];
-  if (save.epoch != record.epoch || save.epoch == 0) {
-    ++fenced_saves_;
-    return SaveOutcome::kFenced;
-  }
-  if (save.bookmark) {
-    if (record.bookmarks.size() >= kMaxBookmarks && !record.bookmarks.contains(save.frame)) {
-      return SaveOutcome::kTooManyBookmarks;
-    }
-    record.bookmarks.insert(save.frame);
-  } else if (const std::pair number{save.epoch, save.sequence}; number > record.position_number) {
-    record.position_number = number;
-    record.frame = save.frame;
-    record.closed = save.closing;
-  }
-  return SaveOutcome::kCommitted;
+  const SaveOutcome outcome = records_[save.viewing].save(save);
+  if (outcome == SaveOutcome::kFenced) ++fenced_saves_;
+  return outcome;
 }
 
 // Each request draws its own delay, so that they overtake one another as real batches do.
@@ -55,7 +30,8 @@ void MemoryStore::Client::submit(Commit commit, Done done) {
 
 void MemoryStore::Client::recall(Viewing viewing, std::uint64_t session,
                                  std::function<void(Time, const Recalled&)> done) {
-  submit([=](MemoryStore& store) { return store.recall(viewing, session); }, std::move(done));
+  submit([=](MemoryStore& store) { return store.records_[viewing].recall(session); },
+         std::move(done));
 }
 
 void MemoryStore::Client::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {

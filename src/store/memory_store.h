@@ -4,10 +4,10 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 
 #include "core/random.h"
 #include "store/session_store.h"
+#include "store/viewing_record.h"
 
 namespace kvod::store {
 
@@ -31,21 +31,11 @@ class MemoryStore {
   std::uint64_t fenced_saves() const { return fenced_saves_; }
 
  private:
-  struct Record {
-    std::uint64_t epoch = 0;
-    std::uint64_t session = 0;
-    std::pair<std::uint64_t, std::uint64_t> position_number;  // (epoch, sequence)
-    std::optional<FrameIndex> frame;
-    bool closed = false;
-    std::set<FrameIndex> bookmarks;
-  };
-
-  Recalled recall(Viewing viewing, std::uint64_t session);
   SaveOutcome save(const Save& save);
 
   Schedule schedule_;
   Random random_;
-  std::map<Viewing, Record> records_;
+  std::map<Viewing, ViewingRecord> records_;
   std::uint64_t fenced_saves_ = 0;
 };
 

@@ -14,10 +14,18 @@ namespace kvod::store {
 // members' etcd, and for their guards.
 inline constexpr std::uint16_t kPortsPerMember = 3;
 
+constexpr Address peer_address(Address member) {
+  return {member.ip, static_cast<std::uint16_t>(member.port + 1)};
+}
+constexpr Address guard_address(Address member) {
+  return {member.ip, static_cast<std::uint16_t>(member.port + 2)};
+}
+
 // All that a member or a client needs to know of the store.
 struct StoreConfig {
-  std::vector<Address> members;  // the same, in the same order, on every machine
+  std::vector<Address> members;  // three, or one; in the same order on every machine
   Key secret{};                  // the certificates for mutual TLS are derived from it
+  std::uint32_t source_ip = 0;   // where connections come from; 0 leaves it to the kernel
 };
 
 // Runs a task on the daemon's own thread, with the time there. Called from other threads.

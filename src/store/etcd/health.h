@@ -10,18 +10,20 @@
 namespace kvod::store {
 
 struct MemberHealth {
-  bool answers = false;
-  bool votes = false;  // false while it catches up
+  bool answers = false;  // only once it has caught up, and while it knows a leader
   bool leads = false;
+  std::uint64_t id = 0;  // etcd's own, of the member and of its cluster
+  std::uint64_t cluster = 0;
   std::uint64_t term = 0;
   std::uint64_t database_bytes = 0;
 };
 
 // Asks every member at once, and blocks for at most about half a second.
 std::vector<MemberHealth> probe_members(const StoreConfig& config);
+std::optional<std::size_t> leader_among(const std::vector<MemberHealth>& members);
 std::optional<std::size_t> find_leader(const StoreConfig& config);
 
-// Blocks until every member votes and one leads. Throws Error after `patience`.
+// Blocks until every member has caught up and one leads. Throws Error after `patience`.
 void await_healthy(const StoreConfig& config, Duration patience);
 
 }  // namespace kvod::store

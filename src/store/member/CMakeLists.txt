@@ -1,1 +1,1 @@
-kvod_library(store_member USES kvod_store_etcd)
+kvod_library(store_member USES kvod_store_etcd kvod_store_format PkgConfig::httplib PkgConfig::isal)

@@ -1,0 +1,73 @@
+#include "store/etcd/health.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+#include <thread>
+
+#include "store/etcd/connection.h"
+#include "store/etcd/requests.h"
+
+namespace kvod::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+MemberHealth probe(const StoreConfig& config, Address member) {
+  try {
+    const Json status =
+        parse_answer(Connection(config, member).exchange("/v3/maintenance/status", "{}", 500ms));
+    const std::uint64_t id = number_in(status.at("header"), "member_id");
+    return {.answers = true,
+            .leads = number_in(status, "leader") == id,
+            .id = id,
+            .cluster = number_in(status.at("header"), "cluster_id"),
+            .term = number_in(status, "raftTerm"),
+            .database_bytes = number_in(status, "dbSize")};
+  } catch (const Unanswered&) {
+    return {};
+  }
+}
+
+}  // namespace
+
+std::vector<MemberHealth> probe_members(const StoreConfig& config) {
+  std::vector<std::future<MemberHealth>> probes;
+  probes.reserve(config.members.size());
+  for (const Address& member : config.members) {
+    probes.push_back(std::async(std::launch::async, probe, std::cref(config), member));
+  }
+  std::vector<MemberHealth> members(probes.size());
+  std::ranges::transform(probes, members.begin(), &std::future<MemberHealth>::get);
+  return members;
+}
+
+std::optional<std::size_t> leader_among(const std::vector<MemberHealth>& members) {
+  // A deposed leader may not know it yet.
+  const auto leader = std::ranges::max_element(
+      members, {}, [](const MemberHealth& member) { return std::pair(member.leads, member.term); });
+  if (!leader->leads) return std::nullopt;
+  return leader - members.begin();
+}
+
+std::optional<std::size_t> find_leader(const StoreConfig& config) {
+  return leader_among(probe_members(config));
+}
+
+void await_healthy(const StoreConfig& config, Duration patience) {
+  const Time give_up = std::chrono::steady_clock::now() + patience;
+  while (true) {
+    const std::vector<MemberHealth> members = probe_members(config);
+    const auto silent = std::ranges::find(members, false, &MemberHealth::answers);
+    if (silent == members.end() && leader_among(members)) return;
+    if (std::chrono::steady_clock::now() >= give_up) {
+      if (silent == members.end()) throw Error("the store has no leader");
+      throw Error("the store's member at {} does not answer",
+                  config.members[silent - members.begin()].to_string());
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+}  // namespace kvod::store

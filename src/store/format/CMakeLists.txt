@@ -1,0 +1,1 @@
+kvod_library(store_format USES kvod_store)

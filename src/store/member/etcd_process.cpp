@@ -1,0 +1,119 @@
+#include "store/member/etcd_process.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <random>
+#include <thread>
+
+#include "core/error.h"
+#include "store/etcd/requests.h"
+
+namespace kvod::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kCannotRun = 127;
+constexpr Duration kTimeToHandOver = 1s;  // a leader that is asked to stop names its successor
+
+std::string url(Address address) { return "https://" + address.to_string(); }
+
+std::vector<std::string> command_line(const StoreConfig& config, std::size_t index,
+                                      const MemberFolder& folder, EtcdProcess::Start start) {
+  std::vector<std::string> peers;
+  for (const Address& member : config.members) {
+    peers.push_back(fmt::format("store-{}={}", peers.size(), url(peer_address(member))));
+  }
+  const Address self = config.members[index];
+  std::vector<std::string> arguments{
+      "etcd",
+      fmt::format("--name=store-{}", index),
+      "--data-dir=" + folder.data().string(),
+      "--listen-client-urls=" + url(self),
+      "--advertise-client-urls=" + url(self),
+      "--listen-peer-urls=" + url(peer_address(self)),
+      "--initial-advertise-peer-urls=" + url(peer_address(self)),
+      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+      fmt::format("--initial-cluster-state={}",
+                  start == EtcdProcess::Start::kFound ? "new" : "existing"),
+      // Gives each founding its own id, so that the log of an earlier store is known for one.
+      fmt::format("--initial-cluster-token={}", std::random_device()()),
+      // A lost leader is replaced in about a second, and a returning member deposes nobody.
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
+      "--pre-vote",
+      "--backend-batch-limit=1000",
+      fmt::format("--max-txn-ops={}", kMaxOperations),
+      // Old values are kept for two to four minutes, which is how long a backup may take.
+      "--auto-compaction-retention=2m",
+      "--quota-backend-bytes=8589934592",
+      "--snapshot-count=10000",  // an entry is a whole batch, and all are held in memory
+      "--experimental-watch-progress-notify-interval=1s",
+      // The certificate is the proof. A peer's source address is whichever its kernel chose.
+      "--experimental-peer-skip-client-san-verification",
+      "--logger=zap",
+      "--log-level=error",
+  };
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.push_back(prefix + "client-cert-auth");
+    arguments.push_back(prefix + "cert-file=" + folder.certificate().string());
+    arguments.push_back(prefix + "trusted-ca-file=" + folder.certificate().string());
+    arguments.push_back(prefix + "key-file=" + folder.key().string());
+  }
+  return arguments;
+}
+
+pid_t spawn(std::vector<std::string> arguments) {
+  std::vector<char*> argv(arguments.size() + 1);
+  std::ranges::transform(arguments, argv.begin(), [](std::string& text) { return text.data(); });
+  char* no_environment = nullptr;  // ETCD_* and proxy variables would change what it does
+
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) throw Error("cannot start etcd: {}", std::strerror(errno));
+  if (child > 0) return child;
+
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  close_range(3, ~0U, 0);
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() == parent) execvpe(argv[0], argv.data(), &no_environment);
+  _exit(kCannotRun);
+}
+
+}  // namespace
+
+EtcdProcess::EtcdProcess(const StoreConfig& config, std::size_t index, const MemberFolder& folder,
+                         Start start)
+    : pid_(spawn(command_line(config, index, folder, start))) {}
+
+EtcdProcess::~EtcdProcess() {
+  if (!running()) return;
+  kill(pid_, SIGTERM);
+  const Time give_up = std::chrono::steady_clock::now() + kTimeToHandOver;
+  while (running()) {
+    if (std::chrono::steady_clock::now() >= give_up) kill(pid_, SIGKILL);
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+bool EtcdProcess::running() {
+  if (int status = 0; !status_ && waitpid(pid_, &status, WNOHANG) != 0) status_ = status;
+  return !status_;
+}
+
+bool EtcdProcess::failed() const {
+  if (!status_ || !WIFEXITED(*status_)) return false;
+  if (WEXITSTATUS(*status_) == kCannotRun) {
+    throw Error("cannot run etcd: install Debian's etcd-server, or put etcd 3.4 on PATH");
+  }
+  return WEXITSTATUS(*status_) != 0;
+}
+
+}  // namespace kvod::store

@@ -1,0 +1,48 @@
+#include "store/member/member_folder.h"
+
+#include <fstream>
+
+#include "core/error.h"
+#include "store/etcd/credentials.h"
+
+namespace kvod::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+// By way of another name, because a member that is already running may be reading it.
+void write_file(const fs::path& path, const std::string& text) {
+  const fs::path draft = path.string() + ".new";
+  if (!(std::ofstream(draft) << text << std::flush)) throw Error("cannot write {}", draft.string());
+  fs::rename(draft, path);
+}
+
+std::string describe(const StoreConfig& config, std::size_t index) {
+  std::string text = fmt::format("member {} of", index);
+  for (const Address& member : config.members) text += " " + member.to_string();
+  return text;
+}
+
+}  // namespace
+
+MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t index)
+    : root_(std::move(root)) {
+  fs::create_directories(root_);
+  fs::permissions(root_, fs::perms::owner_all);
+
+  // etcd would carry on under the identity and addresses in its data, whatever it is told.
+  const std::string identity = describe(config, index);
+  std::string before;
+  std::getline(std::ifstream(root_ / "identity"), before);
+  if (fs::exists(data()) && before.starts_with("member") && before != identity) {
+    throw Error("{} holds the data of {}, not of {}; to move a store, back it up and restore it",
+                root_.string(), before, identity);
+  }
+  if (before != identity) write_file(root_ / "identity", identity + "\n");
+
+  const Credentials credentials = derive_credentials(config);
+  write_file(certificate(), credentials.certificate_pem);
+  write_file(key(), credentials.key_pem);
+}
+
+}  // namespace kvod::store

@@ -1,0 +1,63 @@
+#include "store/member/rejoin.h"
+
+#include <algorithm>
+#include <set>
+
+namespace kvod::store {
+namespace {
+
+using Phase = Standing::Phase;
+
+std::array<std::size_t, 2> others(std::size_t self) {
+  return {(self + 1) % kMembers, (self + 2) % kMembers};
+}
+
+bool both_are(Phase phase, const Roll& roll, std::size_t self) {
+  return std::ranges::all_of(
+      others(self), [&](std::size_t other) { return roll[other] && roll[other]->phase == phase; });
+}
+
+Move compare_logs(const Roll& roll, std::size_t self) {
+  std::set<std::uint64_t> clusters;
+  for (const auto& standing : roll) clusters.insert(standing->log.cluster);
+  clusters.erase(0);
+  if (clusters.size() > 1) {
+    return {.reason = "the members' folders are of different stores: empty the wrong one"};
+  }
+
+  std::array<std::size_t, kMembers> longest{0, 1, 2};
+  std::ranges::stable_sort(longest, std::greater{},
+                           [&](std::size_t member) { return roll[member]->log.end; });
+  if (longest[0] != self) return {.reason = "another member has the longest log, and starts first"};
+  return {.kind = Move::Kind::kLead,
+          .reason = "no member runs, and this one has the longest log",
+          .partner = roll[longest[1]]->ticket,
+          .third = roll[longest[2]]->ticket};
+}
+
+}  // namespace
+
+Move next_move(const Roll& roll, std::size_t self) {
+  for (const std::size_t other : others(self)) {
+    if (roll[other] && roll[other]->invites == roll[self]->ticket) {
+      return {Move::Kind::kFollow, "the member with the longest log has invited this one"};
+    }
+  }
+  if (both_are(Phase::kRunning, roll, self)) {
+    return {Move::Kind::kRejoin, "both other members hold all that this one ever acknowledged"};
+  }
+  if (both_are(Phase::kWaiting, roll, self)) return compare_logs(roll, self);
+  if (std::ranges::all_of(roll, &std::optional<Standing>::has_value)) {
+    return {.reason = "the other members have no quorum yet"};
+  }
+  return {.reason = "a member cannot be reached, and may hold the only copy of a write"};
+}
+
+bool should_stand_down(const Roll& roll, std::size_t self) {
+  return both_are(Phase::kWaiting, roll, self) &&
+         std::ranges::none_of(others(self), [&](std::size_t other) {
+           return roll[other]->ticket == roll[self]->invites;
+         });
+}
+
+}  // namespace kvod::store
