@@ -1,1 +1,1 @@
-kvod_library(playout USES kvod_media)
+kvod_library(playout USES kvod_media_ts)

@@ -1,0 +1,1 @@
+kvod_library(media_ts USES kvod_media PkgConfig::ffmpeg)
