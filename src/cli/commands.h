@@ -4,4 +4,9 @@
 
 // Each function adds its subcommands, whose callbacks do the work. A callback fails by throwing
 // Error or UsageError, or CLI::RuntimeError for a bare exit code.
-namespace kvod::cli {}  // namespace kvod::cli
+namespace kvod::cli {
+
+void add_check(CLI::App& app);
+void add_targets(CLI::App& app);
+
+}  // namespace kvod::cli

@@ -9,6 +9,8 @@ int run(int argc, char** argv) {
   CLI::App app{"Video on demand over shared multicast streams", "kvod"};
   app.set_version_flag("--version", "kvod " KVOD_VERSION);
   app.require_subcommand(1);
+  kvod::cli::add_check(app);
+  kvod::cli::add_targets(app);
 
   try {
     app.parse(argc, argv);

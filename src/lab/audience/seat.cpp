@@ -77,11 +77,8 @@ void Seat::refused(Seconds now) {
 }
 
 void Seat::ended(Seconds now) {
-  if (!spec().replace) {
-    state_ = State::kEmpty;
-    return;
-  }
   begin_visit(visit_.viewer + audience_->seats());
+  if (!spec().replace) state_ = State::kEmpty;
   next_at_ = now;
   start_ = 0;
 }

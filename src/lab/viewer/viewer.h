@@ -7,19 +7,11 @@
 #include "core/bytes.h"
 #include "lab/audience/script.h"
 #include "lab/history/writer.h"
+#include "lab/viewer/progress.h"
 #include "media/generated.h"
 #include "wire/network.h"
 
 namespace kvod::lab {
-
-// Running totals, for showing progress.
-struct Progress {
-  std::int64_t watching = 0;
-  std::uint64_t refusals = 0;
-  std::uint64_t frames = 0;
-  std::uint64_t gap_frames = 0;
-  std::uint64_t stalls = 0;
-};
 
 // What the viewers on one thread share. It must outlive them.
 struct Stage {

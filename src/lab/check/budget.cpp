@@ -1,0 +1,45 @@
+#include <algorithm>
+
+#include "lab/check/checkers.h"
+
+namespace kvod::lab {
+namespace {
+
+constexpr double kLineStreams = 8;
+constexpr double kLeastLineKbps = 1000;
+
+// Empty if `used` is within `budget`, as far as a history's rounding can tell.
+std::optional<std::string> excess(std::string_view who, double used, double budget,
+                                  std::string_view unit) {
+  if (used <= budget + 0.001) return std::nullopt;
+  return fmt::format("{} had {:.2f} {}, over its {:.6g}", who, used, unit, budget);
+}
+
+}  // namespace
+
+void check_budget(const history::Session& session, const history::Facts& facts,
+                  Findings& findings) {
+  if (!session.peaks) return;
+  const double line = std::max(kLineStreams, kLeastLineKbps / facts.bitrate_kbps);
+  for (const std::optional<std::string>& what :
+       {excess("the box", session.peaks->buffer, facts.cluster.box_buffer, "s of film"),
+        excess("the box's line", session.peaks->line_streams, line, "streams for 100 ms")}) {
+    if (what) findings.broken(Promise::kBudget, session.ended_at, {}, *what);
+  }
+}
+
+void check_budget(const history::Usage& usage, const history::Facts& facts, Verdict& verdict) {
+  const bool server = usage.node.role == Role::kServer;
+  if (!server && usage.node.role != Role::kAccess) return;
+  verdict.mark_checked(Promise::kBudget);
+  const ClusterSpec& cluster = facts.cluster;
+  const std::string who = usage.node.to_string();
+  for (const std::optional<std::string>& what :
+       {excess(who, usage.streams, server ? cluster.server_streams : cluster.access_streams,
+               "streams"),
+        excess(who, server ? 0 : usage.buffer, cluster.synch_buffer, "s of film")}) {
+    if (what) verdict.add({Promise::kBudget, usage.t, {}, {}, *what});
+  }
+}
+
+}  // namespace kvod::lab

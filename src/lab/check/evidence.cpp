@@ -1,0 +1,93 @@
+#include "lab/check/evidence.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "lab/check/checkers.h"
+
+namespace kvod::lab {
+namespace {
+
+using namespace history;
+
+constexpr double kNearlyFull = 0.8;  // traffic lags reservations: paused viewers hold some
+
+template <typename Item>
+void append(std::vector<Item>& to, const std::vector<Item>& from) {
+  to.insert(to.end(), from.begin(), from.end());
+}
+
+void note_load(const Session& session, bool newcomer, Evidence& evidence) {
+  if (newcomer && session.admitted) {
+    evidence.newcomers.push_back(
+        {session.admitted_at(), session.viewer, session.admitted->node, session.open.title});
+  }
+  for (const Residence& residence : session.residences) {
+    evidence.nodes.insert({Role::kAccess, residence.node});
+  }
+  for (const Stretch& stretch : session.stretches) {
+    for (const Line& line : stretch.picture) {
+      if (const auto* run = std::get_if<Frames>(&line.event)) {
+        evidence.last_frame_at = std::max(evidence.last_frame_at, std::optional(run->t_last));
+      }
+    }
+  }
+}
+
+void examine_viewer(std::span<const Session> sessions, const std::optional<Facts>& facts,
+                    Evidence& evidence) {
+  ++evidence.viewers;
+  for (std::size_t index = 0; index < sessions.size(); ++index) {
+    const Session& session = sessions[index];
+    const std::span<const Session> earlier = sessions.first(index);
+    Findings findings(session, evidence);
+    check_order(session, findings);
+    check_content(session, findings);
+    check_silence(session, findings);
+    check_pace(session, findings);
+    check_isolation(session, findings);
+    check_refusal(session, earlier, findings);
+    check_durability(session, earlier, findings);
+    check_resume(session, findings);
+    if (facts) check_budget(session, *facts, findings);
+    note_load(session, earlier.empty() || earlier.back().closed != Close::Reason::kReboot,
+              evidence);
+  }
+}
+
+}  // namespace
+
+void Evidence::merge(const Evidence& other) {
+  verdict.merge(other.verdict);
+  append(suspicions, other.suspicions);
+  append(newcomers, other.newcomers);
+  append(faults, other.faults);
+  nodes.insert(other.nodes.begin(), other.nodes.end());
+  nearly_full.insert(other.nearly_full.begin(), other.nearly_full.end());
+  viewers += other.viewers;
+  last_frame_at = std::max(last_frame_at, other.last_frame_at);
+}
+
+Evidence examine(const Recording& recording, const std::optional<Facts>& facts,
+                 const std::function<void(std::span<const Session>)>& also) {
+  Evidence evidence{.faults = recording.faults};
+  for (const auto& [viewer, lines] : recording.viewers) {
+    const std::vector<Session> sessions =
+        sessions_of(viewer, lines, facts ? facts->duration : recording.last_t);
+    examine_viewer(sessions, facts, evidence);
+    if (also) also(sessions);
+  }
+  for (const Fault& fault : recording.faults) evidence.nodes.insert(fault.target);
+  for (const Usage& usage : recording.usage) {
+    evidence.nodes.insert(usage.node);
+    if (!facts) continue;
+    check_budget(usage, *facts, evidence.verdict);
+    if (usage.node.role == Role::kAccess &&
+        usage.streams >= kNearlyFull * facts->cluster.access_streams) {
+      evidence.nearly_full.emplace(usage.node.index, std::lround(usage.t));
+    }
+  }
+  return evidence;
+}
+
+}  // namespace kvod::lab

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <optional>
+#include <string>
+
+#include "lab/check/evidence.h"
+
+namespace kvod::lab {
+
+// The limits in the promises.
+inline constexpr Seconds kSilenceLimit = 2;
+inline constexpr Seconds kSetbackWindow = 10;
+inline constexpr Seconds kSettling = 2;
+inline constexpr Seconds kFailoverLimit = 5;
+inline constexpr Seconds kQueueLimit = 5;
+inline constexpr double kHopelessLoss = 0.1;
+// What a recorded time may be off by: under one frame of most films.
+inline constexpr Seconds kSlack = 0.025;
+
+// Where the checkers of one session put what they find.
+class Findings {
+ public:
+  Findings(const history::Session& session, Evidence& evidence)
+      : session_(session), evidence_(evidence) {}
+
+  void broken(Promise promise, Seconds t, std::optional<FrameIndex> frame, std::string what) {
+    evidence_.verdict.add({promise, t, session_.viewer, frame, std::move(what)});
+  }
+
+  // A hopeless line excuses whatever a failure could.
+  void suspect(Suspicion::Test test, Promise promise, Seconds from, Seconds until,
+               std::optional<FrameIndex> frame, std::string what) {
+    if (session_.open.line_loss > kHopelessLoss + 1e-9) return;
+    evidence_.suspicions.push_back({test,
+                                    {promise, from, session_.viewer, frame, std::move(what)},
+                                    until,
+                                    session_.open.title,
+                                    session_.nodes_during(from - kFailoverLimit, until)});
+  }
+
+ private:
+  const history::Session& session_;
+  Evidence& evidence_;
+};
+
+}  // namespace kvod::lab

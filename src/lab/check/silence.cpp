@@ -1,0 +1,82 @@
+#include <algorithm>
+
+#include "lab/check/checkers.h"
+#include "lab/check/schedule.h"
+
+namespace kvod::lab {
+namespace {
+
+using namespace history;
+
+// A box may pause itself only after this much unbroken gap, of which a stall may be part.
+constexpr Seconds kLeastInterruption = 10 - kSilenceLimit;
+
+void check_deadlines(std::span<const Beat> beats, Findings& findings) {
+  for (const Beat& beat : beats) {
+    if (beat.late() <= kSilenceLimit + kSlack) continue;
+    findings.broken(Promise::kSilence, beat.due, beat.frame,
+                    fmt::format("neither presented nor named in a gap for {:.3f} s", beat.late()));
+  }
+}
+
+void check_setbacks(std::span<const Beat> beats, Findings& findings) {
+  std::vector<const Beat*> stalls;
+  for (const Beat& beat : beats) {
+    if (beat.setback <= 0 || beat.late() > kSilenceLimit + kSlack) continue;
+    stalls.push_back(&beat);
+    const Seconds window = beat.due + beat.setback - kSetbackWindow;
+    std::erase_if(stalls, [&](const Beat* old) { return old->due + old->setback <= window; });
+    Seconds total = 0;
+    for (const Beat* stall : stalls)
+      total += stall->due + stall->setback - std::max(window, stall->due);
+    if (total <= kSilenceLimit + kSlack) continue;
+    findings.broken(Promise::kSilence, beat.due, beat.frame,
+                    fmt::format("stalls put the clock back by {:.3f} s within 10 s", total));
+  }
+}
+
+// An opening and a scan have no frames that fall due, but neither may leave the viewer with
+// nothing.
+void check_blank(const Stretch& stretch, Seconds limit, Findings& findings) {
+  Seconds since = stretch.from;
+  const auto heard = [&](Seconds t) {
+    if (t - since <= limit + kSlack) return;
+    findings.suspect(Suspicion::Test::kUnlessExcused, Promise::kSilence, since, since + limit,
+                     stretch.asked, fmt::format("no picture for {:.3f} s", t - since));
+  };
+  for (const Line& line : stretch.picture) {
+    heard(line.t);
+    if (stretch.mode == Stretch::Mode::kPlay) return;
+    const auto* run = std::get_if<Frames>(&line.event);
+    since = run != nullptr ? run->t_last : line.t;
+  }
+  heard(stretch.until);
+}
+
+void check_interruption(std::span<const Beat> before, Seconds t, Findings& findings) {
+  Seconds gap_since = t;
+  for (auto beat = before.rbegin(); beat != before.rend() && beat->kind != Beat::Kind::kFrames;
+       ++beat) {
+    if (beat->kind == Beat::Kind::kGap) gap_since = beat->due;
+  }
+  if (before.empty() || t - gap_since >= kLeastInterruption - kSlack) return;
+  findings.broken(Promise::kSilence, t, before.back().frame,
+                  fmt::format("the box paused itself after only {:.3f} s of gap", t - gap_since));
+}
+
+}  // namespace
+
+void check_silence(const Session& session, Findings& findings) {
+  std::vector<Beat> beats;
+  for (const Stretch& stretch : session.stretches) {
+    if (&stretch == &session.stretches.front()) check_blank(stretch, kFailoverLimit, findings);
+    if (stretch.mode == Stretch::Mode::kScan) check_blank(stretch, kSilenceLimit, findings);
+    if (stretch.mode == Stretch::Mode::kInterrupted)
+      check_interruption(beats, stretch.from, findings);
+    beats = schedule_of(session, stretch);
+    check_deadlines(beats, findings);
+    check_setbacks(beats, findings);
+  }
+}
+
+}  // namespace kvod::lab

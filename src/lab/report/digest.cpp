@@ -1,0 +1,48 @@
+#include "lab/report/digest.h"
+
+#include "lab/history/json_file.h"
+
+namespace kvod::lab {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeName, role, index)
+namespace history {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, t, healed, kind, target, from)
+}  // namespace history
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, promise, t, viewer, frame, what)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdict, counts, examples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Suspicion, test, violation, until, title, nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Admission, t, viewer, node, title)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, verdict, suspicions, newcomers, faults, nodes,
+                                   nearly_full, viewers, last_frame_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, values)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Distribution, buckets, count, max)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, measure_from, measure_until, viewers, sessions_refused,
+                                   start_ms, control_ms, save_ms, scan_fps_min, frames_presented,
+                                   gap_frames, stall_ms, server_streams, interaction_streams,
+                                   plant_streams, plant_repair_streams, server_feedback,
+                                   access_feedback, cpu_cores, synch_buffer_peak, merges,
+                                   merges_failed, merge_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Digest, evidence, tally)
+
+Digest Digest::load(const std::filesystem::path& file) {
+  auto digest = read_json<Digest>(file);
+  const auto sound = [](const Violation& one) { return one.promise <= Promise::kBudget; };
+  if (!std::ranges::all_of(digest.evidence.verdict.examples, sound) ||
+      !std::ranges::all_of(digest.evidence.suspicions, [&](const Suspicion& one) {
+        return sound(one.violation) && !one.nodes.empty();
+      })) {
+    throw UsageError("{} is damaged", file.string());
+  }
+  return digest;
+}
+
+void Digest::save(const std::filesystem::path& file) const {
+  write_text(file, nlohmann::json(*this).dump());
+}
+
+void Digest::merge(const Digest& other) {
+  evidence.merge(other.evidence);
+  tally.merge(other.tally);
+}
+
+}  // namespace kvod::lab

@@ -1,0 +1,99 @@
+#include "lab/report/measure.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace kvod::lab {
+namespace {
+
+using namespace history;
+
+constexpr Seconds kShortestScan = 2;
+
+void add_wait(Seconds from, Seconds until, const Tally& tally, Distribution& ms) {
+  if (tally.measures(from)) ms.add((until - from) * 1000);
+}
+
+// A gap is no answer, so the wait is for a frame, or until the stretch is over.
+Seconds answered_at(const Stretch& stretch) {
+  return stretch.first_frame_at().value_or(stretch.until);
+}
+
+void measure_waits(const Session& session, Tally& tally) {
+  if (!session.refused) {
+    const Seconds started =
+        session.admitted ? answered_at(session.stretches.front()) : session.ended_at;
+    add_wait(session.opened_at, started, tally, tally.start_ms);
+  }
+  for (const Request& request : session.requests) {
+    if (request.fate != Request::Fate::kTookEffect &&
+        request.command.kind != Command::Kind::kPause) {
+      add_wait(request.t, request.settled_at, tally, tally.control_ms);
+    }
+  }
+  for (const Stretch& stretch : session.stretches) {
+    if (stretch.request && stretch.mode != Stretch::Mode::kPause) {
+      add_wait(session.requests[*stretch.request].t, answered_at(stretch), tally, tally.control_ms);
+    }
+  }
+}
+
+// A save that is never acknowledged waits until a later position is, or the session ends.
+void measure_saves(const Session& session, Tally& tally) {
+  Seconds superseded_at = session.ended_at;
+  for (auto record = session.saves.rbegin(); record != session.saves.rend(); ++record) {
+    const Seconds given_up = record->save.bookmark ? session.ended_at : superseded_at;
+    add_wait(record->t, record->acknowledged_at.value_or(std::max(given_up, record->t)), tally,
+             tally.save_ms);
+    if (!record->save.bookmark) superseded_at = record->acknowledged_at.value_or(superseded_at);
+  }
+}
+
+std::uint64_t measured_frames(Seconds t, const Frames& run, const Tally& tally) {
+  if (run.count < 1) return 0;
+  if (run.count == 1 || run.t_last <= t) return tally.measures(t) ? run.count : 0;
+  const auto count = static_cast<double>(run.count);
+  const auto before = [&](Seconds limit) {
+    return std::clamp(std::ceil((limit - t) / (run.t_last - t) * (count - 1) - 1e-3), 0.0, count);
+  };
+  return static_cast<std::uint64_t>(before(tally.measure_until) - before(tally.measure_from));
+}
+
+void measure_picture(const Stretch& stretch, Tally& tally) {
+  for (const Line& line : stretch.picture) {
+    if (const auto* run = std::get_if<Frames>(&line.event)) {
+      tally.frames_presented += measured_frames(line.t, *run, tally);
+    }
+    if (!tally.measures(line.t)) continue;
+    if (const auto* gap = std::get_if<Gap>(&line.event)) tally.gap_frames += gap->count;
+    if (const auto* stall = std::get_if<Stall>(&line.event)) tally.stall_ms.add(stall->ms);
+  }
+}
+
+// A scan lasts until the viewer's next command, whose wait is in control_ms.
+void measure_scan(const Session& session, const Stretch& scan, Tally& tally) {
+  const std::size_t next = *scan.request + 1;
+  const Seconds until = next < session.requests.size() ? session.requests[next].t : scan.until;
+  if (!tally.measures(scan.from) || until - scan.from < kShortestScan) return;
+  double pictures = 0;
+  for (const Line& line : scan.picture) {
+    const auto* run = std::get_if<Frames>(&line.event);
+    if (run != nullptr && line.t <= until) pictures += static_cast<double>(run->count);
+  }
+  tally.add_scan(pictures / (until - scan.from));
+}
+
+}  // namespace
+
+void measure(const Session& session, Tally& tally) {
+  if (session.refused && tally.measures(session.ended_at)) ++tally.sessions_refused;
+  if (session.admitted) tally.viewers.add_level(session.admitted_at(), session.ended_at);
+  measure_waits(session, tally);
+  measure_saves(session, tally);
+  for (const Stretch& stretch : session.stretches) {
+    measure_picture(stretch, tally);
+    if (stretch.mode == Stretch::Mode::kScan) measure_scan(session, stretch, tally);
+  }
+}
+
+}  // namespace kvod::lab

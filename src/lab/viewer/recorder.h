@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+
+#include "box/observer.h"
+#include "lab/viewer/viewer.h"
+
+namespace kvod::lab {
+
+// Writes down what one box tells its viewer, and verifies every frame of a generated film. It
+// joins frames into one line only where that line says exactly when each of them was presented.
+class Recorder final : public box::Observer {
+ public:
+  // What the script needs to hear of.
+  enum class News : std::uint8_t { kNone, kAdmitted, kRefused, kEnded };
+
+  Recorder(Stage& stage, const Visit& visit);
+
+  void open(Time now, std::optional<FrameIndex> frame, double line_loss);
+  void note(Time now, const history::Event& event);
+  // The power is cut, or the run is over: the box may only own up to what it has already shown.
+  void cut_short(history::Close::Reason reason) { cut_short_ = reason; }
+  void close(Time now, history::Close::Reason reason);  // does nothing if no session is open
+  News take_news();
+
+  bool inspect(const wire::BlockName& name, ByteView plaintext) override;
+  void admitted(Time now, const Title& title, FrameIndex frame,
+                std::span<const FrameIndex> bookmarks, AccessId node) override;
+  void refused(Time now, std::string_view reason) override;
+  void moved(Time now, AccessId node) override;
+  void closed(Time now, box::CloseReason reason) override;
+  void commanded(Time now, const box::Command& command) override;
+  void took_effect(Time now, const box::Command& command) override;
+  void presented(const box::FrameRun& run) override;
+  void gap(Time now, FrameIndex first, FrameIndex count, std::string_view reason) override;
+  void stalled(Time now, FrameIndex frame, Duration held) override;
+  void interrupted(Time now) override;
+  void saving(Time now, std::uint64_t id, FrameIndex frame, box::SaveKind kind) override;
+  void saved(Time now, std::uint64_t id) override;
+
+ private:
+  Seconds since_start(Time time) const { return to_seconds(time - stage_.origin); }
+  bool continues_run(Seconds t, const history::Frames& frames) const;
+  void end_run();
+  void note_after_frames(Time now, const history::Event& event);
+  void set_watching(bool watching);
+
+  Stage& stage_;
+  history::ViewerNumber viewer_;
+  const Title& title_;
+  bool generated_;
+  bool open_ = false;
+  bool watching_ = false;
+  News news_ = News::kNone;
+  std::optional<history::Close::Reason> cut_short_;
+  Seconds run_from_ = 0;
+  std::optional<history::Frames> run_;  // of normal play, not yet written
+};
+
+}  // namespace kvod::lab

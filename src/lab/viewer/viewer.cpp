@@ -1,0 +1,205 @@
+#include "lab/viewer/viewer.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "auth/token.h"
+#include "box/box.h"
+#include "lab/viewer/line_meter.h"
+#include "lab/viewer/recorder.h"
+
+namespace kvod::lab {
+namespace {
+
+using Reason = history::Close::Reason;
+
+// Tokens outlive every run, on a real clock or a simulated one.
+constexpr auth::WallTime kTokenExpiry = std::chrono::sys_days(std::chrono::year(2100) / 1 / 1);
+
+// A box's way to the network. Pulled out, it lets nothing more be sent.
+class Plug final : public wire::Network {
+ public:
+  explicit Plug(wire::Network& network) : network_(network) {}
+
+  void pull() { pulled_ = true; }
+  void send(Address to, ByteView datagram) override {
+    if (!pulled_) network_.send(to, datagram);
+  }
+  void send(Address to, wire::Train train) override {
+    if (!pulled_) network_.send(to, std::move(train));
+  }
+  void join(Address group) override { network_.join(group); }
+  void leave(Address group) override { network_.leave(group); }
+
+ private:
+  wire::Network& network_;
+  bool pulled_ = false;
+};
+
+// One box from power-on to power-off, with the instruments that watch it.
+struct Rig {
+  Rig(Stage& stage, const Visit& visit, box::Options options, wire::Network& network)
+      : viewer(visit.viewer),
+        recorder(stage, visit),
+        plug(network),
+        box(std::move(options), plug, recorder) {}
+
+  history::ViewerNumber viewer;
+  Recorder recorder;
+  Plug plug;
+  LineMeter line;
+  box::Box box;
+};
+
+double loss_of(const line::Impairment& line) {
+  return 1 - (1 - line.loss) * (1 - line.shared_loss);
+}
+
+}  // namespace
+
+class Viewer::State {
+ public:
+  State(Stage& stage, SeatIndex seat, wire::Network& network)
+      : stage_(stage),
+        spec_(stage.audience.spec_of(seat)),
+        seat_(stage.audience, seat),
+        network_(network) {}
+
+  void receive(Time now, Address from, ByteView datagram) {
+    if (!rig_) return;
+    if (datagram.size() > wire::kHeaderBytes && wire::kind_of(datagram) == wire::Kind::kMedia) {
+      rig_->line.add(now, datagram.size() - wire::kHeaderBytes);
+    }
+    rig_->box.receive(now, from, datagram);
+    settle(now);
+  }
+
+  void advance(Time now) {
+    if (rig_) {
+      rig_->box.advance(now);
+      settle(now);
+    }
+    while (next_action() <= now) {
+      act(now);
+      settle(now);
+    }
+  }
+
+  Time deadline() const { return std::min(next_action(), rig_ ? rig_->box.deadline() : kNever); }
+
+  void finish(Time now) {
+    if (rig_) power_off(now, Reason::kRunOver);
+    finished_ = true;
+  }
+
+ private:
+  Seconds since_start(Time now) const { return to_seconds(now - stage_.origin); }
+  const Title& title() const { return stage_.audience.catalog()[seat_.visit().title]; }
+  // The seat has one address, so a newcomer waits until the last viewer's box has saved and gone.
+  bool last_viewer_lingers() const { return rig_ && rig_->viewer != seat_.visit().viewer; }
+
+  Time next_action() const {
+    const Seconds due = seat_.due();
+    if (finished_ || due == Seat::kNotDue || last_viewer_lingers()) return kNever;
+    return stage_.origin + to_duration(due);
+  }
+
+  // Tells the script what the box has reported, which could not be done from within the box's call.
+  void settle(Time now) {
+    if (!rig_) return;
+    switch (rig_->recorder.take_news()) {
+      case Recorder::News::kAdmitted:
+        seat_.admitted(since_start(now));
+        break;
+      case Recorder::News::kRefused:
+        seat_.refused(since_start(now));
+        break;
+      case Recorder::News::kEnded:
+        if (!last_viewer_lingers()) seat_.ended(since_start(now));
+        break;
+      case Recorder::News::kNone:
+        break;
+    }
+    if (last_viewer_lingers() && rig_->box.finished()) power_off(now, Reason::kQuit);
+  }
+
+  void act(Time now) {
+    const Action action = seat_.take(since_start(now));
+    switch (action.kind) {
+      case Action::Kind::kOpen:
+        return open(now, title().timeline.frame_at(action.seconds));
+      case Action::Kind::kPause:
+        return rig_->box.pause(now);
+      case Action::Kind::kPlay:
+        return rig_->box.play(now);
+      case Action::Kind::kScan:
+        return rig_->box.scan(now, action.speed);
+      case Action::Kind::kSkip:
+        return rig_->box.skip(now, action.seconds);
+      case Action::Kind::kJump:
+        return rig_->box.jump(now, title().timeline.frame_at(action.seconds));
+      case Action::Kind::kBookmark:
+        return rig_->box.bookmark(now);
+      case Action::Kind::kReboot:
+        power_off(now, Reason::kReboot);
+        return open(now, std::nullopt);
+      case Action::Kind::kQuit:
+        return rig_->box.close(now);
+    }
+  }
+
+  void open(Time now, std::optional<FrameIndex> frame) {
+    if (!rig_) rig_.emplace(stage_, seat_.visit(), next_box_options(), network_);
+    const double core_loss = loss_of(stage_.audience.scenario().network.core);
+    rig_->recorder.open(now, frame, std::max(loss_of(spec_.plant), core_loss));
+    rig_->box.open(now, title().name, frame);
+  }
+
+  box::Options next_box_options() {
+    const Scenario& scenario = stage_.audience.scenario();
+    const Visit& visit = seat_.visit();
+    const auth::Keys keys{.billing = stage_.token_key};
+    box::Options options{
+        .token = auth::Token::issue(keys, {visit.subscriber(), kTokenExpiry}).to_string(),
+        .access_nodes = stage_.access_nodes,
+        .seed = Random(mix(scenario.seed) + visit.viewer, ++boots_).next(),
+        .buffer = scenario.cluster.box_buffer,
+        .save_every = spec_.save_every,
+        .keep_bytes = false};
+    std::ranges::rotate(options.access_nodes, options.access_nodes.begin() + visit.home);
+    return options;
+  }
+
+  // Closing makes the box report the frames that it has shown; with the plug out, nobody hears.
+  void power_off(Time now, Reason reason) {
+    rig_->plug.pull();
+    rig_->recorder.cut_short(reason);
+    rig_->box.close(now);
+    rig_->recorder.close(now, reason);
+    const double stream = stage_.audience.scenario().stream_bytes_per_s();
+    rig_->recorder.note(now, history::BoxPeaks{rig_->box.counters().buffer_peak,
+                                               rig_->line.peak_bytes_per_s() / stream});
+    rig_.reset();
+  }
+
+  Stage& stage_;
+  const AudienceSpec& spec_;
+  Seat seat_;
+  wire::Network& network_;
+  std::optional<Rig> rig_;
+  std::uint64_t boots_ = 0;
+  bool finished_ = false;
+};
+
+Viewer::Viewer(Stage& stage, SeatIndex seat, wire::Network& network)
+    : state_(std::make_unique<State>(stage, seat, network)) {}
+Viewer::~Viewer() = default;
+
+void Viewer::receive(Time now, Address from, ByteView datagram) {
+  state_->receive(now, from, datagram);
+}
+void Viewer::advance(Time now) { state_->advance(now); }
+Time Viewer::deadline() const { return state_->deadline(); }
+void Viewer::finish(Time now) { state_->finish(now); }
+
+}  // namespace kvod::lab
