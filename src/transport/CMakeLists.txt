@@ -1,1 +1,2 @@
-kvod_library(transport USES kvod_wire kvod_policy PkgConfig::isal TEST_USES rapidcheck)
+kvod_library(transport USES kvod_auth kvod_policy kvod_wire absl::btree PkgConfig::isal
+             TEST_USES rapidcheck)

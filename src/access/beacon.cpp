@@ -1,0 +1,32 @@
+#include "access/beacon.h"
+
+#include "transport/link_messages.h"
+#include "wire/session.pb.h"
+
+namespace kvod::access {
+namespace {
+
+// How long the other servers' links may take after the first. Any that is still down has failed.
+constexpr Duration kSettle = std::chrono::milliseconds(300);
+
+}  // namespace
+
+void Beacon::announce(Time now, std::size_t servers_up, bool retired) {
+  const std::size_t servers = directory_.servers.size();
+  // Losing the only server says nothing against this node, and no other would do better.
+  if (retired || (servers_up == 0 && servers != 1)) {
+    restart();
+  } else if (servers_up > 0 && !serving()) {
+    reached_at_ = std::min(reached_at_, now);
+    if (now >= reached_at_ + (servers_up < servers ? kSettle : kPeriod)) serving_since_ = now;
+  }
+
+  const auto self = directory_.access_nodes.find(node_);
+  if (self == directory_.access_nodes.end()) return;
+  wire::Beacon beacon;
+  beacon.set_node(raw(node_));
+  beacon.set_serving(serving());
+  network_.send(self->second.beacon, transport::framed(wire::Kind::kBeacon, beacon));
+}
+
+}  // namespace kvod::access

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "access/access_node.h"
+#include "auth/gate.h"
+#include "wire/session.pb.h"
+
+namespace kvod::access {
+
+// The node's authenticated conversation with boxes, and the credentials that it checks and issues.
+class Boxes {
+ public:
+  struct Received {
+    auth::Caller caller;
+    wire::FromBox message;
+  };
+
+  Boxes(const Config& config, wire::Network& network, transport::Counters& counters);
+
+  std::optional<Received> receive(Time now, Address from, ByteView datagram);
+  void send(const auth::Caller& caller, const wire::ToBox& message);
+
+  auth::WallTime wall_time(Time now) const;
+  const auth::Tickets& tickets() const { return tickets_; }
+  const auth::Gate::Counters& refusals() const { return gate_.counters(); }
+
+ private:
+  auth::Gate gate_;
+  auth::Tickets tickets_;
+  Seconds unix_at_zero_;
+  transport::Counters& counters_;
+};
+
+void put_location(Address address, wire::Location& out);
+
+}  // namespace kvod::access

@@ -1,0 +1,108 @@
+#include "access/fetcher.h"
+
+namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRetry = 80ms;
+constexpr Duration kLifetime = 500ms;  // unless somebody asks for the block again
+constexpr std::size_t kMaxMissing = 16'384;
+
+// How often one server is asked before the next holder is.
+constexpr int kAsksForBlock = 2;
+constexpr int kAsksForPackets = 4;
+
+constexpr transport::ReassemblyLimits kCoreLimits{
+    .bytes = std::size_t{192} << 20, .round_trip = 4ms, .give_up = 2s};
+
+wire::link::Ask ask_for(const wire::BlockName& name, const transport::PacketList& packets) {
+  wire::link::Ask ask;
+  ask.set_title(raw(name.title));
+  ask.set_scan(name.track == wire::Track::kScan);
+  ask.set_block(name.index);
+  ask.mutable_packets()->Add(packets.begin(), packets.end());
+  return ask;
+}
+
+}  // namespace
+
+Fetcher::Fetcher(const Directory& directory, double stream_bytes, SynchBuffer& buffer,
+                 transport::Links& links, transport::Counters& counters, Arrived arrived)
+    : directory_(directory),
+      stream_bytes_(stream_bytes),
+      buffer_(buffer),
+      links_(links),
+      counters_(counters),
+      arrived_(std::move(arrived)),
+      reassembler_(kCoreLimits, *this) {}
+
+void Fetcher::receive(Time now, Address from, ByteView datagram) {
+  if (from != last_server_ && !servers_.contains(from)) {
+    ++counters_["media_from_stranger"];
+    return;
+  }
+  last_server_ = from;
+  reassembler_.receive(now, from, datagram);
+}
+
+bool Fetcher::wants(Time /*now*/, const wire::BlockName& name) {
+  return !buffer_.holds(name) && directory_.find(name.title) != nullptr;
+}
+
+void Fetcher::assembled(Time now, wire::BlockRef block) {
+  const wire::BlockName name = block->name();
+  missing_.erase(name);
+  const Title* title = directory_.find(name.title);
+  if (title == nullptr) return;
+  const Seconds film = name.track == wire::Track::kPlay ? title->timeline.block_length()
+                                                        : block->shape().bytes / stream_bytes_;
+  if (buffer_.put(now, std::move(block), film)) arrived_(now, name);
+}
+
+bool Fetcher::fetch(Time now, const wire::BlockName& name, std::optional<ServerId> first) {
+  if (buffer_.holds(name) || reassembler_.has_part_of(name)) return false;
+  if (missing_.size() == kMaxMissing) {
+    ++counters_["fetch_table_full"];
+    return false;
+  }
+  const auto [entry, fresh] = missing_.try_emplace(name, Missing{{}, name, first});
+  entry->second.expires = now + kLifetime;
+  if (fresh) {
+    ++counters_[name.track == wire::Track::kScan ? "pictures_fetched" : "blocks_fetched"];
+    agenda_.put(entry->second, now);
+  }
+  return fresh;
+}
+
+void Fetcher::advance(Time now) {
+  std::map<ServerId, std::vector<wire::link::Ask>> asks;
+  for (const transport::Hole& hole : reassembler_.take_holes(now)) {
+    const auto server =
+        choose(hole.block.title, servers_.at(hole.source), hole.asked / kAsksForPackets);
+    if (server) asks[*server].push_back(ask_for(hole.block, hole.packets));
+  }
+  while (Missing* missing = agenda_.take(now)) {
+    const wire::BlockName name = missing->name;
+    if (now >= missing->expires || reassembler_.has_part_of(name)) {
+      missing_.erase(name);
+      continue;
+    }
+    const auto server = choose(name.title, missing->first, missing->asked++ / kAsksForBlock);
+    if (server) asks[*server].push_back(ask_for(name, {}));
+    agenda_.put(*missing, now + kRetry);
+  }
+  for (const auto& [server, list] : asks) links_.ask(now, raw(server), list);
+}
+
+std::optional<ServerId> Fetcher::choose(TitleId title, std::optional<ServerId> first,
+                                        int turn) const {
+  if (turn == 0 && first && links_.is_up(raw(*first))) return first;
+  std::vector<ServerId> live = directory_.holders(title);
+  std::erase_if(live, [&](ServerId server) { return !links_.is_up(raw(server)); });
+  if (live.empty()) return std::nullopt;
+  const auto start = std::ranges::find(live, first) - live.begin();
+  return live[(start + turn) % live.size()];
+}
+
+}  // namespace kvod::access

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <functional>
+#include <optional>
+
+#include "access/synch_buffer.h"
+#include "core/directory.h"
+#include "transport/links.h"
+#include "transport/reassembly.h"
+
+namespace kvod::access {
+
+// Fills the synch buffer from the servers' packets, and asks them for what is lost or missing.
+// However many viewers want a block, it is asked for once at a time.
+class Fetcher final : transport::Reassembler::Owner {
+ public:
+  using Arrived = std::function<void(Time, const wire::BlockName&)>;
+
+  Fetcher(const Directory& directory, double stream_bytes, SynchBuffer& buffer,
+          transport::Links& links, transport::Counters& counters, Arrived arrived);
+
+  // Film is taken only from servers that have been introduced.
+  void introduce(ServerId server, Address address) { servers_[address] = server; }
+  void receive(Time now, Address from, ByteView datagram);
+
+  // Asks `first`, and then each live holder in turn. False if there was no need to start.
+  bool fetch(Time now, const wire::BlockName& name, std::optional<ServerId> first);
+
+  void advance(Time now);
+  Time deadline() const { return std::min(agenda_.next(), reassembler_.deadline()); }
+
+  const transport::ReassemblyCounters& reassembly() const { return reassembler_.counters(); }
+
+ private:
+  struct Missing : transport::Appointment {
+    wire::BlockName name;
+    std::optional<ServerId> first;
+    int asked = 0;
+    Time expires;
+  };
+
+  bool wants(Time now, const wire::BlockName& name) override;
+  void assembled(Time now, wire::BlockRef block) override;
+
+  std::optional<ServerId> choose(TitleId title, std::optional<ServerId> first, int turn) const;
+
+  const Directory& directory_;
+  double stream_bytes_;
+  SynchBuffer& buffer_;
+  transport::Links& links_;
+  transport::Counters& counters_;
+  Arrived arrived_;
+  transport::Reassembler reassembler_;
+  absl::flat_hash_map<Address, ServerId> servers_;
+  std::optional<Address> last_server_;  // packets come in runs
+  transport::Agenda<Missing> agenda_;
+  absl::node_hash_map<wire::BlockName, Missing> missing_;
+};
+
+}  // namespace kvod::access

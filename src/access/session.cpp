@@ -1,0 +1,52 @@
+#include "access/session.h"
+
+#include <algorithm>
+
+namespace kvod::access {
+namespace {
+
+// A box that has stalled is behind where policy believes it to be, until it says so.
+constexpr Seconds kBehind = 4;
+
+}  // namespace
+
+bool is_valid(const wire::Motion& motion, const Timeline& timeline) {
+  return motion.command() > 0 && wire::Mode_IsValid(motion.mode()) && motion.frame() >= 0 &&
+         motion.frame() <= timeline.frames;
+}
+
+policy::Control to_control(const wire::Motion& motion, const Timeline& timeline,
+                           Seconds box_buffer) {
+  const FrameIndex frame = std::min(motion.frame(), timeline.frames - 1);
+  const Seconds position = timeline.time_of(frame);
+  const BlockIndex first = timeline.block_of(frame);
+  const BlockIndex last = timeline.block_from(position + box_buffer);
+  const auto start_of = [&](BlockIndex block) {
+    return timeline.start_of(std::clamp(block, first, last));
+  };
+  const policy::Span kept{start_of(std::max(motion.kept().from(), motion.in_hand_until())),
+                          start_of(motion.kept().until())};
+  return {.command = motion.command(),
+          .mode = motion.mode() == wire::PLAY    ? policy::Mode::kPlay
+                  : motion.mode() == wire::PAUSE ? policy::Mode::kPause
+                                                 : policy::Mode::kScan,
+          .position = position,
+          .in_hand_until = start_of(motion.in_hand_until()),
+          .kept = kept.empty() ? policy::Span{} : kept};
+}
+
+bool may_fetch(const policy::ViewerView& viewer, const Timeline& timeline, const wire::Hole& hole) {
+  const BlockIndex block = hole.block();
+  if (block < 0 || block >= timeline.blocks()) return false;
+  if (hole.scan() || viewer.mode == policy::Mode::kScan) {
+    return hole.scan() && viewer.mode == policy::Mode::kScan;
+  }
+  if (block < timeline.block_from(viewer.position - kBehind)) return false;
+  // A box that has part of a block has been sent it, whatever the rounding says.
+  const BlockIndex slack = hole.packets().empty() ? 0 : 1;
+  if (block < timeline.block_from(viewer.sent_until) + slack) return true;
+  return !viewer.sent_ahead.empty() && block >= timeline.block_from(viewer.sent_ahead.from) &&
+         block < timeline.block_from(viewer.sent_ahead.until) + slack;
+}
+
+}  // namespace kvod::access

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "auth/gate.h"
+#include "core/title.h"
+#include "policy/access_policy.h"
+#include "transport/agenda.h"
+#include "transport/meters.h"
+#include "wire/session.pb.h"
+
+namespace kvod::access {
+
+// What a node keeps for one box. All of it can be rebuilt from that box's next Want.
+struct Session : transport::Appointment {
+  ViewerId viewer{};
+  std::uint64_t id = 0;  // the box's own name for it
+  auth::Caller caller;
+  TitleId title{};
+  Timeline timeline;
+  Time heard;
+
+  bool admitted = false;
+  bool lacks_credentials = true;
+  bool sent_away = false;
+  std::string refusal;  // set by policy; the session ends once the box is told
+
+  std::uint32_t command = 0;  // the newest seen
+  std::uint32_t granted = 0;
+  std::optional<policy::Control> deferred;  // over the allowance; a newer one replaces it
+  Time status_at = kNever;
+
+  // Faster than any thumb, but one box cannot keep policy and the servers busy.
+  transport::TokenBucket controls{5, 10};
+  // Seconds of film that it makes the node fetch: one stream, and a lead.
+  transport::TokenBucket misses{1, policy::kLead};
+};
+
+bool is_valid(const wire::Motion& motion, const Timeline& timeline);
+
+// The box's claims to hold film count for no more than `box_buffer`.
+policy::Control to_control(const wire::Motion& motion, const Timeline& timeline,
+                           Seconds box_buffer);
+
+// Whether a viewer has been sent the block, or may pull it, and can still have a use for it.
+bool may_fetch(const policy::ViewerView& viewer, const Timeline& timeline, const wire::Hole& hole);
+
+}  // namespace kvod::access

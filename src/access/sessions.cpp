@@ -1,0 +1,254 @@
+#include "access/sessions.h"
+
+namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+using policy::Standing;
+
+constexpr Duration kSilence = 4s;  // a box speaks every second, and faster when unanswered
+constexpr Duration kLinger = 60s;
+constexpr Duration kStatusRepeat = 40ms;
+constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be back
+constexpr Duration kIgnoreReplaced = 2500ms;
+constexpr std::uint64_t kVersionBases = 1 << 30;
+
+const wire::Motion& latest_of(const wire::Want& want) {
+  return want.next().command() > want.current().command() ? want.next() : want.current();
+}
+
+bool is_valid(const wire::Want& want, const Timeline& timeline) {
+  return access::is_valid(latest_of(want), timeline) &&
+         (!want.has_current() || access::is_valid(want.current(), timeline));
+}
+
+}  // namespace
+
+Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxes,
+                   policy::AccessPolicy& policy, transport::Sender& sender,
+                   transport::Counters& counters)
+    : directory_(directory),
+      boxes_(boxes),
+      policy_(policy),
+      sender_(sender),
+      counters_(counters),
+      box_buffer_(config.box_buffer),
+      random_(mix(config.seed)) {}
+
+void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting) {
+  Session* session = visit(now, caller, want.session());
+  const Title* title = directory_.find(session != nullptr ? session->title : TitleId{want.title()});
+  const auto past = past_.find(caller.claim.subscriber);
+  if (title == nullptr) {
+    ++counters_["title_unknown"];
+  } else if (!is_valid(want, title->timeline) || title->id != TitleId{want.title()}) {
+    ++counters_["box_message_malformed"];
+  } else if (session != nullptr) {
+    follow(now, *session, want);
+  } else if (past != past_.end() && past->second.id == want.session() &&
+             now < past->second.ignored_until) {
+    ++counters_["want_stale"];
+  } else if (!accepting) {
+    turn_away(caller, want.session(), {});
+  } else {
+    open(now, caller, want, *title);
+  }
+}
+
+Standing Sessions::standing_of(Time now, const auth::Caller& caller, const wire::Want& want) {
+  const SubscriberId subscriber = caller.claim.subscriber;
+  if (!caller.claim.continues(boxes_.wall_time(now))) return Standing::kNewcomer;
+  if (boxes_.tickets().verify(want.ticket(), subscriber, TitleId{want.title()}, want.session())) {
+    ++counters_[want.homecoming() ? "homecomings" : "adoptions"];
+    return want.homecoming() ? Standing::kHomecoming : Standing::kAdmitted;
+  }
+  if (!want.ticket().empty()) ++counters_["ticket_rejected"];
+  const Session* live = find(subscriber);
+  const auto past = past_.find(subscriber);
+  if ((live != nullptr && live->admitted) ||
+      (past != past_.end() && now < past->second.admitted_until)) {
+    ++counters_["takeovers"];
+    return Standing::kAdmitted;
+  }
+  return Standing::kNewcomer;
+}
+
+void Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want,
+                    const Title& title) {
+  const Standing standing = standing_of(now, caller, want);
+  // Only a ticket outlasts the token: taking over must not be a way to go on starting films.
+  if (standing == Standing::kNewcomer || want.ticket().empty()) {
+    const bool expired = !caller.claim.admits(boxes_.wall_time(now));
+    if (expired || title.retired) {
+      ++refusals_;
+      turn_away(caller, want.session(), expired ? "the token has expired" : "the title is retired");
+      return;
+    }
+  }
+  const SubscriberId subscriber = caller.claim.subscriber;
+  const ViewerId viewer{++viewers_numbered_};
+  Session& session = sessions_[viewer];
+  if (const auto replaced = by_subscriber_.find(subscriber); replaced != by_subscriber_.end()) {
+    session.controls = replaced->second->controls;
+    close(now, *replaced->second, kIgnoreReplaced, {});
+  }
+  by_subscriber_[subscriber] = &session;
+  session.viewer = viewer;
+  session.id = want.session();
+  session.caller = caller;
+  session.title = title.id;
+  session.timeline = title.timeline;
+  session.heard = now;
+  session.admitted = standing == Standing::kAdmitted;
+  sender_.add_receiver(raw(viewer), caller.address, 1 + random_.below(kVersionBases));
+
+  const wire::Motion& first = want.has_current() ? want.current() : want.next();
+  session.command = first.command();
+  policy_.open(to_seconds(now), viewer, title, standing,
+               to_control(first, title.timeline, box_buffer_));
+  follow(now, session, want);
+}
+
+void Sessions::follow(Time now, Session& session, const wire::Want& want) {
+  report_soon(now, session);
+  if (!session.refusal.empty()) return;
+  sender_.receiver(raw(session.viewer)).confirm(want.groups_seen());
+  // A rebooted box has a ticket from the store, but no key until it has shown a frame.
+  session.lacks_credentials = want.ticket().empty() || !want.has_current();
+
+  const wire::Motion& latest = latest_of(want);
+  if (latest.command() > session.command ||
+      (session.deferred && latest.command() == session.command)) {
+    if (session.controls.open_at() > now) ++counters_["controls_throttled"];
+    session.command = latest.command();
+    session.deferred = to_control(latest, session.timeline, box_buffer_);
+  } else if (want.current().command() == session.command && session.granted == session.command) {
+    policy_.correct(to_seconds(now), session.viewer,
+                    session.timeline.time_of(want.current().frame()));
+  }
+}
+
+void Sessions::leave(Time now, const auth::Caller& caller, std::uint64_t id) {
+  if (Session* session = visit(now, caller, id)) close(now, *session, kIgnoreLeft, {});
+}
+
+Session* Sessions::visit(Time now, const auth::Caller& caller, std::uint64_t id) {
+  const auto found = by_subscriber_.find(caller.claim.subscriber);
+  if (found == by_subscriber_.end()) return nullptr;
+  Session& session = *found->second;
+  if (session.id != id || session.caller.address != caller.address) return nullptr;
+  session.caller = caller;
+  session.heard = now;
+  return &session;
+}
+
+const Session* Sessions::find(SubscriberId subscriber) const {
+  const auto found = by_subscriber_.find(subscriber);
+  return found == by_subscriber_.end() ? nullptr : found->second;
+}
+
+void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
+  Session& session = sessions_.at(viewer);
+  session.admitted = true;
+  session.granted = command;
+  report_soon(now, session);
+}
+
+void Sessions::refused(Time now, ViewerId viewer, std::string_view reason) {
+  Session& session = sessions_.at(viewer);
+  session.refusal = reason;
+  report_soon(now, session);
+}
+
+void Sessions::regrouped(Time now, ViewerId viewer) { report_soon(now, sessions_.at(viewer)); }
+
+void Sessions::report_soon(Time now, Session& session) {
+  session.status_at = now;
+  agenda_.put_no_later(session, now);
+}
+
+bool Sessions::send_away(Time now, std::size_t count) {
+  for (auto& [viewer, session] : sessions_) {
+    if (session.sent_away) continue;
+    if (count-- == 0) return true;
+    session.sent_away = true;
+    report_soon(now, session);
+  }
+  return false;
+}
+
+void Sessions::forget_all(Time now) {
+  while (!sessions_.empty()) close(now, sessions_.begin()->second, {}, kLinger);
+}
+
+void Sessions::advance(Time now) {
+  while (Session* session = agenda_.take(now)) attend(now, *session);
+  if (now < tidy_at_) return;
+  tidy_at_ = now + kSilence;
+  absl::erase_if(past_, [now](const auto& entry) {
+    return now >= std::max(entry.second.ignored_until, entry.second.admitted_until);
+  });
+}
+
+void Sessions::attend(Time now, Session& session) {
+  if (!session.refusal.empty()) {
+    if (session.lacks_credentials) ++refusals_;  // otherwise a homecoming was only put off
+    turn_away(session.caller, session.id, session.refusal);
+    close(now, session, {}, {});
+    return;
+  }
+  if (now >= session.heard + kSilence) {
+    ++counters_["sessions_expired"];
+    close(now, session, {}, kLinger);
+    return;
+  }
+  if (session.deferred && now >= session.controls.open_at()) {
+    session.controls.spend(now, 1);
+    policy_.control(to_seconds(now), session.viewer, *std::exchange(session.deferred, {}));
+  }
+  if (now >= session.status_at) send_status(now, session);
+  agenda_.put(session,
+              std::min({session.refusal.empty() ? session.status_at : now, session.heard + kSilence,
+                        session.deferred ? session.controls.open_at() : kNever}));
+}
+
+void Sessions::send_status(Time now, Session& session) {
+  const transport::Receiver& receiver = sender_.receiver(raw(session.viewer));
+  wire::ToBox message;
+  wire::Status& status = *message.mutable_status();
+  status.set_session(session.id);
+  status.set_granted(session.granted);
+  status.set_go_elsewhere(session.sent_away);
+  status.set_groups_version(receiver.version());
+  for (const Address group : receiver.groups()) put_location(group, *status.add_groups());
+  const Title* title = directory_.find(session.title);
+  if (session.admitted && session.lacks_credentials && title != nullptr) {
+    status.set_ticket(
+        boxes_.tickets().issue(session.caller.claim.subscriber, session.title, session.id));
+    status.set_key(title->key.data(), title->key.size());
+  }
+  boxes_.send(session.caller, message);
+  session.status_at = receiver.has_seen(receiver.version()) ? kNever : now + kStatusRepeat;
+}
+
+// With no refusal, the box is only told to try another node.
+void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id, std::string_view refusal) {
+  wire::ToBox message;
+  wire::Status& status = *message.mutable_status();
+  status.set_session(id);
+  status.set_refusal(std::string(refusal));
+  status.set_go_elsewhere(refusal.empty());
+  boxes_.send(caller, message);
+}
+
+void Sessions::close(Time now, Session& session, Duration ignore_for, Duration linger_for) {
+  const ViewerId viewer = session.viewer;
+  const SubscriberId subscriber = session.caller.claim.subscriber;
+  past_[subscriber] = {session.id, now + ignore_for, session.admitted ? now + linger_for : now};
+  if (session.refusal.empty()) policy_.close(to_seconds(now), viewer);
+  sender_.remove_receiver(now, raw(viewer));
+  by_subscriber_.erase(subscriber);
+  sessions_.erase(viewer);
+}
+
+}  // namespace kvod::access

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "access/boxes.h"
+#include "access/session.h"
+#include "transport/sender.h"
+
+namespace kvod::access {
+
+// The boxes' sessions, one for each subscriber. It turns the state that a box repeats into the
+// changes that policy is told of, and reports back what is granted and which groups to join.
+class Sessions {
+ public:
+  Sessions(const Config& config, const Directory& directory, Boxes& boxes,
+           policy::AccessPolicy& policy, transport::Sender& sender, transport::Counters& counters);
+
+  // A session that is not here yet is sent elsewhere unless `accepting`.
+  void want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting);
+  void leave(Time now, const auth::Caller& caller, std::uint64_t id);
+  // The caller's session, if it has that id. It counts as a sign of life.
+  Session* visit(Time now, const auth::Caller& caller, std::uint64_t id);
+
+  // From policy and the sender, which they do not re-enter.
+  void granted(Time now, ViewerId viewer, std::uint32_t command);
+  void refused(Time now, ViewerId viewer, std::string_view reason);
+  void regrouped(Time now, ViewerId viewer);
+
+  // Asks up to `count` more boxes to move. False once all have been asked.
+  bool send_away(Time now, std::size_t count);
+  // The boxes keep their standing, and may come back at once.
+  void forget_all(Time now);
+
+  void advance(Time now);
+  Time deadline() const { return agenda_.next(); }
+
+  const Session* find(SubscriberId subscriber) const;
+  const Session& at(ViewerId viewer) const { return sessions_.at(viewer); }
+  std::size_t size() const { return sessions_.size(); }
+  std::uint64_t refusals() const { return refusals_; }
+
+ private:
+  // A subscriber's last session here, remembered for a while.
+  struct Past {
+    std::uint64_t id = 0;
+    Time ignored_until{};   // its Wants may still be on their way
+    Time admitted_until{};  // it fell silent, so the next may be the same box rebooted
+  };
+
+  void open(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title);
+  policy::Standing standing_of(Time now, const auth::Caller& caller, const wire::Want& want);
+  void follow(Time now, Session& session, const wire::Want& want);
+  void attend(Time now, Session& session);
+  void send_status(Time now, Session& session);
+  void turn_away(const auth::Caller& caller, std::uint64_t id, std::string_view refusal);
+  void report_soon(Time now, Session& session);
+  void close(Time now, Session& session, Duration ignore_for, Duration linger_for);
+
+  const Directory& directory_;
+  Boxes& boxes_;
+  policy::AccessPolicy& policy_;
+  transport::Sender& sender_;
+  transport::Counters& counters_;
+  Seconds box_buffer_;
+  Random random_;
+
+  transport::Agenda<Session> agenda_;
+  std::map<ViewerId, Session> sessions_;
+  absl::flat_hash_map<SubscriberId, Session*> by_subscriber_;
+  absl::flat_hash_map<SubscriberId, Past> past_;
+  std::uint32_t viewers_numbered_ = 0;
+  std::uint64_t refusals_ = 0;
+  Time tidy_at_{};
+};
+
+}  // namespace kvod::access

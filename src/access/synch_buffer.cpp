@@ -1,0 +1,130 @@
+#include "access/synch_buffer.h"
+
+#include <algorithm>
+
+namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kKeepSpare = 2s;  // as long as a box goes on asking for repair
+
+// Listing the spares visits every title, so a list is used until it runs out, grows old, or offers
+// a block that has only just been sent.
+constexpr Duration kListLifetime = 250ms;
+constexpr Duration kListInterval = 10ms;
+constexpr Duration kJustUsed = 150ms;
+
+}  // namespace
+
+SynchBuffer::SynchBuffer(Seconds budget, Pins pins, transport::Counters& counters)
+    : budget_(std::chrono::floor<Duration>(std::chrono::duration<Seconds>(budget))),
+      pins_(std::move(pins)),
+      counters_(counters) {}
+
+bool SynchBuffer::put(Time now, wire::BlockRef block, Seconds film) {
+  const wire::BlockName name = block->name();
+  if (holds(name)) return true;
+  while (held_ + to_duration(film) > budget_) {
+    if (!evict_spare(now) && !evict_pinned_for(name)) {
+      ++counters_["buffer_turned_away"];
+      return false;
+    }
+  }
+  titles_[name.title][{name.track, name.index}] = {std::move(block), to_duration(film), now};
+  held_ += to_duration(film);
+  peak_ = std::max(peak_, held_);
+  return true;
+}
+
+const SynchBuffer::Entry* SynchBuffer::find(const wire::BlockName& name) const {
+  const auto title = titles_.find(name.title);
+  if (title == titles_.end()) return nullptr;
+  const auto found = title->second.find({name.track, name.index});
+  return found == title->second.end() ? nullptr : &found->second;
+}
+
+wire::BlockRef SynchBuffer::use(Time now, const wire::BlockName& name) {
+  auto* entry = const_cast<Entry*>(find(name));
+  if (entry == nullptr) return nullptr;
+  entry->used = now;
+  return entry->block;
+}
+
+bool SynchBuffer::holds(const wire::BlockName& name) const { return find(name) != nullptr; }
+
+bool SynchBuffer::holds_any(TitleId title, transport::BlockRange blocks) const {
+  const auto found = titles_.find(title);
+  if (found == titles_.end()) return false;
+  const auto first = found->second.lower_bound({wire::Track::kPlay, blocks.from});
+  return first != found->second.end() && first->first < Place{wire::Track::kPlay, blocks.until};
+}
+
+// Steps over each pinned range at once, so that it costs the spare blocks and not all of them.
+void SynchBuffer::list_spares(Time now, TitleId title, std::vector<Spare>& spares) const {
+  const Blocks& blocks = titles_.at(title);
+  auto next = blocks.begin();
+  const auto list = [&] { spares.push_back({next->second.used, next->second.block->name()}); };
+  std::vector<transport::BlockRange> pins = pins_(now, title);
+  std::ranges::sort(pins, {}, &transport::BlockRange::from);
+  for (const transport::BlockRange& pin : pins) {
+    for (; next != blocks.end() && next->first < Place{wire::Track::kPlay, pin.from}; ++next)
+      list();
+    const Place after{wire::Track::kPlay, pin.until};
+    if (next != blocks.end() && next->first < after) next = blocks.lower_bound(after);
+  }
+  for (; next != blocks.end(); ++next) list();
+}
+
+bool SynchBuffer::evict_spare(Time now) {
+  const bool poor = spares_.empty() || spares_.back().used > now - kJustUsed;
+  if (listed_at_ < now - (poor ? kListInterval : kListLifetime)) {
+    listed_at_ = now;
+    spares_.clear();
+    for (const auto& [title, blocks] : titles_) list_spares(now, title, spares_);
+    std::ranges::sort(spares_, std::greater{});
+  }
+  while (!spares_.empty()) {
+    const Spare spare = spares_.back();
+    spares_.pop_back();
+    if (const Entry* entry = find(spare.name); entry != nullptr && entry->used == spare.used) {
+      erase(spare.name);
+      return true;
+    }
+  }
+  return false;
+}
+
+// Everything is pinned. A block that extends a ring can be fetched again before it is needed, but
+// one that a viewer is waiting for cannot: it takes the place of the fullest title's last block.
+bool SynchBuffer::evict_pinned_for(const wire::BlockName& name) {
+  const bool extends_a_ring = name.track == wire::Track::kPlay &&
+                              holds({name.title, name.track, name.index - 1}) &&
+                              holds({name.title, name.track, name.index - 2});
+  if (extends_a_ring || titles_.empty()) return false;
+  const auto fullest =
+      std::ranges::max_element(titles_, {}, [](const auto& title) { return title.second.size(); });
+  ++counters_["buffer_evicted_pinned"];
+  erase(wire::BlockName{fullest->second.rbegin()->second.block->name()});
+  return true;
+}
+
+void SynchBuffer::tidy(Time now) {
+  std::vector<Spare> spares;
+  for (std::size_t left = (titles_.size() + kTidyRounds - 1) / kTidyRounds; left > 0; --left) {
+    const auto next = titles_.upper_bound(tidied_);
+    tidied_ = (next == titles_.end() ? titles_.begin() : next)->first;
+    list_spares(now, tidied_, spares);
+  }
+  for (const Spare& spare : spares) {
+    if (spare.used < now - kKeepSpare) erase(spare.name);
+  }
+}
+
+void SynchBuffer::erase(const wire::BlockName& name) {
+  const auto title = titles_.find(name.title);
+  held_ -= title->second.extract({name.track, name.index}).mapped().film;
+  if (title->second.empty()) titles_.erase(title);
+}
+
+}  // namespace kvod::access

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "core/time.h"
+#include "transport/block_set.h"
+#include "transport/counters.h"
+#include "wire/block.h"
+
+namespace kvod::access {
+
+// All the film that an access node holds, by name, and never more than its budget. Rings are only
+// ranges over it, so rings that overlap hold a block once.
+//
+// A block that some viewer still needs is pinned. The others are spare: they stay a little while
+// for repair, and the longest unused makes room first.
+class SynchBuffer {
+ public:
+  // The play blocks of a title that are pinned now, in any order.
+  using Pins = std::function<std::vector<transport::BlockRange>(Time, TitleId)>;
+
+  SynchBuffer(Seconds budget, Pins pins, transport::Counters& counters);
+
+  // `film` is what the block counts for. False if no room could be made.
+  bool put(Time now, wire::BlockRef block, Seconds film);
+  wire::BlockRef use(Time now, const wire::BlockName& name);  // null if absent
+  bool holds(const wire::BlockName& name) const;
+  bool holds_any(TitleId title, transport::BlockRange blocks) const;
+
+  // Frees the stale blocks of some titles; of all, within kTidyRounds calls.
+  static constexpr std::size_t kTidyRounds = 10;
+  void tidy(Time now);
+
+  Seconds held() const { return to_seconds(held_); }
+  Seconds peak() const { return to_seconds(peak_); }
+
+ private:
+  struct Entry {
+    wire::BlockRef block;
+    Duration film;
+    Time used;
+  };
+  using Place = std::pair<wire::Track, BlockIndex>;
+  using Blocks = absl::btree_map<Place, Entry>;
+  struct Spare {
+    Time used;
+    wire::BlockName name;
+
+    auto operator<=>(const Spare&) const = default;
+  };
+
+  const Entry* find(const wire::BlockName& name) const;
+  void list_spares(Time now, TitleId title, std::vector<Spare>& spares) const;
+  bool evict_spare(Time now);
+  bool evict_pinned_for(const wire::BlockName& name);
+  void erase(const wire::BlockName& name);
+
+  Duration budget_;
+  Pins pins_;
+  transport::Counters& counters_;
+  std::map<TitleId, Blocks> titles_;
+  Duration held_{};
+  Duration peak_{};
+
+  std::vector<Spare> spares_;  // the longest unused last
+  Time listed_at_ = Time::min();
+  TitleId tidied_{};
+};
+
+}  // namespace kvod::access

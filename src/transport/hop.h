@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/address.h"
+#include "policy/streams.h"
+
+namespace kvod::transport {
+
+// An access node on the core, or a viewer's box on the plant.
+using ReceiverId = std::uint32_t;
+
+// What a Sender must know about the network that it sends into.
+struct Hop {
+  enum class Kind : std::uint8_t { kCore, kPlant };
+
+  Kind kind = Kind::kCore;
+  double streams = 0;  // the budget
+  double bitrate_kbps = 0;
+  GroupRange groups;
+
+  // Boxes, unlike nodes, have thin and lossy lines and are not trusted.
+  bool to_boxes() const { return kind == Kind::kPlant; }
+  double stream_bytes() const { return bitrate_kbps * 1000 / 8; }  // a second
+  ReceiverId receiver_of(policy::RiderId rider) const {
+    return to_boxes() ? raw(policy::viewer_of(rider)) : raw(policy::node_of(rider));
+  }
+};
+
+}  // namespace kvod::transport

@@ -1,0 +1,162 @@
+#include "transport/link_messages.h"
+
+#include <cmath>
+
+namespace kvod::transport {
+namespace {
+
+using wire::link::Message;
+
+template <typename Wire>
+void put_schedule(Wire& out, policy::Span span, Seconds phase) {
+  out.set_from(span.from);
+  out.set_until(span.until);
+  out.set_phase(phase);
+}
+
+template <typename Wire>
+bool has_schedule(const Wire& in) {
+  return !std::isnan(in.from()) && !std::isnan(in.until()) && in.phase() < policy::kForever;
+}
+
+template <typename Wire>
+policy::Span span_of(const Wire& in) {
+  return {in.from(), in.until()};
+}
+
+struct Encoder {
+  Message& message;
+  Seconds offset = 0;
+
+  void operator()(const policy::Subscribe& in) const {
+    auto& out = *message.mutable_subscribe();
+    out.set_feed(raw(in.feed));
+    out.set_title(raw(in.title));
+    out.set_stream(raw(in.stream));
+    put_schedule(out, in.span, in.phase - offset);
+    out.set_priority(raw(in.priority));
+    out.set_replaces(raw(in.replaces));
+  }
+  void operator()(const policy::Amend& in) const {
+    auto& out = *message.mutable_amend();
+    out.set_feed(raw(in.feed));
+    put_schedule(out, in.span, in.phase - offset);
+  }
+  void operator()(const policy::Unsubscribe& in) const {
+    auto& out = *message.mutable_unsubscribe();
+    out.set_feed(raw(in.feed));
+    out.set_until(in.until);
+  }
+  void operator()(const policy::Watch& in) const {
+    auto& out = *message.mutable_watch();
+    out.set_title(raw(in.title));
+    out.set_on(in.on);
+  }
+  void operator()(const policy::Granted& in) const {
+    auto& out = *message.mutable_granted();
+    out.set_feed(raw(in.feed));
+    out.set_stream(raw(in.stream));
+    out.set_phase(in.phase);
+  }
+  void operator()(const policy::Denied& in) const {
+    auto& out = *message.mutable_denied();
+    out.set_feed(raw(in.feed));
+    out.set_reason(raw(in.reason));
+  }
+  void operator()(const policy::StreamNews& in) const {
+    auto& out = *message.mutable_news();
+    out.set_title(raw(in.title));
+    out.set_stream(raw(in.stream));
+    put_schedule(out, in.span, in.phase);
+    out.set_subscribers(in.subscribers);
+  }
+  void operator()(const policy::Load& in) const {
+    auto& out = *message.mutable_load();
+    out.set_reserved(in.reserved);
+    out.set_capacity(in.capacity);
+  }
+};
+
+}  // namespace
+
+Message encode(const policy::ToServer& message, Seconds offset) {
+  Message out;
+  std::visit(Encoder{out, offset}, message);
+  return out;
+}
+
+Message encode(const policy::ToAccess& message) {
+  Message out;
+  std::visit(Encoder{out}, message);
+  return out;
+}
+
+std::optional<policy::ToServer> decode_to_server(const Message& message) {
+  switch (message.body_case()) {
+    case Message::kSubscribe: {
+      const auto& in = message.subscribe();
+      if (!has_schedule(in) || in.priority() > raw(policy::Priority::kNewcomer)) break;
+      return policy::Subscribe{.feed = FeedId{in.feed()},
+                               .title = TitleId{in.title()},
+                               .stream = StreamId{in.stream()},
+                               .span = span_of(in),
+                               .phase = in.phase(),
+                               .priority = static_cast<policy::Priority>(in.priority()),
+                               .replaces = FeedId{in.replaces()}};
+    }
+    case Message::kAmend: {
+      const auto& in = message.amend();
+      if (!has_schedule(in)) break;
+      return policy::Amend{.feed = FeedId{in.feed()}, .span = span_of(in), .phase = in.phase()};
+    }
+    case Message::kUnsubscribe: {
+      const auto& in = message.unsubscribe();
+      if (std::isnan(in.until())) break;
+      return policy::Unsubscribe{FeedId{in.feed()}, in.until()};
+    }
+    case Message::kWatch:
+      return policy::Watch{TitleId{message.watch().title()}, message.watch().on()};
+    default:
+      break;
+  }
+  return std::nullopt;
+}
+
+std::optional<policy::ToAccess> decode_to_access(const Message& message, Seconds offset) {
+  switch (message.body_case()) {
+    case Message::kGranted: {
+      const auto& in = message.granted();
+      if (!(in.phase() < policy::kForever)) break;
+      return policy::Granted{FeedId{in.feed()}, StreamId{in.stream()}, in.phase() + offset};
+    }
+    case Message::kDenied: {
+      const auto& in = message.denied();
+      if (in.reason() > raw(policy::Denied::Reason::kStreamGone)) break;
+      return policy::Denied{FeedId{in.feed()}, static_cast<policy::Denied::Reason>(in.reason())};
+    }
+    case Message::kNews: {
+      const auto& in = message.news();
+      if (!has_schedule(in)) break;
+      return policy::StreamNews{.title = TitleId{in.title()},
+                                .stream = StreamId{in.stream()},
+                                .span = span_of(in),
+                                .phase = in.phase() + offset,
+                                .subscribers = in.subscribers()};
+    }
+    case Message::kLoad:
+      return policy::Load{message.load().reserved(), message.load().capacity()};
+    default:
+      break;
+  }
+  return std::nullopt;
+}
+
+Bytes framed(wire::Kind kind, const google::protobuf::MessageLite& body) {
+  Bytes datagram(2 + body.ByteSizeLong());
+  datagram[0] = wire::kVersion;
+  datagram[1] = raw(kind);
+  body.SerializeWithCachedSizesToArray(datagram.data() + 2);
+  return datagram;
+}
+
+}  // namespace kvod::transport

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+
+#include "policy/messages.h"
+#include "wire/link.pb.h"
+#include "wire/packet.h"
+
+// Policy's messages as they go on a link. Only the access node converts phases, both ways and with
+// one `offset` (the server's clock minus its own), so that a phase comes back as it was sent.
+namespace kvod::transport {
+
+wire::link::Message encode(const policy::ToServer& message, Seconds offset);
+wire::link::Message encode(const policy::ToAccess& message);
+
+// Empty for a message that is not policy's, or that holds an impossible value.
+std::optional<policy::ToServer> decode_to_server(const wire::link::Message& message);
+std::optional<policy::ToAccess> decode_to_access(const wire::link::Message& message,
+                                                 Seconds offset);
+
+// The version, the kind and then `body`.
+Bytes framed(wire::Kind kind, const google::protobuf::MessageLite& body);
+
+}  // namespace kvod::transport

@@ -1,0 +1,93 @@
+// The Sender's unicast: private streams, and the bursts that build a lead.
+
+#include "transport/parity.h"
+#include "transport/sender.h"
+
+namespace kvod::transport {
+namespace {
+
+// However busy the node is, a backlog goes at normal speed and this many blocks ahead of a viewer
+// who began to play with it. Anything faster is a burst.
+constexpr double kAssuredBlocks = 1.5;
+constexpr BlockIndex kLookAhead = 2;
+constexpr Duration kYield = kLineWindow / 4;
+
+Time needed_at(const Ride& ride) {
+  const double blocks = std::max(0.0, ride.next() - ride.backlog_from - kAssuredBlocks);
+  return ride.backlog_since + to_duration(blocks * ride.stream->timeline.block_length());
+}
+
+// Enough for a first block to need no repair 997 times in 1,000 at 1% loss.
+std::size_t starting_parity(wire::Shape shape) {
+  return parity_groups(shape) + (shape.packets() + 31) / 32;
+}
+
+}  // namespace
+
+void Sender::begin_backlog(Time now, Ride& ride) {
+  ride.backlog_since = now;
+  ride.backlog_from = ride.next();
+  ride.starved = false;
+  asleep_.put(ride, ride.has_backlog() ? now : kNever);
+}
+
+void Sender::send_backlogs(Time now, Time needed_by) {
+  while (Ride* ride = asleep_.take(now)) ready_.put(*ride, needed_at(*ride));
+  while (Ride* ride = ready_.take(needed_by)) {
+    if (!ride->has_backlog()) continue;
+    const bool afforded = send_next(now, *ride);
+    if (!ride->is_linked() && ride->has_backlog()) ready_.put(*ride, needed_at(*ride));
+    if (!afforded) return;
+  }
+}
+
+// False if the budget is spent. A ride that is held up by anything else is put to sleep.
+bool Sender::send_next(Time now, Ride& ride) {
+  const Stream& stream = *ride.stream;
+  const BlockIndex index = ride.next();
+  const Time needed = needed_at(ride);
+  const wire::BlockRef block = source_.find(now, stream.name_of(index));
+  ride.starved = !block;
+  if (!block) {
+    const Time again = await(now, stream, index, needed);
+    if (again == kNever) ride.sent.insert(index);
+    asleep_.put(ride, again);
+    return true;
+  }
+
+  Shipment shipment{{block, stream.purpose()}};
+  const std::size_t parity =
+      ride.starting > 0 && hop_.to_boxes() ? starting_parity(block->shape()) : 0;
+  const double with_parity = 1 + static_cast<double>(parity) / static_cast<double>(block->count());
+  Receiver& receiver = *ride.receiver;
+  const Time room =
+      yields(ride) ? now + kYield : receiver.room_at(now, shipment.wire_bytes() * with_parity);
+  if (room > now) {
+    asleep_.put(ride, room);
+    return true;
+  }
+  const Urgency urgency = needed <= now ? Urgency::kNormalPlay : Urgency::kBurst;
+  if (!outlet_.affords(now, shipment.payload_bytes() * with_parity, urgency)) {
+    if (urgency == Urgency::kNormalPlay) ++counters_["budget_delayed_play"];
+    return false;
+  }
+
+  if (parity > 0) shipment.parity = make_parity(*block, 0, parity);
+  receiver.carry(now, shipment.wire_bytes());
+  outlet_.send(now, receiver.address(), std::move(shipment), urgency);
+  ride.mark_sent(now, index);
+  for (BlockIndex coming = index + 1; coming <= index + kLookAhead; ++coming) {
+    if (coming < ride.released && ride.owes(coming)) source_.expect(now, stream.name_of(coming));
+  }
+  return true;
+}
+
+// A box's line goes to the film that it will show first.
+bool Sender::yields(const Ride& ride) const {
+  if (!hop_.to_boxes()) return false;
+  return std::ranges::any_of(clients_.at(ride.receiver->id()).rides, [&](const Ride* other) {
+    return other->has_backlog() && !other->starved && other->next() < ride.next();
+  });
+}
+
+}  // namespace kvod::transport

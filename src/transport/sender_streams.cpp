@@ -1,0 +1,158 @@
+// The Sender's streams: blocks falling due, and multicast.
+
+#include "transport/parity.h"
+#include "transport/sender.h"
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr BlockIndex kLookAhead = 2;
+constexpr Duration kOverdue = 120ms;
+constexpr Duration kLookAgain = 60ms;
+// By then the box has shown the block as a gap, and wants the ones after it.
+constexpr Duration kPatience = 4s;
+
+std::size_t count_listeners(const Stream& stream) {
+  return std::ranges::count_if(
+      stream.rides, [&](const Ride& ride) { return ride.hears_group() && ride.owes(stream.head); });
+}
+
+}  // namespace
+
+void Sender::tick(Time now, Stream& stream) {
+  const BlockIndex due = stream.due_until(now);
+  Time again = kNever;
+  while (stream.head < due && again == kNever) {
+    if (count_listeners(stream) < 2) {
+      release(now, stream, due);
+    } else if (again = multicast_head(now, stream); again == kNever) {
+      release(now, stream, stream.head + 1);
+    }
+  }
+  regroup(now, stream);
+  look_ahead(now, stream);
+  if (again == kNever && !stream.rides.empty()) again = stream.due_at(stream.head);
+  ticks_.put(stream, again);
+}
+
+// Returns when to try again, or kNever if the stream can move on.
+Time Sender::multicast_head(Time now, Stream& stream) {
+  Group& group = *stream.group;
+  const wire::BlockRef block = source_.find(now, stream.name_of(stream.head));
+  if (!block) {
+    return await(now, stream, stream.head, std::max(stream.due_at(stream.head), group.sent_at));
+  }
+  if (now < group.sent_at + kLineWindow &&
+      !stream.rides.front().receiver->fits_twice(group.wire_bytes)) {
+    return group.sent_at + kLineWindow;
+  }
+
+  Shipment shipment{{block, stream.purpose()}};
+  const std::size_t parity = stream.parity.packets_for(block->shape());
+  const double with_parity = 1 + static_cast<double>(parity) / static_cast<double>(block->count());
+  if (!outlet_.affords(now, shipment.payload_bytes() * with_parity, Urgency::kNormalPlay)) {
+    ++counters_["budget_delayed_play"];
+    return now + Outlet::kRetry;
+  }
+  if (parity > 0) shipment.parity = make_parity(*block, 0, parity);
+  group.sent_at = now;
+  group.wire_bytes = shipment.wire_bytes();
+  outlet_.send(now, group.address, std::move(shipment), Urgency::kNormalPlay);
+
+  stream.parity.sent(stream.head, block->shape(), count_listeners(stream));
+  for (Ride& ride : stream.rides) {
+    if (ride.hears_group()) ride.mark_sent(now, stream.head);
+  }
+  return kNever;
+}
+
+void Sender::release(Time now, Stream& stream, BlockIndex until) {
+  stream.head = until;
+  for (Ride& ride : stream.rides) {
+    const bool had_backlog = ride.has_backlog();
+    ride.released = std::max(ride.released, until);
+    if (!had_backlog) begin_backlog(now, ride);
+  }
+}
+
+// Only those who want a stream's next block are in its group, and only if there are several.
+void Sender::regroup(Time now, Stream& stream) {
+  const Time due_at = stream.due_at(stream.head);
+  const auto wants = [&](const Ride& ride) { return due_at != kNever && ride.owes(stream.head); };
+  const auto wanting = std::ranges::count_if(stream.rides, wants);
+  outlet_.count_running(int{wanting > 0} - int{stream.running});
+  stream.running = wanting > 0;
+
+  if (wanting >= 2 && !stream.group) {
+    if (groups_used_ < hop_.groups.count) free_groups_.push_front(hop_.groups[groups_used_++]);
+    if (free_groups_.empty()) {
+      ++counters_["groups_exhausted"];
+      return;
+    }
+    const Seconds block = stream.timeline.block_length();
+    stream.group =
+        std::make_shared<Group>(Group{free_groups_.front(), block * hop_.stream_bytes()});
+    stream.parity = {};
+    free_groups_.pop_front();
+  }
+  if (!stream.group) return;
+  stream.group->due_at =
+      wanting >= 2 ? std::max(due_at, stream.group->sent_at + kLineWindow) : kNever;
+  for (Ride& ride : stream.rides) {
+    seat(ride, wanting >= 2 && wants(ride) && (ride.joined_in != 0 || may_join(now, ride)));
+  }
+  if (wanting < 2) free_groups_.push_back(std::exchange(stream.group, nullptr)->address);
+}
+
+// Shared blocks would get in the way of a box's first pictures, and of what it has just been sent.
+bool Sender::may_join(Time now, const Ride& ride) const {
+  if (!hop_.to_boxes()) return true;
+  const auto starting = [](const Ride* each) { return each->starting > 0 && each->has_backlog(); };
+  return ride.stream->group->due_at - kLineWindow >= now &&
+         std::ranges::none_of(clients_.at(ride.receiver->id()).rides, starting);
+}
+
+void Sender::seat(Ride& ride, bool member) {
+  if (member == (ride.joined_in != 0)) return;
+  const std::shared_ptr<Group>& group = ride.stream->group;
+  if (member) {
+    ride.receiver->join(group);
+  } else {
+    ride.receiver->leave(*group);
+  }
+  ride.joined_in = member ? ride.receiver->version() : 0;
+  listener_.regrouped(*ride.receiver, group->address, member);
+}
+
+void Sender::look_ahead(Time now, Stream& stream) {
+  if (stream.due_at(stream.head) == kNever) return;
+  const BlockRange coming{stream.head, stream.head + kLookAhead};
+  for (BlockIndex block = coming.from; block < coming.until; ++block) {
+    const auto owes = [block](const Ride& ride) { return ride.owes(block); };
+    if (!stream.expected.contains(block) && std::ranges::any_of(stream.rides, owes)) {
+      source_.expect(now, stream.name_of(block));
+    }
+  }
+  stream.expected = coming;
+}
+
+// Returns when to look for a missing block again, or kNever to go on without it.
+Time Sender::await(Time now, const Stream& stream, BlockIndex block, Time needed_at) {
+  if (now >= needed_at + kPatience) {
+    ++counters_["block_given_up"];
+    return kNever;
+  }
+  const wire::BlockName name = stream.name_of(block);
+  Waiters& waiters = waiters_[name];
+  waiters.since = now;
+  if (std::ranges::find(waiters.streams, stream.id) == waiters.streams.end()) {
+    waiters.streams.push_back(stream.id);
+  }
+  if (now < needed_at + kOverdue) return needed_at + kOverdue;
+  source_.overdue(now, name);
+  return now + kLookAgain;
+}
+
+}  // namespace kvod::transport

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "core/title.h"
+#include "transport/agenda.h"
+#include "transport/block_set.h"
+#include "transport/parity_level.h"
+#include "transport/receiver.h"
+
+// What a Sender keeps for each stream and for each rider on it.
+namespace kvod::transport {
+
+struct Stream;
+
+// A stream releases its blocks as they fall due. What it does not multicast to a rider is that
+// ride's backlog, which goes by unicast and in order.
+struct Ride : Appointment {
+  Stream* stream = nullptr;
+  policy::RiderId rider{};
+  Receiver* receiver = nullptr;
+
+  BlockRange span;
+  BlockSet sent;
+  BlockIndex released = 0;
+  Time sent_at = Time::min();
+  BlockIndex sent_last = -1;
+
+  Time backlog_since;
+  BlockIndex backlog_from = 0;
+  bool starved = false;  // its next block is not at the source
+  int starting = 0;      // how many more blocks a viewer may be waiting for
+
+  Receiver::Version joined_in = 0;  // 0: not in the stream's group
+  Time idle_since = kNever;
+
+  BlockIndex next() const { return sent.first_absent(span.from); }
+  bool owes(BlockIndex block) const { return span.contains(block) && !sent.contains(block); }
+  bool has_backlog() const { return next() < std::min(released, span.until); }
+  bool hears_group() const { return joined_in != 0 && receiver->has_seen(joined_in); }
+
+  void mark_sent(Time now, BlockIndex block) {
+    sent.insert(block);
+    sent_last = block;
+    sent_at = now;
+    starting = std::max(starting - 1, 0);
+  }
+};
+
+struct Stream : Appointment {
+  StreamId id{};
+  TitleId title{};
+  Timeline timeline;
+  Seconds phase = policy::kParked;
+  bool interaction = false;
+
+  BlockIndex head = 0;  // the next block to release
+  BlockRange expected;  // what the source has been told of
+  bool running = false;
+  Time idle_since = kNever;
+
+  std::list<Ride> rides;
+  std::shared_ptr<Group> group;
+  ParityLevel parity;
+
+  wire::BlockName name_of(BlockIndex block) const { return {title, wire::Track::kPlay, block}; }
+  wire::Purpose purpose() const {
+    return interaction ? wire::Purpose::kInteraction : wire::Purpose::kService;
+  }
+  Time due_at(BlockIndex block) const {
+    return block < timeline.blocks() ? to_time(timeline.start_of(block) - phase) : kNever;
+  }
+  // The first block that is not yet due.
+  BlockIndex due_until(Time now) const {
+    const BlockIndex block = timeline.block_from(to_seconds(now) + phase);
+    return due_at(block) <= now ? block + 1 : block;
+  }
+};
+
+}  // namespace kvod::transport
