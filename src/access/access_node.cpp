@@ -235,6 +235,14 @@ std::optional<SessionView> AccessNode::session_of(SubscriberId subscriber, Time 
   return state_->view_of(state_->sessions().find(subscriber), now);
 }
 
+std::vector<std::pair<TitleId, std::size_t>> AccessNode::top_titles(std::size_t count) const {
+  const std::map<TitleId, std::size_t> counts = state_->sessions().count_by_title();
+  std::vector<std::pair<TitleId, std::size_t>> top(counts.begin(), counts.end());
+  std::ranges::stable_sort(top, std::greater{}, [](const auto& title) { return title.second; });
+  top.resize(std::min(top.size(), count));
+  return top;
+}
+
 TitleView AccessNode::view_of(TitleId title, Time now) const {
   TitleView view{state_->policy().rings(title, to_seconds(now)), {}};
   for (const ViewerId viewer : state_->policy().viewers_of(title)) {

@@ -73,6 +73,8 @@ class AccessNode final : public wire::Endpoint {
   Seconds buffered() const;  // as in Status, but cheap enough for every turn
   std::optional<SessionView> session_of(SubscriberId subscriber, Time now) const;
   TitleView view_of(TitleId title, Time now) const;
+  // The most watched titles, with their viewers, most first.
+  std::vector<std::pair<TitleId, std::size_t>> top_titles(std::size_t count) const;
   // How long each merge took, from the resume, since the last call.
   std::vector<Seconds> take_merge_times();
 

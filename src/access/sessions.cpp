@@ -147,6 +147,12 @@ const Session* Sessions::find(SubscriberId subscriber) const {
   return found == by_subscriber_.end() ? nullptr : found->second;
 }
 
+std::map<TitleId, std::size_t> Sessions::count_by_title() const {
+  std::map<TitleId, std::size_t> counts;
+  for (const auto& [viewer, session] : sessions_) ++counts[session.title];
+  return counts;
+}
+
 void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
   Session& session = sessions_.at(viewer);
   session.admitted = true;

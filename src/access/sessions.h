@@ -6,6 +6,7 @@
 
 #include "access/boxes.h"
 #include "access/session.h"
+#include "core/random.h"
 #include "transport/sender.h"
 
 namespace kvod::access {
@@ -38,6 +39,7 @@ class Sessions {
 
   const Session* find(SubscriberId subscriber) const;
   const Session& at(ViewerId viewer) const { return sessions_.at(viewer); }
+  std::map<TitleId, std::size_t> count_by_title() const;
   std::size_t size() const { return sessions_.size(); }
   std::uint64_t refusals() const { return refusals_; }
 
