@@ -1,6 +1,7 @@
 kvod_library(cli USES
   kvod_core
   kvod_report
+  kvod_run
   spdlog::spdlog
 )
 target_compile_definitions(kvod_cli PUBLIC KVOD_VERSION="${PROJECT_VERSION}")

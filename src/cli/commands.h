@@ -7,6 +7,9 @@
 namespace kvod::cli {
 
 void add_check(CLI::App& app);
+void add_hosts(CLI::App& app);
+void add_relay(CLI::App& app);
+void add_run(CLI::App& app);
 void add_targets(CLI::App& app);
 
 }  // namespace kvod::cli

@@ -11,6 +11,9 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
   kvod::cli::add_check(app);
   kvod::cli::add_targets(app);
+  kvod::cli::add_run(app);
+  kvod::cli::add_hosts(app);
+  kvod::cli::add_relay(app);
 
   try {
     app.parse(argc, argv);

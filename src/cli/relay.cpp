@@ -1,0 +1,48 @@
+#include "relay/relay.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cli/cluster_option.h"
+#include "cli/commands.h"
+#include "cluster/credentials.h"
+#include "io/udp.h"
+
+namespace kvod::cli {
+namespace {
+
+void run_relay(const cluster::Cluster& cluster, cluster::NodeName name) {
+  io::tune_process();
+  io::Loop loop;
+  io::Udp udp(loop, {.dscp = cluster.plant.dscp, .gro = cluster.gro});
+  io::Port port(udp, cluster.node(name).address);
+  // The same after a restart, so that senders' cookies stay good.
+  relay::Relay relay(port, cluster::load_keys(cluster).derive(name.to_string()));
+  port.drive(relay);
+
+  io::Timer report(loop, [&](Time now) {
+    const relay::Relay::Counters& counters = relay.counters();
+    spdlog::info(
+        "memberships={} carried={} copies={} malformed={} unproven={} refused={} overflows={} "
+        "drops={}",
+        relay.memberships(), counters.carried, counters.copies, counters.malformed,
+        counters.unproven, counters.refused, udp.counters().receive_overflows,
+        udp.counters().send_drops);
+    report.set(now + std::chrono::seconds(10));
+  });
+  report.set(Time());
+  const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
+  loop.run();
+}
+
+}  // namespace
+
+void add_relay(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("relay", "Carry multicast where the network has none");
+  auto id = std::make_shared<std::uint32_t>();
+  command.add_option("--id", *id, "Which of the cluster file's relays this is")->required();
+  command.callback([id, cluster = add_cluster_option(command)] {
+    run_relay(cluster(), {cluster::Role::kRelay, *id});
+  });
+}
+
+}  // namespace kvod::cli

@@ -1,0 +1,149 @@
+#include "lab/hosts/box_host.h"
+
+#include <algorithm>
+#include <ctime>
+#include <deque>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "cluster/credentials.h"
+#include "io/udp.h"
+#include "lab/hosts/run_clock.h"
+
+namespace kvod::lab {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, watching, refusals, frames, gap_frames, stalls)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostProgress, viewers, lag_ms, overflows)
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLagProbe = 20ms;
+
+Seconds cpu_time() { return static_cast<Seconds>(std::clock()) / CLOCKS_PER_SEC; }
+
+io::Emulation line_of(const Audience& audience, SeatIndex seat) {
+  const line::Impairment& plant = audience.spec_of(seat).plant;
+  const std::uint64_t seed = mix(~audience.scenario().seed);
+  return {.inbound = line::Line(plant, Random(seed, 2 * std::uint64_t{seat})),
+          .outbound = line::Line(plant, Random(seed, 2 * std::uint64_t{seat} + 1))};
+}
+
+struct SeatedBox {
+  SeatedBox(io::Udp& udp, std::uint32_t ip, Stage& stage, SeatIndex seat)
+      : port(udp, {ip, 0}, line_of(stage.audience, seat)), viewer(stage, seat, port) {
+    port.drive_among_many(viewer);
+  }
+
+  io::Port port;
+  Viewer viewer;
+};
+
+class Host {
+ public:
+  Host(const BoxHost& options, const Audience& audience, const cluster::Cluster& cluster)
+      : options_(options),
+        films_(audience.scenario().catalog),
+        history_(options.out, options.slice.name()),
+        stage_{.audience = audience,
+               .films = films_,
+               .history = history_,
+               .token_key = cluster::load_keys(cluster).billing,
+               .origin = origin_of(options.start_unix_s)},
+        end_(stage_.origin + to_duration(audience.scenario().duration)) {
+    for (const cluster::Node& node : cluster.all(cluster::Role::kAccess)) {
+      stage_.access_nodes.push_back(node.address);
+    }
+    const std::uint32_t ip =
+        options.ip != 0 ? options.ip : io::local_ip_toward(stage_.access_nodes.front());
+    udp_.emplace(loop_,
+                 io::UdpOptions{.gro = cluster.gro, .relays = cluster.relays(), .own_ip = ip});
+    for (const SeatIndex seat : options.slice.seats(audience)) {
+      boxes_.emplace_back(*udp_, ip, stage_, seat);
+    }
+  }
+
+  bool run() {
+    const Seconds late = to_seconds(io::Loop::now() - stage_.origin);
+    if (late > 0) throw Error("the boxes were ready {:.1f} s after the run's start", late);
+    const io::StopSignals signals(loop_, [this](Time) { loop_.stop(); });
+    tick_.set(next_tick_ = stage_.origin);
+    loop_.run();
+
+    const Time now = io::Loop::now();
+    for (SeatedBox& box : boxes_) box.viewer.finish(now);
+    history_.flush();
+    return now >= end_;
+  }
+
+ private:
+  void tick(Time now) {
+    lag_ = std::max(lag_, now - next_tick_);
+    if (now >= stage_.origin + std::chrono::seconds(seconds_)) end_second();
+    if (now >= end_) loop_.stop();
+    tick_.set(next_tick_ = std::min(now + kLagProbe, end_));
+  }
+
+  void end_second() {
+    const Seconds cpu = cpu_time();
+    const Seconds used = cpu - std::exchange(cpu_, cpu);
+    if (seconds_++ == 0) return;
+    const Seconds t = seconds_ - 1;
+    history_.write(history::Usage{
+        .t = t - 1, .node = {Role::kBoxes, options_.slice.index}, .cpu_cores = used});
+    options_.each_second(t, {stage_.progress, 1000 * to_seconds(std::exchange(lag_, {})),
+                             udp_->counters().receive_overflows});
+  }
+
+  const BoxHost& options_;
+  media::GeneratedCatalog films_;
+  history::Writer history_;
+  Stage stage_;
+  Time end_;
+  io::Loop loop_;
+  std::optional<io::Udp> udp_;
+  std::deque<SeatedBox> boxes_;
+  io::Timer tick_{loop_, [this](Time now) { tick(now); }};
+  Time next_tick_;
+  Duration lag_{};
+  int seconds_ = 0;
+  Seconds cpu_ = 0;
+};
+
+}  // namespace
+
+std::vector<SeatIndex> Slice::seats(const Audience& audience) const {
+  std::vector<SeatIndex> all(audience.seats());
+  std::iota(all.begin(), all.end(), 0);
+  std::ranges::stable_sort(all, {}, [&](SeatIndex seat) { return audience.home_of(seat); });
+  return {all.begin() + all.size() * index / count, all.begin() + all.size() * (index + 1) / count};
+}
+
+std::string Slice::name() const { return fmt::format("boxes-{}-of-{}", index, count); }
+
+void HostProgress::add(const HostProgress& other) {
+  viewers.watching += other.viewers.watching;
+  viewers.refusals += other.viewers.refusals;
+  viewers.frames += other.viewers.frames;
+  viewers.gap_frames += other.viewers.gap_frames;
+  viewers.stalls += other.viewers.stalls;
+  lag_ms = std::max(lag_ms, other.lag_ms);
+  overflows += other.overflows;
+}
+
+std::string HostProgress::to_string() const {
+  return fmt::format("{} viewers, {} refused, {} stalls, {} gap frames, box hosts {:.0f} ms late",
+                     viewers.watching, viewers.refusals, viewers.stalls, viewers.gap_frames,
+                     lag_ms);
+}
+
+nlohmann::json HostProgress::to_json() const { return *this; }
+HostProgress HostProgress::from_json(const nlohmann::json& json) { return json; }
+
+bool host_boxes(const BoxHost& host, const Audience& audience, const cluster::Cluster& cluster) {
+  io::tune_process();
+  return Host(host, audience, cluster).run();
+}
+
+}  // namespace kvod::lab

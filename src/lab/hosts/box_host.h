@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+
+#include "cluster/cluster.h"
+#include "lab/viewer/viewer.h"
+
+namespace kvod::lab {
+
+// The `index`-th of `count` equal parts of an audience.
+struct Slice {
+  int index = 0;
+  int count = 1;
+
+  // Neighbors stay together, so a host hears few access nodes and its boxes share their groups.
+  std::vector<SeatIndex> seats(const Audience& audience) const;
+  std::string name() const;  // "boxes-2-of-8"
+};
+
+struct HostProgress {
+  Progress viewers;
+  double lag_ms = 0;  // the longest that the host itself was late, in the last second
+  std::uint64_t overflows = 0;
+
+  void add(const HostProgress& other);
+  std::string to_string() const;
+  nlohmann::json to_json() const;
+  static HostProgress from_json(const nlohmann::json& json);
+};
+
+struct BoxHost {
+  Slice slice;
+  std::int64_t start_unix_s = 0;
+  std::uint32_t ip = 0;  // of the boxes' sockets; 0: this machine's, toward the access nodes
+  std::filesystem::path out;
+  std::function<void(Seconds t, const HostProgress&)> each_second;
+};
+
+// Plays a slice's viewers on real sockets, behind their emulated lines, on this thread, and writes
+// their history. False if SIGINT or SIGTERM ended it early.
+bool host_boxes(const BoxHost& host, const Audience& audience, const cluster::Cluster& cluster);
+
+}  // namespace kvod::lab

@@ -1,0 +1,44 @@
+#include "lab/hosts/films.h"
+
+#include <fmt/core.h>
+
+#include "cluster/credentials.h"
+#include "cluster/process.h"
+#include "core/error.h"
+#include "lab/hosts/tool.h"
+#include "store/catalog/catalog.h"
+
+namespace kvod::lab {
+namespace {
+
+std::string real_name(std::size_t index) { return fmt::format("real-{}", index + 1); }
+
+}  // namespace
+
+void ingest_films(const Scenario& scenario, const cluster::Cluster& cluster) {
+  for (std::size_t i = 0; i < scenario.films.size(); ++i) {
+    run_program({cluster::this_program(), "ingest", "--cluster", cluster.file, "--name",
+                 real_name(i), std::filesystem::absolute(scenario.films[i])});
+  }
+}
+
+std::vector<Title> ranked_catalog(const Scenario& scenario, const cluster::Cluster& cluster) {
+  std::vector<Title> titles = media::GeneratedCatalog(scenario.catalog).titles();
+  for (std::size_t i = 0; i < scenario.films.size(); ++i) {
+    std::optional<Title> real = store::Catalog(cluster::store_config(cluster)).find(real_name(i));
+    if (!real) {
+      throw Error("{} has not been ingested as {}", scenario.films[i].string(), real_name(i));
+    }
+    titles.at(i) = std::move(*real);
+  }
+  return titles;
+}
+
+history::Facts facts_of_run(const Scenario& scenario, const cluster::Cluster& cluster,
+                            const std::vector<Title>& catalog) {
+  Directory directory = cluster.directory();
+  for (const Title& title : catalog) directory.put(title);
+  return history::facts_of(scenario, "run", directory);
+}
+
+}  // namespace kvod::lab

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/cluster.h"
+#include "lab/history/facts.h"
+
+namespace kvod::lab {
+
+// Puts the scenario's real films into the running cluster, as "real-1" and so on.
+void ingest_films(const Scenario& scenario, const cluster::Cluster& cluster);
+
+// By rank: the generated films, with the real ones, as the store has them, in the top places.
+std::vector<Title> ranked_catalog(const Scenario& scenario, const cluster::Cluster& cluster);
+
+history::Facts facts_of_run(const Scenario& scenario, const cluster::Cluster& cluster,
+                            const std::vector<Title>& catalog);
+
+}  // namespace kvod::lab

@@ -1,0 +1,78 @@
+#include "lab/hosts/layout.h"
+
+#include <netdb.h>
+
+#include <map>
+
+#include "config/table.h"
+#include "io/socket.h"
+
+namespace kvod::lab {
+namespace {
+
+std::vector<std::uint32_t> read_hosts(config::Table& table, std::string_view key, bool required) {
+  std::vector<std::uint32_t> ips;
+  for (const std::string& host : table.texts(key)) {
+    const addrinfo hints{.ai_family = AF_INET};
+    addrinfo* found = nullptr;
+    if (const int failure = getaddrinfo(host.c_str(), nullptr, &hints, &found); failure != 0) {
+      table.reject(key, fmt::format("cannot find \"{}\": {}", host, gai_strerror(failure)));
+    }
+    ips.push_back(io::to_address(*reinterpret_cast<const sockaddr_in*>(found->ai_addr)).ip);
+    freeaddrinfo(found);
+  }
+  if (required && ips.empty()) table.reject(key, "must list at least one machine");
+  return ips;
+}
+
+}  // namespace
+
+Machines read_machines(const std::filesystem::path& file) {
+  const toml::table document = config::parse_file(file);
+  config::Table table(document);
+  Machines machines{.store = read_hosts(table, "store", true),
+                    .servers = read_hosts(table, "servers", true),
+                    .access = read_hosts(table, "access", true),
+                    .relays = read_hosts(table, "relays", false)};
+  table.finish();
+  return machines;
+}
+
+cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
+                         const std::filesystem::path& folder) {
+  const std::filesystem::path root = std::filesystem::absolute(folder).lexically_normal();
+  const ClusterSpec& spec = scenario.cluster;
+  const media::CatalogSpec& films = scenario.catalog;
+  cluster::Cluster cluster{.file = root / "cluster.toml",
+                           .keys = root / "keys.toml",
+                           .budgets = {static_cast<double>(films.bitrate_kbps), spec.server_streams,
+                                       spec.access_streams, spec.synch_buffer, spec.box_buffer},
+                           .generated = {films.seed, static_cast<std::uint32_t>(films.titles),
+                                         films.shortest, films.longest, films.fps},
+                           .emulation = cluster::Emulation{scenario.seed, scenario.network.core,
+                                                           scenario.network.plant}};
+
+  std::map<std::uint32_t, std::uint16_t> next_ports;  // by machine
+  const auto deal = [&](cluster::Role role, const std::vector<std::uint32_t>& ips,
+                        std::size_t count) {
+    constexpr std::uint16_t kFirstPort = 7500;  // above those of the multicast groups
+    for (std::uint32_t id = 0; id < count; ++id) {
+      const cluster::NodeName name{role, id};
+      const std::uint32_t ip = ips[id % ips.size()];
+      std::uint16_t& port = next_ports.try_emplace(ip, kFirstPort).first->second;
+      cluster.nodes.push_back({name, {ip, port}, root / "disks" / name.file_name()});
+      port += cluster::facts_of(role).ports;
+    }
+  };
+  deal(cluster::Role::kStore, machines.store, ClusterSpec::kStoreMembers);
+  deal(cluster::Role::kServer, machines.servers, spec.servers);
+  deal(cluster::Role::kAccess, machines.access, spec.access_nodes);
+  deal(cluster::Role::kRelay, machines.relays, machines.relays.size());
+  return cluster;
+}
+
+cluster::Role cluster_role(Role role) { return cluster_name({role}).role; }
+cluster::NodeName cluster_name(NodeName name) { return cluster::NodeName::parse(name.to_string()); }
+NodeName lab_name(cluster::NodeName name) { return NodeName::parse(name.to_string()).value(); }
+
+}  // namespace kvod::lab

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "cluster/cluster.h"
+#include "lab/hosts/box_host.h"
+#include "lab/report/report.h"
+
+namespace kvod::lab {
+
+// What a box host's digest must be called for merge_results to find it.
+std::string digest_name(const Slice& slice);
+
+struct Results {
+  std::vector<std::filesystem::path>
+      folders;                   // searched, at any depth, for digests and usage files
+  std::filesystem::path faults;  // `fault` and `healed` lines, as in a history
+  std::int64_t start_unix_s = 0;
+};
+
+// Makes one run in `out` from what many machines brought back, and assesses it. Throws Error if a
+// box host or a node is not accounted for, as a run with parts left out would look too good.
+Report merge_results(const Scenario& scenario, const cluster::Cluster& cluster,
+                     const Results& results, const std::filesystem::path& out);
+
+}  // namespace kvod::lab

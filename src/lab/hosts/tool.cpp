@@ -1,0 +1,32 @@
+#include "lab/hosts/tool.h"
+
+#include <absl/strings/str_split.h>
+#include <sys/mman.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "cluster/process.h"
+#include "core/address.h"
+#include "io/descriptor.h"
+
+namespace kvod::lab {
+
+void run_program(const std::vector<std::string>& arguments) {
+  const io::Descriptor output(io::checked(memfd_create("output", MFD_CLOEXEC), "make a file"));
+  const std::string path = fmt::format("/proc/self/fd/{}", output.get());
+  cluster::Process process(arguments, path);
+  if (process.wait(std::chrono::hours(24)) == 0) return;
+  std::ostringstream said;
+  said << std::ifstream(path).rdbuf();
+  throw Error("{} {} failed:\n{}", arguments.at(0), arguments.at(1), said.str());
+}
+
+void run_tool(std::string_view command) { run_program(absl::StrSplit(std::string(command), ' ')); }
+
+std::string ip_text(std::uint32_t ip) {
+  const std::string text = Address{ip}.to_string();
+  return text.substr(0, text.find(':'));
+}
+
+}  // namespace kvod::lab

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <cstdio>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace kvod::lab {
+
+// Runs a program to its end, with no shell. Throws Error, with all that it printed, if it fails.
+void run_program(const std::vector<std::string>& arguments);
+// The same for a command of our own making, whose words are parted by single spaces.
+void run_tool(std::string_view command);
+
+// Prints a line of progress at once, even into a pipe.
+template <typename... Args>
+void say(fmt::format_string<Args...> format, Args&&... args) {
+  fmt::print("{}\n", fmt::format(format, std::forward<Args>(args)...));
+  std::fflush(stdout);
+}
+
+std::string ip_text(std::uint32_t ip);
+
+}  // namespace kvod::lab

@@ -1,0 +1,42 @@
+#include "lab/hosts/usage_feed.h"
+
+namespace kvod::lab {
+
+UsageFeed::UsageFeed(NodeName node, std::filesystem::path file, const Scenario& scenario,
+                     std::int64_t start_unix_s)
+    : node_(node),
+      tail_(std::move(file)),
+      stream_bytes_(scenario.stream_bytes_per_s()),
+      duration_(scenario.duration),
+      start_unix_s_(start_unix_s) {}
+
+std::vector<history::Usage> UsageFeed::take() {
+  std::vector<history::Usage> seconds;
+  for (const nlohmann::json& line : tail_.take()) {
+    const auto t = static_cast<Seconds>(line.at("unix_s").get<std::int64_t>() - start_unix_s_);
+    if (t < 0 || t >= duration_) continue;
+    history::Usage usage{.t = t,
+                         .node = node_,
+                         .buffer = line.value("buffer_s", 0.0),
+                         .feedback = line.value("feedback", 0.0),
+                         .cpu_cores = line.value("cpu_s", 0.0),
+                         .merges = line.value("merges", std::uint64_t{0}),
+                         .merges_failed = line.value("merges_failed", std::uint64_t{0}),
+                         .merge_times = line.value("merge_s", std::vector<Seconds>())};
+    count_streams(usage, line.at("payload_bytes"), stream_bytes_);
+    seconds.push_back(std::move(usage));
+  }
+  return seconds;
+}
+
+void count_streams(history::Usage& usage, const nlohmann::json& payload_bytes,
+                   double stream_bytes) {
+  const auto streams = [&](const char* purpose) {
+    return payload_bytes.at(purpose).get<double>() / stream_bytes;
+  };
+  usage.interaction_streams = streams("interaction");
+  usage.repair_streams = streams("parity") + streams("repair");
+  usage.streams = streams("service") + usage.interaction_streams + usage.repair_streams;
+}
+
+}  // namespace kvod::lab

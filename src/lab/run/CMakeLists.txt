@@ -1,0 +1,1 @@
+kvod_library(run USES kvod_hosts)

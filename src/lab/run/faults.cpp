@@ -1,0 +1,104 @@
+#include "lab/run/faults.h"
+
+#include <limits>
+#include <set>
+
+#include "cluster/credentials.h"
+#include "lab/hosts/layout.h"
+#include "store/etcd/health.h"
+
+namespace kvod::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path first_disk(const cluster::Node& node) { return node.folder.string() + ".at-start"; }
+
+}  // namespace
+
+Faults::Faults(std::vector<FaultSpec> specs, cluster::LocalCluster& nodes,
+               std::vector<std::uint32_t> box_ips, FindBusiest busiest)
+    : specs_(std::move(specs)),
+      nodes_(nodes),
+      cuts_(nodes.cluster(), std::move(box_ips)),
+      busiest_(std::move(busiest)) {
+  for (std::size_t i = 0; i < specs_.size(); ++i) {
+    steps_.emplace(specs_[i].at, Step{i, false});
+    steps_.emplace(specs_[i].at + specs_[i].lasts, Step{i, true});
+  }
+}
+
+void Faults::copy_disks() {
+  std::set<Role> roles;
+  for (const FaultSpec& fault : specs_) {
+    if (fault.kind == FaultKind::kRollback) roles.insert(fault.role);
+  }
+  for (const Role role : roles) {
+    for (const cluster::Node& node : nodes_.cluster().all(cluster_role(role))) {
+      fs::create_directories(node.folder);
+      nodes_.pause(node.name);
+      fs::copy(node.folder, first_disk(node), fs::copy_options::recursive);
+      nodes_.wake(node.name);
+    }
+  }
+}
+
+Seconds Faults::due() const {
+  return steps_.empty() ? std::numeric_limits<Seconds>::infinity() : steps_.begin()->first;
+}
+
+history::Fault Faults::step(const std::function<Seconds()>& clock) {
+  const Step step = steps_.extract(steps_.begin()).mapped();
+  const FaultSpec& fault = specs_[step.fault];
+  if (!step.heals) targets_[step.fault] = resolve(fault);
+  const NodeName target = targets_.at(step.fault);
+  const Seconds before = clock();
+  if (step.heals) {
+    heal(step.fault, cluster_name(target));
+  } else {
+    inflict(step.fault, cluster_name(target));
+  }
+  return {.t = step.heals ? clock() : before,
+          .healed = step.heals,
+          .kind = std::string(name_of(fault.kind)),
+          .target = target,
+          .from = fault.from};
+}
+
+NodeName Faults::resolve(const FaultSpec& fault) {
+  if (fault.index) return {fault.role, *fault.index};
+  if (fault.role != Role::kStore) return {fault.role, busiest_(fault.role)};
+  last_leader_ = store::find_leader(cluster::store_config(nodes_.cluster())).value_or(last_leader_);
+  return {Role::kStore, static_cast<int>(last_leader_)};
+}
+
+void Faults::inflict(std::size_t fault, cluster::NodeName node) {
+  const FaultKind kind = specs_[fault].kind;
+  if (kind == FaultKind::kCut) {
+    cuts_.cut(fault, node, specs_[fault]);
+  } else if (kind == FaultKind::kPause) {
+    if (pauses_[node]++ == 0 && kills_[node] == 0) nodes_.pause(node);
+  } else if (kills_[node]++ == 0) {
+    nodes_.kill(node);
+  }
+
+  const cluster::Node& entry = nodes_.cluster().node(node);
+  if (kind == FaultKind::kWipe || kind == FaultKind::kRollback) fs::remove_all(entry.folder);
+  if (kind == FaultKind::kRollback) {
+    fs::copy(first_disk(entry), entry.folder, fs::copy_options::recursive);
+  }
+}
+
+void Faults::heal(std::size_t fault, cluster::NodeName node) {
+  const FaultKind kind = specs_[fault].kind;
+  if (kind == FaultKind::kCut) {
+    cuts_.heal(fault, node);
+  } else if (kind == FaultKind::kPause) {
+    if (--pauses_[node] == 0 && kills_[node] == 0) nodes_.wake(node);
+  } else if (--kills_[node] == 0) {
+    nodes_.start(node);
+    if (pauses_[node] > 0) nodes_.pause(node);
+  }
+}
+
+}  // namespace kvod::lab

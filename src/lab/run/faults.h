@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cluster/local.h"
+#include "lab/history/events.h"
+#include "lab/run/cut.h"
+
+namespace kvod::lab {
+
+// Does a scenario's faults to real processes, and undoes them. Faults may overlap, on one node too.
+class Faults {
+ public:
+  using FindBusiest = std::function<int(Role)>;
+
+  Faults(std::vector<FaultSpec> specs, cluster::LocalCluster& nodes,
+         std::vector<std::uint32_t> box_ips, FindBusiest busiest);
+
+  // Before the run begins: copies every disk that a rollback might bring back.
+  void copy_disks();
+
+  Seconds due() const;  // infinite when all are done
+  // Takes the step that is due. A fault is timed from just before it begins until just after it
+  // ends.
+  history::Fault step(const std::function<Seconds()>& clock);
+
+ private:
+  struct Step {
+    std::size_t fault;
+    bool heals;
+  };
+
+  NodeName resolve(const FaultSpec& fault);
+  void inflict(std::size_t fault, cluster::NodeName node);
+  void heal(std::size_t fault, cluster::NodeName node);
+
+  std::vector<FaultSpec> specs_;
+  cluster::LocalCluster& nodes_;
+  Cuts cuts_;
+  FindBusiest busiest_;
+  std::multimap<Seconds, Step> steps_;
+  std::map<std::size_t, NodeName> targets_;
+  std::map<cluster::NodeName, int> kills_;  // in force
+  std::map<cluster::NodeName, int> pauses_;
+  std::size_t last_leader_ = 0;
+};
+
+}  // namespace kvod::lab

@@ -1,0 +1,90 @@
+#include "lab/run/private_network.h"
+
+#include <fcntl.h>
+#include <sched.h>
+
+#include "lab/hosts/tool.h"
+
+namespace kvod::lab {
+namespace {
+
+// The first four lie in 10.0.0.0/12, which is all local.
+constexpr std::uint32_t kServers = 0x0A010001;
+constexpr std::uint32_t kAccessNodes = 0x0A020001;
+constexpr std::uint32_t kRelays = 0x0A030001;
+constexpr std::uint32_t kBoxHosts = 0x0A040001;
+constexpr std::uint32_t kStore = 0x0A100001;
+
+void write_setting(const char* path, const std::string& value) {
+  const std::string action = fmt::format("write {}", path);
+  const io::Descriptor file(io::checked(open(path, O_WRONLY | O_CLOEXEC), action));
+  io::checked(write(file.get(), value.data(), value.size()), action);
+}
+
+io::Descriptor current_namespace() {
+  return io::Descriptor(
+      io::checked(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open a network namespace"));
+}
+
+void enter(const io::Descriptor& network) {
+  io::checked(setns(network.get(), CLONE_NEWNET), "enter a network namespace");
+}
+
+std::string path_of(const io::Descriptor& network) {
+  return fmt::format("/proc/{}/fd/{}", getpid(), network.get());
+}
+
+std::vector<std::uint32_t> run_of(std::uint32_t first, int count) {
+  std::vector<std::uint32_t> ips(count);
+  for (std::uint32_t& ip : ips) ip = first++;
+  return ips;
+}
+
+}  // namespace
+
+PrivateNetwork::PrivateNetwork() {
+  const uid_t user = geteuid();
+  const gid_t group = getegid();
+  io::checked(unshare(CLONE_NEWUSER | CLONE_NEWNET),
+              "make a private network (are unprivileged user namespaces allowed?)");
+  write_setting("/proc/self/setgroups", "deny");
+  write_setting("/proc/self/uid_map", fmt::format("0 {} 1", user));
+  write_setting("/proc/self/gid_map", fmt::format("0 {} 1", group));
+
+  write_setting("/proc/sys/net/ipv4/ip_forward", "1");
+  run_tool("/bin/ip link set lo up");
+  run_tool("/bin/ip address add 10.0.0.1/12 dev lo");
+  for (int member = 0; member < ClusterSpec::kStoreMembers; ++member) add_store_member(member);
+}
+
+void PrivateNetwork::add_store_member(int member) {
+  const io::Descriptor home = current_namespace();
+  io::checked(unshare(CLONE_NEWNET), "make a network namespace");
+  store_namespaces_.push_back(current_namespace());
+  const std::string ip = ip_text(kStore + member);
+  run_tool(fmt::format("/bin/ip link add name uplink type veth peer name store{} netns {}", member,
+                       path_of(home)));
+  run_tool("/bin/ip link set lo up");
+  run_tool("/bin/ip link set uplink up");
+  run_tool(fmt::format("/bin/ip address add {} peer 10.0.0.1 dev uplink", ip));
+  run_tool("/bin/ip route add default via 10.0.0.1");
+
+  enter(home);
+  run_tool(fmt::format("/bin/ip link set store{} up", member));
+  run_tool(fmt::format("/bin/ip route add {} dev store{} src 10.0.0.1", ip, member));
+}
+
+Machines PrivateNetwork::machines(const ClusterSpec& spec, int relays) {
+  return {.store = run_of(kStore, ClusterSpec::kStoreMembers),
+          .servers = run_of(kServers, spec.servers),
+          .access = run_of(kAccessNodes, spec.access_nodes),
+          .relays = run_of(kRelays, relays)};
+}
+
+std::vector<std::uint32_t> PrivateNetwork::box_ips(int hosts) { return run_of(kBoxHosts, hosts); }
+
+std::vector<std::string> PrivateNetwork::entrance(int member) const {
+  return {"/usr/bin/nsenter", "--net=" + path_of(store_namespaces_.at(member))};
+}
+
+}  // namespace kvod::lab
