@@ -1,5 +1,7 @@
 kvod_library(cli USES
   kvod_core
+  kvod_ingest
+  kvod_cluster
   kvod_report
   kvod_run
   spdlog::spdlog

@@ -11,5 +11,6 @@ void add_hosts(CLI::App& app);
 void add_relay(CLI::App& app);
 void add_run(CLI::App& app);
 void add_targets(CLI::App& app);
+void add_ingest(CLI::App& app);
 
 }  // namespace kvod::cli

@@ -14,6 +14,7 @@ int run(int argc, char** argv) {
   kvod::cli::add_run(app);
   kvod::cli::add_hosts(app);
   kvod::cli::add_relay(app);
+  kvod::cli::add_ingest(app);
 
   try {
     app.parse(argc, argv);

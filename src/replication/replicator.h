@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "auth/keys.h"
 #include "core/directory.h"
 #include "media/asset_folder.h"
 #include "media/generated.h"
@@ -10,8 +11,8 @@ namespace kvod::replication {
 
 struct Config {
   ServerId self{};
-  Address address;  // the server's own; films travel over TCP on the same port number
-  Key secret{};     // the cluster's, as in store::StoreConfig
+  Address address;  // the server's own, as in the directory
+  auth::Keys keys;
   double refill_bytes_per_s = 50e6;
   double scrub_bytes_per_s = 10e6;  // 3 TB in three and a half days
 };
