@@ -4,6 +4,7 @@ kvod_library(cli USES
   kvod_cluster
   kvod_report
   kvod_run
+  kvod_simulate
   spdlog::spdlog
 )
 target_compile_definitions(kvod_cli PUBLIC KVOD_VERSION="${PROJECT_VERSION}")

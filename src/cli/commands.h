@@ -10,6 +10,7 @@ void add_check(CLI::App& app);
 void add_hosts(CLI::App& app);
 void add_relay(CLI::App& app);
 void add_run(CLI::App& app);
+void add_simulate(CLI::App& app);
 void add_targets(CLI::App& app);
 void add_ingest(CLI::App& app);
 

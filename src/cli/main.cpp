@@ -10,6 +10,7 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", "kvod " KVOD_VERSION);
   app.require_subcommand(1);
   kvod::cli::add_check(app);
+  kvod::cli::add_simulate(app);
   kvod::cli::add_targets(app);
   kvod::cli::add_run(app);
   kvod::cli::add_hosts(app);

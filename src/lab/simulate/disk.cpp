@@ -1,0 +1,37 @@
+#include "lab/simulate/disk.h"
+
+namespace kvod::lab::simulate {
+namespace {
+
+constexpr Seconds kFastestRead = 0.0002;
+constexpr Seconds kMeanQueue = 0.001;
+constexpr Duration kRefillEach = std::chrono::milliseconds(500);
+
+}  // namespace
+
+Disk::Disk(ServerId server, const Directory& directory, const media::GeneratedCatalog& films,
+           Scheduler& scheduler, Host& host, Random random)
+    : films_(films), scheduler_(scheduler), host_(host), random_(random) {
+  for (const auto& [id, title] : directory.titles()) {
+    if (std::ranges::count(directory.holders(id), server) > 0) whole_at_[id] = Time{};
+  }
+}
+
+void Disk::wipe() {
+  Time when = scheduler_.now();
+  for (auto& [title, whole_at] : whole_at_) whole_at = when += kRefillEach;
+}
+
+bool Disk::holds(TitleId title) const {
+  const auto film = whole_at_.find(title);
+  return film != whole_at_.end() && film->second <= scheduler_.now();
+}
+
+void Disk::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
+  scheduler_.after(to_duration(kFastestRead + random_.exponential(kMeanQueue)),
+                   [this, name, answer = host_.completion(std::move(done))] {
+                     answer(holds(name.title) ? films_.make_block(name) : nullptr);
+                   });
+}
+
+}  // namespace kvod::lab::simulate

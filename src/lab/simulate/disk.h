@@ -1,0 +1,31 @@
+#pragma once
+
+#include "core/directory.h"
+#include "core/random.h"
+#include "lab/simulate/host.h"
+#include "media/generated.h"
+#include "media/shelf.h"
+
+namespace kvod::lab::simulate {
+
+// A server's disk. Reads take their time and overtake one another.
+class Disk final : public media::Shelf {
+ public:
+  Disk(ServerId server, const Directory& directory, const media::GeneratedCatalog& films,
+       Scheduler& scheduler, Host& host, Random random);
+
+  // Empties it. From now on its films come back one by one, as if copied from their other holders.
+  void wipe();
+
+  bool holds(TitleId title) const override;
+  void read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) override;
+
+ private:
+  const media::GeneratedCatalog& films_;
+  Scheduler& scheduler_;
+  Host& host_;
+  Random random_;
+  std::map<TitleId, Time> whole_at_;
+};
+
+}  // namespace kvod::lab::simulate

@@ -1,0 +1,94 @@
+#include "lab/simulate/faults.h"
+
+namespace kvod::lab::simulate {
+namespace {
+
+// As measured on etcd with the flags that `kvod store` gives it.
+constexpr Seconds kFastestElection = 0.8;
+constexpr Seconds kSlowestElection = 1.4;
+
+}  // namespace
+
+void Quorum::fail(int member) {
+  ++faults_[member];
+  if (member == leader_ || std::ranges::count(faults_, 0) < 2) elect();
+}
+
+void Quorum::heal(int member) {
+  --faults_[member];
+  if (!world_.store.available) elect();
+}
+
+void Quorum::elect() {
+  world_.store.available = false;
+  const Duration election = to_duration(random_.between(kFastestElection, kSlowestElection));
+  world_.scheduler.after(election, [this, term = ++term_] {
+    if (term != term_ || std::ranges::count(faults_, 0) < 2) return;
+    leader_ = static_cast<int>(std::ranges::find(faults_, 0) - faults_.begin());
+    world_.store.available = true;
+  });
+}
+
+Faults::Faults(World& world, Nodes& nodes, history::Writer& history)
+    : world_(world), nodes_(nodes), history_(history), quorum_(world) {
+  for (const FaultSpec& fault : world.scenario.faults) {
+    world.scheduler.at(to_time(fault.at), [this, &fault] { begin(fault); });
+  }
+}
+
+void Faults::begin(const FaultSpec& fault) {
+  const int index = pick_target(fault);
+  history::Fault line{world_.scheduler.seconds(),
+                      false,
+                      std::string(name_of(fault.kind)),
+                      {fault.role, index},
+                      fault.from};
+  history_.write(line);
+  const Undo undo = fault.role == Role::kStore ? strike_store(fault, index)
+                                               : strike_node(fault, *nodes_.of(fault.role)[index]);
+  world_.scheduler.after(to_duration(fault.lasts), [this, line, undo]() mutable {
+    line.t = world_.scheduler.seconds();
+    line.healed = true;
+    history_.write(line);
+    undo();
+  });
+}
+
+int Faults::pick_target(const FaultSpec& fault) {
+  if (fault.index) return *fault.index;
+  if (fault.role == Role::kStore) return quorum_.leader();
+  const auto& nodes = nodes_.of(fault.role);
+  return static_cast<int>(std::ranges::max_element(nodes, {}, &Node::last_streams) - nodes.begin());
+}
+
+// Films never change and an access node keeps nothing on disk, so a rollback is a kill.
+Faults::Undo Faults::strike_node(const FaultSpec& fault, Node& node) {
+  if (fault.kind == FaultKind::kPause) {
+    node.host().pause();
+    return [&node] { node.host().wake(); };
+  }
+  if (fault.kind == FaultKind::kCut) {
+    auto& cuts = world_.fabric.cuts;
+    const auto cut = cuts.insert(cuts.end(), {&node.port(), fault.from, fault.one_way});
+    const bool from_store = fault.from.value_or(Role::kStore) == Role::kStore;
+    if (from_store) node.reach_store(false);
+    return [&node, &cuts, cut, from_store] {
+      cuts.erase(cut);
+      if (from_store) node.reach_store(true);
+    };
+  }
+  node.kill();
+  return [&node, wiped = fault.kind == FaultKind::kWipe] {
+    if (wiped) node.wipe();
+    node.restart();
+  };
+}
+
+Faults::Undo Faults::strike_store(const FaultSpec& fault, int member) {
+  // Neither servers nor boxes talk to the store on the playing path.
+  if (fault.from == Role::kServer || fault.from == Role::kBoxes) return [] {};
+  quorum_.fail(member);
+  return [this, member] { quorum_.heal(member); };
+}
+
+}  // namespace kvod::lab::simulate

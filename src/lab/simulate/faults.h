@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "lab/history/writer.h"
+#include "lab/simulate/nodes.h"
+
+namespace kvod::lab::simulate {
+
+// The store as its clients feel it: away while it elects a leader, and while it has no quorum.
+class Quorum {
+ public:
+  explicit Quorum(World& world) : world_(world), random_(world.scenario.seed, 'q') {}
+
+  int leader() const { return leader_; }
+  void fail(int member);
+  void heal(int member);
+
+ private:
+  void elect();
+
+  World& world_;
+  Random random_;
+  std::array<int, ClusterSpec::kStoreMembers> faults_{};
+  int leader_ = 0;
+  int term_ = 0;
+};
+
+struct Nodes {
+  std::vector<std::unique_ptr<Node>> servers;
+  std::vector<std::unique_ptr<Node>> access;
+
+  auto& of(Role role) { return role == Role::kServer ? servers : access; }
+};
+
+// Makes and heals the scenario's faults at their times, and records them.
+class Faults {
+ public:
+  Faults(World& world, Nodes& nodes, history::Writer& history);
+
+ private:
+  using Undo = std::function<void()>;
+
+  void begin(const FaultSpec& fault);
+  int pick_target(const FaultSpec& fault);
+  Undo strike_node(const FaultSpec& fault, Node& node);
+  Undo strike_store(const FaultSpec& fault, int member);
+
+  World& world_;
+  Nodes& nodes_;
+  history::Writer& history_;
+  Quorum quorum_;
+};
+
+}  // namespace kvod::lab::simulate

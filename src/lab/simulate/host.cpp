@@ -1,0 +1,63 @@
+#include "lab/simulate/host.h"
+
+#include "core/error.h"
+
+namespace kvod::lab::simulate {
+namespace {
+
+constexpr int kMaxRingsAtOnce = 10'000;
+
+}  // namespace
+
+Time Clock::read(Time true_time) const {
+  const auto gained = static_cast<double>(true_time.time_since_epoch().count()) * drift;
+  return true_time + offset + Duration(static_cast<Duration::rep>(gained));
+}
+
+Time Clock::true_time_of(Time reading) const {
+  if (reading <= read(Time{})) return Time{};
+  if (reading > Time(Duration::max() / 2)) return kNever;
+  const auto elapsed = static_cast<double>((reading - offset).time_since_epoch().count());
+  Time true_time{Duration(static_cast<Duration::rep>(elapsed / (1 + drift)))};
+  while (read(true_time) < reading) true_time += Duration(1);
+  return true_time;
+}
+
+void Host::start(wire::Endpoint& endpoint) {
+  endpoint_ = &endpoint;
+  run([](Time /*now*/) {});
+}
+
+void Host::stop() {
+  endpoint_ = nullptr;
+  ++life_;
+  backlog_.clear();
+}
+
+void Host::wake() {
+  if (--pauses_ > 0) return;
+  for (Task& task : std::exchange(backlog_, {})) run(std::move(task));
+  run([](Time /*now*/) {});
+}
+
+// An alarm that is already set for earlier is left to ring in vain, which costs less than moving
+// it.
+void Host::settle() {
+  if (after_each_turn) after_each_turn();
+  const Time due = std::max(clock_.true_time_of(endpoint_->deadline()), scheduler_.now());
+  if (due >= alarm_) return;
+  alarm_ = due;
+  scheduler_.at(due, [this] { ring(); });
+}
+
+void Host::ring() {
+  if (scheduler_.now() != alarm_) return;
+  alarm_ = kNever;
+  if (!running()) return;
+  rings_ = std::exchange(rung_, scheduler_.now()) == scheduler_.now() ? rings_ + 1 : 0;
+  ensure(rings_ < kMaxRingsAtOnce, "an endpoint's deadline moves on once it is advanced");
+  if (endpoint_->deadline() <= now()) endpoint_->advance(now());
+  settle();
+}
+
+}  // namespace kvod::lab::simulate

@@ -1,0 +1,206 @@
+#include "lab/simulate/nodes.h"
+
+#include <fmt/core.h>
+
+namespace kvod::lab::simulate {
+namespace {
+
+constexpr std::uint16_t kPort = 7400;
+constexpr std::uint32_t kGroupsEach = 4096;
+constexpr std::uint32_t kFirstGroup = 0xE1000000;
+
+// No two clocks agree, and the worst are twice as bad as an ordinary crystal.
+constexpr Seconds kMaxSkew = 86'400;
+constexpr double kMaxDrift = 100e-6;
+
+// The first group is the beacon's, and the others are for streams.
+Address first_group(NodeName name) {
+  const auto block = static_cast<std::uint32_t>(2 * name.index + (name.role == Role::kAccess));
+  return {kFirstGroup + block * kGroupsEach, kPort};
+}
+
+GroupRange stream_groups(NodeName name) {
+  return {{first_group(name).ip + 1, kPort}, kGroupsEach - 1};
+}
+
+Clock draw_clock(Random& random) {
+  return {to_duration(random.between(0, kMaxSkew)), random.between(-kMaxDrift, kMaxDrift)};
+}
+
+class ServerNode final : public Node {
+ public:
+  ServerNode(World& world, int index)
+      : Node(world, {Role::kServer, index}),
+        disk_(id(), world.directory, world.films, world.scheduler, host_, Random(random_.next())) {}
+
+  void wipe() override { disk_.wipe(); }
+
+ private:
+  ServerId id() const { return static_cast<ServerId>(name_.index); }
+
+  void boot(std::uint64_t seed) override {
+    const Scenario& scenario = world_.scenario;
+    const server::Config config{.id = id(),
+                                .streams = scenario.cluster.server_streams,
+                                .bitrate_kbps = static_cast<double>(scenario.catalog.bitrate_kbps),
+                                .groups = stream_groups(name_),
+                                .cluster_key = world_.keys.cluster,
+                                .seed = seed};
+    host_.start(server_.emplace(config, world_.directory, port_, disk_));
+  }
+
+  void halt() override { server_.reset(); }
+
+  void collect() override {
+    const server::Status status = server_->status();
+    *usage_.feedback += static_cast<double>(growth("feedback", status.feedback_datagrams));
+    for (const auto& [event, total] : status.events) count(event, total);
+  }
+
+  Disk disk_;
+  std::optional<server::Server> server_;
+};
+
+class AccessNode final : public Node, private store::SessionStore {
+ public:
+  AccessNode(World& world, int index) : Node(world, {Role::kAccess, index}), client_(world.store) {
+    host_.after_each_turn = [this] { usage_.buffer = std::max(usage_.buffer, node_->buffered()); };
+  }
+
+  void reach_store(bool reachable) override {
+    cuts_from_store_ += reachable ? -1 : 1;
+    client_.reachable = cuts_from_store_ == 0;
+  }
+
+ private:
+  void boot(std::uint64_t seed) override {
+    const Scenario& scenario = world_.scenario;
+    const access::Config config{.id = static_cast<AccessId>(name_.index),
+                                .streams = scenario.cluster.access_streams,
+                                .synch_buffer = scenario.cluster.synch_buffer,
+                                .box_buffer = scenario.cluster.box_buffer,
+                                .bitrate_kbps = static_cast<double>(scenario.catalog.bitrate_kbps),
+                                .groups = stream_groups(name_),
+                                .cluster_key = world_.keys.cluster,
+                                .token_key = world_.keys.billing,
+                                .seed = seed};
+    host_.start(node_.emplace(config, world_.directory, port_, static_cast<SessionStore&>(*this)));
+  }
+
+  void halt() override { node_.reset(); }
+
+  void collect() override {
+    const access::Status status = node_->status(host_.now());
+    *usage_.feedback += static_cast<double>(growth("feedback", status.feedback_datagrams));
+    const policy::AccessFigures& figures = status.policy;
+    usage_.merges += count("merges", figures.merges);
+    usage_.merges_failed += count("merges_failed", figures.merges_failed);
+    count("delayed_controls", figures.delayed_controls);
+    for (const auto& [event, total] : status.events) count(event, total);
+    std::ranges::copy(node_->take_merge_times(), std::back_inserter(usage_.merge_times));
+  }
+
+  // The store answers in true time, and the node must hear it by its own clock.
+  template <typename Result>
+  auto on_host(std::function<void(Time, Result)> done) {
+    return [answer = host_.completion(std::move(done))](Time /*true_time*/, Result result) {
+      answer(result);
+    };
+  }
+  void recall(store::Viewing viewing, std::uint64_t session,
+              std::function<void(Time, const store::Recalled&)> done) override {
+    client_.recall(viewing, session, on_host(std::move(done)));
+  }
+  void save(const store::Save& save, std::function<void(Time, store::SaveOutcome)> done) override {
+    client_.save(save, on_host(std::move(done)));
+  }
+
+  store::MemoryStore::Client client_;
+  int cuts_from_store_ = 0;
+  std::optional<access::AccessNode> node_;
+};
+
+}  // namespace
+
+Address address_of(NodeName name) {
+  const std::uint32_t network = 10 + static_cast<std::uint32_t>(name.role);
+  return {(network << 24) + static_cast<std::uint32_t>(name.index) + 1, kPort};
+}
+
+World::World(const Scenario& scenario)
+    : scenario(scenario),
+      keys(auth::Keys::from_seed(scenario.seed)),
+      films(scenario.catalog),
+      fabric(scheduler),
+      store(
+          [this](Duration delay, std::function<void(Time)> task) {
+            scheduler.after(delay, [this, task = std::move(task)] { task(scheduler.now()); });
+          },
+          scenario.seed) {
+  for (const Title& title : films.titles()) directory.put(title);
+  for (int index = 0; index < scenario.cluster.servers; ++index) {
+    directory.servers[static_cast<ServerId>(index)] = address_of({Role::kServer, index});
+  }
+  for (int index = 0; index < scenario.cluster.access_nodes; ++index) {
+    const NodeName name{Role::kAccess, index};
+    directory.access_nodes[static_cast<AccessId>(index)] = {address_of(name), first_group(name)};
+  }
+}
+
+Node::Node(World& world, NodeName name)
+    : world_(world),
+      name_(name),
+      random_(world.scenario.seed, address_of(name).ip),
+      host_(world.scheduler, draw_clock(random_)),
+      port_(world.fabric, host_,
+            {address_of(name), name.role, world.scenario.network.core,
+             name.role == Role::kServer ? world.scenario.network.core.shared_loss
+                                        : world.scenario.network.plant.shared_loss,
+             random_.next()}),
+      usage_{.node = name, .feedback = 0} {}
+
+void Node::kill() {
+  if (kills_++ > 0) return;
+  collect();
+  totals_.clear();
+  host_.stop();
+  halt();
+  port_.leave_all();
+}
+
+void Node::restart() {
+  if (--kills_ == 0) boot(random_.next());
+}
+
+history::Usage Node::take_usage() {
+  if (kills_ == 0) collect();
+  history::Usage usage = std::exchange(usage_, {.node = name_, .feedback = 0});
+  for (const auto& [purpose, bytes] : port_.take_traffic()) {
+    const double streams = bytes / world_.scenario.stream_bytes_per_s();
+    usage.streams += streams;
+    if (purpose == wire::Purpose::kInteraction) usage.interaction_streams += streams;
+    if (purpose >= wire::Purpose::kParity) usage.repair_streams += streams;
+  }
+  last_streams_ = usage.streams;
+  return usage;
+}
+
+std::uint64_t Node::growth(std::string_view name, std::uint64_t total) {
+  return total - std::exchange(totals_[std::string(name)], total);
+}
+
+std::uint64_t Node::count(std::string_view name, std::uint64_t total) {
+  const std::uint64_t more = growth(name, total);
+  world_.counters[fmt::format("{}.{}", group_name(name_.role), name)] += static_cast<double>(more);
+  return more;
+}
+
+std::unique_ptr<Node> make_server(World& world, int index) {
+  return std::make_unique<ServerNode>(world, index);
+}
+
+std::unique_ptr<Node> make_access_node(World& world, int index) {
+  return std::make_unique<AccessNode>(world, index);
+}
+
+}  // namespace kvod::lab::simulate

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "access/access_node.h"
+#include "auth/keys.h"
+#include "lab/history/events.h"
+#include "lab/simulate/disk.h"
+#include "lab/simulate/fabric.h"
+#include "server/server.h"
+#include "store/memory_store.h"
+
+namespace kvod::lab::simulate {
+
+using Counters = std::map<std::string, double>;
+
+// What all the nodes of a simulation share.
+struct World {
+  explicit World(const Scenario& scenario);
+
+  const Scenario& scenario;
+  auth::Keys keys;
+  media::GeneratedCatalog films;
+  Directory directory;
+  Scheduler scheduler;
+  Fabric fabric;
+  store::MemoryStore store;
+  Counters counters;  // of rare paths, by "role.event"
+};
+
+// A server or an access node: the production logic on a simulated machine.
+class Node {
+ public:
+  Node(World& world, NodeName name);
+  virtual ~Node() = default;
+
+  // Faults may overlap, so it runs again only once every kill has been undone.
+  void kill();
+  void restart();
+  virtual void wipe() {}
+  virtual void reach_store(bool /*reachable*/) {}
+
+  // What it has done since the last call.
+  history::Usage take_usage();
+  double last_streams() const { return last_streams_; }
+
+  Host& host() { return host_; }
+  const Port& port() const { return port_; }
+
+ protected:
+  virtual void boot(std::uint64_t seed) = 0;
+  virtual void halt() = 0;
+  // Adds to `usage_` and to the world's counters all that the logic has counted since last time.
+  virtual void collect() = 0;
+
+  // How much a running total of this life has grown since it was last given.
+  std::uint64_t growth(std::string_view name, std::uint64_t total);
+  // The same, which it also adds to the world's counters.
+  std::uint64_t count(std::string_view name, std::uint64_t total);
+
+  World& world_;
+  NodeName name_;
+  Random random_;
+  Host host_;
+  Port port_;
+  history::Usage usage_;
+
+ private:
+  int kills_ = 1;
+  double last_streams_ = 0;
+  std::map<std::string, std::uint64_t> totals_;
+};
+
+// Both start killed.
+std::unique_ptr<Node> make_server(World& world, int index);
+std::unique_ptr<Node> make_access_node(World& world, int index);
+
+Address address_of(NodeName name);
+
+}  // namespace kvod::lab::simulate

@@ -1,0 +1,103 @@
+#include "lab/simulate/simulate.h"
+
+#include <deque>
+
+#include "core/error.h"
+#include "lab/report/assess.h"
+#include "lab/simulate/faults.h"
+#include "lab/viewer/viewer.h"
+
+namespace kvod::lab::simulate {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A box's clock is the true one, since the history is written by it.
+struct SeatHost {
+  SeatHost(World& world, Stage& stage, SeatIndex seat)
+      : host(world.scheduler, {}),
+        port(world.fabric, host,
+             {address_of({Role::kBoxes, static_cast<int>(seat)}), Role::kBoxes,
+              stage.audience.spec_of(seat).plant, 0, mix(world.scenario.seed) + seat}),
+        viewer(stage, seat, port) {
+    host.start(viewer);
+  }
+
+  Host host;
+  Port port;
+  Viewer viewer;
+};
+
+class Simulation {
+ public:
+  Simulation(const Scenario& scenario, const std::filesystem::path& dir)
+      : world_(scenario),
+        audience_(scenario, world_.films.titles()),
+        history_(begin_history(dir)),
+        stage_{audience_, world_.films, history_, {}, world_.keys.billing},
+        faults_(world_, nodes_, history_) {
+    for (int index = 0; index < scenario.cluster.servers; ++index) {
+      nodes_.servers.emplace_back(make_server(world_, index))->restart();
+    }
+    for (int index = 0; index < scenario.cluster.access_nodes; ++index) {
+      nodes_.access.emplace_back(make_access_node(world_, index))->restart();
+      stage_.access_nodes.push_back(address_of({Role::kAccess, index}));
+    }
+    for (SeatIndex seat = 0; seat < audience_.seats(); ++seat) {
+      seats_.emplace_back(world_, stage_, seat);
+    }
+  }
+
+  Counters run(const Watcher& watcher) {
+    const Time end = to_time(world_.scenario.duration);
+    for (Time second{}; second < end; second += 1s) {
+      world_.scheduler.run_until(std::min(second + 1s, end));
+      record_usage(to_seconds(second));
+      if (watcher) watcher(world_.scheduler.seconds(), stage_.progress);
+    }
+    for (SeatHost& seat : seats_) seat.viewer.finish(end);
+    history_.flush();
+    world_.counters["store.fenced_saves"] = static_cast<double>(world_.store.fenced_saves());
+    return world_.counters;
+  }
+
+ private:
+  history::Writer begin_history(const std::filesystem::path& dir) const {
+    history::begin_run(dir, history::facts_of(world_.scenario, "simulate", world_.directory));
+    return {dir, "all"};
+  }
+
+  void record_usage(Seconds second) {
+    for (const Role role : {Role::kServer, Role::kAccess}) {
+      for (const auto& node : nodes_.of(role)) {
+        history::Usage usage = node->take_usage();
+        usage.t = second;
+        history_.write(usage);
+      }
+    }
+  }
+
+  World world_;
+  Audience audience_;
+  history::Writer history_;
+  Stage stage_;
+  Nodes nodes_;
+  Faults faults_;
+  std::deque<SeatHost> seats_;
+};
+
+}  // namespace
+
+Report simulate(const Scenario& scenario, const std::filesystem::path& dir,
+                const Watcher& watcher) {
+  if (!scenario.films.empty()) {
+    throw UsageError(
+        "catalog.files: real films are for `kvod run`; a simulation generates its own");
+  }
+  Counters counters = Simulation(scenario, dir).run(watcher);
+  Report report = assess(dir);
+  report.counters.merge(counters);
+  return report;
+}
+
+}  // namespace kvod::lab::simulate

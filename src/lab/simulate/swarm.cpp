@@ -1,0 +1,67 @@
+#include "lab/simulate/swarm.h"
+
+#include <atomic>
+#include <future>
+#include <mutex>
+#include <thread>
+
+#include "lab/history/json_file.h"
+#include "lab/simulate/simulate.h"
+
+namespace kvod::lab::simulate {
+namespace {
+
+constexpr Seconds kSettledFor = 5;
+
+}  // namespace
+
+Trial try_scenario(const std::string& text, const std::filesystem::path& dir) {
+  const Scenario scenario = parse_scenario(text);
+  create_directories(dir);
+  write_text(dir / "scenario.toml", text);
+
+  Trial trial{scenario.seed};
+  Progress before;
+  Progress last;
+  try {
+    const Report report = simulate(scenario, dir, [&](Seconds now, const Progress& progress) {
+      if (now <= scenario.duration - kSettledFor) before = progress;
+      last = progress;
+    });
+    trial.counters = report.counters;
+    if (!report.verdict.passed()) trial.failure = report.verdict.to_string();
+  } catch (const std::logic_error& mistake) {
+    trial.failure = fmt::format("this did not hold: {}\n", mistake.what());
+  }
+  if (trial.failure.empty() &&
+      (last.gap_frames > before.gap_frames || last.frames == before.frames)) {
+    trial.failure = "play had not settled by the end\n";
+  }
+  trial.counters["boxes.gap_frames"] = static_cast<double>(last.gap_frames);
+  trial.counters["boxes.stalls"] = static_cast<double>(last.stalls);
+  trial.counters["boxes.refusals"] = static_cast<double>(last.refusals);
+  return trial;
+}
+
+void swarm(std::uint64_t first_seed, std::uint64_t count, const std::filesystem::path& dir,
+           const std::function<void(const Trial&)>& done) {
+  create_directories(dir);
+  std::atomic<std::uint64_t> taken = 0;
+  std::mutex reporting;
+  const auto work = [&] {
+    for (std::uint64_t index = taken++; index < count; index = taken++) {
+      const std::filesystem::path folder = dir / fmt::format("seed-{}", first_seed + index);
+      const Trial trial = try_scenario(draw_scenario(first_seed + index), folder);
+      if (trial.failure.empty()) remove_all(folder);
+      const std::scoped_lock lock(reporting);
+      done(trial);
+    }
+  };
+  std::vector<std::future<void>> workers;
+  for (unsigned core = 0; core < std::max(std::thread::hardware_concurrency(), 1U); ++core) {
+    workers.push_back(std::async(std::launch::async, work));
+  }
+  for (auto& worker : workers) worker.get();
+}
+
+}  // namespace kvod::lab::simulate
