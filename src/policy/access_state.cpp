@@ -26,10 +26,12 @@ auto sorted_values(Map& map, const Filter& keep) {
 
 constexpr auto kAll = [](const auto&) { return true; };
 
+bool only_marks(const Ring& ring) { return std::ranges::all_of(ring.cursors, &Cursor::is_mark); }
+
 // A paused viewer keeps its stream's reservation, but a scanning one has traded it for the scan's.
 bool only_scans(const Ring& ring) {
   return ring.feed->phase == kParked && std::ranges::all_of(ring.cursors, [](const auto& cursor) {
-           return cursor->rides.front().viewer->mode == Mode::kScan;
+           return cursor->rides.front().viewer->mode == Mode::kScan && wish_of(*cursor) == nullptr;
          });
 }
 
@@ -265,7 +267,7 @@ void AccessPolicy::State::tend(Ring& ring, Seconds now) {
 // changed its cursors.
 bool AccessPolicy::State::supply(Ring& ring, Seconds now) {
   const Seconds need = ring.need();
-  if (need == kParked && ring.feed && (ring.feed->lost || only_scans(ring))) {
+  if (ring.feed && (ring.feed->lost ? only_marks(ring) : only_scans(ring))) {
     feeds_.release(ring.feed, ring.head);
   }
   if (need == kParked || ring.feed_serves(need) || ring.request) return false;
@@ -277,10 +279,8 @@ bool AccessPolicy::State::supply(Ring& ring, Seconds now) {
     if (own_need == kParked || ring.feed_serves(own_need)) continue;
     Viewer& viewer = *cursor->rides.front().viewer;
     if (viewer.claim == cursor.get()) {
-      // The viewer still has its own stream, so the merge is simply called off.
-      rings_.touch(*viewer.main->ring, now);
-      viewer.main->ring->ask_after = now + kAskAgainAfter;
-      rings_.remove(viewer.claim, now);
+      if (ring.head > cursor->from + kTiny) continue;  // what it has caught is still of use
+      merger_.call_off(viewer, now, now + kAskAgainAfter);
       return true;
     }
     const Wish* wish = wish_of(*cursor);

@@ -13,6 +13,11 @@ struct Capacity {
   std::size_t unharmed = 0;       // leaves room for this node's share of a failed peer's load
   std::size_t for_newcomers = 0;  // leaves the interaction pool too
 
+  static Capacity of_server(double streams, int servers) { return {streams, servers, 0.03}; }
+  // Most controls reuse the viewer's own stream on the plant, so its pool can be smaller.
+  static Capacity of_access_node(double streams, int nodes) { return {streams, nodes, 0.015}; }
+
+ private:
   Capacity(double streams, int peers, double pool_share) {
     constexpr double kReservable = 0.95;
     const double reservable = std::max(1.0, std::floor(streams * kReservable));

@@ -197,9 +197,11 @@ void Controls::commit(Viewer& viewer, Seconds now) {
   const Wish wish = *std::exchange(viewer.wish, std::nullopt);
   const Control& control = wish.control;
   if (control.mode == Mode::kPlay) {
+    viewer.picture = control.position - now;
+    Cursor* const claim = claim_film_ahead(viewer, *wish.main, now);
     plant_.drop(viewer, now);
     end_scan(viewer);
-    viewer.picture = control.position - now;
+    viewer.claim = claim;
     viewer.main = wish.main;
     viewer.patch = wish.patch;
     viewer.split_at = now;
@@ -222,6 +224,22 @@ void Controls::commit(Viewer& viewer, Seconds now) {
   viewer.mode = control.mode;
   viewer.command = control.command;
   effects_.granted(now, viewer.id, control.command);
+}
+
+// A viewer who goes back, or resumes in mid-merge, keeps what the node has buffered ahead.
+Cursor* Controls::claim_film_ahead(Viewer& viewer, const Cursor& start, Seconds now) {
+  const Film& film = *viewer.film;
+  for (const Cursor* old : {viewer.claim, viewer.main}) {
+    if (old == nullptr || old->ring == start.ring) continue;
+    Ring& ring = *old->ring;
+    Rings::settle(ring, now);
+    const Seconds distance = old->from - (now + viewer.picture);
+    if (old->from > start.from && ring.head > old->from + kLeastKept &&
+        distance <= film.box_room + price_.reach(film)) {
+      return &rings_.add_mark(ring, {&viewer, {old->from, kForever}, viewer.picture}, now);
+    }
+  }
+  return nullptr;
 }
 
 void Controls::end_scan(Viewer& viewer) {

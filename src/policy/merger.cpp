@@ -52,7 +52,8 @@ void Merger::fuse(Ring& ring, Seconds now) {
     std::vector<Viewer*> arrived;
     for (const auto& cursor : ring.cursors) {
       Viewer& viewer = *cursor->rides.front().viewer;
-      if (is_claim(*cursor) && viewer.main->ring == &ring) arrived.push_back(&viewer);
+      if (is_claim(*cursor) && viewer.main != nullptr && viewer.main->ring == &ring)
+        arrived.push_back(&viewer);
     }
     for (Viewer* viewer : arrived) rings_.remove(viewer->claim, now);
   }
@@ -117,6 +118,13 @@ void Merger::merge(const Merge& merge, Seconds now) {
   if (merge.stream != nullptr) split(ahead, {kForever, merge.stream}, now);
 }
 
+void Merger::call_off(Viewer& viewer, Seconds now, Seconds again_at) {
+  rings_.remove(viewer.claim, now);
+  if (viewer.main == nullptr) return;
+  rings_.touch(*viewer.main->ring, now);
+  viewer.main->ring->ask_after = again_at;
+}
+
 void Merger::granted(Ring& ring, const Granted& granted, Seconds now) {
   rings_.touch(ring, now);
   std::optional<Feed> feed = Feeds::accept(*ring.request, granted);
@@ -161,22 +169,22 @@ void Merger::shed(const std::vector<Ring*>& rings, Seconds amount, Seconds now) 
     amount -= spare;
     rings_.touch(*ring, now);
     const Seconds promised_from = ring->tail + spare;
-    std::vector<Cursor**> marks;
+    std::vector<Viewer*> merging;
+    std::vector<Viewer*> stopped;
     Seconds tail = promised_from;
     for (const auto& cursor : ring->cursors) {
       Viewer& viewer = *cursor->rides.front().viewer;
       if (!cursor->is_mark() || cursor->from >= promised_from) continue;
       if (viewer.claim == cursor.get()) {
-        marks.push_back(&viewer.claim);
-        rings_.touch(*viewer.main->ring, now);
-        viewer.main->ring->ask_after = now + spare;
+        merging.push_back(&viewer);
       } else if (viewer.main == cursor.get()) {
-        marks.push_back(&viewer.main);
+        stopped.push_back(&viewer);
       } else {
         tail = std::min(tail, cursor->from);
       }
     }
-    for (Cursor** mark : marks) rings_.remove(*mark, now);
+    for (Viewer* viewer : merging) call_off(*viewer, now, now + spare);
+    for (Viewer* viewer : stopped) rings_.remove(viewer->main, now);
     ring->tail = tail;
   }
 }

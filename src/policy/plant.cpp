@@ -5,7 +5,6 @@
 namespace kvod::policy {
 namespace {
 
-constexpr double kPoolShare = 0.015;
 // Moving film early to a box takes a second stream for a while, so only a real gain is worth it.
 constexpr Seconds kLeastGain = 2.0;
 constexpr Seconds kRegroupEvery = 1.0;
@@ -31,7 +30,7 @@ bool suits(const Cursor& stream, const Window& window) {
 }  // namespace
 
 Plant::Plant(const AccessLimits& limits, Rings& rings, Streams& transport)
-    : capacity_(limits.streams, limits.access_nodes, kPoolShare),
+    : capacity_(Capacity::of_access_node(limits.streams, limits.access_nodes)),
       rings_(rings),
       transport_(transport) {}
 
@@ -63,7 +62,10 @@ void Plant::drop(Viewer& viewer, Seconds now) {
 }
 
 void Plant::park(Viewer& viewer, Seconds now) {
-  rings_.remove(viewer.claim, now);
+  if (viewer.claim != nullptr) {
+    rings_.touch(*viewer.claim->ring, now);
+    viewer.claim->rides.front().picture = kParked;
+  }
   finish(viewer, viewer.patch, now);
   if (viewer.main == nullptr || viewer.main->is_mark()) return;
   Ring& ring = *viewer.main->ring;
@@ -74,7 +76,10 @@ void Plant::park(Viewer& viewer, Seconds now) {
 }
 
 void Plant::retime(Viewer& viewer, Seconds now) {
-  rings_.remove(viewer.claim, now);
+  if (viewer.claim != nullptr) {
+    rings_.touch(*viewer.claim->ring, now);
+    viewer.claim->rides.front().picture = viewer.picture;
+  }
   for (Cursor** slot : {&viewer.patch, &viewer.main}) {
     Cursor* stream = *slot;
     if (stream == nullptr) continue;
@@ -142,7 +147,10 @@ bool Plant::take_up_claim(Viewer& viewer, Seconds now, Seconds& next) {
   const Cursor& claim = *viewer.claim;
   Ring& ring = *claim.ring;
   const Window window = window_of(claim);
-  if (!ring.feed_serves(claim.need_beyond(0)) || viewer.patch != nullptr) return false;
+  if (viewer.mode != Mode::kPlay || viewer.patch != nullptr || viewer.main == nullptr ||
+      !ring.feed_serves(claim.need_beyond(0))) {
+    return false;
+  }
   const Seconds from = claim.from;
   const auto shared = std::ranges::find_if(ring.cursors, [&](const auto& stream) {
     return suits(*stream, window) && stream->from <= from + kTiny;

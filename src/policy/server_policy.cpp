@@ -11,7 +11,6 @@
 namespace kvod::policy {
 namespace {
 
-constexpr double kPoolShare = 0.03;
 constexpr Seconds kLoadEvery = 1.0;
 // Nodes repeat a denied control five times a second, so this long a silence means that none waits.
 constexpr Seconds kControlPatience = 1.0;
@@ -43,7 +42,7 @@ struct TitleState {
 class ServerPolicy::State {
  public:
   State(ServerLimits limits, Streams& transport, ServerEffects& effects)
-      : capacity_(limits.streams, limits.servers, kPoolShare),
+      : capacity_(Capacity::of_server(limits.streams, limits.servers)),
         transport_(transport),
         effects_(effects) {}
 
