@@ -1,0 +1,205 @@
+#include "lab/plan/crowd.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace kvod::lab::plan {
+
+using policy::kForever;
+using policy::Mode;
+using policy::Standing;
+
+Crowd::Crowd(const Audience& audience, Report& report)
+    : audience_(audience),
+      report_(report),
+      core_(audience.scenario().network.core, audience.catalog().front().timeline,
+            audience.scenario().stream_bytes_per_s()),
+      plant_(audience.scenario().network.plant, audience.catalog().front().timeline,
+             audience.scenario().stream_bytes_per_s()),
+      random_(audience.scenario().seed),
+      waiting_(audience.scenario().cluster.access_nodes) {
+  viewers_.reserve(audience.seats());
+  for (SeatIndex seat = 0; seat < audience.seats(); ++seat) {
+    set_timer(viewers_.emplace_back(Viewer{Seat(audience, seat)}));
+  }
+}
+
+const Title& Crowd::title_of(const Viewer& viewer) const {
+  return audience_.catalog()[viewer.seat.visit().title];
+}
+
+ViewerId Crowd::id_of(const Viewer& viewer) const {
+  return static_cast<ViewerId>(&viewer - viewers_.data() + 1);
+}
+
+Seconds Crowd::position_of(const Viewer& viewer, Seconds now) const {
+  const Motion& motion = viewer.motion;
+  const Timeline& timeline = title_of(viewer).timeline;
+  const Seconds position = motion.position + motion.speed * std::max(0.0, now - motion.since);
+  const FrameIndex frame =
+      std::clamp<FrameIndex>(timeline.frame_at(position), 0, timeline.frames - 1);
+  return motion.mode == Mode::kScan ? timeline.start_of(timeline.block_of(frame))
+                                    : timeline.time_of(frame);
+}
+
+// When the picture reaches either end of the film.
+Seconds Crowd::motion_ends_at(const Viewer& viewer) const {
+  const Motion& motion = viewer.motion;
+  if (!viewer.admitted || motion.speed == 0 || (motion.speed < 0 && viewer.wanted)) return kForever;
+  const Seconds end = motion.speed > 0 ? title_of(viewer).timeline.length() : 0;
+  return motion.since + (end - motion.position) / motion.speed;
+}
+
+void Crowd::set_timer(Viewer& viewer) {
+  const Seconds at = std::min(viewer.seat.due(), motion_ends_at(viewer));
+  ++viewer.turn;
+  if (at < kForever)
+    agenda_.push({at, raw(id_of(viewer)) - 1, Event::Kind::kTimer, 0, viewer.turn});
+}
+
+void Crowd::granted(Seconds now, int node, ViewerId viewer, std::uint32_t command) {
+  agenda_.push({now, raw(viewer) - 1, Event::Kind::kGranted, node, command});
+}
+
+void Crowd::refused(Seconds now, int node, ViewerId viewer) {
+  agenda_.push({now, raw(viewer) - 1, Event::Kind::kRefused, node, 0});
+}
+
+void Crowd::advance(Nodes& nodes, Seconds now) {
+  const Event event = agenda_.top();
+  agenda_.pop();
+  Viewer& viewer = viewers_[event.seat];
+  switch (event.kind) {
+    case Event::Kind::kTimer:
+      if (event.number != viewer.turn) return;
+      on_timer(nodes, viewer, now);
+      break;
+    case Event::Kind::kGranted:
+      on_granted(nodes, viewer, event);
+      break;
+    case Event::Kind::kRefused:
+      on_refused(viewer, event);
+      break;
+    case Event::Kind::kGoHome:
+      go_home(nodes, viewer, now);
+      break;
+  }
+  set_timer(viewer);
+}
+
+void Crowd::on_timer(Nodes& nodes, Viewer& viewer, Seconds now) {
+  if (viewer.seat.due() < motion_ends_at(viewer)) return act(nodes, viewer, now);
+  if (viewer.motion.speed < 0) return command(nodes, viewer, {Mode::kPlay, 0, 1}, now);
+  close(nodes, viewer, now);
+  viewer.seat.ended(now);
+}
+
+void Crowd::act(Nodes& nodes, Viewer& viewer, Seconds now) {
+  const Seconds here = viewer.wanted ? viewer.wanted->position : position_of(viewer, now);
+  const Seconds last = title_of(viewer).timeline.time_of(title_of(viewer).timeline.frames - 1);
+  const Action action = viewer.seat.take(now);
+  const auto play = [&](Seconds position) {
+    command(nodes, viewer, {Mode::kPlay, std::clamp(position, 0.0, last), 1}, now);
+  };
+  switch (action.kind) {
+    case Action::Kind::kOpen:
+      return open(nodes, viewer, action.seconds, Standing::kNewcomer, now);
+    case Action::Kind::kPause:
+      return command(nodes, viewer, {Mode::kPause, here, 0}, now);
+    case Action::Kind::kPlay:
+      return play(here);
+    case Action::Kind::kScan:
+      return command(nodes, viewer, {Mode::kScan, here, action.speed}, now);
+    case Action::Kind::kSkip:
+      return play(here + action.seconds);
+    case Action::Kind::kJump:
+      return play(action.seconds);
+    case Action::Kind::kBookmark:
+      return;
+    case Action::Kind::kReboot:
+      close(nodes, viewer, now);
+      return open(nodes, viewer, std::max(0.0, here - random_.between(0, 10)), Standing::kAdmitted,
+                  now);
+    case Action::Kind::kQuit:
+      return close(nodes, viewer, now);
+  }
+}
+
+int Crowd::live_node(const Nodes& nodes, const Viewer& viewer) {
+  const int count = audience_.scenario().cluster.access_nodes;
+  int node = viewer.seat.visit().home;
+  for (int tries = 0; tries < 20 * count && !nodes.is_up({Role::kAccess, node}); ++tries) {
+    node = static_cast<int>(random_.below(count));
+  }
+  return node;
+}
+
+void Crowd::open(Nodes& nodes, Viewer& viewer, Seconds position, Standing standing, Seconds now) {
+  viewer.node = live_node(nodes, viewer);
+  viewer.box = {};
+  viewer.motion = {};
+  viewer.wanted = {Mode::kPlay, position, 1};
+  viewer.opening = true;
+  viewer.newcomer = standing == Standing::kNewcomer;
+  viewer.asked_at = now;
+  if (!nodes.is_up({Role::kAccess, viewer.node})) return;
+  nodes.with_access(viewer.node, now, [&](auto& policy) {
+    policy.open(now, id_of(viewer), title_of(viewer), standing, ask_for(viewer, *viewer.wanted));
+  });
+}
+
+void Crowd::command(Nodes& nodes, Viewer& viewer, Motion motion, Seconds now) {
+  stay_away(nodes, viewer, now);
+  take_stock(nodes, viewer, now);
+  end_wait(viewer, now);
+  if (motion.mode == Mode::kPause) {
+    end_scan(nodes, viewer, now);
+    viewer.motion = motion;
+  } else {
+    viewer.wanted = motion;
+    viewer.asked_at = now;
+    waiting_[viewer.node].emplace(now, raw(id_of(viewer)));
+  }
+  if (!nodes.is_up({Role::kAccess, viewer.node})) return;
+  nodes.with_access(viewer.node, now, [&](auto& policy) {
+    policy.control(now, id_of(viewer), ask_for(viewer, motion));
+  });
+}
+
+void Crowd::close(Nodes& nodes, Viewer& viewer, Seconds now) {
+  stay_away(nodes, viewer, now);
+  end_wait(viewer, now);
+  end_scan(nodes, viewer, now);
+  if (nodes.is_up({Role::kAccess, viewer.node})) {
+    nodes.with_access(viewer.node, now, [&](auto& policy) { policy.close(now, id_of(viewer)); });
+  }
+  admitted_ -= std::size_t{std::exchange(viewer.admitted, false)};
+  viewer.node = -1;
+}
+
+policy::Control Crowd::ask_for(Viewer& viewer, const Motion& motion) {
+  policy::Control control{++viewer.command, motion.mode, motion.position};
+  viewer.box.describe(control, audience_.scenario().cluster.box_buffer, title_of(viewer).timeline);
+  viewer.in_hand = std::max(0.0, control.in_hand_until - control.position);
+  return control;
+}
+
+void Crowd::take_stock(const Nodes& nodes, Viewer& viewer, Seconds now) {
+  if (viewer.motion.mode != Mode::kPlay) return;
+  const auto view = nodes.access(viewer.node).view(id_of(viewer), now);
+  if (view && view->mode == Mode::kPlay) {
+    viewer.box.take_stock(*view, audience_.scenario().cluster.box_buffer,
+                          title_of(viewer).timeline);
+  }
+}
+
+void Crowd::sample(Seconds now) { report_.tally.viewers.add(now, static_cast<double>(admitted_)); }
+
+void Crowd::finish(Nodes& nodes, Seconds now) {
+  for (Viewer& viewer : viewers_) {
+    end_wait(viewer, now);
+    end_scan(nodes, viewer, now);
+  }
+}
+
+}  // namespace kvod::lab::plan

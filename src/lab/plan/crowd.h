@@ -1,0 +1,102 @@
+#pragma once
+
+#include <queue>
+
+#include "lab/audience/script.h"
+#include "lab/plan/box_contents.h"
+#include "lab/plan/nodes.h"
+
+namespace kvod::lab::plan {
+
+// The audience without boxes: each viewer is a position, and the spans of film that its box holds.
+class Crowd : public Answers {
+ public:
+  Crowd(const Audience& audience, Report& report);
+
+  Seconds deadline() const { return agenda_.empty() ? policy::kForever : agenda_.top().at; }
+  void advance(Nodes& nodes, Seconds now);
+  void sample(Seconds now);
+  void finish(Nodes& nodes, Seconds now);
+
+  void evacuate(Nodes& nodes, int node, Seconds now);
+  void call_home(int node, Seconds now);
+
+  void granted(Seconds now, int node, ViewerId viewer, std::uint32_t command) override;
+  void refused(Seconds now, int node, ViewerId viewer) override;
+
+ private:
+  // What governs a picture, from `since` on.
+  struct Motion {
+    policy::Mode mode = policy::Mode::kPause;
+    Seconds position = 0;
+    int speed = 0;
+    Seconds since = 0;
+  };
+
+  struct Viewer {
+    Seat seat;
+    int node = -1;  // none: it has no session
+    bool newcomer = true;
+    bool admitted = false;
+    bool going_home = false;
+    std::uint32_t command = 0;
+    std::uint32_t turn = 0;  // only the newest timer counts
+    Motion motion;
+    std::optional<Motion> wanted;
+    Seconds asked_at = 0;
+    bool opening = false;
+    Seconds in_hand = 0;  // of the wanted position
+    BoxContents box;
+    std::optional<ServerId> scan_server;
+    Seconds scan_since = 0;
+  };
+
+  struct Event {
+    enum class Kind : std::uint8_t { kTimer, kGranted, kRefused, kGoHome };
+    Seconds at;
+    SeatIndex seat;
+    Kind kind;
+    int node;
+    std::uint32_t number;  // the timer's turn, or the command
+
+    bool operator>(const Event& other) const {
+      return std::tie(at, seat, kind, number) >
+             std::tie(other.at, other.seat, other.kind, other.number);
+    }
+  };
+
+  const Title& title_of(const Viewer& viewer) const;
+  ViewerId id_of(const Viewer& viewer) const;
+  Seconds position_of(const Viewer& viewer, Seconds now) const;
+  Seconds motion_ends_at(const Viewer& viewer) const;
+  void on_timer(Nodes& nodes, Viewer& viewer, Seconds now);
+  void act(Nodes& nodes, Viewer& viewer, Seconds now);
+  void open(Nodes& nodes, Viewer& viewer, Seconds position, policy::Standing standing, Seconds now);
+  void command(Nodes& nodes, Viewer& viewer, Motion motion, Seconds now);
+  void close(Nodes& nodes, Viewer& viewer, Seconds now);
+  void move(Nodes& nodes, Viewer& viewer, int node, policy::Standing standing, Seconds now);
+  void go_home(Nodes& nodes, Viewer& viewer, Seconds now);
+  void stay_away(Nodes& nodes, Viewer& viewer, Seconds now);
+  void plan_return(const Viewer& viewer, Seconds now);
+  void on_granted(Nodes& nodes, Viewer& viewer, const Event& event);
+  void on_refused(Viewer& viewer, const Event& event);
+  void take_stock(const Nodes& nodes, Viewer& viewer, Seconds now);
+  policy::Control ask_for(Viewer& viewer, const Motion& motion);
+  Seconds time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now);
+  void end_wait(Viewer& viewer, Seconds until);
+  void end_scan(Nodes& nodes, Viewer& viewer, Seconds now);
+  int live_node(const Nodes& nodes, const Viewer& viewer);
+  void set_timer(Viewer& viewer);
+
+  const Audience& audience_;
+  Report& report_;
+  Overhead core_;
+  Overhead plant_;
+  Random random_;
+  std::vector<Viewer> viewers_;
+  std::priority_queue<Event, std::vector<Event>, std::greater<>> agenda_;
+  std::size_t admitted_ = 0;
+  std::vector<absl::btree_set<std::pair<Seconds, SeatIndex>>> waiting_;  // commands, by node
+};
+
+}  // namespace kvod::lab::plan

@@ -1,0 +1,182 @@
+// What the crowd does with the nodes' answers, and when a node fails or returns.
+#include <algorithm>
+#include <cmath>
+
+#include "lab/plan/crowd.h"
+
+namespace kvod::lab::plan {
+namespace {
+
+using policy::Mode;
+using policy::Standing;
+
+constexpr Seconds kCushion = 0.25;       // the film in hand before a picture starts
+constexpr Seconds kBlockEvery = 0.101;   // in a burst, on a box's line
+constexpr Seconds kReadTime = 0.003;     // for a server to read and send a block
+constexpr Seconds kLongestFairWait = 5;  // a newcomer admitted past this counts as a refusal
+constexpr Seconds kScanPrefetch = 0.6;   // pictures fetched and never shown
+constexpr Seconds kSoonestHome = 2;
+constexpr Seconds kLatestHome = 8;
+
+}  // namespace
+
+void Crowd::on_granted(Nodes& nodes, Viewer& viewer, const Event& event) {
+  const Seconds now = event.at;
+  if (event.number != viewer.command || !nodes.is_up({Role::kAccess, event.node})) return;
+  if (viewer.going_home && event.node != viewer.node) {
+    nodes.with_access(viewer.node, now, [&](auto& policy) { policy.close(now, id_of(viewer)); });
+    viewer.going_home = false;
+    viewer.node = event.node;
+  }
+  if (event.node != viewer.node) return;
+  const auto view = nodes.access(viewer.node).view(id_of(viewer), now);
+  end_scan(nodes, viewer, now);
+  if (viewer.wanted) {
+    viewer.motion = *viewer.wanted;
+    viewer.motion.since = now;
+    end_wait(viewer, now + time_to_picture(nodes, viewer, now));
+    if (viewer.motion.mode == Mode::kPlay) viewer.box.play_from(viewer.motion.position);
+  }
+  if (viewer.motion.mode == Mode::kScan && view) {
+    viewer.scan_server = view->server;
+    viewer.scan_since = now;
+  }
+  if (viewer.admitted) return;
+
+  viewer.admitted = true;
+  ++admitted_;
+  viewer.seat.admitted(now);
+  const auto& waiting = waiting_[viewer.node];
+  if (viewer.newcomer && !waiting.empty() && waiting.begin()->first < now - kLongestFairWait) {
+    report_.verdict.add({.promise = Promise::kRefusal,
+                         .t = now,
+                         .viewer = viewer.seat.visit().viewer,
+                         .what = "admitted while another viewer's command was kept waiting"});
+  }
+}
+
+void Crowd::on_refused(Viewer& viewer, const Event& event) {
+  if (viewer.going_home) {
+    viewer.going_home = false;
+    return plan_return(viewer, event.at);
+  }
+  if (event.node != viewer.node) return;
+  if (viewer.admitted || !viewer.newcomer) {
+    report_.verdict.add({.promise = Promise::kRefusal,
+                         .t = event.at,
+                         .viewer = viewer.seat.visit().viewer,
+                         .what = "an admitted viewer was refused"});
+    return;
+  }
+  report_.tally.sessions_refused += std::uint64_t{report_.tally.measures(event.at)};
+  viewer.wanted.reset();
+  viewer.node = -1;
+  viewer.seat.refused(event.at);
+}
+
+// All of the path that policy does not see: the command's way up, and the first film's way down.
+Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) {
+  const auto round_trip = [&] {
+    return plant_.message_time(random_) + plant_.message_time(random_);
+  };
+  // A new box proves its address and looks its title up first.
+  const Seconds greeting = viewer.opening ? round_trip() + round_trip() : 0;
+  const Seconds block = title_of(viewer).timeline.block_length();
+  const auto from_server = [&](double share) {
+    return kReadTime + core_.block_time(random_, share) + plant_.block_time(random_, share);
+  };
+  if (viewer.motion.mode == Mode::kScan) {
+    return round_trip() + plant_.message_time(random_) + core_.message_time(random_) +
+           from_server(plant_.scan_streams() / 2);
+  }
+  if (viewer.in_hand >= kCushion) return greeting + round_trip();
+
+  Seconds queued = nodes.queue_burst({Role::kAccess, viewer.node}, policy::kLead, now);
+  if (const auto view = nodes.access(viewer.node).view(id_of(viewer), now); view && view->server) {
+    const NodeName server{Role::kServer, static_cast<int>(raw(*view->server))};
+    queued = std::max(queued, nodes.queue_burst(server, policy::kLead, now));
+  }
+  Seconds film = from_server(1);
+  if (block - std::fmod(viewer.motion.position, block) < kCushion) {
+    film = std::max(film, kBlockEvery + from_server(1));
+  }
+  return greeting + plant_.message_time(random_) + queued + film;
+}
+
+void Crowd::end_wait(Viewer& viewer, Seconds until) {
+  if (!viewer.wanted) return;
+  if (report_.tally.measures(viewer.asked_at)) {
+    Distribution& times = viewer.opening ? report_.tally.start_ms : report_.tally.control_ms;
+    times.add((until - viewer.asked_at) * 1000);
+  }
+  waiting_[viewer.node].erase({viewer.asked_at, raw(id_of(viewer))});
+  viewer.wanted.reset();
+  viewer.opening = false;
+}
+
+void Crowd::end_scan(Nodes& nodes, Viewer& viewer, Seconds now) {
+  if (const auto server = std::exchange(viewer.scan_server, std::nullopt)) {
+    nodes.add_scan(viewer.node, *server, viewer.scan_since, now + kScanPrefetch);
+  }
+}
+
+void Crowd::evacuate(Nodes& nodes, int node, Seconds now) {
+  waiting_[node].clear();
+  for (Viewer& viewer : viewers_) {
+    if (viewer.node != node) continue;
+    const int refuge = live_node(nodes, viewer);
+    if (!nodes.is_up({Role::kAccess, refuge})) continue;
+    stay_away(nodes, viewer, now);
+    take_stock(nodes, viewer, now);
+    end_scan(nodes, viewer, now);
+    viewer.node = refuge;
+    move(nodes, viewer, refuge,
+         viewer.admitted || !viewer.newcomer ? Standing::kAdmitted : Standing::kNewcomer, now);
+  }
+}
+
+void Crowd::move(Nodes& nodes, Viewer& viewer, int node, Standing standing, Seconds now) {
+  const Motion motion =
+      viewer.wanted.value_or(Motion{viewer.motion.mode, position_of(viewer, now)});
+  nodes.with_access(node, now, [&](auto& policy) {
+    policy.open(now, id_of(viewer), title_of(viewer), standing, ask_for(viewer, motion));
+  });
+}
+
+void Crowd::call_home(int node, Seconds now) {
+  for (const Viewer& viewer : viewers_) {
+    if (viewer.node >= 0 && viewer.seat.visit().home == node) plan_return(viewer, now);
+  }
+}
+
+void Crowd::plan_return(const Viewer& viewer, Seconds now) {
+  agenda_.push({now + random_.between(kSoonestHome, kLatestHome), raw(id_of(viewer)) - 1,
+                Event::Kind::kGoHome, 0, 0});
+}
+
+void Crowd::go_home(Nodes& nodes, Viewer& viewer, Seconds now) {
+  const int home = viewer.seat.visit().home;
+  if (viewer.node < 0 || !nodes.is_up({Role::kAccess, home}) || viewer.going_home) return;
+  // Where no other node could take it, the box has waited for its own to come back.
+  if (viewer.node == home) {
+    if (!nodes.access(home).view(id_of(viewer), now))
+      move(nodes, viewer, home, Standing::kAdmitted, now);
+    return;
+  }
+  if (viewer.wanted || viewer.motion.mode == Mode::kScan ||
+      !nodes.is_up({Role::kAccess, viewer.node})) {
+    return plan_return(viewer, now);
+  }
+  take_stock(nodes, viewer, now);
+  viewer.going_home = true;
+  move(nodes, viewer, home, Standing::kHomecoming, now);
+}
+
+void Crowd::stay_away(Nodes& nodes, Viewer& viewer, Seconds now) {
+  if (!std::exchange(viewer.going_home, false)) return;
+  const int home = viewer.seat.visit().home;
+  nodes.with_access(home, now, [&](auto& policy) { policy.close(now, id_of(viewer)); });
+  plan_return(viewer, now);
+}
+
+}  // namespace kvod::lab::plan

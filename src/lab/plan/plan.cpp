@@ -1,0 +1,138 @@
+#include "lab/plan/plan.h"
+
+#include <algorithm>
+#include <cmath>
+#include <future>
+#include <map>
+
+#include "lab/baselines/baselines.h"
+#include "lab/plan/crowd.h"
+#include "policy/capacity.h"
+
+namespace kvod::lab::plan {
+namespace {
+
+constexpr Seconds kNoticeAfter = 0.25;
+
+Audience audience_of(const Scenario& scenario) {
+  return {scenario, media::GeneratedCatalog(scenario.catalog).titles()};
+}
+
+Directory directory_of(const Audience& audience) {
+  Directory directory;
+  for (const Title& title : audience.catalog()) directory.put(title);
+  for (int index = 0; index < audience.scenario().cluster.servers; ++index) {
+    directory.servers[ServerId(index)] = {};
+  }
+  return directory;
+}
+
+// Policy sees every fault of a server or an access node alike: the node is gone, and comes back
+// knowing nothing. The store is off the playing path, so its faults change nothing here.
+class Faults {
+ public:
+  Faults(const Scenario& scenario, Nodes& nodes, Crowd& crowd, Report& report)
+      : nodes_(nodes), crowd_(crowd), report_(report) {
+    for (const FaultSpec& fault : scenario.faults) {
+      if (fault.role == Role::kStore || fault.from == Role::kStore) continue;
+      agenda_.emplace(fault.at, [this, &fault](Seconds now) { strike(fault, now); });
+    }
+  }
+
+  Seconds deadline() const { return agenda_.empty() ? policy::kForever : agenda_.begin()->first; }
+  void advance(Seconds now) { agenda_.extract(agenda_.begin()).mapped()(now); }
+
+ private:
+  void strike(const FaultSpec& fault, Seconds now) {
+    const NodeName target{fault.role, fault.index ? *fault.index : nodes_.busiest(fault.role, now)};
+    if (!nodes_.is_up(target)) return;
+    const std::string kind(name_of(fault.kind));
+    report_.faults.push_back({now, false, kind, target, fault.from});
+    nodes_.stop(target, now);
+    agenda_.emplace(now + kNoticeAfter, [this, target](Seconds at) {
+      nodes_.notice_stopped(target, at);
+      if (target.role == Role::kAccess) crowd_.evacuate(nodes_, target.index, at);
+    });
+    agenda_.emplace(now + std::max(fault.lasts, 2 * kNoticeAfter),
+                    [this, target, kind](Seconds at) {
+                      report_.faults.push_back({at, true, kind, target});
+                      nodes_.start(target, at);
+                      if (target.role == Role::kAccess) crowd_.call_home(target.index, at);
+                    });
+  }
+
+  Nodes& nodes_;
+  Crowd& crowd_;
+  Report& report_;
+  std::multimap<Seconds, std::function<void(Seconds)>> agenda_;
+};
+
+SizingPoint size_for(Scenario scenario, Seconds synch_buffer) {
+  // With budgets too wide to refuse anyone, the plan shows what the audience would take.
+  constexpr double kAmple = 100;
+  const double server_streams = scenario.cluster.server_streams;
+  scenario.cluster.synch_buffer = synch_buffer;
+  scenario.cluster.server_streams *= kAmple;
+  scenario.faults.clear();
+  const Report report = plan(scenario);
+  const double reserved = report.counters.at("server_reserved_total_max");
+  const auto admits = [&](int servers) {
+    const auto capacity = policy::Capacity::of_server(server_streams, servers);
+    return static_cast<double>(capacity.for_newcomers) * servers;
+  };
+  int servers = 2;
+  while (admits(servers) < reserved) ++servers;
+  return {synch_buffer, report.busiest_minute(report.tally.server_streams), servers};
+}
+
+}  // namespace
+
+Report plan(const Scenario& scenario) {
+  const Audience audience = audience_of(scenario);
+  const Directory directory = directory_of(audience);
+  Report report{
+      .facts = history::facts_of(scenario, "plan", directory),
+      .tally = {.measure_from = scenario.measure_from, .measure_until = scenario.duration}};
+  report.verdict.mark_checked(Promise::kRefusal);
+  report.verdict.mark_checked(Promise::kBudget);
+
+  Crowd crowd(audience, report);
+  Nodes nodes(scenario, directory, crowd);
+  Faults faults(scenario, nodes, crowd, report);
+  Seconds now = 0;
+  for (Seconds second = 0; now < scenario.duration;) {
+    now = std::max(now, std::min({nodes.deadline(), crowd.deadline(), faults.deadline(), second}));
+    if (second <= now) {
+      nodes.sample(second);
+      crowd.sample(second++);
+    } else if (nodes.deadline() <= now) {
+      nodes.advance(now);
+    } else if (faults.deadline() <= now) {
+      faults.advance(now);
+    } else {
+      crowd.advance(nodes, now);
+    }
+  }
+  crowd.finish(nodes, scenario.duration);
+  nodes.report(report);
+  return report;
+}
+
+std::vector<Baseline> plan_baselines(const Scenario& scenario) {
+  return compute_baselines(audience_of(scenario));
+}
+
+std::vector<SizingPoint> sweep(const Scenario& scenario,
+                               const std::vector<Seconds>& synch_buffers) {
+  std::vector<std::future<SizingPoint>> runs;
+  runs.reserve(synch_buffers.size());
+  for (const Seconds synch_buffer : synch_buffers) {
+    runs.push_back(std::async(std::launch::async, size_for, scenario, synch_buffer));
+  }
+  std::vector<SizingPoint> points;
+  points.reserve(runs.size());
+  for (auto& run : runs) points.push_back(run.get());
+  return points;
+}
+
+}  // namespace kvod::lab::plan

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "lab/report/report.h"
+#include "lab/scenario/scenario.h"
+
+namespace kvod::lab::plan {
+
+// Drives the production policy with the scenario's audience and faults, in virtual time and with
+// no packets.
+Report plan(const Scenario& scenario);
+
+// What the other designs would need for the same audience.
+std::vector<Baseline> plan_baselines(const Scenario& scenario);
+
+// How many servers the audience needs, with one down, for each size of synch buffer.
+std::vector<SizingPoint> sweep(const Scenario& scenario, const std::vector<Seconds>& synch_buffers);
+
+}  // namespace kvod::lab::plan
