@@ -1,6 +1,8 @@
 #include "lab/simulate/host.h"
 
-#include "core/error.h"
+#include <fmt/core.h>
+
+#include <stdexcept>
 
 namespace kvod::lab::simulate {
 namespace {
@@ -55,7 +57,10 @@ void Host::ring() {
   alarm_ = kNever;
   if (!running()) return;
   rings_ = std::exchange(rung_, scheduler_.now()) == scheduler_.now() ? rings_ + 1 : 0;
-  ensure(rings_ < kMaxRingsAtOnce, "an endpoint's deadline moves on once it is advanced");
+  if (rings_ == kMaxRingsAtOnce) {
+    throw std::logic_error(fmt::format("{} spins at {:.6f} s: its deadline does not move on",
+                                       name_.to_string(), scheduler_.seconds()));
+  }
   if (endpoint_->deadline() <= now()) endpoint_->advance(now());
   settle();
 }

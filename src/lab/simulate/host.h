@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "lab/scenario/node_name.h"
 #include "lab/simulate/scheduler.h"
 #include "wire/network.h"
 
@@ -22,7 +23,8 @@ class Host {
  public:
   using Task = std::function<void(Time)>;
 
-  Host(Scheduler& scheduler, Clock clock) : scheduler_(scheduler), clock_(clock) {}
+  Host(Scheduler& scheduler, NodeName name, Clock clock)
+      : scheduler_(scheduler), name_(name), clock_(clock) {}
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
@@ -66,6 +68,7 @@ class Host {
   void ring();
 
   Scheduler& scheduler_;
+  NodeName name_;
   Clock clock_;
   wire::Endpoint* endpoint_ = nullptr;
   std::uint64_t life_ = 0;

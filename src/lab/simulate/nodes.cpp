@@ -151,7 +151,7 @@ Node::Node(World& world, NodeName name)
     : world_(world),
       name_(name),
       random_(world.scenario.seed, address_of(name).ip),
-      host_(world.scheduler, draw_clock(random_)),
+      host_(world.scheduler, name, draw_clock(random_)),
       port_(world.fabric, host_,
             {address_of(name), name.role, world.scenario.network.core,
              name.role == Role::kServer ? world.scenario.network.core.shared_loss

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 // A box's clock is the true one, since the history is written by it.
 struct SeatHost {
   SeatHost(World& world, Stage& stage, SeatIndex seat)
-      : host(world.scheduler, {}),
+      : host(world.scheduler, {Role::kBoxes, static_cast<int>(seat)}, {}),
         port(world.fabric, host,
              {address_of({Role::kBoxes, static_cast<int>(seat)}), Role::kBoxes,
               stage.audience.spec_of(seat).plant, 0, mix(world.scenario.seed) + seat}),
