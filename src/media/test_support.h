@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdlib>
+
+#include "core/error.h"
+#include "media/asset.h"
+#include "media/frames.h"
+
+namespace kvod::media::testing {
+
+class TemporaryFolder {
+ public:
+  TemporaryFolder() {
+    std::string name = std::filesystem::temp_directory_path() / "kvod-test-XXXXXX";
+    ensure(::mkdtemp(name.data()) != nullptr, "a test can make a folder");
+    path_ = name;
+  }
+  TemporaryFolder(const TemporaryFolder&) = delete;
+  ~TemporaryFolder() {
+    std::error_code ignored;
+    std::filesystem::remove_all(path_, ignored);
+  }
+
+  std::filesystem::path operator/(const std::string& name) const { return path_ / name; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+inline constexpr Key kKey{'t', 'e', 's', 't'};
+
+// Blocks of two frames, each `frame_bytes` copies of the frame's number.
+inline void write_asset(const std::filesystem::path& path, TitleId title, BlockIndex blocks,
+                        std::size_t frame_bytes) {
+  AssetWriter writer(path, title, kKey);
+  for (BlockIndex block = 0; block < blocks; ++block) {
+    const std::array frames{Bytes(frame_bytes, 2 * block), Bytes(frame_bytes, 2 * block + 1)};
+    writer.add(Frames::pack(frames), Frames::pack(std::span(frames).first(1)));
+  }
+  writer.finish({.frames = 2 * blocks, .frames_per_block = 2, .rate_num = 4});
+}
+
+inline Bytes contents_of(const std::filesystem::path& path) {
+  const File file(path, File::Mode::kRead);
+  return file.read(0, file.size());
+}
+
+inline void flip_byte(const std::filesystem::path& path, std::uint64_t offset) {
+  File file(path, File::Mode::kWrite);
+  Bytes byte = file.read(offset, 1);
+  byte[0] ^= 0xFF;
+  file.write(offset, byte);
+}
+
+}  // namespace kvod::media::testing
