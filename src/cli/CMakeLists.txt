@@ -1,5 +1,7 @@
 kvod_library(cli USES
   kvod_core
+  kvod_daemon
+  kvod_operate
   kvod_ingest
   kvod_cluster
   kvod_report

@@ -9,6 +9,9 @@ int run(int argc, char** argv) {
   CLI::App app{"Video on demand over shared multicast streams", "kvod"};
   app.set_version_flag("--version", "kvod " KVOD_VERSION);
   app.require_subcommand(1);
+  kvod::cli::add_up(app);
+  kvod::cli::add_nodes(app);
+  kvod::cli::add_operating(app);
   kvod::cli::add_check(app);
   kvod::cli::add_simulate(app);
   kvod::cli::add_targets(app);

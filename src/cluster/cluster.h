@@ -22,7 +22,7 @@ struct RoleFacts {
   std::uint16_t ports;  // how many it takes, from its address's own on
 };
 inline constexpr std::array kRoles{
-    RoleFacts{Role::kStore, "store", 7400, 3},   RoleFacts{Role::kServer, "server", 7410, 2},
+    RoleFacts{Role::kStore, "store", 7400, 3},   RoleFacts{Role::kServer, "server", 7410, 3},
     RoleFacts{Role::kAccess, "access", 7420, 2}, RoleFacts{Role::kGateway, "gateway", 7554, 2},
     RoleFacts{Role::kRelay, "relay", 7440, 1},
 };
@@ -41,7 +41,7 @@ struct NodeName {
 
 struct Node {
   NodeName name;
-  // Servers and access nodes: UDP, and a server's films over TCP too. Store members: TCP for
+  // Servers and access nodes: UDP. Store members: TCP for
   // clients. Gateways: TCP for RTSP. Relays: UDP.
   Address address;
   // TCP, on the next port. Servers and access nodes: administration. Store members: their peers.

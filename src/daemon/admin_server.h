@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "auth/keys.h"
+#include "core/directory.h"
+#include "daemon/service.h"
+#include "io/loop.h"
+
+namespace httplib {
+class Server;
+}
+
+namespace kvod::daemon {
+
+// A node's HTTP port. It talks on threads of its own and asks its questions on the loop, so a node
+// whose loop is stuck is reported as unhealthy. The loop must not run again once it is gone.
+class AdminServer {
+ public:
+  struct Subject {
+    io::Loop& loop;
+    const Directory& directory;
+    Service& service;
+    std::function<Json(Time)> status;
+  };
+
+  // Throws Error if it cannot listen.
+  AdminServer(Address address, const auth::Keys& keys, Subject subject);
+  ~AdminServer();
+
+ private:
+  void add_open_routes();
+  void add_guarded_routes();
+  Json ask(std::function<Json(Time)> question) const;
+
+  Subject subject_;
+  std::unique_ptr<httplib::Server> http_;
+  std::jthread thread_;
+};
+
+}  // namespace kvod::daemon

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cluster/cluster.h"
+
+// Each runs one node of the cluster until SIGINT, SIGTERM or an operator's request to stop.
+namespace kvod::daemon {
+
+void run_server(const cluster::Cluster& cluster, std::uint32_t id);
+void run_access_node(const cluster::Cluster& cluster, std::uint32_t id);
+
+}  // namespace kvod::daemon

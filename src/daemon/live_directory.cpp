@@ -1,0 +1,59 @@
+#include "daemon/live_directory.h"
+
+namespace kvod::daemon {
+namespace {
+
+constexpr Duration kTimeToEnrol = std::chrono::seconds(30);
+
+media::CatalogSpec spec_of(const cluster::Cluster& cluster) {
+  return {.titles = static_cast<int>(cluster.generated.titles),
+          .shortest = cluster.generated.shortest_s,
+          .longest = cluster.generated.longest_s,
+          .bitrate_kbps = static_cast<int>(cluster.budgets.bitrate_kbps),
+          .fps = cluster.generated.fps,
+          .seed = cluster.generated.seed};
+}
+
+}  // namespace
+
+LiveDirectory::LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster)
+    : loop_(loop),
+      generated_(spec_of(cluster)),
+      expected_(cluster.directory()),
+      directory_(expected_),
+      stop_expecting_(loop, [this](Time) {
+        expected_ = {};
+        merge();
+      }) {
+  for (const Title& title : generated_.titles()) directory_.put(title);
+}
+
+void LiveDirectory::follow(const store::StoreConfig& store, std::function<void()> changed) {
+  changed_ = std::move(changed);
+  follower_.emplace(store, stored_, loop_.poster(), [this](Time now) {
+    if (!std::exchange(has_read_store_, true)) stop_expecting_.set(now + kTimeToEnrol);
+    merge();
+  });
+}
+
+void LiveDirectory::merge() {
+  directory_.servers = stored_.servers;
+  directory_.servers.insert(expected_.servers.begin(), expected_.servers.end());
+  directory_.access_nodes = stored_.access_nodes;
+  directory_.access_nodes.insert(expected_.access_nodes.begin(), expected_.access_nodes.end());
+
+  std::vector<TitleId> gone;
+  for (const auto& [id, title] : directory_.titles()) {
+    if (stored_.find(id) == nullptr && generated_.find(id) == nullptr) gone.push_back(id);
+  }
+  for (const TitleId id : gone) directory_.erase(id);
+  for (const auto& [id, title] : stored_.titles()) {
+    const Title* known = directory_.find(id);
+    if (known == nullptr || known->retired != title.retired || known->name != title.name) {
+      directory_.put(title);
+    }
+  }
+  changed_();
+}
+
+}  // namespace kvod::daemon

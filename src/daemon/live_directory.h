@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/cluster.h"
+#include "io/loop.h"
+#include "media/generated.h"
+#include "store/catalog/follower.h"
+
+namespace kvod::daemon {
+
+// The directory that a node's logic reads: the store's titles and nodes, and the generated films.
+// For its first half minute it has the cluster file's nodes too, so that nodes that start together
+// agree at once on where each film belongs.
+class LiveDirectory {
+ public:
+  LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster);
+
+  // `changed` is called after the store's first answer, and after each change.
+  void follow(const store::StoreConfig& store, std::function<void()> changed);
+
+  const Directory& get() const { return directory_; }
+  const media::GeneratedCatalog& generated() const { return generated_; }
+  bool has_read_store() const { return has_read_store_; }
+
+ private:
+  void merge();
+
+  io::Loop& loop_;
+  media::GeneratedCatalog generated_;
+  Directory expected_;
+  Directory stored_;
+  Directory directory_;
+  bool has_read_store_ = false;
+  std::function<void()> changed_;
+  io::Timer stop_expecting_;
+  std::optional<store::Follower> follower_;
+};
+
+}  // namespace kvod::daemon

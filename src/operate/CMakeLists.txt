@@ -1,0 +1,1 @@
+kvod_library(operate USES kvod_cluster)

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "cluster/cluster.h"
+#include "core/ids.h"
+
+// Questions put to every node at once. Each answer is JSON, with a function that makes prose of it.
+namespace kvod::operate {
+
+using Json = nlohmann::json;
+
+// {healthy, viewers, server_streams, plant_streams, nodes}. A node that does not answer is listed
+// as unhealthy, with the reason.
+Json survey(const cluster::Cluster& cluster);
+std::string survey_text(const Json& survey);
+
+// {sessions, unanswered}. A box that is moving has a session on two nodes.
+Json sessions_of_subscriber(const cluster::Cluster& cluster, SubscriberId subscriber);
+Json sessions_of_title(const cluster::Cluster& cluster, const std::string& title);
+std::string sessions_text(const Json& found);
+
+}  // namespace kvod::operate

@@ -1,0 +1,111 @@
+"""Drives the built program the way an operator would."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+import tomllib
+import urllib.error
+import urllib.request
+from pathlib import Path
+from typing import Any, Callable, TypeVar
+
+ROOT = Path(__file__).resolve().parent.parent
+KVOD = os.environ.get("KVOD", str(ROOT / "build" / "kvod"))
+
+Result = TypeVar("Result")
+
+
+def kvod(
+    *arguments: object, expect: int | None = 0, timeout: float = 300, **options: Any
+) -> subprocess.CompletedProcess[str]:
+    """Runs a command to its end, and checks its exit code unless `expect` is None."""
+    command = [KVOD, *map(str, arguments)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
+    assert expect in (None, done.returncode), f"{command}: {done.stdout}{done.stderr}"
+    return done
+
+
+def wait_until(condition: Callable[[], Result], patience_s: float = 60) -> Result:
+    """Returns the condition's first true value."""
+    give_up = time.monotonic() + patience_s
+    while not (value := condition()):
+        assert time.monotonic() < give_up, f"still {value!r} after {patience_s} s"
+        time.sleep(0.1)
+    return value
+
+
+class Cluster:
+    """A `kvod up` with its own state folder, and so its own addresses and groups."""
+
+    def __init__(self, folder: Path, *flags: object) -> None:
+        self.folder = folder
+        self.file = folder / "cluster.toml"
+        self.environment = {**os.environ, "KVOD_CLUSTER": str(self.file)}
+        self.flags = [str(flag) for flag in flags]
+        self.children: list[subprocess.Popen[Any]] = []
+        self.start()
+
+    def start(self) -> None:
+        command = [KVOD, "up", "--json", "--state", str(self.folder), *self.flags]
+        self.up = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        assert self.up.stdout
+        with self.up.stdout as output:
+            line = output.readline()
+        assert line, f"kvod up exited with {self.up.wait()}"
+        self.printed: dict[str, Any] = json.loads(line)
+        self.nodes: dict[str, dict[str, str]] = self.printed["nodes"]
+
+    def stop(self) -> int:
+        """Ends whatever `spawn` started, then the cluster, and returns its exit code."""
+        while self.children:
+            with self.children.pop() as child:
+                child.kill()
+        self.up.terminate()
+        return self.up.wait(60)
+
+    def __enter__(self) -> "Cluster":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    def kvod(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
+        return kvod(*arguments, env=self.environment, **options)
+
+    def json(self, *arguments: object, **options: Any) -> Any:
+        return json.loads(self.kvod(*arguments, "--json", **options).stdout)
+
+    def spawn(self, *arguments: object, **options: Any) -> subprocess.Popen[Any]:
+        """Starts a command that runs beside the test."""
+        command = [KVOD, *map(str, arguments)]
+        self.children.append(subprocess.Popen(command, env=self.environment, **options))
+        return self.children[-1]
+
+    def status(self, node: str) -> dict[str, Any]:
+        nodes: list[dict[str, Any]] = self.json("status", expect=None)["nodes"]
+        return next(status for status in nodes if status["node"] == node)
+
+    def wait_until_healthy(self) -> None:
+        wait_until(lambda: self.json("status", expect=None)["healthy"])
+
+    def pid(self, node: str) -> int:
+        return int(Path(self.nodes[node]["pid_file"]).read_text())
+
+    def signal(self, node: str, number: int = signal.SIGKILL) -> None:
+        """`kvod up` starts a node that has exited again within a second."""
+        os.killpg(self.pid(node), number)
+
+    def settings(self) -> dict[str, Any]:
+        return tomllib.loads(self.file.read_text())
+
+    def http(self, node: str, path: str, **request: Any) -> tuple[int, str]:
+        """Asks a node's administration port, or a gateway's web site."""
+        url = f"http://{self.nodes[node]['second_address']}{path}"
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with opener.open(urllib.request.Request(url, **request), timeout=30) as response:
+                return response.status, response.read().decode()
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, refusal.read().decode()
