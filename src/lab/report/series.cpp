@@ -28,9 +28,17 @@ void Series::add(Seconds t, double value) {
 }
 
 void Series::add_level(Seconds from, Seconds until, double level) {
-  each_second(from, until, [&](std::size_t second, double share) {
-    add(static_cast<Seconds>(second), level * share);
-  });
+  if (until <= std::max(from, 0.0)) return;
+  values.resize(std::max(values.size(), static_cast<std::size_t>(std::ceil(until))));
+  const Seconds whole_from = std::min(std::ceil(std::max(from, 0.0)), until);
+  const Seconds whole_until = std::max(std::floor(until), whole_from);
+  const auto add_part = [&](std::size_t second, double share) { values[second] += level * share; };
+  each_second(from, whole_from, add_part);
+  each_second(whole_until, until, add_part);
+  const auto end = static_cast<std::size_t>(whole_until);
+  for (auto second = static_cast<std::size_t>(whole_from); second < end; ++second) {
+    values[second] += level;
+  }
 }
 
 void Series::merge(const Series& other) {

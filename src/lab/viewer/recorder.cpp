@@ -115,14 +115,14 @@ void Recorder::presented(const box::FrameRun& run) {
     run_->count += frames.count;
     run_->t_last = frames.t_last;
   } else {
-    end_run();
+    write_held(since_start(run.first_at));
     run_from_ = since_start(run.first_at);
     run_ = frames;
   }
 }
 
 void Recorder::gap(Time now, FrameIndex first, FrameIndex count, std::string_view reason) {
-  note_after_frames(now, history::Gap{first, count, std::string(reason)});
+  gaps_.push_back({since_start(now), history::Gap{first, count, std::string(reason)}});
   stage_.progress.gap_frames += count;
 }
 
@@ -146,18 +146,24 @@ bool Recorder::continues_run(Seconds t, const history::Frames& frames) const {
   const auto on_time = [&](FrameIndex frame, Seconds at) {
     return std::abs(at - run_from_ - title_.timeline.time_of(frame - run_->first)) < kOnTime;
   };
-  return run_ && frames.first == run_->last + 1 && frames.intact == run_->intact &&
+  return run_ && gaps_.empty() && frames.first == run_->last + 1 && frames.intact == run_->intact &&
          frames.t_last - run_from_ < kLongestRun && on_time(run_->last, run_->t_last) &&
          on_time(frames.first, t) && on_time(frames.last, frames.t_last);
 }
 
-void Recorder::end_run() {
+// A box that wakes late names a gap and then reports the frames that had fallen due behind it.
+// The gap is dated no later than those, so that sorting by time keeps the order of the film.
+void Recorder::write_held(Seconds next_t) {
   if (run_) stage_.history.write(run_from_, viewer_, *run_);
   run_.reset();
+  for (const history::Line& gap : gaps_) {
+    stage_.history.write(std::min(gap.t, next_t), viewer_, gap.event);
+  }
+  gaps_.clear();
 }
 
 void Recorder::note_after_frames(Time now, const history::Event& event) {
-  end_run();
+  write_held(since_start(now));
   note(now, event);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "box/observer.h"
 #include "lab/viewer/viewer.h"
@@ -41,7 +42,7 @@ class Recorder final : public box::Observer {
  private:
   Seconds since_start(Time time) const { return to_seconds(time - stage_.origin); }
   bool continues_run(Seconds t, const history::Frames& frames) const;
-  void end_run();
+  void write_held(Seconds next_t);
   void note_after_frames(Time now, const history::Event& event);
   void set_watching(bool watching);
 
@@ -55,6 +56,7 @@ class Recorder final : public box::Observer {
   std::optional<history::Close::Reason> cut_short_;
   Seconds run_from_ = 0;
   std::optional<history::Frames> run_;  // of normal play, not yet written
+  std::vector<history::Line> gaps_;     // named since, and not yet written
 };
 
 }  // namespace kvod::lab

@@ -1,0 +1,110 @@
+#include "lab/baselines/demand.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace kvod::lab {
+namespace {
+
+// Takes one seat through the whole run.
+class Walk {
+ public:
+  Walk(const Audience& audience, SeatIndex seat, Demand& demand)
+      : audience_(audience), seat_(audience, seat), demand_(demand) {}
+
+  void run() {
+    const Seconds end = audience_.scenario().duration;
+    while (true) {
+      const Seconds edge = reaches_edge_at();
+      move_to(std::min({seat_.due(), edge, end}));
+      if (now_ >= end) return;
+      if (now_ < edge) {
+        act();
+      } else if (speed_ < 0) {
+        speed_ = 1;
+      } else {
+        speed_ = 0;
+        seat_.ended(now_);
+      }
+    }
+  }
+
+ private:
+  Seconds length() const { return audience_.catalog()[seat_.visit().title].timeline.length(); }
+
+  Seconds reaches_edge_at() const {
+    if (speed_ == 0) return Seat::kNotDue;
+    return now_ + ((speed_ > 0 ? length() : 0) - position_) / speed_;
+  }
+
+  void move_to(Seconds t) {
+    const Visit& visit = seat_.visit();
+    if (speed_ == 1 && t > now_) {
+      demand_.plays.push_back(
+          {now_, t, position_ - now_, visit.title, static_cast<std::uint32_t>(visit.home)});
+    } else if (speed_ != 0) {
+      demand_.scans.add_level(now_, t);
+    }
+    position_ = std::clamp(position_ + speed_ * (t - now_), 0.0, length());
+    now_ = t;
+  }
+
+  void act() {
+    const Action action = seat_.take(now_);
+    using enum Action::Kind;
+    if (action.kind == kOpen || action.kind == kJump) position_ = action.seconds;
+    if (action.kind == kSkip) position_ = std::clamp(position_ + action.seconds, 0.0, length());
+    if (action.kind == kOpen || action.kind == kReboot) seat_.admitted(now_);
+    speed_ = action.kind == kPause || action.kind == kQuit ? 0 : 1;
+    if (action.kind == kScan) speed_ = action.speed;
+  }
+
+  const Audience& audience_;
+  Seat seat_;
+  Demand& demand_;
+  Seconds now_ = 0;
+  Seconds position_ = 0;
+  int speed_ = 0;
+};
+
+// A bookmark, or a play when playing already, breaks nothing.
+void join_unbroken(std::vector<Play>& plays, std::size_t first) {
+  std::size_t kept = first;
+  for (std::size_t index = first + 1; index < plays.size(); ++index) {
+    const Play& play = plays[index];
+    Play& last = plays[kept];
+    if (play.from == last.until && play.title == last.title &&
+        std::abs(play.phase - last.phase) < 1e-6) {
+      last.until = play.until;
+    } else {
+      plays[++kept] = play;
+    }
+  }
+  plays.resize(std::min(plays.size(), kept + 1));
+}
+
+}  // namespace
+
+std::vector<Play> Demand::playing_at(Seconds t) const {
+  std::vector<Play> playing;
+  std::ranges::copy_if(plays, std::back_inserter(playing),
+                       [&](const Play& play) { return play.from <= t && t < play.until; });
+  std::ranges::sort(playing, {},
+                    [](const Play& play) { return std::pair(play.title, -play.phase); });
+  return playing;
+}
+
+Demand demand_of(const Audience& audience) {
+  Demand demand;
+  for (SeatIndex seat = 0; seat < audience.seats(); ++seat) {
+    const std::size_t first = demand.plays.size();
+    Walk(audience, seat, demand).run();
+    join_unbroken(demand.plays, first);
+  }
+  std::ranges::sort(demand.plays, {},
+                    [](const Play& play) { return std::pair(play.node, play.from); });
+  return demand;
+}
+
+}  // namespace kvod::lab
