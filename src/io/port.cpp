@@ -56,7 +56,8 @@ void Port::State::refresh() {
 void Port::State::offer(Time now, const ParcelRef& parcel) {
   if (endpoint == nullptr || (emulation.deaf_to && emulation.deaf_to(parcel->from()))) return;
   const std::size_t count = parcel->count();
-  if (emulation.tap) emulation.tap(now, parcel->datagram(0), count, parcel->bytes());
+  if (emulation.tap)
+    emulation.tap(parcel->arrived().value_or(now), parcel->datagram(0), count, parcel->bytes());
   const bool impaired =
       emulation.inbound && (!emulation.behind_inbound || emulation.behind_inbound(parcel->from()));
 

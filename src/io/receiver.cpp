@@ -18,8 +18,27 @@ constexpr std::size_t kMostHeldBytes = std::size_t{2} << 30;
 struct Slot {
   sockaddr_in from;
   iovec bytes;
-  alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(std::uint32_t))> control;
+  alignas(cmsghdr) std::array<char, 3 * CMSG_SPACE(sizeof(timespec))> control;
 };
+
+template <typename Value>
+Value value_of(const cmsghdr* note) {
+  Value value{};
+  std::memcpy(&value, CMSG_DATA(note), sizeof value);
+  return value;
+}
+
+// The two clocks differ by a constant until somebody sets the date. Readings that a preemption has
+// parted are taken again.
+Time from_wall_clock(timespec stamp) {
+  using namespace std::chrono;
+  for (;;) {
+    const Time before = Loop::now();
+    const Duration wall = system_clock::now().time_since_epoch();
+    if (Loop::now() - before < 1ms)
+      return before - wall + seconds(stamp.tv_sec) + nanoseconds(stamp.tv_nsec);
+  }
+}
 
 }  // namespace
 
@@ -43,6 +62,7 @@ ParcelRef Receiver::copy(Address from, ByteView datagram) {
   ParcelRef parcel = free_.back();
   free_.pop_back();
   parcel->from_ = from;
+  parcel->arrived_.reset();
   parcel->size_ = parcel->stride_ = datagram.size();
   std::ranges::copy(datagram, parcel->bytes_.get());
   return parcel;
@@ -84,14 +104,16 @@ bool Receiver::read_once(Socket& socket, std::vector<ParcelRef>& parcels) {
 void Receiver::describe(Parcel& parcel, mmsghdr& message, Socket& socket) {
   msghdr& header = message.msg_hdr;
   parcel.from_ = to_address(*static_cast<const sockaddr_in*>(header.msg_name));
+  parcel.arrived_.reset();
   parcel.size_ = parcel.stride_ = message.msg_len;
   for (cmsghdr* note = CMSG_FIRSTHDR(&header); note != nullptr; note = CMSG_NXTHDR(&header, note)) {
-    std::uint32_t value = 0;
-    std::memcpy(&value, CMSG_DATA(note), sizeof value);
     if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO) {
-      parcel.stride_ = value;
+      parcel.stride_ = value_of<int>(note);
     } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SO_RXQ_OVFL) {
-      overflows_ += value - std::exchange(socket.overflows, value);
+      const auto total = value_of<std::uint32_t>(note);
+      overflows_ += total - std::exchange(socket.overflows, total);
+    } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
+      parcel.arrived_ = from_wall_clock(value_of<timespec>(note));
     }
   }
   datagrams_ += parcel.count();

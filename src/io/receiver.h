@@ -19,6 +19,7 @@ class Parcel {
       : home_(home), bytes_(std::make_unique_for_overwrite<std::uint8_t[]>(capacity)) {}
 
   Address from() const { return from_; }
+  std::optional<Time> arrived() const { return arrived_; }  // if the kernel stamped it
   std::size_t bytes() const { return size_; }
   std::size_t count() const { return size_ == 0 ? 1 : (size_ + stride_ - 1) / stride_; }
   ByteView datagram(std::size_t index) const {
@@ -35,6 +36,7 @@ class Parcel {
   std::unique_ptr<std::uint8_t[]> bytes_;
   std::size_t holders_ = 0;
   Address from_;
+  std::optional<Time> arrived_;
   std::size_t size_ = 0;
   std::size_t stride_ = 0;
 };

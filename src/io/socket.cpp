@@ -39,6 +39,7 @@ Descriptor open_receiver(const UdpOptions& options) {
   Descriptor fd = open_udp();
   enlarge(fd, SO_RCVBUF, SO_RCVBUFFORCE);
   set_option(fd, SOL_SOCKET, SO_RXQ_OVFL, 1);
+  if (options.stamp_arrivals) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(fd, IPPROTO_IP, IP_MULTICAST_ALL, 0);
   set_option(fd, SOL_UDP, UDP_GRO, int{options.gro});
   return fd;

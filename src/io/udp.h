@@ -20,7 +20,8 @@ struct UdpOptions {
   int ttl = 0;                 // of multicast; 0 never leaves this machine
   int dscp = 0;
   bool gro = true;
-  int send_workers = 0;  // none: trains leave from the loop's own thread
+  bool stamp_arrivals = false;  // gives taps the kernel's time of arrival, however late we read
+  int send_workers = 0;         // none: trains leave from the loop's own thread
   // Sockets that share each port's address. The first takes control messages and the others take
   // media by title, so that one socket's buffer is not the limit and film cannot crowd out control.
   int lanes = 1;
@@ -68,7 +69,7 @@ struct Emulation {
   std::optional<line::Strikes> shared_loss;
   // Told of all that enters the inbound line, lost or not: `count` datagrams, `bytes` in all, of
   // which `first` is the first.
-  std::function<void(Time now, ByteView first, std::size_t count, std::size_t bytes)> tap;
+  std::function<void(Time arrived, ByteView first, std::size_t count, std::size_t bytes)> tap;
 };
 
 // One endpoint's unicast socket, memberships and timer:

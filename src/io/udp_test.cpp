@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <numeric>
+#include <thread>
 
 #include "relay/relay.h"
 
@@ -188,6 +189,22 @@ TEST_F(UdpTest, AFloodOfFilmOverflowsItsLaneButNotTheControlLane) {
     sender.port.send(node.port.address(), {block, wire::Purpose::kRepair, {0}});
     return laned.counters().receive_overflows > 0;
   });
+}
+
+TEST_F(UdpTest, ATapIsToldWhenADatagramArrivedAndNotWhenItWasRead) {
+  Udp stamping(loop, {.stamp_arrivals = true});
+  Time arrived = kNever;
+  Time sent = Time();
+  Listener box(stamping, {.tap = [&](Time at, auto...) { arrived = at; }});
+  // The kernel turns stamping on a moment after it is asked to.
+  run_until([&] {
+    if (arrived < box.last_at - 19ms) return true;
+    sent = Loop::now();
+    box.port.send(box.port.address(), hello);
+    std::this_thread::sleep_for(20ms);
+    return false;
+  });
+  EXPECT_GT(arrived, sent - 10s);
 }
 
 TEST_F(UdpTest, RefusesAnAddressInUseAndAnUnknownInterface) {
