@@ -1,12 +1,15 @@
 kvod_library(cli USES
+  kvod_cluster
   kvod_core
   kvod_daemon
   kvod_operate
   kvod_ingest
-  kvod_cluster
   kvod_report
   kvod_run
   kvod_simulate
+  kvod_store_backup
+  kvod_store_catalog
+  kvod_store_member
   spdlog::spdlog
 )
 target_compile_definitions(kvod_cli PUBLIC KVOD_VERSION="${PROJECT_VERSION}")

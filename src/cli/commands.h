@@ -16,5 +16,9 @@ void add_run(CLI::App& app);
 void add_simulate(CLI::App& app);
 void add_targets(CLI::App& app);
 void add_ingest(CLI::App& app);
+void add_store(CLI::App& app);
+void add_titles(CLI::App& app);
+void add_backup(CLI::App& app);
+void add_restore(CLI::App& app);
 
 }  // namespace kvod::cli

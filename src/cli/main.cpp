@@ -19,6 +19,10 @@ int run(int argc, char** argv) {
   kvod::cli::add_hosts(app);
   kvod::cli::add_relay(app);
   kvod::cli::add_ingest(app);
+  kvod::cli::add_store(app);
+  kvod::cli::add_titles(app);
+  kvod::cli::add_backup(app);
+  kvod::cli::add_restore(app);
 
   try {
     app.parse(argc, argv);

@@ -7,7 +7,6 @@
 
 #include <csignal>
 #include <cstring>
-#include <random>
 #include <thread>
 
 #include "core/error.h"
@@ -24,7 +23,8 @@ constexpr Duration kTimeToHandOver = 1s;  // a leader that is asked to stop name
 std::string url(Address address) { return "https://" + address.to_string(); }
 
 std::vector<std::string> command_line(const StoreConfig& config, std::size_t index,
-                                      const MemberFolder& folder, EtcdProcess::Start start) {
+                                      const MemberFolder& folder,
+                                      std::optional<std::uint64_t> founding) {
   std::vector<std::string> peers;
   for (const Address& member : config.members) {
     peers.push_back(fmt::format("store-{}={}", peers.size(), url(peer_address(member))));
@@ -39,10 +39,8 @@ std::vector<std::string> command_line(const StoreConfig& config, std::size_t ind
       "--listen-peer-urls=" + url(peer_address(self)),
       "--initial-advertise-peer-urls=" + url(peer_address(self)),
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-      fmt::format("--initial-cluster-state={}",
-                  start == EtcdProcess::Start::kFound ? "new" : "existing"),
-      // Gives each founding its own id, so that the log of an earlier store is known for one.
-      fmt::format("--initial-cluster-token={}", std::random_device()()),
+      fmt::format("--initial-cluster-state={}", founding ? "new" : "existing"),
+      fmt::format("--initial-cluster-token={}", founding.value_or(0)),
       // A lost leader is replaced in about a second, and a returning member deposes nobody.
       "--heartbeat-interval=50",
       "--election-timeout=500",
@@ -90,8 +88,8 @@ pid_t spawn(std::vector<std::string> arguments) {
 }  // namespace
 
 EtcdProcess::EtcdProcess(const StoreConfig& config, std::size_t index, const MemberFolder& folder,
-                         Start start)
-    : pid_(spawn(command_line(config, index, folder, start))) {}
+                         std::optional<std::uint64_t> founding)
+    : pid_(spawn(command_line(config, index, folder, founding))) {}
 
 EtcdProcess::~EtcdProcess() {
   if (!running()) return;

@@ -12,11 +12,10 @@ namespace kvod::store {
 // stopped when this object goes, and killed if this thread ends first.
 class EtcdProcess {
  public:
-  // With no data, it either founds a new store or learns of the store from the other members.
-  enum class Start : std::uint8_t { kFound, kJoin };
-
+  // With no data it learns of the store from the other members, or, given `founding`, makes a new
+  // store with those that are given the same. The store's id follows from that number.
   EtcdProcess(const StoreConfig& config, std::size_t index, const MemberFolder& folder,
-              Start start);
+              std::optional<std::uint64_t> founding = {});
   EtcdProcess(const EtcdProcess&) = delete;
   ~EtcdProcess();
 

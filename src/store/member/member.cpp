@@ -43,7 +43,7 @@ class Guard {
       if (!move) return;
       spdlog::info("store: starting etcd from term {}, entry {}: {}", standing_.log.end.term,
                    standing_.log.end.index, move->reason);
-      if (failures_ >= kFailuresForDamage) set_data_aside(*move);
+      prepare_data(*move);
       const Time started = Clock::now();
       const bool failed = supervise(*move);
       failures_ = failed && Clock::now() - started < kHealthyLife ? failures_ + 1 : 0;
@@ -57,11 +57,13 @@ class Guard {
   }
 
   std::optional<Move> await_turn() {
-    if (alone()) return Move{Move::Kind::kLead, "it is the only member"};
+    if (alone())
+      return Move{Move::Kind::kLead, "it is the only member", standing_.log.cluster,
+                  standing_.ticket};
     std::string_view logged;
     do {
       enter(Phase::kWaiting);
-      const Move move = next_move(roll_call_.call(), self_);
+      Move move = next_move(roll_call_.call(), self_);
       if (move.kind == Move::Kind::kWait) {
         if (std::exchange(logged, move.reason) != move.reason) {
           spdlog::info("store: waiting: {}", move.reason);
@@ -71,28 +73,34 @@ class Guard {
       // Claim first and then look again, or a guard that was paused here would act on old news.
       enter(Phase::kStarting);
       if (next_move(roll_call_.call(), self_) != move) continue;
-      if (move.kind != Move::Kind::kRejoin || may_rejoin()) return move;
+      if (move.kind != Move::Kind::kRejoin) return move;
+      if (const auto cluster = pass_barrier(config_, self_, stop_)) {
+        move.cluster = *cluster;
+        return move;
+      }
       enter(Phase::kWaiting);
     } while (rest(stop_, kPollWaiting));
     return std::nullopt;
   }
 
-  bool may_rejoin() {
-    const std::optional<std::uint64_t> cluster = pass_barrier(config_, self_, stop_);
-    if (cluster && standing_.log.cluster != 0 && standing_.log.cluster != *cluster) {
+  void prepare_data(const Move& move) {
+    const RaftLog& log = standing_.log;
+    if (log.cluster != 0 && log.cluster != move.cluster) {
+      if (!log.has_had_leader()) return set_data_aside("the store's first start was cut short");
       throw Error("{} is of another store than the one that is running; remove it to join this one",
                   folder_.data().string());
     }
-    return cluster.has_value();
-  }
-
-  // Only when another member is known to hold all that the data did.
-  void set_data_aside(const Move& move) {
-    if (move.kind == Move::Kind::kLead || standing_.log.end == LogEnd{}) {
+    if (failures_ < kFailuresForDamage) return;
+    // Only for the other moves is another member known to hold all that this data did.
+    if (move.kind == Move::Kind::kLead || !fs::exists(folder_.data() / "member" / "wal")) {
       throw Error("etcd keeps failing, for the reason that it gives above");
     }
-    spdlog::error("store: etcd keeps failing; moving its data to {} and copying it afresh",
-                  folder_.damaged_data().string());
+    set_data_aside("etcd keeps failing");
+  }
+
+  void set_data_aside(std::string_view reason) {
+    spdlog::warn("store: {}; moving the data to {} and starting without it", reason,
+                 folder_.damaged_data().string());
     fs::remove_all(folder_.damaged_data());
     fs::rename(folder_.data(), folder_.damaged_data());
     failures_ = 0;
@@ -100,14 +108,13 @@ class Guard {
 
   // Returns once etcd has ended, with whether it failed.
   bool supervise(const Move& move) {
-    const bool leads = move.kind == Move::Kind::kLead;
     EtcdProcess etcd(config_, self_, folder_,
-                     leads ? EtcdProcess::Start::kFound : EtcdProcess::Start::kJoin);
+                     move.cluster == 0 ? std::optional(move.partner) : std::nullopt);
     while (etcd.running() && !etcd_listens() && rest(stop_, kPollWaiting)) {
     }
     if (!etcd.running()) return etcd.failed();
 
-    standing_.invites = move.partner;
+    if (move.kind == Move::Kind::kLead) standing_.invites = move.partner;
     enter(Phase::kRunning);
     while (etcd.running() && rest(stop_, kPollRunning)) {
       if (!alone() && should_stand_down(roll_call_.call(), self_)) {

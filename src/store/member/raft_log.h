@@ -18,6 +18,8 @@ struct RaftLog {
   std::uint64_t cluster = 0;  // 0: there is no log
   LogEnd end;
 
+  // Term 1 holds only the list of members, which each founder writes for itself.
+  bool has_had_leader() const { return end.term > 1; }
   bool operator==(const RaftLog&) const = default;
 };
 

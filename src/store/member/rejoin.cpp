@@ -17,9 +17,11 @@ bool both_are(Phase phase, const Roll& roll, std::size_t self) {
       others(self), [&](std::size_t other) { return roll[other] && roll[other]->phase == phase; });
 }
 
+std::uint64_t cluster_of(const RaftLog& log) { return log.has_had_leader() ? log.cluster : 0; }
+
 Move compare_logs(const Roll& roll, std::size_t self) {
   std::set<std::uint64_t> clusters;
-  for (const auto& standing : roll) clusters.insert(standing->log.cluster);
+  for (const auto& standing : roll) clusters.insert(cluster_of(standing->log));
   clusters.erase(0);
   if (clusters.size() > 1) {
     return {.reason = "the members' folders are of different stores: empty the wrong one"};
@@ -31,6 +33,7 @@ Move compare_logs(const Roll& roll, std::size_t self) {
   if (longest[0] != self) return {.reason = "another member has the longest log, and starts first"};
   return {.kind = Move::Kind::kLead,
           .reason = "no member runs, and this one has the longest log",
+          .cluster = cluster_of(roll[self]->log),
           .partner = roll[longest[1]]->ticket,
           .third = roll[longest[2]]->ticket};
 }
@@ -40,7 +43,10 @@ Move compare_logs(const Roll& roll, std::size_t self) {
 Move next_move(const Roll& roll, std::size_t self) {
   for (const std::size_t other : others(self)) {
     if (roll[other] && roll[other]->invites == roll[self]->ticket) {
-      return {Move::Kind::kFollow, "the member with the longest log has invited this one"};
+      return {.kind = Move::Kind::kFollow,
+              .reason = "the member with the longest log has invited this one",
+              .cluster = cluster_of(roll[other]->log),
+              .partner = roll[self]->ticket};
     }
   }
   if (both_are(Phase::kRunning, roll, self)) {

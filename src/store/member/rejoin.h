@@ -44,8 +44,9 @@ struct Move {
 
   Kind kind = Kind::kWait;
   std::string_view reason;
-  // For kLead, the others' tickets. Two equal moves prove an instant when nobody was running.
-  std::uint64_t partner = 0;
+  std::uint64_t cluster = 0;  // for kLead and kFollow, of the longest log; 0 to found a new store
+  std::uint64_t partner = 0;  // the ticket of the member that is invited
+  // For kLead, the other's. Two equal moves then prove an instant when nobody was running.
   std::uint64_t third = 0;
 
   bool operator==(const Move&) const = default;

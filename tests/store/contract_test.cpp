@@ -1,0 +1,164 @@
+// What every SessionStore must do, whether it is the real one or the simulator's.
+#include <map>
+#include <numeric>
+
+#include "real_store.h"
+#include "store/memory_store.h"
+#include "store/sessions/etcd_session_store.h"
+
+namespace kvod::store {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Each offers two nodes' clients of one store.
+class InMemory {
+ public:
+  SessionStore& node(int index) { return index == 0 ? first_ : second_; }
+  void finish(const std::function<bool()>& finished) {
+    while (!finished() && !agenda_.empty()) {
+      const auto task = agenda_.extract(agenda_.begin());
+      task.mapped()(now_ = task.key());
+    }
+  }
+
+ private:
+  Time now_;
+  std::multimap<Time, io::Task> agenda_;
+  MemoryStore store_{[this](Duration delay, io::Task task) { agenda_.emplace(now_ + delay, task); },
+                     1};
+  MemoryStore::Client first_{store_};
+  MemoryStore::Client second_{store_};
+};
+
+class InEtcd {
+ public:
+  SessionStore& node(int index) { return index == 0 ? first_ : second_; }
+  void finish(const std::function<bool()>& finished) { run_until(loop_, finished); }
+
+ private:
+  RealStore store_{1};
+  io::Loop loop_;
+  EtcdSessionStore first_{store_.start_all().config(), loop_.poster()};
+  EtcdSessionStore second_{store_.config(), loop_.poster()};
+};
+
+constexpr Viewing kViewing{SubscriberId{7}, TitleId{9}};
+
+template <typename Backend>
+class Contract : public testing::Test {
+ protected:
+  Recalled recall(int node, std::uint64_t session, Viewing viewing = kViewing) {
+    std::optional<Recalled> answer;
+    backend_.node(node).recall(viewing, session, [&](Time, const Recalled& r) { answer = r; });
+    EXPECT_FALSE(answer) << "an answer comes later";
+    backend_.finish([&] { return answer.has_value(); });
+    return answer.value();
+  }
+
+  // All at once, through the nodes in turn from `node` on.
+  std::vector<SaveOutcome> save_all(int node, const std::vector<Save>& saves) {
+    std::vector<SaveOutcome> outcomes;
+    for (const Save& save : saves) {
+      backend_.node(node++ % 2).save(save, [&](Time, SaveOutcome o) { outcomes.push_back(o); });
+    }
+    backend_.finish([&] { return outcomes.size() == saves.size(); });
+    return outcomes;
+  }
+
+  SaveOutcome save(int node, const Save& save) { return save_all(node, {save}).at(0); }
+
+  Backend backend_;
+};
+
+Save position(std::uint64_t epoch, std::uint64_t sequence, FrameIndex frame) {
+  return {kViewing, epoch, sequence, frame};
+}
+Save bookmark(std::uint64_t epoch, FrameIndex frame) { return {kViewing, epoch, 1, frame, true}; }
+
+using Backends = testing::Types<InMemory, InEtcd>;
+TYPED_TEST_SUITE(Contract, Backends);
+
+TYPED_TEST(Contract, ResumesOnAnotherNodeFromWhatWasSaved) {
+  const Recalled first = this->recall(0, 100);
+  EXPECT_EQ(first.epoch, 1);
+  EXPECT_EQ(first.frame, std::nullopt);
+  EXPECT_FALSE(first.left_open);
+  EXPECT_EQ(this->save(0, position(1, 1, 0)), SaveOutcome::kCommitted);
+  EXPECT_EQ(this->save(0, bookmark(1, 40)), SaveOutcome::kCommitted);
+
+  const Recalled second = this->recall(1, 200);
+  EXPECT_EQ(second.epoch, 2);
+  EXPECT_EQ(second.frame, 0);
+  EXPECT_THAT(second.bookmarks, ElementsAre(40));
+  EXPECT_TRUE(second.left_open);
+
+  this->save(1, {kViewing, 2, 1, 77, false, /*closing=*/true});
+  EXPECT_FALSE(this->recall(0, 300).left_open);
+
+  for (const Viewing other :
+       {Viewing{SubscriberId{8}, TitleId{9}}, {SubscriberId{7}, TitleId{1}}}) {
+    const Recalled unrelated = this->recall(0, 400, other);
+    EXPECT_EQ(unrelated.frame, std::nullopt);
+    EXPECT_THAT(unrelated.bookmarks, IsEmpty());
+  }
+}
+
+TYPED_TEST(Contract, ALateSaveDoesNotUndoANewerOne) {
+  this->recall(0, 100);
+  this->save(1, position(1, 5, 500));
+  EXPECT_EQ(this->save(0, position(1, 4, 900)), SaveOutcome::kCommitted);
+  EXPECT_EQ(this->recall(0, 100).frame, 500);
+
+  std::vector<Save> racing;
+  for (int sequence = 60; sequence > 5; --sequence)
+    racing.push_back(position(1, sequence, sequence));
+  EXPECT_THAT(this->save_all(0, racing), Each(SaveOutcome::kCommitted));
+  EXPECT_EQ(this->recall(1, 100).frame, 60);
+}
+
+TYPED_TEST(Contract, ANewSessionFencesTheOldOneOnEveryNode) {
+  EXPECT_EQ(this->save(0, position(0, 1, 1)), SaveOutcome::kFenced);
+  this->recall(0, 100);
+  this->save(0, position(1, 8, 80));
+  this->recall(1, 200);
+  // Node 0 has seen nothing of the new session, and this save alone would change nothing.
+  EXPECT_EQ(this->save(0, position(1, 8, 80)), SaveOutcome::kFenced);
+  EXPECT_EQ(this->save(0, position(1, 9, 90)), SaveOutcome::kFenced);
+  EXPECT_EQ(this->save(0, bookmark(1, 90)), SaveOutcome::kFenced);
+  EXPECT_EQ(this->save(0, position(3, 1, 90)), SaveOutcome::kFenced);
+  EXPECT_EQ(this->recall(1, 200).frame, 80);
+
+  EXPECT_EQ(this->save(0, position(2, 1, 10)), SaveOutcome::kCommitted);
+  EXPECT_EQ(this->recall(1, 200).frame, 10);
+}
+
+TYPED_TEST(Contract, ARepeatedOrLateRecallDeposesNobody) {
+  EXPECT_EQ(this->recall(0, 100).epoch, 1);
+  EXPECT_EQ(this->recall(1, 100).epoch, 1);
+  EXPECT_EQ(this->recall(1, 200).epoch, 2);
+  EXPECT_EQ(this->recall(0, 100).epoch, 1);
+  EXPECT_EQ(this->save(0, position(2, 1, 10)), SaveOutcome::kCommitted);
+}
+
+TYPED_TEST(Contract, BookmarksAreOnlyAddedAndStayWithinTheirBound) {
+  this->recall(0, 100);
+  std::vector<Save> saves;
+  for (FrameIndex frame = kMaxBookmarks + 10; frame > 0; --frame)
+    saves.push_back(bookmark(1, frame));
+  const std::vector<SaveOutcome> outcomes = this->save_all(0, saves);
+  EXPECT_EQ(std::ranges::count(outcomes, SaveOutcome::kCommitted), kMaxBookmarks);
+  EXPECT_EQ(std::ranges::count(outcomes, SaveOutcome::kTooManyBookmarks), 10);
+
+  const Recalled recalled = this->recall(1, 200);
+  ASSERT_THAT(recalled.bookmarks, SizeIs(kMaxBookmarks));
+  EXPECT_TRUE(std::ranges::is_sorted(recalled.bookmarks));
+  EXPECT_EQ(recalled.frame, std::nullopt);
+  EXPECT_EQ(this->save(0, bookmark(2, recalled.bookmarks[3])), SaveOutcome::kCommitted);
+}
+
+}  // namespace
+}  // namespace kvod::store

@@ -1,0 +1,221 @@
+// Members that crash, pause, and come back with the wrong disk.
+#include <fstream>
+
+#include "savers.h"
+#include "store/etcd/client.h"
+#include "store/etcd/health.h"
+#include "store/member/etcd_process.h"
+#include "store/member/raft_log.h"
+
+namespace kvod::store {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+enum class Disk : std::uint8_t { kEmpty, kOld };
+
+// A write that only members 0 and 1 took. Then both died, and member 1 lost it with its disk.
+class ForgottenWrite : public testing::TestWithParam<Disk> {
+ protected:
+  ForgottenWrite() {
+    store_.start_all().copy_disk(1);
+    store_.kill(2);
+    client_.commit({put("precious", "acknowledged")});
+    store_.kill(0);
+    store_.kill(1);
+    GetParam() == Disk::kEmpty ? store_.wipe(1) : store_.roll_back(1);
+  }
+
+  RealStore store_;
+  Client client_{store_.config(), kPatience};
+};
+
+TEST_P(ForgottenWrite, SurvivesBecauseTheOthersWaitForItsHolder) {
+  store_.start(1);
+  store_.start(2);
+  EXPECT_THROW(Client(store_.config(), 4s).read("precious"), Unanswered);
+
+  store_.start_all();
+  store_.kill(0);  // the others must have it too by now
+  EXPECT_EQ(client_.read("precious").value().value, "acknowledged");
+}
+
+TEST_P(ForgottenWrite, IsLostWithoutTheGuard) {
+  const StoreConfig& config = store_.config();
+  std::optional<EtcdProcess> bare[2];
+  await([&] {
+    for (const std::size_t member : {2, 1}) {
+      std::optional<EtcdProcess>& etcd = bare[member - 1];
+      if (etcd && etcd->running()) continue;
+      etcd.emplace(config, member, MemberFolder(store_.folder(member), config, member));
+    }
+    return find_leader(config).has_value();
+  });
+  EXPECT_FALSE(client_.read("precious").has_value());
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, ForgottenWrite, testing::Values(Disk::kEmpty, Disk::kOld),
+                         [](const auto& test) { return test.index == 0 ? "Empty" : "Old"; });
+
+class UnderLoad : public testing::Test {
+ protected:
+  void expect_nothing_lost() {
+    store_.start_all();
+    savers_.await_reboots();
+    EXPECT_EQ(savers_.take_tally().lost, 0);
+  }
+
+  void cut_power() {
+    for (const std::size_t member : {0, 1, 2}) store_.pause(member);
+    for (const std::size_t member : {0, 1, 2}) store_.kill(member);
+  }
+
+  RealStore store_;
+  Savers savers_{store_.start_all().config(), {}};
+};
+
+TEST_F(UnderLoad, SavesGoOnWhileTheLeaderIsPaused) {
+  const std::size_t leader = store_.leader();
+  store_.pause(leader);
+  savers_.await_reboots();
+  store_.wake(leader);
+  expect_nothing_lost();
+}
+
+TEST_F(UnderLoad, LeadersComeBackWithTheirOwnAnOldAndAnEmptyDisk) {
+  for (const std::size_t member : {0, 1, 2}) store_.copy_disk(member);
+  const std::function<void(std::size_t)> fates[] = {
+      [](std::size_t) {}, [&](std::size_t member) { store_.roll_back(member); },
+      [&](std::size_t member) { store_.wipe(member); }};
+  for (const auto& fate : fates) {
+    const std::size_t leader = store_.leader();
+    store_.kill(leader);
+    fate(leader);
+    savers_.await_reboots();
+    expect_nothing_lost();
+    EXPECT_FALSE(fs::exists(store_.folder(leader) / "etcd.damaged"));
+  }
+}
+
+// The leader still believes that this follower has its whole log.
+TEST_F(UnderLoad, AFollowerComesStraightBackWithAnOldDisk) {
+  const std::size_t follower = (store_.leader() + 1) % 3;
+  store_.copy_disk(follower);
+  savers_.await_reboots();
+  store_.kill(follower);
+  store_.roll_back(follower);
+  expect_nothing_lost();
+  EXPECT_FALSE(fs::exists(store_.folder(follower) / "etcd.damaged"));
+}
+
+TEST_F(UnderLoad, AllStopAtOnceAndOneLosesItsDisk) {
+  savers_.await_reboots();
+  cut_power();
+  expect_nothing_lost();
+
+  const std::size_t leader = store_.leader();
+  cut_power();
+  store_.wipe(leader);
+  expect_nothing_lost();
+}
+
+TEST_F(UnderLoad, TheLastOneRunningRestoresTwoEmptyDisks) {
+  store_.kill(2);
+  savers_.await_reboots();  // so that members 0 and 1 both hold everything
+  store_.kill(0);
+  store_.wipe(0);
+  store_.wipe(2);
+  expect_nothing_lost();
+}
+
+TEST_F(UnderLoad, ADamagedDatabaseIsCopiedAfresh) {
+  savers_.await_reboots();
+  store_.kill(1);
+  std::ofstream(store_.folder(1) / "etcd/member/snap/db") << std::string(100'000, 'x');
+  expect_nothing_lost();
+  EXPECT_TRUE(fs::exists(store_.folder(1) / "etcd.damaged"));
+}
+
+TEST(Member, NoneStartsANewStoreUntilAllAreThere) {
+  RealStore store;
+  store.start(2);
+  store.start(1);
+  store.await_log(1, "cannot be reached");
+  EXPECT_THROW(Client(store.config(), 2s).commit({put("key", "value")}), Unanswered);
+  store.start_all();
+}
+
+TEST(Member, RefusesTheDiskOfAnEarlierStore) {
+  RealStore store;
+  store.start_all().copy_disk(2);
+  for (const std::size_t member : {0, 1, 2}) store.kill(member);
+  for (const std::size_t member : {0, 1, 2}) store.wipe(member);
+  store.start_all().kill(2);
+  store.roll_back(2);
+  store.start(2);
+  store.await_log(2, "is of another store");
+}
+
+TEST(Member, RefusesAnotherMembersFolder) {
+  const RealStore store;
+  fs::create_directories(MemberFolder(store.folder(0), store.config(), 0).data());
+  EXPECT_THAT([&] { MemberFolder(store.folder(0), store.config(), 1); },
+              ThrowsMessage<Error>(HasSubstr("holds the data of member 0")));
+}
+
+TEST(Member, AnswersOnlyThoseWhoHaveTheSecret) {
+  RealStore store(1);
+  const Address member = store.start_all().config().members[0];
+  const fs::path certificate = store.folder(0) / "certificate.pem";
+  const auto ask = [&](Address address, std::vector<std::string> credentials) {
+    std::vector<std::string> curl{"/usr/bin/curl",
+                                  "--http1.1",
+                                  "--noproxy",
+                                  "*",
+                                  "--cacert",
+                                  certificate,
+                                  "https://" + address.to_string() + "/version"};
+    curl.insert(curl.end(), credentials.begin(), credentials.end());
+    return cluster::Process(curl, store.scratch("curl.log")).wait(kPatience).value();
+  };
+  StoreConfig stranger = store.config();
+  stranger.secret[0] ^= 1;
+  const MemberFolder theirs(store.scratch("stranger"), stranger, 0);
+
+  for (const Address address : {member, peer_address(member), guard_address(member)}) {
+    EXPECT_EQ(ask(address, {"--cert", certificate, "--key", store.folder(0) / "key.pem"}), 0);
+    EXPECT_NE(ask(address, {"--cert", theirs.certificate(), "--key", theirs.key()}), 0);
+    EXPECT_NE(ask(address, {}), 0);
+  }
+  EXPECT_THAT([&] { Client(stranger, 0s).read("key"); },
+              ThrowsMessage<Unanswered>(testing::Not(HasSubstr("refused"))));
+}
+
+TEST(RaftLog, EndsWhereEtcdSaysAndBeforeADamagedRecord) {
+  RealStore store(1);
+  Client client(store.start_all().config(), kPatience);
+  // Past the 64 MB at which etcd starts a second file.
+  for (int i = 0; i < 70; ++i) client.commit({put("large", std::string(1'000'000, 'x'))});
+  client.commit({put("last", "a value to find")});
+  const Json status = client.call("/v3/maintenance/status", Json::object());
+  store.kill(0);
+
+  const fs::path data = store.folder(0) / "etcd";
+  const RaftLog log = read_raft_log(data);
+  EXPECT_EQ(log.cluster, number_in(status["header"], "cluster_id"));
+  EXPECT_EQ(log.end, (LogEnd{number_in(status, "raftTerm"), number_in(status, "raftIndex")}));
+
+  for (const fs::path& path : fs::directory_iterator(data / "member/wal")) {
+    std::fstream file(path);
+    const std::string bytes(std::istreambuf_iterator<char>(file), {});
+    if (const auto at = bytes.find("a value to find"); at != std::string::npos) {
+      file.seekp(static_cast<std::streamoff>(at)) << 'A';
+    }
+  }
+  EXPECT_EQ(read_raft_log(data).end.index, log.end.index - 1);
+}
+
+}  // namespace
+}  // namespace kvod::store

@@ -1,0 +1,89 @@
+#include "real_store.h"
+
+#include <thread>
+
+#include "cluster/credentials.h"
+#include "store/etcd/health.h"
+
+namespace kvod::store {
+
+namespace fs = std::filesystem;
+
+RealStore::RealStore(std::size_t members) {
+  std::string pattern = fs::temp_directory_path() / "kvod-store-test-XXXXXX";
+  ensure(mkdtemp(pattern.data()) != nullptr, "a test gets a folder");
+  root_ = pattern;
+  cluster::Cluster layout = slice_.lay_out(root_, {.servers = 1, .access_nodes = 1});
+  std::erase_if(layout.nodes, [&](const cluster::Node& node) { return node.name.id >= members; });
+  nodes_.emplace(layout, KVOD_PROGRAM);
+  config_ = cluster::store_config(layout);
+}
+
+RealStore::~RealStore() {
+  for (std::size_t member = 0; member < config_.members.size(); ++member) {
+    if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0) {
+      fmt::print("--- member {}\n{}", member, nodes_->log_tail(name(member)));
+    }
+    kill(member);
+  }
+  fs::remove_all(root_);
+}
+
+fs::path RealStore::folder(std::size_t member) const { return cluster().node(name(member)).folder; }
+
+RealStore& RealStore::start_all() {
+  for (std::size_t member = 0; member < config_.members.size(); ++member) start(member);
+  await_healthy(config_, kPatience);
+  return *this;
+}
+
+void RealStore::kill(std::size_t member) { nodes_->kill(name(member)); }
+
+void RealStore::copy_disk(std::size_t member) {
+  const fs::path copy = folder(member).string() + ".old";
+  fs::remove_all(copy);
+  pause(member);
+  std::this_thread::sleep_for(50ms);  // the signal takes a moment to reach every thread
+  fs::copy(folder(member), copy, fs::copy_options::recursive);
+  wake(member);
+}
+
+void RealStore::roll_back(std::size_t member) const {
+  wipe(member);
+  fs::copy(folder(member).string() + ".old", folder(member), fs::copy_options::recursive);
+}
+
+std::size_t RealStore::leader() const {
+  std::optional<std::size_t> leader;
+  await([&] { return (leader = find_leader(config_)).has_value(); });
+  return *leader;
+}
+
+void RealStore::await_log(std::size_t member, std::string_view text) const {
+  await([&] { return nodes_->log_tail(name(member)).find(text) != std::string::npos; });
+}
+
+void await(const std::function<bool()>& condition) {
+  io::Loop loop;
+  run_until(loop, condition);
+}
+
+void run_until(io::Loop& loop, const std::function<bool()>& condition) {
+  const Time give_up = io::Loop::now() + kPatience;
+  io::Timer pause(loop, [&](Time) { loop.stop(); });
+  while (!condition()) {
+    if (io::Loop::now() > give_up) throw Error("what the test waited for did not happen");
+    pause.set(io::Loop::now() + 10ms);
+    loop.run();
+  }
+}
+
+Title make_title(std::uint64_t id, std::string name) {
+  return {.id = TitleId{id},
+          .name = std::move(name),
+          .timeline = {.frames = 1000, .frames_per_block = 15, .rate_num = 30000, .rate_den = 1001},
+          .key = {1, 2, 3, static_cast<std::uint8_t>(id)},
+          .audio_tracks = {"eng", "fra"}};
+}
+
+}  // namespace kvod::store

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <functional>
+
+#include "cluster/local.h"
+#include "io/loop.h"
+#include "store/store_config.h"
+
+namespace kvod::store {
+
+using namespace std::chrono_literals;
+
+inline constexpr Duration kPatience = 120s;  // only ever spent by a test that fails
+
+// Members run by `kvod store` on a slice of loopback, in a folder that goes with this object.
+class RealStore {
+ public:
+  explicit RealStore(std::size_t members = 3);  // starts nothing
+  ~RealStore();
+
+  const StoreConfig& config() const { return config_; }
+  const cluster::Cluster& cluster() const { return nodes_->cluster(); }
+  std::filesystem::path folder(std::size_t member) const;
+  std::filesystem::path scratch(std::string_view name) const { return root_ / name; }
+
+  RealStore& start_all();  // and waits until all have caught up
+  void start(std::size_t member) { nodes_->start(name(member)); }
+  void kill(std::size_t member);
+  void pause(std::size_t member) { nodes_->pause(name(member)); }
+  void wake(std::size_t member) { nodes_->wake(name(member)); }
+
+  void copy_disk(std::size_t member);  // as it is at this instant
+  void roll_back(std::size_t member) const;
+  void wipe(std::size_t member) const { std::filesystem::remove_all(folder(member)); }
+
+  std::size_t leader() const;
+  void await_log(std::size_t member, std::string_view text) const;
+
+ private:
+  static cluster::NodeName name(std::size_t member) {
+    return {cluster::Role::kStore, static_cast<std::uint32_t>(member)};
+  }
+
+  cluster::LoopbackSlice slice_;
+  std::filesystem::path root_;
+  std::optional<cluster::LocalCluster> nodes_;
+  StoreConfig config_;
+};
+
+// These throw if `condition` does not come to hold.
+void await(const std::function<bool()>& condition);
+void run_until(io::Loop& loop, const std::function<bool()>& condition);
+
+Title make_title(std::uint64_t id, std::string name);
+
+}  // namespace kvod::store

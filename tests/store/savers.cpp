@@ -1,0 +1,122 @@
+#include "savers.h"
+
+#include <future>
+
+namespace kvod::store {
+
+// Its n-th save is of frame n, and each session's first is a bookmark.
+class Savers::Box {
+ public:
+  Box(Savers& all, std::size_t index, Time start)
+      : all_(all),
+        viewing_{SubscriberId{index + 1}, TitleId{1}},
+        home_(index),
+        timer_(all.loop_, [this](Time now) { ask(now); }) {
+    timer_.set(start);
+  }
+
+  std::uint64_t session() const { return session_; }
+
+ private:
+  void ask(Time now) {
+    if (tries_ == 0) asked_ = now;
+    SessionStore& node = *all_.nodes_[(home_ + tries_++) % all_.nodes_.size()];
+    timer_.set(now + 500ms);
+    if (epoch_ == 0) {
+      return node.recall(viewing_, session_, [this, request = request_](Time at, const auto& got) {
+        if (request == request_) recalled(at, got);
+      });
+    }
+    const Save save{viewing_, epoch_, static_cast<std::uint64_t>(frame_), frame_, bookmarking()};
+    node.save(save, [this, request = request_](Time at, SaveOutcome outcome) {
+      if (request == request_) saved(at, outcome);
+    });
+  }
+
+  void recalled(Time now, const Recalled& got) {
+    all_.tally_.recall_waits.push_back(to_seconds(now - asked_));
+    all_.tally_.lost += got.frame != position_ || got.bookmarks != bookmarks_ ? 1 : 0;
+    epoch_ = got.epoch;
+    saves_ = 0;
+    go_on(asked_ + all_.size_.save_every);
+  }
+
+  void saved(Time now, SaveOutcome outcome) {
+    all_.tally_.save_waits.push_back(to_seconds(now - asked_));
+    all_.tally_.lost += outcome != SaveOutcome::kCommitted ? 1 : 0;
+    bookmarking() ? bookmarks_.push_back(frame_) : void(position_ = frame_);
+    ++frame_;
+    if (++saves_ == all_.size_.reboot_every) {
+      epoch_ = 0;
+      ++session_;
+    }
+    go_on(asked_ + all_.size_.save_every);
+  }
+
+  void go_on(Time when) {
+    ++request_;
+    tries_ = 0;
+    timer_.set(when);
+  }
+
+  bool bookmarking() const { return saves_ == 0 && bookmarks_.size() < kMaxBookmarks; }
+
+  Savers& all_;
+  Viewing viewing_;
+  std::size_t home_;
+  io::Timer timer_;
+  std::uint64_t session_ = 1;
+  std::uint64_t epoch_ = 0;  // 0: it has yet to recall
+  std::uint64_t saves_ = 0;
+  FrameIndex frame_ = 1;
+  std::uint64_t request_ = 0;
+  std::size_t tries_ = 0;
+  Time asked_;
+  std::optional<FrameIndex> position_;  // as acknowledged
+  std::vector<FrameIndex> bookmarks_;
+};
+
+Savers::Savers(const StoreConfig& config, Size size) : size_(size) {
+  while (nodes_.size() < size.nodes) {
+    nodes_.push_back(std::make_unique<EtcdSessionStore>(config, loop_.poster()));
+  }
+  const Time now = io::Loop::now();
+  for (std::size_t index = 0; index < size.boxes; ++index) {
+    const Duration offset(size.save_every.count() * index / size.boxes);
+    boxes_.push_back(std::make_unique<Box>(*this, index, now + offset));
+  }
+  thread_ = std::thread([this] { loop_.run(); });
+}
+
+Savers::~Savers() {
+  loop_.post([this](Time) { loop_.stop(); });
+  thread_.join();
+}
+
+template <typename Task>
+auto Savers::on_loop(Task task) {
+  const auto packaged = std::make_shared<std::packaged_task<decltype(task())()>>(task);
+  auto result = packaged->get_future();
+  loop_.post([packaged](Time) { (*packaged)(); });
+  return result.get();
+}
+
+void Savers::await_reboots() {
+  const auto sessions = [this] {
+    std::vector<std::uint64_t> numbers(boxes_.size());
+    std::ranges::transform(boxes_, numbers.begin(), &Box::session);
+    return numbers;
+  };
+  // The second new session shows that the first one's recall was both sent and answered since.
+  const std::vector<std::uint64_t> before = on_loop(sessions);
+  await([&] {
+    return std::ranges::equal(before, on_loop(sessions),
+                              [](auto then, auto now) { return now >= then + 2; });
+  });
+}
+
+Savers::Tally Savers::take_tally() {
+  return on_loop([this] { return std::exchange(tally_, {}); });
+}
+
+}  // namespace kvod::store

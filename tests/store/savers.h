@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "real_store.h"
+#include "store/sessions/etcd_session_store.h"
+
+namespace kvod::store {
+
+// Boxes that save through access nodes' clients, on a thread of their own, and as boxes do: each
+// asks again through the next node after half a second. Now and then one reboots, and checks that
+// it gets back all that was acknowledged.
+class Savers {
+ public:
+  struct Size {
+    std::size_t boxes = 60;
+    std::size_t nodes = 3;
+    Duration save_every = 100ms;
+    std::uint64_t reboot_every = 3;  // saves
+  };
+  struct Tally {
+    std::vector<Seconds> save_waits;
+    std::vector<Seconds> recall_waits;
+    std::uint64_t lost = 0;  // recalls that lacked something acknowledged, and saves fenced
+  };
+
+  Savers(const StoreConfig& config, Size size);
+  ~Savers();
+
+  // Blocks until every box has rebooted since the call.
+  void await_reboots();
+  Tally take_tally();  // since the last call
+
+ private:
+  class Box;
+
+  template <typename Task>
+  auto on_loop(Task task);
+
+  Size size_;
+  io::Loop loop_;
+  std::vector<std::unique_ptr<EtcdSessionStore>> nodes_;
+  std::vector<std::unique_ptr<Box>> boxes_;
+  Tally tally_;
+  std::thread thread_;
+};
+
+}  // namespace kvod::store
