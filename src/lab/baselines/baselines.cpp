@@ -14,6 +14,7 @@ namespace {
 
 constexpr int kThreadsEach = 4;  // for the caches, and for the instants
 constexpr double kMostInstants = 300;
+constexpr double kMostCacheUses = 6e8;
 constexpr Seconds kLeastBoxBuffer = 4;  // what a box needs for its lead
 // The batching intervals tried, in units of the synch buffer that there is for each viewer.
 constexpr std::array<double, 10> kIntervals = {0.25, 0.5, 1, 1.4, 2, 2.5, 3, 4, 6, 10};
@@ -65,8 +66,10 @@ Sampled sample_instants(const Audience& audience, const Demand& demand, int thre
 
 Series run_caches(const Audience& audience, const Demand& demand, int thread) {
   const Scenario& scenario = audience.scenario();
-  // Short against the time that a piece stays in the cache, and from a block to a usual segment.
-  const Seconds piece = std::clamp(memory_per_viewer(audience) / 10, 0.5, 4.0);
+  // Short against the time that a piece stays in the cache, unless that would be too much work.
+  const Seconds affordable = audience.seats() * scenario.duration / kMostCacheUses;
+  const Seconds piece =
+      std::clamp(std::max(memory_per_viewer(audience) / 10, affordable), 0.5, 4.0);
   Series misses;
   for (int node = thread; node < scenario.cluster.access_nodes; node += kThreadsEach) {
     const auto plays =

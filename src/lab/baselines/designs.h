@@ -15,8 +15,8 @@ Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Sec
 double interval_caching(std::span<const Play> playing, const ClusterSpec& cluster);
 
 // A title's service streams are `interval` apart, and run only while they have riders. A viewer
-// joins the next one ahead through a patch and a ring of their own; with no room for the ring they
-// keep a private stream.
+// joins the next one ahead through a patch and a ring of their own; with no room for the ring, or
+// nobody to share with, they keep a private stream.
 double textbook_split_and_merge(std::span<const Play> playing, Seconds now, Seconds interval,
                                 const Audience& audience);
 

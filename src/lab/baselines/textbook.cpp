@@ -1,5 +1,5 @@
+#include <algorithm>
 #include <cmath>
-#include <optional>
 #include <utility>
 
 #include "lab/baselines/designs.h"
@@ -8,22 +8,28 @@ namespace kvod::lab {
 
 double textbook_split_and_merge(std::span<const Play> playing, Seconds now, Seconds interval,
                                 const Audience& audience) {
+  const auto stream_of = [&](const Play& play) {  // its title and phase
+    return std::pair(play.title, std::ceil(play.phase / interval - 1e-9) * interval);
+  };
   const ClusterSpec& cluster = audience.scenario().cluster;
   std::vector<Seconds> room(cluster.access_nodes, cluster.synch_buffer);
-  std::optional<std::pair<std::uint32_t, Seconds>> last_stream;  // its title and phase
   double streams = 0;
-  for (const Play& play : playing) {
-    const Seconds phase = std::ceil(play.phase / interval - 1e-9) * interval;
-    const Seconds offset = phase - play.phase;
-    if (offset > room[play.node]) {
-      ++streams;
-      continue;
+  while (!playing.empty()) {
+    const auto stream = stream_of(playing.front());
+    const auto [title, phase] = stream;
+    const std::size_t batch =
+        std::ranges::find_if(playing, [&](const Play& play) { return stream_of(play) != stream; }) -
+        playing.begin();
+    bool ridden = false;
+    for (const Play& play : playing.first(batch)) {
+      const Seconds offset = phase - play.phase;
+      const bool merges = batch > 1 && offset <= room[play.node];
+      if (merges) room[play.node] -= offset;
+      if (!merges || now < play.from + offset) ++streams;  // private for good, or its patch
+      ridden = ridden || merges;
     }
-    room[play.node] -= offset;
-    if (now < play.from + offset) ++streams;  // its patch
-    const bool still_running = phase + now < audience.catalog()[play.title].timeline.length();
-    if (still_running && last_stream != std::pair(play.title, phase)) ++streams;
-    last_stream = {play.title, phase};
+    if (ridden && phase + now < audience.catalog()[title].timeline.length()) ++streams;
+    playing = playing.subspan(batch);
   }
   return streams;
 }

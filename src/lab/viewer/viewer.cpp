@@ -67,11 +67,16 @@ class Viewer::State {
 
   void receive(Time now, Address from, ByteView datagram) {
     if (!rig_) return;
-    if (datagram.size() > wire::kHeaderBytes && wire::kind_of(datagram) == wire::Kind::kMedia) {
-      rig_->line.add(now, datagram.size() - wire::kHeaderBytes);
-    }
+    if (!stage_.driver_meters) meter(now, datagram, 1, datagram.size());
     rig_->box.receive(now, from, datagram);
     settle(now);
+  }
+
+  void meter(Time arrived, ByteView first, std::size_t count, std::size_t bytes) {
+    const std::size_t headers = count * wire::kHeaderBytes;
+    if (rig_ && bytes > headers && wire::kind_of(first) == wire::Kind::kMedia) {
+      rig_->line.add(arrived, bytes - headers);
+    }
   }
 
   void advance(Time now) {
@@ -197,6 +202,9 @@ Viewer::~Viewer() = default;
 
 void Viewer::receive(Time now, Address from, ByteView datagram) {
   state_->receive(now, from, datagram);
+}
+void Viewer::meter(Time arrived, ByteView first, std::size_t count, std::size_t bytes) {
+  state_->meter(arrived, first, count, bytes);
 }
 void Viewer::advance(Time now) { state_->advance(now); }
 Time Viewer::deadline() const { return state_->deadline(); }

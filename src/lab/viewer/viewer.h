@@ -22,6 +22,7 @@ struct Stage {
   Key token_key{};                    // signs the viewers' tokens, as billing would
   Time origin;                        // when the run began, on the clock that viewers are given
   Progress progress;
+  bool driver_meters = false;  // it calls Viewer::meter, knowing better when datagrams arrived
 };
 
 // One seat's simulated viewers, with their box. It follows the script, verifies every frame of a
@@ -34,6 +35,8 @@ class Viewer final : public wire::Endpoint {
   void receive(Time now, Address from, ByteView datagram) override;
   void advance(Time now) override;
   Time deadline() const override;
+  // Counts `count` datagrams like `first`, `bytes` in all, against the box's line.
+  void meter(Time arrived, ByteView first, std::size_t count, std::size_t bytes);
   // The run is over: closes the session in the history, and does nothing more.
   void finish(Time now);
 
