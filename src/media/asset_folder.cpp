@@ -62,8 +62,8 @@ wire::BlockRef AssetFolder::read(wire::BlockName name) {
   const IndexRef index = index_of(name.title);
   if (!index || name.index < 0 || name.index >= index->timeline().blocks()) return nullptr;
   try {
-    // Opening for each block costs under 1% of reading it, and keeps no descriptor for each film.
-    const File file(whole_path(name.title), File::Mode::kRead);
+    // Opening it each time keeps no descriptor for each film, and notices a deleted file.
+    const File file(whole_path(name.title), File::Mode::kReadUncached);
     if (wire::BlockRef block = index->read_block(file, AssetIndex::entry_of(name))) return block;
     throw Error("block {} is damaged", name.index);
   } catch (const Error& error) {

@@ -4,16 +4,35 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <system_error>
 
 #include "core/error.h"
 
 namespace kvod::media {
+namespace {
+
+// Uncached reads must be aligned to the disk's sectors, in the file and in memory.
+constexpr std::size_t kSectorBytes = 4096;
+struct alignas(kSectorBytes) Sector {
+  std::array<std::uint8_t, kSectorBytes> bytes;
+};
+
+int flags_for(File::Mode mode) {
+  if (mode == File::Mode::kWrite) return O_RDWR | O_CREAT;
+  return mode == File::Mode::kReadUncached ? O_RDONLY | O_DIRECT : O_RDONLY;
+}
+
+}  // namespace
 
 File::File(std::filesystem::path path, Mode mode)
     : path_(std::move(path)),
-      descriptor_(::open(path_.c_str(),
-                         O_CLOEXEC | (mode == Mode::kRead ? O_RDONLY : O_RDWR | O_CREAT), 0644)) {
+      mode_(mode),
+      descriptor_(::open(path_.c_str(), O_CLOEXEC | flags_for(mode), 0644)) {
+  // A file system that lives in memory has no cache to pass by.
+  if (descriptor_ < 0 && errno == EINVAL && mode == Mode::kReadUncached) {
+    descriptor_ = ::open(path_.c_str(), O_CLOEXEC | flags_for(Mode::kRead));
+  }
   check(descriptor_ >= 0, "open");
 }
 
@@ -26,13 +45,14 @@ std::uint64_t File::size() const {
 }
 
 void File::read(std::uint64_t offset, std::span<std::uint8_t> out) const {
-  while (!out.empty()) {
-    const ssize_t got = ::pread(descriptor_, out.data(), out.size(), offset);
-    check(got >= 0, "read");
-    if (got == 0) throw Error("{} is cut short", path_.string());
-    offset += got;
-    out = out.subspan(got);
-  }
+  if (mode_ != Mode::kReadUncached) return read_at_least(offset, out, out.size());
+  const std::size_t lead = offset % kSectorBytes;
+  const std::size_t count = (lead + out.size() + kSectorBytes - 1) / kSectorBytes;
+  thread_local std::vector<Sector> sectors;
+  sectors.resize(std::max(sectors.size(), count));
+  const std::span aligned(reinterpret_cast<std::uint8_t*>(sectors.data()), count * kSectorBytes);
+  read_at_least(offset - lead, aligned, lead + out.size());
+  std::ranges::copy(aligned.subspan(lead, out.size()), out.begin());
 }
 
 Bytes File::read(std::uint64_t offset, std::size_t bytes) const {
@@ -53,6 +73,16 @@ void File::write(std::uint64_t offset, ByteView bytes) {
 void File::resize(std::uint64_t bytes) { check(::ftruncate(descriptor_, bytes) == 0, "resize"); }
 
 void File::sync() { check(::fsync(descriptor_) == 0, "sync"); }
+
+void File::read_at_least(std::uint64_t offset, std::span<std::uint8_t> out,
+                         std::size_t bytes) const {
+  for (std::size_t done = 0; done < bytes;) {
+    const ssize_t got = ::pread(descriptor_, &out[done], out.size() - done, offset + done);
+    check(got >= 0, "read");
+    if (got == 0) throw Error("{} is cut short", path_.string());
+    done += got;
+  }
+}
 
 void File::check(bool succeeded, const char* action) const {
   if (succeeded) return;

@@ -9,7 +9,11 @@ namespace kvod::media {
 // An open file. Every call does all that it was asked, or throws Error naming the file.
 class File {
  public:
-  enum class Mode { kRead, kWrite };  // writing creates the file, and keeps what it had
+  enum class Mode {
+    kRead,
+    kReadUncached,  // past the page cache, for what will not soon be read again
+    kWrite,         // creates the file, and keeps what it had
+  };
 
   File(std::filesystem::path path, Mode mode);
   ~File();
@@ -24,9 +28,11 @@ class File {
   void sync();
 
  private:
+  void read_at_least(std::uint64_t offset, std::span<std::uint8_t> out, std::size_t bytes) const;
   void check(bool succeeded, const char* action) const;
 
   std::filesystem::path path_;
+  Mode mode_;
   int descriptor_;
 };
 
