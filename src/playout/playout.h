@@ -9,8 +9,8 @@ namespace kvod::playout {
 
 // Play that starts inside a block lacks its key frame, so the rest of that block is encoded again.
 enum class Splice {
-  kLossless,    // the asset's very pictures, in a large burst of a profile that only software plays
-  kCompatible,  // all but the same pictures, in High profile, which every player takes
+  kLossless,    // the asset's very pictures, uncompressed: 3 MB each at 1080p, for a local player
+  kCompatible,  // all but the same pictures, at an ordinary bit rate, for a player on a network
 };
 
 struct Options {

@@ -1,5 +1,7 @@
 #include "playout/reencoder.h"
 
+#include "playout/raw_picture.h"
+
 namespace kvod::playout {
 
 namespace av = media::av;
@@ -15,6 +17,7 @@ void Reencoder::skip(ByteView picture) { decode(picture); }
 
 Bytes Reencoder::convert(ByteView picture) {
   const av::Owned<AVFrame> frame = decode(picture);
+  if (splice_ == Splice::kLossless) return to_raw_picture(*frame, frame_rate_, converted_++);
   if (!encoder_) open_encoder(*frame);
   frame->pts = converted_++;
   frame->pict_type = AV_PICTURE_TYPE_NONE;
@@ -44,11 +47,8 @@ void Reencoder::open_encoder(const AVFrame& first) {
   encoder_->colorspace = first.colorspace;
   encoder_->framerate = frame_rate_;
   encoder_->time_base = av_inv_q(frame_rate_);
-  const bool lossless = splice_ == Splice::kLossless;
-  av::Options options{{"preset", lossless ? "ultrafast" : "superfast"},
-                      {"tune", "zerolatency"},
-                      {"threads", "4"},
-                      {"crf", lossless ? "0" : "20"}};
+  av::Options options{
+      {"preset", "superfast"}, {"tune", "zerolatency"}, {"threads", "4"}, {"crf", "20"}};
   av::check(avcodec_open2(encoder_.get(), nullptr, options.get()), "open the H.264 encoder");
 }
 
