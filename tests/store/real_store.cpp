@@ -59,6 +59,12 @@ std::size_t RealStore::leader() const {
   return *leader;
 }
 
+Seconds RealStore::cpu_time() {
+  Seconds total = 0;
+  for (const cluster::Node& node : cluster().nodes) total += nodes_->cpu_time(node.name);
+  return total;
+}
+
 void RealStore::await_log(std::size_t member, std::string_view text) const {
   await([&] { return nodes_->log_tail(name(member)).find(text) != std::string::npos; });
 }

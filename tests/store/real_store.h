@@ -37,6 +37,7 @@ class RealStore {
   void wipe(std::size_t member) const { std::filesystem::remove_all(folder(member)); }
 
   std::size_t leader() const;
+  Seconds cpu_time();
   void await_log(std::size_t member, std::string_view text) const;
 
  private:

@@ -46,7 +46,8 @@ class Savers::Box {
     all_.tally_.lost += outcome != SaveOutcome::kCommitted ? 1 : 0;
     bookmarking() ? bookmarks_.push_back(frame_) : void(position_ = frame_);
     ++frame_;
-    if (++saves_ == all_.size_.reboot_every) {
+    ++saves_;
+    if ((frame_ + home_) % all_.size_.reboot_every == 0) {
       epoch_ = 0;
       ++session_;
     }

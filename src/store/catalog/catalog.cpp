@@ -115,7 +115,4 @@ std::vector<Title> Catalog::purge_retired() {
   return purged;
 }
 
-void Catalog::remove(ServerId id) { client_->commit({erase(one_key(keys::of(id)))}); }
-void Catalog::remove(AccessId id) { client_->commit({erase(one_key(keys::of(id)))}); }
-
 }  // namespace kvod::store

@@ -34,10 +34,6 @@ class Catalog {
   // Erases the retired titles, so that servers may delete them, and returns them.
   std::vector<Title> purge_retired();
 
-  // For a node that is gone for good. One that is still running enrols again.
-  void remove(ServerId id);
-  void remove(AccessId id);
-
  private:
   std::unique_ptr<Client> client_;
 };

@@ -1,0 +1,139 @@
+// kvod backup, restore and titles, as an operator runs them.
+#include "store/backup/backup.h"
+
+#include <fstream>
+
+#include "savers.h"
+#include "store/backup/archive.h"
+#include "store/catalog/catalog.h"
+#include "store/etcd/client.h"
+#include "store/format/keys.h"
+#include "store/format/values.h"
+
+namespace kvod::store {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::SizeIs;
+
+const fs::path kSample = fs::path(KVOD_SOURCE_DIR) / "src/store/backup/version-1.sample";
+
+std::string text_of(const fs::path& file) {
+  std::ifstream in(file);
+  return {std::istreambuf_iterator<char>(in), {}};
+}
+
+// Returns all that the command printed.
+std::string kvod(const RealStore& store, std::vector<std::string> arguments, int exit_code = 0) {
+  arguments.insert(arguments.begin(), KVOD_PROGRAM);
+  arguments.insert(arguments.end(), {"--cluster", store.cluster().file});
+  const fs::path output = store.scratch("output");
+  fs::remove(output);
+  EXPECT_EQ(cluster::Process(arguments, output).wait(kPatience), exit_code) << text_of(output);
+  return text_of(output);
+}
+
+std::map<std::string, std::string> dump(const RealStore& store) {
+  std::map<std::string, std::string> entries;
+  for (const std::string_view prefix : {keys::kTitles, keys::kNames, keys::kViewings}) {
+    Client(store.config(), kPatience).scan(prefix, 0, [&](const Entry& entry) {
+      entries[entry.key] = entry.value;
+    });
+  }
+  return entries;
+}
+
+class Backup : public testing::Test {
+ protected:
+  Backup() { store_.start_all(); }
+
+  RealStore store_{1};
+  Client client_{store_.config(), kPatience};
+  fs::path file_ = store_.scratch("friday.backup");
+};
+
+TEST_F(Backup, RestoresWholeIntoAnEmptyStoreAndNoOther) {
+  Catalog(store_.config(), kPatience).publish(std::vector{make_title(1, "A"), make_title(2, "B")});
+  kvod(store_, {"titles", "retire", "B"});
+  Savers(store_.config(), {.boxes = 900}).await_reboots();
+  store_.kill(0);  // so that no save is still on its way
+  store_.start_all();
+
+  const Json saved = Json::parse(kvod(store_, {"backup", file_, "--json"}));
+  EXPECT_EQ(saved["titles"], 2);
+  EXPECT_EQ(saved["positions"], 900);
+  EXPECT_GE(saved["bookmarks"], 900);
+  EXPECT_EQ(fs::status(file_).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+
+  RealStore fresh;
+  EXPECT_EQ(Json::parse(kvod(fresh.start_all(), {"restore", file_, "--json"})), saved);
+  EXPECT_EQ(dump(fresh), dump(store_));
+  EXPECT_THAT(kvod(fresh, {"restore", file_}, 1), HasSubstr("not empty"));
+}
+
+TEST_F(Backup, IsOfOneInstantWhileTheStoreChanges) {
+  const auto set_all_to = [](Client& client, FrameIndex frame) {
+    std::vector<Json> puts;
+    for (std::uint64_t subscriber = 1; subscriber <= 50; ++subscriber) {
+      puts.push_back(put(keys::of(Viewing{SubscriberId{subscriber}, TitleId{1}}),
+                         encode(ViewingRecord{.frame = frame})));
+    }
+    client.commit(puts);
+  };
+  set_all_to(client_, 0);
+  {
+    const std::jthread writer([&](const std::stop_token& stop) {
+      for (FrameIndex frame = 1; !stop.stop_requested(); ++frame) set_all_to(client_, frame);
+    });
+    EXPECT_EQ(back_up(store_.config(), file_).positions, 50);
+  }
+  std::set<std::string> values;
+  read_archive(file_, [&](const auto&, const std::string& value) { values.insert(value); });
+  EXPECT_THAT(values, SizeIs(1));
+}
+
+TEST_F(Backup, ADamagedFileWritesNothing) {
+  std::string bytes = text_of(kSample);
+  bytes[bytes.size() - 40] ^= 1;
+  std::ofstream(file_) << bytes;
+  EXPECT_THAT(kvod(store_, {"restore", file_}, 1), HasSubstr("is damaged"));
+  EXPECT_THAT(dump(store_), SizeIs(0));
+  EXPECT_THAT(kvod(store_, {"restore", kSample}), HasSubstr("Restored 2 titles"));
+}
+
+TEST_F(Backup, AnInterruptedRestoreIsFinishedOnlyByItsOwnFile) {
+  back_up(store_.config(), file_);
+  std::vector<Json> start;
+  const std::string digest = read_archive(kSample, [&](const auto& key, const auto& value) {
+    if (start.empty()) start.push_back(put(key, value));
+  });
+  start.push_back(put(keys::kRestoring, digest));
+  client_.commit(start);
+
+  EXPECT_THAT(kvod(store_, {"backup", store_.scratch("half")}, 1), HasSubstr("being restored"));
+  EXPECT_THAT(kvod(store_, {"restore", file_}, 1), HasSubstr("part of another backup"));
+  kvod(store_, {"restore", kSample});
+  back_up(store_.config(), file_);
+  EXPECT_EQ(text_of(file_), text_of(kSample));
+}
+
+TEST_F(Backup, TitlesAreListedRetiredAndPurged) {
+  restore(store_.config(), kSample);
+  const auto titles = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), "titles");
+    arguments.emplace_back("--json");
+    return Json::parse(kvod(store_, arguments))["titles"];
+  };
+  EXPECT_EQ(titles({})[0], Json::parse(R"({"id": "0000000000000abc", "name": "Amélie",
+      "duration_s": 7200.0, "frames": 180000, "fps": 25.0, "audio_tracks": ["fra", "eng"],
+      "retired": false})"));
+  EXPECT_THAT(kvod(store_, {"titles", "list"}), testing::ContainsRegex("2:00:00.*Amélie"));
+  EXPECT_THAT(kvod(store_, {"titles", "retire", "Amelie"}, 1), HasSubstr("no title named"));
+  EXPECT_EQ(titles({"retire", "Amélie"})[0]["retired"], true);
+  EXPECT_THAT(titles({"purge"}), SizeIs(2));
+  EXPECT_THAT(titles({"list"}), SizeIs(0));
+}
+
+}  // namespace
+}  // namespace kvod::store

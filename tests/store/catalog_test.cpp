@@ -1,0 +1,148 @@
+#include "store/catalog/catalog.h"
+
+#include <future>
+
+#include "real_store.h"
+#include "store/catalog/enrolment.h"
+#include "store/catalog/follower.h"
+
+namespace kvod::store {
+namespace {
+
+using testing::HasSubstr;
+using testing::SizeIs;
+using testing::ThrowsMessage;
+
+constexpr Address kSomewhere{0x0A000001, 7410};
+constexpr Address kBeacon{0xEF000001, 7000};
+
+class CatalogTest : public testing::Test {
+ protected:
+  void expect_refused(const Title& title, const char* reason) {
+    EXPECT_THAT([&] { catalog_.publish(title); }, ThrowsMessage<Error>(HasSubstr(reason)));
+  }
+
+  RealStore store_{1};
+  Catalog catalog_{store_.start_all().config(), kPatience};
+};
+
+TEST_F(CatalogTest, ANameBelongsToOneTitleUntilItIsRetired) {
+  const Title first = make_title(1, "Amélie / 2");
+  catalog_.publish(first);
+  catalog_.publish(first);
+  expect_refused(make_title(2, first.name), "already has a title named");
+  expect_refused(make_title(1, "Another name"), "already has this film");
+  EXPECT_EQ(catalog_.find(first.name).value().key, first.key);
+  EXPECT_EQ(catalog_.find("Another name"), std::nullopt);
+
+  EXPECT_TRUE(catalog_.retire(first.name).retired);
+  EXPECT_THROW(catalog_.retire(first.name), Error);
+  EXPECT_EQ(catalog_.find(first.name), std::nullopt);
+  catalog_.publish(make_title(2, first.name));
+  EXPECT_THAT(catalog_.read().titles(), SizeIs(2));
+
+  EXPECT_EQ(catalog_.purge_retired().at(0).id, first.id);
+  EXPECT_THAT(catalog_.read().titles(), SizeIs(1));
+  EXPECT_EQ(catalog_.find(first.name).value().id, TitleId{2});
+}
+
+TEST_F(CatalogTest, OneOfManyRacingForANameWins) {
+  std::vector<std::future<void>> racers;
+  for (std::uint64_t id = 1; id <= 8; ++id) {
+    racers.push_back(std::async(std::launch::async, [this, id] {
+      Catalog(store_.config(), kPatience).publish(make_title(id, "Heat"));
+    }));
+  }
+  int refused = 0;
+  for (auto& racer : racers) {
+    try {
+      racer.get();
+    } catch (const Error&) {
+      ++refused;
+    }
+  }
+  EXPECT_EQ(refused, 7);
+  EXPECT_THAT(catalog_.read().titles(), SizeIs(1));
+}
+
+TEST_F(CatalogTest, RefusesWhatNobodyCouldPlayOrPrint) {
+  expect_refused(make_title(1, ""), "1 to 200 bytes");
+  expect_refused(make_title(1, std::string(201, 'a')), "1 to 200 bytes");
+  expect_refused(make_title(1, "two\nlines"), "control characters");
+  expect_refused(make_title(1, "Am\xE9lie"), "UTF-8");
+  expect_refused({.id = TitleId{1}, .name = "Blank"}, "lacks");
+  EXPECT_THAT(catalog_.read().titles(), SizeIs(0));
+}
+
+TEST_F(CatalogTest, ListsMoreThanAPage) {
+  std::vector<Title> titles;
+  for (std::uint64_t id = 1; id <= 4100; ++id) titles.push_back(make_title(id, std::to_string(id)));
+  catalog_.publish(titles);
+  EXPECT_THAT(catalog_.read().titles(), SizeIs(4100));
+}
+
+class Following : public CatalogTest {
+ protected:
+  void follow_until(const std::function<bool()>& condition) { run_until(loop_, condition); }
+
+  io::Loop loop_;
+  Directory directory_;
+  int changes_ = 0;
+  Follower follower_{store_.config(), directory_, loop_.poster(), [this](Time) { ++changes_; }};
+};
+
+TEST_F(Following, SeesTitlesComeAndGoAndKeepsThemThroughAnOutage) {
+  follow_until([&] { return changes_ == 1; });
+  catalog_.publish(make_title(1, "Heat"));
+  follow_until([&] { return directory_.find("Heat") != nullptr; });
+
+  store_.kill(0);
+  const Time later = io::Loop::now() + 4s;  // longer than the follower's patience
+  follow_until([&] { return io::Loop::now() > later; });
+  EXPECT_NE(directory_.find("Heat"), nullptr);
+
+  store_.start_all();
+  catalog_.retire("Heat");
+  follow_until([&] { return directory_.find(TitleId{1})->retired; });
+  catalog_.purge_retired();
+  follow_until([&] { return directory_.titles().empty(); });
+}
+
+TEST_F(Following, SeesNodesJoinAndLeave) {
+  std::optional<Enrolment> doomed(std::in_place, store_.config(), ServerId{0}, kSomewhere, 2s);
+  const Enrolment server(store_.config(), ServerId{17}, kSomewhere, 600s);
+  const Enrolment access(store_.config(), AccessId{0}, {kSomewhere, kBeacon}, 600s);
+  follow_until([&] { return directory_.servers.size() == 2 && !directory_.access_nodes.empty(); });
+  EXPECT_EQ(directory_.servers.at(ServerId{17}), kSomewhere);
+  EXPECT_EQ(directory_.access_nodes.at(AccessId{0}).beacon, kBeacon);
+
+  doomed.reset();
+  follow_until([&] { return !directory_.servers.contains(ServerId{0}); });
+  EXPECT_THAT(directory_.servers, SizeIs(1));
+}
+
+TEST_F(Following, ANodeEnrolsAgainInAStoreThatWasEmptied) {
+  const Enrolment server(store_.config(), ServerId{3}, kSomewhere, 4s);
+  await([&] { return !catalog_.read().servers.empty(); });
+  store_.kill(0);
+  store_.wipe(0);
+  store_.start_all();
+  await([&] { return !catalog_.read().servers.empty(); });
+}
+
+TEST(Follower, MovesOnFromAPausedMember) {
+  RealStore store;
+  io::Loop loop;
+  Directory directory;
+  const Follower follower(store.start_all().config(), directory, loop.poster(), [](Time) {});
+  Catalog catalog(store.config(), kPatience);
+  for (const std::size_t member : {0, 1, 2}) {
+    store.pause(member);
+    catalog.publish(make_title(member + 1, std::to_string(member)));
+    run_until(loop, [&] { return directory.titles().size() == member + 1; });
+    store.wake(member);
+  }
+}
+
+}  // namespace
+}  // namespace kvod::store
