@@ -17,13 +17,18 @@ void Session::play(Time now) {
                : playout_.phase() == Phase::kPlaying) {
     return;
   }
+  // Calling off a scan that has not begun leaves the picture as it is, so it need not wait.
+  if (playout_.phase() == Phase::kPlaying) return obey(now, CommandKind::kPlay);
   issue(now, CommandKind::kPlay, playout_.next());
   if (playout_.phase() == Phase::kScanning) playout_.hold();
 }
 
 void Session::pause(Time now) {
-  if (playout_.phase() == Phase::kPaused && !waiting_) return;
-  const Command command{++commands_, CommandKind::kPause, playout_.next()};
+  if (playout_.phase() != Phase::kPaused || waiting_) obey(now, CommandKind::kPause);
+}
+
+void Session::obey(Time now, CommandKind kind) {
+  const Command command{++commands_, kind, playout_.next()};
   observer_.commanded(now, command);
   current_number_ = demand(now);
   take_effect(now, command);

@@ -33,6 +33,7 @@ bool Playout::ready(const Command& command) const {
 
 void Playout::stop(Time now) {
   if (stall_until_) end_stall(now);
+  name_gap(now);
   gap_since_.reset();
   release();
   phase_ = Phase::kPaused;
@@ -62,7 +63,8 @@ void Playout::advance(Time now) {
 void Playout::play(Time now) {
   while (next_ < course_.timeline.frames && course_.due(next_) <= now) {
     const Holdings::Slot* slot = block_with(next_);
-    if (slot == nullptr && !gap_since_) {
+    const bool breaks_off = slot == nullptr && !gap_since_;
+    if (breaks_off) {
       const Time due = course_.due(next_);
       if (!stall_until_) stall_until_ = due + stall_allowance(due);
       if (now < *stall_until_) return;
@@ -72,11 +74,13 @@ void Playout::play(Time now) {
 
     const FrameIndex last = std::clamp(course_.frame_due(now), next_, last_in_block(next_));
     if (slot != nullptr) {
+      name_gap(now);
       present(*slot, next_, last, course_.due(next_), std::min(course_.due(last), now));
     } else {
-      name_gap(now, next_, last - next_ + 1);
+      unnamed_ += last - next_ + 1;
     }
     next_ = last + 1;
+    if (breaks_off || last == last_in_block(last)) name_gap(now);
   }
   if (next_ == course_.timeline.frames) phase_ = Phase::kEnded;
 }
@@ -100,7 +104,7 @@ void Playout::scan(Time now) {
   }
   if (next_picture_ <= due && now >= last_picture_at_ + kScanSilence) {
     if (!gap_since_) gap_since_ = now;
-    name_gap(now, frame_of(due), 1);
+    observer_.gap(now, frame_of(due), 1, why_lost(course_.picture(due)));
     next_picture_ = due + 1;
     last_picture_at_ = now;
   }
@@ -120,10 +124,17 @@ void Playout::present(const Holdings::Slot& slot, FrameIndex first, FrameIndex l
       {first, last, first_at, last_at, slot.piece.track, slot.intact, slot.plaintext});
 }
 
-void Playout::name_gap(Time now, FrameIndex first, FrameIndex count) {
-  const Piece piece{phase_ == Phase::kScanning ? wire::Track::kScan : wire::Track::kPlay,
-                    course_.timeline.block_of(first)};
-  observer_.gap(now, first, count, holdings_.reserved(piece) ? "not repaired" : "not received");
+// A gap is named when it begins, and from then on a block at a time.
+void Playout::name_gap(Time now) {
+  const FrameIndex count = std::exchange(unnamed_, 0);
+  if (count == 0) return;
+  const FrameIndex first = next_ - count;
+  observer_.gap(now, first, count,
+                why_lost({wire::Track::kPlay, course_.timeline.block_of(first)}));
+}
+
+std::string_view Playout::why_lost(Piece piece) const {
+  return holdings_.reserved(piece) ? "not repaired in time" : "not received";
 }
 
 Duration Playout::stall_allowance(Time now) {

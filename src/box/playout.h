@@ -52,7 +52,8 @@ class Playout {
   void scan(Time now);
   void present(const Holdings::Slot& slot, FrameIndex first, FrameIndex last, Time first_at,
                Time last_at);
-  void name_gap(Time now, FrameIndex first, FrameIndex count);
+  void name_gap(Time now);
+  std::string_view why_lost(Piece piece) const;
   Duration stall_allowance(Time now);
   void end_stall(Time now);
   const Holdings::Slot* block_with(FrameIndex frame) const;
@@ -68,6 +69,7 @@ class Playout {
   FrameIndex shown_ = 0;
   std::optional<Time> stall_until_;
   std::optional<Time> gap_since_;
+  FrameIndex unnamed_ = 0;     // frames before the next that were lost, and are yet to be named
   std::vector<Stall> stalls_;  // the recent ones
 
   int next_picture_ = 0;

@@ -64,6 +64,7 @@ class Session {
   void end();
   void keep(Time now, const wire::BlockRef& block);
 
+  void obey(Time now, CommandKind kind);  // at once
   void issue(Time now, CommandKind kind, FrameIndex frame, int speed = 1);
   void await(Time now, Command command);
   void take_effect(Time now, Command command);
