@@ -1,1 +1,1 @@
-kvod_library(access USES kvod_transport kvod_store)
+kvod_library(access USES kvod_store kvod_transport TEST_USES kvod_server rapidcheck)

@@ -65,6 +65,7 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
     } else if (kind != wire::Kind::kSession) {
       ++counters_["datagram_malformed"];
     } else if (const auto received = boxes_.receive(now, from, datagram)) {
+      catch_up(now);
       answer(now, received->caller, received->message);
     }
   }
@@ -73,7 +74,7 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
   void advance(Time now) {
     wake(now);
     if (now >= beat_at_) beat(now);
-    if (now >= to_time(policy_.deadline())) policy_.advance(to_seconds(now));
+    catch_up(now);
     sessions_.advance(now);
     sender_.advance(now);
     fetcher_.advance(now);
@@ -130,13 +131,18 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
   policy::AccessPolicy& policy() { return policy_; }
 
  private:
-  // After a long pause the boxes have gone elsewhere, and sending what fell due would be a burst.
   void wake(Time now) {
     if (now == now_) return;
     now_ = now;
-    if (!links_.check_for_pause(now)) return;
-    sessions_.forget_all(now);
-    beacon_.restart();
+    if (links_.check_for_pause(now)) {
+      // The boxes have gone elsewhere, and sending what fell due meanwhile would be a burst.
+      sessions_.forget_all(now);
+      beacon_.restart();
+    }
+  }
+
+  void catch_up(Time now) {
+    if (now >= to_time(policy_.deadline())) policy_.advance(to_seconds(now));
   }
 
   void beat(Time now) {

@@ -164,7 +164,7 @@ void Sender::tidy(Time now) {
     Stream& stream = entry->second;
     for (auto next = stream.rides.begin(); next != stream.rides.end();) {
       Ride& ride = *next++;
-      if (lingered(now, ride.next() >= ride.span.until, ride.idle_since)) end(now, ride);
+      if (lingered(now, ride.is_over(), ride.idle_since)) end(now, ride);
     }
     if (!lingered(now, stream.rides.empty(), stream.idle_since)) {
       ++entry;

@@ -38,6 +38,7 @@ struct Ride : Appointment {
   BlockIndex next() const { return sent.first_absent(span.from); }
   bool owes(BlockIndex block) const { return span.contains(block) && !sent.contains(block); }
   bool has_backlog() const { return next() < std::min(released, span.until); }
+  bool is_over() const;
   bool hears_group() const { return joined_in != 0 && receiver->has_seen(joined_in); }
 
   void mark_sent(Time now, BlockIndex block) {
@@ -77,5 +78,11 @@ struct Stream : Appointment {
     return due_at(block) <= now ? block + 1 : block;
   }
 };
+
+// A ride with an end is over too when its stream has stopped for good just short of that end.
+inline bool Ride::is_over() const {
+  const bool stranded = stream->phase == policy::kParked && span.until < stream->timeline.blocks();
+  return next() >= span.until || (stranded && !has_backlog());
+}
 
 }  // namespace kvod::transport

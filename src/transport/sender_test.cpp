@@ -1,0 +1,288 @@
+#include "transport/sender.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include <numeric>
+#include <set>
+
+#include "core/random.h"
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+using policy::kForever;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr TitleId kTitle{1};
+constexpr double kStreamBytes = 75'000;
+constexpr Seconds kBlock = 0.48;
+constexpr Address kFirstGroup{0xEF000000, 5000};
+
+// A plant with boxes 1, 2, ... that follow their groups at once unless they are `deaf`.
+class Rig final : wire::Network, BlockSource, Sender::Listener {
+ public:
+  struct Sent {
+    Time at;
+    Address to;
+    wire::Train train;
+    std::set<ReceiverId> hearers;
+  };
+
+  explicit Rig(double streams = 100, int boxes = 4)
+      : sender({Hop::Kind::kPlant, streams, kStreamBytes * 8 / 1000, {kFirstGroup, 100}},
+               directory_, *this, *this, *this, counters) {
+    directory_.put({.id = kTitle, .name = "film", .timeline = {.frames = 12'000}});
+    for (ReceiverId box = 1; box <= static_cast<ReceiverId>(boxes); ++box) {
+      sender.add_receiver(box, {box, 1}, 1);
+    }
+  }
+
+  // The stream is at `position` now.
+  void pace(std::uint32_t stream, Seconds position) {
+    sender.pace(to_seconds(now), StreamId{stream}, kTitle, position - to_seconds(now), false);
+  }
+  void ride(std::uint32_t stream, ReceiverId box, BlockIndex from, Seconds until = kForever) {
+    sender.ride(to_seconds(now), StreamId{stream}, policy::RiderId{box}, {from * kBlock, until});
+  }
+  bool ask(ReceiverId box, BlockIndex block, PacketList packets = {}) {
+    return sender.repair(now, box, {kTitle, wire::Track::kPlay, block}, std::move(packets));
+  }
+
+  void run(Duration length) {
+    const Time until = now + length;
+    while (sender.deadline() <= until) {
+      now = std::max(now, sender.deadline());
+      sender.advance(now);
+      for (const ReceiverId box : std::exchange(regrouped_, {})) {
+        if (!deaf.contains(box)) sender.receiver(box).confirm(sender.receiver(box).version());
+      }
+    }
+    now = until;
+  }
+
+  std::vector<BlockIndex> blocks_to(ReceiverId box) const {
+    std::vector<BlockIndex> blocks;
+    for (const Sent& each : sent) {
+      if (each.hearers.contains(box) && each.train.purpose == wire::Purpose::kService) {
+        blocks.push_back(each.train.block->name().index);
+      }
+    }
+    return blocks;
+  }
+
+  // The most payload in any `window`, in seconds of film; of all boxes if `box` is 0.
+  Seconds peak(Duration window, ReceiverId box = 0) const {
+    SlidingWindow sum(window);
+    double most = 0;
+    for (const Sent& each : sent) {
+      if (box == 0 || each.hearers.contains(box)) sum.add(each.at, each.train.payload_bytes());
+      most = std::max(most, sum.sum(each.at));
+    }
+    return most / kStreamBytes;
+  }
+
+  Time now{1000s};
+  Counters counters;
+  std::vector<Sent> sent;
+  std::set<BlockIndex> absent;
+  std::set<BlockIndex> overdue_blocks;
+  std::set<ReceiverId> deaf;
+
+ private:
+  void send(Address /*to*/, ByteView /*datagram*/) override {}
+  void join(Address /*group*/) override {}
+  void leave(Address /*group*/) override {}
+  void send(Address to, wire::Train train) override {
+    sent.push_back({now, to, std::move(train), to.is_multicast() ? members_[to] : std::set{to.ip}});
+  }
+
+  wire::BlockRef find(Time /*now*/, const wire::BlockName& name) override {
+    if (absent.contains(name.index)) return nullptr;
+    const auto bytes = static_cast<std::uint32_t>(kBlock * kStreamBytes + wire::kTagBytes);
+    return std::make_shared<wire::Block>(name, wire::Shape{bytes});
+  }
+  void expect(Time /*now*/, const wire::BlockName& /*name*/) override {}
+  void overdue(Time /*now*/, const wire::BlockName& name) override {
+    overdue_blocks.insert(name.index);
+  }
+
+  void regrouped(const Receiver& box, Address group, bool member) override {
+    regrouped_.insert(box.id());
+    members_[group].erase(box.id());
+    if (member && !deaf.contains(box.id())) members_[group].insert(box.id());
+  }
+
+  Directory directory_;
+  std::map<Address, std::set<ReceiverId>> members_;
+  std::set<ReceiverId> regrouped_;
+
+ public:
+  Sender sender;
+};
+
+TEST(Sender, SendsEachBlockWhenItFallsDueAndThenForgetsTheStream) {
+  Rig rig;
+  const Time start = rig.now;
+  rig.pace(1, -0.1);
+  rig.ride(1, 1, 0, 3 * kBlock);
+  rig.run(20s);
+  ASSERT_THAT(rig.blocks_to(1), ElementsAre(0, 1, 2));
+  EXPECT_NEAR(to_seconds(rig.sent[2].at - start), 0.1 + 2 * kBlock, 1e-6);
+  EXPECT_EQ(rig.sender.deadline(), kNever);
+}
+
+TEST(Sender, BuildsALeadAsFastAsTheLineAllowsWithParityAtFirst) {
+  Rig rig;
+  const Time start = rig.now;
+  rig.pace(1, 2);
+  rig.ride(1, 1, 0);
+  rig.run(425ms);
+  EXPECT_THAT(rig.blocks_to(1), ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_EQ(rig.sent[0].at, start);
+  EXPECT_EQ(rig.sent[1].train.purpose, wire::Purpose::kParity);
+  EXPECT_LE(rig.peak(100ms, 1), 0.8);
+}
+
+TEST(Sender, MulticastsOnceToThoseWhoHaveJoinedAndUnicastsToTheRest) {
+  Rig rig;
+  rig.deaf = {3};
+  rig.pace(1, -0.3);
+  for (const ReceiverId box : {1, 2, 3}) rig.ride(1, box, 0, 2 * kBlock);
+  rig.run(2s);
+  for (const ReceiverId box : {1, 2, 3}) EXPECT_THAT(rig.blocks_to(box), ElementsAre(0, 1));
+  EXPECT_EQ(rig.sent.size(), 4);
+  EXPECT_THAT(rig.sender.receiver(1).groups(), IsEmpty());
+}
+
+TEST(Sender, ANewcomersBurstMovesNoSharedBlock) {
+  const auto multicast_times = [](bool with_newcomer) {
+    Rig rig;
+    rig.pace(1, 20 * kBlock - 0.3);
+    for (const ReceiverId box : {1, 2}) rig.ride(1, box, 20);
+    rig.run(1s);
+    if (with_newcomer) rig.ride(1, 3, 0);
+    rig.run(6s);
+    EXPECT_LE(rig.peak(100ms, 3), 0.8);
+    EXPECT_EQ(rig.blocks_to(3).size(), with_newcomer ? 34 : 0);
+    std::vector<Time> times;
+    for (const Rig::Sent& each : rig.sent) {
+      if (each.hearers.contains(1)) times.push_back(each.at);
+    }
+    return times;
+  };
+  EXPECT_EQ(multicast_times(true), multicast_times(false));
+}
+
+TEST(Sender, WhatWasDueStillGoesAfterTheStreamParks) {
+  Rig rig;
+  rig.pace(1, 2);
+  rig.ride(1, 1, 0);
+  rig.run(1ms);
+  rig.pace(1, policy::kParked);
+  rig.run(10s);
+  EXPECT_THAT(rig.blocks_to(1), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST(Sender, WaitsForAMissingBlockThenAsksThenGoesOnWithoutIt) {
+  Rig rig;
+  rig.absent = {1, 2};
+  rig.pace(1, -0.01);
+  rig.ride(1, 1, 0, 4 * kBlock);
+  rig.run(550ms);
+  EXPECT_THAT(rig.overdue_blocks, IsEmpty());
+  rig.run(500ms);
+  EXPECT_THAT(rig.overdue_blocks, ElementsAre(1));
+  EXPECT_FALSE(rig.ask(1, 1)) << "it is on its way";
+
+  rig.absent.erase(1);
+  rig.sender.arrived(rig.now, {kTitle, wire::Track::kPlay, 1});
+  rig.run(0ms);
+  EXPECT_THAT(rig.blocks_to(1), ElementsAre(0, 1));
+  rig.run(5s);
+  EXPECT_THAT(rig.blocks_to(1), ElementsAre(0, 1, 3));
+}
+
+TEST(Sender, BurstsLeaveRoomForNormalPlay) {
+  Rig rig(12, 10);
+  for (ReceiverId box = 1; box <= 10; ++box) {
+    rig.pace(box, -0.048 * box);
+    if (box <= 6) rig.ride(box, box, 0);
+  }
+  rig.run(2s);
+  for (ReceiverId box = 7; box <= 8; ++box) {
+    rig.pace(box, 40);
+    rig.ride(box, box, 0);
+  }
+  rig.run(10s);
+  EXPECT_LE(rig.peak(1s), 12);
+  EXPECT_GT(rig.blocks_to(7).size(), 10 / kBlock + 4);
+  for (const Rig::Sent& each : rig.sent) {
+    if (each.to.ip > 6) continue;
+    const Seconds due = 1000 + 0.048 * each.to.ip + each.train.block->name().index * kBlock;
+    EXPECT_LT(to_seconds(each.at) - due, 0.15);
+  }
+}
+
+TEST(Sender, RepairsOnlyThePacketsAskedForAndNoMoreThanAStreamOfThem) {
+  Rig rig;
+  rig.ask(1, 5, {2, 7});
+  rig.ask(2, 5, {60'000});
+  rig.run(1ms);
+  ASSERT_EQ(rig.sent.size(), 1);
+  EXPECT_THAT(rig.sent[0].train.slots, ElementsAre(2, 7));
+  EXPECT_EQ(rig.counters["repair_malformed"], 1);
+
+  for (BlockIndex block = 0; block < 1000; ++block) {
+    rig.ask(1, block);
+    rig.run(10ms);
+  }
+  EXPECT_NEAR(rig.sender.sent().repair / kStreamBytes, 10 + 2, 1);
+}
+
+RC_GTEST_PROP(Sender, SendsEveryRidersSpanOnceWithinBudgetAndLine, (std::uint64_t seed)) {
+  Random random(seed);
+  const auto streams = static_cast<double>(6 + random.below(20));
+  Rig rig(streams, 12);
+  const auto reached = [&](std::uint32_t stream) { return to_seconds(rig.now) - 980 + 7.1 * stream; };
+  std::map<ReceiverId, BlockRange> spans;
+  for (ReceiverId box = 1; box <= 12; ++box) {
+    const auto stream = static_cast<std::uint32_t>(1 + random.below(3));
+    const auto from = static_cast<BlockIndex>(reached(stream) / kBlock + random.between(-12, 4));
+    spans[box] = {from, from + 1 + static_cast<BlockIndex>(random.below(30))};
+    if (random.chance(0.2)) rig.deaf.insert(box);
+    rig.pace(stream, reached(stream));
+    rig.ride(stream, box, from, spans[box].until * kBlock);
+    if (random.chance(0.3)) rig.ask(box, 0, {1, 2, 3});
+    rig.run(to_duration(random.exponential(0.3)));
+  }
+  rig.run(90s);
+
+  RC_ASSERT(rig.peak(1s) <= streams);
+  for (const auto& [box, span] : spans) {
+    std::vector<BlockIndex> blocks = rig.blocks_to(box);
+    std::ranges::sort(blocks);
+    std::vector<BlockIndex> expected(span.until - span.from);
+    std::iota(expected.begin(), expected.end(), span.from);
+    RC_ASSERT(blocks == expected);
+    RC_ASSERT(rig.peak(100ms, box) <= 0.8);
+  }
+}
+
+RC_GTEST_PROP(BlockSet, AgreesWithAPlainSet, ()) {
+  BlockSet runs;
+  std::set<BlockIndex> plain;
+  for (const BlockIndex block : *rc::gen::container<std::vector<int>>(rc::gen::inRange(0, 30))) {
+    runs.insert(block);
+    plain.insert(block);
+  }
+  for (BlockIndex block = 0; block < 32; ++block) {
+    RC_ASSERT(runs.contains(block) == plain.contains(block));
+    RC_ASSERT(!plain.contains(runs.first_absent(block)));
+  }
+}
+
+}  // namespace
+}  // namespace kvod::transport
