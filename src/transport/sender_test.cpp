@@ -47,8 +47,8 @@ class Rig final : wire::Network, BlockSource, Sender::Listener {
   void ride(std::uint32_t stream, ReceiverId box, BlockIndex from, Seconds until = kForever) {
     sender.ride(to_seconds(now), StreamId{stream}, policy::RiderId{box}, {from * kBlock, until});
   }
-  bool ask(ReceiverId box, BlockIndex block, PacketList packets = {}) {
-    return sender.repair(now, box, {kTitle, wire::Track::kPlay, block}, std::move(packets));
+  bool ask(ReceiverId box, BlockIndex block, const std::vector<wire::PacketIndex>& packets = {}) {
+    return sender.repair(now, box, {kTitle, wire::Track::kPlay, block}, {packets.begin(), packets.end()});
   }
 
   void run(Duration length) {
