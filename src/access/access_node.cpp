@@ -6,6 +6,7 @@
 #include "access/supply.h"
 #include "access/upstream.h"
 #include "transport/link_messages.h"
+#include "transport/policy_clock.h"
 
 namespace kvod::access {
 namespace {
@@ -65,7 +66,6 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
     } else if (kind != wire::Kind::kSession) {
       ++counters_["datagram_malformed"];
     } else if (const auto received = boxes_.receive(now, from, datagram)) {
-      catch_up(now);
       answer(now, received->caller, received->message);
     }
   }
@@ -74,7 +74,7 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
   void advance(Time now) {
     wake(now);
     if (now >= beat_at_) beat(now);
-    catch_up(now);
+    transport::catch_up(policy_, now);
     sessions_.advance(now);
     sender_.advance(now);
     fetcher_.advance(now);
@@ -82,7 +82,7 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
   }
 
   Time deadline() const {
-    return std::min({beat_at_, to_time(policy_.deadline()), sessions_.deadline(),
+    return std::min({beat_at_, transport::deadline_of(policy_), sessions_.deadline(),
                      sender_.deadline(), fetcher_.deadline(), links_.deadline()});
   }
 
@@ -139,10 +139,6 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
       sessions_.forget_all(now);
       beacon_.restart();
     }
-  }
-
-  void catch_up(Time now) {
-    if (now >= to_time(policy_.deadline())) policy_.advance(to_seconds(now));
   }
 
   void beat(Time now) {

@@ -80,7 +80,8 @@ RC_GTEST_PROP(SynchBuffer, KeepsItsBudgetAndEveryPinnedBlockThatFits, (std::uint
   }
   std::vector<wire::BlockName> pinned;
   for (int step = 0; step < 400; ++step) {
-    const wire::BlockName name = play(static_cast<BlockIndex>(random.below(40)), 1 + random.below(3));
+    const wire::BlockName name =
+        play(static_cast<BlockIndex>(random.below(40)), 1 + random.below(3));
     RC_ASSERT(rig.put(name));
     const auto covers = [&](transport::BlockRange pin) { return pin.contains(name.index); };
     if (std::ranges::any_of(rig.pins[name.title], covers)) pinned.push_back(name);

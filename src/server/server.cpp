@@ -6,6 +6,7 @@
 #include "server/read_ahead.h"
 #include "transport/link_messages.h"
 #include "transport/links.h"
+#include "transport/policy_clock.h"
 #include "transport/sender.h"
 
 namespace kvod::server {
@@ -43,13 +44,14 @@ class Server::State final : Links::Listener, transport::Sender::Listener, policy
   void advance(Time now) {
     links_.check_for_pause(now);
     if (now >= tidy_at_) tidy(now);
-    if (now >= to_time(policy_.deadline())) policy_.advance(to_seconds(now));
+    transport::catch_up(policy_, now);
     links_.advance(now);
     sender_.advance(now);
   }
 
   Time deadline() const {
-    return std::min({tidy_at_, to_time(policy_.deadline()), links_.deadline(), sender_.deadline()});
+    return std::min(
+        {tidy_at_, transport::deadline_of(policy_), links_.deadline(), sender_.deadline()});
   }
 
   void drain(Time now) {

@@ -32,6 +32,7 @@ void Sender::tick(Time now, Stream& stream) {
     }
   }
   regroup(now, stream);
+  if (stream.group && again == now + Outlet::kRetry) stream.group->due_at = again;
   look_ahead(now, stream);
   if (again == kNever && !stream.rides.empty()) again = stream.due_at(stream.head);
   ticks_.put(stream, again);

@@ -48,7 +48,8 @@ class Rig final : wire::Network, BlockSource, Sender::Listener {
     sender.ride(to_seconds(now), StreamId{stream}, policy::RiderId{box}, {from * kBlock, until});
   }
   bool ask(ReceiverId box, BlockIndex block, const std::vector<wire::PacketIndex>& packets = {}) {
-    return sender.repair(now, box, {kTitle, wire::Track::kPlay, block}, {packets.begin(), packets.end()});
+    return sender.repair(now, box, {kTitle, wire::Track::kPlay, block},
+                         {packets.begin(), packets.end()});
   }
 
   void run(Duration length) {
@@ -246,7 +247,9 @@ RC_GTEST_PROP(Sender, SendsEveryRidersSpanOnceWithinBudgetAndLine, (std::uint64_
   Random random(seed);
   const auto streams = static_cast<double>(6 + random.below(20));
   Rig rig(streams, 12);
-  const auto reached = [&](std::uint32_t stream) { return to_seconds(rig.now) - 980 + 7.1 * stream; };
+  const auto reached = [&](std::uint32_t stream) {
+    return to_seconds(rig.now) - 980 + 7.1 * stream;
+  };
   std::map<ReceiverId, BlockRange> spans;
   for (ReceiverId box = 1; box <= 12; ++box) {
     const auto stream = static_cast<std::uint32_t>(1 + random.below(3));
