@@ -1,6 +1,6 @@
 JOBS ?= $(shell nproc)
 
-.PHONY: build test lint format packages clean
+.PHONY: build demo bundle test lint format packages clean
 
 build: packages
 	cmake -S . -B build -G Ninja
@@ -8,6 +8,13 @@ build: packages
 
 test: build lint
 	ctest --test-dir build -j $(JOBS) --output-on-failure
+
+demo: build
+	@scripts/demo
+
+bundle: build
+	rm -rf dist/kvod
+	scripts/bundle build/kvod dist/kvod
 
 lint: build
 	scripts/lint

@@ -7,6 +7,7 @@
 namespace kvod::cli {
 
 void add_check(CLI::App& app);
+void add_crowd(CLI::App& app);
 void add_hosts(CLI::App& app);
 void add_nodes(CLI::App& app);
 void add_operating(CLI::App& app);

@@ -5,12 +5,15 @@
 #include "cli/cluster_option.h"
 #include "cli/commands.h"
 #include "cluster/credentials.h"
+#include "daemon/json_log.h"
 #include "io/udp.h"
 
 namespace kvod::cli {
 namespace {
 
-void run_relay(const cluster::Cluster& cluster, cluster::NodeName name) {
+void run_relay(const cluster::Cluster& cluster, std::uint32_t id) {
+  const cluster::NodeName name{cluster::Role::kRelay, id};
+  const daemon::JsonLog log(name.to_string());
   io::tune_process();
   io::Loop loop;
   io::Udp udp(loop, {.dscp = cluster.plant.dscp, .gro = cluster.gro});
@@ -37,12 +40,7 @@ void run_relay(const cluster::Cluster& cluster, cluster::NodeName name) {
 }  // namespace
 
 void add_relay(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("relay", "Carry multicast where the network has none");
-  auto id = std::make_shared<std::uint32_t>();
-  command.add_option("--id", *id, "Which of the cluster file's relays this is")->required();
-  command.callback([id, cluster = add_cluster_option(command)] {
-    run_relay(cluster(), {cluster::Role::kRelay, *id});
-  });
+  add_node_command(app, "relay", "Carry multicast where the network has none", run_relay);
 }
 
 }  // namespace kvod::cli

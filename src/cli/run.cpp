@@ -1,8 +1,10 @@
 #include "lab/run/run.h"
 
+#include "cli/cluster_option.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
 #include "core/error.h"
+#include "lab/hosts/crowd.h"
 #include "lab/report/assess.h"
 
 namespace kvod::cli {
@@ -31,6 +33,19 @@ void add_run(CLI::App& app) {
     run.scenario_arguments.push_back(std::filesystem::absolute(scenario.file));
     if (!lab::run_scenario(scenario.load(), run)) throw Error("the run was interrupted");
     scenario.conclude(lab::assess(run.out));
+  });
+}
+
+void add_crowd(CLI::App& app) {
+  auto options = std::make_shared<ScenarioOptions>();
+  CLI::App& command =
+      *app.add_subcommand("crowd", "Play a scenario's viewers against a running cluster's films");
+  options->add_to(command);
+  command.callback([options, cluster = add_cluster_option(command)] {
+    if (!lab::play_crowd(options->file, options->settings, cluster(), options->out)) {
+      throw Error("the run was interrupted");
+    }
+    options->conclude(lab::assess(options->out));
   });
 }
 

@@ -1,24 +1,17 @@
 #include "daemon/live_directory.h"
 
+#include "cluster/generated.h"
+
 namespace kvod::daemon {
 namespace {
 
 constexpr Duration kTimeToEnrol = std::chrono::seconds(30);
 
-media::CatalogSpec spec_of(const cluster::Cluster& cluster) {
-  return {.titles = static_cast<int>(cluster.generated.titles),
-          .shortest = cluster.generated.shortest_s,
-          .longest = cluster.generated.longest_s,
-          .bitrate_kbps = static_cast<int>(cluster.budgets.bitrate_kbps),
-          .fps = cluster.generated.fps,
-          .seed = cluster.generated.seed};
-}
-
 }  // namespace
 
 LiveDirectory::LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster)
     : loop_(loop),
-      generated_(spec_of(cluster)),
+      generated_(cluster::generated_spec(cluster)),
       expected_(cluster.directory()),
       directory_(expected_),
       stop_expecting_(loop, [this](Time) {

@@ -9,6 +9,7 @@
 #include "cluster/credentials.h"
 #include "io/udp.h"
 #include "lab/hosts/run_clock.h"
+#include "lab/hosts/tool.h"
 
 namespace kvod::lab {
 
@@ -20,6 +21,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLagProbe = 20ms;
+constexpr double kNotableLagMs = 30;
 
 Seconds cpu_time() { return static_cast<Seconds>(std::clock()) / CLOCKS_PER_SEC; }
 
@@ -132,10 +134,14 @@ void HostProgress::add(const HostProgress& other) {
   overflows += other.overflows;
 }
 
-std::string HostProgress::to_string() const {
-  return fmt::format("{} viewers, {} refused, {} stalls, {} gap frames, box hosts {:.0f} ms late",
-                     viewers.watching, viewers.refusals, viewers.stalls, viewers.gap_frames,
-                     lag_ms);
+void show_progress(Seconds t, double server_streams, const HostProgress& progress) {
+  if (t < 1 || static_cast<int>(t) % 5 != 0) return;
+  const Progress& viewers = progress.viewers;
+  say("{:5.0f} s  {} viewers on {:.0f} server streams; {} refused, {} stalls, {} gap frames{}", t,
+      viewers.watching, server_streams, viewers.refusals, viewers.stalls, viewers.gap_frames,
+      progress.lag_ms > kNotableLagMs
+          ? fmt::format("; a box host ran {:.0f} ms late", progress.lag_ms)
+          : "");
 }
 
 nlohmann::json HostProgress::to_json() const { return *this; }

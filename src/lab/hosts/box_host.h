@@ -24,10 +24,12 @@ struct HostProgress {
   std::uint64_t overflows = 0;
 
   void add(const HostProgress& other);
-  std::string to_string() const;
   nlohmann::json to_json() const;
   static HostProgress from_json(const nlohmann::json& json);
 };
+
+// Prints a line if `t` is in a fifth second.
+void show_progress(Seconds t, double server_streams, const HostProgress& progress);
 
 struct BoxHost {
   Slice slice;

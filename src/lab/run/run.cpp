@@ -20,7 +20,6 @@ using namespace std::chrono_literals;
 constexpr Duration kTimeToGetHealthy = 120s;
 constexpr Seconds kTimeToSeat = 3;      // for the box hosts to start and open their sockets
 constexpr Seconds kReportsAreIn = 0.3;  // into each second, the nodes have written the last one
-constexpr int kShowEvery = 5;
 
 // The run itself, once the cluster is up.
 class Run {
@@ -73,10 +72,7 @@ class Run {
     }
     meters_->read(t);
     const HostProgress progress = boxes_->progress();
-    if (t >= 1 && t < scenario_.duration + 1 && static_cast<int>(t) % kShowEvery == 0) {
-      say("{:5.0f} s  {:.0f} server streams, {}", t, meters_->streams(Role::kServer),
-          progress.to_string());
-    }
+    if (t < scenario_.duration + 1) show_progress(t, meters_->streams(Role::kServer), progress);
     over_ = boxes_->finished() && t > scenario_.duration + 1;
     if (over_) loop_.stop();
     watch_timer_.set(at(std::floor(t) + 1 + kReportsAreIn));

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cluster/cluster.h"
+#include "media/generated.h"
+
+namespace kvod::cluster {
+
+inline media::CatalogSpec generated_spec(const Cluster& cluster) {
+  return {.titles = static_cast<int>(cluster.generated.titles),
+          .shortest = cluster.generated.shortest_s,
+          .longest = cluster.generated.longest_s,
+          .bitrate_kbps = static_cast<int>(cluster.budgets.bitrate_kbps),
+          .fps = cluster.generated.fps,
+          .seed = cluster.generated.seed};
+}
+
+}  // namespace kvod::cluster
