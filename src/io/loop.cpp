@@ -59,9 +59,6 @@ void Loop::post(Task task) {
 }
 
 void Loop::turn() {
-  while (!deferred_.empty()) {
-    for (const Task& task : std::exchange(deferred_, {})) task(now());
-  }
   for (Timer* timer : polled_) timer->set(timer->deadline_());
   if (wait(timers_.empty() ? kNever : timers_.front()->when_)) run_timers();
 }

@@ -33,9 +33,6 @@ class Loop {
     return [this](Task task) { post(std::move(task)); };
   }
 
-  // Runs `task` once, after the work in hand and before the loop next sleeps.
-  void defer(Task task) { deferred_.push_back(std::move(task)); }
-
  private:
   friend class Timer;
   friend class Watch;
@@ -51,8 +48,7 @@ class Loop {
   Descriptor wakeup_;
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
-  std::vector<Task> posted_;  // under mutex_
-  std::vector<Task> deferred_;
+  std::vector<Task> posted_;     // under mutex_
   std::vector<Timer*> timers_;   // a binary heap, soonest first
   std::vector<Watch*> watches_;  // by descriptor
   std::vector<Timer*> polled_;

@@ -1,0 +1,31 @@
+# In each pair of nodes, number 0 is on a healthy busy night and number 1 is in trouble.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - interval: 15s
+    input_series:
+      - {series: 'kvod_sessions{role="access",node="access:0"}', values: 4000x20}
+      - {series: 'kvod_sessions{role="access",node="access:1"}', values: 4000x20}
+      - {series: 'kvod_waiting_controls{role="access",node="access:0"}', values: 0x17 300 0 0}
+      - {series: 'kvod_waiting_controls{role="access",node="access:1"}', values: 0x15 300x4}
+      - {series: 'kvod_feedback_datagrams_total{role="access",node="access:0"}', values: 0+120000x20}
+      - {series: 'kvod_feedback_datagrams_total{role="access",node="access:1"}', values: 0+342000x20}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KvodInteractionStorm",node="access:1"}', value: 1}
+          - {labels: '{alertname="KvodFeedbackImplosion",node="access:1"}', value: 1}
+
+  # 70,000 viewers take 23,800 streams for half an hour, and then 60,000.
+  - interval: 1m
+    input_series:
+      - {series: 'kvod_sessions{role="access"}', values: 70000x60}
+      - {series: 'kvod_stream_bytes_per_second{role="server"}', values: 1x60}
+      - series: 'kvod_sent_payload_bytes_total{role="server"}'
+        values: 0+1428000x29 42840000+3600000x30
+    promql_expr_test:
+      - {expr: 'count by (alertname) (ALERTS)', eval_time: 29m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{labels: '{alertname="KvodSharingDecay"}', value: 1}]
