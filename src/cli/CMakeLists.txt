@@ -4,6 +4,7 @@ kvod_library(cli USES
   kvod_daemon
   kvod_operate
   kvod_ingest
+  kvod_plan
   kvod_report
   kvod_run
   kvod_simulate

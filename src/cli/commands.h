@@ -12,6 +12,7 @@ void add_hosts(CLI::App& app);
 void add_nodes(CLI::App& app);
 void add_operating(CLI::App& app);
 void add_up(CLI::App& app);
+void add_plan(CLI::App& app);
 void add_relay(CLI::App& app);
 void add_run(CLI::App& app);
 void add_simulate(CLI::App& app);

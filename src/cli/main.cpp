@@ -17,6 +17,7 @@ int run(int argc, char** argv) {
   kvod::cli::add_targets(app);
   kvod::cli::add_run(app);
   kvod::cli::add_crowd(app);
+  kvod::cli::add_plan(app);
   kvod::cli::add_hosts(app);
   kvod::cli::add_relay(app);
   kvod::cli::add_ingest(app);
