@@ -100,6 +100,7 @@ void Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want
   session.timeline = title.timeline;
   session.heard = now;
   session.admitted = standing == Standing::kAdmitted;
+  session.handed_over = standing != Standing::kNewcomer;
   sender_.add_receiver(raw(viewer), caller.address, 1 + random_.below(kVersionBases));
 
   const wire::Motion& first = want.has_current() ? want.current() : want.next();
@@ -112,7 +113,7 @@ void Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want
 void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   report_soon(now, session);
   if (!session.refusal.empty()) return;
-  sender_.receiver(raw(session.viewer)).confirm(want.groups_seen());
+  sender_.receiver(raw(session.viewer)).confirm(now, want.groups_seen());
   // A rebooted box has a ticket from the store, but no key until it has shown a frame.
   session.lacks_credentials = want.ticket().empty() || !want.has_current();
 
@@ -157,6 +158,7 @@ void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
   Session& session = sessions_.at(viewer);
   session.admitted = true;
   session.granted = command;
+  if (std::exchange(session.handed_over, false)) sender_.receiver(raw(viewer)).await_handover();
   report_soon(now, session);
 }
 

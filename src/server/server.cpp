@@ -87,7 +87,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, policy
 
   void message(Time now, Links::PeerId node, const wire::link::Message& message) override {
     if (message.has_membership_seen()) {
-      sender_.receiver(node).confirm(message.membership_seen());
+      sender_.receiver(node).confirm(now, message.membership_seen());
     } else if (const auto decoded = transport::decode_to_server(message)) {
       const TitleId title{message.subscribe().title()};
       if (message.has_subscribe() && holds(title)) customers_[title].insert(node);

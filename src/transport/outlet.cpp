@@ -26,7 +26,7 @@ double Shipment::wire_bytes() const {
 Outlet::Outlet(const Hop& hop, wire::Network& network)
     : network_(network),
       stream_bytes_(hop.stream_bytes()),
-      budget_(hop.streams * stream_bytes_),
+      budget_(hop.streams * stream_bytes_ - 1),
       normal_(kWindow),
       repair_(kWindow),
       burst_(kWindow) {}

@@ -7,10 +7,21 @@ namespace {
 
 constexpr Seconds kLineFilm = 0.8;  // 8 streams for 100 ms
 constexpr double kLeastLineBytes = 12'500;
-// A box that is told to leave a group has done so within this time.
-constexpr Duration kLeaveTime = std::chrono::milliseconds(30);
+// While the way is blocked only until the box answers.
+constexpr Duration kLookAgain = std::chrono::milliseconds(10);
+
+bool outranks(const Group& group, const Group* other) {
+  return other == nullptr || std::pair(group.hearers.size(), group.address) >
+                                 std::pair(other->hearers.size(), other->address);
+}
 
 }  // namespace
+
+Time Group::room_at(Time now, double bytes) const {
+  Time room = now;
+  for (Receiver* hearer : hearers) room = std::max(room, hearer->room_at(now, bytes, this));
+  return room;
+}
 
 Receiver::Receiver(const Hop& hop, ReceiverId id, Address address, Version version)
     : id_(id),
@@ -20,8 +31,13 @@ Receiver::Receiver(const Hop& hop, ReceiverId id, Address address, Version versi
       line_bytes_(hop.to_boxes() ? std::max(kLineFilm * hop.stream_bytes(), kLeastLineBytes)
                                  : policy::kForever) {}
 
-void Receiver::join(std::shared_ptr<const Group> group) {
+Receiver::~Receiver() {
+  for (const Membership& membership : memberships_) depart(*membership.group);
+}
+
+void Receiver::join(std::shared_ptr<Group> group) {
   ++version_;
+  group->hearers.push_back(this);
   memberships_.push_back({std::move(group)});
 }
 
@@ -32,13 +48,16 @@ void Receiver::leave(const Group& group) {
   found->left_in = ++version_;
 }
 
-void Receiver::confirm(Version version) {
+void Receiver::depart(Group& group) { group.hearers.erase(std::ranges::find(group.hearers, this)); }
+
+void Receiver::confirm(Time now, Version version) {
   if (version <= seen_ || version > version_) return;
+  if (!is_ours() && version >= handover_) carry(now, line_bytes_);
   seen_ = version;
   std::erase_if(memberships_, [this](const Membership& membership) {
-    if (membership.left_in == 0 || !has_seen(membership.left_in)) return false;
-    if (membership.group->sent_at > departed_.sent_at) departed_ = *membership.group;
-    return true;
+    const bool gone = membership.left_in != 0 && has_seen(membership.left_in);
+    if (gone) depart(*membership.group);
+    return gone;
   });
 }
 
@@ -50,19 +69,16 @@ std::vector<Address> Receiver::groups() const {
   return groups;
 }
 
-Time Receiver::room_at(Time now, double wire_bytes) {
+Time Receiver::room_at(Time now, double wire_bytes, const Group* group) {
   if (std::isinf(line_bytes_)) return now;
+  if (!is_ours()) return now + kLookAgain;
   double load = line_.sum(now);
   Time relief = line_.next_fall();
-  const auto add = [&](const Group& group, Time at, Duration ahead) {
-    if (at <= now - kLineWindow || at >= now + ahead) return;
-    load += group.wire_bytes;
-    relief = std::min(relief, at + kLineWindow);
-  };
-  add(departed_, departed_.sent_at, kLineWindow);
-  for (const auto& [group, left_in] : memberships_) {
-    add(*group, group->sent_at, kLineWindow);
-    add(*group, group->due_at, left_in == 0 ? kLineWindow : kLeaveTime);
+  for (const auto& [other, left_in] : memberships_) {
+    const bool imminent = other->due_at > now - kLineWindow && other->due_at < now + kLineWindow;
+    if (!imminent || !outranks(*other, group)) continue;
+    load += other->wire_bytes;
+    relief = std::min(relief, left_in == 0 ? other->due_at + kLineWindow : now + kLookAgain);
   }
   // A block that is larger than the whole window still has to go.
   return load == 0 || load + wire_bytes <= line_bytes_ ? now : relief;

@@ -11,12 +11,18 @@ namespace kvod::transport {
 // A box's line carries 8 streams over any 100 ms. The rest is for jitter on the way.
 inline constexpr Duration kLineWindow = std::chrono::milliseconds(105);
 
+class Receiver;
+
 // A shared stream's multicast group, and the load that it puts on its members' lines.
 struct Group {
   Address address;
   double wire_bytes = 0;  // of its last block
   Time sent_at = Time::min();
   Time due_at = kNever;
+  std::vector<Receiver*> hearers;  // from when they are told to join until they have left
+
+  // When to try again, or `now` if every hearer's line has room.
+  Time room_at(Time now, double bytes) const;
 };
 
 // One box or access node, as a sender sees it: the groups that it is told to be in, and the room
@@ -27,36 +33,44 @@ class Receiver {
 
   // Its groups are numbered from `version` on, which should differ from any it has seen before.
   Receiver(const Hop& hop, ReceiverId id, Address address, Version version);
+  Receiver(const Receiver&) = delete;
+  Receiver& operator=(const Receiver&) = delete;
+  ~Receiver();
 
   ReceiverId id() const { return id_; }
   Address address() const { return address_; }
 
-  void join(std::shared_ptr<const Group> group);
+  void join(std::shared_ptr<Group> group);
   void leave(const Group& group);
-  void confirm(Version version);
+  void confirm(Time now, Version version);
   Version version() const { return version_; }
   bool has_seen(Version version) const { return version <= seen_; }
   std::vector<Address> groups() const;
 
-  // When to try again, or `now` if the line has room. Shared streams never wait for one member,
-  // so what is private keeps out of their way.
-  Time room_at(Time now, double wire_bytes);
+  // Another node may be using the line. It stays closed until the box has seen the next version,
+  // and for one window more.
+  void await_handover() { handover_ = ++version_; }
+  bool is_ours() const { return has_seen(handover_); }
+
+  // When to try again, or `now` if the line has room. Private film keeps out of the way of shared
+  // blocks that are about to fall due, and a `group`'s keeps out of the way of larger groups'.
+  Time room_at(Time now, double wire_bytes, const Group* group = nullptr);
   void carry(Time now, double wire_bytes);
-  // Whether the line takes two such blocks in one window.
-  bool fits_twice(double wire_bytes) const { return 2 * wire_bytes <= line_bytes_; }
 
  private:
   struct Membership {
-    std::shared_ptr<const Group> group;
+    std::shared_ptr<Group> group;
     Version left_in = 0;  // it stays until the receiver has seen that
   };
+
+  void depart(Group& group);
 
   ReceiverId id_;
   Address address_;
   Version version_;
   Version seen_;
+  Version handover_ = 0;
   std::vector<Membership> memberships_;
-  Group departed_;  // the last one left, as it was then
   double line_bytes_;
   SlidingWindow line_{kLineWindow};
 };

@@ -31,8 +31,7 @@ Sender::Sender(const Hop& hop, const Directory& directory, wire::Network& networ
       repairs_(hop, outlet_, source, counters) {}
 
 Receiver& Sender::add_receiver(ReceiverId id, Address address, Receiver::Version version) {
-  return clients_.emplace(id, Client{Receiver(hop_, id, address, version), {}})
-      .first->second.receiver;
+  return clients_.try_emplace(id, hop_, id, address, version).first->second.receiver;
 }
 
 void Sender::remove_receiver(Time now, ReceiverId id) {
@@ -68,10 +67,8 @@ void Sender::pace(Seconds now, StreamId id, TitleId title, Seconds phase, bool i
 void Sender::ride(Seconds now, StreamId id, policy::RiderId rider, policy::Span span) {
   const auto found = streams_.find(id);
   const auto client = clients_.find(hop_.receiver_of(rider));
-  if (found == streams_.end() || client == clients_.end()) {
-    ++counters_["ride_unknown"];
-    return;
-  }
+  // A stream that has reached the end of its film is gone before policy lets go of it.
+  if (found == streams_.end() || client == clients_.end()) return;
   const Time at = to_time(now);
   Stream& stream = found->second;
   std::vector<Ride*>& rides = client->second.rides;

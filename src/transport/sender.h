@@ -57,6 +57,9 @@ class Sender final : public policy::Streams {
 
  private:
   struct Client {
+    Client(const Hop& hop, ReceiverId id, Address address, Receiver::Version version)
+        : receiver(hop, id, address, version) {}
+
     Receiver receiver;
     std::vector<Ride*> rides;
   };

@@ -32,7 +32,6 @@ void Sender::tick(Time now, Stream& stream) {
     }
   }
   regroup(now, stream);
-  if (stream.group && again == now + Outlet::kRetry) stream.group->due_at = again;
   look_ahead(now, stream);
   if (again == kNever && !stream.rides.empty()) again = stream.due_at(stream.head);
   ticks_.put(stream, again);
@@ -45,21 +44,21 @@ Time Sender::multicast_head(Time now, Stream& stream) {
   if (!block) {
     return await(now, stream, stream.head, std::max(stream.due_at(stream.head), group.sent_at));
   }
-  if (now < group.sent_at + kLineWindow &&
-      !stream.rides.front().receiver->fits_twice(group.wire_bytes)) {
-    return group.sent_at + kLineWindow;
-  }
 
   Shipment shipment{{block, stream.purpose()}};
   const std::size_t parity = stream.parity.packets_for(block->shape());
   const double with_parity = 1 + static_cast<double>(parity) / static_cast<double>(block->count());
+  group.wire_bytes = shipment.wire_bytes() * with_parity;
+  // Lines are kept clear for the time at which a block is due, so only a late one finds them busy.
+  group.due_at = group.room_at(now, group.wire_bytes);
+  if (group.due_at > now) return group.due_at;
   if (!outlet_.affords(now, shipment.payload_bytes() * with_parity, Urgency::kNormalPlay)) {
     ++counters_["budget_delayed_play"];
-    return now + Outlet::kRetry;
+    return group.due_at = now + Outlet::kRetry;
   }
   if (parity > 0) shipment.parity = make_parity(*block, 0, parity);
   group.sent_at = now;
-  group.wire_bytes = shipment.wire_bytes();
+  for (Receiver* hearer : group.hearers) hearer->carry(now, group.wire_bytes);
   outlet_.send(now, group.address, std::move(shipment), Urgency::kNormalPlay);
 
   stream.parity.sent(stream.head, block->shape(), count_listeners(stream));
@@ -99,8 +98,10 @@ void Sender::regroup(Time now, Stream& stream) {
     free_groups_.pop_front();
   }
   if (!stream.group) return;
-  stream.group->due_at =
-      wanting >= 2 ? std::max(due_at, stream.group->sent_at + kLineWindow) : kNever;
+  // A block that is past its time keeps the one that it was last put off to.
+  if (wanting < 2 || due_at > now || stream.group->due_at == kNever) {
+    stream.group->due_at = wanting >= 2 ? due_at : kNever;
+  }
   for (Ride& ride : stream.rides) {
     seat(ride, wanting >= 2 && wants(ride) && (ride.joined_in != 0 || may_join(now, ride)));
   }
@@ -111,7 +112,7 @@ void Sender::regroup(Time now, Stream& stream) {
 bool Sender::may_join(Time now, const Ride& ride) const {
   if (!hop_.to_boxes()) return true;
   const auto starting = [](const Ride* each) { return each->starting > 0 && each->has_backlog(); };
-  return ride.stream->group->due_at - kLineWindow >= now &&
+  return ride.stream->group->due_at - kLineWindow >= now && ride.receiver->is_ours() &&
          std::ranges::none_of(clients_.at(ride.receiver->id()).rides, starting);
 }
 

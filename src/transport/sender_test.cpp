@@ -58,7 +58,7 @@ class Rig final : wire::Network, BlockSource, Sender::Listener {
       now = std::max(now, sender.deadline());
       sender.advance(now);
       for (const ReceiverId box : std::exchange(regrouped_, {})) {
-        if (!deaf.contains(box)) sender.receiver(box).confirm(sender.receiver(box).version());
+        if (!deaf.contains(box)) sender.receiver(box).confirm(now, sender.receiver(box).version());
       }
     }
     now = until;
