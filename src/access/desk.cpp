@@ -47,6 +47,7 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
     description.set_frames_per_block(title->timeline.frames_per_block);
     description.set_rate_num(title->timeline.rate_num);
     description.set_rate_den(title->timeline.rate_den);
+    for (const std::string& track : title->audio_tracks) description.add_audio_tracks(track);
     list_nodes(directory_, node_, description);
   }
   boxes_.send(caller, answer);
