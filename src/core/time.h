@@ -22,7 +22,11 @@ constexpr Duration to_duration(Seconds seconds) {
   return std::chrono::ceil<Duration>(std::chrono::duration<Seconds>(seconds));
 }
 constexpr Time to_time(Seconds seconds) {
-  return seconds >= to_seconds(kNever) ? kNever : Time(to_duration(seconds));
+  if (seconds >= to_seconds(kNever)) return kNever;
+  // The way back rounds too, and logic that is woken must not find its deadline still ahead.
+  Time time(to_duration(seconds));
+  while (to_seconds(time) < seconds) time += Duration(1);
+  return time;
 }
 
 }  // namespace kvod
