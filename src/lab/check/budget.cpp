@@ -1,12 +1,7 @@
-#include <algorithm>
-
 #include "lab/check/checkers.h"
 
 namespace kvod::lab {
 namespace {
-
-constexpr double kLineStreams = 8;
-constexpr double kLeastLineKbps = 1000;
 
 // Empty if `used` is within `budget`, as far as a history's rounding can tell.
 std::optional<std::string> excess(std::string_view who, double used, double budget,
@@ -19,12 +14,10 @@ std::optional<std::string> excess(std::string_view who, double used, double budg
 
 void check_budget(const history::Session& session, const history::Facts& facts,
                   Findings& findings) {
-  if (!session.peaks) return;
-  const double line = std::max(kLineStreams, kLeastLineKbps / facts.bitrate_kbps);
-  for (const std::optional<std::string>& what :
-       {excess("the box", session.peaks->buffer, facts.cluster.box_buffer, "s of film"),
-        excess("the box's line", session.peaks->line_streams, line, "streams for 100 ms")}) {
-    if (what) findings.broken(Promise::kBudget, session.ended_at, {}, *what);
+  if (!session.box) return;
+  if (const auto what =
+          excess("the box", session.box->buffer, facts.cluster.box_buffer, "s of film")) {
+    findings.broken(Promise::kBudget, session.ended_at, {}, *what);
   }
 }
 

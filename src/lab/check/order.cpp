@@ -43,10 +43,10 @@ class Order {
   }
 
   // What was on the screen at `t`, or would have been but for a gap.
-  FrameIndex shown_at(Seconds t) const {
+  FrameIndex shown_at(Seconds t, const Stretch& before) const {
     FrameIndex shown = 0;
     for (const Stretch& stretch : session_.stretches) {
-      if (stretch.from > t) break;
+      if (stretch.from > t || &stretch == &before) break;
       shown = stretch.asked.value_or(shown);
       for (const Line& line : stretch.picture) {
         if (line.t > t) break;
@@ -70,7 +70,7 @@ class Order {
     const auto follows = [&](FrameIndex from) {
       return std::abs(asked - from) <= (scan ? timeline_.frames_per_block : 1);
     };
-    if (follows(here_) || follows(shown_at(request.t))) return;
+    if (follows(here_) || follows(shown_at(request.t, stretch))) return;
     for (std::size_t index = *stretch.request; index-- > 0 && session_.requests[index].dropped;) {
       if (follows(session_.requests[index].command.frame.value_or(here_))) return;
     }

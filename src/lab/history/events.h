@@ -91,14 +91,14 @@ struct Close {
 inline constexpr std::array<std::string_view, 4> kCloseReasons = {"end", "quit", "reboot",
                                                                   "run_over"};
 
-// The most that a box held, and that its line carried over 100 ms, during the session.
-struct BoxPeaks {
-  Seconds buffer = 0;
-  double line_streams = 0;
+// Written when a box is switched off.
+struct BoxUsage {
+  Seconds buffer = 0;               // the most that it held
+  std::uint64_t line_overruns = 0;  // packets that its line had no room for
 };
 
 using Event = std::variant<Open, Admitted, Refused, Command, Effect, Frames, Gap, Stall,
-                           Interrupted, Save, Saved, Moved, Close, BoxPeaks>;
+                           Interrupted, Save, Saved, Moved, Close, BoxUsage>;
 
 struct Line {
   Seconds t = 0;

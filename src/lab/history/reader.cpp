@@ -127,8 +127,8 @@ std::optional<Event> read_event(std::string_view name, const Fields& line) {
   if (name == "interrupted") return Interrupted{};
   if (name == "moved") return Moved{line.node("node").index};
   if (name == "close") return Close{line.choice<Close::Reason>("reason", kCloseReasons)};
-  if (name == "box_peaks") {
-    return BoxPeaks{line.get<double>("buffer_s"), line.get<double>("line_streams")};
+  if (name == "box_usage") {
+    return BoxUsage{line.get<double>("buffer_s"), line.get<std::uint64_t>("line_overruns")};
   }
   return std::nullopt;
 }

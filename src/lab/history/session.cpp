@@ -182,8 +182,8 @@ class Arranger {
     return false;
   }
 
-  bool on(Seconds /*t*/, const BoxPeaks& peaks) {
-    session().peaks = peaks;
+  bool on(Seconds /*t*/, const BoxUsage& box) {
+    session().box = box;
     return true;
   }
 

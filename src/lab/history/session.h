@@ -60,7 +60,7 @@ struct Session {
   std::vector<Request> requests;
   std::vector<Stretch> stretches;
   std::vector<SaveRecord> saves;
-  std::optional<BoxPeaks> peaks;
+  std::optional<BoxUsage> box;
   std::vector<Line> strays;  // lines that make no sense where they are
 
   Seconds admitted_at() const { return residences.front().from; }

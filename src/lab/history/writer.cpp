@@ -64,8 +64,8 @@ class Fields {
   void operator()(const Close& close) {
     add(R"("close","reason":"{}")", kCloseReasons[raw(close.reason)]);
   }
-  void operator()(const BoxPeaks& peaks) {
-    add(R"("box_peaks","buffer_s":{:.3f},"line_streams":{:.3f})", peaks.buffer, peaks.line_streams);
+  void operator()(const BoxUsage& box) {
+    add(R"("box_usage","buffer_s":{:.3f},"line_overruns":{})", box.buffer, box.line_overruns);
   }
 
   template <typename... Args>

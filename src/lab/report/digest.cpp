@@ -18,10 +18,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, values)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Distribution, buckets, count, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, measure_from, measure_until, viewers, sessions_refused,
                                    start_ms, control_ms, save_ms, scan_fps_min, frames_presented,
-                                   gap_frames, stall_ms, server_streams, interaction_streams,
-                                   plant_streams, plant_repair_streams, server_feedback,
-                                   access_feedback, cpu_cores, synch_buffer_peak, merges,
-                                   merges_failed, merge_s)
+                                   gap_frames, stall_ms, line_overruns, server_streams,
+                                   interaction_streams, plant_streams, plant_repair_streams,
+                                   server_feedback, access_feedback, cpu_cores, synch_buffer_peak,
+                                   merges, merges_failed, merge_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Digest, evidence, tally)
 
 Digest Digest::load(const std::filesystem::path& file) {

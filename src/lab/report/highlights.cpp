@@ -54,6 +54,10 @@ std::vector<Highlight> highlights(const Report& report) {
          fmt::format("presented; {} in gaps; {} stalls, longest {} ms", counted(tally.gap_frames),
                      counted(tally.stall_ms.count), readable(tally.stall_ms.max))});
   }
+  if (tally.line_overruns > 0) {
+    all.push_back({"Line overruns", counted(tally.line_overruns),
+                   "packets that boxes' lines had no room for"});
+  }
   return all;
 }
 

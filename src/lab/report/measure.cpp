@@ -88,6 +88,7 @@ void measure_scan(const Session& session, const Stretch& scan, Tally& tally) {
 void measure(const Session& session, Tally& tally) {
   if (session.refused && tally.measures(session.ended_at)) ++tally.sessions_refused;
   if (session.admitted) tally.viewers.add_level(session.admitted_at(), session.ended_at);
+  if (session.box) tally.line_overruns += session.box->line_overruns;
   measure_waits(session, tally);
   measure_saves(session, tally);
   for (const Stretch& stretch : session.stretches) {

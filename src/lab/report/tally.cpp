@@ -35,7 +35,7 @@ void Tally::merge(const Tally& other) {
     (this->*distribution).merge(other.*distribution);
   }
   for (const auto count : {&Tally::sessions_refused, &Tally::frames_presented, &Tally::gap_frames,
-                           &Tally::merges, &Tally::merges_failed}) {
+                           &Tally::line_overruns, &Tally::merges, &Tally::merges_failed}) {
     this->*count += other.*count;
   }
   for (std::size_t role = 0; role < cpu_cores.size(); ++role) {

@@ -25,6 +25,7 @@ struct Tally {
   std::uint64_t frames_presented = 0;
   std::uint64_t gap_frames = 0;
   Distribution stall_ms;
+  std::uint64_t line_overruns = 0;  // over the whole run
 
   // Kept by add(Usage).
   Series server_streams;

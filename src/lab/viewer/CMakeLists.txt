@@ -1,1 +1,1 @@
-kvod_library(viewer USES kvod_audience kvod_auth kvod_box kvod_history TEST_USES kvod_check)
+kvod_library(viewer USES kvod_audience kvod_auth kvod_box kvod_history)

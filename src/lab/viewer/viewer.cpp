@@ -5,7 +5,7 @@
 
 #include "auth/token.h"
 #include "box/box.h"
-#include "lab/viewer/line_meter.h"
+#include "lab/viewer/line_limit.h"
 #include "lab/viewer/recorder.h"
 
 namespace kvod::lab {
@@ -47,7 +47,7 @@ struct Rig {
   history::ViewerNumber viewer;
   Recorder recorder;
   Plug plug;
-  LineMeter line;
+  std::uint64_t line_overruns = 0;
   box::Box box;
 };
 
@@ -63,20 +63,26 @@ class Viewer::State {
       : stage_(stage),
         spec_(stage.audience.spec_of(seat)),
         seat_(stage.audience, seat),
-        network_(network) {}
+        network_(network),
+        line_(stage.audience.scenario().stream_bytes_per_s()) {}
 
   void receive(Time now, Address from, ByteView datagram) {
     if (!rig_) return;
     if (!stage_.driver_meters) meter(now, datagram, 1, datagram.size());
+    if (to_drop_ > 0 && wire::kind_of(datagram) == wire::Kind::kMedia) {
+      --to_drop_;
+      return;
+    }
     rig_->box.receive(now, from, datagram);
     settle(now);
   }
 
   void meter(Time arrived, ByteView first, std::size_t count, std::size_t bytes) {
-    const std::size_t headers = count * wire::kHeaderBytes;
-    if (rig_ && bytes > headers && wire::kind_of(first) == wire::Kind::kMedia) {
-      rig_->line.add(arrived, bytes - headers);
-    }
+    const std::size_t each = bytes / count;
+    if (!rig_ || each <= wire::kHeaderBytes || wire::kind_of(first) != wire::Kind::kMedia) return;
+    const std::size_t overruns = line_.carry(arrived, count, each - wire::kHeaderBytes);
+    rig_->line_overruns += overruns;
+    to_drop_ += overruns;
   }
 
   void advance(Time now) {
@@ -181,9 +187,9 @@ class Viewer::State {
     rig_->recorder.cut_short(reason);
     rig_->box.close(now);
     rig_->recorder.close(now, reason);
-    const double stream = stage_.audience.scenario().stream_bytes_per_s();
-    rig_->recorder.note(now, history::BoxPeaks{rig_->box.counters().buffer_peak,
-                                               rig_->line.peak_bytes_per_s() / stream});
+
+    rig_->recorder.note(now,
+                        history::BoxUsage{rig_->box.counters().buffer_peak, rig_->line_overruns});
     rig_.reset();
   }
 
@@ -191,6 +197,9 @@ class Viewer::State {
   const AudienceSpec& spec_;
   Seat seat_;
   wire::Network& network_;
+  LineLimit line_;
+  std::size_t to_drop_ =
+      0;  // media packets that are on their way, but that the line had no room for
   std::optional<Rig> rig_;
   std::uint64_t boots_ = 0;
   bool finished_ = false;

@@ -35,7 +35,8 @@ class Viewer final : public wire::Endpoint {
   void receive(Time now, Address from, ByteView datagram) override;
   void advance(Time now) override;
   Time deadline() const override;
-  // Counts `count` datagrams like `first`, `bytes` in all, against the box's line.
+  // Counts `count` datagrams like `first`, `bytes` in all, against the box's line. For each that
+  // the line has no room for, receive() drops one.
   void meter(Time arrived, ByteView first, std::size_t count, std::size_t bytes);
   // The run is over: closes the session in the history, and does nothing more.
   void finish(Time now);

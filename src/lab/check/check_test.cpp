@@ -1,0 +1,332 @@
+#include <gmock/gmock.h>
+
+#include "lab/check/test_story.h"
+
+namespace kvod::lab {
+namespace {
+
+using namespace history;
+using testing::HasSubstr;
+using Kind = Command::Kind;
+
+class Check : public testing::Test {
+ protected:
+  Verdict verdict() const { return judge(examine(recording, facts), facts); }
+
+  // The names of the broken promises.
+  std::string broken() const {
+    const Verdict found = verdict();
+    std::string names;
+    for (std::size_t promise = 0; promise < kPromiseNames.size(); ++promise) {
+      if (found.counts[promise] == 0U || !found.counts[promise]) continue;
+      names += (names.empty() ? "" : " ") + std::string(kPromiseNames[promise]);
+    }
+    return names;
+  }
+
+  void fail(std::string_view node, Seconds from, Seconds until, std::optional<Role> cut_from = {}) {
+    const char* kind = cut_from ? "cut" : "kill";
+    recording.faults.push_back({from, false, kind, *NodeName::parse(node), cut_from});
+    recording.faults.push_back({until, true, kind, *NodeName::parse(node), cut_from});
+  }
+
+  Recording recording;
+  std::optional<Facts> facts =
+      Facts{.duration = 100,
+            .bitrate_kbps = 6000,
+            .cluster = {.servers = 6, .access_nodes = 2, .synch_buffer = 500, .box_buffer = 8},
+            .holders = {{"film-1", {0, 1, 2}}, {"film-2", {3, 4, 5}}}};
+  Story viewer{recording, 7};
+};
+
+TEST_F(Check, PassesAnEveningWithEveryControl) {
+  viewer.open(120).play(10).save(300).saved().save(333, true).saved().pause().wait(30).resume();
+  viewer.play(4).scan(8).show_scan(24).resume().play(3).scan(-8).show_scan(-24).resume().play(1);
+  viewer.command(Kind::kSeek, 9).play(0.2).command(Kind::kSeek, 5000).play(1).effect().play(0.4);
+  viewer.stall(0.5).play(8).note(Moved{1}).save(5100).reboot(300, {333}).play(5);
+  viewer.seek(Story::kFilm.frames - 50).play(2).close(Close::Reason::kEnd).note(BoxUsage{8});
+  recording.usage.push_back({1, {Role::kAccess, 0}, 4200, 500});
+  EXPECT_TRUE(verdict().passed()) << verdict().to_string();
+  EXPECT_THAT(verdict().counts, testing::Each(testing::Optional(0)));
+}
+
+TEST_F(Check, OrderNamesTheViewerAndASkippedFrame) {
+  viewer.open(0).play(4).move_by(1).play(4).close();
+  EXPECT_EQ(broken(), "order");
+  EXPECT_THAT(verdict().to_string(), HasSubstr("viewer 7, frame 100: skipped"));
+}
+
+TEST_F(Check, OrderCatchesARepeatedFrame) {
+  viewer.open(0).play(4).move_by(-1).play(4).close();
+  EXPECT_EQ(broken(), "order");
+}
+
+TEST_F(Check, OrderCatchesAFrameMissingFromWithinARun) {
+  viewer.open(0).note(Frames{0, 100, 100, 0.1 + 3.96}).wait(4).close();
+  EXPECT_EQ(broken(), "order");
+}
+
+TEST_F(Check, OrderCatchesAnOpeningOrASeekThatIsOffByOne) {
+  viewer.open(50).move_by(1).play(4).seek(1000).move_by(-1).play(4).close();
+  EXPECT_EQ(verdict().counts[raw(Promise::kOrder)], 2);
+}
+
+TEST_F(Check, OrderCatchesAPlayThatLeavesItsPlace) {
+  viewer.open(0).play(4).pause().wait(5).move_by(12).resume().play(4);
+  viewer.scan(8).show_scan(24).move_by(24).resume().play(4).close();
+  EXPECT_EQ(verdict().counts[raw(Promise::kOrder)], 2);
+}
+
+TEST_F(Check, OrderCatchesFramesDuringAPauseOrAfterTheClose) {
+  viewer.open(0).play(4).pause().play(1).close().play(1);
+  EXPECT_EQ(verdict().counts[raw(Promise::kOrder)], 2);
+}
+
+TEST_F(Check, OrderCatchesAFilmThatEndsEarly) {
+  viewer.open(Story::kFilm.frames - 101).play(4).close(Close::Reason::kEnd);
+  EXPECT_EQ(broken(), "order");
+}
+
+TEST_F(Check, OrderCatchesTheEffectOfADroppedCommand) {
+  viewer.open(0).play(4).command(Kind::kSeek, 500).seek(900).play(1).note(Effect{1}).close();
+  EXPECT_EQ(broken(), "order");
+}
+
+TEST_F(Check, OrderCatchesEachKindOfBadScan) {
+  const auto found = [&](int speed, FrameIndex stride, FrameIndex offset = 0) {
+    recording.viewers[7].clear();
+    Story(recording, 7)
+        .open(9600)
+        .play(0.48)
+        .scan(speed)
+        .move_by(offset)
+        .show_scan(stride)
+        .move_by(stride)
+        .show_scan(stride)
+        .close();
+    return verdict().to_string();
+  };
+  EXPECT_THAT(found(8, 25), HasSubstr("no key frame"));
+  EXPECT_THAT(found(8, -24), HasSubstr("wrong way"));
+  EXPECT_THAT(found(8, 48), HasSubstr("faster than 8x"));
+  EXPECT_THAT(found(32, 12), HasSubstr("slower than 32x"));
+  EXPECT_THAT(found(8, 24, 12), HasSubstr("began here"));
+}
+
+TEST_F(Check, ContentCatchesWrongBytes) {
+  viewer.open(0).play(4).play(0.48, 1, false).play(4).close();
+  EXPECT_EQ(broken(), "content");
+}
+
+TEST_F(Check, SilenceCatchesAStallOfOverTwoSeconds) {
+  viewer.open(0).play(1).stall(2.1).play(4).close();
+  EXPECT_EQ(broken(), "silence");
+}
+
+TEST_F(Check, SilenceAddsUpTheStallsOfAnyTenSeconds) {
+  viewer.open(0, 0, 0.3).play(1).stall(1.5).play(9).stall(1).play(7).close();
+  EXPECT_EQ(broken(), "");
+  Story(recording, 8).open(0, 0, 0.3).play(1).stall(1.5).play(7).stall(1).play(7).close();
+  EXPECT_EQ(broken(), "silence");
+}
+
+TEST_F(Check, SilenceCatchesAGapThatIsNamedLate) {
+  viewer.open(0, 0, 0.3).play(4).wait(3).note(Gap{100, 75, "lost"}).move_by(75).play(4).close();
+  EXPECT_EQ(broken(), "silence");
+}
+
+TEST_F(Check, SilenceCatchesAHistoryThatJustStops) {
+  viewer.open(0).play(1);
+  EXPECT_EQ(broken(), "silence");
+}
+
+TEST_F(Check, SilenceCatchesAnAdmissionOrAScanWithNoPicture) {
+  viewer.open(0).wait(6).close();
+  Story(recording, 8).open(0).play(1).scan(8).show_scan(24).wait(3).close();
+  EXPECT_EQ(verdict().counts[raw(Promise::kSilence)], 2);
+}
+
+TEST_F(Check, SilenceAllowsAnInterruptionOnlyAfterALongGap) {
+  viewer.open(0, 0, 0.3).play(4).gap(10).note(Interrupted{}).wait(20).resume().play(4).close();
+  EXPECT_EQ(broken(), "");
+  Story(recording, 8).open(0, 0, 0.3).play(4).gap(2).note(Interrupted{}).wait(20).close();
+  EXPECT_EQ(broken(), "silence");
+}
+
+TEST_F(Check, PaceCatchesPlayThatIsOnePercentFast) {
+  viewer.open(0).play(10, 1.01).play(10).close();
+  EXPECT_EQ(broken(), "pace");
+}
+
+TEST_F(Check, PaceCatchesDriftThatNoOneRunShows) {
+  viewer.open(0);
+  for (int run = 0; run < 5; ++run) viewer.play(10, 1.001);
+  viewer.close();
+  EXPECT_EQ(broken(), "pace");
+}
+
+TEST_F(Check, AStallThatTheBoxKeepsQuietAboutBreaksPaceAndIsolation) {
+  viewer.open(0).play(4).wait(0.2).play(4).close();
+  EXPECT_EQ(broken(), "pace isolation");
+}
+
+TEST_F(Check, IsolationCatchesAStallOrAGapOnceTheViewerHasSettled) {
+  viewer.open(0).play(1.6).stall(0.1).play(4).seek(500).play(1).gap(0.8).play(1).close();
+  EXPECT_EQ(broken(), "");
+  Story(recording, 8).open(0).play(2.2).stall(0.1).play(4).gap(0.4).play(1).close();
+  EXPECT_EQ(verdict().counts[raw(Promise::kIsolation)], 2);
+}
+
+TEST_F(Check, IsolationExcusesOnlyThoseWhomAFailureConcerns) {
+  viewer.open(0).play(10).note(Moved{1}).play(2).stall(1).play(10).close();
+  for (const auto& [node, at, expected] : {std::tuple{"access:0", 9.0, ""},
+                                           {"server:2", 9.0, ""},
+                                           {"server:3", 9.0, "isolation"},
+                                           {"store:0", 9.0, "isolation"},
+                                           {"server:2", 7.0, "isolation"},
+                                           {"server:2", 12.5, "isolation"}}) {
+    recording.faults.clear();
+    fail(node, at, 50);
+    EXPECT_EQ(broken(), expected) << node << " at " << at;
+  }
+}
+
+TEST_F(Check, IsolationDoesNotExcuseTheViewersOfAnotherAccessNode) {
+  viewer.open(0).play(10).stall(1).play(10).close();
+  fail("access:1", 9, 50);
+  EXPECT_EQ(broken(), "isolation");
+}
+
+TEST_F(Check, HavingNoPathToTheFilmExcusesAnyGap) {
+  viewer.open(0).play(10).gap(9.6).play(10).close();
+  fail("server:0", 1, 18);
+  fail("server:1", 2, 18);
+  EXPECT_EQ(broken(), "isolation");
+  fail("server:2", 9, 18, Role::kStore);
+  EXPECT_EQ(broken(), "isolation resume");
+  fail("server:2", 9, 18, Role::kAccess);
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(Check, RefusalCatchesACommandThatIsNeverAnswered) {
+  viewer.now = 89.9;
+  viewer.open(0).play(6).command(Kind::kSeek, 500).play(4);
+  EXPECT_EQ(broken(), "refusal");
+}
+
+TEST_F(Check, RefusalCatchesASlowPause) {
+  viewer.open(0).play(4).command(Kind::kPause, 105).play(0.2).effect().close();
+  EXPECT_EQ(broken(), "refusal");
+}
+
+TEST_F(Check, RefusalCatchesAPictureThatStopsWhileACommandWaits) {
+  viewer.open(0).play(1).command(Kind::kSeek, 500).wait(0.5).effect().play(1).close();
+  EXPECT_EQ(broken(), "refusal");
+}
+
+TEST_F(Check, ANewcomerMayBeRefusedButARebootedBoxMayNot) {
+  viewer.note(Open{"film-1", 0}).note(Refused{"full"}).wait(5).open(0).play(4);
+  viewer.close(Close::Reason::kReboot);
+  EXPECT_EQ(broken(), "");
+  viewer.note(Open{"film-1"}).note(Refused{"full"});
+  EXPECT_EQ(broken(), "refusal");
+}
+
+TEST_F(Check, RefusalCatchesANewcomerAdmittedToTheServersThatACommandWaitsFor) {
+  viewer.open(0).play(1).command(Kind::kSeek, 500).play(8).effect().play(1).close();
+  Story(recording, 8).wait(5).open(0, 1).play(1).close();
+  Story(recording, 9, "film-2").wait(7).open(0).play(1).close();
+  EXPECT_EQ(broken(), "");
+  Story(recording, 10).wait(7).open(0, 1).play(1).close();
+  EXPECT_THAT(verdict().to_string(), HasSubstr("viewer 10 was admitted"));
+}
+
+TEST_F(Check, RefusalCatchesANewcomerAdmittedToTheFullNodeThatACommandWaitsFor) {
+  viewer.open(0).play(1).command(Kind::kSeek, 500).play(8).effect().play(1).close();
+  Story(recording, 9, "film-2").wait(7).open(0).play(1).close();
+  recording.usage.push_back({7, {Role::kAccess, 0}, 4000});
+  EXPECT_EQ(broken(), "refusal");
+}
+
+TEST_F(Check, DurabilityTakesTheLastAcknowledgedSaveOrALaterOneSent) {
+  for (const auto& [resumed, expected] :
+       {std::pair{50, "durability"}, {200, ""}, {20, ""}, {201, "durability"}}) {
+    recording.viewers[7].clear();
+    Story(recording, 7)
+        .open(0)
+        .play(10)
+        .save(50)
+        .saved()
+        .save(200)
+        .saved()
+        .save(20)
+        .reboot(resumed)
+        .play(1)
+        .close();
+    EXPECT_EQ(broken(), expected) << resumed;
+  }
+}
+
+TEST_F(Check, DurabilityCatchesALostBookmarkOnlyIfItWasAcknowledged) {
+  viewer.open(0).play(10).save(5, true).saved().save(6, true).reboot(0, {5}).play(1);
+  viewer.reboot(0).play(1).close();
+  EXPECT_EQ(verdict().broken(), 1);
+  EXPECT_THAT(verdict().to_string(), HasSubstr("frame 5: an acknowledged bookmark was lost"));
+}
+
+TEST_F(Check, ResumeAllowsFiveSecondsFromTheFailure) {
+  fail("access:0", 10, 50);
+  viewer.open(0).play(11).stall(1.8).gap(2).play(10).close();
+  EXPECT_EQ(broken(), "");
+  Story(recording, 8).open(0).play(11).stall(1.8).gap(2.8).play(10).close();
+  EXPECT_EQ(broken(), "isolation resume");
+}
+
+TEST_F(Check, ResumeCatchesPlayThatGoesOnFromAnEarlierPlace) {
+  fail("access:0", 10, 50);
+  viewer.open(0).play(11).note(Moved{1}).stall(1).move_by(-200).play(10).close();
+  EXPECT_EQ(broken(), "order resume");
+}
+
+TEST_F(Check, BudgetCatchesEveryExcess) {
+  viewer.open(0).play(4).close().note(BoxUsage{8.5});
+  recording.usage = {{1, {Role::kServer, 0}, 751}, {1, {Role::kAccess, 1}, 4201, 501}};
+  EXPECT_EQ(broken(), "budget");
+  EXPECT_EQ(verdict().broken(), 4);
+}
+
+TEST_F(Check, ARunTooLightToProveAnythingDoesNotPass) {
+  viewer.note(Open{"film-1", 0}).note(Refused{"full"});
+  EXPECT_FALSE(verdict().passed());
+  viewer.open(0).play(4).close();
+  EXPECT_TRUE(verdict().passed());
+  facts->seats = 2;
+  EXPECT_THAT(verdict().to_string(), HasSubstr("NOT PROVEN: the history has 1 viewers"));
+  facts->seats = 1;
+  facts->measure_from = 50;
+  EXPECT_FALSE(verdict().passed());
+}
+
+TEST_F(Check, WithNoFactsItChecksAllButBudgets) {
+  facts.reset();
+  viewer.open(0).play(10).stall(1).play(10).close();
+  EXPECT_EQ(broken(), "isolation");
+  EXPECT_FALSE(verdict().counts[raw(Promise::kBudget)]);
+  fail("server:5", 9, 50);
+  EXPECT_EQ(broken(), "");
+}
+
+TEST(Verdicts, KeepTheEarliestExamplesAndCountThemAll) {
+  Verdict verdict;
+  Verdict other;
+  for (int t = 100; t > 0; --t) (t % 2 == 0 ? verdict : other).add({Promise::kPace, 1.0 * t});
+  other.add({Promise::kOrder, 500});
+  verdict.merge(other);
+  EXPECT_EQ(verdict.broken(), 101);
+  ASSERT_EQ(verdict.examples.size(), Verdict::kExamplesEach + 1);
+  EXPECT_EQ(verdict.examples[Verdict::kExamplesEach - 1].t, Verdict::kExamplesEach);
+  EXPECT_EQ(verdict.examples.back().promise, Promise::kOrder);
+}
+
+}  // namespace
+}  // namespace kvod::lab

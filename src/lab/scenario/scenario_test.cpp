@@ -1,0 +1,109 @@
+#include "lab/scenario/scenario.h"
+
+#include <gmock/gmock.h>
+
+#include "core/error.h"
+
+namespace kvod::lab {
+namespace {
+
+constexpr std::string_view kLeast = "duration_s = 60\n[[audience]]\nname = 'a'\nviewers = 10\n";
+const std::filesystem::path kScenarios = std::filesystem::path(KVOD_SOURCE_DIR) / "scenarios";
+
+TEST(Scenario, ReadsEveryFileThatComesWithIt) {
+  int read = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(kScenarios)) {
+    if (entry.path().filename() == "targets.toml") continue;
+    EXPECT_EQ(load_scenario(entry.path()).name, entry.path().stem());
+    ++read;
+  }
+  EXPECT_GE(read, 8);
+}
+
+TEST(Scenario, DefaultsAreThoseOfFridayNight) {
+  const auto defaults = [](const Scenario& of) {
+    const auto& [servers, nodes, server_streams, node_streams, buffer, box] = of.cluster;
+    return std::tuple(servers, nodes, server_streams, node_streams, buffer, box, of.catalog.titles,
+                      of.catalog.shortest, of.catalog.longest, of.catalog.bitrate_kbps,
+                      of.catalog.fps, of.network.core, of.network.plant);
+  };
+  EXPECT_EQ(defaults(parse_scenario(kLeast)),
+            defaults(load_scenario(kScenarios / "friday-night.toml")));
+}
+
+TEST(Scenario, ReadsControlsEventsAndFaults) {
+  const Scenario match = load_scenario(kScenarios / "match-night.toml");
+  const ControlSpec& skip = match.audiences[0].controls[1];
+  EXPECT_EQ(std::tuple(skip.by.low, skip.by.high, skip.presses.high, skip.every.low),
+            std::tuple(30, 30, 4, 0.5));
+  EXPECT_TRUE(match.audiences[0].controls[0].lasts.exponential);
+  EXPECT_EQ(match.audiences[1].start, AudienceSpec::Start::kTogether);
+  EXPECT_EQ(match.events[0].audience, 1);
+  EXPECT_EQ(match.events[0].control.speed, -8);
+
+  const FaultSpec cut = load_scenario(kScenarios / "failures.toml").faults[2];
+  EXPECT_EQ(std::tuple(cut.kind, cut.role, cut.index, cut.from, cut.one_way),
+            std::tuple(FaultKind::kCut, Role::kAccess, std::nullopt, Role::kBoxes, true));
+}
+
+TEST(Scenario, SettingsReachIntoTablesAndListsAndMakeThem) {
+  const Scenario scenario = parse_scenario(
+      kLeast,
+      {"seed=7", "cluster.servers=4", "audience.0.viewers=500", "audience.0.start=spread",
+       "network.plant.burst=8", "audience.0.plant={ loss = 0.2 }", "catalog.length_s=[1, 2]",
+       "catalog.length_s.1=9", "fault.0={at_s=1, kind='kill', target='store:2'}"});
+  EXPECT_EQ(scenario.catalog.seed, 7);
+  EXPECT_EQ(scenario.cluster.servers, 4);
+  EXPECT_EQ(scenario.audiences[0].viewers, 500);
+  EXPECT_EQ(scenario.audiences[0].start, AudienceSpec::Start::kSpread);
+  EXPECT_EQ(scenario.audiences[0].plant,
+            (line::Impairment{.loss = 0.2, .burst = 8, .delay_ms = 8}));
+  EXPECT_EQ(scenario.catalog.longest, 9);
+  EXPECT_EQ(scenario.faults.at(0).index, 2);
+}
+
+TEST(Scenario, TakesAByteOrderMarkAndCarriageReturns) {
+  EXPECT_EQ(parse_scenario("\xEF\xBB\xBF"
+                           "duration_s = 9\r\n[[audience]]\r\nviewers = 1\r\n")
+                .duration,
+            9);
+}
+
+TEST(Scenario, NamesTheKeyOfEachMistake) {
+  const std::vector<std::pair<std::string, std::string>> mistakes = {
+      {"sead=1", "sead: unknown key"},
+      {"cluster.server=4", "cluster.server: unknown key"},
+      {"cluster.servers=0", "cluster.servers:"},
+      {"cluster.servers=many", "cluster.servers:"},
+      {"cluster.box_buffer_s=3", "cluster.box_buffer_s:"},
+      {"duration_s=nan", "duration_s:"},
+      {"measure_from_s=60", "measure_from_s:"},
+      {"catalog.length_s=[9, 2]", "catalog.length_s:"},
+      {"catalog.bitrate_kbps=1", "catalog.bitrate_kbps"},
+      {"catalog.files=['no-such-film.mp4']", "catalog.files:"},
+      {"network.plant.loss=1.5", "network.plant.loss:"},
+      {"audience=[]", "audience:"},
+      {"audience.2.viewers=1", "audience.2.viewers:"},
+      {"audience.0.viewers.more=1", "audience.0.viewers.more:"},
+      {"audience.1={name='a', viewers=1}", "audience.1.name:"},
+      {"audience.0.titles.ranks=[1, 6001]", "audience.0.titles.ranks:"},
+      {"audience.0.nodes=[16]", "audience.0.nodes:"},
+      {"audience.0.start=middle", "audience.0.start:"},
+      {"audience.0.quit={share=1}", "audience.0.quit.after_s:"},
+      {"audience.0.controls_per_hour=6", "audience.0.controls:"},
+      {"audience.0.controls=[{kind='scan', speed=1, for_s=1}]", "audience.0.controls.0.speed:"},
+      {"audience.0.controls=[{kind='jump', by_s=1}]", "audience.0.controls.0.by_s: unknown"},
+      {"event=[{at_s=1, audience='b'}]", "event.0.audience:"},
+      {"event=[{at_s=1, audience='a', viewers=11}]", "event.0.viewers:"},
+      {"fault=[{at_s=1, kind='kill', target='server:40'}]", "fault.0.target:"},
+      {"fault=[{at_s=1, kind='kill', target='store:busiest'}]", "fault.0.target:"},
+      {"fault=[{at_s=1, kind='kill', target='store:0', from='boxes'}]", "fault.0.from:"},
+      {"seed", "--set seed"}};
+  for (const auto& mistake : mistakes) {
+    EXPECT_THAT([&] { parse_scenario(kLeast, {mistake.first}); },
+                testing::ThrowsMessage<UsageError>(testing::StartsWith(mistake.second)));
+  }
+}
+
+}  // namespace
+}  // namespace kvod::lab

@@ -1,0 +1,92 @@
+#include <gmock/gmock.h>
+
+#include "lab/history/reader.h"
+#include "lab/viewer/line_limit.h"
+#include "lab/viewer/recorder.h"
+#include "media/seal.h"
+#include "media/test_support.h"
+
+namespace kvod::lab {
+namespace {
+
+TEST(LineLimit, CarriesEightStreamsInAnyTenthOfASecondWhateverOrderItIsToldIn) {
+  LineLimit line(750'000);
+  EXPECT_EQ(line.carry(to_time(0.001), 360, 1000), 0);
+  EXPECT_EQ(line.carry(to_time(0.091), 360, 1000), 120);
+  EXPECT_EQ(line.carry(to_time(0.101), 360, 1000), 0);
+  EXPECT_EQ(line.carry(to_time(2.001), 600, 1000), 0);
+  EXPECT_EQ(line.carry(to_time(1.951), 5, 1000), 5);
+  EXPECT_EQ(line.carry(to_time(1.851), 5, 1000), 0);
+  EXPECT_EQ(line.carry(to_time(2.001 + 2.56), 600, 1000), 0);
+}
+
+TEST(LineLimit, CarriesAtLeastAMegabit) {
+  EXPECT_EQ(LineLimit(7500).carry(to_time(5), 20, 1000), 8);
+}
+
+class Recording : public testing::Test {
+ protected:
+  void present(BlockIndex block, Seconds late = 0) {
+    const Seconds at = 0.48 * block + late;
+    recorder.presented({12L * block, 12L * block + 11, to_time(at), to_time(at + 0.44)});
+  }
+
+  // The first frame of each run, and of each gap negated.
+  std::vector<FrameIndex> written() {
+    recorder.close(to_time(99), history::Close::Reason::kQuit);
+    writer.flush();
+    std::vector<FrameIndex> firsts;
+    const history::Recording read = history::read_file(dir / "history" / "boxes.jsonl");
+    for (const history::Line& line : read.viewers.at(0)) {
+      if (const auto* run = std::get_if<history::Frames>(&line.event)) firsts.push_back(run->first);
+      if (const auto* gap = std::get_if<history::Gap>(&line.event)) firsts.push_back(-gap->first);
+    }
+    return firsts;
+  }
+
+  void SetUp() override { recorder.open(Time(), 0, 0); }
+
+  media::testing::TemporaryFolder scratch;
+  std::filesystem::path dir = scratch / ".";
+  Scenario scenario =
+      parse_scenario("duration_s = 9\ncatalog.titles = 2\naudience = [{viewers = 1}]");
+  media::GeneratedCatalog films{scenario.catalog};
+  Audience audience{scenario, films.titles()};
+  history::Writer writer{dir, "boxes"};
+  Stage stage{audience, films, writer};
+  Recorder recorder{stage, Visit{}};
+};
+
+TEST_F(Recording, JoinsBlocksIntoRunsOfAtMostTenSeconds) {
+  for (BlockIndex block = 0; block < 45; ++block) present(block);
+  EXPECT_THAT(written(), testing::ElementsAre(0, 240, 480));
+}
+
+TEST_F(Recording, NeverHidesAMissingOrLateBlockInARun) {
+  present(0);
+  present(2);
+  present(3, 0.01);
+  EXPECT_THAT(written(), testing::ElementsAre(0, 24, 36));
+}
+
+TEST_F(Recording, KeepsAGapBeforeTheFramesThatALateBoxReportsAfterIt) {
+  present(0);
+  recorder.gap(to_time(1.2), 12, 12, "lost");
+  present(2);
+  EXPECT_THAT(written(), testing::ElementsAre(0, -12, 24));
+}
+
+TEST_F(Recording, SeesThroughABlockWithOneWrongByteOrTheWrongName) {
+  const Title& title = films.titles()[0];
+  const wire::BlockName name{title.id, wire::Track::kPlay, 5};
+  Bytes plaintext;
+  ASSERT_TRUE(media::unseal(title.key, *films.make_block(name), plaintext));
+  EXPECT_TRUE(recorder.inspect(name, plaintext));
+  EXPECT_FALSE(recorder.inspect({title.id, wire::Track::kPlay, 6}, plaintext));
+  EXPECT_FALSE(recorder.inspect({films.titles()[1].id, wire::Track::kPlay, 5}, plaintext));
+  plaintext.back() ^= 1;
+  EXPECT_FALSE(recorder.inspect(name, plaintext));
+}
+
+}  // namespace
+}  // namespace kvod::lab
