@@ -9,8 +9,7 @@ constexpr Duration kTidyEvery = 1s;
 // Policy may lengthen a ride that has just ended, as it does not know how far sending has got.
 constexpr Duration kLinger = 5s;
 constexpr Duration kInFlight = 40ms;  // an ask this soon after a block may have crossed it
-constexpr BlockIndex kRepairReach = 8;
-constexpr int kStartingBlocks = 2;  // the most that a box needs before it shows a frame
+constexpr int kStartingBlocks = 2;    // the most that a box needs before it shows a frame
 
 // Starts or stops an idle clock, and says whether it has run out.
 bool lingered(Time now, bool idle, Time& since) {
@@ -119,8 +118,7 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
       const bool due = name.index < std::max(ride->released, stream.due_until(now));
       const bool just_sent = name.index == ride->sent_last && now < ride->sent_at + kInFlight;
       if ((due && ride->owes(name.index)) || just_sent) return false;
-    } else if (ride->hears_group() && name.index < stream.head &&
-               name.index >= stream.head - kRepairReach) {
+    } else if (ride->multicast.contains(name.index)) {
       stream.parity.asked(id, name.index, packets.size());
     }
   }

@@ -63,7 +63,10 @@ Time Sender::multicast_head(Time now, Stream& stream) {
 
   stream.parity.sent(stream.head, block->shape(), count_listeners(stream));
   for (Ride& ride : stream.rides) {
-    if (ride.hears_group()) ride.mark_sent(now, stream.head);
+    if (!ride.hears_group()) continue;
+    ride.mark_sent(now, stream.head);
+    if (ride.multicast.until != stream.head) ride.multicast.from = stream.head;
+    ride.multicast.until = stream.head + 1;
   }
   return kNever;
 }

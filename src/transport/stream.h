@@ -23,6 +23,7 @@ struct Ride : Appointment {
 
   BlockRange span;
   BlockSet sent;
+  BlockRange multicast;  // the last run of those that went to the group
   BlockIndex released = 0;
   Time sent_at = Time::min();
   BlockIndex sent_last = -1;
