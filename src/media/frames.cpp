@@ -36,7 +36,7 @@ Bytes Frames::pack(std::span<const Bytes> frames) {
   Bytes plaintext;
   lay_out(sizes, plaintext);
   std::uint8_t* out = plaintext.data() + table_bytes(frames.size());
-  for (const Bytes& frame : frames) out = std::ranges::copy(frame, out).out;
+  for (const Bytes& frame : frames) out = std::copy(frame.begin(), frame.end(), out);
   return plaintext;
 }
 

@@ -36,6 +36,7 @@ EVP_CIPHER_CTX* begin(Direction direction, const Key& key, wire::BlockName name)
   return context.get();
 }
 
+// One call for the whole block saves about what the copy to or from its packets costs.
 void transform(EVP_CIPHER_CTX* cipher, ByteView in, std::uint8_t* out) {
   int written = 0;
   ensure(EVP_CipherUpdate(cipher, out, &written, in.data(), static_cast<int>(in.size())) == 1,
@@ -48,12 +49,6 @@ bool finish(EVP_CIPHER_CTX* cipher) {
   return EVP_CipherFinal_ex(cipher, unused.data(), &written) == 1;
 }
 
-// Byte `offset` of a block's payloads taken end to end. The tag may straddle two of them.
-auto& byte_at(auto& block, std::size_t offset) {
-  const std::size_t payload = block.shape().payload();
-  return block.payload(offset / payload)[offset % payload];
-}
-
 }  // namespace
 
 wire::BlockRef seal(const Key& key, wire::BlockName name, ByteView plaintext) {
@@ -61,20 +56,18 @@ wire::BlockRef seal(const Key& key, wire::BlockName name, ByteView plaintext) {
   const wire::Shape shape{static_cast<std::uint32_t>(plaintext.size() + wire::kTagBytes)};
   auto block = std::make_shared<wire::Block>(name, shape);
   const std::size_t payload = shape.payload();
+  thread_local Bytes sealed;
+  sealed.resize(block->count() * payload);
 
   EVP_CIPHER_CTX* cipher = begin(Direction::kSeal, key, name);
-  for (std::size_t slot = 0, at = 0; at < plaintext.size(); ++slot, at += payload) {
-    transform(cipher, plaintext.subspan(at, std::min(payload, plaintext.size() - at)),
-              block->payload(slot).data());
-  }
-  Tag tag;
-  ensure(finish(cipher) &&
-             EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_GCM_GET_TAG, tag.size(), tag.data()) == 1,
+  transform(cipher, plaintext, sealed.data());
+  ensure(finish(cipher) && EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_GCM_GET_TAG, wire::kTagBytes,
+                                               &sealed[plaintext.size()]) == 1,
          "the cipher gives its tag");
-
-  std::size_t at = plaintext.size();
-  for (const std::uint8_t byte : tag) byte_at(*block, at++) = byte;
-  while (at < payload * block->count()) byte_at(*block, at++) = 0;
+  std::fill(sealed.begin() + shape.bytes, sealed.end(), 0);
+  for (std::size_t slot = 0; slot < block->count(); ++slot) {
+    std::copy_n(&sealed[slot * payload], payload, block->payload(slot).begin());
+  }
   return block;
 }
 
@@ -83,17 +76,17 @@ bool unseal(const Key& key, const wire::Block& block, Bytes& plaintext) {
   if (shape.bytes < wire::kTagBytes || block.first() != 0 || block.count() != shape.packets()) {
     return false;
   }
-  plaintext.resize(shape.bytes - wire::kTagBytes);
   const std::size_t payload = shape.payload();
-
-  EVP_CIPHER_CTX* cipher = begin(Direction::kOpen, key, block.name());
-  for (std::size_t slot = 0, at = 0; at < plaintext.size(); ++slot, at += payload) {
-    transform(cipher, block.payload(slot).first(std::min(payload, plaintext.size() - at)),
-              &plaintext[at]);
+  plaintext.resize(block.count() * payload);
+  for (std::size_t slot = 0; slot < block.count(); ++slot) {
+    std::copy_n(block.payload(slot).begin(), payload, &plaintext[slot * payload]);
   }
   Tag tag;
-  std::size_t at = plaintext.size();
-  for (std::uint8_t& byte : tag) byte = byte_at(block, at++);
+  std::copy_n(&plaintext[shape.bytes - tag.size()], tag.size(), tag.begin());
+  plaintext.resize(shape.bytes - tag.size());
+
+  EVP_CIPHER_CTX* cipher = begin(Direction::kOpen, key, block.name());
+  transform(cipher, plaintext, plaintext.data());
   return EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_GCM_SET_TAG, tag.size(), tag.data()) == 1 &&
          finish(cipher);
 }

@@ -17,7 +17,7 @@ std::vector<Frame> unwrap_block(ByteView plaintext) {
 
   Demuxer demuxer([&rest](std::span<std::uint8_t> out) {
     const std::size_t count = std::min(out.size(), rest.size());
-    std::ranges::copy(rest.first(count), out.begin());
+    std::copy_n(rest.begin(), count, out.begin());
     rest = rest.subspan(count);
     return count;
   });

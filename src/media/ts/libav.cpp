@@ -56,7 +56,7 @@ Owned<AVFormatContext> make_output(const char* format_name, AVIOContext& io) {
 Owned<AVPacket> to_packet(ByteView bytes) {
   Owned<AVPacket> packet(av_packet_alloc());
   check(av_new_packet(packet.get(), static_cast<int>(bytes.size())), "make a packet");
-  std::ranges::copy(bytes, packet->data);
+  std::copy(bytes.begin(), bytes.end(), packet->data);
   return packet;
 }
 
