@@ -16,7 +16,7 @@ even in the most forgiving decoder. That version is `src/playout/reencoder.cpp` 
 
 **Choice: uncompressed macroblocks (I_PCM).** They are exact by definition, and stay in High profile.
 No library that we use will write them on demand, so `raw_picture.cpp` writes the few headers itself.
-The same test then found all 295 pictures exact, across 35 splices.
+The same test then found all 295 pictures exact, across 30 splices.
 
 They cost 3 MB a picture at 1080p, for under half a second after a jump. That suits a pipe to a local
 player but not a network, so `Splice::kCompatible` encodes those frames with ordinary x264 instead,
