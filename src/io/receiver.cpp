@@ -57,12 +57,12 @@ void Receiver::read(Socket& socket, std::vector<ParcelRef>& parcels) {
   }
 }
 
-ParcelRef Receiver::copy(Address from, ByteView datagram) {
+ParcelRef Receiver::copy(Address from, ByteView datagram, std::optional<Time> arrived) {
   stock();
   ParcelRef parcel = free_.back();
   free_.pop_back();
   parcel->from_ = from;
-  parcel->arrived_.reset();
+  parcel->arrived_ = arrived;
   parcel->size_ = parcel->stride_ = datagram.size();
   std::ranges::copy(datagram, parcel->bytes_.get());
   return parcel;

@@ -52,7 +52,7 @@ class Receiver {
   void read(Socket& socket, std::vector<ParcelRef>& parcels);
 
   // As if `datagram` had been read alone.
-  ParcelRef copy(Address from, ByteView datagram);
+  ParcelRef copy(Address from, ByteView datagram, std::optional<Time> arrived);
 
   std::uint64_t datagrams() const { return datagrams_; }
   std::uint64_t overflows() const { return overflows_; }

@@ -18,14 +18,19 @@ Udp::State::State(Loop& loop, UdpOptions options)
       options(std::move(options)),
       receiver(this->options.gro),
       sender(loop, this->options.send_workers),
-      arriving(loop, [](Time now, Delivery& delivery) { delivery.port->deliver(now, delivery); }),
+      arriving(loop,
+               [this](Time now, Delivery& delivery) {
+                 delivery_arrived_ = delivery.parcel->arrived();
+                 delivery.port->deliver(now, delivery);
+               }),
       leaving(loop, [this](Time, HeldDatagram& held) { send(held.lanes, held.to, held.bytes); }) {}
 
 void Udp::State::open_overlay(Udp& udp) {
   overlay_port_.emplace(udp, Address{options.own_ip, 0});
   overlay_.emplace(*overlay_port_, options.relays, std::random_device()(),
                    [this](Time now, const relay::Cargo& cargo) {
-                     const ParcelRef parcel = receiver.copy(cargo.source, cargo.datagram);
+                     const ParcelRef parcel =
+                         receiver.copy(cargo.source, cargo.datagram, delivery_arrived_);
                      offer(now, groups_.at(cargo.group), {&parcel, 1});
                    });
   overlay_port_->drive(*overlay_);

@@ -61,6 +61,7 @@ class Udp::State {
   absl::node_hash_map<Address, Group> groups_;
   std::vector<ParcelRef> parcels_;
   std::uint64_t join_failures_ = 0;
+  std::optional<Time> delivery_arrived_;  // of the one in hand, whose cargo arrived with it
   std::optional<relay::Overlay> overlay_;
   std::optional<Port> overlay_port_;
 };

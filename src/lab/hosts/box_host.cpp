@@ -25,16 +25,17 @@ constexpr double kNotableLagMs = 30;
 
 Seconds cpu_time() { return static_cast<Seconds>(std::clock()) / CLOCKS_PER_SEC; }
 
-io::Emulation line_of(const Audience& audience, SeatIndex seat) {
+io::Emulation line_of(const Audience& audience, SeatIndex seat, Viewer* viewer) {
   const line::Impairment& plant = audience.spec_of(seat).plant;
   const std::uint64_t seed = mix(~audience.scenario().seed);
   return {.inbound = line::Line(plant, Random(seed, 2 * std::uint64_t{seat})),
-          .outbound = line::Line(plant, Random(seed, 2 * std::uint64_t{seat} + 1))};
+          .outbound = line::Line(plant, Random(seed, 2 * std::uint64_t{seat} + 1)),
+          .tap = std::bind_front(&Viewer::meter, viewer)};
 }
 
 struct SeatedBox {
   SeatedBox(io::Udp& udp, std::uint32_t ip, Stage& stage, SeatIndex seat)
-      : port(udp, {ip, 0}, line_of(stage.audience, seat)), viewer(stage, seat, port) {
+      : port(udp, {ip, 0}, line_of(stage.audience, seat, &viewer)), viewer(stage, seat, port) {
     port.drive_among_many(viewer);
   }
 
@@ -52,15 +53,18 @@ class Host {
                .films = films_,
                .history = history_,
                .token_key = cluster::load_keys(cluster).billing,
-               .origin = origin_of(options.start_unix_s)},
+               .origin = origin_of(options.start_unix_s),
+               .driver_meters = true},
         end_(stage_.origin + to_duration(audience.scenario().duration)) {
     for (const cluster::Node& node : cluster.all(cluster::Role::kAccess)) {
       stage_.access_nodes.push_back(node.address);
     }
     const std::uint32_t ip =
         options.ip != 0 ? options.ip : io::local_ip_toward(stage_.access_nodes.front());
-    udp_.emplace(loop_,
-                 io::UdpOptions{.gro = cluster.gro, .relays = cluster.relays(), .own_ip = ip});
+    udp_.emplace(
+        loop_,
+        io::UdpOptions{
+            .gro = cluster.gro, .stamp_arrivals = true, .relays = cluster.relays(), .own_ip = ip});
     for (const SeatIndex seat : options.slice.seats(audience)) {
       boxes_.emplace_back(*udp_, ip, stage_, seat);
     }

@@ -1,0 +1,84 @@
+"""A scenario across machines, from the bundle, with loopback addresses standing in for them."""
+
+import contextlib
+import json
+import os
+import random
+import subprocess
+import time
+
+import pytest
+
+from harness import KVOD, ROOT, kvod, wait_until
+
+SMALL = ROOT / "tests" / "small.toml"
+
+
+@pytest.fixture
+def bundled(tmp_path):
+    """Starts commands of a bundle that has been moved since it was made."""
+    subprocess.run([ROOT / "scripts" / "bundle", KVOD, tmp_path / "made"], check=True)
+    program = (tmp_path / "made").rename(tmp_path / "moved here") / "bin" / "kvod"
+    environment = {**os.environ, "KVOD_CLUSTER": str(tmp_path / "site")}
+    with contextlib.ExitStack() as children:
+
+        def start(*arguments):
+            child = subprocess.Popen([program, *map(str, arguments)], env=environment)
+            children.enter_context(child)
+            children.callback(child.kill)
+            return child
+
+        yield start
+
+
+def test_slices_merge_into_one_report_while_a_relay_and_an_access_node_die(tmp_path, bundled):
+    net = f"127.255.{random.randrange(256)}"  # above those that `kvod up` takes
+    machines = dict(store=[1, 2, 3], servers=[4, 5], access=[6, 7, 8], relays=[9, 10, 10])
+    (tmp_path / "machines.toml").write_text(
+        "\n".join(f"{role} = {[f'{net}.{n}' for n in hosts]}" for role, hosts in machines.items())
+    )
+    site = tmp_path / "site"
+    plan = kvod("lay-out", SMALL, "--machines", tmp_path / "machines.toml", "--out", site).stdout
+    nodes = {
+        f"{role}:{number}": bundled(role, "--id", number)
+        for _, role, number in map(str.split, reversed(plan.splitlines()))
+    }
+    wait_until(lambda: kvod("status", "--cluster", site, expect=None).returncode == 0)
+
+    start = int(time.time()) + 5
+    run = [SMALL, "--set=duration_s=20", "--start", start]
+    digests = tmp_path / "digests"
+    hosts = [
+        bundled("boxes", *run, "--host", n, "--hosts", 2, "--out", tmp_path / f"host-{n}",
+                "--digest", digests)
+        for n in range(2)
+    ]
+    for at_s, node in (6, "relay:1"), (12, "access:0"):
+        time.sleep(max(0, start + at_s - time.time()))
+        fault = dict(t=time.time() - start, viewer=None, event="fault", kind="kill", target=node)
+        nodes[node].kill()
+    (tmp_path / "faults.jsonl").write_text(json.dumps(fault) + "\n")
+    assert [host.wait(120) for host in hosts] == [0, 0]
+
+    out = tmp_path / "merged"
+    merge = ["merge", *run, "--cluster", site, "--out", out, "--faults", tmp_path / "faults.jsonl"]
+    kvod(*merge, digests, site)
+    report = json.loads((out / "report.json").read_text())
+    assert report["viewers_mean"] > 39 and report["server_streams_mean"] > 10
+    assert report["gap_frames"] == 0
+    # Had the multicast failed, the viewers would have lived on repairs.
+    assert report["plant_repair_streams_mean"] < 0.2 * report["plant_streams_mean"]
+
+    assert "usage.jsonl" in kvod(*merge, digests, expect=1).stderr
+    (digests / "boxes-0-of-2.digest.json").unlink()
+    assert "not one of each" in kvod(*merge, digests, site, expect=1).stderr
+
+
+@pytest.mark.parametrize(
+    "text, cause",
+    [('store = ["127.0.0.1"]', "servers"), ("store = 3", "store"), ("store = [", "machines.toml")],
+)
+def test_a_bad_list_of_machines_is_refused(tmp_path, text, cause):
+    (tmp_path / "machines.toml").write_text(text)
+    lay_out = ["lay-out", SMALL, "--machines", tmp_path / "machines.toml", "--out", tmp_path]
+    assert cause in kvod(*lay_out, expect=2).stderr

@@ -1,0 +1,146 @@
+"""`kvod run`: scenarios on real processes."""
+
+import collections
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import KVOD, ROOT, kvod, wait_until
+
+SMALL = ROOT / "tests" / "small.toml"
+
+
+def scenario_with(folder, *faults):
+    file = folder / "scenario.toml"
+    tables = (
+        "[[fault]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in fault.items())
+        for fault in faults
+    )
+    file.write_text("\n".join([SMALL.read_text(), *tables]))
+    return file
+
+
+def settings(*pairs):
+    return [f"--set={pair}" for pair in pairs]
+
+
+def report(out):
+    return json.loads((out / "report.json").read_text())
+
+
+def history(out, event):
+    lines = (line for file in out.glob("history/*") for line in file.read_text().splitlines())
+    return [line for line in map(json.loads, lines) if line["event"] == event]
+
+
+def start_run(out, *flags):
+    """Returns the process once its cluster is up, and the run's start on the calendar."""
+    command = [KVOD, "run", SMALL, "--out", out, *flags]
+    run = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    for line in run.stdout:
+        if start := re.search(r"starts at (\d+)", line):
+            return run, int(start[1])
+    pytest.fail("the run never started")
+
+
+def captured_run(out, *flags):
+    """Returns the packets that servers sent in the measured period, as the kernel saw them."""
+    run, start = start_run(out, *flags)
+    enter = ["nsenter", f"--target={run.pid}", "--user", "--net", "--preserve-credentials"]
+    with open(out / "capture", "w") as file:
+        command = [*enter, sys.executable, ROOT / "tests" / "capture.py"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=file):
+            said = run.communicate()[0]
+    assert run.returncode == 0, said
+    packets = map(json.loads, (out / "capture").read_text().splitlines())
+    return [packet for packet in packets if 6 <= packet["unix_s"] - start < 14]
+
+
+def test_viewers_play_on_when_a_server_and_then_an_access_node_are_killed(tmp_path):
+    scenario = scenario_with(
+        tmp_path,
+        dict(at_s=6, for_s=6, kind="kill", target="server:busiest"),
+        dict(at_s=16, for_s=6, kind="kill", target="access:busiest"),
+    )
+    kvod("run", scenario, "--out", tmp_path, *settings("duration_s=28"))
+
+    server, access = history(tmp_path, "fault")
+    for fault in server, access:
+        usage = [line for line in history(tmp_path, "usage") if line["node"] == fault["target"]]
+        sent = {round(line["t"] - fault["t"]): line["streams"] for line in usage}
+        assert sent[-2] > 1 and 3 not in sent and 11 in sent
+    assert len([line for line in history(tmp_path, "moved") if line["t"] > access["t"]]) >= 10
+    assert set(report(tmp_path)["violations"].values()) == {0}
+    assert all(cores > 0 for cores in report(tmp_path)["cpu_cores"].values())
+    kvod("check", tmp_path)
+
+
+def test_cuts_and_lost_disks_bite_and_break_no_promise(tmp_path):
+    scenario = scenario_with(
+        tmp_path,
+        dict(at_s=6, for_s=5, kind="cut", target="access:0", one_way=True, **{"from": "boxes"}),
+        dict(at_s=13, for_s=5, kind="cut", target="store:leader"),
+        dict(at_s=20, for_s=5, kind="cut", target="access:1", **{"from": "servers"}),
+        dict(at_s=27, for_s=2, kind="rollback", target="store:leader"),
+        dict(at_s=34, for_s=2, kind="wipe", target="server:0"),
+        dict(at_s=42, for_s=3, kind="pause", target="access:2"),
+    )
+    kvod("run", scenario, "--out", tmp_path, *settings("duration_s=48"))
+
+    faults = history(tmp_path, "fault")
+    for fault in faults[0], faults[2], faults[5]:
+        moves = [line for line in history(tmp_path, "moved") if 0 < line["t"] - fault["t"] < 4]
+        assert len([move for move in moves if f"access:{move['node']}" != fault["target"]]) >= 8
+    assert faults[1]["target"] != faults[3]["target"], "the leader that was cut off was replaced"
+
+
+def test_the_kernel_saw_the_server_streams_that_the_report_gives(tmp_path):
+    packets = captured_run(tmp_path)
+    streams = sum(packet["payload"] for packet in packets) / 8 / (200_000 / 8)
+    assert streams > 10
+    assert report(tmp_path)["server_streams_mean"] == pytest.approx(streams, rel=0.02)
+
+
+def test_a_shared_packet_leaves_its_server_once(tmp_path):
+    together = settings(
+        'audience.0.start="together"',
+        "audience.0.titles.ranks=[1, 1]",
+        "audience.0.controls_per_hour=0",
+        "network.core.loss=0",
+    )
+    packets = captured_run(tmp_path, *together)
+    assert len({line["node"] for line in history(tmp_path, "admitted")}) == 3
+    assert len(packets) > 100 and all(packet["multicast"] for packet in packets)
+    assert set(collections.Counter(packet["name"] for packet in packets).values()) == {1}
+
+
+def test_a_real_film_is_ingested_and_takes_the_top_rank(tmp_path):
+    film = tmp_path / "a film.mp4"
+    source = ["-f", "lavfi", "-i", "testsrc=size=160x90:rate=25", "-t", "60"]
+    subprocess.run(["ffmpeg", "-v", "error", *source, film], check=True)
+    kvod("run", SMALL, "--out", tmp_path, *settings(f'catalog.files=["{film}"]'))
+    titles = collections.Counter(line["title"] for line in history(tmp_path, "open"))
+    assert titles.most_common(1)[0][0] == "real-1"
+
+
+def test_ctrl_c_leaves_no_process_behind(tmp_path):
+    run, _ = start_run(tmp_path, *settings("duration_s=600"))
+    children = Path(f"/proc/{run.pid}/task/{run.pid}/children").read_text().split()
+    assert len(children) == 11
+    assert "viewers" in run.stdout.readline()
+    run.send_signal(signal.SIGINT)
+    run.communicate(timeout=60)
+    assert run.returncode == 1
+    wait_until(lambda: not any(os.path.exists(f"/proc/{child}") for child in children))
+    assert not (tmp_path / "report.json").exists()
+
+
+def test_an_unknown_key_is_named(tmp_path):
+    refusal = kvod("run", SMALL, "--out", tmp_path, *settings("cluster.sevrers=3"), expect=2)
+    assert "cluster.sevrers" in refusal.stderr
