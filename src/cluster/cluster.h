@@ -67,6 +67,8 @@ struct Budgets {
   double access_streams = 4200;
   Seconds synch_buffer_s = 183'000;
   Seconds box_buffer_s = 44;
+
+  bool operator==(const Budgets&) const = default;
 };
 
 // Films that every server makes as they are read, at the budgets' bit rate.

@@ -50,6 +50,20 @@ TEST_F(ClusterTest, NeedsOnlyTheNodesAndTakesAByteOrderMarkAndCrlf) {
   EXPECT_FALSE(cluster.emulation);
 }
 
+TEST_F(ClusterTest, TheManualsExampleLoadsAndShowsTheRealDefaults) {
+  std::string page;
+  std::getline(std::ifstream(KVOD_SOURCE_DIR "/docs/cluster-file.md"), page, '\0');
+  const std::size_t start = page.find("```toml") + 7;
+  const Cluster shown = read(page.substr(start, page.find("```", start) - start));
+  const Cluster defaults;
+  EXPECT_EQ(shown.budgets, defaults.budgets);
+  EXPECT_EQ(shown.gone_after_s, defaults.gone_after_s);
+  EXPECT_EQ(shown.groups({Role::kServer, 1}).first, GroupRange{defaults.core.first_group}[8193]);
+  EXPECT_EQ(shown.plant.first_group, defaults.plant.first_group);
+  EXPECT_EQ(shown.node({Role::kServer, 0}).folder, "/srv/films");
+  EXPECT_EQ(shown.node({Role::kServer, 1}).folder, "/var/lib/kvod/server-1");
+}
+
 TEST_F(ClusterTest, NamesTheKeyAndTheRule) {
   const std::pair<std::string_view, std::string_view> cases[] = {
       {"[budgets]\nserver_stream = 5", "budgets.server_stream: unknown key"},

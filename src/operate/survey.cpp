@@ -13,25 +13,6 @@ namespace {
 using cluster::Node;
 using cluster::Role;
 
-// The answers in the nodes' order, each with its `node`. A failure becomes `trouble`.
-std::vector<Json> ask_all(const std::vector<Node>& nodes,
-                          const std::function<Json(const Node&)>& ask) {
-  std::vector<std::future<Json>> asked;
-  asked.reserve(nodes.size());
-  for (const Node& node : nodes) asked.push_back(std::async(std::launch::async, ask, node));
-  std::vector<Json> answers(nodes.size());
-  for (std::size_t i = 0; i < nodes.size(); ++i) {
-    try {
-      answers[i] = asked[i].get();
-    } catch (const Error& error) {
-      answers[i] = {{"healthy", false}, {"trouble", error.what()}};
-    }
-    answers[i]["node"] = nodes[i].name.to_string();
-    answers[i]["address"] = nodes[i].address.to_string();
-  }
-  return answers;
-}
-
 Json status_of(const store::MemberHealth& member) {
   if (!member.answers) throw Error("down, or catching up");
   return {{"healthy", true}, {"leads", member.leads}, {"database_bytes", member.database_bytes}};
@@ -95,6 +76,24 @@ std::string clock_text(Seconds position) {
 }
 
 }  // namespace
+
+std::vector<Json> ask_all(const std::vector<Node>& nodes,
+                          const std::function<Json(const Node&)>& ask) {
+  std::vector<std::future<Json>> asked;
+  asked.reserve(nodes.size());
+  for (const Node& node : nodes) asked.push_back(std::async(std::launch::async, ask, node));
+  std::vector<Json> answers(nodes.size());
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    try {
+      answers[i] = asked[i].get();
+    } catch (const Error& error) {
+      answers[i] = {{"healthy", false}, {"trouble", error.what()}};
+    }
+    answers[i]["node"] = nodes[i].name.to_string();
+    answers[i]["address"] = nodes[i].address.to_string();
+  }
+  return answers;
+}
 
 Json survey(const cluster::Cluster& cluster) {
   const cluster::AdminClient admin(cluster::load_keys(cluster));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -10,6 +11,10 @@
 namespace kvod::operate {
 
 using Json = nlohmann::json;
+
+// The answers in the nodes' order, each with its `node` and `address`. An Error becomes `trouble`.
+std::vector<Json> ask_all(const std::vector<cluster::Node>& nodes,
+                          const std::function<Json(const cluster::Node&)>& ask);
 
 // {healthy, viewers, server_streams, plant_streams, nodes}. A node that does not answer is listed
 // as unhealthy, with the reason.
