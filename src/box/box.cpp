@@ -32,6 +32,8 @@ Session::Setup setup_of(const wire::Description& description, Address from) {
   setup.title.name = description.title();
   setup.title.timeline = {description.frames(), description.frames_per_block(),
                           description.rate_num(), description.rate_den()};
+  setup.title.audio_tracks.assign(description.audio_tracks().begin(),
+                                  description.audio_tracks().end());
   for (const wire::AccessEntry& entry : description.access_nodes()) {
     setup.nodes.push_back(
         {AccessId{entry.id()}, address_of(entry.address()), address_of(entry.beacon())});

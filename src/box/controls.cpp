@@ -13,41 +13,47 @@ constexpr Duration kRenewal = std::chrono::seconds(2);
 }  // namespace
 
 void Session::play(Time now) {
-  if (waiting_ ? waiting_->command.kind != CommandKind::kScan
-               : playout_.phase() == Phase::kPlaying) {
-    return;
-  }
+  const auto* newest = waiting_.newest();
+  const bool plays_anyway = newest != nullptr ? newest->command.kind != CommandKind::kScan
+                                              : playout_.phase() == Phase::kPlaying;
+  if (plays_anyway) return;
   // Calling off a scan that has not begun leaves the picture as it is, so it need not wait.
-  if (playout_.phase() == Phase::kPlaying) return obey(now, CommandKind::kPlay);
-  issue(now, CommandKind::kPlay, playout_.next());
+  const auto* granted = waiting_.granted();
+  if (playout_.phase() == Phase::kPlaying && (granted == nullptr || granted == newest)) {
+    return obey(now, CommandKind::kPlay);
+  }
+  issue(now, {.kind = CommandKind::kPlay, .frame = playout_.next()});
   if (playout_.phase() == Phase::kScanning) playout_.hold();
 }
 
 void Session::pause(Time now) {
-  if (playout_.phase() != Phase::kPaused || waiting_) obey(now, CommandKind::kPause);
+  if (playout_.phase() != Phase::kPaused || !waiting_.empty()) obey(now, CommandKind::kPause);
 }
 
 void Session::obey(Time now, CommandKind kind) {
-  const Command command{++commands_, kind, playout_.next()};
-  observer_.commanded(now, command);
-  current_number_ = demand(now);
-  take_effect(now, command);
+  const Command command = announce(now, {.kind = kind, .frame = playout_.next()});
+  waiting_.clear();
+  take_effect(now, {command, demand(now)});
 }
 
 void Session::scan(Time now, int speed) {
   const Timeline& timeline = title_.timeline;
   const FrameIndex nearest = clamp(playout_.next() + (timeline.frames_per_block - 1) / 2);
-  issue(now, CommandKind::kScan, timeline.first_frame(timeline.block_of(nearest)), speed);
+  const FrameIndex key_frame = timeline.first_frame(timeline.block_of(nearest));
+  issue(now, {.kind = CommandKind::kScan, .frame = key_frame, .speed = speed});
 }
 
 void Session::skip(Time now, Seconds by) {
   const Timeline& timeline = title_.timeline;
-  const bool seeking = waiting_ && waiting_->command.kind == CommandKind::kSeek;
-  const FrameIndex from = seeking ? waiting_->command.frame : playout_.next();
+  const auto* newest = waiting_.newest();
+  const bool seeking = newest != nullptr && newest->command.kind == CommandKind::kSeek;
+  const FrameIndex from = seeking ? newest->command.frame : playout_.next();
   jump(now, from + timeline.frame_at(std::clamp(by, -timeline.length(), timeline.length())));
 }
 
-void Session::jump(Time now, FrameIndex to) { issue(now, CommandKind::kSeek, clamp(to)); }
+void Session::jump(Time now, FrameIndex to) {
+  issue(now, {.kind = CommandKind::kSeek, .frame = clamp(to)});
+}
 
 void Session::bookmark(Time now) { saver_.save(now, position(now), SaveKind::kBookmark); }
 
@@ -63,14 +69,26 @@ void Session::close(Time now, CloseReason reason) {
   observer_.closed(now, reason);
 }
 
-void Session::issue(Time now, CommandKind kind, FrameIndex frame, int speed) {
-  const Command command{++commands_, kind, frame, speed};
+void Session::issue(Time now, const Command& command) {
+  // The box's own play after an interruption has not been announced, and now never will be.
+  if (const auto* newest = waiting_.newest();
+      newest != nullptr && newest->command.automatic && newest->command.id == 0)
+    waiting_.clear();
   playout_.release();
-  observer_.commanded(now, command);
-  await(now, command);
+  waiting_.add(announce(now, command), demand(now));
 }
 
-void Session::await(Time now, Command command) { waiting_ = {command, demand(now)}; }
+Command Session::announce(Time now, Command command) {
+  command.id = ++commands_;
+  playout_.name_gap(now);
+  observer_.commanded(now, command);
+  return command;
+}
+
+void Session::start_over(Time now, Command command) {
+  waiting_.clear();
+  waiting_.add(command, demand(now));
+}
 
 std::uint32_t Session::demand(Time now) {
   roaming_->demand(now, ++numbers_);
@@ -78,13 +96,11 @@ std::uint32_t Session::demand(Time now) {
 }
 
 // A position is saved only once the picture is there, so a failure never resumes short of it.
-void Session::take_effect(Time now, Command command) {
-  waiting_.reset();
+void Session::take_effect(Time now, WaitingCommands::Entry entry) {
+  auto& [command, number] = entry;
+  current_number_ = number;
   playout_.stop(now);
-  if (command.automatic && command.id == 0) {
-    command.id = ++commands_;
-    observer_.commanded(now, command);
-  }
+  if (command.automatic && command.id == 0) command = announce(now, command);
   if (command.id != 0) {
     observer_.took_effect(now, command);
     saver_.save(now, command.frame, SaveKind::kPosition);
@@ -102,24 +118,21 @@ void Session::catch_up(Time now) {
     // Nobody is told of this play until it can take effect.
     const Command resume{0, CommandKind::kPlay, playout_.next(), 1, true};
     current_number_ = demand(now);
-    await(now, waiting_ ? waiting_->command : resume);
+    start_over(now, waiting_.empty() ? resume : waiting_.newest()->command);
   }
 }
 
 void Session::follow_playout(Time now) {
-  if (waiting_ && waiting_->granted) {
-    if (playout_.ready(waiting_->command)) {
-      current_number_ = waiting_->number;
-      take_effect(now, waiting_->command);
-    } else if (now >= *waiting_->granted + kRenewal) {
-      waiting_ = {waiting_->command, demand(now), now};
+  if (const auto* granted = waiting_.granted()) {
+    if (playout_.ready(granted->command)) {
+      take_effect(now, waiting_.take_granted());
+    } else if (granted == waiting_.newest() && now >= waiting_.granted_at() + kRenewal) {
+      start_over(now, granted->command);
     }
   }
   if (playout_.phase() == Phase::kEnded) return close(now, CloseReason::kEnd);
-  if (playout_.phase() == Phase::kRewound && !waiting_) {
-    const Command command{++commands_, CommandKind::kPlay, 0, 1, true};
-    observer_.commanded(now, command);
-    await(now, command);
+  if (playout_.phase() == Phase::kRewound && waiting_.empty()) {
+    issue(now, {.kind = CommandKind::kPlay, .frame = 0, .automatic = true});
   }
   if (playout_.phase() == Phase::kPlaying && now >= next_save_) {
     next_save_ = now + to_duration(options_.save_every);

@@ -34,6 +34,8 @@ class Playout {
   void hold();
   void release() { held_until_ = {}; }
 
+  void name_gap(Time now);  // as far as it has gone
+
   void advance(Time now);
   Time deadline() const;
 
@@ -52,7 +54,6 @@ class Playout {
   void scan(Time now);
   void present(const Holdings::Slot& slot, FrameIndex first, FrameIndex last, Time first_at,
                Time last_at);
-  void name_gap(Time now);
   std::string_view why_lost(Piece piece) const;
   Duration stall_allowance(Time now);
   void end_stall(Time now);

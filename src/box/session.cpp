@@ -37,7 +37,7 @@ Session::Session(Time now, Setup setup, const Options& options, Uplink& uplink, 
 void Session::ask_admission(Time now, FrameIndex frame) {
   stage_ = Stage::kAsking;
   playout_.cue(clamp(frame));
-  waiting_ = {{.frame = playout_.next()}, numbers_};
+  waiting_.add({.frame = playout_.next()}, numbers_);
   roaming_.emplace(now, nodes_, options_.access_nodes.front(), id_, uplink_,
                    [this] { return make_want(); });
 }
@@ -74,10 +74,7 @@ void Session::receive(Time now, Address from, const wire::Status& status) {
     end();
     return observer_.refused(now, status.refusal());
   }
-  if (waiting_ && !waiting_->granted && attachment.granted()) {
-    waiting_->granted = now;
-    intake_.restart(now);
-  }
+  if (waiting_.grant(now, status.granted())) intake_.restart(now);
   // A ticket is the node's word. A rebooted box has one already, and waits only for the key.
   const bool taken = !status.ticket().empty() || !ticket_.empty();
   if (stage_ == Stage::kAsking && taken && status.key().size() == title_.key.size()) {
@@ -98,7 +95,7 @@ void Session::admit(Time now, const wire::Status& status) {
 void Session::end() {
   if (roaming_) roaming_->say_goodbye();
   roaming_.reset();
-  waiting_.reset();
+  waiting_.clear();
   stage_ = Stage::kOver;
 }
 
@@ -142,7 +139,7 @@ void Session::advance(Time now) {
   if (admitted()) follow_playout(now);
   if (roaming_) {
     fetch(now);
-    roaming_->advance(now, {intake_.starving(now), admitted() && !waiting_});
+    roaming_->advance(now, {intake_.starving(now), admitted() && waiting_.empty()});
   }
   if (finished()) {
     deadline_ = kNever;
@@ -162,13 +159,15 @@ void Session::fetch(Time now) {
   const Timeline& timeline = title_.timeline;
   Outlook outlook{timeline.block_of(playout_.next())};
   Needs needs;
-  if (waiting_ && waiting_->command.kind != CommandKind::kScan) {
-    outlook.target = timeline.block_of(waiting_->command.frame);
-    outlook.target_granted = waiting_->granted.has_value();
+  const auto* granted = waiting_.granted();
+  const auto* coming = granted != nullptr ? granted : waiting_.newest();
+  if (coming != nullptr && coming->command.kind != CommandKind::kScan) {
+    outlook.target = timeline.block_of(coming->command.frame);
+    outlook.target_granted = granted != nullptr;
   }
-  if (waiting_ && waiting_->granted) {
+  if (granted != nullptr) {
     // The old feed has been given up, and the picture lives on what is left of it.
-    const Course course{timeline, waiting_->command.frame, now, waiting_->command.speed};
+    const Course course{timeline, granted->command.frame, now, granted->command.speed};
     course.add_needs(course.speed == 1 ? course.frame : 0, now + Intake::kHorizon, needs);
   } else {
     playout_.add_needs(now, Intake::kHorizon, needs);
@@ -191,9 +190,9 @@ wire::Want Session::make_want() const {
   if (playout_.phase() != Phase::kWaiting) {
     describe(*want.mutable_current(), current_number_, mode_of(playout_.phase()), playout_.next());
   }
-  if (waiting_) {
-    const Command& command = waiting_->command;
-    describe(*want.mutable_next(), waiting_->number,
+  if (!waiting_.empty()) {
+    const auto& [command, number] = *waiting_.newest();
+    describe(*want.mutable_next(), number,
              command.kind == CommandKind::kScan ? wire::SCAN : wire::PLAY, command.frame);
   }
   return want;

@@ -8,6 +8,7 @@
 #include "box/playout.h"
 #include "box/roaming.h"
 #include "box/saver.h"
+#include "box/waiting_commands.h"
 
 namespace kvod::box {
 
@@ -50,13 +51,6 @@ class Session {
  private:
   enum class Stage : std::uint8_t { kRecalling, kAsking, kAdmitted, kOver };
 
-  // The command that waits for its grant or its film.
-  struct Waiting {
-    Command command;
-    std::uint32_t number = 0;  // as the node knows it
-    std::optional<Time> granted;
-  };
-
   void ask_admission(Time now, FrameIndex frame);
   void receive(Time now, const wire::Recalled& recalled);
   void receive(Time now, Address from, const wire::Status& status);
@@ -65,9 +59,10 @@ class Session {
   void keep(Time now, const wire::BlockRef& block);
 
   void obey(Time now, CommandKind kind);  // at once
-  void issue(Time now, CommandKind kind, FrameIndex frame, int speed = 1);
-  void await(Time now, Command command);
-  void take_effect(Time now, Command command);
+  void issue(Time now, const Command& command);
+  Command announce(Time now, Command command);
+  void start_over(Time now, Command command);
+  void take_effect(Time now, WaitingCommands::Entry entry);
   std::uint32_t demand(Time now);
   void follow_playout(Time now);
   void fetch(Time now);
@@ -98,7 +93,7 @@ class Session {
   std::uint32_t commands_ = 0;  // as the viewer counts them
   std::uint32_t numbers_ = 1;   // as the node does: the opening is 1, and a command may be renewed
   std::uint32_t current_number_ = 0;
-  std::optional<Waiting> waiting_;
+  WaitingCommands waiting_;
 
   Time next_save_ = kNever;
   Time deadline_ = kNever;
