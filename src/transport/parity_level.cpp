@@ -18,12 +18,20 @@ constexpr std::size_t kMinority = 10;
 // A step down brings about six times the asks, so it must be far from the step up.
 constexpr std::size_t kCalmRounds = 3;
 constexpr std::size_t kCalmRatio = 8;
+constexpr std::size_t kCrowd = 16;  // fewer riders say more about their own lines than the network
 
 std::size_t most_per_group(wire::Shape shape) {
   return 2 + shape.packets() / parity_groups(shape) / 2;
 }
 
 }  // namespace
+
+void ParityLevel::consult(Experience& experience, std::size_t riders) {
+  if (riders < kCrowd) return;
+  std::size_t& usual = experience.at(std::bit_width(riders));
+  if (riders_ < kCrowd) per_group_ = std::max(per_group_, usual);
+  usual = per_group_;
+}
 
 std::size_t ParityLevel::packets_for(wire::Shape shape) const {
   return std::min(per_group_, most_per_group(shape)) * parity_groups(shape);

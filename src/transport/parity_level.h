@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -13,6 +14,11 @@ namespace kvod::transport {
 // one costs more than another parity packet would, and falls again when they are quiet.
 class ParityLevel {
  public:
+  // What earlier streams have settled on, by the size of their crowd.
+  using Experience = std::array<std::size_t, 32>;
+
+  // A crowd that is moved to a new stream should not have to ask all over again.
+  void consult(Experience& experience, std::size_t riders);
   // The parity packets to send with a block.
   std::size_t packets_for(wire::Shape shape) const;
 

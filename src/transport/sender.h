@@ -106,6 +106,7 @@ class Sender final : public policy::Streams {
   std::map<StreamId, Stream> streams_;
   absl::flat_hash_map<TitleId, std::vector<const Stream*>> by_title_;
   absl::flat_hash_map<wire::BlockName, Waiters> waiters_;
+  ParityLevel::Experience parity_experience_{};
   std::uint32_t groups_used_ = 0;
   std::deque<Address> free_groups_;  // longest free first, so that its last members have left
 };

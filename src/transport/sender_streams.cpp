@@ -46,6 +46,8 @@ Time Sender::multicast_head(Time now, Stream& stream) {
   }
 
   Shipment shipment{{block, stream.purpose()}};
+  const std::size_t listeners = count_listeners(stream);
+  stream.parity.consult(parity_experience_, listeners);
   const std::size_t parity = stream.parity.packets_for(block->shape());
   const double with_parity = 1 + static_cast<double>(parity) / static_cast<double>(block->count());
   group.wire_bytes = shipment.wire_bytes() * with_parity;
@@ -61,7 +63,7 @@ Time Sender::multicast_head(Time now, Stream& stream) {
   for (Receiver* hearer : group.hearers) hearer->carry(now, group.wire_bytes);
   outlet_.send(now, group.address, std::move(shipment), Urgency::kNormalPlay);
 
-  stream.parity.sent(stream.head, block->shape(), count_listeners(stream));
+  stream.parity.sent(stream.head, block->shape(), listeners);
   for (Ride& ride : stream.rides) {
     if (!ride.hears_group()) continue;
     ride.mark_sent(now, stream.head);
