@@ -42,7 +42,8 @@ def test_two_clusters_do_not_hear_each_other(cluster, tmp_path):
         wait_until(lambda: cluster.status("access:0")["servers_up"] == 3)
         for status in other.status("access:0"), other.status("server:0"):
             assert not {"link_rejected", "media_from_stranger"} & set(status["events"])
-        assert other.settings()["plant"]["first_group"] != cluster.settings()["plant"]["first_group"]
+        ours, theirs = (each.settings()["plant"]["first_group"] for each in (cluster, other))
+        assert ours != theirs
 
 
 def test_keeps_films_and_addresses_across_a_restart_and_leaves_nothing_behind(tmp_path):

@@ -54,7 +54,7 @@ AdminServer::AdminServer(Address address, const auth::Keys& keys, Subject subjec
   http_->set_pre_routing_handler([keys](const Request& request, Response& response) {
     using Outcome = httplib::Server::HandlerResponse;
     const bool open = request.path == "/health" || request.path == "/metrics";
-    if ((open && request.method != "POST") ||
+    if ((open && request.method == "GET") ||
         auth::is_admin(keys, request.get_header_value("Authorization"))) {
       return Outcome::Unhandled;
     }

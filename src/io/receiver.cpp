@@ -64,7 +64,7 @@ ParcelRef Receiver::copy(Address from, ByteView datagram, std::optional<Time> ar
   parcel->from_ = from;
   parcel->arrived_ = arrived;
   parcel->size_ = parcel->stride_ = datagram.size();
-  std::ranges::copy(datagram, parcel->bytes_.get());
+  std::copy_n(datagram.data(), datagram.size(), parcel->bytes_.get());
   return parcel;
 }
 

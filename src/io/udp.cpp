@@ -44,7 +44,8 @@ std::optional<relay::Detour> Udp::State::detour(Address to) {
 void Udp::State::send(const Lanes& lanes, Address to, ByteView datagram) {
   if (const std::optional<relay::Detour> way = detour(to)) {
     Bytes cargo(way->prefix.size() + datagram.size());
-    std::ranges::copy(datagram, std::ranges::copy(way->prefix, cargo.begin()).out);
+    std::copy_n(datagram.data(), datagram.size(),
+                std::ranges::copy(way->prefix, cargo.begin()).out);
     sender.send(lanes->front(), way->relay, cargo);
   } else {
     sender.send(lanes->front(), to, datagram);

@@ -1,0 +1,151 @@
+import json
+import re
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import ROOT, Cluster, kvod, wait_until
+
+VIEWERS = 60
+EVENING = f"""
+name = "evening"
+seed = 1
+duration_s = 600
+measure_from_s = 0
+
+[cluster]
+servers = 3
+access_nodes = 2
+
+[catalog]
+titles = 4
+bitrate_kbps = 200
+
+[[audience]]
+name = "all"
+viewers = {VIEWERS}
+arrive_s = [0, 3]
+titles = {{ ranks = [1, 4], zipf = 1.0 }}
+start = {{ at_s = 60 }}
+replace = false
+controls_per_hour = 60
+controls = [
+  {{ weight = 1, kind = "skip", by_s = [-30, 30] }},
+  {{ weight = 1, kind = "jump", to_s = [0, 600] }},
+]
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("cluster")
+    with Cluster(folder, "--generated-titles", 4, "--bitrate-kbps", 200) as running:
+        yield running
+
+
+def start_evening(cluster, folder, duration_s):
+    scenario = folder / "evening.toml"
+    scenario.write_text(EVENING)
+    boxes = cluster.spawn(
+        "boxes", scenario, "--out", folder, "--digest", folder / "digest", "--ip", "127.0.0.1",
+        "--start", int(time.time()) + 2, "--set", f"duration_s={duration_s}",
+    )
+    wait_until(lambda: cluster.json("status")["viewers"] == VIEWERS)
+    return boxes
+
+
+def test_a_rolling_restart_under_load_stalls_nobody(cluster, tmp_path):
+    boxes = start_evening(cluster, tmp_path, duration_s=75)
+    before = {node["node"]: node.get("incarnation") for node in cluster.json("status")["nodes"]}
+
+    restarted = [node["node"] for node in cluster.json("drain", "--all", "--restart")["nodes"]]
+    assert restarted == ["server:0", "server:1", "server:2", "access:0", "access:1"]
+    assert all(cluster.status(node)["incarnation"] != before[node] for node in restarted)
+    for member in "store:0", "store:1", "store:2":
+        old = cluster.pid(member)
+        cluster.signal(member, signal.SIGTERM)
+        wait_until(lambda: not Path(f"/proc/{old}").exists())
+        cluster.wait_until_healthy()
+    assert boxes.poll() is None, "the viewers left before the restart was over"
+
+    assert boxes.wait(300) == 0
+    kvod("check", tmp_path)
+    events = [json.loads(line) for file in tmp_path.glob("history/*.jsonl") for line in file.open()]
+    assert [event for event in events if event["event"] in ("stall", "gap", "refused")] == []
+    assert len({event["viewer"] for event in events if event["event"] == "moved"}) == VIEWERS
+
+
+def test_status_sessions_and_metrics_show_the_audience(cluster, tmp_path):
+    boxes = start_evening(cluster, tmp_path, duration_s=600)
+    wait_until(lambda: 0 < cluster.json("status")["server_streams"] < VIEWERS)
+    assert f"{VIEWERS} viewers" in cluster.kvod("status").stdout
+
+    by_title = [cluster.json("sessions", "--title", f"film-{n}")["sessions"] for n in range(1, 5)]
+    assert sum(map(len, by_title)) == VIEWERS
+    subscriber = by_title[0][0]["subscriber"]
+    [session] = cluster.json("sessions", subscriber)["sessions"]
+    assert session["title"] == "film-1"
+    assert "film-1" in cluster.kvod("sessions", subscriber).stdout
+    assert cluster.kvod("sessions", 987654321).stdout == "no open session\n"
+    assert "no title" in cluster.kvod("sessions", "--title", "a&b=c d", expect=1).stdout
+
+    metrics = "".join(cluster.http(node, "/metrics")[1] for node in ("access:0", "access:1"))
+    assert sum(map(float, re.findall(r"^kvod_sessions{.*} (\S+)", metrics, re.M))) == VIEWERS
+    assert set(re.findall(r'(\w+)="', metrics)) <= {"role", "node", "purpose", "event"}
+    boxes.kill()
+
+
+def test_alert_rules_use_only_metrics_that_exist(cluster):
+    served = "".join(cluster.http(node, "/metrics")[1] for node in ("server:0", "access:0"))
+    rules = (ROOT / "packaging/prometheus/alerts.yml").read_text()
+    used = set(re.findall(r"kvod_\w+", rules))
+    assert len(used) > 10
+    assert used <= set(re.findall(r"^(kvod_\w+){", served, re.M))
+
+
+@pytest.mark.parametrize("authorization", [None, "Bearer ", "Bearer " + "0" * 32])
+def test_administration_needs_the_credentials(cluster, authorization):
+    headers = {} if authorization is None else {"Authorization": authorization}
+    for node in "server:0", "access:0":
+        for path in "/status", "/title?name=film-1", "/session?subscriber=1":
+            assert cluster.http(node, path, headers=headers)[0] == 401
+        for path in "/drain", "/stop":
+            assert cluster.http(node, path, headers=headers, method="POST")[0] == 401
+        assert cluster.http(node, "/health")[0] == 200
+
+
+def test_a_frozen_node_is_reported_and_its_peer_is_not_drained(cluster):
+    cluster.signal("access:1", signal.SIGSTOP)
+    try:
+        assert "access:1 does not answer" in cluster.kvod("status", expect=1).stdout
+        assert "access:1 is not healthy" in cluster.kvod("drain", "access:0", expect=1).stderr
+        assert not cluster.status("access:0")["draining"]
+    finally:
+        cluster.signal("access:1", signal.SIGCONT)
+    cluster.wait_until_healthy()
+    assert "only servers" in cluster.kvod("drain", "store:0", expect=2).stderr
+
+
+def test_logs_are_json(cluster):
+    lines = [json.loads(line) for line in Path(cluster.nodes["access:0"]["log"]).open()]
+    assert {line["node"] for line in lines} == {"access:0"}
+    assert "healthy" in [line["message"] for line in lines]
+
+
+def test_doctor_passes_this_cluster_and_finds_planted_faults(cluster, tmp_path):
+    def verdicts(report, check):
+        return {finding["verdict"] for finding in report["findings"] if finding["check"] == check}
+
+    report = cluster.json("doctor")
+    assert report["fit"]
+    assert verdicts(report, "beacon") == verdicts(report, "multicast") == {"ok"}
+
+    broken = cluster.file.read_text().replace("interface = ''", "interface = 'nowhere0'")
+    broken = re.sub(r"synch_buffer_s = .*", "synch_buffer_s = 1e9", broken)
+    (tmp_path / "cluster.toml").write_text(broken)
+    (tmp_path / "server-0").write_text("a file where its folder should be")
+    report = cluster.json("doctor", "--cluster", tmp_path, expect=1)
+    for check in "keys", "memory", "multicast", "MTU", "disk":
+        assert "failure" in verdicts(report, check), check
