@@ -40,6 +40,7 @@ void Intake::expect(const Outlook& outlook, Needs needs) {
 
 void Intake::restart(Time now) {
   progress_ = now;
+  fetched_in_a_row_ = 0;
   missing_.clear();
   suspects_.clear();
 }
@@ -65,7 +66,12 @@ bool Intake::urgent(Time now, const wire::BlockName& name) {
 
 void Intake::assembled(Time now, wire::BlockRef block) {
   const Piece piece = piece_of(block->name());
-  if (needed(piece)) progress_ = now;
+  if (needed(piece)) {
+    progress_ = now;
+    const auto missing = std::ranges::find(missing_, piece, &Missing::piece);
+    const bool fetched = missing != missing_.end() && missing->asks > 0;
+    fetched_in_a_row_ = fetched ? fetched_in_a_row_ + 1 : 0;
+  }
   if (piece.track == wire::Track::kPlay) suspect_holes_before(now, piece.index);
   assembled_ = std::move(block);
 }

@@ -33,6 +33,9 @@ class Intake final : private transport::Reassembler::Owner {
   // Film is needed soon, and none of it has come for longer than a server's failover takes.
   bool starving(Time now) const;
 
+  // Block after block has had to be asked for, so no stream is bringing this stretch of the film.
+  bool living_on_repairs() const { return fetched_in_a_row_ >= 2; }
+
   const Outlook& outlook() const { return outlook_; }
   const transport::ReassemblyCounters& counters() const { return reassembler_.counters(); }
 
@@ -64,6 +67,7 @@ class Intake final : private transport::Reassembler::Owner {
   std::vector<Missing> missing_;
   std::vector<Need> suspects_;  // passed over by their stream; each is asked for once, when due
   Time progress_;               // when a needed block last began or became whole
+  int fetched_in_a_row_ = 0;
   Time next_ask_ = kNever;
 };
 

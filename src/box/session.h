@@ -65,6 +65,7 @@ class Session {
   void take_effect(Time now, WaitingCommands::Entry entry);
   std::uint32_t demand(Time now);
   void follow_playout(Time now);
+  void ask_for_patch(Time now);
   void fetch(Time now);
   FrameIndex clamp(FrameIndex frame) const;
 

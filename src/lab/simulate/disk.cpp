@@ -5,7 +5,8 @@ namespace {
 
 constexpr Seconds kFastestRead = 0.0002;
 constexpr Seconds kMeanQueue = 0.001;
-constexpr Duration kRefillEach = std::chrono::milliseconds(500);
+// Generated films need no copying, so even the only server gets its films back.
+constexpr Duration kRefill = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -19,7 +20,7 @@ Disk::Disk(ServerId server, const Directory& directory, const media::GeneratedCa
 
 void Disk::wipe() {
   Time when = scheduler_.now();
-  for (auto& [title, whole_at] : whole_at_) whole_at = when += kRefillEach;
+  for (auto& [title, whole_at] : whole_at_) whole_at = when += kRefill / std::ssize(whole_at_);
 }
 
 bool Disk::holds(TitleId title) const {
