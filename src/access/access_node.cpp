@@ -5,7 +5,6 @@
 #include "access/sessions.h"
 #include "access/supply.h"
 #include "access/upstream.h"
-#include "transport/link_messages.h"
 #include "transport/policy_clock.h"
 
 namespace kvod::access {
@@ -181,7 +180,7 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
   }
 
   void send(ServerId server, const policy::ToServer& message) override {
-    links_.send(raw(server), transport::encode(message, links_.offset_of(raw(server))));
+    upstream_.send(server, message);
   }
   std::vector<ServerId> holders(TitleId title) const override { return directory_.holders(title); }
   void granted(Seconds /*now*/, ViewerId viewer, std::uint32_t command) override {

@@ -1,36 +1,92 @@
 #include "access/upstream.h"
 
+#include <cmath>
+
 #include "transport/link_messages.h"
 
 namespace kvod::access {
+namespace {
 
-using transport::Links;
+// Policy compares phases, so they must not wobble with each estimate of a server's clock.
+// Two clocks that differ by 100 parts in a million take five minutes to drift so far.
+constexpr Seconds kDriftTolerance = 0.03;
 
-void Upstream::link_up(Time now, Links::PeerId server) {
+}  // namespace
+
+void Upstream::send(ServerId id, const policy::ToServer& message) {
+  if (!links_.is_up(raw(id))) return;
+  Server& server = servers_.at(raw(id));
+  if (const auto* ask = std::get_if<policy::Subscribe>(&message)) {
+    server.feeds[ask->feed] = {{ask->feed, ask->span, ask->phase}, {}};
+  } else if (const auto* amend = std::get_if<policy::Amend>(&message)) {
+    server.feeds[amend->feed].need = *amend;
+  } else if (const auto* leave = std::get_if<policy::Unsubscribe>(&message)) {
+    server.feeds.erase(leave->feed);
+  } else if (const auto& watch = std::get<policy::Watch>(message); watch.on) {
+    server.watched.insert(watch.title);
+  } else {
+    server.watched.erase(watch.title);
+  }
+  links_.send(raw(id), transport::encode(message, server.agreed_offset));
+}
+
+void Upstream::link_up(Time now, PeerId server) {
+  servers_[server].agreed_offset = links_.offset_of(server);
   policy_.server_up(to_seconds(now), ServerId{server});
 }
 
-void Upstream::link_down(Time now, Links::PeerId server) {
-  for (const auto& [group, joins] : joins_[server]) network_.leave(group);
-  joins_.erase(server);
+void Upstream::link_down(Time now, PeerId server) {
+  for (const auto& [group, joins] : servers_.at(server).joins) network_.leave(group);
+  servers_.erase(server);
   policy_.server_down(to_seconds(now), ServerId{server});
 }
 
-void Upstream::message(Time now, Links::PeerId server, const wire::link::Message& message) {
-  if (message.has_membership()) {
-    regroup(server, message.membership());
-  } else if (message.has_avoid_title()) {
-    policy_.avoid(to_seconds(now), ServerId{server}, TitleId{message.avoid_title()});
-  } else if (const auto decoded = transport::decode_to_access(message, links_.offset_of(server))) {
+void Upstream::message(Time now, PeerId id, const wire::link::Message& message) {
+  if (message.has_membership()) return regroup(id, message.membership());
+  if (message.has_avoid_title()) {
+    return policy_.avoid(to_seconds(now), ServerId{id}, TitleId{message.avoid_title()});
+  }
+  Server& server = servers_.at(id);
+  if (message.has_denied()) server.feeds.erase(FeedId{message.denied().feed()});
+  if (const auto feed = server.feeds.find(FeedId{message.granted().feed()});
+      feed != server.feeds.end()) {
+    feed->second.granted = message;
+  }
+  deliver(now, id, message);
+  if (std::abs(links_.offset_of(id) - server.agreed_offset) > kDriftTolerance) {
+    correct_drift(now, id);
+  }
+}
+
+void Upstream::deliver(Time now, PeerId server, const wire::link::Message& message) {
+  if (const auto decoded =
+          transport::decode_to_access(message, servers_.at(server).agreed_offset)) {
     policy_.receive(to_seconds(now), ServerId{server}, *decoded);
   } else {
     ++counters_["link_message_malformed"];
   }
 }
 
-void Upstream::regroup(Links::PeerId server, const wire::link::Membership& membership) {
+// Policy believes that a phase holds for good, so when the clocks have drifted apart each side is
+// told everything again. Otherwise a slow server's film would come later and later.
+void Upstream::correct_drift(Time now, PeerId id) {
+  ++counters_["clock_corrections"];
+  Server& server = servers_.at(id);
+  server.agreed_offset = links_.offset_of(id);
+  std::vector<wire::link::Message> grants;
+  for (const auto& [feed_id, feed] : server.feeds) {
+    links_.send(id, transport::encode(feed.need, server.agreed_offset));
+    if (feed.granted) grants.push_back(*feed.granted);
+  }
+  for (const TitleId title : server.watched) {
+    links_.send(id, transport::encode(policy::Watch{title}, server.agreed_offset));
+  }
+  for (const wire::link::Message& granted : grants) deliver(now, id, granted);
+}
+
+void Upstream::regroup(PeerId server, const wire::link::Membership& membership) {
   const Address group{membership.ip(), static_cast<std::uint16_t>(membership.port())};
-  std::map<Address, int>& joins = joins_[server];
+  std::map<Address, int>& joins = servers_.at(server).joins;
   if (membership.member()) {
     if (joins[group]++ == 0) network_.join(group);
   } else if (joins.contains(group) && --joins[group] == 0) {

@@ -1,32 +1,51 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "policy/access_policy.h"
 #include "transport/links.h"
 
 namespace kvod::access {
 
-// Carries what the servers say to policy, and keeps the node in the groups of their shared streams.
+// Carries messages between policy and the servers, and keeps the node in the groups of their
+// shared streams.
 class Upstream final : public transport::Links::Listener {
  public:
+  using PeerId = transport::Links::PeerId;
+
   Upstream(transport::Links& links, policy::AccessPolicy& policy, wire::Network& network,
            transport::Counters& counters)
       : links_(links), policy_(policy), network_(network), counters_(counters) {}
 
-  void link_up(Time now, transport::Links::PeerId server) override;
-  void link_down(Time now, transport::Links::PeerId server) override;
-  void message(Time now, transport::Links::PeerId server,
-               const wire::link::Message& message) override;
+  void send(ServerId server, const policy::ToServer& message);
+
+  void link_up(Time now, PeerId server) override;
+  void link_down(Time now, PeerId server) override;
+  void message(Time now, PeerId server, const wire::link::Message& message) override;
 
  private:
-  void regroup(transport::Links::PeerId server, const wire::link::Membership& membership);
+  struct Feed {
+    policy::Amend need;                          // by our clock
+    std::optional<wire::link::Message> granted;  // by the server's
+  };
+  // All that the two have agreed in terms of their clocks.
+  struct Server {
+    Seconds agreed_offset = 0;
+    std::map<FeedId, Feed> feeds;
+    std::set<TitleId> watched;
+    std::map<Address, int> joins;
+  };
+
+  void deliver(Time now, PeerId server, const wire::link::Message& message);
+  void correct_drift(Time now, PeerId server);
+  void regroup(PeerId server, const wire::link::Membership& membership);
 
   transport::Links& links_;
   policy::AccessPolicy& policy_;
   wire::Network& network_;
   transport::Counters& counters_;
-  std::map<transport::Links::PeerId, std::map<Address, int>> joins_;
+  std::map<PeerId, Server> servers_;
 };
 
 }  // namespace kvod::access

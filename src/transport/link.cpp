@@ -1,7 +1,6 @@
 #include "transport/link.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace kvod::transport {
 namespace {
@@ -20,8 +19,6 @@ constexpr std::size_t kResendBurst = 8;
 constexpr std::size_t kMaxOutbox = 100'000;  // a peer so far behind is better started afresh
 constexpr std::size_t kFieldBytes = 3;       // a message's tag and length
 
-// Policy compares phases, so they must not wobble with the estimate of the peer's clock.
-constexpr Seconds kOffsetTolerance = 0.005;
 constexpr Duration kRoundTripAging = 20us;  // for each sample, so that a longer path is learnt
 
 Time time_of(std::int64_t nanoseconds) { return Time(Duration(nanoseconds)); }
@@ -82,10 +79,8 @@ void Link::measure(Time now, const Frame& frame) {
   const Duration round_trip = std::max(now - echo - Duration(frame.echo_held_ns()), 0ns);
   round_trip_ += kRoundTripAging;
   if (round_trip > round_trip_) return;
-  const bool first = round_trip_ >= kTimeout;
   round_trip_ = round_trip;
-  const Seconds offset = to_seconds(time_of(frame.sent_ns()) + round_trip / 2 - now);
-  if (first || std::abs(offset - offset_) > kOffsetTolerance) offset_ = offset;
+  offset_ = to_seconds(time_of(frame.sent_ns()) + round_trip / 2 - now);
 }
 
 void Link::accept(Time now, Frame frame, Outcome& outcome) {

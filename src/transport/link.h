@@ -46,7 +46,7 @@ class Link {
   void forgive(Duration pause) { progress_at_ += pause; }
 
   bool up() const { return up_; }
-  // The peer's clock minus ours. It moves only when it is clearly wrong.
+  // The peer's clock minus ours.
   Seconds offset() const { return offset_; }
 
  private:

@@ -92,7 +92,7 @@ TEST(Link, FollowsAClockThatDrifts) {
     pair.ends[1].skew += 1ms;
     pair.run(1s);
   }
-  EXPECT_NEAR(pair.ends[0].link.offset(), 3600.1, 0.007);
+  EXPECT_NEAR(pair.ends[0].link.offset(), 3600.1, 0.002);
   EXPECT_EQ(pair.ends[0].downs, 0);
 }
 
