@@ -12,6 +12,11 @@ namespace kvod::auth {
 
 using WallTime = std::chrono::sys_seconds;
 
+// For shells only: logic is handed its time.
+inline WallTime wall_now() {
+  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+}
+
 // What the billing system vouches for.
 struct Claim {
   // Longer than any film with its pauses, and than the error of a clock in the wrong time zone.

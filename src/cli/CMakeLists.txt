@@ -6,6 +6,8 @@ kvod_library(cli USES
   kvod_ingest
   kvod_plan
   kvod_report
+  kvod_gateway
+  kvod_watch
   kvod_run
   kvod_simulate
   kvod_store_backup

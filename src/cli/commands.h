@@ -8,6 +8,9 @@ namespace kvod::cli {
 
 void add_check(CLI::App& app);
 void add_crowd(CLI::App& app);
+void add_gateway(CLI::App& app);
+void add_token(CLI::App& app);
+void add_watch(CLI::App& app);
 void add_hosts(CLI::App& app);
 void add_nodes(CLI::App& app);
 void add_operating(CLI::App& app);

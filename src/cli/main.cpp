@@ -13,6 +13,9 @@ int run(int argc, char** argv) {
   kvod::cli::add_nodes(app);
   kvod::cli::add_operating(app);
   kvod::cli::add_check(app);
+  kvod::cli::add_watch(app);
+  kvod::cli::add_gateway(app);
+  kvod::cli::add_token(app);
   kvod::cli::add_simulate(app);
   kvod::cli::add_targets(app);
   kvod::cli::add_run(app);

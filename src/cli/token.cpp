@@ -1,0 +1,39 @@
+#include "auth/token.h"
+
+#include <fmt/core.h>
+
+#include "cli/cluster_option.h"
+#include "cli/commands.h"
+#include "cluster/credentials.h"
+#include "core/time.h"
+
+namespace kvod::cli {
+
+void add_token(CLI::App& app) {
+  struct Arguments {
+    std::uint64_t subscriber = 1;
+    double hours = 24;
+    bool admin = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  auto* command = app.add_subcommand("token", "Print a subscriber's token, as billing would");
+  auto* subscriber = command->add_option("subscriber", arguments->subscriber, "Their number")
+                         ->check(CLI::NonNegativeNumber)
+                         ->capture_default_str();
+  command->add_option("--hours", arguments->hours, "How long it admits new sessions")
+      ->check(CLI::Range(0.0, 24.0 * 366 * 10))
+      ->capture_default_str();
+  command->add_flag("--admin", arguments->admin, "Print the admin password instead")
+      ->excludes(subscriber);
+
+  command->callback([arguments, load = add_cluster_option(*command)] {
+    const auth::Keys keys = cluster::load_keys(load());
+    const auto life =
+        std::chrono::floor<std::chrono::seconds>(to_duration(arguments->hours * 3600));
+    const auth::Claim claim{SubscriberId{arguments->subscriber}, auth::wall_now() + life};
+    fmt::print("{}\n", arguments->admin ? auth::admin_password(keys)
+                                        : auth::Token::issue(keys, claim).to_string());
+  });
+}
+
+}  // namespace kvod::cli

@@ -1,0 +1,61 @@
+// The list of films, and the way into the player.
+
+import { byId, clock, credential, fetchJson, html, showProblem } from './page.js';
+import { Player } from './player.js';
+
+let player = null;
+let newestSearch = 0;
+
+function watch(title, frame) {
+  if (!('VideoDecoder' in window)) {
+    showProblem('Playing needs WebCodecs, which browsers offer only over HTTPS or on localhost.');
+    return;
+  }
+  showProblem('');
+  history.pushState(null, '');
+  byId('catalog').hidden = true;
+  byId('player').hidden = false;
+  player = new Player(credential('token'), title, frame);
+}
+
+function browse() {
+  if (player) player.close();
+  player = null;
+  byId('catalog').hidden = false;
+  byId('player').hidden = true;
+  search(0);
+}
+
+function card(title) {
+  const poster = html('h2', {}, title.name);
+  const hue = [...title.name].reduce((sum, letter) => (sum * 31 + letter.codePointAt(0)) % 360, 0);
+  poster.style.setProperty('--hue', hue);
+  const start = html('button', { class: 'start' }, 'From start');
+  const resume = html('button', { class: 'resume primary', title: 'From where you left off' }, 'Play');
+  start.onclick = () => watch(title, 0);
+  resume.onclick = () => watch(title, null);
+  return html('li', { class: 'card' }, poster,
+    html('div', { class: 'heading' }, html('span', {}, clock(title.length_s)), start, resume));
+}
+
+async function search(skip) {
+  const thisSearch = ++newestSearch;
+  const films = byId('films');
+  try {
+    const found = await fetchJson('/api/titles', { q: byId('search').value, skip }, credential('token'));
+    if (thisSearch !== newestSearch) return;
+    if (skip === 0) films.replaceChildren();
+    films.append(...found.titles.map(card));
+    byId('total').textContent = found.total || 'none found';
+    byId('more').hidden = films.children.length >= found.total;
+    showProblem('');
+  } catch (error) {
+    showProblem(error.message);
+  }
+}
+
+byId('search').oninput = () => search(0);
+byId('more').onclick = () => search(byId('films').children.length);
+byId('back').onclick = () => history.back();
+window.onpopstate = browse;
+browse();

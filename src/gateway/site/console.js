@@ -1,0 +1,124 @@
+// The operator's view, drawn again from the nodes' own status every second.
+
+import { drawLanes } from './lanes.js';
+import { byId, credential, fetchJson, html, showProblem, svg } from './page.js';
+
+const REFRESH_MS = 1000;
+const TREND_POINTS = 180;
+const RATE_WINDOW_S = 10;
+
+const trend = [];
+const pasts = new Map();
+let mostWatched = '';
+
+const sum = (nodes, of) => nodes.reduce((total, node) => total + of(node), 0);
+const number = (value) => value.toLocaleString('en', { maximumFractionDigits: value < 10 ? 1 : 0 });
+const percent = (part, whole) => `${number(whole ? 100 * part / whole : 0)}%`;
+const mending = (node) => node.sent.parity + node.sent.repair;
+
+// Nodes count from their own start, so rates come from each node's own recent past.
+function remember(node) {
+  const past = (pasts.get(node.node) || []).filter((earlier) =>
+    earlier.incarnation === node.incarnation && earlier.uptime_s > node.uptime_s - RATE_WINDOW_S);
+  pasts.set(node.node, [...past, node]);
+}
+
+function rate(nodes, of) {
+  return sum(nodes, (node) => {
+    const [earlier] = pasts.get(node.node);
+    return earlier === node ? 0 : (of(node) - of(earlier)) / (node.uptime_s - earlier.uptime_s);
+  });
+}
+
+function repairShare(nodes) {
+  return percent(rate(nodes, mending), rate(nodes, (node) => node.sent.service + node.sent.interaction));
+}
+
+function drawTiles(servers, access, now) {
+  const total = (name) => number(sum(access, (node) => node.policy[name]));
+  const free = sum(servers, (node) => node.load.capacity - node.load.reserved);
+  const asks = rate(access, (node) => node.feedback_datagrams);
+  const tiles = [
+    ['Viewers', number(now.viewers), `${number(sum(access, (node) => node.sessions_refused))} refused so far`],
+    ['Server streams', number(now.streams),
+      `${number(now.streams ? now.viewers / now.streams : 0)} viewers to a stream`],
+    ['Interaction streams', number(now.interaction),
+      `${number(free)} free, ${total('waiting_controls')} controls wait`],
+    ['Merges', total('merges'), `${total('merges_failed')} opened a stream`],
+    ['Synch buffers', percent(sum(access, (node) => node.buffered), sum(access, (node) => node.budget.buffer_s)),
+      `${number(sum(access, (node) => node.buffered) / 60)} minutes of film`],
+    ['Loss repair to boxes', repairShare(access), `${number(asks)} requests/s; core ${repairShare(servers)}`],
+  ];
+  byId('tiles').replaceChildren(...tiles.map(([name, value, note]) =>
+    html('div', { class: 'card' }, html('h2', {}, name), html('strong', {}, value), html('span', {}, note))));
+}
+
+function drawTrend() {
+  const highest = Math.max(4, ...trend.flatMap(Object.values));
+  const step = 10 ** Math.floor(Math.log10(highest / 4));
+  const top = 4 * step * Math.ceil(highest / 4 / step);
+  const y = (value) => 210 - 200 * value / top;
+  const x = (index) => 50 + 505 * index / Math.max(30, trend.length - 1);
+  const grid = [0, 1, 2, 3, 4].map((quarter) => top * quarter / 4).flatMap((value) => [
+    svg('line', { x1: 50, x2: 555, y1: y(value), y2: y(value) }),
+    svg('text', { x: 42, y: y(value) + 4, 'text-anchor': 'end' }, number(value))]);
+  const lines = Object.keys(trend[0]).map((series) => svg('polyline', {
+    class: series, points: trend.map((point, index) => `${x(index)},${y(point[series])}`).join(' '),
+  }));
+  byId('trend').replaceChildren(...grid, ...lines);
+}
+
+function drawNodes({ nodes, store }) {
+  const row = (name, trouble, health, figures = ['', '', '']) => html('tr', {},
+    html('td', {}, name), html('td', { class: trouble ? 'unwell' : 'well' }, trouble || health),
+    ...figures.map((figure) => html('td', {}, figure)));
+  const figuresOf = (node) => node.budget && [
+    node.role === 'access' ? number(node.sessions) : '',
+    `${number(node.streams_sent)} of ${number(node.budget.streams)}`,
+    node.role === 'access' ? percent(node.buffered, node.budget.buffer_s) : ''];
+  byId('nodes').replaceChildren(
+    ...nodes.map((node) => row(node.node, node.trouble, 'healthy', figuresOf(node))),
+    ...store.map((member, id) =>
+      row(`store:${id}`, !member.answers && 'does not answer', member.leads ? 'leads' : 'follows')));
+}
+
+function offerTitles(access) {
+  const viewers = new Map();
+  for (const title of access.flatMap((node) => node.top_titles)) {
+    viewers.set(title.name, (viewers.get(title.name) || 0) + title.viewers);
+  }
+  const names = [...viewers.keys()].sort((a, b) => viewers.get(b) - viewers.get(a));
+  if (!viewers.has(mostWatched)) mostWatched = names[0] || '';
+  byId('chosen').placeholder = mostWatched || 'a title';
+  if (document.activeElement === byId('chosen')) return;
+  byId('popular').replaceChildren(...names.map((name) => html('option', { value: name })));
+}
+
+async function refresh() {
+  const title = byId('chosen').value || mostWatched;
+  const survey = await fetchJson('/api/console', { title }, credential('admin'));
+  const answering = survey.nodes.filter((node) => node.budget);
+  answering.forEach(remember);
+  const servers = answering.filter((node) => node.role === 'server');
+  const access = answering.filter((node) => node.role === 'access');
+  const now = {
+    viewers: sum(access, (node) => node.sessions),
+    streams: sum(servers, (node) => node.streams),
+    interaction: sum(servers, (node) => node.interaction_streams),
+  };
+  if (trend.push(now) > TREND_POINTS) trend.shift();
+
+  drawTiles(servers, access, now);
+  drawTrend();
+  drawNodes(survey);
+  drawLanes(title, answering);
+  offerTitles(access);
+}
+
+function keepRefreshing() {
+  refresh()
+    .then(() => showProblem(''), (error) => showProblem(error.message))
+    .finally(() => setTimeout(keepRefreshing, REFRESH_MS));
+}
+
+keepRefreshing();

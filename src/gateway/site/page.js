@@ -1,0 +1,47 @@
+// What both pages use.
+
+export const byId = (id) => document.getElementById(id);
+
+function fill(node, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
+  node.append(...children);
+  return node;
+}
+
+export const html = (tag, attributes, ...children) =>
+  fill(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes, ...children) =>
+  fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
+
+export function clock(seconds) {
+  const whole = Math.floor(seconds);
+  const pad = (number) => String(number).padStart(2, '0');
+  return `${Math.floor(whole / 3600)}:${pad(Math.floor(whole / 60) % 60)}:${pad(whole % 60)}`;
+}
+
+export function showProblem(text) {
+  byId('problem').hidden = !text;
+  byId('problem').textContent = text;
+}
+
+// A link carries its credential after the "#", which is never sent to a server. It is then kept
+// for this tab, and taken out of the address bar so that it is not passed on by accident.
+export function credential(name) {
+  const given = new URLSearchParams(location.hash.slice(1)).get(name);
+  if (given) {
+    sessionStorage.setItem(name, given);
+    history.replaceState(null, '', location.pathname);
+  }
+  return sessionStorage.getItem(name) || '';
+}
+
+export async function fetchJson(path, query, secret) {
+  const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
+    headers: { Authorization: `Bearer ${secret}` },
+  }).catch(() => {
+    throw new Error('The gateway does not answer.');
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}

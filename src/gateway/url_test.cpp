@@ -1,0 +1,19 @@
+#include "gateway/url.h"
+
+#include <gtest/gtest.h>
+
+namespace kvod::gateway {
+namespace {
+
+TEST(Url, UndoesEscapes) {
+  const Url url = Url::parse("rtsp://host:8554/Am%C3%A9lie%20%3F?token=a-b_c&q=x%26y").value();
+  EXPECT_EQ(url.path, "/Amélie ?");
+  EXPECT_EQ(url.parameter("token"), "a-b_c");
+  EXPECT_EQ(url.parameter("q"), "x&y");
+  EXPECT_EQ(url.parameter("absent"), "");
+}
+
+TEST(Url, RefusesBrokenEscapes) { EXPECT_FALSE(Url::parse("/film%2")); }
+
+}  // namespace
+}  // namespace kvod::gateway

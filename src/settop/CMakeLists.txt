@@ -1,0 +1,1 @@
+kvod_library(settop USES kvod_box kvod_cluster kvod_io absl::strings)

@@ -1,0 +1,1 @@
+kvod_library(watch USES kvod_settop kvod_playout)

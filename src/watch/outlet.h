@@ -1,0 +1,30 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+#include "core/bytes.h"
+#include "io/descriptor.h"
+
+namespace kvod::watch {
+
+// Where the MPEG-TS goes: a file, standard output ("-"), or with no path a player's window.
+class Outlet {
+ public:
+  explicit Outlet(const std::string& path);  // throws Error
+  Outlet(const Outlet&) = delete;
+  ~Outlet();  // waits for a player to show all that it has
+
+  // Blocks. False once the reader has gone; throws Error on any other failure.
+  bool write(ByteView bytes);
+  void close_player();
+
+ private:
+  void start_player();
+
+  io::Descriptor file_;
+  pid_t player_ = 0;
+};
+
+}  // namespace kvod::watch
