@@ -6,11 +6,8 @@
 namespace kvod::cli {
 
 void add_gateway(CLI::App& app) {
-  auto* command =
-      app.add_subcommand("gateway", "Run one gateway: RTSP, the web player and console");
-  const auto id = std::make_shared<std::uint32_t>(0);
-  command->add_option("--id", *id, "Its number in the cluster file")->capture_default_str();
-  command->callback([id, load = add_cluster_option(*command)] { gateway::run(load(), *id); });
+  add_node_command(app, "gateway", "Run one gateway: RTSP, the web player and the console",
+                   gateway::run);
 }
 
 }  // namespace kvod::cli

@@ -2,6 +2,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cluster/credentials.h"
+#include "gateway/gateway.h"
 #include "operate/supervisor.h"
 
 namespace kvod::cli {
@@ -28,6 +30,11 @@ void print_json(const cluster::Cluster& cluster) {
 void print_text(const cluster::Cluster& cluster) {
   for (const cluster::Node& node : cluster.nodes) {
     fmt::print("{:<11} {}\n", node.name.to_string(), node.address.to_string());
+  }
+  for (const cluster::Node& node : cluster.all(cluster::Role::kGateway)) {
+    const gateway::Links links = gateway::links(node, cluster::load_keys(cluster));
+    fmt::print("\nWatch       {}\nConsole     {}\nRTSP        {}\n", links.player, links.console,
+               links.rtsp);
   }
   fmt::print("\nThe cluster is up, as {} describes it. Ctrl-C stops it.\n", cluster.file.string());
   fmt::print("Next: kvod ingest FILM, kvod watch TITLE, kvod status\n");

@@ -8,7 +8,7 @@ foreach(file IN LISTS site)
 endforeach()
 file(CONFIGURE OUTPUT site.inc CONTENT "@entries@" @ONLY)
 
-kvod_library(gateway USES kvod_settop kvod_playout kvod_store_catalog spdlog::spdlog)
+kvod_library(gateway USES kvod_settop kvod_playout kvod_daemon kvod_operate)
 file(GLOB parts CONFIGURE_DEPENDS rtsp/*.cpp web/*.cpp)
 list(FILTER parts EXCLUDE REGEX "_test\\.cpp$")
 target_sources(kvod_gateway PRIVATE ${parts})

@@ -11,8 +11,10 @@
 #include <boost/asio/strand.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <csignal>
 
 #include "cluster/credentials.h"
+#include "daemon/json_log.h"
 #include "gateway/rtsp/connection.h"
 #include "gateway/tuner.h"
 #include "gateway/web/site.h"
@@ -84,7 +86,9 @@ asio::awaitable<void> accept(tcp::acceptor acceptor, Protocol serve, const Servi
 void run(const cluster::Cluster& cluster, std::uint32_t id) {
   const cluster::Node& node = cluster.node({cluster::Role::kGateway, id});
   const auth::Keys keys = cluster::load_keys(cluster);
+  const daemon::JsonLog log(node.name.to_string());
   io::tune_process();
+  std::signal(SIGPIPE, SIG_IGN);
 
   // Connections post to the loop as they die, and the loop's tasks hold their strands. So the pool
   // is shut down while the loop lives, and destroyed only after it.

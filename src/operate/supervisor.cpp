@@ -27,7 +27,7 @@ io::Descriptor lock(const fs::path& folder) {
 }
 
 void create(const fs::path& folder, const LocalWishes& wishes) {
-  cluster::LoopbackSlice::Size size{.gateway = false};
+  cluster::LoopbackSlice::Size size{.gateway = true};
   size.servers = wishes.servers.value_or(size.servers);
   size.access_nodes = wishes.access_nodes.value_or(size.access_nodes);
   Cluster cluster = cluster::LoopbackSlice().lay_out(folder, size);
