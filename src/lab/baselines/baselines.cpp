@@ -112,7 +112,8 @@ std::vector<Baseline> compute_baselines(const Audience& audience) {
   std::vector<Baseline> baselines = {
       {"one_stream_a_viewer", "One stream a viewer", unshared},
       {"lru_cache", "LRU edge cache", caches.get()},
-      {"interval_caching", "Interval caching at each node", sampled.interval_caching},
+      {"interval_caching", "Interval caching at each node, filled for free",
+       sampled.interval_caching},
       {"textbook", fmt::format("Textbook Split-and-Merge, batched every {:.3g} s", interval),
        *best},
       {"ideal_grouping", "Ideal grouping of one instant", sampled.ideal},

@@ -11,7 +11,8 @@ namespace kvod::lab {
 // `piece` seconds long. `plays` are that node's, in order of their start.
 Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Seconds duration);
 
-// Each node keeps the film between two of its own viewers, the closest pairs first.
+// Each node keeps the film between two of its own viewers, the closest pairs first. The
+// streams that it would take to fill those intervals are not counted.
 double interval_caching(std::span<const Play> playing, const ClusterSpec& cluster);
 
 // A title's service streams are `interval` apart, and run only while they have riders. A viewer

@@ -45,6 +45,10 @@ std::vector<Highlight> highlights(const Report& report) {
       {"Plant streams", readable(report.mean(tally.plant_streams)),
        fmt::format("mean; fullest synch buffer {} s of {} s", readable(tally.synch_buffer_peak),
                    readable(report.facts.cluster.synch_buffer))}};
+  if (tally.line_overruns > 0) {
+    all.back().detail +=
+        fmt::format("; {} packets overran a box's line", counted(tally.line_overruns));
+  }
   add_latency(all, "Start", tally.start_ms);
   add_latency(all, "Controls", tally.control_ms);
   add_latency(all, "Saves", tally.save_ms);
@@ -53,10 +57,6 @@ std::vector<Highlight> highlights(const Report& report) {
         {"Frames", counted(tally.frames_presented),
          fmt::format("presented; {} in gaps; {} stalls, longest {} ms", counted(tally.gap_frames),
                      counted(tally.stall_ms.count), readable(tally.stall_ms.max))});
-  }
-  if (tally.line_overruns > 0) {
-    all.push_back({"Line overruns", counted(tally.line_overruns),
-                   "packets that boxes' lines had no room for"});
   }
   return all;
 }

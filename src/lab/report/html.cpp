@@ -135,7 +135,9 @@ std::string baselines_table(const Report& report) {
   }
   return "<figure><h2>The same audience and memory under other designs</h2><table><tr><th>Design"
          "<th>Busiest minute<th>Mean<th>Times kvod" +
-         rows + "</table></figure>\n";
+         rows +
+         "</table><small>Only kvod is charged for lead, parity, repair and failures. The ideal "
+         "groupings are lower bounds, not designs.</small></figure>\n";
 }
 
 }  // namespace

@@ -56,6 +56,8 @@ Recorder::News Recorder::take_news() { return std::exchange(news_, News::kNone);
 
 // A real film's frames have no pattern, so its seal, which the box has opened, must vouch for them.
 bool Recorder::inspect(const wire::BlockName& name, ByteView plaintext) {
+  std::shift_right(arrivals_.begin(), arrivals_.end(), 1);
+  arrivals_.front() = {name, receiving_at_};
   const Timeline& timeline = title_.timeline;
   const FrameIndex first = timeline.first_frame(name.index);
   const FrameIndex count =
@@ -105,18 +107,19 @@ void Recorder::took_effect(Time now, const box::Command& command) {
 }
 
 void Recorder::presented(const box::FrameRun& run) {
+  const Time first_at = std::max(run.first_at, arrival_of(run));
   const history::Frames frames{run.first, run.last, run.last - run.first + 1,
-                               since_start(run.last_at), run.intact};
+                               since_start(std::max(run.last_at, first_at)), run.intact};
   stage_.progress.frames += frames.count;
   if (run.track == wire::Track::kScan) {
-    note_after_frames(run.first_at, frames);
-  } else if (continues_run(since_start(run.first_at), frames)) {
+    note_after_frames(first_at, frames);
+  } else if (continues_run(since_start(first_at), frames)) {
     run_->last = frames.last;
     run_->count += frames.count;
     run_->t_last = frames.t_last;
   } else {
-    write_held(since_start(run.first_at));
-    run_from_ = since_start(run.first_at);
+    write_held(since_start(first_at));
+    run_from_ = since_start(first_at);
     run_ = frames;
   }
 }
@@ -140,6 +143,14 @@ void Recorder::saving(Time now, std::uint64_t id, FrameIndex frame, box::SaveKin
 
 void Recorder::saved(Time now, std::uint64_t id) {
   note(now, history::Saved{static_cast<std::int64_t>(id)});
+}
+
+Time Recorder::arrival_of(const box::FrameRun& run) const {
+  const wire::BlockName block{title_.id, run.track, title_.timeline.block_of(run.first)};
+  for (const auto& [name, arrived] : arrivals_) {
+    if (name == block) return arrived;
+  }
+  return Time::min();
 }
 
 bool Recorder::continues_run(Seconds t, const history::Frames& frames) const {

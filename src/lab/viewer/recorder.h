@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "box/observer.h"
@@ -23,6 +25,8 @@ class Recorder final : public box::Observer {
   void cut_short(history::Close::Reason reason) { cut_short_ = reason; }
   void close(Time now, history::Close::Reason reason);  // does nothing if no session is open
   News take_news();
+  // Comes before each datagram, so that no frame can be dated before its block arrived.
+  void receiving(Time now) { receiving_at_ = now; }
 
   bool inspect(const wire::BlockName& name, ByteView plaintext) override;
   void admitted(Time now, const Title& title, FrameIndex frame,
@@ -40,6 +44,7 @@ class Recorder final : public box::Observer {
   void saved(Time now, std::uint64_t id) override;
 
  private:
+  Time arrival_of(const box::FrameRun& run) const;
   Seconds since_start(Time time) const { return to_seconds(time - stage_.origin); }
   bool continues_run(Seconds t, const history::Frames& frames) const;
   void write_held(Seconds next_t);
@@ -54,6 +59,8 @@ class Recorder final : public box::Observer {
   bool watching_ = false;
   News news_ = News::kNone;
   std::optional<history::Close::Reason> cut_short_;
+  Time receiving_at_;
+  std::array<std::pair<wire::BlockName, Time>, 8> arrivals_;  // the latest, newest first
   Seconds run_from_ = 0;
   std::optional<history::Frames> run_;  // of normal play, not yet written
   std::vector<history::Line> gaps_;     // named since, and not yet written

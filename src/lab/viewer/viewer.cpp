@@ -73,6 +73,7 @@ class Viewer::State {
       --to_drop_;
       return;
     }
+    rig_->recorder.receiving(now);
     rig_->box.receive(now, from, datagram);
     settle(now);
   }

@@ -69,6 +69,14 @@ TEST_F(Recording, NeverHidesAMissingOrLateBlockInARun) {
   EXPECT_THAT(written(), testing::ElementsAre(0, 24, 36));
 }
 
+TEST_F(Recording, DoesNotBelieveThatABlockWasPresentedBeforeItArrived) {
+  present(0);
+  recorder.receiving(to_time(0.6));
+  recorder.inspect({films.titles()[0].id, wire::Track::kPlay, 1}, {});
+  present(1);
+  EXPECT_THAT(written(), testing::ElementsAre(0, 12));
+}
+
 TEST_F(Recording, KeepsAGapBeforeTheFramesThatALateBoxReportsAfterIt) {
   present(0);
   recorder.gap(to_time(1.2), 12, 12, "lost");
