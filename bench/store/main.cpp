@@ -85,8 +85,7 @@ class Bench {
 };
 
 int run(int argc, char** argv) {
-  // The saves alone come to 7,000 a second.
-  Savers::Size size{.boxes = 70'000, .nodes = 16, .save_every = 7500ms, .reboot_every = 3};
+  Savers::Size size{.boxes = 70'000, .nodes = 16, .save_every = 10s, .reboot_every = 100};
   Seconds rest = 30;
   CLI::App app("Measures the store under Friday's saves and each fault");
   app.add_option("--boxes", size.boxes)->check(CLI::PositiveNumber);

@@ -31,11 +31,7 @@ void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
 }  // namespace
 
 void add_store(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("store", "Run one member of the store");
-  const auto load_cluster = add_cluster_option(command);
-  const auto id = std::make_shared<std::uint32_t>();
-  command.add_option("--id", *id, "Its number in the cluster file")->required();
-  command.callback([=] { run_store_member(load_cluster(), *id); });
+  add_node_command(app, "store", "Run one member of the store", run_store_member);
 }
 
 }  // namespace kvod::cli

@@ -4,18 +4,13 @@
 
 namespace kvod::store {
 
-Recalled ViewingRecord::recall(std::uint64_t session) {
-  auto holder = std::ranges::find(sessions, session);
-  if (holder == sessions.end()) {
+Recalled ViewingRecord::recall(std::uint64_t by_session) {
+  if (epoch == 0 || session != by_session) {
     ++epoch;
+    session = by_session;
     sequence.reset();
-    if (sessions.size() == kSessionsRemembered) sessions.pop_back();
-    holder = sessions.insert(sessions.begin(), session);
   }
-  return {.epoch = epoch - (holder - sessions.begin()),
-          .frame = frame,
-          .bookmarks = bookmarks,
-          .left_open = left_open};
+  return {.epoch = epoch, .frame = frame, .bookmarks = bookmarks, .left_open = left_open};
 }
 
 SaveOutcome ViewingRecord::save(const Save& save) {

@@ -56,7 +56,7 @@ class Backup : public testing::Test {
 TEST_F(Backup, RestoresWholeIntoAnEmptyStoreAndNoOther) {
   Catalog(store_.config(), kPatience).publish(std::vector{make_title(1, "A"), make_title(2, "B")});
   kvod(store_, {"titles", "retire", "B"});
-  Savers(store_.config(), {.boxes = 900}).await_reboots();
+  Savers(store_.config(), {.boxes = 900, .reboot_every = 1000}).await_reboots();
   store_.kill(0);  // so that no save is still on its way
   store_.start_all();
 

@@ -1,6 +1,7 @@
 // Members that crash, pause, and come back with the wrong disk.
 #include <fstream>
 
+#include "core/random.h"
 #include "savers.h"
 #include "store/etcd/client.h"
 #include "store/etcd/health.h"
@@ -136,6 +137,39 @@ TEST_F(UnderLoad, ADamagedDatabaseIsCopiedAfresh) {
   std::ofstream(store_.folder(1) / "etcd/member/snap/db") << std::string(100'000, 'x');
   expect_nothing_lost();
   EXPECT_TRUE(fs::exists(store_.folder(1) / "etcd.damaged"));
+}
+
+// Faults land in the middle of founding, comparing logs and catching up. In each round one member's
+// disk is untrustworthy, and loses its contents at every crash.
+TEST(Member, KeepsEverythingThroughRandomCrashesAndPauses) {
+  const int seed = testing::UnitTest::GetInstance()->random_seed();
+  SCOPED_TRACE(fmt::format("--gtest_random_seed={}", seed));
+  Random random(seed);
+  RealStore store;
+  Savers savers(store.config(), {});
+  for (int round = 0; round < 3; ++round) {
+    const std::size_t forgetful = random.below(3);
+    const bool has_old_disk = round > 0 && random.chance(0.5);
+    if (has_old_disk) store.copy_disk(forgetful);
+    for (int step = 0; step < 16; ++step) {
+      const std::size_t member = random.below(3);
+      if (const double draw = random.unit(); draw < 0.3) {
+        store.kill(member);
+        if (member == forgetful) has_old_disk ? store.roll_back(member) : store.wipe(member);
+        if (random.chance(0.7)) store.start(member);
+      } else if (draw < 0.4) {
+        store.pause(member);
+      } else {
+        store.start(member);
+        store.wake(member);
+      }
+      std::this_thread::sleep_for(to_duration(random.exponential(0.25)));
+    }
+    for (const std::size_t member : {0, 1, 2}) store.wake(member);
+    store.start_all();
+    savers.await_reboots();
+  }
+  EXPECT_EQ(savers.take_tally().lost, 0);
 }
 
 TEST(Member, NoneStartsANewStoreUntilAllAreThere) {

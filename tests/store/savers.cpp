@@ -15,7 +15,10 @@ class Savers::Box {
     timer_.set(start);
   }
 
-  std::uint64_t session() const { return session_; }
+  void reboot_soon() { session_wanted_ = session_ + 1; }
+  bool has_rebooted() const {
+    return session_ > session_wanted_ || (session_ == session_wanted_ && epoch_ != 0);
+  }
 
  private:
   void ask(Time now) {
@@ -35,19 +38,31 @@ class Savers::Box {
 
   void recalled(Time now, const Recalled& got) {
     all_.tally_.recall_waits.push_back(to_seconds(now - asked_));
-    all_.tally_.lost += got.frame != position_ || got.bookmarks != bookmarks_ ? 1 : 0;
+    // An earlier copy of a save that was fenced may have been committed, unacknowledged.
+    const bool has_fenced_position = fenced_ && got.frame == frame_;
+    std::vector<FrameIndex> bookmarks = got.bookmarks;
+    if (fenced_) std::erase(bookmarks, frame_);
+    const bool whole = (got.frame == position_ || has_fenced_position) && bookmarks == bookmarks_;
+    all_.tally_.lost += whole ? 0 : 1;
     epoch_ = got.epoch;
-    saves_ = 0;
-    go_on(asked_ + all_.size_.save_every);
+    if (!std::exchange(fenced_, false)) saves_ = 0;
+    go_on(now);
   }
 
   void saved(Time now, SaveOutcome outcome) {
+    // By a late recall of an earlier session. The box takes its place back, and saves again.
+    if (outcome == SaveOutcome::kFenced) {
+      fenced_ = true;
+      epoch_ = 0;
+      return go_on(now);
+    }
     all_.tally_.save_waits.push_back(to_seconds(now - asked_));
     all_.tally_.lost += outcome != SaveOutcome::kCommitted ? 1 : 0;
     bookmarking() ? bookmarks_.push_back(frame_) : void(position_ = frame_);
     ++frame_;
     ++saves_;
-    if ((frame_ + home_) % all_.size_.reboot_every == 0) {
+    if ((frame_ + home_) % all_.size_.reboot_every == 0 ||
+        (session_ < session_wanted_ && saves_ > 1)) {
       epoch_ = 0;
       ++session_;
     }
@@ -67,9 +82,11 @@ class Savers::Box {
   std::size_t home_;
   io::Timer timer_;
   std::uint64_t session_ = 1;
+  std::uint64_t session_wanted_ = 0;
   std::uint64_t epoch_ = 0;  // 0: it has yet to recall
   std::uint64_t saves_ = 0;
   FrameIndex frame_ = 1;
+  bool fenced_ = false;
   std::uint64_t request_ = 0;
   std::size_t tries_ = 0;
   Time asked_;
@@ -103,16 +120,9 @@ auto Savers::on_loop(Task task) {
 }
 
 void Savers::await_reboots() {
-  const auto sessions = [this] {
-    std::vector<std::uint64_t> numbers(boxes_.size());
-    std::ranges::transform(boxes_, numbers.begin(), &Box::session);
-    return numbers;
-  };
-  // The second new session shows that the first one's recall was both sent and answered since.
-  const std::vector<std::uint64_t> before = on_loop(sessions);
-  await([&] {
-    return std::ranges::equal(before, on_loop(sessions),
-                              [](auto then, auto now) { return now >= then + 2; });
+  on_loop([this] { std::ranges::for_each(boxes_, &Box::reboot_soon); });
+  await([this] {
+    return on_loop([this] { return std::ranges::all_of(boxes_, &Box::has_rebooted); });
   });
 }
 

@@ -23,13 +23,13 @@ class Savers {
   struct Tally {
     std::vector<Seconds> save_waits;
     std::vector<Seconds> recall_waits;
-    std::uint64_t lost = 0;  // recalls that lacked something acknowledged, and saves fenced
+    std::uint64_t lost = 0;  // recalls that differed from what was acknowledged, and saves refused
   };
 
   Savers(const StoreConfig& config, Size size);
   ~Savers();
 
-  // Blocks until every box has rebooted since the call.
+  // Blocks until every box has saved and rebooted since the call.
   void await_reboots();
   Tally take_tally();  // since the last call
 

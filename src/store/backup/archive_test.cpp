@@ -29,7 +29,7 @@ TEST(Sample, KeysAndValuesOfVersionOneStillOpen) {
 
   EXPECT_EQ(decode_viewing(entries.at(keys::of(Viewing{SubscriberId{4711}, TitleId{0xABC}}))),
             (ViewingRecord{.epoch = 3,
-                           .sessions = {33, 22, 11},
+                           .session = 33,
                            .sequence = 9,
                            .frame = 54321,
                            .left_open = true,

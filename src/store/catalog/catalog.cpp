@@ -13,25 +13,10 @@ namespace {
 
 constexpr std::size_t kTitlesAtOnce = 200;
 
-void check_name(const std::string& name) {
-  if (name.empty() || name.size() > Catalog::kMaxNameBytes) {
-    throw Error("a title's name must have 1 to {} bytes, not {}", Catalog::kMaxNameBytes,
-                name.size());
-  }
-  if (std::ranges::any_of(name, [](unsigned char c) { return c < ' ' || c == 0x7F; })) {
-    throw Error("a title's name may not hold control characters");
-  }
-  try {
-    std::ignore = Json(name).dump();
-  } catch (const Json::type_error&) {
-    throw Error("a title's name must be UTF-8");
-  }
-}
-
 void check(std::span<const Title> titles) {
   std::set<std::string_view> names;
   for (const Title& title : titles) {
-    check_name(title.name);
+    Catalog::check_name(title.name);
     decode_title(encode(title));  // throws for what no daemon could read back
     ensure(!title.retired, "a title is not retired when it is published");
     if (!names.insert(title.name).second) throw Error("two titles are named '{}'", title.name);
@@ -61,6 +46,20 @@ Catalog::Catalog(const StoreConfig& config, Duration patience)
     : client_(std::make_unique<Client>(config, patience)) {}
 
 Catalog::~Catalog() = default;
+
+void Catalog::check_name(const std::string& name) {
+  if (name.empty() || name.size() > kMaxNameBytes) {
+    throw Error("a title's name must have 1 to {} bytes, not {}", kMaxNameBytes, name.size());
+  }
+  if (std::ranges::any_of(name, [](unsigned char c) { return c < ' ' || c == 0x7F; })) {
+    throw Error("a title's name may not hold control characters");
+  }
+  try {
+    std::ignore = Json(name).dump();
+  } catch (const Json::type_error&) {
+    throw Error("a title's name must be UTF-8");
+  }
+}
 
 void Catalog::publish(std::span<const Title> titles) {
   check(titles);

@@ -17,6 +17,7 @@ class Client;
 class Catalog {
  public:
   static constexpr std::size_t kMaxNameBytes = 200;
+  static void check_name(const std::string& name);  // throws Error unless a title may have it
 
   explicit Catalog(const StoreConfig& config, Duration patience = std::chrono::seconds(10));
   ~Catalog();

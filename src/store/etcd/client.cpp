@@ -13,6 +13,7 @@ using Clock = std::chrono::steady_clock;
 // short to get past them, and grows so that a store that is merely slow still serves.
 constexpr Duration kShortestDeadline = 300ms;
 constexpr Duration kLongestDeadline = 5s;
+constexpr Duration kTimeForEachByte = 3us;  // the gateway decodes about 1 MB a second
 constexpr Duration kRestBetweenRounds = 50ms;
 
 constexpr Duration kWatchSilence = 3s;  // members report progress every second
@@ -33,14 +34,15 @@ Json Client::call(std::string_view path, const Json& request) {
   std::size_t silences = 0;
   for (std::size_t tries = 1;; ++tries) {
     const Time sent = Clock::now();
+    const Duration allowed = deadline_ + std::ssize(body) * kTimeForEachByte;
     try {
-      Json answer = parse_answer(members_[current_].exchange(path, body, deadline_));
+      Json answer = parse_answer(members_[current_].exchange(path, body, allowed));
       deadline_ = std::clamp(3 * (Clock::now() - sent), kShortestDeadline, kLongestDeadline);
       return answer;
     } catch (const Unanswered& failure) {
       current_ = (current_ + 1) % members_.size();
       const Time now = Clock::now();
-      if (now - sent >= deadline_ && ++silences % members_.size() == 0) {
+      if (now - sent >= allowed && ++silences % members_.size() == 0) {
         deadline_ = std::min(2 * deadline_, kLongestDeadline);
       }
       const bool round_over = tries % members_.size() == 0;

@@ -31,7 +31,7 @@ Message parse(std::string_view value) {
 std::string encode(const ViewingRecord& record) {
   stored::Viewing out;
   out.set_epoch(record.epoch);
-  out.mutable_sessions()->Add(record.sessions.begin(), record.sessions.end());
+  out.set_session(record.session);
   if (record.sequence) out.set_sequence(*record.sequence);
   if (record.frame) out.set_frame(*record.frame);
   out.set_left_open(record.left_open);
@@ -42,7 +42,7 @@ std::string encode(const ViewingRecord& record) {
 ViewingRecord decode_viewing(std::string_view value) {
   const auto in = parse<stored::Viewing>(value);
   ViewingRecord record{.epoch = in.epoch(),
-                       .sessions = {in.sessions().begin(), in.sessions().end()},
+                       .session = in.session(),
                        .left_open = in.left_open(),
                        .bookmarks = {in.bookmarks().begin(), in.bookmarks().end()}};
   if (in.has_sequence()) record.sequence = in.sequence();

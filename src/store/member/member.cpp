@@ -110,12 +110,11 @@ class Guard {
   bool supervise(const Move& move) {
     EtcdProcess etcd(config_, self_, folder_,
                      move.cluster == 0 ? std::optional(move.partner) : std::nullopt);
+    if (move.kind == Move::Kind::kLead) standing_.invites = move.partner;
+    enter(Phase::kStarting);
     while (etcd.running() && !etcd_listens() && rest(stop_, kPollWaiting)) {
     }
-    if (!etcd.running()) return etcd.failed();
-
-    if (move.kind == Move::Kind::kLead) standing_.invites = move.partner;
-    enter(Phase::kRunning);
+    if (etcd.running()) enter(Phase::kRunning);
     while (etcd.running() && rest(stop_, kPollRunning)) {
       if (!alone() && should_stand_down(roll_call_.call(), self_)) {
         spdlog::warn("store: both other members have stopped; stopping too, to compare logs");
@@ -127,7 +126,6 @@ class Guard {
     return etcd.failed();
   }
 
-  // A member with no data fails at once unless those that it joins are listening.
   bool etcd_listens() {
     try {
       Connection(config_, peer_address(config_.members[self_]), stop_).exchange("/version", "", 1s);

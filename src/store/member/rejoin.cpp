@@ -42,7 +42,9 @@ Move compare_logs(const Roll& roll, std::size_t self) {
 
 Move next_move(const Roll& roll, std::size_t self) {
   for (const std::size_t other : others(self)) {
-    if (roll[other] && roll[other]->invites == roll[self]->ticket) {
+    // With no data of its own, etcd fails at once unless the member that it joins is listening.
+    if (roll[other] && roll[other]->invites == roll[self]->ticket &&
+        (roll[other]->phase == Phase::kRunning || roll[self]->log.has_had_leader())) {
       return {.kind = Move::Kind::kFollow,
               .reason = "the member with the longest log has invited this one",
               .cluster = cluster_of(roll[other]->log),

@@ -67,6 +67,12 @@ TEST(Rejoin, AnInvitationDoesNotOutliveItsGuestsRestart) {
   EXPECT_TRUE(should_stand_down(roll, 0));
 }
 
+TEST(Rejoin, AGuestWithNoDataWaitsUntilItsHostListens) {
+  const Standing host{Phase::kStarting, 1, {7, {5, 100}}, 2};
+  EXPECT_EQ(next_move({host, waiting(2, {5, 90}), waiting(3)}, 1).kind, Kind::kFollow);
+  EXPECT_EQ(next_move({host, waiting(2), waiting(3)}, 1).kind, Kind::kWait);
+}
+
 TEST(Rejoin, AMemberThatIsCutOffKeepsRunning) {
   EXPECT_FALSE(should_stand_down({running(1), std::nullopt, std::nullopt}, 0));
   EXPECT_FALSE(should_stand_down({running(1), waiting(2), std::nullopt}, 0));

@@ -17,10 +17,10 @@ using Clock = std::chrono::steady_clock;
 
 // etcd's cost is mostly for each transaction, so a busy node waits this long between batches.
 constexpr Duration kBatchEvery = 50ms;
-// With every bookmark taken, this many records still fit etcd's limit of 1.5 MiB for a request.
-constexpr std::size_t kBatchViewings = 500;
+// Small, so that even with every node's batch full, each is answered before its boxes ask again.
+constexpr std::size_t kBatchViewings = 128;
 constexpr std::size_t kMaxWaiting = 20'000;
-// By then the box has asked again, here or elsewhere.
+constexpr Duration kBoxAsksAgain = 500ms;
 constexpr Duration kPatience = 3s;
 
 static_assert(kBatchViewings < kMaxOperations);
@@ -35,11 +35,8 @@ class EtcdSessionStore::Batcher {
 
   void submit(Viewing viewing, RecordWriter::Change change) {
     const std::scoped_lock lock(mutex_);
-    if (waiting_.size() >= kMaxWaiting) {
-      ++counters_.dropped;
-      return;
-    }
-    waiting_.push_back({viewing, std::move(change), Clock::now() + kPatience});
+    if (waiting_.size() >= kMaxWaiting) drop_oldest();
+    waiting_.push_back({viewing, std::move(change), Clock::now()});
     if (waiting_.size() == 1) arrived_.notify_one();
   }
 
@@ -52,7 +49,7 @@ class EtcdSessionStore::Batcher {
   struct Request {
     Viewing viewing;
     RecordWriter::Change change;
-    Time expires;
+    Time arrived;
   };
 
   void run(const StoreConfig& config, const std::stop_token& stop) {
@@ -77,26 +74,25 @@ class EtcdSessionStore::Batcher {
     }
   }
 
-  // Waits until there is work, and returns false when it is time to stop.
+  // Waits until there is work, and returns false when it is time to stop. The newest go first:
+  // after an outage the older ones have been asked again elsewhere, and serving those copies too
+  // would keep the store overloaded for good.
   bool fill(RecordWriter::Batch& batch, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    while (!stop.stop_requested()) {
-      const Time now = Clock::now();
-      for (; !waiting_.empty() && batch.size() < kBatchViewings; waiting_.pop_front()) {
-        Request& request = waiting_.front();
-        if (request.expires < now) {
-          ++counters_.dropped;
-        } else {
-          batch[request.viewing].push_back(std::move(request.change));
-        }
-      }
-      if (!batch.empty()) {
-        ++counters_.batches;
-        return true;
-      }
-      arrived_.wait(lock, stop, [this] { return !waiting_.empty(); });
+    arrived_.wait(lock, stop, [&] { return !batch.empty() || !waiting_.empty(); });
+    for (; !waiting_.empty() && batch.size() < kBatchViewings; waiting_.pop_back()) {
+      std::vector<RecordWriter::Change>& changes = batch[waiting_.back().viewing];
+      changes.insert(changes.begin(), std::move(waiting_.back().change));
     }
-    return false;
+    const Time stale = Clock::now() - kBoxAsksAgain;
+    while (!waiting_.empty() && waiting_.front().arrived < stale) drop_oldest();
+    ++counters_.batches;
+    return !stop.stop_requested();
+  }
+
+  void drop_oldest() {
+    waiting_.pop_front();
+    ++counters_.dropped;
   }
 
   void deliver(std::vector<RecordWriter::Answer> answers) {

@@ -10,46 +10,58 @@ namespace {
 
 constexpr std::size_t kRecordsRemembered = 20'000;  // several neighborhoods; about 4 MiB
 
+// What a viewing's requests make of its record.
+struct Attempt {
+  Attempt(const ViewingRecord& before, const std::vector<RecordWriter::Change>& changes)
+      : after(before) {
+    for (const RecordWriter::Change& change : changes) answers.push_back(change(after));
+    writes = after != before;
+  }
+
+  ViewingRecord after;
+  bool writes = false;
+  std::vector<RecordWriter::Answer> answers;
+};
+
 }  // namespace
 
 std::vector<RecordWriter::Answer> RecordWriter::commit(Batch& batch) {
-  struct Attempt {
-    Viewing viewing;
-    Seen seen;
-    bool writes = false;
-    std::vector<Answer> answers;
-  };
   std::vector<Attempt> attempts;
   std::vector<Json> operations;
   for (const auto& [viewing, changes] : batch) {
-    const Seen before = guess(viewing);
-    Attempt& attempt = attempts.emplace_back(Attempt{viewing, before});
-    for (const Change& change : changes) attempt.answers.push_back(change(attempt.seen.record));
-    attempt.writes = attempt.seen.record != before.record;
-
-    // An answer that changes nothing rests on the guess too, so the guess is checked all the same.
+    const Seen seen = guess(viewing);
+    const Attempt& attempt = attempts.emplace_back(seen.record, changes);
     const std::string key = keys::of(viewing);
-    std::vector<Json> writes;
-    if (attempt.writes) writes.push_back(put(key, encode(attempt.seen.record)));
-    operations.push_back(when({last_changed(one_key(key), before.revision)}, std::move(writes),
-                              {get(one_key(key))}));
+    // An answer that changes nothing rests on the guess too, so the record is read all the same.
+    operations.push_back(attempt.writes
+                             ? when({last_changed(one_key(key), seen.revision)},
+                                    {put(key, encode(attempt.after))}, {get(one_key(key))})
+                             : get(one_key(key)));
   }
 
   const Client::Committed committed = client_.commit(std::move(operations));
 
   std::vector<Answer> answers;
+  Batch unfinished;
   for (std::size_t i = 0; i < attempts.size(); ++i) {
+    auto request = batch.extract(batch.begin());
     Attempt& attempt = attempts[i];
     const Json& result = committed.results.at(i);
-    if (held(result)) {
-      if (attempt.writes) attempt.seen.revision = committed.revision;
-      remember(attempt.viewing, std::move(attempt.seen));
-      std::ranges::move(attempt.answers, std::back_inserter(answers));
-      batch.erase(attempt.viewing);
-    } else if (!learn(attempt.viewing, found(inner_results(result).at(0)))) {
-      batch.erase(attempt.viewing);
+    if (attempt.writes && held(result)) {
+      remember(request.key(), {std::move(attempt.after), committed.revision});
+    } else {
+      if (!learn(request.key(), found(attempt.writes ? inner_results(result).at(0) : result)))
+        continue;
+      // After an outage most requests are repeats, and this answers them with no second trip.
+      attempt = Attempt(guess(request.key()).record, request.mapped());
+      if (attempt.writes) {
+        unfinished.insert(std::move(request));
+        continue;
+      }
     }
+    std::ranges::move(attempt.answers, std::back_inserter(answers));
   }
+  batch = std::move(unfinished);
   return answers;
 }
 
