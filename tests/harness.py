@@ -88,7 +88,7 @@ class Cluster:
         return next(status for status in nodes if status["node"] == node)
 
     def wait_until_healthy(self) -> None:
-        wait_until(lambda: self.json("status", expect=None)["healthy"])
+        wait_until(lambda: bool(self.json("status", expect=None)["healthy"]))
 
     def pid(self, node: str) -> int:
         return int(Path(self.nodes[node]["pid_file"]).read_text())

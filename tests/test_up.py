@@ -70,3 +70,12 @@ def test_keeps_films_and_addresses_across_a_restart_and_leaves_nothing_behind(tm
 def test_commands_say_how_to_get_a_cluster(tmp_path):
     refusal = kvod("status", env={"HOME": str(tmp_path)}, expect=2)
     assert "kvod up" in refusal.stderr
+
+
+def test_a_server_added_to_the_file_joins_the_running_cluster(tmp_path):
+    with Cluster(tmp_path, "--servers", 1, "--access-nodes", 1) as cluster:
+        ip = cluster.nodes["server:0"]["address"].split(":")[0]
+        with cluster.file.open("a") as file:
+            file.write(f'[[server]]\nid = 7\naddress = "{ip}:7500"\n')
+        cluster.spawn("server", "--id", 7)
+        wait_until(lambda: cluster.status("access:0")["servers_up"] == 2)

@@ -1,11 +1,9 @@
 #pragma once
 
+#include <spdlog/async_logger.h>
+
 #include <memory>
 #include <string>
-
-namespace spdlog::details {
-class thread_pool;
-}
 
 namespace kvod::daemon {
 
