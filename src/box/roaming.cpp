@@ -12,6 +12,9 @@ constexpr Duration kFirstRetry = 50ms;
 constexpr int kMaxDoublings = 5;
 constexpr Duration kCalm = 20s;  // with no move for so long, the past is forgiven
 constexpr Duration kCourtship = 2s;
+// If film does not come through a second node either, the servers are at fault, and every further
+// move would cost them another start.
+constexpr Duration kStayAfterFleeing = 8s;
 
 // A neighborhood goes home spread over this time, and later each time that it goes wrong.
 constexpr Seconds kSoonestHome = 2;
@@ -63,6 +66,9 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
     return false;
   }
   if (!refused && !suitor_->granted() && urge(now) != Urge::kFailure) return false;
+  if (condition_.starving) {
+    may_flee_at_ = now + kStayAfterFleeing * (1 << std::min(flights_++, kMaxDoublings));
+  }
   std::swap(current_, suitor_);
   drop_suitor();
   return true;
@@ -81,7 +87,7 @@ bool Roaming::receive(Time now, const wire::Beacon& beacon) {
 
 Roaming::Urge Roaming::urge(Time now) const {
   if (nodes_.size() == 1) return Urge::kNone;
-  if (current_->failed() || condition_.starving) return Urge::kFailure;
+  if (current_->failed() || (condition_.starving && now >= may_flee_at_)) return Urge::kFailure;
   if (current_->sends_away()) return Urge::kSentAway;
   const bool home_is_well =
       now < home_heard_ + kUnsteady && home_heard_ >= home_steady_since_ + home_wait_;
@@ -106,7 +112,7 @@ void Roaming::advance(Time now, Condition condition) {
 
 void Roaming::court(Time now, Urge urge) {
   if (now > courted_ + kCalm) {
-    recent_tries_ = 0;
+    recent_tries_ = flights_ = 0;
     if (at_home()) homecomings_ = 0;
   }
   courted_ = now;

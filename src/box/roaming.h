@@ -67,6 +67,8 @@ class Roaming {
   int recent_tries_ = 0;
   Time courted_{};
   Time next_try_{};
+  int flights_ = 0;  // moves made for want of film
+  Time may_flee_at_{};
 
   Time home_heard_{};
   Time home_steady_since_{};
