@@ -6,8 +6,15 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRetry = 80ms;
+constexpr int kMostDoublings = 3;
 constexpr Duration kLifetime = 500ms;  // unless somebody asks for the block again
 constexpr std::size_t kMaxMissing = 16'384;
+
+// A node that falls behind loses packets, and asking for them all would bury it. So over a second
+// it asks for no more than a share of the film that it has managed to take in, and a floor.
+constexpr double kAskShare = 0.25;
+constexpr Seconds kAskFloor = 40;
+constexpr Duration kAskLater = 20ms;
 
 // How often one server is asked before the next holder is.
 constexpr int kAsksForBlock = 2;
@@ -57,6 +64,7 @@ void Fetcher::assembled(Time now, wire::BlockRef block) {
   if (title == nullptr) return;
   const Seconds film = name.track == wire::Track::kPlay ? title->timeline.block_length()
                                                         : block->shape().bytes / stream_bytes_;
+  taken_in_.add(now, film);
   if (buffer_.put(now, std::move(block), film)) arrived_(now, name);
 }
 
@@ -78,6 +86,7 @@ bool Fetcher::fetch(Time now, const wire::BlockName& name, std::optional<ServerI
 void Fetcher::advance(Time now) {
   std::map<ServerId, std::vector<wire::link::Ask>> asks;
   for (const transport::Hole& hole : reassembler_.take_holes(now)) {
+    if (!may_ask(now, hole.block, hole.packets.size())) continue;
     const auto server =
         choose(hole.block.title, servers_.at(hole.source), hole.asked / kAsksForPackets);
     if (server) asks[*server].push_back(ask_for(hole.block, hole.packets));
@@ -88,11 +97,30 @@ void Fetcher::advance(Time now) {
       missing_.erase(name);
       continue;
     }
+    const bool reserved = name.track == wire::Track::kScan && missing->asked == 0;
+    if (!reserved && !may_ask(now, name, 0)) {
+      agenda_.put(*missing, now + kAskLater);
+      continue;
+    }
+    const int doublings = std::min(missing->asked, kMostDoublings);
     const auto server = choose(name.title, missing->first, missing->asked++ / kAsksForBlock);
     if (server) asks[*server].push_back(ask_for(name, {}));
-    agenda_.put(*missing, now + kRetry);
+    agenda_.put(*missing, now + kRetry * (1 << doublings));
   }
   for (const auto& [server, list] : asks) links_.ask(now, raw(server), list);
+}
+
+// With no `packets`, for the whole block.
+bool Fetcher::may_ask(Time now, const wire::BlockName& name, std::size_t packets) {
+  const Title* title = directory_.find(name.title);
+  if (title == nullptr) return false;
+  if (asked_for_.sum(now) >= kAskFloor + kAskShare * taken_in_.sum(now)) {
+    ++counters_["asks_held_back"];
+    return false;
+  }
+  const Seconds part = static_cast<double>(packets * wire::kMaxPayload) / stream_bytes_;
+  asked_for_.add(now, packets == 0 ? title->timeline.block_length() : part);
+  return true;
 }
 
 std::optional<ServerId> Fetcher::choose(TitleId title, std::optional<ServerId> first,

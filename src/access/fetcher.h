@@ -9,6 +9,7 @@
 #include "access/synch_buffer.h"
 #include "core/directory.h"
 #include "transport/links.h"
+#include "transport/meters.h"
 #include "transport/reassembly.h"
 
 namespace kvod::access {
@@ -45,6 +46,7 @@ class Fetcher final : transport::Reassembler::Owner {
   bool wants(Time now, const wire::BlockName& name) override;
   void assembled(Time now, wire::BlockRef block) override;
 
+  bool may_ask(Time now, const wire::BlockName& name, std::size_t packets);
   std::optional<ServerId> choose(TitleId title, std::optional<ServerId> first, int turn) const;
 
   const Directory& directory_;
@@ -55,7 +57,9 @@ class Fetcher final : transport::Reassembler::Owner {
   Arrived arrived_;
   transport::Reassembler reassembler_;
   absl::flat_hash_map<Address, ServerId> servers_;
-  std::optional<Address> last_server_;  // packets come in runs
+  std::optional<Address> last_server_;                          // packets come in runs
+  transport::SlidingWindow taken_in_{std::chrono::seconds(1)};  // seconds of film
+  transport::SlidingWindow asked_for_{std::chrono::seconds(1)};
   transport::Agenda<Missing> agenda_;
   absl::node_hash_map<wire::BlockName, Missing> missing_;
 };

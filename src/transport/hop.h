@@ -1,11 +1,16 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 
 #include "core/address.h"
 #include "policy/streams.h"
 
 namespace kvod::transport {
+
+// A box's line carries 8 streams over any 100 ms. The rest is for jitter on the way.
+inline constexpr Duration kLineWindow = std::chrono::milliseconds(105);
 
 // An access node on the core, or a viewer's box on the plant.
 using ReceiverId = std::uint32_t;
@@ -22,6 +27,13 @@ struct Hop {
   // Boxes, unlike nodes, have thin and lossy lines and are not trusted.
   bool to_boxes() const { return kind == Kind::kPlant; }
   double stream_bytes() const { return bitrate_kbps * 1000 / 8; }  // a second
+  // In one window: 8 streams, and at least 1 Mbit/s.
+  double line_bytes() const {
+    return to_boxes() ? std::max(0.8 * stream_bytes(), 12'500.0) : policy::kForever;
+  }
+  int line_windows(double wire_bytes) const {
+    return std::max(1, static_cast<int>(std::ceil(wire_bytes / line_bytes())));
+  }
   ReceiverId receiver_of(policy::RiderId rider) const {
     return to_boxes() ? raw(policy::viewer_of(rider)) : raw(policy::node_of(rider));
   }

@@ -12,9 +12,10 @@ class SlidingWindow {
  public:
   explicit SlidingWindow(Duration length) : length_(length) {}
 
-  void add(Time now, double amount) {
+  // An amount that is spent `for_later` counts from now, and keeps later ones in with it.
+  void add(Time now, double amount, Duration for_later = {}) {
     sum_ = sum(now) + amount;
-    entries_.push_back({now + length_, amount});
+    entries_.push_back({now + for_later + length_, amount});
   }
 
   double sum(Time now) {

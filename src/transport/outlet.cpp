@@ -1,5 +1,7 @@
 #include "transport/outlet.h"
 
+#include "transport/parity.h"
+
 namespace kvod::transport {
 namespace {
 
@@ -10,32 +12,39 @@ constexpr double kRepairFloor = 0.04;  // of the budget; policy leaves that much
 constexpr double kBurstCeiling = 0.98;
 constexpr std::size_t kIpAndUdpBytes = 28;
 
-wire::Train parity_train(const wire::BlockRef& parity) { return {parity, wire::Purpose::kParity}; }
+wire::Train slice_of(const wire::Train& train, std::size_t from, std::size_t until) {
+  wire::Train slice{train.block, train.purpose};
+  for (std::size_t i = from; i < std::min(until, train.packets()); ++i) {
+    slice.slots.push_back(train.slots.empty() ? static_cast<wire::PacketIndex>(i) : train.slots[i]);
+  }
+  return slice;
+}
 
 }  // namespace
 
 double Shipment::payload_bytes() const {
-  return train.payload_bytes() + (parity ? parity_train(parity).payload_bytes() : 0);
+  return train.payload_bytes() *
+         (1 + static_cast<double>(parity) / static_cast<double>(train.packets()));
 }
 
 double Shipment::wire_bytes() const {
-  const std::size_t packets = train.packets() + (parity ? parity->count() : 0);
-  return static_cast<double>(packets * (train.block->shape().datagram() + kIpAndUdpBytes));
+  const std::size_t each = train.block->shape().datagram() + kIpAndUdpBytes;
+  return static_cast<double>((train.packets() + parity) * each);
 }
 
 Outlet::Outlet(const Hop& hop, wire::Network& network)
-    : network_(network),
-      stream_bytes_(hop.stream_bytes()),
-      budget_(hop.streams * stream_bytes_ - 1),
+    : hop_(hop),
+      network_(network),
+      budget_(hop.streams * hop.stream_bytes() - 1),  // the byte is for rounding
       normal_(kWindow),
       repair_(kWindow),
       burst_(kWindow) {}
 
-bool Outlet::affords(Time now, double payload_bytes, Urgency urgency) {
-  const double extra = repair_.sum(now) + burst_.sum(now) + payload_bytes;
+bool Outlet::affords(Time now, const Shipment& shipment, Urgency urgency) {
+  const double extra = repair_.sum(now) + burst_.sum(now) + shipment.payload_bytes();
   if (normal_.sum(now) + extra > budget_) return false;
   // What goes now stays in the window beside all the normal play of the coming second.
-  const double coming = std::max(normal_.sum(now), running_ * stream_bytes_);
+  const double coming = std::max(normal_.sum(now), running_ * hop_.stream_bytes());
   switch (urgency) {
     case Urgency::kRepair:
       return coming + extra <= budget_ || repair_.sum(now) < kRepairFloor * budget_;
@@ -50,12 +59,32 @@ void Outlet::send(Time now, Address to, Shipment shipment, Urgency urgency) {
   SlidingWindow& window = urgency == Urgency::kNormalPlay ? normal_
                           : urgency == Urgency::kRepair   ? repair_
                                                           : burst_;
-  window.add(now, shipment.payload_bytes());
-  send(to, std::move(shipment.train));
-  if (shipment.parity) send(to, parity_train(shipment.parity));
+  const int slices = hop_.line_windows(shipment.wire_bytes());
+  const Time last_at = now + (slices - 1) * kLineWindow;
+  window.add(now, shipment.payload_bytes(), last_at - now);
+
+  const wire::Train& train = shipment.train;
+  const std::size_t each = (train.packets() + shipment.parity + slices - 1) / slices;
+  if (slices == 1) transmit(to, train);
+  for (int slice = 0; slices > 1 && slice * each < train.packets(); ++slice) {
+    slices_.emplace(now + slice * kLineWindow,
+                    std::pair(to, slice_of(train, slice * each, (slice + 1) * each)));
+  }
+  if (shipment.parity > 0) {
+    const wire::Train parity{make_parity(*train.block, 0, shipment.parity), wire::Purpose::kParity};
+    slices_.emplace(last_at, std::pair(to, parity));
+  }
+  advance(now);
 }
 
-void Outlet::send(Address to, wire::Train train) {
+void Outlet::advance(Time now) {
+  while (deadline() <= now) {
+    auto [to, train] = std::move(slices_.extract(slices_.begin()).mapped());
+    transmit(to, std::move(train));
+  }
+}
+
+void Outlet::transmit(Address to, wire::Train train) {
   double& total = train.purpose == wire::Purpose::kService       ? sent_.service
                   : train.purpose == wire::Purpose::kInteraction ? sent_.interaction
                   : train.purpose == wire::Purpose::kParity      ? sent_.parity

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "transport/counters.h"
 #include "transport/hop.h"
 #include "transport/meters.h"
@@ -10,10 +12,10 @@ namespace kvod::transport {
 // Who gets the budget first.
 enum class Urgency : std::uint8_t { kNormalPlay, kRepair, kBurst };
 
-// A block's packets and any parity that goes with them.
+// A block's packets, and how many parity packets are to go with them.
 struct Shipment {
   wire::Train train;
-  wire::BlockRef parity;
+  std::size_t parity = 0;
 
   double payload_bytes() const;
   double wire_bytes() const;
@@ -27,8 +29,12 @@ class Outlet {
 
   Outlet(const Hop& hop, wire::Network& network);
 
-  bool affords(Time now, double payload_bytes, Urgency urgency);
+  bool affords(Time now, const Shipment& shipment, Urgency urgency);
+  // What is too much for a box's line at once goes in slices, one in each window.
   void send(Time now, Address to, Shipment shipment, Urgency urgency);
+
+  void advance(Time now);
+  Time deadline() const { return slices_.empty() ? kNever : slices_.begin()->first; }
 
   // The streams that are playing, for which room is kept.
   void count_running(int change) { running_ += change; }
@@ -36,15 +42,16 @@ class Outlet {
   const Traffic& sent() const { return sent_; }
 
  private:
-  void send(Address to, wire::Train train);
+  void transmit(Address to, wire::Train train);
 
+  Hop hop_;
   wire::Network& network_;
-  double stream_bytes_;
   double budget_;
   int running_ = 0;
   SlidingWindow normal_;
   SlidingWindow repair_;
   SlidingWindow burst_;
+  std::multimap<Time, std::pair<Address, wire::Train>> slices_;
   Traffic sent_;
 };
 

@@ -59,7 +59,7 @@ void ParityLevel::sent(BlockIndex block, wire::Shape shape, std::size_t riders) 
     const std::size_t steps = (std::bit_width(cost_ / step_cost()) + 1) / 2;
     per_group_ = std::min(per_group_ + steps, most_per_group(shape));
     calm_rounds_ = calm_cost_ = 0;
-    begin_round(block);
+    begin_round(block + 1);  // this block has gone with the old level
   } else if (++round_blocks_ == kRoundBlocks) {
     calm_cost_ += cost_;
     if (++calm_rounds_ == kCalmRounds) {

@@ -1,12 +1,10 @@
 #include "transport/receiver.h"
 
-#include <cmath>
-
 namespace kvod::transport {
 namespace {
 
-constexpr Seconds kLineFilm = 0.8;  // 8 streams for 100 ms
-constexpr double kLeastLineBytes = 12'500;
+// A box in two groups may have no gap that is long enough. A shared block can wait; it has a lead.
+constexpr Duration kMostYielding = std::chrono::milliseconds(250);
 // While the way is blocked only until the box answers.
 constexpr Duration kLookAgain = std::chrono::milliseconds(10);
 
@@ -19,17 +17,12 @@ bool outranks(const Group& group, const Group* other) {
 
 Time Group::room_at(Time now, double bytes) const {
   Time room = now;
-  for (Receiver* hearer : hearers) room = std::max(room, hearer->room_at(now, bytes, this));
+  for (Receiver* hearer : hearers) room = std::max(room, hearer->room_at(now, bytes, now, this));
   return room;
 }
 
 Receiver::Receiver(const Hop& hop, ReceiverId id, Address address, Version version)
-    : id_(id),
-      address_(address),
-      version_(version),
-      seen_(version),
-      line_bytes_(hop.to_boxes() ? std::max(kLineFilm * hop.stream_bytes(), kLeastLineBytes)
-                                 : policy::kForever) {}
+    : hop_(hop), id_(id), address_(address), version_(version), seen_(version) {}
 
 Receiver::~Receiver() {
   for (const Membership& membership : memberships_) depart(*membership.group);
@@ -52,7 +45,7 @@ void Receiver::depart(Group& group) { group.hearers.erase(std::ranges::find(grou
 
 void Receiver::confirm(Time now, Version version) {
   if (version <= seen_ || version > version_) return;
-  if (!is_ours() && version >= handover_) carry(now, line_bytes_);
+  if (!is_ours() && version >= handover_) carry(now, hop_.line_bytes());
   seen_ = version;
   std::erase_if(memberships_, [this](const Membership& membership) {
     const bool gone = membership.left_in != 0 && has_seen(membership.left_in);
@@ -69,23 +62,26 @@ std::vector<Address> Receiver::groups() const {
   return groups;
 }
 
-Time Receiver::room_at(Time now, double wire_bytes, const Group* group) {
-  if (std::isinf(line_bytes_)) return now;
+Time Receiver::room_at(Time now, double wire_bytes, Time waiting_since, const Group* group) {
+  if (!hop_.to_boxes()) return now;
   if (!is_ours()) return now + kLookAgain;
   double load = line_.sum(now);
   Time relief = line_.next_fall();
   for (const auto& [other, left_in] : memberships_) {
     const bool imminent = other->due_at > now - kLineWindow && other->due_at < now + kLineWindow;
-    if (!imminent || !outranks(*other, group)) continue;
+    if (!imminent || !outranks(*other, group) || now >= waiting_since + kMostYielding) continue;
     load += other->wire_bytes;
     relief = std::min(relief, left_in == 0 ? other->due_at + kLineWindow : now + kLookAgain);
   }
-  // A block that is larger than the whole window still has to go.
-  return load == 0 || load + wire_bytes <= line_bytes_ ? now : relief;
+  // A block that is larger than the window goes in slices, on a line that is otherwise empty.
+  return load == 0 || load + wire_bytes <= hop_.line_bytes() ? now : relief;
 }
 
 void Receiver::carry(Time now, double wire_bytes) {
-  if (!std::isinf(line_bytes_)) line_.add(now, wire_bytes);
+  if (!hop_.to_boxes()) return;
+  const Time last_at = now + (hop_.line_windows(wire_bytes) - 1) * kLineWindow;
+  if (last_at > now) slicing_until_ = last_at;
+  line_.add(now, wire_bytes, last_at - now);
 }
 
 }  // namespace kvod::transport

@@ -8,9 +8,6 @@
 
 namespace kvod::transport {
 
-// A box's line carries 8 streams over any 100 ms. The rest is for jitter on the way.
-inline constexpr Duration kLineWindow = std::chrono::milliseconds(105);
-
 class Receiver;
 
 // A shared stream's multicast group, and the load that it puts on its members' lines.
@@ -54,8 +51,9 @@ class Receiver {
 
   // When to try again, or `now` if the line has room. Private film keeps out of the way of shared
   // blocks that are about to fall due, and a `group`'s keeps out of the way of larger groups'.
-  Time room_at(Time now, double wire_bytes, const Group* group = nullptr);
+  Time room_at(Time now, double wire_bytes, Time waiting_since, const Group* group = nullptr);
   void carry(Time now, double wire_bytes);
+  Time slicing_until() const { return slicing_until_; }
 
  private:
   struct Membership {
@@ -65,13 +63,14 @@ class Receiver {
 
   void depart(Group& group);
 
+  const Hop& hop_;
   ReceiverId id_;
   Address address_;
   Version version_;
   Version seen_;
   Version handover_ = 0;
   std::vector<Membership> memberships_;
-  double line_bytes_;
+  Time slicing_until_ = Time::min();
   SlidingWindow line_{kLineWindow};
 };
 

@@ -18,9 +18,10 @@ bool Repairs::ask(Time now, Receiver& receiver, const wire::BlockName& name, Pac
     found = queues_.emplace(receiver.id(), Queue{{}, &receiver, allowance, {}}).first;
   }
   Queue& queue = found->second;
-  Request request{name, std::move(packets), now + kLifetime};
+  Request request{name, std::move(packets), now, now + kLifetime};
   if (const auto same = std::ranges::find(queue.requests, name, &Request::name);
       same != queue.requests.end()) {
+    request.since = same->since;
     *same = std::move(request);
   } else if (queue.requests.size() < (hop_.to_boxes() ? kBoxRequests : kNodeRequests)) {
     queue.requests.push_back(std::move(request));
@@ -65,8 +66,9 @@ Time Repairs::serve(Time now, Queue& queue, const Request& request) {
                      picture ? wire::Purpose::kInteraction : wire::Purpose::kRepair,
                      request.packets}};
   Receiver& receiver = *queue.receiver;
-  if (const Time room = receiver.room_at(now, shipment.wire_bytes()); room > now) return room;
-  if (!outlet_.affords(now, shipment.payload_bytes(), urgency)) return now + Outlet::kRetry;
+  const Time room = receiver.room_at(now, shipment.wire_bytes(), request.since);
+  if (room > now) return room;
+  if (!outlet_.affords(now, shipment, urgency)) return now + Outlet::kRetry;
 
   if (hop_.to_boxes()) queue.allowance.spend(now, shipment.payload_bytes());
   receiver.carry(now, shipment.wire_bytes());

@@ -30,6 +30,7 @@ class Repairs {
   struct Request {
     wire::BlockName name;
     PacketList packets;
+    Time since;
     Time expires;
   };
   struct Queue : Appointment {

@@ -111,6 +111,7 @@ void Sender::end(Time now, Ride& ride) {
 
 bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets) {
   Client& client = clients_.at(id);
+  if (now < client.receiver.slicing_until() + kInFlight) return false;
   for (Ride* ride : client.rides) {
     Stream& stream = *ride->stream;
     if (stream.name_of(name.index) != name) continue;
@@ -140,6 +141,7 @@ void Sender::arrived(Time now, const wire::BlockName& name) {
 
 void Sender::advance(Time now) {
   if (now >= tidy_at_) tidy(now);
+  outlet_.advance(now);
   while (Stream* stream = ticks_.take(now)) tick(now, *stream);
   send_backlogs(now, now);
   repairs_.advance(now);
@@ -149,7 +151,7 @@ void Sender::advance(Time now) {
 
 Time Sender::deadline() const {
   return std::min({ticks_.next(), asleep_.next(), ready_at_, repairs_.deadline(),
-                   streams_.empty() ? kNever : tidy_at_});
+                   outlet_.deadline(), streams_.empty() ? kNever : tidy_at_});
 }
 
 void Sender::tidy(Time now) {

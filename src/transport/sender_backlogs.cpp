@@ -25,7 +25,7 @@ std::size_t starting_parity(wire::Shape shape) {
 }  // namespace
 
 void Sender::begin_backlog(Time now, Ride& ride) {
-  ride.backlog_since = now;
+  ride.backlog_since = ride.waiting_since = now;
   ride.backlog_from = ride.next();
   ride.starved = false;
   asleep_.put(ride, ride.has_backlog() ? now : kNever);
@@ -56,26 +56,24 @@ bool Sender::send_next(Time now, Ride& ride) {
   }
 
   Shipment shipment{{block, stream.purpose()}};
-  const std::size_t parity =
-      ride.starting > 0 && hop_.to_boxes() ? starting_parity(block->shape()) : 0;
-  const double with_parity = 1 + static_cast<double>(parity) / static_cast<double>(block->count());
+  if (ride.starting > 0 && hop_.to_boxes()) shipment.parity = starting_parity(block->shape());
   Receiver& receiver = *ride.receiver;
-  const Time room =
-      yields(ride) ? now + kYield : receiver.room_at(now, shipment.wire_bytes() * with_parity);
+  const Time room = yields(ride) ? now + kYield
+                                 : receiver.room_at(now, shipment.wire_bytes(), ride.waiting_since);
   if (room > now) {
     asleep_.put(ride, room);
     return true;
   }
   const Urgency urgency = needed <= now ? Urgency::kNormalPlay : Urgency::kBurst;
-  if (!outlet_.affords(now, shipment.payload_bytes() * with_parity, urgency)) {
+  if (!outlet_.affords(now, shipment, urgency)) {
     if (urgency == Urgency::kNormalPlay) ++counters_["budget_delayed_play"];
     return false;
   }
 
-  if (parity > 0) shipment.parity = make_parity(*block, 0, parity);
   receiver.carry(now, shipment.wire_bytes());
   outlet_.send(now, receiver.address(), std::move(shipment), urgency);
   ride.mark_sent(now, index);
+  ride.waiting_since = now;
   for (BlockIndex coming = index + 1; coming <= index + kLookAhead; ++coming) {
     if (coming < ride.released && ride.owes(coming)) source_.expect(now, stream.name_of(coming));
   }

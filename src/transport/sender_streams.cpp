@@ -1,6 +1,5 @@
 // The Sender's streams: blocks falling due, and multicast.
 
-#include "transport/parity.h"
 #include "transport/sender.h"
 
 namespace kvod::transport {
@@ -48,17 +47,15 @@ Time Sender::multicast_head(Time now, Stream& stream) {
   Shipment shipment{{block, stream.purpose()}};
   const std::size_t listeners = count_listeners(stream);
   stream.parity.consult(parity_experience_, listeners);
-  const std::size_t parity = stream.parity.packets_for(block->shape());
-  const double with_parity = 1 + static_cast<double>(parity) / static_cast<double>(block->count());
-  group.wire_bytes = shipment.wire_bytes() * with_parity;
+  shipment.parity = stream.parity.packets_for(block->shape());
+  group.wire_bytes = shipment.wire_bytes();
   // Lines are kept clear for the time at which a block is due, so only a late one finds them busy.
   group.due_at = group.room_at(now, group.wire_bytes);
   if (group.due_at > now) return group.due_at;
-  if (!outlet_.affords(now, shipment.payload_bytes() * with_parity, Urgency::kNormalPlay)) {
+  if (!outlet_.affords(now, shipment, Urgency::kNormalPlay)) {
     ++counters_["budget_delayed_play"];
     return group.due_at = now + Outlet::kRetry;
   }
-  if (parity > 0) shipment.parity = make_parity(*block, 0, parity);
   group.sent_at = now;
   for (Receiver* hearer : group.hearers) hearer->carry(now, group.wire_bytes);
   outlet_.send(now, group.address, std::move(shipment), Urgency::kNormalPlay);

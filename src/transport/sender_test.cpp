@@ -31,10 +31,10 @@ class Rig final : wire::Network, BlockSource, Sender::Listener {
     std::set<ReceiverId> hearers;
   };
 
-  explicit Rig(double streams = 100, int boxes = 4)
+  explicit Rig(double streams = 100, int boxes = 4, std::int32_t block_frames = 12)
       : sender({Hop::Kind::kPlant, streams, kStreamBytes * 8 / 1000, {kFirstGroup, 100}},
                directory_, *this, *this, *this, counters) {
-    directory_.put({.id = kTitle, .name = "film", .timeline = {.frames = 12'000}});
+    directory_.put({.id = kTitle, .name = "film", .timeline = {12'000, block_frames}});
     for (ReceiverId box = 1; box <= static_cast<ReceiverId>(boxes); ++box) {
       sender.add_receiver(box, {box, 1}, 1);
     }
@@ -102,7 +102,8 @@ class Rig final : wire::Network, BlockSource, Sender::Listener {
 
   wire::BlockRef find(Time /*now*/, const wire::BlockName& name) override {
     if (absent.contains(name.index)) return nullptr;
-    const auto bytes = static_cast<std::uint32_t>(kBlock * kStreamBytes + wire::kTagBytes);
+    const Seconds film = directory_.find(kTitle)->timeline.block_length();
+    const auto bytes = static_cast<std::uint32_t>(film * kStreamBytes + wire::kTagBytes);
     return std::make_shared<wire::Block>(name, wire::Shape{bytes});
   }
   void expect(Time /*now*/, const wire::BlockName& /*name*/) override {}
@@ -175,6 +176,30 @@ TEST(Sender, ANewcomersBurstMovesNoSharedBlock) {
     return times;
   };
   EXPECT_EQ(multicast_times(true), multicast_times(false));
+}
+
+TEST(Sender, ABlockTooLongForTheLineGoesInSlices) {
+  Rig rig(100, 4, 40);
+  rig.pace(1, 2);
+  rig.ride(1, 1, 0);
+  rig.run(1s);
+  EXPECT_NEAR(rig.sender.sent().service / kStreamBytes, 2 * 1.6, 1e-6);
+  EXPECT_LE(rig.peak(100ms, 1), 0.8);
+}
+
+TEST(Sender, ABoxInTwoGroupsThatLeaveNoGapStillGetsItsBacklog) {
+  Rig rig(100, 4, 10);
+  for (const std::uint32_t stream : {1, 2}) {
+    rig.pace(stream, 100 * stream + 0.2 * stream);
+    for (const ReceiverId box : {1, 2}) rig.ride(stream, box, 1 + 209 * stream);
+  }
+  rig.run(3s);
+  ASSERT_EQ(rig.sender.receiver(1).groups().size(), 2);
+  rig.pace(3, 1.7);
+  rig.ride(3, 1, 0, 1.7);
+  rig.run(3s);
+  EXPECT_THAT(rig.blocks_to(1), testing::IsSupersetOf({0, 1, 2, 3, 4}));
+  EXPECT_LE(rig.peak(100ms, 1), 0.8);
 }
 
 TEST(Sender, WhatWasDueStillGoesAfterTheStreamParks) {

@@ -30,6 +30,7 @@ struct Ride : Appointment {
 
   Time backlog_since;
   BlockIndex backlog_from = 0;
+  Time waiting_since;    // for room for its next block
   bool starved = false;  // its next block is not at the source
   int starting = 0;      // how many more blocks a viewer may be waiting for
 
