@@ -2,6 +2,7 @@
 
 #include <future>
 #include <memory>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
@@ -12,6 +13,7 @@ void add_plan(CLI::App& app) {
   struct Options {
     ScenarioOptions scenario;
     bool baselines = true;
+    std::optional<int> threads;
     std::vector<Seconds> sweep;
   };
   const auto options = std::make_shared<Options>();
@@ -25,16 +27,24 @@ void add_plan(CLI::App& app) {
                   "Also find the servers needed for these values of synch_buffer_s")
       ->delimiter(',')
       ->check(CLI::PositiveNumber);
+  command.add_option("--threads", options->threads, "By default, as many as the scenario can use")
+      ->check(CLI::Range(1, 1024));
   command.callback([options] {
     const lab::Scenario scenario = options->scenario.load();
     auto baselines = std::async(std::launch::async, [&] {
       return options->baselines ? lab::plan::plan_baselines(scenario)
                                 : std::vector<lab::Baseline>{};
     });
-    auto sizing = std::async(std::launch::async, lab::plan::sweep, scenario, options->sweep);
-    lab::Report report = lab::plan::plan(scenario);
+    // Threads meet many times a second, so each needs a core to itself and enough to do.
+    const int cores = static_cast<int>(std::thread::hardware_concurrency());
+    const int threads = options->threads.value_or(
+        std::clamp(std::min(scenario.cluster.access_nodes,
+                            static_cast<int>(scenario.cluster.access_streams *
+                                             scenario.cluster.access_nodes / 4000)),
+                   1, std::max(1, cores / 2)));
+    lab::Report report = lab::plan::plan(scenario, threads);
+    report.sizing = lab::plan::sweep(scenario, options->sweep, threads);
     report.baselines = baselines.get();
-    report.sizing = sizing.get();
     options->scenario.conclude(report);
   });
 }

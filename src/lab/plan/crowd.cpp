@@ -57,16 +57,15 @@ void Crowd::set_timer(Viewer& viewer) {
     agenda_.push({at, raw(id_of(viewer)) - 1, Event::Kind::kTimer, 0, viewer.turn});
 }
 
-void Crowd::granted(Seconds now, int node, ViewerId viewer, std::uint32_t command) {
-  agenda_.push({now, raw(viewer) - 1, Event::Kind::kGranted, node, command});
+void Crowd::hear(const Answer& answer) {
+  agenda_.push({answer.at, raw(answer.viewer) - 1,
+                answer.granted ? Event::Kind::kGranted : Event::Kind::kRefused, answer.node,
+                answer.granted.value_or(0)});
 }
 
-void Crowd::refused(Seconds now, int node, ViewerId viewer) {
-  agenda_.push({now, raw(viewer) - 1, Event::Kind::kRefused, node, 0});
-}
-
-void Crowd::advance(Nodes& nodes, Seconds now) {
+void Crowd::advance(Nodes& nodes) {
   const Event event = agenda_.top();
+  const Seconds now = event.at;
   agenda_.pop();
   Viewer& viewer = viewers_[event.seat];
   switch (event.kind) {
@@ -142,10 +141,7 @@ void Crowd::open(Nodes& nodes, Viewer& viewer, Seconds position, Standing standi
   viewer.opening = true;
   viewer.newcomer = standing == Standing::kNewcomer;
   viewer.asked_at = now;
-  if (!nodes.is_up({Role::kAccess, viewer.node})) return;
-  nodes.with_access(viewer.node, now, [&](auto& policy) {
-    policy.open(now, id_of(viewer), title_of(viewer), standing, ask_for(viewer, *viewer.wanted));
-  });
+  tell_open(nodes, viewer, viewer.node, standing, *viewer.wanted, now);
 }
 
 void Crowd::command(Nodes& nodes, Viewer& viewer, Motion motion, Seconds now) {
@@ -160,21 +156,31 @@ void Crowd::command(Nodes& nodes, Viewer& viewer, Motion motion, Seconds now) {
     viewer.asked_at = now;
     waiting_[viewer.node].emplace(now, raw(id_of(viewer)));
   }
-  if (!nodes.is_up({Role::kAccess, viewer.node})) return;
-  nodes.with_access(viewer.node, now, [&](auto& policy) {
-    policy.control(now, id_of(viewer), ask_for(viewer, motion));
-  });
+  nodes.tell(viewer.node, now,
+             [id = id_of(viewer), control = ask_for(viewer, motion)](auto& policy, Seconds at) {
+               policy.control(at, id, control);
+             });
 }
 
 void Crowd::close(Nodes& nodes, Viewer& viewer, Seconds now) {
   stay_away(nodes, viewer, now);
   end_wait(viewer, now);
   end_scan(nodes, viewer, now);
-  if (nodes.is_up({Role::kAccess, viewer.node})) {
-    nodes.with_access(viewer.node, now, [&](auto& policy) { policy.close(now, id_of(viewer)); });
-  }
+  tell_close(nodes, viewer, viewer.node, now);
   admitted_ -= std::size_t{std::exchange(viewer.admitted, false)};
   viewer.node = -1;
+}
+
+void Crowd::tell_open(Nodes& nodes, Viewer& viewer, int node, Standing standing,
+                      const Motion& motion, Seconds now) {
+  nodes.tell(
+      node, now,
+      [id = id_of(viewer), &title = title_of(viewer), standing, control = ask_for(viewer, motion)](
+          auto& policy, Seconds at) { policy.open(at, id, title, standing, control); });
+}
+
+void Crowd::tell_close(Nodes& nodes, const Viewer& viewer, int node, Seconds now) {
+  nodes.tell(node, now, [id = id_of(viewer)](auto& policy, Seconds at) { policy.close(at, id); });
 }
 
 policy::Control Crowd::ask_for(Viewer& viewer, const Motion& motion) {

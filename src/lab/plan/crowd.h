@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <queue>
 
 #include "lab/audience/script.h"
@@ -9,20 +11,19 @@
 namespace kvod::lab::plan {
 
 // The audience without boxes: each viewer is a position, and the spans of film that its box holds.
-class Crowd : public Answers {
+class Crowd {
  public:
   Crowd(const Audience& audience, Report& report);
 
   Seconds deadline() const { return agenda_.empty() ? policy::kForever : agenda_.top().at; }
-  void advance(Nodes& nodes, Seconds now);
+  void advance(Nodes& nodes);
   void sample(Seconds now);
   void finish(Nodes& nodes, Seconds now);
 
   void evacuate(Nodes& nodes, int node, Seconds now);
   void call_home(int node, Seconds now);
 
-  void granted(Seconds now, int node, ViewerId viewer, std::uint32_t command) override;
-  void refused(Seconds now, int node, ViewerId viewer) override;
+  void hear(const Answer& answer);
 
  private:
   // What governs a picture, from `since` on.
@@ -80,6 +81,9 @@ class Crowd : public Answers {
   void plan_return(const Viewer& viewer, Seconds now);
   void on_granted(Nodes& nodes, Viewer& viewer, const Event& event);
   void on_refused(Viewer& viewer, const Event& event);
+  void tell_open(Nodes& nodes, Viewer& viewer, int node, policy::Standing standing,
+                 const Motion& motion, Seconds now);
+  void tell_close(Nodes& nodes, const Viewer& viewer, int node, Seconds now);
   void take_stock(const Nodes& nodes, Viewer& viewer, Seconds now);
   policy::Control ask_for(Viewer& viewer, const Motion& motion);
   Seconds time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now);

@@ -24,7 +24,7 @@ void Crowd::on_granted(Nodes& nodes, Viewer& viewer, const Event& event) {
   const Seconds now = event.at;
   if (event.number != viewer.command || !nodes.is_up({Role::kAccess, event.node})) return;
   if (viewer.going_home && event.node != viewer.node) {
-    nodes.with_access(viewer.node, now, [&](auto& policy) { policy.close(now, id_of(viewer)); });
+    tell_close(nodes, viewer, viewer.node, now);
     viewer.going_home = false;
     viewer.node = event.node;
   }
@@ -34,7 +34,11 @@ void Crowd::on_granted(Nodes& nodes, Viewer& viewer, const Event& event) {
   if (viewer.wanted) {
     viewer.motion = *viewer.wanted;
     viewer.motion.since = now;
-    end_wait(viewer, now + time_to_picture(nodes, viewer, now));
+    // One exchange with a server takes up to a turn here, but only a round trip on the wire.
+    const bool prompt = now - viewer.asked_at <= Nodes::kTurn;
+    const Seconds granted_at =
+        prompt ? viewer.asked_at + core_.message_time(random_) + core_.message_time(random_) : now;
+    end_wait(viewer, granted_at + time_to_picture(nodes, viewer, now));
     if (viewer.motion.mode == Mode::kPlay) viewer.box.play_from(viewer.motion.position);
   }
   if (viewer.motion.mode == Mode::kScan && view) {
@@ -138,9 +142,7 @@ void Crowd::evacuate(Nodes& nodes, int node, Seconds now) {
 void Crowd::move(Nodes& nodes, Viewer& viewer, int node, Standing standing, Seconds now) {
   const Motion motion =
       viewer.wanted.value_or(Motion{viewer.motion.mode, position_of(viewer, now)});
-  nodes.with_access(node, now, [&](auto& policy) {
-    policy.open(now, id_of(viewer), title_of(viewer), standing, ask_for(viewer, motion));
-  });
+  tell_open(nodes, viewer, node, standing, motion, now);
 }
 
 void Crowd::call_home(int node, Seconds now) {
@@ -175,7 +177,7 @@ void Crowd::go_home(Nodes& nodes, Viewer& viewer, Seconds now) {
 void Crowd::stay_away(Nodes& nodes, Viewer& viewer, Seconds now) {
   if (!std::exchange(viewer.going_home, false)) return;
   const int home = viewer.seat.visit().home;
-  nodes.with_access(home, now, [&](auto& policy) { policy.close(now, id_of(viewer)); });
+  tell_close(nodes, viewer, home, now);
   plan_return(viewer, now);
 }
 

@@ -28,13 +28,13 @@ class Flow {
 // Stands where transport would, and counts the film that one node is told to send.
 class Meter : public policy::Streams {
  public:
-  Meter(Seconds duration, const Timeline& blocks, Overhead& overhead)
+  Meter(Seconds duration, const Timeline& blocks, Overhead overhead)
       : paced(duration),
         bursts(duration),
         interaction(duration),
         repair(duration),
         blocks_(blocks),
-        overhead_(overhead) {}
+        overhead_(std::move(overhead)) {}
 
   void pace(Seconds now, StreamId id, TitleId title, Seconds phase, bool is_interaction) override;
   void ride(Seconds now, StreamId id, policy::RiderId rider, policy::Span span) override;
@@ -67,7 +67,7 @@ class Meter : public policy::Streams {
   void forget(StreamId id, policy::RiderId rider);
 
   Timeline blocks_;
-  Overhead& overhead_;
+  Overhead overhead_;
   absl::flat_hash_map<StreamId, Stream> streams_;
   absl::flat_hash_map<policy::RiderId, absl::InlinedVector<StreamId, 4>> rides_;
 };

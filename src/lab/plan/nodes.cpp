@@ -7,15 +7,34 @@
 
 namespace kvod::lab::plan {
 
+namespace {
+
+template <typename Message>
+struct Letter {
+  Seconds at;
+  int from;
+  Message message;
+};
+
+// One node's letters to each of its peers. Only the sender writes them, and only in its own part of
+// a turn, so nothing needs a lock.
+template <typename Message>
+using Outboxes = std::vector<std::vector<Letter<Message>>>;
+
+}  // namespace
+
 struct Nodes::Node {
-  Node(Nodes& nodes, int number, const Timeline& blocks, Overhead& overhead)
-      : all(nodes), index(number), meter(nodes.scenario_.duration, blocks, overhead) {}
+  Node(Nodes& nodes, int number, const Timeline& blocks, const line::Impairment& line)
+      : all(nodes),
+        index(number),
+        meter(nodes.scenario_.duration, blocks,
+              Overhead(line, blocks, nodes.scenario_.stream_bytes_per_s())) {}
 
   Nodes& all;
   int index;
   Meter meter;
   bool up = true;
-  std::uint32_t lives = 0;
+  Seconds now = 0;
   Seconds bursting_until = 0;
   std::uint64_t messages = 0;  // received in the measured period
   std::size_t most_reserved = 0;
@@ -25,33 +44,84 @@ struct Nodes::Server : Node, policy::ServerEffects {
   using Node::Node;
 
   void send(AccessId node, const policy::ToAccess& message) override {
-    all.post(index, static_cast<int>(raw(node)), message);
+    outboxes[raw(node)].push_back({now, index, message});
   }
   bool holds(TitleId /*title*/) const override { return true; }
+  void run_turn(Seconds until);
 
   std::optional<policy::ServerPolicy> policy;
+  Outboxes<policy::ToAccess> outboxes{static_cast<std::size_t>(all.scenario_.cluster.access_nodes)};
 };
 
 struct Nodes::Access : Node, policy::AccessEffects {
   using Node::Node;
 
   void send(ServerId server, const policy::ToServer& message) override {
-    all.post(static_cast<int>(raw(server)), index, message);
+    outboxes[raw(server)].push_back({now, index, message});
   }
   std::vector<ServerId> holders(TitleId title) const override { return all.holders_.at(title); }
-  void granted(Seconds now, ViewerId viewer, std::uint32_t command) override {
-    all.answers_.granted(now, index, viewer, command);
+  void granted(Seconds at, ViewerId viewer, std::uint32_t command) override {
+    answers.push_back({at, index, viewer, command});
   }
-  void refused(Seconds now, ViewerId viewer, std::string_view /*reason*/) override {
-    all.answers_.refused(now, index, viewer);
+  void refused(Seconds at, ViewerId viewer, std::string_view /*reason*/) override {
+    answers.push_back({at, index, viewer, std::nullopt});
   }
+  void run_turn(Seconds until);
+  void run_until(Seconds until);
 
   std::optional<policy::AccessPolicy> policy;
-  Seconds due = policy::kForever;
+  Outboxes<policy::ToServer> outboxes{static_cast<std::size_t>(all.scenario_.cluster.servers)};
+  std::vector<std::pair<Seconds, std::function<void(policy::AccessPolicy&, Seconds)>>> calls;
+  std::vector<Answer> answers;
   policy::AccessFigures last;
   std::vector<history::Usage> usage;  // by second; streams are filled in at the end
   std::size_t most_feeds = 0;
 };
+
+void Nodes::Server::run_turn(Seconds until) {
+  std::vector<Letter<policy::ToServer>> letters;
+  for (const auto& node : all.access_) {
+    auto& outbox = node->outboxes[index];
+    if (up) letters.insert(letters.end(), outbox.begin(), outbox.end());
+    outbox.clear();
+  }
+  std::ranges::stable_sort(letters, {}, &Letter<policy::ToServer>::at);
+  for (const auto& letter : letters) {
+    now = std::max(now, letter.at);
+    policy->receive(now, AccessId(letter.from), letter.message);
+  }
+  if (until > all.scenario_.measure_from) messages += letters.size();
+  now = until;
+  if (up) policy->advance(now);
+}
+
+void Nodes::Access::run_turn(Seconds until) {
+  for (const auto& server : all.servers_) {
+    auto& outbox = server->outboxes[index];
+    for (const auto& letter : outbox) {
+      if (up) policy->receive(now, ServerId(letter.from), letter.message);
+    }
+    if (until > all.scenario_.measure_from) messages += outbox.size();
+    outbox.clear();
+  }
+  if (up) {
+    for (const auto& [at, call] : calls) {
+      run_until(at);
+      call(*policy, now);
+    }
+    run_until(until);
+  }
+  calls.clear();
+  now = until;
+}
+
+void Nodes::Access::run_until(Seconds until) {
+  for (Seconds due = policy->deadline(); due <= until; due = policy->deadline()) {
+    now = std::max(now, due);
+    policy->advance(now);
+  }
+  now = std::max(now, until);
+}
 
 namespace {
 
@@ -61,18 +131,17 @@ const Timeline& blocks_of(const Directory& directory) {
 
 }  // namespace
 
-Nodes::Nodes(const Scenario& scenario, const Directory& directory, Answers& answers)
-    : scenario_(scenario),
-      answers_(answers),
-      core_(scenario.network.core, blocks_of(directory), scenario.stream_bytes_per_s()),
-      plant_(scenario.network.plant, blocks_of(directory), scenario.stream_bytes_per_s()) {
+Nodes::Nodes(const Scenario& scenario, const Directory& directory, int threads)
+    : scenario_(scenario), threads_(threads) {
   for (const auto& [id, title] : directory.titles()) holders_[id] = directory.holders(id);
   for (int index = 0; index < scenario.cluster.servers; ++index) {
-    servers_.push_back(std::make_unique<Server>(*this, index, blocks_of(directory), core_));
+    servers_.push_back(
+        std::make_unique<Server>(*this, index, blocks_of(directory), scenario.network.core));
     start({Role::kServer, index}, 0);
   }
   for (int index = 0; index < scenario.cluster.access_nodes; ++index) {
-    access_.push_back(std::make_unique<Access>(*this, index, blocks_of(directory), plant_));
+    access_.push_back(
+        std::make_unique<Access>(*this, index, blocks_of(directory), scenario.network.plant));
     start({Role::kAccess, index}, 0);
   }
 }
@@ -80,7 +149,6 @@ Nodes::Nodes(const Scenario& scenario, const Directory& directory, Answers& answ
 Nodes::~Nodes() = default;
 
 const policy::AccessPolicy& Nodes::access(int node) const { return *access_[node]->policy; }
-policy::AccessPolicy& Nodes::access_policy(int node) { return *access_[node]->policy; }
 bool Nodes::is_up(NodeName node) const { return node_of(node).up; }
 
 Nodes::Node& Nodes::node_of(NodeName name) const {
@@ -109,13 +177,10 @@ Seconds Nodes::queue_burst(NodeName name, Seconds film, Seconds now) {
 void Nodes::stop(NodeName name, Seconds now) {
   Node& node = node_of(name);
   node.up = false;
-  ++node.lives;
   node.meter.stop_all(now);
-  if (name.role == Role::kAccess) reschedule(name.index);
 }
 
 void Nodes::notice_stopped(NodeName name, Seconds now) {
-  now_ = now;
   if (name.role == Role::kAccess) {
     for (const auto& server : servers_) {
       if (server->up) server->policy->node_down(now, AccessId(name.index));
@@ -123,15 +188,12 @@ void Nodes::notice_stopped(NodeName name, Seconds now) {
     return;
   }
   for (const auto& node : access_) {
-    if (!node->up) continue;
-    with_access(node->index, now,
-                [&](auto& policy) { policy.server_down(now, ServerId(name.index)); });
+    if (node->up) node->policy->server_down(now, ServerId(name.index));
   }
 }
 
 void Nodes::start(NodeName name, Seconds now) {
   const ClusterSpec& cluster = scenario_.cluster;
-  now_ = now;
   node_of(name).up = true;
   if (name.role == Role::kServer) {
     Server& server = *servers_[name.index];
@@ -151,7 +213,7 @@ void Nodes::start(NodeName name, Seconds now) {
 void Nodes::connect(int server, int access, Seconds now) {
   if (!servers_[server]->up || !access_[access]->up) return;
   servers_[server]->policy->node_up(now, AccessId(access));
-  with_access(access, now, [&](auto& policy) { policy.server_up(now, ServerId(server)); });
+  access_[access]->policy->server_up(now, ServerId(server));
 }
 
 int Nodes::busiest(Role role, Seconds now) {
@@ -163,62 +225,33 @@ int Nodes::busiest(Role role, Seconds now) {
   return most.second;
 }
 
-std::uint32_t Nodes::link(int server, int access) const {
-  return servers_[server]->lives + access_[access]->lives;
+void Nodes::tell(int node, Seconds at, std::function<void(policy::AccessPolicy&, Seconds)> call) {
+  access_[node]->calls.emplace_back(at, std::move(call));
 }
 
-void Nodes::post(int server, int access, std::variant<policy::ToServer, policy::ToAccess> message) {
-  if (!servers_[server]->up || !access_[access]->up) return;
-  mail_.push_back({now_ + std::max(scenario_.network.core.delay_ms, 0.1) / 1000, server, access,
-                   link(server, access), message});
-}
-
-void Nodes::deliver(const Letter& letter) {
-  if (letter.link != link(letter.server, letter.access)) return;
-  const bool measured = now_ >= scenario_.measure_from;
-  if (const auto* message = std::get_if<policy::ToServer>(&letter.message)) {
-    servers_[letter.server]->messages += std::uint64_t{measured};
-    servers_[letter.server]->policy->receive(now_, AccessId(letter.access), *message);
-    return;
+std::vector<Answer> Nodes::run_turn(Seconds until) {
+#pragma omp parallel num_threads(threads_)
+  {
+#pragma omp for schedule(static)
+    for (const auto& node : access_) node->run_turn(until);
+#pragma omp for schedule(static) nowait
+    for (const auto& server : servers_) server->run_turn(until);
   }
-  access_[letter.access]->messages += std::uint64_t{measured};
-  with_access(letter.access, now_, [&](auto& policy) {
-    policy.receive(now_, ServerId(letter.server), std::get<policy::ToAccess>(letter.message));
-  });
-}
-
-void Nodes::reschedule(int index) {
-  Access& node = *access_[index];
-  const Seconds due = node.up ? node.policy->deadline() : policy::kForever;
-  if (due == node.due) return;
-  deadlines_.erase({node.due, index});
-  deadlines_.emplace(node.due = due, index);
-}
-
-Seconds Nodes::deadline() const {
-  return std::min(mail_.empty() ? policy::kForever : mail_.front().arrives,
-                  deadlines_.empty() ? policy::kForever : deadlines_.begin()->first);
-}
-
-void Nodes::advance(Seconds now) {
-  now_ = now;
-  if (!mail_.empty() && mail_.front().arrives <= now) {
-    deliver(mail_.front());
-    mail_.pop_front();
-  } else {
-    with_access(deadlines_.begin()->second, now, [&](auto& policy) { policy.advance(now); });
+  std::vector<Answer> answers;
+  for (const auto& node : access_) {
+    answers.insert(answers.end(), node->answers.begin(), node->answers.end());
+    node->answers.clear();
   }
+  return answers;
 }
 
 void Nodes::sample(Seconds now) {
-  now_ = now;
   // Streams that nothing has touched are counted now and then, only so that they are freed.
   const bool tidy = std::fmod(now, 300) == 0;
   const bool measured = now >= scenario_.measure_from;
   std::size_t all_reserved = 0;
   for (const auto& server : servers_) {
     if (!server->up) continue;
-    server->policy->advance(now);
     if (tidy) server->meter.settle_all(now);
     const std::size_t reserved = server->policy->load().reserved;
     if (measured) server->most_reserved = std::max(server->most_reserved, reserved);

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
-#include <deque>
+#include <functional>
 #include <memory>
 
 #include "core/directory.h"
@@ -13,27 +11,29 @@
 
 namespace kvod::lab::plan {
 
-// What the nodes tell the viewers. No call may re-enter the nodes.
-class Answers {
- public:
-  virtual ~Answers() = default;
-  virtual void granted(Seconds now, int node, ViewerId viewer, std::uint32_t command) = 0;
-  virtual void refused(Seconds now, int node, ViewerId viewer) = 0;
+// What an access node told a viewer.
+struct Answer {
+  Seconds at = 0;
+  int node = 0;
+  ViewerId viewer{};
+  std::optional<std::uint32_t> granted;  // the command; absent: refused
 };
 
 // The production policies of all servers and access nodes, joined by links that only delay.
+//
+// Time goes in turns, so that nodes can run side by side: first the access nodes, then the servers.
+// What a server says therefore reaches an access node only in the next turn.
 class Nodes {
  public:
-  Nodes(const Scenario& scenario, const Directory& directory, Answers& answers);
+  static constexpr Seconds kTurn = 0.125;
+
+  Nodes(const Scenario& scenario, const Directory& directory, int threads);
   ~Nodes();
 
-  // Calls `use` with the node's policy, and follows up what that did.
-  template <typename Use>
-  void with_access(int node, Seconds now, const Use& use) {
-    now_ = now;
-    use(access_policy(node));
-    reschedule(node);
-  }
+  // Has `call` made on the node's policy at time `at`, in the coming turn.
+  void tell(int node, Seconds at, std::function<void(policy::AccessPolicy&, Seconds)> call);
+  std::vector<Answer> run_turn(Seconds until);
+
   const policy::AccessPolicy& access(int node) const;
   bool is_up(NodeName node) const;
   void add_scan(int node, ServerId server, Seconds from, Seconds until);
@@ -46,8 +46,6 @@ class Nodes {
   void start(NodeName node, Seconds now);
   int busiest(Role role, Seconds now);
 
-  Seconds deadline() const;
-  void advance(Seconds now);
   void sample(Seconds now);  // once a second
   void report(Report& report);
 
@@ -55,33 +53,16 @@ class Nodes {
   struct Node;
   struct Server;
   struct Access;
-  struct Letter {
-    Seconds arrives;
-    int server;
-    int access;
-    std::uint32_t link;  // which life of the link it was sent in
-    std::variant<policy::ToServer, policy::ToAccess> message;
-  };
 
-  policy::AccessPolicy& access_policy(int node);
   Node& node_of(NodeName name) const;
-  std::uint32_t link(int server, int access) const;
-  void post(int server, int access, std::variant<policy::ToServer, policy::ToAccess> message);
-  void deliver(const Letter& letter);
   void connect(int server, int access, Seconds now);
-  void reschedule(int node);
   void report_usage(Node& node, NodeName name, double budget, Report& report);
 
   const Scenario& scenario_;
-  Answers& answers_;
-  Overhead core_;
-  Overhead plant_;
+  int threads_;
   absl::flat_hash_map<TitleId, std::vector<ServerId>> holders_;
   std::vector<std::unique_ptr<Server>> servers_;
   std::vector<std::unique_ptr<Access>> access_;
-  std::deque<Letter> mail_;
-  absl::btree_set<std::pair<Seconds, int>> deadlines_;  // of access nodes
-  Seconds now_ = 0;
   std::size_t most_reserved_ = 0;  // on all servers together
 };
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <future>
 #include <map>
 
 #include "lab/baselines/baselines.h"
@@ -67,14 +66,14 @@ class Faults {
   std::multimap<Seconds, std::function<void(Seconds)>> agenda_;
 };
 
-SizingPoint size_for(Scenario scenario, Seconds synch_buffer) {
+SizingPoint size_for(Scenario scenario, Seconds synch_buffer, int threads) {
   // With budgets too wide to refuse anyone, the plan shows what the audience would take.
   constexpr double kAmple = 100;
   const double server_streams = scenario.cluster.server_streams;
   scenario.cluster.synch_buffer = synch_buffer;
   scenario.cluster.server_streams *= kAmple;
   scenario.faults.clear();
-  const Report report = plan(scenario);
+  const Report report = plan(scenario, threads);
   const double reserved = report.counters.at("server_reserved_total_max");
   const auto admits = [&](int servers) {
     const auto capacity = policy::Capacity::of_server(server_streams, servers);
@@ -87,7 +86,7 @@ SizingPoint size_for(Scenario scenario, Seconds synch_buffer) {
 
 }  // namespace
 
-Report plan(const Scenario& scenario) {
+Report plan(const Scenario& scenario, int threads) {
   const Audience audience = audience_of(scenario);
   const Directory directory = directory_of(audience);
   Report report{
@@ -97,21 +96,17 @@ Report plan(const Scenario& scenario) {
   report.verdict.mark_checked(Promise::kBudget);
 
   Crowd crowd(audience, report);
-  Nodes nodes(scenario, directory, crowd);
+  Nodes nodes(scenario, directory, threads);
   Faults faults(scenario, nodes, crowd, report);
-  Seconds now = 0;
-  for (Seconds second = 0; now < scenario.duration;) {
-    now = std::max(now, std::min({nodes.deadline(), crowd.deadline(), faults.deadline(), second}));
-    if (second <= now) {
-      nodes.sample(second);
-      crowd.sample(second++);
-    } else if (nodes.deadline() <= now) {
-      nodes.advance(now);
-    } else if (faults.deadline() <= now) {
-      faults.advance(now);
-    } else {
-      crowd.advance(nodes, now);
+  for (std::int64_t turn = 0; turn * Nodes::kTurn < scenario.duration; ++turn) {
+    const Seconds now = turn * Nodes::kTurn;
+    if (now == std::floor(now)) {
+      nodes.sample(now);
+      crowd.sample(now);
     }
+    while (faults.deadline() <= now) faults.advance(now);
+    while (crowd.deadline() < now + Nodes::kTurn) crowd.advance(nodes);
+    for (const Answer& answer : nodes.run_turn(now + Nodes::kTurn)) crowd.hear(answer);
   }
   crowd.finish(nodes, scenario.duration);
   nodes.report(report);
@@ -122,16 +117,11 @@ std::vector<Baseline> plan_baselines(const Scenario& scenario) {
   return compute_baselines(audience_of(scenario));
 }
 
-std::vector<SizingPoint> sweep(const Scenario& scenario,
-                               const std::vector<Seconds>& synch_buffers) {
-  std::vector<std::future<SizingPoint>> runs;
-  runs.reserve(synch_buffers.size());
-  for (const Seconds synch_buffer : synch_buffers) {
-    runs.push_back(std::async(std::launch::async, size_for, scenario, synch_buffer));
-  }
+std::vector<SizingPoint> sweep(const Scenario& scenario, const std::vector<Seconds>& synch_buffers,
+                               int threads) {
   std::vector<SizingPoint> points;
-  points.reserve(runs.size());
-  for (auto& run : runs) points.push_back(run.get());
+  points.reserve(synch_buffers.size());
+  for (const Seconds size : synch_buffers) points.push_back(size_for(scenario, size, threads));
   return points;
 }
 
