@@ -12,7 +12,7 @@ namespace {
 constexpr Seconds kJoinMargin = 0.1;
 // A split undoes a merge, so it takes a clearly better bargain.
 constexpr double kOverReach = 1.3;
-constexpr double kNearerBy = 0.25;  // of the reach
+constexpr double kNearerBy = 1;  // of the reach
 constexpr Seconds kLeastSaving = 1.0;
 
 bool same(const KnownStream& known, const Feed& feed) {
@@ -146,7 +146,9 @@ std::optional<Split> choose_split(const Ring& ring, const BufferPrice& price, Se
     const Seconds at = std::min(cut, ring.head);
     if (cost > std::max(kLeastSaving, kNearerBy * reach) && cursor->from < cut - kLeastSaving) {
       const Seconds need = ring.need(cut);
-      const KnownStream* nearer = nearest_stream(ring, need, at, now);
+      // The nearest stream to a viewer in mid-merge is the very one that the merge is to end.
+      const KnownStream* nearer =
+          nearest_stream(ring, cursor->is_mark() ? need + kLead : need, at, now);
       const Seconds instead = nearer != nullptr ? std::max(0.0, nearer->phase - room) : kForever;
       if (instead <= reach && cost - instead > std::max(kLeastSaving, kNearerBy * reach)) {
         return Split{cut, nearer};
@@ -169,9 +171,8 @@ std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, Second
   if (ride == nullptr) return {};
   // Leaving a stream that runs for another node anyway would save nothing.
   if (!leads(ring, *ride)) {
-    if (ring.need() <= ride->need() + kTiny) return {};
     const KnownStream* own = ring.film->stream_of(*ring.feed);
-    if (own == nullptr || own->shared) return {};
+    if (own != nullptr && own->span.until == kForever && own->phase > ride->need() + 0.1) return {};
   }
   const Offer local = nearest_ring_ahead(ring, *ride, reach, now);
   const Offer remote = nearest_stream_ahead(ring, *ride, reach, now);

@@ -11,7 +11,11 @@
 namespace kvod::policy {
 namespace {
 
-constexpr Seconds kLoadEvery = 1.0;
+constexpr Seconds kLoadEvery = 2.0;
+// News waits a moment, because most new streams turn out to be short patches that nobody else needs
+// to hear of.
+constexpr Seconds kNewsDelay = 0.25;
+constexpr Seconds kShortestAnnounced = 60;
 // Nodes repeat a denied control five times a second, so this long a silence means that none waits.
 constexpr Seconds kControlPatience = 1.0;
 // A subscription that was slow on the way may be owed a block that the stream has just passed.
@@ -29,7 +33,9 @@ struct Stream {
   TitleId title{};
   bool scan = false;  // only a reservation: scan pictures are pulled
   absl::InlinedVector<Subscriber, 2> subscribers;
-  StreamNews news;  // as last announced
+  StreamNews news;
+  StreamNews announced;
+  bool unannounced = false;
 };
 
 struct TitleState {
@@ -115,21 +121,31 @@ class ServerPolicy::State {
     remove(now, rider);
   }
 
-  void on(Seconds now, AccessId node, const Watch& watch) {
+  void on(Seconds /*now*/, AccessId node, const Watch& watch) {
     TitleState& state = titles_[watch.title];
     stop_watching(state, node);
     if (!watch.on) return;
     state.watchers.push_back(node);
-    for (const StreamNews& news : streams_of(watch.title, now)) effects_.send(node, news);
+    for (const StreamId id : state.streams) {
+      if (const StreamNews& news = streams_.at(id).announced; news.subscribers > 0)
+        effects_.send(node, news);
+    }
   }
 
   void advance(Seconds now) {
+    if (now >= next_news_) {
+      next_news_ = kForever;
+      for (const StreamId id : std::exchange(unannounced_, {})) {
+        if (const auto found = streams_.find(id); found != streams_.end())
+          announce(now, found->second);
+      }
+    }
     if (now < next_load_) return;
     next_load_ = now + kLoadEvery;
     for (const AccessId node : nodes_) effects_.send(node, load());
   }
 
-  Seconds deadline() const { return nodes_.empty() ? kForever : next_load_; }
+  Seconds deadline() const { return std::min(next_news_, nodes_.empty() ? kForever : next_load_); }
 
   Load load() const {
     return {static_cast<std::uint32_t>(streams_.size()),
@@ -218,7 +234,10 @@ class ServerPolicy::State {
     stream.subscribers.erase(subscriber_of(stream, rider));
     if (!stream.scan) reschedule(now, id, stream);
     if (!stream.subscribers.empty()) return;
-    if (!stream.scan) titles_.at(stream.title).streams.erase(id);
+    if (!stream.scan) {
+      announce(now, stream);
+      titles_.at(stream.title).streams.erase(id);
+    }
     streams_.erase(id);
   }
 
@@ -235,8 +254,7 @@ class ServerPolicy::State {
       news.span.from = std::min(news.span.from, subscriber.span.from);
       news.span.until = std::max(news.span.until, subscriber.span.until);
     }
-    const Seconds reached = std::max(old.span.from, now + old.phase);
-    news.span.from = news.subscribers == 0 ? reached : std::max(news.span.from, now + old.phase);
+    news.span.from = std::max(news.span.from, now + old.phase);
     stream.news = news;
 
     const bool retimed = news.phase != old.phase;
@@ -250,10 +268,41 @@ class ServerPolicy::State {
         effects_.send(subscriber.node, Granted{subscriber.feed, id, news.phase});
       }
     }
+    if (!std::exchange(stream.unannounced, true)) unannounced_.push_back(id);
+    next_news_ = std::min(next_news_, now + kNewsDelay);
+  }
+
+  // Tells a title's watchers of a stream, if it is worth merging into and has really changed.
+  void announce(Seconds now, Stream& stream) {
+    stream.unannounced = false;
+    StreamNews news = stream.news;
+    // Others can count only on what will be left when the subscribers that are merging have gone.
+    if (news.span.until == kForever) {
+      news.phase = kParked;
+      for (const Subscriber& subscriber : stream.subscribers) {
+        if (subscriber.span.until == kForever) news.phase = std::max(news.phase, subscriber.need);
+      }
+      for (const Subscriber& subscriber : stream.subscribers) {
+        if (subscriber.need > news.phase)
+          news.span.from = std::max(news.span.from, subscriber.span.until);
+      }
+    }
+    const StreamNews& old = stream.announced;
+    const Seconds from = std::max(news.span.from, now + news.phase);
+    if (news.phase == kParked || news.span.until < from + kShortestAnnounced) news.subscribers = 0;
     // Watchers care whether a stream is shared, not by how many.
-    if (retimed || news.span.until != old.span.until || news.span.from > reached ||
-        std::min(news.subscribers, 2U) != std::min(old.subscribers, 2U)) {
-      for (const AccessId watcher : titles_[stream.title].watchers) effects_.send(watcher, news);
+    const bool changed =
+        std::min(news.subscribers, 2U) != std::min(old.subscribers, 2U) ||
+        (news.subscribers > 0 && (news.phase != old.phase || news.span.until != old.span.until ||
+                                  news.span.from > std::max(old.span.from, now + old.phase)));
+    if (!changed) return;
+    stream.announced = news;
+    for (const AccessId watcher : titles_.at(stream.title).watchers) effects_.send(watcher, news);
+    if ((news.subscribers == 0 || news.phase < stream.news.phase || news.span.until < kForever)) {
+      for (const Subscriber& subscriber : stream.subscribers) {
+        if (subscriber.span.until == kForever)
+          effects_.send(subscriber.node, Granted{subscriber.feed, news.stream, stream.news.phase});
+      }
     }
   }
 
@@ -267,6 +316,8 @@ class ServerPolicy::State {
   StreamId last_id_{};
   Seconds control_denied_at_ = -kForever;
   Seconds next_load_ = 0;
+  std::vector<StreamId> unannounced_;
+  Seconds next_news_ = kForever;
 };
 
 ServerPolicy::ServerPolicy(ServerLimits limits, Streams& streams, ServerEffects& effects)
