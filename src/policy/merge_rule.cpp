@@ -12,7 +12,6 @@ namespace {
 constexpr Seconds kJoinMargin = 0.1;
 // A split undoes a merge, so it takes a clearly better bargain.
 constexpr double kOverReach = 1.3;
-constexpr double kNearerBy = 1;  // of the reach
 constexpr Seconds kLeastSaving = 1.0;
 
 bool same(const KnownStream& known, const Feed& feed) {
@@ -144,17 +143,13 @@ std::optional<Split> choose_split(const Ring& ring, const BufferPrice& price, Se
     const Seconds room = furthest(*cursor);
     const Seconds cost = source - room;
     const Seconds at = std::min(cut, ring.head);
-    if (cost > std::max(kLeastSaving, kNearerBy * reach) && cursor->from < cut - kLeastSaving) {
+    // A viewer in mid-merge still has its own stream, so it needs no other.
+    if (cost > kOverReach * reach + kLeastSaving && cursor->from < cut - kLeastSaving &&
+        !cursor->is_mark()) {
       const Seconds need = ring.need(cut);
-      // The nearest stream to a viewer in mid-merge is the very one that the merge is to end.
-      const KnownStream* nearer =
-          nearest_stream(ring, cursor->is_mark() ? need + kLead : need, at, now);
-      const Seconds instead = nearer != nullptr ? std::max(0.0, nearer->phase - room) : kForever;
-      if (instead <= reach && cost - instead > std::max(kLeastSaving, kNearerBy * reach)) {
-        return Split{cut, nearer};
-      }
-      if (cost > kOverReach * reach && source - need > kLeastSaving &&
-          (cut == kForever || now + need < at - kLeastSaving)) {
+      const KnownStream* nearer = nearest_stream(ring, need, at, now);
+      if (nearer != nullptr && nearer->phase - room <= reach) return Split{cut, nearer};
+      if (source - need > kLeastSaving && (cut == kForever || now + need < at - kLeastSaving)) {
         return Split{cut, nullptr};
       }
     }
@@ -172,7 +167,7 @@ std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, Second
   // Leaving a stream that runs for another node anyway would save nothing.
   if (!leads(ring, *ride)) {
     const KnownStream* own = ring.film->stream_of(*ring.feed);
-    if (own != nullptr && own->span.until == kForever && own->phase > ride->need() + 0.1) return {};
+    if (own == nullptr || own->shared || ring.need() <= ride->need() + kTiny) return {};
   }
   const Offer local = nearest_ring_ahead(ring, *ride, reach, now);
   const Offer remote = nearest_stream_ahead(ring, *ride, reach, now);

@@ -276,17 +276,6 @@ class ServerPolicy::State {
   void announce(Seconds now, Stream& stream) {
     stream.unannounced = false;
     StreamNews news = stream.news;
-    // Others can count only on what will be left when the subscribers that are merging have gone.
-    if (news.span.until == kForever) {
-      news.phase = kParked;
-      for (const Subscriber& subscriber : stream.subscribers) {
-        if (subscriber.span.until == kForever) news.phase = std::max(news.phase, subscriber.need);
-      }
-      for (const Subscriber& subscriber : stream.subscribers) {
-        if (subscriber.need > news.phase)
-          news.span.from = std::max(news.span.from, subscriber.span.until);
-      }
-    }
     const StreamNews& old = stream.announced;
     const Seconds from = std::max(news.span.from, now + news.phase);
     if (news.phase == kParked || news.span.until < from + kShortestAnnounced) news.subscribers = 0;
@@ -298,12 +287,6 @@ class ServerPolicy::State {
     if (!changed) return;
     stream.announced = news;
     for (const AccessId watcher : titles_.at(stream.title).watchers) effects_.send(watcher, news);
-    if ((news.subscribers == 0 || news.phase < stream.news.phase || news.span.until < kForever)) {
-      for (const Subscriber& subscriber : stream.subscribers) {
-        if (subscriber.span.until == kForever)
-          effects_.send(subscriber.node, Granted{subscriber.feed, news.stream, stream.news.phase});
-      }
-    }
   }
 
   Capacity capacity_;
