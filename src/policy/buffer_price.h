@@ -16,6 +16,8 @@ class BufferPrice {
   Seconds stream_worth() const { return worth_; }
   // The most memory that one merge on this film may take.
   Seconds reach(const Film& film) const;
+  // Whether the film has so many viewers that each node does best to pass it from one to the next.
+  bool keeps_whole(const Film& film) const;
   // What is kept behind a crowded stream, so that a storm of rewinds needs no server.
   Seconds history(const Cursor& cursor) const;
 

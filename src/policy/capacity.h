@@ -19,8 +19,7 @@ struct Capacity {
 
  private:
   Capacity(double streams, int peers, double pool_share) {
-    constexpr double kReservable = 0.95;
-    const double reservable = std::max(1.0, std::floor(streams * kReservable));
+    const double reservable = std::max(1.0, std::floor(streams * 0.985 - std::sqrt(streams) / 2));
     const double kept = peers > 1 ? std::floor(reservable * (peers - 1) / peers) : reservable;
     // Demand for controls is Poisson, so a small node needs a larger share for the same odds.
     const double pool = std::max(kept * pool_share, std::sqrt(kept) / 2);

@@ -11,7 +11,7 @@ namespace {
 // A subscription must reach the server before its stream passes the first block.
 constexpr Seconds kJoinMargin = 0.1;
 // A split undoes a merge, so it takes a clearly better bargain.
-constexpr double kOverReach = 1.3;
+constexpr double kOverReach = 2;
 constexpr Seconds kLeastSaving = 1.0;
 
 bool same(const KnownStream& known, const Feed& feed) {
@@ -118,7 +118,7 @@ std::optional<Detach> choose_detach(const Ring& ring, const BufferPrice& price, 
     } else {
       // A viewer who has stopped keeps what passes, for as long as resuming would be a merge.
       const Seconds within_reach =
-          cursor.rides.front().viewer->stopped_at + film.box_room + price.reach(film);
+          cursor.rides.front().viewer->stopped_at + film.box_room + 1 * price.reach(film);
       wanted_until = std::max({wanted_until, within_reach, cursor.from + kLeastSaving});
       const Seconds source = ahead != nullptr ? ahead->phase
                              : ring.feed      ? ring.feed->phase
@@ -160,10 +160,12 @@ std::optional<Split> choose_split(const Ring& ring, const BufferPrice& price, Se
   return std::nullopt;
 }
 
-std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, Seconds reach,
-                                                        Seconds now) {
+std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, const BufferPrice& price,
+                                                        Seconds affordable, Seconds now) {
   const Ride* ride = foremost_unmerged(ring);
   if (ride == nullptr) return {};
+  const Seconds reach = std::min(price.reach(*ring.film), affordable);
+  const bool whole = price.keeps_whole(*ring.film);
   // Leaving a stream that runs for another node anyway would save nothing.
   if (!leads(ring, *ride)) {
     const KnownStream* own = ring.film->stream_of(*ring.feed);
@@ -171,7 +173,7 @@ std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, Second
   }
   const Offer local = nearest_ring_ahead(ring, *ride, reach, now);
   const Offer remote = nearest_stream_ahead(ring, *ride, reach, now);
-  const Offer& best = local.cost <= remote.cost ? local : remote;
+  const Offer& best = local.cost <= std::min(reach, whole ? reach : remote.cost) ? local : remote;
   if (best.cost > reach) return {};
   // A stream that has yet to pass the ring's head can simply take over.
   if (best.merge.stream != nullptr && Rings::find(*ring.film, best.merge.position, now) == &ring) {

@@ -34,8 +34,8 @@ struct Merge {
 std::optional<Detach> choose_detach(const Ring& ring, const BufferPrice& price, Seconds now,
                                     Seconds& next);
 std::optional<Split> choose_split(const Ring& ring, const BufferPrice& price, Seconds now);
-std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, Seconds reach,
-                                                        Seconds now);
+std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, const BufferPrice& price,
+                                                        Seconds affordable, Seconds now);
 
 // Whether the ring's stream runs as early as it does for this ride's sake.
 bool leads(const Ring& ring, const Ride& ride);

@@ -76,7 +76,7 @@ bool Merger::improve(Ring& ring, Seconds now, Seconds& next) {
     return false;
   }
   const Seconds affordable = std::max(0.0, rings_.limit() - rings_.held(now));
-  const auto chosen = choose_merge(ring, std::min(price_.reach(*ring.film), affordable), now);
+  const auto chosen = choose_merge(ring, price_, affordable, now);
   if (const auto* takeover = std::get_if<Split>(&chosen)) split(ring, *takeover, now);
   if (const auto* claim = std::get_if<Merge>(&chosen)) merge(*claim, now);
   return std::holds_alternative<Merge>(chosen);

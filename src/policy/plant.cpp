@@ -1,6 +1,6 @@
 #include "policy/plant.h"
 
-#include <cmath>
+#include <ranges>
 
 namespace kvod::policy {
 namespace {
@@ -183,7 +183,13 @@ bool Plant::move_riders(Cursor& stream, bool hindmost, Seconds now) {
   const Window window = window_of(stream);
   Cursor* target = nullptr;
   const auto consider = [&](const Ring& other) {
-    for (const auto& candidate : other.cursors) {
+    // Cursors are in order of position, at least as of the ring's last look.
+    auto first = other.cursors.begin();
+    if (&other == &ring)
+      first = std::ranges::lower_bound(other.cursors, now + window.least - kTiny, {},
+                                       [](const auto& cursor) { return cursor->from; });
+    for (const auto& candidate : std::ranges::subrange(first, other.cursors.end())) {
+      if (&other == &ring && candidate->from > now + window.most + kTiny) break;
       if (candidate.get() != &stream && suits(*candidate, window) &&
           candidate->rides.size() >= stream.rides.size() &&
           (target == nullptr || candidate->phase > target->phase)) {

@@ -142,14 +142,14 @@ class ServerPolicy::State {
     }
     if (now < next_load_) return;
     next_load_ = now + kLoadEvery;
+    count_turn_takers(now);
     for (const AccessId node : nodes_) effects_.send(node, load());
   }
 
   Seconds deadline() const { return std::min(next_news_, nodes_.empty() ? kForever : next_load_); }
 
   Load load() const {
-    return {static_cast<std::uint32_t>(streams_.size()),
-            static_cast<std::uint32_t>(capacity_.whole)};
+    return {static_cast<std::uint32_t>(reserved()), static_cast<std::uint32_t>(capacity_.whole)};
   }
 
   std::vector<StreamNews> streams_of(TitleId title, Seconds now) const {
@@ -204,17 +204,40 @@ class ServerPolicy::State {
     return nearest;
   }
 
+  std::size_t reserved() const { return streams_.size() - std::min(turn_takers_, streams_.size()); }
+
+  // A stream that waits for its next rider can share one reservation with a patch that will have
+  // ended by then. A merge can be called off, so only a server large enough to absorb that counts
+  // on it.
+  void count_turn_takers(Seconds now) {
+    constexpr std::size_t kSmallServer = 100;
+    if (capacity_.whole <= kSmallServer) return;
+    std::vector<std::pair<Seconds, int>> changes;
+    for (const auto& [id, stream] : streams_) {
+      const StreamNews& news = stream.news;
+      if (news.phase == kParked) continue;  // it may be wanted at any moment
+      if (news.span.from - news.phase > now) changes.emplace_back(news.span.from - news.phase, 1);
+      if (news.span.until < kForever)
+        changes.emplace_back(news.span.until - news.phase + kLoadEvery, -1);
+    }
+    std::ranges::sort(changes);
+    std::int64_t idle = std::ranges::count(changes, 1, &std::pair<Seconds, int>::second);
+    std::int64_t least_idle = idle;
+    for (const auto& [at, change] : changes) least_idle = std::min(least_idle, idle -= change);
+    turn_takers_ =
+        std::min(static_cast<std::size_t>(least_idle), (capacity_.whole - kSmallServer) / 4);
+  }
+
   bool has_room(Seconds now, AccessId node, const Subscribe& ask) {
     const auto replaced = feeds_.find(rider_of(node, ask.replaces));
     if (replaced != feeds_.end() && streams_.at(replaced->second).subscribers.size() == 1) {
       return true;
     }
     if (ask.priority > Priority::kControl) {
-      return streams_.size() < capacity_.for_newcomers &&
-             now > control_denied_at_ + kControlPatience;
+      return reserved() < capacity_.for_newcomers && now > control_denied_at_ + kControlPatience;
     }
     const bool failover = ask.priority == Priority::kFailover;
-    if (streams_.size() < (failover ? capacity_.whole : capacity_.unharmed)) return true;
+    if (reserved() < (failover ? capacity_.whole : capacity_.unharmed)) return true;
     control_denied_at_ = now;
     return false;
   }
@@ -299,6 +322,7 @@ class ServerPolicy::State {
   StreamId last_id_{};
   Seconds control_denied_at_ = -kForever;
   Seconds next_load_ = 0;
+  std::size_t turn_takers_ = 0;
   std::vector<StreamId> unannounced_;
   Seconds next_news_ = kForever;
 };
