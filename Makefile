@@ -1,6 +1,6 @@
 JOBS ?= $(shell nproc)
 
-.PHONY: build demo bundle test lint format packages clean
+.PHONY: build demo bundle deb test lint format packages clean
 
 build: packages
 	cmake -S . -B build -G Ninja
@@ -15,6 +15,9 @@ demo: build
 bundle: build
 	rm -rf dist/kvod
 	scripts/bundle build/kvod dist/kvod
+
+deb: build
+	packaging/debian/build build/kvod dist
 
 lint: build
 	scripts/lint

@@ -1,4 +1,5 @@
 // Members that crash, pause, and come back with the wrong disk.
+#include <csignal>
 #include <fstream>
 
 #include "core/random.h"
@@ -178,6 +179,23 @@ TEST(Member, NoneStartsANewStoreUntilAllAreThere) {
   store.start(1);
   store.await_log(1, "cannot be reached");
   EXPECT_THROW(Client(store.config(), 2s).commit({put("key", "value")}), Unanswered);
+  store.start_all();
+}
+
+TEST(Member, StaysOutWhileARunningMemberLags) {
+  RealStore store;
+  store.start_all().pause(2);
+  pid_t guard = 0;
+  ASSERT_TRUE(std::ifstream(store.cluster().pid_file({cluster::Role::kStore, 2})) >> guard);
+  kill(guard, SIGCONT);  // it says that its etcd runs, and that takes no writes
+  Client(store.config(), kPatience).commit({put("key", "value")});
+
+  store.kill(1);
+  store.wipe(1);
+  store.start(1);
+  std::this_thread::sleep_for(4s);
+  EXPECT_FALSE(fs::exists(store.folder(1) / "etcd"));
+  store.wake(2);
   store.start_all();
 }
 

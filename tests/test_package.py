@@ -1,0 +1,80 @@
+"""The Debian package, unpacked away from the checkout and run as its units would run it."""
+
+import configparser
+import json
+import os
+import random
+import shlex
+import subprocess
+
+import pytest
+
+from harness import KVOD, ROOT, wait_until
+
+NODES = {"store": 3, "server": 3, "access": 2, "gateway": 1}
+
+
+def output_of(*command, **options):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, **options).stdout
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("package")
+    package = output_of(ROOT / "packaging/debian/build", KVOD, folder, text=True).strip()
+    assert "libavformat" in output_of("dpkg-deb", "--field", package, "Depends", text=True)
+    output_of("dpkg-deb", "--extract", package, folder / "root")
+    return folder / "root"
+
+
+@pytest.fixture(scope="module")
+def kvod(root):
+    """Starts the sample cluster, on addresses that `kvod up` never uses, and runs commands on it."""
+    file = root / "etc/kvod/cluster.toml"
+    file.write_text(
+        file.read_text()
+        .replace("127.0.0.", f"127.255.{random.randrange(256)}.")
+        .replace("/var/lib", f"{root}/var/lib")
+        .replace("# ttl = 16", "ttl = 0")
+    )
+
+    def run(*arguments):
+        environment = {**os.environ, "KVOD_CLUSTER": str(file)}
+        return subprocess.run(
+            [root / "usr/bin/kvod", *arguments], stdout=subprocess.PIPE, env=environment, cwd=root
+        )
+
+    run("keys").check_returncode()
+    nodes = []
+    try:
+        for role, count in NODES.items():
+            unit = configparser.ConfigParser(interpolation=None)
+            unit.read(root / f"lib/systemd/system/kvod-{role}@.service")
+            command = unit["Service"]["ExecStart"]
+            for number in range(count):
+                words = shlex.split(command.replace("%i", str(number)))
+                nodes.append(subprocess.Popen([f"{root}{w}" if w[0] == "/" else w for w in words]))
+        wait_until(lambda: json.loads(run("status", "--json").stdout)["healthy"])
+        yield run
+    finally:
+        for node in nodes:
+            node.kill()
+            node.wait()
+
+
+def test_it_carries_its_licence_and_changelog(root):
+    version = output_of(root / "usr/bin/kvod", "--version", text=True).split()[1]
+    assert f"## {version}\n" in (root / "usr/share/doc/kvod/CHANGELOG.md").read_text()
+    assert "Apache License" in (root / "usr/share/doc/kvod/copyright").read_text()
+
+
+def test_the_sample_cluster_ingests_and_plays_a_film(kvod, tmp_path):
+    film = tmp_path / "Short.mp4"
+    output_of("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=d=3:r=25", film)
+    kvod("ingest", film).check_returncode()
+
+    played = kvod("watch", "Short", "--output", "-")
+    played.check_returncode()
+    decode = "ffmpeg -v error -i - -map 0:v -f framecrc -".split()
+    lines = output_of(*decode, input=played.stdout).splitlines()
+    assert len([line for line in lines if not line.startswith(b"#")]) == 75
