@@ -9,7 +9,6 @@
 #include "lab/hosts/layout.h"
 #include "lab/hosts/merge.h"
 #include "lab/hosts/tool.h"
-#include "lab/report/assess.h"
 
 // The three steps of a scenario across machines: lay-out, boxes on each box host, and merge.
 namespace kvod::cli {
@@ -77,7 +76,7 @@ void run_boxes(BoxesOptions& options, const cluster::Cluster& cluster) {
   }
   if (!lab::host_boxes(host, audience, cluster)) throw Error("the run was interrupted");
   if (!options.digest_folder.empty()) {
-    lab::write_digest(host.out, options.digest_folder / lab::digest_name(host.slice));
+    lab::leave_results(host.out, host.slice, options.digest_folder);
   }
 }
 

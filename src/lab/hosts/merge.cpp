@@ -4,7 +4,6 @@
 #include <map>
 
 #include "core/error.h"
-#include "lab/hosts/films.h"
 #include "lab/hosts/layout.h"
 #include "lab/hosts/usage_feed.h"
 #include "lab/report/assess.h"
@@ -16,6 +15,10 @@ namespace fs = std::filesystem;
 
 using FilesByName = std::multimap<std::string, fs::path>;
 
+constexpr const char* kFacts = "facts.json";
+
+std::string digest_name(const Slice& slice) { return slice.name() + ".digest.json"; }
+
 FilesByName list_files(const std::vector<fs::path>& folders, const fs::path& out) {
   FilesByName files;
   for (const fs::path& folder : folders) {
@@ -25,6 +28,16 @@ FilesByName list_files(const std::vector<fs::path>& folders, const fs::path& out
     }
   }
   return files;
+}
+
+history::Facts facts_among(const FilesByName& files, const Scenario& scenario) {
+  if (!files.contains(kFacts)) throw Error("box host 0's {} is not among the results", kFacts);
+  history::Facts facts = history::read_facts(files.find(kFacts)->second.parent_path()).value();
+  if (facts.scenario != scenario.name || facts.seed != scenario.seed ||
+      facts.duration != scenario.duration || facts.bitrate_kbps != scenario.catalog.bitrate_kbps) {
+    throw UsageError("the results are of another scenario, or other settings");
+  }
+  return facts;
 }
 
 void copy_digests(const FilesByName& files, const fs::path& out) {
@@ -44,12 +57,18 @@ void copy_digests(const FilesByName& files, const fs::path& out) {
 
 }  // namespace
 
-std::string digest_name(const Slice& slice) { return slice.name() + ".digest.json"; }
+void leave_results(const fs::path& out, const Slice& slice, const fs::path& folder) {
+  write_digest(out, folder / digest_name(slice));
+  if (slice.index == 0 && !fs::equivalent(out, folder)) {
+    fs::copy_file(out / kFacts, folder / kFacts, fs::copy_options::overwrite_existing);
+  }
+}
 
 Report merge_results(const Scenario& scenario, const cluster::Cluster& cluster,
                      const Results& results, const fs::path& out) {
-  history::begin_run(out, facts_of_run(scenario, cluster, ranked_catalog(scenario, cluster)));
+  fs::create_directories(out);
   const FilesByName files = list_files(results.folders, out);
+  history::begin_run(out, facts_among(files, scenario));
   copy_digests(files, out);
 
   history::Writer history(out, "nodes");

@@ -9,8 +9,9 @@
 
 namespace kvod::lab {
 
-// What a box host's digest must be called for merge_results to find it.
-std::string digest_name(const Slice& slice);
+// Checks a box host's history in `out`, and leaves what merge_results needs of it in `folder`.
+void leave_results(const std::filesystem::path& out, const Slice& slice,
+                   const std::filesystem::path& folder);
 
 struct Results {
   std::vector<std::filesystem::path>

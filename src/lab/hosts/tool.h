@@ -10,6 +10,9 @@
 
 namespace kvod::lab {
 
+// Goes before the name of a program that is to be looked up on PATH.
+inline constexpr const char* kFromPath = "/usr/bin/env";
+
 // Runs a program to its end, with no shell. Throws Error, with all that it printed, if it fails.
 void run_program(const std::vector<std::string>& arguments);
 // The same for a command of our own making, whose words are parted by single spaces.

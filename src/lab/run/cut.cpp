@@ -11,8 +11,6 @@
 namespace kvod::lab {
 namespace {
 
-constexpr const char* kNft = "/usr/sbin/nft";
-
 // Who listens to the groups that a node of this role sends to.
 std::optional<Role> audience_of(Role sender) {
   if (sender == Role::kServer) return Role::kAccess;
@@ -38,7 +36,7 @@ void Cuts::cut(std::size_t id, cluster::NodeName target, const FaultSpec& fault)
   std::string rules = fmt::format("ip saddr {0} ip daddr {0} accept; ", self);
   rules += fmt::format("ip saddr {} ip daddr {} drop; ", self, destinations);
   if (!fault.one_way) rules += fmt::format("ip saddr {} ip daddr {} drop; ", peers, self);
-  run_program({kNft, fmt::format("table ip cut{} {{ chain cut {{ type filter hook prerouting "
+  run_program({kFromPath, "nft", fmt::format("table ip cut{} {{ chain cut {{ type filter hook prerouting "
                                  "priority 0; {} }}; }}",
                                  id, rules)});
 
@@ -50,7 +48,7 @@ void Cuts::cut(std::size_t id, cluster::NodeName target, const FaultSpec& fault)
 }
 
 void Cuts::heal(std::size_t id, cluster::NodeName target) {
-  run_program({kNft, fmt::format("delete table ip cut{}", id)});
+  run_program({kFromPath, "nft", fmt::format("delete table ip cut{}", id)});
   if (std::erase_if(deaf_, [id](const Deafness& deaf) { return deaf.id == id; }) != 0) {
     write_deaf_file(target);
   }

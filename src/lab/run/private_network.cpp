@@ -51,9 +51,12 @@ PrivateNetwork::PrivateNetwork() {
   write_setting("/proc/self/uid_map", fmt::format("0 {} 1", user));
   write_setting("/proc/self/gid_map", fmt::format("0 {} 1", group));
 
+  // An ordinary user's PATH lacks nft.
+  const char* path = std::getenv("PATH");
+  setenv("PATH", fmt::format("{}:/usr/sbin", path != nullptr ? path : "/usr/bin").c_str(), 1);
   write_setting("/proc/sys/net/ipv4/ip_forward", "1");
-  run_tool("/bin/ip link set lo up");
-  run_tool("/bin/ip address add 10.0.0.1/12 dev lo");
+  run_tool("ip link set lo up");
+  run_tool("ip address add 10.0.0.1/12 dev lo");
   for (int member = 0; member < ClusterSpec::kStoreMembers; ++member) add_store_member(member);
 }
 
@@ -62,16 +65,16 @@ void PrivateNetwork::add_store_member(int member) {
   io::checked(unshare(CLONE_NEWNET), "make a network namespace");
   store_namespaces_.push_back(current_namespace());
   const std::string ip = ip_text(kStore + member);
-  run_tool(fmt::format("/bin/ip link add name uplink type veth peer name store{} netns {}", member,
+  run_tool(fmt::format("ip link add name uplink type veth peer name store{} netns {}", member,
                        path_of(home)));
-  run_tool("/bin/ip link set lo up");
-  run_tool("/bin/ip link set uplink up");
-  run_tool(fmt::format("/bin/ip address add {} peer 10.0.0.1 dev uplink", ip));
-  run_tool("/bin/ip route add default via 10.0.0.1");
+  run_tool("ip link set lo up");
+  run_tool("ip link set uplink up");
+  run_tool(fmt::format("ip address add {} peer 10.0.0.1 dev uplink", ip));
+  run_tool("ip route add default via 10.0.0.1");
 
   enter(home);
-  run_tool(fmt::format("/bin/ip link set store{} up", member));
-  run_tool(fmt::format("/bin/ip route add {} dev store{} src 10.0.0.1", ip, member));
+  run_tool(fmt::format("ip link set store{} up", member));
+  run_tool(fmt::format("ip route add {} dev store{} src 10.0.0.1", ip, member));
 }
 
 Machines PrivateNetwork::machines(const ClusterSpec& spec, int relays) {
@@ -84,7 +87,7 @@ Machines PrivateNetwork::machines(const ClusterSpec& spec, int relays) {
 std::vector<std::uint32_t> PrivateNetwork::box_ips(int hosts) { return run_of(kBoxHosts, hosts); }
 
 std::vector<std::string> PrivateNetwork::entrance(int member) const {
-  return {"/usr/bin/nsenter", "--net=" + path_of(store_namespaces_.at(member))};
+  return {kFromPath, "nsenter", "--net=" + path_of(store_namespaces_.at(member))};
 }
 
 }  // namespace kvod::lab
