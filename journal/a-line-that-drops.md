@@ -34,5 +34,5 @@ What we gave up is that an overrun which repair hides no longer fails a run. It 
 | `failures` | 3,096 | 0 | 0 |
 | `overload` | 63 | 4 | 0 |
 
-Dropping showed something at once that a peak figure would have buried among the false alarms: a block is sent
-whole, so at 15 frames a second or fewer a generated block of 12 frames fills the line by itself.
+The counter soon showed a limit of the design: a block is sent whole, so
+at 15 frames a second or fewer a generated block of 12 frames fills the line by itself.

@@ -16,8 +16,10 @@ bool contains(const std::vector<int>& numbers, int number) {
 
 // Whether film cannot pass through the node. One that is cut off from its peers or the store works.
 bool stops_film(const Outage& outage) {
-  return outage.cut_from != Role::kStore && outage.cut_from != outage.target.role &&
-         !(outage.target.role == Role::kServer && outage.cut_from == Role::kBoxes);
+  if (!outage.cut_from) return true;
+  return outage.target.role == Role::kServer
+             ? outage.cut_from == Role::kAccess
+             : outage.cut_from == Role::kServer || outage.cut_from == Role::kBoxes;
 }
 
 class Judge {

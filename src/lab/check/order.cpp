@@ -71,8 +71,9 @@ class Order {
       return std::abs(asked - from) <= (scan ? timeline_.frames_per_block : 1);
     };
     if (follows(here_) || follows(shown_at(request.t, stretch))) return;
-    for (std::size_t index = *stretch.request; index-- > 0 && session_.requests[index].dropped;) {
-      if (follows(session_.requests[index].command.frame.value_or(here_))) return;
+    for (std::size_t after = *stretch.request; after > 0 && session_.requests[after - 1].dropped;
+         --after) {
+      if (follows(session_.requests[after - 1].command.frame.value_or(here_))) return;
     }
     const double scan_step = timeline_.frames_per_block * std::max(1.0, -previous.speed / 2.0);
     if (previous.mode == Mode::kScan && previous.speed < 0 && asked == 0 && here_ <= scan_step)

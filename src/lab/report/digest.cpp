@@ -27,7 +27,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Digest, evidence, tally)
 Digest Digest::load(const std::filesystem::path& file) {
   auto digest = read_json<Digest>(file);
   const auto sound = [](const Violation& one) { return one.promise <= Promise::kBudget; };
+  const auto named = [](const history::Fault& one) { return one.target.role <= Role::kBoxes; };
   if (!std::ranges::all_of(digest.evidence.verdict.examples, sound) ||
+      !std::ranges::all_of(digest.evidence.faults, named) ||
       !std::ranges::all_of(digest.evidence.suspicions, [&](const Suspicion& one) {
         return sound(one.violation) && !one.nodes.empty();
       })) {

@@ -14,6 +14,7 @@ using config::Table;
 constexpr int kMostNodes = 1000;  // of each role
 constexpr int kMostTitles = 1'000'000;
 constexpr int kFridayTitles = 6000;
+constexpr int kLeastFps = 6;  // or a block of 12 frames would be longer than a box's lead
 
 ClusterSpec read_cluster(Table table) {
   const ClusterSpec friday;
@@ -38,7 +39,7 @@ void read_catalog(Table table, const std::filesystem::path& folder, Scenario& sc
       table.range("length_s", 1, kLongestRun, {{catalog.shortest, catalog.longest}});
   catalog.bitrate_kbps =
       static_cast<int>(table.integer("bitrate_kbps", 1, 1'000'000, catalog.bitrate_kbps));
-  catalog.fps = static_cast<int>(table.integer("fps", 1, 1000, catalog.fps));
+  catalog.fps = static_cast<int>(table.integer("fps", kLeastFps, 1000, catalog.fps));
   for (const std::string& file : table.texts("files")) {
     // Beside the scenario if it is there, and otherwise from the current folder.
     const std::filesystem::path beside = folder / file;

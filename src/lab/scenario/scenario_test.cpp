@@ -79,6 +79,7 @@ TEST(Scenario, NamesTheKeyOfEachMistake) {
       {"duration_s=nan", "duration_s:"},
       {"measure_from_s=60", "measure_from_s:"},
       {"catalog.length_s=[9, 2]", "catalog.length_s:"},
+      {"catalog.fps=5", "catalog.fps:"},
       {"catalog.bitrate_kbps=1", "catalog.bitrate_kbps"},
       {"catalog.files=['no-such-film.mp4']", "catalog.files:"},
       {"network.plant.loss=1.5", "network.plant.loss:"},
