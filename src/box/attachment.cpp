@@ -69,6 +69,11 @@ void Attachment::say_goodbye(std::uint64_t session) {
 
 void Attachment::receive(Time now, const wire::Status& status) {
   heard(now);
+  // A node speaks unasked only until it hears that its groups are joined, and holds film back.
+  const bool prompted = unanswered_ == 0 && now >= sent_ + kRepeat;
+  if (prompted || groups_version_ != status.groups_version()) {
+    copies_owed_ = std::max(copies_owed_, 1);
+  }
   unanswered_ = 0;
   sends_away_ = status.go_elsewhere();
   // The latest word counts, not the highest: a node that has restarted counts from nothing.
@@ -85,7 +90,6 @@ void Attachment::follow(const wire::Status& status) {
   std::vector<Address> groups;
   for (const wire::Location& group : status.groups()) groups.push_back(address_of(group));
   groups_.change_to(std::move(groups));
-  if (groups_version_ != status.groups_version()) copies_owed_ = std::max(copies_owed_, 1);
   groups_version_ = status.groups_version();
 }
 

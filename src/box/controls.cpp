@@ -9,6 +9,7 @@ using Phase = Playout::Phase;
 // The node starts its clock at the grant. If the picture cannot start for this long, the two are
 // too far apart, and the command is made afresh.
 constexpr Duration kRenewal = std::chrono::seconds(2);
+constexpr Duration kStale = std::chrono::milliseconds(500);
 constexpr BlockIndex kWorthAPatch = 4;
 
 }  // namespace
@@ -136,20 +137,24 @@ void Session::follow_playout(Time now) {
     issue(now, {.kind = CommandKind::kPlay, .frame = 0, .automatic = true});
   }
   if (playout_.phase() != Phase::kPlaying) return;
-  if (waiting_.empty() && intake_.living_on_repairs()) ask_for_patch(now);
+  if (waiting_.empty() && node_is_astray(now)) {
+    // Playing afresh, as far as the node can tell, sets it right. The viewer sees nothing of it.
+    current_number_ = demand(now);
+    intake_.count_afresh();
+  }
   if (now >= next_save_) {
     next_save_ = now + to_duration(options_.save_every);
     saver_.save(now, position(now), SaveKind::kPosition);
   }
 }
 
-// After an outage the node may count a long stretch as sent. Playing afresh, as far as the node
-// can tell, gets that stretch a stream of its own. The viewer sees nothing of it.
-void Session::ask_for_patch(Time now) {
+// After an outage a node may queue a position that the picture has since left behind, or count a
+// long stretch as sent that the box must then fetch block by block.
+bool Session::node_is_astray(Time now) const {
+  if (now - kStale >= roaming_->current().ungranted_since()) return true;
+  if (!intake_.living_on_repairs()) return false;
   const auto [in_hand, kept] = holdings_.runs_from(title_.timeline.block_of(playout_.next()));
-  if (kept.from - in_hand.until < kWorthAPatch) return;
-  current_number_ = demand(now);
-  intake_.restart(now);
+  return kept.from - in_hand.until >= kWorthAPatch;
 }
 
 FrameIndex Session::clamp(FrameIndex frame) const {

@@ -11,6 +11,10 @@ constexpr Duration kPatience = 130ms;  // a full line carries a block at least e
 constexpr Duration kSlowestRetry = 400ms;
 constexpr Duration kStarvation = 800ms;
 
+// Asks are few and far apart, so one burst of loss on the way up could swallow a second of them.
+constexpr int kPlainAsks = 2;
+constexpr int kInsistentCopies = 3;
+
 constexpr BlockIndex kLongestSuspectHole = 3;  // a longer one is the stretch that a patch fills
 constexpr std::size_t kMaxSuspects = 16;
 constexpr std::size_t kFetchBytes = 700;  // with one more hole of any size, it fits a datagram
@@ -40,7 +44,7 @@ void Intake::expect(const Outlook& outlook, Needs needs) {
 
 void Intake::restart(Time now) {
   progress_ = now;
-  fetched_in_a_row_ = 0;
+  count_afresh();
   missing_.clear();
   suspects_.clear();
 }
@@ -90,18 +94,20 @@ void Intake::suspect_holes_before(Time now, BlockIndex block) {
   }
 }
 
-wire::Fetch Intake::take_asks(Time now) {
-  wire::Fetch fetch;
+Intake::Asks Intake::take_asks(Time now) {
+  Asks asks;
+  auto& [fetch, copies] = asks;
   next_ask_ = kNever;
   ask_for_needs(now, fetch);
   ask_for_suspects(now, fetch);
   for (const transport::Hole& hole : reassembler_.take_holes(now)) {
     if (fetch.ByteSizeLong() > kFetchBytes) break;  // the rest come round again
+    if (hole.asked >= kPlainAsks && !hole.packets.empty()) copies = kInsistentCopies;
     add_hole(fetch, piece_of(hole.block))
         .mutable_packets()
         ->Add(hole.packets.begin(), hole.packets.end());
   }
-  return fetch;
+  return asks;
 }
 
 void Intake::ask_for_needs(Time now, wire::Fetch& fetch) {

@@ -27,7 +27,11 @@ class Intake final : private transport::Reassembler::Owner {
   // A grant or a move: the node has only now begun to send, and knows of no earlier ask.
   void restart(Time now);
 
-  wire::Fetch take_asks(Time now);
+  struct Asks {
+    wire::Fetch fetch;
+    int copies = 1;
+  };
+  Asks take_asks(Time now);
   Time deadline() const { return std::min(next_ask_, reassembler_.deadline()); }
 
   // Film is needed soon, and none of it has come for longer than a server's failover takes.
@@ -35,6 +39,7 @@ class Intake final : private transport::Reassembler::Owner {
 
   // Block after block has had to be asked for, so no stream is bringing this stretch of the film.
   bool living_on_repairs() const { return fetched_in_a_row_ >= 2; }
+  void count_afresh() { fetched_in_a_row_ = 0; }
 
   const Outlook& outlook() const { return outlook_; }
   const transport::ReassemblyCounters& counters() const { return reassembler_.counters(); }

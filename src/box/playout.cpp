@@ -7,6 +7,7 @@ using namespace std::chrono_literals;
 
 // Film in hand before play starts: time for the next block to come and be repaired.
 constexpr Seconds kCushion = 0.25;
+constexpr Seconds kGapNotice = 0.5;
 
 // The promises say 2 s in any 10 s, and 2 s of silence. The margins are for a late timer.
 constexpr Duration kStallBudget = 1800ms;
@@ -172,6 +173,12 @@ FrameIndex Playout::on_screen(Time now) const {
   return std::min(course_.frame_due(now), last_in_block(next_));
 }
 
+FrameIndex Playout::wanted_from() const {
+  if (phase_ != Phase::kPlaying || !gap_since_) return next_;
+  return std::min(last_in_block(next_ + course_.timeline.frame_at(kGapNotice)) + 1,
+                  course_.timeline.frames - 1);
+}
+
 void Playout::add_needs(Time now, Duration horizon, Needs& needs) const {
   if (phase_ == Phase::kScanning) {
     // One late picture is still worth having.
@@ -179,7 +186,7 @@ void Playout::add_needs(Time now, Duration horizon, Needs& needs) const {
     course_.add_needs(first, now + horizon, needs);
   } else if (phase_ == Phase::kPlaying) {
     const Course course = stall_until_ ? Course{course_.timeline, next_, now} : course_;
-    course.add_needs(next_, now + horizon, needs);
+    course.add_needs(wanted_from(), now + horizon, needs);
   }
 }
 

@@ -41,6 +41,9 @@ class Playout {
 
   Phase phase() const { return phase_; }
   FrameIndex next() const { return next_; }  // where play goes on from
+  // Where film is still of use. In a gap the clock runs on, so what came at normal speed from the
+  // next frame would all be too late.
+  FrameIndex wanted_from() const;
   FrameIndex on_screen(Time now) const;
   void add_needs(Time now, Duration horizon, Needs& needs) const;
 

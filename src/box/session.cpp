@@ -174,12 +174,13 @@ void Session::fetch(Time now) {
   }
   intake_.expect(outlook, std::move(needs));
 
-  wire::FromBox message;
-  wire::Fetch& asks = *message.mutable_fetch() = intake_.take_asks(now);
+  auto [asks, copies] = intake_.take_asks(now);
   if (asks.holes().empty()) return;
   asks.set_session(id_);
-  uplink_.send(roaming_->current().node().address, message);
-  ++counters_.fetches;
+  wire::FromBox message;
+  *message.mutable_fetch() = std::move(asks);
+  counters_.fetches += copies;
+  while (copies-- > 0) uplink_.send(roaming_->current().node().address, message);
 }
 
 wire::Want Session::make_want() const {
@@ -188,22 +189,24 @@ wire::Want Session::make_want() const {
   want.set_title(raw(title_.id));
   want.set_ticket(ticket_);
   if (playout_.phase() != Phase::kWaiting) {
-    describe(*want.mutable_current(), current_number_, mode_of(playout_.phase()), playout_.next());
+    describe(*want.mutable_current(), current_number_, mode_of(playout_.phase()), playout_.next(),
+             playout_.wanted_from());
   }
   if (!waiting_.empty()) {
     const auto& [command, number] = *waiting_.newest();
     describe(*want.mutable_next(), number,
-             command.kind == CommandKind::kScan ? wire::SCAN : wire::PLAY, command.frame);
+             command.kind == CommandKind::kScan ? wire::SCAN : wire::PLAY, command.frame,
+             command.frame);
   }
   return want;
 }
 
 void Session::describe(wire::Motion& motion, std::uint32_t number, wire::Mode mode,
-                       FrameIndex frame) const {
+                       FrameIndex frame, FrameIndex wanted_from) const {
   motion.set_command(number);
   motion.set_mode(mode);
   motion.set_frame(frame);
-  const auto [in_hand, kept] = holdings_.runs_from(title_.timeline.block_of(frame));
+  const auto [in_hand, kept] = holdings_.runs_from(title_.timeline.block_of(wanted_from));
   motion.set_in_hand_until(in_hand.until);
   if (kept.until > kept.from) {
     motion.mutable_kept()->set_from(kept.from);

@@ -65,13 +65,13 @@ class Session {
   void take_effect(Time now, WaitingCommands::Entry entry);
   std::uint32_t demand(Time now);
   void follow_playout(Time now);
-  void ask_for_patch(Time now);
+  bool node_is_astray(Time now) const;
   void fetch(Time now);
   FrameIndex clamp(FrameIndex frame) const;
 
   wire::Want make_want() const;
-  void describe(wire::Motion& motion, std::uint32_t number, wire::Mode mode,
-                FrameIndex frame) const;
+  void describe(wire::Motion& motion, std::uint32_t number, wire::Mode mode, FrameIndex frame,
+                FrameIndex wanted_from) const;
 
   const Options& options_;
   Uplink& uplink_;
