@@ -23,3 +23,13 @@ copy. A test feeds it a second of calm and a second of noise in turn, and measur
 **A file that is cut short** but has its index at the front is harder to refuse than one without.
 Headers are often a little wrong, and decoders complain about sound broadcast captures, so ingest
 refuses only when the film is short of its declared length *and* FFmpeg complained.
+
+**Sound in step.** Every awkward film beeps on each second, and a test measures the beeps against the
+pictures after play through the cluster. Several came 25 ms early. FFmpeg's frame-rate filter moves
+pictures to multiples of the frame time counted from the earliest *stream*, and leaves the sound where
+it was. That is half a frame at worst, which for a film of two frames a second measured 198 ms. Ingest
+now delays the whole input until the first picture lies on a multiple.
+
+The same test also showed a beep 55 ms early. That one was the detector's fault: it took the AAC
+pre-echo, which the source file has too, for the beep. Its threshold went from 1.8 to 2.4 times the tone
+(a beep is 3 times); the limit of 45 ms did not change.

@@ -58,9 +58,7 @@ std::set<fs::path> films_in(const fs::path& folder) {
 
 Outcome ingest(const Request& request, const std::function<void(double)>& progress) {
   const Source source = probe(request.file);
-  if (request.name.empty() || request.name.size() > store::Catalog::kMaxNameBytes) {
-    throw Error("a title's name must have from 1 to {} bytes", store::Catalog::kMaxNameBytes);
-  }
+  store::Catalog::check_name(request.name);
   const TitleId id = draw_id(source.path);
   std::optional<store::Catalog> catalog;
   if (request.destination) {

@@ -124,7 +124,14 @@ Recipe transcoding(const Source& source, double stream_kbps, double share) {
   append(video, {"-c:v", "libx264", "-preset", "faster", "-crf", "20", "-x264-params",
                  fmt::format("keyint={}:scenecut=0:bframes=0:vbv-maxrate={:.0f}:vbv-bufsize={:.0f}",
                              frames_per_block, kbps, buffer)});
-  return {true, rate, frames_per_block, command(source, video, false, stream_kbps)};
+
+  // The frame-rate filter moves each picture to the nearest multiple of the frame time, away from
+  // its sound. Delaying both so that the first picture is on a multiple leaves nothing to move.
+  const Seconds delay =
+      std::ceil(source.first_picture * rate.fps()) / rate.fps() - source.first_picture;
+  Arguments arguments{"-itsoffset", fmt::format("{:.6f}", delay)};
+  append(arguments, command(source, video, false, stream_kbps));
+  return {true, rate, frames_per_block, arguments};
 }
 
 }  // namespace kvod::ingest

@@ -88,6 +88,10 @@ Source probe(const fs::path& file) {
     constexpr int kLargestTerm = 240'000;
     av_reduce(&source.rate.num, &source.rate.den, rate.num, rate.den, kLargestTerm);
   }
+  if (video.start_time != AV_NOPTS_VALUE && format->start_time != AV_NOPTS_VALUE) {
+    source.first_picture = static_cast<Seconds>(video.start_time) * av_q2d(video.time_base) -
+                           static_cast<Seconds>(format->start_time) / AV_TIME_BASE;
+  }
   if (format->duration > 0) {
     source.estimated_length = static_cast<Seconds>(format->duration) / AV_TIME_BASE;
     if (format->duration_estimation_method == AVFMT_DURATION_FROM_STREAM) {

@@ -34,6 +34,7 @@ struct Source {
   std::filesystem::path path;  // absolute
   int video_stream = 0;
   FrameRate rate;
+  Seconds first_picture = 0;  // from the start of the earliest stream
   std::int64_t pixels = 0;
   bool plain_h264 = false;  // 8-bit 4:2:0, progressive, upright, with no reordering
   bool hdr = false;

@@ -66,7 +66,8 @@ void validate(const CatalogSpec& spec) {
   if (spec.fps < 1 || spec.fps > kMostFps) {
     throw UsageError("catalog.fps must be from 1 to {}", kMostFps);
   }
-  if (!(spec.shortest > 0 && spec.shortest <= spec.longest && spec.longest <= kLongest)) {
+  const bool in_range = spec.shortest > 0 && spec.longest <= kLongest;
+  if (!in_range || spec.shortest > spec.longest) {
     throw UsageError("catalog.length_s must be a rising range above 0 and up to {}", kLongest);
   }
   const std::size_t least = Frames::table_bytes(kFramesPerBlock) + kShares * kLeastFrameBytes;

@@ -46,11 +46,12 @@ Strings picture_checksums(const std::filesystem::path& film) {
 class PlayoutTest : public ::testing::Test {
  protected:
   PlayoutTest() {
-    ffmpeg({"-filter_complex",
-            "testsrc2=s=160x90:r=25:d=6;"
-            "aevalsrc='sin(6000*t)*lt(mod(t,1),0.16)/2':s=48000:d=6;"
-            "aevalsrc='sin(6000*t)*between(mod(t,1),0.4,0.56)/2':s=48000:d=6",
-            "-c:v", "libx264", "-c:a", "pcm_s16le", folder / "film.mkv"});
+    const std::string sources =
+        "testsrc2=s=160x90:r=25:d=6;"
+        "aevalsrc='sin(6000*t)*lt(mod(t,1),0.16)/2':s=48000:d=6;"
+        "aevalsrc='sin(6000*t)*between(mod(t,1),0.4,0.56)/2':s=48000:d=6";
+    ffmpeg(
+        {"-filter_complex", sources, "-c:v", "libx264", "-c:a", "pcm_s16le", folder / "film.mkv"});
     title = ingest::make_asset(ingest::probe(folder / "film.mkv"), TitleId{1}, 6000, asset,
                                [](Seconds) {})
                 .title;

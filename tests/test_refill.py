@@ -1,0 +1,95 @@
+"""Servers with empty or corrupt disks refill themselves, and never send a wrong byte."""
+
+import itertools
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from film_checks import make_film, picture_checksums
+from harness import wait_until
+
+SERVERS = ["server:0", "server:1", "server:2"]
+
+
+@pytest.fixture
+def film(cluster, tmp_path, request):
+    """A new title's name, its pictures, and each server's copy."""
+    def copies():
+        return [set(Path(cluster.nodes[server]["folder"]).glob("*.asset")) for server in SERVERS]
+
+    cluster.wait_until_healthy()
+    name = request.node.name
+    before = copies()
+    cluster.kvod("ingest", "--name", name, make_film(tmp_path / "a.mp4", picture="s=320x180:d=8"))
+    cluster.kvod("export", name, "--output", tmp_path / "asset.ts")
+    added = [(now - earlier).pop() for now, earlier in zip(copies(), before)]
+    return name, picture_checksums(tmp_path / "asset.ts"), added
+
+
+def watch(cluster, name, output):
+    """Returns the pictures, once sure that none was lost."""
+    box = cluster.spawn("watch", name, "--start", 0, "--json", "--output", output,
+                        stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    events = {json.loads(line)["event"] for line in box.stderr}
+    assert box.wait() == 0
+    assert "gap" not in events
+    return picture_checksums(output)
+
+
+def wait_until_equal(copies, original):
+    def equal(copy):
+        try:
+            return copy.read_bytes() == original
+        except FileNotFoundError:
+            return False
+
+    wait_until(lambda: all(map(equal, copies)))
+
+
+def corrupt(copy, share):
+    with open(copy, "r+b") as file:
+        file.seek(int(copy.stat().st_size * share))
+        file.write(b"\xaa" * (copy.stat().st_size // 8))
+
+
+def test_two_wiped_servers_refill_and_then_serve_alone(cluster, film, tmp_path):
+    name, pictures, copies = film
+    original = copies[0].read_bytes()
+    for server, copy in zip(SERVERS[:2], copies):
+        copy.unlink()
+        cluster.signal(server)
+    wait_until_equal(copies, original)
+    cluster.wait_until_healthy()
+    copies[2].unlink()
+    assert watch(cluster, name, tmp_path / "seen.ts") == pictures
+
+
+def test_a_viewer_whose_server_finds_its_copy_corrupt_misses_nothing(cluster, film, tmp_path):
+    name, pictures, copies = film
+    original = copies[0].read_bytes()
+
+    def withdrawals():
+        return sum(cluster.status(server)["films"]["withdrawn"] for server in SERVERS)
+
+    # We cannot choose the viewer's server, so each pair of copies is corrupted in turn.
+    before = withdrawals()
+    for pair in list(itertools.combinations(copies, 2)) * 3:
+        for copy in pair:
+            corrupt(copy, 0.5)
+        assert watch(cluster, name, tmp_path / "seen.ts") == pictures
+        if withdrawals() > before:
+            return
+        for copy in pair:
+            copy.write_bytes(original)
+    pytest.fail("the viewer never met a corrupt copy")
+
+
+def test_corruption_that_nobody_reads_is_found_and_mended_in_all_copies(cluster, film):
+    *_, copies = film
+    original = copies[0].read_bytes()
+    for server, copy, share in zip(SERVERS, copies, (0.1, 0.4, 0.7)):
+        corrupt(copy, share)
+        cluster.signal(server)
+    wait_until_equal(copies, original)
