@@ -11,7 +11,7 @@ namespace kvod::cli {
 
 void add_token(CLI::App& app) {
   struct Arguments {
-    std::uint64_t subscriber = 1;
+    std::uint64_t subscriber = 0;
     double hours = 24;
     bool admin = false;
   };

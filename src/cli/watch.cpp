@@ -10,7 +10,7 @@ namespace {
 struct Arguments {
   watch::Options options;
   std::string token;
-  std::uint64_t subscriber = 1;
+  std::uint64_t subscriber = 0;
   line::Impairment line;
 };
 

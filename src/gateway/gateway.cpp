@@ -121,7 +121,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
 
 Links links(const cluster::Node& gateway, const auth::Keys& keys) {
   const std::string token =
-      auth::Token::issue(keys, {SubscriberId{1}, auth::wall_now() + std::chrono::days(30)})
+      auth::Token::issue(keys, {SubscriberId{0}, auth::wall_now() + std::chrono::days(30)})
           .to_string();
   const std::string site = gateway.second_address().to_string();
   return {fmt::format("http://{}/#token={}", site, token),

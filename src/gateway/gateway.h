@@ -8,7 +8,7 @@ namespace kvod::gateway {
 // Serves RTSP and the web site at the node's two addresses, until SIGINT or SIGTERM.
 void run(const cluster::Cluster& cluster, std::uint32_t id);
 
-// Addresses for people, with credentials in them. The token is subscriber 1's, good for 30 days.
+// Addresses for people, with credentials in them. The token is subscriber 0's, good for 30 days.
 struct Links {
   std::string player;
   std::string console;

@@ -5,6 +5,7 @@
 #include "cluster/admin_client.h"
 #include "cluster/credentials.h"
 #include "core/error.h"
+#include "core/timecode.h"
 #include "store/etcd/health.h"
 
 namespace kvod::operate {
@@ -68,11 +69,6 @@ Json gather_sessions(const cluster::Cluster& cluster, const std::string& path,
     }
   }
   return found;
-}
-
-std::string clock_text(Seconds position) {
-  const auto seconds = static_cast<long>(position);
-  return fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
 }
 
 }  // namespace
@@ -150,7 +146,7 @@ std::string sessions_text(const Json& found) {
     text += fmt::format("subscriber {} at {} on {}: {} at {}, sent {:.1f} s ahead\n  {}\n",
                         session["subscriber"].dump(), session["box"].get<std::string>(),
                         session["node"].get<std::string>(), session["title"].dump(),
-                        clock_text(position),
+                        timecode(position),
                         std::max(0.0, session["sent_until"].get<double>() - position),
                         session["why"].get<std::string>());
   }

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "settop/remote.h"
+#include "core/timecode.h"
 
 namespace kvod::settop {
 namespace {
@@ -91,8 +91,6 @@ void Narrator::not_saved(Time, std::uint64_t id, std::string_view reason) {
   }
 }
 
-std::string Narrator::clock(FrameIndex frame) const {
-  return format_clock(timeline_.time_of(frame));
-}
+std::string Narrator::clock(FrameIndex frame) const { return timecode(timeline_.time_of(frame)); }
 
 }  // namespace kvod::settop

@@ -81,9 +81,4 @@ std::optional<Seconds> parse_clock(std::string_view text) {
   return position;
 }
 
-std::string format_clock(Seconds position) {
-  const auto whole = static_cast<std::int64_t>(position);
-  return fmt::format("{}:{:02}:{:02}", whole / 3600, whole / 60 % 60, whole % 60);
-}
-
 }  // namespace kvod::settop

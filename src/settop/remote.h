@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <string>
 #include <string_view>
 
 #include "core/time.h"
@@ -33,6 +32,5 @@ struct Press {
 
 // "90", "1:30" and "0:01:30.0" are the same time.
 std::optional<Seconds> parse_clock(std::string_view text);
-std::string format_clock(Seconds position);
 
 }  // namespace kvod::settop

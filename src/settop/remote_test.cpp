@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/error.h"
+#include "core/timecode.h"
 
 namespace kvod::settop {
 namespace {
@@ -25,7 +26,7 @@ TEST(Press, RefusesWhatNoRemoteHas) {
   }
 }
 
-TEST(Clock, IsWrittenAsItIsRead) { EXPECT_EQ(format_clock(*parse_clock("2:03:04.9")), "2:03:04"); }
+TEST(Clock, IsWrittenAsItIsRead) { EXPECT_EQ(timecode(*parse_clock("2:03:04.9")), "2:03:04"); }
 
 }  // namespace
 }  // namespace kvod::settop

@@ -68,18 +68,15 @@ function drawTrend() {
   byId('trend').replaceChildren(...grid, ...lines);
 }
 
-function drawNodes({ nodes, store }) {
-  const row = (name, trouble, health, figures = ['', '', '']) => html('tr', {},
-    html('td', {}, name), html('td', { class: trouble ? 'unwell' : 'well' }, trouble || health),
-    ...figures.map((figure) => html('td', {}, figure)));
-  const figuresOf = (node) => node.budget && [
+function nodeRow(node) {
+  const figures = [
     node.role === 'access' ? number(node.sessions) : '',
-    `${number(node.streams_sent)} of ${number(node.budget.streams)}`,
+    node.budget ? `${number(node.streams_sent)} of ${number(node.budget.streams)}` : '',
     node.role === 'access' ? percent(node.buffered, node.budget.buffer_s) : ''];
-  byId('nodes').replaceChildren(
-    ...nodes.map((node) => row(node.node, node.trouble, 'healthy', figuresOf(node))),
-    ...store.map((member, id) =>
-      row(`store:${id}`, !member.answers && 'does not answer', member.leads ? 'leads' : 'follows')));
+  const health = node.trouble || (node.leads ? 'healthy, leads' : 'healthy');
+  return html('tr', {}, html('td', {}, node.node),
+    html('td', { class: node.healthy ? 'well' : 'unwell' }, health),
+    ...figures.map((figure) => html('td', {}, figure)));
 }
 
 function offerTitles(access) {
@@ -110,8 +107,8 @@ async function refresh() {
 
   drawTiles(servers, access, now);
   drawTrend();
-  drawNodes(survey);
-  drawLanes(title, answering);
+  byId('nodes').replaceChildren(...survey.nodes.map(nodeRow));
+  drawLanes(title, survey.views);
   offerTitles(access);
 }
 

@@ -22,7 +22,8 @@ export class Player {
     byId('notices').replaceChildren();
     byId('seek').max = title.frames - 1;
     byId('audio').hidden = title.audio_tracks.length < 2;
-    byId('audio').replaceChildren(...title.audio_tracks.map((name) => html('option', {}, name)));
+    byId('audio').replaceChildren(...title.audio_tracks.map((language, track) =>
+      html('option', {}, language === 'und' ? `Audio ${track + 1}` : language)));
     this.showPosition(0);
     this.showMarks();
     this.wireRemote();

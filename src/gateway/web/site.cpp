@@ -12,8 +12,8 @@
 
 #include "core/error.h"
 #include "gateway/url.h"
+#include "gateway/web/console.h"
 #include "gateway/web/player.h"
-#include "gateway/web/survey.h"
 
 namespace kvod::gateway::web {
 namespace {
@@ -98,7 +98,7 @@ asio::awaitable<Response> route(const Request& request, const Services& services
   }
   const std::string title = url->parameter("title");
   const auto look = [&]() -> asio::awaitable<Response> {
-    co_return respond(survey(services, title));
+    co_return respond(console_figures(services.cluster, title));
   };
   co_return co_await asio::co_spawn(services.errands, look, asio::use_awaitable);
 }

@@ -1,0 +1,254 @@
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+import urllib.parse
+from pathlib import Path
+
+import gi
+import pytest
+
+from harness import wait_until
+from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, TITLE, Watcher, decode_numbers,
+                     ingest_counter_film, numbers_in, runs_of, sessions, share_a_stream,
+                     token)
+
+gi.require_version("Gst", "1.0")
+from gi.repository import Gst  # noqa: E402
+
+NEIGHBOR, PLAYER = 100, 101
+
+
+@pytest.fixture(scope="module", autouse=True)
+def film(cluster):
+    ingest_counter_film(cluster)
+
+
+@pytest.fixture
+def url(cluster):
+    address = cluster.nodes["gateway:0"]["address"]
+    yield f"rtsp://{address}/{urllib.parse.quote(TITLE)}?token={token(cluster, PLAYER)}"
+    wait_until(lambda: not sessions(cluster))
+
+
+@pytest.fixture
+def neighbor(cluster, url):
+    """Another viewer, ahead of wherever the player under test goes."""
+    watcher = Watcher(cluster, NEIGHBOR, Path(os.devnull), "--start", 50 * FPS)
+    yield
+    watcher.quit()
+    assert {notice["event"] for notice in watcher.notices} <= {"admitted", "saved", "closed"}
+
+
+def mode_of_player(cluster):
+    return [session["mode"] for session in sessions(cluster) if session["subscriber"] == PLAYER]
+
+
+@pytest.mark.parametrize("transport", ["udp", "tcp"])
+def test_ffmpeg_seeks_and_plays_every_frame_from_there(cluster, url, neighbor, transport):
+    command = ["ffmpeg", "-nostdin", "-v", "error", "-rtsp_transport", transport, "-ss", "40", "-i",
+               url, "-vf", COUNTER_FILTER, "-flush_packets", "1", "-f", "rawvideo", "-"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as player:
+        try:
+            seen = numbers_in(player.stdout.read(8 * FPS * BITS))
+            wait_until(lambda: share_a_stream(cluster, NEIGHBOR, PLAYER))
+            seen += numbers_in(player.stdout.read(2 * FPS * BITS))
+        finally:
+            player.kill()
+    assert seen == list(range(40 * FPS, 50 * FPS))
+
+
+@pytest.mark.parametrize("transport", ["udp", "tcp"])
+def test_gstreamer_seeks_and_pauses(cluster, url, neighbor, transport):
+    Gst.init(None)
+    pipeline = Gst.parse_launch(
+        f'rtspsrc location="{url}" protocols={transport} latency=300 ! rtpmp2tdepay ! tsdemux '
+        "! h264parse ! avdec_h264 max-threads=1 ! videocrop top=333 bottom=9 ! videoconvert "
+        f"! videoscale ! video/x-raw,format=GRAY8,width={BITS},height=1 "
+        "! fakesink name=screen sync=true signal-handoffs=true")
+    seen = []
+    pipeline.get_by_name("screen").connect(
+        "handoff", lambda _, picture, pad: seen.extend(numbers_in(picture.extract_dup(0, BITS))))
+    try:
+        pipeline.set_state(Gst.State.PLAYING)
+        wait_until(lambda: len(seen) > FPS)
+        assert pipeline.seek_simple(Gst.Format.TIME, Gst.SeekFlags.FLUSH, 36 * Gst.SECOND)
+        wait_until(lambda: seen[-1] > 38 * FPS, 20)
+        wait_until(lambda: share_a_stream(cluster, NEIGHBOR, PLAYER))
+        pipeline.set_state(Gst.State.PAUSED)
+        wait_until(lambda: mode_of_player(cluster) == ["pause"])
+        time.sleep(2)
+        paused_at = seen[-1]
+        pipeline.set_state(Gst.State.PLAYING)
+        wait_until(lambda: seen[-1] > paused_at + 2 * FPS)
+    finally:
+        pipeline.set_state(Gst.State.NULL)
+    before, after = runs_of(seen)
+    assert before.start == 0 and after.start == pytest.approx(36 * FPS, abs=FPS / 2)
+
+
+class Mpv:
+    def __init__(self, url, folder):
+        self.shot = folder / "shot.png"
+        self.socket, theirs = socket.socketpair()
+        self.process = subprocess.Popen(
+            ["mpv", "--no-config", "--no-terminal", "--vo=null", "--ao=null", "--cache=no",
+             f"--input-ipc-client=fd://{theirs.fileno()}", url], pass_fds=[theirs.fileno()])
+        theirs.close()
+        self.answers = map(json.loads, self.socket.makefile())
+
+    def command(self, *words):
+        self.socket.sendall(json.dumps({"command": words}).encode() + b"\n")
+        return next(answer for answer in self.answers if "error" in answer)["error"] == "success"
+
+    def frame(self):
+        wait_until(lambda: self.command("screenshot-to-file", str(self.shot), "video"))
+        return decode_numbers("-i", self.shot)[0]
+
+
+def test_mpv_seeks_and_pauses(cluster, url, neighbor, tmp_path):
+    mpv = Mpv(url, tmp_path)
+    try:
+        wait_until(lambda: FPS < mpv.frame() < 20 * FPS)
+        assert mpv.command("seek", 36, "absolute")
+        wait_until(lambda: 36 * FPS < mpv.frame() < 46 * FPS, 10)
+        wait_until(lambda: share_a_stream(cluster, NEIGHBOR, PLAYER))
+        assert mpv.command("set_property", "pause", True)
+        paused_at = mpv.frame()
+        time.sleep(5)
+        assert mpv.frame() == paused_at
+        assert mpv.command("set_property", "pause", False)
+        assert wait_until(lambda: max(0, mpv.frame() - paused_at)) < 4 * FPS
+    finally:
+        mpv.process.terminate()
+        mpv.process.wait()
+
+
+class CableBox:
+    """Speaks RTSP by hand, over TCP, for what ordinary players never ask."""
+
+    def __init__(self, url):
+        self.url = url
+        self.socket = socket.socket()
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+        self.socket.settimeout(60)
+        place = urllib.parse.urlsplit(url)
+        self.socket.connect((place.hostname, place.port))
+        self.input = self.socket.makefile("rb")
+        self.headers = {}
+        self.film = bytearray()
+        self.ended = False
+
+    def __enter__(self):
+        assert self.ask("SETUP", Transport="RTP/AVP/TCP;unicast;interleaved=0-1") == 200
+        return self
+
+    def __exit__(self, *_):
+        self.input.close()
+        self.socket.close()
+
+    def read_packet(self):
+        _, channel, high, low = self.input.read(4)
+        packet = self.input.read(high << 8 | low)
+        if channel == 0:
+            self.film += packet[12:]
+        else:
+            self.ended = True
+
+    def ask(self, method, **headers):
+        headers = {"CSeq": 1, **{k: v for k, v in self.headers.items() if k == "Session"}, **headers}
+        lines = [f"{method} {self.url} RTSP/1.0", *(f"{k}: {v}" for k, v in headers.items())]
+        self.socket.sendall("\r\n".join([*lines, "", ""]).encode())
+        while self.input.peek(1)[:1] == b"$":
+            self.read_packet()
+        status, *lines = iter(lambda: self.input.readline().decode().strip(), "")
+        self.headers = dict(line.split(": ", 1) for line in lines)
+        self.input.read(int(self.headers.get("Content-Length", 0)))
+        return int(status.split()[1])
+
+    def frames_to_the_end(self, file):
+        while not self.ended:
+            self.read_packet()
+        file.write_bytes(self.film)
+        self.film, self.ended = bytearray(), False
+        return decode_numbers("-i", file)
+
+
+def test_scale_scans_both_ways(url, tmp_path):
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=96-", Scale=8) == 200
+        assert box.headers["Scale"] == "8" and box.headers["Range"].startswith("npt=96.000-")
+        forward = box.frames_to_the_end(tmp_path / "forward.ts")
+        assert box.ask("PLAY", Range="npt=96-", Scale=-100) == 200
+        assert box.headers["Scale"] == "-32"
+        time.sleep(2)
+        assert box.ask("PAUSE") == 200
+        (tmp_path / "back.ts").write_bytes(box.film)
+    back = decode_numbers("-i", tmp_path / "back.ts")
+    assert forward == sorted(forward) and forward[0] == 96 * FPS and 10 < len(forward) < 4 * FPS
+    assert back == sorted(back, reverse=True) and back[-1] < 70 * FPS
+
+
+def test_a_seek_past_the_end_ends_the_film_and_the_session_goes_on(url, tmp_path):
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=0-") == 200
+        assert box.ask("PLAY", Range="npt=9:59:59-") == 200
+        box.film.clear()
+        assert box.frames_to_the_end(tmp_path / "end.ts")[-1] == FRAMES - 1
+        assert box.ask("PLAY", Range="npt=118.08-") == 200
+        assert box.frames_to_the_end(tmp_path / "again.ts") == list(range(2952, FRAMES))
+
+
+def test_a_pause_longer_than_any_timeout_loses_nothing(url, tmp_path):
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=115.2-") == 200
+        time.sleep(1)
+        for method in ("PAUSE", "OPTIONS", "SET_PARAMETER", "GET_PARAMETER"):
+            assert box.ask(method) == 200
+        time.sleep(65)
+        assert box.ask("PLAY") == 200
+        assert box.frames_to_the_end(tmp_path / "seen.ts") == list(range(2880, FRAMES))
+
+
+def test_a_slow_reader_is_paused_and_misses_nothing(cluster, url, neighbor, tmp_path):
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=96-") == 200
+        wait_until(lambda: mode_of_player(cluster) == ["pause"])
+        assert box.frames_to_the_end(tmp_path / "seen.ts") == list(range(2400, FRAMES))
+
+
+def test_refusals(cluster, url):
+    film = url.split("?")[0]
+    for target, status in [(film, 403), (f"{film}?token={token(cluster, 1, '--hours', 0)}", 403),
+                           (url.replace("Count", "Duke"), 404), (f"{url}&audio=2", 404)]:
+        assert CableBox(target).ask("DESCRIBE") == status
+        assert CableBox(target).ask("SETUP", Transport="RTP/AVP/TCP") == status
+    assert CableBox(url).ask("SETUP", Transport="RTP/AVP;multicast") == 461
+    with CableBox(url) as box:
+        assert CableBox(url).ask("PLAY", Session=box.headers["Session"]) == 454
+        assert box.ask("PLAY", Range="smpte=0:10:00-") == 457
+        assert box.ask("RECORD") == 501
+        assert box.ask("TEARDOWN") == 200
+        assert box.ask("PLAY") == 454
+        assert box.ask("PLAY", CSeq="one") == 400
+
+
+def test_one_subscriber_cannot_fill_the_gateway(url):
+    with contextlib.ExitStack() as open_boxes:
+        boxes = [open_boxes.enter_context(CableBox(url)) for _ in range(9)]
+        assert [box.ask("PLAY", Range="npt=0-") for box in boxes] == [200] * 8 + [453]
+
+
+def test_a_gateway_that_is_stopped_saves_its_viewers_places(cluster, url):
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=24-") == 200
+        time.sleep(3)
+        cluster.signal("gateway:0", signal.SIGTERM)
+        box.input.read()
+    cluster.wait_until_healthy()
+    with CableBox(url) as box:
+        assert box.ask("PLAY") == 200
+        assert 25 < float(box.headers["Range"][4:].split("-")[0]) < 60
