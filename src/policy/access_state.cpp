@@ -175,6 +175,8 @@ void AccessPolicy::State::on(Seconds now, ServerId server, const Denied& message
     case Denied::Reason::kFull:
       request->met_full_server = true;
       break;
+    case Denied::Reason::kBusy:
+      break;
     case Denied::Reason::kNoCopy:
       Feeds::shun(film, server, now + kShunFor);
       break;

@@ -4,6 +4,7 @@ namespace kvod::policy {
 namespace {
 
 constexpr Seconds kRetryEvery = 0.2;
+constexpr Seconds kOverdueAfter = 1.0;
 // A box whose node has lost the servers moves on well before this.
 constexpr Seconds kNewcomerPatience = 3.0;
 // Less film than this in the box is not worth a second stream to step over.
@@ -22,6 +23,13 @@ std::size_t own_streams(const Viewer& viewer) {
     return std::size_t{cursor != nullptr && !cursor->is_mark() && cursor->rides.size() == 1};
   };
   return own(viewer.main) + own(viewer.patch) + std::size_t{viewer.mode == Mode::kScan};
+}
+
+// Whether the wish starts with a burst that could as well wait a moment.
+bool needs_a_lead(const Viewer& viewer) {
+  const Control& control = viewer.wish->control;
+  return control.mode == Mode::kPlay && control.in_hand_until < control.position + kLead &&
+         viewer.mode != Mode::kScan && viewer.wish->priority != Priority::kFailover;
 }
 
 auto queue_key(const Viewer& viewer) {
@@ -71,10 +79,17 @@ void Controls::leave(Viewer& viewer, Seconds now) {
 void Controls::attempt(Viewer& viewer, Seconds now) {
   Wish& wish = *viewer.wish;
   const bool newcomer = wish.priority == Priority::kNewcomer;
-  if (newcomer && now < starved_at_ + 2 * kRetryEvery) return wait(viewer, true, now);
-  if (wish.control.mode == Mode::kPause && !newcomer) return commit(viewer, now);
-  if (own_streams(viewer) == 0 && !plant_.has_room(1, wish.priority)) {
+  if (newcomer &&
+      (now < starved_at_ + 2 * kRetryEvery || feeds_.any_holder_starved(*viewer.film))) {
     return wait(viewer, true, now);
+  }
+  if (wish.priority == Priority::kControl && now >= wish.since + kOverdueAfter)
+    wish.priority = Priority::kOverdue;
+  if (wish.control.mode == Mode::kPause && !newcomer) return commit(viewer, now);
+  const bool full = own_streams(viewer) == 0 && !plant_.has_room(1, wish.priority);
+  if (full || (needs_a_lead(viewer) && !plant_.can_build_a_lead(now))) {
+    if (wish.priority <= Priority::kOverdue) starved_at_ = now;
+    return wait(viewer, full, now);
   }
   if (wish.control.mode == Mode::kPlay) return mark_play(viewer, now);
   if (wish.control.mode == Mode::kPause || viewer.scan) return commit(viewer, now);
@@ -127,11 +142,12 @@ void Controls::wait(Viewer& viewer, bool short_of_capacity, Seconds now) {
       (short_of_capacity || now > wish.since + kNewcomerPatience)) {
     viewer.wish.reset();
     refused_.push_back(viewer.id);
-    effects_.refused(now, viewer.id,
-                     short_of_capacity ? "the service is full" : "no server has this title now");
+    effects_.refused(
+        now, viewer.id,
+        short_of_capacity ? "the service is full" : "no server can start this title now");
     return;
   }
-  if (short_of_capacity && now > wish.since + 2 * kRetryEvery) starved_at_ = now;
+
   if (!std::exchange(wish.retried, true)) ++delayed_;
   if (queue_.empty()) retry_at_ = now + kRetryEvery;
   wish.queued = true;

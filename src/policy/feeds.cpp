@@ -33,6 +33,13 @@ bool Feeds::note(Film& film, ServerId server, const StreamNews& news) {
   return true;
 }
 
+bool Feeds::any_holder_starved(const Film& film) const {
+  return std::ranges::any_of(effects_.holders(film.id), [&](ServerId server) {
+    const auto load = loads_.find(server);
+    return load != loads_.end() && load->second.starved;
+  });
+}
+
 void Feeds::watch(Film& film) {
   for (const ServerId server : effects_.holders(film.id)) {
     if (!loads_.contains(server) || std::ranges::count(film.watched, server) > 0) continue;

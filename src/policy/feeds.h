@@ -23,6 +23,8 @@ class Feeds {
   // Returns whether the stream is new or has a new phase.
   static bool note(Film& film, ServerId server, const StreamNews& news);
 
+  bool any_holder_starved(const Film& film) const;
+
   void watch(Film& film);
   void unwatch(Film& film);
   // Drops what is known of the server's streams, and asks it for none before `until`.

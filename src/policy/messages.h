@@ -8,8 +8,8 @@
 // until it is declared down. The link converts each `phase` to the receiver's clock.
 namespace kvod::policy {
 
-// Who gets capacity first.
-enum class Priority : std::uint8_t { kFailover, kControl, kRegroup, kNewcomer };
+// Who gets capacity first. A control that has waited for a second is overdue.
+enum class Priority : std::uint8_t { kFailover, kOverdue, kControl, kRegroup, kNewcomer };
 
 // Reserves a stream, or a place on one. Answered by Granted or Denied.
 struct Subscribe {
@@ -50,7 +50,7 @@ struct Granted {
 };
 
 struct Denied {
-  enum class Reason : std::uint8_t { kFull, kNoCopy, kStreamGone };
+  enum class Reason : std::uint8_t { kFull, kBusy, kNoCopy, kStreamGone };
   FeedId feed{};
   Reason reason = Reason::kFull;
 };
@@ -67,6 +67,7 @@ struct StreamNews {
 struct Load {
   std::uint32_t reserved = 0;
   std::uint32_t capacity = 0;
+  bool starved = false;  // an overdue control waits for it, so its films take no newcomers
 };
 
 using ToAccess = std::variant<Granted, Denied, StreamNews, Load>;

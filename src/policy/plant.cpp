@@ -31,6 +31,7 @@ bool suits(const Cursor& stream, const Window& window) {
 
 Plant::Plant(const AccessLimits& limits, Rings& rings, Streams& transport)
     : capacity_(Capacity::of_access_node(limits.streams, limits.access_nodes)),
+      debt_(limits.streams),
       rings_(rings),
       transport_(transport) {}
 
@@ -50,6 +51,7 @@ void Plant::start(Cursor& mark, Seconds phase, Seconds now) {
   const Ride& ride = mark.rides.front();
   rings_.touch(*mark.ring, now);
   mark.interaction = ride.span.until < kForever;
+  debt_.add(now, reserved(), now + phase - mark.from);
   set_going(mark, phase, now);
   transport_.ride(now, mark.stream, rider_of(ride.viewer->id), ride.span);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "policy/capacity.h"
+#include "policy/lead_debt.h"
 #include "policy/rings.h"
 
 namespace kvod::policy {
@@ -27,6 +28,7 @@ class Plant {
   // Makes one move that saves memory or streams. Failing that, lowers `next` to when one is due.
   bool regroup(Ring& ring, Seconds now, Seconds& next);
 
+  bool can_build_a_lead(Seconds now) const { return debt_.bearable(now, reserved()); }
   bool has_room(std::size_t streams, Priority priority) const;
   // Reservations that are not virtual streams yet, or are for scans.
   void reserve(int streams) { reserved_ += streams; }
@@ -45,6 +47,7 @@ class Plant {
   bool move_riders(Cursor& stream, bool hindmost, Seconds now);
 
   Capacity capacity_;
+  LeadDebt debt_;
   Rings& rings_;
   Streams& transport_;
   std::int64_t reserved_ = 0;

@@ -5,8 +5,10 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "policy/capacity.h"
+#include "policy/lead_debt.h"
 
 namespace kvod::policy {
 namespace {
@@ -49,6 +51,7 @@ class ServerPolicy::State {
  public:
   State(ServerLimits limits, Streams& transport, ServerEffects& effects)
       : capacity_(Capacity::of_server(limits.streams, limits.servers)),
+        debt_(limits.streams),
         transport_(transport),
         effects_(effects) {}
 
@@ -80,7 +83,11 @@ class ServerPolicy::State {
     StreamId id = find_stream(now, ask);
     if (id == StreamId{}) {
       if (ask.stream != StreamId{}) return deny(Denied::Reason::kStreamGone);
-      if (!has_room(now, node, ask)) return deny(Denied::Reason::kFull);
+      if (const auto shortage = shortage_for(now, node, ask)) {
+        note_waiting(now, ask.priority);
+        return deny(*shortage);
+      }
+      debt_.add(now, reserved(), now + ask.phase - ask.span.from);
       id = open(ask);
     }
     Stream& stream = streams_.at(id);
@@ -142,6 +149,7 @@ class ServerPolicy::State {
     }
     if (now < next_load_) return;
     next_load_ = now + kLoadEvery;
+    starved_ = now < control_denied_at_ + kControlPatience;
     count_turn_takers(now);
     for (const AccessId node : nodes_) effects_.send(node, load());
   }
@@ -149,7 +157,8 @@ class ServerPolicy::State {
   Seconds deadline() const { return std::min(next_news_, nodes_.empty() ? kForever : next_load_); }
 
   Load load() const {
-    return {static_cast<std::uint32_t>(reserved()), static_cast<std::uint32_t>(capacity_.whole)};
+    return {static_cast<std::uint32_t>(reserved()), static_cast<std::uint32_t>(capacity_.whole),
+            starved_};
   }
 
   std::vector<StreamNews> streams_of(TitleId title, Seconds now) const {
@@ -228,18 +237,31 @@ class ServerPolicy::State {
         std::min(static_cast<std::size_t>(least_idle), (capacity_.whole - kSmallServer) / 4);
   }
 
-  bool has_room(Seconds now, AccessId node, const Subscribe& ask) {
-    const auto replaced = feeds_.find(rider_of(node, ask.replaces));
-    if (replaced != feeds_.end() && streams_.at(replaced->second).subscribers.size() == 1) {
-      return true;
+  std::optional<Denied::Reason> shortage_for(Seconds now, AccessId node,
+                                             const Subscribe& ask) const {
+    const auto feed = feeds_.find(rider_of(node, ask.replaces));
+    const Stream* replaced = feed == feeds_.end() ? nullptr : &streams_.at(feed->second);
+    const bool swaps = replaced != nullptr && replaced->subscribers.size() == 1;
+    if (!swaps && reserved() >= limit_for(now, ask.priority)) return Denied::Reason::kFull;
+    // A picture that has stopped, in a failure or after a scan, cannot wait for a quiet moment.
+    const bool urgent = ask.priority == Priority::kFailover || (swaps && replaced->scan);
+    if (!urgent && now + ask.phase - ask.span.from > kLateJoin &&
+        !debt_.bearable(now, reserved())) {
+      return Denied::Reason::kBusy;
     }
-    if (ask.priority > Priority::kControl) {
-      return reserved() < capacity_.for_newcomers && now > control_denied_at_ + kControlPatience;
-    }
-    const bool failover = ask.priority == Priority::kFailover;
-    if (reserved() < (failover ? capacity_.whole : capacity_.unharmed)) return true;
+    return std::nullopt;
+  }
+
+  std::size_t limit_for(Seconds now, Priority priority) const {
+    if (priority == Priority::kFailover) return capacity_.whole;
+    if (priority <= Priority::kControl) return capacity_.unharmed;
+    return now < control_denied_at_ + kControlPatience ? 0 : capacity_.for_newcomers;
+  }
+
+  void note_waiting(Seconds now, Priority priority) {
+    if (priority > Priority::kOverdue) return;
     control_denied_at_ = now;
-    return false;
+    if (!std::exchange(starved_, true)) next_load_ = now;
   }
 
   StreamId open(const Subscribe& ask) {
@@ -313,6 +335,7 @@ class ServerPolicy::State {
   }
 
   Capacity capacity_;
+  LeadDebt debt_;
   Streams& transport_;
   ServerEffects& effects_;
   absl::btree_set<AccessId> nodes_;
@@ -321,6 +344,7 @@ class ServerPolicy::State {
   absl::flat_hash_map<TitleId, TitleState> titles_;
   StreamId last_id_{};
   Seconds control_denied_at_ = -kForever;
+  bool starved_ = false;
   Seconds next_load_ = 0;
   std::size_t turn_takers_ = 0;
   std::vector<StreamId> unannounced_;

@@ -74,6 +74,7 @@ struct Encoder {
     auto& out = *message.mutable_load();
     out.set_reserved(in.reserved);
     out.set_capacity(in.capacity);
+    out.set_starved(in.starved);
   }
 };
 
@@ -144,7 +145,7 @@ std::optional<policy::ToAccess> decode_to_access(const Message& message, Seconds
                                 .subscribers = in.subscribers()};
     }
     case Message::kLoad:
-      return policy::Load{message.load().reserved(), message.load().capacity()};
+      return policy::Load{message.load().reserved(), message.load().capacity(), message.load().starved()};
     default:
       break;
   }

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "core/time.h"
+
+namespace kvod::policy {
+
+// A reservation pays for normal speed, but a stream starts by owing its rider a lead, which only
+// unreserved capacity can pay. New starts wait while much is owed, or viewers who are playing
+// would.
+class LeadDebt {
+ public:
+  explicit LeadDebt(double streams) : streams_(streams) {}
+
+  void add(Seconds now, std::size_t reserved, Seconds lead) {
+    owed_ = owed(now, reserved) + std::max(0.0, lead);
+    at_ = now;
+  }
+  bool bearable(Seconds now, std::size_t reserved) const {
+    return owed(now, reserved) <= kRepaidWithin * spare(reserved);
+  }
+
+ private:
+  static constexpr Seconds kRepaidWithin = 0.5;
+  static constexpr double kUsable = 0.97;
+
+  double spare(std::size_t reserved) const {
+    return std::max(kUsable * streams_ - static_cast<double>(reserved), 0.01 * streams_);
+  }
+  Seconds owed(Seconds now, std::size_t reserved) const {
+    return owed_ == 0 ? 0 : std::max(0.0, owed_ - (now - at_) * spare(reserved));
+  }
+
+  double streams_;
+  Seconds owed_ = 0;
+  Seconds at_ = 0;
+};
+
+}  // namespace kvod::policy
