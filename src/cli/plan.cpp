@@ -2,7 +2,7 @@
 
 #include <future>
 #include <memory>
-#include <thread>
+
 
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
@@ -35,13 +35,11 @@ void add_plan(CLI::App& app) {
       return options->baselines ? lab::plan::plan_baselines(scenario)
                                 : std::vector<lab::Baseline>{};
     });
-    // Threads meet many times a second, so each needs a core to itself and enough to do.
-    const int cores = static_cast<int>(std::thread::hardware_concurrency());
-    const int threads = options->threads.value_or(
-        std::clamp(std::min(scenario.cluster.access_nodes,
-                            static_cast<int>(scenario.cluster.access_streams *
-                                             scenario.cluster.access_nodes / 4000)),
-                   1, std::max(1, cores / 2)));
+    // Threads meet many times a second, so each needs a few thousand viewers to be worth it.
+    constexpr int kViewersEach = 4000;
+    int viewers = 0;
+    for (const lab::AudienceSpec& audience : scenario.audiences) viewers += audience.viewers;
+    const int threads = options->threads.value_or(std::clamp(viewers / kViewersEach, 1, scenario.cluster.access_nodes));
     lab::Report report = lab::plan::plan(scenario, threads);
     report.sizing = lab::plan::sweep(scenario, options->sweep, threads);
     report.baselines = baselines.get();

@@ -1,1 +1,1 @@
-kvod_library(plan USES kvod_policy kvod_audience kvod_report kvod_baselines OpenMP::OpenMP_CXX)
+kvod_library(plan USES kvod_policy kvod_audience kvod_report kvod_baselines TBB::tbb)

@@ -1,6 +1,7 @@
 #include "lab/plan/nodes.h"
 
 #include <fmt/core.h>
+#include <tbb/parallel_for.h>
 
 #include <algorithm>
 #include <cmath>
@@ -131,8 +132,7 @@ const Timeline& blocks_of(const Directory& directory) {
 
 }  // namespace
 
-Nodes::Nodes(const Scenario& scenario, const Directory& directory, int threads)
-    : scenario_(scenario), threads_(threads) {
+Nodes::Nodes(const Scenario& scenario, const Directory& directory) : scenario_(scenario) {
   for (const auto& [id, title] : directory.titles()) holders_[id] = directory.holders(id);
   for (int index = 0; index < scenario.cluster.servers; ++index) {
     servers_.push_back(
@@ -230,13 +230,11 @@ void Nodes::tell(int node, Seconds at, std::function<void(policy::AccessPolicy&,
 }
 
 std::vector<Answer> Nodes::run_turn(Seconds until) {
-#pragma omp parallel num_threads(threads_)
-  {
-#pragma omp for schedule(static)
-    for (const auto& node : access_) node->run_turn(until);
-#pragma omp for schedule(static) nowait
-    for (const auto& server : servers_) server->run_turn(until);
-  }
+const auto each = [until](const auto& nodes) {
+    tbb::parallel_for(std::size_t{0}, nodes.size(), [&](std::size_t index) { nodes[index]->run_turn(until); }, tbb::static_partitioner());
+  };
+  each(access_);
+  each(servers_);
   std::vector<Answer> answers;
   for (const auto& node : access_) {
     answers.insert(answers.end(), node->answers.begin(), node->answers.end());

@@ -27,7 +27,7 @@ class Nodes {
  public:
   static constexpr Seconds kTurn = 0.125;
 
-  Nodes(const Scenario& scenario, const Directory& directory, int threads);
+  Nodes(const Scenario& scenario, const Directory& directory);
   ~Nodes();
 
   // Has `call` made on the node's policy at time `at`, in the coming turn.
@@ -59,7 +59,7 @@ class Nodes {
   void report_usage(Node& node, NodeName name, double budget, Report& report);
 
   const Scenario& scenario_;
-  int threads_;
+  
   absl::flat_hash_map<TitleId, std::vector<ServerId>> holders_;
   std::vector<std::unique_ptr<Server>> servers_;
   std::vector<std::unique_ptr<Access>> access_;

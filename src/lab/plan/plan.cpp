@@ -1,5 +1,7 @@
 #include "lab/plan/plan.h"
 
+#include <tbb/global_control.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -87,6 +89,7 @@ SizingPoint size_for(Scenario scenario, Seconds synch_buffer, int threads) {
 }  // namespace
 
 Report plan(const Scenario& scenario, int threads) {
+  const tbb::global_control limit(tbb::global_control::max_allowed_parallelism, threads);
   const Audience audience = audience_of(scenario);
   const Directory directory = directory_of(audience);
   Report report{
@@ -96,7 +99,7 @@ Report plan(const Scenario& scenario, int threads) {
   report.verdict.mark_checked(Promise::kBudget);
 
   Crowd crowd(audience, report);
-  Nodes nodes(scenario, directory, threads);
+  Nodes nodes(scenario, directory);
   Faults faults(scenario, nodes, crowd, report);
   for (std::int64_t turn = 0; turn * Nodes::kTurn < scenario.duration; ++turn) {
     const Seconds now = turn * Nodes::kTurn;
