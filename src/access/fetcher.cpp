@@ -14,7 +14,7 @@ constexpr std::size_t kMaxMissing = 16'384;
 // it asks for no more than a share of the film that it has managed to take in, and a floor.
 constexpr double kAskShare = 0.25;
 constexpr Seconds kAskFloor = 40;
-constexpr Duration kAskLater = 20ms;
+constexpr Duration kAskLater = 60ms;
 
 // How often one server is asked before the next holder is.
 constexpr int kAsksForBlock = 2;
@@ -68,19 +68,22 @@ void Fetcher::assembled(Time now, wire::BlockRef block) {
   if (buffer_.put(now, std::move(block), film)) arrived_(now, name);
 }
 
+bool Fetcher::pursue(Time now, const wire::BlockName& name) {
+  const auto found = missing_.find(name);
+  if (found == missing_.end()) return buffer_.holds(name) || reassembler_.has_part_of(name);
+  found->second.expires = now + kLifetime;
+  return true;
+}
+
 bool Fetcher::fetch(Time now, const wire::BlockName& name, std::optional<ServerId> first) {
-  if (buffer_.holds(name) || reassembler_.has_part_of(name)) return false;
+  if (pursue(now, name)) return false;
   if (missing_.size() == kMaxMissing) {
     ++counters_["fetch_table_full"];
     return false;
   }
-  const auto [entry, fresh] = missing_.try_emplace(name, Missing{{}, name, first});
-  entry->second.expires = now + kLifetime;
-  if (fresh) {
-    ++counters_[name.track == wire::Track::kScan ? "pictures_fetched" : "blocks_fetched"];
-    agenda_.put(entry->second, now);
-  }
-  return fresh;
+  ++counters_[name.track == wire::Track::kScan ? "pictures_fetched" : "blocks_fetched"];
+  agenda_.put(missing_[name] = {{}, name, first, 0, now + kLifetime}, now);
+  return true;
 }
 
 void Fetcher::advance(Time now) {
@@ -112,12 +115,12 @@ void Fetcher::advance(Time now) {
 
 // With no `packets`, for the whole block.
 bool Fetcher::may_ask(Time now, const wire::BlockName& name, std::size_t packets) {
-  const Title* title = directory_.find(name.title);
-  if (title == nullptr) return false;
   if (asked_for_.sum(now) >= kAskFloor + kAskShare * taken_in_.sum(now)) {
     ++counters_["asks_held_back"];
     return false;
   }
+  const Title* title = directory_.find(name.title);
+  if (title == nullptr) return false;
   const Seconds part = static_cast<double>(packets * wire::kMaxPayload) / stream_bytes_;
   asked_for_.add(now, packets == 0 ? title->timeline.block_length() : part);
   return true;

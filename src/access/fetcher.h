@@ -29,6 +29,8 @@ class Fetcher final : transport::Reassembler::Owner {
 
   // Asks `first`, and then each live holder in turn. False if there was no need to start.
   bool fetch(Time now, const wire::BlockName& name, std::optional<ServerId> first);
+  // True if the block is here or under way, and then it is not given up for a while yet.
+  bool pursue(Time now, const wire::BlockName& name);
 
   void advance(Time now);
   Time deadline() const { return std::min(agenda_.next(), reassembler_.deadline()); }

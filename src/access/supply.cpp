@@ -6,6 +6,7 @@ namespace kvod::access {
 namespace {
 
 constexpr int kMaxHoles = 32;  // in one Fetch
+constexpr BlockIndex kLongestHole = 32;
 // A scan shows two pictures in a block's time, and is charged a little less than that for each.
 constexpr double kPictureShare = 0.45;
 
@@ -18,7 +19,9 @@ wire::BlockRef Supply::find(Time now, const wire::BlockName& name) {
 // A ring fills in order, so a block is lost, and not just late, if the ring has a later one. Holes
 // are mended only as a rider nears them, which spreads the work and spares what nobody will read.
 void Supply::expect(Time now, const wire::BlockName& name) {
-  if (buffer_.holds(name)) return;
+  if (buffer_.holds(name) ||
+      !buffer_.holds_any(name.title, {name.index, name.index + kLongestHole}))
+    return;
   const std::optional<Ring> ring = ring_with(now, name);
   if (ring && buffer_.holds_any(name.title, {name.index, ring->blocks.until})) {
     if (fetcher_.fetch(now, name, ring->server)) ++counters_["ring_holes"];
@@ -26,6 +29,7 @@ void Supply::expect(Time now, const wire::BlockName& name) {
 }
 
 void Supply::overdue(Time now, const wire::BlockName& name) {
+  if (fetcher_.pursue(now, name)) return;
   const std::optional<Ring> ring = ring_with(now, name);
   if (fetcher_.fetch(now, name, ring ? ring->server : std::nullopt)) ++counters_["blocks_overdue"];
 }

@@ -31,47 +31,42 @@ bool SynchBuffer::put(Time now, wire::BlockRef block, Seconds film) {
       return false;
     }
   }
-  titles_[name.title][{name.track, name.index}] = {std::move(block), to_duration(film), now};
+  titles_[name.title].insert({name.track, name.index});
+  entries_[name] = {std::move(block), to_duration(film), now};
   held_ += to_duration(film);
   peak_ = std::max(peak_, held_);
   return true;
 }
 
-const SynchBuffer::Entry* SynchBuffer::find(const wire::BlockName& name) const {
-  const auto title = titles_.find(name.title);
-  if (title == titles_.end()) return nullptr;
-  const auto found = title->second.find({name.track, name.index});
-  return found == title->second.end() ? nullptr : &found->second;
-}
-
 wire::BlockRef SynchBuffer::use(Time now, const wire::BlockName& name) {
-  auto* entry = const_cast<Entry*>(find(name));
-  if (entry == nullptr) return nullptr;
-  entry->used = now;
-  return entry->block;
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return nullptr;
+  found->second.used = now;
+  return found->second.block;
 }
-
-bool SynchBuffer::holds(const wire::BlockName& name) const { return find(name) != nullptr; }
 
 bool SynchBuffer::holds_any(TitleId title, transport::BlockRange blocks) const {
   const auto found = titles_.find(title);
   if (found == titles_.end()) return false;
   const auto first = found->second.lower_bound({wire::Track::kPlay, blocks.from});
-  return first != found->second.end() && first->first < Place{wire::Track::kPlay, blocks.until};
+  return first != found->second.end() && *first < Place{wire::Track::kPlay, blocks.until};
 }
 
 // Steps over each pinned range at once, so that it costs the spare blocks and not all of them.
 void SynchBuffer::list_spares(Time now, TitleId title, std::vector<Spare>& spares) const {
-  const Blocks& blocks = titles_.at(title);
+  const auto& blocks = titles_.at(title);
   auto next = blocks.begin();
-  const auto list = [&] { spares.push_back({next->second.used, next->second.block->name()}); };
+  const auto list = [&] {
+    const wire::BlockName name{title, next->first, next->second};
+    spares.push_back({entries_.at(name).used, name});
+  };
   std::vector<transport::BlockRange> pins = pins_(now, title);
   std::ranges::sort(pins, {}, &transport::BlockRange::from);
   for (const transport::BlockRange& pin : pins) {
-    for (; next != blocks.end() && next->first < Place{wire::Track::kPlay, pin.from}; ++next)
-      list();
+    const Place first{wire::Track::kPlay, pin.from};
     const Place after{wire::Track::kPlay, pin.until};
-    if (next != blocks.end() && next->first < after) next = blocks.lower_bound(after);
+    for (; next != blocks.end() && *next < first; ++next) list();
+    if (next != blocks.end() && *next < after) next = blocks.lower_bound(after);
   }
   for (; next != blocks.end(); ++next) list();
 }
@@ -87,7 +82,8 @@ bool SynchBuffer::evict_spare(Time now) {
   while (!spares_.empty()) {
     const Spare spare = spares_.back();
     spares_.pop_back();
-    if (const Entry* entry = find(spare.name); entry != nullptr && entry->used == spare.used) {
+    const auto entry = entries_.find(spare.name);
+    if (entry != entries_.end() && entry->second.used == spare.used) {
       erase(spare.name);
       return true;
     }
@@ -105,7 +101,8 @@ bool SynchBuffer::evict_pinned_for(const wire::BlockName& name) {
   const auto fullest =
       std::ranges::max_element(titles_, {}, [](const auto& title) { return title.second.size(); });
   ++counters_["buffer_evicted_pinned"];
-  erase(wire::BlockName{fullest->second.rbegin()->second.block->name()});
+  const auto [track, index] = *fullest->second.rbegin();
+  erase({fullest->first, track, index});
   return true;
 }
 
@@ -123,7 +120,8 @@ void SynchBuffer::tidy(Time now) {
 
 void SynchBuffer::erase(const wire::BlockName& name) {
   const auto title = titles_.find(name.title);
-  held_ -= title->second.extract({name.track, name.index}).mapped().film;
+  held_ -= entries_.extract(name).mapped().film;
+  title->second.erase({name.track, name.index});
   if (title->second.empty()) titles_.erase(title);
 }
 

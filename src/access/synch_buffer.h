@@ -1,6 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <map>
@@ -28,7 +29,7 @@ class SynchBuffer {
   // `film` is what the block counts for. False if no room could be made.
   bool put(Time now, wire::BlockRef block, Seconds film);
   wire::BlockRef use(Time now, const wire::BlockName& name);  // null if absent
-  bool holds(const wire::BlockName& name) const;
+  bool holds(const wire::BlockName& name) const { return entries_.contains(name); }
   bool holds_any(TitleId title, transport::BlockRange blocks) const;
 
   // Frees the stale blocks of some titles; of all, within kTidyRounds calls.
@@ -45,7 +46,6 @@ class SynchBuffer {
     Time used;
   };
   using Place = std::pair<wire::Track, BlockIndex>;
-  using Blocks = absl::btree_map<Place, Entry>;
   struct Spare {
     Time used;
     wire::BlockName name;
@@ -53,7 +53,6 @@ class SynchBuffer {
     auto operator<=>(const Spare&) const = default;
   };
 
-  const Entry* find(const wire::BlockName& name) const;
   void list_spares(Time now, TitleId title, std::vector<Spare>& spares) const;
   bool evict_spare(Time now);
   bool evict_pinned_for(const wire::BlockName& name);
@@ -62,7 +61,8 @@ class SynchBuffer {
   Duration budget_;
   Pins pins_;
   transport::Counters& counters_;
-  std::map<TitleId, Blocks> titles_;
+  absl::flat_hash_map<wire::BlockName, Entry> entries_;
+  std::map<TitleId, absl::btree_set<Place>> titles_;  // the same blocks, in order
   Duration held_{};
   Duration peak_{};
 

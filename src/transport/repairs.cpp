@@ -5,6 +5,7 @@ namespace {
 
 // Whoever still wants something asks again well within this.
 constexpr Duration kLifetime = std::chrono::milliseconds(600);
+constexpr Duration kLookAgain = std::chrono::milliseconds(200);
 constexpr std::size_t kBoxRequests = 16;
 constexpr std::size_t kNodeRequests = 1024;
 constexpr Seconds kBoxBurst = 2;  // of film: one lead
@@ -33,6 +34,14 @@ bool Repairs::ask(Time now, Receiver& receiver, const wire::BlockName& name, Pac
   return true;
 }
 
+void Repairs::arrived(Time now, const wire::BlockName& name) {
+  for (const ReceiverId receiver : waiting_.take(name)) {
+    if (const auto found = queues_.find(receiver); found != queues_.end()) {
+      agenda_.put_no_later(found->second, now);
+    }
+  }
+}
+
 void Repairs::advance(Time now) {
   while (Queue* queue = agenda_.take(now)) {
     Time next = kNever;
@@ -52,7 +61,10 @@ Time Repairs::serve(Time now, Queue& queue, const Request& request) {
   }
   if (queue.allowance.open_at() > now) return queue.allowance.open_at();
   wire::BlockRef block = source_.find(now, request.name);
-  if (!block) return now + Outlet::kRetry;
+  if (!block) {
+    waiting_.add(now, request.name, queue.receiver->id());
+    return now + kLookAgain;
+  }
   const auto in_block = [&](wire::PacketIndex packet) { return packet < block->count(); };
   if (!std::ranges::all_of(request.packets, in_block)) {
     ++counters_["repair_malformed"];

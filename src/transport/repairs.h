@@ -9,6 +9,7 @@
 #include "transport/outlet.h"
 #include "transport/partial_block.h"
 #include "transport/receiver.h"
+#include "transport/waiters.h"
 
 namespace kvod::transport {
 
@@ -21,6 +22,7 @@ class Repairs {
 
   // With no `packets`, the whole block. False if the receiver has too much waiting already.
   bool ask(Time now, Receiver& receiver, const wire::BlockName& name, PacketList packets);
+  void arrived(Time now, const wire::BlockName& name);
   void forget(ReceiverId receiver) { queues_.erase(receiver); }
 
   void advance(Time now);
@@ -47,6 +49,7 @@ class Repairs {
   BlockSource& source_;
   Counters& counters_;
   Agenda<Queue> agenda_;
+  Waiters<ReceiverId> waiting_;
   absl::node_hash_map<ReceiverId, Queue> queues_;
 };
 

@@ -127,9 +127,8 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
 }
 
 void Sender::arrived(Time now, const wire::BlockName& name) {
-  const auto waiters = waiters_.extract(name);
-  if (waiters.empty()) return;
-  for (const StreamId id : waiters.mapped().streams) {
+  repairs_.arrived(now, name);
+  for (const StreamId id : waiters_.take(name)) {
     const auto found = streams_.find(id);
     if (found == streams_.end()) continue;
     ticks_.put_no_later(found->second, now);
@@ -156,7 +155,6 @@ Time Sender::deadline() const {
 
 void Sender::tidy(Time now) {
   tidy_at_ = now + kTidyEvery;
-  absl::erase_if(waiters_, [&](const auto& entry) { return entry.second.since < now - kLinger; });
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     Stream& stream = entry->second;
     for (auto next = stream.rides.begin(); next != stream.rides.end();) {

@@ -63,10 +63,6 @@ class Sender final : public policy::Streams {
     Receiver receiver;
     std::vector<Ride*> rides;
   };
-  struct Waiters {
-    absl::InlinedVector<StreamId, 2> streams;
-    Time since;
-  };
 
   // sender.cpp: what exists
   void end(Time now, Ride& ride);
@@ -105,7 +101,7 @@ class Sender final : public policy::Streams {
   absl::node_hash_map<ReceiverId, Client> clients_;
   std::map<StreamId, Stream> streams_;
   absl::flat_hash_map<TitleId, std::vector<const Stream*>> by_title_;
-  absl::flat_hash_map<wire::BlockName, Waiters> waiters_;
+  Waiters<StreamId> waiters_;
   ParityLevel::Experience parity_experience_{};
   std::uint32_t groups_used_ = 0;
   std::deque<Address> free_groups_;  // longest free first, so that its last members have left

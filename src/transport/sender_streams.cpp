@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr BlockIndex kLookAhead = 2;
 constexpr Duration kOverdue = 120ms;
-constexpr Duration kLookAgain = 60ms;
+constexpr Duration kLookAgain = 200ms;
 // By then the box has shown the block as a gap, and wants the ones after it.
 constexpr Duration kPatience = 4s;
 
@@ -149,11 +149,7 @@ Time Sender::await(Time now, const Stream& stream, BlockIndex block, Time needed
     return kNever;
   }
   const wire::BlockName name = stream.name_of(block);
-  Waiters& waiters = waiters_[name];
-  waiters.since = now;
-  if (std::ranges::find(waiters.streams, stream.id) == waiters.streams.end()) {
-    waiters.streams.push_back(stream.id);
-  }
+  waiters_.add(now, name, stream.id);
   if (now < needed_at + kOverdue) return needed_at + kOverdue;
   source_.overdue(now, name);
   return now + kLookAgain;
