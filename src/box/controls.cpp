@@ -76,6 +76,8 @@ void Session::issue(Time now, const Command& command) {
   if (const auto* newest = waiting_.newest();
       newest != nullptr && newest->command.automatic && newest->command.id == 0)
     waiting_.clear();
+  if (command.kind != CommandKind::kScan)
+    holdings_.keep_ahead_of(title_.timeline.block_of(command.frame));
   playout_.release();
   waiting_.add(announce(now, command), demand(now));
 }

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "policy/access_policy.h"
+
 namespace kvod::box {
 namespace {
 
 // While a command waits, the picture must be able to go on and the new one to start.
 constexpr BlockIndex kPictureBlocks = 3;
 constexpr BlockIndex kTargetBlocks = 2;
+
+constexpr BlockIndex kWindowsKept = 3;  // film that is further ahead would idle for too long
 
 // A key frame is charged as this much of a block.
 constexpr double kPictureShare = 0.5;
@@ -17,7 +21,8 @@ constexpr double kPictureShare = 0.5;
 Holdings::Holdings(const Timeline& timeline, Seconds budget)
     : block_length_(timeline.block_length()),
       budget_(budget),
-      window_(static_cast<BlockIndex>(budget / block_length_)) {}
+      window_(static_cast<BlockIndex>(budget / block_length_)),
+      lead_(timeline.block_from(policy::kLead) + kPictureBlocks) {}
 
 Holdings::Slot* Holdings::reserve(Piece piece, const Outlook& outlook) {
   const auto place = [&] { return slots_.begin() + (lower_bound(piece) - slots_.cbegin()); };
@@ -28,8 +33,13 @@ Holdings::Slot* Holdings::reserve(Piece piece, const Outlook& outlook) {
   }
   slots_.insert(place(), {piece});
   while (held() > budget_) {
-    slots_.erase(std::ranges::max_element(
-        slots_, {}, [&](const Slot& slot) { return rank(slot.piece, outlook); }));
+    const auto worst = std::ranges::max_element(
+        slots_, {}, [&](const Slot& slot) { return rank(slot.piece, outlook); });
+    const auto [track, block] = worst->piece;
+    if (track == wire::Track::kPlay && block >= kept_.from && block < kept_.until) {
+      kept_.from = block + 1;
+    }
+    slots_.erase(worst);
   }
   peak_ = std::max(peak_, held());
   return reserved(piece) ? &*place() : nullptr;
@@ -46,6 +56,7 @@ BlockIndex Holdings::rank(Piece piece, const Outlook& outlook) const {
 
   const auto [fed, other] =
       outlook.target_granted ? std::pair(target, picture) : std::pair(picture, target);
+  if (block >= std::max(kept_.from, fed + lead_) && block < kept_.until) return lead_;
   if (within_window(block, fed)) return block - fed;
   if (within_window(block, other)) return window_ + block - other;
   return 2 * window_ + std::abs(block - fed);
@@ -76,7 +87,22 @@ std::pair<Holdings::Run, Holdings::Run> Holdings::runs_from(BlockIndex from) con
       ++next.until;
     }
   }
-  return {first, next};
+  return {first, kept_.from > first.until && kept_.length() > 0 ? kept_ : next};
+}
+
+void Holdings::keep_ahead_of(BlockIndex from) {
+  Run longest;
+  Run run;
+  for (auto slot = lower_bound({wire::Track::kPlay, from}); slot != slots_.end(); ++slot) {
+    const auto [track, block] = slot->piece;
+    if (track != wire::Track::kPlay || block >= from + kWindowsKept * window_) break;
+    if (!slot->whole) continue;
+    run = {block == run.until ? run.from : block, block + 1};
+    if (run.length() > longest.length()) longest = run;
+  }
+  // The far end is the one to keep, as the node's buffer goes on from there.
+  longest.from = std::max(longest.from, longest.until - (window_ - lead_));
+  kept_ = longest.length() > 0 && longest.until > from + window_ ? longest : Run{};
 }
 
 std::vector<Holdings::Slot>::const_iterator Holdings::lower_bound(Piece piece) const {

@@ -38,6 +38,8 @@ class Holdings {
   struct Run {
     BlockIndex from = 0;
     BlockIndex until = 0;
+
+    BlockIndex length() const { return until - from; }
   };
 
   Holdings(const Timeline& timeline, Seconds budget);
@@ -57,6 +59,10 @@ class Holdings {
   // and the next one. Either may be empty.
   std::pair<Run, Run> runs_from(BlockIndex from) const;
 
+  // Play is about to go back to `from`. The film that was ahead is kept, even beyond the window,
+  // as far as that leaves room for a lead: the node then need not send it twice.
+  void keep_ahead_of(BlockIndex from);
+
   Seconds peak() const { return peak_; }
 
  private:
@@ -69,6 +75,8 @@ class Holdings {
   Seconds block_length_;
   Seconds budget_;
   BlockIndex window_;
+  BlockIndex lead_;  // the room that play needs
+  Run kept_;
   std::vector<Slot> slots_;  // in order of piece
   Seconds peak_ = 0;
 };

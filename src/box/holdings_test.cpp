@@ -53,6 +53,20 @@ TEST(Holdings, ReportsTheRunBeyondAHole) {
   EXPECT_EQ(kept.until, 11);
 }
 
+TEST(Holdings, GoingBackKeepsTheFarEndOfTheFilmAhead) {
+  Holdings holdings(kFilm, 9.7);
+  fill(holdings, 100, 120, {100});
+  holdings.keep_ahead_of(70);
+  for (BlockIndex picture = 70; picture < 100; ++picture) {
+    const Holdings::Run kept = holdings.runs_from(picture).second;
+    EXPECT_EQ(kept.from, 108);
+    EXPECT_EQ(kept.until, 120);
+    fill(holdings, picture, picture + 6, {picture});
+  }
+  fill(holdings, 100, 108, {100});
+  EXPECT_EQ(holdings.runs_from(100).first.until, 120);
+}
+
 RC_GTEST_PROP(Holdings, KeepsItsBudgetAndThePicturesBlock, (std::uint64_t seed)) {
   Random random(seed);
   const Seconds budget = random.between(4, 44);

@@ -208,7 +208,7 @@ void Session::describe(wire::Motion& motion, std::uint32_t number, wire::Mode mo
   motion.set_frame(frame);
   const auto [in_hand, kept] = holdings_.runs_from(title_.timeline.block_of(wanted_from));
   motion.set_in_hand_until(in_hand.until);
-  if (kept.until > kept.from) {
+  if (kept.length() > 0) {
     motion.mutable_kept()->set_from(kept.from);
     motion.mutable_kept()->set_until(kept.until);
   }
