@@ -74,7 +74,7 @@ void PrivateNetwork::add_store_member(int member) {
 
   enter(home);
   run_tool(fmt::format("ip link set store{} up", member));
-  run_tool(fmt::format("ip route add {} dev store{} src 10.0.0.1", ip, member));
+  run_tool(fmt::format("ip address add 10.0.0.1 peer {} dev store{}", ip, member));
 }
 
 Machines PrivateNetwork::machines(const ClusterSpec& spec, int relays) {
