@@ -53,7 +53,8 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
         boxes_(config, network, counters_),
         desk_(config.id, directory, store, boxes_, counters_),
         sessions_(config, directory, boxes_, policy_, sender_, counters_),
-        beacon_(config.id, directory, network) {}
+        beacon_(config.id, directory, network, config.restarted ? transport::Outlet::kWindow : 0s) {
+  }
 
   void receive(Time now, Address from, ByteView datagram) {
     wake(now);

@@ -23,6 +23,8 @@ struct Config {
   Key token_key{};           // checks the subscribers' tokens
   Seconds unix_at_zero = 0;  // the calendar time at which the node's clock read 0; tokens expire
   std::uint64_t seed = 0;    // must differ at each start
+  // An earlier process may have spent the budget of the last second, so this one waits that out.
+  bool restarted = false;
 };
 
 struct Status {

@@ -180,6 +180,17 @@ TEST_F(Node, WokenNodesSendNothingOfWhatFellDueWhileTheySlept) {
   EXPECT_TRUE(status().serving);
 }
 
+TEST(RestartedNodes, WaitOutTheSecondThatTheirPredecessorsMayHaveSpent) {
+  Cluster cluster(100, true);
+  Box& box = cluster.add_box(1);
+  box.play(100);
+  cluster.run(1s);
+  EXPECT_EQ(cluster.status().servers_up, 0);
+  EXPECT_THAT(box.blocks, IsEmpty());
+  cluster.run(1500ms);
+  EXPECT_THAT(box.blocks, RunsFrom(100, 4));
+}
+
 TEST_F(Node, AShortPauseOfItsOwnIsNotBlamedOnTheServers) {
   node_host.stopped = true;
   run(200ms);

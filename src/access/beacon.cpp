@@ -13,12 +13,14 @@ constexpr Duration kSettle = std::chrono::milliseconds(300);
 
 void Beacon::announce(Time now, std::size_t servers_up, bool retired) {
   const std::size_t servers = directory_.servers.size();
+  warm_at_ = std::min(warm_at_, now + warm_up_);
   // Losing the only server says nothing against this node, and no other would do better.
   if (retired || (servers_up == 0 && servers != 1)) {
     restart();
   } else if (servers_up > 0 && !serving()) {
     reached_at_ = std::min(reached_at_, now);
-    if (now >= reached_at_ + (servers_up < servers ? kSettle : kPeriod)) serving_since_ = now;
+    const Time settled_at = reached_at_ + (servers_up < servers ? kSettle : kPeriod);
+    serving_ = now >= std::max(settled_at, warm_at_);
   }
 
   const auto self = directory_.access_nodes.find(node_);

@@ -53,9 +53,7 @@ void Fetcher::receive(Time now, Address from, ByteView datagram) {
   reassembler_.receive(now, from, datagram);
 }
 
-bool Fetcher::wants(Time /*now*/, const wire::BlockName& name) {
-  return !buffer_.holds(name) && directory_.find(name.title) != nullptr;
-}
+bool Fetcher::wants(Time /*now*/, const wire::BlockName& name) { return !buffer_.holds(name); }
 
 void Fetcher::assembled(Time now, wire::BlockRef block) {
   const wire::BlockName name = block->name();

@@ -7,6 +7,8 @@ namespace {
 
 // A box that has stalled is behind where policy believes it to be, until it says so.
 constexpr Seconds kBehind = 4;
+// After a rewind a box keeps the film that it had ahead, up to this many buffers away.
+constexpr double kKeptReach = 3;
 
 }  // namespace
 
@@ -20,18 +22,18 @@ policy::Control to_control(const wire::Motion& motion, const Timeline& timeline,
   const FrameIndex frame = std::min(motion.frame(), timeline.frames - 1);
   const Seconds position = timeline.time_of(frame);
   const BlockIndex first = timeline.block_of(frame);
-  const BlockIndex last = timeline.block_from(position + box_buffer);
-  const auto start_of = [&](BlockIndex block) {
-    return timeline.start_of(std::clamp(block, first, last));
+  const auto start_of = [&](BlockIndex block, Seconds limit) {
+    return timeline.start_of(std::clamp(block, first, timeline.block_from(limit)));
   };
-  const policy::Span kept{start_of(std::max(motion.kept().from(), motion.in_hand_until())),
-                          start_of(motion.kept().until())};
+  const Seconds kept_from = start_of(std::max(motion.kept().from(), motion.in_hand_until()),
+                                     position + kKeptReach * box_buffer);
+  const policy::Span kept{kept_from, start_of(motion.kept().until(), kept_from + box_buffer)};
   return {.command = motion.command(),
           .mode = motion.mode() == wire::PLAY    ? policy::Mode::kPlay
                   : motion.mode() == wire::PAUSE ? policy::Mode::kPause
                                                  : policy::Mode::kScan,
           .position = position,
-          .in_hand_until = start_of(motion.in_hand_until()),
+          .in_hand_until = start_of(motion.in_hand_until(), position + box_buffer),
           .kept = kept.empty() ? policy::Span{} : kept};
 }
 

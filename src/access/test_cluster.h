@@ -120,7 +120,8 @@ class Box final : public Host, wire::Endpoint {
 
 class Cluster : store::SessionStore {
  public:
-  explicit Cluster(double node_streams = 100) : node_host(*this, kNodeAddress) {
+  explicit Cluster(double node_streams = 100, bool restarted = false)
+      : restarted(restarted), node_host(*this, kNodeAddress) {
     directory.put({.id = kFilm, .name = "film", .timeline = kTimeline, .key = {42}});
     directory.access_nodes[AccessId{0}] = {kNodeAddress, kBeaconGroup};
     for (const std::uint32_t id : {0, 1}) directory.servers[ServerId{id}] = {0x0A010001 + id, 1};
@@ -131,7 +132,8 @@ class Cluster : store::SessionStore {
                         .bitrate_kbps = kBitrateKbps,
                         .groups = {{0xEF020000, 1}, 100},
                         .cluster_key = keys.cluster,
-                        .token_key = keys.billing},
+                        .token_key = keys.billing,
+                        .restarted = restarted},
                  directory, node_host, static_cast<store::SessionStore&>(*this));
     node_host.endpoint = &*node;
   }
@@ -150,6 +152,7 @@ class Cluster : store::SessionStore {
   Box& add_box(std::uint64_t subscriber) { return boxes.emplace_back(*this, subscriber); }
   Status status() const { return node->status(now); }
 
+  bool restarted;
   Time now{std::chrono::seconds(1)};
   auth::Keys keys = auth::Keys::from_seed(1);
   Directory directory;
@@ -191,7 +194,8 @@ inline Server::Server(Cluster& cluster, ServerId id)
              kBitrateKbps,
              {{0xEF030000 + 1000 * raw(id), 1}, 100},
              cluster.keys.cluster,
-             1 + raw(id)},
+             1 + raw(id),
+             cluster.restarted},
             cluster.directory, *this, *this) {
   endpoint = &logic;
 }

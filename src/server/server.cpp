@@ -30,9 +30,13 @@ class Server::State final : Links::Listener, transport::Sender::Listener, policy
                counters_),
         sender_({transport::Hop::Kind::kCore, config.streams, config.bitrate_kbps, config.groups},
                 directory, network, blocks_, *this, counters_),
-        policy_({config.streams, static_cast<int>(directory.servers.size())}, sender_, *this) {}
+        policy_({config.streams, static_cast<int>(directory.servers.size())}, sender_, *this) {
+    if (!config.restarted) starts_at_ = Time::min();
+  }
 
   void receive(Time now, Address from, ByteView datagram) {
+    if (!starts_at_) starts_at_ = now + transport::Outlet::kWindow;
+    if (now < *starts_at_) return;
     links_.check_for_pause(now);
     if (wire::kind_of(datagram) == wire::Kind::kLink) {
       links_.receive(now, from, datagram);
@@ -155,6 +159,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, policy
 
   // The nodes that must be told if a title can no longer be sent.
   std::map<TitleId, std::set<Links::PeerId>> customers_;
+  std::optional<Time> starts_at_;  // until then it answers no node
   bool draining_ = false;
   Time tidy_at_{};
   std::uint64_t feedback_datagrams_ = 0;

@@ -18,6 +18,8 @@ struct Config {
   GroupRange groups;        // one for each stream that several nodes share
   Key cluster_key{};
   std::uint64_t seed = 0;  // must differ at each start
+  // An earlier process may have spent the budget of the last second, so this one waits that out.
+  bool restarted = false;
 };
 
 struct Status {

@@ -145,7 +145,8 @@ std::optional<policy::ToAccess> decode_to_access(const Message& message, Seconds
                                 .subscribers = in.subscribers()};
     }
     case Message::kLoad:
-      return policy::Load{message.load().reserved(), message.load().capacity(), message.load().starved()};
+      return policy::Load{message.load().reserved(), message.load().capacity(),
+                          message.load().starved()};
     default:
       break;
   }

@@ -5,8 +5,6 @@
 namespace kvod::transport {
 namespace {
 
-// A little over a second, as packets leave a little after they are handed over.
-constexpr Duration kWindow = std::chrono::milliseconds(1015);
 constexpr double kRepairFloor = 0.04;  // of the budget; policy leaves that much unreserved
 // A second holds two of a stream's blocks or three, so normal play is never quite level.
 constexpr double kBurstCeiling = 0.98;

@@ -24,6 +24,8 @@ struct Shipment {
 // The one way out for a node's film, which keeps it within its budget over any second.
 class Outlet {
  public:
+  // A little over a second, as packets leave a little after they are handed over.
+  static constexpr Duration kWindow = std::chrono::milliseconds(1015);
   // How soon what the budget has turned away should try again.
   static constexpr Duration kRetry = std::chrono::milliseconds(4);
 
