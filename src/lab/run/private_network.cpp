@@ -30,6 +30,13 @@ void enter(const io::Descriptor& network) {
   io::checked(setns(network.get(), CLONE_NEWNET), "enter a network namespace");
 }
 
+// A new namespace inherits the machine's settings, and a strict one leaves its links mute.
+void bring_up() {
+  write_setting("/proc/sys/net/ipv4/conf/all/arp_ignore", "0");
+  write_setting("/proc/sys/net/ipv4/conf/default/arp_ignore", "0");
+  run_tool("ip link set lo up");
+}
+
 std::string path_of(const io::Descriptor& network) {
   return fmt::format("/proc/{}/fd/{}", getpid(), network.get());
 }
@@ -55,7 +62,7 @@ PrivateNetwork::PrivateNetwork() {
   const char* path = std::getenv("PATH");
   setenv("PATH", fmt::format("{}:/usr/sbin", path != nullptr ? path : "/usr/bin").c_str(), 1);
   write_setting("/proc/sys/net/ipv4/ip_forward", "1");
-  run_tool("ip link set lo up");
+  bring_up();
   run_tool("ip address add 10.0.0.1/12 dev lo");
   for (int member = 0; member < ClusterSpec::kStoreMembers; ++member) add_store_member(member);
 }
@@ -64,10 +71,10 @@ void PrivateNetwork::add_store_member(int member) {
   const io::Descriptor home = current_namespace();
   io::checked(unshare(CLONE_NEWNET), "make a network namespace");
   store_namespaces_.push_back(current_namespace());
+  bring_up();
   const std::string ip = ip_text(kStore + member);
   run_tool(fmt::format("ip link add name uplink type veth peer name store{} netns {}", member,
                        path_of(home)));
-  run_tool("ip link set lo up");
   run_tool("ip link set uplink up");
   run_tool(fmt::format("ip address add {} peer 10.0.0.1 dev uplink", ip));
   run_tool("ip route add default via 10.0.0.1");
