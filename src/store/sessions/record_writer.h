@@ -30,15 +30,11 @@ class RecordWriter {
     std::int64_t revision = 0;  // 0: not in the store
   };
 
-  struct Attempt;
-
-  std::vector<Json> plan(const Batch& batch, std::vector<Attempt>& attempts) const;
   Seen guess(Viewing viewing) const;
   void remember(Viewing viewing, Seen seen);
   bool learn(Viewing viewing, const std::optional<Entry>& stored);
 
   Client& client_;
-  bool guesses_hold_ = true;  // no remembered record was stale in the last transaction
   std::map<Viewing, Seen> recent_;
   std::map<Viewing, Seen> older_;  // what `recent_` held when it was last full
 };
