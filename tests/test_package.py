@@ -29,7 +29,7 @@ def root(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def kvod(root):
-    """Starts the sample cluster, on addresses that `kvod up` never uses, and runs commands on it."""
+    """Runs commands on the sample cluster, moved to addresses that `kvod up` never uses."""
     file = root / "etc/kvod/cluster.toml"
     file.write_text(
         file.read_text()
