@@ -13,7 +13,7 @@ using testing::Contains;
 using testing::IsEmpty;
 
 // Every block from `first` on, once and in order, and at least `least` of them.
-MATCHER_P2(RunsFrom, first, least, "") {
+MATCHER_P2(runs_from, first, least, "") {
   std::vector<BlockIndex> expected(arg.size());
   std::iota(expected.begin(), expected.end(), first);
   return arg == expected && std::ssize(arg) >= least;
@@ -44,7 +44,7 @@ TEST_F(Node, AdmitsAViewerAndSendsALeadAndThenNormalPlay) {
   EXPECT_EQ(box.status.granted(), 1);
   EXPECT_EQ(box.status.key()[0], 42);
   run(9400ms);
-  EXPECT_THAT(box.blocks, RunsFrom(100, 24));
+  EXPECT_THAT(box.blocks, runs_from(100, 24));
   EXPECT_LE(box.blocks.size(), 28);
   EXPECT_EQ(events("blocks_fetched"), 0);
   EXPECT_EQ(node->session_of(SubscriberId{1}, now)->box, box.address);
@@ -88,7 +88,7 @@ TEST_F(FullNode, RefusesANewcomerAndAForgedTicketButAdoptsARealOne) {
   run(2s);
   EXPECT_THAT(forger.blocks, IsEmpty());
   EXPECT_THAT(forger.status.key(), IsEmpty());
-  EXPECT_THAT(stray.blocks, RunsFrom(2000, 2));
+  EXPECT_THAT(stray.blocks, runs_from(2000, 2));
   EXPECT_EQ(status().sessions_refused, 2);
 }
 
@@ -141,7 +141,7 @@ TEST_F(Node, OneViewerHammeringTheRemoteIsThrottledAndStillObeyed) {
   EXPECT_EQ(hammer.status.granted(), 501);
   EXPECT_THAT(hammer.blocks, Contains(5990));
   EXPECT_GT(events("controls_throttled"), 450);
-  EXPECT_THAT(bystander.blocks, RunsFrom(100, 10));
+  EXPECT_THAT(bystander.blocks, runs_from(100, 10));
 }
 
 TEST_F(Node, AServersFailureLosesNoBlockAndMovesNoBox) {
@@ -152,7 +152,7 @@ TEST_F(Node, AServersFailureLosesNoBlockAndMovesNoBox) {
     run(50ms);
     ASSERT_TRUE(box.beacon.serving());
   }
-  EXPECT_THAT(box.blocks, RunsFrom(100, 19));
+  EXPECT_THAT(box.blocks, runs_from(100, 19));
 }
 
 TEST_F(Node, CutFromAllServersItSendsBoxesElsewhereUntilTheyAreBack) {
@@ -188,7 +188,7 @@ TEST(RestartedNodes, WaitOutTheSecondThatTheirPredecessorsMayHaveSpent) {
   EXPECT_EQ(cluster.status().servers_up, 0);
   EXPECT_THAT(box.blocks, IsEmpty());
   cluster.run(1500ms);
-  EXPECT_THAT(box.blocks, RunsFrom(100, 4));
+  EXPECT_THAT(box.blocks, runs_from(100, 4));
 }
 
 TEST_F(Node, AShortPauseOfItsOwnIsNotBlamedOnTheServers) {
@@ -205,7 +205,7 @@ TEST_F(Node, ADrainedServerHandsItsFeedsOverWithNoHole) {
   server.logic.drain(now);
   run(5s);
   EXPECT_EQ(server.logic.status().load.reserved, 0);
-  EXPECT_THAT(box.blocks, RunsFrom(100, 15));
+  EXPECT_THAT(box.blocks, runs_from(100, 15));
 }
 
 TEST_F(Node, DrainingAsksTheBoxesToMoveOneByOneAndFeedsThemMeanwhile) {
@@ -220,14 +220,14 @@ TEST_F(Node, DrainingAsksTheBoxesToMoveOneByOneAndFeedsThemMeanwhile) {
   run(4s);
   EXPECT_EQ(asked(), 10);
   EXPECT_FALSE(boxes[0].beacon.serving());
-  EXPECT_THAT(boxes[0].blocks, RunsFrom(100, 17));
+  EXPECT_THAT(boxes[0].blocks, runs_from(100, 17));
 }
 
 TEST_F(Node, FilmFromAServerWithASlowClockKeepsComingInTime) {
   for (Server& server : servers) server.drift = -0.002;
   const Box& box = viewer(1, 100);
   run(300s);
-  EXPECT_THAT(box.blocks, RunsFrom(100, 629));
+  EXPECT_THAT(box.blocks, runs_from(100, 629));
   EXPECT_EQ(events("blocks_fetched"), 0);
 }
 
@@ -246,7 +246,7 @@ TEST_F(Node, JunkAndFilmFromStrangersAreOnlyCounted) {
        {"datagram_malformed", "media_from_stranger", "link_rejected", "box_message_malformed"}) {
     EXPECT_GT(events(event), 0) << event;
   }
-  EXPECT_THAT(box.blocks, RunsFrom(100, 7));
+  EXPECT_THAT(box.blocks, runs_from(100, 7));
 }
 
 }  // namespace

@@ -92,7 +92,7 @@ void Link::accept(Time now, Frame frame, Outcome& outcome) {
   if (segment == 0) return;
   answer_at_ = std::min(answer_at_, now + kAckDelay);
   if (segment > segments_received_ && segment <= segments_received_ + kWindow) {
-    early_.try_emplace(segment, std::move(frame));
+    early_[segment] = std::move(frame);
   }
   while (auto next = early_.extract(segments_received_ + 1)) {
     ++segments_received_;

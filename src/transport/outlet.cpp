@@ -53,7 +53,7 @@ bool Outlet::affords(Time now, const Shipment& shipment, Urgency urgency) {
   }
 }
 
-void Outlet::send(Time now, Address to, Shipment shipment, Urgency urgency) {
+void Outlet::send(Time now, Address to, const Shipment& shipment, Urgency urgency) {
   SlidingWindow& window = urgency == Urgency::kNormalPlay ? normal_
                           : urgency == Urgency::kRepair   ? repair_
                                                           : burst_;

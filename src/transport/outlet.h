@@ -33,7 +33,7 @@ class Outlet {
 
   bool affords(Time now, const Shipment& shipment, Urgency urgency);
   // What is too much for a box's line at once goes in slices, one in each window.
-  void send(Time now, Address to, Shipment shipment, Urgency urgency);
+  void send(Time now, Address to, const Shipment& shipment, Urgency urgency);
 
   void advance(Time now);
   Time deadline() const { return slices_.empty() ? kNever : slices_.begin()->first; }

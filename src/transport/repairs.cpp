@@ -84,7 +84,7 @@ Time Repairs::serve(Time now, Queue& queue, const Request& request) {
 
   if (hop_.to_boxes()) queue.allowance.spend(now, shipment.payload_bytes());
   receiver.carry(now, shipment.wire_bytes());
-  outlet_.send(now, receiver.address(), std::move(shipment), urgency);
+  outlet_.send(now, receiver.address(), shipment, urgency);
   return kNever;
 }
 

@@ -71,7 +71,7 @@ bool Sender::send_next(Time now, Ride& ride) {
   }
 
   receiver.carry(now, shipment.wire_bytes());
-  outlet_.send(now, receiver.address(), std::move(shipment), urgency);
+  outlet_.send(now, receiver.address(), shipment, urgency);
   ride.mark_sent(now, index);
   ride.waiting_since = now;
   for (BlockIndex coming = index + 1; coming <= index + kLookAhead; ++coming) {

@@ -58,7 +58,7 @@ Time Sender::multicast_head(Time now, Stream& stream) {
   }
   group.sent_at = now;
   for (Receiver* hearer : group.hearers) hearer->carry(now, group.wire_bytes);
-  outlet_.send(now, group.address, std::move(shipment), Urgency::kNormalPlay);
+  outlet_.send(now, group.address, shipment, Urgency::kNormalPlay);
 
   stream.parity.sent(stream.head, block->shape(), listeners);
   for (Ride& ride : stream.rides) {
