@@ -26,7 +26,8 @@ fence by recalling again, which would then have looped for ever. The box's cure 
 
 The first version took requests in order of arrival, 500 viewings a batch. At rest that was fine: a
 p99 of 69 ms. After all three members were killed and restarted it never caught up: the benchmark
-gave up after two minutes of waiting for every box to be served. Each box had a copy of its save
+gave up after two minutes of waiting for every box to be served. (That run also had 2,300 resumes a
+second; one without them stuck in the same place.) By our reading, each box had a copy of its save
 waiting at several nodes, every copy was served, each copy cost two trips, and full batches outlasted
 the 300 ms deadline and were sent again, so the overload fed itself.
 
@@ -37,8 +38,9 @@ Four changes went in together, so their shares are not known:
 - A repeat is answered from the read that showed it to be one.
 - The deadline grows with the size of the request.
 
-The same outage then drained in 30 to 40 s in each of three runs. In the two that were watched to
-the end, the p99 afterwards was 126 and 161 ms, and nothing acknowledged was lost.
+In two runs of the same outage the longest waits were then 23 and 36 s, the p99 afterwards was 126
+and 161 ms, and nothing acknowledged was lost. A third ran out of time when the machine's load
+reached 117.
 
 ## Where the CPU goes
 

@@ -34,7 +34,7 @@ class MemoryStoreFaults : public testing::Test {
   }
 
   std::queue<std::function<void(Time)>> tasks_;
-  MemoryStore store_{[this](Duration, auto task) { tasks_.push(task); }, 1};
+  MemoryStore store_{[this](Duration, auto task) { tasks_.push(std::move(task)); }, 1};
   MemoryStore::Client client_{store_};
   bool answered_ = false;
 };

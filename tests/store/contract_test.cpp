@@ -28,8 +28,8 @@ class InMemory {
  private:
   Time now_;
   std::multimap<Time, io::Task> agenda_;
-  MemoryStore store_{[this](Duration delay, io::Task task) { agenda_.emplace(now_ + delay, task); },
-                     1};
+  MemoryStore store_{
+      [this](Duration delay, io::Task task) { agenda_.emplace(now_ + delay, std::move(task)); }, 1};
   MemoryStore::Client first_{store_};
   MemoryStore::Client second_{store_};
 };

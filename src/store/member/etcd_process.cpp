@@ -26,6 +26,7 @@ std::vector<std::string> command_line(const StoreConfig& config, std::size_t ind
                                       const MemberFolder& folder,
                                       std::optional<std::uint64_t> founding) {
   std::vector<std::string> peers;
+  peers.reserve(config.members.size());
   for (const Address& member : config.members) {
     peers.push_back(fmt::format("store-{}={}", peers.size(), url(peer_address(member))));
   }
