@@ -31,14 +31,14 @@ Seconds BufferPrice::reach(const Film& film) const {
   // With N viewers on a film of length L, streams r apart cost L/r streams and about N*r/2 buffered
   // seconds. That sum is least at this r.
   const double audience = static_cast<double>(film.viewers) * access_nodes_;
-  return std::min(worth_, std::sqrt(1.5 * film.length * worth_ / std::max(audience, 1.0)));
+  return std::min(worth_, std::sqrt(2 * film.length * worth_ / std::max(audience, 1.0)));
 }
 
 bool BufferPrice::keeps_whole(const Film& film) const {
   // At their best spacing, streams and rings cost about sqrt(3LN/W) streams, patches included.
   // Holding the whole film on every node costs nodes * L/W.
   const double audience = static_cast<double>(film.viewers) * access_nodes_;
-  return 6 * audience * worth_ > access_nodes_ * access_nodes_ * film.length;
+  return 3 * audience * worth_ > access_nodes_ * access_nodes_ * film.length;
 }
 
 Seconds BufferPrice::history(const Cursor& cursor) const {

@@ -19,11 +19,11 @@ bool Feeds::note(Film& film, ServerId server, const StreamNews& news) {
   const auto old = std::ranges::find_if(streams, [&](const KnownStream& known) {
     return known.stream == news.stream && known.server == server;
   });
-  const KnownStream known{server, news.stream, news.phase, news.span, news.subscribers > 1};
+  const KnownStream known{server, news.stream, news.phase, news.span, news.subscribers};
   if (old != streams.end()) {
     if (news.subscribers > 0 && std::abs(old->phase - news.phase) < kWorthTelling) {
       old->span = known.span;
-      old->shared = known.shared;
+      old->subscribers = known.subscribers;
       return false;
     }
     streams.erase(old);

@@ -11,7 +11,9 @@ namespace {
 // A subscription must reach the server before its stream passes the first block.
 constexpr Seconds kJoinMargin = 0.1;
 // A split undoes a merge, so it takes a clearly better bargain.
-constexpr double kOverReach = 2;
+constexpr double kOverReach = 1.5;
+// A merge pays only while its viewers stay put, so it must save more than its memory costs.
+constexpr double kPayingShare = 0.8;
 constexpr Seconds kLeastSaving = 1.0;
 
 bool same(const KnownStream& known, const Feed& feed) {
@@ -84,11 +86,14 @@ Offer nearest_stream_ahead(const Ring& ring, const Ride& ride, Seconds reach, Se
   constexpr Seconds kTie = 0.02;  // clocks are matched no better, so names break the tie
   for (const KnownStream& known : streams_from(film, feed.phase - kTie)) {
     if (known.phase > room + reach) break;
+
     if (known.phase < feed.phase + kTie &&
         std::pair{known.server, known.stream} <= std::pair{feed.server, feed.stream}) {
       continue;
     }
-    const Seconds from = std::max({now + known.phase + kJoinMargin, known.span.from, ring.head});
+    const bool behind_head = now + known.phase < ring.head + kTie;
+    const Seconds from =
+        std::max({behind_head ? 0 : now + known.phase + kJoinMargin, known.span.from, ring.head});
     if (same(known, feed) || from + kLeastSaving >= std::min(known.span.until, film.length))
       continue;
     const Ring* holder = Rings::find(film, from, now);
@@ -96,6 +101,16 @@ Offer nearest_stream_ahead(const Ring& ring, const Ride& ride, Seconds reach, Se
     return {std::max(0.0, known.phase - room), {ride.viewer, from, nullptr, &known}};
   }
   return {};
+}
+
+// Leaving a stream saves it only if all its subscribers leave, and each of them would have to
+// buffer about as much more as this node. Every node reckons alike, so they go together or not at
+// all.
+bool pays_for_all(const Ring& ring, const Ride& ride, Seconds cost, const BufferPrice& price) {
+  const KnownStream* own = ring.film->stream_of(*ring.feed);
+  const double subscribers = own != nullptr ? own->subscribers : 1;
+  const Seconds held_now = std::max(0.0, ring.feed->phase - ride.picture - ring.film->box_room);
+  return subscribers * (cost - held_now) <= kPayingShare * price.stream_worth();
 }
 
 }  // namespace
@@ -118,7 +133,7 @@ std::optional<Detach> choose_detach(const Ring& ring, const BufferPrice& price, 
     } else {
       // A viewer who has stopped keeps what passes, for as long as resuming would be a merge.
       const Seconds within_reach =
-          cursor.rides.front().viewer->stopped_at + film.box_room + 1 * price.reach(film);
+          cursor.rides.front().viewer->stopped_at + film.box_room + price.reach(film);
       wanted_until = std::max({wanted_until, within_reach, cursor.from + kLeastSaving});
       const Seconds source = ahead != nullptr ? ahead->phase
                              : ring.feed      ? ring.feed->phase
@@ -144,12 +159,12 @@ std::optional<Split> choose_split(const Ring& ring, const BufferPrice& price, Se
     const Seconds cost = source - room;
     const Seconds at = std::min(cut, ring.head);
     // A viewer in mid-merge still has its own stream, so it needs no other.
-    if (cost > kOverReach * reach + kLeastSaving && cursor->from < cut - kLeastSaving &&
-        !cursor->is_mark()) {
+    if (cost > reach + kLeastSaving && cursor->from < cut - kLeastSaving && !cursor->is_mark()) {
       const Seconds need = ring.need(cut);
       const KnownStream* nearer = nearest_stream(ring, need, at, now);
       if (nearer != nullptr && nearer->phase - room <= reach) return Split{cut, nearer};
-      if (source - need > kLeastSaving && (cut == kForever || now + need < at - kLeastSaving)) {
+      if (cost > kOverReach * reach && source - need > kLeastSaving &&
+          (cut == kForever || now + need < at - kLeastSaving)) {
         return Split{cut, nullptr};
       }
     }
@@ -166,15 +181,11 @@ std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, const 
   if (ride == nullptr) return {};
   const Seconds reach = std::min(price.reach(*ring.film), affordable);
   const bool whole = price.keeps_whole(*ring.film);
-  // Leaving a stream that runs for another node anyway would save nothing.
-  if (!leads(ring, *ride)) {
-    const KnownStream* own = ring.film->stream_of(*ring.feed);
-    if (own == nullptr || own->shared || ring.need() <= ride->need() + kTiny) return {};
-  }
   const Offer local = nearest_ring_ahead(ring, *ride, reach, now);
   const Offer remote = nearest_stream_ahead(ring, *ride, reach, now);
   const Offer& best = local.cost <= std::min(reach, whole ? reach : remote.cost) ? local : remote;
   if (best.cost > reach) return {};
+  if (!whole && !pays_for_all(ring, *ride, best.cost, price)) return {};
   // A stream that has yet to pass the ring's head can simply take over.
   if (best.merge.stream != nullptr && Rings::find(*ring.film, best.merge.position, now) == &ring) {
     if (best.merge.stream->phase < ring.need() - kLeadSlack / 2) return {};

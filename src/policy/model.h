@@ -107,7 +107,7 @@ struct KnownStream {
   StreamId stream{};
   Seconds phase = kParked;
   Span span;
-  bool shared = false;
+  std::uint32_t subscribers = 0;
 };
 
 // One title that has viewers on this node.

@@ -324,9 +324,8 @@ class ServerPolicy::State {
     const StreamNews& old = stream.announced;
     const Seconds from = std::max(news.span.from, now + news.phase);
     if (news.phase == kParked || news.span.until < from + kShortestAnnounced) news.subscribers = 0;
-    // Watchers care whether a stream is shared, not by how many.
     const bool changed =
-        std::min(news.subscribers, 2U) != std::min(old.subscribers, 2U) ||
+        news.subscribers != old.subscribers ||
         (news.subscribers > 0 && (news.phase != old.phase || news.span.until != old.span.until ||
                                   news.span.from > std::max(old.span.from, now + old.phase)));
     if (!changed) return;

@@ -21,7 +21,7 @@ void BoxContents::describe(policy::Control& control, Seconds budget, const Timel
     if (run.from > control.position + blocks.block_length() / 100) {
       // The box needs room for its lead while the hole before this run is filled.
       const Seconds room = budget - policy::kLead - 3 * blocks.block_length();
-      control.kept = {run.from, std::min(run.until, run.from + room)};
+      control.kept = {std::max(run.from, run.until - room), run.until};
       return;
     }
     control.in_hand_until = run.until;

@@ -230,8 +230,10 @@ void Nodes::tell(int node, Seconds at, std::function<void(policy::AccessPolicy&,
 }
 
 std::vector<Answer> Nodes::run_turn(Seconds until) {
-const auto each = [until](const auto& nodes) {
-    tbb::parallel_for(std::size_t{0}, nodes.size(), [&](std::size_t index) { nodes[index]->run_turn(until); }, tbb::static_partitioner());
+  const auto each = [until](const auto& nodes) {
+    tbb::parallel_for(
+        std::size_t{0}, nodes.size(), [&](std::size_t index) { nodes[index]->run_turn(until); },
+        tbb::static_partitioner());
   };
   each(access_);
   each(servers_);

@@ -1,0 +1,316 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "core/random.h"
+#include "policy/access_policy.h"
+#include "policy/server_policy.h"
+
+namespace kvod::policy {
+namespace {
+
+struct NoTransport : Streams {
+  void pace(Seconds, StreamId, TitleId, Seconds, bool) override {}
+  void ride(Seconds, StreamId, RiderId, Span) override {}
+  void drop(Seconds, RiderId) override {}
+};
+
+struct Sizes {
+  int servers = 1;
+  int nodes = 2;
+  double server_streams = 100;
+  Seconds synch_buffer = 2000;
+  Seconds box_buffer = 4;
+};
+
+// Servers and access nodes that hold every film, joined by links with no delay.
+class Region {
+ public:
+  explicit Region(Sizes sizes = {}) {
+    for (int index = 0; index < sizes.servers; ++index) servers_.emplace_back(*this, index, sizes);
+    for (int index = 0; index < sizes.nodes; ++index) nodes_.emplace_back(*this, index, sizes);
+    for (Server& server : servers_) {
+      for (Node& node : nodes_) {
+        server.policy.node_up(now, node.id);
+        node.policy.server_up(now, server.id);
+      }
+    }
+  }
+
+  void open(int viewer, Seconds position, int film = 1) {
+    const Title title{.id = TitleId(film), .timeline = {.frames = 25 * kLength}};
+    node_of(viewer).open(now, ViewerId(viewer), title, Standing::kNewcomer,
+                         {.command = ++asked_[viewer], .position = position});
+    run(0);
+  }
+  void control(int viewer, Control control) {
+    control.command = ++asked_[viewer];
+    node_of(viewer).control(now, ViewerId(viewer), control);
+    run(0);
+  }
+  void close(int viewer) {
+    node_of(viewer).close(now, ViewerId(viewer));
+    run(0);
+  }
+  void fail(ServerId id) {
+    servers_[raw(id)].up = false;
+    for (Node& node : nodes_) node.policy.server_down(now, id);
+    run(0);
+  }
+
+  void run(Seconds duration) {
+    for (const Seconds until = now + duration;;) {
+      for (; !mail_.empty(); mail_.pop_front()) mail_.front()();
+      Seconds next = kForever;
+      for (const Server& server : servers_) next = std::min(next, server.policy.deadline());
+      for (const Node& node : nodes_) next = std::min(next, node.policy.deadline());
+      now = std::clamp(next, now, until);
+      if (next > until) return;
+      for (Server& server : servers_) server.policy.advance(now);
+      for (Node& node : nodes_) node.policy.advance(now);
+    }
+  }
+
+  AccessPolicy& node_of(int viewer) { return nodes_[viewer % nodes_.size()].policy; }
+  std::optional<ViewerView> view(int viewer) { return node_of(viewer).view(ViewerId(viewer), now); }
+  bool granted(int viewer) { return granted_[viewer] == asked_[viewer]; }
+  Seconds buffered(int viewer) { return node_of(viewer).figures(now).buffered; }
+  std::size_t streams() const {
+    std::size_t reserved = 0;
+    for (const Server& server : servers_) reserved += server.up ? server.policy.load().reserved : 0;
+    return reserved;
+  }
+
+  static constexpr FrameIndex kLength = 3000;
+  Seconds now = 100;
+  std::set<int> refused;
+
+ private:
+  struct Server : ServerEffects {
+    Server(Region& all, int index, const Sizes& sizes)
+        : region(all),
+          id(ServerId(index)),
+          policy({sizes.server_streams, sizes.servers}, transport, *this) {}
+    void send(AccessId to, const ToAccess& message) override {
+      if (!up) return;
+      region.mail_.emplace_back(
+          [=, this] { region.nodes_[raw(to)].policy.receive(region.now, id, message); });
+    }
+    bool holds(TitleId) const override { return true; }
+
+    Region& region;
+    ServerId id;
+    bool up = true;
+    NoTransport transport;
+    ServerPolicy policy;
+  };
+
+  struct Node : AccessEffects {
+    Node(Region& all, int index, const Sizes& sizes)
+        : region(all),
+          id(AccessId(index)),
+          policy({1000, sizes.synch_buffer, sizes.box_buffer, sizes.nodes}, transport, *this) {}
+    void send(ServerId to, const ToServer& message) override {
+      region.mail_.emplace_back(
+          [=, this] { region.servers_[raw(to)].policy.receive(region.now, id, message); });
+    }
+    std::vector<ServerId> holders(TitleId) const override {
+      std::vector<ServerId> ids;
+      for (const Server& server : region.servers_) ids.push_back(server.id);
+      return ids;
+    }
+    void granted(Seconds, ViewerId viewer, std::uint32_t command) override {
+      region.granted_[static_cast<int>(viewer)] = command;
+    }
+    void refused(Seconds, ViewerId viewer, std::string_view) override {
+      region.refused.insert(static_cast<int>(viewer));
+    }
+
+    Region& region;
+    AccessId id;
+    NoTransport transport;
+    AccessPolicy policy;
+  };
+
+  std::deque<Server> servers_;
+  std::deque<Node> nodes_;
+  std::deque<std::function<void()>> mail_;
+  std::map<int, std::uint32_t> asked_;
+  std::map<int, std::uint32_t> granted_;
+};
+
+// Viewer 1 leads, and viewer 2, on another node, has merged 60 s behind.
+void merge_pair(Region& region) {
+  region.open(1, 660);
+  region.open(2, 600);
+  region.run(65);
+}
+
+TEST(Merge, PatchesTheOffsetAndThenRidesTheStreamAhead) {
+  Region region;
+  region.open(1, 660);
+  region.open(2, 600);
+  region.run(55);
+  EXPECT_EQ(region.streams(), 2);
+  EXPECT_TRUE(region.view(2)->merging);
+
+  region.run(10);
+  EXPECT_EQ(region.streams(), 1);
+  EXPECT_EQ(region.view(2)->stream, region.view(1)->stream);
+  EXPECT_NEAR(region.buffered(2), 60, 1);
+  EXPECT_NEAR(region.buffered(1), 0, 0.1);
+  const std::vector<Seconds> times = region.node_of(2).take_merge_times();
+  ASSERT_EQ(times.size(), 1);
+  EXPECT_NEAR(times.front(), 60, 1);
+}
+
+TEST(Merge, SendsTheTailOfTheOffsetOnToTheBox) {
+  Region region({.box_buffer = 44});
+  merge_pair(region);
+  EXPECT_EQ(region.streams(), 1);
+  EXPECT_NEAR(region.buffered(2), 60 + kLead - 42.74, 0.5);
+}
+
+TEST(Merge, IsNotTriedBeyondWhatTheBufferCanHold) {
+  Region region({.synch_buffer = 40});
+  merge_pair(region);
+  EXPECT_EQ(region.streams(), 2);
+  EXPECT_EQ(region.node_of(2).figures(region.now).merges_failed, 1);
+}
+
+TEST(Merge, BoxesAtAboutOnePointShareAVirtualStream) {
+  Region region({.nodes = 1, .box_buffer = 44});
+  region.open(1, 630);
+  region.open(2, 600);
+  region.run(40);
+  EXPECT_EQ(region.view(2)->fellow_riders, 1);
+  EXPECT_EQ(region.node_of(2).figures(region.now).reserved_streams, 1);
+}
+
+TEST(Split, APauseKeepsWhatPassesAndResumesWithNoNewStream) {
+  Region region;
+  merge_pair(region);
+  const ViewerView before = *region.view(2);
+  region.control(2, {.mode = Mode::kPause, .position = before.position});
+  region.run(30);
+  region.control(2, {.position = before.position, .in_hand_until = before.sent_until});
+  EXPECT_TRUE(region.granted(2));
+  EXPECT_EQ(region.streams(), 1);
+  EXPECT_NEAR(region.buffered(2), 90, 1);
+}
+
+TEST(Split, ASkipBackPatchesOnlyWhatItSkipped) {
+  Region region;
+  merge_pair(region);
+  region.control(2, {.position = region.view(2)->position - 20});
+  EXPECT_EQ(region.streams(), 2);
+  region.run(22);
+  EXPECT_EQ(region.streams(), 1);
+  EXPECT_NEAR(region.buffered(2), 80, 1);
+}
+
+TEST(Split, TheStreamWaitsForTheNextRiderWhenItsLeaderLeaves) {
+  Region region;
+  merge_pair(region);
+  region.close(1);
+  region.run(61);
+  EXPECT_EQ(region.streams(), 1);
+  EXPECT_NEAR(region.buffered(2), 0, 0.1);
+  EXPECT_NEAR(region.view(2)->sent_until, region.view(2)->position + kLead, 0.1);
+}
+
+TEST(Admission, RefusesNewcomersButOnlyDelaysControls) {
+  Region region({.nodes = 1, .server_streams = 10});
+  for (const int viewer : {1, 2, 3, 4}) region.open(viewer, 0);
+  int last = 100;
+  while (region.refused.empty()) {
+    region.run(2);
+    ++last;
+    region.open(last, 0, last);
+  }
+  const auto jump = [&](int viewer) {
+    region.run(2);
+    region.control(viewer, {.position = 700.0 * viewer});
+  };
+  jump(1);
+  jump(2);
+  ASSERT_TRUE(region.granted(1) && region.granted(2)) << "the interaction pool was kept free";
+  jump(3);
+  region.run(5);
+  EXPECT_FALSE(region.granted(3));
+  EXPECT_GE(region.view(3)->sent_until, region.view(3)->position + kLead - kLeadSlack);
+
+  region.open(5, region.view(4)->position);
+  EXPECT_TRUE(region.refused.contains(5)) << "it needs no stream, but a control is waiting";
+  region.control(101, {.position = 1000});
+  EXPECT_TRUE(region.granted(101)) << "a sole rider swaps its own stream";
+  region.close(102);
+  region.run(1);
+  EXPECT_TRUE(region.granted(3));
+  EXPECT_FALSE(region.refused.contains(3));
+}
+
+TEST(Failover, RidersOfALostServerShareAStreamOfAnother) {
+  Region region({.servers = 2});
+  merge_pair(region);
+  const ServerId lost = *region.view(1)->server;
+  region.fail(lost);
+  for (const int viewer : {1, 2}) EXPECT_NE(region.view(viewer)->server.value_or(lost), lost);
+  region.run(5);
+  EXPECT_EQ(region.streams(), 1);
+}
+
+class RandomControls : public testing::TestWithParam<int> {};
+
+TEST_P(RandomControls, NeverCostALeadOrLeakAReservation) {
+  constexpr int kViewers = 40;
+  Random random(GetParam());
+  const Sizes sizes{.servers = 3,
+                    .nodes = 3,
+                    .server_streams = random.between(15, 60),
+                    .synch_buffer = random.between(20, 2000),
+                    .box_buffer = random.between(4, 44)};
+  Region region(sizes);
+  for (int step = 0; step < 2000; ++step) {
+    const int viewer = 1 + static_cast<int>(random.below(kViewers));
+    const auto view = region.view(viewer);
+    if (!view) {
+      region.open(viewer, random.between(0, 600), 1 + static_cast<int>(random.below(3)));
+    } else if (random.chance(0.05)) {
+      region.close(viewer);
+    } else {
+      const Seconds to = std::clamp(view->position + random.between(-60, 60), 0.0, 2999.0);
+      const Mode mode = random.chance(0.8)   ? Mode::kPlay
+                        : random.chance(0.5) ? Mode::kPause
+                                             : Mode::kScan;
+      region.control(viewer, {.mode = mode, .position = mode == Mode::kPlay ? to : view->position});
+    }
+    region.run(random.exponential(1));
+    for (int other = 1; other <= kViewers; ++other) {
+      ASSERT_LE(region.buffered(other), sizes.synch_buffer);
+      const auto playing = region.view(other);
+      if (!playing || playing->mode != Mode::kPlay) continue;
+      const Seconds due =
+          std::min<Seconds>(playing->position + kLead - kLeadSlack, Region::kLength);
+      ASSERT_GE(playing->sent_until, due - 0.01) << "viewer " << other << " at step " << step;
+      const Seconds furthest =
+          playing->sent_ahead.empty() ? playing->sent_until : playing->sent_ahead.until;
+      ASSERT_LE(furthest, playing->position + sizes.box_buffer);
+    }
+  }
+  for (int viewer = 1; viewer <= kViewers; ++viewer) region.close(viewer);
+  EXPECT_EQ(region.streams(), 0);
+  for (const int viewer : {1, 2, 3}) {
+    const AccessFigures figures = region.node_of(viewer).figures(region.now);
+    EXPECT_EQ(figures.reserved_streams + figures.feeds + figures.waiting_controls, 0);
+    EXPECT_NEAR(figures.buffered, 0, 1e-3);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomControls, testing::Range(0, 20));
+
+}  // namespace
+}  // namespace kvod::policy
