@@ -27,7 +27,7 @@ class Attachment {
 
   const Node& node() const { return node_; }
   bool granted() const { return granted_ >= command_; }
-  Time ungranted_since() const { return granted() ? kNever : demanded_; }
+  Time demanded() const { return demanded_; }
   // It is silent, deaf, or says that it cannot serve.
   bool failed() const;
   bool sends_away() const { return sends_away_; }

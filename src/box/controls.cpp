@@ -150,10 +150,12 @@ void Session::follow_playout(Time now) {
   }
 }
 
-// After an outage a node may queue a position that the picture has since left behind, or count a
-// long stretch as sent that the box must then fetch block by block.
+// After an outage a node may queue a position that the picture has since left behind, send film
+// that has passed as a gap, or count a long stretch as sent that the box must fetch block by block.
 bool Session::node_is_astray(Time now) const {
-  if (now - kStale >= roaming_->current().ungranted_since()) return true;
+  const Attachment& node = roaming_->current();
+  if (!node.granted()) return now >= node.demanded() + kStale;
+  if (playout_.in_gap()) return now >= node.demanded() + kRenewal;
   if (!intake_.living_on_repairs()) return false;
   const auto [in_hand, kept] = holdings_.runs_from(title_.timeline.block_of(playout_.next()));
   return kept.from - in_hand.until >= kWorthAPatch;

@@ -9,7 +9,7 @@ constexpr Duration kPlayNotice = 1200ms;  // well inside the lead, so streams co
 constexpr Duration kScanNotice = 600ms;
 constexpr Duration kPatience = 130ms;  // a full line carries a block at least every 100 ms
 constexpr Duration kSlowestRetry = 400ms;
-constexpr Duration kStarvation = 800ms;
+constexpr Duration kStarvation = 650ms;
 
 // Asks are few and far apart, so one burst of loss on the way up could swallow a second of them.
 constexpr int kPlainAsks = 2;

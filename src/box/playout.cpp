@@ -95,7 +95,8 @@ void Playout::scan(Time now) {
   const auto frame_of = [&](int number) {
     return course_.timeline.first_frame(course_.picture(number).index);
   };
-  for (int number = due; number >= next_picture_; --number) {
+  const bool called_off = gap_since_ && held_until_ != Time{};
+  for (int number = due; number >= next_picture_ && !called_off; --number) {
     if (const Holdings::Slot* slot = holdings_.whole(course_.picture(number))) {
       next_ = frame_of(number);
       present(*slot, next_, next_, now, now);

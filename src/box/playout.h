@@ -30,7 +30,8 @@ class Playout {
   // Ends whatever governs the picture; `begin` then hands it to the command.
   void stop(Time now);
   void begin(Time now, const Command& command);
-  // Keeps a scan's picture on the screen for a while, so that play can go on from it.
+  // Keeps a scan's picture on the screen for a while, so that play can go on from it. A scan
+  // that has broken off already shows no more.
   void hold();
   void release() { held_until_ = {}; }
 
@@ -40,6 +41,7 @@ class Playout {
   Time deadline() const;
 
   Phase phase() const { return phase_; }
+  bool in_gap() const { return gap_since_.has_value(); }
   FrameIndex next() const { return next_; }  // where play goes on from
   // Where film is still of use. In a gap the clock runs on, so what came at normal speed from the
   // next frame would all be too late.

@@ -32,18 +32,24 @@ void simulate_one(const ScenarioOptions& options) {
 void simulate_swarm(const Options& options) {
   const std::filesystem::path& out = options.scenario.out;
   std::uint64_t failed = 0;
+  std::uint64_t wrong = 0;
+  std::uint64_t undersized = 0;
   std::map<std::string, std::uint64_t> reached;
   lab::simulate::swarm(options.first_seed, options.swarm, out, [&](const auto& trial) {
     for (const auto& [path, count] : trial.counters) reached[path] += count > 0 ? 1 : 0;
     if (trial.failure.empty()) return;
     ++failed;
+    wrong += trial.wrong ? 1 : 0;
+    undersized += trial.undersized ? 1 : 0;
     fmt::print("Seed {0} failed; its scenario and history are in {1}/seed-{0}\n{2}\n", trial.seed,
                out.string(), trial.failure);
   });
   fmt::print("Seeds that reached each path:\n");
   for (const auto& [path, seeds] : reached) fmt::print("{:>9}  {}\n", seeds, path);
   fmt::print("{} of {} seeds passed\n", options.swarm - failed, options.swarm);
-  if (failed > 0) throw CLI::RuntimeError(1);
+  if (failed == 0) return;
+  fmt::print("Of the others, {} gave a wrong answer and {} were undersized\n", wrong, undersized);
+  throw CLI::RuntimeError(1);
 }
 
 }  // namespace

@@ -12,6 +12,23 @@ namespace kvod::lab::simulate {
 namespace {
 
 constexpr Seconds kSettledFor = 5;
+constexpr double kStreamsEach = 1.5;
+
+bool has_wrong_answer(const Verdict& verdict) {
+  using enum Promise;
+  return std::ranges::any_of(std::array{kOrder, kContent, kPace, kDurability},
+                             [&](Promise promise) { return verdict.counts[raw(promise)] > 0U; });
+}
+
+bool is_undersized(const Scenario& scenario) {
+  const ClusterSpec& cluster = scenario.cluster;
+  const auto left_of = [](int nodes) { return std::max(nodes - 1, 1); };
+  const int holders = std::min<int>(cluster.servers, Directory::kCopies);
+  double wanted = 0;
+  for (const AudienceSpec& audience : scenario.audiences) wanted += kStreamsEach * audience.viewers;
+  return left_of(holders) * cluster.server_streams < wanted ||
+         left_of(cluster.access_nodes) * cluster.access_streams < wanted;
+}
 
 }  // namespace
 
@@ -20,7 +37,7 @@ Trial try_scenario(const std::string& text, const std::filesystem::path& dir) {
   create_directories(dir);
   write_text(dir / "scenario.toml", text);
 
-  Trial trial{scenario.seed};
+  Trial trial{.seed = scenario.seed, .undersized = is_undersized(scenario)};
   Progress before;
   Progress last;
   try {
@@ -29,14 +46,17 @@ Trial try_scenario(const std::string& text, const std::filesystem::path& dir) {
       last = progress;
     });
     trial.counters = report.counters;
+    trial.wrong = has_wrong_answer(report.verdict);
     if (!report.verdict.passed()) trial.failure = report.verdict.to_string();
   } catch (const std::logic_error& mistake) {
     trial.failure = fmt::format("this did not hold: {}\n", mistake.what());
+    trial.wrong = true;
   }
   if (trial.failure.empty() &&
       (last.gap_frames > before.gap_frames || last.frames == before.frames)) {
     trial.failure = "play had not settled by the end\n";
   }
+  trial.counters["scenario.undersized"] = trial.undersized ? 1 : 0;
   trial.counters["boxes.gap_frames"] = static_cast<double>(last.gap_frames);
   trial.counters["boxes.stalls"] = static_cast<double>(last.stalls);
   trial.counters["boxes.refusals"] = static_cast<double>(last.refusals);
