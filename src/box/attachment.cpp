@@ -16,6 +16,7 @@ constexpr Duration kKeepAlive = 1s;
 // before it is given up. Counting tries instead of time is what makes a late box safe.
 constexpr Duration kSilence = 160ms;
 constexpr int kProbes = 4;
+constexpr int kPatientProbes = 12;  // by then a block has come, which no burst of loss swallows
 constexpr int kDeafAfter = 16;
 
 }  // namespace
@@ -93,8 +94,8 @@ void Attachment::follow(const wire::Status& status) {
   groups_version_ = status.groups_version();
 }
 
-bool Attachment::failed() const {
-  return !serving_ || probes_ > kProbes || unanswered_ > kDeafAfter;
+bool Attachment::failed(bool pressed) const {
+  return !serving_ || probes_ > (pressed ? kProbes : kPatientProbes) || unanswered_ > kDeafAfter;
 }
 
 }  // namespace kvod::box

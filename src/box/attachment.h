@@ -29,7 +29,8 @@ class Attachment {
   bool granted() const { return granted_ >= command_; }
   Time demanded() const { return demanded_; }
   // It is silent, deaf, or says that it cannot serve.
-  bool failed() const;
+  // A box that is not pressed for film gives it longer to answer.
+  bool failed(bool pressed) const;
   bool sends_away() const { return sends_away_; }
 
  private:

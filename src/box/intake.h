@@ -34,6 +34,7 @@ class Intake final : private transport::Reassembler::Owner {
   Asks take_asks(Time now);
   Time deadline() const { return std::min(next_ask_, reassembler_.deadline()); }
 
+  bool lacking() const { return !missing_.empty(); }
   // Film is needed soon, and none of it has come for longer than a server's failover takes.
   bool starving(Time now) const;
 

@@ -87,7 +87,8 @@ bool Roaming::receive(Time now, const wire::Beacon& beacon) {
 
 Roaming::Urge Roaming::urge(Time now) const {
   if (nodes_.size() == 1) return Urge::kNone;
-  if (current_->failed() || (condition_.starving && now >= may_flee_at_)) return Urge::kFailure;
+  if (current_->failed(condition_.pressed) || (condition_.starving && now >= may_flee_at_))
+    return Urge::kFailure;
   if (current_->sends_away()) return Urge::kSentAway;
   const bool home_is_well =
       now < home_heard_ + kUnsteady && home_heard_ >= home_steady_since_ + home_wait_;
@@ -97,7 +98,7 @@ Roaming::Urge Roaming::urge(Time now) const {
 void Roaming::advance(Time now, Condition condition) {
   condition_ = condition;
   const Urge why = urge(now);
-  if (suitor_ && (why == Urge::kNone || suitor_->failed() || now >= courted_ + kCourtship)) {
+  if (suitor_ && (why == Urge::kNone || suitor_->failed(true) || now >= courted_ + kCourtship)) {
     drop_suitor();
   }
   if (!suitor_ && why != Urge::kNone && now >= next_try_) court(now, why);

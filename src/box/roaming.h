@@ -17,6 +17,7 @@ class Roaming {
   // What the session feels, as far as it bears on moving.
   struct Condition {
     bool starving = false;
+    bool pressed = false;  // it lacks film that it needs soon, or a command waits
     bool settled = false;  // admitted, with no command waiting
   };
 

@@ -8,6 +8,7 @@ namespace {
 using Phase = Playout::Phase;
 
 constexpr std::size_t kMaxSealed = 4;
+constexpr Duration kBlankPatience = std::chrono::seconds(2);
 
 wire::Mode mode_of(Phase phase) {
   if (phase == Phase::kPlaying) return wire::PLAY;
@@ -139,7 +140,9 @@ void Session::advance(Time now) {
   if (admitted()) follow_playout(now);
   if (roaming_) {
     fetch(now);
-    roaming_->advance(now, {intake_.starving(now), admitted() && waiting_.empty()});
+    roaming_->advance(now, {.starving = starving(now),
+                            .pressed = intake_.lacking() || !waiting_.empty(),
+                            .settled = admitted() && waiting_.empty()});
   }
   if (finished()) {
     deadline_ = kNever;
@@ -149,6 +152,13 @@ void Session::advance(Time now) {
 
   deadline_ = saver_.deadline();
   if (roaming_) deadline_ = std::min(deadline_, playout_.deadline());
+}
+
+// A rebooted box that is kept waiting has no picture to lose, so it too may try another node.
+bool Session::starving(Time now) const {
+  const Attachment& node = roaming_->current();
+  const bool blank = admitted() && playout_.phase() == Phase::kWaiting && !node.granted();
+  return intake_.starving(now) || (blank && now >= node.demanded() + kBlankPatience);
 }
 
 Time Session::deadline() const {

@@ -66,6 +66,7 @@ class Session {
   std::uint32_t demand(Time now);
   void follow_playout(Time now);
   bool node_is_astray(Time now) const;
+  bool starving(Time now) const;
   void fetch(Time now);
   FrameIndex clamp(FrameIndex frame) const;
 

@@ -38,14 +38,15 @@ class ServerNode final : public Node {
  private:
   ServerId id() const { return static_cast<ServerId>(name_.index); }
 
-  void boot(std::uint64_t seed) override {
+  void boot(std::uint64_t seed, bool restarted) override {
     const Scenario& scenario = world_.scenario;
     const server::Config config{.id = id(),
                                 .streams = scenario.cluster.server_streams,
                                 .bitrate_kbps = static_cast<double>(scenario.catalog.bitrate_kbps),
                                 .groups = stream_groups(name_),
                                 .cluster_key = world_.keys.cluster,
-                                .seed = seed};
+                                .seed = seed,
+                                .restarted = restarted};
     host_.start(server_.emplace(config, world_.directory, port_, disk_));
   }
 
@@ -73,7 +74,7 @@ class AccessNode final : public Node, private store::SessionStore {
   }
 
  private:
-  void boot(std::uint64_t seed) override {
+  void boot(std::uint64_t seed, bool restarted) override {
     const Scenario& scenario = world_.scenario;
     const access::Config config{.id = static_cast<AccessId>(name_.index),
                                 .streams = scenario.cluster.access_streams,
@@ -83,7 +84,8 @@ class AccessNode final : public Node, private store::SessionStore {
                                 .groups = stream_groups(name_),
                                 .cluster_key = world_.keys.cluster,
                                 .token_key = world_.keys.billing,
-                                .seed = seed};
+                                .seed = seed,
+                                .restarted = restarted};
     host_.start(node_.emplace(config, world_.directory, port_, static_cast<SessionStore&>(*this)));
   }
 
@@ -169,7 +171,7 @@ void Node::kill() {
 }
 
 void Node::restart() {
-  if (--kills_ == 0) boot(random_.next());
+  if (--kills_ == 0) boot(random_.next(), world_.scheduler.now() > Time{});
 }
 
 history::Usage Node::take_usage() {

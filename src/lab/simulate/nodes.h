@@ -50,7 +50,7 @@ class Node {
   const Port& port() const { return port_; }
 
  protected:
-  virtual void boot(std::uint64_t seed) = 0;
+  virtual void boot(std::uint64_t seed, bool restarted) = 0;
   virtual void halt() = 0;
   // Adds to `usage_` and to the world's counters all that the logic has counted since last time.
   virtual void collect() = 0;

@@ -16,7 +16,7 @@ constexpr double kStreamsEach = 1.5;
 
 bool has_wrong_answer(const Verdict& verdict) {
   using enum Promise;
-  return std::ranges::any_of(std::array{kOrder, kContent, kPace, kDurability},
+  return std::ranges::any_of(std::array{kOrder, kContent, kPace, kDurability, kBudget},
                              [&](Promise promise) { return verdict.counts[raw(promise)] > 0U; });
 }
 

@@ -14,7 +14,8 @@ std::string draw_scenario(std::uint64_t seed);
 struct Trial {
   std::uint64_t seed = 0;
   std::string failure;  // empty if it passed
-  bool wrong = false;   // it was not just late: a frame, a save or the logic itself was wrong
+  bool wrong =
+      false;  // it was not just late: a frame, a save, a budget or the logic itself was wrong
   // One failure can leave too few streams for every viewer to have one and a half.
   bool undersized = false;
   std::map<std::string, double> counters;  // how often each rare path was taken

@@ -1,0 +1,146 @@
+#include "box/box.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "auth/gate.h"
+#include "core/error.h"
+#include "core/random.h"
+#include "wire/session.pb.h"
+
+namespace kvod::box {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Address kHome{0x0A000001, 1};
+constexpr Address kOther{0x0A000002, 1};
+constexpr Address kBox{0x0A000003, 1};
+constexpr Address kBeacon{0xE1000001, 1};
+
+struct Outbox : wire::Network {
+  void send(Address to, ByteView datagram) override {
+    sent.emplace_back(to, Bytes(datagram.begin(), datagram.end()));
+  }
+  void send(Address /*to*/, wire::Train /*train*/) override {}
+  void join(Address group) override { groups.insert(group); }
+  void leave(Address group) override { groups.erase(group); }
+
+  std::vector<std::pair<Address, Bytes>> sent;
+  std::set<Address> groups;
+};
+
+// Plays the part of the second access node. Home never answers.
+class BoxTest : public testing::Test, public Observer {
+ protected:
+  Options options() const {
+    return {.token = auth::Token::issue(keys, {SubscriberId{1}, {}}).to_string(),
+            .access_nodes = {kHome, kOther}};
+  }
+
+  wire::FromBox next_message(wire::FromBox::BodyCase body) {
+    for (;; box->advance(now = std::max(now, box->deadline()))) {
+      for (const auto& [to, bytes] : std::exchange(line.sent, {})) {
+        const auto received = to == kOther ? gate.receive(now, kBox, bytes) : std::nullopt;
+        deliver();
+        wire::FromBox message;
+        if (!received) continue;
+        caller = received->caller;
+        message.ParseFromArray(received->message.data(), std::ssize(received->message));
+        if (message.body_case() == body) return message;
+      }
+    }
+  }
+  void answer(const wire::ToBox& message) {
+    const std::string text = message.SerializeAsString();
+    gate.send(caller, Bytes(text.begin(), text.end()));
+    deliver();
+  }
+  void deliver() {
+    for (const auto& [to, bytes] : std::exchange(node.sent, {})) box->receive(now, kOther, bytes);
+  }
+
+  void describe(FrameIndex frames) {
+    wire::ToBox message;
+    wire::Description& description = *message.mutable_description();
+    description.set_title(next_message(wire::FromBox::kDescribe).describe().title());
+    description.set_id(7);
+    description.set_frames(frames);
+    description.set_frames_per_block(12);
+    description.set_rate_num(25);
+    description.set_rate_den(1);
+    wire::Location& beacon = *description.add_access_nodes()->mutable_beacon();
+    beacon.set_ip(kBeacon.ip);
+    beacon.set_port(kBeacon.port);
+    answer(message);
+  }
+
+  void refused(Time /*now*/, std::string_view reason) override { refusals.emplace_back(reason); }
+
+  auth::Keys keys = auth::Keys::from_seed(1);
+  Outbox line;
+  Outbox node;
+  auth::Gate gate{keys, 1, node};
+  auth::Caller caller;
+  std::optional<Box> box{std::in_place, options(), line, *this};
+  Time now{1s};
+  std::vector<std::string> refusals;
+};
+
+TEST_F(BoxTest, SaysWhatIsWrongWithItsInput) {
+  EXPECT_THROW(Box({.token = "nonsense", .access_nodes = {kHome}}, line, *this), Error);
+  EXPECT_THROW(Box({.token = options().token}, line, *this), Error);
+  for (const int speed : {-33, -1, 0, 1, 33}) EXPECT_THROW(box->scan(now, speed), Error);
+  box->open(now, std::string(5'000, 'x'), 0);
+  EXPECT_THAT(refusals, ElementsAre("no such title"));
+}
+
+TEST_F(BoxTest, TurnsToAnotherNodeAndClampsItsFrame) {
+  box->open(now, "film", 5'000);
+  describe(100);
+  EXPECT_EQ(next_message(wire::FromBox::kWant).want().next().frame(), 99);
+  EXPECT_EQ(box->state(), State::kOpening);
+}
+
+TEST_F(BoxTest, RefusesAFilmWithNoFrames) {
+  box->open(now, "film", 0);
+  describe(0);
+  EXPECT_THAT(refusals, ElementsAre("no such title"));
+  EXPECT_TRUE(box->finished());
+}
+
+TEST_F(BoxTest, AResumeWaitsForTheStoreRatherThanGuess) {
+  box->open(now, "film", std::nullopt);
+  describe(100);
+  wire::ToBox message;
+  while (now < Time(60s)) {
+    message.mutable_recalled()->set_session(
+        next_message(wire::FromBox::kRecall).recall().session());
+  }
+  message.mutable_recalled()->set_frame(42);
+  answer(message);
+  EXPECT_EQ(next_message(wire::FromBox::kWant).want().next().frame(), 42);
+}
+
+TEST_F(BoxTest, CountsGarbageAndLeavesItsGroupsWhenDestroyed) {
+  box->open(now, "film", 0);
+  describe(100);
+  Random random(1);
+  for (int round = 0; round < 2'000; ++round) {
+    Bytes datagram(2 + random.below(100));
+    for (auto& byte : datagram) byte = static_cast<std::uint8_t>(random.next());
+    datagram[0] = wire::kVersion;
+    datagram[1] %= 6;
+    box->receive(now, kOther, datagram);
+  }
+  EXPECT_GT(box->counters().malformed, 1'900);
+  EXPECT_THAT(line.groups, ElementsAre(kBeacon));
+  box.reset();
+  EXPECT_THAT(line.groups, IsEmpty());
+}
+
+}  // namespace
+}  // namespace kvod::box
