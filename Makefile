@@ -1,13 +1,27 @@
 JOBS ?= $(shell nproc)
+SANITIZED := build-address build-thread
 
-.PHONY: build demo bundle deb test lint format packages clean
+.PHONY: build build-tests $(SANITIZED) test lint format demo bundle deb packages test-packages clean
+# Nothing may compile while tests run in real time.
+.NOTPARALLEL:
 
 build: packages
-	cmake -S . -B build -G Ninja
+	cmake -S . -B build -G Ninja -DBUILD_TESTING=OFF
 	cmake --build build -j $(JOBS)
 
-test: build lint
-	ctest --test-dir build -j $(JOBS) --output-on-failure
+build-tests: test-packages
+	cmake -S . -B build -G Ninja -DBUILD_TESTING=ON
+	cmake --build build -j $(JOBS)
+
+$(SANITIZED): build-%: test-packages
+	cmake -S . -B $@ -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DKVOD_SANITIZE=$*
+	cmake --build $@ -j $(JOBS)
+
+# One ctest runs the tests of all three builds, so that it can share out the cores.
+test: lint $(SANITIZED)
+	@mkdir -p build-all
+	@echo 'subdirs($(addprefix ../,build $(SANITIZED)))' >build-all/CTestTestfile.cmake
+	ctest --test-dir build-all -j $(JOBS) --output-on-failure --no-tests=error
 
 demo: build
 	@scripts/demo
@@ -17,16 +31,20 @@ bundle: build
 	scripts/bundle build/kvod dist/kvod
 
 deb: build
+	@scripts/install-packages packaging/packages.txt
 	packaging/debian/build build/kvod dist
 
-lint: build
+lint: build-tests
 	scripts/lint
 
 format:
-	find src tests bench -name '*.cpp' -o -name '*.h' -o -name '*.proto' | xargs clang-format-19 -i
+	find bench cmake scripts src tests -name '*.cpp' -o -name '*.h' -o -name '*.proto' | xargs clang-format-19 -i
 
 packages:
 	@scripts/install-packages packages.txt
+
+test-packages:
+	@scripts/install-packages packages.txt packaging/packages.txt tests/packages.txt
 
 clean:
 	rm -rf build build-*

@@ -1,0 +1,58 @@
+# Which tests run in which build, and how much of the machine each is given.
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+# Suites that wait on the real clock, for sockets, threads or etcd.
+set(real_time_suites io real_store replication)
+
+# The address build runs every unit suite but the store's long fault tests, which spend their time
+# in etcd. The thread build runs those that start threads.
+set(address_suites "^(.*)$")
+set(address_end_to_end "^(up|watch)$")
+set(thread_suites "^(history|io|media|real_store|replication)$")
+set(thread_end_to_end "^(demo|up)$")
+set(sanitized_filter "-UnderLoad.*:Member.*")
+
+# A test that runs in real time claims this many cores, so ctest runs it alone on a small machine.
+set(real_time_cores 4)
+
+if(KVOD_SANITIZE)
+  set(test_prefix ${KVOD_SANITIZE}.)
+endif()
+
+function(kvod_unit_tests name)
+  cmake_parse_arguments(arg "" "" "SOURCES;USES" ${ARGN})
+  add_executable(${name}_test EXCLUDE_FROM_ALL ${arg_SOURCES})
+  target_link_libraries(${name}_test ${arg_USES} GTest::gmock_main)
+  target_compile_definitions(${name}_test PRIVATE KVOD_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+
+  set(filter "*")
+  if(KVOD_SANITIZE)
+    if(NOT name MATCHES "${${KVOD_SANITIZE}_suites}")
+      return()
+    endif()
+    set(filter ${sanitized_filter})
+    target_precompile_headers(${name}_test REUSE_FROM test_headers)
+  endif()
+  set(cores 1)
+  if(name IN_LIST real_time_suites)
+    set(cores 2)
+  endif()
+
+  set_target_properties(${name}_test PROPERTIES EXCLUDE_FROM_ALL OFF)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${test_prefix}${name}. TEST_FILTER ${filter}
+                       DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES PROCESSORS ${cores} TIMEOUT 600)
+endfunction()
+
+function(kvod_end_to_end_test name file)
+  if(KVOD_SANITIZE AND NOT name MATCHES "${${KVOD_SANITIZE}_end_to_end}")
+    return()
+  endif()
+  set(test ${test_prefix}end_to_end.${name})
+  add_test(NAME ${test} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${file}
+           --basetemp ${CMAKE_CURRENT_BINARY_DIR}/${name})
+  # A cost makes ctest start these long tests first.
+  set_tests_properties(${test} PROPERTIES ENVIRONMENT KVOD=$<TARGET_FILE:kvod>
+                       PROCESSORS ${real_time_cores} COST 100 TIMEOUT 900)
+endfunction()
