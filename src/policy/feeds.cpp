@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "core/random.h"
+
 namespace kvod::policy {
 namespace {
 
@@ -58,7 +60,8 @@ void Feeds::shun(Film& film, ServerId server, Seconds until) {
   film.avoided_until.emplace_back(server, until);
 }
 
-std::optional<Request> Feeds::open(Owner owner, Film& film, Subscribe message, Seconds now) {
+std::optional<Request> Feeds::open(Owner owner, Film& film, Subscribe message, Seconds now,
+                                   const Feed* lost) {
   std::vector<ServerId> holders = effects_.holders(film.id);
   std::erase_if(holders, [&](ServerId server) { return !loads_.contains(server); });
   if (holders.empty()) return std::nullopt;
@@ -72,6 +75,7 @@ std::optional<Request> Feeds::open(Owner owner, Film& film, Subscribe message, S
     const bool shunned = std::ranges::any_of(film.avoided_until, [&](const auto& entry) {
       return entry.first == server && entry.second > now;
     });
+    if (lost != nullptr) return std::pair{shunned, Random(raw(lost->stream), raw(server)).unit()};
     const Load& load = loads_.at(server);
     return std::pair{shunned, (load.reserved + 1.0) / (load.capacity + 1.0)};
   });
@@ -123,6 +127,7 @@ Feed Feeds::accept(const Request& request, const Granted& granted) {
 void Feeds::amend(Feed& feed, Span span, Seconds need, Seconds now) {
   // Never hurry a stream that is within the slack: that would cost its other riders memory.
   need = std::min(need, std::max(feed.phase, need - kLeadSlack));
+  if (now < feed.held_until) need = std::max(need, feed.told_need);
   const bool skips = span.from > std::max(feed.told_span.from, now + feed.phase) + kWorthTelling;
   const bool retimes = need != feed.told_need && !(std::abs(need - feed.told_need) < kWorthTelling);
   if (feed.lost || !(skips || retimes || span.until != feed.told_span.until)) return;

@@ -30,8 +30,10 @@ class Feeds {
   // Drops what is known of the server's streams, and asks it for none before `until`.
   static void shun(Film& film, ServerId server, Seconds until);
 
-  // Asks the least loaded holder for a new stream. Empty if no holder can be reached.
-  std::optional<Request> open(Owner owner, Film& film, Subscribe message, Seconds now);
+  // Asks the least loaded holder for a new stream, or to replace a `lost` one, the holder that its
+  // other subscribers will ask too. Empty if no holder can be reached.
+  std::optional<Request> open(Owner owner, Film& film, Subscribe message, Seconds now,
+                              const Feed* lost = nullptr);
   Request join(Owner owner, const KnownStream& stream, Subscribe message);
   // Passes a denied request to the next holder, or forgets it and returns false.
   bool retry(Request& request);

@@ -83,12 +83,14 @@ bool Merger::improve(Ring& ring, Seconds now, Seconds& next) {
 }
 
 bool Merger::ask(Ring& ring, Seconds cut, Priority priority, FeedId replaces, Seconds now) {
-  ring.request = feeds_.open(&ring, *ring.film,
-                             {.span = {std::min(cut, ring.head), kForever},
-                              .phase = ring.need(cut),
-                              .priority = priority,
-                              .replaces = replaces},
-                             now);
+  const Feed* lost = ring.feed && ring.feed->lost ? &*ring.feed : nullptr;
+  ring.request =
+      feeds_.open(&ring, *ring.film,
+                  {.span = {std::min(cut, ring.head), kForever},
+                   .phase = std::max(ring.need(cut), lost != nullptr ? lost->phase : kParked),
+                   .priority = priority,
+                   .replaces = replaces},
+                  now, lost);
   if (ring.request) ring.request->cut = cut;
   return ring.request.has_value();
 }
@@ -141,6 +143,8 @@ void Merger::granted(Ring& ring, const Granted& granted, Seconds now) {
     rear.ask_after = ring.ask_after;
     feeds_.hand_over(feed->id, &rear);
   } else if (early_enough || !ring.feed_serves(feed->phase + kLeadSlack)) {
+    constexpr Seconds kGatherFor = 0.5;
+    if (ring.feed && ring.feed->lost) ring.ask_after = feed->held_until = now + kGatherFor;
     feeds_.release(ring.feed, ring.head);
     ring.feed = feed;
   } else {

@@ -63,6 +63,8 @@ struct Feed {
   // Its server is gone or going. The ring's head moves on regardless, and transport fetches what
   // is missing, until another feed is granted.
   bool lost = false;
+  // The successor of a lost stream keeps its phase until the other subscribers have found it.
+  Seconds held_until = -kForever;
 };
 
 // A subscription that has been asked for.
