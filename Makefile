@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 SANITIZED := build-address build-thread
 
-.PHONY: build build-tests $(SANITIZED) test lint format demo bundle deb packages test-packages clean
+.PHONY: build build-tests $(SANITIZED) test lint format demo bundle deb packages test audit-packages clean
 # Nothing may compile while tests run in real time.
 .NOTPARALLEL:
 
@@ -22,6 +22,9 @@ test: lint $(SANITIZED)
 	@mkdir -p build-all
 	@echo 'subdirs($(addprefix ../,build $(SANITIZED)))' >build-all/CTestTestfile.cmake
 	ctest --test-dir build-all -j $(JOBS) --output-on-failure --no-tests=error
+
+audit: build
+	PYTHONPATH=tests /usr/bin/python3 -B -m audit
 
 demo: build
 	@scripts/demo

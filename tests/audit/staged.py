@@ -1,0 +1,91 @@
+"""Plays a scenario with `kvod simulate` or `kvod run`, and audits what it wrote."""
+
+import json
+import random
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from harness import ROOT, kvod
+
+from . import history, promises
+from .record import Finding, Findings, Gap, Record, Shown, Stall
+
+SCENARIOS = sorted((Path(__file__).parent / "scenarios").glob("*.toml"))
+PEERS = {"server": ["access"], "access": ["servers", "boxes", "store"], "store": ["access"]}
+
+
+@dataclass
+class Staging:
+    mode: str
+    file: Path
+    variant: int = 0  # 0 is the file as written; others draw a new seed and new faults
+
+    def __str__(self) -> str:
+        return f"{self.mode}-{self.file.stem}-{self.variant}"
+
+    def scenario(self) -> dict[str, Any]:
+        scenario = tomllib.loads(self.file.read_text())
+        if self.variant:
+            draw = random.Random(f"{self.file.stem} {self.variant}")
+            scenario["seed"] += 1000 * self.variant
+            scenario["fault"] = redraw(scenario["fault"], scenario["cluster"], draw)
+        return scenario
+
+    def play(self, out: Path) -> tuple[Record, list[Finding]]:
+        scenario = self.scenario()
+        settings = [f"--set=seed={scenario['seed']}"]
+        for at, fault in enumerate(scenario["fault"] if self.variant else ()):
+            keys = ", ".join(f"{key} = {json.dumps(value)}" for key, value in fault.items())
+            settings.append(f"--set=fault.{at}={{ {keys} }}")
+        done = kvod(self.mode, self.file.relative_to(ROOT), "--out", out.resolve(), *settings,
+                    expect=None, cwd=ROOT, timeout=600)
+        assert (out / "report.json").exists(), f"{self}: {done.stdout}{done.stderr}"
+        holders = json.loads((out / "facts.json").read_text())["holders"]
+        record = history.to_record(history.read_lines(out), scenario, holders)
+        report = json.loads((out / "report.json").read_text())
+        return record, [*promises.check(record), *check_report(record, report, scenario)]
+
+
+def redraw(faults: list[dict[str, Any]], cluster: dict[str, int],
+           draw: random.Random) -> list[dict[str, Any]]:
+    """Other faults at about the same times, each on another node than the two before it."""
+    nodes = [f"{role}:{n}" for role, count in (
+        ("server", cluster["servers"]), ("access", cluster["access_nodes"]), ("store", 3))
+        for n in range(count)]
+    drawn: list[dict[str, Any]] = []
+    for fault in faults:
+        target = draw.choice([n for n in nodes if n not in [f["target"] for f in drawn[-2:]]])
+        role = target.partition(":")[0]
+        kinds = ["wipe", "rollback"] if role == "server" else []
+        new = {"at_s": round(fault["at_s"] + draw.uniform(0, 1), 3), "target": target,
+               "for_s": round(fault["for_s"] * draw.uniform(0.05, 1), 3),
+               "kind": draw.choice(["kill", "pause", "cut", "cut", *kinds])}
+        if new["kind"] == "cut":
+            new["one_way"] = draw.random() < 0.5
+            new |= draw.choice([{}, *({"from": peer} for peer in PEERS[role])])
+        drawn.append(new)
+    return drawn
+
+
+def check_report(record: Record, report: dict[str, Any], scenario: dict[str, Any]) -> Findings:
+    """The report must say what the history does, and the history must hold the whole scenario."""
+    items = [item for _, stretch in record.stretches() for item in stretch.items]
+    recount = {
+        "frames_presented": sum(run.count for _, s in record.stretches() for run in s.shown),
+        "gap_frames": sum(item.count for item in items if isinstance(item, Gap)),
+        "stalls": sum(isinstance(item, Stall) for item in items),
+        "sessions_refused": sum(session.refused for session in record.sessions),
+    }
+    # A frame at the run's very last instant may be rounded out of the measured period.
+    borderline = sum(isinstance(item, Shown) and item.t_last > scenario["duration_s"] - 1e-3
+                     for item in items)
+    for key, count in recount.items():
+        if not count - borderline * (key == "frames_presented") <= report[key] <= count:
+            yield Finding("report", 0, key, f"{report[key]}, but the history has {count}")
+    seats = sum(audience["viewers"] for audience in scenario["audience"])
+    if len({session.viewer for session in record.sessions}) < seats:
+        yield Finding("report", 0, "history", "viewers are missing")
+    if len(record.faults) != len(scenario["fault"]) or not recount["frames_presented"]:
+        yield Finding("report", 0, "history", "faults or frames are missing")

@@ -1,0 +1,62 @@
+"""Breaks the nodes of a `kvod up`, from outside."""
+
+import os
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from harness import Cluster
+
+from .record import Fault
+
+# Seconds, and what is done to which nodes for that long.
+Blow = tuple[float, dict[str, str]]
+DYING_S = 0.5
+
+
+class Vandal:
+    def __init__(self, cluster: Cluster, clock: Callable[[], float]) -> None:
+        self.cluster, self.clock = cluster, clock
+        self.faults: list[Fault] = []
+        for node in cluster.nodes:
+            if node.startswith("store"):
+                cluster.signal(node, signal.SIGSTOP)
+                shutil.copytree(self.disk(node), self.old_disk(node))
+                cluster.signal(node, signal.SIGCONT)
+
+    def disk(self, node: str) -> Path:
+        return Path(self.cluster.nodes[node]["folder"])
+
+    def old_disk(self, node: str) -> Path:
+        return self.disk(node).with_suffix(".old")
+
+    def strike(self, blow: Blow) -> None:
+        seconds, kinds = blow
+        start = self.clock()
+        # Otherwise the supervisor would start a dead node again at once.
+        self.cluster.up.send_signal(signal.SIGSTOP)
+        try:
+            for node, kind in kinds.items():
+                if kind != "corrupt":
+                    self.cluster.signal(node, signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
+            time.sleep(DYING_S)
+            for node, kind in kinds.items():
+                self.spoil_disk(node, kind)
+            time.sleep(seconds - DYING_S)
+        finally:
+            for node in (node for node, kind in kinds.items() if kind == "pause"):
+                self.cluster.signal(node, signal.SIGCONT)
+            self.cluster.up.send_signal(signal.SIGCONT)
+        self.faults += (Fault(start, self.clock(), kind, node) for node, kind in kinds.items())
+
+    def spoil_disk(self, node: str, kind: str) -> None:
+        if kind in ("wipe", "rollback"):
+            shutil.rmtree(self.disk(node))
+        if kind == "rollback":
+            shutil.copytree(self.old_disk(node), self.disk(node))
+        for film in self.disk(node).glob("*.asset") if kind == "corrupt" else ():
+            with film.open("r+b") as file:
+                for offset in range(1000, film.stat().st_size * 9 // 10, 20_000):
+                    os.pwrite(file.fileno(), b"rotten", offset)
