@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "core/address.h"
@@ -26,7 +27,7 @@ class Directory {
   void erase(TitleId id);
   const Title* find(TitleId id) const;
   const Title* find(std::string_view name) const;  // never a retired one
-  const std::map<TitleId, Title>& titles() const { return titles_; }
+  const std::unordered_map<TitleId, Title>& titles() const { return titles_; }
 
   // Every server, best first, by rendezvous hashing. The first kCopies should hold the title.
   std::vector<ServerId> rank_servers(TitleId id) const;
@@ -36,7 +37,7 @@ class Directory {
   std::map<AccessId, AccessEntry> access_nodes;
 
  private:
-  std::map<TitleId, Title> titles_;
+  std::unordered_map<TitleId, Title> titles_;
   std::map<std::string, TitleId, std::less<>> by_name_;
 };
 

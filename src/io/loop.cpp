@@ -6,12 +6,18 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <thread>
 
 namespace kvod::io {
 namespace {
 
 // Few enough that timers are not kept waiting behind busy sockets.
 constexpr int kEventsPerTurn = 32;
+
+// Sleeping and being woken costs more than a small datagram does, to the sender too. So a loop that
+// has caught up lets work gather, and timers may be this late.
+constexpr Duration kLeastSleepPeriod = std::chrono::milliseconds(1);
+std::chrono::microseconds(atoi(getenv("NAP") ? getenv("NAP") : "1000"));
 
 Descriptor make_event() {
   return Descriptor(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd"));
@@ -60,19 +66,26 @@ void Loop::post(Task task) {
 
 void Loop::turn() {
   for (Timer* timer : polled_) timer->set(timer->deadline_());
-  if (wait(timers_.empty() ? kNever : timers_.front()->when_)) run_timers();
+  const Time due = timers_.empty() ? kNever : timers_.front()->when_;
+  std::optional<int> events = wait(Time());
+  if (events == 0 && now() < due) {
+    std::this_thread::sleep_until(woke_ + kLeastSleepPeriod);
+    events = wait(due);
+    woke_ = now();
+  }
+  if (events) run_timers();
 }
 
-// False if it was interrupted. A process that wakes from a pause so reads its sockets before any
-// timer can declare its peers dead.
-bool Loop::wait(Time until) {
+// How many events it handled, or none if it was interrupted. A process that wakes from a pause so
+// reads its sockets before any timer can declare its peers dead.
+std::optional<int> Loop::wait(Time until) {
   const Time start = now();
   const Duration left = until > start ? until - start : Duration(0);
   const timespec timeout{left.count() / std::nano::den, left.count() % std::nano::den};
   std::array<epoll_event, kEventsPerTurn> events;
   const int count = epoll_pwait2(epoll_.get(), events.data(), kEventsPerTurn,
                                  until == kNever ? nullptr : &timeout, nullptr);
-  if (count < 0 && errno == EINTR) return false;
+  if (count < 0 && errno == EINTR) return std::nullopt;
   checked(count, "wait for events");
 
   for (int i = 0; i < count; ++i) {
@@ -84,7 +97,7 @@ bool Loop::wait(Time until) {
       task(now());
     }
   }
-  return true;
+  return count;
 }
 
 void Loop::run_posted() {

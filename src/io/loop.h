@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "core/time.h"
@@ -38,7 +39,7 @@ class Loop {
   friend class Watch;
 
   void turn();
-  bool wait(Time until);
+  std::optional<int> wait(Time until);
   void run_posted();
   void run_timers();
   void place(Timer* timer, std::size_t index);
@@ -46,6 +47,7 @@ class Loop {
 
   Descriptor epoll_;
   Descriptor wakeup_;
+  Time woke_;
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
   std::vector<Task> posted_;     // under mutex_
