@@ -56,5 +56,6 @@ applying the log. Rivals were run side by side, so that they met the same backgr
 The guess that pooling would save a third was wrong: much of the cost did not follow the number of
 saves. The real lever is to speak gRPC and skip the gateway, which was not tried.
 
-The three members need about three cores between them for Friday. When the machine's load passed 80
-and they got two or fewer, they fell behind, and waits grew to tens of seconds until the CPU came back.
+The three members need about three cores between them for Friday. When the machine's load passed 70
+they often got less and fell behind. A backlog costs more for each save than a steady flow, so waits
+then grew to tens of seconds until the CPU came back.

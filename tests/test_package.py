@@ -9,6 +9,7 @@ import subprocess
 
 import pytest
 
+from film_checks import make_film
 from harness import KVOD, ROOT, wait_until
 
 NODES = {"store": 3, "server": 3, "access": 2, "gateway": 1}
@@ -69,12 +70,10 @@ def test_it_carries_its_licence_and_changelog(root):
 
 
 def test_the_sample_cluster_ingests_and_plays_a_film(kvod, tmp_path):
-    film = tmp_path / "Short.mp4"
-    output_of("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=d=3:r=25", film)
-    kvod("ingest", film).check_returncode()
+    kvod("ingest", make_film(tmp_path / "Short.mp4")).check_returncode()
 
     played = kvod("watch", "Short", "--output", "-")
     played.check_returncode()
     decode = "ffmpeg -v error -i - -map 0:v -f framecrc -".split()
     lines = output_of(*decode, input=played.stdout).splitlines()
-    assert len([line for line in lines if not line.startswith(b"#")]) == 75
+    assert len([line for line in lines if not line.startswith(b"#")]) == 100

@@ -5,6 +5,7 @@
 #include "cli/cluster_option.h"
 #include "cli/commands.h"
 #include "cluster/credentials.h"
+#include "core/timecode.h"
 #include "store/catalog/catalog.h"
 
 namespace kvod::cli {
@@ -36,9 +37,7 @@ void print_table(const std::vector<Title>& titles) {
   constexpr std::string_view kRow = "{:16}  {:>8}  {:7}  {:11}  {}\n";
   fmt::print(kRow, "ID", "LENGTH", "STATE", "AUDIO", "NAME");
   for (const Title& title : titles) {
-    const long seconds = std::lround(title.timeline.length());
-    fmt::print(kRow, id_of(title),
-               fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60),
+    fmt::print(kRow, id_of(title), timecode(title.timeline.length()),
                title.retired ? "retired" : "on view",
                fmt::to_string(fmt::join(title.audio_tracks, ",")), title.name);
   }
