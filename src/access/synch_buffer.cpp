@@ -15,6 +15,11 @@ constexpr Duration kListLifetime = 250ms;
 constexpr Duration kListInterval = 10ms;
 constexpr Duration kJustUsed = 150ms;
 
+// In a storm of rewinds many viewers want each scan picture, seconds apart.
+Time used_at(Time now, const wire::BlockName& name) {
+  return name.track == wire::Track::kScan ? now + 8s : now;
+}
+
 }  // namespace
 
 SynchBuffer::SynchBuffer(Seconds budget, Pins pins, transport::Counters& counters)
@@ -32,7 +37,7 @@ bool SynchBuffer::put(Time now, wire::BlockRef block, Seconds film) {
     }
   }
   titles_[name.title].insert({name.track, name.index});
-  entries_[name] = {std::move(block), to_duration(film), now};
+  entries_[name] = {std::move(block), to_duration(film), used_at(now, name)};
   held_ += to_duration(film);
   peak_ = std::max(peak_, held_);
   return true;
@@ -41,7 +46,7 @@ bool SynchBuffer::put(Time now, wire::BlockRef block, Seconds film) {
 wire::BlockRef SynchBuffer::use(Time now, const wire::BlockName& name) {
   const auto found = entries_.find(name);
   if (found == entries_.end()) return nullptr;
-  found->second.used = now;
+  found->second.used = used_at(now, name);
   return found->second.block;
 }
 

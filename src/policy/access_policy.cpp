@@ -80,7 +80,7 @@ std::optional<ViewerView> AccessPolicy::view(ViewerId id, Seconds now) const {
   if (viewer.main != nullptr) {
     view.sent_until = sent(*viewer.main).until;
     view.fellow_riders = viewer.main->rides.size() - 1;
-    if (!viewer.scan) feed = &viewer.main->ring->feed;
+    if (viewer.mode != Mode::kScan) feed = &viewer.main->ring->feed;
   }
   if (viewer.patch != nullptr) {
     view.sent_ahead = {viewer.patch->ride_of(viewer).span.until, view.sent_until};

@@ -64,7 +64,8 @@ struct ViewerView {
   bool waiting = false;    // for a command's grant
   bool merging = false;
   std::size_t fellow_riders = 0;
-  std::optional<ServerId> server;  // whose stream feeds it, or that its scan is charged to
+  std::optional<ServerId>
+      server;  // whose stream feeds it, or that its scan is charged to, if to any
   StreamId stream{};
 };
 

@@ -1,5 +1,7 @@
 #include "policy/controls.h"
 
+#include "policy/scan_crowd.h"
+
 namespace kvod::policy {
 namespace {
 
@@ -83,8 +85,9 @@ void Controls::attempt(Viewer& viewer, Seconds now) {
       (now < starved_at_ + 2 * kRetryEvery || feeds_.any_holder_starved(*viewer.film))) {
     return wait(viewer, true, now);
   }
-  if (wish.priority == Priority::kControl && now >= wish.since + kOverdueAfter)
+  if (wish.priority == Priority::kControl && now >= wish.since + kOverdueAfter) {
     wish.priority = Priority::kOverdue;
+  }
   if (wish.control.mode == Mode::kPause && !newcomer) return commit(viewer, now);
   const bool full = own_streams(viewer) == 0 && !plant_.has_room(1, wish.priority);
   if (full || (needs_a_lead(viewer) && !plant_.can_build_a_lead(now))) {
@@ -92,7 +95,10 @@ void Controls::attempt(Viewer& viewer, Seconds now) {
     return wait(viewer, full, now);
   }
   if (wish.control.mode == Mode::kPlay) return mark_play(viewer, now);
-  if (wish.control.mode == Mode::kPause || viewer.scan) return commit(viewer, now);
+  if (wish.control.mode == Mode::kPause || viewer.scan ||
+      scan_lender(viewer, wish.control.position) != nullptr) {
+    return commit(viewer, now);
+  }
 
   wish.scan = feeds_.open(&viewer, *viewer.film,
                           {.priority = wish.priority, .replaces = own_feed(viewer)}, now);
@@ -235,7 +241,10 @@ void Controls::commit(Viewer& viewer, Seconds now) {
     plant_.park(viewer, now);
     viewer.split_at.reset();
     if (control.mode == Mode::kPause) end_scan(viewer);
-    if (control.mode == Mode::kScan && viewer.mode != Mode::kScan) plant_.reserve(1);
+    if (control.mode == Mode::kScan && viewer.mode != Mode::kScan) {
+      plant_.reserve(1);
+      viewer.film->scanners.push_back(&viewer);
+    }
   }
   viewer.mode = control.mode;
   viewer.command = control.command;
@@ -259,8 +268,14 @@ Cursor* Controls::claim_film_ahead(Viewer& viewer, const Cursor& start, Seconds 
 }
 
 void Controls::end_scan(Viewer& viewer) {
+  if (viewer.mode != Mode::kScan) return;
+  plant_.reserve(-1);
+  std::erase(viewer.film->scanners, &viewer);
+  if (Viewer* heir = viewer.scan ? scan_heir(viewer) : nullptr) {
+    feeds_.hand_over(viewer.scan->id, heir);
+    heir->scan = std::exchange(viewer.scan, std::nullopt);
+  }
   feeds_.release(viewer.scan, 0);
-  if (viewer.mode == Mode::kScan) plant_.reserve(-1);
 }
 
 }  // namespace kvod::policy

@@ -121,6 +121,7 @@ struct Film {
   std::size_t viewers = 0;
   std::vector<std::unique_ptr<Ring>> rings;  // in order of position
   std::vector<KnownStream> streams;          // in order of phase
+  std::vector<Viewer*> scanners;
   std::vector<ServerId> watched;
   std::vector<std::pair<ServerId, Seconds>> avoided_until;
 
@@ -151,10 +152,10 @@ struct Viewer {
   Seconds picture = kParked;  // a phase, while it plays
   Seconds stopped_at = 0;     // a position, while it does not
 
-  Cursor* main = nullptr;   // open-ended; a mark while the viewer is not playing
-  Cursor* patch = nullptr;  // the interaction stream that fills the box up to where `main` began
-  Cursor* claim = nullptr;  // a mark in a ring further ahead, which the viewer is merging into
-  std::optional<Feed> scan;
+  Cursor* main = nullptr;    // open-ended; a mark while the viewer is not playing
+  Cursor* patch = nullptr;   // the interaction stream that fills the box up to where `main` began
+  Cursor* claim = nullptr;   // a mark in a ring further ahead, which the viewer is merging into
+  std::optional<Feed> scan;  // absent in a scan that lives on its neighbors' reservations
   std::optional<Wish> wish;
 
   std::optional<Seconds> split_at;  // when it last resumed, until it has merged or failed to

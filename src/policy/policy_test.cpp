@@ -222,6 +222,23 @@ TEST(Split, TheStreamWaitsForTheNextRiderWhenItsLeaderLeaves) {
   EXPECT_NEAR(region.view(2)->sent_until, region.view(2)->position + kLead, 0.1);
 }
 
+TEST(Split, ACrowdsScansShareAFewReservations) {
+  constexpr int kCrowd = 200;
+  Region region({.nodes = 1});
+  for (int viewer = 1; viewer <= kCrowd; ++viewer) {
+    region.open(viewer, region.now);
+    region.run(0.1);
+  }
+  for (int viewer = 1; viewer <= kCrowd; ++viewer) {
+    region.control(viewer, {.mode = Mode::kScan, .position = region.now});
+    ASSERT_TRUE(region.granted(viewer));
+  }
+  EXPECT_LE(region.streams(), 10);
+  for (int viewer = 1; viewer < kCrowd; ++viewer) region.close(viewer);
+  EXPECT_TRUE(region.view(kCrowd)->server) << "the last scanner has inherited a reservation";
+  EXPECT_EQ(region.streams(), 1);
+}
+
 TEST(Admission, RefusesNewcomersButOnlyDelaysControls) {
   Region region({.nodes = 1, .server_streams = 10});
   for (const int viewer : {1, 2, 3, 4}) region.open(viewer, 0);

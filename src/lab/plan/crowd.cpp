@@ -16,8 +16,7 @@ Crowd::Crowd(const Audience& audience, Report& report)
             audience.scenario().stream_bytes_per_s()),
       plant_(audience.scenario().network.plant, audience.catalog().front().timeline,
              audience.scenario().stream_bytes_per_s()),
-      random_(audience.scenario().seed),
-      waiting_(audience.scenario().cluster.access_nodes) {
+      random_(audience.scenario().seed) {
   viewers_.reserve(audience.seats());
   for (SeatIndex seat = 0; seat < audience.seats(); ++seat) {
     set_timer(viewers_.emplace_back(Viewer{Seat(audience, seat)}));
@@ -154,7 +153,7 @@ void Crowd::command(Nodes& nodes, Viewer& viewer, Motion motion, Seconds now) {
   } else {
     viewer.wanted = motion;
     viewer.asked_at = now;
-    waiting_[viewer.node].emplace(now, raw(id_of(viewer)));
+    waiting_.emplace(now, &viewer);
   }
   nodes.tell(viewer.node, now,
              [id = id_of(viewer), control = ask_for(viewer, motion)](auto& policy, Seconds at) {

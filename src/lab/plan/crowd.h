@@ -49,7 +49,7 @@ class Crowd {
     Seconds in_hand = 0;  // of the wanted position
     BoxContents box;
     std::optional<ServerId> scan_server;
-    Seconds scan_since = 0;
+    std::optional<Seconds> scan_since;
   };
 
   struct Event {
@@ -87,6 +87,7 @@ class Crowd {
   void take_stock(const Nodes& nodes, Viewer& viewer, Seconds now);
   policy::Control ask_for(Viewer& viewer, const Motion& motion);
   Seconds time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now);
+  bool jumps_the_queue(const Nodes& nodes, const Viewer& newcomer, Seconds now) const;
   void end_wait(Viewer& viewer, Seconds until);
   void end_scan(Nodes& nodes, Viewer& viewer, Seconds now);
   int live_node(const Nodes& nodes, const Viewer& viewer);
@@ -100,7 +101,7 @@ class Crowd {
   std::vector<Viewer> viewers_;
   std::priority_queue<Event, std::vector<Event>, std::greater<>> agenda_;
   std::size_t admitted_ = 0;
-  std::vector<absl::btree_set<std::pair<Seconds, SeatIndex>>> waiting_;  // commands, by node
+  absl::btree_set<std::pair<Seconds, const Viewer*>> waiting_;  // commands, by when they were given
 };
 
 }  // namespace kvod::lab::plan

@@ -14,7 +14,8 @@ constexpr Seconds kCushion = 0.25;       // the film in hand before a picture st
 constexpr Seconds kBlockEvery = 0.101;   // in a burst, on a box's line
 constexpr Seconds kReadTime = 0.003;     // for a server to read and send a block
 constexpr Seconds kLongestFairWait = 5;  // a newcomer admitted past this counts as a refusal
-constexpr Seconds kScanPrefetch = 0.6;   // pictures fetched and never shown
+constexpr double kNearlyFull = 0.9;
+constexpr Seconds kScanPrefetch = 0.6;  // pictures fetched and never shown
 constexpr Seconds kSoonestHome = 2;
 constexpr Seconds kLatestHome = 8;
 
@@ -50,13 +51,25 @@ void Crowd::on_granted(Nodes& nodes, Viewer& viewer, const Event& event) {
   viewer.admitted = true;
   ++admitted_;
   viewer.seat.admitted(now);
-  const auto& waiting = waiting_[viewer.node];
-  if (viewer.newcomer && !waiting.empty() && waiting.begin()->first < now - kLongestFairWait) {
+  if (viewer.newcomer && jumps_the_queue(nodes, viewer, now)) {
     report_.verdict.add({.promise = Promise::kRefusal,
                          .t = now,
                          .viewer = viewer.seat.visit().viewer,
                          .what = "admitted while another viewer's command was kept waiting"});
   }
+}
+
+// Whether a command has long been waiting for the newcomer's servers, or for its nearly full node.
+bool Crowd::jumps_the_queue(const Nodes& nodes, const Viewer& newcomer, Seconds now) const {
+  const auto reserved =
+      static_cast<double>(nodes.access(newcomer.node).figures(now).reserved_streams);
+  const bool node_full = reserved > kNearlyFull * audience_.scenario().cluster.access_streams;
+  return std::any_of(waiting_.begin(), waiting_.lower_bound({now - kLongestFairWait, nullptr}),
+                     [&](const auto& command) {
+                       const Viewer& other = *command.second;
+                       return (node_full && other.node == newcomer.node) ||
+                              nodes.share_a_server(title_of(other).id, title_of(newcomer).id);
+                     });
 }
 
 void Crowd::on_refused(Viewer& viewer, const Event& event) {
@@ -113,19 +126,18 @@ void Crowd::end_wait(Viewer& viewer, Seconds until) {
     Distribution& times = viewer.opening ? report_.tally.start_ms : report_.tally.control_ms;
     times.add((until - viewer.asked_at) * 1000);
   }
-  waiting_[viewer.node].erase({viewer.asked_at, raw(id_of(viewer))});
+  waiting_.erase({viewer.asked_at, &viewer});
   viewer.wanted.reset();
   viewer.opening = false;
 }
 
 void Crowd::end_scan(Nodes& nodes, Viewer& viewer, Seconds now) {
-  if (const auto server = std::exchange(viewer.scan_server, std::nullopt)) {
-    nodes.add_scan(viewer.node, *server, viewer.scan_since, now + kScanPrefetch);
+  if (const auto since = std::exchange(viewer.scan_since, std::nullopt)) {
+    nodes.add_scan(viewer.node, viewer.scan_server, *since, now + kScanPrefetch);
   }
 }
 
 void Crowd::evacuate(Nodes& nodes, int node, Seconds now) {
-  waiting_[node].clear();
   for (Viewer& viewer : viewers_) {
     if (viewer.node != node) continue;
     const int refuge = live_node(nodes, viewer);

@@ -156,9 +156,13 @@ Nodes::Node& Nodes::node_of(NodeName name) const {
   return *access_[name.index];
 }
 
-void Nodes::add_scan(int node, ServerId server, Seconds from, Seconds until) {
+bool Nodes::share_a_server(TitleId one, TitleId other) const {
+  return std::ranges::find_first_of(holders_.at(one), holders_.at(other)) != holders_.at(one).end();
+}
+
+void Nodes::add_scan(int node, std::optional<ServerId> server, Seconds from, Seconds until) {
   access_[node]->meter.add_scan(from, until);
-  servers_[raw(server)]->meter.add_scan(from, until);
+  if (server) servers_[raw(*server)]->meter.add_scan(from, until);
 }
 
 Seconds Nodes::queue_burst(NodeName name, Seconds film, Seconds now) {

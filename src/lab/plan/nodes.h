@@ -36,7 +36,9 @@ class Nodes {
 
   const policy::AccessPolicy& access(int node) const;
   bool is_up(NodeName node) const;
-  void add_scan(int node, ServerId server, Seconds from, Seconds until);
+  bool share_a_server(TitleId one, TitleId other) const;
+  // A scan with no server lives on pictures that the node fetches for others.
+  void add_scan(int node, std::optional<ServerId> server, Seconds from, Seconds until);
   // Queues a burst behind those that the node is still sending, and returns how long it waits.
   Seconds queue_burst(NodeName node, Seconds film, Seconds now);
 
@@ -59,7 +61,7 @@ class Nodes {
   void report_usage(Node& node, NodeName name, double budget, Report& report);
 
   const Scenario& scenario_;
-  
+
   absl::flat_hash_map<TitleId, std::vector<ServerId>> holders_;
   std::vector<std::unique_ptr<Server>> servers_;
   std::vector<std::unique_ptr<Access>> access_;
