@@ -159,7 +159,9 @@ class CableBox:
             self.ended = True
 
     def ask(self, method, **headers):
-        headers = {"CSeq": 1, **{k: v for k, v in self.headers.items() if k == "Session"}, **headers}
+        headers.setdefault("CSeq", 1)
+        if "Session" in self.headers:
+            headers["Session"] = self.headers["Session"]
         lines = [f"{method} {self.url} RTSP/1.0", *(f"{k}: {v}" for k, v in headers.items())]
         self.socket.sendall("\r\n".join([*lines, "", ""]).encode())
         while self.input.peek(1)[:1] == b"$":
@@ -236,10 +238,20 @@ def test_refusals(cluster, url):
         assert box.ask("PLAY", CSeq="one") == 400
 
 
+def test_a_subscribers_newer_player_stops_the_older(url, tmp_path):
+    with CableBox(url) as older, CableBox(url) as newer:
+        assert older.ask("PLAY", Range="npt=0-") == 200
+        time.sleep(1)
+        assert newer.ask("PLAY", Range="npt=115.2-") == 200
+        assert older.frames_to_the_end(tmp_path / "older.ts")[-1] < 60 * FPS
+        assert newer.frames_to_the_end(tmp_path / "newer.ts") == list(range(2880, FRAMES))
+
+
 def test_one_subscriber_cannot_fill_the_gateway(url):
     with contextlib.ExitStack() as open_boxes:
         boxes = [open_boxes.enter_context(CableBox(url)) for _ in range(9)]
-        assert [box.ask("PLAY", Range="npt=0-") for box in boxes] == [200] * 8 + [453]
+        assert boxes[-1].ask("PLAY", Range="npt=0-") == 453
+        assert boxes[0].ask("PLAY", Range="npt=0-") == 200
 
 
 def test_a_gateway_that_is_stopped_saves_its_viewers_places(cluster, url):

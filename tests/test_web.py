@@ -178,7 +178,8 @@ def test_the_console_shows_viewers_sharing_and_splitting_off(cluster, page):
     watchers = [Watcher(cluster, 10 + n, Path(os.devnull), "--start", 500 - 50 * n)
                 for n in range(3)]
     page.visit(f"/console#admin={token(cluster, '--admin')}")
-    wait_until(lambda: "3 watching on 1 server stream, 0 split off" in page.text("#caption")[0])
+    sharing = f"{TITLE}: 3 watching, 0 split off. Server streams reserved: 1."
+    wait_until(lambda: page.text("#caption") == [sharing])
     assert page.text("#tiles strong")[0] == "3" and not page.all("#nodes .unwell")
 
     watchers[2].press("pause", "paused")

@@ -58,6 +58,14 @@ void Rack::shut_down(Time now) {
   for (const auto& slot : slots_) slot->close(now);
 }
 
+// An access node holds one session for each subscriber, which two boxes would take from each other.
+void Rack::stop_rivals(Time now, const Slot& newest) {
+  for (const auto& slot : slots_) {
+    if (slot.get() == &newest || slot->subscriber != newest.subscriber) continue;
+    slot->set_top->press(now, {Button::kQuit});
+  }
+}
+
 void Rack::sweep(Time now) {
   for (const auto& slot : slots_) {
     if (slot->abandoned && slot->set_top->box().finished()) slot->set_top.reset();
@@ -99,9 +107,10 @@ void Tuner::run(Task task) {
 }
 
 void Tuner::open(std::string title, std::optional<FrameIndex> frame) {
-  rack_.loop_.post([slot = slot_, title = std::move(title), frame](Time now) {
+  rack_.loop_.post([&rack = rack_, slot = slot_, title = std::move(title), frame](Time now) {
     if (!slot->set_top || slot->abandoned)
       return slot->tell({Notice::Kind::kRefused, slot->refusal});
+    rack.stop_rivals(now, *slot);
     slot->set_top->open(now, title, frame);
   });
 }

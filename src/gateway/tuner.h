@@ -24,6 +24,7 @@ class Rack {
   friend class Tuner;
   struct Slot;
 
+  void stop_rivals(Time now, const Slot& newest);
   void sweep(Time now);
 
   io::Loop& loop_;
@@ -46,6 +47,7 @@ class Tuner {
   Tuner(const Tuner&) = delete;
   ~Tuner();
 
+  // Stops the subscriber's other players.
   void open(std::string title, std::optional<FrameIndex> frame);
   void press(settop::Press press);
 

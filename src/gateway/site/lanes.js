@@ -7,7 +7,8 @@ import { byId, clock, svg } from './page.js';
 const LEFT = 70;
 const RIGHT = 1210;
 const SPLIT_LANE_Y = 16;
-const LANE_YS = [60, 88, 116, 144, 172, 200];
+const LANE_YS = [60, 88, 116, 144, 172];
+const UNFED_LANE_Y = 204;
 const AXIS_Y = 234;
 const MAX_DOTS = 1500;
 
@@ -47,7 +48,8 @@ function assignLanes(streams) {
 function drawBackdrop({ length, streams, rings }, x) {
   const parts = [
     svg('text', { y: SPLIT_LANE_Y + 4 }, 'split off'), svg('text', { y: LANE_YS[0] + 4 }, 'streams'),
-    ...[SPLIT_LANE_Y, ...LANE_YS].map((y) => svg('line', { x1: LEFT, x2: RIGHT, y1: y, y2: y }))];
+    svg('text', { y: UNFED_LANE_Y + 4 }, 'no stream'),
+    ...[SPLIT_LANE_Y, ...LANE_YS, UNFED_LANE_Y].map((y) => svg('line', { x1: LEFT, x2: RIGHT, y1: y, y2: y }))];
   for (let sixth = 0; length && sixth <= 6; sixth++) {
     const at = length * sixth / 6;
     parts.push(svg('text', { x: x(at), y: AXIS_Y, 'text-anchor': 'middle' }, clock(at)));
@@ -75,7 +77,7 @@ function moveDots(sessions, x) {
       dots.set(session.box, byId('viewers').appendChild(dot));
     }
     const kind = kindOf(session);
-    const y = (kind === 'riding' && laneY.get(laneKey(session))) || SPLIT_LANE_Y;
+    const y = kind === 'riding' ? laneY.get(laneKey(session)) || UNFED_LANE_Y : SPLIT_LANE_Y;
     dots.get(session.box).setAttribute('class', kind);
     dots.get(session.box).style.transform = `translate(${x(session.position)}px, ${y}px)`;
   }
@@ -93,8 +95,8 @@ export function drawLanes(name, views) {
   drawBackdrop(view, x);
   const stride = moveDots(view.sessions, x);
   const split = view.sessions.filter((session) => kindOf(session) !== 'riding').length;
-  let caption = `${name}: ${view.sessions.length} watching on ${view.streams.length} server `
-    + `stream${view.streams.length === 1 ? '' : 's'}, ${split} split off.`;
+  let caption = `${name}: ${view.sessions.length} watching, ${split} split off. `
+    + `Server streams reserved: ${view.streams.length}.`;
   if (stride > 1) caption += ` One viewer in ${stride} is drawn.`;
   if (!view.length) caption = name ? `There is no title "${name}".` : 'Nobody is watching.';
   byId('caption').textContent = caption;
