@@ -39,8 +39,7 @@ void Carrier::bind_neighbors(const asio::ip::address& own) {
     const std::uint16_t port = rtp_.local_endpoint().port();
     if (port % 2 != 0) continue;
     boost::system::error_code taken;
-    rtcp_.bind({own, static_cast<std::uint16_t>(port + 1)}, taken);
-    if (!taken) return;
+    if (!rtcp_.bind({own, static_cast<std::uint16_t>(port + 1)}, taken).failed()) return;
   }
   throw Error("no pair of UDP ports is free");
 }

@@ -122,8 +122,8 @@ class Connection final : public Outbox, public Session::Player {
     auto title = services_.library.find(url->path.substr(1));
     if (!title) return refuse(kNotFound, "no such title");
     std::size_t track = 0;
-    if (url->query.contains("audio") && !(absl::SimpleAtoi(url->parameter("audio"), &track) &&
-                                          track < title->audio_tracks.size())) {
+    if (url->query.contains("audio") && (!absl::SimpleAtoi(url->parameter("audio"), &track) ||
+                                         track >= title->audio_tracks.size())) {
       return refuse(kNotFound, "no such audio track");
     }
     return Order{*token, {std::move(*title), track, request.target}};
