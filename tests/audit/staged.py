@@ -20,25 +20,30 @@ PEERS = {"server": ["access"], "access": ["servers", "boxes", "store"], "store":
 class Staging:
     mode: str
     file: Path
-    variant: int = 0  # 0 is the file as written; others draw a new seed and new faults
+    variant: int = 0  # 0 is the file as written; others draw their own seed, faults and buffers
 
     def __str__(self) -> str:
         return f"{self.mode}-{self.file.stem}-{self.variant}"
 
-    def scenario(self) -> dict[str, Any]:
-        scenario = tomllib.loads(self.file.read_text())
-        if self.variant:
-            draw = random.Random(f"{self.file.stem} {self.variant}")
-            scenario["seed"] += 1000 * self.variant
-            scenario["fault"] = redraw(scenario["fault"], scenario["cluster"], draw)
-        return scenario
+    def changes(self, scenario: dict[str, Any]) -> dict[str, Any]:
+        if not self.variant:
+            return {}
+        draw = random.Random(f"{self.file.stem} {self.variant}")
+        cluster = scenario["cluster"]
+        return {
+            "seed": scenario["seed"] + 1000 * self.variant,
+            "fault": redraw(scenario["fault"], cluster, draw),
+            "cluster": cluster | {
+                "box_buffer_s": draw.choice([4, cluster["box_buffer_s"], 44]),
+                "synch_buffer_s": cluster["synch_buffer_s"] * draw.choice([0.25, 1, 1, 10])},
+            "catalog": scenario["catalog"] | {"fps": draw.choice([24, 25, 30, 50])},
+        }
 
     def play(self, out: Path) -> tuple[Record, list[Finding]]:
-        scenario = self.scenario()
-        settings = [f"--set=seed={scenario['seed']}"]
-        for at, fault in enumerate(scenario["fault"] if self.variant else ()):
-            keys = ", ".join(f"{key} = {json.dumps(value)}" for key, value in fault.items())
-            settings.append(f"--set=fault.{at}={{ {keys} }}")
+        scenario = tomllib.loads(self.file.read_text())
+        changes = self.changes(scenario)
+        scenario |= changes
+        settings = [f"--set={key}={to_toml(value)}" for key, value in changes.items()]
         done = kvod(self.mode, self.file.relative_to(ROOT), "--out", out.resolve(), *settings,
                     expect=None, cwd=ROOT, timeout=600)
         assert (out / "report.json").exists(), f"{self}: {done.stdout}{done.stderr}"
@@ -46,6 +51,12 @@ class Staging:
         record = history.to_record(history.read_lines(out), scenario, holders)
         report = json.loads((out / "report.json").read_text())
         return record, [*promises.check(record), *check_report(record, report, scenario)]
+
+
+def to_toml(value: object) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {to_toml(item)}" for key, item in value.items()) + "}"
+    return f"[{', '.join(map(to_toml, value))}]" if isinstance(value, list) else json.dumps(value)
 
 
 def redraw(faults: list[dict[str, Any]], cluster: dict[str, int],
@@ -78,11 +89,14 @@ def check_report(record: Record, report: dict[str, Any], scenario: dict[str, Any
         "stalls": sum(isinstance(item, Stall) for item in items),
         "sessions_refused": sum(session.refused for session in record.sessions),
     }
-    # A frame at the run's very last instant may be rounded out of the measured period.
-    borderline = sum(isinstance(item, Shown) and item.t_last > scenario["duration_s"] - 1e-3
-                     for item in items)
+    # What happens at the run's very last instant may fall outside the measured period.
+    last_instant = scenario["duration_s"] - 1e-3
+    borderline = {
+        "frames_presented": sum(isinstance(i, Shown) and i.t_last > last_instant for i in items),
+        "gap_frames": sum(i.count for i in items if isinstance(i, Gap) and i.t > last_instant),
+    }
     for key, count in recount.items():
-        if not count - borderline * (key == "frames_presented") <= report[key] <= count:
+        if not count - borderline.get(key, 0) <= report[key] <= count:
             yield Finding("report", 0, key, f"{report[key]}, but the history has {count}")
     seats = sum(audience["viewers"] for audience in scenario["audience"])
     if len({session.viewer for session in record.sessions}) < seats:
