@@ -17,7 +17,6 @@ constexpr int kEventsPerTurn = 32;
 // Sleeping and being woken costs more than a small datagram does, to the sender too. So a loop that
 // has caught up lets work gather, and timers may be this late.
 constexpr Duration kLeastSleepPeriod = std::chrono::milliseconds(1);
-std::chrono::microseconds(atoi(getenv("NAP") ? getenv("NAP") : "1000"));
 
 Descriptor make_event() {
   return Descriptor(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd"));
