@@ -1,0 +1,69 @@
+"""`kvod plan`: the policy without packets, held to the drivers that send them."""
+
+import json
+
+import pytest
+
+from harness import ROOT, kvod
+
+SMALL = ROOT / "tests" / "small.toml"
+FRIDAY_SMALL = ROOT / "scenarios" / "friday-small.toml"
+
+
+def report_of(mode, scenario, out, *settings, flags=()):
+    kvod(mode, scenario, "--out", out, *flags, *(f"--set={setting}" for setting in settings))
+    return json.loads((out / "report.json").read_text())
+
+
+def test_plan_simulate_and_run_agree_on_the_streams(tmp_path):
+    settings = [
+        "duration_s=45",
+        "measure_from_s=15",
+        "catalog.titles=8",
+        "catalog.bitrate_kbps=100",
+        "cluster.synch_buffer_s=200",
+        "audience.0.titles.ranks=[1, 8]",
+        "audience.0.viewers=100",
+        "audience.0.controls_per_hour=30",
+    ]
+    plan, simulate, run = (
+        report_of(mode, SMALL, tmp_path / mode, *settings) for mode in ("plan", "simulate", "run")
+    )
+    assert plan["server_streams_mean"] < 0.75 * plan["viewers_mean"], "too little is shared"
+    for other in (simulate, run):
+        for key in ("server_streams_mean", "plant_streams_mean"):
+            assert plan[key] == pytest.approx(other[key], rel=0.05), (other["mode"], key)
+
+
+@pytest.mark.parametrize("name", ["friday-small", "failures", "overload", "one-stream"])
+def test_no_budget_is_passed_and_no_admitted_viewer_refused(tmp_path, name):
+    report = report_of("plan", ROOT / "scenarios" / f"{name}.toml", tmp_path)
+    assert (report["violations"]["budget"], report["violations"]["refusal"]) == (0, 0)
+    assert (report["sessions_refused"] > 0) == (name == "overload")
+
+
+def test_the_number_of_threads_changes_nothing(tmp_path):
+    one, four = (
+        report_of("plan", FRIDAY_SMALL, tmp_path / threads, flags=["--threads", threads])
+        for threads in ("1", "4")
+    )
+    assert one == four
+
+
+def test_sharing_does_not_decay_in_an_hour(tmp_path):
+    report = report_of("plan", FRIDAY_SMALL, tmp_path, "duration_s=3600", flags=["--no-baselines"])
+    minutes = report["server_streams_by_minute"]
+    assert sum(minutes[-10:]) == pytest.approx(sum(minutes[10:20]), rel=0.03)
+    assert max(minutes[10:]) < 0.4 * report["viewers_mean"]
+
+
+def test_a_sweep_trades_buffer_for_servers(tmp_path):
+    flags = ["--sweep", "200,3000,20000"]
+    report = report_of("plan", FRIDAY_SMALL, tmp_path, "cluster.server_streams=150",
+                       "cluster.servers=12", flags=flags)
+    streams = [point["server_streams"] for point in report["sizing"]]
+    servers = [point["servers"] for point in report["sizing"]]
+    assert streams == sorted(streams, reverse=True)
+    assert servers[0] > servers[-1]
+    for needed, bought in zip(streams, servers):
+        assert (bought - 1) * 150 > needed, "one server may be down"
