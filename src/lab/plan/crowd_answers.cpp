@@ -108,8 +108,10 @@ Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) 
   }
   if (viewer.in_hand >= kCushion) return greeting + round_trip();
 
+  const bool asked_a_server = now > viewer.asked_at;
   Seconds queued = nodes.queue_burst({Role::kAccess, viewer.node}, policy::kLead, now);
-  if (const auto view = nodes.access(viewer.node).view(id_of(viewer), now); view && view->server) {
+  if (const auto view = nodes.access(viewer.node).view(id_of(viewer), now);
+      asked_a_server && view && view->server) {
     const NodeName server{Role::kServer, static_cast<int>(raw(*view->server))};
     queued = std::max(queued, nodes.queue_burst(server, policy::kLead, now));
   }
