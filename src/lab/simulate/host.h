@@ -50,7 +50,7 @@ class Host {
   // Wraps a completion so that it runs on this host, unless the host has stopped since.
   template <typename... Results>
   auto completion(std::function<void(Time, Results...)> done) {
-    return [this, life = life_, done = std::move(done)](Results... results) {
+    return [this, life = life_, done = std::move(done)](const Results&... results) {
       if (life != life_) return;
       Task task = [=](Time now) { done(now, results...); };
       running() ? run(std::move(task)) : backlog_.push_back(std::move(task));
