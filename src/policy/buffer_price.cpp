@@ -7,7 +7,6 @@ namespace {
 
 constexpr Seconds kMostWorth = 3600;
 constexpr Seconds kMostHistory = 600;
-constexpr double kCrowd = 8;  // riders
 
 }  // namespace
 
@@ -42,8 +41,8 @@ bool BufferPrice::keeps_whole(const Film& film) const {
 }
 
 Seconds BufferPrice::history(const Cursor& cursor) const {
-  const double crowd = static_cast<double>(cursor.rides.size()) - kCrowd;
-  if (crowd <= 0) return 0;
+  if (!cursor.crowded()) return 0;
+  const auto crowd = static_cast<double>(cursor.rides.size() - Cursor::kCrowd);
   return std::min({kMostHistory, limit_ / 16, worth_ * crowd / 50});
 }
 

@@ -11,6 +11,8 @@ constexpr Seconds kOverdueAfter = 1.0;
 constexpr Seconds kNewcomerPatience = 3.0;
 // Less film than this in the box is not worth a second stream to step over.
 constexpr Seconds kLeastKept = 4.0;
+// A patch merges into nothing, so it may be only this many boxfuls long.
+constexpr double kFurthestKept = 2;
 
 bool supplied(const Cursor* mark) {
   if (mark == nullptr) return true;
@@ -124,8 +126,7 @@ void Controls::mark_play(Viewer& viewer, Seconds now) {
   Seconds from = std::max(block_start, control.in_hand_until);
   const Span kept = control.kept;
   if (kept.length() >= kLeastKept && kept.from > from && !wish.retried &&
-      kept.from - from <= std::max(price_.reach(film), 2 * film.box_room) &&
-      plant_.has_room(2, Priority::kRegroup)) {
+      kept.from - from <= kFurthestKept * film.box_room && plant_.has_room(2, Priority::kRegroup)) {
     wish.patch = mark({from, kept.from});
     from = kept.until;
   }

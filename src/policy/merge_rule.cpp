@@ -43,11 +43,13 @@ const KnownStream* nearest_stream(const Ring& ring, Seconds need, Seconds cut, S
 
 // The foremost viewer who will read past the ring's head and is not merging yet.
 const Ride* foremost_unmerged(const Ring& ring) {
+  const auto merging = [](const Ride& ride) { return ride.viewer->claim != nullptr; };
   const Ride* foremost = nullptr;
   for (const auto& cursor : ring.cursors) {
-    if (cursor->is_mark()) continue;
+    if (cursor->is_mark() || (cursor->crowded() && std::ranges::any_of(cursor->rides, merging)))
+      continue;
     for (const Ride& ride : cursor->rides) {
-      if (ride.span.until == kForever && ride.viewer->claim == nullptr &&
+      if (ride.span.until == kForever && !merging(ride) &&
           (foremost == nullptr || ride.picture > foremost->picture)) {
         foremost = &ride;
       }
@@ -123,11 +125,17 @@ bool leads(const Ring& ring, const Ride& ride) {
 std::optional<Detach> choose_detach(const Ring& ring, const BufferPrice& price, Seconds now,
                                     Seconds& next) {
   const Film& film = *ring.film;
+  Seconds history_from = kForever;
+  for (const auto& cursor : ring.cursors) {
+    if (cursor->crowded())
+      history_from = std::min(history_from, cursor->from - price.history(*cursor));
+  }
   Seconds wanted_until = 0;
   for (std::size_t index = 0; index < ring.cursors.size(); ++index) {
     const Cursor& cursor = *ring.cursors[index];
+    if (cursor.from >= history_from) break;
     const Cursor* ahead = index + 1 < ring.cursors.size() ? ring.cursors[index + 1].get() : nullptr;
-    const Seconds kept_until = ahead != nullptr ? ahead->from - price.history(*ahead) : ring.head;
+    const Seconds kept_until = ahead != nullptr ? std::min(ahead->from, history_from) : ring.head;
     if (cursor.hindmost_picture() > kParked) {
       wanted_until = std::max(wanted_until, cursor.reads_until());
     } else {

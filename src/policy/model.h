@@ -41,6 +41,9 @@ struct Cursor {
   absl::InlinedVector<Ride, 1> rides;
   bool interaction = false;  // as transport was last told
 
+  // A crowd has history kept behind it, and merges as one so as not to leave that behind.
+  static constexpr std::size_t kCrowd = 8;
+  bool crowded() const { return rides.size() > kCrowd; }
   bool is_mark() const { return stream == StreamId{}; }
   Seconds at(Seconds now) const { return std::max(from, now + phase); }
   bool moving(Seconds now) const { return now + phase >= from - kTiny; }

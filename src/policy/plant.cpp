@@ -150,7 +150,7 @@ bool Plant::take_up_claim(Viewer& viewer, Seconds now, Seconds& next) {
   Ring& ring = *claim.ring;
   const Window window = window_of(claim);
   if (viewer.mode != Mode::kPlay || viewer.patch != nullptr || viewer.main == nullptr ||
-      !ring.feed_serves(claim.need_beyond(0))) {
+      viewer.main->crowded() || !ring.feed_serves(claim.need_beyond(0))) {
     return false;
   }
   const Seconds from = claim.from;

@@ -239,6 +239,21 @@ TEST(Split, ACrowdsScansShareAFewReservations) {
   EXPECT_EQ(region.streams(), 1);
 }
 
+TEST(Split, AStormOfRewindsNeedsNoServer) {
+  Region region({.nodes = 1, .synch_buffer = 20000, .box_buffer = 44});
+  for (int viewer = 1; viewer <= 200; ++viewer) {
+    region.open(viewer, region.now);
+    region.run(0.1);
+  }
+  region.run(700);
+  Random random(1);
+  for (int viewer = 1; viewer <= 120; ++viewer) {
+    region.control(viewer, {.position = region.now - random.between(20, 580)});
+    region.run(viewer == 60 ? 100 : 0.1);
+    ASSERT_EQ(region.streams(), 1) << "viewer " << viewer;
+  }
+}
+
 TEST(Admission, RefusesNewcomersButOnlyDelaysControls) {
   Region region({.nodes = 1, .server_streams = 10});
   for (const int viewer : {1, 2, 3, 4}) region.open(viewer, 0);
