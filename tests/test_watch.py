@@ -8,8 +8,9 @@ from pathlib import Path
 
 import pytest
 
+from film_checks import ffmpeg, picture_checksums
 from harness import wait_until
-from viewing import (FPS, FRAMES, TITLE, TONES_HZ, Watcher, decode_numbers, ffmpeg,
+from viewing import (FPS, FRAMES, TITLE, TONES_HZ, Watcher, decode_numbers,
                      ingest_counter_film, runs_of, share_a_stream, token)
 
 NOWHERE = Path(os.devnull)
@@ -20,14 +21,10 @@ def film(cluster):
     ingest_counter_film(cluster)
 
 
-def checksums(stream):
-    listing = ffmpeg("-i", stream, "-an", "-fps_mode", "passthrough", "-f", "framemd5", "-")
-    return [line.split()[-1] for line in listing.splitlines() if not line.startswith(b"#")]
-
-
 def test_a_merged_viewer_on_a_lossy_line_sees_the_assets_very_pictures(cluster, tmp_path):
     cluster.kvod("export", TITLE, "--output", tmp_path / "asset.ts")
-    frame_with = {digest: frame for frame, digest in enumerate(checksums(tmp_path / "asset.ts"))}
+    asset = picture_checksums(tmp_path / "asset.ts")
+    frame_with = {digest: frame for frame, digest in enumerate(asset)}
     assert len(frame_with) == FRAMES
 
     leader = Watcher(cluster, 10, NOWHERE, "--start", 300)
@@ -48,7 +45,7 @@ def test_a_merged_viewer_on_a_lossy_line_sees_the_assets_very_pictures(cluster, 
     leader.quit()
 
     ffmpeg("-i", tmp_path / "seen.ts", "-f", "null", "-")
-    runs = runs_of([frame_with[digest] for digest in checksums(tmp_path / "seen.ts")])
+    runs = runs_of([frame_with[digest] for digest in picture_checksums(tmp_path / "seen.ts")])
     before, *scan, after, jumped = runs
     assert before.start == 107 and before.stop > paused + FPS
     pictures = [picture.start for picture in scan]

@@ -10,8 +10,9 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
+from film_checks import ffmpeg
 from harness import wait_until
-from viewing import BITS, FPS, TITLE, TONES_HZ, Watcher, ffmpeg, ingest_counter_film, token
+from viewing import BITS, FPS, TITLE, TONES_HZ, Watcher, ingest_counter_film, token
 
 # The number in the picture and the frame that the page believes it shows, read in one step.
 READ_PICTURE = f"""

@@ -6,6 +6,7 @@ import threading
 from pathlib import Path
 from typing import Any
 
+from film_checks import ffmpeg
 from harness import Cluster, wait_until
 
 TITLE = "Count & <b>Café"  # must survive URLs and pages
@@ -16,14 +17,6 @@ TONES_HZ = (440, 1320)  # one for each audio track
 # The bottom tenth of each picture is its number, as white and black cells, lowest bit first.
 BITS = 16
 COUNTER_FILTER = f"crop=iw:ih/20:0:ih*37/40,scale={BITS}:1:flags=area,format=gray"
-
-
-def ffmpeg(*arguments: object) -> bytes:
-    """Fails on any complaint, even one that FFmpeg would carry on from."""
-    command = ["ffmpeg", "-nostdin", "-v", "error", *map(str, arguments)]
-    done = subprocess.run(command, capture_output=True, timeout=300)
-    assert done.returncode == 0 and not done.stderr, done.stderr.decode()
-    return done.stdout
 
 
 def ingest_counter_film(cluster: Cluster) -> None:
