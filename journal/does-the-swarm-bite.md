@@ -43,5 +43,6 @@ All eight show, but three only just.
 | 626 | Our fix for a stale queued position reset the starvation clock, so the box never left a dead end |
 | 1188 | The box left a node that was cut from the only server too late |
 | 1662 | When a server came back, the node sent film that had already passed as a gap |
+| 1848 | A small multicast group yielded for ever to two larger ones on its boxes' lines |
 | 2846 | A scan that had broken off showed one more picture after play was pressed |
 | 237 | A server that restarted within a second spent that second's budget twice |

@@ -15,9 +15,10 @@ bool outranks(const Group& group, const Group* other) {
 
 }  // namespace
 
-Time Group::room_at(Time now, double bytes) const {
+Time Group::room_at(Time now, double bytes, Time waiting_since) const {
   Time room = now;
-  for (Receiver* hearer : hearers) room = std::max(room, hearer->room_at(now, bytes, now, this));
+  for (Receiver* hearer : hearers)
+    room = std::max(room, hearer->room_at(now, bytes, waiting_since, this));
   return room;
 }
 

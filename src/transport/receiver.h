@@ -19,7 +19,7 @@ struct Group {
   std::vector<Receiver*> hearers;  // from when they are told to join until they have left
 
   // When to try again, or `now` if every hearer's line has room.
-  Time room_at(Time now, double bytes) const;
+  Time room_at(Time now, double bytes, Time waiting_since) const;
 };
 
 // One box or access node, as a sender sees it: the groups that it is told to be in, and the room

@@ -40,9 +40,8 @@ void Sender::tick(Time now, Stream& stream) {
 Time Sender::multicast_head(Time now, Stream& stream) {
   Group& group = *stream.group;
   const wire::BlockRef block = source_.find(now, stream.name_of(stream.head));
-  if (!block) {
-    return await(now, stream, stream.head, std::max(stream.due_at(stream.head), group.sent_at));
-  }
+  const Time since = std::max(stream.due_at(stream.head), group.sent_at);
+  if (!block) return await(now, stream, stream.head, since);
 
   Shipment shipment{{block, stream.purpose()}};
   const std::size_t listeners = count_listeners(stream);
@@ -50,7 +49,7 @@ Time Sender::multicast_head(Time now, Stream& stream) {
   shipment.parity = stream.parity.packets_for(block->shape());
   group.wire_bytes = shipment.wire_bytes();
   // Lines are kept clear for the time at which a block is due, so only a late one finds them busy.
-  group.due_at = group.room_at(now, group.wire_bytes);
+  group.due_at = group.room_at(now, group.wire_bytes, since);
   if (group.due_at > now) return group.due_at;
   if (!outlet_.affords(now, shipment, Urgency::kNormalPlay)) {
     ++counters_["budget_delayed_play"];

@@ -87,6 +87,7 @@ INSTANTIATE_TEST_SUITE_P(Seed, OldBugs,
                                          OldBug{626, "RenewalHidStarvation", "resume"},
                                          OldBug{1188, "SlowToLeaveACutNode", "isolation"},
                                          OldBug{1662, "FilmSentAfterItsGap", "isolation"},
+                                         OldBug{1848, "GroupYieldedForEver", "isolation"},
                                          OldBug{2846, "PictureAfterPlayWasPressed", "order"}));
 
 }  // namespace
