@@ -20,10 +20,9 @@ void Session::play(Time now) {
                                               : playout_.phase() == Phase::kPlaying;
   if (plays_anyway) return;
   // Calling off a scan that has not begun leaves the picture as it is, so it need not wait.
-  const auto* granted = waiting_.granted();
-  if (playout_.phase() == Phase::kPlaying && (granted == nullptr || granted == newest)) {
-    return obey(now, CommandKind::kPlay);
-  }
+  if (playout_.phase() == Phase::kPlaying) return obey(now, CommandKind::kPlay);
+  // Play names its frame now, so no earlier command may move the picture first.
+  waiting_.clear();
   issue(now, {.kind = CommandKind::kPlay, .frame = playout_.next()});
   if (playout_.phase() == Phase::kScanning) playout_.hold();
 }
