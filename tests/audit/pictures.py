@@ -36,16 +36,19 @@ def decode(film: Path) -> list[tuple[int, bytes]]:
 def pictures_on(tape: Tape, asset: list[tuple[int, bytes]]) -> list[Shown]:
     stream = tape.film.read_bytes()
     offsets = picture_offsets(stream)
-    if tape.killed and offsets:
-        tape.film.write_bytes(stream[:offsets.pop()])  # the last may be half written
-    if not offsets:
-        return []
+    pictures = identify(tape, offsets, set(asset))
+    if tape.killed and pictures and not pictures[-1].intact:
+        tape.film.write_bytes(stream[:offsets.pop()])  # the last was half written
+        return identify(tape, offsets, set(asset))
+    return pictures
+
+
+def identify(tape: Tape, offsets: list[int], genuine: set[tuple[int, bytes]]) -> list[Shown]:
     try:
-        decoded = list(zip(offsets, decode(tape.film), strict=True))
+        decoded = list(zip(offsets, decode(tape.film) if offsets else [], strict=True))
     except (AssertionError, ValueError):  # FFmpeg complained, or lost a picture
         return [Shown(tape.opened, tape.opened, 0, 0, 1, intact=False)]
     sizes = [size for _, size in tape.arrivals]
-    genuine = set(asset)
     pictures = []
     for offset, picture in decoded:
         t = tape.arrivals[bisect.bisect_right(sizes, offset)][0]

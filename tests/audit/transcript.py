@@ -24,7 +24,7 @@ def to_session(tape: Tape, film: Film, pictures: list[Shown]) -> Session:
     session.commands.sort(key=lambda command: command.t)
     if session.stretches:
         session.stretches[-1].end = session.closed
-        deal([s for s in session.stretches if s.command.kind != "pause"], pictures)
+        deal([s for s in session.stretches if s.command.kind != "pause"], pictures, film.key_every)
         for before, stretch in zip(session.stretches, session.stretches[1:]):
             stretch.command.heard_by = drained(before)
         session.saves = [*positions(session, tape), *bookmarks(session, tape)]
@@ -89,7 +89,7 @@ def answered(notice: Notice, waiting: list[tuple[float, str]], film: Film) -> Co
     return Command(notice["t"], KINDS[notice["event"]], notice["frame"], notice.get("speed", 1))
 
 
-def deal(stretches: list[Stretch], pictures: list[Shown]) -> None:
+def deal(stretches: list[Stretch], pictures: list[Shown], key_every: int) -> None:
     """Pictures and notices come down different pipes, so times cannot say where a stretch begins.
     This takes the division with the fewest misfits, and leaves any that remain to the checks."""
     # For each count of stretches begun: the misfits, and where each began. Only the opening can be
@@ -102,7 +102,8 @@ def deal(stretches: list[Stretch], pictures: list[Shown]) -> None:
         for stretch, (opened, starts), (stayed, kept) in zip(stretches, best, best[1:]):
             after_gap = any(isinstance(item, Gap) and item.last + 1 == picture.first
                             for item in stretch.items)
-            follows = step == 1 or after_gap if stretch.plays else step * stretch.command.speed > 0
+            follows = (step == 1 or after_gap) if stretch.plays else (
+                step * stretch.command.speed > 0 and step % key_every == 0)
             opens = picture.first == stretch.command.frame and picture.t > stretch.start - SLACK_S
             ahead.append(min((stayed + (not follows), kept),
                              (opened + (not opens), (*starts, at))))
