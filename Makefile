@@ -1,7 +1,9 @@
 JOBS ?= $(shell nproc)
+FUZZ_SECONDS ?= 300
 SANITIZED := build-address build-thread
 
-.PHONY: build build-tests $(SANITIZED) test lint format demo bundle deb packages test audit-packages clean
+.PHONY: build build-tests $(SANITIZED) test audit fuzz lint format demo bundle deb clean
+.PHONY: packages test-packages
 # Nothing may compile while tests run in real time.
 .NOTPARALLEL:
 
@@ -25,6 +27,13 @@ test: lint $(SANITIZED)
 
 audit: build
 	PYTHONPATH=tests /usr/bin/python3 -B -m audit
+
+fuzz: test-packages
+	cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DKVOD_SANITIZE=address \
+	  -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link
+	cmake --build build-fuzz -j $(JOBS) --target fuzzer
+	cd build-fuzz && mkdir -p corpus && tests/fuzz/fuzzer corpus -fork=$(JOBS) -timeout=30 \
+	  -ignore_timeouts=0 -ignore_ooms=0 -max_total_time=$(FUZZ_SECONDS)
 
 demo: build
 	@scripts/demo

@@ -20,23 +20,26 @@ auth::Token parse_token(const std::string& text) {
   return *token;
 }
 
+Timeline timeline_of(const wire::Description& description) {
+  return {description.frames(), description.frames_per_block(), description.rate_num(),
+          description.rate_den()};
+}
+
 bool is_playable(const wire::Description& description) {
-  return description.frames() > 0 && description.frames_per_block() > 0 &&
-         description.rate_num() > 0 && description.rate_den() > 0 &&
-         !description.access_nodes().empty();
+  return timeline_of(description).is_sound() && !description.access_nodes().empty();
 }
 
 Session::Setup setup_of(const wire::Description& description, Address from) {
   Session::Setup setup;
   setup.title.id = TitleId{description.id()};
   setup.title.name = description.title();
-  setup.title.timeline = {description.frames(), description.frames_per_block(),
-                          description.rate_num(), description.rate_den()};
+  setup.title.timeline = timeline_of(description);
   setup.title.audio_tracks.assign(description.audio_tracks().begin(),
                                   description.audio_tracks().end());
   for (const wire::AccessEntry& entry : description.access_nodes()) {
-    setup.nodes.push_back(
-        {AccessId{entry.id()}, address_of(entry.address()), address_of(entry.beacon())});
+    const AccessId id{entry.id()};
+    if (std::ranges::count(setup.nodes, id, &Node::id) > 0) continue;
+    setup.nodes.push_back({id, address_of(entry.address()), address_of(entry.beacon())});
   }
   setup.nodes.front().address = from;
   return setup;

@@ -18,6 +18,13 @@ struct Timeline {
   std::int32_t rate_num = 25;  // frames a second, as a fraction
   std::int32_t rate_den = 1;
 
+  // Whatever reads a timeline from outside checks this, for the rest assume it.
+  bool is_sound() const {
+    return frames > 0 && frames_per_block > 0 && rate_num > 0 && rate_den > 0 &&
+           frames / frames_per_block < kMostBlocks && block_length() >= kShortestBlock &&
+           block_length() <= kLongestBlock;
+  }
+
   Seconds time_of(FrameIndex frame) const {
     return static_cast<Seconds>(frame) * rate_den / rate_num;
   }
@@ -45,6 +52,10 @@ struct Timeline {
 
  private:
   static constexpr double kRounding = 1e-6;
+  // Far past any real film, yet block numbers fit 32 bits and its length fits a Duration.
+  static constexpr FrameIndex kMostBlocks = 1 << 26;
+  static constexpr Seconds kShortestBlock = 0.001;
+  static constexpr Seconds kLongestBlock = 60;
 };
 
 // One entry of the catalog.

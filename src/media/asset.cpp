@@ -40,6 +40,10 @@ std::uint64_t checksum_of(const Header& header) {
   return XXH3_64bits(&header, offsetof(Header, checksum));
 }
 
+Timeline timeline_of(const Header& header) {
+  return {header.frames, header.frames_per_block, header.rate_num, header.rate_den};
+}
+
 Header parse_header(const Bytes& bytes) {
   Header header;
   std::memcpy(static_cast<void*>(&header), bytes.data(), sizeof header);
@@ -49,9 +53,8 @@ Header parse_header(const Bytes& bytes) {
                 header.version.value(), AssetIndex::kVersion);
   }
   if (header.checksum != checksum_of(header)) throw Error("the asset's header is damaged");
-  if (header.title == 0 || header.frames < 1 || header.frames_per_block < 1 ||
-      header.rate_num < 1 || header.rate_den < 1 ||
-      (header.frames - 1) / header.frames_per_block >= AssetIndex::kMaxBlocks) {
+  const Timeline timeline = timeline_of(header);
+  if (header.title == 0 || !timeline.is_sound() || timeline.blocks() > AssetIndex::kMaxBlocks) {
     throw Error("the asset's header describes an impossible film");
   }
   return header;
@@ -71,7 +74,7 @@ AssetIndex AssetIndex::read(const Source& source) {
   const Header header = parse_header(source(0, sizeof(Header)));
   AssetIndex index;
   index.title_ = TitleId{header.title.value()};
-  index.timeline_ = {header.frames, header.frames_per_block, header.rate_num, header.rate_den};
+  index.timeline_ = timeline_of(header);
 
   const std::size_t entries = 2 * index.timeline_.blocks();
   const Bytes rows = source(header.index_offset, entries * sizeof(Row));

@@ -15,7 +15,7 @@ class LeadDebt {
   explicit LeadDebt(double streams) : streams_(streams) {}
 
   void add(Seconds now, std::size_t reserved, Seconds lead) {
-    owed_ = owed(now, reserved) + std::max(0.0, lead);
+    owed_ = owed(now, reserved) + std::clamp(lead, 0.0, kLongestLead);
     at_ = now;
   }
   bool bearable(Seconds now, std::size_t reserved) const {
@@ -24,6 +24,7 @@ class LeadDebt {
 
  private:
   static constexpr Seconds kRepaidWithin = 0.5;
+  static constexpr Seconds kLongestLead = 60;  // so that one absurd ask cannot bar starts for good
   static constexpr double kUsable = 0.97;
 
   double spare(std::size_t reserved) const {

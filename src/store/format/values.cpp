@@ -66,13 +66,13 @@ std::string encode(const Title& title) {
 
 Title decode_title(std::string_view value) {
   const auto in = parse<stored::Title>(value);
-  if (in.id() == 0 || in.key().size() != sizeof(Key) || in.frames() <= 0 ||
-      std::min({in.frames_per_block(), in.rate_num(), in.rate_den()}) <= 0) {
+  const Timeline timeline{in.frames(), in.frames_per_block(), in.rate_num(), in.rate_den()};
+  if (in.id() == 0 || in.key().size() != sizeof(Key) || !timeline.is_sound()) {
     throw Error("the title '{}' lacks an id, a key, frames or a frame rate", in.name());
   }
   Title title{.id = TitleId{in.id()},
               .name = in.name(),
-              .timeline = {in.frames(), in.frames_per_block(), in.rate_num(), in.rate_den()},
+              .timeline = timeline,
               .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
               .retired = in.retired()};
   std::ranges::copy(in.key(), title.key.begin());
