@@ -5,9 +5,9 @@ include(GoogleTest)
 # Suites that wait on the real clock, for sockets, threads or etcd.
 set(real_time_suites io real_store replication)
 
-# The address build runs every unit suite but the store's long fault tests, which spend their time
-# in etcd. The thread build runs those that start threads.
-set(address_suites "^(.*)$")
+# The address build runs every unit suite, and the thread build those that start threads. Both
+# leave out the store's long fault tests, which spend their time in etcd.
+set(address_suites ".")
 set(address_end_to_end "^(up|watch)$")
 set(thread_suites "^(history|io|media|real_store|replication)$")
 set(thread_end_to_end "^(demo|up)$")

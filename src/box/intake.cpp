@@ -124,7 +124,7 @@ void Intake::ask_for_needs(Time now, wire::Fetch& fetch) {
 
     if (!pulled) missing->ask_after = std::max(missing->ask_after, progress_ + kPatience);
     if (now >= missing->ask_after) {
-      add_hole(fetch, piece);
+      if (fetch.ByteSizeLong() <= kFetchBytes) add_hole(fetch, piece);
       missing->ask_after = now + std::min(kPatience * (1 + missing->asks++ / 2), kSlowestRetry);
     }
     next_ask_ = std::min(next_ask_, missing->ask_after);

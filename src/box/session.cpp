@@ -8,6 +8,7 @@ namespace {
 using Phase = Playout::Phase;
 
 constexpr std::size_t kMaxSealed = 4;
+constexpr std::size_t kMaxTicketBytes = 256;  // it must fit in every Want
 constexpr Duration kBlankPatience = std::chrono::seconds(2);
 
 wire::Mode mode_of(Phase phase) {
@@ -44,6 +45,10 @@ void Session::ask_admission(Time now, FrameIndex frame) {
 }
 
 void Session::receive(Time now, Address from, const wire::ToBox& message) {
+  if (message.status().ticket().size() + message.recalled().ticket().size() > kMaxTicketBytes) {
+    ++counters_.malformed;
+    return;
+  }
   if (message.has_status() && message.status().session() == id_) {
     receive(now, from, message.status());
   } else if (message.has_recalled() && message.recalled().session() == id_) {

@@ -83,8 +83,10 @@ class Playout::Impl {
                          reencoder_ ? reencoder_->convert(frame.picture) : frame.picture);
     for (const ts::Sound& sound : frame.sounds) {
       if (!soundtrack_ || sound.track != options_.audio_track) continue;
-      soundtrack_->add(clock_ + static_cast<Seconds>(sound.offset) / ts::kTicksPerSecond,
-                       sound.adts);
+      // Only a damaged film has sound far from its picture, and silence would fill the distance.
+      const Seconds offset = static_cast<Seconds>(sound.offset) / ts::kTicksPerSecond;
+      if (offset <= title_.timeline.block_length() + 1)
+        soundtrack_->add(clock_ + offset, sound.adts);
     }
     advance(title_.timeline.time_of(1));
     follows_ = index + 1;

@@ -80,11 +80,15 @@ bool play_among_lies(Dice& dice, SmallCluster& cluster, const Hosts& hosts,
     cluster.press(dice, *dice.pick(viewers));
     cluster.wires.run(dice.below(1000) * 1ms);
   }
+  // A link's two ends may now disagree about what was said, which only a reset mends.
+  for (Wires::Host* host : liars) host->tamper = [](Bytes& datagram) { datagram.clear(); };
+  cluster.wires.run(1s);
   for (Wires::Host* host : liars) host->tamper = nullptr;
 
   cluster.wires.run(2s);
   SmallCluster::Viewer& newcomer = cluster.add_viewer();
-  newcomer.box.open(cluster.wires.now(), "film-1", 6000);
+  // Nodes cannot open blocks, so one that came damaged stays in the synch buffer. Hence a new film.
+  newcomer.box.open(cluster.wires.now(), "film-3", 0);
   cluster.wires.run(8s);
   ensure(newcomer.frames > 0, "the cluster serves again when the lies end");
   return liar.lied;

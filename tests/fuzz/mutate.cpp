@@ -121,7 +121,7 @@ void mutate_bytes(Dice& dice, Bytes& bytes) {
     if (dice.one_in(12)) {
       bytes.resize(at);
     } else if (dice.one_in(12)) {
-      bytes.insert(place, run, dice.pick(kEdges));
+      bytes.insert(place, dice.one_in(2) ? run : 1250 + dice.below(130), dice.pick(kEdges));
     } else if (dice.one_in(3)) {
       std::fill_n(place, run, dice.pick(kEdges));
     } else {

@@ -6,7 +6,7 @@
 
 namespace kvod::fuzz {
 
-// Overwrites, cuts, repeats or inserts a few bytes.
+// Overwrites or cuts a few bytes, or inserts up to a datagram of them.
 void mutate_bytes(Dice& dice, Bytes& bytes);
 
 // The same, or puts an awkward number or separator in place of a word.

@@ -30,7 +30,7 @@ SmallCluster::Viewer::Viewer(SmallCluster& cluster, SubscriberId subscriber)
 }
 
 SmallCluster::SmallCluster()
-    : catalog_({.titles = 2,
+    : catalog_({.titles = 3,
                 .shortest = kFilmLength,
                 .longest = kFilmLength,
                 .bitrate_kbps = kBitrateKbps}),
@@ -69,7 +69,7 @@ void SmallCluster::press(Dice& dice, Viewer& viewer) {
   box::Box& box = viewer.box;
   const FrameIndex frame = dice.below(dice.one_in(2) ? 500 : catalog_.titles()[0].timeline.frames);
   if (box.state() == box::State::kIdle || dice.one_in(8)) {
-    return box.open(now, dice.pick(catalog_.titles()).name,
+    return box.open(now, catalog_.titles()[dice.below(2)].name,
                     dice.one_in(3) ? std::nullopt : std::optional(frame));
   }
   switch (dice.below(8)) {

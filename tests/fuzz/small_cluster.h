@@ -34,7 +34,7 @@ class SmallCluster : media::Shelf {
   SmallCluster();
 
   Viewer& add_viewer();
-  // Presses one key of the remote, or opens a film.
+  // Presses one key of the remote, or opens film-1 or film-2.
   void press(Dice& dice, Viewer& viewer);
 
   const auth::Keys keys = auth::Keys::from_seed(1);

@@ -37,7 +37,7 @@ inline constexpr std::array kTargets{
     Target{"mangled_datagrams", mangled_datagrams, 100},
     Target{"mangled_relay_traffic", mangled_relay_traffic, 300},
     Target{"asset_file", asset_file, 3000},
-    Target{"transport_stream", transport_stream, 500},
+    Target{"transport_stream", transport_stream, 1500},
     Target{"backup_file", backup_file, 300},
     Target{"stored_value", stored_value, 20'000},
     Target{"rtsp_request", rtsp_request, 20'000},
