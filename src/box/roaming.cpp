@@ -65,7 +65,8 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
     drop_suitor();
     return false;
   }
-  if (!refused && !suitor_->granted() && urge(now) != Urge::kFailure) return false;
+  // A slow node is better than a place in a full one's queue.
+  if (!refused && !suitor_->granted() && !current_->failed(condition_.pressed)) return false;
   if (condition_.starving) {
     may_flee_at_ = now + kStayAfterFleeing * (1 << std::min(flights_++, kMaxDoublings));
   }
