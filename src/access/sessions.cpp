@@ -58,9 +58,10 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
 Standing Sessions::standing_of(Time now, const auth::Caller& caller, const wire::Want& want) {
   const SubscriberId subscriber = caller.claim.subscriber;
   if (!caller.claim.continues(boxes_.wall_time(now))) return Standing::kNewcomer;
+  const Standing admitted = want.has_current() ? Standing::kAdmitted : Standing::kRebooted;
   if (boxes_.tickets().verify(want.ticket(), subscriber, TitleId{want.title()}, want.session())) {
     ++counters_[want.homecoming() ? "homecomings" : "adoptions"];
-    return want.homecoming() ? Standing::kHomecoming : Standing::kAdmitted;
+    return want.homecoming() ? Standing::kHomecoming : admitted;
   }
   if (!want.ticket().empty()) ++counters_["ticket_rejected"];
   const Session* live = find(subscriber);
@@ -68,7 +69,7 @@ Standing Sessions::standing_of(Time now, const auth::Caller& caller, const wire:
   if ((live != nullptr && live->admitted) ||
       (past != past_.end() && now < past->second.admitted_until)) {
     ++counters_["takeovers"];
-    return Standing::kAdmitted;
+    return admitted;
   }
   return Standing::kNewcomer;
 }
@@ -99,7 +100,7 @@ void Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want
   session.title = title.id;
   session.timeline = title.timeline;
   session.heard = now;
-  session.admitted = standing == Standing::kAdmitted;
+  session.admitted = policy::is_admitted(standing);
   session.handed_over = standing != Standing::kNewcomer;
   sender_.add_receiver(raw(viewer), caller.address, 1 + random_.below(kVersionBases));
 

@@ -31,8 +31,11 @@ struct Control {
 enum class Standing : std::uint8_t {
   kNewcomer,    // may be refused
   kHomecoming,  // served elsewhere, so may be refused
-  kAdmitted,    // adopted after a failure, or rebooted: never refused
+  kAdmitted,    // adopted after a failure: never refused
+  kRebooted,    // never refused, but may wait
 };
+
+constexpr bool is_admitted(Standing standing) { return standing >= Standing::kAdmitted; }
 
 // No call may re-enter the policy.
 class AccessEffects {

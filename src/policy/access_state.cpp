@@ -61,10 +61,12 @@ void AccessPolicy::State::open(Seconds now, ViewerId id, const Title& title, Sta
     feeds_.watch(film);
   }
   ++film.viewers;
-  const bool guest = standing == Standing::kAdmitted;
+  const bool guest = is_admitted(standing);
   plant_.count_guest(int{guest});
   Viewer& viewer = viewers_[id] = {.id = id, .film = &film, .guest = guest};
-  controls_.wish(viewer, control, guest ? Priority::kFailover : Priority::kNewcomer, now);
+  const Priority if_guest =
+      standing == Standing::kRebooted ? Priority::kReboot : Priority::kFailover;
+  controls_.wish(viewer, control, guest ? if_guest : Priority::kNewcomer, now);
 }
 
 void AccessPolicy::State::control(Seconds now, ViewerId id, const Control& control) {

@@ -33,7 +33,7 @@ std::size_t own_streams(const Viewer& viewer) {
 bool needs_a_lead(const Viewer& viewer) {
   const Control& control = viewer.wish->control;
   return control.mode == Mode::kPlay && control.in_hand_until < control.position + kLead &&
-         viewer.mode != Mode::kScan && viewer.wish->priority != Priority::kFailover;
+         viewer.mode != Mode::kScan;
 }
 
 auto queue_key(const Viewer& viewer) {
@@ -83,8 +83,8 @@ void Controls::leave(Viewer& viewer, Seconds now) {
 void Controls::attempt(Viewer& viewer, Seconds now) {
   Wish& wish = *viewer.wish;
   const bool newcomer = wish.priority == Priority::kNewcomer;
-  if (newcomer &&
-      (now < starved_at_ + 2 * kRetryEvery || feeds_.any_holder_starved(*viewer.film))) {
+  if (newcomer && (now < starved_at_ + 2 * kRetryEvery || !rings_.has_room_for_another() ||
+                   feeds_.any_holder_starved(*viewer.film))) {
     return wait(viewer, true, now);
   }
   if (wish.priority == Priority::kControl && now >= wish.since + kOverdueAfter) {
@@ -92,7 +92,7 @@ void Controls::attempt(Viewer& viewer, Seconds now) {
   }
   if (wish.control.mode == Mode::kPause && !newcomer) return commit(viewer, now);
   const bool full = own_streams(viewer) == 0 && !plant_.has_room(1, wish.priority);
-  if (full || (needs_a_lead(viewer) && !plant_.can_build_a_lead(now))) {
+  if (full || (needs_a_lead(viewer) && !plant_.can_build_a_lead(now, wish.priority))) {
     if (wish.priority <= Priority::kOverdue) starved_at_ = now;
     return wait(viewer, full, now);
   }

@@ -4,6 +4,7 @@
 #include <cstddef>
 
 #include "core/time.h"
+#include "policy/messages.h"
 
 namespace kvod::policy {
 
@@ -18,8 +19,10 @@ class LeadDebt {
     owed_ = owed(now, reserved) + std::clamp(lead, 0.0, kLongestLead);
     at_ = now;
   }
-  bool bearable(Seconds now, std::size_t reserved) const {
-    return owed(now, reserved) <= kRepaidWithin * spare(reserved);
+  // A rebooted box has no picture to go on with, so it goes before the controls that wait.
+  bool bearable(Seconds now, std::size_t reserved, Priority priority) const {
+    const Seconds within = priority == Priority::kReboot ? 2 * kRepaidWithin : kRepaidWithin;
+    return priority == Priority::kFailover || owed(now, reserved) <= within * spare(reserved);
   }
 
  private:

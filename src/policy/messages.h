@@ -8,8 +8,10 @@
 // until it is declared down. The link converts each `phase` to the receiver's clock.
 namespace kvod::policy {
 
-// Who gets capacity first. A control that has waited for a second is overdue.
-enum class Priority : std::uint8_t { kFailover, kOverdue, kControl, kRegroup, kNewcomer };
+// Who gets capacity first. A rebooted box may reserve as much as one that fails over, but has no
+// picture to keep moving, so it waits until a lead can be spared. A control that has waited
+// for a second is overdue.
+enum class Priority : std::uint8_t { kFailover, kReboot, kOverdue, kControl, kRegroup, kNewcomer };
 
 // Reserves a stream, or a place on one. Answered by Granted or Denied.
 struct Subscribe {

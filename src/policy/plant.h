@@ -28,7 +28,9 @@ class Plant {
   // Makes one move that saves memory or streams. Failing that, lowers `next` to when one is due.
   bool regroup(Ring& ring, Seconds now, Seconds& next);
 
-  bool can_build_a_lead(Seconds now) const { return debt_.bearable(now, reserved()); }
+  bool can_build_a_lead(Seconds now, Priority priority) const {
+    return debt_.bearable(now, reserved(), priority);
+  }
   bool has_room(std::size_t streams, Priority priority) const;
   // Reservations that are not virtual streams yet, or are for scans.
   void reserve(int streams) { reserved_ += streams; }

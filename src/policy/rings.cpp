@@ -6,6 +6,8 @@ namespace {
 constexpr double kUsable = 0.995;
 // A block stays a moment after its last cursor, in case a box lost part of it.
 constexpr Seconds kOverheadPerRing = 0.3;
+// With less, blocks are evicted before they are sent, and fetching them again swamps the servers.
+constexpr Seconds kWorkingRoomPerRing = 0.9;
 
 Ring* next_of(const Ring& ring) {
   const std::size_t next = ring.film->index_of(ring) + 1;
@@ -189,6 +191,10 @@ Seconds Rings::deadline() const {
 
 Seconds Rings::limit() const {
   return std::max(0.0, budget_ * kUsable - kOverheadPerRing * static_cast<Seconds>(count_));
+}
+
+bool Rings::has_room_for_another() const {
+  return kWorkingRoomPerRing * static_cast<Seconds>(count_) <= budget_;
 }
 
 Seconds Rings::full_at() const {

@@ -55,6 +55,8 @@ class Rings {
   // The most that rings may hold. The rest is for whole blocks, repair and scan pictures.
   Seconds limit() const;
   Seconds full_at() const;
+  // Even a ring that holds nothing for a merge needs room for the blocks that pass through it.
+  bool has_room_for_another() const;
 
  private:
   Ring& insert(Film& film, std::size_t index, Span span, Seconds now);

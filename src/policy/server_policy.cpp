@@ -243,17 +243,17 @@ class ServerPolicy::State {
     const Stream* replaced = feed == feeds_.end() ? nullptr : &streams_.at(feed->second);
     const bool swaps = replaced != nullptr && replaced->subscribers.size() == 1;
     if (!swaps && reserved() >= limit_for(now, ask.priority)) return Denied::Reason::kFull;
-    // A picture that has stopped, in a failure or after a scan, cannot wait for a quiet moment.
-    const bool urgent = ask.priority == Priority::kFailover || (swaps && replaced->scan);
+    // A picture that has stopped after a scan cannot wait for a quiet moment.
+    const bool urgent = swaps && replaced->scan;
     if (!urgent && now + ask.phase - ask.span.from > kLateJoin &&
-        !debt_.bearable(now, reserved())) {
+        !debt_.bearable(now, reserved(), ask.priority)) {
       return Denied::Reason::kBusy;
     }
     return std::nullopt;
   }
 
   std::size_t limit_for(Seconds now, Priority priority) const {
-    if (priority == Priority::kFailover) return capacity_.whole;
+    if (priority <= Priority::kReboot) return capacity_.whole;
     if (priority <= Priority::kControl) return capacity_.unharmed;
     return now < control_denied_at_ + kControlPatience ? 0 : capacity_.for_newcomers;
   }

@@ -116,7 +116,7 @@ void Crowd::act(Nodes& nodes, Viewer& viewer, Seconds now) {
       return;
     case Action::Kind::kReboot:
       close(nodes, viewer, now);
-      return open(nodes, viewer, std::max(0.0, here - random_.between(0, 10)), Standing::kAdmitted,
+      return open(nodes, viewer, std::max(0.0, here - random_.between(0, 10)), Standing::kRebooted,
                   now);
     case Action::Kind::kQuit:
       return close(nodes, viewer, now);
