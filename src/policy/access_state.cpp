@@ -41,8 +41,8 @@ AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects&
     : limits_(limits),
       rings_(limits.synch_buffer),
       feeds_(effects),
-      plant_(limits, rings_, streams),
       price_(limits.access_nodes),
+      plant_(limits, rings_, price_, streams),
       merger_(rings_, feeds_, price_),
       controls_(rings_, plant_, feeds_, price_, effects) {}
 

@@ -43,8 +43,8 @@ class AccessPolicy::State {
   AccessLimits limits_;
   Rings rings_;
   Feeds feeds_;
-  Plant plant_;
   BufferPrice price_;
+  Plant plant_;
   Merger merger_;
   Controls controls_;
   absl::node_hash_map<ViewerId, Viewer> viewers_;

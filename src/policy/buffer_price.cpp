@@ -40,6 +40,10 @@ bool BufferPrice::keeps_whole(const Film& film) const {
   return 3 * audience * worth_ > access_nodes_ * access_nodes_ * film.length;
 }
 
+Seconds BufferPrice::least_gain(const Film& film) const {
+  return std::clamp(worth_ / 2, film.timeline.block_length(), std::max(2.0, film.box_room / 8));
+}
+
 Seconds BufferPrice::history(const Cursor& cursor) const {
   if (!cursor.crowded()) return 0;
   const auto crowd = static_cast<double>(cursor.rides.size() - Cursor::kCrowd);

@@ -18,6 +18,8 @@ class BufferPrice {
   Seconds reach(const Film& film) const;
   // Whether the film has so many viewers that each node does best to pass it from one to the next.
   bool keeps_whole(const Film& film) const;
+  // Moving film early to a box takes a second stream for a while, so it must free this much.
+  Seconds least_gain(const Film& film) const;
   // What is kept behind a crowded stream, so that a storm of rewinds needs no server.
   Seconds history(const Cursor& cursor) const;
 

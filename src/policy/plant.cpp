@@ -5,8 +5,6 @@
 namespace kvod::policy {
 namespace {
 
-// Moving film early to a box takes a second stream for a while, so only a real gain is worth it.
-constexpr Seconds kLeastGain = 2.0;
 constexpr Seconds kRegroupEvery = 1.0;
 
 // The phases that all of a stream's riders could ride at.
@@ -29,10 +27,11 @@ bool suits(const Cursor& stream, const Window& window) {
 
 }  // namespace
 
-Plant::Plant(const AccessLimits& limits, Rings& rings, Streams& transport)
+Plant::Plant(const AccessLimits& limits, Rings& rings, const BufferPrice& price, Streams& transport)
     : capacity_(Capacity::of_access_node(limits.streams, limits.access_nodes)),
       debt_(limits.streams),
       rings_(rings),
+      price_(price),
       transport_(transport) {}
 
 bool Plant::has_room(std::size_t streams, Priority priority) const {
@@ -209,8 +208,7 @@ bool Plant::move_riders(Cursor& stream, bool hindmost, Seconds now) {
   if (target == nullptr) {
     const Seconds phase = std::min(window.most, ring.head - now);
     const Seconds gain = phase - std::max(stream.phase, stream.from - now);
-    if (!hindmost || gain < std::max(kLeastGain, film.box_room / 8) ||
-        !has_room(1, Priority::kRegroup)) {
+    if (!hindmost || gain < price_.least_gain(film) || !has_room(1, Priority::kRegroup)) {
       return false;
     }
     target = &open(ring, now + phase, phase, now);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "policy/buffer_price.h"
 #include "policy/capacity.h"
 #include "policy/lead_debt.h"
 #include "policy/rings.h"
@@ -12,7 +13,7 @@ namespace kvod::policy {
 // ahead moves film out of the synch buffer; riding with others saves the node's own streams.
 class Plant {
  public:
-  Plant(const AccessLimits& limits, Rings& rings, Streams& transport);
+  Plant(const AccessLimits& limits, Rings& rings, const BufferPrice& price, Streams& transport);
 
   // Turns a mark into a private virtual stream.
   void start(Cursor& mark, Seconds phase, Seconds now);
@@ -51,6 +52,7 @@ class Plant {
   Capacity capacity_;
   LeadDebt debt_;
   Rings& rings_;
+  const BufferPrice& price_;
   Streams& transport_;
   std::int64_t reserved_ = 0;
   std::int64_t guests_ = 0;
