@@ -35,5 +35,5 @@ start and a phase. Nothing happens until a line starts, stops or meets another, 
   again. A *claim*, a mark that keeps the film ahead, now outlives pauses and rewinds.
 - A wake-up time that went to nanoseconds and back could come out one unit early, and a node then spun. `to_time` now
   rounds until the way back is no earlier.
-- After a server died, each subscriber of a stream opened its own successor, which took 2.5 times the dead server's
-  reservations. They now all ask the same holder for the old phase, and it keeps that phase for half a second.
+- After a server died, each subscriber of a stream opened its own successor, so a failure took more reservations
+  than the dead server had held. A unit test showed it. They now all ask the same holder for the old phase, and it keeps that phase for half a second.

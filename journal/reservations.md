@@ -23,7 +23,7 @@ With that, and a merge rule that leaves fewer streams waiting, the peak fell to 
 
 A patch's end is a forecast. A merge is called off if its stream's server dies or the buffer overflows, and the patch then
 lives on. So a server counts on this for at most a quarter of its budget above 100 streams, and a smaller one not at all.
-On a server of 750, nearly two streams a second end by themselves, and 50 are kept free for failures and repair.
+On a server of 750, streams end by themselves all the time, and about 45 are kept free for failures and repair.
 
 ## Three more things that a count of streams missed
 
