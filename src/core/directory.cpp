@@ -30,17 +30,15 @@ const Title* Directory::find(std::string_view name) const {
   return found == by_name_.end() ? nullptr : find(found->second);
 }
 
-std::vector<ServerId> Directory::rank_servers(TitleId id) const {
-  std::vector<ServerId> ranked;
-  ranked.reserve(servers.size());
-  for (const auto& [server, address] : servers) ranked.push_back(server);
-  std::ranges::sort(ranked, {}, [id](ServerId server) { return mix(mix(raw(id)) + raw(server)); });
-  return ranked;
-}
-
-std::vector<ServerId> Directory::holders(TitleId id) const {
-  std::vector<ServerId> ranked = rank_servers(id);
-  ranked.resize(std::min(ranked.size(), kCopies));
+std::vector<ServerId> Directory::rank_servers(TitleId id, std::size_t most) const {
+  std::vector<std::pair<std::uint64_t, ServerId>> scores;
+  scores.reserve(servers.size());
+  for (const auto& [server, address] : servers) {
+    scores.emplace_back(mix(mix(raw(id)) + raw(server)), server);
+  }
+  std::vector<ServerId> ranked(std::min(most, scores.size()));
+  std::partial_sort(scores.begin(), scores.begin() + std::ssize(ranked), scores.end());
+  for (std::size_t i = 0; i < ranked.size(); ++i) ranked[i] = scores[i].second;
   return ranked;
 }
 

@@ -30,8 +30,8 @@ class Directory {
   const std::unordered_map<TitleId, Title>& titles() const { return titles_; }
 
   // Every server, best first, by rendezvous hashing. The first kCopies should hold the title.
-  std::vector<ServerId> rank_servers(TitleId id) const;
-  std::vector<ServerId> holders(TitleId id) const;
+  std::vector<ServerId> rank_servers(TitleId id, std::size_t most = SIZE_MAX) const;
+  std::vector<ServerId> holders(TitleId id) const { return rank_servers(id, kCopies); }
 
   std::map<ServerId, Address> servers;
   std::map<AccessId, AccessEntry> access_nodes;
