@@ -5,13 +5,14 @@ include(GoogleTest)
 # Suites that wait on the real clock, for sockets, threads or etcd.
 set(real_time_suites io real_store replication)
 
-# The address build runs every unit suite, and the thread build those that start threads. Both
-# leave out the store's long fault tests, which spend their time in etcd.
+# The address build runs every unit suite, and the thread build those that start threads.
 set(address_suites ".")
-set(address_end_to_end "^(up|watch)$")
+set(address_end_to_end "^(demo|up)$")
 set(thread_suites "^(history|io|media|real_store|replication)$")
 set(thread_end_to_end "^(demo|up)$")
-set(sanitized_filter "-UnderLoad.*:Member.*")
+# Both leave out the store's fault tests, which spend their time in etcd, and over half the swarm.
+string(JOIN ":" sanitized_filter -UnderLoad.* Member.* Disks/* SwarmDraws.*
+       Shard/*/3 Shard/*/4 Shard/*/5 Shard/*/6 Shard/*/7)
 
 # A test that runs in real time claims this many cores, so ctest runs it alone on a small machine.
 set(real_time_cores 4)

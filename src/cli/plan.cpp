@@ -3,7 +3,6 @@
 #include <future>
 #include <memory>
 
-
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
 
@@ -39,7 +38,8 @@ void add_plan(CLI::App& app) {
     constexpr int kViewersEach = 4000;
     int viewers = 0;
     for (const lab::AudienceSpec& audience : scenario.audiences) viewers += audience.viewers;
-    const int threads = options->threads.value_or(std::clamp(viewers / kViewersEach, 1, scenario.cluster.access_nodes));
+    const int threads = options->threads.value_or(
+        std::clamp(viewers / kViewersEach, 1, scenario.cluster.access_nodes));
     lab::Report report = lab::plan::plan(scenario, threads);
     report.sizing = lab::plan::sweep(scenario, options->sweep, threads);
     report.baselines = baselines.get();

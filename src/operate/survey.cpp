@@ -143,12 +143,12 @@ std::string sessions_text(const Json& found) {
   std::string text = found["sessions"].empty() ? "no open session\n" : "";
   for (const Json& session : found["sessions"]) {
     const double position = session["position"];
-    text += fmt::format("subscriber {} at {} on {}: {} at {}, sent {:.1f} s ahead\n  {}\n",
-                        session["subscriber"].dump(), session["box"].get<std::string>(),
-                        session["node"].get<std::string>(), session["title"].dump(),
-                        timecode(position),
-                        std::max(0.0, session["sent_until"].get<double>() - position),
-                        session["why"].get<std::string>());
+    text +=
+        fmt::format("subscriber {} at {} on {}: {} at {}, sent {:.1f} s ahead\n  {}\n",
+                    session["subscriber"].dump(), session["box"].get<std::string>(),
+                    session["node"].get<std::string>(), session["title"].dump(), timecode(position),
+                    std::max(0.0, session["sent_until"].get<double>() - position),
+                    session["why"].get<std::string>());
   }
   for (const Json& reason : found["unanswered"]) text += reason.get<std::string>() + '\n';
   return text;

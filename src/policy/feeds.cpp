@@ -130,7 +130,7 @@ void Feeds::amend(Feed& feed, Span span, Seconds need, Seconds now) {
   if (now < feed.held_until) need = std::max(need, feed.told_need);
   const bool skips = span.from > std::max(feed.told_span.from, now + feed.phase) + kWorthTelling;
   const bool retimes = need != feed.told_need && !(std::abs(need - feed.told_need) < kWorthTelling);
-  if (feed.lost || !(skips || retimes || span.until != feed.told_span.until)) return;
+  if (feed.lost || (!skips && !retimes && span.until == feed.told_span.until)) return;
   // The server may still be sending a burst from the old start, which a new one would cut short.
   if (!skips) span.from = feed.told_span.from;
   feed.told_span = span;

@@ -119,6 +119,7 @@ class Region {
     }
     std::vector<ServerId> holders(TitleId) const override {
       std::vector<ServerId> ids;
+      ids.reserve(region.servers_.size());
       for (const Server& server : region.servers_) ids.push_back(server.id);
       return ids;
     }

@@ -1,6 +1,7 @@
 #include "transport/link.h"
 
 #include <algorithm>
+#include <array>
 
 namespace kvod::transport {
 namespace {
@@ -23,6 +24,13 @@ constexpr Duration kRoundTripAging = 20us;  // for each sample, so that a longer
 
 Time time_of(std::int64_t nanoseconds) { return Time(Duration(nanoseconds)); }
 
+// No clock reads over 70 years, and sums of such times cannot overflow.
+bool has_sane_times(const Frame& frame) {
+  constexpr std::int64_t kMost = std::int64_t{1} << 61;
+  return std::ranges::all_of(std::array{frame.sent_ns(), frame.echo_ns(), frame.echo_held_ns()},
+                             [](std::int64_t time) { return time > -kMost && time < kMost; });
+}
+
 }  // namespace
 
 void Link::send(wire::link::Message message) {
@@ -36,6 +44,7 @@ bool Link::carries(const Frame& frame) const {
 
 Link::Outcome Link::receive(Time now, Frame frame) {
   Outcome outcome;
+  if (!has_sane_times(frame)) return outcome;
   // Only a frame that has lately heard this very incarnation can be trusted not to be an old one.
   const bool hears_us =
       frame.peer_incarnation() == incarnation_ && time_of(frame.echo_ns()) > now - kTimeout;

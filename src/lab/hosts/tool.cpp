@@ -22,7 +22,9 @@ void run_program(const std::vector<std::string>& arguments) {
   throw Error("{} {} failed:\n{}", arguments.at(0), arguments.at(1), said.str());
 }
 
-void run_tool(std::string_view command) { run_program(absl::StrSplit(fmt::format("{} {}", kFromPath, command), ' ')); }
+void run_tool(std::string_view command) {
+  run_program(absl::StrSplit(fmt::format("{} {}", kFromPath, command), ' '));
+}
 
 std::string ip_text(std::uint32_t ip) {
   const std::string text = Address{ip}.to_string();

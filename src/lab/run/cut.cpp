@@ -36,9 +36,10 @@ void Cuts::cut(std::size_t id, cluster::NodeName target, const FaultSpec& fault)
   std::string rules = fmt::format("ip saddr {0} ip daddr {0} accept; ", self);
   rules += fmt::format("ip saddr {} ip daddr {} drop; ", self, destinations);
   if (!fault.one_way) rules += fmt::format("ip saddr {} ip daddr {} drop; ", peers, self);
-  run_program({kFromPath, "nft", fmt::format("table ip cut{} {{ chain cut {{ type filter hook prerouting "
-                                 "priority 0; {} }}; }}",
-                                 id, rules)});
+  run_program({kFromPath, "nft",
+               fmt::format("table ip cut{} {{ chain cut {{ type filter hook prerouting "
+                           "priority 0; {} }}; }}",
+                           id, rules)});
 
   if (fault.role == Role::kAccess && !fault.one_way &&
       fault.from.value_or(Role::kServer) == Role::kServer) {
