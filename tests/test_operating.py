@@ -1,6 +1,7 @@
 import json
 import re
 import signal
+import socket
 import time
 from pathlib import Path
 
@@ -114,6 +115,22 @@ def test_administration_needs_the_credentials(cluster, authorization):
         for path in "/drain", "/stop":
             assert cluster.http(node, path, headers=headers, method="POST")[0] == 401
         assert cluster.http(node, "/health")[0] == 200
+
+
+@pytest.mark.parametrize("endless", [b"a line ", b"A: header\r\n"])
+def test_a_request_with_no_end_is_cut_off(cluster, endless):
+    films = cluster.nodes["server:0"]["address"].split(":")
+    admin = cluster.nodes["access:0"]["second_address"].split(":")
+    for address in (films[0], int(films[1]) + 2), (admin[0], int(admin[1])):
+        with socket.create_connection(address) as connection, pytest.raises(ConnectionError):
+            connection.sendall(endless * ((64 << 20) // len(endless)))
+    assert cluster.http("access:0", "/health")[0] == 200
+
+
+def test_ranges_do_not_multiply_an_open_answer(cluster):
+    ranges = {"Range": "bytes=" + ",".join(["0-"] * 1000)}
+    status, body = cluster.http("access:0", "/metrics", headers=ranges)
+    assert status == 200 and body.count("# TYPE") == len(set(re.findall("# TYPE.*", body)))
 
 
 def test_a_frozen_node_is_reported_and_its_peer_is_not_drained(cluster):

@@ -1,12 +1,12 @@
 #include "daemon/admin_server.h"
 
-#include <httplib.h>
 #include <spdlog/spdlog.h>
 
 #include <charconv>
 #include <future>
 
 #include "daemon/metrics.h"
+#include "http/server.h"
 
 namespace kvod::daemon {
 namespace {
@@ -28,14 +28,7 @@ void refuse(Response& response, int status, std::string_view reason) {
 }
 
 void limit(httplib::Server& http) {
-  http.new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-  http.set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_read_timeout(1);
-  http.set_payload_max_length(1024);
-  // The library's default, SO_REUSEPORT, would let a second copy of the node listen here too.
-  http.set_socket_options([](int fd) {
-    const int on = 1;
-    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  });
+  http.set_read_timeout(1).set_payload_max_length(1024);
   http.set_exception_handler(
       [](const Request&, Response& response, const std::exception_ptr& what) {
         try {
@@ -49,7 +42,7 @@ void limit(httplib::Server& http) {
 }  // namespace
 
 AdminServer::AdminServer(Address address, const auth::Keys& keys, Subject subject)
-    : subject_(std::move(subject)), http_(std::make_unique<httplib::Server>()) {
+    : subject_(std::move(subject)), http_(std::make_unique<http::Server>(kThreads)) {
   limit(*http_);
   http_->set_pre_routing_handler([keys](const Request& request, Response& response) {
     using Outcome = httplib::Server::HandlerResponse;
@@ -64,16 +57,10 @@ AdminServer::AdminServer(Address address, const auth::Keys& keys, Subject subjec
   });
   add_open_routes();
   add_guarded_routes();
-
-  const std::string text = address.to_string();
-  if (!http_->bind_to_port(text.substr(0, text.find(':')), address.port)) {
-    throw Error("cannot listen on TCP {}", text);
-  }
-  thread_ = std::jthread([this] { http_->listen_after_bind(); });
-  while (!http_->is_running()) std::this_thread::yield();  // a stop before then would be lost
+  http_->start(address);
 }
 
-AdminServer::~AdminServer() { http_->stop(); }
+AdminServer::~AdminServer() = default;
 
 void AdminServer::add_open_routes() {
   http_->Get("/health", [this](const Request&, Response& response) {

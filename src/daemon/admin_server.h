@@ -1,14 +1,13 @@
 #pragma once
 
 #include <memory>
-#include <thread>
 
 #include "auth/keys.h"
 #include "core/directory.h"
 #include "daemon/service.h"
 #include "io/loop.h"
 
-namespace httplib {
+namespace kvod::http {
 class Server;
 }
 
@@ -35,8 +34,7 @@ class AdminServer {
   Json ask(std::function<Json(Time)> question) const;
 
   Subject subject_;
-  std::unique_ptr<httplib::Server> http_;
-  std::jthread thread_;
+  std::unique_ptr<http::Server> http_;
 };
 
 }  // namespace kvod::daemon

@@ -1,2 +1,2 @@
-kvod_library(replication USES kvod_auth kvod_media PkgConfig::httplib absl::cleanup
+kvod_library(replication USES kvod_auth kvod_http kvod_media absl::cleanup
   TEST_USES kvod_cluster)

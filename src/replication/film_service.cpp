@@ -1,9 +1,9 @@
 #include "replication/film_service.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <httplib.h>
 
 #include "core/error.h"
+#include "http/server.h"
 
 namespace kvod::replication {
 namespace {
@@ -81,28 +81,11 @@ void add_routes(httplib::Server& http, const auth::Keys& keys, media::AssetFolde
 }  // namespace
 
 FilmService::FilmService(Address server, const auth::Keys& keys, media::AssetFolder& assets)
-    : http_(std::make_unique<httplib::Server>()) {
+    : http_(std::make_unique<http::Server>(kThreads)) {
   add_routes(*http_, keys, assets);
-  http_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-  http_->set_tcp_nodelay(true);
-  http_->set_keep_alive_timeout(1);  // stopping waits for idle connections
-  // The library's default, SO_REUSEPORT, would let two servers share one address unnoticed.
-  http_->set_socket_options([](int socket) {
-    const int on = 1;
-    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  });
-  const Address address = film_address(server);
-  const std::string name = address.to_string();
-  if (!http_->bind_to_port(name.substr(0, name.find(':')), address.port)) {
-    throw Error("cannot listen for films on {}", name);
-  }
-  thread_ = std::thread([this] { http_->listen_after_bind(); });
-  while (!http_->is_running()) std::this_thread::yield();  // until then, `stop` does nothing
+  http_->start(film_address(server));
 }
 
-FilmService::~FilmService() {
-  http_->stop();
-  thread_.join();
-}
+FilmService::~FilmService() = default;
 
 }  // namespace kvod::replication

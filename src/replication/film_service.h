@@ -1,12 +1,12 @@
 #pragma once
 
-#include <thread>
+#include <memory>
 
 #include "auth/keys.h"
 #include "core/address.h"
 #include "media/asset_folder.h"
 
-namespace httplib {
+namespace kvod::http {
 class Server;
 }
 
@@ -30,8 +30,7 @@ class FilmService {
   ~FilmService();
 
  private:
-  std::unique_ptr<httplib::Server> http_;
-  std::thread thread_;
+  std::unique_ptr<http::Server> http_;
 };
 
 }  // namespace kvod::replication

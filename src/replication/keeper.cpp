@@ -9,9 +9,16 @@
 
 namespace kvod::replication {
 
-void Keeper::tend(const Directory& directory, Time now, Throttle& throttle) {
+bool Keeper::tend(const Directory& directory, Time now, Throttle& throttle) {
   // Until this server has enrolled, the directory cannot say what belongs here.
-  if (!directory.servers.contains(config_.self)) return;
+  if (!directory.servers.contains(config_.self)) return false;
+  // A catalog that is empty, and not by a purge, has been lost and awaits its restore.
+  if (directory.titles().empty() && (retired_.empty() || any_on_view_)) {
+    retired_.clear();
+    unwanted_since_.clear();
+    missing_ = 0;
+    return false;
+  }
   Peers peers(directory, config_.keys);
   const std::set<TitleId> on_disk = assets_.list();
 
@@ -36,8 +43,10 @@ void Keeper::tend(const Directory& directory, Time now, Throttle& throttle) {
     if (!on_disk.contains(id)) assets_.check_index(id);  // was it deleted behind our back?
     if (!assets_.holds(id) && belongs_here(directory, id)) missing.push_back(id);
   }
+  any_on_view_ = directory.titles().size() > retired_.size();
   missing_ = missing.size();
-  for (const TitleId title : missing) fetch(directory, title, now, peers, throttle);
+  return std::ranges::any_of(
+      missing, [&](TitleId title) { return fetch(directory, title, now, peers, throttle); });
 }
 
 bool Keeper::belongs_here(const Directory& directory, TitleId title) const {
@@ -45,10 +54,10 @@ bool Keeper::belongs_here(const Directory& directory, TitleId title) const {
          std::ranges::count(directory.holders(title), config_.self) > 0;
 }
 
-void Keeper::fetch(const Directory& directory, TitleId title, Time now, Peers& peers,
+bool Keeper::fetch(const Directory& directory, TitleId title, Time now, Peers& peers,
                    Throttle& throttle) {
   Retry& retry = retries_[title];
-  if (now < retry.at) return;
+  if (now < retry.at) return false;
   std::vector<ServerId> sources = directory.rank_servers(title);
   std::erase(sources, config_.self);
   const std::string& name = directory.find(title)->name;
@@ -59,12 +68,13 @@ void Keeper::fetch(const Directory& directory, TitleId title, Time now, Peers& p
     spdlog::warn("cannot refill \"{}\" yet: {}", name, error.what());
     retry.wait = std::clamp(2 * retry.wait, kFirstRetry, kLongestRetry);
     retry.at = now + retry.wait;
-    return;
+    return false;
   }
   spdlog::info("\"{}\" is refilled", name);
   retries_.erase(title);
   --missing_;
   ++refilled_;
+  return true;
 }
 
 bool Keeper::may_drop(const Directory& directory, TitleId title, Duration unwanted_for,

@@ -21,8 +21,9 @@ class Keeper {
 
   Keeper(const Config& config, media::AssetFolder& assets) : config_(config), assets_(assets) {}
 
-  // One round. `directory` names only titles that have assets.
-  void tend(const Directory& directory, Time now, Throttle& throttle);
+  // One round. `directory` names only titles that have assets. A film takes minutes to fetch
+  // and the directory may change meanwhile, so the round ends with the first, and returns true.
+  bool tend(const Directory& directory, Time now, Throttle& throttle);
 
   Counters counters() const { return {missing_, refilled_, dropped_}; }  // from any thread
 
@@ -33,7 +34,7 @@ class Keeper {
   };
 
   bool belongs_here(const Directory& directory, TitleId title) const;
-  void fetch(const Directory& directory, TitleId title, Time now, Peers& peers, Throttle& throttle);
+  bool fetch(const Directory& directory, TitleId title, Time now, Peers& peers, Throttle& throttle);
   bool may_drop(const Directory& directory, TitleId title, Duration unwanted_for, Peers& peers);
 
   Config config_;
@@ -41,6 +42,7 @@ class Keeper {
   std::map<TitleId, Retry> retries_;
   std::map<TitleId, Time> unwanted_since_;
   std::set<TitleId> retired_;  // as of the last round
+  bool any_on_view_ = false;
   std::atomic<std::size_t> missing_ = 0;
   std::atomic<std::uint64_t> refilled_ = 0;
   std::atomic<std::uint64_t> dropped_ = 0;

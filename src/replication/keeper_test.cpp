@@ -16,6 +16,7 @@ using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
 constexpr TitleId kFilm{42};
+constexpr TitleId kOtherFilm{43};
 
 struct Server {
   Server(const Config& config, const std::filesystem::path& folder)
@@ -140,6 +141,7 @@ TEST_F(Replication, PlacingFailsWithoutThreeCopies) {
 }
 
 TEST_F(Replication, APurgedFilmGoesAtOnceButAnUnknownOneOnlyAfterWeeks) {
+  directory.put({.id = kOtherFilm, .name = "other"});
   publish();
   pass(1s);
   directory.erase(kFilm);
@@ -164,6 +166,36 @@ TEST_F(Replication, AnEmptyDirectoryDeletesNothing) {
   pass(1s);
   pass(2 * Keeper::kUnknownGrace);
   EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+}
+
+TEST_F(Replication, ALostCatalogIsNoPurgeHoweverLongItsRestoreTakes) {
+  publish();
+  directory.put({.id = kFilm, .name = "film", .retired = true});
+  directory.put({.id = kOtherFilm, .name = "other"});
+  pass(1s);
+  directory.erase(kFilm);
+  directory.erase(kOtherFilm);
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+  pass(2 * Keeper::kUnknownGrace);
+  directory.put({.id = kOtherFilm, .name = "other"});  // the restore's first batch
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+}
+
+TEST_F(Replication, ARoundFetchesOneFilmSoThatABriefDirectoryFillsNoDisk) {
+  Directory brief;  // as when only two servers are back from a long power cut
+  for (const int rank : {0, 4}) brief.servers[ranked[rank]] = directory.servers[ranked[rank]];
+  for (const TitleId title : {kFilm, kOtherFilm}) {
+    write_asset(original, title, 3, 1000);
+    Peer(directory.servers[ranked[0]], keys).upload(title, original);
+    brief.put({.id = title, .name = media::to_hex(title)});
+  }
+  Throttle unlimited;
+  server(4).keeper.tend(brief, now, unlimited);
+  EXPECT_EQ(server(4).assets.list().size(), 1);
+  server(4).keeper.tend(brief, now, unlimited);
+  EXPECT_EQ(server(4).assets.list().size(), 2);
 }
 
 TEST_F(Replication, AnotherClustersKeysAreRefused) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <thread>
 
 #include "replication/film_service.h"
 #include "replication/keeper.h"
@@ -58,7 +59,10 @@ class Replicator::Impl {
         service_(config.address, config.keys, assets),
         keeper_(config, assets),
         keeping_(repeat(kBetweenRounds, config.refill_bytes_per_s,
-                        [this](Throttle& throttle) { keeper_.tend(snapshot(), now(), throttle); })),
+                        [this](Throttle& throttle) {
+                          while (keeper_.tend(snapshot(), now(), throttle)) {
+                          }
+                        })),
         scrubbing_(repeat(kBetweenScrubs, config.scrub_bytes_per_s,
                           [&assets](Throttle& throttle) { scrub(assets, throttle); })) {}
 

@@ -1,0 +1,1 @@
+kvod_library(http USES kvod_core PkgConfig::httplib)
