@@ -15,6 +15,7 @@ etcd store only makes the change atomic, by compare-and-swap on the key's revisi
 record from the last one that it saw, so a save is one round trip, and a wrong guess returns the true
 record in the same answer. A request that times out and commits later can do no harm, because its
 revision is stale by then.
+(The swap later came to compare values: see [the audit](audit-assumptions.md).)
 
 One rule was tried and taken back. A recall that lies in a paused member can arrive after the box has
 rebooted, and fence the live session; pausing the leader under rapid reboots did so in 3 runs of 12.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "auth/gate.h"
+#include "box/saver.h"
 #include "core/error.h"
 #include "core/random.h"
 #include "wire/session.pb.h"
@@ -123,6 +124,30 @@ TEST_F(BoxTest, AResumeWaitsForTheStoreRatherThanGuess) {
   message.mutable_recalled()->set_frame(42);
   answer(message);
   EXPECT_EQ(next_message(wire::FromBox::kWant).want().next().frame(), 42);
+}
+
+TEST_F(BoxTest, SavesAgainInAStoreThatWasRestoredToAnEarlierEpoch) {
+  Uplink uplink(auth::Token::issue(keys, {}), 1, line);
+  Saver saver(1, TitleId{7}, uplink, *this);
+  wire::Recalled recalled;
+  wire::Saved fenced;
+  fenced.set_sequence(1);
+  fenced.set_outcome(wire::Saved::FENCED);
+
+  saver.save(now, 42, SaveKind::kPosition);
+  recalled.set_epoch(5);
+  saver.receive(now, recalled);
+  saver.receive(now, fenced);
+  recalled.set_epoch(3);
+  saver.receive(now, recalled);
+  saver.advance(now, std::array{Node{.address = kOther}});
+
+  gate.receive(now, kBox, line.sent.back().second);
+  uplink.receive(kOther, node.sent.back().second);  // the challenge
+  const Bytes sent = gate.receive(now, kBox, line.sent.back().second).value().message;
+  wire::FromBox message;
+  message.ParseFromArray(sent.data(), std::ssize(sent));
+  EXPECT_EQ(message.save().epoch(), 3);
 }
 
 TEST_F(BoxTest, CountsGarbageAndLeavesItsGroupsWhenDestroyed) {

@@ -54,7 +54,8 @@ void Saver::close(Time now, FrameIndex frame) {
 }
 
 void Saver::receive(Time now, const wire::Recalled& recalled) {
-  if (!recalling_ || recalled.epoch() < epoch_) return;
+  if (!recalling_) return;
+  // Even a lower one: the store may have been restored, and a stale one is only fenced again.
   epoch_ = recalled.epoch();
   recalling_.reset();
   for (Pending& save : saves_) {

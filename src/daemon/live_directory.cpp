@@ -7,6 +7,20 @@ namespace {
 
 constexpr Duration kTimeToEnrol = std::chrono::seconds(30);
 
+// Returns whether one of the `listed` nodes has only now lost its entry.
+template <typename Nodes>
+bool expect_the_absent(const Nodes& listed, const Nodes& stored, Nodes& expected) {
+  bool lost = false;
+  for (const auto& node : listed) {
+    if (stored.contains(node.first)) {
+      expected.erase(node.first);
+    } else {
+      lost |= expected.insert(node).second;
+    }
+  }
+  return lost;
+}
+
 }  // namespace
 
 LiveDirectory::LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster)
@@ -24,7 +38,11 @@ LiveDirectory::LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster)
 void LiveDirectory::follow(const store::StoreConfig& store, std::function<void()> changed) {
   changed_ = std::move(changed);
   follower_.emplace(store, stored_, loop_.poster(), [this](Time now) {
-    if (!std::exchange(has_read_store_, true)) stop_expecting_.set(now + kTimeToEnrol);
+    bool expecting = !std::exchange(has_read_store_, true);
+    expecting |= expect_the_absent(directory_.servers, stored_.servers, expected_.servers);
+    expecting |=
+        expect_the_absent(directory_.access_nodes, stored_.access_nodes, expected_.access_nodes);
+    if (expecting) stop_expecting_.set(now + kTimeToEnrol);
     merge();
   });
 }

@@ -11,7 +11,8 @@ namespace kvod::daemon {
 
 // The directory that a node's logic reads: the store's titles and nodes, and the generated films.
 // For its first half minute it has the cluster file's nodes too, so that nodes that start together
-// agree at once on where each film belongs.
+// agree at once on where each film belongs. A node whose entry lapses stays as long again: a store
+// leader that wakes from a pause revokes the leases of healthy nodes, which then enrol anew.
 class LiveDirectory {
  public:
   LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster);

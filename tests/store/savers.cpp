@@ -39,12 +39,14 @@ class Savers::Box {
   void recalled(Time now, const Recalled& got) {
     all_.tally_.recall_waits.push_back(to_seconds(now - asked_));
     // An earlier copy of a save that was fenced may have been committed, unacknowledged.
-    const bool has_fenced_position = fenced_ && got.frame == frame_;
+    const bool has_fenced_position = fenced_ && !bookmarking() && got.frame == frame_;
     std::vector<FrameIndex> bookmarks = got.bookmarks;
-    if (fenced_) std::erase(bookmarks, frame_);
-    const bool whole = (got.frame == position_ || has_fenced_position) && bookmarks == bookmarks_;
+    if (fenced_ && bookmarking()) std::erase(bookmarks, frame_);
+    // A fence is right only if another recall came between, and not if this box's own was lost.
+    const bool whole = (got.frame == position_ || has_fenced_position) && bookmarks == bookmarks_ &&
+                       got.epoch >= last_epoch_ + (fenced_ ? 2 : 1);
     all_.tally_.lost += whole ? 0 : 1;
-    epoch_ = got.epoch;
+    epoch_ = last_epoch_ = got.epoch;
     if (!std::exchange(fenced_, false)) saves_ = 0;
     go_on(now);
   }
@@ -84,6 +86,7 @@ class Savers::Box {
   std::uint64_t session_ = 1;
   std::uint64_t session_wanted_ = 0;
   std::uint64_t epoch_ = 0;  // 0: it has yet to recall
+  std::uint64_t last_epoch_ = 0;
   std::uint64_t saves_ = 0;
   FrameIndex frame_ = 1;
   bool fenced_ = false;

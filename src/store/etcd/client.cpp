@@ -53,8 +53,12 @@ Json Client::call(std::string_view path, const Json& request) {
   }
 }
 
+// Before 3.4.42, a leader that was paused or deposed can answer a mere read from the past. A branch
+// that is never taken makes this a write, which is ordered by the log. Unlike a put, an erasure is
+// allowed when the database is full.
 Client::Committed Client::commit(std::vector<Json> operations) {
-  Json answer = call("/v3/kv/txn", {{"success", std::move(operations)}});
+  Json answer = call("/v3/kv/txn", {{"success", std::move(operations)},
+                                    {"failure", Json::array({erase(one_key("none"))})}});
   return {std::move(answer["responses"]),
           static_cast<std::int64_t>(number_in(answer.at("header"), "revision"))};
 }
@@ -69,9 +73,14 @@ std::int64_t Client::scan(std::string_view prefix, std::int64_t revision,
   request["limit"] = kPageKeys;
   while (true) {
     request["revision"] = std::to_string(revision);
-    const Json page = call("/v3/kv/range", request);
-    if (revision == 0)
-      revision = static_cast<std::int64_t>(number_in(page.at("header"), "revision"));
+    Json page;
+    if (revision == 0) {
+      Committed first = commit({get(request)});
+      page = std::move(first.results.at(0).at("response_range"));
+      revision = first.revision;
+    } else {
+      page = call("/v3/kv/range", request);
+    }
     std::vector<Entry> entries = entries_in(page);
     if (!entries.empty()) request.update(one_key(entries.back().key + '\0'));
     for (Entry& entry : entries) visit(std::move(entry));

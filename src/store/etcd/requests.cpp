@@ -55,6 +55,14 @@ Json last_changed(Json range, std::int64_t revision) {
   return range;
 }
 
+Json has_value(std::string_view key, std::string_view value) {
+  if (value.empty()) return last_changed(one_key(key), 0);
+  Json condition = one_key(key);
+  condition["target"] = "VALUE";
+  condition["value"] = base64(value);
+  return condition;
+}
+
 Json parse_answer(std::string_view body) {
   Json answer = Json::parse(body, nullptr, false);
   if (!answer.is_object()) throw Unanswered("an answer is not a JSON object");

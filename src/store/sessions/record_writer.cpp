@@ -8,7 +8,7 @@
 namespace kvod::store {
 namespace {
 
-constexpr std::size_t kRecordsRemembered = 20'000;  // several neighborhoods; about 4 MiB
+constexpr std::size_t kRecordsRemembered = 20'000;  // several neighborhoods; about 5 MiB
 
 // What a viewing's requests make of its record.
 struct Attempt {
@@ -34,8 +34,8 @@ std::vector<RecordWriter::Answer> RecordWriter::commit(Batch& batch) {
     const std::string key = keys::of(viewing);
     // An answer that changes nothing rests on the guess too, so the record is read all the same.
     operations.push_back(attempt.writes
-                             ? when({last_changed(one_key(key), seen.revision)},
-                                    {put(key, encode(attempt.after))}, {get(one_key(key))})
+                             ? when({has_value(key, seen.value)}, {put(key, encode(attempt.after))},
+                                    {get(one_key(key))})
                              : get(one_key(key)));
   }
 
@@ -48,7 +48,7 @@ std::vector<RecordWriter::Answer> RecordWriter::commit(Batch& batch) {
     Attempt& attempt = attempts[i];
     const Json& result = committed.results.at(i);
     if (attempt.writes && held(result)) {
-      remember(request.key(), {std::move(attempt.after), committed.revision});
+      remember(request.key(), {attempt.after, encode(attempt.after)});
     } else {
       if (!learn(request.key(), found(attempt.writes ? inner_results(result).at(0) : result)))
         continue;
@@ -80,7 +80,7 @@ void RecordWriter::remember(Viewing viewing, Seen seen) {
 // A record that cannot be read is neither overwritten nor guessed at, and holds up no other.
 bool RecordWriter::learn(Viewing viewing, const std::optional<Entry>& stored) {
   try {
-    remember(viewing, stored ? Seen{decode_viewing(stored->value), stored->revision} : Seen{});
+    remember(viewing, stored ? Seen{decode_viewing(stored->value), stored->value} : Seen{});
     return true;
   } catch (const Error& error) {
     spdlog::error("store: {}: {}", keys::of(viewing), error.what());

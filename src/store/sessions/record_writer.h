@@ -27,7 +27,8 @@ class RecordWriter {
  private:
   struct Seen {
     ViewingRecord record;
-    std::int64_t revision = 0;  // 0: not in the store
+    // As stored, or empty. Not its revision, which a store that is made anew gives out again.
+    std::string value;
   };
 
   Seen guess(Viewing viewing) const;
