@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from film_checks import assert_sound_in_step, ffmpeg, ffprobe, make_film, picture_checksums
-from harness import kvod, wait_until
+from harness import Cluster, kvod, wait_until
 
 FITS = ["-c:v", "libx264", "-g", 12, "-sc_threshold", 0, "-bf", 0, "-c:a", "aac"]
 
@@ -165,3 +165,19 @@ def test_an_ingest_killed_between_copies_publishes_nothing_and_can_be_repeated(c
     assert not is_published(cluster, "interrupted")
     assert cluster.json("ingest", film)["work"] == "transcoded"
     assert is_published(cluster, "interrupted")
+
+
+def test_nothing_is_published_on_fewer_servers_than_the_cluster_file_can_offer(tmp_path):
+    film = make_film(tmp_path / "early.mp4")
+    with Cluster(tmp_path / "state", "--servers", 1) as small:
+        ip = small.nodes["server:0"]["address"].split(":")[0]
+        with small.file.open("a") as file:
+            file.write(f'\n[[server]]\nid = 1\naddress = "{ip}:7500"\n')
+        assert "only 1 of the 2 servers" in small.kvod("ingest", film, expect=1).stderr
+        assert not is_published(small, "early")
+
+
+@pytest.mark.parametrize("shift", ["adelay=55", "atrim=start=0.055,asetpts=PTS-STARTPTS"])
+def test_the_check_of_sound_notices_it_just_out_of_step(tmp_path, shift):
+    with pytest.raises(AssertionError):
+        assert_sound_in_step(make_film(tmp_path / "shifted.ts", "-af", shift, *FITS), 4)

@@ -31,7 +31,8 @@ struct IngestOptions {
 // A server that hangs up in mid-transfer must be an error, and not the end of the process.
 ingest::Destination connect_to(const cluster::Cluster& cluster) {
   std::signal(SIGPIPE, SIG_IGN);
-  return {cluster::store_config(cluster), cluster::load_keys(cluster)};
+  return {cluster::store_config(cluster), cluster::load_keys(cluster),
+          cluster.all(cluster::Role::kServer).size()};
 }
 
 const char* name_of(ingest::Work work) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "ingest/scratch_file.h"
 #include "media/file.h"
@@ -54,6 +55,21 @@ std::set<fs::path> films_in(const fs::path& folder) {
   return films;
 }
 
+// Servers that have lapsed, or have yet to enrol, must not make one copy seem enough.
+Directory await_servers(store::Catalog& catalog, const Destination& cluster) {
+  constexpr int kSecondsToEnrol = 10;
+  const std::size_t needed = std::min(cluster.servers, Directory::kCopies);
+  for (int waited = 0;; ++waited) {
+    Directory directory = catalog.read();
+    if (directory.servers.size() >= needed) return directory;
+    if (waited == kSecondsToEnrol) {
+      throw Error("only {} of the {} servers that a film needs are running",
+                  directory.servers.size(), needed);
+    }
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+}
+
 }  // namespace
 
 Outcome ingest(const Request& request, const std::function<void(double)>& progress) {
@@ -75,7 +91,8 @@ Outcome ingest(const Request& request, const std::function<void(double)>& progre
   });
   made.title.name = request.name;
   if (catalog) {
-    replication::place(id, asset.path(), catalog->read(), request.destination->keys);
+    const Directory directory = await_servers(*catalog, *request.destination);
+    replication::place(id, asset.path(), directory, request.destination->keys);
     catalog->publish(made.title);
   }
   return {made.title, made.transcoded ? Work::kTranscoded : Work::kCopied};

@@ -9,6 +9,7 @@ namespace kvod::ingest {
 struct Destination {
   store::StoreConfig store;
   auth::Keys keys;
+  std::size_t servers = 0;  // in the cluster file
 };
 
 struct Request {
