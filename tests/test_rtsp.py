@@ -233,6 +233,8 @@ def test_refusals(cluster, url):
         assert CableBox(url).ask("PLAY", Session=box.headers["Session"]) == 454
         assert box.ask("PLAY", Range="smpte=0:10:00-") == 457
         assert box.ask("RECORD") == 501
+        assert box.ask("PLAY", Require="com.example.trick") == 551
+        assert box.headers["Unsupported"] == "com.example.trick"
         assert box.ask("TEARDOWN") == 200
         assert box.ask("PLAY") == 454
         assert box.ask("PLAY", CSeq="one") == 400

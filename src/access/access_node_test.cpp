@@ -117,6 +117,23 @@ TEST_F(Node, RefusesAnExpiredTokenAndARetiredTitle) {
   EXPECT_EQ(viewer(2, 0).status.refusal(), "the token has expired");
 }
 
+TEST_F(Node, AViewingLeftOpenIsNoWayToStartAFilmOnAnExpiredToken) {
+  const auto resume = [&](std::uint64_t subscriber) -> Box& {
+    Box& box = add_box(subscriber);
+    box.recall();
+    run(50ms);
+    box.play(0);
+    run(200ms);
+    return box;
+  };
+  EXPECT_NE(resume(1).want.ticket(), "");
+  now += 2h;
+  run(500ms);
+  const Box& late = resume(2);
+  EXPECT_EQ(late.status.refusal(), "the token has expired");
+  EXPECT_EQ(late.status.key(), "");
+}
+
 TEST_F(Node, FetchesOnlyWhatTheViewerHasBeenSent) {
   Box& box = viewer(1, 100);
   run(3200ms);

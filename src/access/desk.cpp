@@ -58,6 +58,8 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
   if (title == nullptr || !attends(now, caller)) return;
   const store::Viewing viewing{caller.claim.subscriber, title->id};
   const std::uint64_t session = request.session();
+  // A box can leave any viewing open, so a ticket for that must not outlast the token.
+  const bool may_start = caller.claim.admits(boxes_.wall_time(now));
   store_.recall(viewing, session, [=, this](Time, const store::Recalled& stored) {
     wire::ToBox answer;
     wire::Recalled& recalled = *answer.mutable_recalled();
@@ -65,7 +67,7 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
     recalled.set_epoch(stored.epoch);
     if (stored.frame) recalled.set_frame(*stored.frame);
     recalled.mutable_bookmarks()->Add(stored.bookmarks.begin(), stored.bookmarks.end());
-    if (stored.left_open) {
+    if (stored.left_open && may_start) {
       recalled.set_ticket(boxes_.tickets().issue(viewing.subscriber, viewing.title, session));
     }
     boxes_.send(caller, answer);

@@ -72,6 +72,12 @@ class Box final : public Host, wire::Endpoint {
     want.mutable_next()->set_frame(kTimeline.first_frame(block));
     repeat_want();
   }
+  void recall() {
+    wire::FromBox message;
+    message.mutable_recall()->set_session(want.session());
+    message.mutable_recall()->set_title(want.title());
+    say(message);
+  }
   void fetch(BlockIndex block, bool scan = false) {
     wire::FromBox message;
     message.mutable_fetch()->set_session(want.session());
@@ -95,6 +101,7 @@ class Box final : public Host, wire::Endpoint {
     } else if (const auto bytes = channel_.receive(from, datagram)) {
       wire::ToBox message;
       message.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()));
+      if (message.has_recalled()) want.set_ticket(message.recalled().ticket());
       if (message.has_status()) follow(message.status());
     }
   }
@@ -165,7 +172,9 @@ class Cluster : store::SessionStore {
 
  private:
   void recall(store::Viewing /*viewing*/, std::uint64_t /*session*/,
-              std::function<void(Time, const store::Recalled&)> /*done*/) override {}
+              std::function<void(Time, const store::Recalled&)> done) override {
+    next_tick.emplace_back([this, done] { done(now, {.epoch = 1, .left_open = true}); });
+  }
   void save(const store::Save& /*save*/,
             std::function<void(Time, store::SaveOutcome)> /*done*/) override {}
 };

@@ -18,7 +18,9 @@ namespace {
 constexpr std::size_t kMaxFileBytes = 4096;
 
 Key read_key(const std::string& text, std::string_view name, const std::filesystem::path& file) {
-  const std::regex line(fmt::format(R"re({}\s*=\s*"([0-9a-fA-F]{{64}})")re", name));
+  // At the start of a line, or after a byte-order mark: an old key may be kept in a comment.
+  const std::regex line(
+      fmt::format(R"re((?:^|\n)(?:\xEF\xBB\xBF)?[ \t]*{}\s*=\s*"([0-9a-fA-F]{{64}})")re", name));
   std::smatch match;
   if (!std::regex_search(text, match, line)) {
     throw Error("{} has no line {} = \"<64 hexadecimal digits>\"", file.string(), name);

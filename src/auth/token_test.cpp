@@ -98,6 +98,15 @@ TEST_F(KeyFile, MayComeFromWindows) {
   EXPECT_EQ(Keys::load(file).cluster[31], 0xAA);
 }
 
+TEST_F(KeyFile, AnOldKeyKeptBesideTheNewOneIsNotUsed) {
+  const std::string was = '"' + std::string(64, '1') + "\"\n";
+  const std::string is = '"' + std::string(64, '2') + "\"  # since May\n";
+  std::ofstream(file) << "# billing = " << was << "billing = " << is << "old_cluster = " << was
+                      << "  cluster = " << is;
+  EXPECT_EQ(Keys::load(file).billing[0], 0x22);
+  EXPECT_EQ(Keys::load(file).cluster[0], 0x22);
+}
+
 TEST_F(KeyFile, NamesTheKeyThatIsBroken) {
   std::ofstream(file) << "billing = \"" << std::string(64, 'a') << "\"\ncluster = \"abc\"\n";
   EXPECT_THAT([&] { Keys::load(file); },

@@ -78,8 +78,8 @@ Finding check_multicast(const Cluster& cluster, const Node& node, const std::str
     ear.listen({ear.port.address()}, block->count());
     if (!ear.heard(ear.port.address())) {
       throw Error(
-          "a segmented multicast on {} did not come back: check its MTU, its MULTICAST flag and "
-          "the firewall",
+          "a segmented multicast on {} did not come back: check its MTU, its MULTICAST flag, "
+          "its transmit checksum offload and the firewall",
           interface);
     }
     return {"multicast", node.name.to_string(), Verdict::kOk, "sends and joins on " + interface};

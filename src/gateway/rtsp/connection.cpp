@@ -86,6 +86,9 @@ class Connection final : public Outbox, public Session::Player {
     const auto id = request.header("session");
     const bool in_session = session_ && id && id->substr(0, id->find(';')) == kSessionId;
     if (id && !in_session) return answer({kSessionNotFound});
+    if (const auto options = request.header("require")) {  // RFC 2326, 12.32
+      return answer({kOptionNotSupported, {{"Unsupported", *options}}});
+    }
 
     if (method == "OPTIONS") {
       answer({kOk,

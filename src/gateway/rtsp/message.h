@@ -40,6 +40,7 @@ inline constexpr Status kInvalidRange{457, "Invalid Range"};
 inline constexpr Status kUnsupportedTransport{461, "Unsupported Transport"};
 inline constexpr Status kNotImplemented{501, "Not Implemented"};
 inline constexpr Status kUnavailable{503, "Service Unavailable"};
+inline constexpr Status kOptionNotSupported{551, "Option not supported"};
 
 struct Response {
   Status status = kOk;
