@@ -19,7 +19,8 @@ class BoundedStream final : public httplib::Stream {
   void end_head() { in_head_ = false; }
 
   ssize_t read(char* bytes, std::size_t size) override {
-    if (in_head_ && ((asked_ += size) > kMaxHeadBytes || Clock::now() > give_up_)) return -1;
+    asked_ += size;
+    if (in_head_ && (asked_ > kMaxHeadBytes || Clock::now() > give_up_)) return -1;
     return inner_.read(bytes, size);
   }
 
