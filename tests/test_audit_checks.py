@@ -139,6 +139,7 @@ PLANTED = [
     ("durability: .* lost the bookmarks", {"resumed": {"bookmarks": []}}),
     ("durability: .* never saved", {"resumed": {"bookmarks": [150, 151]}}),
     ("durability: .* where the viewer was not", {"old save": {"frame": 90}}),
+    ("durability: .* store:0 and store:1", {n: fault(3, f"store:{n}") for n in range(2)}),
     ("budget: .* server_streams", {"server": {"streams": 10.1}}),
     ("budget: .* access_streams", {"access": {"streams": 10.1}}),
     ("budget: .* synch_buffer_s", {"access": {"buffer_s": 50.1}}),

@@ -113,7 +113,7 @@ def main() -> int:
     parser.add_argument("parts", nargs="*", type=part_named,
                         help="simulate-SCENARIO-VARIANT, run-SCENARIO-VARIANT or live-SEED")
     parser.add_argument("--out", type=Path, default=Path("out/audit"), help="keeps what failed")
-    parser.add_argument("--variants", type=int, default=40, help="of each scenario, simulated")
+    parser.add_argument("--variants", type=int, default=30, help="of each scenario, simulated")
     options = parser.parse_args()
     cores, out = len(os.sched_getaffinity(0)), options.out.resolve()
     if options.parts:

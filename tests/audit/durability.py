@@ -1,8 +1,12 @@
 """What the store gives back: `durability`."""
 
+import itertools
 from dataclasses import dataclass, field
 
 from .record import Finding, Findings, Record, Session
+
+# From the note of a fault to its being in force.
+STRIKING_S = 0.5
 
 
 @dataclass
@@ -58,3 +62,15 @@ def check_saves(record: Record) -> Findings:
                                                 save.heard_by + record.slack):
                 what = f"saved a {save.kind} at {save.frame}, where the viewer was not"
                 yield Finding("durability", save.t, session, what)
+
+
+def check_quorum(record: Record) -> Findings:
+    """A save is on two disks before it is acknowledged, which one member cannot bring about."""
+    stopped = [f for f in record.faults if f.node.startswith("store") and f.kind != "cut"]
+    for one, other in itertools.combinations(stopped, 2):
+        start, end = max(one.start, other.start) + STRIKING_S, min(one.end, other.end) - STRIKING_S
+        for session in record.sessions if one.node != other.node else ():
+            for save in session.saves:
+                if start < save.t and save.answered < end:
+                    what = f"a save was acknowledged with {one.node} and {other.node} down"
+                    yield Finding("durability", save.answered, session, what)

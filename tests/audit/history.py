@@ -79,7 +79,7 @@ def to_session(lines: list[Line], run_ends: float) -> Session:
                 saves[line["id"]] = Save(t, line["kind"], line["frame"], t)
                 session.saves.append(saves[line["id"]])
             case "saved":
-                saves[line["id"]].acknowledged = True
+                saves[line["id"]].answered = t
             case "close":
                 session.closed, session.reason = t, line["reason"]
     if session.stretches:

@@ -100,7 +100,7 @@ LONG = Evening(boxes=15, crowd=150, calm_s=7, blows=[
     (4, {"store:2": "pause", "access:2": "kill"}),
     (4, {"server:0": "kill", "server:1": "wipe"}),
     (4, {"access:0": "pause", "access:1": "kill"}),
-    (2, {"store:0": "kill", "store:1": "kill", "store:2": "rollback"}),
+    (4, {"store:0": "kill", "store:1": "kill", "store:2": "rollback"}),
     (6, {"server:0": "pause", "server:1": "kill", "server:2": "kill"}),
     (6, {"access:0": "kill", "access:1": "pause", "access:2": "kill"}),
 ])

@@ -21,7 +21,7 @@ CHECKS = (
     timing.check_silence, timing.check_stall_budget, timing.check_pace, timing.check_isolation,
     timing.check_resume,
     refusal.check_commands, refusal.check_reboots, refusal.check_queue_jumping,
-    durability.check_resumes, durability.check_saves,
+    durability.check_resumes, durability.check_saves, durability.check_quorum,
     check_budget,
 )
 

@@ -84,8 +84,12 @@ class Save:
     kind: str  # position or bookmark
     frame: int | None  # a real box names the frame only in its acknowledgement
     heard_by: float
-    acknowledged: bool = False
+    answered: float = math.inf
     on_trust: bool = False  # the record of its pictures may be cut short
+
+    @property
+    def acknowledged(self) -> bool:
+        return self.answered < math.inf
 
 
 @dataclass

@@ -130,9 +130,9 @@ def positions(session: Session, tape: Tape) -> list[Save]:
     trail += [*unwritten, *([0] if session.reason == "end" else [])]
     saves, at = [], 0
     end = drained(session.stretches[-1])
-    for frame in (notice["frame"] for notice in tape.notices if notice["event"] == "saved"):
+    for t, frame in ((n["t"], n["frame"]) for n in tape.notices if n["event"] == "saved"):
         at = trail.index(frame, at) if frame in trail[at:] else at
-        saves.append(Save(session.opened, "position", frame, end, True))
+        saves.append(Save(session.opened, "position", frame, end, t))
     settled = saves and not tape.killed and all(n["event"] != "not_saved" for n in tape.notices)
     return saves + [Save(end, "position", frame, end) for frame in ([] if settled else trail[at:])]
 
@@ -143,5 +143,5 @@ def bookmarks(session: Session, tape: Tape) -> list[Save]:
     saves = [Save(t, "bookmark", None, t) for t in presses]
     for save, answer in zip(saves, answers):
         governing = [s for s in session.stretches if s.start <= answer["t"]][-1]
-        save.frame, save.heard_by, save.acknowledged = answer["frame"], drained(governing), True
+        save.frame, save.heard_by, save.answered = answer["frame"], drained(governing), answer["t"]
     return saves
