@@ -1,0 +1,84 @@
+# Auditing the promises from outside
+
+`kvod check` was written beside the code, so the two could be wrong in the same way. The audit in
+`tests/audit/` was written from the promises' wording and the manual, without reading the checker,
+the history's recorder or the report. It did read the box and the policy, to trace what it found.
+
+## What is promised, and how it is tested
+
+*History* is the record of `simulate` and `run`. *Live* is real `kvod watch` processes, known only by
+their pipes, on an ingested film whose pictures carry their own number.
+
+| Promise | Tested in | Found |
+|---|---|---|
+| Frames come in order, once, from exactly the one asked for | history, live | **Broken** (1), fixed |
+| A scan shows key frames from the nearest, in its direction, at its speed; play goes on from the last | history, live | Kept |
+| A skip lands that far from the picture; positions are clamped; the end closes the session | live; the last two in both | Kept |
+| Every picture is the asset's, even from a wiped or corrupt server | live, by checksum of decoded pixels | Kept |
+| A frame is shown or named in a gap within 2 s; stalls total at most 2 s in 10; an interruption follows 10 s of gap | history, live | Kept |
+| An opening shows a picture within 5 s of admission | history, live | **Broken** (5), open |
+| Playback speed never changes | history, live | Kept |
+| One viewer's actions never disturb another's play | history, live | **Broken** (2, 3, 4), mostly fixed |
+| Admitted viewers and rebooted boxes are never refused; pause is at once; the picture goes on while a command waits | history, live | Kept |
+| No newcomer gets in while a command has waited 5 s | history | Broken in one early variant, and not seen again after other work on admission |
+| A resume gives the last acknowledged position or a later one, and every acknowledged bookmark, through wiped and rolled-back members and a stop of all three | history, live | Kept |
+| A resume is linearizable and fences older sessions; no bookmark is invented; nothing is acknowledged with two members down | history, live | Kept |
+| Play resumes within 5 s of any one failure | history, live | Broken only along with (4) |
+| No node or box passes its budget | history | Kept |
+| The report counts what the history holds; a seed replays exactly | history | Kept |
+
+Promised in the manual and left to their own tests: ingest and its limits, refill rates, backup, retiring
+a title, the limit of 200 bookmarks, draining, tokens, RTSP and the web player, sound, and every figure
+for sharing and speed. Network cuts are made only in `simulate` and `run`, and live boxes are not paused
+or starved themselves. The manual admits one exception that the audit's seeds never reached: a box that
+reboots away from home before its first save counts as a newcomer.
+
+## What it found
+
+The five scenarios as first written passed, and 300 variants with other seeds and faults gave no wrong
+frame. Findings 1, 2 and 4 came in force only once the variants also drew buffers and frame rates.
+Finding 3 came from asking whether the cure for 2 was needed at the access nodes too. All were found in
+`simulate`, where a busy machine cannot be the cause.
+
+1. **A frame was shown twice** (`simulate-pairs-3`, `-23`). Seek, scan and play within 0.2 s: play named
+   its frame at once, then waited behind the seek while the picture moved on. `kvod check` passed both
+   histories. The audit holds each command's frame to the picture before it. Fixed in cc59dd6.
+2. **Fifty reboots in 2 s gave bystanders stalls and gaps** (15 of 60 variants of `full-house`, no fault
+   near). A rebooted box had a failover's priority, which never waits for a lead to be affordable. In
+   e178918 it waits. The threshold was tried three ways:
+
+   | A rebooted box waits for a lead | Result |
+   |---|---|
+   | Like a control | 4 of 60 broken, but an access node's test and one swarm seed failed |
+   | At the servers only | Tests pass; 13 of 16 variants of `narrow-plant` broken |
+   | Everywhere, until twice a control's debt | Tests pass; 7 of 16 broken. Chosen |
+
+3. **With the access nodes full, a storm gave seconds of gap** (`narrow-plant`, 16 of 16, no fault at
+   all). The first guess was that the sender starved its backlogs. The victims' histories showed a move
+   just before each long stall: a box that was short of film left its node for one that had only queued
+   it. Since fa74891 it waits for the grant, and those 16 variants went from 5,389 gap frames to none.
+4. **Admission ignored the synch buffer.** With 15 s a node, blocks were evicted before they were sent,
+   and fetching them again took about 40% of each server (`simulate-full-house-11`: 342 findings).
+   In e178918 a newcomer is refused when there is under 0.9 s for each ring.
+5. **Still open at e178918.** When fifty boxes reboot at once on full access nodes, 15 of 30 variants of
+   `narrow-plant` have stalls, mostly under 0.3 s, or a rebooted box that waits 5 to 9.4 s for its
+   picture. That wait is partly the price of the cure for 2. One of 30 variants of `full-house` has one
+   stall. `make audit` exits 1 for these.
+
+The whole audit, just after those fixes, took 3.5 minutes at a load average of 70 to 90:
+
+| Part | Records | Faults | Frames | Commands | Resumes | Records with a late frame | With a wrong answer |
+|---|---|---|---|---|---|---|---|
+| simulate | 180 | 870 | 44,024,432 | 98,030 | 20,489 | 16 | 0 |
+| run | 6 | 29 | 1,153,007 | 3,204 | 674 | 1 (`narrow-plant`, one stall of 8 ms) | 0 |
+| live | 1 | 22 | 46,940 | 794 | 223 | 0 | 0 |
+
+## Where the audit itself was wrong
+
+- Planting faults showed that it let a command's own frame vouch for itself as "the picture on screen",
+  so a scan from the wrong key frame passed. That is close to what `kvod check` missed in finding 1.
+- Its first two live records had 24 false findings of order. Pictures and notices come down different
+  pipes, so it divides the pictures among the commands by fewest misfits. It had assumed that an opening
+  always shows a picture, and had thrown away a killed box's last picture even when that was whole.
+- It took a save made during a gap, of the last picture really shown, for a wrong place.
+- It counts a frame due in the run's last instant, which the report may leave out. It now allows for that.
