@@ -17,3 +17,7 @@ endforeach()
 find_package(GTest REQUIRED)
 target_link_libraries(test_headers GTest::gmock)
 target_precompile_headers(test_headers PRIVATE <gmock/gmock.h>)
+
+# These libraries instantiate the same heavy templates in every file, so each is compiled as one
+# unit. Their files' private names must therefore differ.
+set(compiled_whole "^(check|cli|cluster|daemon|gateway|hosts|operate|replication|report|run|store_.*)$")

@@ -11,7 +11,7 @@
 namespace kvod::cli {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using OrderedJson = nlohmann::ordered_json;
 
 std::string id_of(const Title& title) { return fmt::format("{:016x}", raw(title.id)); }
 
@@ -20,7 +20,7 @@ double fps_of(const Title& title) {
 }
 
 void print_json(const std::vector<Title>& titles) {
-  Json list = Json::array();
+  OrderedJson list = OrderedJson::array();
   for (const Title& title : titles) {
     list.push_back({{"id", id_of(title)},
                     {"name", title.name},
@@ -30,7 +30,8 @@ void print_json(const std::vector<Title>& titles) {
                     {"audio_tracks", title.audio_tracks},
                     {"retired", title.retired}});
   }
-  fmt::print("{}\n", Json{{"titles", list}}.dump(2, ' ', false, Json::error_handler_t::replace));
+  fmt::print("{}\n", OrderedJson{{"titles", list}}.dump(2, ' ', false,
+                                                        OrderedJson::error_handler_t::replace));
 }
 
 void print_table(const std::vector<Title>& titles) {

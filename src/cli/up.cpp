@@ -9,7 +9,7 @@
 namespace kvod::cli {
 namespace {
 
-struct Options {
+struct UpOptions {
   std::string state;
   operate::LocalWishes wishes;
   bool json = false;
@@ -44,7 +44,7 @@ void print_text(const cluster::Cluster& cluster) {
 
 void add_up(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("up", "Run a whole cluster on this machine");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<UpOptions>();
   operate::LocalWishes& wishes = options->wishes;
   command.add_option(
       "--state", options->state,
