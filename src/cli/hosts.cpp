@@ -42,8 +42,8 @@ void add_lay_out(CLI::App& app) {
     cluster::save(cluster);
     cluster::make_keys(cluster::load(cluster.file));
     for (const cluster::Node& node : cluster.nodes) {
-      fmt::print("{} {} {}\n", lab::ip_text(node.address.ip),
-                 cluster::facts_of(node.name.role).name, node.name.id);
+      fmt::print("{} {} {}\n", node.address.host(), cluster::facts_of(node.name.role).name,
+                 node.name.id);
     }
   });
 }

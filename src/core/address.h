@@ -13,7 +13,8 @@ struct Address {
   std::uint16_t port = 0;
 
   bool is_multicast() const { return ip >> 28 == 0xE; }
-  std::string to_string() const;
+  std::string host() const;       // "10.0.0.1"
+  std::string to_string() const;  // "10.0.0.1:7410"
 
   auto operator<=>(const Address&) const = default;
   template <typename Hash>

@@ -7,7 +7,6 @@
 #include <sstream>
 
 #include "cluster/process.h"
-#include "core/address.h"
 #include "io/descriptor.h"
 
 namespace kvod::lab {
@@ -24,11 +23,6 @@ void run_program(const std::vector<std::string>& arguments) {
 
 void run_tool(std::string_view command) {
   run_program(absl::StrSplit(fmt::format("{} {}", kFromPath, command), ' '));
-}
-
-std::string ip_text(std::uint32_t ip) {
-  const std::string text = Address{ip}.to_string();
-  return text.substr(0, text.find(':'));
 }
 
 }  // namespace kvod::lab

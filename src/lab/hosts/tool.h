@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <cstdint>
 #include <cstdio>
 #include <string>
 #include <string_view>
@@ -24,7 +23,5 @@ void say(fmt::format_string<Args...> format, Args&&... args) {
   fmt::print("{}\n", fmt::format(format, std::forward<Args>(args)...));
   std::fflush(stdout);
 }
-
-std::string ip_text(std::uint32_t ip);
 
 }  // namespace kvod::lab

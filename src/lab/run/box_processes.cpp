@@ -5,7 +5,6 @@
 #include <fstream>
 #include <thread>
 
-#include "lab/hosts/tool.h"
 #include "lab/run/private_network.h"
 
 namespace kvod::lab {
@@ -46,7 +45,7 @@ BoxProcesses::BoxProcesses(const cluster::Cluster& cluster, const RunOptions& op
                                           fmt::format("--host={}", index),
                                           fmt::format("--hosts={}", ips.size()),
                                           fmt::format("--start={}", start_unix_s),
-                                          "--ip=" + ip_text(ips[index])};
+                                          "--ip=" + Address{ips[index]}.host()};
     std::ranges::copy(options.scenario_arguments, std::back_inserter(arguments));
     const std::filesystem::path logs = cluster.log_file({}).parent_path();
     hosts_.emplace_back(arguments, logs / fmt::format("boxes-{}.log", index));

@@ -21,7 +21,7 @@ std::optional<Role> audience_of(Role sender) {
 }  // namespace
 
 void Cuts::cut(std::size_t id, cluster::NodeName target, const FaultSpec& fault) {
-  const std::string self = ip_text(cluster_.node(target).address.ip);
+  const std::string self = cluster_.node(target).address.host();
   std::string peers = "!= " + self;
   std::string destinations = peers;
   if (fault.from) {
@@ -58,10 +58,10 @@ void Cuts::heal(std::size_t id, cluster::NodeName target) {
 std::vector<std::string> Cuts::hosts_of(Role role) const {
   std::vector<std::string> hosts;
   if (role == Role::kBoxes) {
-    for (const std::uint32_t ip : box_ips_) hosts.push_back(ip_text(ip));
+    for (const std::uint32_t ip : box_ips_) hosts.push_back(Address{ip}.host());
   } else {
     for (const cluster::Node& node : cluster_.all(cluster_role(role))) {
-      hosts.push_back(ip_text(node.address.ip));
+      hosts.push_back(node.address.host());
     }
   }
   return hosts;
@@ -69,7 +69,7 @@ std::vector<std::string> Cuts::hosts_of(Role role) const {
 
 std::vector<std::string> Cuts::multicast_ways() const {
   std::vector<std::string> ways = {"224.0.0.0/4"};
-  for (const Address relay : cluster_.relays()) ways.push_back(ip_text(relay.ip));
+  for (const Address relay : cluster_.relays()) ways.push_back(relay.host());
   return ways;
 }
 

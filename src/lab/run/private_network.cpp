@@ -72,7 +72,7 @@ void PrivateNetwork::add_store_member(int member) {
   io::checked(unshare(CLONE_NEWNET), "make a network namespace");
   store_namespaces_.push_back(current_namespace());
   bring_up();
-  const std::string ip = ip_text(kStore + member);
+  const std::string ip = Address{kStore + member}.host();
   run_tool(fmt::format("ip link add name uplink type veth peer name store{} netns {}", member,
                        path_of(home)));
   run_tool("ip link set uplink up");

@@ -41,7 +41,7 @@ void extend(X509* certificate, int kind, const std::string& value) {
 
 std::string alternative_names(const StoreConfig& config) {
   std::string names = "DNS:kvod-store";
-  for (const Address& member : config.members) names += ",IP:" + host_of(member);
+  for (const Address& member : config.members) names += ",IP:" + member.host();
   return names;
 }
 
@@ -55,11 +55,6 @@ std::string to_pem(Write write) {
 }
 
 }  // namespace
-
-std::string host_of(Address address) {
-  const std::string text = address.to_string();
-  return text.substr(0, text.find(':'));
-}
 
 // Ed25519 signs without randomness, so every machine arrives at the same bytes.
 Credentials derive_credentials(const StoreConfig& config) {

@@ -15,7 +15,4 @@ struct Credentials {
 
 Credentials derive_credentials(const StoreConfig& config);
 
-// The dotted form, without the port.
-std::string host_of(Address address);
-
 }  // namespace kvod::store

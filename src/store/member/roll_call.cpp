@@ -2,7 +2,6 @@
 
 #include <httplib.h>
 
-#include "store/etcd/credentials.h"
 #include "store/etcd/requests.h"
 
 namespace kvod::store {
@@ -53,7 +52,7 @@ RollCall::RollCall(const StoreConfig& config, std::size_t self, const MemberFold
   });
 
   const Address address = guard_address(config.members[self]);
-  if (!server_->bind_to_port(host_of(address), address.port)) {
+  if (!server_->bind_to_port(address.host(), address.port)) {
     throw Error("cannot listen on {}: it is not this machine's address, or the port is in use",
                 address.to_string());
   }
