@@ -6,14 +6,13 @@
 #include "cli/commands.h"
 #include "cluster/credentials.h"
 #include "core/timecode.h"
+#include "media/asset_folder.h"
 #include "store/catalog/catalog.h"
 
 namespace kvod::cli {
 namespace {
 
 using OrderedJson = nlohmann::ordered_json;
-
-std::string id_of(const Title& title) { return fmt::format("{:016x}", raw(title.id)); }
 
 double fps_of(const Title& title) {
   return static_cast<double>(title.timeline.rate_num) / title.timeline.rate_den;
@@ -22,7 +21,7 @@ double fps_of(const Title& title) {
 void print_json(const std::vector<Title>& titles) {
   OrderedJson list = OrderedJson::array();
   for (const Title& title : titles) {
-    list.push_back({{"id", id_of(title)},
+    list.push_back({{"id", media::to_hex(title.id)},
                     {"name", title.name},
                     {"duration_s", title.timeline.length()},
                     {"frames", title.timeline.frames},
@@ -38,7 +37,7 @@ void print_table(const std::vector<Title>& titles) {
   constexpr std::string_view kRow = "{:16}  {:>8}  {:7}  {:11}  {}\n";
   fmt::print(kRow, "ID", "LENGTH", "STATE", "AUDIO", "NAME");
   for (const Title& title : titles) {
-    fmt::print(kRow, id_of(title), timecode(title.timeline.length()),
+    fmt::print(kRow, media::to_hex(title.id), timecode(title.timeline.length()),
                title.retired ? "retired" : "on view",
                fmt::to_string(fmt::join(title.audio_tracks, ",")), title.name);
   }

@@ -11,4 +11,6 @@ using Bytes = std::vector<std::uint8_t>;
 using ByteView = std::span<const std::uint8_t>;
 using Key = std::array<std::uint8_t, 32>;
 
+constexpr double bytes_per_s(double kbps) { return kbps * 1000 / 8; }
+
 }  // namespace kvod

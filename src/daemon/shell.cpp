@@ -49,8 +49,6 @@ io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node&
           .own_ip = node.address.ip};
 }
 
-double stream_bytes_per_s(const cluster::Budgets& budgets) { return budgets.bitrate_kbps * 125; }
-
 Seconds seconds_of(timeval time) { return time.tv_sec + time.tv_usec / 1e6; }
 
 }  // namespace
@@ -98,7 +96,7 @@ Json Shell::status(const Service& service, Time now) const {
   getrusage(RUSAGE_SELF, &used);
   Json status = service.status(now);
   if (!directory_.has_read_store()) status["trouble"] = "waiting for the store";
-  status["budget"]["stream_bytes_per_s"] = stream_bytes_per_s(cluster.budgets);
+  status["budget"]["stream_bytes_per_s"] = bytes_per_s(cluster.budgets.bitrate_kbps);
   status.update({{"node", node.name.to_string()},
                  {"role", cluster::facts_of(node.name.role).name},
                  {"version", KVOD_VERSION},
@@ -118,7 +116,8 @@ void Shell::close_seconds(Service& service, Time now) {
   const std::deque<io::Usage> seconds = udp_.take_usage();
   if (seconds.empty()) return;
   const auto& bytes = seconds.back().payload_bytes;
-  streams_sent_ = std::reduce(bytes.begin(), bytes.end()) / stream_bytes_per_s(cluster.budgets);
+  streams_sent_ =
+      std::reduce(bytes.begin(), bytes.end()) / bytes_per_s(cluster.budgets.bitrate_kbps);
   std::vector<Seconds> merge_times = service.take_merge_times();
   merging_ += std::reduce(merge_times.begin(), merge_times.end());
 

@@ -5,7 +5,7 @@
 namespace kvod::ingest {
 
 RateCheck::RateCheck(const Timeline& timeline, double stream_kbps)
-    : timeline_(timeline), bytes_per_s_(stream_kbps * 1000 / 8) {}
+    : timeline_(timeline), bytes_per_s_(bytes_per_s(stream_kbps)) {}
 
 void RateCheck::add(std::size_t play_bytes, std::size_t scan_bytes) {
   const auto require = [this](std::size_t bytes, Seconds allowed, const char* what) {

@@ -56,7 +56,7 @@ Finding check_open_files(const Cluster& cluster) {
 }
 
 Finding check_memory(const Cluster& cluster, std::size_t access_nodes) {
-  const double film = cluster.budgets.synch_buffer_s * cluster.budgets.bitrate_kbps * 125;
+  const double film = cluster.budgets.synch_buffer_s * bytes_per_s(cluster.budgets.bitrate_kbps);
   const double needed = access_nodes * (1.1 * film + kGiB / 4);
   const double present = static_cast<double>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
   return {"memory", "budgets.synch_buffer_s", present >= needed ? Verdict::kOk : Verdict::kFailure,

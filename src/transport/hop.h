@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "core/address.h"
+#include "core/bytes.h"
 #include "policy/streams.h"
 
 namespace kvod::transport {
@@ -26,7 +27,7 @@ struct Hop {
 
   // Boxes, unlike nodes, have thin and lossy lines and are not trusted.
   bool to_boxes() const { return kind == Kind::kPlant; }
-  double stream_bytes() const { return bitrate_kbps * 1000 / 8; }  // a second
+  double stream_bytes() const { return bytes_per_s(bitrate_kbps); }  // a second
   // In one window: 8 streams, and at least 1 Mbit/s.
   double line_bytes() const {
     return to_boxes() ? std::max(0.8 * stream_bytes(), 12'500.0) : policy::kForever;

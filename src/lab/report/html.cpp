@@ -94,7 +94,7 @@ std::string plant_chart(const Report& report) {
 }
 
 std::string sizing_chart(const Report& report) {
-  const double gib_per_second = report.facts.bitrate_kbps * 125 / (1 << 30);
+  const double gib_per_second = bytes_per_s(report.facts.bitrate_kbps) / (1 << 30);
   Chart chart{"Server streams by size of synch buffer", "GiB for each access node", true};
   Chart::Curve& curve = chart.curves.emplace_back("Busiest minute, and servers to buy");
   for (const SizingPoint& point : report.sizing) {

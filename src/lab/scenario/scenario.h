@@ -111,7 +111,7 @@ struct Scenario {
   std::vector<EventSpec> events;
   std::vector<FaultSpec> faults;
 
-  double stream_bytes_per_s() const { return catalog.bitrate_kbps * 125.0; }
+  double stream_bytes_per_s() const { return bytes_per_s(catalog.bitrate_kbps); }
 };
 
 // Each of `settings` is KEY=VALUE, as given to --set. These throw UsageError, naming the key.
