@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <ctime>
 
-#include "io/descriptor.h"
 #include "media/disk_shelf.h"
+#include "os/descriptor.h"
 
 namespace {
 
@@ -29,7 +29,7 @@ void make_cold_film(media::AssetFolder& assets, TitleId title) {
   for (int i = 0; i < kBlocksPerFilm; ++i) writer.add(play, ByteView(play).first(112'000));
   writer.finish(kTimeline);
   assets.install(title, path);
-  const io::Descriptor file(::open(assets.whole_path(title).c_str(), O_RDONLY));
+  const os::Descriptor file(::open(assets.whole_path(title).c_str(), O_RDONLY));
   ensure(::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED) == 0, "the cache can be dropped");
 }
 

@@ -7,6 +7,7 @@
 
 #include "cluster/credentials.h"
 #include "cluster/local.h"
+#include "os/test_support.h"
 
 namespace kvod::cluster {
 namespace {
@@ -24,9 +25,6 @@ constexpr std::string_view kServer = "server = [{ id = 4, address = \"10.0.0.1\"
 
 class ClusterTest : public testing::Test {
  protected:
-  ClusterTest() { fs::create_directories(folder); }
-  ~ClusterTest() override { fs::remove_all(folder); }
-
   Cluster read(std::string_view text) const {
     std::ofstream(folder / "cluster.toml") << text;
     return load(folder);
@@ -35,7 +33,8 @@ class ClusterTest : public testing::Test {
     return read(fmt::format("{}{}{}{}", kStore, kAccess, server, more));
   }
 
-  const fs::path folder = fs::temp_directory_path() / fmt::format("kvod-cluster-{}", getpid());
+  const os::testing::TemporaryFolder temporary;
+  const fs::path& folder = temporary.path();
 };
 
 TEST_F(ClusterTest, NeedsOnlyTheNodesAndTakesAByteOrderMarkAndCrlf) {

@@ -5,7 +5,7 @@
 
 #include "cluster/cluster.h"
 #include "cluster/process.h"
-#include "io/descriptor.h"
+#include "os/descriptor.h"
 
 namespace kvod::cluster {
 
@@ -32,7 +32,7 @@ class LoopbackSlice {
   bool claim(std::uint32_t number);
 
   std::uint32_t number_ = 0;
-  io::Descriptor claim_;
+  os::Descriptor claim_;
 };
 
 // Runs each node as a child: `kvod ROLE --cluster FILE --id N`. Use it from one long-lived thread.

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "cluster/local.h"
+#include "os/descriptor.h"
 
 namespace kvod::cluster {
 namespace {
@@ -49,7 +50,7 @@ LoopbackSlice::LoopbackSlice(const Cluster& cluster) {
 
 // An abstract socket's name is private to the network namespace, and is freed however we end.
 bool LoopbackSlice::claim(std::uint32_t number) {
-  io::Descriptor fd(io::checked(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"));
+  os::Descriptor fd(os::checked(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"));
   sockaddr_un name{.sun_family = AF_UNIX};
   fmt::format_to(name.sun_path + 1, "kvod-loopback-slice-{}", number);
   if (bind(fd.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) return false;

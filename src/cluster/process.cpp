@@ -12,6 +12,8 @@
 #include <thread>
 
 #include "io/loop.h"
+#include "os/descriptor.h"
+#include "os/spawn.h"
 
 namespace kvod::cluster {
 namespace {
@@ -62,19 +64,17 @@ GroupState read_group(pid_t group) {
 std::filesystem::path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
 Process::Process(const std::vector<std::string>& arguments, const std::filesystem::path& log) {
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(),
-                         [](const std::string& word) { return const_cast<char*>(word.c_str()); });
+  const std::vector<char*> pointers = os::argv_of(arguments);
   std::filesystem::create_directories(log.parent_path());
   const std::string running = "run " + arguments.front();
   const std::string writing = "write " + log.string();
-  io::checked(access(pointers.front(), X_OK), running);
-  const io::Descriptor input(io::checked(open("/dev/null", O_RDONLY | O_CLOEXEC), running));
-  const io::Descriptor output(
-      io::checked(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), writing));
+  os::checked(access(pointers.front(), X_OK), running);
+  const os::Descriptor input(os::checked(open("/dev/null", O_RDONLY | O_CLOEXEC), running));
+  const os::Descriptor output(
+      os::checked(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), writing));
 
   const pid_t parent = getpid();
-  pid_ = io::checked(fork(), running);
+  pid_ = os::checked(fork(), running);
   if (pid_ == 0) become(pointers.data(), parent, input.get(), output.get());
   setpgid(pid_, pid_);  // here too, so that the group exists before anyone signals it
 }

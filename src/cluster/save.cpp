@@ -1,9 +1,9 @@
 #include <toml++/toml.h>
 
-#include <fstream>
+#include <sstream>
 
 #include "cluster/cluster.h"
-#include "core/error.h"
+#include "os/replace_file.h"
 
 namespace kvod::cluster {
 namespace {
@@ -77,12 +77,9 @@ toml::table to_toml(const Cluster& cluster) {
 
 void save(const Cluster& cluster) {
   fs::create_directories(cluster.file.parent_path());
-  const fs::path draft = cluster.file.string() + ".new";
-  std::ofstream out(draft);
-  out << to_toml(cluster) << '\n';
-  out.close();
-  if (!out) throw Error("cannot write {}", draft.string());
-  fs::rename(draft, cluster.file);
+  std::ostringstream text;
+  text << to_toml(cluster) << '\n';
+  os::replace_file(cluster.file, text.str());
 }
 
 }  // namespace kvod::cluster

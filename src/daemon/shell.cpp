@@ -5,9 +5,9 @@
 
 #include <csignal>
 #include <numeric>
-#include <random>
 
 #include "daemon/admin_server.h"
+#include "os/entropy.h"
 
 namespace kvod::io {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UdpCounters, datagrams_received, datagrams_sent, bytes_sent,
@@ -23,11 +23,6 @@ using cluster::Role;
 constexpr Duration kTick = 20ms;
 // An access node takes in gigabits, and a stock kernel lets one socket hold a single block.
 constexpr int kAccessLanes = 33;
-
-std::uint64_t draw_incarnation() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>()(device);
-}
 
 store::StoreConfig store_as_seen_from(const cluster::Cluster& cluster, const cluster::Node& node) {
   store::StoreConfig config = cluster::store_config(cluster);
@@ -58,7 +53,7 @@ Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name)
       node(cluster.node(name)),
       keys(cluster::load_keys(cluster)),
       store(store_as_seen_from(cluster, node)),
-      incarnation(draw_incarnation()),
+      incarnation(os::fresh_seed()),
       log_(name.to_string()),
       bench_(cluster.emulation ? std::make_unique<TestBench>(cluster, name) : nullptr),
       udp_(loop_, udp_options(cluster, node)),

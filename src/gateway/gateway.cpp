@@ -18,6 +18,7 @@
 #include "gateway/rtsp/connection.h"
 #include "gateway/tuner.h"
 #include "gateway/web/site.h"
+#include "os/descriptor.h"
 #include "store/catalog/follower.h"
 
 namespace kvod::gateway {
@@ -41,7 +42,7 @@ tcp::acceptor listen_at(asio::thread_pool& pool, Address address) try {
 
 void tune(tcp::socket& socket) {
   const auto set = [&](int level, int option, int value) {
-    io::checked(::setsockopt(socket.native_handle(), level, option, &value, sizeof value),
+    os::checked(::setsockopt(socket.native_handle(), level, option, &value, sizeof value),
                 "set a socket option");
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);

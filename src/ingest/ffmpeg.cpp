@@ -1,30 +1,21 @@
 #include "ingest/ffmpeg.h"
 
-#include <spawn.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
 
+#include "os/spawn.h"
+
 namespace kvod::ingest {
 
 Ffmpeg::Ffmpeg(std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), "ffmpeg");
-  std::vector<char*> pointers(arguments.size() + 1);
-  for (std::size_t i = 0; i < arguments.size(); ++i) pointers[i] = arguments[i].data();
-
-  std::array<int, 2> ends{};
-  io::checked(::pipe2(ends.data(), O_CLOEXEC), "make a pipe");
-  output_ = io::Descriptor(ends[0]);
-  const io::Descriptor its_end(ends[1]);
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, its_end.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, log_.descriptor(), STDERR_FILENO);
-  const int failure = posix_spawnp(&pid_, pointers[0], &actions, nullptr, pointers.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (failure != 0) throw Error("cannot run ffmpeg: {}", std::generic_category().message(failure));
+  os::Pipe pipe = os::make_pipe();
+  const pid_t child = os::spawn(
+      arguments, {{pipe.write_end.get(), STDOUT_FILENO}, {log_.descriptor(), STDERR_FILENO}});
+  pid_ = os::checked(child, "run ffmpeg");
+  output_ = std::move(pipe.read_end);
 }
 
 Ffmpeg::~Ffmpeg() {

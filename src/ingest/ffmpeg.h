@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "ingest/scratch_file.h"
+#include "os/descriptor.h"
 
 namespace kvod::ingest {
 
@@ -25,7 +26,7 @@ class Ffmpeg {
 
  private:
   ScratchFile log_;
-  io::Descriptor output_;
+  os::Descriptor output_;
   bool output_ended_ = false;
   pid_t pid_ = 0;
 };

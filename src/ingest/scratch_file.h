@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "io/descriptor.h"
+#include "os/descriptor.h"
 
 namespace kvod::ingest {
 
@@ -13,7 +13,7 @@ class ScratchFile {
  public:
   ScratchFile() {
     std::string name = std::filesystem::temp_directory_path() / "kvod-XXXXXX";
-    descriptor_ = io::Descriptor(io::checked(::mkostemp(name.data(), O_CLOEXEC), "make " + name));
+    descriptor_ = os::Descriptor(os::checked(::mkostemp(name.data(), O_CLOEXEC), "make " + name));
     std::filesystem::remove(name);
   }
 
@@ -21,7 +21,7 @@ class ScratchFile {
   std::filesystem::path path() const { return fmt::format("/proc/self/fd/{}", descriptor()); }
 
  private:
-  io::Descriptor descriptor_;
+  os::Descriptor descriptor_;
 };
 
 }  // namespace kvod::ingest

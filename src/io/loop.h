@@ -7,9 +7,12 @@
 #include <vector>
 
 #include "core/time.h"
-#include "io/descriptor.h"
+#include "os/descriptor.h"
 
 namespace kvod::io {
+
+using os::checked;
+using os::Descriptor;
 
 using Task = std::function<void(Time now)>;
 

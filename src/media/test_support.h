@@ -1,31 +1,12 @@
 #pragma once
 
-#include <cstdlib>
-
-#include "core/error.h"
 #include "media/asset.h"
 #include "media/frames.h"
+#include "os/test_support.h"
 
 namespace kvod::media::testing {
 
-class TemporaryFolder {
- public:
-  TemporaryFolder() {
-    std::string name = std::filesystem::temp_directory_path() / "kvod-test-XXXXXX";
-    ensure(::mkdtemp(name.data()) != nullptr, "a test can make a folder");
-    path_ = name;
-  }
-  TemporaryFolder(const TemporaryFolder&) = delete;
-  ~TemporaryFolder() {
-    std::error_code ignored;
-    std::filesystem::remove_all(path_, ignored);
-  }
-
-  std::filesystem::path operator/(const std::string& name) const { return path_ / name; }
-
- private:
-  std::filesystem::path path_;
-};
+using os::testing::TemporaryFolder;
 
 inline constexpr Key kKey{'t', 'e', 's', 't'};
 

@@ -8,6 +8,7 @@
 #include "cluster/credentials.h"
 #include "io/socket.h"
 #include "operate/doctor.h"
+#include "os/descriptor.h"
 
 namespace kvod::operate {
 namespace {
@@ -76,12 +77,12 @@ Finding check_etcd() {
 // The middle of a few small durable writes to a file with no name.
 Seconds time_syncs(const fs::path& folder) {
   const std::string action = "write in " + folder.string();
-  const io::Descriptor file(io::checked(open(folder.c_str(), O_TMPFILE | O_WRONLY, 0600), action));
+  const os::Descriptor file(os::checked(open(folder.c_str(), O_TMPFILE | O_WRONLY, 0600), action));
   std::array<Seconds, 5> times{};
   for (Seconds& time : times) {
     const Time start = io::Loop::now();
-    io::checked(write(file.get(), action.data(), action.size()), action);
-    io::checked(fdatasync(file.get()), action);
+    os::checked(write(file.get(), action.data(), action.size()), action);
+    os::checked(fdatasync(file.get()), action);
     time = to_seconds(io::Loop::now() - start);
   }
   std::ranges::sort(times);

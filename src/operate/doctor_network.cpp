@@ -7,6 +7,7 @@
 #include "cluster/admin_client.h"
 #include "io/socket.h"
 #include "operate/doctor.h"
+#include "os/descriptor.h"
 
 namespace kvod::operate {
 namespace {
@@ -54,7 +55,7 @@ class Ear final : public wire::Endpoint {
 };
 
 Finding check_mtu(const std::string& interface) {
-  const io::Descriptor fd(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const os::Descriptor fd(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq request{};
   interface.copy(request.ifr_name, IFNAMSIZ - 1);
   if (ioctl(fd.get(), SIOCGIFMTU, &request) != 0) {
@@ -123,7 +124,7 @@ std::vector<Finding> check_beacons(const Cluster& cluster) {
 
 std::string interface_of(std::uint32_t ip) {
   ifaddrs* list = nullptr;
-  io::checked(getifaddrs(&list), "list the network interfaces");
+  os::checked(getifaddrs(&list), "list the network interfaces");
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(list, freeifaddrs);
   const auto ip_of = [](const sockaddr* address) {
     return io::to_address(*reinterpret_cast<const sockaddr_in*>(address)).ip;

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "io/loop.h"
+#include "os/descriptor.h"
 
 namespace kvod::operate {
 namespace {
@@ -16,10 +17,10 @@ constexpr Duration kTimeToStart = 120s;
 constexpr Duration kRestartEvery = 1s;
 constexpr Seconds kSynchBuffer = 1400;  // 1 GiB at 6 Mbit/s, since all nodes share one machine
 
-io::Descriptor lock(const fs::path& folder) {
+os::Descriptor lock(const fs::path& folder) {
   fs::create_directories(folder);
   const std::string action = "open " + folder.string();
-  io::Descriptor fd(io::checked(open(folder.c_str(), O_RDONLY | O_CLOEXEC), action));
+  os::Descriptor fd(os::checked(open(folder.c_str(), O_RDONLY | O_CLOEXEC), action));
   if (flock(fd.get(), LOCK_EX | LOCK_NB) != 0) {
     throw Error("the cluster in {} is running already", folder.string());
   }
@@ -55,7 +56,7 @@ void check(const Cluster& cluster, const LocalWishes& wishes) {
 
 void supervise(const fs::path& folder, const LocalWishes& wishes,
                const std::function<void(const Cluster&)>& ready) {
-  const io::Descriptor folder_lock = lock(folder);
+  const os::Descriptor folder_lock = lock(folder);
   if (!fs::exists(folder / "cluster.toml")) create(folder, wishes);
   const Cluster cluster = cluster::load(folder);
   check(cluster, wishes);

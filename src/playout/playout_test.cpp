@@ -9,7 +9,7 @@
 #include "ingest/make_asset.h"
 #include "media/generated.h"
 #include "media/seal.h"
-#include "media/test_support.h"
+#include "os/test_support.h"
 
 namespace kvod::playout {
 namespace {
@@ -115,7 +115,7 @@ class PlayoutTest : public ::testing::Test {
     }
   }
 
-  media::testing::TemporaryFolder folder;
+  os::testing::TemporaryFolder folder;
   std::filesystem::path asset = folder / "asset";
   media::File output{folder / "out.ts", media::File::Mode::kWrite};
   std::uint64_t written = 0;

@@ -1,19 +1,14 @@
 #include "settop/set_top.h"
 
 #include <algorithm>
-#include <random>
 
 #include "core/random.h"
+#include "os/entropy.h"
 
 namespace kvod::settop {
 namespace {
 
 using Button = Press::Button;
-
-std::uint64_t fresh_seed() {
-  std::random_device entropy;
-  return std::uniform_int_distribution<std::uint64_t>()(entropy);
-}
 
 box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options& options) {
   std::vector<Address> nodes;
@@ -25,15 +20,15 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
   std::ranges::rotate(nodes, std::ranges::find(nodes, home));
   return {.token = options.token.to_string(),
           .access_nodes = std::move(nodes),
-          .seed = fresh_seed(),
+          .seed = os::fresh_seed(),
           .buffer = cluster.budgets.box_buffer_s,
           .every_frame = true};
 }
 
 io::Emulation emulation_of(const std::optional<line::Impairment>& impairment) {
   if (!impairment) return {};
-  return {.inbound = line::Line(*impairment, Random(fresh_seed())),
-          .outbound = line::Line(*impairment, Random(fresh_seed()))};
+  return {.inbound = line::Line(*impairment, Random(os::fresh_seed())),
+          .outbound = line::Line(*impairment, Random(os::fresh_seed()))};
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-kvod_library(watch USES kvod_settop kvod_playout)
+kvod_library(watch USES kvod_os kvod_settop kvod_playout)

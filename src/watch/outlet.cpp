@@ -1,22 +1,23 @@
 #include "watch/outlet.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <vector>
 
+#include "os/spawn.h"
+
 namespace kvod::watch {
 namespace {
 
 // The box holds the lead, so a player's own buffer would only delay the remote control.
-const std::array<std::array<const char*, 12>, 2> kPlayers{{
+const std::vector<std::vector<std::string>> kPlayers{
     {"mpv", "--no-terminal", "--title=kvod", "--cache=no", "--demuxer-lavf-format=mpegts",
      "--demuxer-lavf-analyzeduration=0.2", "-"},
     {"ffplay", "-loglevel", "fatal", "-window_title", "kvod", "-autoexit", "-analyzeduration",
      "200000", "-f", "mpegts", "-"},
-}};
+};
 
 }  // namespace
 
@@ -28,33 +29,25 @@ Outlet::Outlet(const std::string& path) {
     if (::isatty(STDOUT_FILENO) != 0) {
       throw UsageError("--output - would fill the terminal with video; pipe it to a player");
     }
-    file_ = io::Descriptor(io::checked(::dup(STDOUT_FILENO), "use standard output"));
+    file_ = os::Descriptor(os::checked(::dup(STDOUT_FILENO), "use standard output"));
   } else {
-    file_ = io::Descriptor(io::checked(::creat(path.c_str(), 0666), "create " + path));
+    file_ = os::Descriptor(os::checked(::creat(path.c_str(), 0666), "create " + path));
   }
 }
 
 Outlet::~Outlet() {
-  file_ = io::Descriptor();
+  file_ = os::Descriptor();
   if (player_ != 0) ::waitpid(player_, nullptr, 0);
 }
 
 void Outlet::start_player() {
-  std::array<int, 2> ends{};
-  io::checked(::pipe2(ends.data(), O_CLOEXEC), "make a pipe");
-  const io::Descriptor input(ends[0]);
-  file_ = io::Descriptor(ends[1]);
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
-  for (const auto& command : kPlayers) {
-    auto* arguments = const_cast<char* const*>(command.data());
-    if (::posix_spawnp(&player_, command[0], &actions, nullptr, arguments, environ) == 0) break;
-    player_ = 0;
+  os::Pipe pipe = os::make_pipe();
+  file_ = std::move(pipe.write_end);
+  for (const std::vector<std::string>& command : kPlayers) {
+    player_ = std::max(0, os::spawn(command, {{pipe.read_end.get(), STDIN_FILENO}}));
+    if (player_ != 0) return;
   }
-  posix_spawn_file_actions_destroy(&actions);
-  if (player_ == 0) throw Error("neither mpv nor ffplay is installed; add one, or use --output");
+  throw Error("neither mpv nor ffplay is installed; add one, or use --output");
 }
 
 bool Outlet::write(ByteView bytes) {
@@ -62,7 +55,7 @@ bool Outlet::write(ByteView bytes) {
     const ssize_t written = ::write(file_.get(), bytes.data(), bytes.size());
     if (written < 0 && errno == EINTR) continue;
     if (written < 0 && errno == EPIPE) return false;
-    bytes = bytes.subspan(io::checked(written, "write the film"));
+    bytes = bytes.subspan(os::checked(written, "write the film"));
   }
   return true;
 }

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "core/bytes.h"
-#include "io/descriptor.h"
+#include "os/descriptor.h"
 
 namespace kvod::watch {
 
@@ -23,7 +23,7 @@ class Outlet {
  private:
   void start_player();
 
-  io::Descriptor file_;
+  os::Descriptor file_;
   pid_t player_ = 0;
 };
 

@@ -4,7 +4,7 @@
 #include "lab/history/reader.h"
 #include "lab/history/session.h"
 #include "lab/history/writer.h"
-#include "media/test_support.h"
+#include "os/test_support.h"
 
 namespace kvod::lab::history {
 namespace {
@@ -21,7 +21,7 @@ class History : public testing::Test {
     return read_file(dir / "text.jsonl");
   }
 
-  media::testing::TemporaryFolder scratch;
+  os::testing::TemporaryFolder scratch;
   std::filesystem::path dir = scratch / ".";
 };
 

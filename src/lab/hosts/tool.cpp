@@ -7,12 +7,12 @@
 #include <sstream>
 
 #include "cluster/process.h"
-#include "io/descriptor.h"
+#include "os/descriptor.h"
 
 namespace kvod::lab {
 
 void run_program(const std::vector<std::string>& arguments) {
-  const io::Descriptor output(io::checked(memfd_create("output", MFD_CLOEXEC), "make a file"));
+  const os::Descriptor output(os::checked(memfd_create("output", MFD_CLOEXEC), "make a file"));
   const std::string path = fmt::format("/proc/self/fd/{}", output.get());
   cluster::Process process(arguments, path);
   if (process.wait(std::chrono::hours(24)) == 0) return;

@@ -6,7 +6,7 @@
 #include "lab/report/html.h"
 #include "lab/report/report_json.h"
 #include "lab/report/targets.h"
-#include "media/test_support.h"
+#include "os/test_support.h"
 
 namespace kvod::lab {
 namespace {
@@ -79,7 +79,7 @@ class Assessing : public testing::Test {
     return compare_with_targets(dir, dir / "targets.toml");
   }
 
-  media::testing::TemporaryFolder scratch;
+  os::testing::TemporaryFolder scratch;
   std::filesystem::path dir = scratch / ".";
   Facts facts{"<small>", "run", 1, 180, 60, 6000};
   Recording viewers;

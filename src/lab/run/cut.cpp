@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "lab/hosts/layout.h"
 #include "lab/hosts/tool.h"
+#include "os/replace_file.h"
 
 namespace kvod::lab {
 namespace {
@@ -74,12 +74,9 @@ std::vector<std::string> Cuts::multicast_ways() const {
 }
 
 void Cuts::write_deaf_file(cluster::NodeName node) const {
-  const std::filesystem::path file = cluster_.deaf_file(node);
-  const std::filesystem::path draft = file.string() + ".new";
   std::vector<std::string> senders;
   if (std::ranges::count(deaf_, node, &Deafness::node) != 0) senders = hosts_of(Role::kServer);
-  std::ofstream(draft) << fmt::format("{}", fmt::join(senders, "\n"));
-  std::filesystem::rename(draft, file);
+  os::replace_file(cluster_.deaf_file(node), fmt::to_string(fmt::join(senders, "\n")));
 }
 
 }  // namespace kvod::lab

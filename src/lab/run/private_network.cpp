@@ -17,17 +17,17 @@ constexpr std::uint32_t kStore = 0x0A100001;
 
 void write_setting(const char* path, const std::string& value) {
   const std::string action = fmt::format("write {}", path);
-  const io::Descriptor file(io::checked(open(path, O_WRONLY | O_CLOEXEC), action));
-  io::checked(write(file.get(), value.data(), value.size()), action);
+  const os::Descriptor file(os::checked(open(path, O_WRONLY | O_CLOEXEC), action));
+  os::checked(write(file.get(), value.data(), value.size()), action);
 }
 
-io::Descriptor current_namespace() {
-  return io::Descriptor(
-      io::checked(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open a network namespace"));
+os::Descriptor current_namespace() {
+  return os::Descriptor(
+      os::checked(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open a network namespace"));
 }
 
-void enter(const io::Descriptor& network) {
-  io::checked(setns(network.get(), CLONE_NEWNET), "enter a network namespace");
+void enter(const os::Descriptor& network) {
+  os::checked(setns(network.get(), CLONE_NEWNET), "enter a network namespace");
 }
 
 // A new namespace inherits the machine's settings, and a strict one leaves its links mute.
@@ -37,7 +37,7 @@ void bring_up() {
   run_tool("ip link set lo up");
 }
 
-std::string path_of(const io::Descriptor& network) {
+std::string path_of(const os::Descriptor& network) {
   return fmt::format("/proc/{}/fd/{}", getpid(), network.get());
 }
 
@@ -52,7 +52,7 @@ std::vector<std::uint32_t> run_of(std::uint32_t first, int count) {
 PrivateNetwork::PrivateNetwork() {
   const uid_t user = geteuid();
   const gid_t group = getegid();
-  io::checked(unshare(CLONE_NEWUSER | CLONE_NEWNET),
+  os::checked(unshare(CLONE_NEWUSER | CLONE_NEWNET),
               "make a private network (are unprivileged user namespaces allowed?)");
   write_setting("/proc/self/setgroups", "deny");
   write_setting("/proc/self/uid_map", fmt::format("0 {} 1", user));
@@ -68,8 +68,8 @@ PrivateNetwork::PrivateNetwork() {
 }
 
 void PrivateNetwork::add_store_member(int member) {
-  const io::Descriptor home = current_namespace();
-  io::checked(unshare(CLONE_NEWNET), "make a network namespace");
+  const os::Descriptor home = current_namespace();
+  os::checked(unshare(CLONE_NEWNET), "make a network namespace");
   store_namespaces_.push_back(current_namespace());
   bring_up();
   const std::string ip = Address{kStore + member}.host();

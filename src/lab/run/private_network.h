@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "io/descriptor.h"
 #include "lab/hosts/layout.h"
+#include "os/descriptor.h"
 
 namespace kvod::lab {
 
@@ -26,7 +26,7 @@ class PrivateNetwork {
  private:
   void add_store_member(int member);
 
-  std::vector<io::Descriptor> store_namespaces_;
+  std::vector<os::Descriptor> store_namespaces_;
 };
 
 }  // namespace kvod::lab

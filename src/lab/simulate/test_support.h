@@ -4,7 +4,7 @@
 #include <sstream>
 #include <string>
 
-#include "media/test_support.h"
+#include "os/test_support.h"
 
 namespace kvod::lab::simulate {
 
@@ -20,7 +20,7 @@ class Scratch {
   }
 
  private:
-  media::testing::TemporaryFolder folder_;
+  os::testing::TemporaryFolder folder_;
 };
 
 }  // namespace kvod::lab::simulate

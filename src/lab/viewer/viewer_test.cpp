@@ -4,7 +4,7 @@
 #include "lab/viewer/line_limit.h"
 #include "lab/viewer/recorder.h"
 #include "media/seal.h"
-#include "media/test_support.h"
+#include "os/test_support.h"
 
 namespace kvod::lab {
 namespace {
@@ -46,7 +46,7 @@ class Recording : public testing::Test {
 
   void SetUp() override { recorder.open(Time(), 0, 0); }
 
-  media::testing::TemporaryFolder scratch;
+  os::testing::TemporaryFolder scratch;
   std::filesystem::path dir = scratch / ".";
   Scenario scenario =
       parse_scenario("duration_s = 9\ncatalog.titles = 2\naudience = [{viewers = 1}]");

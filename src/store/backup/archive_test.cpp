@@ -7,6 +7,7 @@
 #include <map>
 
 #include "core/error.h"
+#include "os/test_support.h"
 #include "store/backup/backup.h"
 #include "store/format/keys.h"
 #include "store/format/values.h"
@@ -44,15 +45,13 @@ TEST(Sample, KeysAndValuesOfVersionOneStillOpen) {
 
 class Archive : public testing::Test {
  protected:
-  Archive() { fs::create_directory(folder_); }
-  ~Archive() override { fs::remove_all(folder_); }
-
   void verify(const std::string& bytes) const {
     std::ofstream(file_) << bytes;
     verify_backup(file_);
   }
 
-  fs::path folder_ = fs::temp_directory_path() / fmt::format("kvod-archive-test-{}", getpid());
+  os::testing::TemporaryFolder temporary_;
+  fs::path folder_ = temporary_.path();
   fs::path file_ = folder_ / "backup";
 };
 

@@ -6,10 +6,10 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <cstring>
 #include <thread>
 
 #include "core/error.h"
+#include "os/spawn.h"
 #include "store/etcd/requests.h"
 
 namespace kvod::store {
@@ -67,14 +67,12 @@ std::vector<std::string> command_line(const StoreConfig& config, std::size_t ind
   return arguments;
 }
 
-pid_t spawn(std::vector<std::string> arguments) {
-  std::vector<char*> argv(arguments.size() + 1);
-  std::ranges::transform(arguments, argv.begin(), [](std::string& text) { return text.data(); });
+pid_t spawn(const std::vector<std::string>& arguments) {
+  const std::vector<char*> argv = os::argv_of(arguments);
   char* no_environment = nullptr;  // ETCD_* and proxy variables would change what it does
 
   const pid_t parent = getpid();
-  const pid_t child = fork();
-  if (child < 0) throw Error("cannot start etcd: {}", std::strerror(errno));
+  const pid_t child = os::checked(fork(), "start etcd");
   if (child > 0) return child;
 
   sigset_t none;

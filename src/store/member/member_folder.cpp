@@ -3,19 +3,13 @@
 #include <fstream>
 
 #include "core/error.h"
+#include "os/replace_file.h"
 #include "store/etcd/credentials.h"
 
 namespace kvod::store {
 namespace {
 
 namespace fs = std::filesystem;
-
-// By way of another name, because a member that is already running may be reading it.
-void write_file(const fs::path& path, const std::string& text) {
-  const fs::path draft = path.string() + ".new";
-  if (!(std::ofstream(draft) << text << std::flush)) throw Error("cannot write {}", draft.string());
-  fs::rename(draft, path);
-}
 
 std::string describe(const StoreConfig& config, std::size_t index) {
   std::string text = fmt::format("member {} of", index);
@@ -38,11 +32,11 @@ MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t
     throw Error("{} holds the data of {}, not of {}; to move a store, back it up and restore it",
                 root_.string(), before, identity);
   }
-  if (before != identity) write_file(root_ / "identity", identity + "\n");
+  if (before != identity) os::replace_file(root_ / "identity", identity + "\n");
 
   const Credentials credentials = derive_credentials(config);
-  write_file(certificate(), credentials.certificate_pem);
-  write_file(key(), credentials.key_pem);
+  os::replace_file(certificate(), credentials.certificate_pem);
+  os::replace_file(key(), credentials.key_pem);
 }
 
 }  // namespace kvod::store

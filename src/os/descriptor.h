@@ -9,7 +9,7 @@
 
 #include "core/error.h"
 
-namespace kvod::io {
+namespace kvod::os {
 
 // Passes on a system call's result, or throws "cannot <action>: <errno's words>".
 template <typename Result>
@@ -37,4 +37,4 @@ class Descriptor {
   int fd_;
 };
 
-}  // namespace kvod::io
+}  // namespace kvod::os

@@ -1,0 +1,1 @@
+kvod_library(os USES kvod_core)
