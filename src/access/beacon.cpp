@@ -1,6 +1,6 @@
 #include "access/beacon.h"
 
-#include "transport/link_messages.h"
+#include "wire/message.h"
 #include "wire/session.pb.h"
 
 namespace kvod::access {
@@ -28,7 +28,7 @@ void Beacon::announce(Time now, std::size_t servers_up, bool retired) {
   wire::Beacon beacon;
   beacon.set_node(raw(node_));
   beacon.set_serving(serving());
-  network_.send(self->second.beacon, transport::framed(wire::Kind::kBeacon, beacon));
+  network_.send(self->second.beacon, wire::framed(wire::Kind::kBeacon, beacon));
 }
 
 }  // namespace kvod::access

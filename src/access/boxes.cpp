@@ -1,6 +1,7 @@
 #include "access/boxes.h"
 
 #include "core/random.h"
+#include "wire/message.h"
 
 namespace kvod::access {
 namespace {
@@ -21,8 +22,7 @@ std::optional<Boxes::Received> Boxes::receive(Time now, Address from, ByteView d
   const auto opened = gate_.receive(now, from, datagram);
   if (!opened) return std::nullopt;
   Received received{opened->caller, {}};
-  if (!received.message.ParseFromArray(opened->message.data(),
-                                       static_cast<int>(opened->message.size()))) {
+  if (!wire::parse(opened->message, received.message)) {
     ++counters_["box_message_malformed"];
     return std::nullopt;
   }
@@ -30,12 +30,11 @@ std::optional<Boxes::Received> Boxes::receive(Time now, Address from, ByteView d
 }
 
 void Boxes::send(const auth::Caller& caller, const wire::ToBox& message) {
-  Bytes bytes(message.ByteSizeLong());
+  const Bytes bytes = wire::serialize(message);
   if (bytes.size() > auth::kMaxMessage) {
     ++counters_["box_answer_too_long"];
     return;
   }
-  message.SerializeWithCachedSizesToArray(bytes.data());
   gate_.send(caller, bytes);
 }
 

@@ -12,7 +12,6 @@ constexpr Duration kRepeat = 40ms;
 constexpr Duration kSlowRepeat = 500ms;
 constexpr int kTriesForEachNode = 6;
 constexpr std::size_t kMaxTitleBytes = 512;
-constexpr std::size_t kBeaconPrefix = 2;  // the version and the kind
 
 auth::Token parse_token(const std::string& text) {
   const auto token = auth::Token::parse(text);
@@ -89,7 +88,7 @@ class Box::Impl {
     if (kind == wire::Kind::kMedia) {
       if (session_) session_->receive_media(now, from, datagram);
     } else if (kind == wire::Kind::kBeacon) {
-      receive_beacon(now, datagram.subspan(kBeaconPrefix));
+      receive_beacon(now, datagram);
     } else if (const auto message = uplink_.receive(from, datagram)) {
       if (message->has_description()) receive(now, from, message->description());
       if (!session_) return;
@@ -145,9 +144,9 @@ class Box::Impl {
     session_.emplace(now, std::move(setup), options_, uplink_, observer_);
   }
 
-  void receive_beacon(Time now, ByteView body) {
+  void receive_beacon(Time now, ByteView datagram) {
     wire::Beacon beacon;
-    if (!beacon.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+    if (!wire::parse_framed(datagram, beacon)) {
       ++past_.malformed;
     } else if (session_) {
       session_->receive(now, beacon);

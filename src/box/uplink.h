@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "auth/channel.h"
+#include "wire/message.h"
 #include "wire/session.pb.h"
 
 namespace kvod::box {
@@ -20,17 +21,13 @@ class Uplink {
       : network_(network), channel_(token, seed, network) {}
 
   void send(Address node, const wire::FromBox& message) {
-    Bytes bytes(message.ByteSizeLong());
-    message.SerializeWithCachedSizesToArray(bytes.data());
-    channel_.send(node, bytes);
+    channel_.send(node, wire::serialize(message));
   }
 
   std::optional<wire::ToBox> receive(Address node, ByteView datagram) {
     const std::optional<Bytes> bytes = channel_.receive(node, datagram);
     wire::ToBox message;
-    if (!bytes || !message.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) {
-      return std::nullopt;
-    }
+    if (!bytes || !wire::parse(*bytes, message)) return std::nullopt;
     return message;
   }
 

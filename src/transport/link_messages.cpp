@@ -153,12 +153,4 @@ std::optional<policy::ToAccess> decode_to_access(const Message& message, Seconds
   return std::nullopt;
 }
 
-Bytes framed(wire::Kind kind, const google::protobuf::MessageLite& body) {
-  Bytes datagram(2 + body.ByteSizeLong());
-  datagram[0] = wire::kVersion;
-  datagram[1] = raw(kind);
-  body.SerializeWithCachedSizesToArray(datagram.data() + 2);
-  return datagram;
-}
-
 }  // namespace kvod::transport

@@ -4,7 +4,6 @@
 
 #include "policy/messages.h"
 #include "wire/link.pb.h"
-#include "wire/packet.h"
 
 // Policy's messages as they go on a link. Only the access node converts phases, both ways and with
 // one `offset` (the server's clock minus its own), so that a phase comes back as it was sent.
@@ -17,8 +16,5 @@ wire::link::Message encode(const policy::ToAccess& message);
 std::optional<policy::ToServer> decode_to_server(const wire::link::Message& message);
 std::optional<policy::ToAccess> decode_to_access(const wire::link::Message& message,
                                                  Seconds offset);
-
-// The version, the kind and then `body`.
-Bytes framed(wire::Kind kind, const google::protobuf::MessageLite& body);
 
 }  // namespace kvod::transport

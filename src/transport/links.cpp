@@ -1,13 +1,11 @@
 #include "transport/links.h"
 
-#include "transport/link_messages.h"
+#include "wire/message.h"
 
 namespace kvod::transport {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr std::size_t kPrefixBytes = 2;  // version and kind
 
 // A node with a link wakes for every heartbeat, so a longer silence was a pause of its own.
 constexpr Duration kLongestSleep = Link::kHeartbeat + 10ms;
@@ -61,9 +59,7 @@ bool Links::check_for_pause(Time now) {
 void Links::receive(Time now, Address from, ByteView datagram) {
   const auto body = signer_.verify(datagram);
   wire::link::Frame frame;
-  if (!body || body->size() < kPrefixBytes ||
-      !frame.ParseFromArray(body->data() + kPrefixBytes,
-                            static_cast<int>(body->size() - kPrefixBytes))) {
+  if (!body || !wire::parse_framed(*body, frame)) {
     ++counters_["link_rejected"];
     return;
   }
@@ -120,7 +116,7 @@ void Links::ask(Time now, PeerId peer, std::span<const wire::link::Ask> asks) {
 
 void Links::transmit(const Peer& peer, wire::link::Frame& frame) {
   frame.set_sender(self_);
-  Bytes datagram = framed(wire::Kind::kLink, frame);
+  Bytes datagram = wire::framed(wire::Kind::kLink, frame);
   signer_.sign(datagram);
   network_.send(peer.address, datagram);
 }
