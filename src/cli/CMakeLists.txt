@@ -12,7 +12,6 @@ kvod_library(cli USES
   kvod_simulate
   kvod_store_backup
   kvod_store_catalog
-  kvod_store_member
   spdlog::spdlog
 )
 target_compile_definitions(kvod_cli PUBLIC KVOD_VERSION="${PROJECT_VERSION}")

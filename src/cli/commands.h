@@ -8,7 +8,6 @@ namespace kvod::cli {
 
 void add_check(CLI::App& app);
 void add_crowd(CLI::App& app);
-void add_gateway(CLI::App& app);
 void add_token(CLI::App& app);
 void add_watch(CLI::App& app);
 void add_hosts(CLI::App& app);
@@ -16,12 +15,10 @@ void add_nodes(CLI::App& app);
 void add_operating(CLI::App& app);
 void add_up(CLI::App& app);
 void add_plan(CLI::App& app);
-void add_relay(CLI::App& app);
 void add_run(CLI::App& app);
 void add_simulate(CLI::App& app);
 void add_targets(CLI::App& app);
 void add_ingest(CLI::App& app);
-void add_store(CLI::App& app);
 void add_titles(CLI::App& app);
 void add_backup(CLI::App& app);
 void add_restore(CLI::App& app);

@@ -14,7 +14,6 @@ int run(int argc, char** argv) {
   kvod::cli::add_operating(app);
   kvod::cli::add_check(app);
   kvod::cli::add_watch(app);
-  kvod::cli::add_gateway(app);
   kvod::cli::add_token(app);
   kvod::cli::add_simulate(app);
   kvod::cli::add_targets(app);
@@ -22,9 +21,7 @@ int run(int argc, char** argv) {
   kvod::cli::add_crowd(app);
   kvod::cli::add_plan(app);
   kvod::cli::add_hosts(app);
-  kvod::cli::add_relay(app);
   kvod::cli::add_ingest(app);
-  kvod::cli::add_store(app);
   kvod::cli::add_titles(app);
   kvod::cli::add_backup(app);
   kvod::cli::add_restore(app);

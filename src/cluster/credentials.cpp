@@ -25,4 +25,10 @@ store::StoreConfig store_config(const Cluster& cluster) {
   return config;
 }
 
+store::StoreConfig store_config(const Cluster& cluster, const Node& self) {
+  store::StoreConfig config = store_config(cluster);
+  config.source_ip = self.address.ip;
+  return config;
+}
+
 }  // namespace kvod::cluster

@@ -11,5 +11,7 @@ bool make_keys(const Cluster& cluster);
 // Throws Error if there are none, or this user may not read them.
 auth::Keys load_keys(const Cluster& cluster);
 store::StoreConfig store_config(const Cluster& cluster);
+// For a node, whose connections come from its own address.
+store::StoreConfig store_config(const Cluster& cluster, const Node& self);
 
 }  // namespace kvod::cluster

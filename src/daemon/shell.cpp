@@ -24,12 +24,6 @@ constexpr Duration kTick = 20ms;
 // An access node takes in gigabits, and a stock kernel lets one socket hold a single block.
 constexpr int kAccessLanes = 33;
 
-store::StoreConfig store_as_seen_from(const cluster::Cluster& cluster, const cluster::Node& node) {
-  store::StoreConfig config = cluster::store_config(cluster);
-  config.source_ip = node.address.ip;
-  return config;
-}
-
 io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node& node) {
   const bool server = node.name.role == Role::kServer;
   const cluster::Hop& sends_on = server ? cluster.core : cluster.plant;
@@ -52,7 +46,7 @@ Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name)
     : cluster(cluster),
       node(cluster.node(name)),
       keys(cluster::load_keys(cluster)),
-      store(store_as_seen_from(cluster, node)),
+      store(cluster::store_config(cluster, node)),
       incarnation(os::fresh_seed()),
       log_(name.to_string()),
       bench_(cluster.emulation ? std::make_unique<TestBench>(cluster, name) : nullptr),

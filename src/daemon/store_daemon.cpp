@@ -1,19 +1,16 @@
 #include <future>
 #include <thread>
 
-#include "cli/cluster_option.h"
-#include "cli/commands.h"
 #include "cluster/credentials.h"
+#include "daemon/daemon.h"
 #include "io/loop.h"
 #include "store/member/member.h"
 
-namespace kvod::cli {
-namespace {
+namespace kvod::daemon {
 
 void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
   const cluster::Node& node = cluster.node({cluster::Role::kStore, id});
-  store::StoreConfig config = cluster::store_config(cluster);
-  config.source_ip = node.address.ip;
+  const store::StoreConfig config = cluster::store_config(cluster, node);
 
   io::Loop loop;
   std::stop_source stop;
@@ -28,10 +25,4 @@ void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
   outcome.get();
 }
 
-}  // namespace
-
-void add_store(CLI::App& app) {
-  add_node_command(app, "store", "Run one member of the store", run_store_member);
-}
-
-}  // namespace kvod::cli
+}  // namespace kvod::daemon

@@ -1,19 +1,16 @@
-#include "relay/relay.h"
-
 #include <spdlog/spdlog.h>
 
-#include "cli/cluster_option.h"
-#include "cli/commands.h"
 #include "cluster/credentials.h"
+#include "daemon/daemon.h"
 #include "daemon/json_log.h"
 #include "io/udp.h"
+#include "relay/relay.h"
 
-namespace kvod::cli {
-namespace {
+namespace kvod::daemon {
 
 void run_relay(const cluster::Cluster& cluster, std::uint32_t id) {
   const cluster::NodeName name{cluster::Role::kRelay, id};
-  const daemon::JsonLog log(name.to_string());
+  const JsonLog log(name.to_string());
   io::tune_process();
   io::Loop loop;
   io::Udp udp(loop, {.dscp = cluster.plant.dscp, .gro = cluster.gro});
@@ -37,10 +34,4 @@ void run_relay(const cluster::Cluster& cluster, std::uint32_t id) {
   loop.run();
 }
 
-}  // namespace
-
-void add_relay(CLI::App& app) {
-  add_node_command(app, "relay", "Carry multicast where the network has none", run_relay);
-}
-
-}  // namespace kvod::cli
+}  // namespace kvod::daemon
