@@ -60,9 +60,8 @@ Server::~Server() {
 }
 
 void Server::start(Address address) {
-  const std::string text = address.to_string();
-  if (!bind_to_port(text.substr(0, text.find(':')), address.port)) {
-    throw Error("cannot listen on TCP {}", text);
+  if (!bind_to_port(address.host(), address.port)) {
+    throw Error("cannot listen on TCP {}", address.to_string());
   }
   thread_ = std::thread([this] { listen_after_bind(); });
   while (!is_running()) std::this_thread::yield();  // until then, `stop` does nothing

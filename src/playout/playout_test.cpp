@@ -7,6 +7,7 @@
 
 #include "ingest/ffmpeg.h"
 #include "ingest/make_asset.h"
+#include "media/asset.h"
 #include "media/generated.h"
 #include "media/seal.h"
 #include "os/test_support.h"

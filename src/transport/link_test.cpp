@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "transport/link_messages.h"
+#include "wire/packet.h"
 
 namespace kvod::transport {
 namespace {
