@@ -8,7 +8,7 @@
 
 #include "access/synch_buffer.h"
 #include "core/directory.h"
-#include "transport/links.h"
+#include "transport/link/links.h"
 #include "transport/meters.h"
 #include "transport/reassembly.h"
 

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "transport/link_messages.h"
+#include "transport/link/messages.h"
 
 namespace kvod::access {
 namespace {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "policy/access_policy.h"
-#include "transport/links.h"
+#include "transport/link/links.h"
 
 namespace kvod::access {
 

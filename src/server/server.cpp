@@ -4,8 +4,8 @@
 
 #include "policy/server_policy.h"
 #include "server/read_ahead.h"
-#include "transport/link_messages.h"
-#include "transport/links.h"
+#include "transport/link/links.h"
+#include "transport/link/messages.h"
 #include "transport/policy_clock.h"
 #include "transport/sender.h"
 

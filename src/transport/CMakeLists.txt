@@ -1,2 +1,3 @@
-kvod_library(transport USES kvod_auth kvod_policy kvod_wire absl::btree PkgConfig::isal
+kvod_library(transport FOLDERS link
+             USES kvod_auth kvod_policy kvod_wire absl::btree PkgConfig::isal
              TEST_USES rapidcheck)

@@ -1,4 +1,4 @@
-#include "transport/links.h"
+#include "transport/link/links.h"
 
 #include "wire/message.h"
 

@@ -6,7 +6,7 @@
 #include "auth/keys.h"
 #include "transport/agenda.h"
 #include "transport/counters.h"
-#include "transport/link.h"
+#include "transport/link/link.h"
 #include "wire/network.h"
 
 namespace kvod::transport {

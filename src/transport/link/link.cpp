@@ -1,4 +1,4 @@
-#include "transport/link.h"
+#include "transport/link/link.h"
 
 #include <algorithm>
 #include <array>

@@ -1,4 +1,4 @@
-#include "transport/link_messages.h"
+#include "transport/link/messages.h"
 
 #include <cmath>
 

@@ -1,4 +1,4 @@
-#include "transport/link.h"
+#include "transport/link/link.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
@@ -6,7 +6,7 @@
 #include <array>
 #include <numeric>
 
-#include "transport/link_messages.h"
+#include "transport/link/messages.h"
 #include "wire/packet.h"
 
 namespace kvod::transport {
