@@ -12,6 +12,9 @@ constexpr Duration kRenewal = std::chrono::seconds(2);
 constexpr Duration kStale = std::chrono::milliseconds(500);
 constexpr BlockIndex kWorthAPatch = 4;
 
+// Nobody is told of the box's own play after an interruption until it can take effect.
+bool is_unannounced(const Command& command) { return command.automatic && command.id == 0; }
+
 }  // namespace
 
 void Session::play(Time now) {
@@ -71,12 +74,10 @@ void Session::close(Time now, CloseReason reason) {
 }
 
 void Session::issue(Time now, const Command& command) {
-  // The box's own play after an interruption has not been announced, and now never will be.
-  if (const auto* newest = waiting_.newest();
-      newest != nullptr && newest->command.automatic && newest->command.id == 0)
-    waiting_.clear();
-  if (command.kind != CommandKind::kScan)
+  if (!waiting_.empty() && is_unannounced(waiting_.newest()->command)) waiting_.clear();
+  if (command.kind != CommandKind::kScan) {
     holdings_.keep_ahead_of(title_.timeline.block_of(command.frame));
+  }
   playout_.release();
   waiting_.add(announce(now, command), demand(now));
 }
@@ -103,7 +104,7 @@ void Session::take_effect(Time now, WaitingCommands::Entry entry) {
   auto& [command, number] = entry;
   current_number_ = number;
   playout_.stop(now);
-  if (command.automatic && command.id == 0) command = announce(now, command);
+  if (is_unannounced(command)) command = announce(now, command);
   if (command.id != 0) {
     observer_.took_effect(now, command);
     saver_.save(now, command.frame, SaveKind::kPosition);
@@ -118,7 +119,6 @@ void Session::catch_up(Time now) {
   playout_.advance(now);
   if (playout_.phase() == Phase::kEnded) return close(now, CloseReason::kEnd);
   if (playout_.phase() == Phase::kInterrupted && before != Phase::kInterrupted) {
-    // Nobody is told of this play until it can take effect.
     const Command resume{0, CommandKind::kPlay, playout_.next(), 1, true};
     current_number_ = demand(now);
     start_over(now, waiting_.empty() ? resume : waiting_.newest()->command);
