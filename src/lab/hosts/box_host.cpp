@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLagProbe = 20ms;
 constexpr double kNotableLagMs = 30;
+constexpr std::size_t kMostNeighbors = 150;
 
 Seconds cpu_time() { return static_cast<Seconds>(std::clock()) / CLOCKS_PER_SEC; }
 
@@ -123,7 +124,13 @@ std::vector<SeatIndex> Slice::seats(const Audience& audience) const {
   std::vector<SeatIndex> all(audience.seats());
   std::iota(all.begin(), all.end(), 0);
   std::ranges::stable_sort(all, {}, [&](SeatIndex seat) { return audience.home_of(seat); });
-  return {all.begin() + all.size() * index / count, all.begin() + all.size() * (index + 1) / count};
+  const std::size_t blocks = count * (1 + all.size() / (count * kMostNeighbors));
+  std::vector<SeatIndex> own;
+  for (std::size_t block = index; block < blocks; block += count) {
+    own.insert(own.end(), all.begin() + all.size() * block / blocks,
+               all.begin() + all.size() * (block + 1) / blocks);
+  }
+  return own;
 }
 
 std::string Slice::name() const { return fmt::format("boxes-{}-of-{}", index, count); }

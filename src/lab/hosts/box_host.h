@@ -13,7 +13,8 @@ struct Slice {
   int index = 0;
   int count = 1;
 
-  // Neighbors stay together, so a host hears few access nodes and its boxes share their groups.
+  // Seats are dealt in blocks of neighbors. A host with few seats so hears few access nodes, and
+  // one with many does not have all its boxes fail over at once through its one link.
   std::vector<SeatIndex> seats(const Audience& audience) const;
   std::string name() const;  // "boxes-2-of-8"
 };
