@@ -20,7 +20,7 @@ their pipes, on an ingested film whose pictures carry their own number.
 | Playback speed never changes | history, live | Kept |
 | One viewer's actions never disturb another's play | history, live | **Broken** (2, 3, 4), mostly fixed |
 | Admitted viewers and rebooted boxes are never refused; pause is at once; the picture goes on while a command waits | history, live | Kept |
-| No newcomer gets in while a command has waited 5 s | history | Broken in one early variant, and not seen again after other work on admission |
+| No newcomer gets in while a command has waited 5 s | history | Broken in one variant on an early build; not traced, and not seen since |
 | A resume gives the last acknowledged position or a later one, and every acknowledged bookmark, through wiped and rolled-back members and a stop of all three | history, live | Kept |
 | A resume is linearizable and fences older sessions; no bookmark is invented; nothing is acknowledged with two members down | history, live | Kept |
 | Play resumes within 5 s of any one failure | history, live | Broken only along with (4) |
@@ -45,11 +45,11 @@ Finding 3 came from asking whether the cure for 2 was needed at the access nodes
    histories. The audit holds each command's frame to the picture before it. Fixed in cc59dd6.
 2. **Fifty reboots in 2 s gave bystanders stalls and gaps** (15 of 60 variants of `full-house`, no fault
    near). A rebooted box had a failover's priority, which never waits for a lead to be affordable. In
-   e178918 it waits. The threshold was tried three ways:
+   e178918 it waits. That was tried three ways, the last two with the cure for 3 in place:
 
    | A rebooted box waits for a lead | Result |
    |---|---|
-   | Like a control | 4 of 60 broken, but an access node's test and one swarm seed failed |
+   | Like a control | 4 of 60 variants of `full-house` broken, but an access node's test and one swarm seed failed |
    | At the servers only | Tests pass; 13 of 16 variants of `narrow-plant` broken |
    | Everywhere, until twice a control's debt | Tests pass; 7 of 16 broken. Chosen |
 
