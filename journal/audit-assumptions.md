@@ -22,12 +22,17 @@ fail before the fix.
 | A key file names each key once | An old key kept in a comment above the new one was the one used | A key must begin its line |
 | An RTSP server may ignore `Require` | It must refuse what it does not support | 551 |
 
+Reading through the log and comparing values cost nothing that could be seen. `store_bench --boxes 20000
+--rest 30` was run once before and after, side by side on a busy machine: at rest, 1.59 against 1.62
+cores, and a save's p99 of 124 against 128 ms. Both lost nothing through every fault.
+
 ## Read, and found sound
 
 - **The store's guard, as it was with a barrier and fixed members.** No order of crashes and pauses
   was found that loses a write while one disk is bad: tried on paper were a guard paused between
   barrier and start, stale invitations, two members returning at once, a forgotten vote, and a log
   damaged in its middle. A snapshot of a member's *memory* passes by any guard; the manual now says so.
+  The copying of a log before etcd starts came later, and is not covered here.
 - **etcd.** A leader applies an entry only after its own `fsync`. The gateway has no limit on an
   answer's size. Later pages of a scan are at the first one's revision. Every retried request is
   conditional, or harmless twice.
