@@ -228,10 +228,3 @@ TEST(Throttle, NeverRunsAheadOfItsRateAndCanBeStopped) {
 
 }  // namespace
 }  // namespace kvod::replication
-
-// Debian's cpp-httplib is not instrumented, so ThreadSanitizer misses the guards of its static
-// regular expressions and takes their first use on a second thread for a race.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" const char* __tsan_default_suppressions() {
-  return "race:Matcher<std::__cxx11::regex_traits\n";
-}
