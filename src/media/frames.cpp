@@ -19,10 +19,13 @@ std::optional<Frames> Frames::parse(ByteView plaintext) {
   return frames;
 }
 
-void Frames::lay_out(std::span<const std::size_t> frame_bytes, Bytes& plaintext) {
+std::size_t Frames::plaintext_bytes(std::span<const std::size_t> frame_bytes) {
+  return std::accumulate(frame_bytes.begin(), frame_bytes.end(), table_bytes(frame_bytes.size()));
+}
+
+void Frames::lay_out(std::span<const std::size_t> frame_bytes, std::span<std::uint8_t> plaintext) {
   ensure(!frame_bytes.empty() && frame_bytes.size() <= UINT16_MAX, "the frames fit the table");
   std::size_t end = table_bytes(frame_bytes.size());
-  plaintext.resize(std::accumulate(frame_bytes.begin(), frame_bytes.end(), end));
   boost::endian::store_big_u16(plaintext.data(), frame_bytes.size());
   for (std::size_t frame = 0; frame < frame_bytes.size(); ++frame) {
     end += frame_bytes[frame];
@@ -33,7 +36,7 @@ void Frames::lay_out(std::span<const std::size_t> frame_bytes, Bytes& plaintext)
 Bytes Frames::pack(std::span<const Bytes> frames) {
   std::vector<std::size_t> sizes(frames.size());
   std::ranges::transform(frames, sizes.begin(), &Bytes::size);
-  Bytes plaintext;
+  Bytes plaintext(plaintext_bytes(sizes));
   lay_out(sizes, plaintext);
   std::uint8_t* out = plaintext.data() + table_bytes(frames.size());
   for (const Bytes& frame : frames) out = std::copy(frame.begin(), frame.end(), out);

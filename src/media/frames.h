@@ -13,8 +13,9 @@ class Frames {
   // Empty unless the table describes exactly these bytes, and at least one frame.
   static std::optional<Frames> parse(ByteView plaintext);
 
-  // Sizes `plaintext` and writes its table, leaving the frames for the caller to fill.
-  static void lay_out(std::span<const std::size_t> frame_bytes, Bytes& plaintext);
+  static std::size_t plaintext_bytes(std::span<const std::size_t> frame_bytes);
+  // Writes the table, leaving the frames for the caller to fill.
+  static void lay_out(std::span<const std::size_t> frame_bytes, std::span<std::uint8_t> plaintext);
   static Bytes pack(std::span<const Bytes> frames);
   static constexpr std::size_t table_bytes(std::size_t frames) { return 2 + 4 * frames; }
 

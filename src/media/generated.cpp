@@ -114,14 +114,15 @@ wire::BlockRef GeneratedCatalog::make_block(wire::BlockName name) const {
 
   std::array<std::size_t, kFramesPerBlock> sizes{};
   for (FrameIndex i = 0; i < count; ++i) sizes[i] = frame_bytes(first + i);
-  thread_local Bytes plaintext;
-  Frames::lay_out(std::span(sizes).first(count), plaintext);
-  std::span<std::uint8_t> rest = std::span(plaintext).subspan(Frames::table_bytes(count));
-  for (FrameIndex i = 0; i < count; ++i) {
-    Pattern(name.title, first + i).fill(rest.first(sizes[i]));
-    rest = rest.subspan(sizes[i]);
-  }
-  return seal(title->key, name, plaintext);
+  const auto frames = std::span(sizes).first(count);
+  return seal(title->key, name, Frames::plaintext_bytes(frames), [&](std::span<std::uint8_t> out) {
+    Frames::lay_out(frames, out);
+    out = out.subspan(Frames::table_bytes(count));
+    for (FrameIndex i = 0; i < count; ++i) {
+      Pattern(name.title, first + i).fill(out.first(sizes[i]));
+      out = out.subspan(sizes[i]);
+    }
+  });
 }
 
 bool GeneratedCatalog::verify_frame(TitleId title, FrameIndex frame, ByteView bytes) const {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <cstring>
 
 #include "core/error.h"
 
@@ -52,21 +53,30 @@ bool finish(EVP_CIPHER_CTX* cipher) {
 }  // namespace
 
 wire::BlockRef seal(const Key& key, wire::BlockName name, ByteView plaintext) {
-  ensure(plaintext.size() <= kMaxPlaintextBytes, "a block fits the wire");
-  const wire::Shape shape{static_cast<std::uint32_t>(plaintext.size() + wire::kTagBytes)};
-  auto block = std::make_shared<wire::Block>(name, shape);
+  return seal(key, name, plaintext.size(), [&](std::span<std::uint8_t> out) {
+    std::copy_n(plaintext.data(), plaintext.size(), out.data());
+  });
+}
+
+// Seals at the front of the block, then moves the packets apart, last first, while it is in cache.
+wire::BlockRef seal(const Key& key, wire::BlockName name, std::size_t bytes,
+                    const std::function<void(std::span<std::uint8_t>)>& write) {
+  ensure(bytes <= kMaxPlaintextBytes, "a block fits the wire");
+  const wire::Shape shape{static_cast<std::uint32_t>(bytes + wire::kTagBytes)};
+  auto block = std::make_shared<wire::Block>(wire::Block::Blank(), name, shape);
   const std::size_t payload = shape.payload();
-  thread_local Bytes sealed;
-  sealed.resize(block->count() * payload);
+  const std::span<std::uint8_t> sealed = block->datagrams().first(block->count() * payload);
+  write(sealed.first(bytes));
 
   EVP_CIPHER_CTX* cipher = begin(Direction::kSeal, key, name);
-  transform(cipher, plaintext, sealed.data());
+  transform(cipher, sealed.first(bytes), sealed.data());
   ensure(finish(cipher) && EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_GCM_GET_TAG, wire::kTagBytes,
-                                               &sealed[plaintext.size()]) == 1,
+                                               &sealed[bytes]) == 1,
          "the cipher gives its tag");
-  std::fill(sealed.begin() + shape.bytes, sealed.end(), 0);
-  for (std::size_t slot = 0; slot < block->count(); ++slot) {
-    std::copy_n(&sealed[slot * payload], payload, block->payload(slot).begin());
+  std::ranges::fill(sealed.subspan(shape.bytes), 0);
+  for (std::size_t slot = block->count(); slot-- > 0;) {
+    std::memmove(block->payload(slot).data(), &sealed[slot * payload], payload);
+    block->write_header(slot);
   }
   return block;
 }

@@ -13,6 +13,10 @@ class Block {
   // Writes the headers and leaves the payloads for the caller to fill.
   Block(BlockName name, Shape shape) : Block(name, shape, 0, shape.packets()) {}
   Block(BlockName name, Shape shape, PacketIndex first, std::size_t count);
+  // Leaves the headers too, for a caller that would only overwrite them.
+  struct Blank {};
+  Block(Blank blank, BlockName name, Shape shape) : Block(blank, name, shape, 0, shape.packets()) {}
+  void write_header(std::size_t slot);
 
   const BlockName& name() const { return name_; }
   const Shape& shape() const { return shape_; }
@@ -29,6 +33,8 @@ class Block {
   std::span<std::uint8_t> datagrams() { return {at(0), count_ * stride_}; }
 
  private:
+  Block(Blank, BlockName name, Shape shape, PacketIndex first, std::size_t count);
+
   std::uint8_t* at(std::size_t slot) const { return bytes_.get() + slot * stride_; }
 
   BlockName name_;
