@@ -70,6 +70,11 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
     }
   }
 
+  void receive(Time now, Address from, const wire::Placed& packets) {
+    wake(now);
+    fetcher_.receive(now, from, packets);
+  }
+
   // Sessions come before the sender, so that a box hears of a grant before its film.
   void advance(Time now) {
     wake(now);
@@ -225,6 +230,9 @@ AccessNode::~AccessNode() = default;
 
 void AccessNode::receive(Time now, Address from, ByteView datagram) {
   state_->receive(now, from, datagram);
+}
+void AccessNode::receive_placed(Time now, Address from, const wire::Placed& packets) {
+  state_->receive(now, from, packets);
 }
 void AccessNode::advance(Time now) { state_->advance(now); }
 Time AccessNode::deadline() const { return state_->deadline(); }

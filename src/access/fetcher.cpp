@@ -45,12 +45,20 @@ Fetcher::Fetcher(const Directory& directory, double stream_bytes, SynchBuffer& b
       reassembler_(kCoreLimits, *this) {}
 
 void Fetcher::receive(Time now, Address from, ByteView datagram) {
+  if (trusts(from, 1)) reassembler_.receive(now, from, datagram);
+}
+
+void Fetcher::receive(Time now, Address from, const wire::Placed& packets) {
+  if (trusts(from, std::popcount(packets.mask))) reassembler_.receive(now, from, packets);
+}
+
+bool Fetcher::trusts(Address from, std::size_t packets) {
   if (from != last_server_ && !servers_.contains(from)) {
-    ++counters_["media_from_stranger"];
-    return;
+    counters_["media_from_stranger"] += packets;
+    return false;
   }
   last_server_ = from;
-  reassembler_.receive(now, from, datagram);
+  return true;
 }
 
 bool Fetcher::wants(Time /*now*/, const wire::BlockName& name) { return !buffer_.holds(name); }

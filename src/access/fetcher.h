@@ -26,6 +26,7 @@ class Fetcher final : transport::Reassembler::Owner {
   // Film is taken only from servers that have been introduced.
   void introduce(ServerId server, Address address) { servers_[address] = server; }
   void receive(Time now, Address from, ByteView datagram);
+  void receive(Time now, Address from, const wire::Placed& packets);
 
   // Asks `first`, and then each live holder in turn. False if there was no need to start.
   bool fetch(Time now, const wire::BlockName& name, std::optional<ServerId> first);
@@ -48,6 +49,7 @@ class Fetcher final : transport::Reassembler::Owner {
   bool wants(Time now, const wire::BlockName& name) override;
   void assembled(Time now, wire::BlockRef block) override;
 
+  bool trusts(Address from, std::size_t packets);
   bool may_ask(Time now, const wire::BlockName& name, std::size_t packets);
   std::optional<ServerId> choose(TitleId title, std::optional<ServerId> first, int turn) const;
 

@@ -96,7 +96,8 @@ struct Cluster {
   Budgets budgets;
   Hop core{.first_group = {0xEF400000, 7430}};   // 239.64.0.0
   Hop plant{.first_group = {0xEF800000, 7431}};  // 239.128.0.0
-  int send_workers = 2;                          // threads, on each server and access node
+  int send_workers = 4;                          // threads, on each server and access node
+  int receive_workers = 4;                       // on each access node
   bool gro = true;
   Seconds gone_after_s = 600;  // a node that is silent for this long gives up its films
   std::vector<Node> nodes;     // ordered by name

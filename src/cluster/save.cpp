@@ -53,6 +53,7 @@ toml::table to_toml(const line::Impairment& line) {
 toml::table to_toml(const Cluster& cluster) {
   toml::table root{{"keys", path_text(cluster, cluster.keys)},
                    {"send_workers", cluster.send_workers},
+                   {"receive_workers", cluster.receive_workers},
                    {"gro", cluster.gro},
                    {"gone_after_s", cluster.gone_after_s},
                    {"budgets", to_toml(cluster.budgets)},

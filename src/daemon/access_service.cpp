@@ -30,7 +30,8 @@ access::Config config_of(const Shell& shell) {
           .cluster_key = shell.keys.cluster,
           .token_key = shell.keys.billing,
           .unix_at_zero = unix_now - to_seconds(io::Loop::now()),
-          .seed = shell.incarnation};
+          .seed = shell.incarnation,
+          .restarted = true};
 }
 
 Json trouble_of(const access::Status& status) {

@@ -24,7 +24,8 @@ class ServerService final : public Service {
                  .bitrate_kbps = shell.cluster.budgets.bitrate_kbps,
                  .groups = shell.cluster.groups(shell.node.name),
                  .cluster_key = shell.keys.cluster,
-                 .seed = shell.incarnation},
+                 .seed = shell.incarnation,
+                 .restarted = true},
                 shell.directory(), shell.network(), shelf_),
         enrolment_(shell.store, id_, shell.node.address, to_duration(shell.cluster.gone_after_s)) {}
 

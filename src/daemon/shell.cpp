@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <numeric>
+#include <ranges>
 
 #include "daemon/admin_server.h"
 #include "os/entropy.h"
@@ -22,7 +23,7 @@ using cluster::Role;
 
 constexpr Duration kTick = 20ms;
 // An access node takes in gigabits, and a stock kernel lets one socket hold a single block.
-constexpr int kAccessLanes = 33;
+constexpr int kAccessLanes = io::kControlLanes + 31;  // a prime spreads titles whatever their ids
 
 io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node& node) {
   const bool server = node.name.role == Role::kServer;
@@ -33,7 +34,8 @@ io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node&
           .dscp = sends_on.dscp,
           .gro = cluster.gro,
           .send_workers = cluster.send_workers,
-          .lanes = server ? 1 + cluster.send_workers : kAccessLanes,
+          .receive_workers = server ? 0 : cluster.receive_workers,
+          .lanes = server ? io::kControlLanes + cluster.send_workers : kAccessLanes,
           .relays = cluster.relays(),
           .own_ip = node.address.ip};
 }
@@ -60,6 +62,8 @@ Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name)
 void Shell::run(Service& service) {
   // Until it has read the catalog the node is silent, rather than deny that titles exist.
   directory_.follow(store, [&] {
+    const auto servers = std::views::values(directory().servers);
+    udp_.expect_film_from({servers.begin(), servers.end()});
     port_.drive(service.endpoint());
     service.directory_changed();
   });

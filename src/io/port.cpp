@@ -1,5 +1,3 @@
-#include <bit>
-
 #include "io/udp_state.h"
 
 namespace kvod::io {
@@ -43,6 +41,11 @@ Port::State::State(Udp::State& udp, Address address, Emulation emulation)
         refresh();
       }) {
   for (Socket& socket : *lanes) {
+    if (udp.options.receive_workers > 0 && &socket - lanes->data() >= kControlLanes) {
+      loans_.emplace_back(udp.receive_workers, std::shared_ptr<Socket>(lanes, &socket),
+                          [this](Time now, const Haul& haul) { offer(now, haul); });
+      continue;
+    }
     watches_.emplace_back(udp.loop, socket.fd.get(), [this, &socket](Time now) {
       this->udp.read_unicast(now, socket, *this);
     });
@@ -53,28 +56,49 @@ void Port::State::refresh() {
   if (among_many) timer.set(endpoint->deadline());
 }
 
-void Port::State::offer(Time now, const ParcelRef& parcel) {
-  if (endpoint == nullptr || (emulation.deaf_to && emulation.deaf_to(parcel->from()))) return;
-  const std::size_t count = parcel->count();
-  if (emulation.tap)
-    emulation.tap(parcel->arrived().value_or(now), parcel->datagram(0), count, parcel->bytes());
-  const bool impaired =
-      emulation.inbound && (!emulation.behind_inbound || emulation.behind_inbound(parcel->from()));
+bool Port::State::hears(Address from) const {
+  return endpoint != nullptr && !(emulation.deaf_to && emulation.deaf_to(from));
+}
 
-  for (std::size_t first = 0; first < count; first += line::kMaxBatch) {
-    const std::size_t batch = std::min(line::kMaxBatch, count - first);
+void Port::State::offer(Time now, const ParcelRef& parcel) {
+  if (!hears(parcel->from())) return;
+  const std::size_t count = parcel->count();
+  if (emulation.tap) {
+    emulation.tap(parcel->arrived().value_or(now), parcel->datagram(0), count, parcel->bytes());
+  }
+  enter_line(now, {this, parcel->from(), parcel}, count);
+}
+
+void Port::State::offer(Time now, const Haul& haul) {
+  if (!haul.block) return offer(now, udp.receiver.copy(haul.from, haul.datagram, std::nullopt));
+  if (!hears(haul.from)) return;
+  for (const Haul::Run& run : haul.runs) {
+    enter_line(now, {this, haul.from, nullptr, {haul.block, run.first}}, run.count);
+  }
+}
+
+// For `count` datagrams from the delivery's first on.
+void Port::State::enter_line(Time now, Udp::State::Delivery delivery, std::size_t count) {
+  const bool impaired =
+      emulation.inbound && (!emulation.behind_inbound || emulation.behind_inbound(delivery.from));
+  for (std::size_t batch = 0; count > 0; count -= batch, delivery.packets.first += batch) {
+    batch = std::min(line::kMaxBatch, count);
     const line::Arrivals arrivals = impaired ? emulation.inbound->carry(now, batch)
                                              : line::Arrivals{{now, line::all_of(batch)}};
     for (const line::Arrival& arrival : arrivals) {
-      udp.arriving.add(arrival.at, {this, parcel, first, arrival.datagrams});
+      delivery.packets.mask = arrival.datagrams;
+      udp.arriving.add(arrival.at, delivery);
     }
   }
 }
 
 void Port::State::deliver(Time now, const Udp::State::Delivery& delivery) {
-  const Parcel& parcel = *delivery.parcel;
-  for (line::Mask left = delivery.datagrams; left != 0; left &= left - 1) {
-    endpoint->receive(now, parcel.from(), parcel.datagram(delivery.first + std::countr_zero(left)));
+  if (delivery.parcel) {
+    delivery.packets.for_each([&](std::size_t index) {
+      endpoint->receive(now, delivery.from, delivery.parcel->datagram(index));
+    });
+  } else {
+    endpoint->receive_placed(now, delivery.from, delivery.packets);
   }
   refresh();
 }

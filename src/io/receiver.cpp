@@ -19,6 +19,16 @@ struct Slot {
   sockaddr_in from;
   iovec bytes;
   alignas(cmsghdr) std::array<char, 3 * CMSG_SPACE(sizeof(timespec))> control;
+
+  msghdr header_for(std::span<std::uint8_t> room) {
+    bytes = {room.data(), room.size()};
+    return {.msg_name = &from,
+            .msg_namelen = sizeof from,
+            .msg_iov = &bytes,
+            .msg_iovlen = 1,
+            .msg_control = control.data(),
+            .msg_controllen = control.size()};
+  }
 };
 
 template <typename Value>
@@ -40,7 +50,30 @@ Time from_wall_clock(timespec stamp) {
   }
 }
 
+Receipt receipt_of(msghdr& header, std::size_t bytes, Socket& socket) {
+  Receipt receipt{to_address(*static_cast<const sockaddr_in*>(header.msg_name)), bytes, bytes};
+  for (cmsghdr* note = CMSG_FIRSTHDR(&header); note != nullptr; note = CMSG_NXTHDR(&header, note)) {
+    if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO) {
+      receipt.stride = value_of<int>(note);
+    } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SO_RXQ_OVFL) {
+      const auto total = value_of<std::uint32_t>(note);
+      receipt.overflows = total - std::exchange(socket.overflows, total);
+    } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
+      receipt.arrived = from_wall_clock(value_of<timespec>(note));
+    }
+  }
+  return receipt;
+}
+
 }  // namespace
+
+std::optional<Receipt> peek(Socket& socket, std::span<std::uint8_t> first_bytes) {
+  Slot slot;
+  msghdr header = slot.header_for(first_bytes);
+  const ssize_t bytes = recvmsg(socket.fd.get(), &header, MSG_PEEK | MSG_TRUNC | MSG_DONTWAIT);
+  if (bytes < 0) return std::nullopt;
+  return receipt_of(header, bytes, socket);
+}
 
 void Parcel::release() {
   if (--holders_ == 0) home_.free_.push_back(this);
@@ -61,10 +94,9 @@ ParcelRef Receiver::copy(Address from, ByteView datagram, std::optional<Time> ar
   stock();
   ParcelRef parcel = free_.back();
   free_.pop_back();
-  parcel->from_ = from;
-  parcel->arrived_ = arrived;
-  parcel->size_ = parcel->stride_ = datagram.size();
-  std::copy_n(datagram.data(), datagram.size(), parcel->bytes_.get());
+  const std::size_t bytes = std::min(datagram.size(), capacity_);
+  parcel->receipt_ = {from, bytes, bytes, arrived};
+  std::copy_n(datagram.data(), bytes, parcel->bytes_.get());
   return parcel;
 }
 
@@ -80,13 +112,8 @@ bool Receiver::read_once(Socket& socket, std::vector<ParcelRef>& parcels) {
   std::array<Slot, kMessagesPerCall> slots;
   std::array<mmsghdr, kMessagesPerCall> messages;
   for (std::size_t i = 0; i < kMessagesPerCall; ++i) {
-    slots[i].bytes = {free_[free_.size() - 1 - i]->bytes_.get(), capacity_};
-    messages[i].msg_hdr = {.msg_name = &slots[i].from,
-                           .msg_namelen = sizeof slots[i].from,
-                           .msg_iov = &slots[i].bytes,
-                           .msg_iovlen = 1,
-                           .msg_control = slots[i].control.data(),
-                           .msg_controllen = slots[i].control.size()};
+    messages[i].msg_hdr =
+        slots[i].header_for({free_[free_.size() - 1 - i]->bytes_.get(), capacity_});
   }
   const int count =
       recvmmsg(socket.fd.get(), messages.data(), kMessagesPerCall, MSG_DONTWAIT, nullptr);
@@ -95,28 +122,13 @@ bool Receiver::read_once(Socket& socket, std::vector<ParcelRef>& parcels) {
     return false;
   }
   for (int i = 0; i < count; ++i) {
-    describe(*parcels.emplace_back(free_.back()), messages[i], socket);
+    Receipt& receipt = parcels.emplace_back(free_.back())->receipt_;
+    receipt = receipt_of(messages[i].msg_hdr, messages[i].msg_len, socket);
+    datagrams_ += receipt.count();
+    overflows_ += receipt.overflows;
     free_.pop_back();
   }
   return count == kMessagesPerCall;
-}
-
-void Receiver::describe(Parcel& parcel, mmsghdr& message, Socket& socket) {
-  msghdr& header = message.msg_hdr;
-  parcel.from_ = to_address(*static_cast<const sockaddr_in*>(header.msg_name));
-  parcel.arrived_.reset();
-  parcel.size_ = parcel.stride_ = message.msg_len;
-  for (cmsghdr* note = CMSG_FIRSTHDR(&header); note != nullptr; note = CMSG_NXTHDR(&header, note)) {
-    if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO) {
-      parcel.stride_ = value_of<int>(note);
-    } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SO_RXQ_OVFL) {
-      const auto total = value_of<std::uint32_t>(note);
-      overflows_ += total - std::exchange(socket.overflows, total);
-    } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
-      parcel.arrived_ = from_wall_clock(value_of<timespec>(note));
-    }
-  }
-  datagrams_ += parcel.count();
 }
 
 }  // namespace kvod::io

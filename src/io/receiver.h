@@ -11,6 +11,20 @@ namespace kvod::io {
 
 class Receiver;
 
+// What the kernel says about one read.
+struct Receipt {
+  Address from;
+  std::size_t bytes = 0;
+  std::size_t stride = 0;       // of its datagrams
+  std::optional<Time> arrived;  // if the kernel stamped it
+  std::uint32_t overflows = 0;  // of the socket, since the last receipt
+
+  std::size_t count() const { return bytes == 0 ? 1 : (bytes + stride - 1) / stride; }
+};
+
+// Describes the next read and copies its first bytes, but leaves it waiting. Empty if none is.
+std::optional<Receipt> peek(Socket& socket, std::span<std::uint8_t> first_bytes);
+
 // One read: a datagram, or with UDP_GRO a train of them from one sender, all of one size but the
 // last. Every line that it is on shares it, and it is reused when the last is done.
 class Parcel {
@@ -18,12 +32,13 @@ class Parcel {
   Parcel(Receiver& home, std::size_t capacity)
       : home_(home), bytes_(std::make_unique_for_overwrite<std::uint8_t[]>(capacity)) {}
 
-  Address from() const { return from_; }
-  std::optional<Time> arrived() const { return arrived_; }  // if the kernel stamped it
-  std::size_t bytes() const { return size_; }
-  std::size_t count() const { return size_ == 0 ? 1 : (size_ + stride_ - 1) / stride_; }
+  Address from() const { return receipt_.from; }
+  std::optional<Time> arrived() const { return receipt_.arrived; }
+  std::size_t bytes() const { return receipt_.bytes; }
+  std::size_t count() const { return receipt_.count(); }
   ByteView datagram(std::size_t index) const {
-    return {bytes_.get() + index * stride_, std::min(stride_, size_ - index * stride_)};
+    const std::size_t at = index * receipt_.stride;
+    return {bytes_.get() + at, std::min(receipt_.stride, receipt_.bytes - at)};
   }
 
  private:
@@ -35,10 +50,7 @@ class Parcel {
   Receiver& home_;
   std::unique_ptr<std::uint8_t[]> bytes_;
   std::size_t holders_ = 0;
-  Address from_;
-  std::optional<Time> arrived_;
-  std::size_t size_ = 0;
-  std::size_t stride_ = 0;
+  Receipt receipt_;
 };
 
 using ParcelRef = boost::intrusive_ptr<Parcel>;
@@ -62,7 +74,6 @@ class Receiver {
 
   void stock();
   bool read_once(Socket& socket, std::vector<ParcelRef>& parcels);
-  void describe(Parcel& parcel, mmsghdr& message, Socket& socket);
 
   std::size_t capacity_;
   std::vector<std::unique_ptr<Parcel>> all_;

@@ -73,8 +73,9 @@ class Sender::Worker {
 
 Sender::Sender(Loop& loop, int workers)
     : gathered_(workers), hand_over_timer_(loop, [this](Time) { hand_over(); }) {
-  // Lane 0 is the loop's, so a worker that fills its socket never holds up a control message.
-  for (int i = 0; i < workers; ++i) workers_.push_back(std::make_unique<Worker>(tally_, i + 1));
+  // Control has its own lanes, so a worker that fills its socket never holds up a control message.
+  for (int i = 0; i < workers; ++i)
+    workers_.push_back(std::make_unique<Worker>(tally_, kControlLanes + i));
 }
 
 Sender::~Sender() { hand_over(); }

@@ -54,17 +54,19 @@ ip_mreqn on_interface(const std::string& name, std::uint32_t own_ip) {
   return request;
 }
 
-// Has the kernel choose: lane 0 unless the datagram is media, else 1 + its title modulo the rest.
-void steer_by_title(const Descriptor& fd, std::uint32_t lanes) {
+// Has the kernel choose the lane: 1 for a link message, one of the rest by title for media, else 0.
+void steer(const Descriptor& fd, std::uint32_t lanes) {
   constexpr std::uint32_t kKindAt = 1;
   constexpr std::uint32_t kTitleAt = 12;
-  std::array<sock_filter, 7> code{{
+  std::array<sock_filter, 9> code{{
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kKindAt),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, raw(wire::Kind::kMedia), 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, raw(wire::Kind::kMedia), 3, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, raw(wire::Kind::kLink), 1, 0),
       BPF_STMT(BPF_RET | BPF_K, 0),
+      BPF_STMT(BPF_RET | BPF_K, 1),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kTitleAt),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, lanes - 1),
-      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, 1),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, lanes - kControlLanes),
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, kControlLanes),
       BPF_STMT(BPF_RET | BPF_A, 0),
   }};
   set_option(fd, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{code.size(), code.data()});
@@ -90,7 +92,7 @@ std::vector<Socket> open_lanes(Address address, const UdpOptions& options) {
     set_option(fd, IPPROTO_IP, IP_MULTICAST_IF, multicast_interface);
     lanes.push_back({std::move(fd)});
   }
-  if (options.lanes > 1) steer_by_title(lanes.front().fd, options.lanes);
+  if (options.lanes > 1) steer(lanes.front().fd, options.lanes);
   return lanes;
 }
 

@@ -10,6 +10,10 @@ Udp::Udp(Loop& loop, UdpOptions options)
 }
 Udp::~Udp() = default;
 
+void Udp::expect_film_from(const std::vector<Address>& sources) {
+  state_->receive_workers.expect_film_from(sources);
+}
+
 UdpCounters Udp::counters() const { return state_->counters(); }
 std::deque<Usage> Udp::take_usage() { return state_->sender.tally().usage.take(); }
 
@@ -17,10 +21,11 @@ Udp::State::State(Loop& loop, UdpOptions options)
     : loop(loop),
       options(std::move(options)),
       receiver(this->options.gro),
+      receive_workers(loop, this->options.receive_workers),
       sender(loop, this->options.send_workers),
       arriving(loop,
                [this](Time now, Delivery& delivery) {
-                 delivery_arrived_ = delivery.parcel->arrived();
+                 if (delivery.parcel) delivery_arrived_ = delivery.parcel->arrived();
                  delivery.port->deliver(now, delivery);
                }),
       leaving(loop, [this](Time, HeldDatagram& held) { send(held.lanes, held.to, held.bytes); }) {}
@@ -59,6 +64,22 @@ void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
   arriving.release_due(now);
 }
 
+void Udp::State::listen(Address address, Group& group, std::uint32_t own_ip) {
+  Socket socket = open_group(address, own_ip, options);
+  if (options.receive_workers == 0) {
+    group.socket = std::move(socket);
+    group.watch.emplace(loop, group.socket.fd.get(),
+                        [this, &group](Time now) { read_group(now, group); });
+    return;
+  }
+  group.loan.emplace(receive_workers, std::make_shared<Socket>(std::move(socket)),
+                     [&group](Time now, const Haul& haul) {
+                       for (const auto& [port, heard_from] : group.members) {
+                         if (now >= heard_from) port->offer(now, haul);
+                       }
+                     });
+}
+
 // No endpoint is called until every member has been offered the parcels, as it may join or leave.
 void Udp::State::read_group(Time now, Group& group) {
   receiver.read(group.socket, parcels_);
@@ -78,11 +99,9 @@ void Udp::State::join(Address address, Port::State& port, Time heard_from) {
   Group& group = groups_[address];
   if (overlay_) {
     overlay_->join(address);
-  } else if (!group.watch) {
+  } else if (group.members.empty()) {
     try {
-      group.socket = open_group(address, port.address.ip, options);
-      group.watch.emplace(loop, group.socket.fd.get(),
-                          [this, &group](Time now) { read_group(now, group); });
+      listen(address, group, port.address.ip);
     } catch (const Error&) {
       // The endpoint hears nothing on this group, and fetches what it lacks by unicast.
       ++join_failures_;
@@ -110,10 +129,10 @@ void Udp::State::forget(Port::State& port) {
 }
 
 UdpCounters Udp::State::counters() {
-  return {.datagrams_received = receiver.datagrams(),
+  return {.datagrams_received = receiver.datagrams() + receive_workers.datagrams(),
           .datagrams_sent = sender.tally().datagrams,
           .bytes_sent = sender.tally().bytes,
-          .receive_overflows = receiver.overflows(),
+          .receive_overflows = receiver.overflows() + receive_workers.overflows(),
           .send_drops = sender.tally().drops,
           .join_failures = join_failures_,
           .groups = groups_.size()};

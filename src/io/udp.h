@@ -13,6 +13,8 @@
 
 namespace kvod::io {
 
+inline constexpr int kControlLanes = 2;
+
 struct UdpOptions {
   // Interfaces by name. Empty: the one that has the port's own address.
   std::string join_interface;
@@ -22,8 +24,11 @@ struct UdpOptions {
   bool gro = true;
   bool stamp_arrivals = false;  // gives taps the kernel's time of arrival, however late we read
   int send_workers = 0;         // none: trains leave from the loop's own thread
-  // Sockets that share each port's address. The first takes control messages and the others take
-  // media by title, so that one socket's buffer is not the limit and film cannot crowd out control.
+  // Threads that read the groups and the media lanes, and copy film into blocks. None: the loop
+  // does.
+  int receive_workers = 0;
+  // Sockets that share each port's address: one, or more than kControlLanes. Boxes' messages have a
+  // lane, link messages another, and media the rest by title, so that none crowds out another.
   int lanes = 1;
   // If there are any, multicast goes through them instead of the network's own routers.
   std::vector<Address> relays;
@@ -47,6 +52,9 @@ class Udp {
   Udp(Loop& loop, UdpOptions options);
   ~Udp();
 
+  // Whose film the receive workers copy into blocks. Anyone else's comes a datagram at a time.
+  void expect_film_from(const std::vector<Address>& sources);
+
   UdpCounters counters() const;
   std::deque<Usage> take_usage();
 
@@ -68,7 +76,7 @@ struct Emulation {
   // Takes datagrams out of what the port multicasts, after they are metered.
   std::optional<line::Strikes> shared_loss;
   // Told of all that enters the inbound line, lost or not: `count` datagrams, `bytes` in all, of
-  // which `first` is the first.
+  // which `first` is the first. It does not see what receive workers have put into blocks.
   std::function<void(Time arrived, ByteView first, std::size_t count, std::size_t bytes)> tap;
 };
 

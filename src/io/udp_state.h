@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "io/receive_workers.h"
 #include "io/receiver.h"
 #include "io/schedule.h"
 #include "io/sender.h"
@@ -20,9 +21,9 @@ class Udp::State {
  public:
   struct Delivery {
     Port::State* port;
+    Address from;
     ParcelRef parcel;
-    std::size_t first;  // the datagram that bit 0 stands for
-    line::Mask datagrams;
+    wire::Placed packets;  // with no block, its mask stands for the parcel's datagrams
   };
   struct HeldDatagram {
     Lanes lanes;
@@ -44,6 +45,7 @@ class Udp::State {
   Loop& loop;
   const UdpOptions options;
   Receiver receiver;
+  ReceiveWorkers receive_workers;
   Sender sender;
   Schedule<Delivery> arriving;
   Schedule<HeldDatagram> leaving;
@@ -52,9 +54,11 @@ class Udp::State {
   struct Group {
     Socket socket;
     std::optional<Watch> watch;
+    std::optional<ReceiveWorkers::Loan> loan;         // in place of those two
     absl::flat_hash_map<Port::State*, Time> members;  // and from when each hears it
   };
 
+  void listen(Address address, Group& group, std::uint32_t own_ip);
   void read_group(Time now, Group& group);
   static void offer(Time now, const Group& group, std::span<const ParcelRef> parcels);
 
@@ -71,6 +75,7 @@ class Port::State {
   State(Udp::State& udp, Address address, Emulation emulation);
 
   void offer(Time now, const ParcelRef& parcel);
+  void offer(Time now, const Haul& haul);
   void deliver(Time now, const Udp::State::Delivery& delivery);
   void send(Address to, ByteView datagram);
   void send(Address to, wire::Train train);
@@ -86,9 +91,12 @@ class Port::State {
   absl::flat_hash_set<Address> groups;
 
  private:
+  bool hears(Address from) const;
+  void enter_line(Time now, Udp::State::Delivery delivery, std::size_t count);
   bool strike_shared(wire::Train& train);
 
   std::list<Watch> watches_;
+  std::list<ReceiveWorkers::Loan> loans_;
 };
 
 }  // namespace kvod::io

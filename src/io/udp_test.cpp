@@ -11,7 +11,8 @@
 namespace kvod::io {
 
 void PrintTo(const UdpOptions& options, std::ostream* out) {
-  *out << "gro_" << options.gro << "_workers_" << options.send_workers;
+  *out << "gro_" << options.gro << "_workers_" << options.send_workers << "_"
+       << options.receive_workers;
 }
 
 namespace {
@@ -85,6 +86,7 @@ TEST_P(UdpPathTest, CarriesWholeBlocksAndChosenSlotsIntactAndInOrder) {
   Udp tuned(loop, GetParam());
   Listener sender(tuned);
   Listener receiver(tuned);
+  tuned.expect_film_from({sender.port.address()});
   const wire::BlockRef block = make_block(150'000);
   sender.port.send(receiver.port.address(), wire::Train{block});
   sender.port.send(receiver.port.address(), {block, wire::Purpose::kRepair, {90, 3, 4}});
@@ -102,7 +104,32 @@ TEST_P(UdpPathTest, CarriesWholeBlocksAndChosenSlotsIntactAndInOrder) {
 
 INSTANTIATE_TEST_SUITE_P(Options, UdpPathTest,
                          testing::Values(UdpOptions{}, UdpOptions{.gro = false},
-                                         UdpOptions{.send_workers = 3, .lanes = 8}));
+                                         UdpOptions{.send_workers = 3, .lanes = 8},
+                                         UdpOptions{.receive_workers = 2, .lanes = 8},
+                                         UdpOptions{
+                                             .gro = false, .receive_workers = 1, .lanes = 3}));
+
+TEST_F(UdpTest, ReceiveWorkersHearAGroupThroughALossyLineUntilItIsLeft) {
+  Udp tuned(loop, {.receive_workers = 2});
+  Listener sender(udp);
+  Listener lossy(tuned, {.inbound = line::Line({.loss = 0.5}, Random(1))});
+  Listener clean(tuned);
+  tuned.expect_film_from({sender.port.address()});
+  lossy.port.join(group(sender));
+  clean.port.join(group(sender));
+  const wire::BlockRef block = make_block(150'000);
+  sender.port.send(group(sender), wire::Train{block});
+  run_until([&] { return clean.heard.size() == block->count(); });
+  EXPECT_NEAR(lossy.heard.size(), block->count() * 0.5, block->count() * 0.2);
+
+  lossy.port.leave(group(sender));
+  clean.port.leave(group(sender));
+  clean.port.join(group(sender, 1));
+  sender.port.send(group(sender), wire::Train{block});
+  sender.port.send(group(sender, 1), hello);
+  run_until([&] { return clean.heard.back() == hello; });
+  EXPECT_EQ(clean.heard.size(), block->count() + 1);
+}
 
 TEST_F(UdpTest, HearsHundredsOfGroupsAndOnlyThoseJoined) {
   Listener sender(udp);

@@ -7,13 +7,13 @@
 
 namespace kvod::transport {
 
-PartialBlock::PartialBlock(wire::BlockName name, wire::Shape shape)
-    : block_(std::make_shared<wire::Block>(name, shape)),
-      packets_(shape.packets()),
+PartialBlock::PartialBlock(std::shared_ptr<wire::Block> block)
+    : block_(std::move(block)),
+      packets_(block_->count()),
       lacking_(packets_),
       lost_(packets_),
-      seen_(packets_ + max_parity(shape)) {
-  const std::size_t groups = parity_groups(shape);
+      seen_(packets_ + max_parity(shape())) {
+  const std::size_t groups = parity_groups(shape());
   for (std::size_t group = 0; group < groups; ++group) {
     group_lacking_.push_back(static_cast<std::uint8_t>((packets_ - group + groups - 1) / groups));
   }
@@ -26,7 +26,11 @@ bool PartialBlock::add(wire::PacketIndex index, ByteView payload) {
   --group_lacks;
   --lacking_;
   if (index < packets_) [[likely]] {
-    std::memcpy(block_->payload(index).data(), payload.data(), payload.size());
+    std::uint8_t* place = block_->payload(index).data();
+    if (place != payload.data()) {
+      block_->write_header(index);
+      std::memcpy(place, payload.data(), payload.size());
+    }
     --lost_;
   } else {
     parity_.push_back({index, Bytes(payload.begin(), payload.end())});
@@ -59,6 +63,7 @@ wire::BlockRef PartialBlock::finish() && {
       if (!seen_[index]) lost.push_back(static_cast<wire::PacketIndex>(index));
     }
     if (lost.empty()) continue;
+    for (const wire::PacketIndex index : lost) block_->write_header(index);
     std::vector<ParityPacket> parity;
     for (const Parity& packet : parity_) {
       if (packet.index % groups == group) parity.push_back({packet.index, packet.payload});

@@ -14,7 +14,8 @@ using PacketList = absl::InlinedVector<wire::PacketIndex, 12>;
 // One block while its packets come in. Data goes straight to its place in the wire-ready block.
 class PartialBlock {
  public:
-  PartialBlock(wire::BlockName name, wire::Shape shape);
+  // `block` may be blank. No packet counts until it is added, even if it lies in place already.
+  explicit PartialBlock(std::shared_ptr<wire::Block> block);
 
   const wire::BlockName& name() const { return block_->name(); }
   const wire::Shape& shape() const { return block_->shape(); }

@@ -48,37 +48,63 @@ void Reassembler::receive(Time now, Address from, ByteView datagram) {
     ++counters_.malformed;
     return;
   }
-  Entry* entry = latest_;
-  if (entry == nullptr || entry->block.name() != header->block) entry = begin(now, *header);
+  Entry* entry = entry_for(now, *header, nullptr);
   if (entry != nullptr && entry->block.shape() != header->shape) {
     ++counters_.malformed;
-    return;
-  }
-  if (entry == nullptr || !entry->block.add(header->index, datagram.subspan(wire::kHeaderBytes))) {
+  } else if (entry && entry->block.add(header->index, datagram.subspan(wire::kHeaderBytes))) {
+    took(now, from, *entry);
+  } else {
     ++counters_.unwanted;
+  }
+}
+
+void Reassembler::receive(Time now, Address from, const wire::Placed& packets) {
+  const wire::Block& block = *packets.block;
+  const std::size_t count = std::popcount(packets.mask);
+  counters_.packets += count;
+  Entry* entry = entry_for(now, {block.name(), block.shape()}, packets.block);
+  if (entry != nullptr && entry->block.shape() != block.shape()) {
+    counters_.malformed += count;
     return;
   }
-  entry->source = from;
-  if (now != entry->heard || entry->unanswered > 0) learn(now, *entry);
-  if (entry->block.lacking() > 0) [[likely]] {
+  std::size_t added = 0;
+  packets.for_each([&](wire::PacketIndex index) {
+    if (entry != nullptr && entry->block.add(index, block.payload(index))) ++added;
+  });
+  counters_.unwanted += count - added;
+  if (added > 0) took(now, from, *entry);
+}
+
+void Reassembler::took(Time now, Address from, Entry& entry) {
+  entry.source = from;
+  if (now != entry.heard || entry.unanswered > 0) learn(now, entry);
+  if (entry.block.lacking() > 0) [[likely]] {
     return;
   }
 
   ++counters_.blocks;
-  counters_.mended += entry->block.lost();
+  counters_.mended += entry.block.lost();
   spread_ -= spread_ / 16;
-  owner_.assembled(now, std::move(remove(header->block)->block).finish());
+  owner_.assembled(now, std::move(remove(entry.block.name())->block).finish());
 }
 
-Reassembler::Entry* Reassembler::begin(Time now, const wire::PacketHeader& header) {
+// Null for a block that is not wanted. A new one is made in `storage`, if there is any.
+Reassembler::Entry* Reassembler::entry_for(Time now, const wire::PacketHeader& header,
+                                           const std::shared_ptr<wire::Block>& storage) {
+  if (latest_ != nullptr && latest_->block.name() == header.block) [[likely]] {
+    return latest_;
+  }
   if (const auto found = partials_.find(header.block); found != partials_.end()) {
     return latest_ = found->second.get();
   }
   if (!owner_.wants(now, header.block)) return nullptr;
   make_room(memory_of(header.shape));
   bytes_ += memory_of(header.shape);
+  PartialBlock block(
+      storage ? storage
+              : std::make_shared<wire::Block>(wire::Block::Blank(), header.block, header.shape));
   auto& entry = partials_[header.block];
-  entry = std::make_unique<Entry>(Entry{PartialBlock(header.block, header.shape), {}, now});
+  entry = std::make_unique<Entry>(Entry{std::move(block), {}, now});
   deadline_ = std::min(deadline_, ask_time(now, *entry));
   return latest_ = entry.get();
 }

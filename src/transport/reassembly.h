@@ -9,6 +9,7 @@
 #include "core/address.h"
 #include "core/time.h"
 #include "transport/partial_block.h"
+#include "wire/network.h"
 
 namespace kvod::transport {
 
@@ -55,6 +56,7 @@ class Reassembler {
   ~Reassembler();
 
   void receive(Time now, Address from, ByteView datagram);
+  void receive(Time now, Address from, const wire::Placed& packets);
 
   // When take_holes() next has something to say.
   Time deadline() const { return deadline_; }
@@ -69,7 +71,9 @@ class Reassembler {
  private:
   struct Entry;
 
-  Entry* begin(Time now, const wire::PacketHeader& header);
+  Entry* entry_for(Time now, const wire::PacketHeader& header,
+                   const std::shared_ptr<wire::Block>& storage);
+  void took(Time now, Address from, Entry& entry);
   void make_room(std::size_t bytes);
   void learn(Time now, Entry& entry);
   Time ask_time(Time now, const Entry& entry) const;

@@ -82,6 +82,22 @@ RC_GTEST_PROP(Parity, AnyPacketsOfAGroupStandInForAnyOthers, (std::uint64_t seed
   RC_ASSERT(receiver.got_only(*block));
 }
 
+TEST(Reassembly, KeepsABlockThatCameInPlaceAndMendsIt) {
+  const auto block = random_block(0, 20'000);
+  const auto placed =
+      std::make_shared<wire::Block>(wire::Block::Blank(), block->name(), block->shape());
+  std::ranges::copy(block->datagrams(), placed->datagrams().begin());
+  std::ranges::fill(placed->datagrams().first(2 * block->shape().datagram()), 0xEE);
+
+  Receiver receiver;
+  receiver.reassembler.receive(receiver.now, {}, {placed, 2, (1U << (block->count() - 2)) - 1});
+  EXPECT_THAT(receiver.next_holes().at(0).packets, ElementsAre(0, 1));
+  receiver.hear(block->datagram(1));
+  receiver.hear(make_parity(*block, 0, 1)->datagram(0));
+  ASSERT_TRUE(receiver.got_only(*block));
+  EXPECT_EQ(receiver.blocks[0], placed);
+}
+
 RC_GTEST_PROP(Reassembly, AsksUntilABlockIsWhole, (std::uint64_t seed)) {
   const auto block = random_block(0, any_size());
   Random random(seed);

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <bit>
+
 #include "core/address.h"
 #include "core/time.h"
 #include "wire/block.h"
@@ -28,6 +30,21 @@ struct Train {
   }
 };
 
+// Data packets of one block that arrived together, and that the driver has put in their places in
+// `block`, whose other bytes mean nothing. The endpoint may keep that block and fill in the rest.
+struct Placed {
+  std::shared_ptr<Block> block;
+  std::size_t first = 0;
+  std::uint64_t mask = 0;  // bit i stands for packet first + i
+
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    for (std::uint64_t left = mask; left != 0; left &= left - 1) {
+      visit(static_cast<PacketIndex>(first + std::countr_zero(left)));
+    }
+  }
+};
+
 // No call blocks, fails or calls back into its caller.
 class Network {
  public:
@@ -44,6 +61,11 @@ class Endpoint {
  public:
   virtual ~Endpoint() = default;
   virtual void receive(Time now, Address from, ByteView datagram) = 0;
+  // The same as receiving each of them, but with the chance to save a copy.
+  virtual void receive_placed(Time now, Address from, const Placed& packets) {
+    packets.for_each(
+        [&](PacketIndex index) { receive(now, from, packets.block->datagram(index)); });
+  }
   virtual void advance(Time now) = 0;
   virtual Time deadline() const = 0;
 };
