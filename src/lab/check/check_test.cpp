@@ -77,6 +77,11 @@ TEST_F(Check, OrderCatchesAPlayThatLeavesItsPlace) {
   EXPECT_EQ(verdict().counts[raw(Promise::kOrder)], 2);
 }
 
+TEST_F(Check, OrderCatchesAFrameRepeatedByPlayDuringPlay) {
+  viewer.open(0).play(4).resume().play(4).move_by(-1).resume().play(4).close();
+  EXPECT_EQ(verdict().counts[raw(Promise::kOrder)], 1);
+}
+
 TEST_F(Check, OrderCatchesFramesDuringAPauseOrAfterTheClose) {
   viewer.open(0).play(4).pause().play(1).close().play(1);
   EXPECT_EQ(verdict().counts[raw(Promise::kOrder)], 2);

@@ -70,10 +70,14 @@ class Order {
     const auto follows = [&](FrameIndex from) {
       return std::abs(asked - from) <= (scan ? timeline_.frames_per_block : 1);
     };
-    if (follows(here_) || follows(shown_at(request.t, stretch))) return;
+    // Play that follows play has no choice: anything else repeats or skips a frame.
+    const bool goes_on = stretch.mode == Mode::kPlay && previous.mode == Mode::kPlay;
+    if (goes_on ? asked == here_ : follows(here_) || follows(shown_at(request.t, stretch))) return;
     for (std::size_t after = *stretch.request; after > 0 && session_.requests[after - 1].dropped;
          --after) {
-      if (follows(session_.requests[after - 1].command.frame.value_or(here_))) return;
+      const Command& overtaken = session_.requests[after - 1].command;
+      if (goes_on && overtaken.kind != Command::Kind::kSeek) continue;
+      if (follows(overtaken.frame.value_or(here_))) return;
     }
     const double scan_step = timeline_.frames_per_block * std::max(1.0, -previous.speed / 2.0);
     if (previous.mode == Mode::kScan && previous.speed < 0 && asked == 0 && here_ <= scan_step)
