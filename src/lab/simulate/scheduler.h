@@ -1,11 +1,9 @@
 #pragma once
 
 #include <algorithm>
-#include <cstdint>
 #include <functional>
-#include <vector>
 
-#include "core/time.h"
+#include "core/due_queue.h"
 
 namespace kvod::lab::simulate {
 
@@ -18,38 +16,20 @@ class Scheduler {
   Time now() const { return now_; }
   Seconds seconds() const { return to_seconds(now_); }
 
-  void at(Time when, Task task) {
-    entries_.push_back({std::max(when, now_), added_++, std::move(task)});
-    std::ranges::push_heap(entries_, Later());
-  }
+  void at(Time when, Task task) { tasks_.add(std::max(when, now_), std::move(task)); }
   void after(Duration delay, Task task) { at(now_ + delay, std::move(task)); }
 
   void run_until(Time end) {
-    while (!entries_.empty() && entries_.front().when < end) {
-      std::ranges::pop_heap(entries_, Later());
-      const Entry entry = std::move(entries_.back());
-      entries_.pop_back();
-      now_ = entry.when;
-      entry.task();
+    while (tasks_.next() < end) {
+      now_ = tasks_.next();
+      tasks_.take()();
     }
     now_ = end;
   }
 
  private:
-  struct Entry {
-    Time when;
-    std::uint64_t order;
-    Task task;
-  };
-  struct Later {
-    bool operator()(const Entry& a, const Entry& b) const {
-      return a.when != b.when ? a.when > b.when : a.order > b.order;
-    }
-  };
-
   Time now_{};
-  std::uint64_t added_ = 0;
-  std::vector<Entry> entries_;
+  DueQueue<Task> tasks_;
 };
 
 }  // namespace kvod::lab::simulate
