@@ -1,12 +1,12 @@
 #include "box/playout.h"
 
+#include "box/timing.h"
+
 namespace kvod::box {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Film in hand before play starts: time for the next block to come and be repaired.
-constexpr Seconds kCushion = 0.25;
 constexpr Seconds kGapNotice = 0.5;
 
 // The promises say 2 s in any 10 s, and 2 s of silence. The margins are for a late timer.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "box/timing.h"
+
 namespace kvod::box {
 namespace {
 
@@ -16,9 +18,6 @@ constexpr Duration kCourtship = 2s;
 // move would cost them another start.
 constexpr Duration kStayAfterFleeing = 8s;
 
-// A neighborhood goes home spread over this time, and later each time that it goes wrong.
-constexpr Seconds kSoonestHome = 2;
-constexpr Seconds kLatestHome = 8;
 constexpr Duration kUnsteady = 500ms;  // between two of home's beacons
 
 }  // namespace

@@ -1,1 +1,1 @@
-kvod_library(playout USES kvod_media_ts TEST_USES kvod_ingest)
+kvod_library(playout USES kvod_box kvod_media_ts TEST_USES kvod_ingest)

@@ -10,10 +10,8 @@
 
 namespace kvod::store {
 
-// A member listens on this many TCP ports, from its address's own on: for clients, for the other
+// A member listens on three TCP ports, from its address's own on: for clients, for the other
 // members' etcd, and for their guards.
-inline constexpr std::uint16_t kPortsPerMember = 3;
-
 constexpr Address peer_address(Address member) {
   return {member.ip, static_cast<std::uint16_t>(member.port + 1)};
 }

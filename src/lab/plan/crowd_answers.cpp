@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "box/timing.h"
 #include "lab/plan/crowd.h"
 
 namespace kvod::lab::plan {
@@ -10,14 +11,11 @@ namespace {
 using policy::Mode;
 using policy::Standing;
 
-constexpr Seconds kCushion = 0.25;       // the film in hand before a picture starts
 constexpr Seconds kBlockEvery = 0.101;   // in a burst, on a box's line
 constexpr Seconds kReadTime = 0.003;     // for a server to read and send a block
 constexpr Seconds kLongestFairWait = 5;  // a newcomer admitted past this counts as a refusal
 constexpr double kNearlyFull = 0.9;
 constexpr Seconds kScanPrefetch = 0.6;  // pictures fetched and never shown
-constexpr Seconds kSoonestHome = 2;
-constexpr Seconds kLatestHome = 8;
 
 }  // namespace
 
@@ -106,7 +104,7 @@ Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) 
     return round_trip() + plant_.message_time(random_) + core_.message_time(random_) +
            from_server(plant_.scan_streams() / 2);
   }
-  if (viewer.in_hand >= kCushion) return greeting + round_trip();
+  if (viewer.in_hand >= box::kCushion) return greeting + round_trip();
 
   const bool asked_a_server = now > viewer.asked_at;
   Seconds queued = nodes.queue_burst({Role::kAccess, viewer.node}, policy::kLead, now);
@@ -116,7 +114,7 @@ Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) 
     queued = std::max(queued, nodes.queue_burst(server, policy::kLead, now));
   }
   Seconds film = from_server(1);
-  if (block - std::fmod(viewer.motion.position, block) < kCushion) {
+  if (block - std::fmod(viewer.motion.position, block) < box::kCushion) {
     film = std::max(film, kBlockEvery + from_server(1));
   }
   return greeting + plant_.message_time(random_) + queued + film;
@@ -166,7 +164,7 @@ void Crowd::call_home(int node, Seconds now) {
 }
 
 void Crowd::plan_return(const Viewer& viewer, Seconds now) {
-  agenda_.push({now + random_.between(kSoonestHome, kLatestHome), raw(id_of(viewer)) - 1,
+  agenda_.push({now + random_.between(box::kSoonestHome, box::kLatestHome), raw(id_of(viewer)) - 1,
                 Event::Kind::kGoHome, 0, 0});
 }
 
