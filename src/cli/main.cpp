@@ -12,19 +12,19 @@ int run(int argc, char** argv) {
   kvod::cli::add_up(app);
   kvod::cli::add_nodes(app);
   kvod::cli::add_operating(app);
-  kvod::cli::add_check(app);
-  kvod::cli::add_watch(app);
-  kvod::cli::add_token(app);
-  kvod::cli::add_simulate(app);
-  kvod::cli::add_targets(app);
-  kvod::cli::add_run(app);
-  kvod::cli::add_crowd(app);
-  kvod::cli::add_plan(app);
-  kvod::cli::add_hosts(app);
   kvod::cli::add_ingest(app);
   kvod::cli::add_titles(app);
   kvod::cli::add_backup(app);
   kvod::cli::add_restore(app);
+  kvod::cli::add_token(app);
+  kvod::cli::add_watch(app);
+  kvod::cli::add_plan(app);
+  kvod::cli::add_simulate(app);
+  kvod::cli::add_run(app);
+  kvod::cli::add_crowd(app);
+  kvod::cli::add_hosts(app);
+  kvod::cli::add_check(app);
+  kvod::cli::add_targets(app);
 
   try {
     app.parse(argc, argv);
