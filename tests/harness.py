@@ -13,6 +13,7 @@ from typing import Any, Callable, TypeVar
 
 ROOT = Path(__file__).resolve().parent.parent
 KVOD = os.environ.get("KVOD", str(ROOT / "build" / "kvod"))
+SMALL = ROOT / "tests" / "small.toml"
 
 Result = TypeVar("Result")
 
@@ -34,6 +35,21 @@ def wait_until(condition: Callable[[], Result], patience_s: float = 60) -> Resul
         assert time.monotonic() < give_up, f"still {value!r} after {patience_s} s"
         time.sleep(0.1)
     return value
+
+
+def settings(*pairs: str) -> list[str]:
+    """The flags that override these KEY=VALUE pairs of a scenario."""
+    return [f"--set={pair}" for pair in pairs]
+
+
+def report(out: Path) -> Any:
+    return json.loads((out / "report.json").read_text())
+
+
+def history(out: Path, *events: str) -> list[dict[str, Any]]:
+    """The lines of a run's history that record one of `events`."""
+    lines = (line for file in out.glob("history/*") for line in file.read_text().splitlines())
+    return [line for line in map(json.loads, lines) if line["event"] in events]
 
 
 class Cluster:

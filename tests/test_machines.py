@@ -9,9 +9,7 @@ import time
 
 import pytest
 
-from harness import KVOD, ROOT, kvod, wait_until
-
-SMALL = ROOT / "tests" / "small.toml"
+from harness import KVOD, ROOT, SMALL, kvod, report, wait_until
 
 
 @pytest.fixture
@@ -63,11 +61,11 @@ def test_slices_merge_into_one_report_while_a_relay_and_an_access_node_die(tmp_p
     out = tmp_path / "merged"
     merge = ["merge", *run, "--cluster", site, "--out", out, "--faults", tmp_path / "faults.jsonl"]
     kvod(*merge, digests, site)
-    report = json.loads((out / "report.json").read_text())
-    assert report["viewers_mean"] > 39 and report["server_streams_mean"] > 10
-    assert report["gap_frames"] == 0
+    merged = report(out)
+    assert merged["viewers_mean"] > 39 and merged["server_streams_mean"] > 10
+    assert merged["gap_frames"] == 0
     # Had the multicast failed, the viewers would have lived on repairs.
-    assert report["plant_repair_streams_mean"] < 0.2 * report["plant_streams_mean"]
+    assert merged["plant_repair_streams_mean"] < 0.2 * merged["plant_streams_mean"]
 
     assert "usage.jsonl" in kvod(*merge, digests, expect=1).stderr
     (digests / "boxes-0-of-2.digest.json").unlink()

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import ROOT, Cluster, kvod, wait_until
+from harness import ROOT, Cluster, history, kvod, wait_until
 
 VIEWERS = 60
 EVENING = f"""
@@ -73,9 +73,8 @@ def test_a_rolling_restart_under_load_stalls_nobody(cluster, tmp_path):
 
     assert boxes.wait(300) == 0
     kvod("check", tmp_path)
-    events = [json.loads(line) for file in tmp_path.glob("history/*.jsonl") for line in file.open()]
-    assert [event for event in events if event["event"] in ("stall", "gap", "refused")] == []
-    assert len({event["viewer"] for event in events if event["event"] == "moved"}) == VIEWERS
+    assert history(tmp_path, "stall", "gap", "refused") == []
+    assert len({line["viewer"] for line in history(tmp_path, "moved")}) == VIEWERS
 
 
 def test_status_sessions_and_metrics_show_the_audience(cluster, tmp_path):

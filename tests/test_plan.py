@@ -1,22 +1,19 @@
 """`kvod plan`: the policy without packets, held to the drivers that send them."""
 
-import json
-
 import pytest
 
-from harness import ROOT, kvod
+from harness import ROOT, SMALL, kvod, report, settings
 
-SMALL = ROOT / "tests" / "small.toml"
 FRIDAY_SMALL = ROOT / "scenarios" / "friday-small.toml"
 
 
-def report_of(mode, scenario, out, *settings, flags=()):
-    kvod(mode, scenario, "--out", out, *flags, *(f"--set={setting}" for setting in settings))
-    return json.loads((out / "report.json").read_text())
+def report_of(mode, scenario, out, *changes, flags=()):
+    kvod(mode, scenario, "--out", out, *flags, *settings(*changes))
+    return report(out)
 
 
 def test_plan_simulate_and_run_agree_on_the_streams(tmp_path):
-    settings = [
+    changes = [
         "duration_s=45",
         "measure_from_s=15",
         "catalog.titles=8",
@@ -27,7 +24,7 @@ def test_plan_simulate_and_run_agree_on_the_streams(tmp_path):
         "audience.0.controls_per_hour=30",
     ]
     plan, simulate, run = (
-        report_of(mode, SMALL, tmp_path / mode, *settings) for mode in ("plan", "simulate", "run")
+        report_of(mode, SMALL, tmp_path / mode, *changes) for mode in ("plan", "simulate", "run")
     )
     assert plan["server_streams_mean"] < 0.75 * plan["viewers_mean"], "too little is shared"
     for other in (simulate, run):

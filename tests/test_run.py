@@ -11,9 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import KVOD, ROOT, kvod, wait_until
-
-SMALL = ROOT / "tests" / "small.toml"
+from harness import KVOD, ROOT, SMALL, history, kvod, report, settings, wait_until
 
 
 def scenario_with(folder, *faults):
@@ -24,19 +22,6 @@ def scenario_with(folder, *faults):
     )
     file.write_text("\n".join([SMALL.read_text(), *tables]))
     return file
-
-
-def settings(*pairs):
-    return [f"--set={pair}" for pair in pairs]
-
-
-def report(out):
-    return json.loads((out / "report.json").read_text())
-
-
-def history(out, event):
-    lines = (line for file in out.glob("history/*") for line in file.read_text().splitlines())
-    return [line for line in map(json.loads, lines) if line["event"] == event]
 
 
 def start_run(out, *flags):
