@@ -34,9 +34,9 @@ def test_plan_simulate_and_run_agree_on_the_streams(tmp_path):
 
 @pytest.mark.parametrize("name", ["friday-small", "failures", "overload", "one-stream"])
 def test_no_budget_is_passed_and_no_admitted_viewer_refused(tmp_path, name):
-    report = report_of("plan", ROOT / "scenarios" / f"{name}.toml", tmp_path)
-    assert (report["violations"]["budget"], report["violations"]["refusal"]) == (0, 0)
-    assert (report["sessions_refused"] > 0) == (name == "overload")
+    planned = report_of("plan", ROOT / "scenarios" / f"{name}.toml", tmp_path)
+    assert (planned["violations"]["budget"], planned["violations"]["refusal"]) == (0, 0)
+    assert (planned["sessions_refused"] > 0) == (name == "overload")
 
 
 def test_the_number_of_threads_changes_nothing(tmp_path):
@@ -48,18 +48,18 @@ def test_the_number_of_threads_changes_nothing(tmp_path):
 
 
 def test_sharing_does_not_decay_in_an_hour(tmp_path):
-    report = report_of("plan", FRIDAY_SMALL, tmp_path, "duration_s=3600", flags=["--no-baselines"])
-    minutes = report["server_streams_by_minute"]
+    planned = report_of("plan", FRIDAY_SMALL, tmp_path, "duration_s=3600", flags=["--no-baselines"])
+    minutes = planned["server_streams_by_minute"]
     assert sum(minutes[-10:]) == pytest.approx(sum(minutes[10:20]), rel=0.03)
-    assert max(minutes[10:]) < 0.4 * report["viewers_mean"]
+    assert max(minutes[10:]) < 0.4 * planned["viewers_mean"]
 
 
 def test_a_sweep_trades_buffer_for_servers(tmp_path):
     flags = ["--sweep", "200,3000,20000"]
-    report = report_of("plan", FRIDAY_SMALL, tmp_path, "cluster.server_streams=150",
-                       "cluster.servers=12", flags=flags)
-    streams = [point["server_streams"] for point in report["sizing"]]
-    servers = [point["servers"] for point in report["sizing"]]
+    planned = report_of("plan", FRIDAY_SMALL, tmp_path, "cluster.server_streams=150",
+                        "cluster.servers=12", flags=flags)
+    streams = [point["server_streams"] for point in planned["sizing"]]
+    servers = [point["servers"] for point in planned["sizing"]]
     assert streams == sorted(streams, reverse=True)
     assert servers[0] > servers[-1]
     for needed, bought in zip(streams, servers):
