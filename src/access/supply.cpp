@@ -20,8 +20,9 @@ wire::BlockRef Supply::find(Time now, const wire::BlockName& name) {
 // are mended only as a rider nears them, which spreads the work and spares what nobody will read.
 void Supply::expect(Time now, const wire::BlockName& name) {
   if (buffer_.holds(name) ||
-      !buffer_.holds_any(name.title, {name.index, name.index + kLongestHole}))
+      !buffer_.holds_any(name.title, {name.index, name.index + kLongestHole})) {
     return;
+  }
   const std::optional<Ring> ring = ring_with(now, name);
   if (ring && buffer_.holds_any(name.title, {name.index, ring->blocks.until})) {
     if (fetcher_.fetch(now, name, ring->server)) ++counters_["ring_holes"];

@@ -87,8 +87,9 @@ bool Roaming::receive(Time now, const wire::Beacon& beacon) {
 
 Roaming::Urge Roaming::urge(Time now) const {
   if (nodes_.size() == 1) return Urge::kNone;
-  if (current_->failed(condition_.pressed) || (condition_.starving && now >= may_flee_at_))
+  if (current_->failed(condition_.pressed) || (condition_.starving && now >= may_flee_at_)) {
     return Urge::kFailure;
+  }
   if (current_->sends_away()) return Urge::kSentAway;
   const bool home_is_well =
       now < home_heard_ + kUnsteady && home_heard_ >= home_steady_since_ + home_wait_;

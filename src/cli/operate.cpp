@@ -80,8 +80,9 @@ void add_drain(CLI::App& app) {
   command.app->callback([=] {
     const cluster::Cluster cluster = command.load_cluster();
     std::vector<cluster::Node> nodes;
-    for (const std::string& name : *names)
+    for (const std::string& name : *names) {
       nodes.push_back(cluster.node(cluster::NodeName::parse(name)));
+    }
     Json done = Json::array();
     for (const cluster::Node& node : nodes.empty() ? cluster.streaming_nodes() : nodes) {
       done.push_back(operate::drain(cluster, node.name, *options));

@@ -32,8 +32,9 @@ GroupState read_group(pid_t group) {
   GroupState state;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     pid_t pid = 0;
-    if (!absl::SimpleAtoi(entry.path().filename().string(), &pid) || getpgid(pid) != group)
+    if (!absl::SimpleAtoi(entry.path().filename().string(), &pid) || getpgid(pid) != group) {
       continue;
+    }
     std::string stat;
     if (!std::getline(std::ifstream(entry.path() / "stat"), stat)) continue;
     const std::vector<std::string> fields = absl::StrSplit(stat.substr(stat.rfind(')') + 2), ' ');

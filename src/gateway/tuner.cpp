@@ -108,8 +108,9 @@ void Tuner::run(Task task) {
 
 void Tuner::open(std::string title, std::optional<FrameIndex> frame) {
   rack_.loop_.post([&rack = rack_, slot = slot_, title = std::move(title), frame](Time now) {
-    if (!slot->set_top || slot->abandoned)
+    if (!slot->set_top || slot->abandoned) {
       return slot->tell({Notice::Kind::kRefused, slot->refusal});
+    }
     rack.stop_rivals(now, *slot);
     slot->set_top->open(now, title, frame);
   });

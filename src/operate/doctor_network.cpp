@@ -72,8 +72,9 @@ Finding check_multicast(const Cluster& cluster, const Node& node, const std::str
     const Address group{cluster.groups(node.name).first.ip, ear.port.address().port};
     auto block =
         std::make_shared<wire::Block>(wire::BlockName(), wire::Shape{8 * wire::kMaxPayload});
-    for (std::size_t slot = 0; slot < block->count(); ++slot)
+    for (std::size_t slot = 0; slot < block->count(); ++slot) {
       std::ranges::fill(block->payload(slot), 0);
+    }
     ear.port.join(group);
     ear.port.send(group, wire::Train{block});
     ear.listen({ear.port.address()}, block->count());

@@ -62,8 +62,9 @@ class Playout::Impl {
  private:
   void unwrap(const std::shared_ptr<const Bytes>& block) {
     std::vector<ts::Frame> frames = ts::unwrap_block(*block);
-    if (frames.empty())
+    if (frames.empty()) {
       throw Error("\"{}\" is not real video, so no player can show it", title_.name);
+    }
     frames_ = std::move(frames);
     block_ = block;
   }
@@ -85,8 +86,9 @@ class Playout::Impl {
       if (!soundtrack_ || sound.track != options_.audio_track) continue;
       // Only a damaged film has sound far from its picture, and silence would fill the distance.
       const Seconds offset = static_cast<Seconds>(sound.offset) / ts::kTicksPerSecond;
-      if (offset <= title_.timeline.block_length() + 1)
+      if (offset <= title_.timeline.block_length() + 1) {
         soundtrack_->add(clock_ + offset, sound.adts);
+      }
     }
     advance(title_.timeline.time_of(1));
     follows_ = index + 1;

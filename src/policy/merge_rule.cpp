@@ -46,8 +46,9 @@ const Ride* foremost_unmerged(const Ring& ring) {
   const auto merging = [](const Ride& ride) { return ride.viewer->claim != nullptr; };
   const Ride* foremost = nullptr;
   for (const auto& cursor : ring.cursors) {
-    if (cursor->is_mark() || (cursor->crowded() && std::ranges::any_of(cursor->rides, merging)))
+    if (cursor->is_mark() || (cursor->crowded() && std::ranges::any_of(cursor->rides, merging))) {
       continue;
+    }
     for (const Ride& ride : cursor->rides) {
       if (ride.span.until == kForever && !merging(ride) &&
           (foremost == nullptr || ride.picture > foremost->picture)) {
@@ -96,8 +97,9 @@ Offer nearest_stream_ahead(const Ring& ring, const Ride& ride, Seconds reach, Se
     const bool behind_head = now + known.phase < ring.head + kTie;
     const Seconds from =
         std::max({behind_head ? 0 : now + known.phase + kJoinMargin, known.span.from, ring.head});
-    if (same(known, feed) || from + kLeastSaving >= std::min(known.span.until, film.length))
+    if (same(known, feed) || from + kLeastSaving >= std::min(known.span.until, film.length)) {
       continue;
+    }
     const Ring* holder = Rings::find(film, from, now);
     if (holder != nullptr && holder != &ring) continue;
     return {std::max(0.0, known.phase - room), {ride.viewer, from, nullptr, &known}};
@@ -127,8 +129,9 @@ std::optional<Detach> choose_detach(const Ring& ring, const BufferPrice& price, 
   const Film& film = *ring.film;
   Seconds history_from = kForever;
   for (const auto& cursor : ring.cursors) {
-    if (cursor->crowded())
+    if (cursor->crowded()) {
       history_from = std::min(history_from, cursor->from - price.history(*cursor));
+    }
   }
   Seconds wanted_until = 0;
   for (std::size_t index = 0; index < ring.cursors.size(); ++index) {

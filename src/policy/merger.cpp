@@ -52,8 +52,9 @@ void Merger::fuse(Ring& ring, Seconds now) {
     std::vector<Viewer*> arrived;
     for (const auto& cursor : ring.cursors) {
       Viewer& viewer = *cursor->rides.front().viewer;
-      if (is_claim(*cursor) && viewer.main != nullptr && viewer.main->ring == &ring)
+      if (is_claim(*cursor) && viewer.main != nullptr && viewer.main->ring == &ring) {
         arrived.push_back(&viewer);
+      }
     }
     for (Viewer* viewer : arrived) rings_.remove(viewer->claim, now);
   }

@@ -186,9 +186,10 @@ bool Plant::move_riders(Cursor& stream, bool hindmost, Seconds now) {
   const auto consider = [&](const Ring& other) {
     // Cursors are in order of position, at least as of the ring's last look.
     auto first = other.cursors.begin();
-    if (&other == &ring)
+    if (&other == &ring) {
       first = std::ranges::lower_bound(other.cursors, now + window.least - kTiny, {},
                                        [](const auto& cursor) { return cursor->from; });
+    }
     for (const auto& candidate : std::ranges::subrange(first, other.cursors.end())) {
       if (&other == &ring && candidate->from > now + window.most + kTiny) break;
       if (candidate.get() != &stream && suits(*candidate, window) &&

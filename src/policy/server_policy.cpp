@@ -134,8 +134,9 @@ class ServerPolicy::State {
     if (!watch.on) return;
     state.watchers.push_back(node);
     for (const StreamId id : state.streams) {
-      if (const StreamNews& news = streams_.at(id).announced; news.subscribers > 0)
+      if (const StreamNews& news = streams_.at(id).announced; news.subscribers > 0) {
         effects_.send(node, news);
+      }
     }
   }
 
@@ -143,8 +144,9 @@ class ServerPolicy::State {
     if (now >= next_news_) {
       next_news_ = kForever;
       for (const StreamId id : std::exchange(unannounced_, {})) {
-        if (const auto found = streams_.find(id); found != streams_.end())
+        if (const auto found = streams_.find(id); found != streams_.end()) {
           announce(now, found->second);
+        }
       }
     }
     if (now < next_load_) return;
@@ -226,8 +228,9 @@ class ServerPolicy::State {
       const StreamNews& news = stream.news;
       if (news.phase == kParked) continue;  // it may be wanted at any moment
       if (news.span.from - news.phase > now) changes.emplace_back(news.span.from - news.phase, 1);
-      if (news.span.until < kForever)
+      if (news.span.until < kForever) {
         changes.emplace_back(news.span.until - news.phase + kLoadEvery, -1);
+      }
     }
     std::ranges::sort(changes);
     std::int64_t idle = std::ranges::count(changes, 1, &std::pair<Seconds, int>::second);

@@ -31,8 +31,9 @@ void place(TitleId title, const std::filesystem::path& asset, const Directory& d
       }
     }
   } while (placed > 0 && placed < wanted && next != ranked.end());
-  if (placed < wanted)
+  if (placed < wanted) {
     throw Error("only {} of {} copies could be placed{}", placed, wanted, failures);
+  }
 }
 
 }  // namespace kvod::replication

@@ -17,8 +17,9 @@ bool outranks(const Group& group, const Group* other) {
 
 Time Group::room_at(Time now, double bytes, Time waiting_since) const {
   Time room = now;
-  for (Receiver* hearer : hearers)
+  for (Receiver* hearer : hearers) {
     room = std::max(room, hearer->room_at(now, bytes, waiting_since, this));
+  }
   return room;
 }
 

@@ -114,8 +114,9 @@ TYPED_TEST(Contract, ALateSaveDoesNotUndoANewerOne) {
   EXPECT_EQ(this->recall(0, 100).frame, 500);
 
   std::vector<Save> racing;
-  for (int sequence = 60; sequence > 5; --sequence)
+  for (int sequence = 60; sequence > 5; --sequence) {
     racing.push_back(position(1, sequence, sequence));
+  }
   EXPECT_THAT(this->save_all(0, racing), Each(SaveOutcome::kCommitted));
   EXPECT_EQ(this->recall(1, 100).frame, 60);
 }
@@ -148,8 +149,9 @@ TYPED_TEST(Contract, OnlyAChangeOfSessionRaisesTheEpoch) {
 TYPED_TEST(Contract, BookmarksAreOnlyAddedAndStayWithinTheirBound) {
   this->recall(0, 100);
   std::vector<Save> saves;
-  for (FrameIndex frame = kMaxBookmarks + 10; frame > 0; --frame)
+  for (FrameIndex frame = kMaxBookmarks + 10; frame > 0; --frame) {
     saves.push_back(bookmark(1, frame));
+  }
   const std::vector<SaveOutcome> outcomes = this->save_all(0, saves);
   EXPECT_EQ(std::ranges::count(outcomes, SaveOutcome::kCommitted), kMaxBookmarks);
   EXPECT_EQ(std::ranges::count(outcomes, SaveOutcome::kTooManyBookmarks), 10);

@@ -52,8 +52,9 @@ TEST(Script, DrawsTitlesByZipfWithinTheirRanks) {
   const Audience audience =
       make_audience({"audience.0.viewers=30000", "audience.0.titles={ranks=[2, 4], zipf=1}"});
   std::map<std::uint32_t, double> viewers;
-  for (SeatIndex seat = 0; seat < audience.seats(); ++seat)
+  for (SeatIndex seat = 0; seat < audience.seats(); ++seat) {
     ++viewers[Seat(audience, seat).visit().title];
+  }
   EXPECT_EQ(viewers.size(), 3);
   EXPECT_NEAR(viewers[1] / viewers[3], 2, 0.1);
 }

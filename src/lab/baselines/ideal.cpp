@@ -59,8 +59,9 @@ class Cutter {
       if (std::exchange(seen_for_[viewer.node], search_) != search_) {
         tails_.push_back(viewer.phase + box_memory_);
       }
-      while (holding < tails_.size() && tails_[holding] <= viewer.phase)
+      while (holding < tails_.size() && tails_[holding] <= viewer.phase) {
         tail_sum += tails_[holding++];
+      }
       if (holding == nodes_.size()) {  // every head from here on costs the same but for its phase
         return std::min(best, {heads_[head].total - tail_sum + worth_, heads_[head].streams + 1});
       }

@@ -64,8 +64,9 @@ class Judge {
   }
 
   std::size_t nodes_of(Role role) const {
-    if (facts_)
+    if (facts_) {
       return role == Role::kServer ? facts_->cluster.servers : facts_->cluster.access_nodes;
+    }
     return std::ranges::count(evidence_.nodes, role, &NodeName::role);
   }
 

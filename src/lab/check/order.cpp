@@ -80,8 +80,9 @@ class Order {
       if (follows(overtaken.frame.value_or(here_))) return;
     }
     const double scan_step = timeline_.frames_per_block * std::max(1.0, -previous.speed / 2.0);
-    if (previous.mode == Mode::kScan && previous.speed < 0 && asked == 0 && here_ <= scan_step)
+    if (previous.mode == Mode::kScan && previous.speed < 0 && asked == 0 && here_ <= scan_step) {
       return;
+    }
     broken(stretch.from, asked,
            fmt::format("a {} began here, but the picture was at frame {}",
                        kCommandKinds[raw(request.command.kind)], here_));

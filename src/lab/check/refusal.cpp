@@ -57,8 +57,9 @@ void check_refusal(const Session& session, std::span<const Session> earlier, Fin
                     "an admitted viewer was refused: " + session.refused->reason);
   }
   for (const Request& request : session.requests) check_request(request, findings);
-  for (const Stretch& stretch : session.stretches)
+  for (const Stretch& stretch : session.stretches) {
     check_picture_goes_on(session, stretch, findings);
+  }
 }
 
 }  // namespace kvod::lab

@@ -27,8 +27,9 @@ void check_setbacks(std::span<const Beat> beats, Findings& findings) {
     const Seconds window = beat.due + beat.setback - kSetbackWindow;
     std::erase_if(stalls, [&](const Beat* old) { return old->due + old->setback <= window; });
     Seconds total = 0;
-    for (const Beat* stall : stalls)
+    for (const Beat* stall : stalls) {
       total += stall->due + stall->setback - std::max(window, stall->due);
+    }
     if (total <= kSilenceLimit + kSlack) continue;
     findings.broken(Promise::kSilence, beat.due, beat.frame,
                     fmt::format("stalls put the clock back by {:.3f} s within 10 s", total));
@@ -71,8 +72,9 @@ void check_silence(const Session& session, Findings& findings) {
   for (const Stretch& stretch : session.stretches) {
     if (&stretch == &session.stretches.front()) check_blank(stretch, kFailoverLimit, findings);
     if (stretch.mode == Stretch::Mode::kScan) check_blank(stretch, kSilenceLimit, findings);
-    if (stretch.mode == Stretch::Mode::kInterrupted)
+    if (stretch.mode == Stretch::Mode::kInterrupted) {
       check_interruption(beats, stretch.from, findings);
+    }
     beats = schedule_of(session, stretch);
     check_deadlines(beats, findings);
     check_setbacks(beats, findings);

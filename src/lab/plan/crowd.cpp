@@ -52,8 +52,9 @@ Seconds Crowd::motion_ends_at(const Viewer& viewer) const {
 void Crowd::set_timer(Viewer& viewer) {
   const Seconds at = std::min(viewer.seat.due(), motion_ends_at(viewer));
   ++viewer.turn;
-  if (at < kForever)
+  if (at < kForever) {
     agenda_.push({at, raw(id_of(viewer)) - 1, Event::Kind::kTimer, 0, viewer.turn});
+  }
 }
 
 void Crowd::hear(const Answer& answer) {

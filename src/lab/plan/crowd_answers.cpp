@@ -173,8 +173,9 @@ void Crowd::go_home(Nodes& nodes, Viewer& viewer, Seconds now) {
   if (viewer.node < 0 || !nodes.is_up({Role::kAccess, home}) || viewer.going_home) return;
   // Where no other node could take it, the box has waited for its own to come back.
   if (viewer.node == home) {
-    if (!nodes.access(home).view(id_of(viewer), now))
+    if (!nodes.access(home).view(id_of(viewer), now)) {
       move(nodes, viewer, home, Standing::kAdmitted, now);
+    }
     return;
   }
   if (viewer.wanted || viewer.motion.mode == Mode::kScan ||

@@ -55,8 +55,9 @@ BoxProcesses::BoxProcesses(const cluster::Cluster& cluster, const RunOptions& op
 HostProgress BoxProcesses::progress() {
   HostProgress total;
   for (Host& host : hosts_) {
-    for (const nlohmann::json& line : host.lines.take())
+    for (const nlohmann::json& line : host.lines.take()) {
       host.progress = HostProgress::from_json(line);
+    }
     total.add(host.progress);
   }
   return total;

@@ -50,8 +50,9 @@ std::vector<RecordWriter::Answer> RecordWriter::commit(Batch& batch) {
     if (attempt.writes && held(result)) {
       remember(request.key(), {attempt.after, encode(attempt.after)});
     } else {
-      if (!learn(request.key(), found(attempt.writes ? inner_results(result).at(0) : result)))
+      if (!learn(request.key(), found(attempt.writes ? inner_results(result).at(0) : result))) {
         continue;
+      }
       // After an outage most requests are repeats, and this answers them with no second trip.
       attempt = Attempt(guess(request.key()).record, request.mapped());
       if (attempt.writes) {
