@@ -1,4 +1,4 @@
-# A returning store member waits at a barrier
+# A returning store member gets its log before etcd starts
 
 ## The problem
 
@@ -6,30 +6,41 @@ Raft counts on a member to remember what it acknowledged. With bare etcd 3.4, le
 a write on 0 and 1, kill both, give 1 an empty or older disk, and start 1 and 2. They elect a leader
 and the write is gone, with no error anywhere. `ForgottenWrite.IsLostWithoutTheGuard`
 does exactly that, for both kinds of disk. An old disk looks like any other, so the guard has to treat
-every start as suspect.
+every start as suspect. The rule is that such a member catches up before it votes or answers.
 
 ## Options
 
-**Remove, wipe, add as a learner, promote.** This was the starting design, and it was not built. On
-paper it had three costs. Since no start can be trusted, every restart copies the whole database. For
-the length of that copy the store has two voters and needs both, so a second crash stops it. And
-member ids change, so recovery with no quorum must first work out who the voters are, from logs that
-may end in the middle of a membership change.
+**A barrier alone.** Built in `b4420b1`, last seen whole in `fe56ff1`, and replaced. Before its etcd
+started, the returning member had the other two commit a write, so that both held all that it ever
+acknowledged. Then it started as a voter and caught up. With no quorum, the longest log and one partner
+started, and the partner elected it at once. The argument was that such a vote can only go to a
+complete log, and no test lost a write. But that is a different promise from the rule, and we were
+wrong to accept it in the rule's place. `WrongDisk.ElectsNobodyIfTheLeaderDiesWhileItCatchesUp` stops
+a member with under half of 48 missed megabytes and kills the leader: under that guard the member
+elected the third, with an empty disk and with an old one. `DoesNotElectTheLongestLogBeforeItHasIt`
+shows the same with no quorum.
+
+**Remove, wipe, add as a learner, promote.** The starting design, and never built, so these costs are
+on paper. Since no start can be trusted, every restart copies the whole database. Member ids change,
+so recovery with no quorum must work out who the voters are from logs that may end in the middle of a
+membership change. And it does nothing for that recovery, where no quorum can add a learner, so the
+partner would still vote before it had caught up.
 
 **`--force-new-cluster` on the longest log**, for recovery with no quorum. Not built either: it leaves
 a one-voter store that acknowledges writes held on one disk.
 
-**A barrier, with fixed membership.** Chosen. Before its etcd starts, the returning member has the
-other two commit a write. With it down, that quorum is both of them, so both hold every entry that it
-ever acknowledged. It is a voter while it catches up, which the learner is not, but it can only
-choose between two complete logs. A restart costs only the missed entries, and if the leader dies
-meanwhile the other two carry on.
+**Copy the log, then start etcd.** Chosen. A process that does not exist cannot vote, so there is no
+race to argue about, and one mechanism serves with a quorum and without. The guard reads another
+member's write-ahead log through that member's guard, from its own commit index on, and writes it as one
+more file of its own log. One rename makes it count. If the other log has been cut short by a snapshot,
+the snapshot and the database come first. The barrier stays, to say how far the copy must reach.
+Membership never changes, so no step leaves anything to undo in the store.
 
-With no quorum, all three stop, read the ends of their logs, and only the longest and one partner
-start. Starting all three would let the two short logs elect each other. etcd cannot tell where its
-log ends unless it has a quorum, so the guard reads the write-ahead log itself; a test compares the
-result with etcd's own figure. The cost is that two members cannot restart without the third. That is
-not ours to avoid: they cannot know that neither was rolled back.
+It has three costs. The guard now writes etcd 3.4's log format as well as reading it, and another
+version of etcd will need these tests run again. A leader that dies during a copy stops the store until
+it is back, where the barrier alone carried on; any design that keeps the rule pays that. And, as
+before, two members cannot restart without the third, since they cannot know that neither was rolled
+back.
 
 ## What went wrong
 
@@ -37,14 +48,14 @@ not ours to avoid: they cannot know that neither was rolled back.
   etcd refused with "incompatible with current running cluster": a store has no version until it has
   had a leader. Now both founders start as `new`, with the partner's ticket as the token, and a log
   that never had a leader counts as no log.
-- The barrier alone is not enough, and so the guard also has the two swap leader. With that step
-  taken out, a follower that came straight back with an old disk died 200 times in 25 s of
-  "tocommit(44) is out of range": a leader never lowers its idea of a follower's log.
+- The guard also has the two that run swap leader. With that step taken out of the first design, a
+  follower that came straight back with an old disk died 200 times in 25 s of "tocommit(44) is out of
+  range": a leader never lowers its idea of a follower's log. The step stays, since a new leader
+  also cannot count anything that the member acknowledged before.
 - The partner at first waited until the longest log's etcd was listening, which under Friday's load
-  put 3.6 s of loading before its own. Now only a partner with no data waits.
+  put 3.6 s of loading before its own. Now only a founder waits.
 
 ## Evidence
 
-24 seeds of `Member.KeepsEverythingThroughRandomCrashesAndPauses` (48 random kills, pauses and starts
-each, with one member in each round losing its disk at every crash, under 600 saves a second) lost
-nothing and always came back. These kill processes; none drops unsynced writes as a power cut does.
+The fault tests written for the first design pass unchanged. They kill processes; none drops unsynced
+writes as a power cut does.

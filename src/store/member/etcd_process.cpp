@@ -20,8 +20,6 @@ using namespace std::chrono_literals;
 constexpr int kCannotRun = 127;
 constexpr Duration kTimeToHandOver = 1s;  // a leader that is asked to stop names its successor
 
-std::string url(Address address) { return "https://" + address.to_string(); }
-
 std::vector<std::string> command_line(const StoreConfig& config, std::size_t index,
                                       const MemberFolder& folder,
                                       std::optional<std::uint64_t> founding) {
@@ -85,6 +83,8 @@ pid_t spawn(const std::vector<std::string>& arguments) {
 }
 
 }  // namespace
+
+std::string url(Address address) { return "https://" + address.to_string(); }
 
 EtcdProcess::EtcdProcess(const StoreConfig& config, std::size_t index, const MemberFolder& folder,
                          std::optional<std::uint64_t> founding)

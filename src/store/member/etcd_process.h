@@ -12,8 +12,8 @@ namespace kvod::store {
 // stopped when this object goes, and killed if this thread ends first.
 class EtcdProcess {
  public:
-  // With no data it learns of the store from the other members, or, given `founding`, makes a new
-  // store with those that are given the same. The store's id follows from that number.
+  // With no data, and given `founding`, it makes a new store with those that are given the same.
+  // The store's id follows from that number.
   EtcdProcess(const StoreConfig& config, std::size_t index, const MemberFolder& folder,
               std::optional<std::uint64_t> founding = {});
   EtcdProcess(const EtcdProcess&) = delete;
@@ -27,5 +27,8 @@ class EtcdProcess {
   pid_t pid_;
   std::optional<int> status_;
 };
+
+// How etcd spells an address, on its command line and in its data.
+std::string url(Address address);
 
 }  // namespace kvod::store

@@ -6,6 +6,7 @@
 
 #include "store/member/barrier.h"
 #include "store/member/etcd_process.h"
+#include "store/member/log_copy.h"
 #include "store/member/roll_call.h"
 
 namespace kvod::store {
@@ -40,13 +41,15 @@ class Guard {
     while (!stop_.stop_requested()) {
       standing_ = {.ticket = draw_ticket(), .log = read_raft_log(folder_.data())};
       const std::optional<Move> move = await_turn();
-      if (!move) return;
-      spdlog::info("store: starting etcd from term {}, entry {}: {}", standing_.log.end.term,
-                   standing_.log.end.index, move->reason);
-      prepare_data(*move);
+      if (!move || !prepare(*move)) continue;
+      spdlog::info("store: starting etcd: {}", move->reason);
       const Time started = Clock::now();
-      const bool failed = supervise(*move);
-      failures_ = failed && Clock::now() - started < kHealthyLife ? failures_ + 1 : 0;
+      if (supervise(*move) && Clock::now() - started < kHealthyLife) {
+        ++failures_;
+      } else {
+        failures_ = 0;
+        data_is_new_ = false;
+      }
     }
   }
 
@@ -63,7 +66,7 @@ class Guard {
     std::string_view logged;
     do {
       enter(Phase::kWaiting);
-      Move move = next_move(roll_call_.call(), self_);
+      const Move move = next_move(roll_call_.call(), self_);
       if (move.kind == Move::Kind::kWait) {
         if (std::exchange(logged, move.reason) != move.reason) {
           spdlog::info("store: waiting: {}", move.reason);
@@ -72,44 +75,78 @@ class Guard {
       }
       // Claim first and then look again, or a guard that was paused here would act on old news.
       enter(Phase::kStarting);
-      if (next_move(roll_call_.call(), self_) != move) continue;
-      if (move.kind != Move::Kind::kRejoin) return move;
-      if (const auto cluster = pass_barrier(config_, self_, stop_)) {
-        move.cluster = *cluster;
-        return move;
-      }
+      if (next_move(roll_call_.call(), self_) == move) return move;
       enter(Phase::kWaiting);
     } while (rest(stop_, kPollWaiting));
     return std::nullopt;
   }
 
-  void prepare_data(const Move& move) {
-    const RaftLog& log = standing_.log;
-    if (log.cluster != 0 && log.cluster != move.cluster) {
-      if (!log.has_had_leader()) return set_data_aside("the store's first start was cut short");
-      throw Error("{} is of another store than the one that is running; remove it to join this one",
-                  folder_.data().string());
+  // Does all that `move` asks before etcd starts. Returns false if it is not to start after all.
+  bool prepare(const Move& move) {
+    try {
+      if (move.kind == Move::Kind::kRejoin) {
+        rejoin();
+      } else if (move.kind == Move::Kind::kCopy) {
+        copy_longest_log(move);
+        return false;
+      } else if (discard_bad_data(move.kind, move.cluster)) {
+        return move.cluster == 0;  // else it was chosen for a log that it no longer has
+      }
+      return true;
+    } catch (const Unanswered& failure) {
+      spdlog::info("store: cannot catch up yet: {}", failure.what());
+      rest(stop_, kPollRunning);
+      return false;
     }
-    if (failures_ < kFailuresForDamage) return;
-    // Only for the other moves is another member known to hold all that this data did.
-    if (move.kind == Move::Kind::kLead || !fs::exists(folder_.data() / "member" / "wal")) {
-      throw Error("etcd keeps failing, for the reason that it gives above");
-    }
-    set_data_aside("etcd keeps failing");
   }
 
-  void set_data_aside(std::string_view reason) {
-    spdlog::warn("store: {}; moving the data to {} and starting without it", reason,
-                 folder_.damaged_data().string());
-    fs::remove_all(folder_.damaged_data());
-    fs::rename(folder_.data(), folder_.damaged_data());
+  void rejoin() {
+    const Source leader = pass_barrier(config_, self_, stop_);
+    discard_bad_data(Move::Kind::kRejoin, leader.log.cluster);
+    LogCopy(config_, self_, folder_, leader, stop_).install();
+    swap_leader(config_, self_, stop_);
+  }
+
+  void copy_longest_log(const Move& move) {
+    const auto unchanged_source = [&] {
+      const std::optional<Standing> source = roll_call_.call()[move.source];
+      if (!source || source->ticket != move.partner) throw Unanswered("the longest log has gone");
+      return Source{.member = move.source, .runs = false, .log = source->log};
+    };
+    const Source source = unchanged_source();
+    discard_bad_data(move.kind, move.cluster);
+    LogCopy copy(config_, self_, folder_, source, stop_);
+    unchanged_source();  // or the files might be from two different disks
+    copy.install();
+  }
+
+  // Returns whether there was any.
+  bool discard_bad_data(Move::Kind kind, std::uint64_t cluster) {
+    const RaftLog& log = standing_.log;
+    if (log.cluster != 0 && log.cluster != cluster) {
+      if (log.has_had_leader()) {
+        throw Error(
+            "{} is of another store than the one that is running; remove it to join this one",
+            folder_.data().string());
+      }
+      folder_.set_data_aside("the store's first start was cut short");
+      return true;
+    }
+    if (failures_ < kFailuresForDamage) return false;
+    // Only for the other moves is another member known to hold all that this data did.
+    if (kind == Move::Kind::kLead || data_is_new_ || !fs::exists(folder_.data() / "member/wal")) {
+      throw Error("etcd keeps failing, for the reason that it gives above");
+    }
+    folder_.set_data_aside("etcd keeps failing");
     failures_ = 0;
+    data_is_new_ = true;
+    return true;
   }
 
   // Returns once etcd has ended, with whether it failed.
   bool supervise(const Move& move) {
-    EtcdProcess etcd(config_, self_, folder_,
-                     move.cluster == 0 ? std::optional(move.partner) : std::nullopt);
+    const bool founds = move.kind != Move::Kind::kRejoin && move.cluster == 0;
+    EtcdProcess etcd(config_, self_, folder_, founds ? std::optional(move.partner) : std::nullopt);
     if (move.kind == Move::Kind::kLead) standing_.invites = move.partner;
     enter(Phase::kStarting);
     while (etcd.running() && !etcd_listens() && rest(stop_, kPollWaiting)) {
@@ -144,6 +181,7 @@ class Guard {
   RollCall roll_call_;
   Standing standing_;
   int failures_ = 0;
+  bool data_is_new_ = false;  // so that damage is not why etcd fails
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "store/member/member_folder.h"
 
+#include <spdlog/spdlog.h>
+
 #include <fstream>
 
 #include "core/error.h"
@@ -37,6 +39,12 @@ MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t
   const Credentials credentials = derive_credentials(config);
   os::replace_file(certificate(), credentials.certificate_pem);
   os::replace_file(key(), credentials.key_pem);
+}
+
+void MemberFolder::set_data_aside(std::string_view reason) const {
+  spdlog::warn("store: {}; moving the data to {}", reason, damaged_data().string());
+  fs::remove_all(damaged_data());
+  fs::rename(data(), damaged_data());
 }
 
 }  // namespace kvod::store

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string_view>
 
 #include "store/store_config.h"
 
@@ -14,8 +15,12 @@ class MemberFolder {
 
   std::filesystem::path data() const { return root_ / "etcd"; }
   std::filesystem::path damaged_data() const { return root_ / "etcd.damaged"; }
+  std::filesystem::path incoming_data() const { return root_ / "etcd.incoming"; }
   std::filesystem::path certificate() const { return root_ / "certificate.pem"; }
   std::filesystem::path key() const { return root_ / "key.pem"; }
+
+  // Moves data() to damaged_data(), and logs why.
+  void set_data_aside(std::string_view reason) const;
 
  private:
   std::filesystem::path root_;

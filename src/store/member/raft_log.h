@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 namespace kvod::store {
 
@@ -26,5 +27,19 @@ struct RaftLog {
 // Reads the log in the data folder of an etcd that is not running, which etcd offers no way to do.
 // A torn or damaged record ends it.
 RaftLog read_raft_log(const std::filesystem::path& data_folder);
+
+// All that it takes to add to that log.
+struct LogTail {
+  RaftLog log;
+  std::filesystem::path file;  // the last; empty if there is none, or it has no sound head
+  std::uint64_t sound_bytes = 0;
+  std::uint32_t checksum = 0;  // after those bytes
+  std::string metadata;        // names the member and the store, at the head of every file
+  std::uint64_t term = 0;
+  std::uint64_t vote = 0;
+  std::uint64_t commit = 0;  // up to here, every log that is long enough is the same
+};
+
+LogTail read_log_tail(const std::filesystem::path& data_folder);
 
 }  // namespace kvod::store

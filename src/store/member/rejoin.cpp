@@ -30,6 +30,15 @@ Move compare_logs(const Roll& roll, std::size_t self) {
   std::array<std::size_t, kMembers> longest{0, 1, 2};
   std::ranges::stable_sort(longest, std::greater{},
                            [&](std::size_t member) { return roll[member]->log.end; });
+  const Standing& first = *roll[longest[0]];
+  if (first.log.has_had_leader() && roll[longest[1]]->log.end != first.log.end) {
+    if (longest[1] != self) return {.reason = "the second longest log has yet to catch up"};
+    return {.kind = Move::Kind::kCopy,
+            .reason = "no member runs, and another has a longer log",
+            .cluster = first.log.cluster,
+            .partner = first.ticket,
+            .source = longest[0]};
+  }
   if (longest[0] != self) return {.reason = "another member has the longest log, and starts first"};
   return {.kind = Move::Kind::kLead,
           .reason = "no member runs, and this one has the longest log",
@@ -52,7 +61,7 @@ Move next_move(const Roll& roll, std::size_t self) {
     }
   }
   if (both_are(Phase::kRunning, roll, self)) {
-    return {Move::Kind::kRejoin, "both other members hold all that this one ever acknowledged"};
+    return {Move::Kind::kRejoin, "it has caught up with the other members, which run"};
   }
   if (both_are(Phase::kWaiting, roll, self)) return compare_logs(roll, self);
   if (std::ranges::all_of(roll, &std::optional<Standing>::has_value)) {

@@ -10,7 +10,7 @@
 
 // When a member's etcd may start. Raft trusts a member to remember what it acknowledged, and a disk
 // cannot show that it has been emptied or rolled back, so no disk is trusted: a member starts only
-// in company that makes up for whatever it may have forgotten. docs/store.md has the argument.
+// with a log that makes up for whatever it may have forgotten. docs/store.md has the argument.
 namespace kvod::store {
 
 inline constexpr std::size_t kMembers = 3;
@@ -24,7 +24,7 @@ struct Standing {
   };
 
   Phase phase = Phase::kWaiting;
-  std::uint64_t ticket = 0;   // drawn afresh whenever etcd has run, so `log` stays true of it
+  std::uint64_t ticket = 0;   // drawn afresh whenever the log may have changed
   RaftLog log;                // as it was before etcd started
   std::uint64_t invites = 0;  // the ticket of the member that is to make a quorum with this one
 
@@ -37,17 +37,19 @@ using Roll = std::array<std::optional<Standing>, kMembers>;
 struct Move {
   enum class Kind : std::uint8_t {
     kWait,
-    kRejoin,  // the others run: start once they have committed a write without this member
-    kLead,    // nobody runs, and this log is the longest: start, and invite `partner`
+    kRejoin,  // the others run: have them commit a write, copy the leader's log, and start
+    kCopy,    // nobody runs, and this log is the second longest: copy that of `source`
+    kLead,    // nobody runs, and no log is longer: start, and invite `partner`, which has the same
     kFollow,  // invited: start
   };
 
   Kind kind = Kind::kWait;
   std::string_view reason;
-  std::uint64_t cluster = 0;  // for kLead and kFollow, of the longest log; 0 to found a new store
-  std::uint64_t partner = 0;  // the ticket of the member that is invited
+  std::uint64_t cluster = 0;  // but for kRejoin, of the longest log; 0 to found a new store
+  std::uint64_t partner = 0;  // the ticket of the member that is invited, or copied
   // For kLead, the other's. Two equal moves then prove an instant when nobody was running.
   std::uint64_t third = 0;
+  std::size_t source = 0;
 
   bool operator==(const Move&) const = default;
 };

@@ -21,8 +21,12 @@ std::vector<Kind> moves(const Roll& roll) {
   return {next_move(roll, 0).kind, next_move(roll, 1).kind, next_move(roll, 2).kind};
 }
 
-TEST(Rejoin, TheLatestTermLeadsAndInvitesTheNextLongest) {
-  const Roll roll{waiting(1, {4, 900}), waiting(2, {5, 80}), waiting(3, {5, 70})};
+TEST(Rejoin, TheLatestTermLeadsOnceTheNextLongestHasCopiedIt) {
+  Roll roll{waiting(1, {4, 900}), waiting(2, {5, 80}), waiting(9, {5, 70})};
+  EXPECT_THAT(moves(roll), ElementsAre(Kind::kWait, Kind::kWait, Kind::kCopy));
+  EXPECT_EQ(next_move(roll, 2).source, 1);
+
+  roll[2] = waiting(3, {5, 80});
   EXPECT_THAT(moves(roll), ElementsAre(Kind::kWait, Kind::kLead, Kind::kWait));
   EXPECT_EQ(next_move(roll, 1).partner, 3);
   EXPECT_EQ(next_move(roll, 1).cluster, 7);

@@ -3,6 +3,7 @@
 #include <httplib.h>
 
 #include "store/etcd/requests.h"
+#include "store/member/peer_disk.h"
 
 namespace kvod::store {
 
@@ -50,6 +51,7 @@ RollCall::RollCall(const StoreConfig& config, std::size_t self, const MemberFold
     const std::scoped_lock lock(mutex_);
     if (standing_) response.set_content(Json(*standing_).dump(), "application/json");
   });
+  serve_disk(*server_, folder.data());
 
   const Address address = guard_address(config.members[self]);
   if (!server_->bind_to_port(address.host(), address.port)) {

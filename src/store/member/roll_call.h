@@ -15,7 +15,8 @@ class SSLServer;
 
 namespace kvod::store {
 
-// Tells the other members' guards this one's standing, and asks for theirs.
+// Tells the other members' guards this one's standing, and asks for theirs. They may also read
+// this member's data through the same port.
 class RollCall {
  public:
   // Throws Error if the guard's port is taken, as when this member is running already.
