@@ -1,1 +1,1 @@
-kvod_library(policy USES kvod_core absl::btree)
+kvod_library(policy FOLDERS access USES kvod_core absl::btree)

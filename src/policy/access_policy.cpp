@@ -1,6 +1,6 @@
 #include "policy/access_policy.h"
 
-#include "policy/access_state.h"
+#include "policy/access/access_state.h"
 
 namespace kvod::policy {
 

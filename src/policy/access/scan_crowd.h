@@ -1,6 +1,6 @@
 #pragma once
 
-#include "policy/model.h"
+#include "policy/access/model.h"
 
 // Scans that begin at about one point, as in a storm of rewinds, want the same pictures, which the
 // node fetches once. So a few server reservations do for them all.

@@ -2,8 +2,8 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "policy/controls.h"
-#include "policy/merger.h"
+#include "policy/access/controls.h"
+#include "policy/access/merger.h"
 
 namespace kvod::policy {
 

@@ -1,4 +1,4 @@
-#include "policy/rings.h"
+#include "policy/access/rings.h"
 
 namespace kvod::policy {
 namespace {

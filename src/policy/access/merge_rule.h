@@ -2,7 +2,7 @@
 
 #include <variant>
 
-#include "policy/buffer_price.h"
+#include "policy/access/buffer_price.h"
 
 // Where splits and merges are decided. These functions only look; the Merger acts.
 //

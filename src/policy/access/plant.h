@@ -1,9 +1,9 @@
 #pragma once
 
-#include "policy/buffer_price.h"
+#include "policy/access/buffer_price.h"
+#include "policy/access/rings.h"
 #include "policy/capacity.h"
 #include "policy/lead_debt.h"
-#include "policy/rings.h"
 
 namespace kvod::policy {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "policy/model.h"
+#include "policy/access/model.h"
 
 namespace kvod::policy {
 

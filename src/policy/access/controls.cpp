@@ -1,6 +1,6 @@
-#include "policy/controls.h"
+#include "policy/access/controls.h"
 
-#include "policy/scan_crowd.h"
+#include "policy/access/scan_crowd.h"
 
 namespace kvod::policy {
 namespace {

@@ -1,4 +1,4 @@
-#include "policy/model.h"
+#include "policy/access/model.h"
 
 #include "core/error.h"
 

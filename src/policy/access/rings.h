@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "policy/model.h"
+#include "policy/access/model.h"
 
 namespace kvod::policy {
 

@@ -1,4 +1,4 @@
-#include "policy/feeds.h"
+#include "policy/access/feeds.h"
 
 #include <cmath>
 

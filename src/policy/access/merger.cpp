@@ -1,4 +1,4 @@
-#include "policy/merger.h"
+#include "policy/access/merger.h"
 
 namespace kvod::policy {
 namespace {

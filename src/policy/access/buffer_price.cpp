@@ -1,4 +1,4 @@
-#include "policy/buffer_price.h"
+#include "policy/access/buffer_price.h"
 
 #include <cmath>
 

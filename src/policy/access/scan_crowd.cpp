@@ -1,4 +1,4 @@
-#include "policy/scan_crowd.h"
+#include "policy/access/scan_crowd.h"
 
 #include <cmath>
 

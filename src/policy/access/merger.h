@@ -1,8 +1,8 @@
 #pragma once
 
-#include "policy/feeds.h"
-#include "policy/merge_rule.h"
-#include "policy/rings.h"
+#include "policy/access/feeds.h"
+#include "policy/access/merge_rule.h"
+#include "policy/access/rings.h"
 
 namespace kvod::policy {
 

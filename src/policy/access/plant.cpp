@@ -1,4 +1,4 @@
-#include "policy/plant.h"
+#include "policy/access/plant.h"
 
 #include <ranges>
 

@@ -5,7 +5,7 @@
 
 #include <variant>
 
-#include "policy/model.h"
+#include "policy/access/model.h"
 
 namespace kvod::policy {
 

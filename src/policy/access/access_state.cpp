@@ -1,4 +1,4 @@
-#include "policy/access_state.h"
+#include "policy/access/access_state.h"
 
 #include <cmath>
 

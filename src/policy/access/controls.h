@@ -2,9 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
-#include "policy/buffer_price.h"
-#include "policy/feeds.h"
-#include "policy/plant.h"
+#include "policy/access/buffer_price.h"
+#include "policy/access/feeds.h"
+#include "policy/access/plant.h"
 
 namespace kvod::policy {
 

@@ -1,9 +1,9 @@
-#include "policy/merge_rule.h"
+#include "policy/access/merge_rule.h"
 
 #include <cmath>
 #include <ranges>
 
-#include "policy/rings.h"
+#include "policy/access/rings.h"
 
 namespace kvod::policy {
 namespace {
