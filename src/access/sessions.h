@@ -7,7 +7,7 @@
 #include "access/boxes.h"
 #include "access/session.h"
 #include "core/random.h"
-#include "transport/sender.h"
+#include "transport/send/sender.h"
 
 namespace kvod::access {
 

@@ -2,7 +2,7 @@
 
 #include "access/fetcher.h"
 #include "access/session.h"
-#include "transport/sender.h"
+#include "transport/send/sender.h"
 
 namespace kvod::access {
 

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "core/time.h"
-#include "transport/block_set.h"
 #include "transport/counters.h"
+#include "transport/send/block_set.h"
 #include "wire/block.h"
 
 namespace kvod::access {

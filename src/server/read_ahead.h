@@ -5,8 +5,8 @@
 #include <functional>
 
 #include "media/shelf.h"
-#include "transport/block_source.h"
 #include "transport/counters.h"
+#include "transport/send/block_source.h"
 
 namespace kvod::server {
 

@@ -7,7 +7,7 @@
 #include "transport/link/links.h"
 #include "transport/link/messages.h"
 #include "transport/policy_clock.h"
-#include "transport/sender.h"
+#include "transport/send/sender.h"
 
 namespace kvod::server {
 namespace {

@@ -1,7 +1,7 @@
 // The Sender's unicast: private streams, and the bursts that build a lead.
 
 #include "transport/parity.h"
-#include "transport/sender.h"
+#include "transport/send/sender.h"
 
 namespace kvod::transport {
 namespace {

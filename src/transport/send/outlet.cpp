@@ -1,4 +1,4 @@
-#include "transport/outlet.h"
+#include "transport/send/outlet.h"
 
 #include "transport/parity.h"
 

@@ -1,4 +1,4 @@
-#include "transport/repairs.h"
+#include "transport/send/repairs.h"
 
 namespace kvod::transport {
 namespace {

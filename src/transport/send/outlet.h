@@ -3,8 +3,8 @@
 #include <map>
 
 #include "transport/counters.h"
-#include "transport/hop.h"
 #include "transport/meters.h"
+#include "transport/send/hop.h"
 #include "wire/network.h"
 
 namespace kvod::transport {

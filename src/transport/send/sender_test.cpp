@@ -1,4 +1,4 @@
-#include "transport/sender.h"
+#include "transport/send/sender.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>

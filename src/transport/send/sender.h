@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "core/directory.h"
-#include "transport/repairs.h"
-#include "transport/stream.h"
+#include "transport/send/repairs.h"
+#include "transport/send/stream.h"
 
 namespace kvod::transport {
 

@@ -1,6 +1,6 @@
 // The Sender's streams: blocks falling due, and multicast.
 
-#include "transport/sender.h"
+#include "transport/send/sender.h"
 
 namespace kvod::transport {
 namespace {

@@ -3,8 +3,8 @@
 #include <memory>
 #include <vector>
 
-#include "transport/hop.h"
 #include "transport/meters.h"
+#include "transport/send/hop.h"
 
 namespace kvod::transport {
 

@@ -1,4 +1,4 @@
-#include "transport/receiver.h"
+#include "transport/send/receiver.h"
 
 namespace kvod::transport {
 namespace {

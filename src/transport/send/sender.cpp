@@ -1,4 +1,4 @@
-#include "transport/sender.h"
+#include "transport/send/sender.h"
 
 namespace kvod::transport {
 namespace {

@@ -1,4 +1,4 @@
-#include "transport/parity_level.h"
+#include "transport/send/parity_level.h"
 
 #include <gtest/gtest.h>
 

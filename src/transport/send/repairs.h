@@ -5,11 +5,11 @@
 #include <vector>
 
 #include "transport/agenda.h"
-#include "transport/block_source.h"
-#include "transport/outlet.h"
 #include "transport/partial_block.h"
-#include "transport/receiver.h"
-#include "transport/waiters.h"
+#include "transport/send/block_source.h"
+#include "transport/send/outlet.h"
+#include "transport/send/receiver.h"
+#include "transport/send/waiters.h"
 
 namespace kvod::transport {
 

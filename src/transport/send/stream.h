@@ -5,9 +5,9 @@
 
 #include "core/title.h"
 #include "transport/agenda.h"
-#include "transport/block_set.h"
-#include "transport/parity_level.h"
-#include "transport/receiver.h"
+#include "transport/send/block_set.h"
+#include "transport/send/parity_level.h"
+#include "transport/send/receiver.h"
 
 // What a Sender keeps for each stream and for each rider on it.
 namespace kvod::transport {
