@@ -45,8 +45,9 @@ Time from_wall_clock(timespec stamp) {
   for (;;) {
     const Time before = Loop::now();
     const Duration wall = system_clock::now().time_since_epoch();
-    if (Loop::now() - before < 1ms)
+    if (Loop::now() - before < 1ms) {
       return before - wall + seconds(stamp.tv_sec) + nanoseconds(stamp.tv_nsec);
+    }
   }
 }
 

@@ -74,8 +74,9 @@ class Sender::Worker {
 Sender::Sender(Loop& loop, int workers)
     : gathered_(workers), hand_over_timer_(loop, [this](Time) { hand_over(); }) {
   // Control has its own lanes, so a worker that fills its socket never holds up a control message.
-  for (int i = 0; i < workers; ++i)
+  for (int i = 0; i < workers; ++i) {
     workers_.push_back(std::make_unique<Worker>(tally_, kControlLanes + i));
+  }
 }
 
 Sender::~Sender() { hand_over(); }

@@ -67,8 +67,8 @@ struct ViewerView {
   bool waiting = false;    // for a command's grant
   bool merging = false;
   std::size_t fellow_riders = 0;
-  std::optional<ServerId>
-      server;  // whose stream feeds it, or that its scan is charged to, if to any
+  // Whose stream feeds it, or who is charged for its scan.
+  std::optional<ServerId> server;
   StreamId stream{};
 };
 

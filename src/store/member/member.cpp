@@ -60,9 +60,10 @@ class Guard {
   }
 
   std::optional<Move> await_turn() {
-    if (alone())
+    if (alone()) {
       return Move{Move::Kind::kLead, "it is the only member", standing_.log.cluster,
                   standing_.ticket};
+    }
     std::string_view logged;
     do {
       enter(Phase::kWaiting);
