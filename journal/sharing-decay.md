@@ -35,4 +35,5 @@ on a stream that has yet to pass.
 
 With 150 s a node for 440 viewers and boxes of 44 s, policy's rings came to 213 s: film on its way to the boxes needs
 room too. A real node never passes its budget, and would fetch that film twice. `plan` reports it as a broken budget, which
-is the right advice. At 300 s it did not happen.
+is the right advice. At 300 s it did not happen. Since `e178918` a node with under 0.9 s for each ring refuses newcomers, so
+the last two rows, which are from before it, now show as refusals.

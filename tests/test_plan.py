@@ -55,9 +55,11 @@ def test_sharing_does_not_decay_in_an_hour(tmp_path):
 
 
 def test_a_sweep_trades_buffer_for_servers(tmp_path):
-    flags = ["--sweep", "200,3000,20000"]
+    flags = ["--sweep", "200,500,3000,20000"]
     planned = report_of("plan", FRIDAY_SMALL, tmp_path, "cluster.server_streams=150",
                         "cluster.servers=12", flags=flags)
+    sizes = [point["synch_buffer_s"] for point in planned["sizing"]]
+    assert sizes == [500, 3000, 20000], "a size that turns viewers away would look cheap"
     streams = [point["server_streams"] for point in planned["sizing"]]
     servers = [point["servers"] for point in planned["sizing"]]
     assert streams == sorted(streams, reverse=True)

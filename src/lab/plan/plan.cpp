@@ -1,5 +1,6 @@
 #include "lab/plan/plan.h"
 
+#include <fmt/core.h>
 #include <tbb/global_control.h>
 
 #include <algorithm>
@@ -68,7 +69,7 @@ class Faults {
   std::multimap<Seconds, std::function<void(Seconds)>> agenda_;
 };
 
-SizingPoint size_for(Scenario scenario, Seconds synch_buffer, int threads) {
+std::optional<SizingPoint> size_for(Scenario scenario, Seconds synch_buffer, int threads) {
   // With budgets too wide to refuse anyone, the plan shows what the audience would take.
   constexpr double kAmple = 100;
   const double server_streams = scenario.cluster.server_streams;
@@ -76,6 +77,13 @@ SizingPoint size_for(Scenario scenario, Seconds synch_buffer, int threads) {
   scenario.cluster.server_streams *= kAmple;
   scenario.faults.clear();
   const Report report = plan(scenario, threads);
+  if (report.tally.sessions_refused > 0) {
+    fmt::print(stderr,
+               "synch_buffer_s = {} is left out of the sweep: the access nodes refuse viewers, "
+               "however many servers there are. Give them more buffer or more access_streams.\n",
+               synch_buffer);
+    return std::nullopt;
+  }
   const double reserved = report.counters.at("server_reserved_total_max");
   const auto admits = [&](int servers) {
     const auto capacity = policy::Capacity::of_server(server_streams, servers);
@@ -83,7 +91,7 @@ SizingPoint size_for(Scenario scenario, Seconds synch_buffer, int threads) {
   };
   int servers = 2;
   while (admits(servers) < reserved) ++servers;
-  return {synch_buffer, report.busiest_minute(report.tally.server_streams), servers};
+  return SizingPoint{synch_buffer, report.busiest_minute(report.tally.server_streams), servers};
 }
 
 }  // namespace
@@ -124,7 +132,9 @@ std::vector<SizingPoint> sweep(const Scenario& scenario, const std::vector<Secon
                                int threads) {
   std::vector<SizingPoint> points;
   points.reserve(synch_buffers.size());
-  for (const Seconds size : synch_buffers) points.push_back(size_for(scenario, size, threads));
+  for (const Seconds size : synch_buffers) {
+    if (const auto point = size_for(scenario, size, threads)) points.push_back(*point);
+  }
   return points;
 }
 

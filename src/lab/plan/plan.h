@@ -14,7 +14,8 @@ Report plan(const Scenario& scenario, int threads);
 // What the other designs would need for the same audience.
 std::vector<Baseline> plan_baselines(const Scenario& scenario);
 
-// How many servers the audience needs, with one down, for each size of synch buffer.
+// How many servers the audience needs, with one down, for each size of synch buffer at which
+// the access nodes can admit it.
 std::vector<SizingPoint> sweep(const Scenario& scenario, const std::vector<Seconds>& synch_buffers,
                                int threads);
 
