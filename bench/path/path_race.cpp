@@ -61,7 +61,7 @@ class Memory {
   explicit Memory(bool huge_pages)
       : bytes_(static_cast<std::uint8_t*>(
             mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0))) {
-    io::checked(madvise(bytes_, kSize, huge_pages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE), "map memory");
+    os::checked(madvise(bytes_, kSize, huge_pages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE), "map memory");
     std::memset(bytes_, 1, kSize);
   }
   Memory(const Memory&) = delete;
@@ -88,15 +88,15 @@ Seconds thread_cpu() {
 }
 
 void set_option(int fd, int level, int name, int value) {
-  io::checked(setsockopt(fd, level, name, &value, sizeof value), "set a socket option");
+  os::checked(setsockopt(fd, level, name, &value, sizeof value), "set a socket option");
 }
 
 void submit(const Way& way, int fd, std::span<mmsghdr> messages, io_uring& ring) {
   const int flags = way.zero_copy ? MSG_ZEROCOPY : 0;
   if (way.call == Call::kSendmmsg) {
-    io::checked(sendmmsg(fd, messages.data(), messages.size(), flags), "send");
+    os::checked(sendmmsg(fd, messages.data(), messages.size(), flags), "send");
   } else if (way.call == Call::kSendmsg) {
-    for (mmsghdr& message : messages) io::checked(sendmsg(fd, &message.msg_hdr, flags), "send");
+    for (mmsghdr& message : messages) os::checked(sendmsg(fd, &message.msg_hdr, flags), "send");
   } else {
     for (mmsghdr& message : messages) {
       io_uring_prep_sendmsg(io_uring_get_sqe(&ring), fd, &message.msg_hdr, flags);
@@ -141,7 +141,7 @@ Work store_blocks(const Way& way, int fd, Memory& memory) {
   for (std::size_t stored = 0;;) {
     std::uint8_t* place = memory.block(stored / kBlock) + stored % kBlock;
     if (way.store == Store::kInPlace) recv(fd, train.data(), wire::kHeaderBytes, MSG_PEEK);
-    const std::size_t size = io::checked(
+    const std::size_t size = os::checked(
         recv(fd, way.store == Store::kInPlace ? place : train.data(), train.size(), 0), "receive");
     if (size == 0) break;
     const std::size_t step = way.store == Store::kByPacket ? kDatagram : size;
@@ -158,10 +158,10 @@ void race(const Way& way) {
   const auto open = [&] {
     return std::move(io::open_lanes({INADDR_LOOPBACK, 0}, {.gro = way.gro}).front().fd);
   };
-  const io::Descriptor in = open();
-  const io::Descriptor out = open();
+  const os::Descriptor in = open();
+  const os::Descriptor out = open();
   const sockaddr_in to = io::to_sockaddr(io::bound_address(in));
-  io::checked(connect(out.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to), "connect");
+  os::checked(connect(out.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to), "connect");
 
   Memory from(way.huge_pages);
   Memory into(way.huge_pages);

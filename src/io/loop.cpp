@@ -18,18 +18,18 @@ constexpr int kEventsPerTurn = 32;
 // has caught up lets work gather, and timers may be this late.
 constexpr Duration kLeastSleepPeriod = std::chrono::milliseconds(1);
 
-Descriptor make_event() {
-  return Descriptor(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd"));
+os::Descriptor make_event() {
+  return os::Descriptor(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd"));
 }
 
-bool take_event(const Descriptor& event) {
+bool take_event(const os::Descriptor& event) {
   eventfd_t count = 0;
   return eventfd_read(event.get(), &count) == 0;
 }
 
-void add_to_epoll(const Descriptor& epoll, int fd) {
+void add_to_epoll(const os::Descriptor& epoll, int fd) {
   epoll_event event{.events = EPOLLIN, .data = {.fd = fd}};
-  checked(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, fd, &event), "watch a descriptor");
+  os::checked(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, fd, &event), "watch a descriptor");
 }
 
 std::atomic<int> stop_event = -1;
@@ -42,7 +42,8 @@ void handle_stop_signals(void (*handler)(int)) {
 }  // namespace
 
 Loop::Loop()
-    : epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "make an epoll set")), wakeup_(make_event()) {
+    : epoll_(os::checked(epoll_create1(EPOLL_CLOEXEC), "make an epoll set")),
+      wakeup_(make_event()) {
   add_to_epoll(epoll_, wakeup_.get());
 }
 
@@ -85,7 +86,7 @@ std::optional<int> Loop::wait(Time until) {
   const int count = epoll_pwait2(epoll_.get(), events.data(), kEventsPerTurn,
                                  until == kNever ? nullptr : &timeout, nullptr);
   if (count < 0 && errno == EINTR) return std::nullopt;
-  checked(count, "wait for events");
+  os::checked(count, "wait for events");
 
   for (int i = 0; i < count; ++i) {
     const int fd = events[i].data.fd;

@@ -11,9 +11,6 @@
 
 namespace kvod::io {
 
-using os::checked;
-using os::Descriptor;
-
 using Task = std::function<void(Time now)>;
 
 class Timer;
@@ -48,8 +45,8 @@ class Loop {
   void place(Timer* timer, std::size_t index);
   void sift(std::size_t index);
 
-  Descriptor epoll_;
-  Descriptor wakeup_;
+  os::Descriptor epoll_;
+  os::Descriptor wakeup_;
   Time woke_;
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
@@ -105,7 +102,7 @@ class StopSignals {
   ~StopSignals();
 
  private:
-  Descriptor event_;
+  os::Descriptor event_;
   Watch watch_;
 };
 

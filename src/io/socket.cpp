@@ -13,30 +13,31 @@ namespace kvod::io {
 namespace {
 
 template <typename Value>
-void set_option(const Descriptor& fd, int level, int name, const Value& value,
+void set_option(const os::Descriptor& fd, int level, int name, const Value& value,
                 std::string_view action = "set a socket option") {
-  checked(setsockopt(fd.get(), level, name, &value, sizeof value), action);
+  os::checked(setsockopt(fd.get(), level, name, &value, sizeof value), action);
 }
 
-void bind_to(const Descriptor& fd, Address address) {
+void bind_to(const os::Descriptor& fd, Address address) {
   const sockaddr_in name = to_sockaddr(address);
   const std::string action = "bind UDP " + address.to_string();
-  checked(bind(fd.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), action);
+  os::checked(bind(fd.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), action);
 }
 
-void enlarge(const Descriptor& fd, int option, int privileged_option) {
+void enlarge(const os::Descriptor& fd, int option, int privileged_option) {
   const int bytes = kSocketBufferBytes;
   if (setsockopt(fd.get(), SOL_SOCKET, privileged_option, &bytes, sizeof bytes) != 0) {
     set_option(fd, SOL_SOCKET, option, bytes);
   }
 }
 
-Descriptor open_udp() {
-  return Descriptor(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a UDP socket"));
+os::Descriptor open_udp() {
+  return os::Descriptor(
+      os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a UDP socket"));
 }
 
-Descriptor open_receiver(const UdpOptions& options) {
-  Descriptor fd = open_udp();
+os::Descriptor open_receiver(const UdpOptions& options) {
+  os::Descriptor fd = open_udp();
   enlarge(fd, SO_RCVBUF, SO_RCVBUFFORCE);
   set_option(fd, SOL_SOCKET, SO_RXQ_OVFL, 1);
   if (options.stamp_arrivals) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
@@ -55,7 +56,7 @@ ip_mreqn on_interface(const std::string& name, std::uint32_t own_ip) {
 }
 
 // Has the kernel choose the lane: 1 for a link message, one of the rest by title for media, else 0.
-void steer(const Descriptor& fd, std::uint32_t lanes) {
+void steer(const os::Descriptor& fd, std::uint32_t lanes) {
   constexpr std::uint32_t kKindAt = 1;
   constexpr std::uint32_t kTitleAt = 12;
   std::array<sock_filter, 9> code{{
@@ -80,7 +81,7 @@ std::vector<Socket> open_lanes(Address address, const UdpOptions& options) {
 
   std::vector<Socket> lanes;
   for (int lane = 0; lane < options.lanes; ++lane) {
-    Descriptor fd = open_receiver(options);
+    os::Descriptor fd = open_receiver(options);
     // The first binds before it allows sharing, so that an address in use is still an error.
     if (lane > 0) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
     bind_to(fd, address);
@@ -97,7 +98,7 @@ std::vector<Socket> open_lanes(Address address, const UdpOptions& options) {
 }
 
 Socket open_group(Address group, std::uint32_t own_ip, const UdpOptions& options) {
-  Descriptor fd = open_receiver(options);
+  os::Descriptor fd = open_receiver(options);
   set_option(fd, SOL_SOCKET, SO_REUSEADDR, 1);
   bind_to(fd, group);
   ip_mreqn membership = on_interface(options.join_interface, own_ip);
@@ -106,26 +107,27 @@ Socket open_group(Address group, std::uint32_t own_ip, const UdpOptions& options
   return {std::move(fd)};
 }
 
-Address bound_address(const Descriptor& socket) {
+Address bound_address(const os::Descriptor& socket) {
   sockaddr_in name{};
   socklen_t size = sizeof name;
-  checked(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&name), &size), "name a socket");
+  os::checked(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&name), &size),
+              "name a socket");
   return to_address(name);
 }
 
 std::uint32_t local_ip_toward(Address peer) {
-  const Descriptor fd = open_udp();
+  const os::Descriptor fd = open_udp();
   const sockaddr_in name = to_sockaddr(peer);
   const std::string action = "find a route to " + peer.to_string();
-  checked(connect(fd.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), action);
+  os::checked(connect(fd.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), action);
   return bound_address(fd).ip;
 }
 
 void tune_process() {
   rlimit files{};
-  checked(getrlimit(RLIMIT_NOFILE, &files), "read the open-file limit");
+  os::checked(getrlimit(RLIMIT_NOFILE, &files), "read the open-file limit");
   files.rlim_cur = files.rlim_max;
-  checked(setrlimit(RLIMIT_NOFILE, &files), "raise the open-file limit");
+  os::checked(setrlimit(RLIMIT_NOFILE, &files), "raise the open-file limit");
 
   mallopt(M_MMAP_THRESHOLD, 2 * wire::kMaxBlockBytes);
   mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());

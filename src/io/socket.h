@@ -14,7 +14,7 @@ namespace kvod::io {
 inline constexpr int kSocketBufferBytes = 4 << 20;
 
 struct Socket {
-  Descriptor fd;
+  os::Descriptor fd;
   std::uint32_t overflows = 0;  // the kernel's count when it was last read
 };
 
@@ -30,6 +30,6 @@ std::vector<Socket> open_lanes(Address address, const UdpOptions& options);
 // Hears that group alone. One socket a group avoids the limit of 20 memberships, and lets the
 // kernel find a packet's socket by hash instead of searching every socket's list.
 Socket open_group(Address group, std::uint32_t own_ip, const UdpOptions& options);
-Address bound_address(const Descriptor& socket);
+Address bound_address(const os::Descriptor& socket);
 
 }  // namespace kvod::io
