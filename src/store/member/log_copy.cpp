@@ -16,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 using Record = wal::Record;
 
+constexpr std::uint64_t kMostToReplay = 5000;  // entries; past that, the database is quicker
+
 // A member that has lost its disk has lost its id too, and finds it by its address: in the log's
 // first entries, or in the snapshot that has replaced them. These return 0 if it is not there.
 std::uint64_t id_in_entry(const wal::Entry& entry, const std::string& peer_url) {
@@ -70,7 +72,10 @@ LogCopy::LogCopy(const StoreConfig& config, std::size_t self, const MemberFolder
     make_private_folder(path);
   }
   if (own_.file.empty()) find_self_in_log();
-  if (!fetch_log(std::nullopt) && !fetch_log(fetch_snapshot())) {
+  // The database of a source that waits may be damaged, so that one is taken only if it must be.
+  const bool far_behind = source.runs && source.log.end.index > own_.commit + kMostToReplay;
+  if (!far_behind && fetch_log(std::nullopt)) return;
+  if (!fetch_log(fetch_snapshot())) {
     throw Unanswered("the log of member {} cannot be read to its end", source.member);
   }
 }
@@ -88,7 +93,8 @@ void LogCopy::name_self(std::uint64_t member) {
   own_.metadata = metadata.SerializeAsString();
 }
 
-LogEnd LogCopy::fetch_snapshot() {
+// Returns nothing if the source has none that is newer than this log.
+std::optional<LogEnd> LogCopy::fetch_snapshot() {
   const PeerDisk::Listing files = disk_.list("snap");
   std::string name;
   LogEnd newest;
@@ -99,8 +105,8 @@ LogEnd LogCopy::fetch_snapshot() {
     name = file;
     newest = {term, index};
   }
-  if (name.empty()) throw Unanswered("member {} has no whole log to copy", source_.member);
-  spdlog::info("store: its log does not reach back so far; copying its database");
+  if (name.empty()) return std::nullopt;
+  spdlog::info("store: too far behind member {}; copying its database", source_.member);
   disk_.copy("snap", *files.find(name), incoming_ / "snap" / name);
   name_self(id_in_snapshot(incoming_ / "snap" / name, peer_url_));
 

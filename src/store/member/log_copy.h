@@ -17,7 +17,7 @@ struct Source {
 
 // Brings the log of a member whose etcd is stopped up to date, so that etcd never runs, and so
 // never votes, on an old one. What the member lacks becomes one more file of its log, after a
-// snapshot if the source's log no longer reaches back far enough.
+// snapshot if the source's log no longer reaches back far enough or would take long to replay.
 class LogCopy {
  public:
   // Fetches it all, and changes nothing in etcd's folder. Throws Unanswered if the source fails.
@@ -30,7 +30,7 @@ class LogCopy {
   void install();
 
  private:
-  LogEnd fetch_snapshot();
+  std::optional<LogEnd> fetch_snapshot();
   bool fetch_log(std::optional<LogEnd> snapshot);
   void find_self_in_log();
   void name_self(std::uint64_t member);
