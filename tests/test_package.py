@@ -69,6 +69,11 @@ def test_it_carries_its_licence_and_changelog(root):
     assert "Apache License" in (root / "usr/share/doc/kvod/copyright").read_text()
 
 
+def test_it_carries_the_scenarios_that_its_manual_names(root, tmp_path):
+    plan = [root / "usr/bin/kvod", "plan", "scenarios/friday-small.toml", "--out", tmp_path]
+    assert "Server streams" in output_of(*plan, cwd=root / "usr/share/kvod", text=True)
+
+
 def test_the_sample_cluster_ingests_and_plays_a_film(kvod, tmp_path):
     kvod("ingest", make_film(tmp_path / "Short.mp4")).check_returncode()
 
