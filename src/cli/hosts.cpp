@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "cli/at_least.h"
 #include "cli/cluster_option.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
@@ -86,9 +87,9 @@ void add_boxes(CLI::App& app) {
   add_without_targets(options->scenario, command, "The folder for this host's history");
   add_start(command, options->host.start_unix_s);
   command.add_option("--host", options->host.slice.index, "This host's number, from 0")
-      ->check(CLI::NonNegativeNumber);
+      ->check(at_least(0));
   command.add_option("--hosts", options->host.slice.count, "How many hosts share the viewers")
-      ->check(CLI::PositiveNumber);
+      ->check(at_least(1));
   command.add_option("--ip", options->ip, "The boxes' address (default: this machine's)");
   command.add_option("--digest", options->digest_folder,
                      "Check the history here, and leave a digest for `merge` in this folder");

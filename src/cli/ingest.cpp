@@ -9,10 +9,12 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cli/at_least.h"
 #include "cli/cluster_option.h"
 #include "cli/commands.h"
 #include "cluster/credentials.h"
 #include "core/error.h"
+#include "os/write_error.h"
 
 namespace kvod::cli {
 namespace {
@@ -108,11 +110,13 @@ void add_export(CLI::App& app) {
   command.add_option("title", *name, "The title's name")->required();
   command.add_option("--output", *output, "File to write, or - for standard output")->required();
   command.callback([=, load_cluster = add_cluster_option(command)] {
-    const ingest::Destination cluster = connect_to(load_cluster());
-    if (*output == "-") return ingest::export_title(cluster, *name, std::cout);
-    std::ofstream file(*output, std::ios::binary);
-    if (!file) throw Error("cannot write {}", *output);
-    ingest::export_title(cluster, *name, file);
+    std::ofstream file;
+    ingest::export_title(connect_to(load_cluster()), *name, [&]() -> std::ostream& {
+      if (*output == "-") return std::cout;
+      file.open(*output, std::ios::binary);
+      if (!file) os::cannot_write(*output);
+      return file;
+    });
   });
 }
 
@@ -130,7 +134,7 @@ void add_ingest(CLI::App& app) {
   CLI::Option* dry_run =
       command.add_flag("--dry-run", options->dry_run, "Make each asset and discard it");
   command.add_option("--bitrate-kbps", options->bitrate_kbps, "One stream's rate, in a dry run")
-      ->check(CLI::PositiveNumber)
+      ->check(at_least(1))
       ->needs(dry_run)
       ->capture_default_str();
   command.callback([options, load_cluster = add_cluster_option(command)] {

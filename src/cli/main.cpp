@@ -2,13 +2,14 @@
 
 #include "cli/commands.h"
 #include "core/error.h"
+#include "os/write_error.h"
 
 namespace {
 
 int run(int argc, char** argv) {
   CLI::App app{"Video on demand over shared multicast streams", "kvod"};
   app.set_version_flag("--version", "kvod " KVOD_VERSION);
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);  // none is allowed here, so that a misspelt one is named
   kvod::cli::add_up(app);
   kvod::cli::add_nodes(app);
   kvod::cli::add_operating(app);
@@ -33,6 +34,11 @@ int run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
+  if (app.get_subcommands().empty()) {
+    std::fputs(app.help().c_str(), stderr);
+    return 2;
+  }
+  if (std::fflush(stdout) != 0) kvod::os::cannot_write("standard output");
   return 0;
 }
 

@@ -3,6 +3,7 @@
 #include <future>
 #include <memory>
 
+#include "cli/at_least.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
 
@@ -25,7 +26,7 @@ void add_plan(CLI::App& app) {
       .add_option("--sweep", options->sweep,
                   "Also find the servers needed for these values of synch_buffer_s")
       ->delimiter(',')
-      ->check(CLI::PositiveNumber);
+      ->check(at_least(1));
   command.add_option("--threads", options->threads, "By default, as many as the scenario can use")
       ->check(CLI::Range(1, 1024));
   command.callback([options] {

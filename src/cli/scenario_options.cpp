@@ -1,8 +1,10 @@
 #include "cli/scenario_options.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include "lab/report/targets.h"
+#include "os/write_error.h"
 
 namespace kvod::cli {
 
@@ -16,6 +18,14 @@ void ScenarioOptions::add_to(CLI::App& command) {
       ->allow_extra_args(false);
   command.add_option("--targets", targets, "Also fail unless the report meets this file's limits")
       ->check(CLI::ExistingFile);
+}
+
+lab::Scenario ScenarioOptions::load() const {
+  lab::Scenario scenario = lab::load_scenario(file, settings);
+  if (!targets.empty()) lab::require_targets(targets, scenario.name);
+  create_directories(out);
+  if (::access(out.c_str(), W_OK) != 0) os::cannot_write(out.string());
+  return scenario;
 }
 
 void ScenarioOptions::conclude(const lab::Report& report) const {

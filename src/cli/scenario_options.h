@@ -19,7 +19,8 @@ struct ScenarioOptions {
 
   // `command` keeps pointers into this object.
   void add_to(CLI::App& command);
-  lab::Scenario load() const { return lab::load_scenario(file, settings); }
+  // Also refuses an --out or --targets that would otherwise fail only when the run is over.
+  lab::Scenario load() const;
   // Writes the report and prints its summary. Exits 1 if a promise is broken or a target missed.
   void conclude(const lab::Report& report) const;
 };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include "cli/at_least.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
 #include "core/error.h"
@@ -63,7 +64,7 @@ void add_simulate(CLI::App& app) {
   CLI::Option* swarm =
       command.add_option("--swarm", options->swarm, "Instead, draw and check N small scenarios")
           ->type_name("N")
-          ->check(CLI::PositiveNumber)
+          ->check(at_least(1))
           ->excludes(file, "--set", "--targets");
   command.add_option("--first-seed", options->first_seed, "The swarm's first seed")
       ->capture_default_str()

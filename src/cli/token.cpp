@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "cli/at_least.h"
 #include "cli/cluster_option.h"
 #include "cli/commands.h"
 #include "cluster/credentials.h"
@@ -18,7 +19,7 @@ void add_token(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   auto* command = app.add_subcommand("token", "Print a subscriber's token, as billing would");
   auto* subscriber = command->add_option("subscriber", arguments->subscriber, "Their number")
-                         ->check(CLI::NonNegativeNumber)
+                         ->check(at_least(0))
                          ->capture_default_str();
   command->add_option("--hours", arguments->hours, "How long it admits new sessions")
       ->check(CLI::Range(0.0, 24.0 * 366 * 10))

@@ -1,5 +1,6 @@
 #include "watch/watch.h"
 
+#include "cli/at_least.h"
 #include "cli/cluster_option.h"
 #include "cli/commands.h"
 #include "cluster/credentials.h"
@@ -40,15 +41,14 @@ void add_watch(CLI::App& app) {
       "--output", options.output,
       "Write MPEG-TS to this file, or - for standard output (default: mpv or ffplay)");
   command->add_option("--start", options.start, "First frame (default: resume)")
-      ->check(CLI::NonNegativeNumber);
-  command->add_option("--audio", options.audio_track, "Audio track, from 0")
-      ->check(CLI::NonNegativeNumber);
+      ->check(at_least(0));
+  command->add_option("--audio", options.audio_track, "Audio track, from 0")->check(at_least(0));
   command->add_flag("--json", options.json, "Write notices to standard error as JSON lines");
   command->add_option("--token", arguments->token, "The subscriber's token")->envname("KVOD_TOKEN");
   command
       ->add_option("--subscriber", arguments->subscriber,
                    "With no token, make one for this subscriber from the cluster's keys")
-      ->check(CLI::NonNegativeNumber)
+      ->check(at_least(0))
       ->capture_default_str();
   command->add_option("--node", options.box.home, "Home access node");
   command->add_option("--loss", arguments->line.loss, "Emulate a line that loses this share")

@@ -1,6 +1,7 @@
 #include "config/table.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "core/error.h"
 
@@ -20,6 +21,7 @@ std::optional<double> number_within(const toml::node& node, double low, double h
 toml::table parse_file(const std::filesystem::path& file) {
   std::error_code failure;
   const std::uintmax_t bytes = std::filesystem::file_size(file, failure);
+  if (!failure && ::access(file.c_str(), R_OK) != 0) failure = {errno, std::system_category()};
   if (failure) throw UsageError("cannot read {}: {}", file.string(), failure.message());
   if (bytes > kMaxFileBytes) throw UsageError("{} is larger than 4 MiB", file.string());
   try {
@@ -34,8 +36,12 @@ Table::Table(const toml::table& table, std::string path) : table_(&table), path_
 
 template <typename Value>
 Value Table::missing(std::string_view key, std::optional<Value> fallback) const {
-  if (!fallback) reject(key, "is required");
-  return *std::move(fallback);
+  if (fallback) return *std::move(fallback);
+  // The usual cause is a misspelling, which the list shows.
+  std::vector<std::string_view> given;
+  for (const auto& [name, value] : *table_) given.push_back(name.str());
+  if (given.empty()) reject(key, "is required");
+  reject(key, fmt::format("is required; the keys given are {}", fmt::join(given, ", ")));
 }
 
 double Table::number(std::string_view key, double low, double high,
@@ -111,6 +117,9 @@ std::vector<Table> Table::tables(std::string_view key) {
   const toml::node* found = node(key);
   if (found == nullptr) return result;
   constexpr std::string_view kRule = "must be a list of tables";
+  if (found->is_table() && path_.empty()) {
+    reject(key, fmt::format("{}: head each with [[{}]], in double brackets", kRule, key));
+  }
   if (!found->is_array()) reject(key, kRule);
   for (const toml::node& item : *found->as_array()) {
     if (!item.is_table()) reject(key, kRule);

@@ -1,5 +1,7 @@
 #include "daemon/test_bench.h"
 
+#include "os/write_error.h"
+
 namespace kvod::daemon {
 
 TestBench::TestBench(const cluster::Cluster& cluster, cluster::NodeName name)
@@ -8,7 +10,7 @@ TestBench::TestBench(const cluster::Cluster& cluster, cluster::NodeName name)
   const std::filesystem::path path = cluster.usage_file(name);
   std::filesystem::create_directories(path.parent_path());
   usage_file_.open(path, std::ios::app);
-  if (!usage_file_) throw Error("cannot write {}", path.string());
+  if (!usage_file_) os::cannot_write(path.string());
 }
 
 io::Emulation TestBench::emulation() {

@@ -98,7 +98,8 @@ Outcome ingest(const Request& request, const std::function<void(double)>& progre
   return {made.title, made.transcoded ? Work::kTranscoded : Work::kCopied};
 }
 
-void export_title(const Destination& cluster, std::string_view name, std::ostream& out) {
+void export_title(const Destination& cluster, std::string_view name,
+                  const std::function<std::ostream&()>& open) {
   const Directory directory = store::Catalog(cluster.store).read();
   const Title* title = directory.find(name);
   if (title == nullptr) throw Error("no title is called \"{}\"", name);
@@ -106,7 +107,7 @@ void export_title(const Destination& cluster, std::string_view name, std::ostrea
   replication::Peers peers(directory, cluster.keys);
   replication::Throttle unlimited;
   replication::refill(title->id, asset.path(), peers[directory.rank_servers(title->id)], unlimited);
-  export_asset(asset.path(), title->key, out);
+  export_asset(asset.path(), title->key, open());
 }
 
 std::vector<fs::path> find_films(const std::vector<fs::path>& paths) {

@@ -32,7 +32,9 @@ struct Outcome {
 Outcome ingest(const Request& request, const std::function<void(double)>& progress);
 
 // Fetches a published film from its servers, and writes it as plain MPEG-TS. Throws Error.
-void export_title(const Destination& cluster, std::string_view name, std::ostream& out);
+// It calls `open` only once it has the film, so that a failure leaves an older file alone.
+void export_title(const Destination& cluster, std::string_view name,
+                  const std::function<std::ostream&()>& open);
 
 // Files stand for themselves. A folder stands for the films at any depth in it, in order of path:
 // the files that are not hidden and have a film's extension. Throws Error if it has none.

@@ -6,6 +6,7 @@
 #include "ingest/packer.h"
 #include "media/frames.h"
 #include "media/seal.h"
+#include "os/write_error.h"
 
 namespace kvod::ingest {
 namespace {
@@ -91,7 +92,7 @@ void export_asset(const std::filesystem::path& asset, const Key& key, std::ostre
       out.write(reinterpret_cast<const char*>((*frames)[i].data()), std::ssize((*frames)[i]));
     }
   }
-  if (!out.flush()) throw Error("cannot write the film");
+  if (!out.flush()) os::cannot_write("the film");
 }
 
 }  // namespace kvod::ingest

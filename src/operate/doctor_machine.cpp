@@ -61,8 +61,8 @@ Finding check_memory(const Cluster& cluster, std::size_t access_nodes) {
   const double needed = access_nodes * (1.1 * film + kGiB / 4);
   const double present = static_cast<double>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
   return {"memory", "budgets.synch_buffer_s", present >= needed ? Verdict::kOk : Verdict::kFailure,
-          fmt::format("{:.1f} GiB, where full synch buffers need {:.1f} GiB", present / kGiB,
-                      needed / kGiB)};
+          fmt::format("full synch buffers need {:.1f} GiB, and this machine has {:.1f}",
+                      needed / kGiB, present / kGiB)};
 }
 
 Finding check_etcd() {

@@ -4,7 +4,7 @@
 #include <fstream>
 #include <string_view>
 
-#include "core/error.h"
+#include "os/write_error.h"
 
 namespace kvod::os {
 
@@ -14,7 +14,7 @@ inline void replace_file(const std::filesystem::path& file, std::string_view tex
   std::ofstream out(draft);
   out << text;
   out.close();
-  if (!out) throw Error("cannot write {}", draft.string());
+  if (!out) cannot_write(draft.string());
   std::filesystem::rename(draft, file);
 }
 

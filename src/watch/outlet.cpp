@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <filesystem>
 #include <vector>
 
 #include "os/spawn.h"
@@ -31,7 +32,9 @@ Outlet::Outlet(const std::string& path) {
     }
     file_ = os::Descriptor(os::checked(::dup(STDOUT_FILENO), "use standard output"));
   } else {
-    file_ = os::Descriptor(os::checked(::creat(path.c_str(), 0666), "create " + path));
+    const int file = ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
+    file_ = os::Descriptor(os::checked(file, "create " + path));
+    replaces_file_ = std::filesystem::is_regular_file(path);
   }
 }
 
@@ -50,11 +53,29 @@ void Outlet::start_player() {
   throw Error("neither mpv nor ffplay is installed; add one, or use --output");
 }
 
+void Outlet::begin() {
+  if (std::exchange(replaces_file_, false))
+    os::checked(::ftruncate(file_.get(), 0), "empty the output file");
+}
+
+// Closing the window gives 0, and a signal 4 (mpv) or 123 (ffplay).
+void Outlet::check_player() const {
+  constexpr int kLastFailure = 3;
+  siginfo_t end{};
+  if (player_ == 0 || ::waitid(P_PID, player_, &end, WEXITED | WNOWAIT) != 0) return;
+  if (end.si_code == CLD_EXITED && end.si_status != 0 && end.si_status <= kLastFailure) {
+    throw Error("the player failed, as it does with no display: use --output, or a browser");
+  }
+}
+
 bool Outlet::write(ByteView bytes) {
   while (!bytes.empty()) {
     const ssize_t written = ::write(file_.get(), bytes.data(), bytes.size());
     if (written < 0 && errno == EINTR) continue;
-    if (written < 0 && errno == EPIPE) return false;
+    if (written < 0 && errno == EPIPE) {
+      check_player();
+      return false;
+    }
     bytes = bytes.subspan(os::checked(written, "write the film"));
   }
   return true;

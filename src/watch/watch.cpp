@@ -41,6 +41,7 @@ class Viewing final : public settop::Screen {
     patience_.set(kNever);
     try {
       projector_.emplace(title, audio_track_, outlet_, projector_signals());
+      outlet_.begin();
     } catch (const Error&) {
       end(std::current_exception());
       return;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "core/error.h"
+#include "os/write_error.h"
 
 // An absent value is null.
 template <typename Value>
@@ -25,7 +26,7 @@ namespace kvod::lab {
 
 inline void write_text(const std::filesystem::path& file, std::string_view text) {
   std::ofstream out(file);
-  if (!(out << text << '\n' << std::flush)) throw Error("cannot write {}", file.string());
+  if (!(out << text << '\n' << std::flush)) os::cannot_write(file.string());
 }
 
 // Throws UsageError if the file does not hold a Value.

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "core/error.h"
+#include "os/write_error.h"
 
 namespace kvod::lab::history {
 namespace {
@@ -120,12 +120,12 @@ void Writer::write(const Usage& usage) {
 }
 
 void Writer::flush() {
-  if (!file_.flush()) throw Error("cannot write {}", path_.string());
+  if (!file_.flush()) os::cannot_write(path_.string());
 }
 
 void Writer::end_line() {
   line_ += "}\n";
-  if (!(file_ << line_)) throw Error("cannot write {}", path_.string());
+  if (!(file_ << line_)) os::cannot_write(path_.string());
   line_.clear();
 }
 

@@ -37,6 +37,12 @@ std::string summarize(const Report& report) {
     text += fmt::format("  {:>27}  {}\n", readable(report.busiest_minute(baseline.server_streams)),
                         baseline.label);
   }
+  if (!report.sizing.empty()) text += "Servers to buy, with one down, for each synch buffer:\n";
+  for (const SizingPoint& point : report.sizing) {
+    text +=
+        fmt::format("  {:>27}  with {} s, for {} streams in the busiest minute\n", point.servers,
+                    readable(point.synch_buffer), readable(point.server_streams));
+  }
   return text + report.verdict.to_string();
 }
 

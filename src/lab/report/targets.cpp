@@ -26,19 +26,29 @@ json find_figure(const json& report, std::string key, const config::Table& secti
   return nullptr;
 }
 
+const toml::table& find_section(const toml::table& document, const std::filesystem::path& file,
+                                const std::string& name) {
+  const toml::table* keys = document[name].as_table();
+  if (keys == nullptr) throw UsageError("{} has no section [{}]", file.string(), name);
+  return *keys;
+}
+
 }  // namespace
+
+void require_targets(const std::filesystem::path& targets_file, const std::string& scenario) {
+  find_section(config::parse_file(targets_file), targets_file, scenario);
+}
 
 TargetResults compare_with_targets(const std::filesystem::path& dir,
                                    const std::filesystem::path& targets_file) {
   const auto report = read_json<json>(dir / "report.json");
   const toml::table document = config::parse_file(targets_file);
   const std::string name = report.value("name", "");
-  const toml::table* keys = document[name].as_table();
-  if (keys == nullptr) throw UsageError("{} has no section [{}]", targets_file.string(), name);
+  const toml::table& keys = find_section(document, targets_file, name);
 
-  config::Table section(*keys, name);
+  config::Table section(keys, name);
   TargetResults results;
-  for (const auto& [key, value] : *keys) {
+  for (const auto& [key, value] : keys) {
     if (key == "mode") continue;
     config::Table limits = section.table(key);
     const double least = limits.number("min", -kNoLimit, kNoLimit, -kNoLimit);

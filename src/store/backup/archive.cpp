@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "core/error.h"
+#include "os/write_error.h"
 #include "store/format/values.h"
 
 namespace kvod::store {
@@ -32,6 +33,15 @@ std::string conclude(crypto_generichash_state& digest) {
   std::string bytes(crypto_generichash_BYTES, '\0');
   crypto_generichash_final(&digest, reinterpret_cast<unsigned char*>(bytes.data()), bytes.size());
   return bytes;
+}
+
+// `kvod backup cluster.toml` is an easy slip, and the rename would replace even a device.
+bool may_be_replaced(const fs::path& path) {
+  if (!fs::exists(path)) return true;
+  if (!fs::is_regular_file(path)) return false;
+  std::string start(kMagic.size(), '\0');
+  std::ifstream(path, std::ios::binary).read(start.data(), std::ssize(start));
+  return start == kMagic || fs::is_empty(path);
 }
 
 class Reader {
@@ -84,6 +94,9 @@ class Reader {
 
 ArchiveWriter::ArchiveWriter(fs::path path)
     : path_(std::move(path)), draft_(path_.string() + ".XXXXXX"), file_(nullptr, std::fclose) {
+  if (!may_be_replaced(path_)) {
+    throw Error("{} exists and is not a kvod backup: name a new file", path_.string());
+  }
   const int descriptor = mkstemp(draft_.data());
   check(descriptor >= 0);
   file_.reset(fdopen(descriptor, "w"));
@@ -122,7 +135,7 @@ void ArchiveWriter::write_field(std::string_view field) {
 }
 
 void ArchiveWriter::check(bool succeeded) const {
-  if (!succeeded) throw Error("cannot write {}: {}", path_.string(), std::strerror(errno));
+  if (!succeeded) os::cannot_write(path_.string());
 }
 
 std::string read_archive(const fs::path& path,
