@@ -47,7 +47,8 @@ def test_a_slip_in_a_scenario_is_shown(tmp_path, audience, cause):
 def test_a_wrong_folder_or_targets_file_is_refused_before_the_work(tmp_path, precious):
     assert str(precious) in kvod("plan", *A_WEEK, "--out", precious, expect=1).stderr
     targets = ["--targets", ROOT / "scenarios" / "targets.toml"]
-    assert "no section [week]" in kvod("plan", *A_WEEK, "--out", tmp_path, *targets, expect=2).stderr
+    refused = kvod("plan", *A_WEEK, "--out", tmp_path, *targets, expect=2)
+    assert "no section [week]" in refused.stderr
 
 
 def test_a_sweep_prints_its_answer(tmp_path):
@@ -77,6 +78,19 @@ def test_a_backup_replaces_only_a_backup(cluster, precious, tmp_path):
     assert precious.read_text() == PRECIOUS
     for _ in range(2):
         cluster.kvod("backup", tmp_path / "nightly")
+
+
+def test_a_lay_out_replaces_only_a_lay_out(tmp_path):
+    machines = tmp_path / "machines.toml"
+    roles = "store", "servers", "access"
+    machines.write_text("".join(f'{role} = ["127.0.0.2"]\n' for role in roles))
+    lay_out = ["lay-out", SMALL, "--machines", machines, "--out", tmp_path]
+    for _ in range(2):
+        kvod(*lay_out)
+    real = (ROOT / "packaging" / "cluster.toml").read_text()
+    (tmp_path / "cluster.toml").write_text(real)
+    assert "a real cluster" in kvod(*lay_out, expect=2).stderr
+    assert (tmp_path / "cluster.toml").read_text() == real
 
 
 @pytest.mark.parametrize("player_exits, watch_exits", [(0, 0), (2, 1)])

@@ -40,6 +40,9 @@ void add_lay_out(CLI::App& app) {
   command.callback([options] {
     const cluster::Cluster cluster = lab::lay_out(
         options->scenario.load(), lab::read_machines(options->machines), options->scenario.out);
+    if (exists(cluster.file) && !cluster::load(cluster.file).emulation) {
+      throw UsageError("{} describes a real cluster: use another --out", cluster.file.string());
+    }
     cluster::save(cluster);
     cluster::make_keys(cluster::load(cluster.file));
     for (const cluster::Node& node : cluster.nodes) {

@@ -54,8 +54,8 @@ void Outlet::start_player() {
 }
 
 void Outlet::begin() {
-  if (std::exchange(replaces_file_, false))
-    os::checked(::ftruncate(file_.get(), 0), "empty the output file");
+  if (!std::exchange(replaces_file_, false)) return;
+  os::checked(::ftruncate(file_.get(), 0), "empty the output file");
 }
 
 // Closing the window gives 0, and a signal 4 (mpv) or 123 (ffplay).
