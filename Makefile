@@ -2,7 +2,7 @@ JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 300
 SANITIZED := build-address build-thread
 
-.PHONY: build build-tests $(SANITIZED) test audit fuzz lint format demo bundle deb clean
+.PHONY: build build-tests $(SANITIZED) test audit fuzz lint format bench demo bundle deb clean
 .PHONY: packages test-packages
 # Nothing may compile while tests run in real time.
 .NOTPARALLEL:
@@ -34,6 +34,10 @@ fuzz: test-packages
 	cmake --build build-fuzz -j $(JOBS) --target fuzzer
 	cd build-fuzz && mkdir -p corpus && tests/fuzz/fuzzer corpus -fork=$(JOBS) -timeout=30 \
 	  -ignore_timeouts=0 -ignore_ooms=0 -max_total_time=$(FUZZ_SECONDS)
+
+bench: build-tests
+	@scripts/install-packages bench/packages.txt
+	@bench/compare
 
 demo: build
 	@scripts/demo

@@ -180,9 +180,12 @@ void race(const Way& way) {
 }  // namespace
 }  // namespace kvod
 
-int main(int count, char** words) {
+int main(int count, char** words) try {
   const std::vector<std::string_view> named(words + 1, words + count);
   for (const kvod::Way& way : kvod::kWays) {
     if (named.empty() || std::ranges::count(named, way.name) > 0) kvod::race(way);
   }
+} catch (const std::exception& failure) {
+  std::fprintf(stderr, "%s\n", failure.what());
+  return 1;
 }

@@ -1,0 +1,2 @@
+add_executable(parity_race parity_race.cpp)
+target_link_libraries(parity_race kvod_transport kvod_line)
