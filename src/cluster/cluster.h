@@ -69,6 +69,10 @@ struct Budgets {
   Seconds box_buffer_s = 44;
 
   bool operator==(const Budgets&) const = default;
+
+  std::size_t synch_buffer_bytes() const {
+    return static_cast<std::size_t>(synch_buffer_s * bitrate_kbps * 125);
+  }
 };
 
 // Films that every server makes as they are read, at the budgets' bit rate.
@@ -98,6 +102,7 @@ struct Cluster {
   Hop plant{.first_group = {0xEF800000, 7431}};  // 239.128.0.0
   int send_workers = 4;                          // threads, on each server and access node
   int receive_workers = 4;                       // on each access node
+  bool reserve_buffer = false;                   // access nodes take their memory before they serve
   bool gro = true;
   Seconds gone_after_s = 600;  // a node that is silent for this long gives up its films
   std::vector<Node> nodes;     // ordered by name

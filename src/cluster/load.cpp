@@ -145,6 +145,7 @@ Cluster read_cluster(Table root, const fs::path& file) {
   cluster.receive_workers = root.integer("receive_workers", 1, 16, cluster.receive_workers);
   cluster.send_workers = root.integer("send_workers", 1, 16, cluster.send_workers);
   cluster.gro = root.boolean("gro", cluster.gro);
+  cluster.reserve_buffer = root.boolean("reserve_buffer", cluster.reserve_buffer);
   cluster.gone_after_s = root.number("gone_after_s", 5, 1e6, cluster.gone_after_s);
   cluster.budgets = read_budgets(root.table("budgets"));
   cluster.generated = read_generated(root.table("generated"));

@@ -142,6 +142,8 @@ class AccessService final : public Service {
 }  // namespace
 
 void run_access_node(const cluster::Cluster& cluster, std::uint32_t id) {
+  io::tune_process();
+  if (cluster.reserve_buffer) io::reserve_heap(cluster.budgets.synch_buffer_bytes());
   Shell shell(cluster, {cluster::Role::kAccess, id});
   AccessService service(shell);
   shell.run(service);

@@ -86,6 +86,7 @@ class ServerService final : public Service {
 }  // namespace
 
 void run_server(const cluster::Cluster& cluster, std::uint32_t id) {
+  io::tune_process();
   Shell shell(cluster, {cluster::Role::kServer, id});
   ServerService service(shell);
   shell.run(service);

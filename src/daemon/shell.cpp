@@ -22,20 +22,29 @@ using namespace std::chrono_literals;
 using cluster::Role;
 
 constexpr Duration kTick = 20ms;
+// A third of what one can send. Workers beyond the need only add wake-ups.
+constexpr double kKbpsPerWorker = 6e6;
+// A server has a block to send about every millisecond, and its film is not needed so promptly.
+constexpr Duration kServerNap = 3ms;
 // An access node takes in gigabits, and a stock kernel lets one socket hold a single block.
 constexpr int kAccessLanes = io::kControlLanes + 31;  // a prime spreads titles whatever their ids
 
 io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node& node) {
   const bool server = node.name.role == Role::kServer;
+  const cluster::Budgets& budgets = cluster.budgets;
+  const double kbps =
+      budgets.bitrate_kbps * (server ? budgets.server_streams : budgets.access_streams);
+  const int send_workers =
+      std::min(cluster.send_workers, 1 + static_cast<int>(kbps / kKbpsPerWorker));
   const cluster::Hop& sends_on = server ? cluster.core : cluster.plant;
   return {.join_interface = cluster.core.interface,
           .send_interface = sends_on.interface,
           .ttl = sends_on.ttl,
           .dscp = sends_on.dscp,
           .gro = cluster.gro,
-          .send_workers = cluster.send_workers,
+          .send_workers = send_workers,
           .receive_workers = server ? 0 : cluster.receive_workers,
-          .lanes = server ? io::kControlLanes + cluster.send_workers : kAccessLanes,
+          .lanes = server ? io::kControlLanes + send_workers : kAccessLanes,
           .relays = cluster.relays(),
           .own_ip = node.address.ip};
 }
@@ -51,11 +60,11 @@ Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name)
       store(cluster::store_config(cluster, node)),
       incarnation(os::fresh_seed()),
       log_(name.to_string()),
+      loop_(name.role == Role::kServer ? kServerNap : io::Loop::kShortNap),
       bench_(cluster.emulation ? std::make_unique<TestBench>(cluster, name) : nullptr),
       udp_(loop_, udp_options(cluster, node)),
       port_(udp_, node.address, bench_ ? bench_->emulation() : io::Emulation()),
       directory_(loop_, cluster) {
-  io::tune_process();
   std::signal(SIGPIPE, SIG_IGN);
 }
 

@@ -14,10 +14,6 @@ namespace {
 // Few enough that timers are not kept waiting behind busy sockets.
 constexpr int kEventsPerTurn = 32;
 
-// Sleeping and being woken costs more than a small datagram does, to the sender too. So a loop that
-// has caught up lets work gather, and timers may be this late.
-constexpr Duration kLeastSleepPeriod = std::chrono::milliseconds(1);
-
 os::Descriptor make_event() {
   return os::Descriptor(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd"));
 }
@@ -41,8 +37,9 @@ void handle_stop_signals(void (*handler)(int)) {
 
 }  // namespace
 
-Loop::Loop()
-    : epoll_(os::checked(epoll_create1(EPOLL_CLOEXEC), "make an epoll set")),
+Loop::Loop(Duration nap)
+    : nap_(nap),
+      epoll_(os::checked(epoll_create1(EPOLL_CLOEXEC), "make an epoll set")),
       wakeup_(make_event()) {
   add_to_epoll(epoll_, wakeup_.get());
 }
@@ -69,7 +66,7 @@ void Loop::turn() {
   const Time due = timers_.empty() ? kNever : timers_.front()->when_;
   std::optional<int> events = wait(Time());
   if (events == 0 && now() < due) {
-    std::this_thread::sleep_until(woke_ + kLeastSleepPeriod);
+    std::this_thread::sleep_until(woke_ + nap_);
     events = wait(due);
     woke_ = now();
   }

@@ -20,7 +20,10 @@ class Watch;
 // A process may run several loops, each on its own thread.
 class Loop {
  public:
-  Loop();
+  // Sleeping and being woken costs more than a small datagram does, to the sender too. So a loop
+  // that has caught up lets work gather for a `nap`, and its timers may be that late.
+  static constexpr Duration kShortNap = std::chrono::milliseconds(1);
+  explicit Loop(Duration nap = kShortNap);
   ~Loop();
 
   static Time now() { return std::chrono::steady_clock::now(); }
@@ -45,6 +48,7 @@ class Loop {
   void place(Timer* timer, std::size_t index);
   void sift(std::size_t index);
 
+  Duration nap_;
   os::Descriptor epoll_;
   os::Descriptor wakeup_;
   Time woke_;

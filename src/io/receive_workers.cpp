@@ -115,7 +115,7 @@ void ReceiveWorkers::hand_over(std::uint64_t loan, std::vector<Haul>& hauls) {
 
 ReceiveWorkers::Loan::Loan(ReceiveWorkers& workers, std::shared_ptr<Socket> socket, Take take)
     : workers_(workers), id_(workers.loans_made_++) {
-  workers_.takers_->emplace(id_, std::move(take));
+  workers_.takers_->try_emplace(id_).first->second = std::move(take);
   workers_.worker_of(id_).lend(id_, std::move(socket));
 }
 

@@ -7,7 +7,7 @@
 #include <sys/resource.h>
 
 #include <array>
-#include <limits>
+#include <future>
 
 namespace kvod::io {
 namespace {
@@ -130,8 +130,20 @@ void tune_process() {
   os::checked(setrlimit(RLIMIT_NOFILE, &files), "raise the open-file limit");
 
   mallopt(M_MMAP_THRESHOLD, 2 * wire::kMaxBlockBytes);
-  mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
+  mallopt(M_TRIM_THRESHOLD, -1);
+  mallopt(M_ARENA_MAX, 1);  // or each thread would keep its own peak
   mallopt(M_TOP_PAD, 64 << 20);
+}
+
+void reserve_heap(std::size_t bytes) {
+  constexpr std::size_t kPiece = wire::kMaxBlockBytes;  // too small to be mapped by itself
+  constexpr std::size_t kThreads = 8;
+  const auto touch_share = [bytes] {
+    return std::vector<Bytes>(bytes / kThreads / kPiece, Bytes(kPiece));
+  };
+  std::array<std::future<std::vector<Bytes>>, kThreads> shares;
+  for (auto& share : shares) share = std::async(std::launch::async, touch_share);
+  for (const auto& share : shares) share.wait();
 }
 
 }  // namespace kvod::io

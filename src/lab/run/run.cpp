@@ -91,6 +91,17 @@ class Run {
   bool over_ = false;
 };
 
+// Where film comes too fast to wait for page faults, and this machine has the memory to spare.
+bool should_reserve(const Scenario& scenario, const cluster::Budgets& budgets) {
+  constexpr double kFastKbps = 4e6;
+  const int nodes = scenario.cluster.access_nodes;
+  double viewers = 0;
+  for (const AudienceSpec& audience : scenario.audiences) viewers += audience.viewers;
+  const std::size_t memory = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  return viewers * budgets.bitrate_kbps / nodes > kFastKbps &&
+         nodes * budgets.synch_buffer_bytes() < memory / 2;
+}
+
 bool run_on(const cluster::Cluster& cluster, const PrivateNetwork& network,
             const Scenario& scenario, const RunOptions& options) {
   cluster::LocalCluster nodes(cluster);
@@ -117,6 +128,7 @@ bool run_scenario(const Scenario& scenario, const RunOptions& options) {
   cluster::Cluster cluster =
       lay_out(scenario, PrivateNetwork::machines(scenario.cluster, options.relays), folder);
   cluster.gro = options.gro;
+  cluster.reserve_buffer = should_reserve(scenario, cluster.budgets);
 
   const absl::Cleanup free_disks = [&] {
     std::error_code left_behind;
