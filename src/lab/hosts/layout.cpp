@@ -52,6 +52,13 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
                            .emulation = cluster::Emulation{scenario.seed, scenario.network.core,
                                                            scenario.network.plant}};
 
+  // With so few bytes to move, waking more workers costs a node more than they take off it.
+  constexpr double kThinKbps = 1'000'000;
+  if (spec.access_streams * films.bitrate_kbps < kThinKbps) {
+    cluster.send_workers = 1;
+    cluster.receive_workers = 1;
+  }
+
   std::map<std::uint32_t, std::uint16_t> next_ports;  // by machine
   const auto deal = [&](cluster::Role role, const std::vector<std::uint32_t>& ips,
                         std::size_t count) {
