@@ -62,6 +62,7 @@ void Session::receive(Time now, const wire::Recalled& recalled) {
   saver_.receive(now, recalled);
   if (stage_ != Stage::kRecalling) return;
   ticket_ = recalled.ticket();
+  nodes_to_ask_ = nodes_.size() - 1;
   bookmarks_.assign(recalled.bookmarks().begin(), recalled.bookmarks().end());
   ask_admission(now, recalled.frame());
 }
@@ -77,6 +78,7 @@ void Session::receive(Time now, Address from, const wire::Status& status) {
     if (admitted()) observer_.moved(now, attachment.node().id);
   }
   if (stage_ == Stage::kAsking && !status.refusal().empty() && !status.go_elsewhere()) {
+    if (nodes_to_ask_ > 0) return ask_next_node(now);
     end();
     return observer_.refused(now, status.refusal());
   }
@@ -86,6 +88,15 @@ void Session::receive(Time now, Address from, const wire::Status& status) {
   if (stage_ == Stage::kAsking && taken && status.key().size() == title_.key.size()) {
     admit(now, status);
   }
+}
+
+// A box that rebooted before its first save has no ticket, and only its old node knows it.
+void Session::ask_next_node(Time now) {
+  --nodes_to_ask_;
+  roaming_->say_goodbye();
+  std::ranges::rotate(nodes_, nodes_.begin() + 1);
+  waiting_.clear();
+  ask_admission(now, playout_.next());
 }
 
 void Session::admit(Time now, const wire::Status& status) {

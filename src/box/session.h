@@ -54,6 +54,7 @@ class Session {
   void ask_admission(Time now, FrameIndex frame);
   void receive(Time now, const wire::Recalled& recalled);
   void receive(Time now, Address from, const wire::Status& status);
+  void ask_next_node(Time now);
   void admit(Time now, const wire::Status& status);
   void end();
   void keep(Time now, const wire::BlockRef& block);
@@ -89,6 +90,7 @@ class Session {
 
   Stage stage_ = Stage::kRecalling;
   std::string ticket_;
+  std::size_t nodes_to_ask_ = 0;  // before a resume counts as refused
   std::vector<FrameIndex> bookmarks_;
   std::vector<wire::BlockRef> sealed_;  // came before the key
 

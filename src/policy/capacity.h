@@ -29,4 +29,10 @@ struct Capacity {
   }
 };
 
+// Viewers who share a stream or have paused hold none of their own, until a storm or a failure
+// scatters them. A large budget's pool absorbs that, but a small one must keep them room.
+inline double room_for_scattering(double viewers, double reserved, double most) {
+  return std::clamp(viewers - reserved, 0.0, most);
+}
+
 }  // namespace kvod::policy

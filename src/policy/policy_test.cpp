@@ -257,33 +257,33 @@ TEST(Split, AStormOfRewindsNeedsNoServer) {
 
 TEST(Admission, RefusesNewcomersButOnlyDelaysControls) {
   Region region({.nodes = 1, .server_streams = 10});
-  for (const int viewer : {1, 2, 3, 4}) region.open(viewer, 0);
+  constexpr int kCrowd = 10;
+  for (int viewer = 1; viewer <= kCrowd; ++viewer) region.open(viewer, 0);
   int last = 100;
   while (region.refused.empty()) {
     region.run(2);
     ++last;
     region.open(last, 0, last);
   }
-  const auto jump = [&](int viewer) {
+  int waiter = 0;
+  do {
     region.run(2);
-    region.control(viewer, {.position = 700.0 * viewer});
-  };
-  jump(1);
-  jump(2);
-  ASSERT_TRUE(region.granted(1) && region.granted(2)) << "the interaction pool was kept free";
-  jump(3);
+    ++waiter;
+    region.control(waiter, {.position = 300.0 * waiter + 150});
+  } while (region.granted(waiter) && waiter < kCrowd - 1);
+  ASSERT_GT(waiter, 2) << "the interaction pool was kept free";
   region.run(5);
-  EXPECT_FALSE(region.granted(3));
-  EXPECT_GE(region.view(3)->sent_until, region.view(3)->position + kLead - kLeadSlack);
+  EXPECT_FALSE(region.granted(waiter));
+  EXPECT_GE(region.view(waiter)->sent_until, region.view(waiter)->position + kLead - kLeadSlack);
 
-  region.open(5, region.view(4)->position);
-  EXPECT_TRUE(region.refused.contains(5)) << "it needs no stream, but a control is waiting";
+  region.open(50, region.view(kCrowd)->position);
+  EXPECT_TRUE(region.refused.contains(50)) << "it needs no stream, but a control is waiting";
   region.control(101, {.position = 1000});
   EXPECT_TRUE(region.granted(101)) << "a sole rider swaps its own stream";
   region.close(102);
   region.run(1);
-  EXPECT_TRUE(region.granted(3));
-  EXPECT_FALSE(region.refused.contains(3));
+  EXPECT_TRUE(region.granted(waiter));
+  EXPECT_FALSE(region.refused.contains(waiter));
 }
 
 TEST(Failover, RidersOfALostServerShareAStreamOfAnother) {

@@ -61,12 +61,13 @@ void AccessPolicy::State::open(Seconds now, ViewerId id, const Title& title, Sta
     feeds_.watch(film);
   }
   ++film.viewers;
-  const bool guest = is_admitted(standing);
-  plant_.count_guest(int{guest});
+  // A box that has only rebooted must not open the room that is kept for a failure to newcomers.
+  const bool guest = standing == Standing::kAdmitted;
   Viewer& viewer = viewers_[id] = {.id = id, .film = &film, .guest = guest};
-  const Priority if_guest =
-      standing == Standing::kRebooted ? Priority::kReboot : Priority::kFailover;
-  controls_.wish(viewer, control, guest ? if_guest : Priority::kNewcomer, now);
+  plant_.count(viewer, 1);
+  const Priority otherwise =
+      standing == Standing::kRebooted ? Priority::kReboot : Priority::kNewcomer;
+  controls_.wish(viewer, control, guest ? Priority::kFailover : otherwise, now);
 }
 
 void AccessPolicy::State::control(Seconds now, ViewerId id, const Control& control) {
@@ -94,7 +95,7 @@ void AccessPolicy::State::close(Seconds now, ViewerId id) {
 
 void AccessPolicy::State::forget(ViewerId id) {
   const Viewer& viewer = viewers_.at(id);
-  plant_.count_guest(-int{viewer.guest});
+  plant_.count(viewer, -1);
   if (--viewer.film->viewers == 0) deserted_.push_back(viewer.film->id);
   viewers_.erase(id);
 }

@@ -83,8 +83,9 @@ void Controls::leave(Viewer& viewer, Seconds now) {
 void Controls::attempt(Viewer& viewer, Seconds now) {
   Wish& wish = *viewer.wish;
   const bool newcomer = wish.priority == Priority::kNewcomer;
-  if (newcomer && (now < starved_at_ + 2 * kRetryEvery || !rings_.has_room_for_another() ||
-                   feeds_.any_holder_starved(*viewer.film))) {
+  if (newcomer &&
+      (now < starved_at_ + 2 * kRetryEvery || !rings_.has_room_for_another() ||
+       feeds_.any_holder_starved(*viewer.film) || !feeds_.could_carry(plant_.cluster_viewers()))) {
     return wait(viewer, true, now);
   }
   if (wish.priority == Priority::kControl && now >= wish.since + kOverdueAfter) {

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "core/random.h"
+#include "policy/capacity.h"
 
 namespace kvod::policy {
 namespace {
@@ -40,6 +41,23 @@ bool Feeds::any_holder_starved(const Film& film) const {
     const auto load = loads_.find(server);
     return load != loads_.end() && load->second.starved;
   });
+}
+
+bool Feeds::could_carry(double viewers) const {
+  constexpr double kMostScattered = 30;
+  constexpr double kLargestShare = 0.65;  // so that a crowd on a few streams is still let in
+  constexpr double kCatchingUp = 0.8;     // the rest rebuilds leads after a failure
+  double reserved = 0;
+  double capacity = 0;
+  for (const auto& [server, load] : loads_) {
+    reserved += load.reserved;
+    capacity += load.capacity;
+  }
+  const auto servers = static_cast<double>(loads_.size());
+  if (servers > 1) capacity *= (servers - 1) / servers;
+  const double limit = std::max(kCatchingUp * capacity, capacity - kMostScattered);
+  const double most = std::min(kMostScattered, kLargestShare * limit);
+  return capacity == 0 || reserved + room_for_scattering(viewers, reserved, most) <= limit;
 }
 
 void Feeds::watch(Film& film) {

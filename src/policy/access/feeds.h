@@ -24,6 +24,8 @@ class Feeds {
   static bool note(Film& film, ServerId server, const StreamNews& news);
 
   bool any_holder_starved(const Film& film) const;
+  // Whether the servers, less one, would still have room if that many viewers scattered.
+  bool could_carry(double viewers) const;
 
   void watch(Film& film);
   void unwatch(Film& film);

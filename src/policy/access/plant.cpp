@@ -28,7 +28,8 @@ bool suits(const Cursor& stream, const Window& window) {
 }  // namespace
 
 Plant::Plant(const AccessLimits& limits, Rings& rings, const BufferPrice& price, Streams& transport)
-    : capacity_(Capacity::of_access_node(limits.streams, limits.access_nodes)),
+    : nodes_(limits.access_nodes),
+      capacity_(Capacity::of_access_node(limits.streams, limits.access_nodes)),
       debt_(limits.streams),
       rings_(rings),
       price_(price),
@@ -42,8 +43,12 @@ bool Plant::has_room(std::size_t streams, Priority priority) const {
   const std::size_t for_guests =
       std::min(static_cast<std::size_t>(guests_), capacity_.whole - capacity_.unharmed);
   // Regrouping can wait, so it must not be what turns a newcomer away.
-  return wanted + (priority == Priority::kRegroup ? pool : 0) <=
-         capacity_.for_newcomers + for_guests;
+  const std::size_t limit = capacity_.for_newcomers + for_guests;
+  if (priority == Priority::kRegroup) return wanted + pool <= limit;
+  constexpr double kMostScattered = 40;
+  // A node with no peer adopts nobody, and its own viewers keep what they have while they wait.
+  const double most = nodes_ > 1 ? kMostScattered : 0;
+  return wanted + room_for_scattering(viewers_, wanted, most) <= limit;
 }
 
 void Plant::start(Cursor& mark, Seconds phase, Seconds now) {
