@@ -258,7 +258,12 @@ TEST(Split, AStormOfRewindsNeedsNoServer) {
 TEST(Admission, RefusesNewcomersButOnlyDelaysControls) {
   Region region({.nodes = 1, .server_streams = 10});
   constexpr int kCrowd = 10;
-  for (int viewer = 1; viewer <= kCrowd; ++viewer) region.open(viewer, 0);
+  region.open(1, 0);
+  for (int viewer = 2; viewer <= kCrowd; ++viewer) {
+    region.run(3);
+    region.open(viewer, region.view(1)->position);
+  }
+  ASSERT_TRUE(region.refused.empty()) << "a crowd on one stream is let in";
   int last = 100;
   while (region.refused.empty()) {
     region.run(2);
