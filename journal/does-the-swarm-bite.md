@@ -44,5 +44,8 @@ All eight show, but three only just.
 | 1188 | The box left a node that was cut from the only server too late |
 | 1662 | When a server came back, the node sent film that had already passed as a gap |
 | 1848 | A small multicast group yielded for ever to two larger ones on its boxes' lines |
+| 59 | Rebooted boxes counted as guests, which opened the room kept for a failure to newcomers |
+| 281 | Starvation was timed by each missing block, and in a gap none stays needed for long, so the box dropped the node that had just granted it |
+| 1405 | A box that rebooted away from home before its first save was refused |
 | 2846 | A scan that had broken off showed one more picture after play was pressed |
 | 237 | A server that restarted within a second spent that second's budget twice |

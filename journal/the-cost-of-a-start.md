@@ -23,9 +23,22 @@ The second was our guess for the failures that were left. It traded stalls for r
 The debt gates controls and newcomers, and not failover. It first gated the play that ends a scan too, and a rewind then sat on
 the film's first frame for up to 8 s; that play already holds a reservation, so it is let through.
 
-## What is left
+## Room to scatter
 
-Clusters of 12 to 40 streams a node that are run full can still be late after a failure. They have admitted viewers who
-share streams, the failure destroys the sharing, and there is not a stream for everyone while it is rebuilt. We kept those
-scenarios in the swarm, where they fail it, since they are the ones that reach empty pools and long queues. One seed, 929, stalls a
-viewer for a tenth of a second with no server or access node down, on servers of 12 streams whose viewers press a button every 4 s.
+That left about 1 seed in 100 late, nearly all on clusters of 12 to 40 streams a node. They had admitted viewers who shared
+streams; a failure destroyed the sharing, and there was not a stream for everyone while it was rebuilt. Our first test
+tolerated a few such seeds. It no longer does: admission now counts viewers who hold no stream of their own, up to a fixed number, which
+decides everything on a small node and next to nothing on a large one.
+
+| Admission | Seeds that failed | Viewers in `overload` |
+|---|---|---|
+| Streams only | 20 of 2,000 | 1,124, on code 50 minutes older |
+| Room for 12 a server and 40 a node, at most 40% of the limit | 11 of 2,000; 17 of 3,000 | 1,033 |
+| Room for 30 over all servers, at most 65%; 40 a node, with no cap | 13 of 3,000 | 1,089 |
+| ... and rebooted boxes no longer counted as guests | 7 of 3,000 | |
+
+The last was a plain bug, which showed only because seed 59 did not move at all under the new rule. The price of the rule is that
+a small cluster turns people away sooner: half the seeds now see a refusal, where a third did, and an access node of 30 streams
+with a peer admits about a dozen viewers even if all share one stream.
+
+We kept the tight scenarios in the swarm, where a few still fail it, since they are the ones that reach empty pools and long queues.

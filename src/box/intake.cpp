@@ -99,6 +99,7 @@ Intake::Asks Intake::take_asks(Time now) {
   auto& [fetch, copies] = asks;
   next_ask_ = kNever;
   ask_for_needs(now, fetch);
+  lacking_since_ = lacking() ? std::min(lacking_since_, now) : kNever;
   ask_for_suspects(now, fetch);
   for (const transport::Hole& hole : reassembler_.take_holes(now)) {
     if (fetch.ByteSizeLong() > kFetchBytes) break;  // the rest come round again
@@ -119,7 +120,7 @@ void Intake::ask_for_needs(Time now, wire::Fetch& fetch) {
       continue;
     }
     auto missing = std::ranges::find(missing_, piece, &Missing::piece);
-    if (missing == missing_.end()) missing = missing_.insert(missing, {piece, now, now});
+    if (missing == missing_.end()) missing = missing_.insert(missing, {piece, now});
     if (under_way(piece)) continue;
 
     if (!pulled) missing->ask_after = std::max(missing->ask_after, progress_ + kPatience);
@@ -145,9 +146,7 @@ void Intake::ask_for_suspects(Time now, wire::Fetch& fetch) {
 }
 
 bool Intake::starving(Time now) const {
-  return now > progress_ + kStarvation && std::ranges::any_of(missing_, [&](const Missing& each) {
-           return now > each.since + kStarvation;
-         });
+  return now - kStarvation > std::max(progress_, lacking_since_);
 }
 
 bool Intake::needed(Piece piece) const {

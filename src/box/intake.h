@@ -48,7 +48,6 @@ class Intake final : private transport::Reassembler::Owner {
  private:
   struct Missing {
     Piece piece;
-    Time since;
     Time ask_after;
     int asks = 0;
   };
@@ -74,6 +73,7 @@ class Intake final : private transport::Reassembler::Owner {
   std::vector<Need> suspects_;  // passed over by their stream; each is asked for once, when due
   Time progress_;               // when a needed block last began or became whole
   int fetched_in_a_row_ = 0;
+  Time lacking_since_ = kNever;
   Time next_ask_ = kNever;
 };
 

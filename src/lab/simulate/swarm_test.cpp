@@ -12,19 +12,12 @@ constexpr std::uint64_t kSeedsEach = 40;
 
 class Swarm : public testing::TestWithParam<std::uint64_t> {};
 
-// An undersized cluster is still late about once in 60 seeds, so more than three in 40 is a change
-// for the worse. No cluster may be wrong, and one with room may not be late.
 TEST_P(Swarm, KeepsThePromises) {
   const Scratch scratch;
-  int late = 0;
   for (std::uint64_t index = 1; index <= kSeedsEach; ++index) {
     const std::uint64_t seed = GetParam() * kSeedsEach + index;
-    const Trial trial = try_scenario(draw_scenario(seed), scratch.path());
-    if (trial.failure.empty()) continue;
-    ++late;
-    EXPECT_TRUE(trial.undersized && !trial.wrong) << "seed " << seed << ": " << trial.failure;
+    EXPECT_EQ(try_scenario(draw_scenario(seed), scratch.path()).failure, "") << "seed " << seed;
   }
-  EXPECT_LE(late, 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(Shard, Swarm, testing::Range<std::uint64_t>(0, kShards));
@@ -78,6 +71,9 @@ TEST_P(OldBugs, StayFixed) {
 INSTANTIATE_TEST_SUITE_P(Seed, OldBugs,
                          testing::Values(OldBug{1, "DeadlineRoundedDown", "spins"},
                                          OldBug{237, "RestartBrokeTheBudget", "budget"},
+                                         OldBug{59, "RebootsSpentTheFailureRoom", "resume"},
+                                         OldBug{281, "StarvationFlickeredInAGap", "isolation"},
+                                         OldBug{1405, "RebootBeforeTheFirstSave", "refusal"},
                                          OldBug{373, "GrantedCommandForgotten", "isolation"},
                                          OldBug{596, "StartsOutranTheirServer", "isolation"},
                                          OldBug{775, "TwoGroupsStarvedUnicast", "isolation"},
