@@ -32,8 +32,8 @@ a one-voter store that acknowledges writes held on one disk.
 **Copy the log, then start etcd.** Chosen. A process that does not exist cannot vote, so there is no
 race to argue about, and one mechanism serves with a quorum and without. The guard reads another
 member's write-ahead log through that member's guard, from its own commit index on, and writes it as one
-more file of its own log. One rename makes it count. If the other log has been cut short by a snapshot,
-the snapshot and the database come first. The barrier stays, to say how far the copy must reach.
+more file of its own log. One rename makes it count. If it is far behind, or the other log has been cut
+short, a snapshot and the database come first. The barrier stays, to say how far the copy must reach.
 Membership never changes, so no step leaves anything to undo in the store.
 
 It has three costs. The guard now writes etcd 3.4's log format as well as reading it, and another
@@ -54,8 +54,28 @@ back.
   also cannot count anything that the member acknowledged before.
 - The partner at first waited until the longest log's etcd was listening, which under Friday's load
   put 3.6 s of loading before its own. Now only a founder waits.
+- The first copy (`3318879`) took the database only when the log would not do. The leader keeps minutes
+  of log, and replaying that under load was slow. Now a member over 5,000 entries behind takes the
+  database.
 
 ## Evidence
 
-The fault tests written for the first design pass unchanged. They kill processes; none drops unsynced
-writes as a power cut does.
+`store_bench` at 7,000 saves a second, one run of each, on a busy 32-core machine with the benchmark's
+session given priority. The figures are seconds until the member answers again; nothing was lost.
+
+| | Killed | Rolled back | Wiped | All three killed (longest save) |
+|---|---|---|---|---|
+| Barrier alone | 8.6 | 4.3 | 4.7 | 21.4 (15.7) |
+| Copy, log first | 9.6 | 23.8 | 32.7 | 32.6 (20.9) |
+| Copy, database if far behind | 7.3 | 8.5 | 10.7 | 23.1 (14.1) |
+
+So keeping the rule about doubles the time that a member with the wrong disk is away.
+
+`scenarios/failures.toml` met every target with the same priority, with a longest save of 1,212 ms.
+Without it, at a load average near 100, two runs of the first copy starved before any store fault:
+one broke five promises and had a save of 13 s, and the other was stopped.
+
+The fault tests written for the first design pass unchanged, with 24 seeds of
+`Member.KeepsEverythingThroughRandomCrashesAndPauses`. Once, for the first copy, six fault tests also
+passed with strace killing each guard at its first sync, then at its second, and so on until it got
+through: 141 kills. All of these kill processes; none drops unsynced writes as a power cut does.
