@@ -78,4 +78,4 @@ one broke five promises and had a save of 13 s, and the other was stopped.
 The fault tests written for the first design pass unchanged, with 24 seeds of
 `Member.KeepsEverythingThroughRandomCrashesAndPauses`. Once, for the first copy, six fault tests also
 passed with strace killing each guard at its first sync, then at its second, and so on until it got
-through: 141 kills. All of these kill processes; none drops unsynced writes as a power cut does.
+through: 131 kills. All of these kill processes; none drops unsynced writes as a power cut does.
