@@ -18,6 +18,10 @@ constexpr Duration kSilence = 160ms;
 constexpr int kProbes = 4;
 constexpr int kPatientProbes = 12;  // by then a block has come, which no burst of loss swallows
 constexpr int kDeafAfter = 16;
+// A node that was only late is asked by all its boxes at once, which makes it later still. So after
+// a false alarm a box allows a longer silence for a while.
+constexpr Duration kSilenceAfterAlarm = 3 * kSilence;
+constexpr Duration kAlarmRemembered = 10s;
 
 }  // namespace
 
@@ -28,7 +32,7 @@ Attachment::Attachment(Time now, Node node, std::uint32_t command, Uplink& uplin
       command_(command),
       demanded_(now),
       sent_(now),
-      heard_(now) {}
+      silent_at_(now + kSilence) {}
 
 void Attachment::demand(Time now, std::uint32_t command) {
   command_ = command;
@@ -43,7 +47,7 @@ Time Attachment::want_due() const {
   if (!granted()) {
     interval = std::min(interval, std::clamp((sent_ - demanded_) / 8, kRepeat, kSlowRepeat));
   }
-  return std::min(sent_ + interval, std::max(heard_ + kSilence, sent_ + kRepeat));
+  return std::min(sent_ + interval, std::max(silent_at_, sent_ + kRepeat));
 }
 
 void Attachment::send(Time now, wire::Want want) {
@@ -56,7 +60,7 @@ void Attachment::send(Time now, wire::Want want) {
   // Wants that follow each other within a round trip prove nothing.
   if (now >= sent_ + kRepeat || unanswered_ == 0) {
     ++unanswered_;
-    if (now >= heard_ + kSilence) ++probes_;
+    if (now >= silent_at_) ++probes_;
   }
   sent_ = now;
 }
@@ -66,6 +70,11 @@ void Attachment::say_goodbye(std::uint64_t session) {
   message.mutable_leave()->set_session(session);
   uplink_.send(node_.address, message);
   uplink_.send(node_.address, message);
+}
+
+void Attachment::heard(Time now) {
+  if (std::exchange(probes_, 0) > 0) wary_until_ = now + kAlarmRemembered;
+  silent_at_ = now + (now < wary_until_ ? kSilenceAfterAlarm : kSilence);
 }
 
 void Attachment::receive(Time now, const wire::Status& status) {

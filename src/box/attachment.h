@@ -18,10 +18,7 @@ class Attachment {
   void send(Time now, wire::Want want);
   void say_goodbye(std::uint64_t session);
 
-  void heard(Time now) {
-    heard_ = now;
-    probes_ = 0;
-  }
+  void heard(Time now);
   void receive(Time now, const wire::Status& status);
   void receive(Time now, const wire::Beacon& beacon);
 
@@ -47,7 +44,8 @@ class Attachment {
   Time sent_;
   int copies_owed_ = 2;  // to be sent at once
 
-  Time heard_;
+  Time silent_at_;
+  Time wary_until_ = Time::min();
   int probes_ = 0;      // Wants sent since it fell silent
   int unanswered_ = 0;  // Wants sent since its last Status
   bool serving_ = true;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "auth/gate.h"
+#include "box/attachment.h"
 #include "box/saver.h"
 #include "core/error.h"
 #include "core/random.h"
@@ -124,6 +125,23 @@ TEST_F(BoxTest, AResumeWaitsForTheStoreRatherThanGuess) {
   message.mutable_recalled()->set_frame(42);
   answer(message);
   EXPECT_EQ(next_message(wire::FromBox::kWant).want().next().frame(), 42);
+}
+
+TEST_F(BoxTest, DoesNotKeepProbingANodeThatIsOnlyLate) {
+  Uplink uplink(auth::Token::issue(keys, {}), 1, line);
+  Attachment attachment(now, {.address = kOther}, 0, uplink);
+  wire::Beacon beacon;
+  beacon.set_serving(true);
+  int wants = 0;
+  for (int ms = 1; ms <= 8'000; ++ms) {
+    now += 1ms;
+    if (ms % 400 == 0) attachment.receive(now, beacon);
+    if (now < attachment.want_due()) continue;
+    ++wants;
+    attachment.send(now, {});
+    attachment.receive(now, wire::Status());
+  }
+  EXPECT_LE(wants, 10);  // its keep-alives, and the first false alarm
 }
 
 TEST_F(BoxTest, SavesAgainInAStoreThatWasRestoredToAnEarlierEpoch) {

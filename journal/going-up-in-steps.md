@@ -1,0 +1,58 @@
+# What broke on the way to a hundred machines
+
+All on rented virtual machines (AMD EPYC, 4 GiB a core) with a 1,500-byte MTU, no multicast, and tunnels that
+use the machines' own cores. Their speed varies by up to a factor of two. Each step is one run.
+
+## Thirteen machines: a real film
+
+`scenarios/real-links.toml`: 40 boxes, one real film at 6 Mbit/s, and 1% loss and a 16 ms round trip on the real
+links to the boxes. The power was cut to a server, an access node, a relay, a store member and then all three
+members; three clocks were set an hour wrong for 20 s; a server was replaced by an empty machine.
+
+No promise broke and nobody stalled. The new server had refilled 6.5 s after it started. The longest save took
+7.4 s, with the whole store off for 6 s. The 40 boxes did not fill the links: we did not look for that limit.
+
+What broke was around the service: the bundle had no `nft`, and `merge` wanted the store, which the machine
+that merges could not reach. The first box host now brings the run's facts back instead.
+
+## One machine: friday-thin did not hold
+
+The 32-core machine was never quiet. Given priority, the run was clean up to 25,000 viewers, on 18 cores. Then
+all 16 access nodes stopped for 3 s at once, while the servers ran on. We suspect the kernel's one lock for
+multicast joins, held up by a starved process, but did not catch it. With no spare core the cluster had not
+recovered 140 s later. Scaled up, those 18 cores suggest that 70,000 viewers need about all 32.
+
+## 104 machines: the box hosts choked
+
+friday-thin, with 16 access nodes of 4 cores and 32 box hosts of 2. From outside, the power was cut to a relay and
+to an access node, a server was paused, and a store member, the leader when last asked, was cut off.
+
+26 box hosts saw no stall, three saw at most three, and three saw thousands. Neighbors shared a host, so the
+dead node's 4,375 boxes were all on two hosts, whose links could not carry their requests to move. One of them
+never recovered. Real boxes each have a line, so this was the test's fault: seats are now dealt in blocks of 150.
+
+The third host fell behind during the storm, and its access node's datagrams rose from 30,000 to 70,000 a second
+for ten seconds. We put that down to the host. It was the first sight of the next fault.
+
+## 118 machines: a late node is made later
+
+The same, with 46 box hosts. The storm and the access node's failure now broke no promise,
+and most targets were met: 69,995 viewers on 25,260 server streams, controls 205 ms at p99, 76 stalls. But
+`isolation` broke 173 times and `refusal` 3, all in two episodes:
+
+- At 270 s, with no fault, the access node on the machine that lost most time to its neighbors ran out of CPU.
+- At 653 s, as the paused server woke, every access node's boxes missed its beacon together. We do not know why;
+  the same fault in the run before left no trace. Ten nodes were well again in a second or two. Six were not.
+
+Both lasted ten seconds or more for the same reason. A box that misses three beacons asks its node whether it is
+there. When the node is merely late, all its boxes ask at once, and again 160 ms later: about 25,000 more
+requests a second for a thread that was at 70%. It is a feedback implosion, of liveness rather than of repair.
+No smaller run had shown it, since a few hundred boxes cannot overload a node.
+
+A box now allows three times the silence for 10 s after a false alarm. In a unit test with a beacon every 400 ms,
+that cuts its requests in 8 s from 41 to at most 10. The same 598 of 600 swarm seeds pass before and after.
+Thin clusters also get one send and one receive worker, which was not measured by itself.
+
+## 1,000 machines: not run
+
+That step costs over 500 core-hours, and was to follow only a hundred that held.
