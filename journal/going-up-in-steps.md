@@ -32,7 +32,7 @@ dead node's 4,375 boxes were all on two hosts, whose links could not carry their
 never recovered. Real boxes each have a line, so this was the test's fault: seats are now dealt in blocks of 150.
 
 The third host fell behind during the storm, and its access node's datagrams rose from 30,000 to 70,000 a second
-for ten seconds. We put that down to the host. It was the first sight of the next fault.
+for ten seconds. It was the first sight of the next fault, and we ran again without mending it.
 
 ## 118 machines: a late node is made later
 
@@ -42,12 +42,11 @@ and most targets were met: 69,995 viewers on 25,260 server streams, controls 205
 
 - At 270 s, with no fault, the access node on the machine that lost most time to its neighbors ran out of CPU.
 - At 653 s, as the paused server woke, every access node's boxes missed its beacon together. We do not know why;
-  the same fault in the run before left no trace. Ten nodes were well again in a second or two. Six were not.
+  the same fault in the run before left no trace. Eleven nodes were well again in a second or two. Five were not.
 
 Both lasted ten seconds or more for the same reason. A box that misses three beacons asks its node whether it is
 there. When the node is merely late, all its boxes ask at once, and again 160 ms later: about 25,000 more
 requests a second for a thread that was at 70%. It is a feedback implosion, of liveness rather than of repair.
-No smaller run had shown it, since a few hundred boxes cannot overload a node.
 
 A box now allows three times the silence for 10 s after a false alarm. In a unit test with a beacon every 400 ms,
 that cuts its requests in 8 s from 41 to at most 10. The same 598 of 600 swarm seeds pass before and after.

@@ -37,7 +37,7 @@ until a refresh. A relay that does not know the report before says so, and gets 
 
 - 13 relays of 2 cores carried Friday's 70,000 viewers at 60 kbit/s with no overflow in the three whose
   logs were read. Each of the two that ran throughout took in 3.8 million datagrams in 12 minutes and sent
-  9.2 million. We had guessed three times that: most streams have one listener, and go by unicast.
+  9.2 million.
 - A relay's power was cut under 40 viewers at 6 Mbit/s, and under 70,000 at 60 kbit/s. No viewer stalled.
 
 A relay forwards datagram by datagram, with no `UDP_SEGMENT`. Nothing measured so far needed more.
