@@ -35,10 +35,14 @@ decides everything on a small node and next to nothing on a large one.
 | Streams only | 20 of 2,000 | 1,124, on code 50 minutes older |
 | Room for 12 a server and 40 a node, at most 40% of the limit | 11 of 2,000; 17 of 3,000 | 1,033 |
 | Room for 30 over all servers, at most 65%; 40 a node, with no cap | 13 of 3,000 | 1,089 |
-| ... and rebooted boxes no longer counted as guests | 7 of 3,000 | |
+| ... and rebooted boxes no longer counted as guests | 7 of 3,000 |  |
+| ... and 16 s of the synch buffer kept from newcomers. Not kept | 6 of 3,000, with the same two seeds still short of buffer | 1,090 |
 
 The last was a plain bug, which showed only because seed 59 did not move at all under the new rule. The price of the rule is that
 a small cluster turns people away sooner: half the seeds now see a refusal, where a third did, and an access node of 30 streams
 with a peer admits about a dozen viewers even if all share one stream.
+
+At commit 2a82d61, 9,974 of 10,000 seeds pass, against 9,908 before the rule, and none gives a wrong answer. Seed 393 has no fault: with
+1.2 s of synch buffer a viewer and 4% loss, blocks are evicted before their repairs are asked for, and one was not fetched again for 3 s.
 
 We kept the tight scenarios in the swarm, where a few still fail it, since they are the ones that reach empty pools and long queues.
