@@ -1,1 +1,1 @@
-kvod_library(policy FOLDERS access USES kvod_core absl::btree)
+kvod_library(policy FOLDERS access server USES kvod_core absl::btree)

@@ -2,58 +2,21 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <optional>
 
-#include "policy/capacity.h"
-#include "policy/lead_debt.h"
+#include "policy/server/admission.h"
+#include "policy/server/herald.h"
 
 namespace kvod::policy {
-namespace {
-
-constexpr Seconds kLoadEvery = 2.0;
-// News waits a moment, because most new streams turn out to be short patches that nobody else needs
-// to hear of.
-constexpr Seconds kNewsDelay = 0.25;
-constexpr Seconds kShortestAnnounced = 60;
-// Nodes repeat a denied control five times a second, so this long a silence means that none waits.
-constexpr Seconds kControlPatience = 1.0;
-// A subscription that was slow on the way may be owed a block that the stream has just passed.
-constexpr Seconds kLateJoin = 0.25;
-
-struct Subscriber {
-  AccessId node;
-  FeedId feed;
-  Span span;
-  Seconds need;
-};
-
-// A stream belongs to nobody: it runs as late as its foremost subscriber allows.
-struct Stream {
-  TitleId title{};
-  bool scan = false;  // only a reservation: scan pictures are pulled
-  absl::InlinedVector<Subscriber, 2> subscribers;
-  StreamNews news;
-  StreamNews announced;
-  bool unannounced = false;
-};
-
-struct TitleState {
-  absl::btree_set<StreamId> streams;
-  absl::InlinedVector<AccessId, 4> watchers;
-};
-
-}  // namespace
 
 class ServerPolicy::State {
  public:
   State(ServerLimits limits, Streams& transport, ServerEffects& effects)
-      : capacity_(Capacity::of_server(limits.streams, limits.servers)),
-        debt_(limits.streams),
-        transport_(transport),
-        effects_(effects) {}
+      : transport_(transport),
+        effects_(effects),
+        admission_(limits, streams_),
+        herald_(streams_, effects) {}
 
   void node_up(AccessId node) {
     nodes_.insert(node);
@@ -62,7 +25,7 @@ class ServerPolicy::State {
 
   void node_down(Seconds now, AccessId node) {
     nodes_.erase(node);
-    for (auto& [title, state] : titles_) stop_watching(state, node);
+    herald_.forget(node);
     std::vector<RiderId> riders;
     for (const auto& [rider, stream] : feeds_) {
       if (node_of(rider) == node) riders.push_back(rider);
@@ -83,11 +46,9 @@ class ServerPolicy::State {
     StreamId id = find_stream(now, ask);
     if (id == StreamId{}) {
       if (ask.stream != StreamId{}) return deny(Denied::Reason::kStreamGone);
-      if (const auto shortage = shortage_for(now, node, ask)) {
-        note_waiting(now, ask.priority);
-        return deny(*shortage);
-      }
-      debt_.add(now, reserved(), now + ask.phase - ask.span.from);
+      const auto old = feeds_.find(rider_of(node, ask.replaces));
+      const Stream* replaced = old == feeds_.end() ? nullptr : &streams_.at(old->second);
+      if (const auto shortage = admission_.admit(now, ask, replaced)) return deny(*shortage);
       id = open(ask);
     }
     Stream& stream = streams_.at(id);
@@ -129,11 +90,9 @@ class ServerPolicy::State {
   }
 
   void on(Seconds /*now*/, AccessId node, const Watch& watch) {
-    TitleState& state = titles_[watch.title];
-    stop_watching(state, node);
+    herald_.watch(node, watch);
     if (!watch.on) return;
-    state.watchers.push_back(node);
-    for (const StreamId id : state.streams) {
+    for (const StreamId id : titles_[watch.title]) {
       if (const StreamNews& news = streams_.at(id).announced; news.subscribers > 0) {
         effects_.send(node, news);
       }
@@ -141,33 +100,23 @@ class ServerPolicy::State {
   }
 
   void advance(Seconds now) {
-    if (now >= next_news_) {
-      next_news_ = kForever;
-      for (const StreamId id : std::exchange(unannounced_, {})) {
-        if (const auto found = streams_.find(id); found != streams_.end()) {
-          announce(now, found->second);
-        }
-      }
-    }
-    if (now < next_load_) return;
-    next_load_ = now + kLoadEvery;
-    starved_ = now < control_denied_at_ + kControlPatience;
-    count_turn_takers(now);
+    herald_.advance(now);
+    if (now < admission_.deadline()) return;
+    admission_.review(now);
     for (const AccessId node : nodes_) effects_.send(node, load());
   }
 
-  Seconds deadline() const { return std::min(next_news_, nodes_.empty() ? kForever : next_load_); }
-
-  Load load() const {
-    return {static_cast<std::uint32_t>(reserved()), static_cast<std::uint32_t>(capacity_.whole),
-            starved_};
+  Seconds deadline() const {
+    return std::min(herald_.deadline(), nodes_.empty() ? kForever : admission_.deadline());
   }
+
+  Load load() const { return admission_.load(); }
 
   std::vector<StreamNews> streams_of(TitleId title, Seconds now) const {
     std::vector<StreamNews> all;
     const auto found = titles_.find(title);
     if (found == titles_.end()) return all;
-    for (const StreamId id : found->second.streams) {
+    for (const StreamId id : found->second) {
       StreamNews& news = all.emplace_back(streams_.at(id).news);
       news.span.from = std::max(news.span.from, now + news.phase);
     }
@@ -179,11 +128,6 @@ class ServerPolicy::State {
     return std::ranges::find(stream.subscribers, rider, [](const Subscriber& subscriber) {
       return rider_of(subscriber.node, subscriber.feed);
     });
-  }
-
-  static void stop_watching(TitleState& state, AccessId node) {
-    state.watchers.erase(std::remove(state.watchers.begin(), state.watchers.end(), node),
-                         state.watchers.end());
   }
 
   // The stream asked for, or else the nearest one that is early enough and has yet to pass.
@@ -205,7 +149,7 @@ class ServerPolicy::State {
     }
     StreamId nearest{};
     Seconds nearest_phase = kForever;
-    for (const StreamId id : title->second.streams) {
+    for (const StreamId id : title->second) {
       const Stream& stream = streams_.at(id);
       if (fits(stream, kLateJoin) && stream.news.phase < nearest_phase) {
         nearest = id;
@@ -215,64 +159,12 @@ class ServerPolicy::State {
     return nearest;
   }
 
-  std::size_t reserved() const { return streams_.size() - std::min(turn_takers_, streams_.size()); }
-
-  // A stream that waits for its next rider can share one reservation with a patch that will have
-  // ended by then. A merge can be called off, so only a server large enough to absorb that counts
-  // on it.
-  void count_turn_takers(Seconds now) {
-    constexpr std::size_t kSmallServer = 100;
-    if (capacity_.whole <= kSmallServer) return;
-    std::vector<std::pair<Seconds, int>> changes;
-    for (const auto& [id, stream] : streams_) {
-      const StreamNews& news = stream.news;
-      if (news.phase == kParked) continue;  // it may be wanted at any moment
-      if (news.span.from - news.phase > now) changes.emplace_back(news.span.from - news.phase, 1);
-      if (news.span.until < kForever) {
-        changes.emplace_back(news.span.until - news.phase + kLoadEvery, -1);
-      }
-    }
-    std::ranges::sort(changes);
-    std::int64_t idle = std::ranges::count(changes, 1, &std::pair<Seconds, int>::second);
-    std::int64_t least_idle = idle;
-    for (const auto& [at, change] : changes) least_idle = std::min(least_idle, idle -= change);
-    turn_takers_ =
-        std::min(static_cast<std::size_t>(least_idle), (capacity_.whole - kSmallServer) / 4);
-  }
-
-  std::optional<Denied::Reason> shortage_for(Seconds now, AccessId node,
-                                             const Subscribe& ask) const {
-    const auto feed = feeds_.find(rider_of(node, ask.replaces));
-    const Stream* replaced = feed == feeds_.end() ? nullptr : &streams_.at(feed->second);
-    const bool swaps = replaced != nullptr && replaced->subscribers.size() == 1;
-    if (!swaps && reserved() >= limit_for(now, ask.priority)) return Denied::Reason::kFull;
-    // A picture that has stopped after a scan cannot wait for a quiet moment.
-    const bool urgent = swaps && replaced->scan;
-    if (!urgent && now + ask.phase - ask.span.from > kLateJoin &&
-        !debt_.bearable(now, reserved(), ask.priority)) {
-      return Denied::Reason::kBusy;
-    }
-    return std::nullopt;
-  }
-
-  std::size_t limit_for(Seconds now, Priority priority) const {
-    if (priority <= Priority::kReboot) return capacity_.whole;
-    if (priority <= Priority::kControl) return capacity_.unharmed;
-    return now < control_denied_at_ + kControlPatience ? 0 : capacity_.for_newcomers;
-  }
-
-  void note_waiting(Seconds now, Priority priority) {
-    if (priority > Priority::kOverdue) return;
-    control_denied_at_ = now;
-    if (!std::exchange(starved_, true)) next_load_ = now;
-  }
-
   StreamId open(const Subscribe& ask) {
     do {
       last_id_ = StreamId{raw(last_id_) + 1};
     } while (last_id_ == StreamId{} || streams_.contains(last_id_));
     streams_[last_id_] = {.title = ask.title, .scan = ask.span.empty()};
-    if (!ask.span.empty()) titles_[ask.title].streams.insert(last_id_);
+    if (!ask.span.empty()) titles_[ask.title].insert(last_id_);
     return last_id_;
   }
 
@@ -283,8 +175,8 @@ class ServerPolicy::State {
     if (!stream.scan) reschedule(now, id, stream);
     if (!stream.subscribers.empty()) return;
     if (!stream.scan) {
-      announce(now, stream);
-      titles_.at(stream.title).streams.erase(id);
+      herald_.announce(now, stream);
+      titles_.at(stream.title).erase(id);
     }
     streams_.erase(id);
   }
@@ -316,41 +208,18 @@ class ServerPolicy::State {
         effects_.send(subscriber.node, Granted{subscriber.feed, id, news.phase});
       }
     }
-    if (!std::exchange(stream.unannounced, true)) unannounced_.push_back(id);
-    next_news_ = std::min(next_news_, now + kNewsDelay);
+    herald_.changed(now, id, stream);
   }
 
-  // Tells a title's watchers of a stream, if it is worth merging into and has really changed.
-  void announce(Seconds now, Stream& stream) {
-    stream.unannounced = false;
-    StreamNews news = stream.news;
-    const StreamNews& old = stream.announced;
-    const Seconds from = std::max(news.span.from, now + news.phase);
-    if (news.phase == kParked || news.span.until < from + kShortestAnnounced) news.subscribers = 0;
-    const bool changed =
-        news.subscribers != old.subscribers ||
-        (news.subscribers > 0 && (news.phase != old.phase || news.span.until != old.span.until ||
-                                  news.span.from > std::max(old.span.from, now + old.phase)));
-    if (!changed) return;
-    stream.announced = news;
-    for (const AccessId watcher : titles_.at(stream.title).watchers) effects_.send(watcher, news);
-  }
-
-  Capacity capacity_;
-  LeadDebt debt_;
   Streams& transport_;
   ServerEffects& effects_;
   absl::btree_set<AccessId> nodes_;
-  absl::flat_hash_map<StreamId, Stream> streams_;
+  Schedule streams_;
   absl::flat_hash_map<RiderId, StreamId> feeds_;
-  absl::flat_hash_map<TitleId, TitleState> titles_;
+  absl::flat_hash_map<TitleId, absl::btree_set<StreamId>> titles_;
   StreamId last_id_{};
-  Seconds control_denied_at_ = -kForever;
-  bool starved_ = false;
-  Seconds next_load_ = 0;
-  std::size_t turn_takers_ = 0;
-  std::vector<StreamId> unannounced_;
-  Seconds next_news_ = kForever;
+  Admission admission_;
+  Herald herald_;
 };
 
 ServerPolicy::ServerPolicy(ServerLimits limits, Streams& streams, ServerEffects& effects)
