@@ -36,7 +36,6 @@ the queue, the planner and the folders.
   fault strikes both.
 - **Two `NodeName`s.** A scenario has boxes and no gateways or relays, and a cluster file the reverse.
 - **`cluster::GeneratedCatalog` beside `media::CatalogSpec`.** They are nearly the same fields, and could be one.
-- **`server_policy.cpp`** mixes admission, the schedule and news. Its rules were still being changed.
 - **`await_healthy` and `LoopbackSlice::box_ip`** are called only by tests.
 - **`box/`** stays flat, as nearly all of it is the parts of one `Session`.
 - **Test files of about 350 lines** are each one fixture and its cases.
