@@ -57,6 +57,15 @@ back.
 - The first copy (`3318879`) took the database only when the log would not do. The leader keeps minutes
   of log, and replaying that under load was slow. Now a member over 5,000 entries behind takes the
   database.
+- **A busy port could lose acknowledged writes.** A second reading found it. After three failures of
+  etcd, for any cause, an invited member moved its data aside, since the inviter had the same log. But
+  that left one copy. With the third member lagging, and the inviter's disk lost just then, the store
+  started without the write and with no error, although only one disk was bad.
+  `Member.GivesUpItsDataOverABusyPortOnlyOnceBothOthersHaveIt` failed so. Checking the port first would
+  have left a full disk and every other cause. Now such a member says that it is failing, the other two
+  copy the longest log and start, and it gives up its data only past their barrier. So a damaged
+  database beside the longest log no longer stops the store either. The price is that two failing
+  members now need an operator.
 
 ## Evidence
 
@@ -79,3 +88,8 @@ The fault tests written for the first design pass unchanged, with 24 seeds of
 `Member.KeepsEverythingThroughRandomCrashesAndPauses`. Once, for the first copy, six fault tests also
 passed with strace killing each guard at its first sync, then at its second, and so on until it got
 through: 131 kills. All of these kill processes; none drops unsynced writes as a power cut does.
+
+The second reading found no other way to lose a write or to vote twice, by reasoning and not by test.
+It left two things. A member whose etcd fails for an outside cause still copies all its data afresh
+before it gives up, and does so again each time that it is restarted. And the guard syncs its folder
+but not the folder's parent, which matters only if power fails just after the very first start.

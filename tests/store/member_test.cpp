@@ -1,4 +1,5 @@
 // Members that crash, pause, and come back with the wrong disk.
+#include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 #include <fstream>
 
@@ -138,6 +139,41 @@ TEST_F(UnderLoad, ADamagedDatabaseIsCopiedAfresh) {
   std::ofstream(store_.folder(1) / "etcd/member/snap/db") << std::string(100'000, 'x');
   expect_nothing_lost();
   EXPECT_TRUE(fs::exists(store_.folder(1) / "etcd.damaged"));
+}
+
+TEST_F(UnderLoad, TheOthersStartIfTheLongestLogHasADamagedDatabase) {
+  store_.kill(2);
+  savers_.await_reboots();
+  for (const std::size_t member : {1, 0}) store_.kill(member);
+  const auto end = [&](std::size_t member) {
+    return read_raft_log(store_.folder(member) / "etcd").end;
+  };
+  const std::size_t longest = end(1) > end(0) ? 1 : 0;
+  std::ofstream(store_.folder(longest) / "etcd/member/snap/db") << std::string(100'000, 'x');
+  expect_nothing_lost();
+  EXPECT_TRUE(fs::exists(store_.folder(longest) / "etcd.damaged"));
+}
+
+// Member 1 has a good disk, and one of only two copies. Member 0 loses the other at the worst time.
+TEST(Member, GivesUpItsDataOverABusyPortOnlyOnceBothOthersHaveIt) {
+  RealStore store;
+  Client client(store.start_all().config(), kPatience);
+  store.kill(2);
+  for (int i = 0; i < 48; ++i) client.commit({put("large", std::string(1'000'000, 'x'))});
+  client.commit({put("precious", "acknowledged")});
+  for (const std::size_t member : {1, 0}) store.kill(member);
+  {
+    namespace ip = boost::asio::ip;
+    const Address port = peer_address(store.config().members[1]);
+    boost::asio::io_context context;
+    const ip::tcp::acceptor squatter(context, {ip::make_address(port.host()), port.port});
+    for (const std::size_t member : {0, 1, 2}) store.start(member);
+    await([&] { return fs::exists(store.folder(1) / "etcd.damaged"); });
+    for (const std::size_t member : {0, 1, 2}) store.kill(member);
+  }
+  store.wipe(0);
+  store.start_all();
+  EXPECT_TRUE(client.read("precious").has_value());
 }
 
 // Faults land in the middle of founding, comparing logs and catching up. In each round one member's

@@ -39,7 +39,9 @@ class Guard {
 
   void run() {
     while (!stop_.stop_requested()) {
-      standing_ = {.ticket = draw_ticket(), .log = read_raft_log(folder_.data())};
+      standing_ = {.ticket = draw_ticket(),
+                   .log = read_raft_log(folder_.data()),
+                   .failing = failures_ >= kFailuresForDamage};
       const std::optional<Move> move = await_turn();
       if (!move || !prepare(*move)) continue;
       spdlog::info("store: starting etcd: {}", move->reason);
@@ -133,9 +135,9 @@ class Guard {
       folder_.set_data_aside("the store's first start was cut short");
       return true;
     }
-    if (failures_ < kFailuresForDamage) return false;
-    // Only for the other moves is another member known to hold all that this data did.
-    if (kind == Move::Kind::kLead || data_is_new_ || !fs::exists(folder_.data() / "member/wal")) {
+    if (!standing_.failing) return false;
+    // The data may be sound. Only past the barrier do both others hold all that it does.
+    if (kind != Move::Kind::kRejoin || data_is_new_ || !fs::exists(folder_.data() / "member/wal")) {
       throw Error("etcd keeps failing, for the reason that it gives above");
     }
     folder_.set_data_aside("etcd keeps failing");

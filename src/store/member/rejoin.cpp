@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace kvod::store {
 namespace {
@@ -27,24 +28,29 @@ Move compare_logs(const Roll& roll, std::size_t self) {
     return {.reason = "the members' folders are of different stores: empty the wrong one"};
   }
 
-  std::array<std::size_t, kMembers> longest{0, 1, 2};
-  std::ranges::stable_sort(longest, std::greater{},
-                           [&](std::size_t member) { return roll[member]->log.end; });
-  const Standing& first = *roll[longest[0]];
-  if (first.log.has_had_leader() && roll[longest[1]]->log.end != first.log.end) {
-    if (longest[1] != self) return {.reason = "the second longest log has yet to catch up"};
+  // The first two are to start, once both have the longest log, which may be the third's.
+  std::array<std::size_t, kMembers> order{0, 1, 2};
+  const auto end = [&](std::size_t member) { return roll[member]->log.end; };
+  std::ranges::stable_sort(order, std::greater{}, [&](std::size_t member) {
+    return std::pair(!roll[member]->failing, end(member));
+  });
+  const std::size_t source = *std::ranges::max_element(order, {}, end);
+  const Standing& longest = *roll[source];
+  for (const std::size_t member : {order[0], order[1]}) {
+    if (!longest.log.has_had_leader() || end(member) == longest.log.end) continue;
+    if (member != self) return {.reason = "another member has yet to copy the longest log"};
     return {.kind = Move::Kind::kCopy,
             .reason = "no member runs, and another has a longer log",
-            .cluster = first.log.cluster,
-            .partner = first.ticket,
-            .source = longest[0]};
+            .cluster = longest.log.cluster,
+            .partner = longest.ticket,
+            .source = source};
   }
-  if (longest[0] != self) return {.reason = "another member has the longest log, and starts first"};
+  if (order[0] != self) return {.reason = "another member has the longest log, and starts first"};
   return {.kind = Move::Kind::kLead,
           .reason = "no member runs, and this one has the longest log",
           .cluster = cluster_of(roll[self]->log),
-          .partner = roll[longest[1]]->ticket,
-          .third = roll[longest[2]]->ticket};
+          .partner = roll[order[1]]->ticket,
+          .third = roll[order[2]]->ticket};
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ struct Standing {
   std::uint64_t ticket = 0;   // drawn afresh whenever the log may have changed
   RaftLog log;                // as it was before etcd started
   std::uint64_t invites = 0;  // the ticket of the member that is to make a quorum with this one
+  bool failing = false;       // its etcd keeps failing, so its log is only for others to copy
 
   bool operator==(const Standing&) const = default;
 };
@@ -38,7 +39,7 @@ struct Move {
   enum class Kind : std::uint8_t {
     kWait,
     kRejoin,  // the others run: have them commit a write, copy the leader's log, and start
-    kCopy,    // nobody runs, and this log is the second longest: copy that of `source`
+    kCopy,    // nobody runs, and this one is to start but lacks entries: copy them from `source`
     kLead,    // nobody runs, and no log is longer: start, and invite `partner`, which has the same
     kFollow,  // invited: start
   };

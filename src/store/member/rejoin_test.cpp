@@ -32,6 +32,22 @@ TEST(Rejoin, TheLatestTermLeadsOnceTheNextLongestHasCopiedIt) {
   EXPECT_EQ(next_move(roll, 1).cluster, 7);
 }
 
+TEST(Rejoin, TheOtherTwoCopyAFailingMembersLogAndStartWithoutIt) {
+  Standing failing = waiting(1, {5, 80});
+  failing.failing = true;
+  Roll roll{failing, waiting(2, {5, 70}), waiting(3)};
+  EXPECT_THAT(moves(roll), ElementsAre(Kind::kWait, Kind::kCopy, Kind::kWait));
+  EXPECT_EQ(next_move(roll, 1).source, 0);
+
+  roll[1] = waiting(4, {5, 80});
+  EXPECT_THAT(moves(roll), ElementsAre(Kind::kWait, Kind::kWait, Kind::kCopy));
+  EXPECT_EQ(next_move(roll, 2).source, 1);  // whose database is the less suspect
+
+  roll[2] = waiting(5, {5, 80});
+  EXPECT_THAT(moves(roll), ElementsAre(Kind::kWait, Kind::kLead, Kind::kWait));
+  EXPECT_EQ(next_move(roll, 1).partner, 5);
+}
+
 TEST(Rejoin, OnlyOneFoundsANewStore) {
   const Roll roll{waiting(1), waiting(2), waiting(3)};
   EXPECT_THAT(moves(roll), ElementsAre(Kind::kLead, Kind::kWait, Kind::kWait));

@@ -9,7 +9,7 @@ namespace kvod::store {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEnd, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RaftLog, cluster, end)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, phase, ticket, log, invites)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, phase, ticket, log, invites, failing)
 
 namespace {
 
