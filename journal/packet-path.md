@@ -22,6 +22,8 @@ bound to its group is found by hash, and has a buffer of its own. We chose that,
 
 ## Bursts
 
+(The lanes and the heap changed later: see [a neighborhood on three cores](a-neighborhood-on-three-cores.md).)
+
 A stream with one subscriber goes by unicast, so much of a node's film comes to a single address. A stock kernel
 grants a socket 212,992 bytes, which it doubles: about one block. `SO_RCVBUFFORCE` needs a capability that
 `kvod up` and a user namespace lack.

@@ -44,11 +44,12 @@ def compare_cost(viewers: int) -> None:
     show("kvod access node", served / cores["access"], f"{upstream:.0%} from upstream; 1% loss")
     show("kvod servers", served / cores["servers"], "making and sealing their films")
 
-    edge = nginx.measure(viewers, memory_s, *audience["titles"]["ranks"], audience["titles"]["zipf"])
+    first, last = audience["titles"]["ranks"]
+    edge = nginx.measure(viewers, memory_s, first, last, audience["titles"]["zipf"])
     show("nginx edge cache", edge.viewers_a_core, f"{edge.misses:.0%} from upstream; no loss")
     show("nginx origin", edge.origin_viewers_a_core, "one file, from the page cache")
     warm = nginx.measure(viewers, memory_s, 1, 1, 0, length_s=10)
-    show("nginx edge cache, one short film", warm.viewers_a_core, f"{warm.misses:.0%} from upstream")
+    show("nginx edge cache, all hits", warm.viewers_a_core, f"{warm.misses:.0%} from upstream")
     show("gst-rtsp-server", rtsp.measure(), f"{rtsp.VIEWERS} viewers; no loss")
 
     race = [str(ROOT / "build" / "bench" / "path" / "path_race"), "segment-45"]

@@ -74,4 +74,5 @@ def measure() -> float:
             _play(held.enter_context(socket.create_connection(("127.0.0.1", PORT))), port)
         _receive(ears, 3)
         before = server.cpu_s()
-        return _receive(ears, 10) / STREAM_BYTES_PER_S / (server.cpu_s() - before)
+        viewers_a_core = _receive(ears, 10) / STREAM_BYTES_PER_S / (server.cpu_s() - before)
+    return viewers_a_core
