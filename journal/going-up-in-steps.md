@@ -20,7 +20,11 @@ that merges could not reach. The first box host now brings the run's facts back 
 The 32-core machine was never quiet. Given priority, the run was clean up to 25,000 viewers, on 18 cores. Then
 all 16 access nodes stopped for 3 s at once, while the servers ran on. We suspect the kernel's one lock for
 multicast joins, held up by a starved process, but did not catch it. With no spare core the cluster had not
-recovered 140 s later. Scaled up, those 18 cores suggest that 70,000 viewers need about all 32.
+recovered 140 s later.
+
+A last try, with the cure for probing below, was clean up to 33,000 viewers on 24 cores: access nodes 7.8, box
+hosts 6.8, servers 6.6 and the store 3. Other work had the rest, and when none was idle it collapsed as before and
+was stopped. So that cure does not save a machine that is out of CPU, and 70,000 viewers may not fit on this one.
 
 ## 104 machines: the box hosts choked
 
@@ -51,6 +55,8 @@ requests a second for a thread that was at 70%. It is a feedback implosion, of l
 A box now allows three times the silence for 10 s after a false alarm. In a unit test with a beacon every 400 ms,
 that cuts its requests in 8 s from 41 to at most 10. The same 598 of 600 swarm seeds pass before and after.
 Thin clusters also get one send and one receive worker, which was not measured by itself.
+
+The cure has not been tried at this size: twice no machines could be had, and then the time was up.
 
 ## 1,000 machines: not run
 
