@@ -6,7 +6,7 @@ Link messages now have a socket of their own.
 
 ## The race
 
-`path_race` (42563fc), on a quiet 32-core machine: 6 Mbit/s streams a core, over two or three runs.
+`path_race` (f7857e1), on a quiet 32-core machine: 6 Mbit/s streams a core, over two or three runs.
 
 | Way | Sent | Stored |
 |---|---|---|
@@ -40,4 +40,5 @@ The loads differ, so for each stream in, that is 13% and 16%. Reading in place r
 - One receive worker had all the work: generated titles have odd ids, and there were 32 lanes. There are now 31.
 - Runs on fresh memory overflowed their sockets while the buffer filled, with up to a fifth of the time in clearing pages. 63f4082 takes that memory first, and from one heap, which brought
   the peak from 18,389 MiB to 17,146. Its three full-size runs shared a contended host with two other scenarios, and all collapsed, so they do not tell whether it helps.
+  One run alone, on fresh memory, then filled its buffer with no stall, but stalled after 95 s; that host was contended too.
 - Overload seems to feed itself: in one collapsed run, mending from parity took 12% of the node, on its thread of logic. Nothing yet closes admission when a node falls behind.
