@@ -16,9 +16,9 @@ their pipes, on an ingested film whose pictures carry their own number.
 | A skip lands that far from the picture; positions are clamped; the end closes the session | live; the last two in both | Kept |
 | Every picture is the asset's, even from a wiped or corrupt server | live, by checksum of decoded pixels | Kept |
 | A frame is shown or named in a gap within 2 s; stalls total at most 2 s in 10; an interruption follows 10 s of gap | history, live | Kept |
-| An opening shows a picture within 5 s of admission | history, live | **Broken** (5), open |
+| An opening shows a picture within 5 s of admission | history, live | **Broken** (5); kept at 5afae8a |
 | Playback speed never changes | history, live | Kept |
-| One viewer's actions never disturb another's play | history, live | **Broken** (2, 3, 4), mostly fixed |
+| One viewer's actions never disturb another's play | history, live | **Broken** (2, 3, 4), mostly fixed; (5) is open |
 | Admitted viewers and rebooted boxes are never refused; pause is at once; the picture goes on while a command waits | history, live | Kept |
 | No newcomer gets in while a command has waited 5 s | history | Broken in one variant on an early build; not traced, and not seen since |
 | A resume gives the last acknowledged position or a later one, and every acknowledged bookmark, through wiped and rolled-back members and a stop of all three | history, live | Kept |
@@ -60,18 +60,30 @@ Finding 3 came from asking whether the cure for 2 was needed at the access nodes
 4. **Admission ignored the synch buffer.** With 15 s a node, blocks were evicted before they were sent,
    and fetching them again took about 40% of each server (`simulate-full-house-11`: 342 findings).
    In e178918 a newcomer is refused when there is under 0.9 s for each ring.
-5. **Still open at e178918.** When fifty boxes reboot at once on full access nodes, 15 of 30 variants of
-   `narrow-plant` have stalls, mostly under 0.3 s, or a rebooted box that waits 5 to 9.4 s for its
-   picture. That wait is partly the price of the cure for 2. One of 30 variants of `full-house` has one
-   stall. `make audit` exits 1 for these.
+5. **Still open at 5afae8a: a bystander's stall in 3 of 30 variants of `full-house`.** Each has one
+   stall, which breaks isolation, so `make audit` fails. They were not traced.
 
-The whole audit, just after those fixes, took 3.5 minutes at a load average of 70 to 90:
+   | Variant | At | Viewer | Stall |
+   |---|---|---|---|
+   | `simulate-full-house-1` | 53.4 s | 64 | 43 ms |
+   | `simulate-full-house-12` | 53.1 s | 65 | 250 ms |
+   | `simulate-full-house-29` | 52.5 s | 32 | 10 ms |
+
+   At e178918 one variant of `full-house` had a stall. So did `narrow-plant` in real time, and 15 of its
+   30 variants had stalls, mostly under 0.3 s, or a rebooted box that waited 5 to 9.4 s for its picture,
+   when fifty boxes rebooted at once on full access nodes. All of `narrow-plant` now passes.
+
+The whole audit, run once at 5afae8a, took 3.4 minutes at a load average of 5 to 14:
 
 | Part | Records | Faults | Frames | Commands | Resumes | Records with a late frame | With a wrong answer |
 |---|---|---|---|---|---|---|---|
-| simulate | 180 | 870 | 44,024,432 | 98,030 | 20,489 | 16 | 0 |
-| run | 6 | 29 | 1,153,007 | 3,204 | 674 | 1 (`narrow-plant`, one stall of 8 ms) | 0 |
-| live | 1 | 22 | 46,940 | 794 | 223 | 0 | 0 |
+| simulate | 180 | 870 | 36,320,194 | 88,871 | 18,455 | 3 | 0 |
+| run | 6 | 29 | 950,616 | 2,894 | 613 | 0 | 0 |
+| live | 1 | 22 | 47,024 | 803 | 226 | 0 | 0 |
+
+Just after e178918, 17 records were late and none wrong. That run simulated 44,024,432 frames, so the
+same scenarios now play 17% less film. Admission has become stricter since, which is the likely cause,
+and part of the gain may come from carrying fewer viewers.
 
 ## Where the audit itself was wrong
 
