@@ -42,3 +42,7 @@ The loads differ, so for each stream in, that is 13% and 16%. Reading in place r
   the peak from 18,389 MiB to 17,146. Its three full-size runs shared a contended host with two other scenarios, and all collapsed, so they do not tell whether it helps.
   One run alone, on fresh memory, then filled its buffer with no stall, but stalled after 95 s; that host was contended too.
 - Overload seems to feed itself: in one collapsed run, mending from parity took 12% of the node, on its thread of logic. Nothing yet closes admission when a node falls behind.
+- The host was not the cause. On a quiet machine 5cdb739 collapsed at 49 s, with 4,300 viewers, eight seconds after its buffer had filled. We guessed that listing spare blocks over
+  every title was to blame, and listed a tenth as often. It collapsed at the same point, with the thread of logic about 80% busy and no function over 5% of it, so that change was dropped.
+- One run before 63f4082, with a buffer of about 1.1 GiB on a starved machine, peaked at 1,970 MiB against a bound of about 1,490. It was not repeated.
+- Two runs alone did better than that, and also broke `isolation`: one before 63f4082 stalled only during the arrivals, and one after it had 4,342 stalls in its last five seconds.
