@@ -16,8 +16,8 @@ and took 33 s for 400 simulated seconds, on a busy machine.
 | Split by node, in turns of 125 ms, with OpenMP | Nine tenths of the time went to spinning at barriers, because other programs had the cores |
 | The same with TBB | Kept |
 
-It still misses. Friday night took 520 s on two threads and 260 s on sixteen, both on a busy machine; we never had a quiet
-one for it. Ten times Friday did not finish in 150 minutes of CPU, with 27% of the time in the linear search of a title's
+It still misses. Friday night takes 147 s on sixteen threads of a nearly idle machine, and took 260 s on a busy one.
+Ten times Friday did not finish in 150 minutes of CPU, with 27% of the time in the linear search of a title's
 streams. With 160 nodes no film is worth holding whole, so the top titles' news reaches every node.
 
 ## What a turn costs in truth
