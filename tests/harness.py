@@ -9,7 +9,7 @@ import tomllib
 import urllib.error
 import urllib.request
 from pathlib import Path
-from typing import Any, Callable, TypeVar
+from typing import Any, Callable, Sequence, TypeVar
 
 ROOT = Path(__file__).resolve().parent.parent
 KVOD = os.environ.get("KVOD", str(ROOT / "build" / "kvod"))
@@ -55,7 +55,8 @@ def history(out: Path, *events: str) -> list[dict[str, Any]]:
 class Cluster:
     """A `kvod up` with its own state folder, and so its own addresses and groups."""
 
-    def __init__(self, folder: Path, *flags: object) -> None:
+    def __init__(self, folder: Path, *flags: object, under: Sequence[str] = ()) -> None:
+        self.under = under
         self.folder = folder
         self.file = folder / "cluster.toml"
         self.environment = {**os.environ, "KVOD_CLUSTER": str(self.file)}
@@ -64,7 +65,7 @@ class Cluster:
         self.start()
 
     def start(self) -> None:
-        command = [KVOD, "up", "--json", "--state", str(self.folder), *self.flags]
+        command = [*self.under, KVOD, "up", "--json", "--state", str(self.folder), *self.flags]
         self.up = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
         assert self.up.stdout
         with self.up.stdout as output:

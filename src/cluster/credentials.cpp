@@ -1,13 +1,15 @@
 #include "cluster/credentials.h"
 
 #include "core/error.h"
+#include "os/durable.h"
 
 namespace kvod::cluster {
 
 bool make_keys(const Cluster& cluster) {
   if (std::filesystem::exists(cluster.keys)) return false;
-  std::filesystem::create_directories(cluster.keys.parent_path());
+  os::make_folders_durably(cluster.keys.parent_path());
   auth::Keys::generate().save(cluster.keys);
+  os::sync_with_name(cluster.keys);
   return true;
 }
 

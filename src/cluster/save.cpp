@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "cluster/cluster.h"
+#include "os/durable.h"
 #include "os/replace_file.h"
 
 namespace kvod::cluster {
@@ -78,10 +79,11 @@ toml::table to_toml(const Cluster& cluster) {
 }  // namespace
 
 void save(const Cluster& cluster) {
-  fs::create_directories(cluster.file.parent_path());
+  os::make_folders_durably(cluster.file.parent_path());
   std::ostringstream text;
   text << to_toml(cluster) << '\n';
   os::replace_file(cluster.file, text.str());
+  os::sync_with_name(cluster.file);
 }
 
 }  // namespace kvod::cluster

@@ -1,1 +1,2 @@
-kvod_library(media USES kvod_wire OpenSSL::Crypto PkgConfig::xxhash spdlog::spdlog Threads::Threads)
+kvod_library(media USES kvod_os kvod_wire OpenSSL::Crypto PkgConfig::xxhash spdlog::spdlog
+             Threads::Threads)

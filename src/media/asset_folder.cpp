@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "core/error.h"
+#include "os/durable.h"
 
 namespace kvod::media {
 namespace {
@@ -27,7 +28,7 @@ AssetIndex read_index(const fs::path& path, TitleId title) {
 }  // namespace
 
 AssetFolder::AssetFolder(fs::path folder) : folder_(std::move(folder)) {
-  fs::create_directories(folder_);
+  os::make_folders_durably(folder_);
   for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
     if (entry.path().extension() == kScratch) fs::remove(entry.path());
   }
@@ -44,7 +45,7 @@ std::shared_ptr<const AssetIndex> AssetFolder::index_of(TitleId title) const {
 
 std::set<TitleId> AssetFolder::list() const {
   std::set<TitleId> titles;
-  fs::create_directories(folder_);  // it may have been wiped under a running server
+  if (!fs::exists(folder_)) os::make_folders_durably(folder_);  // wiped under a running server
   for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
     const fs::path kind = entry.path().extension();
     const std::optional<TitleId> title = title_from_hex(entry.path().stem().string());
@@ -84,9 +85,9 @@ void AssetFolder::check_index(TitleId title) {
 
 void AssetFolder::install(TitleId title, const fs::path& file) {
   auto index = std::make_shared<const AssetIndex>(require_title(verify_asset(file), title));
-  File(file, File::Mode::kRead).sync();  // the slow part, before the lock
+  os::sync(file);  // the slow part, before the lock
   const std::scoped_lock lock(renaming_);
-  move_durably(file, whole_path(title));
+  os::move_durably(file, whole_path(title));
   fs::remove(partial_path(title));
   set(title, std::move(index));
 }

@@ -72,8 +72,6 @@ void File::write(std::uint64_t offset, ByteView bytes) {
 
 void File::resize(std::uint64_t bytes) { check(::ftruncate(descriptor_, bytes) == 0, "resize"); }
 
-void File::sync() { check(::fsync(descriptor_) == 0, "sync"); }
-
 void File::read_at_least(std::uint64_t offset, std::span<std::uint8_t> out,
                          std::size_t bytes) const {
   for (std::size_t done = 0; done < bytes;) {
@@ -88,12 +86,6 @@ void File::check(bool succeeded, const char* action) const {
   if (succeeded) return;
   const std::string cause = std::generic_category().message(errno);
   throw Error("cannot {} {}: {}", action, path_.string(), cause);
-}
-
-void move_durably(const std::filesystem::path& from, const std::filesystem::path& to) {
-  File(from, File::Mode::kRead).sync();
-  std::filesystem::rename(from, to);
-  File(to.parent_path(), File::Mode::kRead).sync();
 }
 
 }  // namespace kvod::media

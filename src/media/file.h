@@ -25,7 +25,6 @@ class File {
   Bytes read(std::uint64_t offset, std::size_t bytes) const;
   void write(std::uint64_t offset, ByteView bytes);
   void resize(std::uint64_t bytes);
-  void sync();
 
  private:
   void read_at_least(std::uint64_t offset, std::span<std::uint8_t> out, std::size_t bytes) const;
@@ -35,8 +34,5 @@ class File {
   Mode mode_;
   int descriptor_;
 };
-
-// Once this returns, `to` has its new name and all its bytes even after a power cut.
-void move_durably(const std::filesystem::path& from, const std::filesystem::path& to);
 
 }  // namespace kvod::media

@@ -1,6 +1,5 @@
 #include "store/backup/archive.h"
 
-#include <dirent.h>
 #include <unistd.h>
 
 #include <boost/endian/arithmetic.hpp>
@@ -8,6 +7,7 @@
 #include <fstream>
 
 #include "core/error.h"
+#include "os/durable.h"
 #include "os/write_error.h"
 #include "store/format/values.h"
 
@@ -116,11 +116,8 @@ void ArchiveWriter::finish() {
   write_field("");
   const std::string digest = conclude(digest_);
   check(std::fwrite(digest.data(), digest.size(), 1, file_.get()) == 1);
-  check(std::fflush(file_.get()) == 0 && fsync(fileno(file_.get())) == 0);
-  check(std::rename(draft_.c_str(), path_.c_str()) == 0);
-  const std::unique_ptr<DIR, int (*)(DIR*)> folder(
-      opendir(fs::absolute(path_).parent_path().c_str()), closedir);
-  check(folder != nullptr && fsync(dirfd(folder.get())) == 0);
+  check(std::fflush(file_.get()) == 0);
+  os::move_durably(draft_, path_);
 }
 
 void ArchiveWriter::write(std::string_view bytes) {

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <set>
 
+#include "os/durable.h"
 #include "store/etcd/requests.h"
 #include "store/member/continuation.h"
 #include "store/member/etcd_process.h"
@@ -39,18 +40,12 @@ std::uint64_t id_in_snapshot(const fs::path& path, const std::string& peer_url) 
   return 0;
 }
 
-// etcd complains of any other.
-void make_private_folder(const fs::path& folder) {
-  fs::create_directories(folder);
-  fs::permissions(folder, fs::perms::owner_all);
-}
-
 void move_files(const fs::path& from, const fs::path& to) {
   make_private_folder(to);
   // Backwards by name, which puts the database before the snapshot that needs it.
   for (const fs::path& file :
        std::set<fs::path, std::greater<>>(fs::directory_iterator(from), {})) {
-    media::move_durably(file, to / file.filename());
+    os::move_durably(file, to / file.filename());
   }
 }
 
@@ -176,15 +171,15 @@ bool LogCopy::fetch_log(std::optional<LogEnd> snapshot) {
 void LogCopy::install() {
   if (own_.file.empty()) {
     for (const fs::path& path : fs::recursive_directory_iterator(folder_.incoming_data())) {
-      media::File(path, media::File::Mode::kRead).sync();
+      os::sync(path);
     }
     if (fs::exists(folder_.data())) folder_.set_data_aside("its log cannot be read");
-    media::move_durably(folder_.incoming_data(), folder_.data());
+    os::move_durably(folder_.incoming_data(), folder_.data());
   } else {
     // etcd forgives a torn record only in the last file.
     media::File last(own_.file, media::File::Mode::kWrite);
     last.resize(own_.sound_bytes);
-    last.sync();
+    os::sync(own_.file);
     // A snapshot counts only once the log names it.
     move_files(incoming_ / "snap", folder_.data() / "member/snap");
     move_files(incoming_ / "wal", folder_.data() / "member/wal");

@@ -149,11 +149,13 @@ class Guard {
   // Returns once etcd has ended, with whether it failed.
   bool supervise(const Move& move) {
     const bool founds = move.kind != Move::Kind::kRejoin && move.cluster == 0;
+    folder_.make_data_folders();
     EtcdProcess etcd(config_, self_, folder_, founds ? std::optional(move.partner) : std::nullopt);
     if (move.kind == Move::Kind::kLead) standing_.invites = move.partner;
     enter(Phase::kStarting);
     while (etcd.running() && !etcd_listens() && rest(stop_, kPollWaiting)) {
     }
+    folder_.sync_database_name();
     if (etcd.running()) enter(Phase::kRunning);
     while (etcd.running() && rest(stop_, kPollRunning)) {
       if (!alone() && should_stand_down(roll_call_.call(), self_)) {

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "core/error.h"
+#include "os/durable.h"
 #include "os/replace_file.h"
 #include "store/etcd/credentials.h"
 
@@ -21,10 +22,14 @@ std::string describe(const StoreConfig& config, std::size_t index) {
 
 }  // namespace
 
+void make_private_folder(const fs::path& folder) {
+  os::make_folders_durably(folder);
+  fs::permissions(folder, fs::perms::owner_all);
+}
+
 MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t index)
     : root_(std::move(root)) {
-  fs::create_directories(root_);
-  fs::permissions(root_, fs::perms::owner_all);
+  make_private_folder(root_);
 
   // etcd would carry on under the identity and addresses in its data, whatever it is told.
   const std::string identity = describe(config, index);
@@ -34,17 +39,28 @@ MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t
     throw Error("{} holds the data of {}, not of {}; to move a store, back it up and restore it",
                 root_.string(), before, identity);
   }
-  if (before != identity) os::replace_file(root_ / "identity", identity + "\n");
+  if (before != identity) {
+    os::replace_file(root_ / "identity", identity + "\n");
+    os::sync_with_name(root_ / "identity");
+  }
 
   const Credentials credentials = derive_credentials(config);
   os::replace_file(certificate(), credentials.certificate_pem);
   os::replace_file(key(), credentials.key_pem);
 }
 
+void MemberFolder::make_data_folders() const {
+  for (const fs::path& folder : {data(), data() / "member", data() / "member/snap"}) {
+    make_private_folder(folder);
+  }
+}
+
+void MemberFolder::sync_database_name() const { os::sync(data() / "member/snap"); }
+
 void MemberFolder::set_data_aside(std::string_view reason) const {
   spdlog::warn("store: {}; moving the data to {}", reason, damaged_data().string());
   fs::remove_all(damaged_data());
-  fs::rename(data(), damaged_data());
+  os::move_durably(data(), damaged_data());
 }
 
 }  // namespace kvod::store
