@@ -102,13 +102,15 @@ struct Cluster {
   Hop plant{.first_group = {0xEF800000, 7431}};  // 239.128.0.0
   int send_workers = 4;                          // threads, on each server and access node
   int receive_workers = 4;                       // on each access node
-  bool reserve_buffer = false;                   // access nodes take their memory before they serve
+  int nap_ms = 1;               // for which a node that has caught up lets work gather
+  bool reserve_buffer = false;  // access nodes take their memory before they serve
   bool gro = true;
   Seconds gone_after_s = 600;  // a node that is silent for this long gives up its films
   std::vector<Node> nodes;     // ordered by name
   GeneratedCatalog generated;
   std::optional<Emulation> emulation;
 
+  Duration nap() const { return std::chrono::milliseconds(nap_ms); }
   const Node& node(NodeName name) const;  // throws UsageError if there is none
   std::vector<Node> all(Role role) const;
   std::vector<Node> streaming_nodes() const;  // the servers, then the access nodes

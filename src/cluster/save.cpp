@@ -55,6 +55,7 @@ toml::table to_toml(const Cluster& cluster) {
   toml::table root{{"keys", path_text(cluster, cluster.keys)},
                    {"send_workers", cluster.send_workers},
                    {"receive_workers", cluster.receive_workers},
+                   {"nap_ms", cluster.nap_ms},
                    {"reserve_buffer", cluster.reserve_buffer},
                    {"gro", cluster.gro},
                    {"gone_after_s", cluster.gone_after_s},

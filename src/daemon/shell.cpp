@@ -25,7 +25,7 @@ constexpr Duration kTick = 20ms;
 // A third of what one can send. Workers beyond the need only add wake-ups.
 constexpr double kKbpsPerWorker = 6e6;
 // A server has a block to send about every millisecond, and its film is not needed so promptly.
-constexpr Duration kServerNap = 3ms;
+constexpr Duration kServerNapsLonger = 2ms;
 // An access node takes in gigabits, and a stock kernel lets one socket hold a single block.
 constexpr int kAccessLanes = io::kControlLanes + 31;  // a prime spreads titles whatever their ids
 
@@ -36,17 +36,19 @@ io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node&
       budgets.bitrate_kbps * (server ? budgets.server_streams : budgets.access_streams);
   const int send_workers =
       std::min(cluster.send_workers, 1 + static_cast<int>(kbps / kKbpsPerWorker));
+  const int receive_workers = server ? 0 : cluster.receive_workers;
   const cluster::Hop& sends_on = server ? cluster.core : cluster.plant;
-  return {.join_interface = cluster.core.interface,
-          .send_interface = sends_on.interface,
-          .ttl = sends_on.ttl,
-          .dscp = sends_on.dscp,
-          .gro = cluster.gro,
-          .send_workers = send_workers,
-          .receive_workers = server ? 0 : cluster.receive_workers,
-          .lanes = server ? io::kControlLanes + send_workers : kAccessLanes,
-          .relays = cluster.relays(),
-          .own_ip = node.address.ip};
+  return {
+      .join_interface = cluster.core.interface,
+      .send_interface = sends_on.interface,
+      .ttl = sends_on.ttl,
+      .dscp = sends_on.dscp,
+      .gro = cluster.gro,
+      .send_workers = send_workers,
+      .receive_workers = receive_workers,
+      .lanes = receive_workers > 0 ? kAccessLanes : io::kControlLanes + std::max(send_workers, 1),
+      .relays = cluster.relays(),
+      .own_ip = node.address.ip};
 }
 
 Seconds seconds_of(timeval time) { return time.tv_sec + time.tv_usec / 1e6; }
@@ -60,7 +62,7 @@ Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name)
       store(cluster::store_config(cluster, node)),
       incarnation(os::fresh_seed()),
       log_(name.to_string()),
-      loop_(name.role == Role::kServer ? kServerNap : io::Loop::kShortNap),
+      loop_(cluster.nap() + (name.role == Role::kServer ? kServerNapsLonger : 0ms)),
       bench_(cluster.emulation ? std::make_unique<TestBench>(cluster, name) : nullptr),
       udp_(loop_, udp_options(cluster, node)),
       port_(udp_, node.address, bench_ ? bench_->emulation() : io::Emulation()),

@@ -56,7 +56,8 @@ class Host {
                .token_key = cluster::load_keys(cluster).billing,
                .origin = origin_of(options.start_unix_s),
                .driver_meters = true},
-        end_(stage_.origin + to_duration(audience.scenario().duration)) {
+        end_(stage_.origin + to_duration(audience.scenario().duration)),
+        loop_(cluster.nap()) {
     for (const cluster::Node& node : cluster.all(cluster::Role::kAccess)) {
       stage_.access_nodes.push_back(node.address);
     }

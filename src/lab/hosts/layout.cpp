@@ -38,6 +38,11 @@ Machines read_machines(const std::filesystem::path& file) {
   return machines;
 }
 
+bool is_thin(const cluster::Budgets& budgets) {
+  constexpr double kThinKbps = 1'000'000;
+  return budgets.access_streams * budgets.bitrate_kbps < kThinKbps;
+}
+
 cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
                          const std::filesystem::path& folder) {
   const std::filesystem::path root = std::filesystem::absolute(folder).lexically_normal();
@@ -53,8 +58,7 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
                                                            scenario.network.plant}};
 
   // With so few bytes to move, waking more workers costs a node more than they take off it.
-  constexpr double kThinKbps = 1'000'000;
-  if (spec.access_streams * films.bitrate_kbps < kThinKbps) {
+  if (is_thin(cluster.budgets)) {
     cluster.send_workers = 1;
     cluster.receive_workers = 1;
   }
