@@ -3,6 +3,7 @@
 #include <isa-l/erasure_code.h>
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "core/error.h"
@@ -12,26 +13,80 @@ namespace {
 
 constexpr std::size_t kTableBytes = 32;  // what ISA-L expands each coefficient to
 
-// An entry of the Cauchy matrix, every square part of which can be inverted. Rows are numbered
-// from kGroupRows whatever the group's size, so that they never meet a column's number.
-std::uint8_t coefficient(wire::Shape shape, std::size_t parity_index, std::size_t data_index) {
-  const std::size_t groups = parity_groups(shape);
-  const std::size_t row = kGroupRows + (parity_index - shape.packets()) / groups;
-  return gf_inv(static_cast<std::uint8_t>(row ^ data_index / groups));
+// The code is a Cauchy matrix, 1 / (row + column), every square part of which can be inverted. Rows
+// are numbered from kGroupRows whatever the group's size, so that they never meet a column's
+// number.
+std::uint8_t row_of(wire::Shape shape, std::size_t parity_index) {
+  return kGroupRows + (parity_index - shape.packets()) / parity_groups(shape);
+}
+
+Bytes cauchy(const Bytes& rows, const Bytes& columns) {
+  Bytes matrix;
+  matrix.reserve(rows.size() * columns.size());
+  for (const std::uint8_t row : rows) {
+    for (const std::uint8_t column : columns) matrix.push_back(gf_inv(row ^ column));
+  }
+  return matrix;
+}
+
+// For each of `own`, the product of its sums with `others` over that with the rest of `own`.
+Bytes scales(const Bytes& own, const Bytes& others) {
+  Bytes scales;
+  for (const std::uint8_t each : own) {
+    std::uint8_t above = 1;
+    std::uint8_t below = 1;
+    for (std::size_t i = 0; i < own.size(); ++i) {
+      above = gf_mul(above, each ^ others[i]);
+      if (own[i] != each) below = gf_mul(below, each ^ own[i]);
+    }
+    scales.push_back(gf_mul(above, gf_inv(below)));
+  }
+  return scales;
+}
+
+// The inverse is the transpose with its rows and columns scaled, so it takes n² steps and not n³.
+Bytes inverse_cauchy(const Bytes& rows, const Bytes& columns) {
+  const Bytes row_scales = scales(rows, columns);
+  Bytes matrix = cauchy(columns, rows);
+  auto entry = matrix.begin();
+  for (const std::uint8_t column_scale : scales(columns, rows)) {
+    for (const std::uint8_t row_scale : row_scales) {
+      *entry = gf_mul(*entry, gf_mul(row_scale, column_scale));
+      ++entry;
+    }
+  }
+  return matrix;
 }
 
 // ISA-L takes its sources as mutable, and only reads them.
 std::uint8_t* source(ByteView payload) { return const_cast<std::uint8_t*>(payload.data()); }
 
+// Packets of one group, each with its row or column of the matrix.
+struct Terms {
+  Bytes numbers;
+  std::vector<std::uint8_t*> payloads;
+
+  void add(std::size_t number, ByteView payload) {
+    numbers.push_back(number);
+    payloads.push_back(source(payload));
+  }
+};
+
 // Sets each output to the sum of the sources, weighted by its row of `matrix`.
-void combine(wire::Shape shape, Bytes& matrix, std::vector<std::uint8_t*>& sources,
-             std::vector<std::uint8_t*>& outputs) {
-  const int columns = static_cast<int>(sources.size());
-  const int rows = static_cast<int>(outputs.size());
+void combine(wire::Shape shape, Bytes matrix, Terms& sources, Terms& outputs) {
+  const int columns = static_cast<int>(sources.numbers.size());
+  const int rows = static_cast<int>(outputs.numbers.size());
   const auto tables = std::make_unique_for_overwrite<std::uint8_t[]>(matrix.size() * kTableBytes);
   ec_init_tables(columns, rows, matrix.data(), tables.get());
-  ec_encode_data(static_cast<int>(shape.payload()), columns, rows, tables.get(), sources.data(),
-                 outputs.data());
+  ec_encode_data(static_cast<int>(shape.payload()), columns, rows, tables.get(),
+                 sources.payloads.data(), outputs.payloads.data());
+}
+
+void add_to(std::uint8_t* sum, ByteView term) {
+  std::uint8_t one = 1;
+  std::array<std::uint8_t, kTableBytes> table;
+  ec_init_tables(1, 1, &one, table.data());
+  ec_encode_data_update(static_cast<int>(term.size()), 1, 1, 0, table.data(), source(term), &sum);
 }
 
 }  // namespace
@@ -45,66 +100,41 @@ wire::BlockRef make_parity(const wire::Block& block, std::size_t from, std::size
                                               static_cast<wire::PacketIndex>(first), count);
 
   for (std::size_t lane = 0; lane < std::min(groups, count); ++lane) {
-    const std::size_t group = (first + lane) % groups;
-    std::vector<std::uint8_t*> sources;
-    for (std::size_t data = group; data < shape.packets(); data += groups) {
-      sources.push_back(source(block.payload(data)));
+    Terms data;
+    for (std::size_t index = (first + lane) % groups; index < shape.packets(); index += groups) {
+      data.add(index / groups, block.payload(index));
     }
-    std::vector<std::uint8_t*> outputs;
-    Bytes matrix;
+    Terms outputs;
     for (std::size_t slot = lane; slot < count; slot += groups) {
-      outputs.push_back(parity->payload(slot).data());
-      for (std::size_t data = group; data < shape.packets(); data += groups) {
-        matrix.push_back(coefficient(shape, first + slot, data));
-      }
+      outputs.add(row_of(shape, first + slot), parity->payload(slot));
     }
-    combine(shape, matrix, sources, outputs);
+    combine(shape, cauchy(outputs.numbers, data.numbers), data, outputs);
   }
   return parity;
 }
 
-// With A the parity's coefficients for the lost packets and B those for the known ones,
-// lost = A⁻¹ parity + A⁻¹ B known. Only the small A is inverted, and the payloads are read once.
+// Taking the known packets' share out of the parity leaves the parity of the lost ones alone.
 void mend(wire::Block& block, std::span<const wire::PacketIndex> lost,
           std::span<const ParityPacket> parity) {
   ensure(!lost.empty() && lost.size() == parity.size(), "one parity packet for each lost one");
   const wire::Shape shape = block.shape();
   const std::size_t groups = parity_groups(shape);
-  const std::size_t count = lost.size();
-
-  Bytes square;
-  for (const ParityPacket& packet : parity) {
-    for (const auto data : lost) square.push_back(coefficient(shape, packet.index, data));
-  }
-  Bytes inverse(square.size());
-  ensure(gf_invert_matrix(square.data(), inverse.data(), static_cast<int>(count)) == 0,
-         "a Cauchy matrix has an inverse");
-
-  std::vector<std::size_t> known;
-  std::vector<std::uint8_t*> sources;
-  for (const ParityPacket& packet : parity) sources.push_back(source(packet.payload));
-  for (std::size_t data = lost.front() % groups; data < shape.packets(); data += groups) {
-    if (std::ranges::find(lost, data) != lost.end()) continue;
-    known.push_back(data);
-    sources.push_back(block.payload(data).data());
+  Terms known;
+  Terms unknown;
+  for (std::size_t index = lost.front() % groups; index < shape.packets(); index += groups) {
+    const bool is_lost = std::ranges::find(lost, index) != lost.end();
+    (is_lost ? unknown : known).add(index / groups, block.payload(index));
   }
 
-  Bytes matrix(count * sources.size());
-  std::vector<std::uint8_t*> outputs;
-  for (std::size_t row = 0; row < count; ++row) {
-    outputs.push_back(block.payload(lost[row]).data());
-    std::copy_n(&inverse[row * count], count, &matrix[row * sources.size()]);
+  const std::size_t bytes = shape.payload();
+  Bytes storage(parity.size() * bytes);
+  Terms rest;
+  for (std::size_t i = 0; i < parity.size(); ++i) {
+    rest.add(row_of(shape, parity[i].index), ByteView(storage).subspan(i * bytes, bytes));
   }
-  for (std::size_t term = 0; term < count; ++term) {
-    for (std::size_t column = 0; column < known.size(); ++column) {
-      const std::uint8_t weight = coefficient(shape, parity[term].index, known[column]);
-      for (std::size_t row = 0; row < count; ++row) {
-        matrix[row * sources.size() + count + column] ^=
-            gf_mul(inverse[row * count + term], weight);
-      }
-    }
-  }
-  combine(shape, matrix, sources, outputs);
+  if (!known.numbers.empty()) combine(shape, cauchy(rest.numbers, known.numbers), known, rest);
+  for (std::size_t i = 0; i < parity.size(); ++i) add_to(rest.payloads[i], parity[i].payload);
+  combine(shape, inverse_cauchy(rest.numbers, unknown.numbers), rest, unknown);
 }
 
 }  // namespace kvod::transport
