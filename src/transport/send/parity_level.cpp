@@ -20,8 +20,11 @@ constexpr std::size_t kCalmRounds = 3;
 constexpr std::size_t kCalmRatio = 8;
 constexpr std::size_t kCrowd = 16;  // fewer riders say more about their own lines than the network
 
+// With any more, a usual block would not fit a box's line at once, and boxes would ask for the
+// second part while it waited. It mends a loss of about 30%.
 std::size_t most_per_group(wire::Shape shape) {
-  return 2 + shape.packets() / parity_groups(shape) / 2;
+  const std::size_t data = shape.packets() / parity_groups(shape);
+  return std::max(2 + data / 2, data * 3 / 5);
 }
 
 }  // namespace
@@ -47,20 +50,31 @@ void ParityLevel::asked(std::uint32_t receiver, BlockIndex block, std::size_t pa
   const std::size_t most = step_cost() / kFewestAskers + 1;
   const std::size_t fee = (shape_.packets() + kAsksPerBlock - 1) / kAsksPerBlock;
   const std::size_t cost = std::min(packets + fee, most - std::min(most, charged));
+  if (cost == 0) return;
   charged += cost;
   cost_ += cost;
+  ++asks_;
+  packets_asked_ += packets;
+}
+
+// One more packet mends about three quarters of what was asked for, unless the holes are deep. For
+// those the rise doubles, so that one unlucky block raises little and lasting loss is soon met.
+std::size_t ParityLevel::next_rise() const {
+  const std::size_t depth = packets_asked_ / asks_ / parity_groups(shape_);
+  return std::max<std::size_t>((std::bit_width(cost_ / step_cost()) + 1) / 2,
+                               std::min(2 * rise_, depth));
 }
 
 void ParityLevel::sent(BlockIndex block, wire::Shape shape, std::size_t riders) {
   shape_ = shape;
   riders_ = riders;
   if (cost_ > step_cost()) {
-    // One more packet mends about three quarters of what was asked for.
-    const std::size_t steps = (std::bit_width(cost_ / step_cost()) + 1) / 2;
-    per_group_ = std::min(per_group_ + steps, most_per_group(shape));
+    rise_ = next_rise();
+    per_group_ = std::min(per_group_ + rise_, most_per_group(shape));
     calm_rounds_ = calm_cost_ = 0;
     begin_round(block + 1);  // this block has gone with the old level
   } else if (++round_blocks_ == kRoundBlocks) {
+    rise_ = 0;
     calm_cost_ += cost_;
     if (++calm_rounds_ == kCalmRounds) {
       if (per_group_ > 0 && calm_cost_ * kCalmRatio <= kCalmRounds * step_cost()) --per_group_;
@@ -72,7 +86,7 @@ void ParityLevel::sent(BlockIndex block, wire::Shape shape, std::size_t riders) 
 
 void ParityLevel::begin_round(BlockIndex block) {
   round_from_ = block;
-  round_blocks_ = cost_ = 0;
+  round_blocks_ = cost_ = asks_ = packets_asked_ = 0;
   earlier_askers_ = std::exchange(askers_, {});
 }
 

@@ -29,15 +29,19 @@ class ParityLevel {
   using Askers = absl::flat_hash_map<std::uint32_t, std::size_t>;  // and what each has cost
 
   std::size_t step_cost() const;
+  std::size_t next_rise() const;
   void begin_round(BlockIndex block);
 
   std::size_t per_group_ = 0;
+  std::size_t rise_ = 0;  // with which the last round ended
   wire::Shape shape_;
   std::size_t riders_ = 0;
 
   BlockIndex round_from_ = 0;
   std::size_t round_blocks_ = 0;
   std::size_t cost_ = 0;  // in packets
+  std::size_t asks_ = 0;
+  std::size_t packets_asked_ = 0;
   Askers askers_;
   Askers earlier_askers_;
 

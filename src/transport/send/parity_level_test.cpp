@@ -6,6 +6,7 @@
 
 #include "core/random.h"
 #include "transport/parity.h"
+#include "transport/send/outlet.h"
 
 namespace kvod::transport {
 namespace {
@@ -60,6 +61,16 @@ TEST(ParityLevel, QuietsACrowdWithinSecondsAndCheaply) {
   const Crowd::Cost cost = crowd.play(300);
   EXPECT_LT(cost.asks, 0.2);
   EXPECT_LT(cost.parity, 0.06);
+}
+
+TEST(ParityLevel, MeetsHeavyLossOnEveryLineWithParityThatStillFitsTheLine) {
+  Crowd crowd{std::vector(100, 0.3)};
+  crowd.play(40);
+  EXPECT_LT(crowd.play(40).asks, 3);
+  const Hop plant{.kind = Hop::Kind::kPlant, .bitrate_kbps = 6000};
+  const Shipment shipment{{std::make_shared<wire::Block>(wire::BlockName(), kShape)},
+                          crowd.level.packets_for(kShape)};
+  EXPECT_EQ(plant.line_windows(shipment.wire_bytes()), 1);
 }
 
 TEST(ParityLevel, FallsAgainWhenTheLossStops) {
