@@ -23,9 +23,10 @@ void DiskShelf::read(wire::BlockName name, std::function<void(Time, wire::BlockR
       if (!alive.expired()) done(now, block);
     });
   };
-  const bool queued = pool_.submit(name.title, [this, name, answer] {
-    answer(generated_.find(name.title) ? generated_.make_block(name) : assets_.read(name));
-  });
+  // Waking a thread would cost about as much as making the block.
+  if (generated_.find(name.title) != nullptr) return answer(generated_.make_block(name));
+  const bool queued =
+      pool_.submit(name.title, [this, name, answer] { answer(assets_.read(name)); });
   if (!queued) answer(nullptr);
 }
 

@@ -9,10 +9,10 @@
 namespace kvod::media {
 
 // A server's shelf: the assets in its folder, and the generated films that the directory places on
-// it. Blocks are read or made on other threads.
+// it. Files are read on other threads.
 class DiskShelf final : public Shelf {
  public:
-  // Runs a task on the thread that uses the shelf. Called from other threads.
+  // Runs a task on the thread that uses the shelf. Called from any thread.
   using Post = std::function<void(std::function<void(Time)>)>;
 
   // Keeps the references. Once it is destroyed, no more answers are given.
