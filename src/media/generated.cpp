@@ -115,14 +115,18 @@ wire::BlockRef GeneratedCatalog::make_block(wire::BlockName name) const {
   std::array<std::size_t, kFramesPerBlock> sizes{};
   for (FrameIndex i = 0; i < count; ++i) sizes[i] = frame_bytes(first + i);
   const auto frames = std::span(sizes).first(count);
-  return seal(title->key, name, Frames::plaintext_bytes(frames), [&](std::span<std::uint8_t> out) {
-    Frames::lay_out(frames, out);
-    out = out.subspan(Frames::table_bytes(count));
-    for (FrameIndex i = 0; i < count; ++i) {
-      Pattern(name.title, first + i).fill(out.first(sizes[i]));
-      out = out.subspan(sizes[i]);
-    }
-  });
+  // This stays in the cache, and the cipher hides the wait for the block's own memory.
+  thread_local Bytes scratch;
+  const std::size_t bytes = Frames::plaintext_bytes(frames);
+  scratch.resize(std::max(scratch.size(), bytes));
+  const std::span plaintext(scratch.data(), bytes);
+  Frames::lay_out(frames, plaintext);
+  std::span out = plaintext.subspan(Frames::table_bytes(count));
+  for (FrameIndex i = 0; i < count; ++i) {
+    Pattern(name.title, first + i).fill(out.first(sizes[i]));
+    out = out.subspan(sizes[i]);
+  }
+  return seal(title->key, name, plaintext);
 }
 
 bool GeneratedCatalog::verify_frame(TitleId title, FrameIndex frame, ByteView bytes) const {

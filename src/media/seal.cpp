@@ -52,24 +52,17 @@ bool finish(EVP_CIPHER_CTX* cipher) {
 
 }  // namespace
 
-wire::BlockRef seal(const Key& key, wire::BlockName name, ByteView plaintext) {
-  return seal(key, name, plaintext.size(), [&](std::span<std::uint8_t> out) {
-    std::copy_n(plaintext.data(), plaintext.size(), out.data());
-  });
-}
-
 // Seals at the front of the block, then moves the packets apart, last first, while it is in cache.
-wire::BlockRef seal(const Key& key, wire::BlockName name, std::size_t bytes,
-                    const std::function<void(std::span<std::uint8_t>)>& write) {
+wire::BlockRef seal(const Key& key, wire::BlockName name, ByteView plaintext) {
+  const std::size_t bytes = plaintext.size();
   ensure(bytes <= kMaxPlaintextBytes, "a block fits the wire");
   const wire::Shape shape{static_cast<std::uint32_t>(bytes + wire::kTagBytes)};
   auto block = std::make_shared<wire::Block>(wire::Block::Blank(), name, shape);
   const std::size_t payload = shape.payload();
   const std::span<std::uint8_t> sealed = block->datagrams().first(block->count() * payload);
-  write(sealed.first(bytes));
 
   EVP_CIPHER_CTX* cipher = begin(Direction::kSeal, key, name);
-  transform(cipher, sealed.first(bytes), sealed.data());
+  transform(cipher, plaintext, sealed.data());
   ensure(finish(cipher) && EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_GCM_GET_TAG, wire::kTagBytes,
                                                &sealed[bytes]) == 1,
          "the cipher gives its tag");

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "wire/block.h"
 
 // A block is sealed once, whole, with AES-256-GCM. Its name is the nonce and the associated data,
@@ -12,9 +10,6 @@ inline constexpr std::size_t kMaxPlaintextBytes = wire::kMaxBlockBytes - wire::k
 
 // A key must never seal two different plaintexts under one name.
 wire::BlockRef seal(const Key& key, wire::BlockName name, ByteView plaintext);
-// The same for `bytes` of plaintext that `write` makes in the block's own memory.
-wire::BlockRef seal(const Key& key, wire::BlockName name, std::size_t bytes,
-                    const std::function<void(std::span<std::uint8_t>)>& write);
 
 // False if the block is not whole or not authentic. Reusing `plaintext` saves an allocation.
 [[nodiscard]] bool unseal(const Key& key, const wire::Block& block, Bytes& plaintext);
