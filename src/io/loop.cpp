@@ -7,6 +7,7 @@
 #include <array>
 #include <csignal>
 #include <thread>
+#include <utility>
 
 namespace kvod::io {
 namespace {
@@ -63,7 +64,7 @@ void Loop::post(Task task) {
 
 void Loop::turn() {
   for (Timer* timer : polled_) timer->set(timer->deadline_());
-  const Time due = timers_.empty() ? kNever : timers_.front()->when_;
+  const Time due = next_timer();
   std::optional<int> events = wait(Time());
   if (events == 0 && now() < due) {
     std::this_thread::sleep_until(woke_ + nap_);
@@ -107,35 +108,45 @@ void Loop::run_posted() {
   for (const Task& task : tasks) task(now());
 }
 
+// Leaves the soonest timer at the top.
+Time Loop::next_timer() {
+  while (!timers_.empty()) {
+    Entry& top = timers_.front();
+    if (top.when == top.timer->when_) return top.when;
+    top.when = top.timer->when_;
+    sift(0);
+  }
+  return kNever;
+}
+
 // Bounded, so that a timer that keeps setting itself in the past cannot starve the sockets.
 void Loop::run_timers() {
   const Time due = now();
-  for (std::size_t left = 2 * timers_.size(); left > 0 && !timers_.empty(); --left) {
-    Timer* timer = timers_.front();
-    if (timer->when_ > due) return;
+  for (std::size_t left = 2 * timers_.size(); left > 0 && next_timer() <= due; --left) {
+    Timer* timer = timers_.front().timer;
     timer->set(kNever);
     timer->task_(now());
   }
 }
 
-void Loop::place(Timer* timer, std::size_t index) {
-  timers_[index] = timer;
-  timer->index_ = index;
+void Loop::place(Entry entry, std::size_t index) {
+  timers_[index] = entry;
+  entry.timer->index_ = index;
 }
 
 void Loop::sift(std::size_t index) {
-  Timer* timer = timers_[index];
-  while (index > 0 && timer->when_ < timers_[(index - 1) / 2]->when_) {
+  const Entry entry = timers_[index];
+  while (index > 0 && entry.when < timers_[(index - 1) / 2].when) {
     place(timers_[(index - 1) / 2], index);
     index = (index - 1) / 2;
   }
   for (std::size_t child = 2 * index + 1; child < timers_.size(); child = 2 * index + 1) {
-    if (child + 1 < timers_.size() && timers_[child + 1]->when_ < timers_[child]->when_) ++child;
-    if (timer->when_ <= timers_[child]->when_) break;
+    if (child + 1 < timers_.size() && timers_[child + 1].when < timers_[child].when) ++child;
+    if (entry.when <= timers_[child].when) break;
     place(timers_[child], index);
     index = child;
   }
-  place(timer, index);
+  place(entry, index);
 }
 
 Timer::~Timer() {
@@ -144,16 +155,17 @@ Timer::~Timer() {
 }
 
 void Timer::set(Time when) {
-  if (when == when_) return;
-  std::vector<Timer*>& heap = loop_.timers_;
-  if (when_ == kNever) {
+  const Time before = std::exchange(when_, when);
+  if (when == before || (when > before && when != kNever)) return;
+  std::vector<Loop::Entry>& heap = loop_.timers_;
+  if (before == kNever) {
     index_ = heap.size();
-    heap.push_back(this);
-  }
-  when_ = when;
-  if (when == kNever) {
+    heap.push_back({when, this});
+  } else if (when == kNever) {
     loop_.place(heap.back(), index_);
     heap.pop_back();
+  } else {
+    heap[index_].when = std::min(heap[index_].when, when);
   }
   if (index_ < heap.size()) loop_.sift(index_);
 }

@@ -41,11 +41,19 @@ class Loop {
   friend class Timer;
   friend class Watch;
 
+  // `when` may be sooner than the timer's: one that is put off is moved only when it comes to the
+  // top, and most are put off again before that.
+  struct Entry {
+    Time when;
+    Timer* timer;
+  };
+
   void turn();
+  Time next_timer();
   std::optional<int> wait(Time until);
   void run_posted();
   void run_timers();
-  void place(Timer* timer, std::size_t index);
+  void place(Entry entry, std::size_t index);
   void sift(std::size_t index);
 
   Duration nap_;
@@ -55,7 +63,7 @@ class Loop {
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
   std::vector<Task> posted_;     // under mutex_
-  std::vector<Timer*> timers_;   // a binary heap, soonest first
+  std::vector<Entry> timers_;    // a binary heap, soonest first
   std::vector<Watch*> watches_;  // by descriptor
   std::vector<Timer*> polled_;
 };

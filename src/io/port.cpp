@@ -36,10 +36,7 @@ Port::State::State(Udp::State& udp, Address address, Emulation emulation)
       emulation(std::move(emulation)),
       lanes(std::make_shared<std::vector<Socket>>(open_lanes(address, udp.options))),
       address(bound_address(lanes->front().fd)),
-      timer(udp.loop, [this](Time now) {
-        endpoint->advance(now);
-        refresh();
-      }) {
+      timer(udp.loop, [this](Time now) { wake(now); }) {
   for (Socket& socket : *lanes) {
     if (udp.options.receive_workers > 0 && &socket - lanes->data() >= kControlLanes) {
       loans_.emplace_back(udp.receive_workers, std::shared_ptr<Socket>(lanes, &socket),
@@ -50,6 +47,13 @@ Port::State::State(Udp::State& udp, Address address, Emulation emulation)
       this->udp.read_unicast(now, socket, *this);
     });
   }
+}
+
+void Port::State::wake(Time now) {
+  const bool had_repeats = !repeats_.empty();
+  hand_over_repeats(now);
+  if (!had_repeats || endpoint->deadline() <= now) endpoint->advance(now);
+  refresh();
 }
 
 void Port::State::refresh() {
@@ -63,10 +67,31 @@ bool Port::State::hears(Address from) const {
 void Port::State::offer(Time now, const ParcelRef& parcel) {
   if (!hears(parcel->from())) return;
   const std::size_t count = parcel->count();
-  if (emulation.tap) {
-    emulation.tap(parcel->arrived().value_or(now), parcel->datagram(0), count, parcel->bytes());
+  const Time arrived = std::min(parcel->arrived().value_or(now), now);
+  if (emulation.tap) emulation.tap(arrived, parcel->datagram(0), count, parcel->bytes());
+  enter_line(arrived, {this, parcel->from(), parcel}, count);
+}
+
+// Bringing thousands of boxes into the cache for every beacon was a third of their cost.
+void Port::State::offer_repeat(Time now, const ParcelRef& beacon) {
+  if (!among_many || repeats_.size() == kMostRepeats) return offer(now, beacon);
+  repeats_.push_back({std::min(beacon->arrived().value_or(now), now), beacon});
+}
+
+void Port::State::hand_over_repeats(Time now) {
+  for (const auto& [entered, beacon] : repeats_) {
+    if (!hears(beacon->from())) continue;
+    for (const line::Arrival& arrival : carry(entered, beacon->from(), 1)) {
+      if (arrival.at > now) {
+        udp.arriving.add(arrival.at, {this, beacon->from(), beacon, {.mask = 1}});
+        continue;
+      }
+      called_ = std::max(called_, arrival.at);
+      endpoint->receive(called_, beacon->from(), beacon->datagram(0));
+    }
   }
-  enter_line(now, {this, parcel->from(), parcel}, count);
+  repeats_.clear();
+  called_ = now;
 }
 
 void Port::State::offer(Time now, const Haul& haul) {
@@ -77,15 +102,18 @@ void Port::State::offer(Time now, const Haul& haul) {
   }
 }
 
-// For `count` datagrams from the delivery's first on.
-void Port::State::enter_line(Time now, Udp::State::Delivery delivery, std::size_t count) {
+line::Arrivals Port::State::carry(Time entered, Address from, std::size_t count) {
   const bool impaired =
-      emulation.inbound && (!emulation.behind_inbound || emulation.behind_inbound(delivery.from));
+      emulation.inbound && (!emulation.behind_inbound || emulation.behind_inbound(from));
+  return impaired ? emulation.inbound->carry(entered, count)
+                  : line::Arrivals{{entered, line::all_of(count)}};
+}
+
+// For `count` datagrams from the delivery's first on.
+void Port::State::enter_line(Time entered, Udp::State::Delivery delivery, std::size_t count) {
   for (std::size_t batch = 0; count > 0; count -= batch, delivery.packets.first += batch) {
     batch = std::min(line::kMaxBatch, count);
-    const line::Arrivals arrivals = impaired ? emulation.inbound->carry(now, batch)
-                                             : line::Arrivals{{now, line::all_of(batch)}};
-    for (const line::Arrival& arrival : arrivals) {
+    for (const line::Arrival& arrival : carry(entered, delivery.from, batch)) {
       delivery.packets.mask = arrival.datagrams;
       udp.arriving.add(arrival.at, delivery);
     }
@@ -93,6 +121,7 @@ void Port::State::enter_line(Time now, Udp::State::Delivery delivery, std::size_
 }
 
 void Port::State::deliver(Time now, const Udp::State::Delivery& delivery) {
+  hand_over_repeats(now);
   if (delivery.parcel) {
     delivery.packets.for_each([&](std::size_t index) {
       endpoint->receive(now, delivery.from, delivery.parcel->datagram(index));

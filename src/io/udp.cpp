@@ -88,10 +88,15 @@ void Udp::State::read_group(Time now, Group& group) {
   arriving.release_due(now);
 }
 
-void Udp::State::offer(Time now, const Group& group, std::span<const ParcelRef> parcels) {
-  for (const auto& [port, heard_from] : group.members) {
-    if (now < heard_from) continue;
-    for (const ParcelRef& parcel : parcels) port->offer(now, parcel);
+void Udp::State::offer(Time now, Group& group, std::span<const ParcelRef> parcels) {
+  for (const ParcelRef& parcel : parcels) {
+    const ByteView first = parcel->datagram(0);
+    const bool beacon = parcel->count() == 1 && wire::kind_of(first) == wire::Kind::kBeacon;
+    const bool repeat = beacon && std::ranges::equal(first, group.last_beacon);
+    if (beacon) group.last_beacon.assign(first.begin(), first.end());
+    for (const auto& [port, heard_from] : group.members) {
+      if (now >= heard_from) repeat ? port->offer_repeat(now, parcel) : port->offer(now, parcel);
+    }
   }
 }
 

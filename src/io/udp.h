@@ -76,7 +76,8 @@ struct Emulation {
   // Takes datagrams out of what the port multicasts, after they are metered.
   std::optional<line::Strikes> shared_loss;
   // Told of all that enters the inbound line, lost or not: `count` datagrams, `bytes` in all, of
-  // which `first` is the first. It does not see what receive workers have put into blocks.
+  // which `first` is the first. It does not see what receive workers have put into blocks,
+  // nor beacons that wait.
   std::function<void(Time arrived, ByteView first, std::size_t count, std::size_t bytes)> tap;
 };
 
@@ -100,7 +101,8 @@ class Port final : public wire::Network {
   // Feeds the endpoint datagrams and time, and reads its deadline before the loop sleeps.
   void drive(wire::Endpoint& endpoint);
   // For thousands on one loop: reads the deadline only after the port's own calls to the endpoint,
-  // and at `refresh`, which must follow any other call. It replaces an earlier endpoint.
+  // and at `refresh`, which must follow any other call. It replaces an earlier endpoint. A beacon
+  // that repeats the last one waits for the port's next call, and then comes with its true time.
   void drive_among_many(wire::Endpoint& endpoint);
   void refresh();
 

@@ -56,11 +56,12 @@ class Udp::State {
     std::optional<Watch> watch;
     std::optional<ReceiveWorkers::Loan> loan;         // in place of those two
     absl::flat_hash_map<Port::State*, Time> members;  // and from when each hears it
+    Bytes last_beacon;
   };
 
   void listen(Address address, Group& group, std::uint32_t own_ip);
   void read_group(Time now, Group& group);
-  static void offer(Time now, const Group& group, std::span<const ParcelRef> parcels);
+  static void offer(Time now, Group& group, std::span<const ParcelRef> parcels);
 
   absl::node_hash_map<Address, Group> groups_;
   std::vector<ParcelRef> parcels_;
@@ -76,6 +77,7 @@ class Port::State {
 
   void offer(Time now, const ParcelRef& parcel);
   void offer(Time now, const Haul& haul);
+  void offer_repeat(Time now, const ParcelRef& beacon);
   void deliver(Time now, const Udp::State::Delivery& delivery);
   void send(Address to, ByteView datagram);
   void send(Address to, wire::Train train);
@@ -86,15 +88,26 @@ class Port::State {
   const Lanes lanes;
   const Address address;
   wire::Endpoint* endpoint = nullptr;
-  bool among_many = false;
   Timer timer;
+  bool among_many = false;
   absl::flat_hash_set<Address> groups;
 
  private:
+  struct Repeat {
+    Time entered;
+    ParcelRef beacon;
+  };
+  static constexpr std::size_t kMostRepeats = 8;
+
+  void wake(Time now);
+  void hand_over_repeats(Time now);
   bool hears(Address from) const;
-  void enter_line(Time now, Udp::State::Delivery delivery, std::size_t count);
+  line::Arrivals carry(Time entered, Address from, std::size_t count);
+  void enter_line(Time entered, Udp::State::Delivery delivery, std::size_t count);
   bool strike_shared(wire::Train& train);
 
+  absl::InlinedVector<Repeat, kMostRepeats> repeats_;
+  Time called_;  // the time last given to the endpoint
   std::list<Watch> watches_;
   std::list<ReceiveWorkers::Loan> loans_;
 };

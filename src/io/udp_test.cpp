@@ -131,6 +131,27 @@ TEST_F(UdpTest, ReceiveWorkersHearAGroupThroughALossyLineUntilItIsLeft) {
   EXPECT_EQ(clean.heard.size(), block->count() + 1);
 }
 
+TEST_F(UdpTest, ARepeatedBeaconWaitsForTheNextCallAndKeepsItsTime) {
+  const Bytes beacon{wire::kVersion, raw(wire::Kind::kBeacon), 1};
+  const Bytes changed{wire::kVersion, raw(wire::Kind::kBeacon), 2};
+  Listener sender(udp);
+  Listener box(udp);
+  box.port.join(group(sender));
+  for (std::uint64_t sent = 1; sent <= 3; ++sent) {
+    sender.port.send(group(sender), beacon);
+    run_until([&] { return udp.counters().datagrams_received == sent; });
+  }
+  EXPECT_THAT(box.heard, ElementsAre(beacon));
+
+  const Time read = Loop::now();
+  std::vector<bool> early;
+  box.on_receive = [&] { early.push_back(box.last_at < read); };
+  sender.port.send(group(sender), changed);
+  run_until([&] { return box.heard.size() == 4; });
+  EXPECT_THAT(box.heard, ElementsAre(beacon, beacon, beacon, changed));
+  EXPECT_THAT(early, ElementsAre(true, true, false));
+}
+
 TEST_F(UdpTest, HearsHundredsOfGroupsAndOnlyThoseJoined) {
   Listener sender(udp);
   Listener many(udp);
