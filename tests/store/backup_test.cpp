@@ -93,6 +93,20 @@ TEST_F(Backup, IsOfOneInstantWhileTheStoreChanges) {
   EXPECT_THAT(values, SizeIs(1));
 }
 
+TEST_F(Backup, OutlastsTheOldValuesThatItBeganWith) {
+  Savers(store_.config(), {.boxes = 100, .reboot_every = 1000}).await_reboots();
+  const std::jthread compactor([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const std::int64_t revision = client_.commit({put("tick", "1")}).revision;
+      // Straight to the member: a second try at a compaction would be refused.
+      Connection(store_.config(), store_.config().members[0])
+          .exchange("/v3/kv/compaction", Json{{"revision", revision}}.dump(), kPatience);
+    }
+  });
+  EXPECT_EQ(back_up(store_.config(), file_).positions, 100);
+  EXPECT_EQ(verify_backup(file_).positions, 100);
+}
+
 TEST_F(Backup, ADamagedFileWritesNothing) {
   std::string bytes = text_of(kSample);
   bytes[bytes.size() - 40] ^= 1;

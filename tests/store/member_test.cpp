@@ -253,6 +253,13 @@ TEST(Member, RefusesAnotherMembersFolder) {
               ThrowsMessage<Error>(HasSubstr("holds the data of member 0")));
 }
 
+TEST(Member, HasNoQuotaThatWouldKeepOthersFromRejoining) {
+  RealStore store(1);
+  Connection etcd(store.start_all().config(), store.config().members[0]);
+  EXPECT_THAT(etcd.exchange("/metrics", "", kPatience),
+              testing::HasSubstr("etcd_server_quota_backend_bytes -1"));
+}
+
 TEST(Member, AnswersOnlyThoseWhoHaveTheSecret) {
   RealStore store(1);
   const Address member = store.start_all().config().members[0];

@@ -25,6 +25,21 @@ void count(std::string_view key, std::string_view value, BackupContents& content
   }
 }
 
+// A large store takes longer to read than old values are kept. Then `revision` moves on to the
+// present, which is sound because no record depends on another.
+std::vector<Entry> read_as_of(Client& client, std::string_view prefix, std::int64_t& revision) {
+  for (;; revision = 0) {
+    try {
+      std::vector<Entry> entries;
+      revision =
+          client.scan(prefix, revision, [&](Entry one) { entries.push_back(std::move(one)); });
+      return entries;
+    } catch (const Compacted&) {
+      if (revision == 0) throw;
+    }
+  }
+}
+
 // A late copy of a request must not undo what a viewer has saved since.
 Json put_if_absent(const std::string& key, const std::string& value) {
   return when({last_changed(one_key(key), 0)}, {put(key, value)});
@@ -58,15 +73,16 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   if (found(start.results.at(0))) throw Error("the store is being restored; finish that first");
 
   BackupContents contents;
-  const auto add = [&](const Entry& entry) {
-    count(entry.key, entry.value, contents);
-    archive.add(entry.key, entry.value);
+  std::int64_t revision = start.revision;
+  const auto add_all = [&](std::string_view prefix) {
+    for (const Entry& entry : read_as_of(client, prefix, revision)) {
+      count(entry.key, entry.value, contents);
+      archive.add(entry.key, entry.value);
+    }
   };
-  for (int slice = 0; slice < keys::kSlices; ++slice) {
-    client.scan(keys::slice(slice), start.revision, add);
-  }
+  for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys::slice(slice));
   // Last, so that during a restore nobody can open a film before their place in it is back.
-  client.scan(keys::kTitles, start.revision, add);
+  add_all(keys::kTitles);
   archive.finish();
   return contents;
 }

@@ -15,8 +15,9 @@ struct BackupContents {
   bool operator==(const BackupContents&) const = default;
 };
 
-// Writes the catalog, positions and bookmarks as they were at one instant, while the service runs.
-// Nodes are left out, since they enrol themselves.
+// Writes the catalog, positions and bookmarks while the service runs: as of one instant, unless
+// that takes minutes, and never as of before the call. Nodes are left out, since they enrol
+// themselves.
 BackupContents back_up(const StoreConfig& config, const std::filesystem::path& file);
 
 // Reads the whole file, and throws Error unless every byte and value is sound.

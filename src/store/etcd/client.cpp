@@ -54,8 +54,7 @@ Json Client::call(std::string_view path, const Json& request) {
 }
 
 // Before 3.4.42, a leader that was paused or deposed can answer a mere read from the past. A branch
-// that is never taken makes this a write, which is ordered by the log. Unlike a put, an erasure is
-// allowed when the database is full.
+// that is never taken makes this a write, which is ordered by the log.
 Client::Committed Client::commit(std::vector<Json> operations) {
   Json answer = call("/v3/kv/txn", {{"success", std::move(operations)},
                                     {"failure", Json::array({erase(one_key("none"))})}});

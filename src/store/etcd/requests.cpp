@@ -69,6 +69,7 @@ Json parse_answer(std::string_view body) {
   if (!answer.contains("error")) return answer;
   const std::string reason = answer.value("message", answer["error"].dump());
   const int code = answer.value("code", 0);
+  if (reason.ends_with("has been compacted")) throw Compacted("the store refused: {}", reason);
   if (code == kInvalidArgument || code == kOutOfRange) throw Error("the store refused: {}", reason);
   throw Unanswered("{}", reason);
 }

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "core/error.h"
+
 // The spelling of etcd's JSON gateway: bytes are in base64, 64-bit numbers are strings, and a field
 // that is zero, false or empty is left out.
 namespace kvod::store {
@@ -35,6 +37,12 @@ Json when(std::vector<Json> conditions, std::vector<Json> then, std::vector<Json
 Json last_changed(Json range, std::int64_t revision);
 // Holds if the key has this value; for an empty one, if there is no such key.
 Json has_value(std::string_view key, std::string_view value);
+
+// The store no longer keeps the revision that was asked for.
+class Compacted : public Error {
+ public:
+  using Error::Error;
+};
 
 // Parses an answer. Throws Error if etcd refused the request, Unanswered if another try may do.
 Json parse_answer(std::string_view body);

@@ -46,9 +46,10 @@ std::vector<std::string> command_line(const StoreConfig& config, std::size_t ind
       "--pre-vote",
       "--backend-batch-limit=1000",
       fmt::format("--max-txn-ops={}", kMaxOperations),
-      // Old values are kept for two to four minutes, which is how long a backup may take.
-      "--auto-compaction-retention=2m",
-      "--quota-backend-bytes=8589934592",
+      "--auto-compaction-retention=2m",  // old values are kept for two to four minutes
+      // A quota does not count nested puts, so it would not slow the growth. It would only keep
+      // members from rejoining and nodes from enrolling.
+      "--quota-backend-bytes=-1",
       "--snapshot-count=10000",  // an entry is a whole batch, and all are held in memory
       "--experimental-watch-progress-notify-interval=1s",
       // The certificate is the proof. A peer's source address is whichever its kernel chose.
