@@ -163,7 +163,10 @@ class CableBox:
         if "Session" in self.headers:
             headers["Session"] = self.headers["Session"]
         lines = [f"{method} {self.url} RTSP/1.0", *(f"{k}: {v}" for k, v in headers.items())]
-        self.socket.sendall("\r\n".join([*lines, "", ""]).encode())
+        return self.say("\r\n".join([*lines, "", ""]))
+
+    def say(self, request):
+        self.socket.sendall(request.encode())
         while self.input.peek(1)[:1] == b"$":
             self.read_packet()
         status, *lines = iter(lambda: self.input.readline().decode().strip(), "")
@@ -238,6 +241,17 @@ def test_refusals(cluster, url):
         assert box.ask("TEARDOWN") == 200
         assert box.ask("PLAY") == 454
         assert box.ask("PLAY", CSeq="one") == 400
+
+
+def test_keeps_to_the_letter_of_the_protocol(url):
+    with CableBox(url) as box, CableBox(url) as other:
+        assert box.headers["Session"] != other.headers["Session"]
+        assert box.say("\r\n\r\nOPTIONS * RTSP/1.0\nCSeq: 2\n\n") == 200
+        assert box.say("OPTIONS * RTSP/2.0\r\nCSeq: 3\r\n\r\n") == 505
+        assert box.headers["CSeq"] == "3"
+        assert box.say("SET_PARAMETER * RTSP/1.0\nCSeq: 4\nContent-Length: 6\n\nscale:") == 451
+        assert box.ask("OPTIONS", **{"Proxy-Require": "gzipped-messages"}) == 551
+        assert other.say("OPTIONS * RTSP/1.0\r\nLong: ".ljust(8192, "x")) == 400
 
 
 def test_a_subscribers_newer_player_stops_the_older(url, tmp_path):

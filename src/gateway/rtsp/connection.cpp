@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/read.hpp>
-#include <boost/asio/read_until.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -13,6 +12,7 @@
 
 #include "gateway/rtsp/session.h"
 #include "gateway/url.h"
+#include "os/entropy.h"
 
 namespace kvod::gateway::rtsp {
 namespace {
@@ -24,9 +24,6 @@ using asio::use_awaitable;
 
 constexpr Duration kTimeToSetUp = 30s;
 constexpr Duration kTimeToStart = 15s;
-
-// It need not be secret: a session answers only to its own connection.
-constexpr std::string_view kSessionId = "10000001";
 
 class Connection final : public Outbox, public Session::Player {
  public:
@@ -70,24 +67,32 @@ class Connection final : public Outbox, public Session::Player {
 
   awaitable<std::optional<Request>> read_request() {
     co_await fill(4);
-    while (input_[0] == '$') {  // the player's RTCP reports
-      co_await discard(4 + (input_[2] & 0xFF) * 256 + (input_[3] & 0xFF));
+    while (input_[0] == '$' || input_[0] == '\r' || input_[0] == '\n') {
+      const bool report = input_[0] == '$';  // the player's RTCP; or else an empty line
+      co_await discard(report ? 4 + (input_[2] & 0xFF) * 256 + (input_[3] & 0xFF) : 1);
       co_await fill(4);
     }
-    const std::size_t head = co_await asio::async_read_until(
-        stream_, asio::dynamic_buffer(input_, kMaxRequestBytes), "\r\n\r\n", use_awaitable);
-    auto request = Request::parse(std::string_view(input_).substr(0, head));
-    if (request) co_await discard(head + request->body_bytes);
+    std::optional<std::size_t> head;
+    while (!(head = Request::head_bytes(input_))) {
+      if (input_.size() >= kMaxRequestBytes) co_return std::nullopt;
+      co_await asio::async_read(stream_, asio::dynamic_buffer(input_, kMaxRequestBytes),
+                                asio::transfer_at_least(1), use_awaitable);
+    }
+    auto request = Request::parse(std::string_view(input_).substr(0, *head));
+    if (request) co_await discard(*head + request->body_bytes);
     co_return request;
   }
 
   void handle(const Request& request) {
+    if (request.version != "RTSP/1.0") return answer({kVersionNotSupported});
     const std::string& method = request.method;
     const auto id = request.header("session");
-    const bool in_session = session_ && id && id->substr(0, id->find(';')) == kSessionId;
+    const bool in_session = session_ && id && id->substr(0, id->find(';')) == session_id_;
     if (id && !in_session) return answer({kSessionNotFound});
-    if (const auto options = request.header("require")) {  // RFC 2326, 12.32
-      return answer({kOptionNotSupported, {{"Unsupported", *options}}});
+    for (const char* demand : {"require", "proxy-require"}) {  // RFC 2326, 12.32 and 12.27
+      if (const auto options = request.header(demand)) {
+        return answer({kOptionNotSupported, {{"Unsupported", *options}}});
+      }
     }
 
     if (method == "OPTIONS") {
@@ -95,7 +100,8 @@ class Connection final : public Outbox, public Session::Player {
               {{"Public",
                 "OPTIONS, DESCRIBE, SETUP, PLAY, PAUSE, TEARDOWN, GET_PARAMETER, SET_PARAMETER"}}});
     } else if (method == "GET_PARAMETER" || method == "SET_PARAMETER") {
-      answer({});
+      const bool sets_one = method == "SET_PARAMETER" && request.body_bytes > 0;
+      answer({sets_one ? kParameterNotUnderstood : kOk});
     } else if (method == "DESCRIBE") {
       describe(request);
     } else if (method == "SETUP") {
@@ -152,6 +158,7 @@ class Connection final : public Outbox, public Session::Player {
     const auto transport = Transport::parse(request.header("transport").value_or(""));
     if (!transport) return answer({kUnsupportedTransport});
 
+    session_id_ = fmt::format("{:016x}", os::fresh_seed());
     carrier_.emplace(*transport, stream_.socket(), *this);
     session_ = std::make_shared<Session>(std::move(order->film), *this);
     tuner_.emplace(services_.rack, order->token, session_, stream_.get_executor());
@@ -175,7 +182,7 @@ class Connection final : public Outbox, public Session::Player {
   }
 
   void answer(Response response) override {
-    if (session_) response.headers.emplace_back("Session", kSessionId);
+    if (session_) response.headers.emplace_back("Session", session_id_);
     send(response.to_string(sequence_));
     awaiting_answer_ = false;
     answered_.cancel();
@@ -199,6 +206,7 @@ class Connection final : public Outbox, public Session::Player {
   boost::beast::tcp_stream stream_;
   const Services& services_;
   std::string input_;
+  std::string session_id_;
   std::uint32_t sequence_ = 0;
   bool awaiting_answer_ = false;
   asio::steady_timer answered_;

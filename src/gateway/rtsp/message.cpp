@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -58,16 +59,26 @@ std::optional<Transport> parse_offer(const std::string& offer) {
 
 }  // namespace
 
+// A line may end with a bare LF (RFC 2326, 4).
+std::optional<std::size_t> Request::head_bytes(std::string_view input) {
+  const std::size_t last_line_end = std::min(input.find("\n\r\n"), input.find("\n\n"));
+  if (last_line_end == input.npos) return std::nullopt;
+  return input.find('\n', last_line_end + 1) + 1;
+}
+
+// As in HTTP, a header may go on over an indented line, and one that is repeated is a list.
 std::optional<Request> Request::parse(std::string_view head) {
-  const std::vector<std::string> lines = split(head, '\n');
+  const std::vector<std::string> lines = split(
+      absl::StrReplaceAll(std::string(head), {{"\r", ""}, {"\n ", " "}, {"\n\t", " "}}), '\n');
   if (lines.empty()) return std::nullopt;
   const std::vector<std::string> words = split(lines[0], ' ');
-  if (words.size() != 3 || words[2] != "RTSP/1.0") return std::nullopt;
+  if (words.size() != 3 || !words[2].starts_with("RTSP/")) return std::nullopt;
 
-  Request request{words[0], words[1]};
+  Request request{words[0], words[1], words[2]};
   for (const std::string& line : std::span(lines).subspan(1)) {
-    auto [name, value] = split_once(line, ':');
-    request.headers[absl::AsciiStrToLower(name)] = std::move(value);
+    const auto [name, value] = split_once(line, ':');
+    std::string& list = request.headers[absl::AsciiStrToLower(name)];
+    if (list != value) list += list.empty() ? value : "," + value;
   }
   if (!absl::SimpleAtoi(request.header("cseq").value_or(""), &request.sequence) ||
       !absl::SimpleAtoi(request.header("content-length").value_or("0"), &request.body_bytes) ||

@@ -17,10 +17,13 @@ inline constexpr std::size_t kMaxRequestBytes = 8192;
 struct Request {
   std::string method;
   std::string target;
+  std::string version;
   std::uint32_t sequence = 0;
   std::size_t body_bytes = 0;
   std::map<std::string, std::string> headers;  // by lower-case name
 
+  // The length of the head that `input` begins with, once its empty line has come.
+  static std::optional<std::size_t> head_bytes(std::string_view input);
   static std::optional<Request> parse(std::string_view head);
   std::optional<std::string> header(const std::string& name) const;
 };
@@ -33,6 +36,7 @@ inline constexpr Status kOk{200, "OK"};
 inline constexpr Status kBadRequest{400, "Bad Request"};
 inline constexpr Status kForbidden{403, "Forbidden"};
 inline constexpr Status kNotFound{404, "Not Found"};
+inline constexpr Status kParameterNotUnderstood{451, "Parameter Not Understood"};
 inline constexpr Status kNotEnoughBandwidth{453, "Not Enough Bandwidth"};
 inline constexpr Status kSessionNotFound{454, "Session Not Found"};
 inline constexpr Status kNotValidInThisState{455, "Method Not Valid in This State"};
@@ -40,6 +44,7 @@ inline constexpr Status kInvalidRange{457, "Invalid Range"};
 inline constexpr Status kUnsupportedTransport{461, "Unsupported Transport"};
 inline constexpr Status kNotImplemented{501, "Not Implemented"};
 inline constexpr Status kUnavailable{503, "Service Unavailable"};
+inline constexpr Status kVersionNotSupported{505, "RTSP Version not supported"};
 inline constexpr Status kOptionNotSupported{551, "Option not supported"};
 
 struct Response {
