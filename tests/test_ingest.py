@@ -63,6 +63,18 @@ def test_other_kinds_of_film_are_transcoded_in_step(cluster, tmp_path, name, opt
     assert_sound_in_step(asset, 4)
 
 
+def test_frames_that_were_trimmed_away_stay_away(cluster, tmp_path):
+    whole, trimmed = make_film(tmp_path / "whole.mp4", *FITS), tmp_path / "trimmed.mp4"
+    ffmpeg("-ss", 1.32, "-i", whole, "-c", "copy", trimmed)
+    assert cluster.json("ingest", trimmed)["frames"] == len(picture_checksums(trimmed)) == 67
+
+
+def test_an_encrypted_film_is_refused(tmp_path):
+    secrets = ["-encryption_key", "5" * 32, "-encryption_kid", "7" * 32]
+    film = make_film(tmp_path / "a.mp4", *FITS, "-encryption_scheme", "cenc-aes-ctr", *secrets)
+    assert "it is encrypted" in refusal(film)
+
+
 def test_a_film_shot_upright_is_turned(cluster, tmp_path):
     level = make_film(tmp_path / "level.mp4", *FITS)
     ffmpeg("-i", level, "-c", "copy", "-metadata:s:v", "rotate=90", tmp_path / "upright.mp4")

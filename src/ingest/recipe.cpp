@@ -101,7 +101,7 @@ std::optional<Recipe> copying(const Source& source, double stream_kbps) {
   if (!source.plain_h264 || source.pixels > kMostPixels || fps < kLeastFps || fps > kMostFps) {
     return std::nullopt;
   }
-  // A damaged packet stops the copy, as only a decoder can hide the damage.
+  // Damage that the container can see stops the copy, as only a decoder can hide it.
   return Recipe{.rate = source.rate,
                 .arguments = command(source, {"-xerror", "-c:v", "copy"}, true, stream_kbps)};
 }

@@ -33,6 +33,25 @@ std::int64_t pixels_of(const AVStream* stream) {
   return moving_picture ? std::int64_t{stream->codecpar->width} * stream->codecpar->height : 0;
 }
 
+// FFmpeg copies such packets without complaint. A protected film may begin with a clear stretch.
+bool is_encrypted(AVFormatContext& format) {
+  constexpr int kPacketsSampled = 3000;
+  const av::Owned<AVPacket> packet(av_packet_alloc());
+  for (int read = 0; read < kPacketsSampled && av_read_frame(&format, packet.get()) >= 0; ++read) {
+    if (av_packet_get_side_data(packet.get(), AV_PKT_DATA_ENCRYPTION_INFO, nullptr)) return true;
+    av_packet_unref(packet.get());
+  }
+  return false;
+}
+
+// A film that was trimmed without encoding keeps frames that only its edit list hides.
+bool hides_frames(AVStream& stream) {
+  for (int entry = 0; entry < avformat_index_get_entries_count(&stream); ++entry) {
+    if ((avformat_index_get_entry(&stream, entry)->flags & AVINDEX_DISCARD_FRAME) != 0) return true;
+  }
+  return false;
+}
+
 bool is_plain_h264(const AVStream& stream) {
   const AVCodecParameters& video = *stream.codecpar;
   const int profile = video.profile & ~FF_PROFILE_H264_CONSTRAINED;
@@ -80,7 +99,7 @@ Source probe(const fs::path& file) {
   AVStream& video = **largest;
   source.video_stream = video.index;
   source.pixels = pixels_of(&video);
-  source.plain_h264 = is_plain_h264(video);
+  source.plain_h264 = is_plain_h264(video) && !hides_frames(video);
   source.hdr = video.codecpar->color_trc == AVCOL_TRC_SMPTE2084 ||
                video.codecpar->color_trc == AVCOL_TRC_ARIB_STD_B67;
   if (const AVRational rate = av_guess_frame_rate(format.get(), &video, nullptr);
@@ -101,6 +120,7 @@ Source probe(const fs::path& file) {
     }
   }
   source.audio = audio_of(streams);
+  if (is_encrypted(*format)) throw Error("it is encrypted");
   return source;
 }
 

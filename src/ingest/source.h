@@ -36,7 +36,7 @@ struct Source {
   FrameRate rate;
   Seconds first_picture = 0;  // from the start of the earliest stream
   std::int64_t pixels = 0;
-  bool plain_h264 = false;  // 8-bit 4:2:0, progressive, upright, with no reordering
+  bool plain_h264 = false;  // 8-bit 4:2:0, progressive, upright, none reordered or hidden
   bool hdr = false;
   std::optional<Seconds> declared_length;  // if the container records one
   std::optional<Seconds> estimated_length;
