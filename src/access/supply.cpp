@@ -41,9 +41,12 @@ void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
   for (const wire::Hole& hole : fetch.holes() | std::views::take(kMaxHoles)) {
     const wire::BlockName name{session.title, hole.scan() ? wire::Track::kScan : wire::Track::kPlay,
                                hole.block()};
-    if (!may_fetch(*viewer, session.timeline, hole) ||
-        !sender_.repair(now, raw(session.viewer), name,
-                        {hole.packets().begin(), hole.packets().end()})) {
+    const bool allowed = may_fetch(*viewer, session.timeline, hole);
+    if (allowed && hole.packets().empty()) {
+      if (const Title* title = directory_.find(name.title)) buffer_.doubt(name, title->key);
+    }
+    if (!allowed || !sender_.repair(now, raw(session.viewer), name,
+                                    {hole.packets().begin(), hole.packets().end()})) {
       ++counters_["asks_ignored"];
     } else if (session.misses.open_at() <= now && fetcher_.fetch(now, name, viewer->server)) {
       if (!hole.scan()) ++counters_["repairs_missed"];

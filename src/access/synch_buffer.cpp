@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "media/seal.h"
+
 namespace kvod::access {
 namespace {
 
@@ -55,6 +57,14 @@ bool SynchBuffer::holds_any(TitleId title, transport::BlockRange blocks) const {
   if (found == titles_.end()) return false;
   const auto first = found->second.lower_bound({wire::Track::kPlay, blocks.from});
   return first != found->second.end() && *first < Place{wire::Track::kPlay, blocks.until};
+}
+
+void SynchBuffer::doubt(const wire::BlockName& name, const Key& key) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end() || ++found->second.doubts != 2) return;
+  if (Bytes plaintext; media::unseal(key, *found->second.block, plaintext)) return;
+  ++counters_["blocks_damaged"];
+  erase(name);
 }
 
 // Steps over each pinned range at once, so that it costs the spare blocks and not all of them.

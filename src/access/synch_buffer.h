@@ -32,6 +32,10 @@ class SynchBuffer {
   bool holds(const wire::BlockName& name) const { return entries_.contains(name); }
   bool holds_any(TitleId title, transport::BlockRange blocks) const;
 
+  // A box that cannot open a block asks for all of it, again and again. Opening every block here
+  // would cost too much, so one is opened only when it is doubted twice, and dropped if damaged.
+  void doubt(const wire::BlockName& name, const Key& key);
+
   // Frees the stale blocks of some titles; of all, within kTidyRounds calls.
   static constexpr std::size_t kTidyRounds = 10;
   void tidy(Time now);
@@ -44,6 +48,7 @@ class SynchBuffer {
     wire::BlockRef block;
     Duration film;
     Time used;
+    std::uint32_t doubts = 0;
   };
   using Place = std::pair<wire::Track, BlockIndex>;
   struct Spare {

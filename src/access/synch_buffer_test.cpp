@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "core/random.h"
+#include "media/seal.h"
 
 namespace kvod::access {
 namespace {
@@ -37,6 +38,17 @@ TEST(SynchBuffer, HoldsABlockOnceAndCountsAPictureByItsSize) {
   EXPECT_EQ(rig.buffer.held(), 1.25);
   EXPECT_TRUE(rig.buffer.holds_any(TitleId{1}, {0, 2}));
   EXPECT_FALSE(rig.buffer.holds_any(TitleId{1}, {2, 9}));
+}
+
+TEST(SynchBuffer, DropsADoubtedBlockOnlyIfItIsDamaged) {
+  constexpr Key kKey{7};
+  Rig rig(10);
+  rig.buffer.put(rig.now, media::seal(kKey, play(1), Bytes(100)), 1);
+  rig.buffer.put(rig.now, media::seal(Key{8}, play(2), Bytes(100)), 1);
+  for (const BlockIndex block : {1, 2, 3, 1, 2, 3}) rig.buffer.doubt(play(block), kKey);
+  EXPECT_TRUE(rig.buffer.holds(play(1)));
+  EXPECT_FALSE(rig.buffer.holds(play(2)));
+  EXPECT_EQ(rig.buffer.held(), 1);
 }
 
 TEST(SynchBuffer, TheLongestUnusedSpareMakesRoom) {

@@ -5,6 +5,7 @@
 
 #include "access/access_node.h"
 #include "auth/channel.h"
+#include "media/seal.h"
 #include "server/server.h"
 #include "wire/session.pb.h"
 
@@ -211,11 +212,8 @@ inline Server::Server(Cluster& cluster, ServerId id)
 
 inline void Server::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
   cluster.next_tick.emplace_back([this, name, done = std::move(done)] {
-    auto block = std::make_shared<wire::Block>(name, wire::Shape{6000});
-    for (std::size_t slot = 0; slot < block->count(); ++slot) {
-      std::ranges::fill(block->payload(slot), 0);
-    }
-    done(clock(), std::move(block));
+    const Key& key = cluster.directory.find(name.title)->key;
+    done(clock(), media::seal(key, name, Bytes(6000 - wire::kTagBytes)));
   });
 }
 

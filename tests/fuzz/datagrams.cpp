@@ -87,8 +87,7 @@ bool play_among_lies(Dice& dice, SmallCluster& cluster, const Hosts& hosts,
 
   cluster.wires.run(2s);
   SmallCluster::Viewer& newcomer = cluster.add_viewer();
-  // Nodes cannot open blocks, so one that came damaged stays in the synch buffer. Hence a new film.
-  newcomer.box.open(cluster.wires.now(), "film-3", 0);
+  newcomer.box.open(cluster.wires.now(), "film-1", 0);
   cluster.wires.run(8s);
   ensure(newcomer.frames > 0, "the cluster serves again when the lies end");
   return liar.lied;
