@@ -45,14 +45,14 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
         links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, upstream_,
                counters_),
         buffer_(config.synch_buffer, std::bind_front(&Supply::pins, &supply_), counters_),
-        fetcher_(directory, plant_of(config).stream_bytes(), buffer_, links_, counters_,
+        fetcher_(directory, plant_of(config).stream_bytes(), buffer_, links_, strain_, counters_,
                  std::bind_front(&transport::Sender::arrived, &sender_)),
         supply_(directory, policy_, sender_, buffer_, fetcher_, counters_),
         sender_(plant_of(config), directory, network, supply_, *this, counters_),
         policy_(limits_of(config, directory), sender_, *this),
         boxes_(config, network, counters_),
         desk_(config.id, directory, store, boxes_, counters_),
-        sessions_(config, directory, boxes_, policy_, sender_, counters_),
+        sessions_(config, directory, boxes_, policy_, sender_, strain_, counters_),
         beacon_(config.id, directory, network, config.restarted ? transport::Outlet::kWindow : 0s) {
   }
 
@@ -73,6 +73,11 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
   void receive(Time now, Address from, const wire::Placed& packets) {
     wake(now);
     fetcher_.receive(now, from, packets);
+  }
+
+  void overwhelmed() {
+    ++counters_["box_backlog_skipped"];
+    strain_.note_backlog();
   }
 
   // Sessions come before the sender, so that a box hears of a grant before its film.
@@ -99,6 +104,8 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
     const transport::Sender::Census census = sender_.census();
     Status status{.serving = beacon_.serving(),
                   .draining = draining(),
+                  .busy = sessions_.busy(),
+                  .lag = to_seconds(strain_.lag()),
                   .servers_up = links_.count_up(),
                   .sessions = sessions_.size(),
                   .policy = policy_.figures(to_seconds(now)),
@@ -147,6 +154,7 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
   }
 
   void beat(Time now) {
+    strain_.note_lag(now - beat_at_, sessions_.size());
     beat_at_ = now + Beacon::kPeriod;
     for (const auto& [server, address] : directory_.servers) {
       links_.call(now, raw(server), address);
@@ -155,7 +163,7 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
     if (draining() && !sessions_.send_away(now, drain_batch_)) {
       retire_at_ = std::min(retire_at_, now + kDrainGrace);
     }
-    beacon_.announce(now, links_.count_up(), now >= retire_at_);
+    beacon_.announce(now, links_.count_up(), now >= retire_at_, sessions_.busy());
     buffer_.tidy(now);
   }
 
@@ -203,6 +211,7 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
 
   const Directory& directory_;
   transport::Counters counters_;
+  Strain strain_;
   Upstream upstream_;
   transport::Links links_;
   SynchBuffer buffer_;
@@ -234,6 +243,7 @@ void AccessNode::receive(Time now, Address from, ByteView datagram) {
 void AccessNode::receive_placed(Time now, Address from, const wire::Placed& packets) {
   state_->receive(now, from, packets);
 }
+void AccessNode::overwhelmed(Time /*now*/) { state_->overwhelmed(); }
 void AccessNode::advance(Time now) { state_->advance(now); }
 Time AccessNode::deadline() const { return state_->deadline(); }
 void AccessNode::drain(Time /*now*/) { state_->drain(); }

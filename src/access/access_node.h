@@ -30,6 +30,8 @@ struct Config {
 struct Status {
   bool serving = false;  // as the beacon says
   bool draining = false;
+  bool busy = false;  // it has been running late, and takes no newcomer
+  Seconds lag = 0;    // how late its timers have been of late
   std::size_t servers_up = 0;
   std::size_t sessions = 0;
   policy::AccessFigures policy;
@@ -66,6 +68,7 @@ class AccessNode final : public wire::Endpoint {
 
   void receive(Time now, Address from, ByteView datagram) override;
   void receive_placed(Time now, Address from, const wire::Placed& packets) override;
+  void overwhelmed(Time now) override;
   void advance(Time now) override;
   Time deadline() const override;
 

@@ -11,7 +11,7 @@ constexpr Duration kSettle = std::chrono::milliseconds(300);
 
 }  // namespace
 
-void Beacon::announce(Time now, std::size_t servers_up, bool retired) {
+void Beacon::announce(Time now, std::size_t servers_up, bool retired, bool busy) {
   const std::size_t servers = directory_.servers.size();
   warm_at_ = std::min(warm_at_, now + warm_up_);
   // Losing the only server says nothing against this node, and no other would do better.
@@ -28,6 +28,7 @@ void Beacon::announce(Time now, std::size_t servers_up, bool retired) {
   wire::Beacon beacon;
   beacon.set_node(raw(node_));
   beacon.set_serving(serving());
+  beacon.set_busy(busy);
   network_.send(self->second.beacon, wire::framed(wire::Kind::kBeacon, beacon));
 }
 

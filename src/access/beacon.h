@@ -15,7 +15,7 @@ class Beacon {
       : node_(node), directory_(directory), network_(network), warm_up_(warm_up) {}
 
   // `retired`: it has drained.
-  void announce(Time now, std::size_t servers_up, bool retired);
+  void announce(Time now, std::size_t servers_up, bool retired, bool busy);
   // Back to starting, as after a pause.
   void restart() {
     reached_at_ = kNever;

@@ -13,7 +13,11 @@ constexpr std::size_t kMaxMissing = 16'384;
 // A node that falls behind loses packets, and asking for them all would bury it. So over a second
 // it asks for no more than a share of the film that it has managed to take in, and a floor.
 constexpr double kAskShare = 0.25;
+constexpr double kAskShareWhenLate = 0.05;  // much of what seems missing is only waiting to be read
 constexpr Seconds kAskFloor = 40;
+// One packet may save a whole block, so asks for blocks leave some of that allowance to them.
+constexpr double kBlocksPart = 0.9;
+constexpr std::size_t kFewPackets = 8;
 constexpr Duration kAskLater = 60ms;
 
 // How often one server is asked before the next holder is.
@@ -35,11 +39,13 @@ wire::link::Ask ask_for(const wire::BlockName& name, const transport::PacketList
 }  // namespace
 
 Fetcher::Fetcher(const Directory& directory, double stream_bytes, SynchBuffer& buffer,
-                 transport::Links& links, transport::Counters& counters, Arrived arrived)
+                 transport::Links& links, const Strain& strain, transport::Counters& counters,
+                 Arrived arrived)
     : directory_(directory),
       stream_bytes_(stream_bytes),
       buffer_(buffer),
       links_(links),
+      strain_(strain),
       counters_(counters),
       arrived_(std::move(arrived)),
       reassembler_(kCoreLimits, *this) {}
@@ -121,7 +127,10 @@ void Fetcher::advance(Time now) {
 
 // With no `packets`, for the whole block.
 bool Fetcher::may_ask(Time now, const wire::BlockName& name, std::size_t packets) {
-  if (asked_for_.sum(now) >= kAskFloor + kAskShare * taken_in_.sum(now)) {
+  const Seconds allowance =
+      kAskFloor + (strain_.late() ? kAskShareWhenLate : kAskShare) * taken_in_.sum(now);
+  if (asked_for_.sum(now) >=
+      (packets == 0 || packets > kFewPackets ? kBlocksPart : 1) * allowance) {
     ++counters_["asks_held_back"];
     return false;
   }

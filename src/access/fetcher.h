@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 
+#include "access/strain.h"
 #include "access/synch_buffer.h"
 #include "core/directory.h"
 #include "transport/link/links.h"
@@ -21,7 +22,8 @@ class Fetcher final : transport::Reassembler::Owner {
   using Arrived = std::function<void(Time, const wire::BlockName&)>;
 
   Fetcher(const Directory& directory, double stream_bytes, SynchBuffer& buffer,
-          transport::Links& links, transport::Counters& counters, Arrived arrived);
+          transport::Links& links, const Strain& strain, transport::Counters& counters,
+          Arrived arrived);
 
   // Film is taken only from servers that have been introduced.
   void introduce(ServerId server, Address address) { servers_[address] = server; }
@@ -57,6 +59,7 @@ class Fetcher final : transport::Reassembler::Owner {
   double stream_bytes_;
   SynchBuffer& buffer_;
   transport::Links& links_;
+  const Strain& strain_;
   transport::Counters& counters_;
   Arrived arrived_;
   transport::Reassembler reassembler_;

@@ -29,6 +29,10 @@ struct Session : transport::Appointment {
   std::uint32_t command = 0;  // the newest seen
   std::uint32_t granted = 0;
   std::optional<policy::Control> deferred;  // over the allowance; a newer one replaces it
+  // Until policy has been told of the session: on what footing, and the box's latest word.
+  std::optional<std::pair<policy::Standing, wire::Want>> arrival;
+  bool renewing = false;  // what is deferred only restates the play that is going on
+  bool queued = false;    // for its turn to start
   Time status_at = kNever;
 
   // Faster than any thumb, but one box cannot keep policy and the servers busy.

@@ -6,7 +6,9 @@ namespace {
 using namespace std::chrono_literals;
 using policy::Standing;
 
-constexpr Duration kSilence = 4s;  // a box speaks every second, and faster when unanswered
+constexpr Duration kSilence = 4s;           // a box speaks every second, and faster when unanswered
+constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not hear
+constexpr Duration kRenewalsYield = 2s;     // to what a viewer has asked for
 constexpr Duration kLinger = 60s;
 constexpr Duration kStatusRepeat = 40ms;
 constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be back
@@ -25,12 +27,13 @@ bool is_valid(const wire::Want& want, const Timeline& timeline) {
 }  // namespace
 
 Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxes,
-                   policy::AccessPolicy& policy, transport::Sender& sender,
+                   policy::AccessPolicy& policy, transport::Sender& sender, Strain& strain,
                    transport::Counters& counters)
     : directory_(directory),
       boxes_(boxes),
       policy_(policy),
       sender_(sender),
+      strain_(strain),
       counters_(counters),
       box_buffer_(config.box_buffer),
       random_(mix(config.seed)) {}
@@ -86,6 +89,12 @@ void Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want
       return;
     }
   }
+  if (!policy::is_admitted(standing) && busy()) {
+    ++counters_["refused_when_busy"];
+    if (standing == Standing::kNewcomer) ++refusals_;
+    turn_away(caller, want.session(), "the service is busy");
+    return;
+  }
   const SubscriberId subscriber = caller.claim.subscriber;
   const ViewerId viewer{++viewers_numbered_};
   Session& session = sessions_[viewer];
@@ -103,11 +112,18 @@ void Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want
   session.admitted = policy::is_admitted(standing);
   session.handed_over = standing != Standing::kNewcomer;
   sender_.add_receiver(raw(viewer), caller.address, 1 + random_.below(kVersionBases));
+  session.arrival = {standing, want};
+  if (!session.admitted || may_start(now, session)) return obey(now, session);
+  follow(now, session, want);
+}
 
+void Sessions::enter(Time now, Session& session, Standing standing, const wire::Want& want) {
+  const Title* title = directory_.find(session.title);
+  if (title == nullptr) return refused(now, session.viewer, "the title is retired");
   const wire::Motion& first = want.has_current() ? want.current() : want.next();
   session.command = first.command();
-  policy_.open(to_seconds(now), viewer, title, standing,
-               to_control(first, title.timeline, box_buffer_));
+  policy_.open(to_seconds(now), session.viewer, *title, standing,
+               to_control(first, title->timeline, box_buffer_));
   follow(now, session, want);
 }
 
@@ -119,11 +135,15 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   session.lacks_credentials = want.ticket().empty() || !want.has_current();
 
   const wire::Motion& latest = latest_of(want);
-  if (latest.command() > session.command ||
-      (session.deferred && latest.command() == session.command)) {
+  if (session.arrival) {
+    wire::Want& kept = session.arrival->second;
+    if (latest.command() >= latest_of(kept).command()) kept = want;
+  } else if (latest.command() > session.command ||
+             (session.deferred && latest.command() == session.command)) {
     if (session.controls.open_at() > now) ++counters_["controls_throttled"];
     session.command = latest.command();
     session.deferred = to_control(latest, session.timeline, box_buffer_);
+    session.renewing = !want.has_next();
   } else if (want.current().command() == session.command && session.granted == session.command) {
     policy_.correct(to_seconds(now), session.viewer,
                     session.timeline.time_of(want.current().frame()));
@@ -190,7 +210,12 @@ void Sessions::forget_all(Time now) {
   while (!sessions_.empty()) close(now, sessions_.begin()->second, {}, kLinger);
 }
 
+Time Sessions::deadline() const {
+  return std::min(agenda_.next(), starts_.empty() ? kNever : strain_.next_start());
+}
+
 void Sessions::advance(Time now) {
+  start_queued(now);
   while (Session* session = agenda_.take(now)) attend(now, *session);
   if (now < tidy_at_) return;
   tidy_at_ = now + kSilence;
@@ -206,19 +231,54 @@ void Sessions::attend(Time now, Session& session) {
     close(now, session, {}, {});
     return;
   }
-  if (now >= session.heard + kSilence) {
+  const Time expires = session.heard + (busy() ? kSilenceWhenBusy : kSilence);
+  if (now >= expires) {
     ++counters_["sessions_expired"];
     close(now, session, {}, kLinger);
     return;
   }
-  if (session.deferred && now >= session.controls.open_at()) {
-    session.controls.spend(now, 1);
-    policy_.control(to_seconds(now), session.viewer, *std::exchange(session.deferred, {}));
+  if (session.deferred && now >= session.controls.open_at() &&
+      (session.deferred->mode == policy::Mode::kPause || may_start(now, session))) {
+    obey(now, session);
   }
   if (now >= session.status_at) send_status(now, session);
-  agenda_.put(session,
-              std::min({session.refusal.empty() ? session.status_at : now, session.heard + kSilence,
-                        session.deferred ? session.controls.open_at() : kNever}));
+  agenda_.put(session, std::min({session.refusal.empty() ? session.status_at : now, expires,
+                                 session.deferred && !session.queued ? session.controls.open_at()
+                                                                     : kNever}));
+}
+
+// If not, the session has a place in the queue.
+bool Sessions::may_start(Time now, Session& session) {
+  if (starts_.empty() && strain_.next_start() <= now) {
+    strain_.started(now);
+    return true;
+  }
+  if (!std::exchange(session.queued, true)) {
+    ++counters_["starts_rationed"];
+    starts_.add(session.renewing ? now + kRenewalsYield : now, session.viewer);
+  }
+  return false;
+}
+
+void Sessions::start_queued(Time now) {
+  while (!starts_.empty() && strain_.next_start() <= now) {
+    const auto found = sessions_.find(starts_.take());
+    if (found == sessions_.end()) continue;
+    Session& session = found->second;
+    session.queued = false;
+    if (!session.refusal.empty() || (!session.arrival && !session.deferred)) continue;
+    strain_.started(now);
+    obey(now, session);
+  }
+}
+
+// Tells policy of the session's arrival, or else of its deferred control.
+void Sessions::obey(Time now, Session& session) {
+  if (const auto arrival = std::exchange(session.arrival, {})) {
+    return enter(now, session, arrival->first, arrival->second);
+  }
+  session.controls.spend(now, 1);
+  policy_.control(to_seconds(now), session.viewer, *std::exchange(session.deferred, {}));
 }
 
 void Sessions::send_status(Time now, Session& session) {

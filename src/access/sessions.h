@@ -6,6 +6,8 @@
 
 #include "access/boxes.h"
 #include "access/session.h"
+#include "access/strain.h"
+#include "core/due_queue.h"
 #include "core/random.h"
 #include "transport/send/sender.h"
 
@@ -16,7 +18,8 @@ namespace kvod::access {
 class Sessions {
  public:
   Sessions(const Config& config, const Directory& directory, Boxes& boxes,
-           policy::AccessPolicy& policy, transport::Sender& sender, transport::Counters& counters);
+           policy::AccessPolicy& policy, transport::Sender& sender, Strain& strain,
+           transport::Counters& counters);
 
   // A session that is not here yet is sent elsewhere unless `accepting`.
   void want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting);
@@ -35,7 +38,10 @@ class Sessions {
   void forget_all(Time now);
 
   void advance(Time now);
-  Time deadline() const { return agenda_.next(); }
+  Time deadline() const;
+
+  // It takes no newcomer until it has caught up with the viewers that it has.
+  bool busy() const { return strain_.rationing() || !starts_.empty(); }
 
   const Session* find(SubscriberId subscriber) const;
   const Session& at(ViewerId viewer) const { return sessions_.at(viewer); }
@@ -53,8 +59,12 @@ class Sessions {
 
   void open(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title);
   policy::Standing standing_of(Time now, const auth::Caller& caller, const wire::Want& want);
+  void enter(Time now, Session& session, policy::Standing standing, const wire::Want& want);
   void follow(Time now, Session& session, const wire::Want& want);
   void attend(Time now, Session& session);
+  bool may_start(Time now, Session& session);
+  void start_queued(Time now);
+  void obey(Time now, Session& session);
   void send_status(Time now, Session& session);
   void turn_away(const auth::Caller& caller, std::uint64_t id, std::string_view refusal);
   void report_soon(Time now, Session& session);
@@ -64,11 +74,13 @@ class Sessions {
   Boxes& boxes_;
   policy::AccessPolicy& policy_;
   transport::Sender& sender_;
+  Strain& strain_;
   transport::Counters& counters_;
   Seconds box_buffer_;
   Random random_;
 
   transport::Agenda<Session> agenda_;
+  DueQueue<ViewerId> starts_;  // that wait for the ration; their sessions may have gone
   std::map<ViewerId, Session> sessions_;
   absl::flat_hash_map<SubscriberId, Session*> by_subscriber_;
   absl::flat_hash_map<SubscriberId, Past> past_;

@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRepeat = 30ms;
 constexpr Duration kSlowRepeat = 250ms;
 constexpr Duration kAnswerWait = 100ms;
+constexpr Duration kBusyRepeat = 500ms;
 constexpr Duration kKeepAlive = 1s;
 
 // Three beacons missed may be a burst of loss, or this box's own lateness, so the node is asked
@@ -47,6 +48,7 @@ Time Attachment::want_due() const {
   if (!granted()) {
     interval = std::min(interval, std::clamp((sent_ - demanded_) / 8, kRepeat, kSlowRepeat));
   }
+  if (busy_) interval = std::max(interval, kBusyRepeat);
   return std::min(sent_ + interval, std::max(silent_at_, sent_ + kRepeat));
 }
 
@@ -74,7 +76,7 @@ void Attachment::say_goodbye(std::uint64_t session) {
 
 void Attachment::heard(Time now) {
   if (std::exchange(probes_, 0) > 0) wary_until_ = now + kAlarmRemembered;
-  silent_at_ = now + (now < wary_until_ ? kSilenceAfterAlarm : kSilence);
+  silent_at_ = now + (busy_ || now < wary_until_ ? kSilenceAfterAlarm : kSilence);
 }
 
 void Attachment::receive(Time now, const wire::Status& status) {
@@ -92,8 +94,9 @@ void Attachment::receive(Time now, const wire::Status& status) {
 }
 
 void Attachment::receive(Time now, const wire::Beacon& beacon) {
-  heard(now);
   serving_ = beacon.serving();
+  busy_ = beacon.busy();
+  heard(now);
 }
 
 void Attachment::follow(const wire::Status& status) {

@@ -29,6 +29,8 @@ class Attachment {
   // A box that is not pressed for film gives it longer to answer.
   bool failed(bool pressed) const;
   bool sends_away() const { return sends_away_; }
+  // It says that it is catching up, and that commands wait their turn.
+  bool busy() const { return busy_; }
 
  private:
   void follow(const wire::Status& status);
@@ -50,6 +52,7 @@ class Attachment {
   int unanswered_ = 0;  // Wants sent since its last Status
   bool serving_ = true;
   bool sends_away_ = false;
+  bool busy_ = false;
 };
 
 }  // namespace kvod::box

@@ -153,7 +153,7 @@ void Session::follow_playout(Time now) {
 // that has passed as a gap, or count a long stretch as sent that the box must fetch block by block.
 bool Session::node_is_astray(Time now) const {
   const Attachment& node = roaming_->current();
-  if (!node.granted()) return now >= node.demanded() + kStale;
+  if (!node.granted()) return !node.busy() && now >= node.demanded() + kStale;
   if (playout_.in_gap()) return now >= node.demanded() + kRenewal;
   if (!intake_.living_on_repairs()) return false;
   const auto [in_hand, kept] = holdings_.runs_from(title_.timeline.block_of(playout_.next()));

@@ -9,6 +9,9 @@ using Phase = Playout::Phase;
 
 constexpr std::size_t kMaxSealed = 4;
 constexpr std::size_t kMaxTicketBytes = 256;  // it must fit in every Want
+// Between asks of a busy node, and of one that has yet to start the film that they are for.
+constexpr Duration kBusyFetch = std::chrono::milliseconds(250);
+constexpr Duration kQueuedFetch = std::chrono::seconds(1);
 constexpr Duration kBlankPatience = std::chrono::seconds(2);
 
 wire::Mode mode_of(Phase phase) {
@@ -178,7 +181,8 @@ bool Session::starving(Time now) const {
 }
 
 Time Session::deadline() const {
-  return roaming_ ? std::min({deadline_, intake_.deadline(), roaming_->deadline()}) : deadline_;
+  if (!roaming_) return deadline_;
+  return std::min({deadline_, std::max(intake_.deadline(), may_fetch_at_), roaming_->deadline()});
 }
 
 void Session::fetch(Time now) {
@@ -199,9 +203,14 @@ void Session::fetch(Time now) {
     playout_.add_needs(now, Intake::kHorizon, needs);
   }
   intake_.expect(outlook, std::move(needs));
+  if (now < may_fetch_at_) return;
 
   auto [asks, copies] = intake_.take_asks(now);
   if (asks.holes().empty()) return;
+  if (roaming_->current().busy()) {
+    may_fetch_at_ = now + (roaming_->current().granted() ? kBusyFetch : kQueuedFetch);
+    copies = 1;
+  }
   asks.set_session(id_);
   wire::FromBox message;
   *message.mutable_fetch() = std::move(asks);

@@ -99,6 +99,7 @@ class Session {
   std::uint32_t current_number_ = 0;
   WaitingCommands waiting_;
 
+  Time may_fetch_at_{};
   Time next_save_ = kNever;
   Time deadline_ = kNever;
   Counters counters_;

@@ -63,6 +63,8 @@ class AccessService final : public Service {
     return {{"trouble", trouble_of(status)},
             {"serving", status.serving},
             {"draining", status.draining},
+            {"busy", status.busy},
+            {"lag_s", status.lag},
             {"drained", status.draining && status.sessions == 0},
             {"budget", {{"streams", budgets.access_streams}, {"buffer_s", budgets.synch_buffer_s}}},
             {"servers_up", status.servers_up},

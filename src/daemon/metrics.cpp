@@ -41,6 +41,8 @@ constexpr Metric kMetrics[] = {
     {"/servers_up", "servers_up", "Servers that this access node hears."},
     {"/sessions", "sessions", "Open sessions, paused ones too."},
     {"/sessions_refused", "sessions_refused_total", "Newcomers refused."},
+    {"/lag_s", "lag_seconds", "How late this access node's timers have been of late."},
+    {"/busy", "busy", "1 while it catches up after running late, and takes no newcomer."},
     {"/buffered", "buffer_seconds", "Film in the synch buffer."},
     {"/policy/reserved_streams", "access_reserved_streams", "Streams reserved toward boxes."},
     {"/policy/feeds", "feeds", "Server streams that this access node subscribes to."},

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kMessagesPerCall = 8;
 constexpr std::size_t kMostBytesPerRead = 384 << 10;
 constexpr std::size_t kMostParcelsPerRead = 256;
+constexpr std::size_t kMostSkipped = 32'768;  // more than a socket holds; a flood never runs out
 // Only an emulated delay holds parcels for long. Past this they are dropped as overflows.
 constexpr std::size_t kMostHeldBytes = std::size_t{2} << 30;
 
@@ -83,12 +84,41 @@ void Parcel::release() {
 // Longer datagrams than ours are cut short, and then refused by whoever reads them.
 Receiver::Receiver(bool gro) : capacity_(gro ? 65'536 : 2'048) {}
 
-void Receiver::read(Socket& socket, std::vector<ParcelRef>& parcels) {
+Receiver::Read Receiver::read(Socket& socket, std::vector<ParcelRef>& parcels) {
+  const std::size_t first = parcels.size();
+  if (!read_some(socket, parcels) || !socket.perishable) {
+    socket.behind_since = kNever;
+    return Read::kInOrder;
+  }
+  const Time now = Loop::now();
+  socket.behind_since = std::min(socket.behind_since, now);
+  if (now - socket.behind_since < kLongestBehind) return Read::kInOrder;
+  skip_to_newest(socket, parcels, first);
+  socket.behind_since = kNever;
+  return Read::kSkipped;
+}
+
+// Leaves as many parcels from `first` on as there are now.
+void Receiver::skip_to_newest(Socket& socket, std::vector<ParcelRef>& parcels, std::size_t first) {
+  const std::size_t size = parcels.size();
+  bool more = true;
+  for (std::size_t skipped = 0; more && skipped < kMostSkipped;) {
+    more = read_once(socket, parcels);
+    const std::size_t surplus = parcels.size() - size;
+    parcels.erase(parcels.begin() + first, parcels.begin() + first + surplus);
+    skipped += surplus;
+    overflows_ += surplus;
+  }
+}
+
+// True if more may be waiting.
+bool Receiver::read_some(Socket& socket, std::vector<ParcelRef>& parcels) {
   std::size_t bytes = 0;
   for (std::size_t seen = parcels.size(); read_once(socket, parcels);) {
     while (seen < parcels.size()) bytes += parcels[seen++]->bytes();
-    if (bytes >= kMostBytesPerRead || parcels.size() >= kMostParcelsPerRead) return;
+    if (bytes >= kMostBytesPerRead || parcels.size() >= kMostParcelsPerRead) return true;
   }
+  return false;
 }
 
 ParcelRef Receiver::copy(Address from, ByteView datagram, std::optional<Time> arrived) {

@@ -60,8 +60,12 @@ class Receiver {
  public:
   explicit Receiver(bool gro);
 
-  // Appends what is waiting, up to an amount that is still in the cache when it is delivered.
-  void read(Socket& socket, std::vector<ParcelRef>& parcels);
+  static constexpr Duration kLongestBehind = std::chrono::milliseconds(100);
+  enum class Read : std::uint8_t { kInOrder, kSkipped };
+
+  // Appends what is waiting, up to an amount that is still in the cache when it is delivered. Of a
+  // perishable socket that it has not emptied for kLongestBehind, it keeps only the newest.
+  Read read(Socket& socket, std::vector<ParcelRef>& parcels);
 
   // As if `datagram` had been read alone.
   ParcelRef copy(Address from, ByteView datagram, std::optional<Time> arrived);
@@ -73,6 +77,8 @@ class Receiver {
   friend class Parcel;
 
   void stock();
+  bool read_some(Socket& socket, std::vector<ParcelRef>& parcels);
+  void skip_to_newest(Socket& socket, std::vector<ParcelRef>& parcels, std::size_t first);
   bool read_once(Socket& socket, std::vector<ParcelRef>& parcels);
 
   std::size_t capacity_;

@@ -91,7 +91,7 @@ std::vector<Socket> open_lanes(Address address, const UdpOptions& options) {
     set_option(fd, IPPROTO_IP, IP_TOS, options.dscp << 2);
     set_option(fd, IPPROTO_IP, IP_MULTICAST_TTL, options.ttl);
     set_option(fd, IPPROTO_IP, IP_MULTICAST_IF, multicast_interface);
-    lanes.push_back({std::move(fd)});
+    lanes.push_back({.fd = std::move(fd), .perishable = lane == 0 && options.lanes > 1});
   }
   if (options.lanes > 1) steer(lanes.front().fd, options.lanes);
   return lanes;

@@ -16,6 +16,9 @@ inline constexpr int kSocketBufferBytes = 4 << 20;
 struct Socket {
   os::Descriptor fd;
   std::uint32_t overflows = 0;  // the kernel's count when it was last read
+  // Its senders repeat what matters, and an old message misleads, so a backlog may be skipped.
+  bool perishable = false;
+  Time behind_since = kNever;  // reads have left something waiting since then
 };
 
 inline sockaddr_in to_sockaddr(Address address) {

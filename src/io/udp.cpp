@@ -58,7 +58,9 @@ void Udp::State::send(const Lanes& lanes, Address to, ByteView datagram) {
 }
 
 void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
-  receiver.read(socket, parcels_);
+  if (receiver.read(socket, parcels_) == Receiver::Read::kSkipped && port.endpoint != nullptr) {
+    port.endpoint->overwhelmed(now);
+  }
   for (const ParcelRef& parcel : parcels_) port.offer(now, parcel);
   parcels_.clear();
   arriving.release_due(now);

@@ -32,6 +32,7 @@ struct Listener : wire::Endpoint {
     last_at = now;
     if (on_receive) on_receive();
   }
+  void overwhelmed(Time) override { ++overwhelmings; }
   void advance(Time) override {}
   Time deadline() const override { return kNever; }
 
@@ -46,6 +47,7 @@ struct Listener : wire::Endpoint {
   std::vector<Bytes> heard;
   Address last_from;
   Time last_at;
+  int overwhelmings = 0;
   std::function<void()> on_receive;
 };
 
@@ -79,6 +81,20 @@ class UdpTest : public testing::Test {
   Udp udp{loop, {}};
   const Bytes hello{1, 2, 3};
 };
+
+// Each datagram that it reads brings another, so it never empties its socket.
+TEST_F(UdpTest, ANodeThatStaysBehindItsBoxesSkipsToTheirNewestMessages) {
+  Udp laned(loop, {.lanes = 3});
+  Listener node(laned);
+  Listener box(udp);
+  const auto say = [&] { box.port.send(node.port.address(), Bytes{1, 3}); };
+  node.on_receive = [&] {
+    if (node.overwhelmings == 0) say();
+  };
+  for (int i = 0; i < 300; ++i) say();
+  run_until([&] { return node.overwhelmings > 0; });
+  EXPECT_EQ(laned.counters().receive_overflows, 300 - 256);
+}
 
 class UdpPathTest : public UdpTest, public testing::WithParamInterface<UdpOptions> {};
 

@@ -66,6 +66,8 @@ class Endpoint {
     packets.for_each(
         [&](PacketIndex index) { receive(now, from, packets.block->datagram(index)); });
   }
+  // Boxes' messages have been coming faster than it reads them, and the driver has dropped some.
+  virtual void overwhelmed(Time /*now*/) {}
   virtual void advance(Time now) = 0;
   virtual Time deadline() const = 0;
 };

@@ -48,7 +48,8 @@ class Simulation {
     }
   }
 
-  Counters run(const Watcher& watcher) {
+  Counters run(const Watcher& watcher, const Rigger& rigger) {
+    if (rigger) rigger(nodes_);
     const Time end = to_time(world_.scenario.duration);
     for (Time second{}; second < end; second += 1s) {
       world_.scheduler.run_until(std::min(second + 1s, end));
@@ -88,13 +89,13 @@ class Simulation {
 
 }  // namespace
 
-Report simulate(const Scenario& scenario, const std::filesystem::path& dir,
-                const Watcher& watcher) {
+Report simulate(const Scenario& scenario, const std::filesystem::path& dir, const Watcher& watcher,
+                const Rigger& rigger) {
   if (!scenario.films.empty()) {
     throw UsageError(
         "catalog.files: real films are for `kvod run`; a simulation generates its own");
   }
-  Counters counters = Simulation(scenario, dir).run(watcher);
+  Counters counters = Simulation(scenario, dir).run(watcher, rigger);
   Report report = assess(dir);
   report.counters.merge(counters);
   return report;

@@ -116,8 +116,10 @@ Link::Outcome Link::advance(Time now) {
     outcome.went_down = true;
   }
   if (now >= resend_time()) {
+    // A peer that is overdue may be only late, and has all its other links' resends to read too.
+    const std::size_t burst = now < progress_at_ + kOverdue ? kResendBurst : 1;
     for (Segment& segment : unacknowledged_) {
-      if (outcome.resent++ == kResendBurst) break;
+      if (outcome.resent++ == burst) break;
       segment.sent_at = now;
       outcome.frames.push_back(frame_of(now, segment));
     }

@@ -1,0 +1,168 @@
+// An access node whose work takes time, as the simulator's otherwise does not.
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "lab/simulate/faults.h"
+#include "lab/simulate/simulate.h"
+#include "lab/simulate/test_support.h"
+
+namespace kvod::lab::simulate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kAdmitted = 200;
+constexpr int kLatecomers = 10;
+constexpr std::string_view kNeighborhood = R"(
+name = "neighborhood"
+seed = 5
+duration_s = 50
+measure_from_s = 40
+cluster = { servers = 2, access_nodes = 1, server_streams = 400, access_streams = 400, synch_buffer_s = 2000, box_buffer_s = 4 }
+catalog = { titles = 200, length_s = 3000, bitrate_kbps = 60 }
+
+[[audience]]
+name = "admitted"
+viewers = 200
+arrive_s = [0, 19]
+titles = { ranks = [1, 200], zipf = 0.5 }
+start = "spread"
+replace = true
+controls_per_hour = 30
+controls = [{ weight = 1, kind = "jump" }]
+
+[[audience]]
+name = "latecomers"
+viewers = 10
+arrive_s = [23, 24]
+titles = { ranks = [1, 200], zipf = 0.5 }
+start = "spread"
+replace = false
+controls_per_hour = 0
+controls = []
+)";
+
+// Works in turns, as a daemon's loop does: all the film and link messages that wait, some of the
+// boxes' messages, whose backlog it skips, and the timers. Costs and queues are those of a real
+// node, for a twentieth of its viewers, so normal play keeps it about two thirds busy.
+class Processor final : public wire::Endpoint {
+ public:
+  // Of its speed, what it has at so many seconds into the run.
+  using Share = std::function<double(Seconds)>;
+
+  Processor(Host& host, Share share)
+      : node_(dynamic_cast<access::AccessNode&>(host.endpoint())),
+        share_(std::move(share)),
+        began_(host.now()) {
+    host.start(*this);
+  }
+
+  void receive(Time /*now*/, Address from, ByteView datagram) override {
+    const bool from_box = wire::kind_of(datagram) == wire::Kind::kSession;
+    auto& queue = from_box ? from_boxes_ : from_servers_;
+    if (queue.size() < (from_box ? kBoxesRoom : kServersRoom)) {
+      queue.emplace_back(from, Bytes(datagram.begin(), datagram.end()));
+    }
+  }
+
+  void advance(Time now) override {
+    if (from_boxes_.size() <= kBoxesRead) behind_since_ = now;
+    if (now - behind_since_ >= 100ms && from_boxes_.size() > kBoxesRead) {
+      from_boxes_.erase(from_boxes_.begin(), from_boxes_.end() - kBoxesRead);
+      behind_since_ = now;
+      node_.overwhelmed(now);
+    }
+    const std::size_t messages = read(now, from_boxes_, kBoxesRead);
+    const std::size_t packets = read(now, from_servers_, kServersRoom);
+    if (node_.deadline() <= now) node_.advance(now);
+    const transport::Traffic sent = node_.status(now).sent;
+    const Seconds work = kMessage * messages + kPacket * packets +
+                         kByte * (sent.total() - sent_.total()) +
+                         kParityByte * (sent.parity - sent_.parity);
+    sent_ = sent;
+    free_at_ = now + std::max<Duration>(to_duration(work / share_(to_seconds(now - began_))), 4ms);
+  }
+
+  Time deadline() const override {
+    const bool idle = from_boxes_.empty() && from_servers_.empty();
+    return idle ? std::max(node_.deadline(), free_at_) : free_at_;
+  }
+
+ private:
+  using Queue = std::deque<std::pair<Address, Bytes>>;
+
+  static constexpr std::size_t kBoxesRoom = 500;
+  static constexpr std::size_t kBoxesRead = 13;
+  static constexpr std::size_t kServersRoom = 100;
+  static constexpr Seconds kMessage = 400e-6;
+  static constexpr Seconds kPacket = 180e-6;
+  static constexpr Seconds kByte = 0.16e-6;
+  static constexpr Seconds kParityByte = 1e-6;
+
+  std::size_t read(Time now, Queue& queue, std::size_t most) {
+    const std::size_t count = std::min(queue.size(), most);
+    for (std::size_t i = 0; i < count; ++i, queue.pop_front()) {
+      node_.receive(now, queue.front().first, queue.front().second);
+    }
+    return count;
+  }
+
+  access::AccessNode& node_;
+  Share share_;
+  Time began_;
+  Time free_at_{};
+  Time behind_since_{};
+  Queue from_boxes_;
+  Queue from_servers_;
+  transport::Traffic sent_;
+};
+
+class Overload : public testing::Test {
+ protected:
+  Report run(const Processor::Share& share, std::string_view more = "") {
+    return simulate(
+        parse_scenario(std::string(kNeighborhood).append(more), {}), scratch_.path(),
+        [this](Seconds, const Progress& progress) { after_.push_back(progress); },
+        [&](Nodes& nodes) { processor_.emplace(nodes.access.front()->host(), share); });
+  }
+
+  void expect_well_from(std::size_t second) const {
+    EXPECT_EQ(after_.back().gap_frames, after_[second].gap_frames);
+    EXPECT_EQ(after_.back().stalls, after_[second].stalls);
+    EXPECT_EQ(after_.back().watching, kAdmitted + kLatecomers);
+  }
+
+  Scratch scratch_;
+  std::optional<Processor> processor_;
+  std::vector<Progress> after_{{}};  // so many seconds
+};
+
+TEST_F(Overload, ANodeThatKeepsUpRefusesNobody) {
+  const Report report = run([](Seconds) { return 1.0; });
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+  EXPECT_EQ(after_.back().refusals, 0);
+  expect_well_from(0);
+}
+
+TEST_F(Overload, AStarvedNodeRefusesNewcomersAndRecoversByItself) {
+  run([](Seconds now) { return now > 20 && now < 28 ? 0.3 : 1.0; });
+  EXPECT_GT(after_[28].gap_frames, 0) << "it was not starved";
+  EXPECT_EQ(after_[28].watching, kAdmitted);
+  expect_well_from(36);
+}
+
+TEST_F(Overload, APausedNodeTakesAllItsBoxesBackWithoutSinking) {
+  run([](Seconds) { return 1.0; },
+      R"([[fault]]
+         at_s = 20
+         for_s = 3
+         kind = "pause"
+         target = "access:0")");
+  EXPECT_GT(after_[25].stalls, 0);
+  expect_well_from(34);
+}
+
+}  // namespace
+}  // namespace kvod::lab::simulate
