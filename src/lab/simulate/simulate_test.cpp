@@ -98,6 +98,29 @@ controls_per_hour = 0
 controls = []
 )";
 
+// With no second node, no reboot and no jitter, an overrun can only be the sender's fault.
+TEST_F(Simulate, ALoneNodeNeverOverrunsALine) {
+  const Report report = run(R"(
+[[audience]]
+name = "restless"
+viewers = 60
+arrive_s = [0, 10]
+titles = { ranks = [1, 1], zipf = 1.0 }
+start = "spread"
+replace = false
+controls_per_hour = 240
+controls = [
+  { weight = 1, kind = "pause", mean_for_s = 5 },
+  { weight = 1, kind = "scan", speed = -8, mean_for_s = 3 },
+  { weight = 1, kind = "skip", by_s = [-30, -5] },
+  { weight = 1, kind = "jump" },
+]
+)",
+                            {"cluster.access_nodes=1", "cluster.access_streams=400"});
+  EXPECT_GT(report.tally.merges, 50);
+  EXPECT_EQ(report.tally.line_overruns, 0);
+}
+
 TEST_F(Simulate, AStormOfControlsChangesNothingThatBystandersSee) {
   const Report calm = run(kNeighbors);
   const auto undisturbed = pictures();
