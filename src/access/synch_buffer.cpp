@@ -1,6 +1,8 @@
 #include "access/synch_buffer.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 #include "media/seal.h"
 
@@ -38,31 +40,42 @@ bool SynchBuffer::put(Time now, wire::BlockRef block, Seconds film) {
       return false;
     }
   }
-  titles_[name.title].insert({name.track, name.index});
-  entries_[name] = {std::move(block), to_duration(film), used_at(now, name)};
+  titles_[name.title][{name.track, name.index}] = {std::move(block), to_duration(film),
+                                                   used_at(now, name)};
   held_ += to_duration(film);
   peak_ = std::max(peak_, held_);
   return true;
 }
 
 wire::BlockRef SynchBuffer::use(Time now, const wire::BlockName& name) {
-  const auto found = entries_.find(name);
-  if (found == entries_.end()) return nullptr;
-  found->second.used = used_at(now, name);
-  return found->second.block;
+  Entry* entry = find(name);
+  if (entry == nullptr) return nullptr;
+  entry->used = used_at(now, name);
+  return entry->block;
+}
+
+const SynchBuffer::Entry* SynchBuffer::find(const wire::BlockName& name) const {
+  const auto title = titles_.find(name.title);
+  if (title == titles_.end()) return nullptr;
+  const auto found = title->second.find({name.track, name.index});
+  return found == title->second.end() ? nullptr : &found->second;
+}
+
+SynchBuffer::Entry* SynchBuffer::find(const wire::BlockName& name) {
+  return const_cast<Entry*>(std::as_const(*this).find(name));
 }
 
 bool SynchBuffer::holds_any(TitleId title, transport::BlockRange blocks) const {
   const auto found = titles_.find(title);
   if (found == titles_.end()) return false;
   const auto first = found->second.lower_bound({wire::Track::kPlay, blocks.from});
-  return first != found->second.end() && *first < Place{wire::Track::kPlay, blocks.until};
+  return first != found->second.end() && first->first < Place{wire::Track::kPlay, blocks.until};
 }
 
 void SynchBuffer::doubt(const wire::BlockName& name, const Key& key) {
-  const auto found = entries_.find(name);
-  if (found == entries_.end() || ++found->second.doubts != 2) return;
-  if (Bytes plaintext; media::unseal(key, *found->second.block, plaintext)) return;
+  Entry* entry = find(name);
+  if (entry == nullptr || ++entry->doubts != 2) return;
+  if (Bytes plaintext; media::unseal(key, *entry->block, plaintext)) return;
   ++counters_["blocks_damaged"];
   erase(name);
 }
@@ -72,16 +85,16 @@ void SynchBuffer::list_spares(Time now, TitleId title, std::vector<Spare>& spare
   const auto& blocks = titles_.at(title);
   auto next = blocks.begin();
   const auto list = [&] {
-    const wire::BlockName name{title, next->first, next->second};
-    spares.push_back({entries_.at(name).used, name});
+    const auto& [place, entry] = *next;
+    spares.push_back({entry.used, {title, place.first, place.second}});
   };
   std::vector<transport::BlockRange> pins = pins_(now, title);
   std::ranges::sort(pins, {}, &transport::BlockRange::from);
   for (const transport::BlockRange& pin : pins) {
     const Place first{wire::Track::kPlay, pin.from};
     const Place after{wire::Track::kPlay, pin.until};
-    for (; next != blocks.end() && *next < first; ++next) list();
-    if (next != blocks.end() && *next < after) next = blocks.lower_bound(after);
+    for (; next != blocks.end() && next->first < first; ++next) list();
+    if (next != blocks.end() && next->first < after) next = blocks.lower_bound(after);
   }
   for (; next != blocks.end(); ++next) list();
 }
@@ -97,8 +110,7 @@ bool SynchBuffer::evict_spare(Time now) {
   while (!spares_.empty()) {
     const Spare spare = spares_.back();
     spares_.pop_back();
-    const auto entry = entries_.find(spare.name);
-    if (entry != entries_.end() && entry->second.used == spare.used) {
+    if (const Entry* entry = find(spare.name); entry != nullptr && entry->used == spare.used) {
       erase(spare.name);
       return true;
     }
@@ -113,20 +125,23 @@ bool SynchBuffer::evict_pinned_for(const wire::BlockName& name) {
                               holds({name.title, name.track, name.index - 1}) &&
                               holds({name.title, name.track, name.index - 2});
   if (extends_a_ring || titles_.empty()) return false;
-  const auto fullest =
-      std::ranges::max_element(titles_, {}, [](const auto& title) { return title.second.size(); });
+  const auto fullest = std::ranges::max_element(
+      titles_, {}, [](const auto& title) { return std::pair(title.second.size(), title.first); });
   ++counters_["buffer_evicted_pinned"];
-  const auto [track, index] = *fullest->second.rbegin();
+  const auto [track, index] = fullest->second.rbegin()->first;
   erase({fullest->first, track, index});
   return true;
 }
 
 void SynchBuffer::tidy(Time now) {
+  if (to_tidy_.empty()) {
+    std::ranges::copy(std::views::keys(titles_), std::back_inserter(to_tidy_));
+    std::ranges::sort(to_tidy_);
+  }
   std::vector<Spare> spares;
-  for (std::size_t left = (titles_.size() + kTidyRounds - 1) / kTidyRounds; left > 0; --left) {
-    const auto next = titles_.upper_bound(tidied_);
-    tidied_ = (next == titles_.end() ? titles_.begin() : next)->first;
-    list_spares(now, tidied_, spares);
+  std::size_t left = titles_.size() / kTidyRounds + 1;
+  for (; left > 0 && !to_tidy_.empty(); --left, to_tidy_.pop_back()) {
+    if (titles_.contains(to_tidy_.back())) list_spares(now, to_tidy_.back(), spares);
   }
   for (const Spare& spare : spares) {
     if (spare.used < now - kKeepSpare) erase(spare.name);
@@ -135,8 +150,7 @@ void SynchBuffer::tidy(Time now) {
 
 void SynchBuffer::erase(const wire::BlockName& name) {
   const auto title = titles_.find(name.title);
-  held_ -= entries_.extract(name).mapped().film;
-  title->second.erase({name.track, name.index});
+  held_ -= title->second.extract({name.track, name.index}).mapped().film;
   if (title->second.empty()) titles_.erase(title);
 }
 

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
-#include <map>
 #include <vector>
 
 #include "core/time.h"
@@ -29,7 +28,7 @@ class SynchBuffer {
   // `film` is what the block counts for. False if no room could be made.
   bool put(Time now, wire::BlockRef block, Seconds film);
   wire::BlockRef use(Time now, const wire::BlockName& name);  // null if absent
-  bool holds(const wire::BlockName& name) const { return entries_.contains(name); }
+  bool holds(const wire::BlockName& name) const { return find(name) != nullptr; }
   bool holds_any(TitleId title, transport::BlockRange blocks) const;
 
   // A box that cannot open a block asks for all of it, again and again. Opening every block here
@@ -37,7 +36,7 @@ class SynchBuffer {
   void doubt(const wire::BlockName& name, const Key& key);
 
   // Frees the stale blocks of some titles; of all, within kTidyRounds calls.
-  static constexpr std::size_t kTidyRounds = 10;
+  static constexpr std::size_t kTidyRounds = 30;
   void tidy(Time now);
 
   Seconds held() const { return to_seconds(held_); }
@@ -51,6 +50,7 @@ class SynchBuffer {
     std::uint32_t doubts = 0;
   };
   using Place = std::pair<wire::Track, BlockIndex>;
+  using Blocks = absl::btree_map<Place, Entry>;
   struct Spare {
     Time used;
     wire::BlockName name;
@@ -58,6 +58,8 @@ class SynchBuffer {
     auto operator<=>(const Spare&) const = default;
   };
 
+  const Entry* find(const wire::BlockName& name) const;
+  Entry* find(const wire::BlockName& name);
   void list_spares(Time now, TitleId title, std::vector<Spare>& spares) const;
   bool evict_spare(Time now);
   bool evict_pinned_for(const wire::BlockName& name);
@@ -66,14 +68,13 @@ class SynchBuffer {
   Duration budget_;
   Pins pins_;
   transport::Counters& counters_;
-  absl::flat_hash_map<wire::BlockName, Entry> entries_;
-  std::map<TitleId, absl::btree_set<Place>> titles_;  // the same blocks, in order
+  absl::flat_hash_map<TitleId, Blocks> titles_;  // nothing may depend on its order
   Duration held_{};
   Duration peak_{};
 
   std::vector<Spare> spares_;  // the longest unused last
   Time listed_at_ = Time::min();
-  TitleId tidied_{};
+  std::vector<TitleId> to_tidy_;
 };
 
 }  // namespace kvod::access
