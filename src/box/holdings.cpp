@@ -105,7 +105,13 @@ void Holdings::keep_ahead_of(BlockIndex from) {
   kept_ = longest.length() > 0 && longest.until > from + window_ ? longest : Run{};
 }
 
+// Film is mostly one unbroken run with no pictures, so two guesses spare a search's cache misses.
 std::vector<Holdings::Slot>::const_iterator Holdings::lower_bound(Piece piece) const {
+  if (slots_.empty() || slots_.back().piece < piece) return slots_.end();
+  const std::int64_t back = std::int64_t{slots_.back().piece.index} - piece.index;
+  if (back >= 0 && back < std::ssize(slots_) && slots_.end()[-1 - back].piece == piece) {
+    return slots_.end() - 1 - back;
+  }
   return std::ranges::lower_bound(slots_, piece, {}, &Slot::piece);
 }
 
