@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "media/gcm.h"
+
 namespace kvod::media {
 namespace {
 
@@ -46,6 +48,29 @@ TEST(Seal, RefusesAnotherKeyAnotherNameOrAChangedByte) {
   wire::Block changed = copy_as(kName, *block);
   changed.payload(2)[100] ^= 1;
   EXPECT_FALSE(unseal(kKey, changed, opened));
+}
+
+TEST(Gcm, BothCiphersAgree) {
+  const std::unique_ptr<Gcm> portable = make_portable_gcm();
+  const std::unique_ptr<Gcm> wide = make_wide_gcm();
+  if (!wide) GTEST_SKIP() << "this processor has only the one";
+  const Bytes label = counting(13);
+  for (std::size_t size = 0; size < 400'000; size += 1 + size / 64) {
+    const Bytes plaintext = counting(size);
+    Bytes text(size);
+    Bytes same(size);
+    Gcm::Tag tag = portable->encrypt(kKey, label, plaintext, text.data());
+    ASSERT_EQ(wide->encrypt(kKey, label, plaintext, same.data()), tag) << size;
+    ASSERT_EQ(same, text);
+    for (Gcm* gcm : {portable.get(), wide.get()}) {
+      ASSERT_TRUE(gcm->decrypt(kKey, label, same = text, tag));
+      ASSERT_EQ(same, plaintext);
+    }
+    tag[size % tag.size()] ^= 1;
+    for (Gcm* gcm : {portable.get(), wide.get()}) {
+      ASSERT_FALSE(gcm->decrypt(kKey, label, same = text, tag));
+    }
+  }
 }
 
 TEST(Seal, HidesThePlaintext) {
