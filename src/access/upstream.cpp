@@ -22,8 +22,8 @@ void Upstream::send(ServerId id, const policy::ToServer& message) {
     server.feeds[amend->feed].need = *amend;
   } else if (const auto* leave = std::get_if<policy::Unsubscribe>(&message)) {
     server.feeds.erase(leave->feed);
-  } else if (const auto& watch = std::get<policy::Watch>(message); watch.on) {
-    server.watched.insert(watch.title);
+  } else if (const auto& watch = std::get<policy::Watch>(message); watch.bands.mask != 0) {
+    server.watched[watch.title] = watch.bands;
   } else {
     server.watched.erase(watch.title);
   }
@@ -53,9 +53,6 @@ void Upstream::message(Time now, PeerId id, const wire::link::Message& message) 
     feed->second.granted = message;
   }
   deliver(now, id, message);
-  if (std::abs(links_.offset_of(id) - server.agreed_offset) > kDriftTolerance) {
-    correct_drift(now, id);
-  }
 }
 
 void Upstream::deliver(Time now, PeerId server, const wire::link::Message& message) {
@@ -69,17 +66,18 @@ void Upstream::deliver(Time now, PeerId server, const wire::link::Message& messa
 
 // Policy believes that a phase holds for good, so when the clocks have drifted apart each side is
 // told everything again. Otherwise a slow server's film would come later and later.
-void Upstream::correct_drift(Time now, PeerId id) {
-  ++counters_["clock_corrections"];
+void Upstream::clock_read(Time now, PeerId id, Seconds offset) {
   Server& server = servers_.at(id);
-  server.agreed_offset = links_.offset_of(id);
+  if (std::abs(offset - server.agreed_offset) <= kDriftTolerance) return;
+  ++counters_["clock_corrections"];
+  server.agreed_offset = offset;
   std::vector<wire::link::Message> grants;
   for (const auto& [feed_id, feed] : server.feeds) {
     links_.send(id, transport::encode(feed.need, server.agreed_offset));
     if (feed.granted) grants.push_back(*feed.granted);
   }
-  for (const TitleId title : server.watched) {
-    links_.send(id, transport::encode(policy::Watch{title}, server.agreed_offset));
+  for (const auto& [title, bands] : server.watched) {
+    links_.send(id, transport::encode(policy::Watch{title, bands}, server.agreed_offset));
   }
   for (const wire::link::Message& granted : grants) deliver(now, id, granted);
 }

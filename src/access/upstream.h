@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "policy/access_policy.h"
 #include "transport/link/links.h"
@@ -23,6 +22,7 @@ class Upstream final : public transport::Links::Listener {
   void link_up(Time now, PeerId server) override;
   void link_down(Time now, PeerId server) override;
   void message(Time now, PeerId server, const wire::link::Message& message) override;
+  void clock_read(Time now, PeerId server, Seconds offset) override;
 
  private:
   struct Feed {
@@ -33,12 +33,12 @@ class Upstream final : public transport::Links::Listener {
   struct Server {
     Seconds agreed_offset = 0;
     std::map<FeedId, Feed> feeds;
-    std::set<TitleId> watched;
+    std::map<TitleId, policy::Bands> watched;
     std::map<Address, int> joins;
   };
 
   void deliver(Time now, PeerId server, const wire::link::Message& message);
-  void correct_drift(Time now, PeerId server);
+
   void regroup(PeerId server, const wire::link::Membership& membership);
 
   transport::Links& links_;

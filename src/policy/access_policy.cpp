@@ -114,6 +114,16 @@ AccessFigures AccessPolicy::figures(Seconds now) const {
           .delayed_controls = state_->controls_.delayed()};
 }
 
+std::size_t AccessPolicy::bookkeeping() const {
+  std::size_t bytes = state_->viewers_.size() * sizeof(Viewer);
+  for (const auto& [id, film] : state_->films_) {
+    bytes += sizeof(Film) + film.streams.capacity() * sizeof(KnownStream);
+    for (const auto& ring : film.rings)
+      bytes += sizeof(Ring) + ring->cursors.size() * sizeof(Cursor);
+  }
+  return bytes;
+}
+
 std::vector<Seconds> AccessPolicy::take_merge_times() {
   return std::exchange(state_->merge_times_, {});
 }

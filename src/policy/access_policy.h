@@ -112,6 +112,8 @@ class AccessPolicy {
   std::optional<ViewerView> view(ViewerId viewer, Seconds now) const;
   std::vector<ViewerId> viewers_of(TitleId title) const;
   AccessFigures figures(Seconds now) const;
+  // Roughly the bytes that its records take. It walks them all.
+  std::size_t bookkeeping() const;
   // How long each merge took, from the resume, since the last call.
   std::vector<Seconds> take_merge_times();
 

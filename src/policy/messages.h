@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "policy/bands.h"
 #include "policy/streams.h"
 
 // What access nodes and servers tell each other, over a link that keeps order and loses nothing
@@ -36,10 +37,10 @@ struct Unsubscribe {
   Seconds until = 0;  // the node counts on the film before this, which may still be on its way
 };
 
-// Starts or stops the news of a title's streams.
+// Asks for the news of a title's streams in these bands, and in no others.
 struct Watch {
   TitleId title{};
-  bool on = true;
+  Bands bands;
 };
 
 using ToServer = std::variant<Subscribe, Amend, Unsubscribe, Watch>;
@@ -57,7 +58,7 @@ struct Denied {
   Reason reason = Reason::kFull;
 };
 
-// A stream as it is now, sent to its subscribers and to those who watch its title.
+// A stream as it is now, sent to those who watch the band that it is in or has just left.
 struct StreamNews {
   TitleId title{};
   StreamId stream{};

@@ -18,13 +18,9 @@ class ServerPolicy::State {
         admission_(limits, streams_),
         herald_(streams_, effects) {}
 
-  void node_up(AccessId node) {
-    nodes_.insert(node);
-    effects_.send(node, load());
-  }
+  void node_up(AccessId node) { herald_.greet(node, load()); }
 
   void node_down(Seconds now, AccessId node) {
-    nodes_.erase(node);
     herald_.forget(node);
     std::vector<RiderId> riders;
     for (const auto& [rider, stream] : feeds_) {
@@ -41,6 +37,7 @@ class ServerPolicy::State {
     const auto deny = [&](Denied::Reason reason) { effects_.send(node, Denied{ask.feed, reason}); };
     const RiderId rider = rider_of(node, ask.feed);
     if (feeds_.contains(rider)) return;
+    if (ask.stream == StreamId{}) herald_.owe_load(node);
     if (!effects_.holds(ask.title)) return deny(Denied::Reason::kNoCopy);
 
     StreamId id = find_stream(now, ask);
@@ -90,27 +87,26 @@ class ServerPolicy::State {
   }
 
   void on(Seconds /*now*/, AccessId node, const Watch& watch) {
-    herald_.watch(node, watch);
-    if (!watch.on) return;
-    for (const StreamId id : titles_[watch.title]) {
-      if (const StreamNews& news = streams_.at(id).announced; news.subscribers > 0) {
-        effects_.send(node, news);
-      }
-    }
+    const auto title = titles_.find(watch.title);
+    herald_.watch(node, watch, title != titles_.end() ? &title->second : nullptr);
   }
 
   void advance(Seconds now) {
     herald_.advance(now);
     if (now < admission_.deadline()) return;
     admission_.review(now);
-    for (const AccessId node : nodes_) effects_.send(node, load());
+    herald_.tell(load());
   }
 
   Seconds deadline() const {
-    return std::min(herald_.deadline(), nodes_.empty() ? kForever : admission_.deadline());
+    return std::min(herald_.deadline(), herald_.has_listeners() ? admission_.deadline() : kForever);
   }
 
   Load load() const { return admission_.load(); }
+  std::size_t bookkeeping() const {
+    return streams_.size() * sizeof(Stream) + feeds_.size() * sizeof(Subscriber) +
+           herald_.bookkeeping();
+  }
 
   std::vector<StreamNews> streams_of(TitleId title, Seconds now) const {
     std::vector<StreamNews> all;
@@ -163,7 +159,9 @@ class ServerPolicy::State {
     do {
       last_id_ = StreamId{raw(last_id_) + 1};
     } while (last_id_ == StreamId{} || streams_.contains(last_id_));
-    streams_[last_id_] = {.title = ask.title, .scan = ask.span.empty()};
+    Stream& stream = streams_[last_id_];
+    stream.title = ask.title;
+    stream.scan = ask.span.empty();
     if (!ask.span.empty()) titles_[ask.title].insert(last_id_);
     return last_id_;
   }
@@ -213,7 +211,7 @@ class ServerPolicy::State {
 
   Streams& transport_;
   ServerEffects& effects_;
-  absl::btree_set<AccessId> nodes_;
+
   Schedule streams_;
   absl::flat_hash_map<RiderId, StreamId> feeds_;
   absl::flat_hash_map<TitleId, absl::btree_set<StreamId>> titles_;
@@ -233,6 +231,7 @@ void ServerPolicy::receive(Seconds now, AccessId node, const ToServer& message) 
 }
 void ServerPolicy::advance(Seconds now) { state_->advance(now); }
 Seconds ServerPolicy::deadline() const { return state_->deadline(); }
+std::size_t ServerPolicy::bookkeeping() const { return state_->bookkeeping(); }
 Load ServerPolicy::load() const { return state_->load(); }
 std::vector<StreamNews> ServerPolicy::streams_of(TitleId title, Seconds now) const {
   return state_->streams_of(title, now);

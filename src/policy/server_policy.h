@@ -33,6 +33,8 @@ class ServerPolicy {
   Seconds deadline() const;
 
   Load load() const;
+  // Roughly the bytes that its records take. It walks them all.
+  std::size_t bookkeeping() const;
   std::vector<StreamNews> streams_of(TitleId title, Seconds now) const;
 
  private:

@@ -49,12 +49,14 @@ void Nodes::report(Report& report) {
   for (const auto& server : servers_) {
     report_usage(*server, {Role::kServer, server->index}, scenario_.cluster.server_streams, report);
     keep_most("server_messages_per_s_max", static_cast<double>(server->messages) / measured);
+    keep_most("server_bookkeeping_bytes_max", static_cast<double>(server->policy->bookkeeping()));
     keep_most("server_reserved_max", static_cast<double>(server->most_reserved));
   }
   for (const auto& node : access_) {
     report_usage(*node, {Role::kAccess, node->index}, scenario_.cluster.access_streams, report);
     keep_most("access_messages_per_s_max", static_cast<double>(node->messages) / measured);
     keep_most("access_reserved_max", static_cast<double>(node->most_reserved));
+    keep_most("access_bookkeeping_bytes_max", static_cast<double>(node->policy->bookkeeping()));
     keep_most("access_feeds_max", static_cast<double>(node->most_feeds));
     keep_most("stream_worth_s_max", node->last.stream_worth);
     report.counters["delayed_controls"] += static_cast<double>(node->last.delayed_controls);

@@ -55,6 +55,7 @@ void AccessPolicy::State::open(Seconds now, ViewerId id, const Title& title, Sta
     film.id = title.id;
     film.timeline = title.timeline;
     film.length = title.timeline.length();
+    film.bands.width = film.length / Bands::kCount;
     // The box also holds the block that it shows, and the one that starts at this limit.
     film.box_room =
         std::max(kLead, limits_.box_buffer - 2 * title.timeline.block_length() - kStartSlack);
@@ -257,6 +258,7 @@ void AccessPolicy::State::tend(Ring& ring, Seconds now) {
     return rings_.close(ring);
   }
   std::ranges::stable_sort(ring.cursors, {}, [](const auto& cursor) { return cursor->from; });
+  feeds_.watch_near(ring, price_.reach(*ring.film), now);
   if (controls_.grant_one(ring, now) || supply(ring, now)) return;
 
   // Prices drift, so every ring is looked at again now and then.

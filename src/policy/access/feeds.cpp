@@ -10,6 +10,23 @@ namespace {
 
 // Smaller changes of need are not worth a message.
 constexpr Seconds kWorthTelling = 0.05;
+// So that most skips and short pauses leave the watched bands as they are.
+constexpr Seconds kBandMargin = 30;
+// Each holder answers in its own time, and the first stream heard of is seldom the nearest.
+constexpr Seconds kNewsComesIn = 0.15;
+
+std::uint64_t bands_near(const Ring& ring, Seconds reach, Seconds margin) {
+  Seconds least = kForever;
+  Seconds most = ring.feed ? ring.feed->phase : kParked;
+  for (const auto& cursor : ring.cursors) {
+    for (const Ride& ride : cursor->rides) {
+      if (ride.picture == kParked) continue;
+      least = std::min(least, ride.picture);
+      most = std::max(most, ride.picture + ring.film->box_room + reach);
+    }
+  }
+  return ring.film->bands.mask_of(least - margin, most + margin);
+}
 
 }  // namespace
 
@@ -31,7 +48,7 @@ bool Feeds::note(Film& film, ServerId server, const StreamNews& news) {
     }
     streams.erase(old);
   }
-  if (news.subscribers == 0 || news.phase == kParked) return false;
+  if (news.subscribers == 0 || !film.bands.holds(news.phase)) return false;
   streams.insert(std::ranges::upper_bound(streams, news.phase, {}, &KnownStream::phase), known);
   return true;
 }
@@ -64,12 +81,24 @@ void Feeds::watch(Film& film) {
   for (const ServerId server : effects_.holders(film.id)) {
     if (!loads_.contains(server) || std::ranges::count(film.watched, server) > 0) continue;
     film.watched.push_back(server);
-    effects_.send(server, Watch{film.id, true});
+    if (film.bands.mask != 0) effects_.send(server, Watch{film.id, film.bands});
   }
 }
 
+void Feeds::watch_near(const Ring& ring, Seconds reach, Seconds now) {
+  Film& film = *ring.film;
+  if ((bands_near(ring, reach, 0) & ~film.bands.mask) == 0) return;
+  // Bands are given up only now, when there is a message to send anyway.
+  film.bands.mask = 0;
+  for (const auto& any : film.rings) film.bands.mask |= bands_near(*any, reach, kBandMargin);
+  std::erase_if(film.streams,
+                [&](const KnownStream& known) { return !film.bands.holds(known.phase); });
+  for (const ServerId server : film.watched) effects_.send(server, Watch{film.id, film.bands});
+  film.informed_at = now + kNewsComesIn;
+}
+
 void Feeds::unwatch(Film& film) {
-  for (const ServerId server : film.watched) effects_.send(server, Watch{film.id, false});
+  for (const ServerId server : film.watched) effects_.send(server, Watch{film.id});
 }
 
 void Feeds::shun(Film& film, ServerId server, Seconds until) {

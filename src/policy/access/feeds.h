@@ -28,6 +28,8 @@ class Feeds {
   bool could_carry(double viewers) const;
 
   void watch(Film& film);
+  // Sees that the node hears of the streams within `reach` of the ring's viewers.
+  void watch_near(const Ring& ring, Seconds reach, Seconds now);
   void unwatch(Film& film);
   // Drops what is known of the server's streams, and asks it for none before `until`.
   static void shun(Film& film, ServerId server, Seconds until);

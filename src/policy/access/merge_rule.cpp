@@ -15,6 +15,7 @@ constexpr double kOverReach = 1.5;
 // A merge pays only while its viewers stay put, so it must save more than its memory costs.
 constexpr double kPayingShare = 0.8;
 constexpr Seconds kLeastSaving = 1.0;
+constexpr double kOutnumbered = 8;
 
 bool same(const KnownStream& known, const Feed& feed) {
   return known.stream == feed.stream && known.server == feed.server;
@@ -110,11 +111,19 @@ Offer nearest_stream_ahead(const Ring& ring, const Ride& ride, Seconds reach, Se
 // Leaving a stream saves it only if all its subscribers leave, and each of them would have to
 // buffer about as much more as this node. Every node reckons alike, so they go together or not at
 // all.
-bool pays_for_all(const Ring& ring, const Ride& ride, Seconds cost, const BufferPrice& price) {
+bool pays_for_all(const Ring& ring, const Ride& ride, const Offer& offer,
+                  const BufferPrice& price) {
   const KnownStream* own = ring.film->stream_of(*ring.feed);
   const double subscribers = own != nullptr ? own->subscribers : 1;
+  // Only the front of a crowd can reach a stream ahead. If it always went, a busy film's viewers
+  // would hop from stream to stream for ever, and no stream would end.
+  const KnownStream* ahead = offer.merge.stream;
+  if (ahead != nullptr && ahead->phase > ring.feed->phase + kLeadSlack &&
+      subscribers > ahead->subscribers + kOutnumbered) {
+    return false;
+  }
   const Seconds held_now = std::max(0.0, ring.feed->phase - ride.picture - ring.film->box_room);
-  return subscribers * (cost - held_now) <= kPayingShare * price.stream_worth();
+  return subscribers * (offer.cost - held_now) <= kPayingShare * price.stream_worth();
 }
 
 }  // namespace
@@ -196,7 +205,7 @@ std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, const 
   const Offer remote = nearest_stream_ahead(ring, *ride, reach, now);
   const Offer& best = local.cost <= std::min(reach, whole ? reach : remote.cost) ? local : remote;
   if (best.cost > reach) return {};
-  if (!whole && !pays_for_all(ring, *ride, best.cost, price)) return {};
+  if (!whole && !pays_for_all(ring, *ride, best, price)) return {};
   // A stream that has yet to pass the ring's head can simply take over.
   if (best.merge.stream != nullptr && Rings::find(*ring.film, best.merge.position, now) == &ring) {
     if (best.merge.stream->phase < ring.need() - kLeadSlack / 2) return {};

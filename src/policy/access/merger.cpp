@@ -72,6 +72,10 @@ bool Merger::improve(Ring& ring, Seconds now, Seconds& next) {
   }
   const Seconds need = ring.need();
   if (need == kParked || !ring.feed_serves(need) || now < ring.ask_after) return false;
+  if (now < ring.film->informed_at) {
+    next = std::min(next, ring.film->informed_at);
+    return false;
+  }
   if (const auto chosen = choose_split(ring, price_, now)) {
     split(ring, *chosen, now);
     return false;

@@ -123,7 +123,9 @@ struct Film {
   Seconds box_room = 0;  // how far ahead of its picture a box can hold film
   std::size_t viewers = 0;
   std::vector<std::unique_ptr<Ring>> rings;  // in order of position
-  std::vector<KnownStream> streams;          // in order of phase
+  Bands bands;                               // the phases that the node hears of
+  Seconds informed_at = -kForever;           // when the news of the newest bands will have come
+  std::vector<KnownStream> streams;          // in those bands, in order of phase
   std::vector<Viewer*> scanners;
   std::vector<ServerId> watched;
   std::vector<std::pair<ServerId, Seconds>> avoided_until;

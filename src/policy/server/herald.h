@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include <vector>
 
 #include "policy/server/schedule.h"
@@ -7,13 +10,22 @@
 
 namespace kvod::policy {
 
-// Tells the nodes that watch a title of the streams that they could merge into.
+// Tells each node of the streams that it could merge into, and of the server's load. It says only
+// what a node could act on, so that a node hears no more in a large cluster than in a small one.
 class Herald {
  public:
   Herald(Schedule& streams, ServerEffects& effects) : streams_(streams), effects_(effects) {}
 
-  void watch(AccessId node, const Watch& watch);
+  void greet(AccessId node, const Load& load);
   void forget(AccessId node);
+  bool has_listeners() const { return !owed_load_.empty(); }
+
+  // A node that has asked for a stream has guessed at the load since, and must be put right.
+  void owe_load(AccessId node);
+  void tell(const Load& load);
+
+  // `running` are the title's streams, and may be null.
+  void watch(AccessId node, const Watch& watch, const absl::btree_set<StreamId>* running);
 
   void changed(Seconds now, StreamId id, Stream& stream);
   // At once, if the stream is worth merging into and has really changed.
@@ -21,11 +33,19 @@ class Herald {
 
   void advance(Seconds now);
   Seconds deadline() const { return next_news_; }
+  std::size_t bookkeeping() const;
 
  private:
+  struct Watcher {
+    AccessId node;
+    Bands bands;
+  };
+
   Schedule& streams_;
   ServerEffects& effects_;
-  absl::flat_hash_map<TitleId, std::vector<AccessId>> watchers_;
+  absl::btree_map<AccessId, bool> owed_load_;  // has every node that is up
+  Load told_;
+  absl::flat_hash_map<TitleId, std::vector<Watcher>> watchers_;
   std::vector<StreamId> unannounced_;
   Seconds next_news_ = kForever;
 };

@@ -176,7 +176,21 @@ TEST(LinkMessages, APhaseComesBackAsItWasSent) {
   EXPECT_EQ(std::get<policy::Granted>(*back).phase, 100);
 }
 
+TEST(LinkMessages, BandsMoveWithTheClock) {
+  const policy::Watch watch{TitleId{4}, {.mask = 0b100, .width = 10}};
+  const auto at_server = std::get<policy::Watch>(*decode_to_server(encode(watch, 40)));
+  EXPECT_TRUE(at_server.bands.holds(25 - 40));
+  EXPECT_FALSE(at_server.bands.holds(25));
+}
+
+TEST(LinkMessages, AWatchWithoutBandsCoversTheWholeFilm) {
+  wire::link::Message message;
+  message.mutable_watch()->set_on(true);
+  EXPECT_EQ(std::get<policy::Watch>(*decode_to_server(message)).bands.mask, policy::Bands::kAll);
+}
+
 TEST(LinkMessages, ImpossibleValuesAreRefused) {
+  EXPECT_FALSE(decode_to_server(encode(policy::Watch{.bands = {.width = std::nan("")}}, 0)));
   EXPECT_FALSE(decode_to_server(encode(policy::Amend{.phase = std::nan("")}, 0)));
   EXPECT_FALSE(decode_to_server(encode(policy::Subscribe{.priority = policy::Priority{9}}, 0)));
   EXPECT_FALSE(decode_to_access(encode(policy::Granted{.phase = policy::kForever}), 0));

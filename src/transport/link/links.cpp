@@ -66,6 +66,7 @@ void Links::receive(Time now, Address from, ByteView datagram) {
   Peer& peer = meet(now, frame.sender(), from);
   if (!frame.asks().empty() && peer.link.carries(frame)) listener_.asks(now, peer.id, frame.asks());
   carry_out(now, peer, peer.link.receive(now, std::move(frame)));
+  if (peer.link.up()) listener_.clock_read(now, peer.id, offset_of(peer.id));
 }
 
 void Links::advance(Time now) {

@@ -24,6 +24,8 @@ class Links {
     virtual void link_up(Time now, PeerId peer) = 0;
     virtual void link_down(Time now, PeerId peer) = 0;
     virtual void message(Time now, PeerId peer, const wire::link::Message& message) = 0;
+    // Comes with every frame, while the link is up.
+    virtual void clock_read(Time /*now*/, PeerId /*peer*/, Seconds /*offset*/) {}
     virtual void asks(Time /*now*/, PeerId /*peer*/, const Asks& /*asks*/) {}
   };
 

@@ -50,7 +50,10 @@ struct Encoder {
   void operator()(const policy::Watch& in) const {
     auto& out = *message.mutable_watch();
     out.set_title(raw(in.title));
-    out.set_on(in.on);
+    out.set_on(in.bands.mask != 0);
+    out.set_ignored_bands(~in.bands.mask);
+    out.set_band_width(in.bands.width);
+    out.set_band_origin(in.bands.origin - offset);
   }
   void operator()(const policy::Granted& in) const {
     auto& out = *message.mutable_granted();
@@ -115,8 +118,14 @@ std::optional<policy::ToServer> decode_to_server(const Message& message) {
       if (std::isnan(in.until())) break;
       return policy::Unsubscribe{FeedId{in.feed()}, in.until()};
     }
-    case Message::kWatch:
-      return policy::Watch{TitleId{message.watch().title()}, message.watch().on()};
+    case Message::kWatch: {
+      const auto& in = message.watch();
+      if (!std::isfinite(in.band_width() + in.band_origin()) || in.band_width() < 0) break;
+      return policy::Watch{TitleId{in.title()},
+                           {.mask = in.on() ? ~in.ignored_bands() : 0,
+                            .width = in.band_width() > 0 ? in.band_width() : 1,
+                            .origin = in.band_origin()}};
+    }
     default:
       break;
   }
