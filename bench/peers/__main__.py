@@ -3,27 +3,13 @@
 import argparse
 import json
 import subprocess
-import tempfile
 import tomllib
-from pathlib import Path
-from typing import Any
 
-from . import nginx, norm, rtsp
+from . import kvod, nginx, norm, real_files, rtsp
+from .kvod import ROOT
 
-ROOT = Path(__file__).resolve().parents[2]
 NEIGHBORHOOD = ROOT / "scenarios" / "one-neighborhood.toml"
 LISTENERS = 200
-
-
-def run_kvod(scenario: Path, settings: dict[str, object]) -> Any:
-    """The report of a run that kept every promise. Any other is no basis for a figure."""
-    with tempfile.TemporaryDirectory() as out:
-        command = [ROOT / "build" / "kvod", "run", scenario, "--out", out]
-        flags = [f"--set={key}={value}" for key, value in settings.items()]
-        done = subprocess.run([*map(str, command), *flags], capture_output=True, text=True)
-        if done.returncode != 0:
-            raise SystemExit(f"{done.stdout}{done.stderr}Try fewer --viewers, or an idle machine.")
-        return json.loads(Path(out, "report.json").read_text())
 
 
 def show(name: str, figure: float, note: str) -> None:
@@ -36,7 +22,7 @@ def compare_cost(viewers: int) -> None:
     memory_s = scenario["cluster"]["synch_buffer_s"] * viewers // audience["viewers"]
     print(f"Viewers a core at 6 Mbit/s: {viewers} viewers, {memory_s} s of film at the edge")
 
-    report = run_kvod(
+    report = kvod.run(
         NEIGHBORHOOD, {"audience.0.viewers": viewers, "cluster.synch_buffer_s": memory_s}
     )
     served, cores = report["viewers_mean"], report["cpu_cores"]
@@ -56,9 +42,16 @@ def compare_cost(viewers: int) -> None:
     show("bare send loop", json.loads(subprocess.check_output(race))["sent_a_core"], "only sends")
 
 
+def read_real_files() -> None:
+    print("Streams a core from real films on disk, with a cold page cache")
+    result = real_files.measure()
+    note = f"{result.streams:.0f} sent and {result.streams_from_disk:.0f} read on {result.cores:.2f}"
+    show("kvod server", result.streams / result.cores, note)
+
+
 def compare_repair() -> None:
     print(f"Requests a second: {LISTENERS} listeners to one 6 Mbit/s stream, each losing 1%")
-    report = run_kvod(
+    report = kvod.run(
         ROOT / "scenarios" / "one-stream.toml",
         {"audience.0.viewers": LISTENERS, "cluster.access_nodes": 1},
     )
@@ -71,6 +64,11 @@ def compare_repair() -> None:
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--viewers", type=int, default=2000, help="of kvod and of nginx")
+parser.add_argument("--only", choices=["cost", "files", "repair"], help="one of the three tables")
 arguments = parser.parse_args()
-compare_cost(arguments.viewers)
-compare_repair()
+if arguments.only in (None, "cost"):
+    compare_cost(arguments.viewers)
+if arguments.only in (None, "files"):
+    read_real_files()
+if arguments.only in (None, "repair"):
+    compare_repair()
