@@ -2,13 +2,14 @@
 
 import itertools
 import json
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from film_checks import make_film, picture_checksums
-from harness import wait_until
+from harness import Cluster, wait_until
 
 SERVERS = ["server:0", "server:1", "server:2"]
 
@@ -93,3 +94,37 @@ def test_corruption_that_nobody_reads_is_found_and_mended_in_all_copies(cluster,
         corrupt(copy, share)
         cluster.signal(server)
     wait_until_equal(copies, original)
+
+
+def test_a_fourth_copy_is_used_only_once_it_is_made_and_then_serves_alone(tmp_path):
+    def copies():
+        [title] = cluster.json("titles")["titles"]
+        return title["copies"], title["copies_under_way"]
+
+    with Cluster(tmp_path / "state", "--servers", 4) as cluster:
+        cluster.wait_until_healthy()
+        cluster.kvod("ingest", make_film(tmp_path / "hit.mp4"))
+        cluster.kvod("export", "hit", "--output", tmp_path / "asset.ts")
+        servers = [f"server:{number}" for number in range(4)]
+        [fourth] = [server for server in servers
+                    if not any(Path(cluster.nodes[server]["folder"]).glob("*.asset"))]
+        for count in 2, 5:
+            assert "from 3 to 4" in cluster.kvod("titles", "copies", "hit", count, expect=2).stderr
+
+        cluster.signal(fourth, signal.SIGSTOP)
+        order = cluster.spawn("titles", "copies", "hit", 4, stderr=subprocess.PIPE, text=True)
+        assert fourth in order.stderr.readline()
+        order.kill()
+        assert copies() == (3, 1)
+        cluster.signal(fourth, signal.SIGCONT)
+        cluster.kvod("titles", "copies", "hit", 4)
+        assert copies() == (4, 0)
+
+        for server in set(servers) - {fourth}:
+            cluster.signal(server, signal.SIGSTOP)
+        seen = watch(cluster, "hit", tmp_path / "seen.ts")
+        for server in servers:
+            cluster.signal(server, signal.SIGCONT)
+        assert seen == picture_checksums(tmp_path / "asset.ts")
+        cluster.kvod("titles", "copies", "hit", 3)
+        assert copies() == (3, 0)

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <csignal>
 #include <fstream>
 #include <iostream>
 #include <nlohmann/json.hpp>
@@ -12,6 +11,7 @@
 #include "cli/at_least.h"
 #include "cli/cluster_option.h"
 #include "cli/commands.h"
+#include "cli/destination.h"
 #include "cluster/credentials.h"
 #include "core/error.h"
 #include "os/write_error.h"
@@ -29,13 +29,6 @@ struct IngestOptions {
   double bitrate_kbps = cluster::Budgets().bitrate_kbps;
   unsigned jobs = std::max(2U, std::thread::hardware_concurrency() / 8);
 };
-
-// A server that hangs up in mid-transfer must be an error, and not the end of the process.
-ingest::Destination connect_to(const cluster::Cluster& cluster) {
-  std::signal(SIGPIPE, SIG_IGN);
-  return {cluster::store_config(cluster), cluster::load_keys(cluster),
-          cluster.all(cluster::Role::kServer).size()};
-}
 
 const char* name_of(ingest::Work work) {
   if (work == ingest::Work::kAlreadyThere) return "already there";

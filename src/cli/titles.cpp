@@ -4,8 +4,10 @@
 
 #include "cli/cluster_option.h"
 #include "cli/commands.h"
+#include "cli/destination.h"
 #include "cluster/credentials.h"
 #include "core/timecode.h"
+#include "ingest/copies.h"
 #include "media/asset_folder.h"
 #include "store/catalog/catalog.h"
 
@@ -18,6 +20,11 @@ double fps_of(const Title& title) {
   return static_cast<double>(title.timeline.rate_num) / title.timeline.rate_den;
 }
 
+std::string copies_of(const Title& title) {
+  if (title.copies_under_way == 0) return std::to_string(title.copies);
+  return fmt::format("{}+{}", title.copies, title.copies_under_way);
+}
+
 void print_json(const std::vector<Title>& titles) {
   OrderedJson list = OrderedJson::array();
   for (const Title& title : titles) {
@@ -27,6 +34,8 @@ void print_json(const std::vector<Title>& titles) {
                     {"frames", title.timeline.frames},
                     {"fps", fps_of(title)},
                     {"audio_tracks", title.audio_tracks},
+                    {"copies", title.copies},
+                    {"copies_under_way", title.copies_under_way},
                     {"retired", title.retired}});
   }
   fmt::print("{}\n", OrderedJson{{"titles", list}}.dump(2, ' ', false,
@@ -34,11 +43,11 @@ void print_json(const std::vector<Title>& titles) {
 }
 
 void print_table(const std::vector<Title>& titles) {
-  constexpr std::string_view kRow = "{:16}  {:>8}  {:7}  {:11}  {}\n";
-  fmt::print(kRow, "ID", "LENGTH", "STATE", "AUDIO", "NAME");
+  constexpr std::string_view kRow = "{:16}  {:>8}  {:7}  {:6}  {:11}  {}\n";
+  fmt::print(kRow, "ID", "LENGTH", "STATE", "COPIES", "AUDIO", "NAME");
   for (const Title& title : titles) {
     fmt::print(kRow, media::to_hex(title.id), timecode(title.timeline.length()),
-               title.retired ? "retired" : "on view",
+               title.retired ? "retired" : "on view", copies_of(title),
                fmt::to_string(fmt::join(title.audio_tracks, ",")), title.name);
   }
 }
@@ -51,10 +60,21 @@ std::vector<Title> list_by_name(store::Catalog& catalog) {
   return titles;
 }
 
+Title set_copies(const cluster::Cluster& cluster, const std::string& name, std::size_t copies) {
+  std::vector<ServerId> told;
+  return ingest::set_copies(connect_to(cluster), name, copies, [&](const auto& servers) {
+    if (std::exchange(told, servers) == servers) return;
+    fmt::print(stderr, "Waiting for a copy on");
+    for (const ServerId server : servers) fmt::print(stderr, " server:{}", raw(server));
+    fmt::print(stderr, "\n");
+  });
+}
+
 }  // namespace
 
 void add_titles(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("titles", "List the catalog, or retire a title");
+  CLI::App& command =
+      *app.add_subcommand("titles", "List the catalog, retire a title, or set its copies");
   const auto load_cluster = add_cluster_option(command);
   const CLI::Option* json = command.add_flag("--json")->description("Print JSON");
   command.require_subcommand(0, 1)->fallthrough();
@@ -62,14 +82,25 @@ void add_titles(CLI::App& app) {
   CLI::App* retire =
       command.add_subcommand("retire", "Take no new sessions; those watching may finish");
   const CLI::Option* name = retire->add_option("name", "The title's name")->required();
+  CLI::App* copies =
+      command.add_subcommand("copies", "Put a title on more servers, or on fewer again");
+  const CLI::Option* copied = copies->add_option("name", "The title's name")->required();
+  const CLI::Option* count =
+      copies->add_option("count", "At least 3")->required()->check(CLI::NonNegativeNumber);
   const CLI::App* purge =
       command.add_subcommand("purge", "Erase every retired title, even if it is being watched");
 
   command.callback([=] {
-    store::Catalog catalog(cluster::store_config(load_cluster()));
-    const std::vector<Title> titles = *retire ? std::vector{catalog.retire(name->as<std::string>())}
-                                      : *purge ? catalog.purge_retired()
-                                               : list_by_name(catalog);
+    const cluster::Cluster cluster = load_cluster();
+    store::Catalog catalog(cluster::store_config(cluster));
+    std::vector<Title> titles;
+    if (*retire) {
+      titles = {catalog.retire(name->as<std::string>())};
+    } else if (*copies) {
+      titles = {set_copies(cluster, copied->as<std::string>(), count->as<std::size_t>())};
+    } else {
+      titles = *purge ? catalog.purge_retired() : list_by_name(catalog);
+    }
     *json ? print_json(titles) : print_table(titles);
   });
 }

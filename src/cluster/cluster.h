@@ -82,6 +82,7 @@ struct GeneratedCatalog {
   Seconds shortest_s = 5400;
   Seconds longest_s = 9000;
   int fps = 25;
+  std::vector<int> copies;  // of the first titles
 };
 
 // For test runs. Nodes apply `core` to all that they hear from other nodes, take each hop's shared

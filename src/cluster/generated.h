@@ -11,7 +11,8 @@ inline media::CatalogSpec generated_spec(const Cluster& cluster) {
           .longest = cluster.generated.longest_s,
           .bitrate_kbps = static_cast<int>(cluster.budgets.bitrate_kbps),
           .fps = cluster.generated.fps,
-          .seed = cluster.generated.seed};
+          .seed = cluster.generated.seed,
+          .copies = cluster.generated.copies};
 }
 
 }  // namespace kvod::cluster

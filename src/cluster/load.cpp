@@ -128,6 +128,7 @@ GeneratedCatalog read_generated(Table table) {
   std::tie(catalog.shortest_s, catalog.longest_s) =
       table.range("length_s", 1, 1e6, std::pair(catalog.shortest_s, catalog.longest_s));
   catalog.fps = table.integer("fps", 1, 240, catalog.fps);
+  catalog.copies = table.integers("copies", Title::kUsualCopies, 1'000'000);
   table.finish();
   return catalog;
 }

@@ -34,10 +34,14 @@ toml::table to_toml(const Hop& hop) {
 }
 
 toml::table to_toml(const GeneratedCatalog& catalog) {
-  return toml::table{{"seed", static_cast<std::int64_t>(catalog.seed)},
-                     {"titles", catalog.titles},
-                     {"length_s", toml::array{catalog.shortest_s, catalog.longest_s}},
-                     {"fps", catalog.fps}};
+  toml::table table{{"seed", static_cast<std::int64_t>(catalog.seed)},
+                    {"titles", catalog.titles},
+                    {"length_s", toml::array{catalog.shortest_s, catalog.longest_s}},
+                    {"fps", catalog.fps}};
+  toml::array copies;
+  copies.insert(copies.end(), catalog.copies.begin(), catalog.copies.end());
+  if (!copies.empty()) table.insert("copies", copies);
+  return table;
 }
 
 toml::table to_toml(const line::Impairment& line) {

@@ -92,6 +92,20 @@ std::pair<double, double> Table::range(std::string_view key, double low, double 
   return {*first, *last};
 }
 
+std::vector<int> Table::integers(std::string_view key, int low, int high) {
+  std::vector<int> result;
+  const toml::node* found = node(key);
+  if (found == nullptr) return result;
+  const std::string rule = fmt::format("must be a list of whole numbers from {} to {}", low, high);
+  if (!found->is_array()) reject(key, rule);
+  for (const toml::node& item : *found->as_array()) {
+    const std::optional<std::int64_t> value = item.value_exact<std::int64_t>();
+    if (!value || *value < low || *value > high) reject(key, rule);
+    result.push_back(static_cast<int>(*value));
+  }
+  return result;
+}
+
 std::vector<std::string> Table::texts(std::string_view key) {
   std::vector<std::string> result;
   const toml::node* found = node(key);

@@ -32,7 +32,8 @@ class Table {
   std::pair<double, double> range(std::string_view key, double low, double high,
                                   std::optional<std::pair<double, double>> fallback = {});
 
-  // These three read a missing key as empty.
+  // These four read a missing key as empty.
+  std::vector<int> integers(std::string_view key, int low, int high);
   std::vector<std::string> texts(std::string_view key);
   Table table(std::string_view key);
   std::vector<Table> tables(std::string_view key);

@@ -42,4 +42,14 @@ std::vector<ServerId> Directory::rank_servers(TitleId id, std::size_t most) cons
   return ranked;
 }
 
+std::vector<ServerId> Directory::holders(TitleId id) const {
+  const Title* title = find(id);
+  return rank_servers(id, title != nullptr ? title->copies : Title::kUsualCopies);
+}
+
+std::vector<ServerId> Directory::keepers(TitleId id) const {
+  const Title* title = find(id);
+  return rank_servers(id, title != nullptr ? title->copies + title->copies_under_way : 0);
+}
+
 }  // namespace kvod

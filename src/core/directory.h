@@ -16,8 +16,6 @@ namespace kvod {
 // of the logic that reads it.
 class Directory {
  public:
-  static constexpr std::size_t kCopies = 3;
-
   struct AccessEntry {
     Address address;  // where boxes reach it
     Address beacon;   // the group on which it says that it is alive
@@ -29,9 +27,12 @@ class Directory {
   const Title* find(std::string_view name) const;  // never a retired one
   const std::unordered_map<TitleId, Title>& titles() const { return titles_; }
 
-  // Every server, best first, by rendezvous hashing. The first kCopies should hold the title.
+  // Every server, best first, by rendezvous hashing.
   std::vector<ServerId> rank_servers(TitleId id, std::size_t most = SIZE_MAX) const;
-  std::vector<ServerId> holders(TitleId id) const { return rank_servers(id, kCopies); }
+  // The first of them, which viewers are sent to: three, for a title that is not yet published.
+  std::vector<ServerId> holders(TitleId id) const;
+  // Those, and then any that are to become holders once they have a copy.
+  std::vector<ServerId> keepers(TitleId id) const;
 
   std::map<ServerId, Address> servers;
   std::map<AccessId, AccessEntry> access_nodes;

@@ -60,12 +60,18 @@ struct Timeline {
 
 // One entry of the catalog.
 struct Title {
+  static constexpr std::size_t kUsualCopies = 3;  // and the fewest
+
   TitleId id{};
   std::string name;
   Timeline timeline;
   Key key{};                              // opens its blocks; only admitted boxes are told it
   std::vector<std::string> audio_tracks;  // the language of each
   bool retired = false;                   // takes no new sessions
+  std::size_t copies = kUsualCopies;      // the servers that viewers are sent to
+  std::size_t copies_under_way = 0;       // further servers, which are to fetch it
+
+  bool operator==(const Title&) const = default;
 };
 
 }  // namespace kvod

@@ -60,9 +60,7 @@ void LiveDirectory::merge() {
   for (const TitleId id : gone) directory_.erase(id);
   for (const auto& [id, title] : stored_.titles()) {
     const Title* known = directory_.find(id);
-    if (known == nullptr || known->retired != title.retired || known->name != title.name) {
-      directory_.put(title);
-    }
+    if (known == nullptr || *known != title) directory_.put(title);
   }
   changed_();
 }

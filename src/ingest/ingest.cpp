@@ -58,7 +58,7 @@ std::set<fs::path> films_in(const fs::path& folder) {
 // Servers that have lapsed, or have yet to enrol, must not make one copy seem enough.
 Directory await_servers(store::Catalog& catalog, const Destination& cluster) {
   constexpr int kSecondsToEnrol = 10;
-  const std::size_t needed = std::min(cluster.servers, Directory::kCopies);
+  const std::size_t needed = std::min(cluster.servers, Title::kUsualCopies);
   for (int waited = 0;; ++waited) {
     Directory directory = catalog.read();
     if (directory.servers.size() >= needed) return directory;

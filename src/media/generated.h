@@ -14,6 +14,7 @@ struct CatalogSpec {
   int bitrate_kbps = 6000;
   int fps = 25;
   std::uint64_t seed = 1;
+  std::vector<int> copies;  // of the first titles, by rank
 };
 
 // Films that are made as they are read. Every process that has the same spec has the same films,

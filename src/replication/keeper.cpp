@@ -50,8 +50,7 @@ bool Keeper::tend(const Directory& directory, Time now, Throttle& throttle) {
 }
 
 bool Keeper::belongs_here(const Directory& directory, TitleId title) const {
-  return directory.find(title) != nullptr &&
-         std::ranges::count(directory.holders(title), config_.self) > 0;
+  return std::ranges::count(directory.keepers(title), config_.self) > 0;
 }
 
 bool Keeper::fetch(const Directory& directory, TitleId title, Time now, Peers& peers,

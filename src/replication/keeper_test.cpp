@@ -87,6 +87,20 @@ class Replication : public ::testing::Test {
   Time now;
 };
 
+TEST_F(Replication, ExtraCopiesAreMadeBeforeTheyAreUsedAndDroppedAfter) {
+  publish();
+  directory.put({.id = kFilm, .name = "film", .copies_under_way = 1});
+  pass(Keeper::kSurplusGrace);
+  pass(Keeper::kSurplusGrace);
+  EXPECT_EQ(ranks_holding(), (std::vector<std::size_t>{0, 1, 2, 3}));
+  EXPECT_EQ(directory.holders(kFilm).size(), 3);
+
+  directory.put({.id = kFilm, .name = "film"});
+  pass(Keeper::kSurplusGrace);
+  pass(Keeper::kSurplusGrace);
+  EXPECT_EQ(ranks_holding(), (std::vector<std::size_t>{0, 1, 2}));
+}
+
 TEST_F(Replication, AFilmDeletedUnderARunningServerIsRefilled) {
   publish();
   EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));

@@ -80,8 +80,8 @@ class Judge {
         servers.insert(outage.target.index);
       }
     }
-    const std::size_t copies =
-        facts_ ? std::min(Directory::kCopies, nodes_of(Role::kServer)) : Directory::kCopies;
+    const std::vector<int>* holders = holders_of(suspicion.title);
+    const std::size_t copies = holders != nullptr ? holders->size() : Title::kUsualCopies;
     return servers.size() >= copies ||
            (!access_nodes.empty() && access_nodes.size() >= nodes_of(Role::kAccess));
   }

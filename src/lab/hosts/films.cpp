@@ -19,6 +19,9 @@ void ingest_films(const Scenario& scenario, const cluster::Cluster& cluster) {
   for (std::size_t i = 0; i < scenario.films.size(); ++i) {
     run_program({cluster::this_program(), "ingest", "--cluster", cluster.file, "--name",
                  real_name(i), std::filesystem::absolute(scenario.films[i])});
+    if (i >= scenario.catalog.copies.size()) continue;
+    run_program({cluster::this_program(), "titles", "--cluster", cluster.file, "copies",
+                 real_name(i), std::to_string(scenario.catalog.copies[i])});
   }
 }
 

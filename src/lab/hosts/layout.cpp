@@ -53,7 +53,7 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
                            .budgets = {static_cast<double>(films.bitrate_kbps), spec.server_streams,
                                        spec.access_streams, spec.synch_buffer, spec.box_buffer},
                            .generated = {films.seed, static_cast<std::uint32_t>(films.titles),
-                                         films.shortest, films.longest, films.fps},
+                                         films.shortest, films.longest, films.fps, films.copies},
                            .emulation = cluster::Emulation{scenario.seed, scenario.network.core,
                                                            scenario.network.plant}};
 

@@ -93,20 +93,11 @@ void read_start(Table& table, AudienceSpec& audience) {
 }
 
 std::vector<int> read_homes(Table& table, int access_nodes) {
-  std::vector<int> homes;
-  const toml::node* listed = table.node("nodes");
-  if (listed == nullptr) {
-    homes.resize(access_nodes);
-    std::iota(homes.begin(), homes.end(), 0);
-    return homes;
-  }
-  const std::string rule = fmt::format("must list access nodes from 0 to {}", access_nodes - 1);
-  if (!listed->is_array() || listed->as_array()->empty()) table.reject("nodes", rule);
-  for (const toml::node& item : *listed->as_array()) {
-    const std::int64_t home = item.value_exact<std::int64_t>().value_or(-1);
-    if (home < 0 || home >= access_nodes) table.reject("nodes", rule);
-    homes.push_back(static_cast<int>(home));
-  }
+  std::vector<int> homes = table.integers("nodes", 0, access_nodes - 1);
+  if (!homes.empty()) return homes;
+  if (table.has("nodes")) table.reject("nodes", "must name at least one access node");
+  homes.resize(access_nodes);
+  std::iota(homes.begin(), homes.end(), 0);
   return homes;
 }
 

@@ -23,7 +23,7 @@ bool has_wrong_answer(const Verdict& verdict) {
 bool is_undersized(const Scenario& scenario) {
   const ClusterSpec& cluster = scenario.cluster;
   const auto left_of = [](int nodes) { return std::max(nodes - 1, 1); };
-  const int holders = std::min<int>(cluster.servers, Directory::kCopies);
+  const int holders = std::min<int>(cluster.servers, Title::kUsualCopies);
   double wanted = 0;
   for (const AudienceSpec& audience : scenario.audiences) wanted += kStreamsEach * audience.viewers;
   return left_of(holders) * cluster.server_streams < wanted ||

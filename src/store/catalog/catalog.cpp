@@ -40,6 +40,14 @@ void check_published(const Title& title, const Json& result) {
               other.retired ? "retired and not yet purged, as" : "as", other.name);
 }
 
+// The entries of a name and of its title.
+std::pair<Entry, Entry> look_up(Client& client, std::string_view name) {
+  const std::optional<Entry> named = client.read(keys::of_name(name));
+  const auto stored = named ? client.read(keys::of(decode_name(named->value))) : std::nullopt;
+  if (!stored) throw Error("the catalog has no title named '{}'", name);
+  return {*named, *stored};
+}
+
 }  // namespace
 
 Catalog::Catalog(const StoreConfig& config, Duration patience)
@@ -89,16 +97,25 @@ Directory Catalog::read() {
   return directory;
 }
 
+Title Catalog::amend(std::string_view name, const std::function<void(Title&)>& change) {
+  while (true) {
+    const auto [named, stored] = look_up(*client_, name);
+    Title title = decode_title(stored.value);
+    change(title);
+    const Json attempt = when({last_changed(one_key(named.key), named.revision),
+                               last_changed(one_key(stored.key), stored.revision)},
+                              {put(stored.key, encode(title))});
+    if (held(client_->commit({attempt}).results.at(0))) return title;
+  }
+}
+
 Title Catalog::retire(std::string_view name) {
-  const std::string name_key = keys::of_name(name);
-  const std::optional<Entry> named = client_->read(name_key);
-  const auto stored = named ? client_->read(keys::of(decode_name(named->value))) : std::nullopt;
-  if (!stored) throw Error("the catalog has no title named '{}'", name);
-  Title title = decode_title(stored->value);
+  const auto [named, stored] = look_up(*client_, name);
+  Title title = decode_title(stored.value);
   title.retired = true;
   // The name changes only when its title is retired, so a failed condition leaves nothing to do.
-  client_->commit({when({last_changed(one_key(name_key), named->revision)},
-                        {erase(one_key(name_key)), put(stored->key, encode(title))})});
+  client_->commit({when({last_changed(one_key(named.key), named.revision)},
+                        {erase(one_key(named.key)), put(stored.key, encode(title))})});
   return title;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -30,6 +31,9 @@ class Catalog {
   std::optional<Title> find(std::string_view name);  // never a retired one
   Directory read();                                  // every title and node, as of one instant
 
+  // Applies `change`, which must be harmless twice and keep the name and id, to the title as it is
+  // now. Returns the result. Throws Error if there is none such.
+  Title amend(std::string_view name, const std::function<void(Title&)>& change);
   // Takes no new sessions from now on, and frees the name. Throws Error if there is none such.
   Title retire(std::string_view name);
   // Erases the retired titles, so that servers may delete them, and returns them.

@@ -61,6 +61,8 @@ std::string encode(const Title& title) {
   out.set_key(title.key.data(), title.key.size());
   for (const std::string& language : title.audio_tracks) out.add_audio_tracks(language);
   out.set_retired(title.retired);
+  out.set_extra_copies(title.copies - Title::kUsualCopies);
+  out.set_copies_under_way(title.copies_under_way);
   return versioned(out);
 }
 
@@ -74,7 +76,9 @@ Title decode_title(std::string_view value) {
               .name = in.name(),
               .timeline = timeline,
               .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
-              .retired = in.retired()};
+              .retired = in.retired(),
+              .copies = Title::kUsualCopies + in.extra_copies(),
+              .copies_under_way = in.copies_under_way()};
   std::ranges::copy(in.key(), title.key.begin());
   return title;
 }
