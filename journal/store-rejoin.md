@@ -93,3 +93,13 @@ The second reading found no other way to lose a write or to vote twice, by reaso
 It left two things. A member whose etcd fails for an outside cause still copies all its data afresh
 before it gives up, and does so again each time that it is restarted. And the guard syncs its folder
 but not the folder's parent, which matters only if power fails just after the very first start.
+
+## Power cuts
+
+The parent is synced since `c5f9674`. After that, `tests/power_cuts.py` gave each member an ext4 disk on a loop
+device and shut it down with nothing flushed, aiming at the moments just after a copy begins. Each cut also
+checks that a write which it did not sync has gone. Seeds 1 and 2, for 240 s each: 203 cuts of a member's power, 63
+of them during a copy, alone or together with both others. Each member then held all 146,308 acknowledged writes.
+
+We expected to find a missing sync, and found none. The test is kinder than a disk in two ways: ext4 commits names
+in order, so one `fsync` covers for a forgotten one before it, and no sector is torn.
