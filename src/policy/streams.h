@@ -53,6 +53,9 @@ class Streams {
   virtual void ride(Seconds now, StreamId stream, RiderId rider, Span span) = 0;
   // Ends all of a rider's rides at once, sent or not.
   virtual void drop(Seconds now, RiderId rider) = 0;
+
+  // For how long normal play or repair has been waiting for the budget. Flows never wait.
+  virtual Seconds arrears(Seconds /*now*/) const { return 0; }
 };
 
 }  // namespace kvod::policy

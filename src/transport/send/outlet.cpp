@@ -8,6 +8,10 @@ namespace {
 constexpr double kRepairFloor = 0.04;  // of the budget; policy leaves that much unreserved
 // A second holds two of a stream's blocks or three, so normal play is never quite level.
 constexpr double kBurstCeiling = 0.98;
+constexpr double kLowestBurstCeiling = 0.9;  // of a small budget, which keeps a stream more
+// A budget that is spent in one clump leaves the rest of the second silent, for urgent film too.
+constexpr Seconds kLongestClump = 0.25;
+constexpr Duration kShortageLasts = 5 * Outlet::kRetry;
 constexpr std::size_t kIpAndUdpBytes = 28;
 
 wire::Train slice_of(const wire::Train& train, std::size_t from, std::size_t until) {
@@ -34,12 +38,28 @@ Outlet::Outlet(const Hop& hop, wire::Network& network)
     : hop_(hop),
       network_(network),
       budget_(hop.streams * hop.stream_bytes() - 1),  // the byte is for rounding
+      burst_ceiling_(
+          std::max(kBurstCeiling * budget_ - hop.stream_bytes(), kLowestBurstCeiling * budget_)),
       normal_(kWindow),
       repair_(kWindow),
-      burst_(kWindow) {}
+      burst_(kWindow),
+      evenly_(budget_, kLongestClump * budget_) {}
 
 bool Outlet::affords(Time now, const Shipment& shipment, Urgency urgency) {
-  const double extra = repair_.sum(now) + burst_.sum(now) + shipment.payload_bytes();
+  if (has_room(now, shipment.payload_bytes(), urgency)) return true;
+  if (urgency != Urgency::kBurst) {
+    if (now >= short_until_) short_since_ = now;
+    short_until_ = now + kShortageLasts;
+  }
+  return false;
+}
+
+Duration Outlet::arrears(Time now) const {
+  return now < short_until_ ? std::max(now - short_since_, kRetry) : Duration{};
+}
+
+bool Outlet::has_room(Time now, double bytes, Urgency urgency) {
+  const double extra = repair_.sum(now) + burst_.sum(now) + bytes;
   if (normal_.sum(now) + extra > budget_) return false;
   // What goes now stays in the window beside all the normal play of the coming second.
   const double coming = std::max(normal_.sum(now), running_ * hop_.stream_bytes());
@@ -47,7 +67,7 @@ bool Outlet::affords(Time now, const Shipment& shipment, Urgency urgency) {
     case Urgency::kRepair:
       return coming + extra <= budget_ || repair_.sum(now) < kRepairFloor * budget_;
     case Urgency::kBurst:
-      return coming + extra <= kBurstCeiling * budget_;
+      return coming + extra <= burst_ceiling_ && evenly_.open_at() <= now;
     default:
       return true;
   }
@@ -60,6 +80,7 @@ void Outlet::send(Time now, Address to, const Shipment& shipment, Urgency urgenc
   const int slices = hop_.line_windows(shipment.wire_bytes());
   const Time last_at = now + (slices - 1) * kLineWindow;
   window.add(now, shipment.payload_bytes(), last_at - now);
+  evenly_.spend(now, shipment.payload_bytes());
 
   const wire::Train& train = shipment.train;
   const std::size_t each = (train.packets() + shipment.parity + slices - 1) / slices;

@@ -32,6 +32,8 @@ class Outlet {
   Outlet(const Hop& hop, wire::Network& network);
 
   bool affords(Time now, const Shipment& shipment, Urgency urgency);
+  // For how long it has been turning away more than bursts, or zero.
+  Duration arrears(Time now) const;
   // What is too much for a box's line at once goes in slices, one in each window.
   void send(Time now, Address to, const Shipment& shipment, Urgency urgency);
 
@@ -44,15 +46,20 @@ class Outlet {
   const Traffic& sent() const { return sent_; }
 
  private:
+  bool has_room(Time now, double bytes, Urgency urgency);
   void transmit(Address to, wire::Train train);
 
   Hop hop_;
   wire::Network& network_;
   double budget_;
+  double burst_ceiling_;
   int running_ = 0;
   SlidingWindow normal_;
   SlidingWindow repair_;
   SlidingWindow burst_;
+  TokenBucket evenly_;  // everything spends it, and only bursts wait for it
+  Time short_since_{};
+  Time short_until_ = Time::min();
   std::multimap<Time, std::pair<Address, wire::Train>> slices_;
   Traffic sent_;
 };

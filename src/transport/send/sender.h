@@ -41,6 +41,7 @@ class Sender final : public policy::Streams {
   void pace(Seconds now, StreamId stream, TitleId title, Seconds phase, bool interaction) override;
   void ride(Seconds now, StreamId stream, policy::RiderId rider, policy::Span span) override;
   void drop(Seconds now, policy::RiderId rider) override;
+  Seconds arrears(Seconds now) const override { return to_seconds(outlet_.arrears(to_time(now))); }
 
   // With no `packets`, the whole block. False if nothing will be sent for it, as when the block is
   // on its way already.

@@ -55,11 +55,17 @@ bool Sender::send_next(Time now, Ride& ride) {
     return true;
   }
 
+  if (yields(ride)) {
+    // The wait is no debt, or all that had piled up would later go ahead of everybody's film.
+    begin_backlog(now, ride);
+    asleep_.put(ride, now + kYield);
+    return true;
+  }
+
   Shipment shipment{{block, stream.purpose()}};
   if (ride.starting > 0 && hop_.to_boxes()) shipment.parity = starting_parity(block->shape());
   Receiver& receiver = *ride.receiver;
-  const Time room = yields(ride) ? now + kYield
-                                 : receiver.room_at(now, shipment.wire_bytes(), ride.waiting_since);
+  const Time room = receiver.room_at(now, shipment.wire_bytes(), ride.waiting_since);
   if (room > now) {
     asleep_.put(ride, room);
     return true;

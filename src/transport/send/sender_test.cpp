@@ -231,6 +231,55 @@ TEST(Sender, WaitsForAMissingBlockThenAsksThenGoesOnWithoutIt) {
   EXPECT_THAT(rig.blocks_to(1), ElementsAre(0, 1, 3));
 }
 
+// Box 1 has a long patch that the budget holds to normal speed, and a later ride that waits for it.
+TEST(Sender, ARideThatHasGivenWayToItsPatchDoesNotThenCrowdOutOthers) {
+  Rig rig(6, 4);
+  rig.pace(1, 5);
+  rig.ride(1, 1, 0, 30 * kBlock);
+  rig.pace(5, 100 * kBlock);
+  rig.ride(5, 1, 100);
+  for (ReceiverId box = 2; box <= 4; ++box) {
+    rig.pace(box, -0.12 * box);
+    rig.ride(box, box, 0);
+  }
+  rig.run(25s);
+  EXPECT_THAT(rig.blocks_to(1), testing::IsSupersetOf({29, 100, 115}));
+  for (const Rig::Sent& each : rig.sent) {
+    if (each.to.ip == 1) continue;
+    const Seconds due = 1000 + 0.12 * each.to.ip + each.train.block->name().index * kBlock;
+    EXPECT_LT(to_seconds(each.at) - due, 0.3);
+  }
+}
+
+TEST(Sender, BurstsDoNotSpendASecondsBudgetAtOnce) {
+  Rig rig(40, 8);
+  for (ReceiverId box = 1; box <= 8; ++box) {
+    rig.pace(box, 100);
+    rig.ride(box, box, 0);
+  }
+  rig.run(5s);
+  EXPECT_GT(rig.peak(1s), 25);
+  EXPECT_LT(rig.peak(500ms), 25);
+}
+
+TEST(Sender, IsInArrearsOnlyWhileMoreThanBurstsWaitForTheBudget) {
+  Rig rig(6, 12);
+  const auto arrears = [&] { return rig.sender.arrears(to_seconds(rig.now)); };
+  rig.pace(1, 100);
+  rig.ride(1, 1, 0);
+  rig.run(3s);
+  EXPECT_EQ(arrears(), 0);
+  for (ReceiverId box = 2; box <= 12; ++box) {
+    rig.pace(box, 2);
+    rig.ride(box, box, 0);
+  }
+  rig.run(2s);
+  EXPECT_NEAR(arrears(), 2, 0.2);
+  for (ReceiverId box = 2; box <= 12; ++box) rig.sender.remove_receiver(rig.now, box);
+  rig.run(5s);
+  EXPECT_EQ(arrears(), 0);
+}
+
 TEST(Sender, BurstsLeaveRoomForNormalPlay) {
   Rig rig(12, 10);
   for (ReceiverId box = 1; box <= 10; ++box) {
