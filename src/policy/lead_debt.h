@@ -10,10 +10,11 @@ namespace kvod::policy {
 
 // A reservation pays for normal speed, but a stream starts by owing its rider a lead, which only
 // unreserved capacity can pay. New starts wait while much is owed, or viewers who are playing
-// would.
+// would. The debt is only a forecast, blind to repair and to leads that a failure has used up, so
+// they also wait while transport is in fact behind.
 class LeadDebt {
  public:
-  explicit LeadDebt(double streams) : streams_(streams) {}
+  LeadDebt(double streams, const Streams& transport) : streams_(streams), transport_(transport) {}
 
   void add(Seconds now, std::size_t reserved, Seconds lead) {
     owed_ = owed(now, reserved) + std::clamp(lead, 0.0, kLongestLead);
@@ -21,13 +22,20 @@ class LeadDebt {
   }
   // A rebooted box has no picture to go on with, so it goes before the controls that wait.
   bool bearable(Seconds now, std::size_t reserved, Priority priority) const {
-    const Seconds within = priority == Priority::kReboot ? 2 * kRepaidWithin : kRepaidWithin;
-    return priority == Priority::kFailover || owed(now, reserved) <= within * spare(reserved);
+    if (priority == Priority::kFailover) return true;
+    const bool blank = priority == Priority::kReboot;
+    const Seconds arrears = transport_.arrears(now);
+    // Waiting has not cured a long shortage, and an admitted viewer must be served in the end.
+    const bool chronic = arrears > kChronic && priority <= Priority::kOverdue;
+    return (arrears <= (blank ? kSlightArrears : 0) || chronic) &&
+           owed(now, reserved) <= (blank ? 2 : 1) * kRepaidWithin * spare(reserved);
   }
 
  private:
   static constexpr Seconds kRepaidWithin = 0.5;
   static constexpr Seconds kLongestLead = 60;  // so that one absurd ask cannot bar starts for good
+  static constexpr Seconds kSlightArrears = 0.2;
+  static constexpr Seconds kChronic = 3;
   static constexpr double kUsable = 0.97;
 
   double spare(std::size_t reserved) const {
@@ -38,6 +46,7 @@ class LeadDebt {
   }
 
   double streams_;
+  const Streams& transport_;
   Seconds owed_ = 0;
   Seconds at_ = 0;
 };

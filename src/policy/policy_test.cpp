@@ -16,6 +16,9 @@ struct NoTransport : Streams {
   void pace(Seconds, StreamId, TitleId, Seconds, bool) override {}
   void ride(Seconds, StreamId, RiderId, Span) override {}
   void drop(Seconds, RiderId) override {}
+  Seconds arrears(Seconds now) const override { return std::max(0.0, now - behind_since); }
+
+  Seconds behind_since = kForever;
 };
 
 struct Sizes {
@@ -74,6 +77,8 @@ class Region {
     }
   }
 
+  NoTransport& transport_of(ServerId id) { return servers_[raw(id)].transport; }
+  NoTransport& transport_of(AccessId id) { return nodes_[raw(id)].transport; }
   AccessPolicy& node_of(int viewer) { return nodes_[viewer % nodes_.size()].policy; }
   std::optional<ViewerView> view(int viewer) { return node_of(viewer).view(ViewerId(viewer), now); }
   bool granted(int viewer) { return granted_[viewer] == asked_[viewer]; }
@@ -289,6 +294,45 @@ TEST(Admission, RefusesNewcomersButOnlyDelaysControls) {
   region.run(1);
   EXPECT_TRUE(region.granted(waiter));
   EXPECT_FALSE(region.refused.contains(waiter));
+}
+
+TEST(Admission, AStartWaitsWhileEitherSenderIsBehindButNotForEver) {
+  Region region({.nodes = 1});
+  region.open(1, 0);
+  Seconds position = 0;
+  for (NoTransport* transport :
+       {&region.transport_of(ServerId{0}), &region.transport_of(AccessId{0})}) {
+    transport->behind_since = region.now - 0.01;
+    region.control(1, {.position = position += 500});
+    region.run(2);
+    EXPECT_FALSE(region.granted(1));
+    region.run(2);
+    EXPECT_TRUE(region.granted(1));
+    transport->behind_since = kForever;
+  }
+}
+
+TEST(Admission, ThePlayThatEndsAScanMayUseTheRoomKeptForAFailure) {
+  Region region({.servers = 2, .nodes = 1, .server_streams = 20});
+  constexpr int kViewers = 14;
+  for (int viewer = 1; viewer <= kViewers; ++viewer) {
+    region.open(viewer, region.now);
+    region.run(3);
+  }
+  ASSERT_TRUE(region.refused.empty());
+  region.fail(ServerId{1});
+  for (const int viewer : {1, 2})
+    region.control(viewer, {.mode = Mode::kScan, .position = region.now});
+  for (int viewer = 3; viewer <= kViewers; ++viewer) {
+    region.control(viewer, {.position = 200.0 * viewer});
+    region.run(1);
+  }
+  ASSERT_FALSE(region.granted(kViewers));
+  for (const int viewer : {1, 2}) {
+    region.control(viewer, {.position = 150.0 * viewer});
+    region.run(1);
+    EXPECT_TRUE(region.granted(viewer));
+  }
 }
 
 TEST(Failover, RidersOfALostServerShareAStreamOfAnother) {

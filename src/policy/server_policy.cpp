@@ -15,7 +15,7 @@ class ServerPolicy::State {
   State(ServerLimits limits, Streams& transport, ServerEffects& effects)
       : transport_(transport),
         effects_(effects),
-        admission_(limits, streams_),
+        admission_(limits, streams_, transport),
         herald_(streams_, effects) {}
 
   void node_up(AccessId node) { herald_.greet(node, load()); }

@@ -66,6 +66,10 @@ void Controls::wish(Viewer& viewer, const Control& control, Priority priority, S
     dequeue(viewer);
     withdraw(viewer, now);
   }
+  // A scan's picture has stopped, and it may have had no reservation of its own to trade.
+  if (viewer.mode == Mode::kScan && control.mode == Mode::kPlay) {
+    wish.priority = std::min(wish.priority, Priority::kReboot);
+  }
   viewer.wish = wish;
   attempt(viewer, now);
 }

@@ -30,7 +30,7 @@ bool suits(const Cursor& stream, const Window& window) {
 Plant::Plant(const AccessLimits& limits, Rings& rings, const BufferPrice& price, Streams& transport)
     : nodes_(limits.access_nodes),
       capacity_(Capacity::of_access_node(limits.streams, limits.access_nodes)),
-      debt_(limits.streams),
+      debt_(limits.streams, transport),
       rings_(rings),
       price_(price),
       transport_(transport) {}

@@ -12,9 +12,9 @@ namespace kvod::policy {
 // Whether a server can afford one more stream, and for whom.
 class Admission {
  public:
-  Admission(ServerLimits limits, const Schedule& streams)
+  Admission(ServerLimits limits, const Schedule& streams, const Streams& transport)
       : capacity_(Capacity::of_server(limits.streams, limits.servers)),
-        debt_(limits.streams),
+        debt_(limits.streams, transport),
         streams_(streams) {}
 
   // Books the new stream's lead, or says why it cannot be opened. `replaced` may be null.
