@@ -163,6 +163,7 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
     if (draining() && !sessions_.send_away(now, drain_batch_)) {
       retire_at_ = std::min(retire_at_, now + kDrainGrace);
     }
+    sessions_.set_cut_off(links_.count_up() == 0);
     beacon_.announce(now, links_.count_up(), now >= retire_at_, sessions_.busy());
     buffer_.tidy(now);
   }

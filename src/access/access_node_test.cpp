@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "access/session.h"
 #include "access/test_cluster.h"
 #include "core/random.h"
 
@@ -147,6 +148,18 @@ TEST_F(Node, FetchesOnlyWhatTheViewerHasBeenSent) {
   EXPECT_EQ(events("repairs_missed"), 1) << "the node had let it go, and asked a server";
 }
 
+TEST(Session, LaterHolesCannotUseUpTheAllowanceForTheNextOne) {
+  Session session;
+  session.timeline = kTimeline;
+  const Time now{100s};
+  wire::Hole hole;
+  hole.set_block(10);
+  ASSERT_TRUE(may_miss(now, session, 0, hole));
+  while (may_miss(now, session, 0, hole)) session.misses.spend(now, kTimeline.block_length());
+  hole.set_block(1);
+  EXPECT_TRUE(may_miss(now, session, 0, hole));
+}
+
 TEST_F(Node, OneViewerHammeringTheRemoteIsThrottledAndStillObeyed) {
   const Box& bystander = viewer(1, 100);
   Box& hammer = viewer(2, 1000);
@@ -182,6 +195,19 @@ TEST_F(Node, CutFromAllServersItSendsBoxesElsewhereUntilTheyAreBack) {
   run(1500ms);
   EXPECT_TRUE(box.beacon.serving());
   EXPECT_EQ(box.status.granted(), 1);
+}
+
+TEST_F(Node, CutFromTheOnlyServerItSendsAwayOnlyThoseWhoWaitForIt) {
+  const Box& playing = viewer(1, 100);
+  Box& jumping = viewer(2, 1000);
+  for (Server& server : servers) server.stopped = true;
+  directory.servers.erase(ServerId{1});
+  run(400ms);
+  jumping.play(2000);
+  run(1s);
+  EXPECT_TRUE(playing.beacon.serving()) << "the server may be down for all nodes";
+  EXPECT_FALSE(playing.status.go_elsewhere());
+  EXPECT_TRUE(jumping.status.go_elsewhere());
 }
 
 TEST_F(Node, WokenNodesSendNothingOfWhatFellDueWhileTheySlept) {

@@ -51,4 +51,11 @@ bool may_fetch(const policy::ViewerView& viewer, const Timeline& timeline, const
          block < timeline.block_from(viewer.sent_ahead.until) + slack;
 }
 
+bool may_miss(Time now, const Session& session, Seconds position, const wire::Hole& hole) {
+  constexpr Seconds kPressing = 1;
+  const bool pressing =
+      hole.scan() || session.timeline.start_of(hole.block()) <= position + kPressing;
+  return session.misses.open_at() <= now - to_duration(pressing ? 0 : kPressing);
+}
+
 }  // namespace kvod::access

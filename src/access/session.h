@@ -50,4 +50,8 @@ policy::Control to_control(const wire::Motion& motion, const Timeline& timeline,
 // Whether a viewer has been sent the block, or may pull it, and can still have a use for it.
 bool may_fetch(const policy::ViewerView& viewer, const Timeline& timeline, const wire::Hole& hole);
 
+// Whether the session's allowance lets it make the node fetch that. The last of it is kept for what
+// the viewer will see next, since a box asks for each of its holes on a timer of its own.
+bool may_miss(Time now, const Session& session, Seconds position, const wire::Hole& hole);
+
 }  // namespace kvod::access

@@ -287,7 +287,7 @@ void Sessions::send_status(Time now, Session& session) {
   wire::Status& status = *message.mutable_status();
   status.set_session(session.id);
   status.set_granted(session.granted);
-  status.set_go_elsewhere(session.sent_away);
+  status.set_go_elsewhere(session.sent_away || (cut_off_ && session.granted < session.command));
   status.set_groups_version(receiver.version());
   for (const Address group : receiver.groups()) put_location(group, *status.add_groups());
   const Title* title = directory_.find(session.title);

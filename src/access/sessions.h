@@ -34,6 +34,8 @@ class Sessions {
 
   // Asks up to `count` more boxes to move. False once all have been asked.
   bool send_away(Time now, std::size_t count);
+  // While the node reaches no server, a box that waits for a grant is told to try elsewhere too.
+  void set_cut_off(bool cut_off) { cut_off_ = cut_off; }
   // The boxes keep their standing, and may come back at once.
   void forget_all(Time now);
 
@@ -86,6 +88,7 @@ class Sessions {
   absl::flat_hash_map<SubscriberId, Past> past_;
   std::uint32_t viewers_numbered_ = 0;
   std::uint64_t refusals_ = 0;
+  bool cut_off_ = false;
   Time tidy_at_{};
 };
 

@@ -48,7 +48,8 @@ void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
     if (!allowed || !sender_.repair(now, raw(session.viewer), name,
                                     {hole.packets().begin(), hole.packets().end()})) {
       ++counters_["asks_ignored"];
-    } else if (session.misses.open_at() <= now && fetcher_.fetch(now, name, viewer->server)) {
+    } else if (may_miss(now, session, viewer->position, hole) &&
+               fetcher_.fetch(now, name, viewer->server)) {
       if (!hole.scan()) ++counters_["repairs_missed"];
       session.misses.spend(now,
                            session.timeline.block_length() * (hole.scan() ? kPictureShare : 1));

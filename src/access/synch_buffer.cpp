@@ -24,6 +24,9 @@ Time used_at(Time now, const wire::BlockName& name) {
   return name.track == wire::Track::kScan ? now + 8s : now;
 }
 
+// What has only just been sent is likely to be wanted for repair, so an older picture goes first.
+constexpr Duration kRepairsCome = 300ms;
+
 }  // namespace
 
 SynchBuffer::SynchBuffer(Seconds budget, Pins pins, transport::Counters& counters)
@@ -106,6 +109,9 @@ bool SynchBuffer::evict_spare(Time now) {
     spares_.clear();
     for (const auto& [title, blocks] : titles_) list_spares(now, title, spares_);
     std::ranges::sort(spares_, std::greater{});
+    std::ranges::stable_partition(spares_, [now](const Spare& spare) {
+      return spare.used > used_at(now - kRepairsCome, spare.name);
+    });
   }
   while (!spares_.empty()) {
     const Spare spare = spares_.back();

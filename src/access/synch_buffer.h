@@ -72,7 +72,7 @@ class SynchBuffer {
   Duration held_{};
   Duration peak_{};
 
-  std::vector<Spare> spares_;  // the longest unused last
+  std::vector<Spare> spares_;  // the first to go last
   Time listed_at_ = Time::min();
   std::vector<TitleId> to_tidy_;
 };

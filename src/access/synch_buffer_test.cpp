@@ -62,6 +62,19 @@ TEST(SynchBuffer, TheLongestUnusedSpareMakesRoom) {
   EXPECT_FALSE(rig.buffer.holds(play(2)));
 }
 
+TEST(SynchBuffer, APictureOutlastsOlderFilmButNotFilmThatWasJustSent) {
+  const wire::BlockName picture{TitleId{1}, wire::Track::kScan, 1};
+  Rig rig(2);
+  rig.put(picture);
+  rig.put(play(1));
+  rig.now += 1s;
+  rig.put(play(2));
+  EXPECT_TRUE(rig.buffer.holds(picture));
+  rig.put(play(3));
+  EXPECT_FALSE(rig.buffer.holds(picture));
+  EXPECT_TRUE(rig.buffer.holds(play(2)));
+}
+
 TEST(SynchBuffer, SparesStayForRepairAndThenGo) {
   Rig rig(10);
   rig.pins[TitleId{1}] = {{1, 2}};
