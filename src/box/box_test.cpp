@@ -7,6 +7,7 @@
 #include "auth/gate.h"
 #include "box/attachment.h"
 #include "box/saver.h"
+#include "box/session.h"
 #include "core/error.h"
 #include "core/random.h"
 #include "wire/session.pb.h"
@@ -125,6 +126,50 @@ TEST_F(BoxTest, AResumeWaitsForTheStoreRatherThanGuess) {
   message.mutable_recalled()->set_frame(42);
   answer(message);
   EXPECT_EQ(next_message(wire::FromBox::kWant).want().next().frame(), 42);
+}
+
+// With no ticket, only the node that it was on knows a rebooted box.
+TEST_F(BoxTest, ARefusedResumeAsksEveryNodeEvenIfOneIsDead) {
+  std::vector<Node> nodes;
+  for (std::uint32_t id = 0; id < 5; ++id) nodes.push_back({AccessId{id}, {kHome.ip + id, 1}});
+  const Options all = options();
+  for (std::uint64_t id = 1; id <= 50; ++id) {
+    Uplink uplink(auth::Token::issue(keys, {}), 1, line);
+    Session session(now, {.id = id, .title = {.timeline = {100}}, .nodes = nodes}, all, uplink,
+                    *this);
+    wire::ToBox message;
+    message.mutable_recalled()->set_session(id);
+    session.receive(now, kHome, message);
+    message.mutable_status()->set_session(id);
+    message.mutable_status()->set_refusal("full");
+    const Address dead = nodes[id % nodes.size()].address;
+    std::set<Address> asked;
+    for (refusals.clear(); refusals.empty(); now += 10ms) {
+      line.sent.clear();
+      session.advance(now);
+      if (line.sent.empty()) continue;
+      const Address to = line.sent.back().first;
+      asked.insert(to);
+      if (to != dead) session.receive(now, to, message);
+    }
+    EXPECT_EQ(asked.size(), nodes.size()) << "session " << id;
+  }
+}
+
+TEST_F(BoxTest, InsistsOnABlockThatItsStreamHasPassedOver) {
+  const Title title{.id = TitleId{7}, .timeline = {1000}};
+  for (const bool passed_over : {false, true}) {
+    Holdings holdings(title.timeline, 4);
+    Intake intake(title, holdings);
+    holdings.reserve({wire::Track::kPlay, 1}, {})->whole = passed_over;
+    intake.expect({}, {{{wire::Track::kPlay, 0}, now + 1s}});
+    int datagrams = 0;
+    for (const Time due = now + 1s; now < due; now += 10ms) {
+      const Intake::Asks asks = intake.take_asks(now);
+      datagrams += asks.fetch.holes().empty() ? 0 : asks.copies;
+    }
+    EXPECT_EQ(datagrams, passed_over ? 20 : 5);
+  }
 }
 
 TEST_F(BoxTest, DoesNotKeepProbingANodeThatIsOnlyLate) {

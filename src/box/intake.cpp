@@ -98,7 +98,7 @@ Intake::Asks Intake::take_asks(Time now) {
   Asks asks;
   auto& [fetch, copies] = asks;
   next_ask_ = kNever;
-  ask_for_needs(now, fetch);
+  ask_for_needs(now, asks);
   lacking_since_ = lacking() ? std::min(lacking_since_, now) : kNever;
   ask_for_suspects(now, fetch);
   for (const transport::Hole& hole : reassembler_.take_holes(now)) {
@@ -111,7 +111,7 @@ Intake::Asks Intake::take_asks(Time now) {
   return asks;
 }
 
-void Intake::ask_for_needs(Time now, wire::Fetch& fetch) {
+void Intake::ask_for_needs(Time now, Asks& asks) {
   for (const auto& [piece, due] : needs_) {
     if (holdings_.whole(piece) != nullptr) continue;
     const bool pulled = piece.track == wire::Track::kScan;
@@ -125,8 +125,14 @@ void Intake::ask_for_needs(Time now, wire::Fetch& fetch) {
 
     if (!pulled) missing->ask_after = std::max(missing->ask_after, progress_ + kPatience);
     if (now >= missing->ask_after) {
-      if (fetch.ByteSizeLong() <= kFetchBytes) add_hole(fetch, piece);
-      missing->ask_after = now + std::min(kPatience * (1 + missing->asks++ / 2), kSlowestRetry);
+      if (asks.fetch.ByteSizeLong() <= kFetchBytes) add_hole(asks.fetch, piece);
+      // The film after it has come, so the node is at work, and the asks are being lost.
+      const bool unheard = !pulled && now < due && missing->asks >= kPlainAsks &&
+                           holdings_.whole({piece.track, piece.index + 1}) != nullptr;
+      if (unheard) asks.copies = kInsistentCopies;
+      const int waits = unheard ? 1 : 1 + missing->asks / 2;
+      missing->ask_after = now + std::min(kPatience * waits, kSlowestRetry);
+      ++missing->asks;
     }
     next_ask_ = std::min(next_ask_, missing->ask_after);
   }

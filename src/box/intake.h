@@ -57,7 +57,7 @@ class Intake final : private transport::Reassembler::Owner {
   void assembled(Time now, wire::BlockRef block) override;
 
   void suspect_holes_before(Time now, BlockIndex block);
-  void ask_for_needs(Time now, wire::Fetch& fetch);
+  void ask_for_needs(Time now, Asks& asks);
   void ask_for_suspects(Time now, wire::Fetch& fetch);
   bool needed(Piece piece) const;
   bool under_way(Piece piece) const;

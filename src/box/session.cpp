@@ -1,5 +1,7 @@
 #include "box/session.h"
 
+#include <ranges>
+
 #include "media/seal.h"
 
 namespace kvod::box {
@@ -65,7 +67,7 @@ void Session::receive(Time now, const wire::Recalled& recalled) {
   saver_.receive(now, recalled);
   if (stage_ != Stage::kRecalling) return;
   ticket_ = recalled.ticket();
-  nodes_to_ask_ = nodes_.size() - 1;
+  for (const Node& node : nodes_ | std::views::drop(1)) unasked_.push_back(node.id);
   bookmarks_.assign(recalled.bookmarks().begin(), recalled.bookmarks().end());
   ask_admission(now, recalled.frame());
 }
@@ -81,7 +83,8 @@ void Session::receive(Time now, Address from, const wire::Status& status) {
     if (admitted()) observer_.moved(now, attachment.node().id);
   }
   if (stage_ == Stage::kAsking && !status.refusal().empty() && !status.go_elsewhere()) {
-    if (nodes_to_ask_ > 0) return ask_next_node(now);
+    std::erase(unasked_, attachment.node().id);
+    if (!unasked_.empty()) return ask_next_node(now);
     end();
     return observer_.refused(now, status.refusal());
   }
@@ -95,9 +98,9 @@ void Session::receive(Time now, Address from, const wire::Status& status) {
 
 // A box that rebooted before its first save has no ticket, and only its old node knows it.
 void Session::ask_next_node(Time now) {
-  --nodes_to_ask_;
   roaming_->say_goodbye();
-  std::ranges::rotate(nodes_, nodes_.begin() + 1);
+  std::iter_swap(nodes_.begin(), std::ranges::find(nodes_, unasked_.back(), &Node::id));
+  unasked_.pop_back();
   waiting_.clear();
   ask_admission(now, playout_.next());
 }

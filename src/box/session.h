@@ -90,7 +90,7 @@ class Session {
 
   Stage stage_ = Stage::kRecalling;
   std::string ticket_;
-  std::size_t nodes_to_ask_ = 0;  // before a resume counts as refused
+  std::vector<AccessId> unasked_;  // a resume counts as refused once every node has had its turn
   std::vector<FrameIndex> bookmarks_;
   std::vector<wire::BlockRef> sealed_;  // came before the key
 
