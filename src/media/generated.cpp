@@ -28,6 +28,7 @@ class Pattern {
 
   void fill(std::span<std::uint8_t> out) const {
     Words words = words_;
+#pragma GCC unroll 4
     for (; out.size() >= sizeof words; out = out.subspan(sizeof words), words += kStep) {
       std::memcpy(out.data(), &words, sizeof words);
     }
