@@ -8,7 +8,7 @@ using policy::Standing;
 
 constexpr Duration kSilence = 4s;           // a box speaks every second, and faster when unanswered
 constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not hear
-constexpr Duration kRenewalsYield = 2s;     // to what a viewer has asked for
+constexpr Duration kRenewalsYield = 30s;    // to what a viewer has asked for
 constexpr Duration kLinger = 60s;
 constexpr Duration kStatusRepeat = 40ms;
 constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be back
@@ -143,6 +143,7 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
     if (session.controls.open_at() > now) ++counters_["controls_throttled"];
     session.command = latest.command();
     session.deferred = to_control(latest, session.timeline, box_buffer_);
+    if (session.renewing && want.has_next()) session.queued = false;  // it takes a better place
     session.renewing = !want.has_next();
   } else if (want.current().command() == session.command && session.granted == session.command) {
     policy_.correct(to_seconds(now), session.viewer,
@@ -263,9 +264,8 @@ bool Sessions::may_start(Time now, Session& session) {
 void Sessions::start_queued(Time now) {
   while (!starts_.empty() && strain_.next_start() <= now) {
     const auto found = sessions_.find(starts_.take());
-    if (found == sessions_.end()) continue;
+    if (found == sessions_.end() || !std::exchange(found->second.queued, false)) continue;
     Session& session = found->second;
-    session.queued = false;
     if (!session.refusal.empty() || (!session.arrival && !session.deferred)) continue;
     strain_.started(now);
     obey(now, session);

@@ -1,6 +1,7 @@
 #include "access/access_node.h"
 #include "daemon/daemon.h"
 #include "daemon/shell.h"
+#include "io/block_pool.h"
 #include "store/catalog/enrolment.h"
 #include "store/sessions/etcd_session_store.h"
 
@@ -32,6 +33,12 @@ access::Config config_of(const Shell& shell) {
           .unix_at_zero = unix_now - to_seconds(io::Loop::now()),
           .seed = shell.incarnation,
           .restarted = true};
+}
+
+// Beside the film: its headers, the blocks on their way in and out, and the gaps between them.
+std::size_t pool_bytes(const cluster::Budgets& budgets) {
+  const std::size_t film = budgets.synch_buffer_bytes();
+  return film + film / 25 + (std::size_t{64} << 20);
 }
 
 Json trouble_of(const access::Status& status) {
@@ -145,7 +152,8 @@ class AccessService final : public Service {
 
 void run_access_node(const cluster::Cluster& cluster, std::uint32_t id) {
   io::tune_process();
-  if (cluster.reserve_buffer) io::reserve_heap(cluster.budgets.synch_buffer_bytes());
+  std::optional<io::BlockPool> pool;
+  if (cluster.reserve_buffer) pool.emplace(pool_bytes(cluster.budgets));
   Shell shell(cluster, {cluster::Role::kAccess, id});
   AccessService service(shell);
   shell.run(service);

@@ -22,8 +22,8 @@ using namespace std::chrono_literals;
 using cluster::Role;
 
 constexpr Duration kTick = 20ms;
-// A third of what one can send. Workers beyond the need only add wake-ups.
-constexpr double kKbpsPerWorker = 6e6;
+// Half of what one can send. Workers beyond the need only add wake-ups.
+constexpr double kKbpsPerWorker = 12e6;
 // A server has a block to send about every millisecond, and its film is not needed so promptly.
 constexpr Duration kServerNapsLonger = 4ms;
 // An access node takes in gigabits, and a stock kernel lets one socket hold a single block.

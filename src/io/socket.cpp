@@ -7,7 +7,6 @@
 #include <sys/resource.h>
 
 #include <array>
-#include <future>
 
 namespace kvod::io {
 namespace {
@@ -133,17 +132,6 @@ void tune_process() {
   mallopt(M_TRIM_THRESHOLD, -1);
   mallopt(M_ARENA_MAX, 1);  // or each thread would keep its own peak
   mallopt(M_TOP_PAD, 64 << 20);
-}
-
-void reserve_heap(std::size_t bytes) {
-  constexpr std::size_t kPiece = wire::kMaxBlockBytes;  // too small to be mapped by itself
-  constexpr std::size_t kThreads = 8;
-  const auto touch_share = [bytes] {
-    return std::vector<Bytes>(bytes / kThreads / kPiece, Bytes(kPiece));
-  };
-  std::array<std::future<std::vector<Bytes>>, kThreads> shares;
-  for (auto& share : shares) share = std::async(std::launch::async, touch_share);
-  for (const auto& share : shares) share.wait();
 }
 
 }  // namespace kvod::io

@@ -123,7 +123,5 @@ std::uint32_t local_ip_toward(Address peer);
 // Call before the first thread of a process that moves film: raises its open-file limit, and has
 // the allocator keep freed blocks, which would otherwise be unmapped and faulted in again.
 void tune_process();
-// After that: touches so much heap and frees it, so that no packet waits for a page fault.
-void reserve_heap(std::size_t bytes);
 
 }  // namespace kvod::io

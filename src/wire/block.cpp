@@ -3,12 +3,10 @@
 namespace kvod::wire {
 
 Block::Block(Blank, BlockName name, Shape shape, PacketIndex first, std::size_t count)
-    : name_(name),
-      shape_(shape),
-      first_(first),
-      count_(count),
-      stride_(shape.datagram()),
-      bytes_(std::make_unique_for_overwrite<std::uint8_t[]>(count * stride_)) {}
+    : name_(name), shape_(shape), first_(first), count_(count), stride_(shape.datagram()) {
+  const Release release{std::pmr::get_default_resource(), count * stride_};
+  bytes_ = {static_cast<std::uint8_t*>(release.memory->allocate(release.bytes, 1)), release};
+}
 
 Block::Block(BlockName name, Shape shape, PacketIndex first, std::size_t count)
     : Block(Blank(), name, shape, first, count) {

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <memory>
+#include <memory_resource>
 
 #include "wire/packet.h"
 
 namespace kvod::wire {
 
 // A block's packets, or a run of its parity packets, lying back to back as they go on the wire.
-// Once filled it is shared and never changes.
+// Once filled it is shared and never changes. Its bytes are from the default memory resource.
 class Block {
  public:
   // Writes the headers and leaves the payloads for the caller to fill.
@@ -33,6 +34,12 @@ class Block {
   std::span<std::uint8_t> datagrams() { return {at(0), count_ * stride_}; }
 
  private:
+  struct Release {
+    std::pmr::memory_resource* memory;
+    std::size_t bytes;
+    void operator()(std::uint8_t* start) const { memory->deallocate(start, bytes, 1); }
+  };
+
   Block(Blank, BlockName name, Shape shape, PacketIndex first, std::size_t count);
 
   std::uint8_t* at(std::size_t slot) const { return bytes_.get() + slot * stride_; }
@@ -42,7 +49,7 @@ class Block {
   PacketIndex first_;
   std::size_t count_;
   std::size_t stride_;
-  std::unique_ptr<std::uint8_t[]> bytes_;
+  std::unique_ptr<std::uint8_t, Release> bytes_;
 };
 
 using BlockRef = std::shared_ptr<const Block>;

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <memory_resource>
+
+namespace kvod::io {
+
+// Memory for blocks, in huge pages that are all touched at the start. No packet then waits for a
+// page fault, and the logic's small objects stay close together, not strewn among gigabytes of
+// film. Blocks that are made while it lives come from it, or from the heap if it is full, and it
+// must outlive them.
+class BlockPool final : public std::pmr::memory_resource {
+ public:
+  // Throws Error if the kernel has not so much to give.
+  explicit BlockPool(std::size_t bytes);
+  ~BlockPool() override;
+
+  bool holds(const void* address) const;
+
+ private:
+  void* do_allocate(std::size_t bytes, std::size_t alignment) override;
+  void do_deallocate(void* address, std::size_t bytes, std::size_t alignment) override;
+  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace kvod::io

@@ -1,0 +1,31 @@
+#include "io/block_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "wire/block.h"
+
+namespace kvod::io {
+namespace {
+
+wire::Block block_of(std::uint32_t bytes) { return {{}, wire::Shape{bytes}}; }
+
+TEST(BlockPool, GivesBlocksItsMemoryThenTheHeapsAndJoinsWhatIsFreed) {
+  const BlockPool pool(1 << 20);
+  const auto pooled = [&](const wire::Block& block) {
+    return pool.holds(block.datagrams().data());
+  };
+  std::vector<wire::Block> blocks;
+  blocks.reserve(4);
+  for (int i = 0; i < 4; ++i) blocks.push_back(block_of(300'000));
+  EXPECT_TRUE(pooled(blocks[2]));
+  EXPECT_FALSE(pooled(blocks[3]));
+  EXPECT_EQ(wire::read_header(blocks[3].datagram(7))->index, 7);
+
+  blocks.clear();
+  EXPECT_TRUE(pooled(block_of(900'000)));
+}
+
+}  // namespace
+}  // namespace kvod::io
