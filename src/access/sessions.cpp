@@ -9,6 +9,7 @@ using policy::Standing;
 constexpr Duration kSilence = 4s;           // a box speaks every second, and faster when unanswered
 constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not hear
 constexpr Duration kRenewalsYield = 30s;    // to what a viewer has asked for
+constexpr Seconds kMostStalled = 4;         // further off, the box is playing something else
 constexpr Duration kLinger = 60s;
 constexpr Duration kStatusRepeat = 40ms;
 constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be back
@@ -148,6 +149,18 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   } else if (want.current().command() == session.command && session.granted == session.command) {
     policy_.correct(to_seconds(now), session.viewer,
                     session.timeline.time_of(want.current().frame()));
+  }
+  if (session.queued) keep_in_step(now, session, want.current());
+}
+
+// The old feed goes on while a command waits its turn, and a stall may have put the picture so far
+// behind it that the box has no room for what comes.
+void Sessions::keep_in_step(Time now, const Session& session, const wire::Motion& current) {
+  const auto viewer = policy_.view(session.viewer, to_seconds(now));
+  if (!viewer || current.command() == 0 || current.mode() != wire::PLAY) return;
+  const Seconds position = session.timeline.time_of(current.frame());
+  if (std::abs(position - viewer->position) < kMostStalled) {
+    policy_.correct(to_seconds(now), session.viewer, position);
   }
 }
 

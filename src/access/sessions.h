@@ -63,6 +63,7 @@ class Sessions {
   policy::Standing standing_of(Time now, const auth::Caller& caller, const wire::Want& want);
   void enter(Time now, Session& session, policy::Standing standing, const wire::Want& want);
   void follow(Time now, Session& session, const wire::Want& want);
+  void keep_in_step(Time now, const Session& session, const wire::Motion& current);
   void attend(Time now, Session& session);
   bool may_start(Time now, Session& session);
   void start_queued(Time now);

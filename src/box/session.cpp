@@ -211,7 +211,8 @@ void Session::fetch(Time now) {
   auto [asks, copies] = intake_.take_asks(now);
   if (asks.holes().empty()) return;
   if (roaming_->current().busy()) {
-    may_fetch_at_ = now + (roaming_->current().granted() ? kBusyFetch : kQueuedFetch);
+    const bool unfed = playout_.in_gap() && !roaming_->current().granted();
+    may_fetch_at_ = now + (unfed ? kQueuedFetch : kBusyFetch);
     copies = 1;
   }
   asks.set_session(id_);

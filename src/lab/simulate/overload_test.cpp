@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <ranges>
 
 #include "lab/simulate/faults.h"
 #include "lab/simulate/simulate.h"
@@ -131,7 +132,9 @@ class Overload : public testing::Test {
   void expect_well_from(std::size_t second) const {
     EXPECT_EQ(after_.back().gap_frames, after_[second].gap_frames);
     EXPECT_EQ(after_.back().stalls, after_[second].stalls);
-    EXPECT_EQ(after_.back().watching, kAdmitted + kLatecomers);
+    // Not the last second's count, in which one who has reached the end may be between films.
+    EXPECT_EQ(std::ranges::max(after_ | std::views::drop(second), {}, &Progress::watching).watching,
+              kAdmitted + kLatecomers);
   }
 
   Scratch scratch_;
