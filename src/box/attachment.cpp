@@ -17,7 +17,10 @@ constexpr Duration kKeepAlive = 1s;
 // before it is given up. Counting tries instead of time is what makes a late box safe.
 constexpr Duration kSilence = 160ms;
 constexpr int kProbes = 4;
-constexpr int kPatientProbes = 12;  // by then a block has come, which no burst of loss swallows
+// A box that is not pressed for film waits until a block should have come, which no burst of loss
+// swallows, and keeps quiet for most of that time.
+constexpr Duration kPatientSilence = 340ms;
+constexpr int kPatientProbes = 6;
 constexpr int kDeafAfter = 16;
 // A node that was only late is asked by all its boxes at once, which makes it later still. So after
 // a false alarm a box allows a longer silence for a while.
@@ -33,7 +36,7 @@ Attachment::Attachment(Time now, Node node, std::uint32_t command, Uplink& uplin
       command_(command),
       demanded_(now),
       sent_(now),
-      silent_at_(now + kSilence) {}
+      heard_(now) {}
 
 void Attachment::demand(Time now, std::uint32_t command) {
   command_ = command;
@@ -49,7 +52,7 @@ Time Attachment::want_due() const {
     interval = std::min(interval, std::clamp((sent_ - demanded_) / 8, kRepeat, kSlowRepeat));
   }
   if (busy_) interval = std::max(interval, kBusyRepeat);
-  return std::min(sent_ + interval, std::max(silent_at_, sent_ + kRepeat));
+  return std::min(sent_ + interval, std::max(silent_at(), sent_ + kRepeat));
 }
 
 void Attachment::send(Time now, wire::Want want) {
@@ -62,7 +65,7 @@ void Attachment::send(Time now, wire::Want want) {
   // Wants that follow each other within a round trip prove nothing.
   if (now >= sent_ + kRepeat || unanswered_ == 0) {
     ++unanswered_;
-    if (now >= silent_at_) ++probes_;
+    if (now >= silent_at()) ++probes_;
   }
   sent_ = now;
 }
@@ -76,7 +79,12 @@ void Attachment::say_goodbye(std::uint64_t session) {
 
 void Attachment::heard(Time now) {
   if (std::exchange(probes_, 0) > 0) wary_until_ = now + kAlarmRemembered;
-  silent_at_ = now + (busy_ || now < wary_until_ ? kSilenceAfterAlarm : kSilence);
+  heard_ = now;
+}
+
+Time Attachment::silent_at() const {
+  if (busy_ || heard_ < wary_until_) return heard_ + kSilenceAfterAlarm;
+  return heard_ + (pressed_ ? kSilence : kPatientSilence);
 }
 
 void Attachment::receive(Time now, const wire::Status& status) {
@@ -106,8 +114,8 @@ void Attachment::follow(const wire::Status& status) {
   groups_version_ = status.groups_version();
 }
 
-bool Attachment::failed(bool pressed) const {
-  return !serving_ || probes_ > (pressed ? kProbes : kPatientProbes) || unanswered_ > kDeafAfter;
+bool Attachment::failed() const {
+  return !serving_ || probes_ > (pressed_ ? kProbes : kPatientProbes) || unanswered_ > kDeafAfter;
 }
 
 }  // namespace kvod::box

@@ -14,6 +14,8 @@ class Attachment {
 
   // There is a new command, to be sent now and repeated until it is granted.
   void demand(Time now, std::uint32_t command);
+  // A box that is not pressed for film gives the node longer to answer.
+  void set_pressed(bool pressed) { pressed_ = pressed; }
   Time want_due() const;
   void send(Time now, wire::Want want);
   void say_goodbye(std::uint64_t session);
@@ -26,13 +28,13 @@ class Attachment {
   bool granted() const { return granted_ >= command_; }
   Time demanded() const { return demanded_; }
   // It is silent, deaf, or says that it cannot serve.
-  // A box that is not pressed for film gives it longer to answer.
-  bool failed(bool pressed) const;
+  bool failed() const;
   bool sends_away() const { return sends_away_; }
   // It says that it is catching up, and that commands wait their turn.
   bool busy() const { return busy_; }
 
  private:
+  Time silent_at() const;
   void follow(const wire::Status& status);
 
   Node node_;
@@ -46,10 +48,11 @@ class Attachment {
   Time sent_;
   int copies_owed_ = 2;  // to be sent at once
 
-  Time silent_at_;
+  Time heard_;
   Time wary_until_ = Time::min();
   int probes_ = 0;      // Wants sent since it fell silent
   int unanswered_ = 0;  // Wants sent since its last Status
+  bool pressed_ = true;
   bool serving_ = true;
   bool sends_away_ = false;
   bool busy_ = false;

@@ -65,7 +65,7 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
     return false;
   }
   // A slow node is better than a place in a full one's queue.
-  if (!refused && !suitor_->granted() && !current_->failed(condition_.pressed)) return false;
+  if (!refused && !suitor_->granted() && !current_->failed()) return false;
   if (condition_.starving) {
     may_flee_at_ = now + kStayAfterFleeing * (1 << std::min(flights_++, kMaxDoublings));
   }
@@ -88,7 +88,7 @@ bool Roaming::receive(Time now, const wire::Beacon& beacon) {
 
 Roaming::Urge Roaming::urge(Time now) const {
   if (nodes_.size() == 1) return Urge::kNone;
-  if (current_->failed(condition_.pressed) || (condition_.starving && now >= may_flee_at_)) {
+  if (current_->failed() || (condition_.starving && now >= may_flee_at_)) {
     return Urge::kFailure;
   }
   if (current_->sends_away()) return Urge::kSentAway;
@@ -99,8 +99,9 @@ Roaming::Urge Roaming::urge(Time now) const {
 
 void Roaming::advance(Time now, Condition condition) {
   condition_ = condition;
+  current_->set_pressed(condition.pressed);
   const Urge why = urge(now);
-  if (suitor_ && (why == Urge::kNone || suitor_->failed(true) || now >= courted_ + kCourtship)) {
+  if (suitor_ && (why == Urge::kNone || suitor_->failed() || now >= courted_ + kCourtship)) {
     drop_suitor();
   }
   if (!suitor_ && why != Urge::kNone && now >= next_try_) court(now, why);
