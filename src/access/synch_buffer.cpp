@@ -13,8 +13,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kKeepSpare = 2s;  // as long as a box goes on asking for repair
 
-// Listing the spares visits every title, so a list is used until it runs out, grows old, or offers
-// a block that has only just been sent.
+// Listing the spares of every title would hold a large node up, so a list covers some titles, in
+// turn. It is used until it runs out, grows old, or offers a block that has only just been sent.
+constexpr std::size_t kTitlesListed = 100;
 constexpr Duration kListLifetime = 250ms;
 constexpr Duration kListInterval = 10ms;
 constexpr Duration kJustUsed = 150ms;
@@ -102,18 +103,40 @@ void SynchBuffer::list_spares(Time now, TitleId title, std::vector<Spare>& spare
   for (; next != blocks.end(); ++next) list();
 }
 
-bool SynchBuffer::evict_spare(Time now) {
-  const bool poor = spares_.empty() || spares_.back().used > now - kJustUsed;
-  if (listed_at_ < now - (poor ? kListInterval : kListLifetime)) {
+// The spares of the next titles in `round`, which starts afresh when it is over.
+std::vector<SynchBuffer::Spare> SynchBuffer::list_next(Time now, std::vector<TitleId>& round,
+                                                       std::size_t titles) const {
+  if (round.empty()) {
+    std::ranges::copy(std::views::keys(titles_), std::back_inserter(round));
+    std::ranges::sort(round);
+  }
+  std::vector<Spare> spares;
+  for (; titles > 0 && !round.empty(); --titles, round.pop_back()) {
+    if (titles_.contains(round.back())) list_spares(now, round.back(), spares);
+  }
+  return spares;
+}
+
+void SynchBuffer::refresh_spares(Time now) {
+  const auto outworn = [&] {
+    return spares_.empty() || spares_.back().used > now - kJustUsed ||
+           listed_at_ < now - kListLifetime;
+  };
+  while (may_list_after_ <= now && outworn()) {
     listed_at_ = now;
-    spares_.clear();
-    for (const auto& [title, blocks] : titles_) list_spares(now, title, spares_);
+    // The lists of one round may follow each other at once.
+    const Duration round = kListInterval * static_cast<int>(titles_.size() / kTitlesListed);
+    may_list_after_ = std::max(may_list_after_, now - round) + kListInterval;
+    spares_ = list_next(now, to_list_, kTitlesListed);
     std::ranges::sort(spares_, std::greater{});
     std::ranges::stable_partition(spares_, [now](const Spare& spare) {
       return spare.used > used_at(now - kRepairsCome, spare.name);
     });
   }
-  while (!spares_.empty()) {
+}
+
+bool SynchBuffer::evict_spare(Time now) {
+  for (refresh_spares(now); !spares_.empty(); refresh_spares(now)) {
     const Spare spare = spares_.back();
     spares_.pop_back();
     if (const Entry* entry = find(spare.name); entry != nullptr && entry->used == spare.used) {
@@ -140,16 +163,7 @@ bool SynchBuffer::evict_pinned_for(const wire::BlockName& name) {
 }
 
 void SynchBuffer::tidy(Time now) {
-  if (to_tidy_.empty()) {
-    std::ranges::copy(std::views::keys(titles_), std::back_inserter(to_tidy_));
-    std::ranges::sort(to_tidy_);
-  }
-  std::vector<Spare> spares;
-  std::size_t left = titles_.size() / kTidyRounds + 1;
-  for (; left > 0 && !to_tidy_.empty(); --left, to_tidy_.pop_back()) {
-    if (titles_.contains(to_tidy_.back())) list_spares(now, to_tidy_.back(), spares);
-  }
-  for (const Spare& spare : spares) {
+  for (const Spare& spare : list_next(now, to_tidy_, titles_.size() / kTidyRounds + 1)) {
     if (spare.used < now - kKeepSpare) erase(spare.name);
   }
 }

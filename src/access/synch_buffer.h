@@ -61,6 +61,8 @@ class SynchBuffer {
   const Entry* find(const wire::BlockName& name) const;
   Entry* find(const wire::BlockName& name);
   void list_spares(Time now, TitleId title, std::vector<Spare>& spares) const;
+  std::vector<Spare> list_next(Time now, std::vector<TitleId>& round, std::size_t titles) const;
+  void refresh_spares(Time now);
   bool evict_spare(Time now);
   bool evict_pinned_for(const wire::BlockName& name);
   void erase(const wire::BlockName& name);
@@ -74,6 +76,8 @@ class SynchBuffer {
 
   std::vector<Spare> spares_;  // the first to go last
   Time listed_at_ = Time::min();
+  Time may_list_after_ = Time::min();
+  std::vector<TitleId> to_list_;
   std::vector<TitleId> to_tidy_;
 };
 

@@ -86,6 +86,20 @@ TEST(SynchBuffer, SparesStayForRepairAndThenGo) {
   EXPECT_TRUE(rig.buffer.holds(play(1)));
 }
 
+TEST(SynchBuffer, FindsTheOneSpareAmongManyTitles) {
+  constexpr int kTitles = 450;
+  for (const int unpinned : {1, 200, kTitles}) {
+    Rig rig(kTitles);
+    for (int title = 1; title <= kTitles; ++title) {
+      if (title != unpinned) rig.pins[TitleId(title)] = {{0, 1}};
+      rig.put(play(0, title));
+    }
+    rig.now += 1s;
+    EXPECT_TRUE(rig.put(play(1, 7)));
+    EXPECT_FALSE(rig.buffer.holds(play(0, unpinned)));
+  }
+}
+
 TEST(SynchBuffer, WhenAllIsPinnedARingStopsGrowingButANewOneCanStart) {
   Rig rig(3);
   rig.pins[TitleId{1}] = {{0, 100}};
