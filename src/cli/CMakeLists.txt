@@ -18,4 +18,7 @@ target_compile_definitions(kvod_cli PUBLIC KVOD_VERSION="${PROJECT_VERSION}")
 
 add_executable(kvod main.cpp)
 target_link_libraries(kvod kvod_cli)
+if(NOT KVOD_SANITIZE)  # which bring their own allocator
+  target_link_libraries(kvod jemalloc)
+endif()
 set_target_properties(kvod PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -4,6 +4,10 @@
 #include "core/error.h"
 #include "os/write_error.h"
 
+// Read by jemalloc. With an arena each, every thread would keep its own peak.
+extern "C" const char* malloc_conf;
+const char* malloc_conf = "narenas:1";
+
 namespace {
 
 int run(int argc, char** argv) {

@@ -151,7 +151,7 @@ class AccessService final : public Service {
 }  // namespace
 
 void run_access_node(const cluster::Cluster& cluster, std::uint32_t id) {
-  io::tune_process();
+  io::raise_file_limit();
   std::optional<io::BlockPool> pool;
   if (cluster.reserve_buffer) pool.emplace(pool_bytes(cluster.budgets));
   Shell shell(cluster, {cluster::Role::kAccess, id});

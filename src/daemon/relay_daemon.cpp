@@ -11,7 +11,7 @@ namespace kvod::daemon {
 void run_relay(const cluster::Cluster& cluster, std::uint32_t id) {
   const cluster::NodeName name{cluster::Role::kRelay, id};
   const JsonLog log(name.to_string());
-  io::tune_process();
+  io::raise_file_limit();
   io::Loop loop;
   io::Udp udp(loop, {.dscp = cluster.plant.dscp, .gro = cluster.gro});
   io::Port port(udp, cluster.node(name).address);

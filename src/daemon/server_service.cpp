@@ -86,7 +86,7 @@ class ServerService final : public Service {
 }  // namespace
 
 void run_server(const cluster::Cluster& cluster, std::uint32_t id) {
-  io::tune_process();
+  io::raise_file_limit();
   Shell shell(cluster, {cluster::Role::kServer, id});
   ServerService service(shell);
   shell.run(service);

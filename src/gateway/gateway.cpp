@@ -88,7 +88,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   const cluster::Node& node = cluster.node({cluster::Role::kGateway, id});
   const auth::Keys keys = cluster::load_keys(cluster);
   const daemon::JsonLog log(node.name.to_string());
-  io::tune_process();
+  io::raise_file_limit();
   std::signal(SIGPIPE, SIG_IGN);
 
   // Connections post to the loop as they die, and the loop's tasks hold their strands. So the pool

@@ -1,7 +1,6 @@
 #include "io/socket.h"
 
 #include <linux/filter.h>
-#include <malloc.h>
 #include <net/if.h>
 #include <netinet/udp.h>
 #include <sys/resource.h>
@@ -12,9 +11,8 @@ namespace kvod::io {
 namespace {
 
 template <typename Value>
-void set_option(const os::Descriptor& fd, int level, int name, const Value& value,
-                std::string_view action = "set a socket option") {
-  os::checked(setsockopt(fd.get(), level, name, &value, sizeof value), action);
+void set_option(const os::Descriptor& fd, int level, int name, const Value& value) {
+  os::checked(setsockopt(fd.get(), level, name, &value, sizeof value), "set a socket option");
 }
 
 void bind_to(const os::Descriptor& fd, Address address) {
@@ -96,14 +94,22 @@ std::vector<Socket> open_lanes(Address address, const UdpOptions& options) {
   return lanes;
 }
 
-Socket open_group(Address group, std::uint32_t own_ip, const UdpOptions& options) {
+Socket open_group(Address group, const UdpOptions& options) {
   os::Descriptor fd = open_receiver(options);
   set_option(fd, SOL_SOCKET, SO_REUSEADDR, 1);
   bind_to(fd, group);
+  return {std::move(fd)};
+}
+
+ip_mreqn membership_of(Address group, std::uint32_t own_ip, const UdpOptions& options) {
   ip_mreqn membership = on_interface(options.join_interface, own_ip);
   membership.imr_multiaddr.s_addr = htonl(group.ip);
-  set_option(fd, IPPROTO_IP, IP_ADD_MEMBERSHIP, membership, "join a multicast group");
-  return {std::move(fd)};
+  return membership;
+}
+
+bool join_group(const Socket& socket, const ip_mreqn& membership) {
+  return setsockopt(socket.fd.get(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership,
+                    sizeof membership) == 0;
 }
 
 Address bound_address(const os::Descriptor& socket) {
@@ -122,16 +128,11 @@ std::uint32_t local_ip_toward(Address peer) {
   return bound_address(fd).ip;
 }
 
-void tune_process() {
+void raise_file_limit() {
   rlimit files{};
   os::checked(getrlimit(RLIMIT_NOFILE, &files), "read the open-file limit");
   files.rlim_cur = files.rlim_max;
   os::checked(setrlimit(RLIMIT_NOFILE, &files), "raise the open-file limit");
-
-  mallopt(M_MMAP_THRESHOLD, 2 * wire::kMaxBlockBytes);
-  mallopt(M_TRIM_THRESHOLD, -1);
-  mallopt(M_ARENA_MAX, 1);  // or each thread would keep its own peak
-  mallopt(M_TOP_PAD, 64 << 20);
 }
 
 }  // namespace kvod::io

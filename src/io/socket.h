@@ -30,9 +30,12 @@ inline Address to_address(const sockaddr_in& address) {
 
 // `options.lanes` sockets, all bound to `address`.
 std::vector<Socket> open_lanes(Address address, const UdpOptions& options);
-// Hears that group alone. One socket a group avoids the limit of 20 memberships, and lets the
-// kernel find a packet's socket by hash instead of searching every socket's list.
-Socket open_group(Address group, std::uint32_t own_ip, const UdpOptions& options);
+// Once it has joined, it hears that group alone. One socket a group avoids the limit of 20
+// memberships, and lets the kernel find a packet's socket by hash instead of searching every
+// socket's list.
+Socket open_group(Address group, const UdpOptions& options);
+ip_mreqn membership_of(Address group, std::uint32_t own_ip, const UdpOptions& options);
+bool join_group(const Socket& socket, const ip_mreqn& membership);  // false if it cannot
 Address bound_address(const os::Descriptor& socket);
 
 }  // namespace kvod::io

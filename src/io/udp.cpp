@@ -20,6 +20,7 @@ std::deque<Usage> Udp::take_usage() { return state_->sender.tally().usage.take()
 Udp::State::State(Loop& loop, UdpOptions options)
     : loop(loop),
       options(std::move(options)),
+      joiner(this->options.join_worker ? std::make_unique<Joiner>() : nullptr),
       receiver(this->options.gro),
       receive_workers(loop, this->options.receive_workers),
       sender(loop, this->options.send_workers),
@@ -66,25 +67,32 @@ void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
   arriving.release_due(now);
 }
 
+std::shared_ptr<Socket> Udp::State::open_member(Address address, std::uint32_t own_ip) {
+  Socket socket = open_group(address, options);
+  const ip_mreqn membership = membership_of(address, own_ip, options);
+  if (joiner) return joiner->join(std::move(socket), membership);
+  if (!join_group(socket, membership)) throw Error("cannot join {}", address.to_string());
+  return std::make_shared<Socket>(std::move(socket));
+}
+
 void Udp::State::listen(Address address, Group& group, std::uint32_t own_ip) {
-  Socket socket = open_group(address, own_ip, options);
+  std::shared_ptr<Socket> socket = open_member(address, own_ip);
   if (options.receive_workers == 0) {
     group.socket = std::move(socket);
-    group.watch.emplace(loop, group.socket.fd.get(),
+    group.watch.emplace(loop, group.socket->fd.get(),
                         [this, &group](Time now) { read_group(now, group); });
     return;
   }
-  group.loan.emplace(receive_workers, std::make_shared<Socket>(std::move(socket)),
-                     [&group](Time now, const Haul& haul) {
-                       for (const auto& [port, heard_from] : group.members) {
-                         if (now >= heard_from) port->offer(now, haul);
-                       }
-                     });
+  group.loan.emplace(receive_workers, std::move(socket), [&group](Time now, const Haul& haul) {
+    for (const auto& [port, heard_from] : group.members) {
+      if (now >= heard_from) port->offer(now, haul);
+    }
+  });
 }
 
 // No endpoint is called until every member has been offered the parcels, as it may join or leave.
 void Udp::State::read_group(Time now, Group& group) {
-  receiver.read(group.socket, parcels_);
+  receiver.read(*group.socket, parcels_);
   offer(now, group, parcels_);
   parcels_.clear();
   arriving.release_due(now);
@@ -141,7 +149,7 @@ UdpCounters Udp::State::counters() {
           .bytes_sent = sender.tally().bytes,
           .receive_overflows = receiver.overflows() + receive_workers.overflows(),
           .send_drops = sender.tally().drops,
-          .join_failures = join_failures_,
+          .join_failures = join_failures_ + (joiner ? joiner->failures() : 0),
           .groups = groups_.size()};
 }
 

@@ -27,6 +27,7 @@ struct UdpOptions {
   // Threads that read the groups and the media lanes, and copy film into blocks. None: the loop
   // does.
   int receive_workers = 0;
+  bool join_worker = false;  // a thread joins and leaves groups, a moment after it is asked
   // Sockets that share each port's address: one, or more than kControlLanes. Boxes' messages have a
   // lane, link messages another, and media the rest by title, so that none crowds out another.
   int lanes = 1;
@@ -120,8 +121,7 @@ class Port final : public wire::Network {
 // This machine's address on the way to `peer`, for a box to bind. Sends nothing.
 std::uint32_t local_ip_toward(Address peer);
 
-// Call before the first thread of a process that moves film: raises its open-file limit, and has
-// the allocator keep freed blocks, which would otherwise be unmapped and faulted in again.
-void tune_process();
+// For a process that has a socket for each of thousands of boxes or groups.
+void raise_file_limit();
 
 }  // namespace kvod::io

@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "io/joiner.h"
 #include "io/receive_workers.h"
 #include "io/receiver.h"
 #include "io/schedule.h"
@@ -44,6 +45,7 @@ class Udp::State {
 
   Loop& loop;
   const UdpOptions options;
+  const std::unique_ptr<Joiner> joiner;  // outlives the groups' sockets
   Receiver receiver;
   ReceiveWorkers receive_workers;
   Sender sender;
@@ -52,13 +54,14 @@ class Udp::State {
 
  private:
   struct Group {
-    Socket socket;
+    std::shared_ptr<Socket> socket;
     std::optional<Watch> watch;
     std::optional<ReceiveWorkers::Loan> loan;         // in place of those two
     absl::flat_hash_map<Port::State*, Time> members;  // and from when each hears it
     Bytes last_beacon;
   };
 
+  std::shared_ptr<Socket> open_member(Address address, std::uint32_t own_ip);
   void listen(Address address, Group& group, std::uint32_t own_ip);
   void read_group(Time now, Group& group);
   static void offer(Time now, Group& group, std::span<const ParcelRef> parcels);
@@ -97,7 +100,7 @@ class Port::State {
     Time entered;
     ParcelRef beacon;
   };
-  static constexpr std::size_t kMostRepeats = 8;
+  static constexpr std::size_t kMostRepeats = 10;
 
   void wake(Time now);
   void hand_over_repeats(Time now);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <filesystem>
 #include <numeric>
 #include <thread>
 
@@ -166,6 +167,26 @@ TEST_F(UdpTest, ARepeatedBeaconWaitsForTheNextCallAndKeepsItsTime) {
   run_until([&] { return box.heard.size() == 4; });
   EXPECT_THAT(box.heard, ElementsAre(beacon, beacon, beacon, changed));
   EXPECT_THAT(early, ElementsAre(true, true, false));
+}
+
+TEST_F(UdpTest, AJoinWorkerJoinsSoonAndClosesWhatIsLeft) {
+  const auto open_files = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  Udp aside(loop, {.join_worker = true});
+  Listener sender(udp);
+  Listener member(aside);
+  const auto files = open_files();
+  member.port.join(group(sender, 1));
+  member.port.leave(group(sender, 1));
+  member.port.join(group(sender));
+  run_until([&] {
+    sender.port.send(group(sender), hello);
+    return !member.heard.empty();
+  });
+  member.port.leave(group(sender));
+  run_until([&] { return open_files() == files; });
+  EXPECT_EQ(aside.counters().join_failures, 0);
 }
 
 TEST_F(UdpTest, HearsHundredsOfGroupsAndOnlyThoseJoined) {

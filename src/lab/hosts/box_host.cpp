@@ -63,10 +63,11 @@ class Host {
     }
     const std::uint32_t ip =
         options.ip != 0 ? options.ip : io::local_ip_toward(stage_.access_nodes.front());
-    udp_.emplace(
-        loop_,
-        io::UdpOptions{
-            .gro = cluster.gro, .stamp_arrivals = true, .relays = cluster.relays(), .own_ip = ip});
+    udp_.emplace(loop_, io::UdpOptions{.gro = cluster.gro,
+                                       .stamp_arrivals = true,
+                                       .join_worker = true,
+                                       .relays = cluster.relays(),
+                                       .own_ip = ip});
     for (const SeatIndex seat : options.slice.seats(audience)) {
       boxes_.emplace_back(*udp_, ip, stage_, seat);
     }
@@ -160,7 +161,7 @@ nlohmann::json HostProgress::to_json() const { return *this; }
 HostProgress HostProgress::from_json(const nlohmann::json& json) { return json; }
 
 bool host_boxes(const BoxHost& host, const Audience& audience, const cluster::Cluster& cluster) {
-  io::tune_process();
+  io::raise_file_limit();
   return Host(host, audience, cluster).run();
 }
 
