@@ -44,6 +44,8 @@ void Session::scan(Time now, int speed) {
   const Timeline& timeline = title_.timeline;
   const FrameIndex nearest = clamp(playout_.next() + (timeline.frames_per_block - 1) / 2);
   const FrameIndex key_frame = timeline.first_frame(timeline.block_of(nearest));
+  // In a gap there is no picture to keep going, so an earlier seek need not show itself first.
+  if (playout_.in_gap()) waiting_.clear();
   issue(now, {.kind = CommandKind::kScan, .frame = key_frame, .speed = speed});
 }
 

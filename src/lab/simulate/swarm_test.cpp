@@ -85,7 +85,8 @@ INSTANTIATE_TEST_SUITE_P(Seed, OldBugs,
                                          OldBug{1188, "SlowToLeaveACutNode", "isolation"},
                                          OldBug{1662, "FilmSentAfterItsGap", "isolation"},
                                          OldBug{1848, "GroupYieldedForEver", "isolation"},
-                                         OldBug{2846, "PictureAfterPlayWasPressed", "order"}));
+                                         OldBug{2846, "PictureAfterPlayWasPressed", "order"},
+                                         OldBug{10202, "ScanWentBackFromASeek", "order"}));
 
 }  // namespace
 }  // namespace kvod::lab::simulate
