@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/history/json_file.h"
+#include "lab/history/outage.h"
 #include "lab/history/reader.h"
 #include "lab/history/session.h"
 #include "lab/history/writer.h"
@@ -91,6 +92,17 @@ TEST_F(History, AFrameRateThatIsNotGivenIsFoundOnlyIfItIsAUsualOne) {
   };
   EXPECT_EQ(rate_for(150), 30);
   EXPECT_EQ(rate_for(130), 25);
+}
+
+TEST(Outages, AHealEndsTheCutThatItNames) {
+  const NodeName node{Role::kAccess, 0};
+  const std::vector<Outage> outages = outages_of({{1, false, "cut", node, {}},
+                                                  {2, false, "cut", node, Role::kStore},
+                                                  {3, true, "cut", node, Role::kStore},
+                                                  {9, true, "cut", node, {}}});
+  ASSERT_EQ(outages.size(), 2);
+  EXPECT_EQ(outages[0].until, 9);
+  EXPECT_EQ(outages[1].until, 3);
 }
 
 }  // namespace

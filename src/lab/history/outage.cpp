@@ -14,9 +14,14 @@ std::vector<Outage> outages_of(std::vector<Fault> lines) {
       outages.push_back({line.t, kUnhealed, line.kind, line.target, line.from});
       continue;
     }
-    const auto healed = std::ranges::find_if(outages, [&](const Outage& outage) {
+    const auto open = [&](const Outage& outage) {
       return outage.until == kUnhealed && outage.target == line.target && outage.kind == line.kind;
+    };
+    // Two cuts of one node may overlap, but not every history repeats `from` when one is healed.
+    auto healed = std::ranges::find_if(outages, [&](const Outage& outage) {
+      return open(outage) && outage.cut_from == line.from;
     });
+    if (healed == outages.end()) healed = std::ranges::find_if(outages, open);
     if (healed != outages.end()) healed->until = line.t;
   }
   return outages;
