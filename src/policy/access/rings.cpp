@@ -6,6 +6,8 @@ namespace {
 constexpr double kUsable = 0.995;
 // A block stays a moment after its last cursor, in case a box lost part of it.
 constexpr Seconds kOverheadPerRing = 0.3;
+// A start's lead arrives at once, and stays until the box's line has carried it.
+constexpr Seconds kRoomForStarts = 4 * kLead;
 // With less, blocks are evicted before they are sent, and fetching them again swamps the servers.
 constexpr Seconds kWorkingRoomPerRing = 0.9;
 
@@ -190,7 +192,8 @@ Seconds Rings::deadline() const {
 }
 
 Seconds Rings::limit() const {
-  return std::max(0.0, budget_ * kUsable - kOverheadPerRing * static_cast<Seconds>(count_));
+  const Seconds usable = std::min(budget_ * kUsable, budget_ - kRoomForStarts);
+  return std::max(0.0, usable - kOverheadPerRing * static_cast<Seconds>(count_));
 }
 
 bool Rings::has_room_for_another() const {
