@@ -2,12 +2,13 @@ import json
 import re
 import signal
 import socket
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import ROOT, Cluster, history, kvod, wait_until
+from harness import KVOD, ROOT, Cluster, history, kvod, wait_until
 
 VIEWERS = 60
 EVENING = f"""
@@ -148,6 +149,21 @@ def test_logs_are_json(cluster):
     lines = [json.loads(line) for line in Path(cluster.nodes["access:0"]["log"]).open()]
     assert {line["node"] for line in lines} == {"access:0"}
     assert "healthy" in [line["message"] for line in lines]
+
+
+@pytest.mark.parametrize("streams, verdict", [(1500, "ok"), (1600, "warning")])
+def test_doctor_weighs_the_budget_against_the_link(tmp_path, streams, verdict):
+    (tmp_path / "cluster.toml").write_text(
+        'store = [{id = 0, address = "10.0.0.1"}]\nserver = [{id = 0, address = "10.0.0.2"}]\n'
+        f'access = [{{id = 0, address = "10.0.0.3"}}]\nbudgets.access_streams = {streams}\n')
+    # A veth says that it carries 10 Gbit/s.
+    link = ("PATH=$PATH:/usr/sbin; ip link add name near type veth peer name far && "
+            'ip address add 10.0.0.3 dev near && ip link set near up && exec "$@"')
+    doctor = [KVOD, "doctor", "--json", "--cluster", tmp_path]
+    done = subprocess.run(["unshare", "-rn", "sh", "-c", link, "sh", *doctor],
+                          stdout=subprocess.PIPE, timeout=60)
+    [finding] = (f for f in json.loads(done.stdout)["findings"] if f["check"] == "link speed")
+    assert finding["verdict"] == verdict, finding
 
 
 def test_doctor_passes_this_cluster_and_finds_planted_faults(cluster, tmp_path):

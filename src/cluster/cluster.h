@@ -70,6 +70,10 @@ struct Budgets {
 
   bool operator==(const Budgets&) const = default;
 
+  // The most film that one server, or one access node, sends.
+  double kbps_of(Role role) const {
+    return bitrate_kbps * (role == Role::kServer ? server_streams : access_streams);
+  }
   std::size_t synch_buffer_bytes() const {
     return static_cast<std::size_t>(synch_buffer_s * bitrate_kbps * 125);
   }

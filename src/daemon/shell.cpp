@@ -31,9 +31,7 @@ constexpr int kAccessLanes = io::kControlLanes + 31;  // a prime spreads titles 
 
 io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node& node) {
   const bool server = node.name.role == Role::kServer;
-  const cluster::Budgets& budgets = cluster.budgets;
-  const double kbps =
-      budgets.bitrate_kbps * (server ? budgets.server_streams : budgets.access_streams);
+  const double kbps = cluster.budgets.kbps_of(node.name.role);
   const int send_workers =
       std::min(cluster.send_workers, 1 + static_cast<int>(kbps / kKbpsPerWorker));
   const int receive_workers = server ? 0 : cluster.receive_workers;

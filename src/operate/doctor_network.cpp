@@ -1,7 +1,10 @@
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
+#include <map>
 #include <set>
 
 #include "cluster/admin_client.h"
@@ -17,6 +20,7 @@ using cluster::Node;
 using cluster::Role;
 
 constexpr int kMtu = 1500;
+constexpr double kWithHeaders = 1.1;  // bytes on an Ethernet for each byte of film
 constexpr Duration kListenFor = std::chrono::seconds(2);
 
 // A port that counts who it hears.
@@ -54,15 +58,34 @@ class Ear final : public wire::Endpoint {
   io::Port port;
 };
 
-Finding check_mtu(const std::string& interface) {
+bool ask_interface(const std::string& interface, std::uint32_t question, ifreq& request) {
   const os::Descriptor fd(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  ifreq request{};
   interface.copy(request.ifr_name, IFNAMSIZ - 1);
-  if (ioctl(fd.get(), SIOCGIFMTU, &request) != 0) {
+  return ioctl(fd.get(), question, &request) == 0;
+}
+
+Finding check_mtu(const std::string& interface) {
+  ifreq request{};
+  if (!ask_interface(interface, SIOCGIFMTU, request)) {
     return {"MTU", interface, Verdict::kFailure, "there is no such interface"};
   }
   return {"MTU", interface, request.ifr_mtu >= kMtu ? Verdict::kOk : Verdict::kFailure,
           fmt::format("{}, where datagrams need {}", request.ifr_mtu, kMtu)};
+}
+
+// Admission trusts the budgets, so over a slower link every viewer loses film.
+Finding check_speed(const std::string& interface, double budget_kbps) {
+  const double needed = kWithHeaders * budget_kbps / 1000;
+  ethtool_cmd link{.cmd = ETHTOOL_GSET};
+  ifreq request{};
+  request.ifr_data = reinterpret_cast<char*>(&link);
+  const int speed = ask_interface(interface, SIOCETHTOOL, request)
+                        ? static_cast<int>(ethtool_cmd_speed(&link))
+                        : SPEED_UNKNOWN;
+  const bool known = speed > 0;  // loopback and most virtual interfaces name none
+  return {"link speed", interface, known && speed < needed ? Verdict::kWarning : Verdict::kOk,
+          fmt::format("{}, where the budgets may send {:.0f} Mbit/s",
+                      known ? fmt::format("{} Mbit/s", speed) : "not reported", needed)};
 }
 
 // Multicasts a train to itself with a TTL of 0, on a port that no node uses.
@@ -143,6 +166,7 @@ std::string interface_of(std::uint32_t ip) {
 std::vector<Finding> check_network(const Cluster& cluster, const std::vector<Node>& local) {
   std::vector<Finding> findings;
   std::set<std::string> interfaces;
+  std::map<std::string, double> budget_kbps;  // by the interface that sends it
   for (const Node& node : local) {
     const Role role = node.name.role;
     if (role != Role::kServer && role != Role::kAccess) continue;
@@ -151,9 +175,12 @@ std::vector<Finding> check_network(const Cluster& cluster, const std::vector<Nod
     };
     const std::string sends_on = or_own(role == Role::kServer ? cluster.core : cluster.plant);
     interfaces.insert({sends_on, or_own(cluster.core)});
+    budget_kbps[sends_on] += cluster.budgets.kbps_of(role);
     if (cluster.relays().empty()) findings.push_back(check_multicast(cluster, node, sends_on));
   }
   for (const std::string& interface : interfaces) findings.push_back(check_mtu(interface));
+  for (const auto& [interface, kbps] : budget_kbps)
+    findings.push_back(check_speed(interface, kbps));
   std::ranges::move(check_beacons(cluster), std::back_inserter(findings));
   return findings;
 }
