@@ -179,8 +179,9 @@ std::vector<Finding> check_network(const Cluster& cluster, const std::vector<Nod
     if (cluster.relays().empty()) findings.push_back(check_multicast(cluster, node, sends_on));
   }
   for (const std::string& interface : interfaces) findings.push_back(check_mtu(interface));
-  for (const auto& [interface, kbps] : budget_kbps)
+  for (const auto& [interface, kbps] : budget_kbps) {
     findings.push_back(check_speed(interface, kbps));
+  }
   std::ranges::move(check_beacons(cluster), std::back_inserter(findings));
   return findings;
 }
