@@ -11,6 +11,8 @@ namespace {
 // Two clocks that differ by 100 parts in a million take five minutes to drift so far.
 constexpr Seconds kDriftTolerance = 0.03;
 
+constexpr Duration kReviewEvery = std::chrono::milliseconds(1500);  // five link timeouts
+
 }  // namespace
 
 void Upstream::send(ServerId id, const policy::ToServer& message) {
@@ -19,7 +21,8 @@ void Upstream::send(ServerId id, const policy::ToServer& message) {
   if (const auto* ask = std::get_if<policy::Subscribe>(&message)) {
     server.feeds[ask->feed] = {{ask->feed, ask->span, ask->phase}, {}};
   } else if (const auto* amend = std::get_if<policy::Amend>(&message)) {
-    server.feeds[amend->feed].need = *amend;
+    const auto feed = server.feeds.find(amend->feed);
+    if (feed != server.feeds.end()) feed->second.need = *amend;
   } else if (const auto* leave = std::get_if<policy::Unsubscribe>(&message)) {
     server.feeds.erase(leave->feed);
   } else if (const auto& watch = std::get<policy::Watch>(message); watch.bands.mask != 0) {
@@ -49,10 +52,21 @@ void Upstream::message(Time now, PeerId id, const wire::link::Message& message) 
   Server& server = servers_.at(id);
   if (message.has_denied()) server.feeds.erase(FeedId{message.denied().feed()});
   if (const auto feed = server.feeds.find(FeedId{message.granted().feed()});
-      feed != server.feeds.end()) {
+      feed != server.feeds.end() && transport::decode_to_access(message, 0)) {
     feed->second.granted = message;
   }
   deliver(now, id, message);
+}
+
+// A server answers a subscription at once. If either end could not read what the other sent, policy
+// would wait for ever, and so would every newcomer to that part of the film.
+bool Upstream::is_stuck(Time now, PeerId id) {
+  Server& server = servers_.at(id);
+  if (now < server.review_at) return false;
+  server.review_at = now + kReviewEvery;
+  return std::ranges::any_of(server.feeds, [](auto& entry) {
+    return !entry.second.granted && std::exchange(entry.second.overdue, true);
+  });
 }
 
 void Upstream::deliver(Time now, PeerId server, const wire::link::Message& message) {

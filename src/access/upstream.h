@@ -22,12 +22,14 @@ class Upstream final : public transport::Links::Listener {
   void link_up(Time now, PeerId server) override;
   void link_down(Time now, PeerId server) override;
   void message(Time now, PeerId server, const wire::link::Message& message) override;
+  bool is_stuck(Time now, PeerId server) override;
   void clock_read(Time now, PeerId server, Seconds offset) override;
 
  private:
   struct Feed {
     policy::Amend need;                          // by our clock
     std::optional<wire::link::Message> granted;  // by the server's
+    bool overdue = false;                        // it was not yet granted at the last review
   };
   // All that the two have agreed in terms of their clocks.
   struct Server {
@@ -35,6 +37,7 @@ class Upstream final : public transport::Links::Listener {
     std::map<FeedId, Feed> feeds;
     std::map<TitleId, policy::Bands> watched;
     std::map<Address, int> joins;
+    Time review_at{};
   };
 
   void deliver(Time now, PeerId server, const wire::link::Message& message);

@@ -73,6 +73,10 @@ void Links::advance(Time now) {
   while (Peer* peer = agenda_.take(now)) {
     if (!peer->link.up() && now - peer->heard > kForgetAfter) {
       peers_.erase(PeerId{peer->id});
+    } else if (peer->link.up() && listener_.is_stuck(now, peer->id)) {
+      ++counters_["link_stuck"];
+      peer->link.reset();
+      carry_out(now, *peer, {.went_down = true});
     } else {
       carry_out(now, *peer, peer->link.advance(now));
     }

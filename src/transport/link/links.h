@@ -27,6 +27,8 @@ class Links {
     // Comes with every frame, while the link is up.
     virtual void clock_read(Time /*now*/, PeerId /*peer*/, Seconds /*offset*/) {}
     virtual void asks(Time /*now*/, PeerId /*peer*/, const Asks& /*asks*/) {}
+    // Asked at every heartbeat of a link that is up. If so it is reset, and both ends start afresh.
+    virtual bool is_stuck(Time /*now*/, PeerId /*peer*/) { return false; }
   };
 
   Links(PeerId self, const auth::Keys& keys, std::uint64_t seed, wire::Network& network,
