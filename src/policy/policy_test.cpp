@@ -105,6 +105,7 @@ class Region {
           [=, this] { region.nodes_[raw(to)].policy.receive(region.now, id, message); });
     }
     bool holds(TitleId) const override { return true; }
+    std::size_t copies_of(TitleId) const override { return 3; }
 
     Region& region;
     ServerId id;

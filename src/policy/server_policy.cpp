@@ -15,7 +15,7 @@ class ServerPolicy::State {
   State(ServerLimits limits, Streams& transport, ServerEffects& effects)
       : transport_(transport),
         effects_(effects),
-        admission_(limits, streams_, transport),
+        admission_(limits, streams_, titles_, transport, effects),
         herald_(streams_, effects) {}
 
   void node_up(AccessId node) { herald_.greet(node, load()); }
@@ -214,7 +214,7 @@ class ServerPolicy::State {
 
   Schedule streams_;
   absl::flat_hash_map<RiderId, StreamId> feeds_;
-  absl::flat_hash_map<TitleId, absl::btree_set<StreamId>> titles_;
+  StreamsByTitle titles_;
   StreamId last_id_{};
   Admission admission_;
   Herald herald_;

@@ -18,6 +18,7 @@ class ServerEffects {
   virtual ~ServerEffects() = default;
   virtual void send(AccessId node, const ToAccess& message) = 0;
   virtual bool holds(TitleId title) const = 0;
+  virtual std::size_t copies_of(TitleId title) const = 0;  // in the cluster
 };
 
 // One server's reservations and the schedule of its streams.

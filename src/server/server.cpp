@@ -135,6 +135,11 @@ class Server::State final : Links::Listener, transport::Sender::Listener, policy
     return !draining_ && directory_.find(title) != nullptr && shelf_.holds(title);
   }
 
+  std::size_t copies_of(TitleId id) const override {
+    const Title* title = directory_.find(id);
+    return title != nullptr ? std::min(directory_.servers.size(), title->copies) : 1;
+  }
+
   void tidy(Time now) {
     tidy_at_ = now + kTidyEvery;
     blocks_.drop_stale(now);

@@ -41,6 +41,7 @@ struct Nodes::Server : Node, policy::ServerEffects {
     outboxes[raw(node)].push_back({now, index, message});
   }
   bool holds(TitleId /*title*/) const override { return true; }
+  std::size_t copies_of(TitleId title) const override { return all.holders_.at(title).size(); }
   void run_turn(Seconds until);
 
   std::optional<policy::ServerPolicy> policy;

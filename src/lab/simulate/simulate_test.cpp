@@ -170,6 +170,28 @@ TEST_F(Simulate, BoxesLeaveAFailedNodeAtOnceAndGoHomeOneByOne) {
   }
 }
 
+// Nothing is shared, and the one film wants more streams than three of the eight servers have.
+constexpr std::string_view kBlockbuster = R"(
+[[audience]]
+name = "fans"
+viewers = 100
+arrive_s = [4, 12]
+titles = { ranks = [1, 1], zipf = 1.0 }
+start = "spread"
+replace = false
+controls_per_hour = 0
+controls = []
+)";
+
+TEST_F(Simulate, ABlockbusterSurvivesAHolderAndNeedsMoreCopiesToServeAll) {
+  const std::string scenario = std::string(kBlockbuster) + fault("kill", "server:busiest", 8);
+  std::vector<std::string> settings{"cluster.servers=8", "cluster.server_streams=40",
+                                    "catalog.length_s=20000", "duration_s=30"};
+  EXPECT_GT(run(scenario, settings).tally.sessions_refused, 0);
+  settings.emplace_back("catalog.copies=[8]");
+  EXPECT_EQ(run(scenario, settings).tally.sessions_refused, 0);
+}
+
 TEST_F(Simulate, AServersFailureMovesNobody) {
   run(fault("kill", "server:busiest", 8));
   EXPECT_THAT(lines("moved"), IsEmpty());

@@ -15,6 +15,9 @@ constexpr Seconds kControlPatience = 1.0;
 
 std::optional<Denied::Reason> Admission::admit(Seconds now, const Subscribe& ask,
                                                const Stream* replaced) {
+  if (const auto title = titles_.find(ask.title); title != titles_.end()) {
+    keep_room_for(ask.title, title->second.size());
+  }
   const auto shortage = shortage_for(now, ask, replaced);
   if (shortage) {
     note_waiting(now, ask.priority);
@@ -28,6 +31,8 @@ void Admission::review(Seconds now) {
   next_load_ = now + kLoadEvery;
   starved_ = now < control_denied_at_ + kControlPatience;
   count_turn_takers(now);
+  extra_room_ = 0;
+  for (const auto& [title, streams] : titles_) keep_room_for(title, streams.size());
 }
 
 Load Admission::load() const {
@@ -54,8 +59,20 @@ std::optional<Denied::Reason> Admission::shortage_for(Seconds now, const Subscri
 
 std::size_t Admission::limit_for(Seconds now, Priority priority) const {
   if (priority <= Priority::kReboot) return capacity_.whole;
-  if (priority <= Priority::kControl) return capacity_.unharmed;
-  return now < control_denied_at_ + kControlPatience ? 0 : capacity_.for_newcomers;
+  const bool control = priority <= Priority::kControl;
+  if (!control && now < control_denied_at_ + kControlPatience) return 0;
+  const std::size_t limit = control ? capacity_.unharmed : capacity_.for_newcomers;
+  return limit - std::min(limit, extra_room_);
+}
+
+// The usual room assumes that a dead server's load spreads over all the others. A title's spreads
+// over its other holders alone, and each of them runs about as many of its streams as this one.
+void Admission::keep_room_for(TitleId title, std::size_t streams) {
+  const std::size_t usual = capacity_.whole - capacity_.unharmed;
+  if (streams <= usual) return;
+  const std::size_t copies = effects_.copies_of(title);
+  const std::size_t share = copies > 1 ? streams / (copies - 1) : 0;
+  if (share > usual) extra_room_ = std::max(extra_room_, share - usual);
 }
 
 void Admission::note_waiting(Seconds now, Priority priority) {

@@ -52,6 +52,7 @@ class Heralding : public testing::Test, ServerEffects {
     told_.push_back(static_cast<int>(node));
   }
   bool holds(TitleId /*title*/) const override { return true; }
+  std::size_t copies_of(TitleId /*title*/) const override { return 3; }
 
   Schedule streams_;
   absl::btree_set<StreamId> running_;
