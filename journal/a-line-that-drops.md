@@ -36,3 +36,13 @@ What we gave up is that an overrun which repair hides no longer fails a run. It 
 
 The counter soon showed a limit of the design: a block is sent whole, so
 at 15 frames a second or fewer a generated block of 12 frames fills the line by itself.
+
+## A second opinion
+
+A model that had not written this judged the model right and the test too weak. The limit describes a line, and a real line drops
+the excess. But nothing read the counter, so the one real bug above could have come back and failed no test. And "no sender could
+ever have satisfied it" went too far: one node, with no reboots and no jitter, overran no line in eight simulations of 120 restless
+viewers, with loss and without.
+
+So `Simulate.ALoneNodeNeverOverrunsALine` demands zero wherever the sender has no excuse. With the cure for that bug taken out, it
+fails on 18 packets. Overruns during moves and reboots are still only counted.

@@ -1,12 +1,49 @@
 # What the code assumed of its libraries
 
-A model that had written none of the code read it against what it stands on: etcd's source at v3.4.23
-and the changelog of every later 3.4, the source of cpp-httplib 0.11.4, installed headers, and
-public bug reports. RFC 2326, ISA-L, libsodium, OpenSSL and FFmpeg were judged from what the reader
-knew of them, not from a fresh reading. Each fault below has a test; all but the last were seen to
-fail before the fix.
+Two models that had written none of the code read it against what it stands on. The first had etcd's source and
+changelogs and cpp-httplib's source, but judged RFC 2326, ISA-L, the ciphers and FFmpeg from memory. The second opened
+the documents, and tried what they left in doubt. Memory had missed nine faults, two of them wrong answers.
 
-## Faults found and fixed
+## The second reading
+
+| Code | Read against |
+|---|---|
+| `store` | etcd v3.4.23: `dev-guide/limit.md`, `op-guide/maintenance.md`, `learning/api_guarantees.md`; the source of transactions, ranges, quota, errors, status and snapshots, and every call that syncs or renames; `fsync(2)`, `prctl(2)` |
+| `io` | `ip(7)`, `udp(7)`, `socket(7)`, `sendmmsg(2)`, `recvmmsg(2)`, `accept(2)`, `mallopt(3)` of man-pages 6.03; `ip-sysctl.rst` of Linux 6.1 |
+| `transport/parity` | `erasure_code.h` of ISA-L 2.30 |
+| `media`, `auth` | `EVP_EncryptInit(3ssl)` of OpenSSL 3.0; `intel-ipsec-mb.h` 1.3; libsodium's manual on hashing, XChaCha20-Poly1305, helpers and starting |
+| `ingest` | `ffmpeg(1)` 5.1, and trials of the program on files made to test it |
+| `gateway/rtsp` | RFC 2326, sections 3 to 10 and 12.14 to 12.35 |
+
+| Assumed | In fact | Now |
+|---|---|---|
+| A synced file is safe | Its name is not, until its folder is synced. etcd syncs its log's name, but not the two folders above, nor its database's name. Nor did we sync a member's folder, a server's, the keys' name or the cluster file | `os/durable.h`. `test_durability.py` traces a first start and an ingest, and checks every name on the way to what was acknowledged |
+| A copied film is a film | FFmpeg copies encrypted packets without a word. A protected MP4 was published as noise, with exit 0 | Refused |
+| A copy shows what the file shows | It ignores an edit list. A trimmed film of 67 frames came out with 76 | Such a film is encoded |
+| The quota stops a store from outgrowing 8 GiB | It does not count nested puts, and all our saves are nested. With a quota of 4 MB they took a database to 19 MB. It then refused only the barrier and new leases, so no member could have rejoined and no node enrolled | No quota |
+| A backup ends within two minutes | Viewings are never erased, so one day it would not, and from then on every backup would fail | It goes on from a later instant |
+| A header is one line, said once | The RFC's own examples fold `Transport`. A repeated header is a list | Both are read |
+| A request ends with CRLF twice | Bare line feeds should do. Such a request was never answered | Read, as are stray empty lines |
+| A session id may be constant | It must be random | It is |
+| Anything harmless may be answered 200, and anything strange 400 | A parameter that was not set is 451, `Proxy-Require` is as `Require`, and another version is 505 with its own `CSeq` | So answered |
+
+The first three were seen to fail before the fix, and the quota on a bare etcd. The rest were found by reading. The quota's test
+shows only that there is none.
+
+Suspected, and found sound:
+
+- **etcd.** Our largest requests are about half of its 1.5 MiB. Nested operations count against `--max-txn-ops` as we
+  count them. A value never equals that of a missing key, and a range of no keys has revision 0. The database's stream ends with a digest, which is left out.
+- **Sockets.** Lanes are numbered in the order of binding, as the steering program assumes. A message that `sendmmsg` fails on
+  after others is tried again, and only then counted as dropped. An empty datagram is counted, not divided by. These man pages predate `UDP_SEGMENT` and
+  `UDP_GRO`, so those two rest on the tests alone.
+- **Ciphers.** The nonce is GCM's default 12 bytes, the tag is set before the last call, and nothing is used unless it matches. The
+  wide cipher's keys are aligned to 64 bytes by us, since its header does so only if `LINUX` is defined.
+- **FFmpeg.** Forty audio tracks work. So does sound that begins 125 s late, which we expected to overflow the muxer's queue.
+
+## The first reading
+
+Each fault below has a test; all but the last were seen to fail before the fix.
 
 | Assumed | In fact | Now |
 |---|---|---|
@@ -79,4 +116,7 @@ fails at 55 ms either way.
   dropped and counted. `kvod doctor` now names that cause; it was not tried on such an interface.
 - Before 3.4.36 a watch that lags behind a compaction can miss events. A node then lacks that change
   to the directory until it next reconnects.
-- The end of an RTSP `Range` is ignored, and a session ends with its connection.
+- Against RFC 2326, and as the manual says: the end of a `Range` is ignored, `PAUSE` is always at once, a second `PLAY`
+  replaces the first and is not queued, and a session ends with its connection.
+- `-xerror` stops a copy only at damage that the container can see. Twenty bytes changed inside an MP4's pictures were copied.
+  Encryption is sought only in a film's first 3,000 packets.
