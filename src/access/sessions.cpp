@@ -303,8 +303,8 @@ void Sessions::send_status(Time now, Session& session) {
   status.set_go_elsewhere(session.sent_away || (cut_off_ && session.granted < session.command));
   status.set_groups_version(receiver.version());
   for (const Address group : receiver.groups()) put_location(group, *status.add_groups());
-  const Title* title = directory_.find(session.title);
-  if (session.admitted && session.lacks_credentials && title != nullptr) {
+  const bool owed = session.admitted && session.lacks_credentials;
+  if (const Title* title = owed ? directory_.find(session.title) : nullptr) {
     status.set_ticket(
         boxes_.tickets().issue(session.caller.claim.subscriber, session.title, session.id));
     status.set_key(title->key.data(), title->key.size());

@@ -24,6 +24,7 @@ using cluster::Role;
 constexpr Duration kTick = 20ms;
 // Half of what one can send. Workers beyond the need only add wake-ups.
 constexpr double kKbpsPerWorker = 12e6;
+constexpr double kKbpsWorthAWorker = 1e5;
 // A server has a block to send about every millisecond, and its film is not needed so promptly.
 constexpr Duration kServerNapsLonger = 4ms;
 // An access node takes in gigabits, and a stock kernel lets one socket hold a single block.
@@ -32,8 +33,8 @@ constexpr int kAccessLanes = io::kControlLanes + 31;  // a prime spreads titles 
 io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node& node) {
   const bool server = node.name.role == Role::kServer;
   const double kbps = cluster.budgets.kbps_of(node.name.role);
-  const int send_workers =
-      std::min(cluster.send_workers, 1 + static_cast<int>(kbps / kKbpsPerWorker));
+  const int needed = kbps < kKbpsWorthAWorker ? 0 : 1 + static_cast<int>(kbps / kKbpsPerWorker);
+  const int send_workers = std::min(cluster.send_workers, needed);
   const int receive_workers = server ? 0 : cluster.receive_workers;
   const cluster::Hop& sends_on = server ? cluster.core : cluster.plant;
   return {
@@ -44,6 +45,7 @@ io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node&
       .gro = cluster.gro,
       .send_workers = send_workers,
       .receive_workers = receive_workers,
+      .join_worker = !server,
       .lanes = receive_workers > 0 ? kAccessLanes : io::kControlLanes + std::max(send_workers, 1),
       .relays = cluster.relays(),
       .own_ip = node.address.ip};

@@ -106,9 +106,8 @@ bool should_reserve(const Scenario& scenario, const cluster::Budgets& budgets) {
 void wake_less_if_crowded(cluster::Cluster& cluster) {
   constexpr std::size_t kMostNodes = 12;
   if (!is_thin(cluster.budgets) || cluster.streaming_nodes().size() <= kMostNodes) return;
-  cluster.send_workers = 0;
   cluster.receive_workers = 0;
-  cluster.nap_ms = 4;
+  cluster.nap_ms = 6;
 }
 
 bool run_on(const cluster::Cluster& cluster, const PrivateNetwork& network,
