@@ -67,13 +67,18 @@ bool Fetcher::trusts(Address from, std::size_t packets) {
   return true;
 }
 
-bool Fetcher::wants(Time /*now*/, const wire::BlockName& name) { return !buffer_.holds(name); }
+// A picture's size is not known here, so until it is whole it counts as a block.
+bool Fetcher::wants(Time now, const wire::BlockName& name) {
+  if (buffer_.holds(name)) return false;
+  const Title* title = directory_.find(name.title);
+  return title != nullptr && buffer_.begin(now, name, title->timeline.block_length());
+}
 
 void Fetcher::assembled(Time now, wire::BlockRef block) {
   const wire::BlockName name = block->name();
   missing_.erase(name);
   const Title* title = directory_.find(name.title);
-  if (title == nullptr) return;
+  if (title == nullptr) return buffer_.abandon(name);
   const Seconds film = name.track == wire::Track::kPlay ? title->timeline.block_length()
                                                         : block->shape().bytes / stream_bytes_;
   taken_in_.add(now, film);

@@ -49,6 +49,7 @@ class Fetcher final : transport::Reassembler::Owner {
   };
 
   bool wants(Time now, const wire::BlockName& name) override;
+  void abandoned(const wire::BlockName& name) override { buffer_.abandon(name); }
   void assembled(Time now, wire::BlockRef block) override;
 
   bool trusts(Address from, std::size_t packets);

@@ -35,18 +35,35 @@ SynchBuffer::SynchBuffer(Seconds budget, Pins pins, transport::Counters& counter
       pins_(std::move(pins)),
       counters_(counters) {}
 
+bool SynchBuffer::begin(Time now, const wire::BlockName& name, Seconds film) {
+  if (begun_.contains(name)) return true;
+  if (!take_room(now, name, to_duration(film))) return false;
+  begun_[name] = to_duration(film);
+  return true;
+}
+
+void SynchBuffer::abandon(const wire::BlockName& name) {
+  if (const auto begun = begun_.extract(name)) held_ -= begun.mapped();
+}
+
 bool SynchBuffer::put(Time now, wire::BlockRef block, Seconds film) {
   const wire::BlockName name = block->name();
+  abandon(name);
   if (holds(name)) return true;
-  while (held_ + to_duration(film) > budget_) {
+  if (!take_room(now, name, to_duration(film))) return false;
+  titles_[name.title][{name.track, name.index}] = {std::move(block), to_duration(film),
+                                                   used_at(now, name)};
+  return true;
+}
+
+bool SynchBuffer::take_room(Time now, const wire::BlockName& name, Duration film) {
+  while (held_ + film > budget_) {
     if (!evict_spare(now) && !evict_pinned_for(name)) {
       ++counters_["buffer_turned_away"];
       return false;
     }
   }
-  titles_[name.title][{name.track, name.index}] = {std::move(block), to_duration(film),
-                                                   used_at(now, name)};
-  held_ += to_duration(film);
+  held_ += film;
   peak_ = std::max(peak_, held_);
   return true;
 }

@@ -25,6 +25,9 @@ class SynchBuffer {
 
   SynchBuffer(Seconds budget, Pins pins, transport::Counters& counters);
 
+  // A block counts from its first packet, until it is put or abandoned. False if there is no room.
+  bool begin(Time now, const wire::BlockName& name, Seconds film);
+  void abandon(const wire::BlockName& name);
   // `film` is what the block counts for. False if no room could be made.
   bool put(Time now, wire::BlockRef block, Seconds film);
   wire::BlockRef use(Time now, const wire::BlockName& name);  // null if absent
@@ -63,6 +66,7 @@ class SynchBuffer {
   void list_spares(Time now, TitleId title, std::vector<Spare>& spares) const;
   std::vector<Spare> list_next(Time now, std::vector<TitleId>& round, std::size_t titles) const;
   void refresh_spares(Time now);
+  bool take_room(Time now, const wire::BlockName& name, Duration film);
   bool evict_spare(Time now);
   bool evict_pinned_for(const wire::BlockName& name);
   void erase(const wire::BlockName& name);
@@ -71,6 +75,7 @@ class SynchBuffer {
   Pins pins_;
   transport::Counters& counters_;
   absl::flat_hash_map<TitleId, Blocks> titles_;  // nothing may depend on its order
+  absl::flat_hash_map<wire::BlockName, Duration> begun_;
   Duration held_{};
   Duration peak_{};
 

@@ -51,6 +51,18 @@ TEST(SynchBuffer, DropsADoubtedBlockOnlyIfItIsDamaged) {
   EXPECT_EQ(rig.buffer.held(), 1);
 }
 
+TEST(SynchBuffer, ABlockCountsOnceFromItsFirstPacketUntilItIsAbandoned) {
+  Rig rig(2);
+  rig.put(play(0));
+  for (const BlockIndex block : {1, 1, 2}) EXPECT_TRUE(rig.buffer.begin(rig.now, play(block), 1));
+  EXPECT_FALSE(rig.buffer.holds(play(0)));
+  EXPECT_FALSE(rig.buffer.begin(rig.now, play(3), 1));
+  EXPECT_TRUE(rig.put(play(1)));
+  rig.buffer.abandon(play(2));
+  EXPECT_EQ(rig.buffer.held(), 1);
+  EXPECT_EQ(rig.buffer.peak(), 2);
+}
+
 TEST(SynchBuffer, TheLongestUnusedSpareMakesRoom) {
   Rig rig(3);
   rig.pins[TitleId{1}] = {{0, 1}};

@@ -114,9 +114,14 @@ void Reassembler::make_room(std::size_t bytes) {
     const auto idlest = std::ranges::min_element(partials_, {}, [](const auto& partial) {
       return std::pair(partial.second->heard, partial.first);
     });
-    ++counters_.abandoned;
-    remove(idlest->first);
+    abandon(idlest->first);
   }
+}
+
+void Reassembler::abandon(wire::BlockName name) {
+  ++counters_.abandoned;
+  remove(name);
+  owner_.abandoned(name);
 }
 
 // Measures the round trip and the jitter from a packet that was of use.
@@ -157,8 +162,7 @@ std::vector<Hole> Reassembler::take_holes(Time now) {
     Entry& entry = *partials_.at(name);
     if (ask_time(now, entry) <= now) {
       if (now - entry.heard >= limits_.give_up || !owner_.wants(now, name)) {
-        ++counters_.abandoned;
-        remove(name);
+        abandon(name);
         continue;
       }
       PacketList packets = entry.block.needed(entry.asks);

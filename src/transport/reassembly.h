@@ -48,6 +48,7 @@ class Reassembler {
     virtual bool wants(Time now, const wire::BlockName& name) = 0;
     // A block that is not urgent waits longer for stragglers before it asks for repair.
     virtual bool urgent(Time /*now*/, const wire::BlockName& /*name*/) { return true; }
+    virtual void abandoned(const wire::BlockName& /*name*/) {}
     // May call back into the reassembler.
     virtual void assembled(Time now, wire::BlockRef block) = 0;
   };
@@ -74,6 +75,7 @@ class Reassembler {
   Entry* entry_for(Time now, const wire::PacketHeader& header,
                    const std::shared_ptr<wire::Block>& storage);
   void took(Time now, Address from, Entry& entry);
+  void abandon(wire::BlockName name);
   void make_room(std::size_t bytes);
   void learn(Time now, Entry& entry);
   Time ask_time(Time now, const Entry& entry) const;
