@@ -4,7 +4,7 @@
 
 ## What held it under
 
-It could be had at will: 2,000 viewers at 6 Mbit/s, and the node confined to one core for 8 s. Twenty-three seconds after it had its cores again, 73% of frames were
+It could be had at will: 2,000 viewers at 6 Mbit/s, and the node confined to one core for 8 s. From 13 to 23 s after it had its cores again, 72% of frames were
 gaps. Counters printed each second showed why:
 
 | Each second | Healthy | Under |
