@@ -18,6 +18,8 @@ namespace kvod::daemon {
 namespace {
 
 constexpr std::size_t kTopTitles = 10;
+// The heap rounds real films' blocks up by a fifth, which only a small buffer can afford.
+constexpr std::size_t kMostOnTheHeap = std::size_t{1536} << 20;
 
 access::Config config_of(const Shell& shell) {
   const cluster::Budgets& budgets = shell.cluster.budgets;
@@ -153,7 +155,9 @@ class AccessService final : public Service {
 void run_access_node(const cluster::Cluster& cluster, std::uint32_t id) {
   io::raise_file_limit();
   std::optional<io::BlockPool> pool;
-  if (cluster.reserve_buffer) pool.emplace(pool_bytes(cluster.budgets));
+  if (cluster.reserve_buffer || cluster.budgets.synch_buffer_bytes() > kMostOnTheHeap) {
+    pool.emplace(pool_bytes(cluster.budgets), cluster.reserve_buffer);
+  }
   Shell shell(cluster, {cluster::Role::kAccess, id});
   AccessService service(shell);
   shell.run(service);

@@ -21,10 +21,12 @@ struct Unmap {
 };
 using Mapping = std::unique_ptr<std::byte, Unmap>;
 
-Mapping map_and_touch(std::size_t bytes) {
-  void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+Mapping map(std::size_t bytes, bool reserved) {
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | (reserved ? 0 : MAP_NORESERVE);
+  void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, -1, 0);
   os::checked(start == MAP_FAILED ? -1 : 0, "reserve memory for the synch buffer");
   Mapping mapping(static_cast<std::byte*>(start), {bytes});
+  if (!reserved) return mapping;
   madvise(start, bytes, MADV_HUGEPAGE);  // only advice: a kernel without them gives small ones
   std::vector<std::jthread> threads;
   const std::size_t share = bytes / kTouchingThreads + 1;
@@ -38,8 +40,8 @@ Mapping map_and_touch(std::size_t bytes) {
 }  // namespace
 
 struct BlockPool::State {
-  explicit State(std::size_t bytes)
-      : mapping(map_and_touch(bytes)),
+  State(std::size_t bytes, bool reserved)
+      : mapping(map(bytes, reserved)),
         best_fit(boost::interprocess::create_only, mapping.get(), bytes) {}
 
   Mapping mapping;
@@ -48,7 +50,8 @@ struct BlockPool::State {
   std::pmr::memory_resource* heap = nullptr;
 };
 
-BlockPool::BlockPool(std::size_t bytes) : state_(std::make_unique<State>(bytes)) {
+BlockPool::BlockPool(std::size_t bytes, bool reserved)
+    : state_(std::make_unique<State>(bytes, reserved)) {
   state_->heap = std::pmr::set_default_resource(this);
 }
 

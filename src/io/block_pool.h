@@ -5,14 +5,13 @@
 
 namespace kvod::io {
 
-// Memory for blocks, in huge pages that are all touched at the start. No packet then waits for a
-// page fault, and the logic's small objects stay close together, not strewn among gigabytes of
-// film. Blocks that are made while it lives come from it, or from the heap if it is full, and it
-// must outlive them.
+// Memory for blocks, which fits them without the heap's rounding to size classes. Blocks that are
+// made while it lives come from it, or from the heap if it is full, and it must outlive them.
 class BlockPool final : public std::pmr::memory_resource {
  public:
-  // Throws Error if the kernel has not so much to give.
-  explicit BlockPool(std::size_t bytes);
+  // `reserved`: in huge pages that are all touched at the start, so that no packet waits for a page
+  // fault. Throws Error if the kernel has not so much to give.
+  BlockPool(std::size_t bytes, bool reserved);
   ~BlockPool() override;
 
   bool holds(const void* address) const;

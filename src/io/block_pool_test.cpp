@@ -1,6 +1,8 @@
 #include "io/block_pool.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <vector>
 
@@ -12,7 +14,7 @@ namespace {
 wire::Block block_of(std::uint32_t bytes) { return {{}, wire::Shape{bytes}}; }
 
 TEST(BlockPool, GivesBlocksItsMemoryThenTheHeapsAndJoinsWhatIsFreed) {
-  const BlockPool pool(1 << 20);
+  const BlockPool pool(1 << 20, true);
   const auto pooled = [&](const wire::Block& block) {
     return pool.holds(block.datagrams().data());
   };
@@ -25,6 +27,18 @@ TEST(BlockPool, GivesBlocksItsMemoryThenTheHeapsAndJoinsWhatIsFreed) {
 
   blocks.clear();
   EXPECT_TRUE(pooled(block_of(900'000)));
+}
+
+TEST(BlockPool, UnlessReservedTakesOnlyWhatIsUsed) {
+  constexpr std::size_t kBytes = std::size_t{1} << 30;
+  const BlockPool pool(kBytes, false);
+  wire::Block block = block_of(300'000);
+  std::uint8_t* far = block.datagrams().data() + kBytes / 2;
+  far -= reinterpret_cast<std::uintptr_t>(far) % getpagesize();
+  ASSERT_TRUE(pool.holds(far));
+  unsigned char resident = 1;
+  ASSERT_EQ(mincore(far, 1, &resident), 0);
+  EXPECT_EQ(resident, 0);
 }
 
 }  // namespace
