@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/random.h"
+#include "policy/access/buffer_price.h"
 #include "policy/access_policy.h"
 #include "policy/server_policy.h"
 
@@ -195,6 +196,30 @@ TEST(Merge, BoxesAtAboutOnePointShareAVirtualStream) {
   region.run(40);
   EXPECT_EQ(region.view(2)->fellow_riders, 1);
   EXPECT_EQ(region.node_of(2).figures(region.now).reserved_streams, 1);
+}
+
+TEST(Merge, ACrowdDoesNotLeaveItsStreamForOneViewersAhead) {
+  for (const auto& [crowd, streams] : {std::pair{3, 1U}, std::pair{20, 2U}}) {
+    Region region({.nodes = 21, .box_buffer = 44});
+    region.open(1, 600);
+region.run(2);
+for (int viewer = 2; viewer <= crowd; ++viewer) region.open(viewer, 600);
+ region.run(5);
+ ASSERT_EQ(region.streams(), 1);
+ region.open(crowd + 1, 620);
+    region.run(30);
+    EXPECT_EQ(region.streams(), streams) << "a crowd of " << crowd;
+  }
+}
+
+TEST(Merge, AFilmThatWouldSwampItsServersIsKeptWhole) {
+  BufferPrice price(160);
+  price.steer(0, 180'000, 183'000, 4000);
+  const Film film{.length = 7200, .viewers = 400};
+  price.note({.capacity = 7500});
+  EXPECT_FALSE(price.keeps_whole(film));
+  price.note({.capacity = 750});
+  EXPECT_TRUE(price.keeps_whole(film));
 }
 
 TEST(Split, APauseKeepsWhatPassesAndResumesWithNoNewStream) {

@@ -5,38 +5,29 @@
 namespace kvod::lab::plan {
 
 void Nodes::Server::run_turn(Seconds until) {
-  std::vector<Letter<policy::ToServer>> letters;
-  for (const auto& node : all.access_) {
-    auto& outbox = node->outboxes[index];
-    if (up) letters.insert(letters.end(), outbox.begin(), outbox.end());
-    outbox.clear();
-  }
-  std::ranges::stable_sort(letters, {}, &Letter<policy::ToServer>::at);
-  for (const auto& letter : letters) {
+  if (!up) inbox.clear();
+  std::ranges::stable_sort(inbox, {}, &Letter<policy::ToServer>::at);
+  for (const auto& letter : inbox) {
     now = std::max(now, letter.at);
     policy->receive(now, AccessId(letter.from), letter.message);
   }
-  if (until > all.scenario_.measure_from) messages += letters.size();
+  if (until > all.scenario_.measure_from) messages += inbox.size();
+  inbox.clear();
   now = until;
   if (up) policy->advance(now);
 }
 
 void Nodes::Access::run_turn(Seconds until) {
-  for (const auto& server : all.servers_) {
-    auto& outbox = server->outboxes[index];
-    for (const auto& letter : outbox) {
-      if (up) policy->receive(now, ServerId(letter.from), letter.message);
-    }
-    if (until > all.scenario_.measure_from) messages += outbox.size();
-    outbox.clear();
-  }
   if (up) {
+    for (const auto& letter : inbox) policy->receive(now, ServerId(letter.from), letter.message);
+    if (until > all.scenario_.measure_from) messages += inbox.size();
     for (const auto& [at, call] : calls) {
       run_until(at);
       call(*policy, now);
     }
     run_until(until);
   }
+  inbox.clear();
   calls.clear();
   now = until;
 }

@@ -9,13 +9,12 @@ template <typename Message>
 struct Letter {
   Seconds at;
   int from;
+  int to;
   Message message;
 };
 
-// One node's letters to each of its peers. Only the sender writes them, and only in its own part of
-// a turn, so nothing needs a lock.
 template <typename Message>
-using Outboxes = std::vector<std::vector<Letter<Message>>>;
+using Mail = std::vector<Letter<Message>>;
 
 struct Nodes::Node {
   Node(Nodes& nodes, int number, const Timeline& blocks, const line::Impairment& line)
@@ -38,21 +37,22 @@ struct Nodes::Server : Node, policy::ServerEffects {
   using Node::Node;
 
   void send(AccessId node, const policy::ToAccess& message) override {
-    outboxes[raw(node)].push_back({now, index, message});
+    outbox.push_back({now, index, static_cast<int>(raw(node)), message});
   }
   bool holds(TitleId /*title*/) const override { return true; }
   std::size_t copies_of(TitleId title) const override { return all.holders_.at(title).size(); }
   void run_turn(Seconds until);
 
   std::optional<policy::ServerPolicy> policy;
-  Outboxes<policy::ToAccess> outboxes{static_cast<std::size_t>(all.scenario_.cluster.access_nodes)};
+  Mail<policy::ToServer> inbox;
+  Mail<policy::ToAccess> outbox;
 };
 
 struct Nodes::Access : Node, policy::AccessEffects {
   using Node::Node;
 
   void send(ServerId server, const policy::ToServer& message) override {
-    outboxes[raw(server)].push_back({now, index, message});
+    outbox.push_back({now, index, static_cast<int>(raw(server)), message});
   }
   std::vector<ServerId> holders(TitleId title) const override { return all.holders_.at(title); }
   void granted(Seconds at, ViewerId viewer, std::uint32_t command) override {
@@ -65,7 +65,8 @@ struct Nodes::Access : Node, policy::AccessEffects {
   void run_until(Seconds until);
 
   std::optional<policy::AccessPolicy> policy;
-  Outboxes<policy::ToServer> outboxes{static_cast<std::size_t>(all.scenario_.cluster.servers)};
+  Mail<policy::ToAccess> inbox;
+  Mail<policy::ToServer> outbox;
   std::vector<std::pair<Seconds, std::function<void(policy::AccessPolicy&, Seconds)>>> calls;
   std::vector<Answer> answers;
   policy::AccessFigures last;

@@ -118,13 +118,17 @@ void Nodes::tell(int node, Seconds at, std::function<void(policy::AccessPolicy&,
 }
 
 std::vector<Answer> Nodes::run_turn(Seconds until) {
-  const auto each = [until](const auto& nodes) {
+  const auto each = [until](const auto& nodes, const auto& peers) {
+    for (const auto& peer : peers) {
+      for (const auto& letter : peer->outbox) nodes[letter.to]->inbox.push_back(letter);
+      peer->outbox.clear();
+    }
     tbb::parallel_for(
         std::size_t{0}, nodes.size(), [&](std::size_t index) { nodes[index]->run_turn(until); },
         tbb::static_partitioner());
   };
-  each(access_);
-  each(servers_);
+  each(access_, servers_);
+  each(servers_, access_);
   std::vector<Answer> answers;
   for (const auto& node : access_) {
     answers.insert(answers.end(), node->answers.begin(), node->answers.end());

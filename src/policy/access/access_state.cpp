@@ -207,6 +207,7 @@ void AccessPolicy::State::on(Seconds now, ServerId server, const StreamNews& new
 
 void AccessPolicy::State::on(Seconds /*now*/, ServerId server, const Load& load) {
   feeds_.note(server, load);
+  price_.note(load);
 }
 
 void AccessPolicy::State::denied(Ring& ring, Seconds now) {

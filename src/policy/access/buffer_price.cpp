@@ -34,10 +34,15 @@ Seconds BufferPrice::reach(const Film& film) const {
 }
 
 bool BufferPrice::keeps_whole(const Film& film) const {
-  // At their best spacing, streams and rings cost about sqrt(3LN/W) streams, patches included.
-  // Holding the whole film on every node costs nodes * L/W.
-  const double audience = static_cast<double>(film.viewers) * access_nodes_;
-  return 3 * audience * worth_ > access_nodes_ * access_nodes_ * film.length;
+  // In streams: what holding the film costs one node, and what sharing it costs the region at the
+  // best spacing, patches included.
+  const auto viewers = static_cast<double>(film.viewers);
+  const double holding = film.length / std::max(worth_, kTiny);
+  const double sharing = std::sqrt(3 * holding * viewers * access_nodes_);
+  // In a large region sharing is cheaper, but more than the film's few servers could carry.
+  constexpr double kUnbroken = 3;  // viewers within reach, so that film passes from one to the next
+  const bool swamps = sharing > server_streams_ && viewers > kUnbroken * holding;
+  return swamps || sharing > access_nodes_ * holding;
 }
 
 Seconds BufferPrice::least_gain(const Film& film) const {

@@ -11,6 +11,7 @@ class BufferPrice {
   explicit BufferPrice(int access_nodes) : access_nodes_(access_nodes) {}
 
   void steer(Seconds now, Seconds held, Seconds limit, std::size_t viewers);
+  void note(const Load& load) { server_streams_ = load.capacity; }
   Seconds deadline() const { return steered_at_ + kSteerEvery; }
 
   Seconds stream_worth() const { return worth_; }
@@ -27,6 +28,7 @@ class BufferPrice {
   static constexpr Seconds kSteerEvery = 1.0;
 
   int access_nodes_;
+  double server_streams_ = kForever;  // what one server can carry
   Seconds steered_at_ = -kForever;
   Seconds limit_ = 0;
   double per_share_ = 8;  // the slow part: worth over each viewer's share of the buffer

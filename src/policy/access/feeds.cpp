@@ -10,12 +10,10 @@ namespace {
 
 // Smaller changes of need are not worth a message.
 constexpr Seconds kWorthTelling = 0.05;
-// So that most skips and short pauses leave the watched bands as they are.
-constexpr Seconds kBandMargin = 30;
 // Each holder answers in its own time, and the first stream heard of is seldom the nearest.
 constexpr Seconds kNewsComesIn = 0.15;
 
-std::uint64_t bands_near(const Ring& ring, Seconds reach, Seconds margin) {
+std::uint64_t bands_near(const Ring& ring, Seconds reach) {
   Seconds least = kForever;
   Seconds most = ring.feed ? ring.feed->phase : kParked;
   for (const auto& cursor : ring.cursors) {
@@ -25,7 +23,7 @@ std::uint64_t bands_near(const Ring& ring, Seconds reach, Seconds margin) {
       most = std::max(most, ride.picture + ring.film->box_room + reach);
     }
   }
-  return ring.film->bands.mask_of(least - margin, most + margin);
+  return ring.film->bands.mask_of(least, most);
 }
 
 }  // namespace
@@ -87,10 +85,10 @@ void Feeds::watch(Film& film) {
 
 void Feeds::watch_near(const Ring& ring, Seconds reach, Seconds now) {
   Film& film = *ring.film;
-  if ((bands_near(ring, reach, 0) & ~film.bands.mask) == 0) return;
+  if ((bands_near(ring, reach) & ~film.bands.mask) == 0) return;
   // Bands are given up only now, when there is a message to send anyway.
   film.bands.mask = 0;
-  for (const auto& any : film.rings) film.bands.mask |= bands_near(*any, reach, kBandMargin);
+  for (const auto& any : film.rings) film.bands.mask |= bands_near(*any, reach);
   std::erase_if(film.streams,
                 [&](const KnownStream& known) { return !film.bands.holds(known.phase); });
   for (const ServerId server : film.watched) effects_.send(server, Watch{film.id, film.bands});

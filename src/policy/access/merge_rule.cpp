@@ -16,6 +16,7 @@ constexpr double kOverReach = 1.5;
 constexpr double kPayingShare = 0.8;
 constexpr Seconds kLeastSaving = 1.0;
 constexpr double kOutnumbered = 8;
+constexpr Seconds kTie = 0.02;  // clocks are matched no better
 
 bool same(const KnownStream& known, const Feed& feed) {
   return known.stream == feed.stream && known.server == feed.server;
@@ -83,18 +84,25 @@ Offer nearest_ring_ahead(const Ring& ring, const Ride& ride, Seconds reach, Seco
   return {};
 }
 
+// Names break a tie, but not for a stream whose own subscribers are leaving for one just ahead:
+// among three streams, that could go round for ever.
+bool wins_tie(const Film& film, const KnownStream& known, const Feed& feed) {
+  const auto ahead = streams_from(film, known.phase + kTie);
+  return std::pair{known.server, known.stream} > std::pair{feed.server, feed.stream} &&
+         (ahead.empty() || ahead.front().phase > known.phase + kLeadSlack);
+}
+
 Offer nearest_stream_ahead(const Ring& ring, const Ride& ride, Seconds reach, Seconds now) {
   const Film& film = *ring.film;
   const Feed& feed = *ring.feed;
   const Seconds room = ride.picture + film.box_room;
-  constexpr Seconds kTie = 0.02;  // clocks are matched no better, so names break the tie
-  for (const KnownStream& known : streams_from(film, feed.phase - kTie)) {
+  // News is compared with news, or two streams could each seem to lead the other.
+  const KnownStream* own = film.stream_of(feed);
+  const Seconds phase =
+      own != nullptr && std::abs(own->phase - feed.phase) < kTie ? own->phase : feed.phase;
+  for (const KnownStream& known : streams_from(film, phase - kTie)) {
     if (known.phase > room + reach) break;
-
-    if (known.phase < feed.phase + kTie &&
-        std::pair{known.server, known.stream} <= std::pair{feed.server, feed.stream}) {
-      continue;
-    }
+    if (known.phase < phase + kTie && !wins_tie(film, known, feed)) continue;
     const bool behind_head = now + known.phase < ring.head + kTie;
     const Seconds from =
         std::max({behind_head ? 0 : now + known.phase + kJoinMargin, known.span.from, ring.head});

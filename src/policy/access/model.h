@@ -39,7 +39,8 @@ struct Cursor {
   Seconds from = 0;   // it waits here until its phase comes by
   Seconds phase = kParked;
   absl::InlinedVector<Ride, 1> rides;
-  bool interaction = false;  // as transport was last told
+  bool interaction = false;           // as transport was last told
+  Seconds content_until = -kForever;  // it has just looked for a stream to share, in vain
 
   // A crowd has history kept behind it, and merges as one so as not to leave that behind.
   static constexpr std::size_t kCrowd = 8;

@@ -6,6 +6,8 @@ namespace kvod::policy {
 namespace {
 
 constexpr Seconds kRegroupEvery = 1.0;
+// A long ring changes all the time, and each change concerns few of its cursors.
+constexpr Seconds kLookEveryPerCursor = 0.02;
 
 // The phases that all of a stream's riders could ride at.
 struct Window {
@@ -177,6 +179,7 @@ bool Plant::take_up_claim(Viewer& viewer, Seconds now, Seconds& next) {
 // Moves all riders to a stream that they can share, or else, if they hold back the ring's tail, to
 // one as far ahead as their boxes allow.
 bool Plant::move_riders(Cursor& stream, bool hindmost, Seconds now) {
+  if (!hindmost && now < stream.content_until) return false;
   const bool free_to_move = std::ranges::all_of(stream.rides, [&](const Ride& ride) {
     const Viewer& viewer = *ride.viewer;
     return viewer.main == &stream && viewer.patch == nullptr && viewer.claim == nullptr &&
@@ -212,6 +215,7 @@ bool Plant::move_riders(Cursor& stream, bool hindmost, Seconds now) {
     if (behind.feed_serves(window.least + 3 * kLeadSlack)) consider(behind);
   }
   if (target == nullptr) {
+    stream.content_until = now + kLookEveryPerCursor * static_cast<double>(ring.cursors.size() - 1);
     const Seconds phase = std::min(window.most, ring.head - now);
     const Seconds gain = phase - std::max(stream.phase, stream.from - now);
     if (!hindmost || gain < price_.least_gain(film) || !has_room(1, Priority::kRegroup)) {

@@ -1,21 +1,24 @@
 #include "policy/server/herald.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace kvod::policy {
 namespace {
 
-// News waits a moment, because most new streams turn out to be short patches that nobody else needs
-// to hear of.
 constexpr Seconds kNewsDelay = 0.25;
+// Most new streams turn out within this time to be short patches that nobody else needs to hear of.
+constexpr Seconds kProbation = 0.75;
 constexpr Seconds kShortestAnnounced = 60;
-// A merge depends only roughly on how many share a stream.
-constexpr std::uint32_t kCrowdSteps = 4;
 
-// Whether two counts are further apart than one part in `parts` of `whole`.
-bool differ(std::uint32_t one, std::uint32_t other, std::uint32_t whole, std::uint32_t parts) {
-  return std::uint64_t{std::max(one, other) - std::min(one, other)} * parts > whole;
+// A merge depends only roughly on how many share a stream, and on how long it is going to wait.
+bool worth_telling(const StreamNews& news, const StreamNews& old, Seconds now) {
+  constexpr Seconds kShortWait = 5;
+  const auto [fewer, more] = std::minmax(news.subscribers, old.subscribers);
+  return more > 0 &&
+         (more >= 2 * fewer || news.phase != old.phase || news.span.until != old.span.until ||
+          news.span.from > std::max(old.span.from, now + old.phase) + kShortWait);
 }
 
 }  // namespace
@@ -37,9 +40,9 @@ void Herald::owe_load(AccessId node) {
 }
 
 void Herald::tell(const Load& load) {
-  constexpr std::uint32_t kLoadSteps = 50;
+  constexpr double kSmallChange = 0.02;
   const bool news = load.starved != told_.starved ||
-                    differ(load.reserved, told_.reserved, load.capacity, kLoadSteps);
+                    std::abs(1.0 * load.reserved - told_.reserved) > kSmallChange * load.capacity;
   if (news) told_ = load;
   for (auto& [node, owed] : owed_load_) {
     if (std::exchange(owed, false) || news) effects_.send(node, load);
@@ -70,6 +73,7 @@ std::size_t Herald::bookkeeping() const {
 }
 
 void Herald::changed(Seconds now, StreamId id, Stream& stream) {
+  stream.opened_at = std::min(stream.opened_at, now);
   if (!std::exchange(stream.unannounced, true)) unannounced_.push_back(id);
   next_news_ = std::min(next_news_, now + kNewsDelay);
 }
@@ -78,8 +82,13 @@ void Herald::advance(Seconds now) {
   if (now < next_news_) return;
   next_news_ = kForever;
   for (const StreamId id : std::exchange(unannounced_, {})) {
-    if (const auto found = streams_.find(id); found != streams_.end()) {
-      announce(now, found->second);
+    const auto found = streams_.find(id);
+    if (found == streams_.end()) continue;
+    if (Stream& stream = found->second; now >= stream.opened_at + kProbation) {
+      announce(now, stream);
+    } else {
+      unannounced_.push_back(id);
+      next_news_ = now + kNewsDelay;
     }
   }
 }
@@ -90,11 +99,7 @@ void Herald::announce(Seconds now, Stream& stream) {
   const StreamNews old = stream.announced;
   const Seconds from = std::max(news.span.from, now + news.phase);
   if (news.phase == kParked || news.span.until < from + kShortestAnnounced) news.subscribers = 0;
-  const bool changed =
-      differ(news.subscribers, old.subscribers, old.subscribers, kCrowdSteps) ||
-      (news.subscribers > 0 && (news.phase != old.phase || news.span.until != old.span.until ||
-                                news.span.from > std::max(old.span.from, now + old.phase)));
-  if (!changed) return;
+  if (!worth_telling(news, old, now)) return;
   stream.announced = news;
   const auto watchers = watchers_.find(stream.title);
   if (watchers == watchers_.end()) return;

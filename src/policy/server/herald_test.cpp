@@ -36,11 +36,15 @@ class Heralding : public testing::Test, ServerEffects {
     herald.watch(AccessId(node), {kTitle, {mask, 100, origin}}, &running_);
   }
   void run(Seconds phase, std::uint32_t subscribers) {
+    herald.announce(0, set(phase, subscribers));
+  }
+  void open(Seconds now, Seconds phase) { herald.changed(now, kStream, set(phase, 1)); }
+  Stream& set(Seconds phase, std::uint32_t subscribers) {
     running_.insert(kStream);
     Stream& stream = streams_[kStream];
     stream.title = kTitle;
     stream.news = {kTitle, kStream, {0, kForever}, phase, subscribers};
-    herald.announce(0, stream);
+    return stream;
   }
   std::vector<int> told() { return std::exchange(told_, {}); }
 
@@ -81,12 +85,20 @@ TEST_F(Heralding, TellsANewWatcherOnlyWhatItHasNotHeard) {
   EXPECT_THAT(told(), ElementsAre(1)) << "its clock has drifted";
 }
 
+TEST_F(Heralding, WaitsToSeeWhetherANewStreamLasts) {
+  open(10, 50);
+  herald.advance(10.5);
+  EXPECT_THAT(told(), IsEmpty());
+  herald.advance(11);
+  EXPECT_THAT(told(), ElementsAre(0));
+}
+
 TEST_F(Heralding, CountsACrowdRoughly) {
   run(50, 100);
   told();
-  run(50, 120);
+  run(50, 190);
   EXPECT_THAT(told(), IsEmpty());
-  run(50, 130);
+  run(50, 200);
   EXPECT_THAT(told(), ElementsAre(0));
 }
 

@@ -26,6 +26,7 @@ struct Stream {
   StreamNews news;
   StreamNews announced;
   bool unannounced = false;
+  Seconds opened_at = kForever;
 };
 
 using Schedule = absl::flat_hash_map<StreamId, Stream>;
