@@ -197,7 +197,7 @@ void AccessPolicy::State::on(Seconds now, ServerId server, const StreamNews& new
   if (found == films_.end() || !Feeds::note(found->second, server, news)) return;
   // The ring just behind the stream may now have something nearer to follow.
   const Film& film = found->second;
-  const std::size_t behind = film.rings_up_to(now + news.phase, now);
+  const std::size_t behind = film.rings_up_to(now + news.phase + kLeadSlack, now);
   if (behind == 0) return;
   Ring& ring = *film.rings[behind - 1];
   if (now + news.phase - ring.head_at(now) <= film.box_room + price_.reach(film)) {

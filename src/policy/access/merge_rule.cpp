@@ -17,7 +17,7 @@ constexpr double kPayingShare = 0.8;
 constexpr Seconds kLeastSaving = 1.0;
 constexpr double kOutnumbered = 8;
 constexpr Seconds kShortStep = 3;  // all of a crowd can take it
-constexpr Seconds kTie = 0.02;  // clocks are matched no better
+constexpr Seconds kTie = 0.02;     // clocks are matched no better
 
 bool same(const KnownStream& known, const Feed& feed) {
   return known.stream == feed.stream && known.server == feed.server;
@@ -127,7 +127,8 @@ bool pays_for_all(const Ring& ring, const Ride& ride, const Offer& offer,
   // Only the front of a crowd can reach a stream ahead. If it always went, a busy film's viewers
   // would hop from stream to stream for ever, and no stream would end.
   const KnownStream* ahead = offer.merge.stream;
-  if (ahead != nullptr && ahead->phase > ring.feed->phase + kShortStep && subscribers > ahead->subscribers + kOutnumbered) {
+  if (ahead != nullptr && ahead->phase > ring.feed->phase + kShortStep &&
+      subscribers > ahead->subscribers + kOutnumbered) {
     return false;
   }
   const Seconds held_now = std::max(0.0, ring.feed->phase - ride.picture - ring.film->box_room);
@@ -135,6 +136,13 @@ bool pays_for_all(const Ring& ring, const Ride& ride, const Offer& offer,
 }
 
 }  // namespace
+
+bool has_twin(const Ring& ring) {
+  for (const KnownStream& known : streams_from(*ring.film, ring.feed->phase - kLeadSlack)) {
+    if (!same(known, *ring.feed)) return known.phase < ring.feed->phase + kLeadSlack;
+  }
+  return false;
+}
 
 bool leads(const Ring& ring, const Ride& ride) {
   constexpr Seconds kAboutEqual = 0.1;

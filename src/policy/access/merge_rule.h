@@ -37,6 +37,9 @@ std::optional<Split> choose_split(const Ring& ring, const BufferPrice& price, Se
 std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, const BufferPrice& price,
                                                         Seconds affordable, Seconds now);
 
+// Whether another stream runs so near the ring's own that one of them is about to end.
+bool has_twin(const Ring& ring);
+
 // Whether the ring's stream runs as early as it does for this ride's sake.
 bool leads(const Ring& ring, const Ride& ride);
 

@@ -80,6 +80,8 @@ bool Merger::improve(Ring& ring, Seconds now, Seconds& next) {
     split(ring, *chosen, now);
     return false;
   }
+  constexpr Seconds kLookAgain = 1.0;
+  if (has_twin(ring)) next = std::min(next, now + kLookAgain);
   const Seconds affordable = std::max(0.0, rings_.limit() - rings_.held(now));
   const auto chosen = choose_merge(ring, price_, affordable, now);
   if (const auto* takeover = std::get_if<Split>(&chosen)) split(ring, *takeover, now);
