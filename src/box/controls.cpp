@@ -80,7 +80,8 @@ void Session::issue(Time now, const Command& command) {
   if (command.kind != CommandKind::kScan) {
     holdings_.keep_ahead_of(title_.timeline.block_of(command.frame));
   }
-  playout_.release();
+  // A play that waits may still take effect, at the picture that is held for it.
+  if (waiting_.empty()) playout_.release();
   waiting_.add(announce(now, command), demand(now));
 }
 

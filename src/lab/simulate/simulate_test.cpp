@@ -121,6 +121,21 @@ controls = [
   EXPECT_EQ(report.tally.line_overruns, 0);
 }
 
+TEST_F(Simulate, PlayGoesOnFromAScansLastPictureThoughAnotherScanIsPressedMeanwhile) {
+  constexpr std::string_view kScan =
+      "[[event]]\nat_s = {}\nover_s = 0\naudience = 'bystanders'\nviewers = 12\n"
+      "control = {{ kind = 'scan', speed = {}, for_s = [1.8, 2.0] }}\n";
+  run(fmt::format(kScan, 20, 32) + fmt::format(kScan, 22, 2),
+      {"duration_s=30", "network.plant.delay_ms=100"});
+  for (int viewer = 0; viewer < kViewers; ++viewer) {
+    const std::vector<Json> runs = lines("frames", viewer);
+    for (std::size_t next = 1; next < runs.size(); ++next) {
+      // The second scan starts where it was pressed, a few frames back.
+      EXPECT_GT(runs[next]["first"], runs[next - 1]["last"].get<int>() - 25) << runs[next];
+    }
+  }
+}
+
 TEST_F(Simulate, AStormOfControlsChangesNothingThatBystandersSee) {
   const Report calm = run(kNeighbors);
   const auto undisturbed = pictures();
