@@ -12,6 +12,8 @@ constexpr Duration kSlowRepeat = 250ms;
 constexpr Duration kAnswerWait = 100ms;
 constexpr Duration kBusyRepeat = 500ms;
 constexpr Duration kKeepAlive = 1s;
+// Short enough to find a node deaf, and move, before that node ends the session.
+constexpr Duration kPatientKeepAlive = 2s;
 
 // Three beacons missed may be a burst of loss, or this box's own lateness, so the node is asked
 // before it is given up. Counting tries instead of time is what makes a late box safe.
@@ -47,7 +49,8 @@ void Attachment::demand(Time now, std::uint32_t command) {
 Time Attachment::want_due() const {
   if (copies_owed_ > 0) return sent_;
   if (unanswered_ > kDeafAfter) return sent_ + kSlowRepeat;
-  Duration interval = unanswered_ > 0 ? kAnswerWait : kKeepAlive;
+  Duration interval = pressed_ ? kKeepAlive : kPatientKeepAlive;
+  if (unanswered_ > 0) interval = kAnswerWait;
   if (!granted()) {
     interval = std::min(interval, std::clamp((sent_ - demanded_) / 8, kRepeat, kSlowRepeat));
   }
