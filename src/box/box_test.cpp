@@ -156,6 +156,18 @@ TEST_F(BoxTest, ARefusedResumeAsksEveryNodeEvenIfOneIsDead) {
   }
 }
 
+TEST_F(BoxTest, KeepsCourtingUntilItsOwnNodeHasGrantedTheCommand) {
+  Uplink uplink(auth::Token::issue(keys, {}), 1, line);
+  Roaming roaming(now, {{AccessId{0}, kHome}, {AccessId{1}, kOther}}, kHome, 1, uplink,
+                  [] { return wire::Want(); });
+  roaming.advance(now, {.starving = true});
+  roaming.advance(now += 10ms, {.starving = false});
+  wire::Status status;
+  status.set_granted(1);
+  EXPECT_TRUE(roaming.receive(now, kOther, status));
+  EXPECT_EQ(roaming.current().node().address, kOther);
+}
+
 TEST_F(BoxTest, InsistsOnABlockThatItsStreamHasPassedOver) {
   const Title title{.id = TitleId{7}, .timeline = {1000}};
   for (const bool passed_over : {false, true}) {
@@ -163,12 +175,14 @@ TEST_F(BoxTest, InsistsOnABlockThatItsStreamHasPassedOver) {
     Intake intake(title, holdings);
     holdings.reserve({wire::Track::kPlay, 1}, {})->whole = passed_over;
     intake.expect({}, {{{wire::Track::kPlay, 0}, now + 1s}});
+    intake.restart(now);
+    EXPECT_EQ(intake.take_asks(now).fetch.holes_size(), passed_over ? 1 : 0);
     int datagrams = 0;
     for (const Time due = now + 1s; now < due; now += 10ms) {
       const Intake::Asks asks = intake.take_asks(now);
       datagrams += asks.fetch.holes().empty() ? 0 : asks.copies;
     }
-    EXPECT_EQ(datagrams, passed_over ? 20 : 5);
+    EXPECT_EQ(datagrams, passed_over ? 19 : 5);
   }
 }
 

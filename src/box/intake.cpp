@@ -123,12 +123,14 @@ void Intake::ask_for_needs(Time now, Asks& asks) {
     if (missing == missing_.end()) missing = missing_.insert(missing, {piece, now});
     if (under_way(piece)) continue;
 
-    if (!pulled) missing->ask_after = std::max(missing->ask_after, progress_ + kPatience);
+    // If the film after it has come, the node is at work, and the block or the asks were lost.
+    const bool passed_over = !pulled && holdings_.whole({piece.track, piece.index + 1}) != nullptr;
+    if (!pulled && !passed_over) {
+      missing->ask_after = std::max(missing->ask_after, progress_ + kPatience);
+    }
     if (now >= missing->ask_after) {
       if (asks.fetch.ByteSizeLong() <= kFetchBytes) add_hole(asks.fetch, piece);
-      // The film after it has come, so the node is at work, and the asks are being lost.
-      const bool unheard = !pulled && now < due && missing->asks >= kPlainAsks &&
-                           holdings_.whole({piece.track, piece.index + 1}) != nullptr;
+      const bool unheard = passed_over && now < due && missing->asks >= kPlainAsks;
       if (unheard) asks.copies = kInsistentCopies;
       const int waits = unheard ? 1 : 1 + missing->asks / 2;
       missing->ask_after = now + std::min(kPatience * waits, kSlowestRetry);

@@ -101,7 +101,9 @@ void Roaming::advance(Time now, Condition condition) {
   condition_ = condition;
   current_->set_pressed(condition.pressed);
   const Urge why = urge(now);
-  if (suitor_ && (why == Urge::kNone || suitor_->failed() || now >= courted_ + kCourtship)) {
+  // A few blocks may end a box's hunger just as its suitor grants what its own node has not.
+  const bool cured = why == Urge::kNone && (!fleeing_ || current_->granted());
+  if (suitor_ && (cured || suitor_->failed() || now >= courted_ + kCourtship)) {
     drop_suitor();
   }
   if (!suitor_ && why != Urge::kNone && now >= next_try_) court(now, why);
@@ -120,6 +122,7 @@ void Roaming::court(Time now, Urge urge) {
     if (at_home()) homecomings_ = 0;
   }
   courted_ = now;
+  fleeing_ = urge == Urge::kFailure;
   Node node;
   if (urge == Urge::kHome) {
     node = *home_;

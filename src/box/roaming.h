@@ -62,6 +62,7 @@ class Roaming {
   Condition condition_;
   std::unique_ptr<Attachment> current_;
   std::unique_ptr<Attachment> suitor_;
+  bool fleeing_ = false;  // why it was courted
   Memberships beacons_;
 
   std::size_t next_node_ = 0;

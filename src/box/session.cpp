@@ -14,7 +14,7 @@ constexpr std::size_t kMaxTicketBytes = 256;  // it must fit in every Want
 // Between asks of a busy node, and of one that has yet to start the film that they are for.
 constexpr Duration kBusyFetch = std::chrono::milliseconds(250);
 constexpr Duration kQueuedFetch = std::chrono::seconds(1);
-constexpr Duration kBlankPatience = std::chrono::seconds(2);
+constexpr Duration kBlankPatience = std::chrono::seconds(1);
 
 wire::Mode mode_of(Phase phase) {
   if (phase == Phase::kPlaying) return wire::PLAY;

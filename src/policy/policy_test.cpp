@@ -44,9 +44,9 @@ class Region {
     }
   }
 
-  void open(int viewer, Seconds position, int film = 1) {
+  void open(int viewer, Seconds position, int film = 1, Standing standing = Standing::kNewcomer) {
     const Title title{.id = TitleId(film), .timeline = {.frames = 25 * kLength}};
-    node_of(viewer).open(now, ViewerId(viewer), title, Standing::kNewcomer,
+    node_of(viewer).open(now, ViewerId(viewer), title, standing,
                          {.command = ++asked_[viewer], .position = position});
     run(0);
   }
@@ -234,6 +234,18 @@ TEST(Split, APauseKeepsWhatPassesAndResumesWithNoNewStream) {
   EXPECT_NEAR(region.buffered(2), 90, 1);
 }
 
+TEST(Split, APauseLeavesASmallBufferRoomForTheLeadsOfStarts) {
+  Region region({.nodes = 1, .synch_buffer = 20});
+  region.open(1, 600);
+  region.open(2, 600);
+  region.control(2, {.mode = Mode::kPause, .position = 600});
+  Seconds most = 0;
+  for (int second = 0; second < 30; ++second, region.run(1)) {
+    most = std::max(most, region.buffered(1));
+  }
+  EXPECT_NEAR(most, 20 - 4 * kLead, 1.5);
+}
+
 TEST(Split, ASkipBackPatchesOnlyWhatItSkipped) {
   Region region;
   merge_pair(region);
@@ -336,6 +348,19 @@ TEST(Admission, AStartWaitsWhileEitherSenderIsBehindButNotForEver) {
     EXPECT_TRUE(region.granted(1));
     transport->behind_since = kForever;
   }
+}
+
+TEST(Admission, BoxesThatHaveBeenBlankForLongStartOneByOneWhateverIsOwed) {
+  Region region({.nodes = 1, .server_streams = 1000});
+  region.transport_of(AccessId{0}).behind_since = region.now - 0.5;
+  for (const int viewer : {1, 2}) region.open(viewer, 0, viewer, Standing::kRebooted);
+  region.run(2);
+  region.transport_of(AccessId{0}).behind_since = region.now - 0.5;
+  while (!region.granted(1)) region.run(0.1);
+  EXPECT_NEAR(region.now, 103.2, 0.25);
+  EXPECT_FALSE(region.granted(2));
+  region.run(0.3);
+  EXPECT_TRUE(region.granted(2));
 }
 
 TEST(Admission, ThePlayThatEndsAScanMayUseTheRoomKeptForAFailure) {

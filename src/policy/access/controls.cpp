@@ -7,6 +7,7 @@ namespace {
 
 constexpr Seconds kRetryEvery = 0.2;
 constexpr Seconds kOverdueAfter = 1.0;
+constexpr Seconds kLongestBlank = 3.0;  // an opening has 5 s to show a picture
 // A box whose node has lost the servers moves on well before this.
 constexpr Seconds kNewcomerPatience = 3.0;
 // Less film than this in the box is not worth a second stream to step over.
@@ -173,8 +174,14 @@ void Controls::dequeue(Viewer& viewer) {
 void Controls::advance(Seconds now) {
   if (now < deadline()) return;
   retry_at_ = now + kRetryEvery;
+  bool hurried = false;  // one in each round, or a whole storm would start at once
   for (const auto& [key, viewer] : std::exchange(queue_, {})) {
-    viewer->wish->queued = false;
+    Wish& wish = *viewer->wish;
+    wish.queued = false;
+    if (wish.priority == Priority::kReboot && now > wish.since + kLongestBlank &&
+        !std::exchange(hurried, true)) {
+      wish.priority = Priority::kFailover;
+    }
     attempt(*viewer, now);
   }
 }
