@@ -22,20 +22,23 @@ class LeadDebt {
   }
   // A rebooted box has no picture to go on with, so it goes before the controls that wait.
   bool bearable(Seconds now, std::size_t reserved, Priority priority) const {
-    if (priority == Priority::kFailover) return true;
-    const bool blank = priority == Priority::kReboot;
+    const Seconds within = priority == Priority::kReboot ? 2 * kRepaidWithin : kRepaidWithin;
+    return priority == Priority::kFailover ||
+           (keeps_up(now, priority) && owed(now, reserved) <= within * spare(reserved));
+  }
+  bool keeps_up(Seconds now, Priority priority) const {
     const Seconds arrears = transport_.arrears(now);
     // Waiting has not cured a long shortage, and an admitted viewer must be served in the end.
     const bool chronic = arrears > kChronic && priority <= Priority::kOverdue;
-    return (arrears <= (blank ? kSlightArrears : 0) || chronic) &&
-           owed(now, reserved) <= (blank ? 2 : 1) * kRepaidWithin * spare(reserved);
+    return priority == Priority::kFailover || chronic ||
+           arrears <= (priority == Priority::kReboot ? kSlightArrears : 0);
   }
 
  private:
   static constexpr Seconds kRepaidWithin = 0.5;
   static constexpr Seconds kLongestLead = 60;  // so that one absurd ask cannot bar starts for good
   static constexpr Seconds kSlightArrears = 0.2;
-  static constexpr Seconds kChronic = 3;
+  static constexpr Seconds kChronic = 8;
   static constexpr double kUsable = 0.97;
 
   double spare(std::size_t reserved) const {

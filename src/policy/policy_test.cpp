@@ -202,11 +202,11 @@ TEST(Merge, ACrowdDoesNotLeaveItsStreamForOneViewersAhead) {
   for (const auto& [crowd, streams] : {std::pair{3, 1U}, std::pair{20, 2U}}) {
     Region region({.nodes = 21, .box_buffer = 44});
     region.open(1, 600);
-region.run(2);
-for (int viewer = 2; viewer <= crowd; ++viewer) region.open(viewer, 600);
- region.run(5);
- ASSERT_EQ(region.streams(), 1);
- region.open(crowd + 1, 620);
+    region.run(2);
+    for (int viewer = 2; viewer <= crowd; ++viewer) region.open(viewer, 600);
+    region.run(5);
+    ASSERT_EQ(region.streams(), 1);
+    region.open(crowd + 1, 620);
     region.run(30);
     EXPECT_EQ(region.streams(), streams) << "a crowd of " << crowd;
   }
@@ -342,12 +342,27 @@ TEST(Admission, AStartWaitsWhileEitherSenderIsBehindButNotForEver) {
        {&region.transport_of(ServerId{0}), &region.transport_of(AccessId{0})}) {
     transport->behind_since = region.now - 0.01;
     region.control(1, {.position = position += 500});
-    region.run(2);
+    region.run(7);
     EXPECT_FALSE(region.granted(1));
     region.run(2);
     EXPECT_TRUE(region.granted(1));
     transport->behind_since = kForever;
   }
+}
+
+TEST(Admission, AScanWaitsWhileItsNodeIsBehindButThePlayThatEndsItDoesNot) {
+  Region region({.nodes = 1});
+  region.open(1, 0);
+  Seconds& behind_since = region.transport_of(AccessId{0}).behind_since;
+  behind_since = region.now - 1;
+  region.control(1, {.mode = Mode::kScan});
+  EXPECT_FALSE(region.granted(1));
+  behind_since = kForever;
+  region.run(0.3);
+  EXPECT_TRUE(region.granted(1));
+  behind_since = region.now - 1;
+  region.control(1, {.position = 500});
+  EXPECT_TRUE(region.granted(1));
 }
 
 TEST(Admission, BoxesThatHaveBeenBlankForLongStartOneByOneWhateverIsOwed) {

@@ -98,7 +98,10 @@ void Controls::attempt(Viewer& viewer, Seconds now) {
   }
   if (wish.control.mode == Mode::kPause && !newcomer) return commit(viewer, now);
   const bool full = own_streams(viewer) == 0 && !plant_.has_room(1, wish.priority);
-  if (full || (needs_a_lead(viewer) && !plant_.can_build_a_lead(now, wish.priority))) {
+  // A scan ends in a start that cannot wait, so it is the scan that waits while the node is behind.
+  const bool begins_scan = wish.control.mode == Mode::kScan && viewer.mode != Mode::kScan;
+  if (full || (needs_a_lead(viewer) && !plant_.can_build_a_lead(now, wish.priority)) ||
+      (begins_scan && !plant_.keeps_up(now, wish.priority))) {
     if (wish.priority <= Priority::kOverdue) starved_at_ = now;
     return wait(viewer, full, now);
   }

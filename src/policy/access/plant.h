@@ -32,6 +32,7 @@ class Plant {
   bool can_build_a_lead(Seconds now, Priority priority) const {
     return debt_.bearable(now, reserved(), priority);
   }
+  bool keeps_up(Seconds now, Priority priority) const { return debt_.keeps_up(now, priority); }
   bool has_room(std::size_t streams, Priority priority) const;
   // Reservations that are not virtual streams yet, or are for scans.
   void reserve(int streams) { reserved_ += streams; }
