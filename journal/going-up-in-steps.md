@@ -58,6 +58,37 @@ Thin clusters also get one send and one receive worker, which was not measured b
 
 The cure has not been tried at this size: twice no machines could be had, and then the time was up.
 
+### The same records, read again
+
+Probing boxes were only part of it. The nodes' figures for the second episode show two more loops:
+
+- In its first second, the servers sent about 87 more small datagrams on each of their 640 links. That is close to
+  what a link sent in 150 ms once a heartbeat was overdue: a probe every 5 ms and eight segments again every 20 ms. Forty
+  servers could so put 24,000 signed datagrams a second into a node that was already late.
+- The servers' repair rose from 63 streams to about 2,700, and their repair requests from 330 a second to 3,900.
+
+Since `2051b8b` an overdue link resends one segment, and a late node asks for less. Since `f1ce20f` a box that has its lead
+waits longer before it probes. None of this has been tried at this size.
+
+We still do not know what began the episode. The woken server is not the flood that we first suspected: it sent 76
+datagrams in that second, and no film. No relay overflowed. Both ends of the links sent more at once, which suggests
+that the network itself stood still for a moment.
+
+## One machine in place of thirteen
+
+When no machines could be had, the thirteen were made as network namespaces on four cores, with a token bucket on each
+access node's link and no loss. This says nothing of real links. The film was a noisy test pattern at nearly 6 Mbit/s.
+
+| Link | `access_streams` | Offered | Result |
+|---|---|---|---|
+| 200 Mbit/s | 600 | Up to 200 boxes | The links were full at about 55 boxes. The rest were admitted all the same, and `isolation` broke 13,844 times |
+| 300 Mbit/s | 45 | 100 boxes | 34 admitted, the rest refused, no stall. Each node used a third of its link, as it keeps room for the other's failure |
+
+So a budget above the link's speed is the operator's easiest way to break every viewer at once, and nothing had said so.
+The deployment guide now does, and `kvod doctor` compares the two. A node still does not notice by itself.
+
+The store's power cuts were also made on one machine: see [store-rejoin.md](store-rejoin.md#power-cuts).
+
 ## 1,000 machines: not run
 
 That step costs over 500 core-hours, and was to follow only a hundred that held.
