@@ -25,6 +25,10 @@ The happy paths held. The faults were all in what a slip costs. `tests/test_mist
 | The cause is not named | `kvod stauts`; `veiwers`; `[audience]`; an unreadable file; a full disk; `--start 1:00` drew a number of 309 digits | Named |
 | The manual skips a step | Reaching the packaged cluster; going back to a backup; the default buffer needs 141 GiB; the package had no scenarios | Added |
 
+The README's first screen was followed again at `1295ded`, from a fresh clone, as root and with no terminal. `make demo`, `up`, `ingest`
+and `watch --output` worked as written. The build took 20.6 minutes of CPU, where the README had said 15. There was no display to
+watch on, and `watch` said so.
+
 ## Left as it is
 
 - With no cluster running, commands wait 10 to 15 s before they say so. It is the patience that rides out an election.

@@ -108,8 +108,8 @@ def test_a_fourth_copy_is_used_only_once_it_is_made_and_then_serves_alone(tmp_pa
         servers = [f"server:{number}" for number in range(4)]
         [fourth] = [server for server in servers
                     if not any(Path(cluster.nodes[server]["folder"]).glob("*.asset"))]
-        for count in 2, 5:
-            assert "from 3 to 4" in cluster.kvod("titles", "copies", "hit", count, expect=2).stderr
+        for count, cause in (2, "at least 3"), (5, "the cluster has 4"):
+            assert cause in cluster.kvod("titles", "copies", "hit", count, expect=2).stderr
 
         cluster.signal(fourth, signal.SIGSTOP)
         order = cluster.spawn("titles", "copies", "hit", 4, stderr=subprocess.PIPE, text=True)

@@ -86,7 +86,7 @@ void add_titles(CLI::App& app) {
       command.add_subcommand("copies", "Put a title on more servers, or on fewer again");
   const CLI::Option* copied = copies->add_option("name", "The title's name")->required();
   const CLI::Option* count =
-      copies->add_option("count", "At least 3")->required()->check(CLI::NonNegativeNumber);
+      copies->add_option("count", "At least 3")->required()->check(CLI::Range(0, 1'000'000));
   const CLI::App* purge =
       command.add_subcommand("purge", "Erase every retired title, even if it is being watched");
 

@@ -12,6 +12,7 @@ namespace {
 
 // Of the servers that are to join a title's holders.
 std::vector<ServerId> lacking(const Directory& directory, TitleId title, const auth::Keys& keys) {
+  if (directory.find(title) == nullptr) return {};  // purged meanwhile
   replication::Peers peers(directory, keys);
   std::vector<ServerId> servers = directory.keepers(title);
   servers.erase(servers.begin(), servers.begin() + std::ssize(directory.holders(title)));
@@ -29,10 +30,11 @@ std::vector<ServerId> lacking(const Directory& directory, TitleId title, const a
 
 Title set_copies(const Destination& cluster, const std::string& name, std::size_t copies,
                  const std::function<void(const std::vector<ServerId>&)>& waiting) {
-  const std::size_t most = std::max(cluster.servers, Title::kUsualCopies);
-  if (copies < Title::kUsualCopies || copies > most) {
-    throw UsageError("a title has from {} to {} copies in this cluster, not {}",
-                     Title::kUsualCopies, most, copies);
+  if (copies < Title::kUsualCopies) {
+    throw UsageError("a title has at least {} copies, not {}", Title::kUsualCopies, copies);
+  }
+  if (copies > std::max(cluster.servers, Title::kUsualCopies)) {
+    throw UsageError("{} copies need as many servers, and the cluster has {}", copies, cluster.servers);
   }
   store::Catalog catalog(cluster.store);
   const Title ordered = catalog.amend(name, [&](Title& title) {

@@ -1,12 +1,22 @@
 #include "os/durable.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "os/descriptor.h"
 
 namespace kvod::os {
+namespace {
 
 namespace fs = std::filesystem;
+
+dev_t device_of(const fs::path& path) {
+  struct stat status{};
+  checked(::stat(path.c_str(), &status), "examine " + path.string());
+  return status.st_dev;
+}
+
+}  // namespace
 
 void sync(const fs::path& path) {
   const std::string action = "sync " + path.string();
@@ -21,9 +31,11 @@ void sync_with_name(const fs::path& file) {
 
 void make_folders_durably(const fs::path& folder) {
   fs::create_directories(folder);
+  const dev_t device = device_of(folder);
   for (fs::path above = fs::canonical(folder); above.has_relative_path();) {
     above = above.parent_path();
-    if (::access(above.c_str(), R_OK | W_OK) != 0) break;  // nothing in it is of our making
+    // No name there is of our making, and an automounter's folder cannot be synced at all.
+    if (device_of(above) != device || ::access(above.c_str(), R_OK | W_OK) != 0) break;
     sync(above);
   }
 }
