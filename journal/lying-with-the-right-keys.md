@@ -15,12 +15,24 @@ live conversation reaches states that a made-up message would have to guess.
 | A stored timeline's block numbers overflowed | `stored_value` | `Timeline::is_sound` |
 | One bad timestamp made playout write megabytes of silence | `transport_stream` | far sound is dropped |
 
-We first demanded that a newcomer be served as soon as the lies stopped. That failed in 8 of 4,000
-trials of the link and mangling targets, and we did not trace each. The check now resets the links
-first and opens a film that nobody has watched, and all of those seeds pass. So two limits remain.
-A link whose ends have been told different things is not promised to mend without a reset. And a
-node cannot open blocks, so one that is damaged on its way from a server, past the UDP checksum,
-stays in the synch buffer until it is evicted. Boxes refuse it, so it costs film but shows nothing
-wrong.
+## A check that was weakened, and restored
 
-libFuzzer then steered the same targets for three minutes, about 3,500 trials, and found no more.
+The trials end by demanding that a newcomer be served once the lies stop. That failed in 8 of 4,000. Without tracing them, we
+made the check reset the links first and open a film that nobody had watched. A model that had not written it later undid
+both changes and traced the failures. **The weakening was not justified.** It hid two faults, and would have hidden a third.
+
+| Of 5,600 trials | Fail | Cause | Cure |
+|---|---|---|---|
+| Link targets | 24 | A subscription that either end could not read was awaited for ever, and newcomers to that film waited behind it. 22 still failed a minute later. It needs no liar: two versions that disagree about a field would do | The node resets a link on which a subscription goes unanswered for 1.5 to 3 s |
+| Mangling | 8 | A block damaged past the UDP checksum stayed in the synch buffer, and was a gap for everybody who passed it. A crowded ring may keep a block for hours | When boxes have twice asked for all of a block, the node opens it, and fetches it anew if it is damaged |
+
+We did not have the node open every block: on Friday night that is over a gigabyte a second.
+
+With both cured, 1 in 15 trials of `lying_server` failed, against 1 in 110 before. We blamed a new way of reading the server's clock, wrote
+a cure for that, and were wrong. Servers had just stopped repeating their load every two seconds. A node with one wrong figure
+refused everybody, so never asked for a stream, so was never put right. A reset of the links hides that too. Now each server also tells
+one node in turn at every review, which costs a node the same at any size.
+
+The check is as it first was, and passes 6,400 trials of those three targets.
+
+Before the check was restored, libFuzzer steered the same targets for three minutes, about 3,500 trials, and found no more.

@@ -95,6 +95,7 @@ class ServerPolicy::State {
     herald_.advance(now);
     if (now < admission_.deadline()) return;
     admission_.review(now);
+    herald_.owe_load_to_next_in_turn();
     herald_.tell(load());
   }
 

@@ -80,9 +80,6 @@ bool play_among_lies(Dice& dice, SmallCluster& cluster, const Hosts& hosts,
     cluster.press(dice, *dice.pick(viewers));
     cluster.wires.run(dice.below(1000) * 1ms);
   }
-  // A link's two ends may now disagree about what was said, which only a reset mends.
-  for (Wires::Host* host : liars) host->tamper = [](Bytes& datagram) { datagram.clear(); };
-  cluster.wires.run(1s);
   for (Wires::Host* host : liars) host->tamper = nullptr;
 
   cluster.wires.run(2s);

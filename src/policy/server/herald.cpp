@@ -39,6 +39,13 @@ void Herald::owe_load(AccessId node) {
   if (const auto found = owed_load_.find(node); found != owed_load_.end()) found->second = true;
 }
 
+void Herald::owe_load_to_next_in_turn() {
+  if (owed_load_.empty()) return;
+  const auto next = owed_load_.upper_bound(last_in_turn_);
+  last_in_turn_ = (next == owed_load_.end() ? owed_load_.begin() : next)->first;
+  owe_load(last_in_turn_);
+}
+
 void Herald::tell(const Load& load) {
   constexpr double kSmallChange = 0.02;
   const bool news = load.starved != told_.starved ||

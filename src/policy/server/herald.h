@@ -22,6 +22,8 @@ class Herald {
 
   // A node that has asked for a stream has guessed at the load since, and must be put right.
   void owe_load(AccessId node);
+  // A node with a wrong idea of the load may refuse everybody, and so never ask.
+  void owe_load_to_next_in_turn();
   void tell(const Load& load);
 
   // `running` are the title's streams, and may be null.
@@ -44,6 +46,7 @@ class Herald {
   Schedule& streams_;
   ServerEffects& effects_;
   absl::btree_map<AccessId, bool> owed_load_;  // has every node that is up
+  AccessId last_in_turn_{};
   Load told_;
   absl::flat_hash_map<TitleId, std::vector<Watcher>> watchers_;
   std::vector<StreamId> unannounced_;
