@@ -25,6 +25,7 @@ recovered 140 s later.
 A last try, with the cure for probing below, was clean up to 33,000 viewers on 24 cores: access nodes 7.8, box
 hosts 6.8, servers 6.6 and the store 3. Other work had the rest, and when none was idle it collapsed as before and
 was stopped. So that cure does not save a machine that is out of CPU, and 70,000 viewers may not fit on this one.
+They did in the end: see [seventy thousand on one machine](seventy-thousand-on-one-machine.md).
 
 ## 104 machines: the box hosts choked
 

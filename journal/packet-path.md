@@ -53,6 +53,7 @@ would make about 176,000:
 | 3,000, still settling | 5,745 | 5,178 |
 
 Three `mallopt` calls remove the churn, so there is no pool. What is left is the first touch of a growing heap.
+(They went when [jemalloc came](seventy-thousand-on-one-machine.md#the-allocator).)
 `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` cut the last figure to 14, but that run lost 3.7% of its packets, and we did
 not find out whether huge-page faults or the machine's load were the cause. It is not on.
 
