@@ -34,7 +34,8 @@ Title set_copies(const Destination& cluster, const std::string& name, std::size_
     throw UsageError("a title has at least {} copies, not {}", Title::kUsualCopies, copies);
   }
   if (copies > std::max(cluster.servers, Title::kUsualCopies)) {
-    throw UsageError("{} copies need as many servers, and the cluster has {}", copies, cluster.servers);
+    throw UsageError("{} copies need as many servers, and the cluster has {}", copies,
+                     cluster.servers);
   }
   store::Catalog catalog(cluster.store);
   const Title ordered = catalog.amend(name, [&](Title& title) {
