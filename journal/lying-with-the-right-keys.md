@@ -33,6 +33,8 @@ a cure for that, and were wrong. Servers had just stopped repeating their load e
 refused everybody, so never asked for a stream, so was never put right. A reset of the links hides that too. Now each server also tells
 one node in turn at every review, which costs a node the same at any size.
 
-The check is as it first was, and passes 6,400 trials of those three targets.
+The check is strict again, and the seeds in the tests pass. So did 4,000 trials of `node_lying_to_servers` and `mangled_datagrams`.
+`lying_server` fails 3 of 7,200 (seeds 1037, 4463 and 7083): the newcomer is refused, 2 s after the last lie, and another is served
+8 s later. Nothing stays stuck in them, and we did not find why they are slow.
 
 Before the check was restored, libFuzzer steered the same targets for three minutes, about 3,500 trials, and found no more.
