@@ -85,6 +85,7 @@ std::optional<int> Loop::wait(Time until) {
                                  until == kNever ? nullptr : &timeout, nullptr);
   if (count < 0 && errno == EINTR) return std::nullopt;
   os::checked(count, "wait for events");
+  polled_at_ = now();
 
   for (int i = 0; i < count; ++i) {
     const int fd = events[i].data.fd;
@@ -119,10 +120,11 @@ Time Loop::next_timer() {
   return kNever;
 }
 
-// Bounded, so that a timer that keeps setting itself in the past cannot starve the sockets.
+// One that has fallen due since the sockets were polled waits a turn, as what it is waiting for may
+// have come meanwhile. Bounded, so that one that keeps setting itself in the past cannot starve
+// them.
 void Loop::run_timers() {
-  const Time due = now();
-  for (std::size_t left = 2 * timers_.size(); left > 0 && next_timer() <= due; --left) {
+  for (std::size_t left = 2 * timers_.size(); left > 0 && next_timer() <= polled_at_; --left) {
     Timer* timer = timers_.front().timer;
     timer->set(kNever);
     timer->task_(now());

@@ -60,6 +60,7 @@ class Loop {
   os::Descriptor epoll_;
   os::Descriptor wakeup_;
   Time woke_;
+  Time polled_at_;
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
   std::vector<Task> posted_;     // under mutex_

@@ -71,6 +71,21 @@ TEST(Loop, FollowsADeadlineThatAPostedTaskChanges) {
   EXPECT_GE(Loop::now(), deadline);
 }
 
+TEST(Loop, WhatCameDuringALongTurnIsHandledBeforeTheTimerThatWaitsForIt) {
+  Loop loop;
+  bool came = false;
+  Timer patience(loop, [&](Time) {
+    EXPECT_TRUE(came);
+    loop.stop();
+  });
+  loop.post([&](Time now) {
+    patience.set(now + 1ms);
+    loop.post([&](Time) { came = true; });
+    std::this_thread::sleep_for(2ms);
+  });
+  loop.run();
+}
+
 TEST(Loop, ATimerStuckInThePastDoesNotStarveOtherWork) {
   Loop loop;
   Timer stuck(loop, [&](Time) {
