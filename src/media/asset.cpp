@@ -133,8 +133,9 @@ std::size_t AssetIndex::entry_of(wire::BlockName name) {
 
 wire::BlockRef AssetIndex::read_block(const File& file, std::size_t entry) const {
   const Entry wanted = (*this)[entry];
-  auto block = std::make_shared<wire::Block>(wanted.name, wanted.shape);
-  file.read(wanted.offset, block->datagrams());
+  const wire::Block::InSectors place{File::kSectorBytes, wanted.offset};
+  auto block = std::make_shared<wire::Block>(place, wanted.name, wanted.shape);
+  file.read_sectors(wanted.offset, block->datagrams());
   return wanted.matches(block->datagrams()) ? block : nullptr;
 }
 

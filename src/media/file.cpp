@@ -4,19 +4,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <system_error>
 
 #include "core/error.h"
 
 namespace kvod::media {
 namespace {
-
-// Uncached reads must be aligned to the disk's sectors, in the file and in memory.
-constexpr std::size_t kSectorBytes = 4096;
-struct alignas(kSectorBytes) Sector {
-  std::array<std::uint8_t, kSectorBytes> bytes;
-};
 
 int flags_for(File::Mode mode) {
   if (mode == File::Mode::kWrite) return O_RDWR | O_CREAT;
@@ -27,7 +20,6 @@ int flags_for(File::Mode mode) {
 
 File::File(std::filesystem::path path, Mode mode)
     : path_(std::move(path)),
-      mode_(mode),
       descriptor_(::open(path_.c_str(), O_CLOEXEC | flags_for(mode), 0644)) {
   // A file system that lives in memory has no cache to pass by.
   if (descriptor_ < 0 && errno == EINVAL && mode == Mode::kReadUncached) {
@@ -45,14 +37,15 @@ std::uint64_t File::size() const {
 }
 
 void File::read(std::uint64_t offset, std::span<std::uint8_t> out) const {
-  if (mode_ != Mode::kReadUncached) return read_at_least(offset, out, out.size());
+  read_at_least(offset, out, out.size());
+}
+
+void File::read_sectors(std::uint64_t offset, std::span<std::uint8_t> out) const {
   const std::size_t lead = offset % kSectorBytes;
-  const std::size_t count = (lead + out.size() + kSectorBytes - 1) / kSectorBytes;
-  thread_local std::vector<Sector> sectors;
-  sectors.resize(std::max(sectors.size(), count));
-  const std::span aligned(reinterpret_cast<std::uint8_t*>(sectors.data()), count * kSectorBytes);
-  read_at_least(offset - lead, aligned, lead + out.size());
-  std::ranges::copy(aligned.subspan(lead, out.size()), out.begin());
+  ensure(reinterpret_cast<std::uintptr_t>(out.data()) % kSectorBytes == lead,
+         "memory and file are aligned alike");
+  const std::size_t sectors = (lead + out.size() + kSectorBytes - 1) / kSectorBytes;
+  read_at_least(offset - lead, {out.data() - lead, sectors * kSectorBytes}, lead + out.size());
 }
 
 Bytes File::read(std::uint64_t offset, std::size_t bytes) const {

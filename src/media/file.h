@@ -15,6 +15,8 @@ class File {
     kWrite,         // creates the file, and keeps what it had
   };
 
+  static constexpr std::size_t kSectorBytes = 4096;
+
   File(std::filesystem::path path, Mode mode);
   ~File();
   File(const File&) = delete;
@@ -23,6 +25,9 @@ class File {
   std::uint64_t size() const;
   void read(std::uint64_t offset, std::span<std::uint8_t> out) const;
   Bytes read(std::uint64_t offset, std::size_t bytes) const;
+  // The only read that an uncached file allows. `out` lies in sectors of memory as it does in the
+  // file, and the rest of its first and last sector is overwritten too.
+  void read_sectors(std::uint64_t offset, std::span<std::uint8_t> out) const;
   void write(std::uint64_t offset, ByteView bytes);
   void resize(std::uint64_t bytes);
 
@@ -31,7 +36,6 @@ class File {
   void check(bool succeeded, const char* action) const;
 
   std::filesystem::path path_;
-  Mode mode_;
   int descriptor_;
 };
 

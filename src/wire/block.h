@@ -16,7 +16,16 @@ class Block {
   Block(BlockName name, Shape shape, PacketIndex first, std::size_t count);
   // Leaves the headers too, for a caller that would only overwrite them.
   struct Blank {};
-  Block(Blank blank, BlockName name, Shape shape) : Block(blank, name, shape, 0, shape.packets()) {}
+  Block(Blank, BlockName name, Shape shape)
+      : Block(std::nullopt, name, shape, 0, shape.packets()) {}
+  // Blank too, and placed in whole sectors of its own as it lies at `offset` in a file, so that a
+  // disk can write straight into it.
+  struct InSectors {
+    std::size_t sector_bytes;
+    std::uint64_t offset;
+  };
+  Block(InSectors place, BlockName name, Shape shape)
+      : Block(std::optional(place), name, shape, 0, shape.packets()) {}
   void write_header(std::size_t slot);
 
   const BlockName& name() const { return name_; }
@@ -40,16 +49,18 @@ class Block {
     void operator()(std::uint8_t* start) const { memory->deallocate(start, bytes, 1); }
   };
 
-  Block(Blank, BlockName name, Shape shape, PacketIndex first, std::size_t count);
+  Block(std::optional<InSectors> place, BlockName name, Shape shape, PacketIndex first,
+        std::size_t count);
 
-  std::uint8_t* at(std::size_t slot) const { return bytes_.get() + slot * stride_; }
+  std::uint8_t* at(std::size_t slot) const { return start_ + slot * stride_; }
 
   BlockName name_;
   Shape shape_;
   PacketIndex first_;
   std::size_t count_;
   std::size_t stride_;
-  std::unique_ptr<std::uint8_t, Release> bytes_;
+  std::unique_ptr<std::uint8_t, Release> memory_;
+  std::uint8_t* start_;
 };
 
 using BlockRef = std::shared_ptr<const Block>;
