@@ -27,4 +27,4 @@ These are from `kvod simulate scenarios/one-stream.toml` with fewer viewers. The
 | 1% in bursts of 8 | 500, 2 | 4.3 | 0.43 of 4.77 streams | 0 |
 | 30% | 250, 1 | 209 | 170% | 0 |
 
-At 30% the level stops at its cap of half a block, and the rest is private repair.
+At 30% the level stopped at its cap of half a block, and the rest was private repair. That [changed later](when-every-line-loses-a-third.md).
