@@ -60,7 +60,8 @@ void ParityLevel::asked(std::uint32_t receiver, BlockIndex block, std::size_t pa
 // One more packet mends about three quarters of what was asked for, unless the holes are deep. For
 // those the rise doubles, so that one unlucky block raises little and lasting loss is soon met.
 std::size_t ParityLevel::next_rise() const {
-  const std::size_t depth = packets_asked_ / asks_ / parity_groups(shape_);
+  const bool lasting = round_blocks_ <= 1;  // the first block at the new level was asked about
+  const std::size_t depth = lasting ? packets_asked_ / asks_ / parity_groups(shape_) : 0;
   return std::max<std::size_t>((std::bit_width(cost_ / step_cost()) + 1) / 2,
                                std::min(2 * rise_, depth));
 }
@@ -74,7 +75,6 @@ void ParityLevel::sent(BlockIndex block, wire::Shape shape, std::size_t riders) 
     calm_rounds_ = calm_cost_ = 0;
     begin_round(block + 1);  // this block has gone with the old level
   } else if (++round_blocks_ == kRoundBlocks) {
-    rise_ = 0;
     calm_cost_ += cost_;
     if (++calm_rounds_ == kCalmRounds) {
       if (per_group_ > 0 && calm_cost_ * kCalmRatio <= kCalmRounds * step_cost()) --per_group_;

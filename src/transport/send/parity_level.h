@@ -33,7 +33,7 @@ class ParityLevel {
   void begin_round(BlockIndex block);
 
   std::size_t per_group_ = 0;
-  std::size_t rise_ = 0;  // with which the last round ended
+  std::size_t rise_ = 0;  // the latest
   wire::Shape shape_;
   std::size_t riders_ = 0;
 
