@@ -12,6 +12,11 @@ using namespace std::chrono_literals;
 // A block and its parity leave as one burst, so a short silence means that the rest was lost.
 constexpr Duration kQuiet = 5ms;
 constexpr Duration kUnhurried = 60ms;
+// Chance seldom loses so many in a row. More likely the sender, or this reader, was held up in the
+// middle of the burst, and then a whole crowd would ask for what is about to come.
+constexpr std::size_t kLongRun = 10;
+constexpr Duration kHeldUp = 250ms;
+constexpr Duration kParityRemembered = 1s;
 constexpr Duration kMaxSpread = 50ms;
 constexpr Duration kBatch = 2ms;  // the least time between two rounds of asking
 
@@ -34,6 +39,7 @@ struct Reassembler::Entry {
   Time unanswered_since{};
   int asks = 0;
   int unanswered = 0;
+  std::size_t reached = 0;  // one past the highest packet that came by itself
 };
 
 Reassembler::Reassembler(ReassemblyLimits limits, Owner& owner)
@@ -48,10 +54,12 @@ void Reassembler::receive(Time now, Address from, ByteView datagram) {
     ++counters_.malformed;
     return;
   }
+  if (header->index >= header->shape.packets() + kLongRun) much_parity_at_ = now;
   Entry* entry = entry_for(now, *header, nullptr);
   if (entry != nullptr && entry->block.shape() != header->shape) {
     ++counters_.malformed;
   } else if (entry && entry->block.add(header->index, datagram.subspan(wire::kHeaderBytes))) {
+    entry->reached = std::max<std::size_t>(entry->reached, header->index + 1);
     took(now, from, *entry);
   } else {
     ++counters_.unwanted;
@@ -139,10 +147,17 @@ void Reassembler::learn(Time now, Entry& entry) {
   if (std::exchange(entry.unanswered, 0) > 0) deadline_ = std::min(deadline_, ask_time(now, entry));
 }
 
+bool Reassembler::broke_off(const Entry& entry) const {
+  const std::size_t packets = entry.block.shape().packets();
+  if (entry.reached == 0 || entry.reached > packets) return false;
+  return entry.reached + kLongRun < packets || entry.heard < much_parity_at_ + kParityRemembered;
+}
+
 Time Reassembler::ask_time(Time now, const Entry& entry) const {
   const Duration quiet = kQuiet + spread_ * 3 / 2;
   if (entry.asks == 0) {
-    return entry.heard + quiet + (owner_.urgent(now, entry.block.name()) ? 0ms : kUnhurried);
+    if (owner_.urgent(now, entry.block.name())) return entry.heard + quiet;
+    return entry.heard + quiet + (broke_off(entry) ? kHeldUp : kUnhurried);
   }
   const int doublings = std::clamp(entry.unanswered - kPromptAsks + 1, 0, 8);
   const Duration retry = std::min((round_trip_ + quiet) * (1 << doublings), kSlowestRetry);

@@ -78,6 +78,7 @@ class Reassembler {
   void abandon(wire::BlockName name);
   void make_room(std::size_t bytes);
   void learn(Time now, Entry& entry);
+  bool broke_off(const Entry& entry) const;
   Time ask_time(Time now, const Entry& entry) const;
   std::unique_ptr<Entry> remove(wire::BlockName name);
 
@@ -88,6 +89,7 @@ class Reassembler {
   std::size_t bytes_ = 0;
   Duration round_trip_;
   Duration spread_{};  // the longest recent pause inside one burst
+  Time much_parity_at_{};
   Time deadline_ = kNever;
   ReassemblyCounters counters_;
 };

@@ -36,6 +36,7 @@ struct Receiver : Reassembler::Owner {
   bool wants(Time /*now*/, const wire::BlockName& name) override {
     return std::ranges::none_of(blocks, [&](const auto& block) { return block->name() == name; });
   }
+  bool urgent(Time /*now*/, const wire::BlockName& /*name*/) override { return pressed; }
   void assembled(Time /*now*/, wire::BlockRef block) override { blocks.push_back(block); }
 
   void hear(ByteView datagram) { reassembler.receive(now, {}, datagram); }
@@ -53,6 +54,7 @@ struct Receiver : Reassembler::Owner {
   }
 
   Time now{1s};
+  bool pressed = true;
   Reassembler reassembler;
   std::vector<wire::BlockRef> blocks;
 };
@@ -132,6 +134,27 @@ TEST(Reassembly, AsksOnlyForWhatParityCannotMend) {
   receiver.hear(block->datagram(3));
   EXPECT_TRUE(receiver.got_only(*block));
   EXPECT_EQ(receiver.reassembler.counters().mended, 2);
+}
+
+TEST(Reassembly, WaitsLongerForABurstThatBrokeOffUnlessItIsUrgent) {
+  const auto block = random_block(0, 100 * wire::kMaxPayload);
+  const auto wait_for = [&](bool pressed, std::size_t packets, bool parity_before) {
+    Receiver receiver;
+    receiver.pressed = pressed;
+    if (parity_before) {
+      const auto earlier = random_block(1, block->shape().bytes);
+      receiver.hear_all_but(*earlier, {});
+      receiver.hear_all_but(*make_parity(*earlier, 0, 14), {});
+    }
+    for (std::size_t slot = 1; slot < packets; ++slot) receiver.hear(block->datagram(slot));
+    const Time heard = receiver.now;
+    while (receiver.next_holes().empty()) continue;
+    return receiver.now - heard;
+  };
+  EXPECT_LT(wait_for(false, 100, false), 100ms);
+  EXPECT_GT(wait_for(false, 45, false), 200ms);
+  EXPECT_GT(wait_for(false, 100, true), 200ms);
+  EXPECT_LT(wait_for(true, 45, true), 10ms);
 }
 
 TEST(Reassembly, BacksOffAndThenGivesUp) {
