@@ -23,3 +23,12 @@ itself rather than a cached copy of it. Blocks are not aligned in the file, whic
 saves padding the three-packet blocks of a thin film.
 
 Reads run on 16 threads, of which one film may occupy four. We did not try io_uring.
+
+## Reading and sending
+
+`bench/compare --only files` runs a whole server on ten ingested films. Its first run sent only 349 streams to 950 viewers: the node shared the rest, and the test clip
+fell short of its bit rate. With more viewers and a small synch buffer it sent 767 streams on 0.99 cores, with no room to spare.
+
+A tenth of that was the copy from the aligned buffer, and 2% was writing headers that the copy then overwrote. The block's memory need only be aligned as the block is in
+the file, so now the disk writes straight into it, and the format has not changed. The next run sent 765 streams on 0.67 cores. The profile accounts for only 0.12 of that gain;
+the node's own changes in between, and a quieter host, must be the rest. Waking threads was a fifth of the first profile, which is where io_uring might yet help.

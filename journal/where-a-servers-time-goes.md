@@ -36,7 +36,7 @@ so we think that the cost is in cold caches. Servers keep their worker: the loop
 
 | Option | Result |
 |---|---|
-| io_uring | In the node, 97% of the time in `sendmmsg` is below `udp_sendmsg`, which io_uring calls too. URING |
+| io_uring | In the node, 97% of the time in `sendmmsg` is below `udp_sendmsg`, which io_uring calls too. In `path_race` it led five times of six, but rows with the same code differed twofold. Alternating every four blocks in one run, a block took 101 to 108 µs, against 98 to 111. Its lead was noise |
 | Longer trains | They are already the 64 KiB that one IPv4 packet holds |
 | Huge pages, in a bare loop | Sending a block took 110 µs for 113, and storing it 33 for 39 |
 | Huge pages for whole processes (`glibc.malloc.hugetlb=1`) | The run broke `isolation`, with 19% of the servers' time in clearing fresh ones. They must be touched beforehand, as the access node's pool does |
