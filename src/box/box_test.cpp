@@ -131,6 +131,7 @@ TEST_F(BoxTest, AResumeWaitsForTheStoreRatherThanGuess) {
 // With no ticket, only the node that it was on knows a rebooted box.
 TEST_F(BoxTest, ARefusedResumeAsksEveryNodeEvenIfOneIsDead) {
   std::vector<Node> nodes;
+  nodes.reserve(5);
   for (std::uint32_t id = 0; id < 5; ++id) nodes.push_back({AccessId{id}, {kHome.ip + id, 1}});
   const Options all = options();
   for (std::uint64_t id = 1; id <= 50; ++id) {

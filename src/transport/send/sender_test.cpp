@@ -252,14 +252,14 @@ TEST(Sender, ARideThatHasGivenWayToItsPatchDoesNotThenCrowdOutOthers) {
 }
 
 TEST(Sender, BurstsDoNotSpendASecondsBudgetAtOnce) {
-  Rig rig(40, 8);
-  for (ReceiverId box = 1; box <= 8; ++box) {
+  Rig rig(40, 16);
+  for (ReceiverId box = 1; box <= 16; ++box) {
     rig.pace(box, 100);
     rig.ride(box, box, 0);
   }
   rig.run(5s);
-  EXPECT_GT(rig.peak(1s), 25);
-  EXPECT_LT(rig.peak(500ms), 25);
+  EXPECT_GT(rig.peak(1s), 36);
+  EXPECT_LT(rig.peak(450ms), 32);
 }
 
 TEST(Sender, IsInArrearsOnlyWhileMoreThanBurstsWaitForTheBudget) {
