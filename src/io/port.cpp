@@ -20,7 +20,11 @@ void Port::drive_among_many(wire::Endpoint& endpoint) {
   refresh();
 }
 
-void Port::refresh() { state_->refresh(); }
+void Port::refresh() {
+  state_->called = Loop::now();
+  state_->refresh();
+}
+
 void Port::send(Address to, ByteView datagram) { state_->send(to, datagram); }
 void Port::send(Address to, wire::Train train) { state_->send(to, std::move(train)); }
 
@@ -86,12 +90,12 @@ void Port::State::hand_over_repeats(Time now) {
         udp.arriving.add(arrival.at, {this, beacon->from(), beacon, {.mask = 1}});
         continue;
       }
-      called_ = std::max(called_, arrival.at);
-      endpoint->receive(called_, beacon->from(), beacon->datagram(0));
+      called = std::max(called, arrival.at);
+      endpoint->receive(called, beacon->from(), beacon->datagram(0));
     }
   }
   repeats_.clear();
-  called_ = now;
+  called = now;
 }
 
 void Port::State::offer(Time now, const Haul& haul) {

@@ -33,6 +33,7 @@ Udp::State::State(Loop& loop, UdpOptions options)
 
 void Udp::State::open_overlay(Udp& udp) {
   overlay_port_.emplace(udp, Address{options.own_ip, 0});
+  overlay_port_->state_->lanes->front().perishable = false;  // here that lane carries film
   overlay_.emplace(*overlay_port_, options.relays, std::random_device()(),
                    [this](Time now, const relay::Cargo& cargo) {
                      const ParcelRef parcel =

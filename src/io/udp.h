@@ -103,7 +103,8 @@ class Port final : public wire::Network {
   void drive(wire::Endpoint& endpoint);
   // For thousands on one loop: reads the deadline only after the port's own calls to the endpoint,
   // and at `refresh`, which must follow any other call. It replaces an earlier endpoint. A beacon
-  // that repeats the last one waits for the port's next call, and then comes with its true time.
+  // that repeats the last one waits for the port's next call, and then comes with its true time, or
+  // with that of the last `refresh` if that is later.
   void drive_among_many(wire::Endpoint& endpoint);
   void refresh();
 

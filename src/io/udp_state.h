@@ -93,6 +93,7 @@ class Port::State {
   wire::Endpoint* endpoint = nullptr;
   Timer timer;
   bool among_many = false;
+  Time called;  // the endpoint's time must never go back from this
   absl::flat_hash_set<Address> groups;
 
  private:
@@ -110,7 +111,6 @@ class Port::State {
   bool strike_shared(wire::Train& train);
 
   absl::InlinedVector<Repeat, kMostRepeats> repeats_;
-  Time called_;  // the time last given to the endpoint
   std::list<Watch> watches_;
   std::list<ReceiveWorkers::Loan> loans_;
 };

@@ -169,6 +169,21 @@ TEST_F(UdpTest, ARepeatedBeaconWaitsForTheNextCallAndKeepsItsTime) {
   EXPECT_THAT(early, ElementsAre(true, true, false));
 }
 
+TEST_F(UdpTest, ABeaconThatHasWaitedNeverTurnsTimeBack) {
+  const Bytes beacon{wire::kVersion, raw(wire::Kind::kBeacon), 1};
+  Listener sender(udp);
+  Listener box(udp);
+  box.port.join(group(sender));
+  for (int i = 0; i < 2; ++i) sender.port.send(group(sender), beacon);
+  run_until([&] { return udp.counters().datagrams_received == 2; });
+
+  const Time pressed = Loop::now();
+  box.port.refresh();
+  box.on_receive = [&] { EXPECT_GE(box.last_at, pressed); };
+  sender.port.send(box.port.address(), hello);
+  run_until([&] { return box.heard.size() == 3; });
+}
+
 TEST_F(UdpTest, AJoinWorkerJoinsSoonAndClosesWhatIsLeft) {
   const auto open_files = [] {
     return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
