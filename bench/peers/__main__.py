@@ -45,8 +45,8 @@ def compare_cost(viewers: int) -> None:
 def read_real_files() -> None:
     print("Streams a core from real films on disk, with a cold page cache")
     result = real_files.measure()
-    note = f"{result.streams:.0f} sent and {result.streams_from_disk:.0f} read on {result.cores:.2f}"
-    show("kvod server", result.streams / result.cores, note)
+    moved = f"{result.streams:.0f} sent and {result.streams_from_disk:.0f} read"
+    show("kvod server", result.streams / result.cores, f"{moved} on {result.cores:.2f}")
 
 
 def compare_repair() -> None:

@@ -6,10 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 using policy::Standing;
 
-constexpr Duration kSilence = 4s;           // a box speaks every second, and faster when unanswered
+constexpr Duration kSilence = 4s;           // a box speaks every 2 s, and faster when unanswered
 constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not hear
-constexpr Duration kRenewalsYield = 30s;    // to what a viewer has asked for
-constexpr Seconds kMostStalled = 4;         // further off, the box is playing something else
 constexpr Duration kLinger = 60s;
 constexpr Duration kStatusRepeat = 40ms;
 constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be back
@@ -153,17 +151,6 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   if (session.queued) keep_in_step(now, session, want.current());
 }
 
-// The old feed goes on while a command waits its turn, and a stall may have put the picture so far
-// behind it that the box has no room for what comes.
-void Sessions::keep_in_step(Time now, const Session& session, const wire::Motion& current) {
-  const auto viewer = policy_.view(session.viewer, to_seconds(now));
-  if (!viewer || current.command() == 0 || current.mode() != wire::PLAY) return;
-  const Seconds position = session.timeline.time_of(current.frame());
-  if (std::abs(position - viewer->position) < kMostStalled) {
-    policy_.correct(to_seconds(now), session.viewer, position);
-  }
-}
-
 void Sessions::leave(Time now, const auth::Caller& caller, std::uint64_t id) {
   if (Session* session = visit(now, caller, id)) close(now, *session, kIgnoreLeft, {});
 }
@@ -259,30 +246,6 @@ void Sessions::attend(Time now, Session& session) {
   agenda_.put(session, std::min({session.refusal.empty() ? session.status_at : now, expires,
                                  session.deferred && !session.queued ? session.controls.open_at()
                                                                      : kNever}));
-}
-
-// If not, the session has a place in the queue.
-bool Sessions::may_start(Time now, Session& session) {
-  if (starts_.empty() && strain_.next_start() <= now) {
-    strain_.started(now);
-    return true;
-  }
-  if (!std::exchange(session.queued, true)) {
-    ++counters_["starts_rationed"];
-    starts_.add(session.renewing ? now + kRenewalsYield : now, session.viewer);
-  }
-  return false;
-}
-
-void Sessions::start_queued(Time now) {
-  while (!starts_.empty() && strain_.next_start() <= now) {
-    const auto found = sessions_.find(starts_.take());
-    if (found == sessions_.end() || !std::exchange(found->second.queued, false)) continue;
-    Session& session = found->second;
-    if (!session.refusal.empty() || (!session.arrival && !session.deferred)) continue;
-    strain_.started(now);
-    obey(now, session);
-  }
 }
 
 // Tells policy of the session's arrival, or else of its deferred control.

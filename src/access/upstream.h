@@ -41,7 +41,6 @@ class Upstream final : public transport::Links::Listener {
   };
 
   void deliver(Time now, PeerId server, const wire::link::Message& message);
-
   void regroup(PeerId server, const wire::link::Membership& membership);
 
   transport::Links& links_;

@@ -77,8 +77,9 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
 bool Roaming::receive(Time now, const wire::Beacon& beacon) {
   const AccessId id{beacon.node()};
   if (home_ && id == home_->id) {
-    if (!beacon.serving() || beacon.busy() || now > home_heard_ + kUnsteady)
+    if (!beacon.serving() || beacon.busy() || now > home_heard_ + kUnsteady) {
       home_steady_since_ = now;
+    }
     home_heard_ = now;
   }
   if (suitor_ && id == suitor_->node().id) suitor_->receive(now, beacon);

@@ -118,8 +118,9 @@ std::size_t AccessPolicy::bookkeeping() const {
   std::size_t bytes = state_->viewers_.size() * sizeof(Viewer);
   for (const auto& [id, film] : state_->films_) {
     bytes += sizeof(Film) + film.streams.capacity() * sizeof(KnownStream);
-    for (const auto& ring : film.rings)
+    for (const auto& ring : film.rings) {
       bytes += sizeof(Ring) + ring->cursors.size() * sizeof(Cursor);
+    }
   }
   return bytes;
 }

@@ -387,8 +387,9 @@ TEST(Admission, ThePlayThatEndsAScanMayUseTheRoomKeptForAFailure) {
   }
   ASSERT_TRUE(region.refused.empty());
   region.fail(ServerId{1});
-  for (const int viewer : {1, 2})
+  for (const int viewer : {1, 2}) {
     region.control(viewer, {.mode = Mode::kScan, .position = region.now});
+  }
   for (int viewer = 3; viewer <= kViewers; ++viewer) {
     region.control(viewer, {.position = 200.0 * viewer});
     region.run(1);

@@ -212,7 +212,6 @@ class ServerPolicy::State {
 
   Streams& transport_;
   ServerEffects& effects_;
-
   Schedule streams_;
   absl::flat_hash_map<RiderId, StreamId> feeds_;
   StreamsByTitle titles_;

@@ -40,7 +40,7 @@ Machines read_machines(const std::filesystem::path& file) {
 
 bool is_thin(const cluster::Budgets& budgets) {
   constexpr double kThinKbps = 1'000'000;
-  return budgets.access_streams * budgets.bitrate_kbps < kThinKbps;
+  return budgets.kbps_of(cluster::Role::kAccess) < kThinKbps;
 }
 
 cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,

@@ -42,8 +42,9 @@ void read_catalog(Table table, const std::filesystem::path& folder, Scenario& sc
   catalog.fps = static_cast<int>(table.integer("fps", kLeastFps, 1000, catalog.fps));
   constexpr int kFewest = Title::kUsualCopies;
   catalog.copies = table.integers("copies", kFewest, std::max(kFewest, scenario.cluster.servers));
-  if (std::ssize(catalog.copies) > catalog.titles)
+  if (std::ssize(catalog.copies) > catalog.titles) {
     table.reject("copies", "there are more of them than titles");
+  }
   for (const std::string& file : table.texts("files")) {
     // Beside the scenario if it is there, and otherwise from the current folder.
     const std::filesystem::path beside = folder / file;
