@@ -174,8 +174,11 @@ TEST_F(UdpTest, ABeaconThatHasWaitedNeverTurnsTimeBack) {
   Listener sender(udp);
   Listener box(udp);
   box.port.join(group(sender));
-  for (int i = 0; i < 2; ++i) sender.port.send(group(sender), beacon);
-  run_until([&] { return udp.counters().datagrams_received == 2; });
+  for (std::uint64_t sent = 1; sent <= 2; ++sent) {
+    sender.port.send(group(sender), beacon);
+    run_until([&] { return udp.counters().datagrams_received == sent; });
+  }
+  ASSERT_THAT(box.heard, ElementsAre(beacon));
 
   const Time pressed = Loop::now();
   box.port.refresh();
