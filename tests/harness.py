@@ -19,10 +19,11 @@ Result = TypeVar("Result")
 
 
 def kvod(
-    *arguments: object, expect: int | None = 0, timeout: float = 300, **options: Any
+    *arguments: object, expect: int | None = 0, timeout: float = 300, program: str = KVOD,
+    **options: Any
 ) -> subprocess.CompletedProcess[str]:
     """Runs a command to its end, and checks its exit code unless `expect` is None."""
-    command = [KVOD, *map(str, arguments)]
+    command = [program, *map(str, arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
     assert expect in (None, done.returncode), f"{command}: {done.stdout}{done.stderr}"
     return done
@@ -55,8 +56,10 @@ def history(out: Path, *events: str) -> list[dict[str, Any]]:
 class Cluster:
     """A `kvod up` with its own state folder, and so its own addresses and groups."""
 
-    def __init__(self, folder: Path, *flags: object, under: Sequence[str] = ()) -> None:
+    def __init__(self, folder: Path, *flags: object, under: Sequence[str] = (),
+                 program: str = KVOD) -> None:
         self.under = under
+        self.program = program
         self.folder = folder
         self.file = folder / "cluster.toml"
         self.environment = {**os.environ, "KVOD_CLUSTER": str(self.file)}
@@ -65,8 +68,8 @@ class Cluster:
         self.start()
 
     def start(self) -> None:
-        command = [*self.under, KVOD, "up", "--json", "--state", str(self.folder), *self.flags]
-        self.up = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        command = [*self.under, self.program, "up", "--json", "--state", str(self.folder)]
+        self.up = subprocess.Popen([*command, *self.flags], stdout=subprocess.PIPE, text=True)
         assert self.up.stdout
         with self.up.stdout as output:
             line = output.readline()
@@ -89,14 +92,14 @@ class Cluster:
         self.stop()
 
     def kvod(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
-        return kvod(*arguments, env=self.environment, **options)
+        return kvod(*arguments, env=self.environment, program=self.program, **options)
 
     def json(self, *arguments: object, **options: Any) -> Any:
         return json.loads(self.kvod(*arguments, "--json", **options).stdout)
 
     def spawn(self, *arguments: object, **options: Any) -> subprocess.Popen[Any]:
         """Starts a command that runs beside the test."""
-        command = [KVOD, *map(str, arguments)]
+        command = [self.program, *map(str, arguments)]
         self.children.append(subprocess.Popen(command, env=self.environment, **options))
         return self.children[-1]
 

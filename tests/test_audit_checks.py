@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from audit import history, promises, staged
+from audit import history, promises, shifts, staged
 
 SCENARIO = {
     "duration_s": 90, "audience": [{"viewers": 2}], "fault": [],
@@ -36,6 +36,11 @@ def command(t, number, kind, frame, speed=1):
 
 def fault(t, target, event="fault"):
     return line(t, event, None, kind="kill", target=target)
+
+
+def starving(start, end, node="access:0"):
+    return {f"{event} {node}": fault(t, node, event) | {"kind": "starve"}
+            for t, event in ((start, "fault"), (end, "healed"))}
 
 
 CLEAN = {
@@ -125,6 +130,8 @@ PLANTED = [
     ("isolation", stall(0.2) | {"fault": fault(4.9, "access:0")}),
     *(("isolation", stall(0.2) | {"fault": fault(9, bystander)})
       for bystander in ("access:1", "server:3", "store:0")),
+    ("isolation", stall(0.2) | starving(1, 4.9)),
+    ("resume", GAP | starving(1, 9)),
     ("resume", GAP | {"fault": fault(9, "access:0")}),
     ("resume", GAP | {"fault": fault(9, "server:2")}),
     ("refusal: .* pause was not at once", {"paused": {"t": 20.1}}),
@@ -156,12 +163,27 @@ def test_finds_a_planted_fault(complaint, changes):
 @pytest.mark.parametrize("changes", [
     {},
     stall(0.08) | {"fault": fault(9, "access:0")},
+    GAP | starving(1, 11.5),
     GAP | {"open": {"line_loss": 0.2}},
     GAP | {f"fault {n}": fault(3, f"server:{n}") for n in range(3)},
     {"saved 3": None, "resumed": {"frame": 100}, "after resume": frames(56, 100, 50)},
 ])
 def test_passes_what_the_promises_allow(changes):
     assert list(map(str, promises.check(record_with(changes)))) == []
+
+
+REFUSED = {"newcomer": opening(30, 0, viewer=2), "turned away": line(30, "refused", 2)}
+
+
+@pytest.mark.parametrize("changes, kept", [
+    (REFUSED, False),
+    (REFUSED | starving(10, 19), False),
+    (REFUSED | starving(10, 21), True),
+    (starving(25, 35) | starving(25, 35, "access:1"), False),
+    (starving(25, 35) | starving(25, 35, "access:1") | REFUSED, True),
+])
+def test_nodes_with_room_refuse_newcomers_when_starved_and_only_then(changes, kept):
+    assert kept == (not list(shifts.check_busy(record_with(changes))))
 
 
 @pytest.mark.parametrize("report, scenario, honest", [

@@ -19,7 +19,7 @@ BITS = 16
 COUNTER_FILTER = f"crop=iw:ih/20:0:ih*37/40,scale={BITS}:1:flags=area,format=gray"
 
 
-def ingest_counter_film(cluster: Cluster) -> None:
+def ingest_counter_film(cluster: Cluster, name: str = TITLE) -> None:
     film = cluster.folder / "counter.mkv"
     cells = f"nullsrc=s={BITS}x2:r={FPS},format=gray,geq='255*mod(floor(N/pow(2,X)),2)'"
     graph = (
@@ -27,7 +27,7 @@ def ingest_counter_film(cluster: Cluster) -> None:
         "[picture][cells]overlay=0:324;" + ";".join(f"sine={hz}:r=48000" for hz in TONES_HZ)
     )
     ffmpeg("-filter_complex", graph, "-t", FRAMES / FPS, "-preset", "ultrafast", film)
-    cluster.kvod("ingest", film, "--name", TITLE)
+    cluster.kvod("ingest", film, "--name", name)
 
 
 def numbers_in(cells: bytes) -> list[int]:

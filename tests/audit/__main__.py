@@ -17,10 +17,13 @@ from pathlib import Path
 
 from .live import LONG, Evening
 from .record import Gap, Record, Shown, Stall
-from .staged import SCENARIOS, Staging
+from .shifts import SHIFTS, Shift
+from .staged import ALL_SCENARIOS, Staging
 
 STARVED_S = 0.25
 EXAMPLES = 5
+
+Part = Staging | Evening | Shift
 
 
 @dataclasses.dataclass
@@ -61,7 +64,7 @@ def census(record: Record) -> collections.Counter[str]:
     return seen
 
 
-def audit(part: Staging | Evening, out: Path) -> Outcome:
+def audit(part: Part, out: Path) -> Outcome:
     folder = out / str(part)
     shutil.rmtree(folder, ignore_errors=True)
     witness = Witness()
@@ -75,7 +78,7 @@ def audit(part: Staging | Evening, out: Path) -> Outcome:
     if not findings:
         shutil.rmtree(folder)
         return Outcome(str(part), census(record), [], "kept")
-    real_time = isinstance(part, Evening) or part.mode == "run"
+    real_time = not isinstance(part, Staging) or part.mode == "run"
     starved = real_time and witness.latest_s > STARVED_S and all(f.timed for f in findings)
     lines = [f"a sleeper woke up to {witness.latest_s:.2f} s late"] if real_time else []
     for promise, count in collections.Counter(f.promise for f in findings).items():
@@ -84,17 +87,19 @@ def audit(part: Staging | Evening, out: Path) -> Outcome:
     return Outcome(str(part), census(record), lines, "unproven" if starved else "BROKEN")
 
 
-def part_named(name: str) -> Staging | Evening:
+def part_named(name: str) -> Part:
     mode, *words, number = name.split("-")
     if mode == "live":
         return dataclasses.replace(LONG, seed=int(number))
-    files = {file.stem: file for file in SCENARIOS}
+    if mode in SHIFTS:
+        return Shift(mode, int(number))
+    files = {file.stem: file for file in ALL_SCENARIOS}
     if mode not in ("run", "simulate") or "-".join(words) not in files:
         raise ValueError(name)
     return Staging(mode, files["-".join(words)], int(number))
 
 
-def audit_all(parts: list[Staging | Evening], at_once: int, out: Path) -> list[Outcome]:
+def audit_all(parts: list[Part], at_once: int, out: Path) -> list[Outcome]:
     with ProcessPoolExecutor(at_once) as pool:
         outcomes = list(pool.map(audit, parts, [out] * len(parts)))
     for outcome in outcomes:
@@ -111,18 +116,22 @@ def audit_all(parts: list[Staging | Evening], at_once: int, out: Path) -> list[O
 def main() -> int:
     parser = argparse.ArgumentParser("audit", description=__doc__)
     parser.add_argument("parts", nargs="*", type=part_named,
-                        help="simulate-SCENARIO-VARIANT, run-SCENARIO-VARIANT or live-SEED")
+                        help="simulate-SCENARIO-VARIANT, run-SCENARIO-VARIANT, live-SEED, or "
+                        + ", ".join(f"{name}-SEED" for name in SHIFTS))
     parser.add_argument("--out", type=Path, default=Path("out/audit"), help="keeps what failed")
     parser.add_argument("--variants", type=int, default=30, help="of each scenario, simulated")
+    parser.add_argument("--first-variant", type=int, default=0)
     options = parser.parse_args()
     cores, out = len(os.sched_getaffinity(0)), options.out.resolve()
     if options.parts:
         outcomes = audit_all(options.parts, max(1, cores // 4), out)
     else:
-        outcomes = audit_all([Staging("simulate", file, variant) for file in SCENARIOS
-                              for variant in range(options.variants)], cores, out)
-        outcomes += audit_all([LONG, *(Staging("run", file) for file in SCENARIOS)],
-                              max(1, cores // 8), out)
+        variants = range(options.first_variant, options.first_variant + options.variants)
+        outcomes = audit_all([Staging("simulate", file, variant) for file in ALL_SCENARIOS
+                              for variant in variants], cores, out)
+        shifts = [Shift(name) for name in SHIFTS if name != "upgrade"]
+        outcomes += audit_all([LONG, *shifts, *(Staging("run", file) for file in ALL_SCENARIOS)],
+                              max(1, cores // 4), out)
     verdicts = collections.Counter(outcome.verdict for outcome in outcomes)
     print(", ".join(f"{count} {verdict}" for verdict, count in verdicts.items()))
     return 1 if verdicts["BROKEN"] else 3 if verdicts["unproven"] else 0

@@ -11,7 +11,7 @@ def faults_of(record: Record, session: Session) -> list[Fault]:
     return [
         fault for fault in record.faults
         if fault.node in record.holders[session.film.name]
-        or fault.node in session.nodes_between(fault.start, fault.start + RECOVERY_S)
+        or fault.node in session.nodes_between(fault.start, fault.last_struck + RECOVERY_S)
     ]
 
 
@@ -35,4 +35,4 @@ def stranded(record: Record, session: Session, t: float) -> bool:
 
 def excused(record: Record, session: Session, t: float) -> bool:
     return stranded(record, session, t) or any(
-        0 <= t - fault.start <= RECOVERY_S for fault in faults_of(record, session))
+        fault.start <= t <= fault.last_struck + RECOVERY_S for fault in faults_of(record, session))

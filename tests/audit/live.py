@@ -13,7 +13,7 @@ from viewing import FPS, FRAMES, TITLE, ingest_counter_film
 
 from . import promises
 from .pictures import decode, pictures_on
-from .record import Film, Finding, Findings, Record
+from .record import Film, Finding, Findings, Record, Session
 from .transcript import SLACK_S, to_session
 from .vandal import Blow, Vandal
 from .viewer import Tape, evening
@@ -38,14 +38,7 @@ class Evening:
             ingest_counter_film(cluster)
             cluster.kvod("export", TITLE, "--output", out / "asset.ts")
             tapes, record = self.watch(cluster)
-        (out / "tapes.json").write_text(json.dumps(
-            [dataclasses.asdict(tape) for tape in tapes], default=str))
-
-        asset = decode(out / "asset.ts")
-        assert [number for number, _ in asset] == list(range(FRAMES))
-        with ThreadPoolExecutor(8) as pool:
-            record.sessions = list(pool.map(
-                lambda tape: to_session(tape, FILM, pictures_on(tape, asset)), tapes))
+        record.sessions = transcribe(tapes, FILM, out)
         return record, [*promises.check(record), *check_exits(tapes)]
 
     def watch(self, cluster: Cluster) -> tuple[list[Tape], Record]:
@@ -61,7 +54,7 @@ class Evening:
             f"--set=duration_s={2 * length}", f"--set=audience.0.viewers={self.crowd}",
             "--set=audience.0.controls_per_hour=240", stdout=subprocess.DEVNULL)
         with ThreadPoolExecutor(self.boxes) as pool:
-            evenings = [pool.submit(evening, cluster, subscriber, self.seed, clock, length)
+            evenings = [pool.submit(evening, cluster, TITLE, subscriber, self.seed, clock, length)
                         for subscriber in range(FIRST_SUBSCRIBER, FIRST_SUBSCRIBER + self.boxes)]
             for blow in self.blows:
                 time.sleep(self.calm_s)
@@ -72,6 +65,16 @@ class Evening:
         servers, access = ([node for node in cluster.nodes if node.startswith(role)]
                            for role in ("server", "access"))
         return tapes, Record([], vandal.faults, {TITLE: servers}, access, SLACK_S)
+
+
+def transcribe(tapes: list[Tape], film: Film, out: Path) -> list[Session]:
+    """Holds every picture on the tapes to the export in `out`."""
+    (out / "tapes.json").write_text(json.dumps(
+        [dataclasses.asdict(tape) for tape in tapes], default=str))
+    asset = decode(out / "asset.ts")
+    assert [number for number, _ in asset] == list(range(FRAMES))
+    with ThreadPoolExecutor(8) as pool:
+        return list(pool.map(lambda tape: to_session(tape, film, pictures_on(tape, asset)), tapes))
 
 
 def check_exits(tapes: list[Tape]) -> Findings:

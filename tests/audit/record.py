@@ -152,6 +152,11 @@ class Fault:
     kind: str
     node: str
 
+    @property
+    def last_struck(self) -> float:
+        """A failure strikes once. A shortage of CPU goes on striking while it lasts."""
+        return self.end if self.kind == "starve" else self.start
+
 
 @dataclass
 class Usage:

@@ -12,7 +12,9 @@ from harness import ROOT, kvod
 from . import history, promises
 from .record import Finding, Findings, Gap, Record, Shown, Stall
 
-SCENARIOS = sorted((Path(__file__).parent / "scenarios").glob("*.toml"))
+FOLDER = Path(__file__).parent / "scenarios"
+SCENARIOS = sorted(FOLDER.glob("*.toml"))
+ALL_SCENARIOS = SCENARIOS + sorted(FOLDER.glob("long/*.toml"))  # too slow for `make test`
 PEERS = {"server": ["access"], "access": ["servers", "boxes", "store"], "store": ["access"]}
 
 

@@ -127,11 +127,11 @@ def check_resume(record: Record) -> Findings:
     for session, stretch in plays(record):
         faults = faults_of(record, session)
         for fault in faults:
-            deadline = fault.start + RECOVERY_S
+            deadline = fault.last_struck + RECOVERY_S
             if not (clock_start(stretch) < deadline < stretch.end):
                 continue
             if stranded(record, session, deadline) or any(
-                    fault.start < other.start <= deadline for other in faults):
+                    other.start <= deadline < other.last_struck + RECOVERY_S for other in faults):
                 continue
             recent = deadline - 1 / session.film.fps - record.slack
             if not any(run.t <= deadline + record.slack and run.t_last >= recent

@@ -14,6 +14,7 @@ from .record import Fault
 # Seconds, and what is done to which nodes for that long.
 Blow = tuple[float, dict[str, str]]
 DYING_S = 0.5
+STOPPED_S, SNATCH_S = 0.09, 0.003
 
 
 class Vandal:
@@ -34,22 +35,32 @@ class Vandal:
 
     def strike(self, blow: Blow) -> None:
         seconds, kinds = blow
+        starved = [node for node, kind in kinds.items() if kind == "starve"]
         start = self.clock()
         # Otherwise the supervisor would start a dead node again at once.
         self.cluster.up.send_signal(signal.SIGSTOP)
         try:
             for node, kind in kinds.items():
-                if kind != "corrupt":
+                if kind not in ("corrupt", "starve"):
                     self.cluster.signal(node, signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
-            time.sleep(DYING_S)
+            self.starve(starved, DYING_S)
             for node, kind in kinds.items():
                 self.spoil_disk(node, kind)
-            time.sleep(seconds - DYING_S)
+            self.starve(starved, seconds - DYING_S)
         finally:
             for node in (node for node, kind in kinds.items() if kind == "pause"):
                 self.cluster.signal(node, signal.SIGCONT)
             self.cluster.up.send_signal(signal.SIGCONT)
         self.faults += (Fault(start, self.clock(), kind, node) for node, kind in kinds.items())
+
+    def starve(self, nodes: list[str], seconds: float) -> None:
+        """Lets them run only in snatches, too often to be taken for dead."""
+        until = self.clock() + seconds
+        while self.clock() < until:
+            for number, lasts in (signal.SIGSTOP, STOPPED_S), (signal.SIGCONT, SNATCH_S):
+                for node in nodes:
+                    self.cluster.signal(node, number)
+                time.sleep(max(0, min(lasts, until - self.clock())))
 
     def spoil_disk(self, node: str, kind: str) -> None:
         if kind in ("wipe", "rollback"):

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from harness import Cluster
-from viewing import FPS, FRAMES, TITLE
+from viewing import FPS, FRAMES
 
 Notice = dict[str, Any]
 EFFECTS = {"play": "playing", "jump": "playing", "skip": "playing", "pause": "paused",
@@ -36,11 +36,12 @@ class Tape:
 
 
 class Box:
-    def __init__(self, cluster: Cluster, tape: Tape, clock: Callable[[], float]) -> None:
+    def __init__(self, cluster: Cluster, title: str, tape: Tape,
+                 clock: Callable[[], float]) -> None:
         self.tape, self.clock = tape, clock
         start = [] if tape.asked is None else ["--start", tape.asked]
         self.process = cluster.spawn(
-            "watch", TITLE, "--subscriber", tape.subscriber, "--json", "--output", "-", *start,
+            "watch", title, "--subscriber", tape.subscriber, "--json", "--output", "-", *start,
             "--loss", 0.01, "--delay-ms", 8,
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
         assert self.process.stdin and self.process.stdout and self.process.stderr
@@ -118,7 +119,7 @@ def fidget(box: Box, draw: random.Random) -> None:
         box.press("play")
 
 
-def evening(cluster: Cluster, subscriber: int, seed: int, clock: Callable[[], float],
+def evening(cluster: Cluster, title: str, subscriber: int, seed: int, clock: Callable[[], float],
             until: float) -> list[Tape]:
     """Watches, switches off or pulls the plug, and resumes, over and over."""
     draw = random.Random(f"{seed} {subscriber}")
@@ -129,7 +130,7 @@ def evening(cluster: Cluster, subscriber: int, seed: int, clock: Callable[[], fl
         asked = None if tapes else draw.randrange(10 * FPS)
         tapes.append(Tape(subscriber, asked, cluster.folder / f"{subscriber}-{len(tapes)}.ts",
                           clock()))
-        box = Box(cluster, tapes[-1], clock)
+        box = Box(cluster, title, tapes[-1], clock)
         box.listen(PATIENCE_S, until="admitted")
         for _ in range(draw.randint(1, 6)):
             box.listen(min(draw.uniform(0, calm_s), until - clock()))

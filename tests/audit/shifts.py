@@ -1,0 +1,193 @@
+"""Real boxes and a recorded crowd share one real film through an operator's shift: too little CPU,
+a title that needs more copies, or an upgrade from the program in KVOD_OLDER."""
+
+import collections
+import copy
+import math
+import os
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from harness import KVOD, Cluster, settings, wait_until
+from viewing import FPS, FRAMES, ingest_counter_film
+
+from . import history, promises
+from .live import FIRST_SUBSCRIBER, check_exits, transcribe
+from .record import Fault, Film, Finding, Findings, Record
+from .transcript import SLACK_S
+from .vandal import Vandal
+from .viewer import Tape, evening
+
+CROWD = Path(__file__).parent / "crowd.toml"
+FILM = Film("real-1", FRAMES, FPS, key_every=12)  # the name by which a scenario knows it
+BOXES = 8
+SERVERS = [f"server:{n}" for n in range(5)]
+ACCESS = [f"access:{n}" for n in range(3)]
+# A node is busy until it has been on time for about 3 s, and it first has to catch up.
+BUSY_AFTER_S = 10
+
+
+class Operator(Vandal):
+    def at(self, t: float) -> None:
+        time.sleep(max(0, t - self.clock()))
+
+    def copies(self, count: int) -> None:
+        self.cluster.kvod("titles", "copies", FILM.name, count)
+
+    def holders(self) -> list[str]:
+        return [server for server in SERVERS if any(self.disk(server).glob("*.asset"))]
+
+    def upgrade(self, node: str) -> None:
+        """As the manual says: drained, stopped, and started again by its supervisor."""
+        if not node.startswith("store"):
+            self.cluster.kvod("drain", node)
+        install(self.cluster.folder, node, KVOD)
+        old = self.cluster.pid(node)
+        self.cluster.signal(node, signal.SIGTERM)
+        wait_until(lambda: not Path(f"/proc/{old}").exists())
+        self.cluster.wait_until_healthy()
+        assert os.path.samefile(f"/proc/{self.cluster.pid(node)}/exe", KVOD)
+
+
+def install(folder: Path, node: str, program: str) -> None:
+    link = folder / f"kvod-{node}"
+    link.unlink(missing_ok=True)
+    link.symlink_to(Path(program).resolve())
+
+
+# The crowd has a storm every 15 s, and each of these is timed to meet them.
+
+def starved(operator: Operator) -> None:
+    operator.at(14)
+    operator.strike((8, dict.fromkeys(ACCESS, "starve")))
+    operator.at(43)
+    operator.strike((6, {"access:0": "starve", "access:1": "kill"}))
+    operator.at(60)
+    operator.strike((2, {"access:2": "pause"}))
+    operator.at(74)
+    operator.strike((5, {"access:1": "starve", operator.holders()[0]: "kill", "store:0": "kill"}))
+
+
+def copies(operator: Operator) -> None:
+    first = operator.holders()
+    operator.at(14)
+    with ThreadPoolExecutor(1) as pool:
+        copying = pool.submit(operator.copies, len(SERVERS))
+        operator.strike((3, {first[0]: "kill"}))
+        copying.result()
+    operator.at(30.5)
+    operator.strike((6, dict.fromkeys(first, "kill")))
+    operator.at(45.5)
+    operator.strike((6, {first[0]: "wipe", first[1]: "pause", "access:0": "kill"}))
+    operator.at(60.5)
+    operator.copies(3)
+    operator.at(75.5)
+    operator.strike((4, {first[2]: "kill"}))
+
+
+def upgrade(operator: Operator) -> None:
+    one, two, three = operator.holders()
+    operator.at(8)
+    for node in "store:0", one, "access:0":
+        operator.upgrade(node)
+    operator.at(30.5)
+    operator.strike((3, {"access:0": "kill", two: "wipe"}))
+    operator.at(45.5)
+    operator.strike((3, {"access:1": "pause", "store:0": "wipe"}))
+    operator.at(60.5)
+    operator.strike((3, {one: "wipe", "store:1": "rollback"}))
+    operator.cluster.wait_until_healthy()
+    for node in "access:1", two, "store:1", three, "access:2", "store:2":
+        operator.upgrade(node)
+
+
+SHIFTS: dict[str, Callable[[Operator], None]] = {
+    shift.__name__: shift for shift in (starved, copies, upgrade)}
+
+
+@dataclass
+class Shift:
+    name: str
+    seed: int = 1
+
+    def __str__(self) -> str:
+        return f"{self.name}-{self.seed}"
+
+    def play(self, out: Path) -> tuple[Record, list[Finding]]:
+        older = os.environ["KVOD_OLDER"] if self.name == "upgrade" else KVOD
+        scenario = tomllib.loads(CROWD.read_text())
+        with start_cluster(out, older) as cluster:
+            ingest_counter_film(cluster, FILM.name)
+            cluster.kvod("export", FILM.name, "--output", out / "asset.ts")
+            newer = copy.copy(cluster)
+            newer.program = KVOD
+            tapes, faults = self.watch([cluster, newer], scenario["duration_s"])
+        # Which servers have the film changes, so the failure of any of them is an excuse.
+        crowd = history.to_record(history.read_lines(out), scenario, {})
+        crowd.faults, crowd.holders = faults, {FILM.name: SERVERS}
+        boxes = replace(crowd, sessions=transcribe(tapes, FILM, out), slack=SLACK_S)
+        both = replace(crowd, sessions=crowd.sessions + boxes.sessions)
+        served = [tape for tape, session in zip(tapes, boxes.sessions) if not session.refused]
+        return both, [*promises.check(crowd), *promises.check(boxes), *check_exits(served),
+                      *check_busy(both)]
+
+    def watch(self, versions: list[Cluster], length: float) -> tuple[list[Tape], list[Fault]]:
+        """Half of the boxes, and half of the crowd, are of each version."""
+        start = math.ceil(time.time()) + 4
+        origin = time.monotonic() + start - time.time()
+
+        def clock() -> float:
+            return time.monotonic() - origin
+
+        operator = Operator(versions[0], clock)
+        hosts = [cluster.spawn(
+            "boxes", CROWD, "--start", start, "--host", host, "--hosts", len(versions),
+            "--ip", "127.0.0.1", "--out", cluster.folder, stdout=subprocess.DEVNULL,
+            *settings(f"seed={self.seed}", f"catalog.files=['{cluster.folder}/counter.mkv']"))
+            for host, cluster in enumerate(versions)]
+        with ThreadPoolExecutor(BOXES) as pool:
+            evenings = [pool.submit(evening, versions[n % 2], FILM.name, FIRST_SUBSCRIBER + n,
+                                    self.seed, clock, length) for n in range(BOXES)]
+            SHIFTS[self.name](operator)
+            assert clock() < length, "the viewers left before the shift was over"
+            tapes = [tape for finished in evenings for tape in finished.result()]
+        assert not any(host.wait(60) for host in hosts)
+        operator.cluster.wait_until_healthy()
+        return tapes, operator.faults
+
+
+def start_cluster(out: Path, program: str) -> Cluster:
+    """`kvod up` restarts nodes by its own path. A script left there picks each one's version."""
+    out.mkdir(parents=True)
+    supervisor = out / "kvod"
+    shutil.copy(program, supervisor)
+    cluster = Cluster(out, "--servers", len(SERVERS), "--access-nodes", len(ACCESS),
+                      "--bitrate-kbps", 1000, program=str(supervisor))
+    for node in cluster.nodes:
+        install(out, node, program)
+    supervisor.unlink()
+    supervisor.write_text('#!/bin/sh\nexec "$0-$1:$5" "$@"\n')
+    supervisor.chmod(0o755)
+    cluster.program = program
+    return cluster
+
+
+def check_busy(record: Record) -> Findings:
+    """These clusters have room for everyone, so only a node that runs late may refuse."""
+    refused = [session for session in record.sessions if session.refused]
+    late = [fault for fault in record.faults
+            if fault.node in record.access_nodes and fault.kind in ("starve", "pause")]
+    for session in refused:
+        if not any(f.start < session.closed < f.end + BUSY_AFTER_S for f in late):
+            yield Finding("busy", session.closed, session, "refused, with no node late", True)
+    spans = collections.Counter((f.start, f.end) for f in late if f.kind == "starve")
+    for (start, end), nodes in spans.items():
+        if nodes == len(record.access_nodes) and not any(start < s.closed < end for s in refused):
+            yield Finding("busy", start, "every node", "starved, and refused nobody")
