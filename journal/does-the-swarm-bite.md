@@ -49,3 +49,4 @@ All eight show, but three only just.
 | 1405 | A box that rebooted away from home before its first save was refused |
 | 2846 | A scan that had broken off showed one more picture after play was pressed |
 | 237 | A server that restarted within a second spent that second's budget twice |
+| 393, 7723, 10202 and others | See [late on a full cluster](late-on-a-full-cluster.md) |
