@@ -93,3 +93,6 @@ The store's power cuts were also made on one machine: see [store-rejoin.md](stor
 ## 1,000 machines: not run
 
 That step costs over 500 core-hours, and was to follow only a hundred that held.
+
+After 1.0.0 we meant to climb all three steps again. Seven requests in 100 minutes, each for 10 or 13 machines, got
+none. So the links have still not been filled, and the hundred has still not held.
