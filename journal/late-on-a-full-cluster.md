@@ -60,9 +60,9 @@ blank box after 2 s, not 3, took `isolation` from 2 violations to 7. These were 
 
 | Simulated | The release | Now |
 |---|---|---|
-| The audit's 180 records | 3 late | None, at 67e6bf5 and on two earlier builds |
+| The audit's 180 records | 3 late | None, at 8d7a609 and on two earlier builds |
 | Seeds 10,001 to 13,000 | 14 late, 1 wrong | 10 late, just before 00bf384 |
-| Seeds 1 to 10,000 | 26 late | 23 late and none wrong, at 67e6bf5 |
+| Seeds 1 to 10,000 | 26 late | 23 late and none wrong, at 8d7a609 |
 
 So the swarm's total has hardly moved, though the hard set has. Seeds 393, 6900 and 7723 pass, and others that lay near the edge
 now fail. Of the 23, 21 are undersized, and 13 failed in the release too. At this rate about half of all changes to timing will
