@@ -26,3 +26,6 @@ clang-tidy needs a command for each file, and that build is what notices a missi
 **A sanitizer's finding in a cluster was invisible**, since `kvod up` restarts a node that dies.
 Reports now go to files, and any file fails the test. The first thread reports were all inside
 libraries, and `cmake/thread_suppressions.cpp` gives the reason for each.
+
+**Measured at last.** On two pinned cores with an empty compiler cache, `make test` at `f25b16c` passed
+in 67 minutes: 33 to build and lint, and 34 for the 906 tests. We had estimated 75 to 100.
