@@ -402,6 +402,20 @@ TEST(Admission, ThePlayThatEndsAScanMayUseTheRoomKeptForAFailure) {
   }
 }
 
+TEST(Admission, AControlDoesNotShareTheDenialOfANewcomerAtTheSamePlace) {
+  Region region({.nodes = 1});
+  region.open(1, 2000);
+  region.run(5);
+  AccessPolicy& node = region.node_of(1);
+  const Title title{.id = TitleId{1}, .timeline = {.frames = 25 * Region::kLength}};
+  node.open(region.now, ViewerId{2}, title, Standing::kNewcomer, {.command = 1});
+  node.control(region.now, ViewerId{1}, {.command = 2});
+  node.receive(region.now, ServerId{0}, Denied{FeedId{2}, Denied::Reason::kFull});
+  region.run(0);
+  EXPECT_TRUE(region.refused.contains(2));
+  EXPECT_FALSE(region.view(1)->waiting);
+}
+
 TEST(Failover, RidersOfALostServerShareAStreamOfAnother) {
   Region region({.servers = 2});
   merge_pair(region);

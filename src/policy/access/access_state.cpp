@@ -215,13 +215,13 @@ void AccessPolicy::State::denied(Ring& ring, Seconds now) {
   const Request request = *std::exchange(ring.request, std::nullopt);
   rings_.touch(ring, now);
   if (request.message.priority != Priority::kRegroup || !ring.feed) {
-    go_without(ring, request.met_full_server, now);
+    go_without(ring, request.message.priority, request.met_full_server, now);
   }
 }
 
 // Wishes wait and merges are called off. Viewers who are playing keep asking.
-void AccessPolicy::State::go_without(Ring& ring, bool servers_full, Seconds now) {
-  controls_.postpone(ring, servers_full, now);
+void AccessPolicy::State::go_without(Ring& ring, Priority denied, bool servers_full, Seconds now) {
+  controls_.postpone(ring, denied, servers_full, now);
   ring.ask_after = now + kAskAgainAfter;
 }
 
@@ -298,7 +298,7 @@ bool AccessPolicy::State::supply(Ring& ring, Seconds now) {
     if (wish != nullptr && own_feed(viewer) != FeedId{}) replaces = own_feed(viewer);
   }
   if (!priority || merger_.ask(ring, kForever, *priority, replaces, now)) return false;
-  go_without(ring, false, now);
+  go_without(ring, *priority, false, now);
   return true;
 }
 

@@ -34,7 +34,7 @@ class AccessPolicy::State {
   void tend(Ring& ring, Seconds now);
   bool supply(Ring& ring, Seconds now);
   void denied(Ring& ring, Seconds now);
-  void go_without(Ring& ring, bool servers_full, Seconds now);
+  void go_without(Ring& ring, Priority denied, bool servers_full, Seconds now);
   void leave_server(Film& film, ServerId server, Seconds now);
   void count_merges(const Ring& ring, Seconds now);
   void shed(Seconds now);

@@ -200,11 +200,12 @@ bool Controls::grant_one(Ring& ring, Seconds now) {
   return false;
 }
 
-void Controls::postpone(Ring& ring, bool servers_full, Seconds now) {
+void Controls::postpone(Ring& ring, Priority denied, bool servers_full, Seconds now) {
   std::vector<Viewer*> viewers;
   for (const auto& cursor : ring.cursors) {
     Viewer* viewer = cursor->rides.front().viewer;
-    if (wish_of(*cursor) != nullptr && !supplied(cursor.get()) &&
+    const Wish* wish = wish_of(*cursor);
+    if (wish != nullptr && wish->priority >= denied && !supplied(cursor.get()) &&
         std::ranges::count(viewers, viewer) == 0) {
       viewers.push_back(viewer);
     }

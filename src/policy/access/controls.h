@@ -23,8 +23,9 @@ class Controls {
 
   // Grants a wish that has a mark in this ring and all its feeds. Returns whether there was one.
   bool grant_one(Ring& ring, Seconds now);
-  // No server will feed the ring now, so the wishes that have a mark in it must wait.
-  void postpone(Ring& ring, bool servers_full, Seconds now);
+  // No server will feed the ring now, so the wishes that have a mark in it must wait. Those that
+  // outrank the request that was denied stay, to ask for themselves.
+  void postpone(Ring& ring, Priority denied, bool servers_full, Seconds now);
   void scan_granted(Viewer& viewer, const Granted& granted, Seconds now);
   void scan_denied(Viewer& viewer, Seconds now);
   // Moves a scan's reservation off a server that is gone.
