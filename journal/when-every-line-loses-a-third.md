@@ -46,3 +46,22 @@ At 1% loss the doubling changed nothing. In bursts of 8 it cost 0.025 streams, a
 
 The first row was a surprise, and the second explained it: arrivals took 3.9 cores for each 1,000 boxes, so 4,000 did not fit. Loss well above 30% is still met by
 private repair, which each box's allowance bounds.
+
+## A crowd that asks too soon
+
+On the same 14 cores one-stream as written missed its 17 plant streams, with 17.9 to 19.1. A few times in each run some 60 boxes of one node asked at once, and the level stayed up.
+
+| Guess | Change | Plant streams |
+|---|---|---|
+| A box host runs its timers while the end of a block lies unread | No timer runs ahead of the sockets. It is sound, so it stayed | 17.9 to 18.7 |
+| Box hosts preempt the sender | `SCHED_BATCH` for them, and then `nice` | 19.2 and 17.8 |
+
+Logging each ask showed blocks that had stopped after four of their six trains, or before their parity. We did not find what holds a thread up for over 60 ms in mid-burst,
+and suspect the hypervisor. Real senders pause too, and a box with 2 s of lead need not hurry. So when the end of a burst is missing, by more than chance usually loses,
+a box that is not pressed waits 250 ms and not 60. The log also showed a rise being doubled ten seconds after the last, which was our own new mistake.
+With both mended, three runs on 12 cores took 16.85 to 16.86 plant streams, and 1.2 to 1.5 requests a second.
+
+## It still needs its cores
+
+On the final code (6ce232f) the 30% run collapsed again on 12 cores, while other work filled the rest of the machine: box hosts ran up to 500 ms late, and `silence` broke 173 times.
+The same program on 22 cores kept every promise. So we have lowered the CPU that the boxes need, and not made a starved crowd of them recover. A real box has its own processor.
