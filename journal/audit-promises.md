@@ -3,6 +3,7 @@
 `kvod check` was written beside the code, so the two could be wrong in the same way. The audit in
 `tests/audit/` was written from the promises' wording and the manual, without reading the checker,
 the history's recorder or the report. It did read the box and the policy, to trace what it found.
+It has been made twice: for the first release, and [again at e26428e](#the-repeat-at-e26428e).
 
 ## What is promised, and how it is tested
 
@@ -19,7 +20,7 @@ their pipes, on an ingested film whose pictures carry their own number.
 | An opening shows a picture within 5 s of admission | history, live | **Broken** (5); kept at 5afae8a |
 | Playback speed never changes | history, live | Kept |
 | One viewer's actions never disturb another's play | history, live | **Broken** (2, 3, 4), mostly fixed; (5) is open |
-| Admitted viewers and rebooted boxes are never refused; pause is at once; the picture goes on while a command waits | history, live | Kept |
+| Admitted viewers and rebooted boxes are never refused; pause is at once; the picture goes on while a command waits | history, live | Kept then; the repeat has **refused reboots** (6) |
 | No newcomer gets in while a command has waited 5 s | history | Broken in one variant on an early build; not traced, and not seen since |
 | A resume gives the last acknowledged position or a later one, and every acknowledged bookmark, through wiped and rolled-back members and a stop of all three | history, live | Kept |
 | A resume is linearizable and fences older sessions; no bookmark is invented; nothing is acknowledged with two members down | history, live | Kept |
@@ -30,7 +31,7 @@ their pipes, on an ingested film whose pictures carry their own number.
 Promised in the manual and left to their own tests: ingest and its limits, refill rates, backup, retiring
 a title, the limit of 200 bookmarks, draining, tokens, RTSP and the web player, sound, and every figure
 for sharing and speed. Network cuts are made only in `simulate` and `run`, and live boxes are not paused
-or starved themselves. The manual admits one exception that the audit's seeds never reached: a box that
+or starved themselves. The manual admits one exception that the first audit's seeds never reached: a box that
 reboots away from home before its first save counts as a newcomer.
 
 ## What it found
@@ -94,3 +95,61 @@ and part of the gain may come from carrying fewer viewers.
   always shows a picture, and had thrown away a killed box's last picture even when that was whole.
 - It took a save made during a gap, of the last picture really shown, for a wrong place.
 - It counts a frame due in the run's last instant, which the report may leave out. It now allows for that.
+
+## The repeat, at e26428e
+
+No wrong frame, lost save or broken budget in 2,623 records. But 23 were late and 3 refused a rebooted box,
+all in `simulate` and on full clusters. Five of them are among the default parts, so `make audit` exits 1.
+
+The manual had gained promises that nothing outside had tested, and the default variants had been used to
+mend the product, so they no longer said much. The crowd beside the live boxes had never been judged at all.
+
+| New promise | Tested in | Found |
+|---|---|---|
+| A node short of CPU refuses newcomers, refuses nobody else, and recovers | `starved` | Kept. 96 refusals, all while a node was late or within 10 s |
+| A title's further copies serve it; lowering them stalls nobody | `copies` | Kept, with all three first holders dead at once |
+| Room is kept for losing a busy title's holder | `blockbuster` | Nobody late in 291 records; two refusals (6) |
+| Lines that lose 30% get right frames or explicit gaps, and cost good lines nothing | `heavy-loss` | The first kept. The second broken in 1 of 291 (8) |
+| The release's films and saves open unchanged; old and new nodes and boxes work together | `upgrade`, from f25b16c | Kept, with six faults while the versions were mixed |
+| A start on a full cluster does not stall others | `turmoil`, `full-house` | **Broken** (7, 8) |
+| A block that reaches an access node damaged is replaced | Not tested | See below |
+
+| Part | Records | Faults | Frames | Commands | Resumes | Late | Refused | Wrong |
+|---|---|---|---|---|---|---|---|---|
+| simulate, variants 0 to 29 | 270 | 1,380 | 67,030,693 | 145,266 | 32,132 | 4 | 1 | 0 |
+| simulate, variants 1000 to 1259 | 2,340 | 11,960 | 574,980,272 | 1,237,883 | 275,999 | 19 | 2 | 0 |
+| run | 9 | 46 | 1,774,166 | 4,625 | 1,070 | 0 | 0 | 0 |
+| `live-1` | 1 | 22 | 47,529 | 798 | 225 | 0 | 0 | 0 |
+| `starved-1` | 1 | 9 | 1,301,586 | 1,776 | 506 | 0 | 0 | 0 |
+| `copies-1` | 1 | 8 | 1,317,617 | 1,839 | 518 | 0 | 0 | 0 |
+| `upgrade-2` | 1 | 6 | 1,318,605 | 1,736 | 504 | 0 | 0 | 0 |
+
+`kvod check` fails 25 of the 26 too. It passes `simulate-turmoil-6`, where a stall of 0.76 s lay across the
+fifth second after a failure: the audit wants the picture moving at that instant. None of these is mended.
+
+6. **A box that reboots before its first save is acknowledged can be refused.** In
+   `simulate-blockbuster-5` and `simulate-turmoil-1183` its node failed at that moment, which is the limit
+   that docs/box.md states. In `simulate-blockbuster-1188` (viewer 706, 54.4 s) its node was healthy, and
+   its home came back from a cut 7 ms after the reboot. The manual does not allow that one. It was not traced.
+   A guess: `Session::ask_next_node` strikes a node off when it is asked, and not when it answers.
+7. **Finding 5 is rarer, and not gone.** `full-house` now passes its 30 default variants, but 3 of 260 fresh
+   ones (1030, 1067, 1075) stall a bystander for 95 to 274 ms, just after the storm of reboots, with no fault near.
+8. **A storm and a failure on a full cluster make bystanders late**: 19 of 290 variants of `turmoil`, and
+   `simulate-heavy-loss-24`. In 16 of those 20, two servers or access nodes were down or just back at every
+   finding. The longest stall was 1.1 s, three records have gaps, and two openings took just over 5 s.
+
+What this does not show:
+
+- **Damaged blocks.** The plan was to overwrite bytes in flight with nftables, but the kernel refuses to rewrite
+  a payload in a user namespace. Only unit and fuzz tests cover that promise. Damaged *disks* are in `live`.
+- **Deep starvation.** A starved node here has about 150 boxes, and runs for 3 ms in every 93. That makes it
+  busy, but cost only one stall and one gap frame. A trial at 73d114c with everything on two cores had
+  106 stalls and 878 gap frames, and kept the promises too. The audit excuses a starved node's viewers until
+  5 s after it ends, which is its reading of "a few seconds more".
+- **Which server failed.** In `starved`, `copies` and `upgrade` any server's failure excuses 5 s, and no budget is checked.
+
+Two real-time attempts are not in the table. A trial of `copies-1` at 73d114c, on two saturated cores, had
+stalls and busy refusals at 70 s; a sleeper beside it woke 0.26 s late, so it is "unproven". And the first
+attempt at the default real-time parts printed no verdicts: the shell that had started it exited while
+`kvod up` was stopped for a fault, which earned that a SIGHUP and ended `live-1`. No other part had left
+a failure behind. All twelve were played once more, and those are the records above.
