@@ -125,13 +125,15 @@ mend the product, so they no longer said much. The crowd beside the live boxes h
 | `upgrade-2` | 1 | 6 | 1,318,605 | 1,736 | 504 | 0 | 0 | 0 |
 
 `kvod check` fails 25 of the 26 too. It passes `simulate-turmoil-6`, where a stall of 0.76 s lay across the
-fifth second after a failure: the audit wants the picture moving at that instant. None of these is mended.
+fifth second after a failure: the audit wants the picture moving at that instant. One of these is mended.
 
 6. **A box that reboots before its first save is acknowledged can be refused.** In
    `simulate-blockbuster-5` and `simulate-turmoil-1183` its node failed at that moment, which is the limit
    that docs/box.md states. In `simulate-blockbuster-1188` (viewer 706, 54.4 s) its node was healthy, and
-   its home came back from a cut 7 ms after the reboot. The manual does not allow that one. It was not traced.
-   A guess: `Session::ask_next_node` strikes a node off when it is asked, and not when it answers.
+   its home came back from a cut 7 ms after the reboot. The manual does not allow that one. It is mended since. The box had
+   been taken over by its old node, said goodbye to it on hearing another's refusal, and was a stranger when it came
+   back. The node now remembers a rebooted box for 10 s after such a goodbye. Our first guess, that the box had
+   never asked that node, was wrong.
 7. **Finding 5 is rarer, and not gone.** `full-house` now passes its 30 default variants, but 3 of 260 fresh
    ones (1030, 1067, 1075) stall a bystander for 95 to 274 ms, just after the storm of reboots, with no fault near.
 8. **A storm and a failure on a full cluster make bystanders late**: 19 of 290 variants of `turmoil`, and

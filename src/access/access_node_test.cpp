@@ -274,6 +274,20 @@ TEST_F(Node, FilmFromAServerWithASlowClockKeepsComingInTime) {
   EXPECT_EQ(events("blocks_fetched"), 0);
 }
 
+TEST_F(Node, ARebootedBoxThatLooksElsewhereAndComesBackIsStillKnown) {
+  Box& box = viewer(1, 100);
+  box.want.set_session(box.want.session() + 1);
+  box.repeat_want();
+  run(200ms);
+  ASSERT_EQ(events("takeovers"), 1);
+
+  wire::FromBox goodbye;
+  goodbye.mutable_leave()->set_session(box.want.session());
+  box.say(goodbye);
+  run(2s);
+  EXPECT_EQ(events("takeovers"), 2);
+}
+
 TEST_F(Node, JunkAndFilmFromStrangersAreOnlyCounted) {
   Box& box = viewer(1, 100);
   Random random(1);

@@ -22,6 +22,7 @@ struct Session : transport::Appointment {
 
   bool admitted = false;
   bool handed_over = false;  // another session may be feeding the box until it hears our grant
+  bool rebooted = false;
   bool lacks_credentials = true;
   bool sent_away = false;
   std::string refusal;  // set by policy; the session ends once the box is told

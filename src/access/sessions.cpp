@@ -9,6 +9,7 @@ using policy::Standing;
 constexpr Duration kSilence = 4s;           // a box speaks every 2 s, and faster when unanswered
 constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not hear
 constexpr Duration kLinger = 60s;
+constexpr Duration kLingerForSearch = 10s;
 constexpr Duration kStatusRepeat = 40ms;
 constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be back
 constexpr Duration kIgnoreReplaced = 2500ms;
@@ -110,6 +111,7 @@ void Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want
   session.heard = now;
   session.admitted = policy::is_admitted(standing);
   session.handed_over = standing != Standing::kNewcomer;
+  session.rebooted = standing == Standing::kRebooted;
   sender_.add_receiver(raw(viewer), caller.address, 1 + random_.below(kVersionBases));
   session.arrival = {standing, want};
   if (!session.admitted || may_start(now, session)) return obey(now, session);
@@ -152,7 +154,11 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
 }
 
 void Sessions::leave(Time now, const auth::Caller& caller, std::uint64_t id) {
-  if (Session* session = visit(now, caller, id)) close(now, *session, kIgnoreLeft, {});
+  Session* session = visit(now, caller, id);
+  if (session == nullptr) return;
+  // A rebooted box that is trying one node after another may be known to this one alone.
+  const bool searching = session->rebooted && session->lacks_credentials;
+  close(now, *session, kIgnoreLeft, searching ? kLingerForSearch : Duration{});
 }
 
 Session* Sessions::visit(Time now, const auth::Caller& caller, std::uint64_t id) {
