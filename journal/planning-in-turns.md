@@ -16,9 +16,9 @@ and took 33 s for 400 simulated seconds, on a busy machine.
 | Split by node, in turns of 125 ms, with OpenMP | Nine tenths of the time went to spinning at barriers, because other programs had the cores |
 | The same with TBB | Kept |
 
-It still misses. Friday night takes 147 s on sixteen threads of a nearly idle machine, and took 260 s on a busy one.
-Ten times Friday did not finish in 150 minutes of CPU, with 27% of the time in the linear search of a title's
-streams. With 160 nodes no film is worth holding whole, so the top titles' news reaches every node.
+At first it missed: 147 s on sixteen threads of a nearly idle machine, and 260 s on a busy one. Later a fresh machine took
+99 s, and 142 s when its host was contended. That is no gain of ours, since the tag `first-friday` took 98 s there. Halving the
+messages saved only 8% of the CPU, and later checks spent it. [Ten times Friday](ten-fridays.md) has its own entry.
 
 ## What a turn costs in truth
 

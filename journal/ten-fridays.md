@@ -37,7 +37,20 @@ merge looked free. Yet no stream ever ended.
 
 ## The result, and the miss
 
-RESULT
+Five hours at ten times the size take 208,196 streams in the busiest minute, with nobody refused, and 2.3 hours of CPU.
+Bookkeeping grows 1.2 times at an access node and 1.6 times at a server. That run is of `d3a246b`, a few small changes
+before the end.
+
+Messages miss. An access node hears 359 a second, against 111 on Friday. Friday's was 310 before this work, but the honest
+comparison is on the same code. The mean server hears no more than before, and the busiest 124 against 34.
+
+The cause is the sharing itself. A title with ten times the viewers has about three times the streams, each with three
+times the subscribers, and a change to a stream concerns them all. So messages for each viewer grow as the root of the
+region, and we saw 3.2 times. The only cure we found is to stop busy titles from being shared across the whole region. That
+would probably meet both figures, at about 60 servers for 250 small messages a second on each node, and we chose the servers.
+
+Nor does a plan count heartbeats. Every node has a link to every server, so at this size a node would hear 8,000 a second,
+twenty times its other messages. A region this large should mend that first.
 
 ## Wrong guesses
 
