@@ -140,7 +140,7 @@ fifth second after a failure: the audit wants the picture moving at that instant
    `simulate-heavy-loss-24`. In 16 of those 20, two servers or access nodes were down or just back at every
    finding. The longest stall was 1.1 s, three records have gaps, and two openings took just over 5 s.
 
-After that mend the whole of `make audit` was played again, at `7841d1b`: 277 of 282 records kept, with the same five broken.
+After the mend in 6, the whole of `make audit` was played again, at `7841d1b`: 277 of 282 records kept, with the same five broken.
 
 What this does not show:
 
