@@ -16,7 +16,7 @@ class ServerPolicy::State {
       : transport_(transport),
         effects_(effects),
         admission_(limits, streams_, titles_, transport, effects),
-        herald_(streams_, effects) {}
+        herald_(streams_, titles_, effects) {}
 
   void node_up(AccessId node) { herald_.greet(node, load()); }
 
@@ -86,10 +86,7 @@ class ServerPolicy::State {
     remove(now, rider);
   }
 
-  void on(Seconds /*now*/, AccessId node, const Watch& watch) {
-    const auto title = titles_.find(watch.title);
-    herald_.watch(node, watch, title != titles_.end() ? &title->second : nullptr);
-  }
+  void on(Seconds /*now*/, AccessId node, const Watch& watch) { herald_.watch(node, watch); }
 
   void advance(Seconds now) {
     herald_.advance(now);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <optional>
 
 #include "policy/capacity.h"
@@ -10,8 +8,6 @@
 #include "policy/server_policy.h"
 
 namespace kvod::policy {
-
-using StreamsByTitle = absl::flat_hash_map<TitleId, absl::btree_set<StreamId>>;
 
 // Whether a server can afford one more stream, and for whom.
 class Admission {

@@ -56,7 +56,7 @@ void Herald::tell(const Load& load) {
   }
 }
 
-void Herald::watch(AccessId node, const Watch& watch, const absl::btree_set<StreamId>* running) {
+void Herald::watch(AccessId node, const Watch& watch) {
   std::vector<Watcher>& watchers = watchers_[watch.title];
   Bands added = watch.bands;
   if (const auto old = std::ranges::find(watchers, node, &Watcher::node); old != watchers.end()) {
@@ -66,8 +66,9 @@ void Herald::watch(AccessId node, const Watch& watch, const absl::btree_set<Stre
   }
   if (watch.bands.mask != 0) watchers.push_back({node, watch.bands});
   if (watchers.empty()) watchers_.erase(watch.title);
-  if (added.mask == 0 || running == nullptr) return;
-  for (const StreamId id : *running) {
+  const auto title = titles_.find(watch.title);
+  if (added.mask == 0 || title == titles_.end()) return;
+  for (const StreamId id : title->second) {
     const StreamNews& news = streams_.at(id).announced;
     if (news.subscribers > 0 && added.holds(news.phase)) effects_.send(node, news);
   }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <vector>
 
@@ -11,10 +10,11 @@
 namespace kvod::policy {
 
 // Tells each node of the streams that it could merge into, and of the server's load. It says only
-// what a node could act on, so that a node hears no more in a large cluster than in a small one.
+// what a node could act on, so that what a node hears grows far more slowly than the cluster.
 class Herald {
  public:
-  Herald(Schedule& streams, ServerEffects& effects) : streams_(streams), effects_(effects) {}
+  Herald(Schedule& streams, const StreamsByTitle& titles, ServerEffects& effects)
+      : streams_(streams), titles_(titles), effects_(effects) {}
 
   void greet(AccessId node, const Load& load);
   void forget(AccessId node);
@@ -26,8 +26,7 @@ class Herald {
   void owe_load_to_next_in_turn();
   void tell(const Load& load);
 
-  // `running` are the title's streams, and may be null.
-  void watch(AccessId node, const Watch& watch, const absl::btree_set<StreamId>* running);
+  void watch(AccessId node, const Watch& watch);
 
   void changed(Seconds now, StreamId id, Stream& stream);
   // At once, if the stream is worth merging into and has really changed.
@@ -44,6 +43,7 @@ class Herald {
   };
 
   Schedule& streams_;
+  const StreamsByTitle& titles_;
   ServerEffects& effects_;
   absl::btree_map<AccessId, bool> owed_load_;  // has every node that is up
   AccessId last_in_turn_{};

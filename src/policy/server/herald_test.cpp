@@ -33,14 +33,14 @@ class Heralding : public testing::Test, ServerEffects {
   }
 
   void watch(int node, std::uint64_t mask, Seconds origin = 0) {
-    herald.watch(AccessId(node), {kTitle, {mask, 100, origin}}, &running_);
+    herald.watch(AccessId(node), {kTitle, {mask, 100, origin}});
   }
   void run(Seconds phase, std::uint32_t subscribers) {
     herald.announce(0, set(phase, subscribers));
   }
   void open(Seconds now, Seconds phase) { herald.changed(now, kStream, set(phase, 1)); }
   Stream& set(Seconds phase, std::uint32_t subscribers) {
-    running_.insert(kStream);
+    titles_[kTitle].insert(kStream);
     Stream& stream = streams_[kStream];
     stream.title = kTitle;
     stream.news = {kTitle, kStream, {0, kForever}, phase, subscribers};
@@ -59,11 +59,11 @@ class Heralding : public testing::Test, ServerEffects {
   std::size_t copies_of(TitleId /*title*/) const override { return 3; }
 
   Schedule streams_;
-  absl::btree_set<StreamId> running_;
+  StreamsByTitle titles_;
   std::vector<int> told_;
 
  protected:
-  Herald herald{streams_, *this};
+  Herald herald{streams_, titles_, *this};
 };
 
 TEST_F(Heralding, TellsTheBandsThatAStreamEntersAndLeaves) {

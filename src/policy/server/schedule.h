@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -30,5 +31,6 @@ struct Stream {
 };
 
 using Schedule = absl::flat_hash_map<StreamId, Stream>;
+using StreamsByTitle = absl::flat_hash_map<TitleId, absl::btree_set<StreamId>>;
 
 }  // namespace kvod::policy
