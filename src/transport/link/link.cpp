@@ -14,6 +14,8 @@ constexpr Duration kResend = 20ms;
 // Once a heartbeat is overdue we probe fast, so that a burst of loss is not taken for a failure.
 constexpr Duration kOverdue = 120ms;
 constexpr Duration kProbe = 5ms;
+// Dozens of resends. A peer that leaves a hole for so long does not know that it owes the segment.
+constexpr Duration kLongestHole = 1s;
 
 constexpr std::size_t kWindow = 128;  // segments
 constexpr std::size_t kResendBurst = 8;
@@ -48,7 +50,8 @@ Link::Outcome Link::receive(Time now, Frame frame) {
   // Only a frame that has lately heard this very incarnation can be trusted not to be an old one.
   const bool hears_us =
       frame.peer_incarnation() == incarnation_ && time_of(frame.echo_ns()) > now - kTimeout;
-  if (up_ && !carries(frame)) {
+  // A peer that counts a segment which we have yet to send would drop the true one as a repeat.
+  if (up_ && (!carries(frame) || frame.received() > segments_sent_)) {
     if (!hears_us) return outcome;
     reset();
     outcome.went_down = true;
@@ -101,17 +104,20 @@ void Link::accept(Time now, Frame frame, Outcome& outcome) {
   if (segment == 0) return;
   answer_at_ = std::min(answer_at_, now + kAckDelay);
   if (segment > segments_received_ && segment <= segments_received_ + kWindow) {
+    if (early_.empty()) hole_since_ = now;
     early_[segment] = std::move(frame);
   }
   while (auto next = early_.extract(segments_received_ + 1)) {
     ++segments_received_;
+    hole_since_ = now;
     std::ranges::move(*next.mapped().mutable_messages(), std::back_inserter(outcome.messages));
   }
 }
 
 Link::Outcome Link::advance(Time now) {
   Outcome outcome;
-  if (up_ && (now >= progress_at_ + kTimeout || outbox_.size() > kMaxOutbox)) {
+  const bool blocked = !early_.empty() && now >= hole_since_ + kLongestHole;
+  if (up_ && (now >= progress_at_ + kTimeout || outbox_.size() > kMaxOutbox || blocked)) {
     reset();
     outcome.went_down = true;
   }

@@ -43,7 +43,10 @@ class Link {
 
   void reset();
   // This process stood still for `pause`, which is no fault of the peer's.
-  void forgive(Duration pause) { progress_at_ += pause; }
+  void forgive(Duration pause) {
+    progress_at_ += pause;
+    hole_since_ += pause;
+  }
 
   bool up() const { return up_; }
   // The peer's clock minus ours.
@@ -84,6 +87,7 @@ class Link {
   std::uint64_t segments_sent_ = 0;
   std::uint64_t segments_received_ = 0;
   std::map<std::uint64_t, wire::link::Frame> early_;
+  Time hole_since_;  // when the segment that those wait for became the next one due
 };
 
 }  // namespace kvod::transport

@@ -145,6 +145,50 @@ TEST(Link, FramesReplayedFromAnEarlierLifeChangeNothing) {
   EXPECT_TRUE(pair.ends[1].heard.back().empty());
 }
 
+// A peer with a fault in its numbering. Once it is over, no message may vanish on a link that is
+// up.
+class Misnumbered : public testing::Test {
+ protected:
+  Misnumbered() { pair.run(200ms); }
+
+  void forge(int from, std::uint64_t segment, std::uint64_t received) {
+    wire::link::Frame frame = pair.ends[from].link.bare_frame(pair.now + pair.ends[from].skew);
+    frame.set_segment(segment);
+    frame.set_received(received);
+    pair.flying.emplace(pair.now, std::pair(1 - from, frame));
+  }
+
+  void expect_all_to_arrive_after(Duration wait) {
+    pair.run(wait);
+    for (const std::uint32_t number : count_to(5)) {
+      pair.say(0, number);
+      pair.run(2ms);
+    }
+    pair.run(100ms);
+    EXPECT_EQ(pair.ends[1].heard.back(), count_to(5));
+  }
+
+  Pair pair;
+};
+
+TEST_F(Misnumbered, ASegmentDoesNotTakeThePlaceOfTheNextOne) {
+  forge(0, 1, 0);
+  expect_all_to_arrive_after(50ms);
+}
+
+TEST_F(Misnumbered, ASegmentDoesNotLieInWaitForItsTurn) {
+  forge(0, 3, 0);
+  expect_all_to_arrive_after(1200ms);
+}
+
+TEST_F(Misnumbered, ALostSegmentThatWasAcknowledgedDoesNotBlockTheRest) {
+  pair.say(0, 98);
+  pair.ends[0].link.advance(pair.now);
+  forge(1, 0, 1);
+  pair.say(0, 99);
+  expect_all_to_arrive_after(1200ms);
+}
+
 RC_GTEST_PROP(Link, WhatIsHeardWhileUpHasNoHoles, (std::uint64_t seed)) {
   Pair pair(seed);
   pair.loss = pair.random.between(0, 0.3);
