@@ -128,3 +128,12 @@ def test_a_fourth_copy_is_used_only_once_it_is_made_and_then_serves_alone(tmp_pa
         assert seen == picture_checksums(tmp_path / "asset.ts")
         cluster.kvod("titles", "copies", "hit", 3)
         assert copies() == (3, 0)
+
+        cluster.signal(fourth, signal.SIGSTOP)
+        order = cluster.spawn("titles", "copies", "hit", 4, stderr=subprocess.PIPE, text=True)
+        assert fourth in order.stderr.readline()
+        cluster.kvod("titles", "retire", "hit")
+        cluster.kvod("titles", "purge")
+        complaint = order.communicate(timeout=60)[1]
+        cluster.signal(fourth, signal.SIGCONT)
+        assert order.returncode == 1 and "no title named 'hit'" in complaint, complaint

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <thread>
 
+#include "io/receiver.h"
 #include "relay/relay.h"
 
 namespace kvod::io {
@@ -358,6 +359,31 @@ TEST_F(UdpTest, ARelayCarriesOneCopyOfATrainToEachProcess) {
   EXPECT_EQ(first.last_from, sender.port.address());
   EXPECT_EQ(relay.counters().carried, 51);
   EXPECT_EQ(relay.counters().copies, 2 * 51);
+}
+
+// Each datagram that it reads brings another, for longer than it would bear a backlog from boxes.
+TEST_F(UdpTest, ANodeThatStaysBehindItsRelaySkipsNoFilm) {
+  Listener relay(udp);
+  Udp laned(loop, {.lanes = 3, .relays = {relay.port.address()}, .own_ip = kLoopback.ip});
+  Listener node(laned);
+  node.port.join(group(node));
+  run_until([&] { return !relay.heard.empty(); });
+
+  Bytes cargo;
+  relay::encode(relay::Cargo{.group = group(node), .datagram = hello}, cargo);
+  std::size_t sent = 0;
+  const auto forward = [&] {
+    relay.port.send(relay.last_from, cargo);
+    ++sent;
+  };
+  std::optional<Time> first_heard;
+  node.on_receive = [&] {
+    if (!first_heard) first_heard = node.last_at;
+    if (node.last_at < *first_heard + 2 * Receiver::kLongestBehind) forward();
+  };
+  for (int i = 0; i < 300; ++i) forward();
+  run_until([&] { return node.heard.size() + laned.counters().receive_overflows == sent; });
+  EXPECT_EQ(node.heard.size(), sent);
 }
 
 }  // namespace
