@@ -10,11 +10,20 @@ constexpr Seconds kBehind = 4;
 // After a rewind a box keeps the film that it had ahead, up to this many buffers away.
 constexpr double kKeptReach = 3;
 
-}  // namespace
-
 bool is_valid(const wire::Motion& motion, const Timeline& timeline) {
   return motion.command() > 0 && wire::Mode_IsValid(motion.mode()) && motion.frame() >= 0 &&
          motion.frame() <= timeline.frames;
+}
+
+}  // namespace
+
+const wire::Motion& latest_of(const wire::Want& want) {
+  return want.next().command() > want.current().command() ? want.next() : want.current();
+}
+
+bool is_valid(const wire::Want& want, const Timeline& timeline) {
+  return is_valid(latest_of(want), timeline) &&
+         (!want.has_current() || is_valid(want.current(), timeline));
 }
 
 policy::Control to_control(const wire::Motion& motion, const Timeline& timeline,

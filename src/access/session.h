@@ -11,6 +11,19 @@
 
 namespace kvod::access {
 
+// What a box has asked for, and policy has yet to be told of. A newer Want replaces it.
+struct Request {
+  enum class Kind : std::uint8_t {
+    kArrival,  // policy does not know the session
+    kControl,
+    kRenewal,  // it only restates what is going on
+  };
+
+  Kind kind = Kind::kArrival;
+  wire::Want want;
+  bool in_line = false;  // for its turn to start; otherwise it waits only for the box's allowance
+};
+
 // What a node keeps for one box. All of it can be rebuilt from that box's next Want.
 struct Session : transport::Appointment {
   ViewerId viewer{};
@@ -20,20 +33,16 @@ struct Session : transport::Appointment {
   Timeline timeline;
   Time heard;
 
+  policy::Standing standing{};  // on which it came
   bool admitted = false;
   bool handed_over = false;  // another session may be feeding the box until it hears our grant
-  bool rebooted = false;
   bool lacks_credentials = true;
   bool sent_away = false;
   std::string refusal;  // set by policy; the session ends once the box is told
 
   std::uint32_t command = 0;  // the newest seen
   std::uint32_t granted = 0;
-  std::optional<policy::Control> deferred;  // over the allowance; a newer one replaces it
-  // Until policy has been told of the session: on what footing, and the box's latest word.
-  std::optional<std::pair<policy::Standing, wire::Want>> arrival;
-  bool renewing = false;  // what is deferred only restates the play that is going on
-  bool queued = false;    // for its turn to start
+  std::optional<Request> request;
   Time status_at = kNever;
 
   // Faster than any thumb, but one box cannot keep policy and the servers busy.
@@ -42,7 +51,8 @@ struct Session : transport::Appointment {
   transport::TokenBucket misses{1, policy::kLead};
 };
 
-bool is_valid(const wire::Motion& motion, const Timeline& timeline);
+const wire::Motion& latest_of(const wire::Want& want);
+bool is_valid(const wire::Want& want, const Timeline& timeline);
 
 // The box's claims to hold film count for no more than `box_buffer`.
 policy::Control to_control(const wire::Motion& motion, const Timeline& timeline,

@@ -15,15 +15,6 @@ constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be 
 constexpr Duration kIgnoreReplaced = 2500ms;
 constexpr std::uint64_t kVersionBases = 1 << 30;
 
-const wire::Motion& latest_of(const wire::Want& want) {
-  return want.next().command() > want.current().command() ? want.next() : want.current();
-}
-
-bool is_valid(const wire::Want& want, const Timeline& timeline) {
-  return access::is_valid(latest_of(want), timeline) &&
-         (!want.has_current() || access::is_valid(want.current(), timeline));
-}
-
 }  // namespace
 
 Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxes,
@@ -109,55 +100,18 @@ void Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want
   session.title = title.id;
   session.timeline = title.timeline;
   session.heard = now;
+  session.standing = standing;
   session.admitted = policy::is_admitted(standing);
   session.handed_over = standing != Standing::kNewcomer;
-  session.rebooted = standing == Standing::kRebooted;
   sender_.add_receiver(raw(viewer), caller.address, 1 + random_.below(kVersionBases));
-  session.arrival = {standing, want};
-  if (!session.admitted || may_start(now, session)) return obey(now, session);
-  follow(now, session, want);
-}
-
-void Sessions::enter(Time now, Session& session, Standing standing, const wire::Want& want) {
-  const Title* title = directory_.find(session.title);
-  if (title == nullptr) return refused(now, session.viewer, "the title is retired");
-  const wire::Motion& first = want.has_current() ? want.current() : want.next();
-  session.command = first.command();
-  policy_.open(to_seconds(now), session.viewer, *title, standing,
-               to_control(first, title->timeline, box_buffer_));
-  follow(now, session, want);
-}
-
-void Sessions::follow(Time now, Session& session, const wire::Want& want) {
-  report_soon(now, session);
-  if (!session.refusal.empty()) return;
-  sender_.receiver(raw(session.viewer)).confirm(now, want.groups_seen());
-  // A rebooted box has a ticket from the store, but no key until it has shown a frame.
-  session.lacks_credentials = want.ticket().empty() || !want.has_current();
-
-  const wire::Motion& latest = latest_of(want);
-  if (session.arrival) {
-    wire::Want& kept = session.arrival->second;
-    if (latest.command() >= latest_of(kept).command()) kept = want;
-  } else if (latest.command() > session.command ||
-             (session.deferred && latest.command() == session.command)) {
-    if (session.controls.open_at() > now) ++counters_["controls_throttled"];
-    session.command = latest.command();
-    session.deferred = to_control(latest, session.timeline, box_buffer_);
-    if (session.renewing && want.has_next()) session.queued = false;  // it takes a better place
-    session.renewing = !want.has_next();
-  } else if (want.current().command() == session.command && session.granted == session.command) {
-    policy_.correct(to_seconds(now), session.viewer,
-                    session.timeline.time_of(want.current().frame()));
-  }
-  if (session.queued) keep_in_step(now, session, want.current());
+  arrive(now, session, want);
 }
 
 void Sessions::leave(Time now, const auth::Caller& caller, std::uint64_t id) {
   Session* session = visit(now, caller, id);
   if (session == nullptr) return;
   // A rebooted box that is trying one node after another may be known to this one alone.
-  const bool searching = session->rebooted && session->lacks_credentials;
+  const bool searching = session->standing == Standing::kRebooted && session->lacks_credentials;
   close(now, *session, kIgnoreLeft, searching ? kLingerForSearch : Duration{});
 }
 
@@ -180,14 +134,6 @@ std::map<TitleId, std::size_t> Sessions::count_by_title() const {
   std::map<TitleId, std::size_t> counts;
   for (const auto& [viewer, session] : sessions_) ++counts[session.title];
   return counts;
-}
-
-void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
-  Session& session = sessions_.at(viewer);
-  session.admitted = true;
-  session.granted = command;
-  if (std::exchange(session.handed_over, false)) sender_.receiver(raw(viewer)).await_handover();
-  report_soon(now, session);
 }
 
 void Sessions::refused(Time now, ViewerId viewer, std::string_view reason) {
@@ -222,7 +168,7 @@ Time Sessions::deadline() const {
 }
 
 void Sessions::advance(Time now) {
-  start_queued(now);
+  call_next_in_line(now);
   while (Session* session = agenda_.take(now)) attend(now, *session);
   if (now < tidy_at_) return;
   tidy_at_ = now + kSilence;
@@ -244,23 +190,11 @@ void Sessions::attend(Time now, Session& session) {
     close(now, session, {}, kLinger);
     return;
   }
-  if (session.deferred && now >= session.controls.open_at() &&
-      (session.deferred->mode == policy::Mode::kPause || may_start(now, session))) {
-    obey(now, session);
-  }
+  pursue(now, session);
   if (now >= session.status_at) send_status(now, session);
+  const bool throttled = session.request && !session.request->in_line;
   agenda_.put(session, std::min({session.refusal.empty() ? session.status_at : now, expires,
-                                 session.deferred && !session.queued ? session.controls.open_at()
-                                                                     : kNever}));
-}
-
-// Tells policy of the session's arrival, or else of its deferred control.
-void Sessions::obey(Time now, Session& session) {
-  if (const auto arrival = std::exchange(session.arrival, {})) {
-    return enter(now, session, arrival->first, arrival->second);
-  }
-  session.controls.spend(now, 1);
-  policy_.control(to_seconds(now), session.viewer, *std::exchange(session.deferred, {}));
+                                 throttled ? session.controls.open_at() : kNever}));
 }
 
 void Sessions::send_status(Time now, Session& session) {

@@ -61,17 +61,21 @@ class Sessions {
 
   void open(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title);
   policy::Standing standing_of(Time now, const auth::Caller& caller, const wire::Want& want);
-  void enter(Time now, Session& session, policy::Standing standing, const wire::Want& want);
-  void follow(Time now, Session& session, const wire::Want& want);
-  void keep_in_step(Time now, const Session& session, const wire::Motion& current);
   void attend(Time now, Session& session);
-  bool may_start(Time now, Session& session);
-  void start_queued(Time now);
-  void obey(Time now, Session& session);
   void send_status(Time now, Session& session);
   void turn_away(const auth::Caller& caller, std::uint64_t id, std::string_view refusal);
   void report_soon(Time now, Session& session);
   void close(Time now, Session& session, Duration ignore_for, Duration linger_for);
+
+  // A request's way to policy, in order, in sessions_requests.cpp.
+  void arrive(Time now, Session& session, const wire::Want& want);
+  void follow(Time now, Session& session, const wire::Want& want);
+  void note_request(Time now, Session& session, const wire::Want& want);
+  bool places_picture(Time now, const Session& session, const wire::Motion& current) const;
+  void pursue(Time now, Session& session);
+  bool take_turn(Time now, Session& session);
+  void call_next_in_line(Time now);
+  void tell_policy(Time now, Session& session);
 
   const Directory& directory_;
   Boxes& boxes_;
