@@ -25,6 +25,18 @@ std::vector<std::uint32_t> read_hosts(config::Table& table, std::string_view key
   return ips;
 }
 
+// With few bytes to move, being woken is most of what a node costs.
+void wake_less_if_thin(cluster::Cluster& cluster) {
+  constexpr double kThinKbps = 1'000'000;
+  constexpr std::size_t kFewNodes = 12;
+  if (cluster.budgets.kbps_of(cluster::Role::kAccess) >= kThinKbps) return;
+  cluster.send_workers = 1;
+  cluster.receive_workers = 1;
+  if (cluster.streaming_nodes().size() <= kFewNodes) return;
+  cluster.receive_workers = 0;
+  cluster.nap_ms = 6;
+}
+
 }  // namespace
 
 Machines read_machines(const std::filesystem::path& file) {
@@ -36,11 +48,6 @@ Machines read_machines(const std::filesystem::path& file) {
                     .relays = read_hosts(table, "relays", false)};
   table.finish();
   return machines;
-}
-
-bool is_thin(const cluster::Budgets& budgets) {
-  constexpr double kThinKbps = 1'000'000;
-  return budgets.kbps_of(cluster::Role::kAccess) < kThinKbps;
 }
 
 cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
@@ -56,12 +63,6 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
                                          films.shortest, films.longest, films.fps, films.copies},
                            .emulation = cluster::Emulation{scenario.seed, scenario.network.core,
                                                            scenario.network.plant}};
-
-  // With so few bytes to move, waking more workers costs a node more than they take off it.
-  if (is_thin(cluster.budgets)) {
-    cluster.send_workers = 1;
-    cluster.receive_workers = 1;
-  }
 
   std::map<std::uint32_t, std::uint16_t> next_ports;  // by machine
   const auto deal = [&](cluster::Role role, const std::vector<std::uint32_t>& ips,
@@ -79,6 +80,7 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
   deal(cluster::Role::kServer, machines.servers, spec.servers);
   deal(cluster::Role::kAccess, machines.access, spec.access_nodes);
   deal(cluster::Role::kRelay, machines.relays, machines.relays.size());
+  wake_less_if_thin(cluster);
   return cluster;
 }
 

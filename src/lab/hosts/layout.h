@@ -24,9 +24,6 @@ Machines read_machines(const std::filesystem::path& file);
 cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
                          const std::filesystem::path& folder);
 
-// Whether even a full access node sends little.
-bool is_thin(const cluster::Budgets& budgets);
-
 // Scenarios and cluster files name nodes alike, but know different roles.
 cluster::Role cluster_role(Role role);
 cluster::NodeName cluster_name(NodeName name);

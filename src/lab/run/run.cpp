@@ -102,14 +102,6 @@ bool should_reserve(const Scenario& scenario, const cluster::Budgets& budgets) {
          nodes * budgets.synch_buffer_bytes() < memory / 2;
 }
 
-// Many nodes that each move few bytes would spend most of one machine on being woken.
-void wake_less_if_crowded(cluster::Cluster& cluster) {
-  constexpr std::size_t kMostNodes = 12;
-  if (!is_thin(cluster.budgets) || cluster.streaming_nodes().size() <= kMostNodes) return;
-  cluster.receive_workers = 0;
-  cluster.nap_ms = 6;
-}
-
 bool run_on(const cluster::Cluster& cluster, const PrivateNetwork& network,
             const Scenario& scenario, const RunOptions& options) {
   cluster::LocalCluster nodes(cluster);
@@ -137,7 +129,6 @@ bool run_scenario(const Scenario& scenario, const RunOptions& options) {
       lay_out(scenario, PrivateNetwork::machines(scenario.cluster, options.relays), folder);
   cluster.gro = options.gro;
   cluster.reserve_buffer = should_reserve(scenario, cluster.budgets);
-  wake_less_if_crowded(cluster);
 
   const absl::Cleanup free_disks = [&] {
     std::error_code left_behind;
