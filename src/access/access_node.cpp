@@ -41,7 +41,8 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
   State(const Config& config, const Directory& directory, wire::Network& network,
         store::SessionStore& store)
       : directory_(directory),
-        upstream_(links_, policy_, network, counters_),
+        witnesses_(directory, links_),
+        upstream_(links_, policy_, witnesses_, network, counters_),
         links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, upstream_,
                counters_),
         buffer_(config.synch_buffer, std::bind_front(&Supply::pins, &supply_), counters_),
@@ -51,8 +52,8 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
         sender_(plant_of(config), directory, network, supply_, *this, counters_),
         policy_(limits_of(config, directory), sender_, *this),
         boxes_(config, network, counters_),
-        desk_(config.id, directory, store, boxes_, counters_),
-        sessions_(config, directory, boxes_, policy_, sender_, strain_, counters_),
+        desk_(config.id, directory, store, witnesses_, boxes_, counters_),
+        sessions_(config, directory, boxes_, witnesses_, policy_, sender_, strain_, counters_),
         beacon_(config.id, directory, network, config.restarted ? transport::Outlet::kWindow : 0s) {
   }
 
@@ -85,6 +86,7 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
     wake(now);
     if (now >= beat_at_) beat(now);
     transport::catch_up(policy_, now);
+    witnesses_.advance(now);
     sessions_.advance(now);
     sender_.advance(now);
     fetcher_.advance(now);
@@ -92,8 +94,9 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
   }
 
   Time deadline() const {
-    return std::min({beat_at_, transport::deadline_of(policy_), sessions_.deadline(),
-                     sender_.deadline(), fetcher_.deadline(), links_.deadline()});
+    return std::min({beat_at_, transport::deadline_of(policy_), witnesses_.deadline(),
+                     sessions_.deadline(), sender_.deadline(), fetcher_.deadline(),
+                     links_.deadline()});
   }
 
   void drain() {
@@ -213,6 +216,7 @@ class AccessNode::State final : policy::AccessEffects, transport::Sender::Listen
   const Directory& directory_;
   transport::Counters counters_;
   Strain strain_;
+  Witnesses witnesses_;
   Upstream upstream_;
   transport::Links links_;
   SynchBuffer buffer_;

@@ -87,6 +87,7 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
                          .frame = request.frame(),
                          .bookmark = request.bookmark(),
                          .closing = request.closing()};
+  if (save.closing) witnesses_.tell_closed(save.viewing, request.session());
   store_.save(save, [this, caller, session = request.session(), sequence = save.sequence](
                         Time, store::SaveOutcome outcome) {
     if (outcome == store::SaveOutcome::kFenced) ++counters_["save_fenced"];

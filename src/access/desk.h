@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "access/boxes.h"
+#include "access/witnesses.h"
 #include "transport/meters.h"
 
 namespace kvod::access {
@@ -10,9 +11,14 @@ namespace kvod::access {
 // Answers what needs no session on this node: the catalog, recalls and saves.
 class Desk {
  public:
-  Desk(AccessId node, const Directory& directory, store::SessionStore& store, Boxes& boxes,
-       transport::Counters& counters)
-      : node_(node), directory_(directory), store_(store), boxes_(boxes), counters_(counters) {}
+  Desk(AccessId node, const Directory& directory, store::SessionStore& store, Witnesses& witnesses,
+       Boxes& boxes, transport::Counters& counters)
+      : node_(node),
+        directory_(directory),
+        store_(store),
+        witnesses_(witnesses),
+        boxes_(boxes),
+        counters_(counters) {}
 
   void describe(Time now, const auth::Caller& caller, const wire::Describe& request);
   void recall(Time now, const auth::Caller& caller, const wire::Recall& request);
@@ -25,6 +31,7 @@ class Desk {
   AccessId node_;
   const Directory& directory_;
   store::SessionStore& store_;
+  Witnesses& witnesses_;
   Boxes& boxes_;
   transport::Counters& counters_;
   absl::flat_hash_map<SubscriberId, transport::TokenBucket> allowances_;

@@ -35,6 +35,7 @@ struct Session : transport::Appointment {
 
   policy::Standing standing{};  // on which it came
   bool admitted = false;
+  bool witnessed = false;    // until another machine knows of its admission, the box is not told
   bool handed_over = false;  // another session may be feeding the box until it hears our grant
   bool lacks_credentials = true;
   bool sent_away = false;

@@ -18,10 +18,11 @@ constexpr std::uint64_t kVersionBases = 1 << 30;
 }  // namespace
 
 Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxes,
-                   policy::AccessPolicy& policy, transport::Sender& sender, Strain& strain,
-                   transport::Counters& counters)
+                   Witnesses& witnesses, policy::AccessPolicy& policy, transport::Sender& sender,
+                   Strain& strain, transport::Counters& counters)
     : directory_(directory),
       boxes_(boxes),
+      witnesses_(witnesses),
       policy_(policy),
       sender_(sender),
       strain_(strain),
@@ -44,48 +45,13 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
     ++counters_["want_stale"];
   } else if (!accepting) {
     turn_away(caller, want.session(), {});
-  } else {
-    open(now, caller, want, *title);
+  } else if (!want.ticket().empty() || !is_in_doubt(caller.claim.subscriber)) {
+    admit(now, caller, want, *title);
   }
 }
 
-Standing Sessions::standing_of(Time now, const auth::Caller& caller, const wire::Want& want) {
-  const SubscriberId subscriber = caller.claim.subscriber;
-  if (!caller.claim.continues(boxes_.wall_time(now))) return Standing::kNewcomer;
-  const Standing admitted = want.has_current() ? Standing::kAdmitted : Standing::kRebooted;
-  if (boxes_.tickets().verify(want.ticket(), subscriber, TitleId{want.title()}, want.session())) {
-    ++counters_[want.homecoming() ? "homecomings" : "adoptions"];
-    return want.homecoming() ? Standing::kHomecoming : admitted;
-  }
-  if (!want.ticket().empty()) ++counters_["ticket_rejected"];
-  const Session* live = find(subscriber);
-  const auto past = past_.find(subscriber);
-  if ((live != nullptr && live->admitted) ||
-      (past != past_.end() && now < past->second.admitted_until)) {
-    ++counters_["takeovers"];
-    return admitted;
-  }
-  return Standing::kNewcomer;
-}
-
-void Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want,
-                    const Title& title) {
-  const Standing standing = standing_of(now, caller, want);
-  // Only a ticket outlasts the token: taking over must not be a way to go on starting films.
-  if (standing == Standing::kNewcomer || want.ticket().empty()) {
-    const bool expired = !caller.claim.admits(boxes_.wall_time(now));
-    if (expired || title.retired) {
-      ++refusals_;
-      turn_away(caller, want.session(), expired ? "the token has expired" : "the title is retired");
-      return;
-    }
-  }
-  if (!policy::is_admitted(standing) && busy()) {
-    ++counters_["refused_when_busy"];
-    if (standing == Standing::kNewcomer) ++refusals_;
-    turn_away(caller, want.session(), "the service is busy");
-    return;
-  }
+Session& Sessions::open(Time now, const auth::Caller& caller, std::uint64_t id, const Title& title,
+                        Standing standing) {
   const SubscriberId subscriber = caller.claim.subscriber;
   const ViewerId viewer{++viewers_numbered_};
   Session& session = sessions_[viewer];
@@ -95,7 +61,7 @@ void Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want
   }
   by_subscriber_[subscriber] = &session;
   session.viewer = viewer;
-  session.id = want.session();
+  session.id = id;
   session.caller = caller;
   session.title = title.id;
   session.timeline = title.timeline;
@@ -104,7 +70,7 @@ void Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want
   session.admitted = policy::is_admitted(standing);
   session.handed_over = standing != Standing::kNewcomer;
   sender_.add_receiver(raw(viewer), caller.address, 1 + random_.below(kVersionBases));
-  arrive(now, session, want);
+  return session;
 }
 
 void Sessions::leave(Time now, const auth::Caller& caller, std::uint64_t id) {
@@ -175,12 +141,17 @@ void Sessions::advance(Time now) {
   absl::erase_if(past_, [now](const auto& entry) {
     return now >= std::max(entry.second.ignored_until, entry.second.admitted_until);
   });
+  absl::erase_if(doubts_, [now](const auto& entry) { return now >= entry.second.until; });
 }
 
 void Sessions::attend(Time now, Session& session) {
   if (!session.refusal.empty()) {
-    if (session.lacks_credentials) ++refusals_;  // otherwise a homecoming was only put off
-    turn_away(session.caller, session.id, session.refusal);
+    if (session.standing == Standing::kNewcomer) {
+      refuse_if_new(now, session.caller, session.id, session.title, session.refusal);
+    } else {
+      if (session.lacks_credentials) ++refusals_;  // otherwise a homecoming was only put off
+      turn_away(session.caller, session.id, session.refusal);
+    }
     close(now, session, {}, {});
     return;
   }
@@ -202,11 +173,11 @@ void Sessions::send_status(Time now, Session& session) {
   wire::ToBox message;
   wire::Status& status = *message.mutable_status();
   status.set_session(session.id);
-  status.set_granted(session.granted);
-  status.set_go_elsewhere(session.sent_away || (cut_off_ && session.granted < session.command));
+  status.set_granted(session.witnessed ? session.granted : 0);
+  status.set_go_elsewhere(session.sent_away || (cut_off_ && status.granted() < session.command));
   status.set_groups_version(receiver.version());
   for (const Address group : receiver.groups()) put_location(group, *status.add_groups());
-  const bool owed = session.admitted && session.lacks_credentials;
+  const bool owed = session.admitted && session.witnessed && session.lacks_credentials;
   if (const Title* title = owed ? directory_.find(session.title) : nullptr) {
     status.set_ticket(
         boxes_.tickets().issue(session.caller.claim.subscriber, session.title, session.id));
@@ -230,7 +201,7 @@ void Sessions::close(Time now, Session& session, Duration ignore_for, Duration l
   const ViewerId viewer = session.viewer;
   const SubscriberId subscriber = session.caller.claim.subscriber;
   past_[subscriber] = {session.id, now + ignore_for, session.admitted ? now + linger_for : now};
-  if (session.refusal.empty()) policy_.close(to_seconds(now), viewer);
+  policy_.close(to_seconds(now), viewer);
   sender_.remove_receiver(now, raw(viewer));
   by_subscriber_.erase(subscriber);
   sessions_.erase(viewer);

@@ -7,6 +7,7 @@
 #include "access/boxes.h"
 #include "access/session.h"
 #include "access/strain.h"
+#include "access/witnesses.h"
 #include "core/due_queue.h"
 #include "core/random.h"
 #include "transport/send/sender.h"
@@ -17,7 +18,7 @@ namespace kvod::access {
 // changes that policy is told of, and reports back what is granted and which groups to join.
 class Sessions {
  public:
-  Sessions(const Config& config, const Directory& directory, Boxes& boxes,
+  Sessions(const Config& config, const Directory& directory, Boxes& boxes, Witnesses& witnesses,
            policy::AccessPolicy& policy, transport::Sender& sender, Strain& strain,
            transport::Counters& counters);
 
@@ -59,13 +60,29 @@ class Sessions {
     Time admitted_until{};  // it fell silent, so the next may be the same box rebooted
   };
 
-  void open(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title);
-  policy::Standing standing_of(Time now, const auth::Caller& caller, const wire::Want& want);
+  // One who would be refused as a newcomer, and what the witnesses have said.
+  struct Doubt {
+    TitleId title{};
+    bool vouched = false;  // otherwise they have yet to answer
+    Time until = kNever;
+  };
+
+  Session& open(Time now, const auth::Caller& caller, std::uint64_t id, const Title& title,
+                policy::Standing standing);
   void attend(Time now, Session& session);
   void send_status(Time now, Session& session);
   void turn_away(const auth::Caller& caller, std::uint64_t id, std::string_view refusal);
   void report_soon(Time now, Session& session);
   void close(Time now, Session& session, Duration ignore_for, Duration linger_for);
+
+  // In sessions_admission.cpp.
+  bool is_proven(Time now, const auth::Caller& caller, const wire::Want& want);
+  bool takes_over(Time now, const auth::Caller& caller);
+  void admit(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title);
+  void witness(Time now, const Session& session);
+  void refuse_if_new(Time now, const auth::Caller& caller, std::uint64_t id, TitleId title,
+                     std::string refusal);
+  bool is_in_doubt(SubscriberId subscriber) const;
 
   // A request's way to policy, in order, in sessions_requests.cpp.
   void arrive(Time now, Session& session, const wire::Want& want);
@@ -79,6 +96,7 @@ class Sessions {
 
   const Directory& directory_;
   Boxes& boxes_;
+  Witnesses& witnesses_;
   policy::AccessPolicy& policy_;
   transport::Sender& sender_;
   Strain& strain_;
@@ -91,6 +109,7 @@ class Sessions {
   std::map<ViewerId, Session> sessions_;
   absl::flat_hash_map<SubscriberId, Session*> by_subscriber_;
   absl::flat_hash_map<SubscriberId, Past> past_;
+  absl::flat_hash_map<SubscriberId, Doubt> doubts_;
   std::uint32_t viewers_numbered_ = 0;
   std::uint64_t refusals_ = 0;
   bool cut_off_ = false;

@@ -117,7 +117,12 @@ void Sessions::tell_policy(Time now, Session& session) {
 
 void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
   Session& session = sessions_.at(viewer);
-  session.admitted = true;
+  // A newcomer is admitted only when that has been witnessed.
+  if (session.standing != policy::Standing::kNewcomer) {
+    session.admitted = true;
+  } else if (session.granted == 0) {
+    witness(now, session);
+  }
   session.granted = command;
   if (std::exchange(session.handed_over, false)) sender_.receiver(raw(viewer)).await_handover();
   report_soon(now, session);

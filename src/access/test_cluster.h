@@ -42,6 +42,7 @@ class Host : public wire::Network {
   wire::Endpoint* endpoint = nullptr;
   bool stopped = false;  // it hears nothing and does nothing
   double drift = 0;
+  std::function<void(Bytes&)> rewrite = [](Bytes&) {};  // what it sends
 };
 
 class Server final : public Host, media::Shelf {
@@ -78,6 +79,16 @@ class Box final : public Host, wire::Endpoint {
     message.mutable_recall()->set_session(want.session());
     message.mutable_recall()->set_title(want.title());
     say(message);
+  }
+  void close() {
+    wire::FromBox message;
+    message.mutable_save()->set_session(want.session());
+    message.mutable_save()->set_title(want.title());
+    message.mutable_save()->set_closing(true);
+    say(message);
+    message.mutable_leave()->set_session(want.session());
+    say(message);
+    stopped = true;
   }
   void fetch(BlockIndex block, bool scan = false) {
     wire::FromBox message;
@@ -129,11 +140,16 @@ class Box final : public Host, wire::Endpoint {
 class Cluster : store::SessionStore {
  public:
   explicit Cluster(double node_streams = 100, bool restarted = false)
-      : restarted(restarted), node_host(*this, kNodeAddress) {
+      : node_streams(node_streams), restarted(restarted), node_host(*this, kNodeAddress) {
     directory.put({.id = kFilm, .name = "film", .timeline = kTimeline, .key = {42}});
     directory.access_nodes[AccessId{0}] = {kNodeAddress, kBeaconGroup};
     for (const std::uint32_t id : {0, 1}) directory.servers[ServerId{id}] = {0x0A010001 + id, 1};
     for (const auto& [id, address] : directory.servers) servers.emplace_back(*this, id);
+    start_node();
+  }
+
+  // In place of the one that runs, if any.
+  void start_node() {
     node.emplace(Config{.streams = node_streams,
                         .synch_buffer = 1000,
                         .box_buffer = 4,
@@ -141,6 +157,7 @@ class Cluster : store::SessionStore {
                         .groups = {{0xEF020000, 1}, 100},
                         .cluster_key = keys.cluster,
                         .token_key = keys.billing,
+                        .seed = starts++,
                         .restarted = restarted},
                  directory, node_host, static_cast<store::SessionStore&>(*this));
     node_host.endpoint = &*node;
@@ -160,7 +177,9 @@ class Cluster : store::SessionStore {
   Box& add_box(std::uint64_t subscriber) { return boxes.emplace_back(*this, subscriber); }
   Status status() const { return node->status(now); }
 
+  double node_streams;
   bool restarted;
+  std::uint64_t starts = 0;
   Time now{std::chrono::seconds(1)};
   auth::Keys keys = auth::Keys::from_seed(1);
   Directory directory;
@@ -189,7 +208,9 @@ inline Time Host::clock() const {
 }
 
 inline void Host::send(Address to, ByteView datagram) {
-  cluster.next_tick.emplace_back([this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
+  Bytes bytes(datagram.begin(), datagram.end());
+  rewrite(bytes);
+  cluster.next_tick.emplace_back([this, to, bytes = std::move(bytes)] {
     for (Host* host : cluster.hosts) {
       if (host->stopped || (host->address != to && !host->groups.contains(to))) continue;
       host->endpoint->receive(host->clock(), address, bytes);

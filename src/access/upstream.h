@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "access/witnesses.h"
 #include "policy/access_policy.h"
 #include "transport/link/links.h"
 
@@ -13,9 +14,13 @@ class Upstream final : public transport::Links::Listener {
  public:
   using PeerId = transport::Links::PeerId;
 
-  Upstream(transport::Links& links, policy::AccessPolicy& policy, wire::Network& network,
-           transport::Counters& counters)
-      : links_(links), policy_(policy), network_(network), counters_(counters) {}
+  Upstream(transport::Links& links, policy::AccessPolicy& policy, Witnesses& witnesses,
+           wire::Network& network, transport::Counters& counters)
+      : links_(links),
+        policy_(policy),
+        witnesses_(witnesses),
+        network_(network),
+        counters_(counters) {}
 
   void send(ServerId server, const policy::ToServer& message);
 
@@ -45,6 +50,7 @@ class Upstream final : public transport::Links::Listener {
 
   transport::Links& links_;
   policy::AccessPolicy& policy_;
+  Witnesses& witnesses_;
   wire::Network& network_;
   transport::Counters& counters_;
   std::map<PeerId, Server> servers_;

@@ -4,6 +4,7 @@
 
 #include "policy/server_policy.h"
 #include "server/read_ahead.h"
+#include "server/witness.h"
 #include "transport/link/links.h"
 #include "transport/link/messages.h"
 #include "transport/policy_clock.h"
@@ -92,12 +93,22 @@ class Server::State final : Links::Listener, transport::Sender::Listener, policy
   void message(Time now, Links::PeerId node, const wire::link::Message& message) override {
     if (message.has_membership_seen()) {
       sender_.receiver(node).confirm(now, message.membership_seen());
+    } else if (message.has_viewing()) {
+      testify(now, node, message.viewing());
     } else if (const auto decoded = transport::decode_to_server(message)) {
       const TitleId title{message.subscribe().title()};
       if (message.has_subscribe() && holds(title)) customers_[title].insert(node);
       policy_.receive(to_seconds(now), AccessId{node}, *decoded);
     } else {
       ++counters_["link_message_malformed"];
+    }
+  }
+
+  void testify(Time now, Links::PeerId node, const wire::link::Viewing& viewing) {
+    if (const auto testimony = witness_.hear(now, viewing)) {
+      wire::link::Message message;
+      *message.mutable_testimony() = *testimony;
+      links_.send(node, std::move(message));
     }
   }
 
@@ -161,6 +172,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, policy
   Links links_;
   transport::Sender sender_;
   policy::ServerPolicy policy_;
+  Witness witness_;
 
   // The nodes that must be told if a title can no longer be sent.
   std::map<TitleId, std::set<Links::PeerId>> customers_;

@@ -1,0 +1,108 @@
+// A box reboots in its first moments on a full cluster, and something fails about then.
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "lab/simulate/simulate.h"
+#include "lab/simulate/test_support.h"
+
+namespace kvod::lab::simulate {
+namespace {
+
+// The crowd leaves no room but on node 0, where viewer 0 arrives.
+constexpr Seconds kArrival = 4;
+constexpr std::string_view kFullElsewhere = R"(
+name = "full-elsewhere"
+duration_s = 10
+measure_from_s = 0
+cluster = { servers = 3, access_nodes = 3, server_streams = 60, access_streams = 10, synch_buffer_s = 600, box_buffer_s = 4 }
+catalog = { titles = 20, length_s = 3000, bitrate_kbps = 60 }
+
+[[audience]]
+name = "rebooting"
+viewers = 1
+nodes = [0]
+arrive_s = 4
+titles = { ranks = [1, 1], zipf = 1.0 }
+start = "beginning"
+replace = false
+controls_per_hour = 0
+controls = []
+
+[[audience]]
+name = "crowd"
+viewers = 12
+nodes = [1, 2]
+arrive_s = [1, 3.5]
+titles = { ranks = [2, 20], zipf = 0.1 }
+start = "spread"
+replace = false
+controls_per_hour = 0
+controls = []
+)";
+
+std::string fault(Seconds at, Seconds lasts, std::string_view what) {
+  return fmt::format("[[fault]]\nat_s = {}\nfor_s = {}\n{}\n", at, lasts, what);
+}
+
+struct Failure {
+  const char* name;
+  const char* what;
+  Seconds lasts = 3;
+  bool store_out = false;  // too, from before the arrival until after the reboot
+};
+
+void PrintTo(const Failure& failure, std::ostream* out) { *out << failure.name; }
+
+class Reboot : public testing::TestWithParam<Failure> {
+ protected:
+  // Returns whether the box had been admitted when it rebooted.
+  bool expect_no_refusal(Seconds reboot_after, Seconds failure_after) {
+    SCOPED_TRACE(fmt::format("reboot after {} s, failure after {} s", reboot_after, failure_after));
+    std::string text = fmt::format(
+        "{}[[event]]\nat_s = {}\nover_s = 0\naudience = 'rebooting'\nviewers = 1\n"
+        "control = {{ kind = 'reboot' }}\n{}",
+        kFullElsewhere, kArrival + reboot_after,
+        fault(kArrival + failure_after, GetParam().lasts, GetParam().what));
+    for (int member = 0; GetParam().store_out && member < 2; ++member) {
+      text += fault(kArrival - 0.1, 1, fmt::format("kind = 'kill'\ntarget = 'store:{}'", member));
+    }
+    const Report report =
+        simulate(parse_scenario(text, {fmt::format("seed={}", ++runs_)}), scratch_.path());
+    EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+
+    const std::string history = scratch_.history_text();
+    EXPECT_THAT(history, testing::HasSubstr("the service is full"));
+    const std::size_t reboot = history.find(R"("reason":"reboot")");
+    if (reboot == std::string::npos) return false;
+    EXPECT_NE(history.find(R"("viewer":0,"event":"admitted")", reboot), std::string::npos);
+    return true;
+  }
+
+  Scratch scratch_;
+  int runs_ = 0;
+};
+
+// The admission comes after about 55 ms, and the first save is acknowledged 0.1 s later.
+TEST_P(Reboot, IsNotRefusedWhateverTheTiming) {
+  int reboots = 0;
+  for (const Seconds reboot_after : {0.056, 0.08, 0.13, 0.4}) {
+    for (const Seconds failure_after : {0.043, 0.046, 0.05, 0.06, 0.09, 0.14}) {
+      reboots += int{expect_no_refusal(reboot_after, failure_after)};
+    }
+  }
+  EXPECT_GE(reboots, 8) << "too few were admitted in time to prove anything";
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    With, Reboot,
+    testing::Values(
+        Failure{"NodeKilled", "kind = 'kill'\ntarget = 'access:0'"},
+        Failure{"NodePaused", "kind = 'pause'\ntarget = 'access:0'"},
+        Failure{"NodeCutFromServers", "kind = 'cut'\ntarget = 'access:0'\nfrom = 'servers'"},
+        Failure{"NodeCutFromBoxes", "kind = 'cut'\ntarget = 'access:0'\nfrom = 'boxes'"},
+        Failure{"ServerKilled", "kind = 'kill'\ntarget = 'server:0'"},
+        Failure{"NodeKilledAndStoreOut", "kind = 'kill'\ntarget = 'access:0'", 3, true}));
+
+}  // namespace
+}  // namespace kvod::lab::simulate
