@@ -13,6 +13,15 @@ TEST(Url, UndoesEscapes) {
   EXPECT_EQ(url.parameter("absent"), "");
 }
 
+TEST(Url, TakesEmptyParametersAnywhere) {
+  for (const char* text : {"/film?", "/film?&", "/film?&&#end"}) {
+    EXPECT_EQ(Url::parse(text).value().path, "/film");
+  }
+  for (const char* text : {"/?a=1+2&", "/?&a=1+2", "/?b&&a=1+2&&#end"}) {
+    EXPECT_EQ(Url::parse(text).value().query.at("a"), Url::parse("/?a=1+2").value().query.at("a"));
+  }
+}
+
 TEST(Url, RefusesBrokenEscapes) { EXPECT_FALSE(Url::parse("/film%2")); }
 
 }  // namespace
