@@ -76,6 +76,7 @@ std::optional<ViewerView> AccessPolicy::view(ViewerId id, Seconds now) const {
   };
   // A playing viewer's main ride is over only when the whole film has been sent.
   view.sent_until = viewer.mode == Mode::kPlay ? viewer.film->length : view.position;
+  if (viewer.wish && viewer.wish->lent) view.sent_until = viewer.wish->since + viewer.picture;
   const std::optional<Feed>* feed = &viewer.scan;
   if (viewer.main != nullptr) {
     view.sent_until = sent(*viewer.main).until;
@@ -91,6 +92,11 @@ std::optional<ViewerView> AccessPolicy::view(ViewerId id, Seconds now) const {
     view.stream = (*feed)->stream;
   }
   return view;
+}
+
+bool AccessPolicy::crowded_out(ViewerId id) const {
+  const auto found = state_->viewers_.find(id);
+  return found != state_->viewers_.end() && found->second.wish && found->second.wish->crowded_out;
 }
 
 std::vector<ViewerId> AccessPolicy::viewers_of(TitleId title) const {

@@ -110,6 +110,8 @@ class AccessPolicy {
 
   std::vector<RingView> rings(TitleId title, Seconds now) const;  // in order of position
   std::optional<ViewerView> view(ViewerId viewer, Seconds now) const;
+  // Whether the viewer waits with no stream, because this node has none to spare.
+  bool crowded_out(ViewerId viewer) const;
   std::vector<ViewerId> viewers_of(TitleId title) const;
   AccessFigures figures(Seconds now) const;
   // Roughly the bytes that its records take. It walks them all.

@@ -26,6 +26,7 @@ struct Sizes {
   int servers = 1;
   int nodes = 2;
   double server_streams = 100;
+  double node_streams = 1000;
   Seconds synch_buffer = 2000;
   Seconds box_buffer = 4;
 };
@@ -44,10 +45,12 @@ class Region {
     }
   }
 
-  void open(int viewer, Seconds position, int film = 1, Standing standing = Standing::kNewcomer) {
+  void open(int viewer, Seconds position, int film = 1, Standing standing = Standing::kNewcomer,
+            Seconds in_hand_until = 0) {
     const Title title{.id = TitleId(film), .timeline = {.frames = 25 * kLength}};
-    node_of(viewer).open(now, ViewerId(viewer), title, standing,
-                         {.command = ++asked_[viewer], .position = position});
+    node_of(viewer).open(
+        now, ViewerId(viewer), title, standing,
+        {.command = ++asked_[viewer], .position = position, .in_hand_until = in_hand_until});
     run(0);
   }
   void control(int viewer, Control control) {
@@ -119,7 +122,8 @@ class Region {
     Node(Region& all, int index, const Sizes& sizes)
         : region(all),
           id(AccessId(index)),
-          policy({1000, sizes.synch_buffer, sizes.box_buffer, sizes.nodes}, transport, *this) {}
+          policy({sizes.node_streams, sizes.synch_buffer, sizes.box_buffer, sizes.nodes}, transport,
+                 *this) {}
     void send(ServerId to, const ToServer& message) override {
       region.mail_.emplace_back(
           [=, this] { region.servers_[raw(to)].policy.receive(region.now, id, message); });
@@ -424,6 +428,67 @@ TEST(Failover, RidersOfALostServerShareAStreamOfAnother) {
   for (const int viewer : {1, 2}) EXPECT_NE(region.view(viewer)->server.value_or(lost), lost);
   region.run(5);
   EXPECT_EQ(region.streams(), 1);
+}
+
+// Viewers 1 and 2 share a stream, and others take the remaining seven.
+void fill_with_guests(Region& region) {
+  for (int viewer = 1; viewer <= 9; ++viewer) {
+    region.open(viewer, viewer <= 2 ? region.now : 0, viewer <= 2 ? 1 : viewer,
+                Standing::kAdmitted);
+    region.run(2);
+  }
+  ASSERT_EQ(region.node_of(1).figures(region.now).reserved_streams, 8);
+}
+
+TEST(Failover, AFreedStreamGoesToAViewerWhoHasNoneBeforeAFreshControl) {
+  for (const Sizes sizes :
+       {Sizes{.nodes = 1, .node_streams = 10}, Sizes{.nodes = 1, .server_streams = 10}}) {
+    Region region(sizes);
+    fill_with_guests(region);
+    region.open(10, 0, 10, Standing::kRebooted);
+    region.run(1.1);
+    EXPECT_FALSE(region.granted(10));
+    EXPECT_EQ(region.node_of(10).crowded_out(ViewerId{10}), sizes.node_streams == 10);
+    region.close(9);
+    region.control(2, {.position = 2000});
+    region.run(1);
+    EXPECT_TRUE(region.granted(10));
+    EXPECT_FALSE(region.granted(2));
+  }
+}
+
+TEST(Failover, AGuestWithFilmInHandLendsItsStreamAndHasOneAgainInTime) {
+  Region region({.nodes = 1, .node_streams = 10, .box_buffer = 44});
+  for (int viewer = 1; viewer <= 7; ++viewer) region.open(viewer, 0, viewer, Standing::kAdmitted);
+  region.open(8, 0, 8, Standing::kAdmitted, 30);
+  ASSERT_TRUE(region.granted(8));
+  region.open(9, 0, 9, Standing::kAdmitted, 2);
+  region.run(1);
+  EXPECT_TRUE(region.granted(9));
+  EXPECT_TRUE(region.node_of(8).crowded_out(ViewerId{8}));
+
+  region.run(20);
+  region.close(1);
+  region.run(10);
+  EXPECT_FALSE(region.view(8)->waiting);
+  EXPECT_NEAR(region.view(8)->position, 31, 0.01);
+  EXPECT_NEAR(region.view(8)->sent_until, 31 + kLead, kLeadSlack);
+}
+
+TEST(Failover, AServerStreamThatStandsStillIsLentAndAskedForAgainInTime) {
+  Region region({.nodes = 1, .server_streams = 10, .box_buffer = 44});
+  for (int viewer = 1; viewer <= 7; ++viewer) region.open(viewer, 0, viewer, Standing::kAdmitted);
+  region.open(8, 0, 8, Standing::kAdmitted, 30);
+  ASSERT_EQ(region.streams(), 8);
+  region.open(9, 0, 9, Standing::kAdmitted, 2);
+  region.run(1);
+  EXPECT_TRUE(region.granted(9));
+  EXPECT_FALSE(region.view(8)->server);
+
+  region.run(26);
+  region.close(1);
+  region.run(4);
+  EXPECT_NEAR(region.view(8)->sent_until, 31 + kLead, kLeadSlack);
 }
 
 class RandomControls : public testing::TestWithParam<int> {};

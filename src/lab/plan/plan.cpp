@@ -86,8 +86,8 @@ std::optional<SizingPoint> size_for(Scenario scenario, Seconds synch_buffer, int
   }
   const double reserved = report.counters.at("server_reserved_total_max");
   const auto admits = [&](int servers) {
-    const auto capacity = policy::Capacity::of_server(server_streams, servers);
-    return static_cast<double>(capacity.for_newcomers) * servers;
+    const policy::ServerCapacity capacity(server_streams, servers);
+    return static_cast<double>(capacity.for_newcomers()) * servers;
   };
   int servers = 2;
   while (admits(servers) < reserved) ++servers;

@@ -44,7 +44,8 @@ AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects&
       price_(limits.access_nodes),
       plant_(limits, rings_, price_, streams),
       merger_(rings_, feeds_, price_),
-      controls_(rings_, plant_, feeds_, price_, effects) {}
+      controls_(rings_, plant_, feeds_, price_, effects),
+      lender_(viewers_, films_, rings_, feeds_, controls_) {}
 
 void AccessPolicy::State::open(Seconds now, ViewerId id, const Title& title, Standing standing,
                                const Control& control) {
@@ -65,7 +66,7 @@ void AccessPolicy::State::open(Seconds now, ViewerId id, const Title& title, Sta
   // A box that has only rebooted must not open the room that is kept for a failure to newcomers.
   const bool guest = standing == Standing::kAdmitted;
   Viewer& viewer = viewers_[id] = {.id = id, .film = &film, .guest = guest};
-  plant_.count(viewer, 1);
+  plant_.capacity().count(guest, 1);
   const Priority otherwise =
       standing == Standing::kRebooted ? Priority::kReboot : Priority::kNewcomer;
   controls_.wish(viewer, control, guest ? Priority::kFailover : otherwise, now);
@@ -96,7 +97,7 @@ void AccessPolicy::State::close(Seconds now, ViewerId id) {
 
 void AccessPolicy::State::forget(ViewerId id) {
   const Viewer& viewer = viewers_.at(id);
-  plant_.count(viewer, -1);
+  plant_.capacity().count(viewer.guest, -1);
   if (--viewer.film->viewers == 0) deserted_.push_back(viewer.film->id);
   viewers_.erase(id);
 }
@@ -214,6 +215,9 @@ void AccessPolicy::State::denied(Ring& ring, Seconds now) {
   if (feeds_.retry(*ring.request)) return;
   const Request request = *std::exchange(ring.request, std::nullopt);
   rings_.touch(ring, now);
+  if (request.met_full_server && request.message.priority <= Priority::kReboot) {
+    lender_.free_server_stream(*ring.film, now);
+  }
   if (request.message.priority != Priority::kRegroup || !ring.feed) {
     go_without(ring, request.message.priority, request.met_full_server, now);
   }
@@ -230,6 +234,7 @@ void AccessPolicy::State::advance(Seconds now) {
     price_.steer(now, rings_.held(now), rings_.limit(), viewers_.size());
   }
   controls_.advance(now);
+  lender_.free_plant_streams(controls_.take_hungry(), now);
   while (Ring* ring = rings_.due(now)) tend(*ring, now);
   if (now >= shed_after_ && rings_.held(now) >= rings_.limit() - kTiny) shed(now);
 
@@ -293,8 +298,10 @@ bool AccessPolicy::State::supply(Ring& ring, Seconds now) {
     }
     const Wish* wish = wish_of(*cursor);
     if (wish == nullptr && now < ring.ask_after) continue;
+    const bool pressing = is_hungry(ring.head - (own_need - kLead), now);
+    const Priority playing = pressing ? Priority::kFailover : Priority::kControl;
     priority = std::min(priority.value_or(Priority::kNewcomer),
-                        wish != nullptr ? wish->priority : Priority::kFailover);
+                        wish != nullptr ? wish->priority : playing);
     if (wish != nullptr && own_feed(viewer) != FeedId{}) replaces = own_feed(viewer);
   }
   if (!priority || merger_.ask(ring, kForever, *priority, replaces, now)) return false;

@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "policy/access/controls.h"
+#include "policy/access/lender.h"
 #include "policy/access/merger.h"
 
 namespace kvod::policy {
@@ -49,6 +50,7 @@ class AccessPolicy::State {
   Controls controls_;
   absl::node_hash_map<ViewerId, Viewer> viewers_;
   absl::node_hash_map<TitleId, Film> films_;
+  Lender lender_;
   std::vector<TitleId> deserted_;  // films to drop once their rings have closed
   Seconds shed_after_ = -kForever;
   std::uint64_t merges_ = 0;

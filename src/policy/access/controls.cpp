@@ -37,8 +37,10 @@ bool needs_a_lead(const Viewer& viewer) {
          viewer.mode != Mode::kScan;
 }
 
+bool is_owed(const Viewer& viewer) { return viewer.wish->lent && !viewer.guest; }
+
 auto queue_key(const Viewer& viewer) {
-  return std::tuple{viewer.wish->priority, viewer.wish->since, viewer.id};
+  return std::tuple{viewer.wish->priority, !is_owed(viewer), viewer.wish->since, viewer.id};
 }
 
 }  // namespace
@@ -61,9 +63,13 @@ FeedId own_feed(const Viewer& viewer) {
 void Controls::wish(Viewer& viewer, const Control& control, Priority priority, Seconds now) {
   // A wish that overtakes another keeps its place, so pressing again neither gains nor loses.
   Wish wish{.control = control, .priority = priority, .since = now};
+  if (priority == Priority::kFailover) {
+    wish.since += std::max(0.0, control.in_hand_until - control.position);
+  }
   if (viewer.wish) {
     wish.priority = viewer.wish->priority;
     wish.since = viewer.wish->since;
+    wish.lent = viewer.wish->lent;
     dequeue(viewer);
     withdraw(viewer, now);
   }
@@ -88,16 +94,20 @@ void Controls::leave(Viewer& viewer, Seconds now) {
 void Controls::attempt(Viewer& viewer, Seconds now) {
   Wish& wish = *viewer.wish;
   const bool newcomer = wish.priority == Priority::kNewcomer;
-  if (newcomer &&
-      (now < starved_at_ + 2 * kRetryEvery || !rings_.has_room_for_another() ||
-       feeds_.any_holder_starved(*viewer.film) || !feeds_.could_carry(plant_.cluster_viewers()))) {
+  if (newcomer && (now < starved_at_ + 2 * kRetryEvery || !rings_.has_room_for_another() ||
+                   feeds_.any_holder_starved(*viewer.film) ||
+                   !plant_.capacity().servers_have_room(feeds_.servers_load()))) {
     return wait(viewer, true, now);
   }
   if (wish.priority == Priority::kControl && now >= wish.since + kOverdueAfter) {
     wish.priority = Priority::kOverdue;
   }
   if (wish.control.mode == Mode::kPause && !newcomer) return commit(viewer, now);
-  const bool full = own_streams(viewer) == 0 && !plant_.has_room(1, wish.priority);
+  // An adopted viewer with film in hand can wait like a control.
+  const Priority rank = is_hungry(wish.since, now) ? wish.priority : Priority::kControl;
+  const bool full = own_streams(viewer) == 0 && !plant_.has_room(now, 1, rank);
+  if (full) plant_.capacity().turn_away(now, rank);
+  wish.crowded_out = full && wish.priority <= Priority::kReboot;
   // A scan ends in a start that cannot wait, so it is the scan that waits while the node is behind.
   const bool begins_scan = wish.control.mode == Mode::kScan && viewer.mode != Mode::kScan;
   if (full || (needs_a_lead(viewer) && !plant_.can_build_a_lead(now, wish.priority)) ||
@@ -121,7 +131,11 @@ void Controls::attempt(Viewer& viewer, Seconds now) {
 void Controls::mark_play(Viewer& viewer, Seconds now) {
   Wish& wish = *viewer.wish;
   Film& film = *viewer.film;
-  const Control& control = wish.control;
+  Control& control = wish.control;
+  // A viewer who has lent a stream has played on meanwhile.
+  if (wish.lent && control.command == viewer.command) {
+    control.position = std::min(viewer.position(now), film.length);
+  }
   const Timeline& timeline = film.timeline;
   const Seconds block_start =
       timeline.start_of(timeline.block_of(timeline.frame_at(control.position)));
@@ -135,7 +149,8 @@ void Controls::mark_play(Viewer& viewer, Seconds now) {
   Seconds from = std::max(block_start, control.in_hand_until);
   const Span kept = control.kept;
   if (kept.length() >= kLeastKept && kept.from > from && !wish.retried &&
-      kept.from - from <= kFurthestKept * film.box_room && plant_.has_room(2, Priority::kRegroup)) {
+      kept.from - from <= kFurthestKept * film.box_room &&
+      plant_.has_room(now, 2, Priority::kRegroup)) {
     wish.patch = mark({from, kept.from});
     from = kept.until;
   }
@@ -186,7 +201,23 @@ void Controls::advance(Seconds now) {
       wish.priority = Priority::kFailover;
     }
     attempt(*viewer, now);
+    if (!viewer->wish || !wish.crowded_out || !is_hungry(wish.since, now)) continue;
+    if (viewer->guest) ++hungry_.guests;
+    if (is_owed(*viewer)) ++hungry_.hosts;
   }
+}
+
+void Controls::lend(Viewer& viewer, Seconds now) {
+  plant_.park(viewer, now);
+  const Seconds in_hand_until = viewer.main->rides.front().span.from;
+  rings_.remove(viewer.main, now);
+  rings_.remove(viewer.claim, now);
+  viewer.wish = {.control = {viewer.command, Mode::kPlay, viewer.position(now), in_hand_until},
+                 .priority = Priority::kFailover,
+                 .since = in_hand_until - viewer.picture,
+                 .lent = true};
+  wait(viewer, true, now);
+  retry_at_ = now;
 }
 
 bool Controls::grant_one(Ring& ring, Seconds now) {

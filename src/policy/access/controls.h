@@ -8,6 +8,12 @@
 
 namespace kvod::policy {
 
+// Viewers who have no stream, and will soon have no film.
+struct Hungry {
+  std::size_t guests = 0;
+  std::size_t hosts = 0;  // the node's own viewers, who have lent theirs
+};
+
 // Takes a viewer's wish from asked to granted. It reserves all that the wish needs while the old
 // streams go on, then switches in one step. If something is short, the wish waits its turn; only a
 // newcomer's is refused.
@@ -30,12 +36,16 @@ class Controls {
   void scan_denied(Viewer& viewer, Seconds now);
   // Moves a scan's reservation off a server that is gone.
   void move_scan(Viewer& viewer, Seconds now);
+  // Gives up the viewer's private stream, and wishes for another by the time its film runs out.
+  void lend(Viewer& viewer, Seconds now);
 
   void advance(Seconds now);
   Seconds deadline() const { return queue_.empty() ? kForever : retry_at_; }
 
   // The viewers refused since the last call. They hold nothing.
   std::vector<ViewerId> take_refused() { return std::exchange(refused_, {}); }
+  // Those who have asked again in vain since the last call.
+  Hungry take_hungry() { return std::exchange(hungry_, {}); }
   std::size_t waiting() const { return queue_.size(); }
   std::uint64_t delayed() const { return delayed_; }
 
@@ -54,10 +64,11 @@ class Controls {
   Feeds& feeds_;
   const BufferPrice& price_;
   AccessEffects& effects_;
-  absl::btree_map<std::tuple<Priority, Seconds, ViewerId>, Viewer*> queue_;
+  absl::btree_map<std::tuple<Priority, bool, Seconds, ViewerId>, Viewer*> queue_;
   Seconds retry_at_ = 0;
   Seconds starved_at_ = -kForever;  // when an admitted viewer was last found to be kept waiting
   std::vector<ViewerId> refused_;
+  Hungry hungry_;
   std::uint64_t delayed_ = 0;
 };
 

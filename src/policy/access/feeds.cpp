@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "core/random.h"
-#include "policy/capacity.h"
 
 namespace kvod::policy {
 namespace {
@@ -58,21 +57,13 @@ bool Feeds::any_holder_starved(const Film& film) const {
   });
 }
 
-bool Feeds::could_carry(double viewers) const {
-  constexpr double kMostScattered = 30;
-  constexpr double kLargestShare = 0.65;  // so that a crowd on a few streams is still let in
-  constexpr double kCatchingUp = 0.8;     // the rest rebuilds leads after a failure
-  double reserved = 0;
-  double capacity = 0;
+ServersLoad Feeds::servers_load() const {
+  ServersLoad sum{.servers = static_cast<double>(loads_.size())};
   for (const auto& [server, load] : loads_) {
-    reserved += load.reserved;
-    capacity += load.capacity;
+    sum.reserved += load.reserved;
+    sum.capacity += load.capacity;
   }
-  const auto servers = static_cast<double>(loads_.size());
-  if (servers > 1) capacity *= (servers - 1) / servers;
-  const double limit = std::max(kCatchingUp * capacity, capacity - kMostScattered);
-  const double most = std::min(kMostScattered, kLargestShare * limit);
-  return capacity == 0 || reserved + room_for_scattering(viewers, reserved, most) <= limit;
+  return sum;
 }
 
 void Feeds::watch(Film& film) {

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "policy/access/model.h"
+#include "policy/capacity.h"
 
 namespace kvod::policy {
 
@@ -24,8 +25,7 @@ class Feeds {
   static bool note(Film& film, ServerId server, const StreamNews& news);
 
   bool any_holder_starved(const Film& film) const;
-  // Whether the servers, less one, would still have room if that many viewers scattered.
-  bool could_carry(double viewers) const;
+  ServersLoad servers_load() const;
 
   void watch(Film& film);
   // Sees that the node hears of the streams within `reach` of the ring's viewers.

@@ -18,6 +18,10 @@ namespace kvod::policy {
 // Positions closer than this are the same position.
 inline constexpr Seconds kTiny = 1e-6;
 
+// While streams are short, they go to those whose film runs out this soon.
+inline constexpr Seconds kHunger = 2 * kLead;
+inline bool is_hungry(Seconds dry_at, Seconds now) { return dry_at <= now + kHunger; }
+
 struct Film;
 struct Ring;
 struct Viewer;
@@ -141,9 +145,11 @@ struct Film {
 struct Wish {
   Control control;
   Priority priority = Priority::kControl;
-  Seconds since = 0;
+  Seconds since = 0;  // after a failure, when the film in hand runs out: that sets its turn
   bool queued = false;
   bool retried = false;
+  bool lent = false;         // the viewer has given up a stream, and plays the film in hand
+  bool crowded_out = false;  // the viewer has no stream, and the plant has none for it
   Cursor* main = nullptr;
   Cursor* patch = nullptr;
   std::optional<Request> scan;

@@ -30,28 +30,11 @@ bool suits(const Cursor& stream, const Window& window) {
 }  // namespace
 
 Plant::Plant(const AccessLimits& limits, Rings& rings, const BufferPrice& price, Streams& transport)
-    : nodes_(limits.access_nodes),
-      capacity_(Capacity::of_access_node(limits.streams, limits.access_nodes)),
+    : capacity_(limits.streams, limits.access_nodes),
       debt_(limits.streams, transport),
       rings_(rings),
       price_(price),
       transport_(transport) {}
-
-bool Plant::has_room(std::size_t streams, Priority priority) const {
-  const std::size_t wanted = reserved() + streams;
-  if (streams == 0) return true;
-  if (priority <= Priority::kControl) return wanted <= capacity_.whole;
-  const std::size_t pool = capacity_.unharmed - capacity_.for_newcomers;
-  const std::size_t for_guests =
-      std::min(static_cast<std::size_t>(guests_), capacity_.whole - capacity_.unharmed);
-  // Regrouping can wait, so it must not be what turns a newcomer away.
-  const std::size_t limit = capacity_.for_newcomers + for_guests;
-  if (priority == Priority::kRegroup) return wanted + pool <= limit;
-  constexpr double kMostScattered = 40;
-  // A node with no peer adopts nobody, and its own viewers keep what they have while they wait.
-  const double most = nodes_ > 1 ? kMostScattered : 0;
-  return wanted + room_for_scattering(viewers_, wanted, most) <= limit;
-}
 
 void Plant::start(Cursor& mark, Seconds phase, Seconds now) {
   const Ride& ride = mark.rides.front();
@@ -168,7 +151,7 @@ bool Plant::take_up_claim(Viewer& viewer, Seconds now, Seconds& next) {
   } else if (now + window.most < from - kTiny) {
     next = std::min(next, from - window.most);
     return false;
-  } else if (has_room(1, Priority::kRegroup)) {
+  } else if (has_room(now, 1, Priority::kRegroup)) {
     transfer(viewer, open(ring, from, std::max(from - now, window.least), now), from, now);
   } else {
     return false;
@@ -218,7 +201,7 @@ bool Plant::move_riders(Cursor& stream, bool hindmost, Seconds now) {
     stream.content_until = now + kLookEveryPerCursor * static_cast<double>(ring.cursors.size() - 1);
     const Seconds phase = std::min(window.most, ring.head - now);
     const Seconds gain = phase - std::max(stream.phase, stream.from - now);
-    if (!hindmost || gain < price_.least_gain(film) || !has_room(1, Priority::kRegroup)) {
+    if (!hindmost || gain < price_.least_gain(film) || !has_room(now, 1, Priority::kRegroup)) {
       return false;
     }
     target = &open(ring, now + phase, phase, now);

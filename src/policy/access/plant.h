@@ -33,15 +33,12 @@ class Plant {
     return debt_.bearable(now, reserved(), priority);
   }
   bool keeps_up(Seconds now, Priority priority) const { return debt_.keeps_up(now, priority); }
-  bool has_room(std::size_t streams, Priority priority) const;
+  bool has_room(Seconds now, std::size_t streams, Priority priority) const {
+    return capacity_.has_room(now, reserved() + streams, priority);
+  }
+  PlantCapacity& capacity() { return capacity_; }
   // Reservations that are not virtual streams yet, or are for scans.
   void reserve(int streams) { reserved_ += streams; }
-  void count(const Viewer& viewer, int change) {
-    viewers_ += change;
-    if (viewer.guest) guests_ += change;
-  }
-  // The cluster's viewers, if every node has as many of its own as this one.
-  double cluster_viewers() const { return static_cast<double>((viewers_ - guests_) * nodes_); }
   std::size_t reserved() const { return static_cast<std::size_t>(reserved_); }
 
  private:
@@ -55,15 +52,12 @@ class Plant {
   bool take_up_claim(Viewer& viewer, Seconds now, Seconds& next);
   bool move_riders(Cursor& stream, bool hindmost, Seconds now);
 
-  int nodes_;
-  Capacity capacity_;
+  PlantCapacity capacity_;
   LeadDebt debt_;
   Rings& rings_;
   const BufferPrice& price_;
   Streams& transport_;
   std::int64_t reserved_ = 0;
-  std::int64_t viewers_ = 0;
-  std::int64_t guests_ = 0;
   StreamId last_id_{};
 };
 

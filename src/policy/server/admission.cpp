@@ -16,10 +16,11 @@ constexpr Seconds kControlPatience = 1.0;
 std::optional<Denied::Reason> Admission::admit(Seconds now, const Subscribe& ask,
                                                const Stream* replaced) {
   if (const auto title = titles_.find(ask.title); title != titles_.end()) {
-    keep_room_for(ask.title, title->second.size());
+    capacity_.note_title(title->second.size(), effects_.copies_of(ask.title));
   }
   const auto shortage = shortage_for(now, ask, replaced);
   if (shortage) {
+    if (shortage == Denied::Reason::kFull) capacity_.turn_away(now, ask.priority);
     note_waiting(now, ask.priority);
   } else {
     debt_.add(now, reserved(), now + ask.phase - ask.span.from);
@@ -31,12 +32,14 @@ void Admission::review(Seconds now) {
   next_load_ = now + kLoadEvery;
   starved_ = now < control_denied_at_ + kControlPatience;
   count_turn_takers(now);
-  extra_room_ = 0;
-  for (const auto& [title, streams] : titles_) keep_room_for(title, streams.size());
+  capacity_.forget_titles();
+  for (const auto& [title, streams] : titles_) {
+    capacity_.note_title(streams.size(), effects_.copies_of(title));
+  }
 }
 
 Load Admission::load() const {
-  return {static_cast<std::uint32_t>(reserved()), static_cast<std::uint32_t>(capacity_.whole),
+  return {static_cast<std::uint32_t>(reserved()), static_cast<std::uint32_t>(capacity_.whole()),
           starved_};
 }
 
@@ -47,7 +50,7 @@ std::size_t Admission::reserved() const {
 std::optional<Denied::Reason> Admission::shortage_for(Seconds now, const Subscribe& ask,
                                                       const Stream* replaced) const {
   const bool swaps = replaced != nullptr && replaced->subscribers.size() == 1;
-  if (!swaps && reserved() >= limit_for(now, ask.priority)) return Denied::Reason::kFull;
+  if (!swaps && !has_room(now, ask.priority)) return Denied::Reason::kFull;
   // A picture that has stopped after a scan cannot wait for a quiet moment.
   const bool urgent = swaps && replaced->scan;
   if (!urgent && now + ask.phase - ask.span.from > kLateJoin &&
@@ -57,22 +60,9 @@ std::optional<Denied::Reason> Admission::shortage_for(Seconds now, const Subscri
   return std::nullopt;
 }
 
-std::size_t Admission::limit_for(Seconds now, Priority priority) const {
-  if (priority <= Priority::kReboot) return capacity_.whole;
-  const bool control = priority <= Priority::kControl;
-  if (!control && now < control_denied_at_ + kControlPatience) return 0;
-  const std::size_t limit = control ? capacity_.unharmed : capacity_.for_newcomers;
-  return limit - std::min(limit, extra_room_);
-}
-
-// The usual room assumes that a dead server's load spreads over all the others. A title's spreads
-// over its other holders alone, and each of them runs about as many of its streams as this one.
-void Admission::keep_room_for(TitleId title, std::size_t streams) {
-  const std::size_t usual = capacity_.whole - capacity_.unharmed;
-  if (streams <= usual) return;
-  const std::size_t copies = effects_.copies_of(title);
-  const std::size_t share = copies > 1 ? streams / (copies - 1) : 0;
-  if (share > usual) extra_room_ = std::max(extra_room_, share - usual);
+bool Admission::has_room(Seconds now, Priority priority) const {
+  if (priority > Priority::kControl && now < control_denied_at_ + kControlPatience) return false;
+  return capacity_.has_room(now, reserved() + 1, priority);
 }
 
 void Admission::note_waiting(Seconds now, Priority priority) {
@@ -86,7 +76,7 @@ void Admission::note_waiting(Seconds now, Priority priority) {
 // on it.
 void Admission::count_turn_takers(Seconds now) {
   constexpr std::size_t kSmallServer = 100;
-  if (capacity_.whole <= kSmallServer) return;
+  if (capacity_.whole() <= kSmallServer) return;
   std::vector<std::pair<Seconds, int>> changes;
   for (const auto& [id, stream] : streams_) {
     const StreamNews& news = stream.news;
@@ -101,7 +91,7 @@ void Admission::count_turn_takers(Seconds now) {
   std::int64_t least_idle = idle;
   for (const auto& [at, change] : changes) least_idle = std::min(least_idle, idle -= change);
   turn_takers_ =
-      std::min(static_cast<std::size_t>(least_idle), (capacity_.whole - kSmallServer) / 4);
+      std::min(static_cast<std::size_t>(least_idle), (capacity_.whole() - kSmallServer) / 4);
 }
 
 }  // namespace kvod::policy

@@ -14,7 +14,7 @@ class Admission {
  public:
   Admission(ServerLimits limits, const Schedule& streams, const StreamsByTitle& titles,
             const Streams& transport, const ServerEffects& effects)
-      : capacity_(Capacity::of_server(limits.streams, limits.servers)),
+      : capacity_(limits.streams, limits.servers),
         debt_(limits.streams, transport),
         streams_(streams),
         titles_(titles),
@@ -32,17 +32,15 @@ class Admission {
   std::size_t reserved() const;
   std::optional<Denied::Reason> shortage_for(Seconds now, const Subscribe& ask,
                                              const Stream* replaced) const;
-  std::size_t limit_for(Seconds now, Priority priority) const;
-  void keep_room_for(TitleId title, std::size_t streams);
+  bool has_room(Seconds now, Priority priority) const;
   void note_waiting(Seconds now, Priority priority);
   void count_turn_takers(Seconds now);
 
-  Capacity capacity_;
+  ServerCapacity capacity_;
   LeadDebt debt_;
   const Schedule& streams_;
   const StreamsByTitle& titles_;
   const ServerEffects& effects_;
-  std::size_t extra_room_ = 0;  // for a failure, beyond what `capacity_` keeps
   Seconds control_denied_at_ = -kForever;
   bool starved_ = false;
   Seconds next_load_ = 0;
