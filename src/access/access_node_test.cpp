@@ -93,6 +93,25 @@ TEST_F(FullNode, RefusesANewcomerAndAForgedTicketButAdoptsARealOne) {
   EXPECT_EQ(status().sessions_refused, 2);
 }
 
+TEST_F(FullNode, TellsAnAdmittedBoxForAsLongAsItHasNoStreamForIt) {
+  const auto adopt = [&](std::uint64_t subscriber, BlockIndex block) -> Box& {
+    Box& box = add_box(subscriber);
+    box.want.set_ticket(
+        auth::Tickets(keys).issue(SubscriberId{subscriber}, kFilm, box.want.session()));
+    box.play(block);
+    run(2s);
+    return box;
+  };
+  Box& first = adopt(1, 100);
+  EXPECT_FALSE(adopt(2, 900).status.full());
+  const Box& third = adopt(3, 1500);
+  EXPECT_TRUE(third.status.full());
+  first.stopped = true;
+  run(6s);
+  EXPECT_FALSE(third.status.full());
+  EXPECT_EQ(third.status.granted(), 1);
+}
+
 TEST_F(FullNode, ARebootedBoxTakesOverItsSessionEvenAfterItHasExpired) {
   viewer(1, 100).stopped = true;
   run(6s);

@@ -175,6 +175,7 @@ void Sessions::send_status(Time now, Session& session) {
   status.set_session(session.id);
   status.set_granted(session.witnessed ? session.granted : 0);
   status.set_go_elsewhere(session.sent_away || (cut_off_ && status.granted() < session.command));
+  status.set_full(policy_.crowded_out(session.viewer));
   status.set_groups_version(receiver.version());
   for (const Address group : receiver.groups()) put_location(group, *status.add_groups());
   const bool owed = session.admitted && session.witnessed && session.lacks_credentials;

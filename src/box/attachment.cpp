@@ -99,6 +99,7 @@ void Attachment::receive(Time now, const wire::Status& status) {
   }
   unanswered_ = 0;
   sends_away_ = status.go_elsewhere();
+  full_ = status.full();
   // The latest word counts, not the highest: a node that has restarted counts from nothing.
   granted_ = status.granted();
   follow(status);

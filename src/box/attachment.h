@@ -30,6 +30,8 @@ class Attachment {
   // It is silent, deaf, or says that it cannot serve.
   bool failed() const;
   bool sends_away() const { return sends_away_; }
+  // It keeps the session in a queue, with no stream.
+  bool full() const { return full_; }
   // It says that it is catching up, and that commands wait their turn.
   bool busy() const { return busy_; }
 
@@ -54,6 +56,7 @@ class Attachment {
   int unanswered_ = 0;  // Wants sent since its last Status
   bool pressed_ = true;
   bool serving_ = true;
+  bool full_ = false;
   bool sends_away_ = false;
   bool busy_ = false;
 };

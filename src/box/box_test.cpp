@@ -169,6 +169,25 @@ TEST_F(BoxTest, KeepsCourtingUntilItsOwnNodeHasGrantedTheCommand) {
   EXPECT_EQ(roaming.current().node().address, kOther);
 }
 
+TEST_F(BoxTest, LooksPastFullNodesForOneWithRoom) {
+  Uplink uplink(auth::Token::issue(keys, {}), 1, line);
+  Roaming roaming(now, {{AccessId{0}, kHome}, {AccessId{1}, kOther}}, kHome, 1, uplink,
+                  [] { return wire::Want(); });
+  wire::Status full;
+  full.set_full(true);
+  for (int round = 0; round < 8; ++round) {
+    roaming.receive(now, kHome, full);
+    roaming.advance(now += 100ms, {});
+    EXPECT_FALSE(roaming.receive(now, kOther, full));
+  }
+  roaming.receive(now += 400ms, kHome, full);
+  roaming.advance(now, {});
+  wire::Status granted;
+  granted.set_granted(1);
+  EXPECT_TRUE(roaming.receive(now, kOther, granted));
+  EXPECT_EQ(roaming.current().node().address, kOther);
+}
+
 TEST_F(BoxTest, InsistsOnABlockThatItsStreamHasPassedOver) {
   const Title title{.id = TitleId{7}, .timeline = {1000}};
   for (const bool passed_over : {false, true}) {

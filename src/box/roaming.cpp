@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 // When no node can help, as with every copy of a film down, boxes must not chase round them.
 constexpr Duration kFirstRetry = 50ms;
 constexpr int kMaxDoublings = 5;
-constexpr Duration kCalm = 20s;  // with no move for so long, the past is forgiven
+constexpr Duration kRetryWhenUnfed = 400ms;  // room may come at any moment, at any node
+constexpr Duration kCalm = 20s;              // with no move for so long, the past is forgiven
 constexpr Duration kCourtship = 2s;
 // If film does not come through a second node either, the servers are at fault, and every further
 // move would cost them another start.
@@ -54,13 +55,15 @@ void Roaming::say_goodbye() {
 bool Roaming::receive(Time now, Address from, const wire::Status& status) {
   if (from == current_->node().address) {
     current_->receive(now, status);
+    if (status.full()) next_try_ = std::min(next_try_, courted_ + kRetryWhenUnfed);
     return true;
   }
   if (!suitor_ || from != suitor_->node().address) return false;
   suitor_->receive(now, status);
   // Only a newcomer is refused outside a homecoming, and that answer is final.
   const bool refused = !status.refusal().empty();
-  if (status.go_elsewhere() || (refused && !make_want_().ticket().empty())) {
+  if (status.go_elsewhere() || (status.full() && !current_->failed()) ||
+      (refused && !make_want_().ticket().empty())) {
     drop_suitor();
     return false;
   }
@@ -92,7 +95,7 @@ Roaming::Urge Roaming::urge(Time now) const {
   if (current_->failed() || (condition_.starving && now >= may_flee_at_)) {
     return Urge::kFailure;
   }
-  if (current_->sends_away()) return Urge::kSentAway;
+  if (current_->sends_away() || current_->full()) return Urge::kSentAway;
   const bool home_is_well =
       now < home_heard_ + kUnsteady && home_heard_ >= home_steady_since_ + home_wait_;
   return !at_home() && home_is_well && condition_.settled ? Urge::kHome : Urge::kNone;
