@@ -250,6 +250,17 @@ TEST(Split, APauseLeavesASmallBufferRoomForTheLeadsOfStarts) {
   EXPECT_NEAR(most, 20 - 4 * kLead, 1.5);
 }
 
+TEST(Split, ABoxThatSaysItIsFurtherOnDoesNotHurryTheStreamOfOthers) {
+  Region region({.nodes = 1, .box_buffer = 10});
+  for (const int viewer : {0, 1, 2}) region.open(viewer, 0);
+  region.run(1);
+  ASSERT_EQ(region.view(0)->fellow_riders, 2);
+  const Seconds sent = region.view(0)->sent_until;
+  region.node_of(1).correct(region.now, ViewerId(1), 4.5);
+  region.run(0);
+  EXPECT_EQ(region.view(0)->sent_until, sent);
+}
+
 TEST(Split, ASkipBackPatchesOnlyWhatItSkipped) {
   Region region;
   merge_pair(region);

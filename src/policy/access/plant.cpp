@@ -77,7 +77,9 @@ void Plant::retime(Viewer& viewer, Seconds now) {
     rings_.touch(*stream->ring, now);
     stream->ride_of(viewer).picture = viewer.picture;
     const Window window = window_of(*stream);
-    if (window.least <= window.most) {
+    // A hurried stream's burst would fill the other riders' lines, ahead of film they need sooner.
+    const bool hurries_others = stream->rides.size() > 1 && window.least > stream->phase + kTiny;
+    if (window.least <= window.most && !hurries_others) {
       stream->phase = std::clamp(stream->phase, window.least, window.most);
       pace(*stream, now);
       continue;
