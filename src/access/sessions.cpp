@@ -201,7 +201,8 @@ void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id, std::stri
 void Sessions::close(Time now, Session& session, Duration ignore_for, Duration linger_for) {
   const ViewerId viewer = session.viewer;
   const SubscriberId subscriber = session.caller.claim.subscriber;
-  past_[subscriber] = {session.id, now + ignore_for, session.admitted ? now + linger_for : now};
+  past_[subscriber] = {session.id, now + ignore_for, session.admitted ? now + linger_for : now,
+                       session.witnessed ? session.title : TitleId{}};
   policy_.close(to_seconds(now), viewer);
   sender_.remove_receiver(now, raw(viewer));
   by_subscriber_.erase(subscriber);

@@ -58,6 +58,7 @@ class Sessions {
     std::uint64_t id = 0;
     Time ignored_until{};   // its Wants may still be on their way
     Time admitted_until{};  // it fell silent, so the next may be the same box rebooted
+    TitleId witnessed{};    // to which title the servers know it to be admitted, if any
   };
 
   // One who would be refused as a newcomer, and what the witnesses have said.

@@ -60,7 +60,10 @@ void Sessions::admit(Time now, const auth::Caller& caller, const wire::Want& wan
     return refuse_if_new(now, caller, want.session(), title.id, kBusy);
   }
   Session& session = open(now, caller, want.session(), title, standing);
-  session.witnessed = proven;
+  // `open` has ended any session that this one takes over. What the servers know of that holds
+  // good, and the box must not wait for them while they are down: it would go and be refused.
+  session.witnessed =
+      proven || (session.admitted && past_.at(caller.claim.subscriber).witnessed == title.id);
   if (standing == Standing::kRebooted || (!proven && session.admitted)) witness(now, session);
   arrive(now, session, want);
 }

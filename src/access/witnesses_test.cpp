@@ -134,6 +134,20 @@ TEST_F(WitnessedWithRoom, ANewcomerIsNotToldUntilAServerKnows) {
   EXPECT_TRUE(is_admitted(box));
 }
 
+TEST_F(Witnessed, ItsOwnNodeTakesARebootedBoxBackAtOnceButWaitsForAnotherTitle) {
+  directory.put({.id = TitleId{8}, .name = "other", .timeline = kTimeline});
+  open(1, 100).stopped = true;
+  for (Server& server : servers) server.stopped = true;
+  EXPECT_TRUE(is_admitted(open(1, 100, 50ms)));
+
+  Box& switched = add_box(1);
+  switched.want.set_title(8);
+  switched.play(0);
+  run(50ms);
+  EXPECT_EQ(status().events["takeovers"], 2);
+  EXPECT_FALSE(is_admitted(switched));
+}
+
 TEST_F(Witnessed, OlderServersAreToldNothingAndHoldNobodyUp) {
   OlderServer first(servers[0]);
   OlderServer second(servers[1]);

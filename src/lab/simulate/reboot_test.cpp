@@ -48,7 +48,7 @@ std::string fault(Seconds at, Seconds lasts, std::string_view what) {
 struct Failure {
   const char* name;
   const char* what;
-  Seconds lasts = 3;
+  int servers = 3;
   bool store_out = false;  // too, from before the arrival until after the reboot
 };
 
@@ -56,27 +56,27 @@ void PrintTo(const Failure& failure, std::ostream* out) { *out << failure.name; 
 
 class Reboot : public testing::TestWithParam<Failure> {
  protected:
-  // Returns whether the box had been admitted when it rebooted.
-  bool expect_no_refusal(Seconds reboot_after, Seconds failure_after) {
+  void expect_no_refusal(Seconds reboot_after, Seconds failure_after) {
     SCOPED_TRACE(fmt::format("reboot after {} s, failure after {} s", reboot_after, failure_after));
     std::string text = fmt::format(
         "{}[[event]]\nat_s = {}\nover_s = 0\naudience = 'rebooting'\nviewers = 1\n"
         "control = {{ kind = 'reboot' }}\n{}",
         kFullElsewhere, kArrival + reboot_after,
-        fault(kArrival + failure_after, GetParam().lasts, GetParam().what));
+        fault(kArrival + failure_after, 3, GetParam().what));
     for (int member = 0; GetParam().store_out && member < 2; ++member) {
       text += fault(kArrival - 0.1, 1, fmt::format("kind = 'kill'\ntarget = 'store:{}'", member));
     }
     const Report report =
-        simulate(parse_scenario(text, {fmt::format("seed={}", ++runs_)}), scratch_.path());
+        simulate(parse_scenario(text, {fmt::format("seed={}", ++runs_),
+                                       fmt::format("cluster.servers={}", GetParam().servers)}),
+                 scratch_.path());
     EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
 
     const std::string history = scratch_.history_text();
     EXPECT_THAT(history, testing::HasSubstr("the service is full"));
     const std::size_t reboot = history.find(R"("reason":"reboot")");
-    if (reboot == std::string::npos) return false;
+    ASSERT_NE(reboot, std::string::npos);
     EXPECT_NE(history.find(R"("viewer":0,"event":"admitted")", reboot), std::string::npos);
-    return true;
   }
 
   Scratch scratch_;
@@ -85,13 +85,11 @@ class Reboot : public testing::TestWithParam<Failure> {
 
 // The admission comes after about 55 ms, and the first save is acknowledged 0.1 s later.
 TEST_P(Reboot, IsNotRefusedWhateverTheTiming) {
-  int reboots = 0;
   for (const Seconds reboot_after : {0.056, 0.08, 0.13, 0.4}) {
     for (const Seconds failure_after : {0.043, 0.046, 0.05, 0.06, 0.09, 0.14}) {
-      reboots += int{expect_no_refusal(reboot_after, failure_after)};
+      expect_no_refusal(reboot_after, failure_after);
     }
   }
-  EXPECT_GE(reboots, 8) << "too few were admitted in time to prove anything";
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -102,6 +100,7 @@ INSTANTIATE_TEST_SUITE_P(
         Failure{"NodeCutFromServers", "kind = 'cut'\ntarget = 'access:0'\nfrom = 'servers'"},
         Failure{"NodeCutFromBoxes", "kind = 'cut'\ntarget = 'access:0'\nfrom = 'boxes'"},
         Failure{"ServerKilled", "kind = 'kill'\ntarget = 'server:0'"},
+        Failure{"OnlyServerKilled", "kind = 'kill'\ntarget = 'server:0'", 1},
         Failure{"NodeKilledAndStoreOut", "kind = 'kill'\ntarget = 'access:0'", 3, true}));
 
 }  // namespace
