@@ -21,10 +21,10 @@ class LeadDebt {
     at_ = now;
   }
   // A rebooted box has no picture to go on with, so it goes before the controls that wait.
-  bool bearable(Seconds now, std::size_t reserved, Priority priority) const {
+  bool bearable(Seconds now, std::size_t reserved, Priority priority, Seconds promised = 0) const {
     const Seconds within = priority == Priority::kReboot ? 2 * kRepaidWithin : kRepaidWithin;
     return priority == Priority::kFailover ||
-           (keeps_up(now, priority) && owed(now, reserved) <= within * spare(reserved));
+           (keeps_up(now, priority) && owed(now, reserved) + promised <= within * spare(reserved));
   }
   bool keeps_up(Seconds now, Priority priority) const {
     const Seconds arrears = transport_.arrears(now);

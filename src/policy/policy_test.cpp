@@ -261,6 +261,16 @@ TEST(Split, ABoxThatSaysItIsFurtherOnDoesNotHurryTheStreamOfOthers) {
   EXPECT_EQ(region.view(0)->sent_until, sent);
 }
 
+TEST(Split, AStreamThatWaitsForItsBoxDoesNotFillTheBufferWithWhatOthersPullPast) {
+  Region region({.nodes = 1, .synch_buffer = 15, .box_buffer = 44});
+  region.open(1, 600);
+  region.control(1, {.position = 600, .in_hand_until = 624, .kept = {636, 641}});
+  region.open(2, 624);
+  for (int second = 0; second < 30; ++second, region.run(1)) {
+    ASSERT_LT(region.buffered(1), 15 - 4 * kLead) << "after " << second << " s";
+  }
+}
+
 TEST(Split, ASkipBackPatchesOnlyWhatItSkipped) {
   Region region;
   merge_pair(region);
@@ -363,6 +373,22 @@ TEST(Admission, AStartWaitsWhileEitherSenderIsBehindButNotForEver) {
     EXPECT_TRUE(region.granted(1));
     transport->behind_since = kForever;
   }
+}
+
+TEST(Admission, StartsThatHaveWaitedDoNotAllGoAtOnceBeforeAnyLeadIsBooked) {
+  constexpr int kViewers = 400;
+  Region region({.nodes = 1, .server_streams = 10'000});
+  for (int viewer = 1; viewer <= kViewers; ++viewer, region.run(0.01))
+    region.open(viewer, 0, viewer);
+  region.transport_of(AccessId{0}).behind_since = region.now - 1;
+  for (int viewer = 1; viewer <= kViewers; ++viewer) region.control(viewer, {.position = 900});
+  region.transport_of(AccessId{0}).behind_since = kForever;
+  const auto waiting = [&] { return region.node_of(1).figures(region.now).waiting_controls; };
+  ASSERT_EQ(waiting(), kViewers);
+  region.run(0.21);
+  EXPECT_GT(waiting(), kViewers / 2);
+  region.run(2);
+  EXPECT_EQ(waiting(), 0);
 }
 
 TEST(Admission, AScanWaitsWhileItsNodeIsBehindButThePlayThatEndsItDoesNot) {

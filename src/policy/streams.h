@@ -54,6 +54,8 @@ class Streams {
   // Ends all of a rider's rides at once, sent or not.
   virtual void drop(Seconds now, RiderId rider) = 0;
 
+  // The phase of a viewer's picture, which says how long each of its blocks could wait.
+  virtual void show(RiderId /*rider*/, Seconds /*picture*/) {}
   // For how long normal play or repair has been waiting for the budget. Flows never wait.
   virtual Seconds arrears(Seconds /*now*/) const { return 0; }
 };

@@ -110,7 +110,7 @@ void Controls::attempt(Viewer& viewer, Seconds now) {
   wish.crowded_out = full && wish.priority <= Priority::kReboot;
   // A scan ends in a start that cannot wait, so it is the scan that waits while the node is behind.
   const bool begins_scan = wish.control.mode == Mode::kScan && viewer.mode != Mode::kScan;
-  if (full || (needs_a_lead(viewer) && !plant_.can_build_a_lead(now, wish.priority)) ||
+  if (full || (needs_a_lead(viewer) && !plant_.can_build_a_lead(now, wish.priority, marked_)) ||
       (begins_scan && !plant_.keeps_up(now, wish.priority))) {
     if (wish.priority <= Priority::kOverdue) starved_at_ = now;
     return wait(viewer, full, now);
@@ -155,12 +155,14 @@ void Controls::mark_play(Viewer& viewer, Seconds now) {
     from = kept.until;
   }
   wish.main = mark({from, kForever});
+  ++marked_;
 }
 
 void Controls::withdraw(Viewer& viewer, Seconds now) {
   Wish& wish = *viewer.wish;
   plant_.reserve(
       -(int{wish.main != nullptr} + int{wish.patch != nullptr} + int{wish.scan.has_value()}));
+  if (wish.main != nullptr) --marked_;
   rings_.remove(wish.main, now);
   rings_.remove(wish.patch, now);
   feeds_.cancel(wish.scan);
@@ -267,6 +269,7 @@ void Controls::commit(Viewer& viewer, Seconds now) {
   const Wish wish = *std::exchange(viewer.wish, std::nullopt);
   const Control& control = wish.control;
   if (control.mode == Mode::kPlay) {
+    --marked_;
     viewer.picture = control.position - now;
     Cursor* const claim = claim_film_ahead(viewer, *wish.main, now);
     plant_.drop(viewer, now);

@@ -65,6 +65,7 @@ class Controls {
   const BufferPrice& price_;
   AccessEffects& effects_;
   absl::btree_map<std::tuple<Priority, bool, Seconds, ViewerId>, Viewer*> queue_;
+  int marked_ = 0;  // wishes to play that wait only for a server
   Seconds retry_at_ = 0;
   Seconds starved_at_ = -kForever;  // when an admitted viewer was last found to be kept waiting
   std::vector<ViewerId> refused_;

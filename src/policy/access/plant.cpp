@@ -27,6 +27,20 @@ bool suits(const Cursor& stream, const Window& window) {
   return !stream.is_mark() && window.holds(stream.phase) && stream.reads_until() == kForever;
 }
 
+// A stream cannot pass its ring's head. Nor may it wait while the head moves on and its boxes have
+// room, since film that is promised to a stream cannot be shed. Returns whether it was retimed.
+bool keep_with_head(Cursor& stream, Seconds now) {
+  const Ring& ring = *stream.ring;
+  const bool overtakes =
+      ring.feed && stream.phase > ring.feed->phase && stream.from >= ring.head - kTiny;
+  if (overtakes) stream.phase = std::max(ring.feed->phase, window_of(stream).least);
+  if (!ring.head_moving(now) || stream.moving(now)) return overtakes;
+  const Seconds soonest = std::min(window_of(stream).most, stream.from - now);
+  if (soonest <= stream.phase) return overtakes;
+  stream.phase = soonest;
+  return true;
+}
+
 }  // namespace
 
 Plant::Plant(const AccessLimits& limits, Rings& rings, const BufferPrice& price, Streams& transport)
@@ -42,6 +56,7 @@ void Plant::start(Cursor& mark, Seconds phase, Seconds now) {
   mark.interaction = ride.span.until < kForever;
   debt_.add(now, reserved(), now + phase - mark.from);
   set_going(mark, phase, now);
+  transport_.show(rider_of(ride.viewer->id), ride.picture);
   transport_.ride(now, mark.stream, rider_of(ride.viewer->id), ride.span);
 }
 
@@ -67,6 +82,7 @@ void Plant::park(Viewer& viewer, Seconds now) {
 }
 
 void Plant::retime(Viewer& viewer, Seconds now) {
+  transport_.show(rider_of(viewer.id), viewer.picture);
   if (viewer.claim != nullptr) {
     rings_.touch(*viewer.claim->ring, now);
     viewer.claim->rides.front().picture = viewer.picture;
@@ -111,10 +127,7 @@ void Plant::update(Ring& ring, Seconds now) {
   for (const auto& cursor : ring.cursors) {
     if (cursor->is_mark()) continue;
     const bool interaction = cursor->reads_until() < kForever;
-    const bool overtakes =
-        ring.feed && cursor->phase > ring.feed->phase && cursor->from >= ring.head - kTiny;
-    if (overtakes) cursor->phase = std::max(ring.feed->phase, window_of(*cursor).least);
-    if (overtakes || interaction != cursor->interaction) {
+    if (keep_with_head(*cursor, now) || interaction != cursor->interaction) {
       cursor->interaction = interaction;
       pace(*cursor, now);
     }

@@ -29,8 +29,9 @@ class Plant {
   // Makes one move that saves memory or streams. Failing that, lowers `next` to when one is due.
   bool regroup(Ring& ring, Seconds now, Seconds& next);
 
-  bool can_build_a_lead(Seconds now, Priority priority) const {
-    return debt_.bearable(now, reserved(), priority);
+  // Beside the `promised` leads of starts that wait only for a server.
+  bool can_build_a_lead(Seconds now, Priority priority, int promised) const {
+    return debt_.bearable(now, reserved(), priority, promised * kLead);
   }
   bool keeps_up(Seconds now, Priority priority) const { return debt_.keeps_up(now, priority); }
   bool has_room(Seconds now, std::size_t streams, Priority priority) const {

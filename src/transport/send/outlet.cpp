@@ -5,7 +5,8 @@
 namespace kvod::transport {
 namespace {
 
-constexpr double kRepairFloor = 0.04;  // of the budget; policy leaves that much unreserved
+// Of the budget. It mends any line that is promised clean play, at the cost of everybody's lead.
+constexpr double kRepairFloor = 0.12;
 // A second holds two of a stream's blocks or three, so normal play is never quite level.
 constexpr double kBurstCeiling = 0.98;
 constexpr double kLowestBurstCeiling = 0.9;  // of a small budget, which keeps a stream more
@@ -47,6 +48,7 @@ Outlet::Outlet(const Hop& hop, wire::Network& network)
 
 bool Outlet::affords(Time now, const Shipment& shipment, Urgency urgency) {
   if (has_room(now, shipment.payload_bytes(), urgency)) return true;
+  if (urgency == Urgency::kNormalPlay) play_waits_until_ = now + kRetry;
   if (urgency != Urgency::kBurst) {
     if (now >= short_until_) short_since_ = now;
     short_until_ = now + kShortageLasts;
@@ -63,11 +65,13 @@ bool Outlet::has_room(Time now, double bytes, Urgency urgency) {
   if (normal_.sum(now) + extra > budget_) return false;
   // What goes now stays in the window beside all the normal play of the coming second.
   const double coming = std::max(normal_.sum(now), running_ * hop_.stream_bytes());
+  // Whatever is smaller than a block would slip into each bit of room before the block could.
+  const bool spare = now > play_waits_until_;
   switch (urgency) {
     case Urgency::kRepair:
-      return coming + extra <= budget_ || repair_.sum(now) < kRepairFloor * budget_;
+      return (spare && coming + extra <= budget_) || repair_.sum(now) < kRepairFloor * budget_;
     case Urgency::kBurst:
-      return coming + extra <= burst_ceiling_ && evenly_.open_at() <= now;
+      return spare && coming + extra <= burst_ceiling_ && evenly_.open_at() <= now;
     default:
       return true;
   }

@@ -58,6 +58,7 @@ class Outlet {
   SlidingWindow repair_;
   SlidingWindow burst_;
   TokenBucket evenly_;  // everything spends it, and only bursts wait for it
+  Time play_waits_until_ = Time::min();
   Time short_since_{};
   Time short_until_ = Time::min();
   std::multimap<Time, std::pair<Address, wire::Train>> slices_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "transport/meters.h"
@@ -55,6 +56,10 @@ class Receiver {
   void carry(Time now, double wire_bytes);
   Time slicing_until() const { return slicing_until_; }
 
+  // The phase of a box's picture. A node has many pictures, and so none.
+  std::optional<Seconds> picture() const { return picture_; }
+  void show(Seconds picture) { picture_ = picture; }
+
  private:
   struct Membership {
     std::shared_ptr<Group> group;
@@ -70,6 +75,7 @@ class Receiver {
   Version seen_;
   Version handover_ = 0;
   std::vector<Membership> memberships_;
+  std::optional<Seconds> picture_;
   Time slicing_until_ = Time::min();
   SlidingWindow line_{kLineWindow};
 };

@@ -101,6 +101,11 @@ void Sender::drop(Seconds now, policy::RiderId rider) {
   }
 }
 
+void Sender::show(policy::RiderId rider, Seconds picture) {
+  const auto client = clients_.find(hop_.receiver_of(rider));
+  if (client != clients_.end()) client->second.receiver.show(picture);
+}
+
 void Sender::end(Time now, Ride& ride) {
   seat(ride, false);
   std::erase(clients_.at(ride.receiver->id()).rides, &ride);
@@ -142,10 +147,12 @@ void Sender::advance(Time now) {
   if (now >= tidy_at_) tidy(now);
   outlet_.advance(now);
   while (Stream* stream = ticks_.take(now)) tick(now, *stream);
-  send_backlogs(now, now);
+  while (Ride* ride = asleep_.take(now)) line_up(now, *ride);
+  send_backlogs(now, in_turn_);
   repairs_.advance(now);
-  send_backlogs(now, kNever);
-  ready_at_ = ready_.next() == kNever ? kNever : now + Outlet::kRetry;
+  send_backlogs(now, out_of_turn_);
+  const bool waiting = std::min(in_turn_.next(), out_of_turn_.next()) != kNever;
+  ready_at_ = waiting ? now + Outlet::kRetry : kNever;
 }
 
 Time Sender::deadline() const {

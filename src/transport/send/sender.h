@@ -41,6 +41,7 @@ class Sender final : public policy::Streams {
   void pace(Seconds now, StreamId stream, TitleId title, Seconds phase, bool interaction) override;
   void ride(Seconds now, StreamId stream, policy::RiderId rider, policy::Span span) override;
   void drop(Seconds now, policy::RiderId rider) override;
+  void show(policy::RiderId rider, Seconds picture) override;
   Seconds arrears(Seconds now) const override { return to_seconds(outlet_.arrears(to_time(now))); }
 
   // With no `packets`, the whole block. False if nothing will be sent for it, as when the block is
@@ -81,7 +82,8 @@ class Sender final : public policy::Streams {
 
   // sender_backlogs.cpp: unicast
   void begin_backlog(Time now, Ride& ride);
-  void send_backlogs(Time now, Time needed_by);
+  void line_up(Time now, Ride& ride);
+  void send_backlogs(Time now, Agenda<Ride::Place>& queue);
   bool send_next(Time now, Ride& ride);
   bool yields(const Ride& ride) const;
 
@@ -94,8 +96,10 @@ class Sender final : public policy::Streams {
   Repairs repairs_;
 
   Agenda<Stream> ticks_;
-  Agenda<Ride> asleep_;  // until the source or the line may be ready
-  Agenda<Ride> ready_;   // by when its next block is needed
+  Agenda<Ride> asleep_;  // until the source or the line may be ready, or its turn comes
+  // Backlogs that wait for the budget, by when their next blocks are shown.
+  Agenda<Ride::Place> in_turn_;
+  Agenda<Ride::Place> out_of_turn_;
   Time ready_at_ = kNever;
   Time tidy_at_{};
 

@@ -8,13 +8,23 @@ namespace {
 
 // However busy the node is, a backlog goes at normal speed and this many blocks ahead of a viewer
 // who began to play with it. Anything faster is a burst.
-constexpr double kAssuredBlocks = 1.5;
+constexpr double kAssuredBlocks = 2.5;
 constexpr BlockIndex kLookAhead = 2;
 constexpr Duration kYield = kLineWindow / 4;
+// No picture stalls for so long, so it has gone on in a gap.
+constexpr Duration kTooLate = std::chrono::milliseconds(2500);
+constexpr Time kLastOfAll = kNever - Duration(1);  // for the film of a stream that has parked
 
-Time needed_at(const Ride& ride) {
-  const double blocks = std::max(0.0, ride.next() - ride.backlog_from - kAssuredBlocks);
-  return ride.backlog_since + to_duration(blocks * ride.stream->timeline.block_length());
+bool is_too_late(Time now, const Ride& ride) {
+  return ride.receiver->picture() && ride.starting == 0 &&
+         ride.shown_at(ride.next()) < now - kTooLate;
+}
+
+void skip_to_picture(Time now, Ride& ride) {
+  while (ride.has_backlog() && ride.shown_at(ride.next()) < now) {
+    ride.sent.insert(ride.next());
+    ride.turn_at += to_duration(ride.stream->timeline.block_length());
+  }
 }
 
 // Enough for a first block to need no repair 997 times in 1,000 at 1% loss.
@@ -25,18 +35,30 @@ std::size_t starting_parity(wire::Shape shape) {
 }  // namespace
 
 void Sender::begin_backlog(Time now, Ride& ride) {
-  ride.backlog_since = ride.waiting_since = now;
-  ride.backlog_from = ride.next();
+  ride.waiting_since = now;
+  ride.turn_at = now - to_duration(kAssuredBlocks * ride.stream->timeline.block_length());
+  ride.place.unlink();
   ride.starved = false;
   asleep_.put(ride, ride.has_backlog() ? now : kNever);
 }
 
-void Sender::send_backlogs(Time now, Time needed_by) {
-  while (Ride* ride = asleep_.take(now)) ready_.put(*ride, needed_at(*ride));
-  while (Ride* ride = ready_.take(needed_by)) {
-    if (!ride->has_backlog()) continue;
-    const bool afforded = send_next(now, *ride);
-    if (!ride->is_linked() && ride->has_backlog()) ready_.put(*ride, needed_at(*ride));
+void Sender::line_up(Time now, Ride& ride) {
+  ride.place.unlink();
+  if (is_too_late(now, ride)) skip_to_picture(now, ride);
+  if (!ride.has_backlog()) return;
+  const bool early = now < ride.turn_at;
+  if (early) asleep_.put(ride, ride.turn_at);
+  (early ? out_of_turn_ : in_turn_)
+      .put(ride.place, std::min(ride.shown_at(ride.next()), kLastOfAll));
+}
+
+void Sender::send_backlogs(Time now, Agenda<Ride::Place>& queue) {
+  while (Ride::Place* place = queue.take(kNever)) {
+    Ride& ride = *place->ride;
+    ride.unlink();
+    if (!ride.has_backlog()) continue;
+    const bool afforded = send_next(now, ride);
+    if (!ride.is_linked()) line_up(now, ride);
     if (!afforded) return;
   }
 }
@@ -45,12 +67,15 @@ void Sender::send_backlogs(Time now, Time needed_by) {
 bool Sender::send_next(Time now, Ride& ride) {
   const Stream& stream = *ride.stream;
   const BlockIndex index = ride.next();
-  const Time needed = needed_at(ride);
+  const Duration block_time = to_duration(stream.timeline.block_length());
   const wire::BlockRef block = source_.find(now, stream.name_of(index));
   ride.starved = !block;
   if (!block) {
-    const Time again = await(now, stream, index, needed);
-    if (again == kNever) ride.sent.insert(index);
+    const Time again = await(now, stream, index, std::max(ride.turn_at, ride.waiting_since));
+    if (again == kNever) {
+      ride.sent.insert(index);
+      ride.turn_at += block_time;
+    }
     asleep_.put(ride, again);
     return true;
   }
@@ -70,7 +95,7 @@ bool Sender::send_next(Time now, Ride& ride) {
     asleep_.put(ride, room);
     return true;
   }
-  const Urgency urgency = needed <= now ? Urgency::kNormalPlay : Urgency::kBurst;
+  const Urgency urgency = ride.turn_at <= now ? Urgency::kNormalPlay : Urgency::kBurst;
   if (!outlet_.affords(now, shipment, urgency)) {
     if (urgency == Urgency::kNormalPlay) ++counters_["budget_delayed_play"];
     return false;
@@ -80,6 +105,8 @@ bool Sender::send_next(Time now, Ride& ride) {
   outlet_.send(now, receiver.address(), shipment, urgency);
   ride.mark_sent(now, index);
   ride.waiting_since = now;
+  // A burst leaves the turn where it is, so the lead that it has gained is kept.
+  if (urgency == Urgency::kNormalPlay) ride.turn_at += block_time;
   for (BlockIndex coming = index + 1; coming <= index + kLookAhead; ++coming) {
     if (coming < ride.released && ride.owes(coming)) source_.expect(now, stream.name_of(coming));
   }

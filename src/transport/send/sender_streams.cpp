@@ -18,6 +18,14 @@ std::size_t count_listeners(const Stream& stream) {
       stream.rides, [&](const Ride& ride) { return ride.hears_group() && ride.owes(stream.head); });
 }
 
+Time first_shown(const Stream& stream) {
+  Time first = kNever;
+  for (const Ride& ride : stream.rides) {
+    if (ride.owes(stream.head)) first = std::min(first, ride.shown_at(stream.head));
+  }
+  return first;
+}
+
 }  // namespace
 
 void Sender::tick(Time now, Stream& stream) {
@@ -51,7 +59,9 @@ Time Sender::multicast_head(Time now, Stream& stream) {
   // Lines are kept clear for the time at which a block is due, so only a late one finds them busy.
   group.due_at = group.room_at(now, group.wire_bytes, since);
   if (group.due_at > now) return group.due_at;
-  if (!outlet_.affords(now, shipment, Urgency::kNormalPlay)) {
+  // A backlog that is still in the queue has been turned away by the budget.
+  const bool gives_way = in_turn_.next() != kNever && in_turn_.next() < first_shown(stream);
+  if (gives_way || !outlet_.affords(now, shipment, Urgency::kNormalPlay)) {
     ++counters_["budget_delayed_play"];
     return group.due_at = now + Outlet::kRetry;
   }

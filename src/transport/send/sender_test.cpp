@@ -301,6 +301,60 @@ TEST(Sender, BurstsLeaveRoomForNormalPlay) {
   }
 }
 
+TEST(Sender, BuildsLeadsThoughMoreStreamsLackOneThanAreSpare) {
+  Rig rig(12, 8);
+  for (ReceiverId box = 1; box <= 8; ++box) {
+    rig.pace(box, policy::kLead);
+    rig.ride(box, box, 0);
+  }
+  rig.run(8s);
+  for (ReceiverId box = 1; box <= 8; ++box) {
+    EXPECT_GE(rig.blocks_to(box).size(), (8 + policy::kLead) / kBlock) << "box " << box;
+  }
+}
+
+TEST(Sender, WhenTheBudgetIsShortThoseWhoHoldMostFilmWait) {
+  Rig rig(6, 8);
+  const auto show = [&](ReceiverId box, Seconds position) {
+    rig.sender.show(policy::RiderId{box}, position - to_seconds(rig.now));
+  };
+  // Boxes 1 and 2 share a stream. Only the last three have their pictures close behind theirs.
+  for (ReceiverId box = 1; box <= 8; ++box) {
+    rig.pace(std::max(box, 2U), 0);
+    rig.ride(std::max(box, 2U), box, 0);
+    show(box, box <= 5 ? -20 : -policy::kLead);
+  }
+  rig.run(15s);
+  for (ReceiverId box = 1; box <= 8; ++box) {
+    const Seconds behind = 15 - kBlock * static_cast<double>(rig.blocks_to(box).size());
+    EXPECT_EQ(behind > 1, box <= 5) << "box " << box << " is behind by " << behind;
+  }
+}
+
+TEST(Sender, DoesNotSendWhatThePictureHasPassedInAGap) {
+  Rig rig;
+  rig.pace(1, 0);
+  rig.sender.show(policy::RiderId{1}, -policy::kLead - to_seconds(rig.now));
+  rig.ride(1, 1, 0);
+  rig.run(1s);
+  rig.now += 7s;
+  rig.run(1s);
+  EXPECT_THAT(rig.blocks_to(1), ElementsAre(0, 1, 2, 13, 14, 15, 16, 17, 18));
+}
+
+TEST(Sender, RepairsTakeNoMoreThanTheirFloorFromNormalPlayThatWaits) {
+  Rig rig(20, 20);
+  for (ReceiverId box = 1; box <= 20; ++box) {
+    rig.pace(box, 1 - 0.024 * box);
+    rig.ride(box, box, 1);
+  }
+  for (int round = 0; round < 500; ++round, rig.run(20ms)) {
+    for (ReceiverId box = 1; box <= 20; ++box) rig.ask(box, 0, {1});
+  }
+  const Traffic& sent = rig.sender.sent();
+  EXPECT_NEAR(sent.repair / (sent.repair + sent.service), 0.12, 0.02);
+}
+
 TEST(Sender, RepairsOnlyThePacketsAskedForAndNoMoreThanAStreamOfThem) {
   Rig rig;
   rig.ask(1, 5, {2, 7});

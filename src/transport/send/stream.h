@@ -28,8 +28,11 @@ struct Ride : Appointment {
   Time sent_at = Time::min();
   BlockIndex sent_last = -1;
 
-  Time backlog_since;
-  BlockIndex backlog_from = 0;
+  // Its backlog's place among those that wait for the budget.
+  struct Place : Appointment {
+    Ride* ride = nullptr;
+  } place{{}, this};
+  Time turn_at;          // when its reservation next pays for a block; an earlier one is a burst
   Time waiting_since;    // for room for its next block
   bool starved = false;  // its next block is not at the source
   int starting = 0;      // how many more blocks a viewer may be waiting for
@@ -41,6 +44,7 @@ struct Ride : Appointment {
   bool owes(BlockIndex block) const { return span.contains(block) && !sent.contains(block); }
   bool has_backlog() const { return next() < std::min(released, span.until); }
   bool is_over() const;
+  Time shown_at(BlockIndex block) const;
   bool hears_group() const { return joined_in != 0 && receiver->has_seen(joined_in); }
 
   void mark_sent(Time now, BlockIndex block) {
@@ -80,6 +84,12 @@ struct Stream : Appointment {
     return due_at(block) <= now ? block + 1 : block;
   }
 };
+
+// A server does not know the picture, and takes it to be as near as it may be.
+inline Time Ride::shown_at(BlockIndex block) const {
+  const Seconds picture = receiver->picture().value_or(stream->phase - policy::kLead);
+  return to_time(stream->timeline.start_of(block) - picture);
+}
 
 // A ride with an end is over too when its stream has stopped for good just short of that end.
 inline bool Ride::is_over() const {
