@@ -27,13 +27,6 @@ class DueQueue {
     return item;
   }
 
-  template <typename Predicate>
-  void erase_if(Predicate matches) {
-    if (std::erase_if(heap_, [&](const Entry& entry) { return matches(entry.item); }) > 0) {
-      std::ranges::make_heap(heap_, later);
-    }
-  }
-
  private:
   struct Entry {
     Time at;

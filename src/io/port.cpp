@@ -40,7 +40,8 @@ Port::State::State(Udp::State& udp, Address address, Emulation emulation)
       emulation(std::move(emulation)),
       lanes(std::make_shared<std::vector<Socket>>(open_lanes(address, udp.options))),
       address(bound_address(lanes->front().fd)),
-      timer(udp.loop, [this](Time now) { wake(now); }) {
+      timer(udp.loop, [this](Time now) { wake(now); }),
+      arriving_(udp.loop, [this](Time now, const Delivery& delivery) { deliver(now, delivery); }) {
   for (Socket& socket : *lanes) {
     if (udp.options.receive_workers > 0 && &socket - lanes->data() >= kControlLanes) {
       loans_.emplace_back(udp.receive_workers, std::shared_ptr<Socket>(lanes, &socket),
@@ -54,9 +55,10 @@ Port::State::State(Udp::State& udp, Address address, Emulation emulation)
 }
 
 void Port::State::wake(Time now) {
-  const bool had_repeats = !repeats_.empty();
+  const bool had_news = !repeats_.empty() || arriving_.next() <= now;
+  deliver_due(now);
   hand_over_repeats(now);
-  if (!had_repeats || endpoint->deadline() <= now) endpoint->advance(now);
+  if (!had_news || endpoint->deadline() <= now) endpoint->advance(now);
   refresh();
 }
 
@@ -73,7 +75,7 @@ void Port::State::offer(Time now, const ParcelRef& parcel) {
   const std::size_t count = parcel->count();
   const Time arrived = std::min(parcel->arrived().value_or(now), now);
   if (emulation.tap) emulation.tap(arrived, parcel->datagram(0), count, parcel->bytes());
-  enter_line(arrived, {this, parcel->from(), parcel}, count);
+  enter_line(arrived, {parcel->from(), parcel}, count);
 }
 
 // Bringing thousands of boxes into the cache for every beacon was a third of their cost.
@@ -87,7 +89,7 @@ void Port::State::hand_over_repeats(Time now) {
     if (!hears(beacon->from())) continue;
     for (const line::Arrival& arrival : carry(entered, beacon->from(), 1)) {
       if (arrival.at > now) {
-        udp.arriving.add(arrival.at, {this, beacon->from(), beacon, {.mask = 1}});
+        arriving_.add(arrival.at, {beacon->from(), beacon, {.mask = 1}});
         continue;
       }
       called = std::max(called, arrival.at);
@@ -102,7 +104,7 @@ void Port::State::offer(Time now, const Haul& haul) {
   if (!haul.block) return offer(now, udp.receiver.copy(haul.from, haul.datagram, std::nullopt));
   if (!hears(haul.from)) return;
   for (const Haul::Run& run : haul.runs) {
-    enter_line(now, {this, haul.from, nullptr, {haul.block, run.first}}, run.count);
+    enter_line(now, {haul.from, nullptr, {haul.block, run.first}}, run.count);
   }
 }
 
@@ -114,19 +116,20 @@ line::Arrivals Port::State::carry(Time entered, Address from, std::size_t count)
 }
 
 // For `count` datagrams from the delivery's first on.
-void Port::State::enter_line(Time entered, Udp::State::Delivery delivery, std::size_t count) {
+void Port::State::enter_line(Time entered, Delivery delivery, std::size_t count) {
   for (std::size_t batch = 0; count > 0; count -= batch, delivery.packets.first += batch) {
     batch = std::min(line::kMaxBatch, count);
     for (const line::Arrival& arrival : carry(entered, delivery.from, batch)) {
       delivery.packets.mask = arrival.datagrams;
-      udp.arriving.add(arrival.at, delivery);
+      arriving_.add(arrival.at, delivery);
     }
   }
 }
 
-void Port::State::deliver(Time now, const Udp::State::Delivery& delivery) {
+void Port::State::deliver(Time now, const Delivery& delivery) {
   hand_over_repeats(now);
   if (delivery.parcel) {
+    udp.delivery_arrived = delivery.parcel->arrived();
     delivery.packets.for_each([&](std::size_t index) {
       endpoint->receive(now, delivery.from, delivery.parcel->datagram(index));
     });

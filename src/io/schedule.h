@@ -27,10 +27,7 @@ class Schedule {
     timer_.set(items_.next());
   }
 
-  template <typename Predicate>
-  void cancel(Predicate matches) {
-    items_.erase_if(matches);
-  }
+  Time next() const { return items_.next(); }
 
  private:
   std::function<void(Time, Item&)> release_;

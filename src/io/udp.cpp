@@ -24,11 +24,6 @@ Udp::State::State(Loop& loop, UdpOptions options)
       receiver(this->options.gro),
       receive_workers(loop, this->options.receive_workers),
       sender(loop, this->options.send_workers),
-      arriving(loop,
-               [this](Time now, Delivery& delivery) {
-                 if (delivery.parcel) delivery_arrived_ = delivery.parcel->arrived();
-                 delivery.port->deliver(now, delivery);
-               }),
       leaving(loop, [this](Time, HeldDatagram& held) { send(held.lanes, held.to, held.bytes); }) {}
 
 void Udp::State::open_overlay(Udp& udp) {
@@ -37,7 +32,7 @@ void Udp::State::open_overlay(Udp& udp) {
   overlay_.emplace(*overlay_port_, options.relays, std::random_device()(),
                    [this](Time now, const relay::Cargo& cargo) {
                      const ParcelRef parcel =
-                         receiver.copy(cargo.source, cargo.datagram, delivery_arrived_);
+                         receiver.copy(cargo.source, cargo.datagram, delivery_arrived);
                      offer(now, groups_.at(cargo.group), {&parcel, 1});
                    });
   overlay_port_->drive(*overlay_);
@@ -65,7 +60,7 @@ void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
   }
   for (const ParcelRef& parcel : parcels_) port.offer(now, parcel);
   parcels_.clear();
-  arriving.release_due(now);
+  port.deliver_due(now);
 }
 
 std::shared_ptr<Socket> Udp::State::open_member(Address address, std::uint32_t own_ip) {
@@ -91,12 +86,13 @@ void Udp::State::listen(Address address, Group& group, std::uint32_t own_ip) {
   });
 }
 
-// No endpoint is called until every member has been offered the parcels, as it may join or leave.
+// A lone member takes the parcels while they are in the cache. Several wait for their own timers,
+// as each may join or leave when it is called.
 void Udp::State::read_group(Time now, Group& group) {
   receiver.read(*group.socket, parcels_);
   offer(now, group, parcels_);
   parcels_.clear();
-  arriving.release_due(now);
+  if (group.members.size() == 1) group.members.begin()->first->deliver_due(now);
 }
 
 void Udp::State::offer(Time now, Group& group, std::span<const ParcelRef> parcels) {
@@ -141,7 +137,6 @@ void Udp::State::forget(Port::State& port) {
   for (const Address group : std::vector(port.groups.begin(), port.groups.end())) {
     leave(group, port);
   }
-  arriving.cancel([&](const Delivery& delivery) { return delivery.port == &port; });
 }
 
 UdpCounters Udp::State::counters() {

@@ -20,12 +20,6 @@ namespace kvod::io {
 
 class Udp::State {
  public:
-  struct Delivery {
-    Port::State* port;
-    Address from;
-    ParcelRef parcel;
-    wire::Placed packets;  // with no block, its mask stands for the parcel's datagrams
-  };
   struct HeldDatagram {
     Lanes lanes;
     Address to;
@@ -49,8 +43,8 @@ class Udp::State {
   Receiver receiver;
   ReceiveWorkers receive_workers;
   Sender sender;
-  Schedule<Delivery> arriving;
   Schedule<HeldDatagram> leaving;
+  std::optional<Time> delivery_arrived;  // of the one in hand, whose cargo arrived with it
 
  private:
   struct Group {
@@ -69,7 +63,6 @@ class Udp::State {
   absl::node_hash_map<Address, Group> groups_;
   std::vector<ParcelRef> parcels_;
   std::uint64_t join_failures_ = 0;
-  std::optional<Time> delivery_arrived_;  // of the one in hand, whose cargo arrived with it
   std::optional<relay::Overlay> overlay_;
   std::optional<Port> overlay_port_;
 };
@@ -81,7 +74,7 @@ class Port::State {
   void offer(Time now, const ParcelRef& parcel);
   void offer(Time now, const Haul& haul);
   void offer_repeat(Time now, const ParcelRef& beacon);
-  void deliver(Time now, const Udp::State::Delivery& delivery);
+  void deliver_due(Time now) { arriving_.release_due(now); }
   void send(Address to, ByteView datagram);
   void send(Address to, wire::Train train);
   void refresh();
@@ -97,6 +90,11 @@ class Port::State {
   absl::flat_hash_set<Address> groups;
 
  private:
+  struct Delivery {
+    Address from;
+    ParcelRef parcel;
+    wire::Placed packets;  // with no block, its mask stands for the parcel's datagrams
+  };
   struct Repeat {
     Time entered;
     ParcelRef beacon;
@@ -107,9 +105,14 @@ class Port::State {
   void hand_over_repeats(Time now);
   bool hears(Address from) const;
   line::Arrivals carry(Time entered, Address from, std::size_t count);
-  void enter_line(Time entered, Udp::State::Delivery delivery, std::size_t count);
+  void enter_line(Time entered, Delivery delivery, std::size_t count);
+  void deliver(Time now, const Delivery& delivery);
   bool strike_shared(wire::Train& train);
 
+  // Each port has its own, so that one box takes a whole block while it is in the cache, and leaves
+  // that memory to the next. In one queue a crowd would all take each train before any had the
+  // next.
+  Schedule<Delivery> arriving_;
   absl::InlinedVector<Repeat, kMostRepeats> repeats_;
   std::list<Watch> watches_;
   std::list<ReceiveWorkers::Loan> loans_;

@@ -260,6 +260,22 @@ TEST_F(UdpTest, EachBoxLosesItsOwnDatagramsOfOneTrain) {
   EXPECT_EQ(udp.counters().datagrams_received, 40);
 }
 
+TEST_F(UdpTest, OneBoxTakesAllThatIsDueBeforeTheNextBoxBegins) {
+  Listener sender(udp);
+  std::deque<Listener> boxes;
+  std::vector<int> turns;
+  for (int box = 0; box < 3; ++box) {
+    boxes.emplace_back(udp, Emulation{.inbound = line::Line({.delay_ms = 100}, Random(1))});
+    boxes.back().port.join(group(sender));
+    boxes.back().on_receive = [&turns, box] { turns.push_back(box); };
+  }
+  for (int i = 0; i < 4; ++i) sender.port.send(group(sender), hello);
+  run_until([&] { return udp.counters().datagrams_received == 4; });
+  std::this_thread::sleep_for(100ms);
+  run_until([&] { return turns.size() == 12; });
+  EXPECT_EQ(std::unique(turns.begin(), turns.end()) - turns.begin(), 3);
+}
+
 TEST_F(UdpTest, SharedLossStrikesEveryReceiverAlikeAndIsStillMetered) {
   Listener sender(udp, {.shared_loss = line::Strikes(0.5, 1, Random(1))});
   Listener first(udp);
