@@ -101,8 +101,11 @@ void Udp::State::offer(Time now, Group& group, std::span<const ParcelRef> parcel
     const bool beacon = parcel->count() == 1 && wire::kind_of(first) == wire::Kind::kBeacon;
     const bool repeat = beacon && std::ranges::equal(first, group.last_beacon);
     if (beacon) group.last_beacon.assign(first.begin(), first.end());
+    // A box that has just joined must not hear what was waiting here for its neighbors.
+    const Time arrived = parcel->arrived().value_or(now);
     for (const auto& [port, heard_from] : group.members) {
-      if (now >= heard_from) repeat ? port->offer_repeat(now, parcel) : port->offer(now, parcel);
+      if (arrived < heard_from) continue;
+      repeat ? port->offer_repeat(now, parcel) : port->offer(now, parcel);
     }
   }
 }

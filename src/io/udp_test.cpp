@@ -327,6 +327,25 @@ TEST_F(UdpTest, ATapIsToldWhenADatagramArrivedAndNotWhenItWasRead) {
   EXPECT_GT(arrived, sent - 10s);
 }
 
+TEST_F(UdpTest, ABoxDoesNotHearWhatReachedItsHostBeforeItJoined) {
+  Udp stamping(loop, {.stamp_arrivals = true});
+  Listener sender(udp);
+  Listener neighbor(stamping);
+  Listener box(stamping, {.inbound = line::Line({}, Random(1))});
+  neighbor.port.join(group(sender));
+  // Again and again, as the kernel turns stamping on a moment after it is asked to.
+  run_until([&] {
+    if (!neighbor.heard.empty() && box.heard.empty()) return true;
+    box.port.leave(group(sender));
+    box.heard.clear();
+    neighbor.heard.clear();
+    sender.port.send(group(sender), hello);
+    std::this_thread::sleep_for(20ms);
+    box.port.join(group(sender));
+    return false;
+  });
+}
+
 TEST_F(UdpTest, RefusesAnAddressInUseAndAnUnknownInterface) {
   Udp laned(loop, {.lanes = 4});
   const Port first(laned, kLoopback);
