@@ -146,10 +146,10 @@ void Sender::arrived(Time now, const wire::BlockName& name) {
 void Sender::advance(Time now) {
   if (now >= tidy_at_) tidy(now);
   outlet_.advance(now);
+  repairs_.advance(now);  // first, or play that waits would take all the room that comes free
   while (Stream* stream = ticks_.take(now)) tick(now, *stream);
   while (Ride* ride = asleep_.take(now)) line_up(now, *ride);
   send_backlogs(now, in_turn_);
-  repairs_.advance(now);
   send_backlogs(now, out_of_turn_);
   const bool waiting = std::min(in_turn_.next(), out_of_turn_.next()) != kNever;
   ready_at_ = waiting ? now + Outlet::kRetry : kNever;

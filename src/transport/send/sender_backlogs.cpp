@@ -9,6 +9,8 @@ namespace {
 // However busy the node is, a backlog goes at normal speed and this many blocks ahead of a viewer
 // who began to play with it. Anything faster is a burst.
 constexpr double kAssuredBlocks = 2.5;
+// A box with less in hand could not ride out a repair, so film up to there is normal play too.
+constexpr Duration kLeastLead = std::chrono::milliseconds(800);
 constexpr BlockIndex kLookAhead = 2;
 constexpr Duration kYield = kLineWindow / 4;
 // No picture stalls for so long, so it has gone on in a gap.
@@ -25,6 +27,11 @@ void skip_to_picture(Time now, Ride& ride) {
     ride.sent.insert(ride.next());
     ride.turn_at += to_duration(ride.stream->timeline.block_length());
   }
+}
+
+Time turn_of(const Ride& ride) {
+  if (!ride.receiver->picture()) return ride.turn_at;
+  return std::min(ride.turn_at, ride.shown_at(ride.next()) - kLeastLead);
 }
 
 // Enough for a first block to need no repair 997 times in 1,000 at 1% loss.
@@ -46,8 +53,9 @@ void Sender::line_up(Time now, Ride& ride) {
   ride.place.unlink();
   if (is_too_late(now, ride)) skip_to_picture(now, ride);
   if (!ride.has_backlog()) return;
-  const bool early = now < ride.turn_at;
-  if (early) asleep_.put(ride, ride.turn_at);
+  const Time turn = turn_of(ride);
+  const bool early = now < turn;
+  if (early) asleep_.put(ride, turn);
   (early ? out_of_turn_ : in_turn_)
       .put(ride.place, std::min(ride.shown_at(ride.next()), kLastOfAll));
 }
@@ -95,7 +103,7 @@ bool Sender::send_next(Time now, Ride& ride) {
     asleep_.put(ride, room);
     return true;
   }
-  const Urgency urgency = ride.turn_at <= now ? Urgency::kNormalPlay : Urgency::kBurst;
+  const Urgency urgency = turn_of(ride) <= now ? Urgency::kNormalPlay : Urgency::kBurst;
   if (!outlet_.affords(now, shipment, urgency)) {
     if (urgency == Urgency::kNormalPlay) ++counters_["budget_delayed_play"];
     return false;
@@ -106,7 +114,7 @@ bool Sender::send_next(Time now, Ride& ride) {
   ride.mark_sent(now, index);
   ride.waiting_since = now;
   // A burst leaves the turn where it is, so the lead that it has gained is kept.
-  if (urgency == Urgency::kNormalPlay) ride.turn_at += block_time;
+  if (ride.turn_at <= now) ride.turn_at += block_time;
   for (BlockIndex coming = index + 1; coming <= index + kLookAhead; ++coming) {
     if (coming < ride.released && ride.owes(coming)) source_.expect(now, stream.name_of(coming));
   }

@@ -331,6 +331,34 @@ TEST(Sender, WhenTheBudgetIsShortThoseWhoHoldMostFilmWait) {
   }
 }
 
+// Boxes 1 to 12 ask more than the budget of 10, so no room is ever spare.
+void overload(Rig& rig) {
+  for (ReceiverId box = 1; box <= 12; ++box) {
+    rig.pace(box, 0.04 * box);
+    rig.sender.show(policy::RiderId{box}, -20 - to_seconds(rig.now));
+    rig.ride(box, box, 1);
+  }
+  rig.run(3s);
+}
+
+TEST(Sender, ABoxThatIsAboutToRunDryDoesNotWaitForItsTurn) {
+  Rig rig(10, 13);
+  overload(rig);
+  rig.pace(13, 1 + policy::kLead);
+  rig.sender.show(policy::RiderId{13}, 1 - to_seconds(rig.now));
+  rig.ride(13, 13, 0);
+  rig.run(5s);
+  EXPECT_GT(kBlock * static_cast<double>(rig.blocks_to(13).size()), 1 + 5 + 0.6);
+}
+
+TEST(Sender, ARepairDoesNotWaitForAsLongAsNormalPlayDoes) {
+  Rig rig(10, 12);
+  overload(rig);
+  rig.ask(1, 1);
+  rig.run(500ms);
+  EXPECT_GT(rig.sender.sent().repair, 0);
+}
+
 TEST(Sender, DoesNotSendWhatThePictureHasPassedInAGap) {
   Rig rig;
   rig.pace(1, 0);
