@@ -61,12 +61,11 @@ std::size_t ServerCapacity::for_failure() const {
 bool PlantCapacity::has_room(Seconds now, std::size_t wanted, Priority priority) const {
   if (outranked(now, priority)) return false;
   if (priority <= Priority::kControl) return wanted <= whole();
-  const std::size_t for_failure = share_of_a_peer() - std::min(guests_, share_of_a_peer());
   // Regrouping can wait, so it must not be what turns a newcomer away.
-  if (priority == Priority::kRegroup) return wanted <= below(for_failure, 2);
+  if (priority == Priority::kRegroup) return wanted <= below(for_failure(), 2);
   // A node with no peer adopts nobody, and its own viewers keep what they have while they wait.
   const double most = nodes_ > 1 ? kMostScatteredOnPlant : 0;
-  return once_scattered(viewers_, wanted, most) <= below(for_failure, 1);
+  return once_scattered(viewers_, wanted, most) <= below(for_failure(), 1);
 }
 
 bool PlantCapacity::servers_have_room(const ServersLoad& load) const {
@@ -76,6 +75,10 @@ bool PlantCapacity::servers_have_room(const ServersLoad& load) const {
   const double limit = std::max(kCatchingUp * left, left - kMostScatteredOnServers);
   const double most = std::min(kMostScatteredOnServers, kLargestShare * limit);
   return left == 0 || once_scattered((viewers_ - guests_) * nodes_, load.reserved, most) <= limit;
+}
+
+std::size_t PlantCapacity::for_failure() const {
+  return share_of_a_peer() - std::min(guests_, share_of_a_peer());
 }
 
 void PlantCapacity::count(bool guest, int change) {

@@ -68,6 +68,11 @@ class PlantCapacity : public Capacity {
   PlantCapacity(double streams, int nodes) : Capacity(streams, nodes, 0.015), nodes_(nodes) {}
 
   bool has_room(Seconds now, std::size_t wanted, Priority priority) const;
+  // A box that comes home frees another node's room for a failure, so it may use all but this
+  // one's.
+  bool has_room_for_homecoming(std::size_t wanted) const {
+    return wanted <= below(for_failure(), 0);
+  }
   // Whether the servers, less one, would have room if the viewers scattered. Only access nodes can
   // count viewers, and each takes the others to have as many of their own as it has.
   bool servers_have_room(const ServersLoad& load) const;
@@ -76,6 +81,8 @@ class PlantCapacity : public Capacity {
   void count(bool guest, int change);
 
  private:
+  std::size_t for_failure() const;
+
   int nodes_;
   std::size_t viewers_ = 0;
   std::size_t guests_ = 0;

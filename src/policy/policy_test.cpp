@@ -528,6 +528,22 @@ TEST(Failover, AServerStreamThatStandsStillIsLentAndAskedForAgainInTime) {
   EXPECT_NEAR(region.view(8)->sent_until, 31 + kLead, kLeadSlack);
 }
 
+TEST(Failover, BoxesComeHomeToANodeThatNewcomersHaveFilledButNotIntoItsRoomForAFailure) {
+  Region region({.node_streams = 44});  // 40 may be reserved, 20 with its peer up, 17 by newcomers
+  int viewer = 0;
+  const auto admitted = [&](Standing standing) {
+    region.refused.clear();
+    for (int count = 0;; ++count) {
+      viewer += 2;
+      region.open(viewer, 0, viewer, standing);
+      region.run(1);
+      if (!region.refused.empty()) return count;
+    }
+  };
+  EXPECT_EQ(admitted(Standing::kNewcomer), 17);
+  EXPECT_EQ(admitted(Standing::kHomecoming), 3);
+}
+
 class RandomControls : public testing::TestWithParam<int> {};
 
 TEST_P(RandomControls, NeverCostALeadOrLeakAReservation) {

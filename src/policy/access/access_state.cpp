@@ -65,7 +65,8 @@ void AccessPolicy::State::open(Seconds now, ViewerId id, const Title& title, Sta
   ++film.viewers;
   // A box that has only rebooted must not open the room that is kept for a failure to newcomers.
   const bool guest = standing == Standing::kAdmitted;
-  Viewer& viewer = viewers_[id] = {.id = id, .film = &film, .guest = guest};
+  Viewer& viewer = viewers_[id] = {
+      .id = id, .film = &film, .guest = guest, .homecoming = standing == Standing::kHomecoming};
   plant_.capacity().count(guest, 1);
   const Priority otherwise =
       standing == Standing::kRebooted ? Priority::kReboot : Priority::kNewcomer;

@@ -37,6 +37,13 @@ bool needs_a_lead(const Viewer& viewer) {
          viewer.mode != Mode::kScan;
 }
 
+// For a stream on the plant. An adopted viewer with film in hand can wait like a control.
+Priority rank_of(const Viewer& viewer, Seconds now) {
+  const Wish& wish = *viewer.wish;
+  const bool coming_home = viewer.homecoming && wish.priority == Priority::kNewcomer;
+  return coming_home || !is_hungry(wish.since, now) ? Priority::kControl : wish.priority;
+}
+
 bool is_owed(const Viewer& viewer) { return viewer.wish->lent && !viewer.guest; }
 
 auto queue_key(const Viewer& viewer) {
@@ -91,20 +98,23 @@ void Controls::leave(Viewer& viewer, Seconds now) {
   end_scan(viewer);
 }
 
+bool Controls::is_closed_to(const Viewer& newcomer, Seconds now) const {
+  const PlantCapacity& capacity = plant_.capacity();
+  return now < starved_at_ + 2 * kRetryEvery || !rings_.has_room_for_another() ||
+         feeds_.any_holder_starved(*newcomer.film) ||
+         !(newcomer.homecoming ? capacity.has_room_for_homecoming(plant_.reserved() + 1)
+                               : capacity.servers_have_room(feeds_.servers_load()));
+}
+
 void Controls::attempt(Viewer& viewer, Seconds now) {
   Wish& wish = *viewer.wish;
   const bool newcomer = wish.priority == Priority::kNewcomer;
-  if (newcomer && (now < starved_at_ + 2 * kRetryEvery || !rings_.has_room_for_another() ||
-                   feeds_.any_holder_starved(*viewer.film) ||
-                   !plant_.capacity().servers_have_room(feeds_.servers_load()))) {
-    return wait(viewer, true, now);
-  }
+  if (newcomer && is_closed_to(viewer, now)) return wait(viewer, true, now);
   if (wish.priority == Priority::kControl && now >= wish.since + kOverdueAfter) {
     wish.priority = Priority::kOverdue;
   }
   if (wish.control.mode == Mode::kPause && !newcomer) return commit(viewer, now);
-  // An adopted viewer with film in hand can wait like a control.
-  const Priority rank = is_hungry(wish.since, now) ? wish.priority : Priority::kControl;
+  const Priority rank = rank_of(viewer, now);
   const bool full = own_streams(viewer) == 0 && !plant_.has_room(now, 1, rank);
   if (full) plant_.capacity().turn_away(now, rank);
   wish.crowded_out = full && wish.priority <= Priority::kReboot;

@@ -50,6 +50,7 @@ class Controls {
   std::uint64_t delayed() const { return delayed_; }
 
  private:
+  bool is_closed_to(const Viewer& newcomer, Seconds now) const;
   void attempt(Viewer& viewer, Seconds now);
   void mark_play(Viewer& viewer, Seconds now);
   void withdraw(Viewer& viewer, Seconds now);

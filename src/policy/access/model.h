@@ -159,6 +159,7 @@ struct Viewer {
   ViewerId id{};
   Film* film = nullptr;
   bool guest = false;         // adopted, so it uses the room that is kept for a failure
+  bool homecoming = false;    // it was another node's guest
   std::uint32_t command = 0;  // the one that was granted last
   Mode mode = Mode::kPause;
   Seconds picture = kParked;  // a phase, while it plays
