@@ -43,9 +43,4 @@ auth::WallTime Boxes::wall_time(Time now) const {
       std::chrono::seconds(static_cast<std::int64_t>(unix_at_zero_ + to_seconds(now))));
 }
 
-void put_location(Address address, wire::Location& out) {
-  out.set_ip(address.ip);
-  out.set_port(address.port);
-}
-
 }  // namespace kvod::access

@@ -4,6 +4,7 @@
 
 #include "access/access_node.h"
 #include "auth/gate.h"
+#include "wire/location.h"
 #include "wire/session.pb.h"
 
 namespace kvod::access {
@@ -31,7 +32,5 @@ class Boxes {
   Seconds unix_at_zero_;
   transport::Counters& counters_;
 };
-
-void put_location(Address address, wire::Location& out);
 
 }  // namespace kvod::access

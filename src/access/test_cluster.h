@@ -7,6 +7,8 @@
 #include "auth/channel.h"
 #include "media/seal.h"
 #include "server/server.h"
+#include "wire/location.h"
+#include "wire/message.h"
 #include "wire/session.pb.h"
 
 // For tests: two servers, one access node and scripted boxes, on a perfect network in virtual time.
@@ -60,10 +62,7 @@ class Box final : public Host, wire::Endpoint {
  public:
   Box(Cluster& cluster, std::uint64_t subscriber);
 
-  void say(const wire::FromBox& message) {
-    const std::string bytes = message.SerializeAsString();
-    channel_.send(kNodeAddress, Bytes(bytes.begin(), bytes.end()));
-  }
+  void say(const wire::FromBox& message) { channel_.send(kNodeAddress, wire::serialize(message)); }
   void repeat_want() {
     wire::FromBox message;
     *message.mutable_want() = want;
@@ -109,10 +108,10 @@ class Box final : public Host, wire::Endpoint {
     if (const auto header = wire::read_header(datagram)) {
       if (header->index == 0) blocks.push_back(header->block.index);
     } else if (wire::kind_of(datagram) == wire::Kind::kBeacon) {
-      beacon.ParseFromArray(datagram.data() + 2, static_cast<int>(datagram.size() - 2));
+      wire::parse_framed(datagram, beacon);
     } else if (const auto bytes = channel_.receive(from, datagram)) {
       wire::ToBox message;
-      message.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()));
+      wire::parse(*bytes, message);
       if (message.has_recalled()) want.set_ticket(message.recalled().ticket());
       if (message.has_status()) follow(message.status());
     }
@@ -120,9 +119,7 @@ class Box final : public Host, wire::Endpoint {
   void follow(const wire::Status& latest) {
     status = latest;
     groups = {kBeaconGroup};
-    for (const auto& group : status.groups()) {
-      groups.insert({group.ip(), static_cast<std::uint16_t>(group.port())});
-    }
+    for (const auto& group : status.groups()) groups.insert(address_of(group));
     if (status.groups_version() == want.groups_seen()) return;
     want.set_groups_seen(status.groups_version());
     if (status.groups_version() != 0) repeat_want();
@@ -175,6 +172,14 @@ class Cluster : store::SessionStore {
   }
 
   Box& add_box(std::uint64_t subscriber) { return boxes.emplace_back(*this, subscriber); }
+  Box& viewer(std::uint64_t subscriber, BlockIndex block,
+              Duration wait = std::chrono::milliseconds(200)) {
+    Box& box = add_box(subscriber);
+    box.play(block);
+    run(wait);
+    return box;
+  }
+  std::uint64_t events(std::string_view name) const { return status().events[name]; }
   Status status() const { return node->status(now); }
 
   double node_streams;

@@ -1,6 +1,4 @@
-#include <gmock/gmock.h>
-
-#include "access/test_cluster.h"
+#include "access/test_node.h"
 #include "wire/link.pb.h"
 #include "wire/message.h"
 
@@ -48,16 +46,8 @@ class OlderServer final : public wire::Endpoint {
 };
 
 // The node has room for one newcomer, and its store never answers a save.
-class Witnessed : public testing::Test, public Cluster {
+class Witnessed : public FullNode {
  protected:
-  explicit Witnessed(double streams = 3) : Cluster(streams) { run(300ms); }
-
-  Box& open(std::uint64_t subscriber, BlockIndex block, Duration wait = 100ms) {
-    Box& box = add_box(subscriber);
-    box.play(block);
-    run(wait);
-    return box;
-  }
   static bool is_admitted(const Box& box) { return !box.status.key().empty(); }
 
   // The node forgets all, and a stranger takes its one place.
@@ -65,61 +55,56 @@ class Witnessed : public testing::Test, public Cluster {
     for (Box& box : boxes) box.stopped = true;
     start_node();
     run(1s);
-    ASSERT_TRUE(is_admitted(open(2, 900)));
+    ASSERT_TRUE(is_admitted(viewer(2, 900)));
   }
 };
 
-class WitnessedWithRoom : public Witnessed {
- protected:
-  WitnessedWithRoom() : Witnessed(100) {}
-};
-
 TEST_F(Witnessed, ABoxThatOnlyTheServersRememberIsNoNewcomer) {
-  ASSERT_TRUE(is_admitted(open(1, 100)));
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
   restart_and_fill();
-  EXPECT_THAT(open(3, 100).status.refusal(), HasSubstr("full"));
-  EXPECT_THAT(open(3, 100).status.refusal(), HasSubstr("full")) << "a refusal is no admission";
-  EXPECT_TRUE(is_admitted(open(1, 100, 1100ms)));
+  EXPECT_THAT(viewer(3, 100).status.refusal(), HasSubstr("full"));
+  EXPECT_THAT(viewer(3, 100).status.refusal(), HasSubstr("full")) << "a refusal is no admission";
+  EXPECT_TRUE(is_admitted(viewer(1, 100, 1100ms)));
   EXPECT_EQ(status().sessions_refused, 2);
 }
 
 TEST_F(Witnessed, OneServersWordIsEnoughAndADeadOneOnlyDelaysARefusal) {
-  ASSERT_TRUE(is_admitted(open(1, 100)));
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
   restart_and_fill();
   servers[0].stopped = true;
-  const Box& rebooted = open(1, 100, 0ms);
-  EXPECT_THAT(open(3, 100, 500ms).status.refusal(), HasSubstr("full"));
+  const Box& rebooted = viewer(1, 100, 0ms);
+  EXPECT_THAT(viewer(3, 100, 500ms).status.refusal(), HasSubstr("full"));
   run(1s);
   EXPECT_TRUE(is_admitted(rebooted));
 }
 
 TEST_F(Witnessed, ItMayFinishARetiredTitle) {
-  ASSERT_TRUE(is_admitted(open(1, 100)));
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
   restart_and_fill();
   directory.put({.id = kFilm, .name = "film", .timeline = kTimeline, .retired = true});
-  EXPECT_TRUE(is_admitted(open(1, 100, 1100ms)));
+  EXPECT_TRUE(is_admitted(viewer(1, 100, 1100ms)));
 }
 
 TEST_F(Witnessed, ABoxThatClosedIsANewcomerAgainThoughItHadRebooted) {
-  ASSERT_TRUE(is_admitted(open(1, 100)));
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
   restart_and_fill();
-  Box& rebooted = open(1, 100, 1100ms);
+  Box& rebooted = viewer(1, 100, 1100ms);
   ASSERT_TRUE(is_admitted(rebooted));
   rebooted.close();
   run(100ms);
   restart_and_fill();
-  EXPECT_THAT(open(1, 100).status.refusal(), HasSubstr("full"));
+  EXPECT_THAT(viewer(1, 100).status.refusal(), HasSubstr("full"));
 }
 
 TEST_F(Witnessed, ANodeThatHearsNoWitnessRefusesNobody) {
-  ASSERT_TRUE(is_admitted(open(1, 100)));
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
   for (Server& server : servers) server.stopped = true;
-  const Box& box = open(3, 900, 1500ms);
+  const Box& box = viewer(3, 900, 1500ms);
   EXPECT_EQ(box.status.refusal(), "");
   EXPECT_TRUE(box.status.go_elsewhere());
 }
 
-TEST_F(WitnessedWithRoom, ANewcomerIsNotToldUntilAServerKnows) {
+TEST_F(Witnessed, ANewcomerIsNotToldUntilAServerKnows) {
   for (Server& server : servers) server.stopped = true;
   Box& box = add_box(2);
   box.want.mutable_next()->set_mode(wire::PAUSE);
@@ -136,15 +121,15 @@ TEST_F(WitnessedWithRoom, ANewcomerIsNotToldUntilAServerKnows) {
 
 TEST_F(Witnessed, ItsOwnNodeTakesARebootedBoxBackAtOnceButWaitsForAnotherTitle) {
   directory.put({.id = TitleId{8}, .name = "other", .timeline = kTimeline});
-  open(1, 100).stopped = true;
+  viewer(1, 100).stopped = true;
   for (Server& server : servers) server.stopped = true;
-  EXPECT_TRUE(is_admitted(open(1, 100, 50ms)));
+  EXPECT_TRUE(is_admitted(viewer(1, 100, 50ms)));
 
   Box& switched = add_box(1);
   switched.want.set_title(8);
   switched.play(0);
   run(50ms);
-  EXPECT_EQ(status().events["takeovers"], 2);
+  EXPECT_EQ(events("takeovers"), 2);
   EXPECT_FALSE(is_admitted(switched));
 }
 
@@ -152,9 +137,9 @@ TEST_F(Witnessed, OlderServersAreToldNothingAndHoldNobodyUp) {
   OlderServer first(servers[0]);
   OlderServer second(servers[1]);
   run(100ms);
-  Box& box = open(1, 100);
+  Box& box = viewer(1, 100);
   EXPECT_TRUE(is_admitted(box));
-  EXPECT_THAT(open(3, 900).status.refusal(), HasSubstr("full"));
+  EXPECT_THAT(viewer(3, 900).status.refusal(), HasSubstr("full"));
   box.close();
   run(100ms);
   EXPECT_EQ(first.unreadable + second.unreadable, 0);
@@ -163,9 +148,9 @@ TEST_F(Witnessed, OlderServersAreToldNothingAndHoldNobodyUp) {
 TEST_F(Witnessed, AnUpgradedServerTestifiesBesideAnOlderOne) {
   OlderServer older(servers[0]);
   run(100ms);
-  ASSERT_TRUE(is_admitted(open(1, 100)));
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
   restart_and_fill();
-  EXPECT_TRUE(is_admitted(open(1, 100, 1100ms)));
+  EXPECT_TRUE(is_admitted(viewer(1, 100, 1100ms)));
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/location.h"
+
 namespace kvod::box {
 namespace {
 

@@ -2,6 +2,7 @@
 
 #include "box/session.h"
 #include "core/error.h"
+#include "wire/location.h"
 
 namespace kvod::box {
 namespace {

@@ -21,6 +21,8 @@ constexpr Duration kStayAfterFleeing = 8s;
 
 constexpr Duration kUnsteady = 500ms;  // between two of home's beacons
 
+Duration doubled(Duration wait, int times) { return wait * (1 << std::min(times, kMaxDoublings)); }
+
 }  // namespace
 
 Roaming::Roaming(Time now, std::vector<Node> nodes, Address home, std::uint64_t session,
@@ -70,7 +72,7 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
   // A slow node is better than a place in a full one's queue.
   if (!refused && !suitor_->granted() && !current_->failed()) return false;
   if (condition_.starving) {
-    may_flee_at_ = now + kStayAfterFleeing * (1 << std::min(flights_++, kMaxDoublings));
+    may_flee_at_ = now + doubled(kStayAfterFleeing, flights_++);
   }
   std::swap(current_, suitor_);
   drop_suitor();
@@ -132,7 +134,7 @@ void Roaming::court(Time now, Urge urge) {
     node = *home_;
     ++homecomings_;
   } else {
-    next_try_ = now + kFirstRetry * (1 << std::min(recent_tries_++, kMaxDoublings));
+    next_try_ = now + doubled(kFirstRetry, recent_tries_++);
     do {
       node = nodes_[next_node_++ % nodes_.size()];
     } while (node.id == current_->node().id);
@@ -152,8 +154,7 @@ void Roaming::drop_suitor() {
 }
 
 void Roaming::draw_homecoming() {
-  home_wait_ = to_duration(random_.between(kSoonestHome, kLatestHome)) *
-               (1 << std::min(homecomings_, kMaxDoublings));
+  home_wait_ = doubled(to_duration(random_.between(kSoonestHome, kLatestHome)), homecomings_);
 }
 
 void Roaming::listen_to_beacons() {

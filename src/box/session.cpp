@@ -96,7 +96,8 @@ void Session::receive(Time now, Address from, const wire::Status& status) {
   }
 }
 
-// A box that rebooted before its first save has no ticket, and only its old node knows it.
+// A box that rebooted before its first save has no ticket. If the servers that could vouch for it
+// are down, only its old node knows it.
 void Session::ask_next_node(Time now) {
   roaming_->say_goodbye();
   std::iter_swap(nodes_.begin(), std::ranges::find(nodes_, unasked_.back(), &Node::id));

@@ -39,8 +39,4 @@ class Uplink {
   auth::Channel channel_;
 };
 
-inline Address address_of(const wire::Location& location) {
-  return {location.ip(), static_cast<std::uint16_t>(location.port())};
-}
-
 }  // namespace kvod::box
