@@ -47,6 +47,8 @@ void Session::scan(Time now, int speed) {
   // In a gap there is no picture to keep going, so an earlier seek need not show itself first.
   if (playout_.in_gap()) waiting_.clear();
   issue(now, {.kind = CommandKind::kScan, .frame = key_frame, .speed = speed});
+  // A scan that has broken off would come back far from the picture that this one starts at.
+  if (playout_.in_gap() && playout_.phase() == Phase::kScanning) playout_.hold();
 }
 
 void Session::skip(Time now, Seconds by) {
