@@ -129,7 +129,7 @@ fifth second after a failure: the audit wants the picture moving at that instant
 
 6. **A box that reboots before its first save is acknowledged can be refused.** In
    `simulate-blockbuster-5` and `simulate-turmoil-1183` its node failed at that moment, which is the limit
-   that docs/box.md states. In `simulate-blockbuster-1188` (viewer 706, 54.4 s) its node was healthy, and
+   that docs/box.md stated ([closed since](witnessing-an-admission.md)). In `simulate-blockbuster-1188` (viewer 706, 54.4 s) its node was healthy, and
    its home came back from a cut 7 ms after the reboot. The manual does not allow that one. It is mended since. The box had
    been taken over by its old node, said goodbye to it on hearing another's refusal, and was a stranger when it came
    back. The node now remembers a rebooted box for 10 s after such a goodbye. Our first guess, that the box had

@@ -78,6 +78,5 @@ The other 13 are not cured. Seed 1032 has no fault: a seek on a lone server of 1
 In 3230 a rebooted box is blank for 22 s. A lone server keeps no room for a failure, so controls can take all of it, and we think
 that is the cause of both.
 
-A box is still refused if it reboots before its first save and its node fails too. That is a tenth of a second, unless the store is
-out of reach as well, as in seed 3944. We considered having it show its ticket to a second node. That needs a handshake, so it would
-only shorten the time, and would double the channels that nodes keep.
+A box was also refused if it rebooted before its first save and its node failed too, as in seed 3944. We considered having it show its
+ticket to a second node. That needs a handshake, so it would only shorten the time. [The servers now witness it](witnessing-an-admission.md).
