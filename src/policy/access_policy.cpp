@@ -68,7 +68,7 @@ std::optional<ViewerView> AccessPolicy::view(ViewerId id, Seconds now) const {
                   .mode = viewer.mode,
                   .position = std::min(viewer.position(now), viewer.film->length),
                   .waiting = viewer.wish.has_value(),
-                  .merging = viewer.claim != nullptr || viewer.patch != nullptr};
+                  .merging = !viewer.claims.empty() || viewer.patch != nullptr};
   const auto sent = [&](Cursor& cursor) {
     const Span span = cursor.ride_of(viewer).span;
     const Seconds reached = std::min(cursor.at(now), cursor.ring->head_at(now));

@@ -179,6 +179,34 @@ TEST(Merge, PatchesTheOffsetAndThenRidesTheStreamAhead) {
   EXPECT_NEAR(times.front(), 60, 1);
 }
 
+TEST(Merge, APatchIsCutShortByAStreamThatAppearsInsideIt) {
+  Region region({.nodes = 3});
+  region.open(1, 800);
+  region.open(2, 600);
+  region.run(10);
+  // Viewer 3 patches from 640 to 810, which is most of what viewer 2 still lacks.
+  region.open(3, 640);
+  region.run(35);
+  EXPECT_EQ(region.streams(), 2);
+  EXPECT_EQ(region.view(2)->stream, region.view(3)->stream);
+  EXPECT_TRUE(region.view(2)->merging);
+
+  region.run(170);
+  EXPECT_EQ(region.streams(), 1);
+  EXPECT_NEAR(region.buffered(2), 200, 1) << "its first merge lost nothing by the second";
+}
+
+TEST(Merge, AClaimMovesOnWithTheStreamThatItWasCatching) {
+  Region region({.nodes = 3});
+  region.open(1, 700);
+  region.open(2, 600);
+  region.run(10);
+  region.open(3, 730);
+  region.run(25);
+  EXPECT_EQ(region.view(1)->stream, region.view(3)->stream);
+  EXPECT_EQ(region.streams(), 2) << "viewer 1's old stream is not kept for viewer 2's claim";
+}
+
 TEST(Merge, SendsTheTailOfTheOffsetOnToTheBox) {
   Region region({.box_buffer = 44});
   merge_pair(region);

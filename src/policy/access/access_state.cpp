@@ -291,10 +291,10 @@ bool AccessPolicy::State::supply(Ring& ring, Seconds now) {
   for (const auto& cursor : ring.cursors) {
     const Seconds own_need = cursor->need_beyond(ring.head);
     if (own_need == kParked || ring.feed_serves(own_need)) continue;
-    Viewer& viewer = *cursor->rides.front().viewer;
-    if (viewer.claim == cursor.get()) {
+    const Viewer& viewer = *cursor->rides.front().viewer;
+    if (cursor->is_claim()) {
       if (ring.head > cursor->from + kTiny) continue;  // what it has caught is still of use
-      merger_.call_off(viewer, now, now + kAskAgainAfter);
+      merger_.call_off(*cursor, now, now + kAskAgainAfter);
       return true;
     }
     const Wish* wish = wish_of(*cursor);
@@ -316,7 +316,7 @@ void AccessPolicy::State::count_merges(const Ring& ring, Seconds now) {
   for (const auto& cursor : ring.cursors) {
     for (const Ride& ride : cursor->rides) {
       Viewer& viewer = *ride.viewer;
-      if (!viewer.split_at || viewer.main != cursor.get() || viewer.claim != nullptr ||
+      if (!viewer.split_at || viewer.main != cursor.get() || !viewer.claims.empty() ||
           viewer.patch != nullptr) {
         continue;
       }

@@ -223,7 +223,7 @@ void Controls::lend(Viewer& viewer, Seconds now) {
   plant_.park(viewer, now);
   const Seconds in_hand_until = viewer.main->rides.front().span.from;
   rings_.remove(viewer.main, now);
-  rings_.remove(viewer.claim, now);
+  rings_.unclaim_all(viewer, now);
   viewer.wish = {.control = {viewer.command, Mode::kPlay, viewer.position(now), in_hand_until},
                  .priority = Priority::kFailover,
                  .since = in_hand_until - viewer.picture,
@@ -281,10 +281,10 @@ void Controls::commit(Viewer& viewer, Seconds now) {
   if (control.mode == Mode::kPlay) {
     --marked_;
     viewer.picture = control.position - now;
-    Cursor* const claim = claim_film_ahead(viewer, *wish.main, now);
+    std::vector<Cursor*> claims = claim_film_ahead(viewer, *wish.main, now);
     plant_.drop(viewer, now);
     end_scan(viewer);
-    viewer.claim = claim;
+    viewer.claims = std::move(claims);
     viewer.main = wish.main;
     viewer.patch = wish.patch;
     viewer.split_at = now;
@@ -313,19 +313,22 @@ void Controls::commit(Viewer& viewer, Seconds now) {
 }
 
 // A viewer who goes back, or resumes in mid-merge, keeps what the node has buffered ahead.
-Cursor* Controls::claim_film_ahead(Viewer& viewer, const Cursor& start, Seconds now) {
+std::vector<Cursor*> Controls::claim_film_ahead(Viewer& viewer, const Cursor& start, Seconds now) {
   const Film& film = *viewer.film;
-  for (const Cursor* old : {viewer.claim, viewer.main}) {
-    if (old == nullptr || old->ring == start.ring) continue;
-    Ring& ring = *old->ring;
+  std::vector<Cursor*> claims;
+  const auto keep = [&](const Cursor& old) {
+    Ring& ring = *old.ring;
     Rings::settle(ring, now);
-    const Seconds distance = old->from - (now + viewer.picture);
-    if (old->from > start.from && ring.head > old->from + kLeastKept &&
-        distance <= film.box_room + price_.reach(film)) {
-      return &rings_.add_mark(ring, {&viewer, {old->from, kForever}, viewer.picture}, now);
+    const Seconds distance = old.from - (now + viewer.picture);
+    if (&ring != start.ring && old.from > start.from && ring.head > old.from + kLeastKept &&
+        distance <= film.box_room + price_.reach(film) && claims.size() < Viewer::kMostClaims) {
+      claims.push_back(
+          &rings_.add_mark(ring, {&viewer, {old.from, kForever}, viewer.picture}, now));
     }
-  }
-  return nullptr;
+  };
+  if (viewer.main != nullptr) keep(*viewer.main);
+  for (const Cursor* claim : viewer.claims) keep(*claim);
+  return claims;
 }
 
 void Controls::end_scan(Viewer& viewer) {

@@ -57,7 +57,7 @@ class Controls {
   void wait(Viewer& viewer, bool short_of_capacity, Seconds now);
   void dequeue(Viewer& viewer);
   void commit(Viewer& viewer, Seconds now);
-  Cursor* claim_film_ahead(Viewer& viewer, const Cursor& start, Seconds now);
+  std::vector<Cursor*> claim_film_ahead(Viewer& viewer, const Cursor& start, Seconds now);
   void end_scan(Viewer& viewer);
 
   Rings& rings_;

@@ -44,22 +44,33 @@ const KnownStream* nearest_stream(const Ring& ring, Seconds need, Seconds cut, S
   return nullptr;
 }
 
-// The foremost viewer who will read past the ring's head and is not merging yet.
-const Ride* foremost_unmerged(const Ring& ring) {
-  const auto merging = [](const Ride& ride) { return ride.viewer->claim != nullptr; };
-  const Ride* foremost = nullptr;
+// A viewer who needs a ring's feed as far as `until`.
+struct Reader {
+  const Ride* ride;
+  Seconds until;
+  const Cursor* next_claim;
+};
+
+// The one who will need the feed for longest, or the foremost of several.
+std::optional<Reader> last_reader(const Ring& ring) {
+  const auto merging = [](const Ride& ride) { return !ride.viewer->claims.empty(); };
+  const auto rank = [](const Reader& reader) {
+    return std::pair{reader.until, reader.ride->picture};
+  };
+  std::optional<Reader> last;
   for (const auto& cursor : ring.cursors) {
-    if (cursor->is_mark() || (cursor->crowded() && std::ranges::any_of(cursor->rides, merging))) {
-      continue;
-    }
+    if (cursor->is_mark() && !cursor->is_claim()) continue;
+    if (cursor->crowded() && std::ranges::any_of(cursor->rides, merging)) continue;
     for (const Ride& ride : cursor->rides) {
-      if (ride.span.until == kForever && !merging(ride) &&
-          (foremost == nullptr || ride.picture > foremost->picture)) {
-        foremost = &ride;
+      const Reader reader{&ride, cursor->leaves_at(ride), ride.viewer->after(*cursor)};
+      if (ride.span.until == kForever && ride.picture > kParked &&
+          ride.viewer->claims.size() < Viewer::kMostClaims &&
+          (!last || rank(reader) > rank(*last))) {
+        last = reader;
       }
     }
   }
-  return foremost;
+  return last;
 }
 
 struct Offer {
@@ -67,20 +78,21 @@ struct Offer {
   Merge merge{};
 };
 
-Offer nearest_ring_ahead(const Ring& ring, const Ride& ride, Seconds reach, Seconds now) {
+Offer nearest_ring_ahead(const Ring& ring, const Reader& reader, Seconds reach, Seconds now) {
+  const Ride& ride = *reader.ride;
   const Film& film = *ring.film;
   const Seconds room = ride.picture + film.box_room;
   for (std::size_t index = film.index_of(ring) + 1; index < film.rings.size(); ++index) {
     Ring& ahead = *film.rings[index];
     const Seconds tail = ahead.tail_at(now);
-    if (tail > now + room + reach + film.box_room) break;
+    if (tail > now + room + reach + film.box_room || tail + kLeastSaving >= reader.until) break;
     if (!ahead.feed_serves(ride.need())) continue;
     Seconds source = ahead.feed->phase;
     for (const auto& cursor : ahead.cursors) {
       if (cursor->need_beyond(film.length) > kParked) source = std::min(source, furthest(*cursor));
     }
     if (source < ride.need() + kLeadSlack && ahead.feed->phase <= ring.feed->phase) continue;
-    return {std::max(0.0, source - room), {ride.viewer, tail, &ahead, nullptr}};
+    return {std::max(0.0, source - room), {ride.viewer, reader.next_claim, tail, &ahead, nullptr}};
   }
   return {};
 }
@@ -93,7 +105,8 @@ bool wins_tie(const Film& film, const KnownStream& known, const Feed& feed) {
          (ahead.empty() || ahead.front().phase > known.phase + kLeadSlack);
 }
 
-Offer nearest_stream_ahead(const Ring& ring, const Ride& ride, Seconds reach, Seconds now) {
+Offer nearest_stream_ahead(const Ring& ring, const Reader& reader, Seconds reach, Seconds now) {
+  const Ride& ride = *reader.ride;
   const Film& film = *ring.film;
   const Feed& feed = *ring.feed;
   const Seconds room = ride.picture + film.box_room;
@@ -107,12 +120,12 @@ Offer nearest_stream_ahead(const Ring& ring, const Ride& ride, Seconds reach, Se
     const bool behind_head = now + known.phase < ring.head + kTie;
     const Seconds from =
         std::max({behind_head ? 0 : now + known.phase + kJoinMargin, known.span.from, ring.head});
-    if (same(known, feed) || from + kLeastSaving >= std::min(known.span.until, film.length)) {
-      continue;
-    }
+    const Seconds until = std::min({known.span.until, reader.until, film.length});
+    if (same(known, feed) || from + kLeastSaving >= until) continue;
     const Ring* holder = Rings::find(film, from, now);
     if (holder != nullptr && holder != &ring) continue;
-    return {std::max(0.0, known.phase - room), {ride.viewer, from, nullptr, &known}};
+    return {std::max(0.0, known.phase - room),
+            {ride.viewer, reader.next_claim, from, nullptr, &known}};
   }
   return {};
 }
@@ -213,15 +226,15 @@ std::optional<Split> choose_split(const Ring& ring, const BufferPrice& price, Se
 
 std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, const BufferPrice& price,
                                                         Seconds affordable, Seconds now) {
-  const Ride* ride = foremost_unmerged(ring);
-  if (ride == nullptr) return {};
+  const std::optional<Reader> reader = last_reader(ring);
+  if (!reader || reader->until <= ring.head + kLeastSaving) return {};
   const Seconds reach = std::min(price.reach(*ring.film), affordable);
   const bool whole = price.keeps_whole(*ring.film);
-  const Offer local = nearest_ring_ahead(ring, *ride, reach, now);
-  const Offer remote = nearest_stream_ahead(ring, *ride, reach, now);
+  const Offer local = nearest_ring_ahead(ring, *reader, reach, now);
+  const Offer remote = nearest_stream_ahead(ring, *reader, reach, now);
   const Offer& best = local.cost <= std::min(reach, whole ? reach : remote.cost) ? local : remote;
   if (best.cost > reach) return {};
-  if (!whole && !pays_for_all(ring, *ride, best, price)) return {};
+  if (!whole && !pays_for_all(ring, *reader->ride, best, price)) return {};
   // A stream that has yet to pass the ring's head can simply take over.
   if (best.merge.stream != nullptr && Rings::find(*ring.film, best.merge.position, now) == &ring) {
     if (best.merge.stream->phase < ring.need() - kLeadSlack / 2) return {};

@@ -25,6 +25,7 @@ struct Split {
 // through a ring that the node has already, or from a stream that it has yet to join.
 struct Merge {
   Viewer* viewer;
+  const Cursor* next_claim;  // not null if this only shortens the patch of an earlier merge
   Seconds position;
   Ring* ring;
   const KnownStream* stream;

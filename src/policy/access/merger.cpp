@@ -3,17 +3,18 @@
 namespace kvod::policy {
 namespace {
 
-bool is_claim(const Cursor& cursor) { return cursor.rides.front().viewer->claim == &cursor; }
+// A claim has done its work once the cursor before it is in the same ring.
+bool is_reached(const Cursor& cursor) {
+  if (!cursor.is_claim()) return false;
+  const Cursor* before = cursor.rides.front().viewer->before(cursor);
+  return before != nullptr && before->ring == cursor.ring;
+}
 
 // Where the ring expects to stop needing its feed: at the last of its viewers' merges.
 Seconds expected_end(const Ring& ring) {
   Seconds end = ring.head;
   for (const auto& cursor : ring.cursors) {
-    for (const Ride& ride : cursor->rides) {
-      const Viewer& viewer = *ride.viewer;
-      const bool merging = viewer.claim != nullptr && viewer.main == cursor.get();
-      end = std::max(end, merging ? viewer.claim->from : ride.span.until);
-    }
+    for (const Ride& ride : cursor->rides) end = std::max(end, cursor->leaves_at(ride));
   }
   return end;
 }
@@ -48,16 +49,13 @@ void Merger::fuse(Ring& ring, Seconds now) {
     if (ring.request) feeds_.hand_over(ring.request->message.feed, &ring);
     rings_.absorb(ring, *next);
     Rings::settle(ring, now);
-
-    std::vector<Viewer*> arrived;
-    for (const auto& cursor : ring.cursors) {
-      Viewer& viewer = *cursor->rides.front().viewer;
-      if (is_claim(*cursor) && viewer.main != nullptr && viewer.main->ring == &ring) {
-        arrived.push_back(&viewer);
-      }
-    }
-    for (Viewer* viewer : arrived) rings_.remove(viewer->claim, now);
   }
+
+  std::vector<Cursor*> reached;
+  for (const auto& cursor : ring.cursors) {
+    if (is_reached(*cursor)) reached.push_back(cursor.get());
+  }
+  for (Cursor* claim : reached) rings_.unclaim(*claim, now);
 }
 
 bool Merger::improve(Ring& ring, Seconds now, Seconds& next) {
@@ -122,16 +120,17 @@ void Merger::merge(const Merge& merge, Seconds now) {
   Viewer& viewer = *merge.viewer;
   Ring& ahead =
       merge.ring != nullptr ? *merge.ring : rings_.find_or_open(*viewer.film, merge.position, now);
-  viewer.claim =
-      &rings_.add_mark(ahead, {&viewer, {merge.position, kForever}, viewer.picture}, now);
+  Cursor& claim =
+      rings_.add_mark(ahead, {&viewer, {merge.position, kForever}, viewer.picture}, now);
+  viewer.claims.insert(std::ranges::find(viewer.claims, merge.next_claim), &claim);
   if (merge.stream != nullptr) split(ahead, {kForever, merge.stream}, now);
 }
 
-void Merger::call_off(Viewer& viewer, Seconds now, Seconds again_at) {
-  rings_.remove(viewer.claim, now);
-  if (viewer.main == nullptr) return;
-  rings_.touch(*viewer.main->ring, now);
-  viewer.main->ring->ask_after = again_at;
+void Merger::call_off(Cursor& claim, Seconds now, Seconds again_at) {
+  if (const Cursor* before = claim.rides.front().viewer->before(claim)) {
+    before->ring->ask_after = again_at;
+  }
+  rings_.unclaim(claim, now);
 }
 
 void Merger::granted(Ring& ring, const Granted& granted, Seconds now) {
@@ -180,21 +179,21 @@ void Merger::shed(const std::vector<Ring*>& rings, Seconds amount, Seconds now) 
     amount -= spare;
     rings_.touch(*ring, now);
     const Seconds promised_from = ring->tail + spare;
-    std::vector<Viewer*> merging;
+    std::vector<Cursor*> claims;
     std::vector<Viewer*> stopped;
     Seconds tail = promised_from;
     for (const auto& cursor : ring->cursors) {
       Viewer& viewer = *cursor->rides.front().viewer;
       if (!cursor->is_mark() || cursor->from >= promised_from) continue;
-      if (viewer.claim == cursor.get()) {
-        merging.push_back(&viewer);
+      if (cursor->is_claim()) {
+        claims.push_back(cursor.get());
       } else if (viewer.main == cursor.get()) {
         stopped.push_back(&viewer);
       } else {
         tail = std::min(tail, cursor->from);
       }
     }
-    for (Viewer* viewer : merging) call_off(*viewer, now, now + spare);
+    for (Cursor* claim : claims) call_off(*claim, now, now + spare);
     for (Viewer* viewer : stopped) rings_.remove(viewer->main, now);
     ring->tail = tail;
   }

@@ -21,7 +21,7 @@ class Merger {
   bool ask(Ring& ring, Seconds cut, Priority priority, FeedId replaces, Seconds now);
   void granted(Ring& ring, const Granted& granted, Seconds now);
   // Gives up a merge. The viewer still has its own stream.
-  void call_off(Viewer& viewer, Seconds now, Seconds again_at);
+  void call_off(Cursor& claim, Seconds now, Seconds again_at);
   // Tells the ring's server what the ring needs now.
   void sync(Ring& ring, Seconds now);
   // Gives up film that nobody was promised, the largest holdings first.

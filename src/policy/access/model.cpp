@@ -1,8 +1,14 @@
 #include "policy/access/model.h"
 
+#include <utility>
+
 #include "core/error.h"
 
 namespace kvod::policy {
+
+bool Cursor::is_claim() const {
+  return is_mark() && std::ranges::count(rides.front().viewer->claims, this) > 0;
+}
 
 Seconds Cursor::need_beyond(Seconds position) const {
   Seconds need = kParked;
@@ -20,6 +26,11 @@ Seconds Cursor::reads_until() const {
   Seconds until = 0;
   for (const Ride& ride : rides) until = std::max(until, ride.span.until);
   return until;
+}
+
+Seconds Cursor::leaves_at(const Ride& ride) const {
+  const Cursor* claim = ride.viewer->after(*this);
+  return claim != nullptr ? claim->from : ride.span.until;
 }
 
 Ride& Cursor::ride_of(const Viewer& viewer) {
@@ -66,6 +77,19 @@ const KnownStream* Film::stream_of(const Feed& feed) const {
     return known.stream == feed.stream && known.server == feed.server;
   });
   return found == streams.end() ? nullptr : &*found;
+}
+
+Cursor* Viewer::before(const Cursor& claim) const {
+  const auto found = std::ranges::find(claims, &claim);
+  return found == claims.begin() ? main : *std::prev(found);
+}
+
+Cursor* Viewer::after(const Cursor& cursor) const {
+  Cursor* previous = main;
+  for (Cursor* claim : claims) {
+    if (std::exchange(previous, claim) == &cursor) return claim;
+  }
+  return nullptr;
 }
 
 }  // namespace kvod::policy

@@ -50,6 +50,7 @@ struct Cursor {
   static constexpr std::size_t kCrowd = 8;
   bool crowded() const { return rides.size() > kCrowd; }
   bool is_mark() const { return stream == StreamId{}; }
+  bool is_claim() const;
   Seconds at(Seconds now) const { return std::max(from, now + phase); }
   bool moving(Seconds now) const { return now + phase >= from - kTiny; }
 
@@ -57,6 +58,8 @@ struct Cursor {
   Seconds need_beyond(Seconds position) const;
   Seconds hindmost_picture() const;
   Seconds reads_until() const;
+  // Where the ride ends, or comes to film that another ring is keeping for it.
+  Seconds leaves_at(const Ride& ride) const;
   Ride& ride_of(const Viewer& viewer);
 };
 
@@ -156,6 +159,8 @@ struct Wish {
 };
 
 struct Viewer {
+  static constexpr std::size_t kMostClaims = 4;  // more would save nothing
+
   ViewerId id{};
   Film* film = nullptr;
   bool guest = false;         // adopted, so it uses the room that is kept for a failure
@@ -165,9 +170,11 @@ struct Viewer {
   Seconds picture = kParked;  // a phase, while it plays
   Seconds stopped_at = 0;     // a position, while it does not
 
-  Cursor* main = nullptr;    // open-ended; a mark while the viewer is not playing
-  Cursor* patch = nullptr;   // the interaction stream that fills the box up to where `main` began
-  Cursor* claim = nullptr;   // a mark in a ring further ahead, which the viewer is merging into
+  Cursor* main = nullptr;   // open-ended; a mark while the viewer is not playing
+  Cursor* patch = nullptr;  // the interaction stream that fills the box up to where `main` began
+  // Marks in the rings further ahead that the viewer is merging into, in order of position. Each
+  // ring need be fed only as far as the next claim.
+  std::vector<Cursor*> claims;
   std::optional<Feed> scan;  // absent in a scan that lives on its neighbors' reservations
   std::optional<Wish> wish;
 
@@ -175,6 +182,9 @@ struct Viewer {
   Seconds regrouped_at = -kForever;
 
   Seconds position(Seconds now) const { return mode == Mode::kPlay ? now + picture : stopped_at; }
+  // The viewer's film comes through `main` and then through each claim. Null where there is none.
+  Cursor* before(const Cursor& claim) const;
+  Cursor* after(const Cursor& cursor) const;
 };
 
 }  // namespace kvod::policy

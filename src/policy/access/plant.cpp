@@ -64,14 +64,11 @@ void Plant::drop(Viewer& viewer, Seconds now) {
   transport_.drop(now, rider_of(viewer.id));
   alight(viewer, viewer.patch, now);
   alight(viewer, viewer.main, now);
-  rings_.remove(viewer.claim, now);
+  rings_.unclaim_all(viewer, now);
 }
 
 void Plant::park(Viewer& viewer, Seconds now) {
-  if (viewer.claim != nullptr) {
-    rings_.touch(*viewer.claim->ring, now);
-    viewer.claim->rides.front().picture = kParked;
-  }
+  retime_claims(viewer, kParked, now);
   finish(viewer, viewer.patch, now);
   if (viewer.main == nullptr || viewer.main->is_mark()) return;
   Ring& ring = *viewer.main->ring;
@@ -83,10 +80,7 @@ void Plant::park(Viewer& viewer, Seconds now) {
 
 void Plant::retime(Viewer& viewer, Seconds now) {
   transport_.show(rider_of(viewer.id), viewer.picture);
-  if (viewer.claim != nullptr) {
-    rings_.touch(*viewer.claim->ring, now);
-    viewer.claim->rides.front().picture = viewer.picture;
-  }
+  retime_claims(viewer, viewer.picture, now);
   for (Cursor** slot : {&viewer.patch, &viewer.main}) {
     Cursor* stream = *slot;
     if (stream == nullptr) continue;
@@ -110,6 +104,13 @@ void Plant::retime(Viewer& viewer, Seconds now) {
   }
 }
 
+void Plant::retime_claims(const Viewer& viewer, Seconds picture, Seconds now) {
+  for (Cursor* claim : viewer.claims) {
+    rings_.touch(*claim->ring, now);
+    claim->rides.front().picture = picture;
+  }
+}
+
 void Plant::update(Ring& ring, Seconds now) {
   absl::InlinedVector<std::pair<Viewer*, Cursor*>, 4> over;
   for (const auto& cursor : ring.cursors) {
@@ -121,7 +122,11 @@ void Plant::update(Ring& ring, Seconds now) {
     }
   }
   for (const auto& [viewer, cursor] : over) {
-    if (viewer->patch == cursor && viewer->main != nullptr) rings_.touch(*viewer->main->ring, now);
+    if (viewer->patch == cursor) {
+      // The viewer is free to move again.
+      if (viewer->main != nullptr) rings_.touch(*viewer->main->ring, now);
+      if (!viewer->claims.empty()) rings_.touch(*viewer->claims.front()->ring, now);
+    }
     alight(*viewer, viewer->patch == cursor ? viewer->patch : viewer->main, now);
   }
   for (const auto& cursor : ring.cursors) {
@@ -138,8 +143,7 @@ bool Plant::regroup(Ring& ring, Seconds now, Seconds& next) {
   bool hindmost = true;
   for (const auto& cursor : ring.cursors) {
     if (cursor->is_mark()) {
-      Viewer& viewer = *cursor->rides.front().viewer;
-      if (viewer.claim == cursor.get() && take_up_claim(viewer, now, next)) return true;
+      if (cursor->is_claim() && take_up_claim(*cursor, now, next)) return true;
     } else if (cursor->reads_until() == kForever) {
       if (move_riders(*cursor, hindmost, now)) return true;
       hindmost = false;
@@ -149,12 +153,13 @@ bool Plant::regroup(Ring& ring, Seconds now, Seconds& next) {
 }
 
 // As soon as the box has room for the film that a merge is catching, it goes there.
-bool Plant::take_up_claim(Viewer& viewer, Seconds now, Seconds& next) {
-  const Cursor& claim = *viewer.claim;
+bool Plant::take_up_claim(Cursor& claim, Seconds now, Seconds& next) {
+  Viewer& viewer = *claim.rides.front().viewer;
   Ring& ring = *claim.ring;
   const Window window = window_of(claim);
   if (viewer.mode != Mode::kPlay || viewer.patch != nullptr || viewer.main == nullptr ||
-      viewer.main->crowded() || !ring.feed_serves(claim.need_beyond(0))) {
+      viewer.main->crowded() || &claim != viewer.claims.front() ||
+      !ring.feed_serves(claim.need_beyond(0))) {
     return false;
   }
   const Seconds from = claim.from;
@@ -171,6 +176,7 @@ bool Plant::take_up_claim(Viewer& viewer, Seconds now, Seconds& next) {
   } else {
     return false;
   }
+  rings_.unclaim(claim, now);
   return true;
 }
 
@@ -180,7 +186,7 @@ bool Plant::move_riders(Cursor& stream, bool hindmost, Seconds now) {
   if (!hindmost && now < stream.content_until) return false;
   const bool free_to_move = std::ranges::all_of(stream.rides, [&](const Ride& ride) {
     const Viewer& viewer = *ride.viewer;
-    return viewer.main == &stream && viewer.patch == nullptr && viewer.claim == nullptr &&
+    return viewer.main == &stream && viewer.patch == nullptr && viewer.claims.empty() &&
            now >= viewer.regrouped_at + kRegroupEvery;
   });
   if (!free_to_move) return false;
@@ -240,7 +246,6 @@ void Plant::transfer(Viewer& viewer, Cursor& to, Seconds from, Seconds now) {
   viewer.patch = &old;
   viewer.main = &to;
   viewer.regrouped_at = now;
-  rings_.remove(viewer.claim, now);
 }
 
 Cursor& Plant::open(Ring& ring, Seconds position, Seconds phase, Seconds now) {

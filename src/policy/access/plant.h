@@ -50,7 +50,8 @@ class Plant {
   void alight(Viewer& viewer, Cursor*& cursor, Seconds now);
   void finish(Viewer& viewer, Cursor*& cursor, Seconds now);
   void transfer(Viewer& viewer, Cursor& to, Seconds from, Seconds now);
-  bool take_up_claim(Viewer& viewer, Seconds now, Seconds& next);
+  void retime_claims(const Viewer& viewer, Seconds picture, Seconds now);
+  bool take_up_claim(Cursor& claim, Seconds now, Seconds& next);
   bool move_riders(Cursor& stream, bool hindmost, Seconds now);
 
   PlantCapacity capacity_;

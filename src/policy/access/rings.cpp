@@ -154,6 +154,18 @@ void Rings::remove(Cursor*& cursor, Seconds now) {
   std::erase_if(ring.cursors, [&](const auto& other) { return other.get() == doomed; });
 }
 
+void Rings::unclaim(Cursor& claim, Seconds now) {
+  Viewer& viewer = *claim.rides.front().viewer;
+  if (const Cursor* before = viewer.before(claim)) touch(*before->ring, now);
+  const auto slot = std::ranges::find(viewer.claims, &claim);
+  remove(*slot, now);
+  viewer.claims.erase(slot);
+}
+
+void Rings::unclaim_all(Viewer& viewer, Seconds now) {
+  while (!viewer.claims.empty()) unclaim(*viewer.claims.back(), now);
+}
+
 void Rings::book(Ring& ring, Seconds now, Seconds latest) {
   ring.tail = ring.tail_at(now);
   const int growth = int{ring.head_moving(now)} - int{tail_moving(ring, now)};

@@ -32,6 +32,9 @@ class Rings {
   Cursor& add_mark(Ring& ring, const Ride& ride, Seconds now);
   // Removes the cursor, if there is one, and clears the pointer.
   void remove(Cursor*& cursor, Seconds now);
+  // Takes a claim from its viewer, whose ring before it must then be fed further.
+  void unclaim(Cursor& claim, Seconds now);
+  void unclaim_all(Viewer& viewer, Seconds now);
 
   // Fixes the ring's course until `latest` or the next change in its geometry. Behind each virtual
   // stream it keeps `history(riders)` seconds.
