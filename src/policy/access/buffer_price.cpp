@@ -42,7 +42,10 @@ bool BufferPrice::keeps_whole(const Film& film) const {
   // In a large region sharing is cheaper, but more than the film's few servers could carry.
   constexpr double kUnbroken = 3;  // viewers within reach, so that film passes from one to the next
   const bool swamps = sharing > server_streams_ && viewers > kUnbroken * holding;
-  return swamps || sharing > access_nodes_ * holding;
+  // Boxes hold part of each offset and patches serve several viewers, so sharing does better than
+  // that estimate.
+  constexpr double kMargin = 1.5;
+  return swamps || sharing > kMargin * access_nodes_ * holding;
 }
 
 Seconds BufferPrice::least_gain(const Film& film) const {

@@ -12,8 +12,6 @@ namespace {
 constexpr Seconds kJoinMargin = 0.1;
 // A split undoes a merge, so it takes a clearly better bargain.
 constexpr double kOverReach = 1.5;
-// A merge pays only while its viewers stay put, so it must save more than its memory costs.
-constexpr double kPayingShare = 0.8;
 constexpr Seconds kLeastSaving = 1.0;
 constexpr double kOutnumbered = 8;
 constexpr Seconds kShortStep = 3;  // all of a crowd can take it
@@ -145,7 +143,7 @@ bool pays_for_all(const Ring& ring, const Ride& ride, const Offer& offer,
     return false;
   }
   const Seconds held_now = std::max(0.0, ring.feed->phase - ride.picture - ring.film->box_room);
-  return subscribers * (offer.cost - held_now) <= kPayingShare * price.stream_worth();
+  return subscribers * (offer.cost - held_now) <= price.stream_worth();
 }
 
 }  // namespace
