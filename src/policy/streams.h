@@ -49,7 +49,8 @@ class Streams {
   // Comes before a stream's first ride, and whenever its phase or kind changes.
   virtual void pace(Seconds now, StreamId stream, TitleId title, Seconds phase,
                     bool interaction) = 0;
-  // Adds a ride, or changes its span. What the rider has been sent is not sent again.
+  // Adds a ride, or changes its span. What the rider has been sent is not sent again, and a later
+  // start does not cancel what is due to it already.
   virtual void ride(Seconds now, StreamId stream, RiderId rider, Span span) = 0;
   // Ends all of a rider's rides at once, sent or not.
   virtual void drop(Seconds now, RiderId rider) = 0;

@@ -86,7 +86,7 @@ void Sender::ride(Seconds now, StreamId id, policy::RiderId rider, policy::Span 
   }
   Ride& ride = **same;
   const BlockIndex was_next = ride.has_backlog() ? ride.next() : -1;
-  ride.span = blocks;
+  ride.change_span(blocks);
   ride.released = std::max(ride.released, std::min(stream.head, stream.due_until(at)));
   if (ride.next() != was_next) begin_backlog(at, ride);
   ticks_.put_no_later(stream, at);

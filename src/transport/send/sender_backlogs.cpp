@@ -96,7 +96,10 @@ bool Sender::send_next(Time now, Ride& ride) {
   }
 
   Shipment shipment{{block, stream.purpose()}};
-  if (ride.starting > 0 && hop_.to_boxes()) shipment.parity = starting_parity(block->shape());
+  // It saves one viewer a round trip, which is not worth the film of others who wait.
+  if (ride.starting > 0 && hop_.to_boxes() && outlet_.arrears(now) == Duration{}) {
+    shipment.parity = starting_parity(block->shape());
+  }
   Receiver& receiver = *ride.receiver;
   const Time room = receiver.room_at(now, shipment.wire_bytes(), ride.waiting_since);
   if (room > now) {

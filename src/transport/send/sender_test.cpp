@@ -212,6 +212,16 @@ TEST(Sender, WhatWasDueStillGoesAfterTheStreamParks) {
   EXPECT_THAT(rig.blocks_to(1), ElementsAre(0, 1, 2, 3, 4));
 }
 
+TEST(Sender, WhatWasDueStillGoesAfterTheRiderSkipsAhead) {
+  Rig rig;
+  rig.pace(1, 3.5 * kBlock);
+  rig.ride(1, 1, 0);
+  rig.run(1ms);
+  rig.ride(1, 1, 6);
+  rig.run(2s);
+  EXPECT_THAT(rig.blocks_to(1), ElementsAre(0, 1, 2, 3, 6, 7));
+}
+
 TEST(Sender, WaitsForAMissingBlockThenAsksThenGoesOnWithoutIt) {
   Rig rig;
   rig.absent = {1, 2};
@@ -349,6 +359,17 @@ TEST(Sender, ABoxThatIsAboutToRunDryDoesNotWaitForItsTurn) {
   rig.ride(13, 13, 0);
   rig.run(5s);
   EXPECT_GT(kBlock * static_cast<double>(rig.blocks_to(13).size()), 1 + 5 + 0.6);
+}
+
+TEST(Sender, AStartGoesWithoutParityWhileOthersWait) {
+  Rig rig(10, 13);
+  overload(rig);
+  const double parity = rig.sender.sent().parity;
+  rig.pace(13, policy::kLead);
+  rig.ride(13, 13, 0);
+  rig.run(2s);
+  EXPECT_THAT(rig.blocks_to(13), testing::IsSupersetOf({0, 1}));
+  EXPECT_EQ(rig.sender.sent().parity, parity);
 }
 
 TEST(Sender, ARepairDoesNotWaitForAsLongAsNormalPlayDoes) {

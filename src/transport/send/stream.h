@@ -47,6 +47,14 @@ struct Ride : Appointment {
   Time shown_at(BlockIndex block) const;
   bool hears_group() const { return joined_in != 0 && receiver->has_seen(joined_in); }
 
+  // Policy takes what was due for sent, so a later start skips only what was not.
+  void change_span(BlockRange blocks) {
+    if (has_backlog() && blocks.from > span.from) {
+      for (BlockIndex block = released; block < blocks.from; ++block) sent.insert(block);
+      blocks.from = span.from;
+    }
+    span = blocks;
+  }
   void mark_sent(Time now, BlockIndex block) {
     sent.insert(block);
     sent_last = block;
