@@ -15,7 +15,7 @@ bool outranks(const Group& group, const Group* other) {
 
 }  // namespace
 
-Time Group::room_at(Time now, double bytes, Time waiting_since) const {
+Time Group::room_at(Time now, double bytes) const {
   Time room = now;
   for (Receiver* hearer : hearers) {
     room = std::max(room, hearer->room_at(now, bytes, waiting_since, this));
@@ -71,7 +71,10 @@ Time Receiver::room_at(Time now, double wire_bytes, Time waiting_since, const Gr
   Time relief = line_.next_fall();
   for (const auto& [other, left_in] : memberships_) {
     const bool imminent = other->due_at > now - kLineWindow && other->due_at < now + kLineWindow;
-    if (!imminent || !outranks(*other, group) || now >= waiting_since + kMostYielding) continue;
+    // A crowd's lines are never all free by chance, so its block must be able to claim them.
+    const bool impatient = std::min(waiting_since, other->waiting_since) <= now - kMostYielding;
+    const bool first = impatient ? other->waiting_since < waiting_since : outranks(*other, group);
+    if (!imminent || !first) continue;
     load += other->wire_bytes;
     relief = std::min(relief, left_in == 0 ? other->due_at + kLineWindow : now + kLookAgain);
   }

@@ -17,10 +17,11 @@ struct Group {
   double wire_bytes = 0;  // of its last block
   Time sent_at = Time::min();
   Time due_at = kNever;
+  Time waiting_since = kNever;     // for room for its next block
   std::vector<Receiver*> hearers;  // from when they are told to join until they have left
 
   // When to try again, or `now` if every hearer's line has room.
-  Time room_at(Time now, double bytes, Time waiting_since) const;
+  Time room_at(Time now, double bytes) const;
 };
 
 // One box or access node, as a sender sees it: the groups that it is told to be in, and the room
@@ -52,6 +53,7 @@ class Receiver {
 
   // When to try again, or `now` if the line has room. Private film keeps out of the way of shared
   // blocks that are about to fall due, and a `group`'s keeps out of the way of larger groups'.
+  // After a while, whichever has waited longest goes first.
   Time room_at(Time now, double wire_bytes, Time waiting_since, const Group* group = nullptr);
   void carry(Time now, double wire_bytes);
   Time slicing_until() const { return slicing_until_; }

@@ -48,8 +48,14 @@ void Sender::tick(Time now, Stream& stream) {
 Time Sender::multicast_head(Time now, Stream& stream) {
   Group& group = *stream.group;
   const wire::BlockRef block = source_.find(now, stream.name_of(stream.head));
-  const Time since = std::max(stream.due_at(stream.head), group.sent_at);
-  if (!block) return await(now, stream, stream.head, since);
+  if (!block) {
+    return await(now, stream, stream.head, std::max(stream.due_at(stream.head), group.sent_at));
+  }
+  // A backlog that is still in the queue has been turned away by the budget.
+  if (in_turn_.next() != kNever && in_turn_.next() < first_shown(stream)) {
+    group.due_at = group.waiting_since = kNever;
+    return now + Outlet::kRetry;
+  }
 
   Shipment shipment{{block, stream.purpose()}};
   const std::size_t listeners = count_listeners(stream);
@@ -57,11 +63,10 @@ Time Sender::multicast_head(Time now, Stream& stream) {
   shipment.parity = stream.parity.packets_for(block->shape());
   group.wire_bytes = shipment.wire_bytes();
   // Lines are kept clear for the time at which a block is due, so only a late one finds them busy.
-  group.due_at = group.room_at(now, group.wire_bytes, since);
+  group.waiting_since = std::min(group.waiting_since, now);
+  group.due_at = group.room_at(now, group.wire_bytes);
   if (group.due_at > now) return group.due_at;
-  // A backlog that is still in the queue has been turned away by the budget.
-  const bool gives_way = in_turn_.next() != kNever && in_turn_.next() < first_shown(stream);
-  if (gives_way || !outlet_.affords(now, shipment, Urgency::kNormalPlay)) {
+  if (!outlet_.affords(now, shipment, Urgency::kNormalPlay)) {
     ++counters_["budget_delayed_play"];
     return group.due_at = now + Outlet::kRetry;
   }
@@ -81,6 +86,7 @@ Time Sender::multicast_head(Time now, Stream& stream) {
 
 void Sender::release(Time now, Stream& stream, BlockIndex until) {
   stream.head = until;
+  if (stream.group) stream.group->waiting_since = kNever;
   for (Ride& ride : stream.rides) {
     const bool had_backlog = ride.has_backlog();
     ride.released = std::max(ride.released, until);

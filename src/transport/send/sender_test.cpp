@@ -202,6 +202,20 @@ TEST(Sender, ABoxInTwoGroupsThatLeaveNoGapStillGetsItsBacklog) {
   EXPECT_LE(rig.peak(100ms, 1), 0.8);
 }
 
+TEST(Sender, BoxesThatKeepTheirLinesBusyDoNotHoldUpTheCrowd) {
+  constexpr ReceiverId kCrowd = 40;
+  Rig rig(1000, kCrowd);
+  rig.pace(1, 600 * kBlock - 0.2);
+  for (ReceiverId box = 1; box <= kCrowd; ++box) rig.ride(1, box, 600);
+  rig.run(1s);
+  for (ReceiverId round = 0; round < 10 * 50; ++round, rig.run(20ms)) {
+    for (ReceiverId box = 2; box <= kCrowd; ++box) {
+      if (round >= box && (round - box) % 8 == 0) rig.ask(box, static_cast<BlockIndex>(round));
+    }
+  }
+  EXPECT_GE(rig.blocks_to(1).size(), 10 / kBlock);
+}
+
 TEST(Sender, WhatWasDueStillGoesAfterTheStreamParks) {
   Rig rig;
   rig.pace(1, 2);
