@@ -12,14 +12,15 @@ constexpr Seconds kBoxBurst = 2;  // of film: one lead
 
 }  // namespace
 
-bool Repairs::ask(Time now, Receiver& receiver, const wire::BlockName& name, PacketList packets) {
+bool Repairs::ask(Time now, Receiver& receiver, const wire::BlockName& name, PacketList packets,
+                  Time pressing_at) {
   auto found = queues_.find(receiver.id());
   if (found == queues_.end()) {
     const TokenBucket allowance(hop_.stream_bytes(), kBoxBurst * hop_.stream_bytes());
     found = queues_.emplace(receiver.id(), Queue{{}, &receiver, allowance, {}}).first;
   }
   Queue& queue = found->second;
-  Request request{name, std::move(packets), now, now + kLifetime};
+  Request request{name, std::move(packets), now, now + kLifetime, pressing_at};
   if (const auto same = std::ranges::find(queue.requests, name, &Request::name);
       same != queue.requests.end()) {
     request.since = same->since;
@@ -73,7 +74,9 @@ Time Repairs::serve(Time now, Queue& queue, const Request& request) {
 
   // A scan has a reservation, so its pictures rank with normal play.
   const bool picture = request.name.track == wire::Track::kScan && request.packets.empty();
-  const Urgency urgency = picture ? Urgency::kNormalPlay : Urgency::kRepair;
+  // So do the packets that complete a block which is about to be shown.
+  const bool completes = now >= request.pressing_at && !request.packets.empty();
+  const Urgency urgency = picture || completes ? Urgency::kNormalPlay : Urgency::kRepair;
   Shipment shipment{{std::move(block),
                      picture ? wire::Purpose::kInteraction : wire::Purpose::kRepair,
                      request.packets}};

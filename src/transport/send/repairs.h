@@ -21,7 +21,9 @@ class Repairs {
       : hop_(hop), outlet_(outlet), source_(source), counters_(counters) {}
 
   // With no `packets`, the whole block. False if the receiver has too much waiting already.
-  bool ask(Time now, Receiver& receiver, const wire::BlockName& name, PacketList packets);
+  // From `pressing_at` on, lost packets rank with normal play.
+  bool ask(Time now, Receiver& receiver, const wire::BlockName& name, PacketList packets,
+           Time pressing_at);
   void arrived(Time now, const wire::BlockName& name);
   void forget(ReceiverId receiver) { queues_.erase(receiver); }
 
@@ -34,6 +36,7 @@ class Repairs {
     PacketList packets;
     Time since;
     Time expires;
+    Time pressing_at;
   };
   struct Queue : Appointment {
     Receiver* receiver;

@@ -117,9 +117,11 @@ void Sender::end(Time now, Ride& ride) {
 bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets) {
   Client& client = clients_.at(id);
   if (now < client.receiver.slicing_until() + kInFlight) return false;
+  Time pressing_at = kNever;
   for (Ride* ride : client.rides) {
     Stream& stream = *ride->stream;
     if (stream.name_of(name.index) != name) continue;
+    pressing_at = ride->pressing_at(name.index);
     if (packets.empty()) {
       const bool due = name.index < std::max(ride->released, stream.due_until(now));
       const bool just_sent = name.index == ride->sent_last && now < ride->sent_at + kInFlight;
@@ -128,7 +130,7 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
       stream.parity.asked(id, name.index, packets.size());
     }
   }
-  return repairs_.ask(now, client.receiver, name, std::move(packets));
+  return repairs_.ask(now, client.receiver, name, std::move(packets), pressing_at);
 }
 
 void Sender::arrived(Time now, const wire::BlockName& name) {

@@ -9,8 +9,6 @@ namespace {
 // However busy the node is, a backlog goes at normal speed and this many blocks ahead of a viewer
 // who began to play with it. Anything faster is a burst.
 constexpr double kAssuredBlocks = 2.5;
-// A box with less in hand could not ride out a repair, so film up to there is normal play too.
-constexpr Duration kLeastLead = std::chrono::milliseconds(800);
 constexpr BlockIndex kLookAhead = 2;
 constexpr Duration kYield = kLineWindow / 4;
 // No picture stalls for so long, so it has gone on in a gap.
@@ -29,10 +27,7 @@ void skip_to_picture(Time now, Ride& ride) {
   }
 }
 
-Time turn_of(const Ride& ride) {
-  if (!ride.receiver->picture()) return ride.turn_at;
-  return std::min(ride.turn_at, ride.shown_at(ride.next()) - kLeastLead);
-}
+Time turn_of(const Ride& ride) { return std::min(ride.turn_at, ride.pressing_at(ride.next())); }
 
 // Enough for a first block to need no repair 997 times in 1,000 at 1% loss.
 std::size_t starting_parity(wire::Shape shape) {

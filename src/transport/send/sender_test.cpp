@@ -394,6 +394,25 @@ TEST(Sender, ARepairDoesNotWaitForAsLongAsNormalPlayDoes) {
   EXPECT_GT(rig.sender.sent().repair, 0);
 }
 
+TEST(Sender, ARepairOfWhatIsAboutToBeShownDoesNotShareTheFloor) {
+  Rig rig(10, 13);
+  rig.pace(13, 0);
+  rig.sender.show(policy::RiderId{13}, -3 - to_seconds(rig.now));
+  rig.ride(13, 13, 0);
+  overload(rig);
+  const auto ask_much = [&] {
+    for (ReceiverId box = 1; box <= 12; ++box) rig.ask(box, 1, {0, 1, 2});
+    rig.run(20ms);
+  };
+  for (int round = 0; round < 10; ++round) ask_much();
+  rig.sent.clear();
+  rig.ask(13, 1, {0, 1, 2, 3});
+  for (int round = 0; round < 10; ++round) ask_much();
+  EXPECT_TRUE(std::ranges::any_of(rig.sent, [](const Rig::Sent& each) {
+    return each.hearers.contains(13) && each.train.purpose == wire::Purpose::kRepair;
+  }));
+}
+
 TEST(Sender, DoesNotSendWhatThePictureHasPassedInAGap) {
   Rig rig;
   rig.pace(1, 0);

@@ -45,6 +45,10 @@ struct Ride : Appointment {
   bool has_backlog() const { return next() < std::min(released, span.until); }
   bool is_over() const;
   Time shown_at(BlockIndex block) const;
+  // From then on, the box has too little in hand to ride out a repair of the block.
+  Time pressing_at(BlockIndex block) const {
+    return receiver->picture() ? shown_at(block) - std::chrono::milliseconds(800) : kNever;
+  }
   bool hears_group() const { return joined_in != 0 && receiver->has_seen(joined_in); }
 
   // Policy takes what was due for sent, so a later start skips only what was not.
