@@ -208,10 +208,12 @@ TEST(Sender, BoxesThatKeepTheirLinesBusyDoNotHoldUpTheCrowd) {
   rig.pace(1, 600 * kBlock - 0.2);
   for (ReceiverId box = 1; box <= kCrowd; ++box) rig.ride(1, box, 600);
   rig.run(1s);
-  for (ReceiverId round = 0; round < 10 * 50; ++round, rig.run(20ms)) {
-    for (ReceiverId box = 2; box <= kCrowd; ++box) {
-      if (round >= box && (round - box) % 8 == 0) rig.ask(box, static_cast<BlockIndex>(round));
-    }
+  // Every 50 ms a block comes that one of them asked for 400 ms before.
+  for (BlockIndex block = 0; block < 200; ++block, rig.run(50ms)) {
+    rig.absent.insert(block + 8);
+    rig.ask(2 + block % (kCrowd - 1), block + 8);
+    rig.absent.erase(block);
+    rig.sender.arrived(rig.now, {kTitle, wire::Track::kPlay, block});
   }
   EXPECT_GE(rig.blocks_to(1).size(), 10 / kBlock);
 }
