@@ -53,13 +53,15 @@ void Sender::pace(Seconds now, StreamId id, TitleId title, Seconds phase, bool i
   }
   Stream& stream = streams_.at(id);
   const BlockIndex was_due = stream.due_until(at);
-  stream.phase = phase;
+  const Seconds was_at = std::exchange(stream.phase, phase);
+  if (const BlockIndex due = stream.due_until(at); due < was_due) {
+    stream.phase = was_at;
+    release(at, stream, was_due);  // policy counts on those
+    stream.phase = phase;
+    stream.head = due;
+  }
   stream.interaction = interaction;
   stream.idle_since = kNever;
-  if (stream.due_until(at) < was_due) {
-    release(at, stream, was_due);  // policy counts on those
-    stream.head = stream.due_until(at);
-  }
   ticks_.put_no_later(stream, at);
 }
 
@@ -79,6 +81,7 @@ void Sender::ride(Seconds now, StreamId id, policy::RiderId rider, policy::Span 
     Ride& added = stream.rides.emplace_back();
     added.stream = &stream;
     added.rider = rider;
+    added.phase = stream.phase;
     added.receiver = &client->second.receiver;
     added.span = {blocks.from, blocks.from};
     added.starting = std::clamp(stream.due_until(at) - blocks.from, 0, kStartingBlocks);

@@ -13,7 +13,6 @@ constexpr BlockIndex kLookAhead = 2;
 constexpr Duration kYield = kLineWindow / 4;
 // No picture stalls for so long, so it has gone on in a gap.
 constexpr Duration kTooLate = std::chrono::milliseconds(2500);
-constexpr Time kLastOfAll = kNever - Duration(1);  // for the film of a stream that has parked
 
 bool is_too_late(Time now, const Ride& ride) {
   return ride.receiver->picture() && ride.starting == 0 &&
@@ -51,8 +50,7 @@ void Sender::line_up(Time now, Ride& ride) {
   const Time turn = turn_of(ride);
   const bool early = now < turn;
   if (early) asleep_.put(ride, turn);
-  (early ? out_of_turn_ : in_turn_)
-      .put(ride.place, std::min(ride.shown_at(ride.next()), kLastOfAll));
+  (early ? out_of_turn_ : in_turn_).put(ride.place, ride.shown_at(ride.next()));
 }
 
 void Sender::send_backlogs(Time now, Agenda<Ride::Place>& queue) {

@@ -90,7 +90,9 @@ void Sender::release(Time now, Stream& stream, BlockIndex until) {
   for (Ride& ride : stream.rides) {
     const bool had_backlog = ride.has_backlog();
     ride.released = std::max(ride.released, until);
-    if (!had_backlog) begin_backlog(now, ride);
+    if (had_backlog) continue;
+    ride.phase = stream.phase;
+    begin_backlog(now, ride);
   }
 }
 

@@ -388,6 +388,16 @@ TEST(Sender, AStartGoesWithoutParityWhileOthersWait) {
   EXPECT_EQ(rig.sender.sent().parity, parity);
 }
 
+TEST(Sender, WhatWasDueKeepsItsPlaceAfterTheStreamParks) {
+  Rig rig(10, 13);
+  overload(rig);
+  rig.pace(13, 3.5 * kBlock);
+  rig.ride(13, 13, 0);
+  rig.pace(13, policy::kParked);
+  rig.run(2s);
+  EXPECT_THAT(rig.blocks_to(13), ElementsAre(0, 1, 2, 3));
+}
+
 TEST(Sender, ARepairDoesNotWaitForAsLongAsNormalPlayDoes) {
   Rig rig(10, 12);
   overload(rig);

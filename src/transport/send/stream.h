@@ -32,6 +32,7 @@ struct Ride : Appointment {
   struct Place : Appointment {
     Ride* ride = nullptr;
   } place{{}, this};
+  Seconds phase = policy::kParked;  // the stream's, when the backlog fell due
   Time turn_at;          // when its reservation next pays for a block; an earlier one is a burst
   Time waiting_since;    // for room for its next block
   bool starved = false;  // its next block is not at the source
@@ -97,9 +98,11 @@ struct Stream : Appointment {
   }
 };
 
-// A server does not know the picture, and takes it to be as near as it may be.
+// A server does not know the picture, and takes it to be as near as it may be. A stream that has
+// dropped back or parked has done so because its node takes the backlog for sent.
 inline Time Ride::shown_at(BlockIndex block) const {
-  const Seconds picture = receiver->picture().value_or(stream->phase - policy::kLead);
+  const Seconds picture =
+      receiver->picture().value_or(std::max(phase, stream->phase) - policy::kLead);
   return to_time(stream->timeline.start_of(block) - picture);
 }
 
