@@ -34,7 +34,33 @@ refused everybody, so never asked for a stream, so was never put right. A reset 
 one node in turn at every review, which costs a node the same at any size.
 
 The check is strict again, and the seeds in the tests pass. So did 4,000 trials of `node_lying_to_servers` and `mangled_datagrams`.
-`lying_server` fails 3 of 7,200 (seeds 1037, 4463 and 7083): the newcomer is refused, 2 s after the last lie, and another is served
-8 s later. Nothing stays stuck in them, and we did not find why they are slow.
 
 Before the check was restored, libFuzzer steered the same targets for three minutes, about 3,500 trials, and found no more.
+
+## The last three failures were a lost message
+
+`lying_server` still failed 3 of 7,200 trials (seeds 1037, 4463 and 7083): a newcomer was refused 2 s after the last lie. It looked like
+slowness, since another was served later. A trace showed that each node held an absurd load, and that the server's next true one **never
+arrived, on a link that stayed up**. The liar had given a frame a segment number that the server had not yet used. The node kept it, and
+dropped the true segment of that number as a repeat. Any message could have been lost so.
+
+Doubting a load that exceeds its capacity might have passed those seeds, and would have left the loss. The link now resets when its ends are
+out of step (bd1cc68):
+
+| What an end sees | What would have followed |
+|---|---|
+| An acknowledgement of a segment that it has not sent | The true one is dropped |
+| A hole that has held up later segments for 1 s | A false segment waits for its turn; or a lost one was falsely acknowledged, and nothing more arrives |
+
+If the true segment is sent within a round trip of the false one's turn, neither end can tell. 30,000 trials of `lying_server` then passed.
+
+## A hundred times the seeds
+
+`make test` tries one batch of seeds. A hundred fresh batches of every target take under ten minutes on four cores, and found two more faults:
+
+| Found | How often | Cure |
+|---|---|---|
+| A URL that ends in `?` or `&` aborted the gateway, before any token was checked. Boost.URL 1.81 asserts on an empty last parameter | 3 in 2,000,000 of `rtsp_request` | Such endings are cut off first (c96f49f) |
+| A box said that it was 4 s further on, and its shared stream was hurried to suit it. That burst filled a bystander's line, ahead of the two blocks that the bystander needed next, and it stalled for 29 ms | 1 in 15,000 of `lying_box` (seed 160119) | A correction never hurries a stream that others ride; that box gets its own (0546e63) |
+
+We thought of allowing a small hurry, for a box whose clock is fast. A liar could take many small steps, so there is none. The next hundred batches all passed.
