@@ -154,7 +154,7 @@ void Sender::advance(Time now) {
   repairs_.advance(now);  // first, or play that waits would take all the room that comes free
   while (Stream* stream = ticks_.take(now)) tick(now, *stream);
   while (Ride* ride = asleep_.take(now)) line_up(now, *ride);
-  send_backlogs(now, in_turn_);
+  if (now >= backlogs_wait_until_) send_backlogs(now, in_turn_);
   send_backlogs(now, out_of_turn_);
   const bool waiting = std::min(in_turn_.next(), out_of_turn_.next()) != kNever;
   ready_at_ = waiting ? now + Outlet::kRetry : kNever;

@@ -101,6 +101,7 @@ class Sender final : public policy::Streams {
   Agenda<Ride::Place> in_turn_;
   Agenda<Ride::Place> out_of_turn_;
   Time ready_at_ = kNever;
+  Time backlogs_wait_until_ = Time::min();  // for a shared block
   Time tidy_at_{};
 
   absl::node_hash_map<ReceiverId, Client> clients_;

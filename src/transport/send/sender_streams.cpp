@@ -52,7 +52,8 @@ Time Sender::multicast_head(Time now, Stream& stream) {
     return await(now, stream, stream.head, std::max(stream.due_at(stream.head), group.sent_at));
   }
   // A backlog that is still in the queue has been turned away by the budget.
-  if (in_turn_.next() != kNever && in_turn_.next() < first_shown(stream)) {
+  const auto pressing = [&] { return first_shown(stream) <= now + kLeastLead; };
+  if (in_turn_.next() != kNever && in_turn_.next() < first_shown(stream) && !pressing()) {
     group.due_at = group.waiting_since = kNever;
     return now + Outlet::kRetry;
   }
@@ -68,6 +69,8 @@ Time Sender::multicast_head(Time now, Stream& stream) {
   if (group.due_at > now) return group.due_at;
   if (!outlet_.affords(now, shipment, Urgency::kNormalPlay)) {
     ++counters_["budget_delayed_play"];
+    // With its parity it is the larger, so backlogs would take each bit of room before it could.
+    if (pressing()) backlogs_wait_until_ = now + Outlet::kRetry;
     return group.due_at = now + Outlet::kRetry;
   }
   group.sent_at = now;

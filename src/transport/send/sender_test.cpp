@@ -425,6 +425,22 @@ TEST(Sender, ARepairOfWhatIsAboutToBeShownDoesNotShareTheFloor) {
   }));
 }
 
+TEST(Sender, ASharedBlockThatIsAboutToBeShownGoesBeforeBacklogsThatAreLateAnyway) {
+  Rig rig(10, 16);
+  for (ReceiverId box = 1; box <= 16; ++box) {
+    const bool shares = box <= 2;
+    const Seconds position = shares ? 0 : 0.03 * box;
+    rig.pace(std::max(box, 2U), position);
+    rig.sender.show(policy::RiderId{box}, (shares ? -policy::kLead : 0) - to_seconds(rig.now));
+    rig.ride(std::max(box, 2U), box, 1);
+  }
+  for (int second = 1; second <= 8; ++second) {
+    rig.run(1s);
+    const Seconds sent_until = kBlock * static_cast<double>(1 + rig.blocks_to(1).size());
+    EXPECT_GT(sent_until, second - policy::kLead + 0.3) << "at " << second << " s";
+  }
+}
+
 TEST(Sender, DoesNotSendWhatThePictureHasPassedInAGap) {
   Rig rig;
   rig.pace(1, 0);

@@ -12,6 +12,9 @@
 // What a Sender keeps for each stream and for each rider on it.
 namespace kvod::transport {
 
+// With less in hand, a box could not ride out a repair.
+inline constexpr Duration kLeastLead = std::chrono::milliseconds(800);
+
 struct Stream;
 
 // A stream releases its blocks as they fall due. What it does not multicast to a rider is that
@@ -46,9 +49,8 @@ struct Ride : Appointment {
   bool has_backlog() const { return next() < std::min(released, span.until); }
   bool is_over() const;
   Time shown_at(BlockIndex block) const;
-  // From then on, the box has too little in hand to ride out a repair of the block.
   Time pressing_at(BlockIndex block) const {
-    return receiver->picture() ? shown_at(block) - std::chrono::milliseconds(800) : kNever;
+    return receiver->picture() ? shown_at(block) - kLeastLead : kNever;
   }
   bool hears_group() const { return joined_in != 0 && receiver->has_seen(joined_in); }
 
