@@ -110,7 +110,7 @@ class AccessPolicy {
 
   std::vector<RingView> rings(TitleId title, Seconds now) const;  // in order of position
   std::optional<ViewerView> view(ViewerId viewer, Seconds now) const;
-  // Whether the viewer waits with no stream, because this node has none to spare.
+  // Whether the viewer waits for a stream that this node cannot spare, and should ask another.
   bool crowded_out(ViewerId viewer) const;
   std::vector<ViewerId> viewers_of(TitleId title) const;
   AccessFigures figures(Seconds now) const;

@@ -79,6 +79,7 @@ class PlantCapacity : public Capacity {
 
   // A guest was adopted, and so uses the room that is kept for a failure.
   void count(bool guest, int change);
+  bool has_guests() const { return guests_ > 0; }
 
  private:
   std::size_t for_failure() const;

@@ -522,6 +522,16 @@ TEST(Failover, AFreedStreamGoesToAViewerWhoHasNoneBeforeAFreshControl) {
   }
 }
 
+TEST(Failover, AControlThatIsStuckAmongGuestsIsToldToAskElsewhere) {
+  Region region({.nodes = 1, .node_streams = 10});
+  fill_with_guests(region);
+  region.control(2, {.position = 2000});
+  region.run(1.5);
+  EXPECT_FALSE(region.node_of(2).crowded_out(ViewerId{2}));
+  region.run(1);
+  EXPECT_TRUE(region.node_of(2).crowded_out(ViewerId{2}));
+}
+
 TEST(Failover, AGuestWithFilmInHandLendsItsStreamAndHasOneAgainInTime) {
   Region region({.nodes = 1, .node_streams = 10, .box_buffer = 44});
   for (int viewer = 1; viewer <= 7; ++viewer) region.open(viewer, 0, viewer, Standing::kAdmitted);

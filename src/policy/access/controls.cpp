@@ -7,6 +7,7 @@ namespace {
 
 constexpr Seconds kRetryEvery = 0.2;
 constexpr Seconds kOverdueAfter = 1.0;
+constexpr Seconds kStuckAfter = 2.0;
 constexpr Seconds kLongestBlank = 3.0;  // an opening has 5 s to show a picture
 // A box whose node has lost the servers moves on well before this.
 constexpr Seconds kNewcomerPatience = 3.0;
@@ -117,7 +118,9 @@ void Controls::attempt(Viewer& viewer, Seconds now) {
   const Priority rank = rank_of(viewer, now);
   const bool full = own_streams(viewer) == 0 && !plant_.has_room(now, 1, rank);
   if (full) plant_.capacity().turn_away(now, rank);
-  wish.crowded_out = full && wish.priority <= Priority::kReboot;
+  // After a failure another node may have room. Otherwise all are alike, and moving would not help.
+  const bool stuck = plant_.capacity().has_guests() && now >= wish.since + kStuckAfter;
+  wish.crowded_out = full && (wish.priority <= Priority::kReboot || stuck);
   // A scan ends in a start that cannot wait, so it is the scan that waits while the node is behind.
   const bool begins_scan = wish.control.mode == Mode::kScan && viewer.mode != Mode::kScan;
   if (full || (needs_a_lead(viewer) && !plant_.can_build_a_lead(now, wish.priority, marked_)) ||
@@ -213,7 +216,8 @@ void Controls::advance(Seconds now) {
       wish.priority = Priority::kFailover;
     }
     attempt(*viewer, now);
-    if (!viewer->wish || !wish.crowded_out || !is_hungry(wish.since, now)) continue;
+    if (!viewer->wish || !wish.crowded_out || rank_of(*viewer, now) != Priority::kFailover)
+      continue;
     if (viewer->guest) ++hungry_.guests;
     if (is_owed(*viewer)) ++hungry_.hosts;
   }

@@ -152,7 +152,7 @@ struct Wish {
   bool queued = false;
   bool retried = false;
   bool lent = false;         // the viewer has given up a stream, and plays the film in hand
-  bool crowded_out = false;  // the viewer has no stream, and the plant has none for it
+  bool crowded_out = false;  // the plant has no stream for it, and another node should be asked
   Cursor* main = nullptr;
   Cursor* patch = nullptr;
   std::optional<Request> scan;
