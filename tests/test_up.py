@@ -2,7 +2,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness import Cluster, kvod, wait_until
+from harness import SMALL, Cluster, history, kvod, wait_until
 
 
 def processes_of(cluster):
@@ -79,3 +79,15 @@ def test_a_server_added_to_the_file_joins_the_running_cluster(tmp_path):
             file.write(f'[[server]]\nid = 7\naddress = "{ip}:7500"\n')
         cluster.spawn("server", "--id", 7)
         wait_until(lambda: cluster.status("access:0")["servers_up"] == 2)
+
+
+def test_a_crowd_that_comes_again_finds_its_new_saves_and_not_its_old_ones(tmp_path):
+    with Cluster(tmp_path / "state", "--generated-titles", 5, "--bitrate-kbps", 200) as cluster:
+        # The first crowd leaves many saves. The second makes few, and then reboots.
+        crowd = ["crowd", SMALL, "--out", tmp_path / "crowd", "--set=measure_from_s=2"]
+        audience = "--set=audience.0."
+        cluster.kvod(*crowd, "--set=duration_s=5", audience + "save_every_s=0.5",
+                     audience + "controls_per_hour=0")
+        cluster.kvod(*crowd, "--set=duration_s=6", audience + "controls_per_hour=1000",
+                     audience + 'controls=[{weight=1, kind="reboot"}]')
+        assert len(history(tmp_path / "crowd", "admitted")) > 50

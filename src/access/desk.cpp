@@ -65,6 +65,7 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
     wire::Recalled& recalled = *answer.mutable_recalled();
     recalled.set_session(session);
     recalled.set_epoch(stored.epoch);
+    recalled.set_last_sequence(stored.last_sequence);
     if (stored.frame) recalled.set_frame(*stored.frame);
     recalled.mutable_bookmarks()->Add(stored.bookmarks.begin(), stored.bookmarks.end());
     if (stored.left_open && may_start) {

@@ -82,6 +82,7 @@ class BoxTest : public testing::Test, public Observer {
   }
 
   void refused(Time /*now*/, std::string_view reason) override { refusals.emplace_back(reason); }
+  void saved(Time /*now*/, std::uint64_t id) override { acknowledged.push_back(id); }
 
   auth::Keys keys = auth::Keys::from_seed(1);
   Outbox line;
@@ -91,6 +92,7 @@ class BoxTest : public testing::Test, public Observer {
   std::optional<Box> box{std::in_place, options(), line, *this};
   Time now{1s};
   std::vector<std::string> refusals;
+  std::vector<std::uint64_t> acknowledged;
 };
 
 TEST_F(BoxTest, SaysWhatIsWrongWithItsInput) {
@@ -245,6 +247,30 @@ TEST_F(BoxTest, SavesAgainInAStoreThatWasRestoredToAnEarlierEpoch) {
   wire::FromBox message;
   message.ParseFromArray(sent.data(), std::ssize(sent));
   EXPECT_EQ(message.save().epoch(), 3);
+}
+
+TEST_F(BoxTest, SavesOutrankThoseOfAnEarlierBootWithTheSameSessionNumber) {
+  box->open(now, "film", std::nullopt);
+  describe(100);
+  const std::uint64_t session = next_message(wire::FromBox::kRecall).recall().session();
+  wire::ToBox message;
+  message.mutable_recalled()->set_session(session);
+  message.mutable_recalled()->set_epoch(1);
+  message.mutable_recalled()->set_last_sequence(40);
+  answer(message);
+
+  message.mutable_status()->set_session(session);
+  message.mutable_status()->set_granted(next_message(wire::FromBox::kWant).want().next().command());
+  message.mutable_status()->set_key(std::string(sizeof(Title::key), 'k'));
+  message.mutable_status()->set_ticket("ticket");
+  answer(message);
+  EXPECT_EQ(next_message(wire::FromBox::kSave).save().sequence(), 41);
+
+  message.mutable_saved()->set_session(session);
+  message.mutable_saved()->set_sequence(41);
+  message.mutable_saved()->set_outcome(wire::Saved::COMMITTED);
+  answer(message);
+  EXPECT_THAT(acknowledged, ElementsAre(1));
 }
 
 TEST_F(BoxTest, CountsGarbageAndLeavesItsGroupsWhenDestroyed) {

@@ -55,6 +55,8 @@ void Saver::close(Time now, FrameIndex frame) {
 
 void Saver::receive(Time now, const wire::Recalled& recalled) {
   if (!recalling_) return;
+  // An earlier boot may have drawn the same session number. Its saves must not outrank ours.
+  if (epoch_ == 0) numbered_from_ = recalled.last_sequence();
   // Even a lower one: the store may have been restored, and a stale one is only fenced again.
   epoch_ = recalled.epoch();
   recalling_.reset();
@@ -64,7 +66,8 @@ void Saver::receive(Time now, const wire::Recalled& recalled) {
 }
 
 void Saver::receive(Time now, const wire::Saved& saved) {
-  const auto found = std::ranges::find(saves_, saved.sequence(), &Pending::sequence);
+  const auto found =
+      std::ranges::find(saves_, saved.sequence() - numbered_from_, &Pending::sequence);
   if (found == saves_.end()) return;
   const Pending answered = *found;
   if (saved.outcome() == wire::Saved::COMMITTED) {
@@ -106,7 +109,7 @@ void Saver::send(const Pending& save, Address node) {
   body.set_session(session_);
   body.set_title(raw(title_));
   body.set_epoch(epoch_);
-  body.set_sequence(save.sequence);
+  body.set_sequence(numbered_from_ + save.sequence);
   body.set_frame(save.frame);
   body.set_bookmark(save.kind == SaveKind::kBookmark);
   body.set_closing(save.sequence == closing_sequence_);

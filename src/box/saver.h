@@ -54,7 +54,8 @@ class Saver {
   std::uint64_t epoch_ = 0;
   std::optional<Attempts> recalling_;
   std::uint64_t sequence_ = 0;
-  std::vector<Pending> saves_;  // oldest first
+  std::uint64_t numbered_from_ = 0;  // added to every sequence that the store sees
+  std::vector<Pending> saves_;       // oldest first
   std::uint64_t closing_sequence_ = 0;
   Time give_up_at_ = kNever;
   std::uint64_t fenced_ = 0;

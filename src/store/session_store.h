@@ -24,7 +24,8 @@ struct Recalled {
   std::uint64_t epoch = 0;  // from now on, saves of earlier epochs are fenced
   std::optional<FrameIndex> frame;
   std::vector<FrameIndex> bookmarks;
-  bool left_open = false;  // the newest save was not a closing one
+  bool left_open = false;           // the newest save was not a closing one
+  std::uint64_t last_sequence = 0;  // of the positions saved in this epoch
 };
 
 // The box numbers its saves, so it does not matter which node writes one, how late or how often.

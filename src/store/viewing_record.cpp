@@ -10,7 +10,11 @@ Recalled ViewingRecord::recall(std::uint64_t by_session) {
     session = by_session;
     sequence.reset();
   }
-  return {.epoch = epoch, .frame = frame, .bookmarks = bookmarks, .left_open = left_open};
+  return {.epoch = epoch,
+          .frame = frame,
+          .bookmarks = bookmarks,
+          .left_open = left_open,
+          .last_sequence = sequence.value_or(0)};
 }
 
 SaveOutcome ViewingRecord::save(const Save& save) {

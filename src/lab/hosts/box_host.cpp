@@ -10,6 +10,7 @@
 #include "io/udp.h"
 #include "lab/hosts/run_clock.h"
 #include "lab/hosts/tool.h"
+#include "os/entropy.h"
 
 namespace kvod::lab {
 
@@ -55,6 +56,7 @@ class Host {
                .history = history_,
                .token_key = cluster::load_keys(cluster).billing,
                .origin = origin_of(options.start_unix_s),
+               .entropy = os::fresh_seed(),
                .driver_meters = true},
         end_(stage_.origin + to_duration(audience.scenario().duration)),
         loop_(cluster.nap()) {

@@ -174,7 +174,7 @@ class Viewer::State {
     box::Options options{
         .token = auth::Token::issue(keys, {visit.subscriber(), kTokenExpiry}).to_string(),
         .access_nodes = stage_.access_nodes,
-        .seed = Random(mix(scenario.seed) + visit.viewer, ++boots_).next(),
+        .seed = Random(mix(scenario.seed ^ stage_.entropy) + visit.viewer, ++boots_).next(),
         .buffer = scenario.cluster.box_buffer,
         .save_every = spec_.save_every,
         .keep_bytes = false};

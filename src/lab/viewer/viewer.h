@@ -21,6 +21,7 @@ struct Stage {
   std::vector<Address> access_nodes;  // "access:N" is the N-th, and has AccessId N
   Key token_key{};                    // signs the viewers' tokens, as billing would
   Time origin;                        // when the run began, on the clock that viewers are given
+  std::uint64_t entropy = 0;          // differs between runs that may meet the same cluster
   Progress progress;
   bool driver_meters = false;  // it calls Viewer::meter, knowing better when datagrams arrived
 };
