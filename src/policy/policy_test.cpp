@@ -96,6 +96,7 @@ class Region {
   static constexpr FrameIndex kLength = 3000;
   Seconds now = 100;
   std::set<int> refused;
+  Seconds hurried = 0;  // the most that any node has brought a server's stream forward at once
 
  private:
   struct Server : ServerEffects {
@@ -105,6 +106,11 @@ class Region {
           policy({sizes.server_streams, sizes.servers}, transport, *this) {}
     void send(AccessId to, const ToAccess& message) override {
       if (!up) return;
+      if (const auto* grant = std::get_if<Granted>(&message)) {
+        Seconds& known =
+            region.nodes_[raw(to)].phases.try_emplace(grant->feed, grant->phase).first->second;
+        known = std::max(known, grant->phase);
+      }
       region.mail_.emplace_back(
           [=, this] { region.nodes_[raw(to)].policy.receive(region.now, id, message); });
     }
@@ -125,6 +131,11 @@ class Region {
           policy({sizes.node_streams, sizes.synch_buffer, sizes.box_buffer, sizes.nodes}, transport,
                  *this) {}
     void send(ServerId to, const ToServer& message) override {
+      if (const auto* amend = std::get_if<Amend>(&message)) {
+        Seconds& known = phases[amend->feed];
+        if (amend->phase > known) region.hurried = std::max(region.hurried, amend->phase - known);
+        known = std::max(known, amend->phase);
+      }
       region.mail_.emplace_back(
           [=, this] { region.servers_[raw(to)].policy.receive(region.now, id, message); });
     }
@@ -143,6 +154,7 @@ class Region {
 
     Region& region;
     AccessId id;
+    std::map<FeedId, Seconds> phases;  // the greatest that each feed has had
     NoTransport transport;
     AccessPolicy policy;
   };
@@ -620,6 +632,7 @@ TEST_P(RandomControls, NeverCostALeadOrLeakAReservation) {
       ASSERT_LE(furthest, playing->position + sizes.box_buffer);
     }
   }
+  EXPECT_LE(region.hurried, kLead + 1e-3);
   for (int viewer = 1; viewer <= kViewers; ++viewer) region.close(viewer);
   EXPECT_EQ(region.streams(), 0);
   for (const int viewer : {1, 2, 3}) {

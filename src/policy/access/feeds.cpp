@@ -163,6 +163,9 @@ Feed Feeds::accept(const Request& request, const Granted& granted) {
 void Feeds::amend(Feed& feed, Span span, Seconds need, Seconds now) {
   // Never hurry a stream that is within the slack: that would cost its other riders memory.
   need = std::min(need, std::max(feed.phase, need - kLeadSlack));
+  // Nor one that is far behind, since others who wait on it would be owed all the film between at
+  // once. The ring asks for another when a stream of its own comes to need one.
+  if (need > feed.phase + kLead) need = feed.phase;
   if (now < feed.held_until) need = std::max(need, feed.told_need);
   const bool skips = span.from > std::max(feed.told_span.from, now + feed.phase) + kWorthTelling;
   const bool retimes = need != feed.told_need && !(std::abs(need - feed.told_need) < kWorthTelling);
