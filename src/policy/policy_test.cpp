@@ -418,8 +418,9 @@ TEST(Admission, AStartWaitsWhileEitherSenderIsBehindButNotForEver) {
 TEST(Admission, StartsThatHaveWaitedDoNotAllGoAtOnceBeforeAnyLeadIsBooked) {
   constexpr int kViewers = 400;
   Region region({.nodes = 1, .server_streams = 10'000});
-  for (int viewer = 1; viewer <= kViewers; ++viewer, region.run(0.01))
+  for (int viewer = 1; viewer <= kViewers; ++viewer, region.run(0.01)) {
     region.open(viewer, 0, viewer);
+  }
   region.transport_of(AccessId{0}).behind_since = region.now - 1;
   for (int viewer = 1; viewer <= kViewers; ++viewer) region.control(viewer, {.position = 900});
   region.transport_of(AccessId{0}).behind_since = kForever;

@@ -216,8 +216,9 @@ void Controls::advance(Seconds now) {
       wish.priority = Priority::kFailover;
     }
     attempt(*viewer, now);
-    if (!viewer->wish || !wish.crowded_out || rank_of(*viewer, now) != Priority::kFailover)
+    if (!viewer->wish || !wish.crowded_out || rank_of(*viewer, now) != Priority::kFailover) {
       continue;
+    }
     if (viewer->guest) ++hungry_.guests;
     if (is_owed(*viewer)) ++hungry_.hosts;
   }
