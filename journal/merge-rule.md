@@ -55,6 +55,7 @@ somebody's service stream. It is worth perhaps 5% on Friday. We did not build it
 block cannot be reserved, and isolation rests on reservations.
 
 So the goal of 21,000 is out of reach of this design. By the model, it is barely within reach of that one.
+[Several claims for each viewer](where-the-streams-go.md) later won part of the gap.
 
 ## Wrong guesses
 

@@ -67,6 +67,9 @@ struct StreamNews {
   std::uint32_t subscribers = 0;  // none: it has ended
 };
 
+// Up to this capacity, a server counts every stream that waits as a whole reservation.
+inline constexpr std::size_t kSmallServer = 100;
+
 struct Load {
   std::uint32_t reserved = 0;
   std::uint32_t capacity = 0;

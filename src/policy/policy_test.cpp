@@ -192,7 +192,7 @@ TEST(Merge, PatchesTheOffsetAndThenRidesTheStreamAhead) {
 }
 
 TEST(Merge, APatchIsCutShortByAStreamThatAppearsInsideIt) {
-  Region region({.nodes = 3});
+  Region region({.nodes = 3, .server_streams = 750});
   region.open(1, 800);
   region.open(2, 600);
   region.run(10);
@@ -209,7 +209,7 @@ TEST(Merge, APatchIsCutShortByAStreamThatAppearsInsideIt) {
 }
 
 TEST(Merge, AClaimMovesOnWithTheStreamThatItWasCatching) {
-  Region region({.nodes = 3});
+  Region region({.nodes = 3, .server_streams = 750});
   region.open(1, 700);
   region.open(2, 600);
   region.run(10);
@@ -602,7 +602,7 @@ TEST_P(RandomControls, NeverCostALeadOrLeakAReservation) {
   Random random(GetParam());
   const Sizes sizes{.servers = 3,
                     .nodes = 3,
-                    .server_streams = random.between(15, 60),
+                    .server_streams = random.between(15, 60) * (GetParam() < 20 ? 1 : 10),
                     .synch_buffer = random.between(20, 2000),
                     .box_buffer = random.between(4, 44)};
   Region region(sizes);
@@ -643,7 +643,7 @@ TEST_P(RandomControls, NeverCostALeadOrLeakAReservation) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomControls, testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomControls, testing::Range(0, 30));
 
 }  // namespace
 }  // namespace kvod::policy

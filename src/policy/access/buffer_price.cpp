@@ -48,6 +48,13 @@ bool BufferPrice::keeps_whole(const Film& film) const {
   return swamps || sharing > kMargin * access_nodes_ * holding;
 }
 
+// A stream whose other subscribers have left waits for the claim, and keeps its reservation. Only a
+// large server lets streams that wait take turns at one.
+std::size_t BufferPrice::most_claims() const {
+  constexpr std::size_t kEnough = 4;  // more would save nothing
+  return server_streams_ > kSmallServer ? kEnough : 1;
+}
+
 Seconds BufferPrice::least_gain(const Film& film) const {
   return std::clamp(worth_ / 2, film.timeline.block_length(), std::max(2.0, film.box_room / 8));
 }

@@ -19,6 +19,8 @@ class BufferPrice {
   Seconds reach(const Film& film) const;
   // Whether the film has so many viewers that each node does best to pass it from one to the next.
   bool keeps_whole(const Film& film) const;
+  // How many merges one viewer may have under way.
+  std::size_t most_claims() const;
   // Moving film early to a box takes a second stream for a while, so it must free this much.
   Seconds least_gain(const Film& film) const;
   // What is kept behind a crowded stream, so that a storm of rewinds needs no server.

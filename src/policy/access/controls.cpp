@@ -326,7 +326,7 @@ std::vector<Cursor*> Controls::claim_film_ahead(Viewer& viewer, const Cursor& st
     Rings::settle(ring, now);
     const Seconds distance = old.from - (now + viewer.picture);
     if (&ring != start.ring && old.from > start.from && ring.head > old.from + kLeastKept &&
-        distance <= film.box_room + price_.reach(film) && claims.size() < Viewer::kMostClaims) {
+        distance <= film.box_room + price_.reach(film) && claims.size() < price_.most_claims()) {
       claims.push_back(
           &rings_.add_mark(ring, {&viewer, {old.from, kForever}, viewer.picture}, now));
     }

@@ -50,7 +50,7 @@ struct Reader {
 };
 
 // The one who will need the feed for longest, or the foremost of several.
-std::optional<Reader> last_reader(const Ring& ring) {
+std::optional<Reader> last_reader(const Ring& ring, std::size_t most_claims) {
   const auto merging = [](const Ride& ride) { return !ride.viewer->claims.empty(); };
   const auto rank = [](const Reader& reader) {
     return std::pair{reader.until, reader.ride->picture};
@@ -62,8 +62,7 @@ std::optional<Reader> last_reader(const Ring& ring) {
     for (const Ride& ride : cursor->rides) {
       const Reader reader{&ride, cursor->leaves_at(ride), ride.viewer->after(*cursor)};
       if (ride.span.until == kForever && ride.picture > kParked &&
-          ride.viewer->claims.size() < Viewer::kMostClaims &&
-          (!last || rank(reader) > rank(*last))) {
+          ride.viewer->claims.size() < most_claims && (!last || rank(reader) > rank(*last))) {
         last = reader;
       }
     }
@@ -224,7 +223,7 @@ std::optional<Split> choose_split(const Ring& ring, const BufferPrice& price, Se
 
 std::variant<std::monostate, Merge, Split> choose_merge(const Ring& ring, const BufferPrice& price,
                                                         Seconds affordable, Seconds now) {
-  const std::optional<Reader> reader = last_reader(ring);
+  const std::optional<Reader> reader = last_reader(ring, price.most_claims());
   if (!reader || reader->until <= ring.head + kLeastSaving) return {};
   const Seconds reach = std::min(price.reach(*ring.film), affordable);
   const bool whole = price.keeps_whole(*ring.film);

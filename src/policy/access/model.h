@@ -159,8 +159,6 @@ struct Wish {
 };
 
 struct Viewer {
-  static constexpr std::size_t kMostClaims = 4;  // more would save nothing
-
   ViewerId id{};
   Film* film = nullptr;
   bool guest = false;         // adopted, so it uses the room that is kept for a failure

@@ -75,7 +75,6 @@ void Admission::note_waiting(Seconds now, Priority priority) {
 // ended by then. A merge can be called off, so only a server large enough to absorb that counts
 // on it.
 void Admission::count_turn_takers(Seconds now) {
-  constexpr std::size_t kSmallServer = 100;
   if (capacity_.whole() <= kSmallServer) return;
   std::vector<std::pair<Seconds, int>> changes;
   for (const auto& [id, stream] : streams_) {
