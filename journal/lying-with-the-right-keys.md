@@ -63,4 +63,7 @@ If the true segment is sent within a round trip of the false one's turn, neither
 | A URL that ends in `?` or `&` aborted the gateway, before any token was checked. Boost.URL 1.81 asserts on an empty last parameter | 3 in 2,000,000 of `rtsp_request` | Such endings are cut off first (c96f49f) |
 | A box said that it was 4 s further on, and its shared stream was hurried to suit it. That burst filled a bystander's line, ahead of the two blocks that the bystander needed next, and it stalled for 29 ms | 1 in 15,000 of `lying_box` (seed 160119) | A correction never hurries a stream that others ride; that box gets its own (0546e63) |
 
+The first cure for the URL was itself wrong. It handed the trimmed query to Boost's parser for queries, which in 1.81 reads on to the next NUL. Unit tests and
+fuzzing passed, since their strings end there. The browser's tests did not, and we had not run them before it landed.
+
 We thought of allowing a small hurry, for a box whose clock is fast. A liar could take many small steps, so there is none. The next hundred batches all passed.

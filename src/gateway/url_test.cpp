@@ -22,6 +22,12 @@ TEST(Url, TakesEmptyParametersAnywhere) {
   }
 }
 
+TEST(Url, TheLastParameterEndsWithTheQuery) {
+  constexpr std::string_view kLine = "/?skip=0 HTTP/1.1";
+  EXPECT_EQ(Url::parse(kLine.substr(0, kLine.find(' '))).value().parameter("skip"), "0");
+  EXPECT_EQ(Url::parse("/?skip=0#top").value().parameter("skip"), "0");
+}
+
 TEST(Url, RefusesBrokenEscapes) { EXPECT_FALSE(Url::parse("/film%2")); }
 
 }  // namespace
