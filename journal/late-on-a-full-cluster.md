@@ -72,7 +72,7 @@ In ten, two or three access nodes, or two servers, are down at once: 403, 2033, 
 Admission keeps room for losing one. In 4744 one node of 18 streams is left for an audience of 25. We traced four such seeds
 among the later ones (11641, 11705, 12309, 12653), and in each the stalled viewer waits for a survivor that has reserved all that it
 may. No order of service cures that. The promise of a resume is for one failure, but the checker starts its 5 s again at the
-second, and we have left it so.
+second, and we have left it so. Most of these [were cured later](when-two-nodes-are-down.md).
 
 The other 13 are not cured. Seed 1032 has no fault: a seek on a lone server of 12 streams takes 1.5 s, and the old picture runs dry.
 In 3230 a rebooted box is blank for 22 s. A lone server keeps no room for a failure, so controls can take all of it, and we think
