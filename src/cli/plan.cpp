@@ -37,10 +37,8 @@ void add_plan(CLI::App& app) {
     });
     // Threads meet many times a second, so each needs a few thousand viewers to be worth it.
     constexpr int kViewersEach = 4000;
-    int viewers = 0;
-    for (const lab::AudienceSpec& audience : scenario.audiences) viewers += audience.viewers;
     const int threads = options->threads.value_or(
-        std::clamp(viewers / kViewersEach, 1, scenario.cluster.access_nodes));
+        std::clamp(scenario.viewers() / kViewersEach, 1, scenario.cluster.access_nodes));
     lab::Report report = lab::plan::plan(scenario, threads);
     report.sizing = lab::plan::sweep(scenario, options->sweep, threads);
     report.baselines = baselines.get();

@@ -30,6 +30,13 @@ const Title* Directory::find(std::string_view name) const {
   return found == by_name_.end() ? nullptr : find(found->second);
 }
 
+std::vector<Title> Directory::on_offer() const {
+  std::vector<Title> titles;
+  titles.reserve(by_name_.size());
+  for (const auto& [name, id] : by_name_) titles.push_back(titles_.at(id));
+  return titles;
+}
+
 std::vector<ServerId> Directory::rank_servers(TitleId id, std::size_t most) const {
   std::vector<std::pair<std::uint64_t, ServerId>> scores;
   scores.reserve(servers.size());

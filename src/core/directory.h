@@ -26,6 +26,7 @@ class Directory {
   const Title* find(TitleId id) const;
   const Title* find(std::string_view name) const;  // never a retired one
   const std::unordered_map<TitleId, Title>& titles() const { return titles_; }
+  std::vector<Title> on_offer() const;  // those that are not retired, in order of name
 
   // Every server, best first, by rendezvous hashing.
   std::vector<ServerId> rank_servers(TitleId id, std::size_t most = SIZE_MAX) const;

@@ -8,11 +8,7 @@
 namespace kvod::gateway {
 
 void Library::replace(const Directory& directory) {
-  std::vector<Title> titles;
-  for (const auto& [id, title] : directory.titles()) {
-    if (!title.retired) titles.push_back(title);
-  }
-  std::ranges::sort(titles, {}, &Title::name);
+  std::vector<Title> titles = directory.on_offer();
   const std::scoped_lock lock(mutex_);
   titles_ = std::move(titles);
   loaded_ = true;

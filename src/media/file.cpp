@@ -22,17 +22,15 @@ File::File(std::filesystem::path path, Mode mode)
     : path_(std::move(path)),
       descriptor_(::open(path_.c_str(), O_CLOEXEC | flags_for(mode), 0644)) {
   // A file system that lives in memory has no cache to pass by.
-  if (descriptor_ < 0 && errno == EINVAL && mode == Mode::kReadUncached) {
-    descriptor_ = ::open(path_.c_str(), O_CLOEXEC | flags_for(Mode::kRead));
+  if (descriptor_.get() < 0 && errno == EINVAL && mode == Mode::kReadUncached) {
+    descriptor_ = os::Descriptor(::open(path_.c_str(), O_CLOEXEC | flags_for(Mode::kRead)));
   }
-  check(descriptor_ >= 0, "open");
+  check(descriptor_.get() >= 0, "open");
 }
-
-File::~File() { ::close(descriptor_); }
 
 std::uint64_t File::size() const {
   struct stat status{};
-  check(::fstat(descriptor_, &status) == 0, "measure");
+  check(::fstat(descriptor_.get(), &status) == 0, "measure");
   return status.st_size;
 }
 
@@ -56,19 +54,21 @@ Bytes File::read(std::uint64_t offset, std::size_t bytes) const {
 
 void File::write(std::uint64_t offset, ByteView bytes) {
   while (!bytes.empty()) {
-    const ssize_t put = ::pwrite(descriptor_, bytes.data(), bytes.size(), offset);
+    const ssize_t put = ::pwrite(descriptor_.get(), bytes.data(), bytes.size(), offset);
     check(put > 0, "write");
     offset += put;
     bytes = bytes.subspan(put);
   }
 }
 
-void File::resize(std::uint64_t bytes) { check(::ftruncate(descriptor_, bytes) == 0, "resize"); }
+void File::resize(std::uint64_t bytes) {
+  check(::ftruncate(descriptor_.get(), bytes) == 0, "resize");
+}
 
 void File::read_at_least(std::uint64_t offset, std::span<std::uint8_t> out,
                          std::size_t bytes) const {
   for (std::size_t done = 0; done < bytes;) {
-    const ssize_t got = ::pread(descriptor_, &out[done], out.size() - done, offset + done);
+    const ssize_t got = ::pread(descriptor_.get(), &out[done], out.size() - done, offset + done);
     check(got >= 0, "read");
     if (got == 0) throw Error("{} is cut short", path_.string());
     done += got;

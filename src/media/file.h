@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "core/bytes.h"
+#include "os/descriptor.h"
 
 namespace kvod::media {
 
@@ -18,9 +19,6 @@ class File {
   static constexpr std::size_t kSectorBytes = 4096;
 
   File(std::filesystem::path path, Mode mode);
-  ~File();
-  File(const File&) = delete;
-  File& operator=(const File&) = delete;
 
   std::uint64_t size() const;
   void read(std::uint64_t offset, std::span<std::uint8_t> out) const;
@@ -36,7 +34,7 @@ class File {
   void check(bool succeeded, const char* action) const;
 
   std::filesystem::path path_;
-  int descriptor_;
+  os::Descriptor descriptor_;
 };
 
 }  // namespace kvod::media

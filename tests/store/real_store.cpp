@@ -6,8 +6,26 @@
 #include "store/etcd/health.h"
 
 namespace kvod::store {
+namespace {
 
 namespace fs = std::filesystem;
+
+void await_healthy(const StoreConfig& config, Duration patience) {
+  const Time give_up = std::chrono::steady_clock::now() + patience;
+  while (true) {
+    const std::vector<MemberHealth> members = probe_members(config);
+    const auto silent = std::ranges::find(members, false, &MemberHealth::answers);
+    if (silent == members.end() && leader_among(members)) return;
+    if (std::chrono::steady_clock::now() >= give_up) {
+      if (silent == members.end()) throw Error("the store has no leader");
+      throw Error("the store's member at {} does not answer",
+                  config.members[silent - members.begin()].to_string());
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+}
+
+}  // namespace
 
 RealStore::RealStore(std::size_t members) {
   std::string pattern = fs::temp_directory_path() / "kvod-store-test-XXXXXX";

@@ -21,12 +21,7 @@ using nlohmann::json;
 
 // The real films in order of name, then the generated ones.
 std::vector<Title> films_of(const cluster::Cluster& cluster, const media::CatalogSpec& generated) {
-  std::vector<Title> titles;
-  const Directory published = store::Catalog(cluster::store_config(cluster)).read();
-  for (const auto& [id, title] : published.titles()) {
-    if (!title.retired) titles.push_back(title);
-  }
-  std::ranges::sort(titles, {}, &Title::name);
+  std::vector<Title> titles = store::Catalog(cluster::store_config(cluster)).read().on_offer();
   std::ranges::copy(media::GeneratedCatalog(generated).titles(), std::back_inserter(titles));
   if (titles.empty()) throw Error("the cluster has no films; add one with `kvod ingest`");
   return titles;

@@ -24,10 +24,8 @@ std::string last_line(const std::filesystem::path& log) {
 }  // namespace
 
 std::vector<std::uint32_t> box_host_ips(const Scenario& scenario, const RunOptions& options) {
-  double seats = 0;
-  for (const AudienceSpec& audience : scenario.audiences) seats += audience.viewers;
-  const double needed =
-      seats * std::max(1 / kSeatsPerHost, scenario.catalog.bitrate_kbps / kKbpsPerHost);
+  const double needed = scenario.viewers() *
+                        std::max(1 / kSeatsPerHost, scenario.catalog.bitrate_kbps / kKbpsPerHost);
   const double cores = std::thread::hardware_concurrency();
   const int count = options.box_hosts > 0
                         ? options.box_hosts

@@ -95,10 +95,8 @@ class Run {
 bool should_reserve(const Scenario& scenario, const cluster::Budgets& budgets) {
   constexpr double kFastKbps = 4e6;
   const int nodes = scenario.cluster.access_nodes;
-  double viewers = 0;
-  for (const AudienceSpec& audience : scenario.audiences) viewers += audience.viewers;
   const std::size_t memory = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  return viewers * budgets.bitrate_kbps / nodes > kFastKbps &&
+  return scenario.viewers() * budgets.bitrate_kbps / nodes > kFastKbps &&
          nodes * budgets.synch_buffer_bytes() < memory / 2;
 }
 

@@ -112,6 +112,11 @@ struct Scenario {
   std::vector<FaultSpec> faults;
 
   double stream_bytes_per_s() const { return bytes_per_s(catalog.bitrate_kbps); }
+  int viewers() const {
+    int all = 0;
+    for (const AudienceSpec& audience : audiences) all += audience.viewers;
+    return all;
+  }
 };
 
 // Each of `settings` is KEY=VALUE, as given to --set. These throw UsageError, naming the key.

@@ -41,11 +41,17 @@ void check_published(const Title& title, const Json& result) {
 }
 
 // The entries of a name and of its title.
-std::pair<Entry, Entry> look_up(Client& client, std::string_view name) {
+std::optional<std::pair<Entry, Entry>> find_entries(Client& client, std::string_view name) {
   const std::optional<Entry> named = client.read(keys::of_name(name));
   const auto stored = named ? client.read(keys::of(decode_name(named->value))) : std::nullopt;
-  if (!stored) throw Error("the catalog has no title named '{}'", name);
-  return {*named, *stored};
+  if (!stored) return std::nullopt;
+  return std::pair(*named, *stored);
+}
+
+std::pair<Entry, Entry> look_up(Client& client, std::string_view name) {
+  const auto entries = find_entries(client, name);
+  if (!entries) throw Error("the catalog has no title named '{}'", name);
+  return *entries;
 }
 
 }  // namespace
@@ -82,11 +88,9 @@ void Catalog::publish(std::span<const Title> titles) {
 }
 
 std::optional<Title> Catalog::find(std::string_view name) {
-  const std::optional<Entry> named = client_->read(keys::of_name(name));
-  if (!named) return std::nullopt;
-  const std::optional<Entry> stored = client_->read(keys::of(decode_name(named->value)));
-  if (!stored) return std::nullopt;
-  Title title = decode_title(stored->value);
+  const auto entries = find_entries(*client_, name);
+  if (!entries) return std::nullopt;
+  Title title = decode_title(entries->second.value);
   if (title.retired) return std::nullopt;  // between the two reads
   return title;
 }

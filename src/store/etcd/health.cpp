@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <future>
-#include <thread>
 
 #include "store/etcd/connection.h"
 #include "store/etcd/requests.h"
@@ -53,21 +52,6 @@ std::optional<std::size_t> leader_among(const std::vector<MemberHealth>& members
 
 std::optional<std::size_t> find_leader(const StoreConfig& config) {
   return leader_among(probe_members(config));
-}
-
-void await_healthy(const StoreConfig& config, Duration patience) {
-  const Time give_up = std::chrono::steady_clock::now() + patience;
-  while (true) {
-    const std::vector<MemberHealth> members = probe_members(config);
-    const auto silent = std::ranges::find(members, false, &MemberHealth::answers);
-    if (silent == members.end() && leader_among(members)) return;
-    if (std::chrono::steady_clock::now() >= give_up) {
-      if (silent == members.end()) throw Error("the store has no leader");
-      throw Error("the store's member at {} does not answer",
-                  config.members[silent - members.begin()].to_string());
-    }
-    std::this_thread::sleep_for(50ms);
-  }
 }
 
 }  // namespace kvod::store

@@ -23,7 +23,4 @@ std::vector<MemberHealth> probe_members(const StoreConfig& config);
 std::optional<std::size_t> leader_among(const std::vector<MemberHealth>& members);
 std::optional<std::size_t> find_leader(const StoreConfig& config);
 
-// Blocks until every member has caught up and one leads. Throws Error after `patience`.
-void await_healthy(const StoreConfig& config, Duration patience);
-
 }  // namespace kvod::store

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
-
+#include "os/entropy.h"
 #include "store/member/barrier.h"
 #include "store/member/etcd_process.h"
 #include "store/member/log_copy.h"
@@ -22,10 +21,7 @@ constexpr Duration kPollRunning = 200ms;
 constexpr int kFailuresForDamage = 3;  // in a row, each within kHealthyLife of the start
 constexpr Duration kHealthyLife = 60s;
 
-std::uint64_t draw_ticket() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>(1)(device);
-}
+std::uint64_t draw_ticket() { return os::fresh_seed() | 1; }  // 0 stands for none
 
 // Starts etcd when the rules in rejoin.h allow, and stops it when they ask.
 class Guard {
