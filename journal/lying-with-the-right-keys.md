@@ -66,4 +66,4 @@ If the true segment is sent within a round trip of the false one's turn, neither
 The first cure for the URL was itself wrong. It handed the trimmed query to Boost's parser for queries, which in 1.81 reads on to the next NUL. Unit tests and
 fuzzing passed, since their strings end there. The browser's tests did not, and we had not run them before it landed.
 
-We thought of allowing a small hurry, for a box whose clock is fast. A liar could take many small steps, so there is none. The next hundred batches all passed.
+We thought of allowing a small hurry, for a box whose clock is fast. A liar could take many small steps, so there is none. The next 230 batches all passed.
