@@ -76,7 +76,7 @@ second, and we have left it so. Most of these [were cured later](when-two-nodes-
 
 The other 13 are not cured. Seed 1032 has no fault: a seek on a lone server of 12 streams takes 1.5 s, and the old picture runs dry.
 In 3230 a rebooted box is blank for 22 s. A lone server keeps no room for a failure, so controls can take all of it, and we think
-that is the cause of both.
+that is the cause of both. For 1032 [that guess was wrong](leads-that-were-never-built.md).
 
 A box was also refused if it rebooted before its first save and its node failed too, as in seed 3944. We considered having it show its
 ticket to a second node. That needs a handshake, so it would only shorten the time. [The servers now witness it](witnessing-an-admission.md).
