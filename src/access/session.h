@@ -47,7 +47,8 @@ struct Session : transport::Appointment {
   Time status_at = kNever;
 
   // Faster than any thumb, but one box cannot keep policy and the servers busy.
-  transport::TokenBucket controls{5, 10};
+  static transport::TokenBucket allowance() { return {5, 10}; }
+  transport::TokenBucket controls = allowance();
   // Seconds of film that it makes the node fetch: one stream, and a lead.
   transport::TokenBucket misses{1, policy::kLead};
 };

@@ -45,6 +45,8 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
     ++counters_["want_stale"];
   } else if (!accepting) {
     turn_away(caller, want.session(), {});
+  } else if (past != past_.end() && now < past->second.sessions.open_at()) {
+    ++counters_["sessions_throttled"];
   } else if (!want.ticket().empty() || !is_in_doubt(caller.claim.subscriber)) {
     admit(now, caller, want, *title);
   }
@@ -139,7 +141,8 @@ void Sessions::advance(Time now) {
   if (now < tidy_at_) return;
   tidy_at_ = now + kSilence;
   absl::erase_if(past_, [now](const auto& entry) {
-    return now >= std::max(entry.second.ignored_until, entry.second.admitted_until);
+    const Past& past = entry.second;
+    return now >= std::max({past.ignored_until, past.admitted_until, past.sessions.open_at()});
   });
   absl::erase_if(doubts_, [now](const auto& entry) { return now >= entry.second.until; });
 }
@@ -201,8 +204,10 @@ void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id, std::stri
 void Sessions::close(Time now, Session& session, Duration ignore_for, Duration linger_for) {
   const ViewerId viewer = session.viewer;
   const SubscriberId subscriber = session.caller.claim.subscriber;
-  past_[subscriber] = {session.id, now + ignore_for, session.admitted ? now + linger_for : now,
-                       session.witnessed ? session.title : TitleId{}};
+  Past& past = past_[subscriber];
+  past = {session.id, now + ignore_for, session.admitted ? now + linger_for : now,
+          session.witnessed ? session.title : TitleId{}, past.sessions};
+  past.sessions.spend(now, 1);
   policy_.close(to_seconds(now), viewer);
   sender_.remove_receiver(now, raw(viewer));
   by_subscriber_.erase(subscriber);

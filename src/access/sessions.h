@@ -59,6 +59,8 @@ class Sessions {
     Time ignored_until{};   // its Wants may still be on their way
     Time admitted_until{};  // it fell silent, so the next may be the same box rebooted
     TitleId witnessed{};    // to which title the servers know it to be admitted, if any
+    // Each session is a start, so beginning them must be no way round the allowance for controls.
+    transport::TokenBucket sessions = Session::allowance();
   };
 
   // One who would be refused as a newcomer, and what the witnesses have said.

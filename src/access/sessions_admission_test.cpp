@@ -80,5 +80,23 @@ TEST_F(Node, ARebootedBoxThatLooksElsewhereAndComesBackIsStillKnown) {
   EXPECT_EQ(events("takeovers"), 2);
 }
 
+TEST_F(Node, ABoxThatBeginsSessionAfterSessionDoesNotHoldUpTheControlsOfOthers) {
+  Box& bystander = viewer(1, 100);
+  Box& restless = viewer(2, 900);
+  *restless.want.mutable_current() = restless.want.next();
+  for (int round = 0; round < 300; ++round) {
+    restless.want.set_session(restless.want.session() + 1);
+    restless.repeat_want();
+    run(10ms);
+  }
+  bystander.play(2000);
+  run(200ms);
+  EXPECT_EQ(bystander.status.granted(), 2);
+  EXPECT_LE(events("takeovers"), 30);
+
+  run(1s);
+  EXPECT_EQ(restless.status.session(), restless.want.session()) << "its last one is served";
+}
+
 }  // namespace
 }  // namespace kvod::access::test
