@@ -67,3 +67,10 @@ The first cure for the URL was itself wrong. It handed the trimmed query to Boos
 fuzzing passed, since their strings end there. The browser's tests did not, and we had not run them before it landed.
 
 We thought of allowing a small hurry, for a box whose clock is fast. A liar could take many small steps, so there is none. The next 230 batches all passed.
+
+## A start that had no allowance
+
+Reading the sessions' code showed what the fuzzing had not. A box's controls were rationed, but beginning a session was not, and a session that
+shows a picture ranks as a failover, which never waits for a lead. In a test, one box changed its session number every 10 ms for 3 s, and a
+bystander's seek was not granted within 200 ms. A subscriber's sessions now have an allowance like its controls (ab90669). It is a second
+one, so that a box that is looking for a node loses none of its controls. No honest box met it in 100 seeds of the swarm.
