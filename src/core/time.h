@@ -21,8 +21,11 @@ constexpr Seconds to_seconds(Time time) { return to_seconds(time.time_since_epoc
 constexpr Duration to_duration(Seconds seconds) {
   return std::chrono::ceil<Duration>(std::chrono::duration<Seconds>(seconds));
 }
+// Saturates, since a peer may name any time.
 constexpr Time to_time(Seconds seconds) {
+  constexpr Time kLongAgo(Duration::min() / 2);  // any clock's reading can be taken from it
   if (seconds >= to_seconds(kNever)) return kNever;
+  if (seconds <= to_seconds(kLongAgo)) return kLongAgo;
   // The way back rounds too, and logic that is woken must not find its deadline still ahead.
   Time time(to_duration(seconds));
   while (to_seconds(time) < seconds) time += Duration(1);
