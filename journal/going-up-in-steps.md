@@ -1,4 +1,4 @@
-# What broke on the way to a hundred machines
+# What broke on the way to a thousand machines
 
 All on rented virtual machines (AMD EPYC, 4 GiB a core) with a 1,500-byte MTU, no multicast, and tunnels that
 use the machines' own cores. Their speed varies by up to a factor of two. Each step is one run.
@@ -57,8 +57,6 @@ A box now allows three times the silence for 10 s after a false alarm. In a unit
 that cuts its requests in 8 s from 41 to at most 10. The same 598 of 600 swarm seeds pass before and after.
 Thin clusters also get one send and one receive worker, which was not measured by itself.
 
-The cure has not been tried at this size: twice no machines could be had, and then the time was up.
-
 ### The same records, read again
 
 Probing boxes were only part of it. The nodes' figures for the second episode show two more loops:
@@ -69,7 +67,7 @@ Probing boxes were only part of it. The nodes' figures for the second episode sh
 - The servers' repair rose from 63 streams to about 2,700, and their repair requests from 330 a second to 3,900.
 
 Since `2051b8b` an overdue link resends one segment, and a late node asks for less. Since `f1ce20f` a box that has its lead
-waits longer before it probes. None of this has been tried at this size.
+waits longer before it probes.
 
 We still do not know what began the episode. The woken server is not the flood that we first suspected: it sent 76
 datagrams in that second, and no film. No relay overflowed. Both ends of the links sent more at once, which suggests
@@ -90,9 +88,59 @@ The deployment guide now does, and `kvod doctor` compares the two. A node still 
 
 The store's power cuts were also made on one machine: see [store-rejoin.md](store-rejoin.md#power-cuts).
 
-## 1,000 machines: not run
+## The second climb
 
-That step costs over 500 core-hours, and was to follow only a hundred that held.
+Ten requests for machines in a row got none. The next, for three, was granted, and we grew that cluster step by step. Every step ran
+the nodes of `78e294e`, and [figures.md](../docs/figures.md#on-separate-machines) has the results.
 
-After 1.0.0 we meant to climb all three steps again. Seven requests in 100 minutes, each for 10 or 13 machines, got
-none. So the links have still not been filled, and the hundred has still not held.
+### First, 118 namespaces
+
+While we waited we wrote `tests/many_machines.py`, which follows the deployment guide with a namespace for each machine. friday-thin kept every
+promise in it, on 24 cores. One target was missed: a save took 3.5 s, against 3. The slow saves that we sampled came when the store's leader was cut off, and the store
+shared its cores with everything else. It also showed that `lay-out` lacked the longer naps that `run` gives a thin cluster.
+
+### Thirteen machines: the links, filled
+
+The film was five minutes of a noisy test pattern with sound, transcoded by `kvod ingest`. We expected a link to carry 0.4 Gbit/s, and so about 130 boxes in all. A ramp to 360 was clean, because one short film is shared so well. A ramp
+to 1,500 had its first stalls at about 550 boxes, as the relays reached 1 Gbit/s each. Twenty seconds later the access nodes' tunnels were full at
+1.7 Gbit/s, and the service collapsed: `isolation` broke 43,084 times, `silence` 84 and `refusal` 51. The budgets were far above the links, on
+purpose. A node still does not notice that by itself, and we did not find a cheap way to tell a full link from bad lines.
+
+### Thirteen machines: saves that were acknowledged and dropped
+
+With 300 boxes and every kind of fault, nobody stalled, and five resumes were wrong. We first thought of the power cuts. But a separate writer had lost
+none of 238,696 keys, and the first wrong resume came before any store member was cut. The frames were not the viewers' own earlier saves either.
+
+They were left from the two ramps, as we had kept the store. A simulated box drew its session number from the scenario's seed, so it drew
+the same one again. The store took its recall for a repeat and kept the epoch, with the old run's sequence in it. Each new save had a lower
+number, and so was acknowledged as already outranked.
+
+Real boxes draw from the kernel, so it was tempting to call this the test's fault. But a cheap box with little entropy at boot would do just
+the same, and lose saves in silence. So there are two cures (`8e5911c`): a recall tells the box the highest stored sequence, and it numbers on from there;
+and simulated boxes on a real cluster draw fresh numbers. A crowd played twice on one machine had 29 wrong resumes before, and none after.
+No test had ever played twice on one store, and the demo's second crowd had a seed of its own.
+
+We repeated the faults on thirteen other machines with a fresh store, and no answer was wrong. One of these access nodes had a worse link. As the audience arrived,
+before it was shared, that node sent up to 1 Gbit/s, half of it repair, and about a quarter of all that was sent to the boxes never arrived.
+That broke `isolation` 35 times, and healed once the viewers had merged. We had sized the audience by the first set's links.
+
+### 118 machines
+
+Twice friday-thin had no stall at all, and met every target. The first run had no faults only because we were late in making them, which cost 55
+core-hours. So the damped loops hold, or what began the old episodes did not recur; two runs cannot tell which.
+
+The store had four cores a member this time. Its busiest machine used 1.7 to 2.2 of them, so the two that the manual advised would have been full.
+
+About 4,300 newcomers were refused late in the ramp, before the measured period, and got in later. The namespaces refused about as many, so it is not the machines.
+
+### 1,000 machines
+
+Nothing broke. We had feared the relays, since 76 boxes on a host share fewer copies than 1,500 do, and used 22. An access node's machine rose from 1.7
+to 2.1 cores, and the node itself hardly at all. This network closes a path that has been idle for half a minute, and takes up to seconds to open it, which a cable plant does not.
+So each box host sent each access node one byte every 8 s, and the reverse, as did the other roles. Failover without that was not tried.
+
+The run is weaker than the 118's in two ways:
+
+- Getting the machines took 16 minutes, which we paid for, so we cut the run to 570 s. That keeps the whole audience and the storm.
+- At this size a fault takes up to a minute to arrive. The server's pause shrank from 15 s to 5. The partition had not arrived when the run ended:
+  the leader's traffic never fell. It is left out of the faults that the checker was given, and there was no money for another run.

@@ -39,5 +39,7 @@ until a refresh. A relay that does not know the report before says so, and gets 
   logs were read. Each of the two that ran throughout took in 3.8 million datagrams in 12 minutes and sent
   9.2 million.
 - A relay's power was cut under 40 viewers at 6 Mbit/s, and under 70,000 at 60 kbit/s. No viewer stalled.
+  Of two later cuts under 300 viewers at 6 Mbit/s, on nearly full links, one cost a viewer a stall of 0.4 s.
+- With 919 box hosts in place of 46, the busiest of 22 relays took 0.14 of a core.
 
-A relay forwards datagram by datagram, with no `UDP_SEGMENT`. Nothing measured so far needed more.
+A relay forwards datagram by datagram, with no `UDP_SEGMENT`. At 1.1 Gbit/s that took 0.7 of a core, and its machine's tunnel was nearly full as well.
