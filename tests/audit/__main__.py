@@ -17,13 +17,14 @@ from pathlib import Path
 
 from .live import LONG, Evening
 from .record import Gap, Record, Shown, Stall
+from .returns import RETURNS, Door, Encore
 from .shifts import SHIFTS, Shift
 from .staged import ALL_SCENARIOS, Staging
 
 STARVED_S = 0.25
 EXAMPLES = 5
 
-Part = Staging | Evening | Shift
+Part = Staging | Evening | Shift | Encore | Door
 
 
 @dataclasses.dataclass
@@ -93,6 +94,8 @@ def part_named(name: str) -> Part:
         return dataclasses.replace(LONG, seed=int(number))
     if mode in SHIFTS:
         return Shift(mode, int(number))
+    if mode in RETURNS:
+        return RETURNS[mode](int(number))
     files = {file.stem: file for file in ALL_SCENARIOS}
     if mode not in ("run", "simulate") or "-".join(words) not in files:
         raise ValueError(name)
@@ -117,7 +120,7 @@ def main() -> int:
     parser = argparse.ArgumentParser("audit", description=__doc__)
     parser.add_argument("parts", nargs="*", type=part_named,
                         help="simulate-SCENARIO-VARIANT, run-SCENARIO-VARIANT, live-SEED, or "
-                        + ", ".join(f"{name}-SEED" for name in SHIFTS))
+                        + ", ".join(f"{name}-SEED" for name in [*SHIFTS, *RETURNS]))
     parser.add_argument("--out", type=Path, default=Path("out/audit"), help="keeps what failed")
     parser.add_argument("--variants", type=int, default=30, help="of each scenario, simulated")
     parser.add_argument("--first-variant", type=int, default=0)
@@ -130,8 +133,8 @@ def main() -> int:
         outcomes = audit_all([Staging("simulate", file, variant) for file in ALL_SCENARIOS
                               for variant in variants], cores, out)
         shifts = [Shift(name) for name in SHIFTS if name != "upgrade"]
-        outcomes += audit_all([LONG, *shifts, *(Staging("run", file) for file in ALL_SCENARIOS)],
-                              max(1, cores // 4), out)
+        runs = [Staging("run", file) for file in ALL_SCENARIOS]
+        outcomes += audit_all([LONG, *shifts, Encore(), Door(), *runs], max(1, cores // 4), out)
     verdicts = collections.Counter(outcome.verdict for outcome in outcomes)
     print(", ".join(f"{count} {verdict}" for verdict, count in verdicts.items()))
     return 1 if verdicts["BROKEN"] else 3 if verdicts["unproven"] else 0

@@ -15,6 +15,7 @@ from .record import Finding, Findings, Gap, Record, Shown, Stall
 FOLDER = Path(__file__).parent / "scenarios"
 SCENARIOS = sorted(FOLDER.glob("*.toml"))
 ALL_SCENARIOS = SCENARIOS + sorted(FOLDER.glob("long/*.toml"))  # too slow for `make test`
+ABOUT_ACCESS_NODES = ("false-start", "two-down")  # so their variants fail nothing else
 PEERS = {"server": ["access"], "access": ["servers", "boxes", "store"], "store": ["access"]}
 
 
@@ -32,9 +33,10 @@ class Staging:
             return {}
         draw = random.Random(f"{self.file.stem} {self.variant}")
         cluster = scenario["cluster"]
+        roles = ["access"] if self.file.stem in ABOUT_ACCESS_NODES else list(PEERS)
         return {
             "seed": scenario["seed"] + 1000 * self.variant,
-            "fault": redraw(scenario["fault"], cluster, draw),
+            "fault": redraw(scenario["fault"], cluster, roles, draw),
             "cluster": cluster | {
                 "box_buffer_s": draw.choice([4, cluster["box_buffer_s"], 44]),
                 "synch_buffer_s": cluster["synch_buffer_s"] * draw.choice([0.25, 1, 1, 10])},
@@ -61,12 +63,12 @@ def to_toml(value: object) -> str:
     return f"[{', '.join(map(to_toml, value))}]" if isinstance(value, list) else json.dumps(value)
 
 
-def redraw(faults: list[dict[str, Any]], cluster: dict[str, int],
+def redraw(faults: list[dict[str, Any]], cluster: dict[str, int], roles: list[str],
            draw: random.Random) -> list[dict[str, Any]]:
     """Other faults at about the same times, each on another node than the two before it."""
     nodes = [f"{role}:{n}" for role, count in (
         ("server", cluster["servers"]), ("access", cluster["access_nodes"]), ("store", 3))
-        for n in range(count)]
+        for n in range(count) if role in roles]
     drawn: list[dict[str, Any]] = []
     for fault in faults:
         target = draw.choice([n for n in nodes if n not in [f["target"] for f in drawn[-2:]]])
