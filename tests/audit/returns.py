@@ -40,8 +40,8 @@ def read_crowd(cluster: Cluster, out: Path) -> Record:
 
 @dataclass
 class Encore:
-    """The same subscribers, with the same seed, play twice. The second time they save less often,
-    so an old save would win if saves were only counted."""
+    """The same subscribers, with the same seed, play twice. They reboot only the second time, and
+    save less often, so an old save would win if the two nights' sessions were taken for one."""
 
     seed: int = 1
 
@@ -52,10 +52,11 @@ class Encore:
         controls = ", ".join(f'{{ kind = "{kind}" }}' for kind in ("jump", "bookmark", "reboot"))
         records = []
         with Cluster(out, *FLAGS) as cluster:
-            for every_s in 0.5, 4:
+            for every_s, per_hour in (0.5, 0), (4, 600):
                 night = out / f"saving-every-{every_s}"
                 cluster.kvod(*crowd(night, self.seed, f"save_every_s={every_s}",
-                                    "controls_per_hour=600", f"controls=[{controls}]"), expect=None)
+                                    f"controls_per_hour={per_hour}", f"controls=[{controls}]"),
+                             expect=None)
                 records.append(read_crowd(cluster, night))
         # A second night's resume may rightly find the first night's saves.
         others = [check for check in promises.CHECKS if check is not durability.check_resumes]
