@@ -3,7 +3,7 @@
 `kvod check` was written beside the code, so the two could be wrong in the same way. The audit in
 `tests/audit/` was written from the promises' wording and the manual, without reading the checker,
 the history's recorder or the report. It did read the box and the policy, to trace what it found.
-It has been made twice: for the first release, and [again at e26428e](#the-repeat-at-e26428e).
+It has been made three times: for the first release, [at e26428e](#the-repeat-at-e26428e) and [at 692bfce](#the-repeat-at-692bfce).
 
 ## What is promised, and how it is tested
 
@@ -19,20 +19,22 @@ their pipes, on an ingested film whose pictures carry their own number.
 | A frame is shown or named in a gap within 2 s; stalls total at most 2 s in 10; an interruption follows 10 s of gap | history, live | Kept |
 | An opening shows a picture within 5 s of admission | history, live | **Broken** (5); kept at 5afae8a |
 | Playback speed never changes | history, live | Kept |
-| One viewer's actions never disturb another's play | history, live | **Broken** (2, 3, 4), mostly fixed; (5) is open |
-| Admitted viewers and rebooted boxes are never refused; pause is at once; the picture goes on while a command waits | history, live | Kept then; the repeat has **refused reboots** (6) |
+| One viewer's actions never disturb another's play | history, live | **Broken** (2, 3, 4), mostly fixed. At 692bfce, 2 of 2,640 fresh records (9) |
+| Admitted viewers and rebooted boxes are never refused; pause is at once; the picture goes on while a command waits | history, live | **Refused reboots** at e26428e (6); kept at 692bfce |
+| A box that only claims to have rebooted is a newcomer | `door` | Kept |
 | No newcomer gets in while a command has waited 5 s | history | Broken in one variant on an early build; not traced, and not seen since |
 | A resume gives the last acknowledged position or a later one, and every acknowledged bookmark, through wiped and rolled-back members and a stop of all three | history, live | Kept |
+| Saves survive a crowd's second night on one store | `encore` | Kept |
 | A resume is linearizable and fences older sessions; no bookmark is invented; nothing is acknowledged with two members down | history, live | Kept |
-| Play resumes within 5 s of any one failure | history, live | Broken only along with (4) |
+| Play resumes within 5 s of any one failure | history, live | Broken along with (4), and once at 692bfce (10) |
+| With two access nodes down, boxes find the nodes that have room | `two-down` | Kept |
 | No node or box passes its budget | history | Kept |
 | The report counts what the history holds; a seed replays exactly | history | Kept |
 
 Promised in the manual and left to their own tests: ingest and its limits, refill rates, backup, retiring
 a title, the limit of 200 bookmarks, draining, tokens, RTSP and the web player, sound, and every figure
 for sharing and speed. Network cuts are made only in `simulate` and `run`, and live boxes are not paused
-or starved themselves. The manual admits one exception that the first audit's seeds never reached: a box that
-reboots away from home before its first save counts as a newcomer.
+or starved themselves.
 
 ## What it found
 
@@ -157,3 +159,64 @@ stalls and busy refusals at 70 s; a sleeper beside it woke 0.26 s late, so it is
 attempt at the default real-time parts printed no verdicts: the shell that had started it exited while
 `kvod up` was stopped for a fault, which earned that a SIGHUP and ended `live-1`. No other part had left
 a failure behind. All twelve were played once more, and those are the records above.
+
+## The repeat, at 692bfce
+
+No wrong frame, lost save, refused reboot or broken budget in 2,987 records. Every default part was kept.
+Three of 2,640 fresh variants were late, by a stall of 0.19 s at most. At e26428e, 21 of 2,340 broke a promise;
+the nine scenarios of that time now break one in 3 of 2,160.
+
+Four parts were added for what the manual had come to promise. Each but `door` was also played on a build
+with the last release's node logic, to see whether it could fail.
+
+| New promise | Part | Now | The older build |
+|---|---|---|---|
+| A box that reboots before its first save is let in, even if its node fails | `false-start` | Kept in 271 records | Refuses one in 2 of 5 |
+| A resume alone opens no door: not for a stranger who asks twice or while nodes are down, nor for a viewer who had closed | `door` | Kept: five refusals, and the rebooted box let in | Not played |
+| Saves survive a crowd played twice on one store | `encore` | Kept | 54 findings, the printed ones all resumes at the first night's place |
+| With two access nodes down, boxes find those with room | `two-down` | Kept in 271 records | Kept too, in 4 of 4 |
+
+`make audit` was played once as it stood at 692bfce, and exited 0 with 282 records. The new parts, `upgrade-1` and
+the fresh variants followed on the same program.
+
+| Part | Records | Faults | Frames | Commands | Resumes | Late | Refused | Wrong |
+|---|---|---|---|---|---|---|---|---|
+| simulate, variants 0 to 29 | 330 | 1,680 | 80,428,676 | 146,634 | 66,383 | 0 | 0 | 0 |
+| simulate, variants 70000 to 70239 | 2,640 | 13,440 | 644,392,789 | 1,154,571 | 529,898 | 3 | 0 | 0 |
+| run | 11 | 56 | 2,102,644 | 4,842 | 2,183 | 0 | 0 | 0 |
+| `live-1` | 1 | 22 | 47,319 | 787 | 222 | 0 | 0 | 0 |
+| `starved-1` | 1 | 9 | 1,301,526 | 1,770 | 506 | 0 | 0 | 0 |
+| `copies-1` | 1 | 8 | 1,317,511 | 1,837 | 519 | 0 | 0 | 0 |
+| `upgrade-1`, from that older build | 1 | 6 | 1,316,770 | 1,837 | 516 | 0 | 0 | 0 |
+| `encore-1` | 1 | 0 | 130,541 | 127 | 142 | 0 | 0 | 0 |
+| `door-1`, counting its crowd alone | 1 | 3 | 34,107 | 0 | 0 | 0 | 0 | 0 |
+
+The nine older scenarios' default variants play 0.7% less film than at e26428e, so the gain does not come from carrying
+many fewer viewers. The late records were read, but not traced into the nodes:
+
+| | Record | Finding | Nodes down near it | `kvod check` |
+|---|---|---|---|---|
+| 9 | `simulate-heavy-loss-70082` | Three viewers on good lines have five stalls of 31 to 59 ms, from 45.1 s | None. Two of the three access nodes had been, the last until 3.9 s before | Fails |
+| 9 | `simulate-heavy-loss-70143` | One has a stall of 154 ms at 45.3 s | None. The same two had been, the last until 3.6 s before | Fails |
+| 10 | `simulate-forgetful-store-70211` | Viewer 51 has no moving picture at 24.046 s, 5 s after its node was killed | None. That one had been, until 4.3 s before | Passes |
+
+9. **Good lines beside very bad ones can stall** after a storm of reboots that meets the loss of two access nodes.
+   Both came about 7 s after the failures, when the excuse had run out.
+10. **A stall of 189 ms lay across the fifth second after a failure.** The viewer had moved within 0.5 s and gone on
+    watching. It then rebooted and sought three times, and the first seek's film ran out while the third waited. The audit wants
+    the picture moving at that instant, as in `simulate-turmoil-6` before, and its rule was left alone.
+
+What this does not show:
+
+- **That `two-down` guards the new search for room.** It does fill one survivor, but the older boxes leave that node in time too.
+  Nor does it test the lending of streams when no node has room, which only `turmoil` may reach.
+- **A repeated session number.** Boxes and crowds now draw theirs afresh, so nothing outside can make one repeat. `encore` shows
+  the whole cure, and only `box_test.cpp` the numbering on.
+- **The allowance for opening sessions**, or any box that misbehaves. `door` uses honest boxes, whose resume is the same as a rebooted one's.
+  Its rebooted box may have had a save in, and its crowd is not held to deadlines.
+- **That the default variants are a fair sample.** The product was mended against them. The fresh ones are the measure.
+- The first repeat's three omissions stand.
+
+Two of the new parts were changed after their first trial, because the older build passed them. `encore` at first had reboots
+on both nights, so the sessions' numbers never met. `two-down` had so few titles that its viewers could share streams; with more,
+the older build still passes. Those trials were all kept on 692bfce, and are not in the table. Nothing that failed was played again.
