@@ -20,7 +20,7 @@ target_precompile_headers(test_headers PRIVATE <gmock/gmock.h>)
 
 # These libraries instantiate the same heavy templates in every file, so each is compiled as one
 # unit. Their files' private names must therefore differ.
-set(compiled_whole "^(check|cli|cluster|daemon|gateway|hosts|operate|replication|report|run|store_.*)$")
+set(compiled_whole "^(check|cluster|commands|daemon|gateway|hosts|replication|report|run|store_.*|upkeep)$")
 
 if(KVOD_SANITIZE STREQUAL thread)
   add_library(thread_suppressions OBJECT ${CMAKE_CURRENT_LIST_DIR}/thread_suppressions.cpp)

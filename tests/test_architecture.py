@@ -7,11 +7,12 @@ from harness import ROOT
 SOURCE = ROOT / "src"
 PAGE = (ROOT / "docs" / "architecture.md").read_text()
 FIRST_CELLS = re.findall(r"^\| (`.*?) \|", PAGE.split("## Folders")[1].split("\n## ")[0], re.M)
-FOLDERS = re.findall(r"`(\w+)`", " ".join(FIRST_CELLS))
+FOLDERS = re.findall(r"`(\w+/\w+)`", " ".join(FIRST_CELLS))
 
 
 def test_every_folder_is_listed_once():
-    assert sorted(FOLDERS) == sorted(path.name for path in SOURCE.iterdir() if path.is_dir())
+    present = [str(path.relative_to(SOURCE)) for path in SOURCE.glob("*/*") if path.is_dir()]
+    assert sorted(FOLDERS) == sorted(present)
 
 
 def test_a_folder_includes_only_those_listed_before_it():
@@ -20,7 +21,7 @@ def test_a_folder_includes_only_those_listed_before_it():
         for place, folder in enumerate(FOLDERS)
         for file in (SOURCE / folder).rglob("*")
         if file.suffix in (".h", ".cpp") and not re.search(r"^test_|_test$", file.stem)
-        for used in re.findall(r'^#include "(\w+)/', file.read_text(), re.M)
+        for used in re.findall(r'^#include "(\w+/\w+)/', file.read_text(), re.M)
         if used not in FOLDERS[:place + 1]
     ]
     assert backward == []

@@ -4,10 +4,10 @@
 
 #include <ctime>
 
-#include "core/error.h"
-#include "media/frames.h"
-#include "media/generated.h"
-#include "media/seal.h"
+#include "base/core/error.h"
+#include "film/media/frames.h"
+#include "film/media/generated.h"
+#include "film/media/seal.h"
 
 namespace {
 

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <ctime>
 
-#include "media/disk_shelf.h"
-#include "os/descriptor.h"
+#include "base/os/descriptor.h"
+#include "film/media/disk_shelf.h"
 
 namespace {
 

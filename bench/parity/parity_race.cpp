@@ -8,11 +8,11 @@
 #include <future>
 #include <set>
 
-#include "core/error.h"
-#include "line/line.h"
-#include "transport/parity.h"
-#include "transport/partial_block.h"
-#include "transport/send/parity_level.h"
+#include "base/core/error.h"
+#include "lab/line/line.h"
+#include "protocol/transport/parity.h"
+#include "protocol/transport/partial_block.h"
+#include "protocol/transport/send/parity_level.h"
 
 namespace kvod::transport {
 namespace {

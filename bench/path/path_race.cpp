@@ -13,7 +13,7 @@
 #include <cstring>
 #include <thread>
 
-#include "io/socket.h"
+#include "base/io/socket.h"
 
 namespace kvod {
 namespace {

@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "savers.h"
-#include "store/backup/backup.h"
-#include "store/etcd/health.h"
+#include "service/store/backup/backup.h"
+#include "service/store/etcd/health.h"
 
 namespace kvod::store {
 namespace {

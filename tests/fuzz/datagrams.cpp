@@ -1,11 +1,11 @@
-#include "auth/envelope.h"
-#include "core/error.h"
+#include "base/core/error.h"
 #include "mutate.h"
-#include "relay/overlay.h"
-#include "relay/relay.h"
+#include "protocol/auth/envelope.h"
+#include "protocol/wire/link.pb.h"
+#include "service/relay/overlay.h"
+#include "service/relay/relay.h"
 #include "small_cluster.h"
 #include "targets.h"
-#include "wire/link.pb.h"
 
 namespace kvod::fuzz {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <iterator>
 
-#include "core/bytes.h"
-#include "core/random.h"
+#include "base/core/bytes.h"
+#include "base/core/random.h"
 
 namespace kvod::fuzz {
 

@@ -3,19 +3,19 @@
 #include <boost/endian/conversion.hpp>
 #include <fstream>
 
-#include "core/error.h"
-#include "gateway/rtsp/message.h"
-#include "gateway/url.h"
-#include "media/seal.h"
-#include "media/test_support.h"
-#include "media/ts/frame.h"
-#include "media/ts/muxer.h"
+#include "base/core/error.h"
+#include "client/gateway/rtsp/message.h"
+#include "client/gateway/url.h"
+#include "client/playout/playout.h"
+#include "film/media/seal.h"
+#include "film/media/test_support.h"
+#include "film/media/ts/frame.h"
+#include "film/media/ts/muxer.h"
 #include "mutate.h"
-#include "playout/playout.h"
-#include "store/backup/archive.h"
-#include "store/backup/backup.h"
-#include "store/format/keys.h"
-#include "store/format/values.h"
+#include "service/store/backup/archive.h"
+#include "service/store/backup/backup.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
 #include "targets.h"
 
 namespace kvod::fuzz {

@@ -1,6 +1,6 @@
 #include "small_cluster.h"
 
-#include "auth/token.h"
+#include "protocol/auth/token.h"
 
 namespace kvod::fuzz {
 namespace {

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "access/access_node.h"
-#include "auth/keys.h"
-#include "box/box.h"
+#include "client/box/box.h"
 #include "dice.h"
-#include "media/generated.h"
-#include "media/shelf.h"
-#include "server/server.h"
-#include "store/memory_store.h"
+#include "film/media/generated.h"
+#include "film/media/shelf.h"
+#include "protocol/auth/keys.h"
+#include "service/access/access_node.h"
+#include "service/server/server.h"
+#include "service/store/memory_store.h"
 #include "wires.h"
 
 namespace kvod::fuzz {

@@ -1,6 +1,6 @@
 #include "wires.h"
 
-#include "core/error.h"
+#include "base/core/error.h"
 
 namespace kvod::fuzz {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "wire/network.h"
+#include "protocol/wire/network.h"
 
 namespace kvod::fuzz {
 

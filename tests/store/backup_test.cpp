@@ -1,14 +1,14 @@
 // kvod backup, restore and titles, as an operator runs them.
-#include "store/backup/backup.h"
+#include "service/store/backup/backup.h"
 
 #include <fstream>
 
 #include "savers.h"
-#include "store/backup/archive.h"
-#include "store/catalog/catalog.h"
-#include "store/etcd/client.h"
-#include "store/format/keys.h"
-#include "store/format/values.h"
+#include "service/store/backup/archive.h"
+#include "service/store/catalog/catalog.h"
+#include "service/store/etcd/client.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
 
 namespace kvod::store {
 namespace {
@@ -17,7 +17,7 @@ namespace fs = std::filesystem;
 using testing::HasSubstr;
 using testing::SizeIs;
 
-const fs::path kSample = fs::path(KVOD_SOURCE_DIR) / "src/store/backup/version-1.sample";
+const fs::path kSample = fs::path(KVOD_SOURCE_DIR) / "src/service/store/backup/version-1.sample";
 
 std::string text_of(const fs::path& file) {
   std::ifstream in(file);

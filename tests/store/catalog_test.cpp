@@ -1,10 +1,10 @@
-#include "store/catalog/catalog.h"
+#include "service/store/catalog/catalog.h"
 
 #include <future>
 
 #include "real_store.h"
-#include "store/catalog/enrolment.h"
-#include "store/catalog/follower.h"
+#include "service/store/catalog/enrolment.h"
+#include "service/store/catalog/follower.h"
 
 namespace kvod::store {
 namespace {

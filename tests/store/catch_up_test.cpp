@@ -2,9 +2,9 @@
 #include <thread>
 
 #include "real_store.h"
-#include "store/etcd/client.h"
-#include "store/etcd/health.h"
-#include "store/member/raft_log.h"
+#include "service/store/etcd/client.h"
+#include "service/store/etcd/health.h"
+#include "service/store/member/raft_log.h"
 
 namespace kvod::store {
 namespace {

@@ -3,8 +3,8 @@
 #include <numeric>
 
 #include "real_store.h"
-#include "store/memory_store.h"
-#include "store/sessions/etcd_session_store.h"
+#include "service/store/memory_store.h"
+#include "service/store/sessions/etcd_session_store.h"
 
 namespace kvod::store {
 namespace {

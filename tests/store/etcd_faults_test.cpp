@@ -1,11 +1,11 @@
 // What etcd 3.4.23 is known to get wrong, and a store made anew under running nodes.
-#include "daemon/live_directory.h"
+#include "operate/daemon/live_directory.h"
 #include "real_store.h"
-#include "store/catalog/catalog.h"
-#include "store/catalog/enrolment.h"
-#include "store/etcd/client.h"
-#include "store/format/keys.h"
-#include "store/sessions/etcd_session_store.h"
+#include "service/store/catalog/catalog.h"
+#include "service/store/catalog/enrolment.h"
+#include "service/store/etcd/client.h"
+#include "service/store/format/keys.h"
+#include "service/store/sessions/etcd_session_store.h"
 
 namespace kvod::store {
 namespace {

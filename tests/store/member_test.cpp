@@ -3,12 +3,12 @@
 #include <csignal>
 #include <fstream>
 
-#include "core/random.h"
+#include "base/core/random.h"
 #include "savers.h"
-#include "store/etcd/client.h"
-#include "store/etcd/health.h"
-#include "store/member/etcd_process.h"
-#include "store/member/raft_log.h"
+#include "service/store/etcd/client.h"
+#include "service/store/etcd/health.h"
+#include "service/store/member/etcd_process.h"
+#include "service/store/member/raft_log.h"
 
 namespace kvod::store {
 namespace {

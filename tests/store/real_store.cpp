@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "cluster/credentials.h"
-#include "store/etcd/health.h"
+#include "operate/cluster/credentials.h"
+#include "service/store/etcd/health.h"
 
 namespace kvod::store {
 namespace {

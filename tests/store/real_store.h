@@ -5,9 +5,9 @@
 #include <filesystem>
 #include <functional>
 
-#include "cluster/local.h"
-#include "io/loop.h"
-#include "store/store_config.h"
+#include "base/io/loop.h"
+#include "operate/cluster/local.h"
+#include "service/store/store_config.h"
 
 namespace kvod::store {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "real_store.h"
-#include "store/sessions/etcd_session_store.h"
+#include "service/store/sessions/etcd_session_store.h"
 
 namespace kvod::store {
 

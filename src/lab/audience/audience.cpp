@@ -3,7 +3,7 @@
 #include <numeric>
 #include <tuple>
 
-#include "core/error.h"
+#include "base/core/error.h"
 #include "lab/audience/script.h"
 
 namespace kvod::lab {

@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "core/ids.h"
-#include "core/random.h"
-#include "core/title.h"
+#include "base/core/ids.h"
+#include "base/core/random.h"
+#include "base/core/title.h"
 #include "lab/scenario/scenario.h"
 
 // What viewers do and when, with no boxes and no packets. Times are seconds since the run began.

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "core/error.h"
+#include "base/core/error.h"
 #include "lab/audience/script.h"
 
 namespace kvod::lab {

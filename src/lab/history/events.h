@@ -8,9 +8,9 @@
 #include <variant>
 #include <vector>
 
-#include "core/ids.h"
-#include "core/time.h"
-#include "core/title.h"
+#include "base/core/ids.h"
+#include "base/core/time.h"
+#include "base/core/title.h"
 #include "lab/scenario/node_name.h"
 
 // The lines of a history. docs/scenarios.md describes each field.

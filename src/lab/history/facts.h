@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "core/directory.h"
+#include "base/core/directory.h"
 #include "lab/scenario/scenario.h"
 
 namespace kvod::lab::history {

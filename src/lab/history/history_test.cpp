@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
 
+#include "base/os/test_support.h"
 #include "lab/history/json_file.h"
 #include "lab/history/outage.h"
 #include "lab/history/reader.h"
 #include "lab/history/session.h"
 #include "lab/history/writer.h"
-#include "os/test_support.h"
 
 namespace kvod::lab::history {
 namespace {

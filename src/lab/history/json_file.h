@@ -6,8 +6,8 @@
 #include <optional>
 #include <string_view>
 
-#include "core/error.h"
-#include "os/write_error.h"
+#include "base/core/error.h"
+#include "base/os/write_error.h"
 
 // An absent value is null.
 template <typename Value>

@@ -9,7 +9,7 @@
 #include <span>
 #include <thread>
 
-#include "core/error.h"
+#include "base/core/error.h"
 #include "lab/history/facts.h"
 
 namespace kvod::lab::history {

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "os/write_error.h"
+#include "base/os/write_error.h"
 
 namespace kvod::lab::history {
 namespace {

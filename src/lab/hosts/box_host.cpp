@@ -6,11 +6,11 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
-#include "cluster/credentials.h"
-#include "io/udp.h"
+#include "base/io/udp.h"
+#include "base/os/entropy.h"
 #include "lab/hosts/run_clock.h"
 #include "lab/hosts/tool.h"
-#include "os/entropy.h"
+#include "operate/cluster/credentials.h"
 
 namespace kvod::lab {
 

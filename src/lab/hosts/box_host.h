@@ -3,8 +3,8 @@
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
 
-#include "cluster/cluster.h"
 #include "lab/viewer/viewer.h"
+#include "operate/cluster/cluster.h"
 
 namespace kvod::lab {
 

@@ -4,15 +4,15 @@
 #include <future>
 #include <map>
 
-#include "cluster/credentials.h"
-#include "cluster/generated.h"
 #include "lab/hosts/box_host.h"
 #include "lab/hosts/films.h"
 #include "lab/hosts/run_clock.h"
 #include "lab/hosts/tool.h"
 #include "lab/hosts/usage_feed.h"
-#include "operate/survey.h"
-#include "store/catalog/catalog.h"
+#include "operate/cluster/credentials.h"
+#include "operate/cluster/generated.h"
+#include "operate/upkeep/survey.h"
+#include "service/store/catalog/catalog.h"
 
 namespace kvod::lab {
 namespace {
@@ -72,7 +72,7 @@ class Surveyor {
 
  private:
   double survey(Seconds t) {
-    const json answers = operate::survey(cluster_);
+    const json answers = upkeep::survey(cluster_);
     for (const json& status : answers.at("nodes")) {
       json& last = statuses_.try_emplace(status.at("node"), json::object()).first->second;
       if (std::optional<history::Usage> usage = usage_between(last, status)) {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/cluster.h"
+#include "operate/cluster/cluster.h"
 
 namespace kvod::lab {
 

@@ -2,11 +2,11 @@
 
 #include <fmt/core.h>
 
-#include "cluster/credentials.h"
-#include "cluster/process.h"
-#include "core/error.h"
+#include "base/core/error.h"
 #include "lab/hosts/tool.h"
-#include "store/catalog/catalog.h"
+#include "operate/cluster/credentials.h"
+#include "operate/cluster/process.h"
+#include "service/store/catalog/catalog.h"
 
 namespace kvod::lab {
 namespace {

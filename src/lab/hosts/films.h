@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "cluster/cluster.h"
 #include "lab/history/facts.h"
+#include "operate/cluster/cluster.h"
 
 namespace kvod::lab {
 

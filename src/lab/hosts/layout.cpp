@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "config/table.h"
-#include "io/socket.h"
+#include "base/config/table.h"
+#include "base/io/socket.h"
 
 namespace kvod::lab {
 namespace {

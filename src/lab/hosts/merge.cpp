@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "core/error.h"
+#include "base/core/error.h"
 #include "lab/hosts/layout.h"
 #include "lab/hosts/usage_feed.h"
 #include "lab/report/assess.h"

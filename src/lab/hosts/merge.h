@@ -3,9 +3,9 @@
 #include <filesystem>
 #include <vector>
 
-#include "cluster/cluster.h"
 #include "lab/hosts/box_host.h"
 #include "lab/report/report.h"
+#include "operate/cluster/cluster.h"
 
 namespace kvod::lab {
 

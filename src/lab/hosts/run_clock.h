@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "io/loop.h"
+#include "base/io/loop.h"
 
 namespace kvod::lab {
 

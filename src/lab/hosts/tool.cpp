@@ -6,8 +6,8 @@
 #include <fstream>
 #include <sstream>
 
-#include "cluster/process.h"
-#include "os/descriptor.h"
+#include "base/os/descriptor.h"
+#include "operate/cluster/process.h"
 
 namespace kvod::lab {
 

@@ -4,9 +4,9 @@
 
 namespace kvod::lab::plan {
 
-using policy::Span;
+using sharing::Span;
 
-void BoxContents::take_stock(const policy::ViewerView& view, Seconds budget,
+void BoxContents::take_stock(const sharing::ViewerView& view, Seconds budget,
                              const Timeline& blocks) {
   const auto whole = [&](Seconds position) { return blocks.start_of(blocks.block_from(position)); };
   const Span ahead{whole(view.sent_ahead.from), whole(view.sent_ahead.until)};
@@ -15,12 +15,13 @@ void BoxContents::take_stock(const policy::ViewerView& view, Seconds budget,
   runs_ = {Span{std::min(view.position, std::max(unbroken_from_, oldest)), until}, ahead};
 }
 
-void BoxContents::describe(policy::Control& control, Seconds budget, const Timeline& blocks) const {
+void BoxContents::describe(sharing::Control& control, Seconds budget,
+                           const Timeline& blocks) const {
   for (const Span& run : runs_) {
     if (run.empty() || run.until <= control.position) continue;
     if (run.from > control.position + blocks.block_length() / 100) {
       // The box needs room for its lead while the hole before this run is filled.
-      const Seconds room = budget - policy::kLead - 3 * blocks.block_length();
+      const Seconds room = budget - sharing::kLead - 3 * blocks.block_length();
       control.kept = {std::max(run.from, run.until - room), run.until};
       return;
     }

@@ -2,20 +2,20 @@
 
 #include <array>
 
-#include "policy/access_policy.h"
+#include "service/sharing/access_policy.h"
 
 namespace kvod::lab::plan {
 
 // The film that a box holds: all that it was sent ahead, and behind the picture as much as fits.
 class BoxContents {
  public:
-  void take_stock(const policy::ViewerView& view, Seconds budget, const Timeline& blocks);
+  void take_stock(const sharing::ViewerView& view, Seconds budget, const Timeline& blocks);
   // Fills in what the box has for the control's position.
-  void describe(policy::Control& control, Seconds budget, const Timeline& blocks) const;
+  void describe(sharing::Control& control, Seconds budget, const Timeline& blocks) const;
   void play_from(Seconds position);
 
  private:
-  std::array<policy::Span, 2> runs_;
+  std::array<sharing::Span, 2> runs_;
   Seconds unbroken_from_ = 0;
 };
 

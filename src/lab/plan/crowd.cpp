@@ -5,9 +5,9 @@
 
 namespace kvod::lab::plan {
 
-using policy::kForever;
-using policy::Mode;
-using policy::Standing;
+using sharing::kForever;
+using sharing::Mode;
+using sharing::Standing;
 
 Crowd::Crowd(const Audience& audience, Report& report)
     : audience_(audience),
@@ -183,8 +183,8 @@ void Crowd::tell_close(Nodes& nodes, const Viewer& viewer, int node, Seconds now
   nodes.tell(node, now, [id = id_of(viewer)](auto& policy, Seconds at) { policy.close(at, id); });
 }
 
-policy::Control Crowd::ask_for(Viewer& viewer, const Motion& motion) {
-  policy::Control control{++viewer.command, motion.mode, motion.position};
+sharing::Control Crowd::ask_for(Viewer& viewer, const Motion& motion) {
+  sharing::Control control{++viewer.command, motion.mode, motion.position};
   viewer.box.describe(control, audience_.scenario().cluster.box_buffer, title_of(viewer).timeline);
   viewer.in_hand = std::max(0.0, control.in_hand_until - control.position);
   return control;

@@ -15,7 +15,7 @@ class Crowd {
  public:
   Crowd(const Audience& audience, Report& report);
 
-  Seconds deadline() const { return agenda_.empty() ? policy::kForever : agenda_.top().at; }
+  Seconds deadline() const { return agenda_.empty() ? sharing::kForever : agenda_.top().at; }
   void advance(Nodes& nodes);
   void sample(Seconds now);
   void finish(Nodes& nodes, Seconds now);
@@ -28,7 +28,7 @@ class Crowd {
  private:
   // What governs a picture, from `since` on.
   struct Motion {
-    policy::Mode mode = policy::Mode::kPause;
+    sharing::Mode mode = sharing::Mode::kPause;
     Seconds position = 0;
     int speed = 0;
     Seconds since = 0;
@@ -72,20 +72,21 @@ class Crowd {
   Seconds motion_ends_at(const Viewer& viewer) const;
   void on_timer(Nodes& nodes, Viewer& viewer, Seconds now);
   void act(Nodes& nodes, Viewer& viewer, Seconds now);
-  void open(Nodes& nodes, Viewer& viewer, Seconds position, policy::Standing standing, Seconds now);
+  void open(Nodes& nodes, Viewer& viewer, Seconds position, sharing::Standing standing,
+            Seconds now);
   void command(Nodes& nodes, Viewer& viewer, Motion motion, Seconds now);
   void close(Nodes& nodes, Viewer& viewer, Seconds now);
-  void move(Nodes& nodes, Viewer& viewer, int node, policy::Standing standing, Seconds now);
+  void move(Nodes& nodes, Viewer& viewer, int node, sharing::Standing standing, Seconds now);
   void go_home(Nodes& nodes, Viewer& viewer, Seconds now);
   void stay_away(Nodes& nodes, Viewer& viewer, Seconds now);
   void plan_return(const Viewer& viewer, Seconds now);
   void on_granted(Nodes& nodes, Viewer& viewer, const Event& event);
   void on_refused(Viewer& viewer, const Event& event);
-  void tell_open(Nodes& nodes, Viewer& viewer, int node, policy::Standing standing,
+  void tell_open(Nodes& nodes, Viewer& viewer, int node, sharing::Standing standing,
                  const Motion& motion, Seconds now);
   void tell_close(Nodes& nodes, const Viewer& viewer, int node, Seconds now);
   void take_stock(const Nodes& nodes, Viewer& viewer, Seconds now);
-  policy::Control ask_for(Viewer& viewer, const Motion& motion);
+  sharing::Control ask_for(Viewer& viewer, const Motion& motion);
   Seconds time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now);
   bool jumps_the_queue(const Nodes& nodes, const Viewer& newcomer, Seconds now) const;
   void end_wait(Viewer& viewer, Seconds until);

@@ -2,14 +2,14 @@
 #include <algorithm>
 #include <cmath>
 
-#include "box/timing.h"
+#include "client/box/timing.h"
 #include "lab/plan/crowd.h"
 
 namespace kvod::lab::plan {
 namespace {
 
-using policy::Mode;
-using policy::Standing;
+using sharing::Mode;
+using sharing::Standing;
 
 constexpr Seconds kBlockEvery = 0.101;   // in a burst, on a box's line
 constexpr Seconds kReadTime = 0.003;     // for a server to read and send a block
@@ -107,11 +107,11 @@ Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) 
   if (viewer.in_hand >= box::kCushion) return greeting + round_trip();
 
   const bool asked_a_server = now > viewer.asked_at;
-  Seconds queued = nodes.queue_burst({Role::kAccess, viewer.node}, policy::kLead, now);
+  Seconds queued = nodes.queue_burst({Role::kAccess, viewer.node}, sharing::kLead, now);
   if (const auto view = nodes.access(viewer.node).view(id_of(viewer), now);
       asked_a_server && view && view->server) {
     const NodeName server{Role::kServer, static_cast<int>(raw(*view->server))};
-    queued = std::max(queued, nodes.queue_burst(server, policy::kLead, now));
+    queued = std::max(queued, nodes.queue_burst(server, sharing::kLead, now));
   }
   Seconds film = from_server(1);
   if (block - std::fmod(viewer.motion.position, block) < box::kCushion) {

@@ -6,8 +6,8 @@
 
 namespace kvod::lab::plan {
 
-using policy::RiderId;
-using policy::Span;
+using sharing::RiderId;
+using sharing::Span;
 
 void Flow::add(Seconds from, Seconds until, double rate) {
   step(from, rate);

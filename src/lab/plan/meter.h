@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "lab/plan/overhead.h"
-#include "policy/streams.h"
+#include "service/sharing/streams.h"
 
 namespace kvod::lab::plan {
 
@@ -26,7 +26,7 @@ class Flow {
 };
 
 // Stands where transport would, and counts the film that one node is told to send.
-class Meter : public policy::Streams {
+class Meter : public sharing::Streams {
  public:
   Meter(Seconds duration, const Timeline& blocks, Overhead overhead)
       : paced(duration),
@@ -37,8 +37,8 @@ class Meter : public policy::Streams {
         overhead_(std::move(overhead)) {}
 
   void pace(Seconds now, StreamId id, TitleId title, Seconds phase, bool is_interaction) override;
-  void ride(Seconds now, StreamId id, policy::RiderId rider, policy::Span span) override;
-  void drop(Seconds now, policy::RiderId rider) override;
+  void ride(Seconds now, StreamId id, sharing::RiderId rider, sharing::Span span) override;
+  void drop(Seconds now, sharing::RiderId rider) override;
 
   void add_scan(Seconds from, Seconds until);
   // Counts everything up to `now`, and returns how many streams are sending.
@@ -52,24 +52,24 @@ class Meter : public policy::Streams {
 
  private:
   struct Ride {
-    policy::RiderId rider;
-    policy::Span unsent;
+    sharing::RiderId rider;
+    sharing::Span unsent;
   };
   struct Stream {
-    Seconds phase = policy::kParked;
+    Seconds phase = sharing::kParked;
     Seconds settled_at = 0;
     bool interaction = false;
     absl::InlinedVector<Ride, 2> rides;
   };
 
   bool settle(StreamId id, Stream& stream, Seconds now);
-  void charge(const Stream& stream, policy::Span film, std::size_t riders, Seconds now);
-  void forget(StreamId id, policy::RiderId rider);
+  void charge(const Stream& stream, sharing::Span film, std::size_t riders, Seconds now);
+  void forget(StreamId id, sharing::RiderId rider);
 
   Timeline blocks_;
   Overhead overhead_;
   absl::flat_hash_map<StreamId, Stream> streams_;
-  absl::flat_hash_map<policy::RiderId, absl::InlinedVector<StreamId, 4>> rides_;
+  absl::flat_hash_map<sharing::RiderId, absl::InlinedVector<StreamId, 4>> rides_;
 };
 
 }  // namespace kvod::lab::plan

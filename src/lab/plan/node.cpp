@@ -6,7 +6,7 @@ namespace kvod::lab::plan {
 
 void Nodes::Server::run_turn(Seconds until) {
   if (!up) inbox.clear();
-  std::ranges::stable_sort(inbox, {}, &Letter<policy::ToServer>::at);
+  std::ranges::stable_sort(inbox, {}, &Letter<sharing::ToServer>::at);
   for (const auto& letter : inbox) {
     now = std::max(now, letter.at);
     policy->receive(now, AccessId(letter.from), letter.message);

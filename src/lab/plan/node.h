@@ -33,25 +33,25 @@ struct Nodes::Node {
   std::size_t most_reserved = 0;
 };
 
-struct Nodes::Server : Node, policy::ServerEffects {
+struct Nodes::Server : Node, sharing::ServerEffects {
   using Node::Node;
 
-  void send(AccessId node, const policy::ToAccess& message) override {
+  void send(AccessId node, const sharing::ToAccess& message) override {
     outbox.push_back({now, index, static_cast<int>(raw(node)), message});
   }
   bool holds(TitleId /*title*/) const override { return true; }
   std::size_t copies_of(TitleId title) const override { return all.holders_.at(title).size(); }
   void run_turn(Seconds until);
 
-  std::optional<policy::ServerPolicy> policy;
-  Mail<policy::ToServer> inbox;
-  Mail<policy::ToAccess> outbox;
+  std::optional<sharing::ServerPolicy> policy;
+  Mail<sharing::ToServer> inbox;
+  Mail<sharing::ToAccess> outbox;
 };
 
-struct Nodes::Access : Node, policy::AccessEffects {
+struct Nodes::Access : Node, sharing::AccessEffects {
   using Node::Node;
 
-  void send(ServerId server, const policy::ToServer& message) override {
+  void send(ServerId server, const sharing::ToServer& message) override {
     outbox.push_back({now, index, static_cast<int>(raw(server)), message});
   }
   std::vector<ServerId> holders(TitleId title) const override { return all.holders_.at(title); }
@@ -64,12 +64,12 @@ struct Nodes::Access : Node, policy::AccessEffects {
   void run_turn(Seconds until);
   void run_until(Seconds until);
 
-  std::optional<policy::AccessPolicy> policy;
-  Mail<policy::ToAccess> inbox;
-  Mail<policy::ToServer> outbox;
-  std::vector<std::pair<Seconds, std::function<void(policy::AccessPolicy&, Seconds)>>> calls;
+  std::optional<sharing::AccessPolicy> policy;
+  Mail<sharing::ToAccess> inbox;
+  Mail<sharing::ToServer> outbox;
+  std::vector<std::pair<Seconds, std::function<void(sharing::AccessPolicy&, Seconds)>>> calls;
   std::vector<Answer> answers;
-  policy::AccessFigures last;
+  sharing::AccessFigures last;
   std::vector<history::Usage> usage;  // by second; streams are filled in at the end
   std::size_t most_feeds = 0;
 };

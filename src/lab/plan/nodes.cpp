@@ -32,7 +32,7 @@ Nodes::Nodes(const Scenario& scenario, const Directory& directory) : scenario_(s
 
 Nodes::~Nodes() = default;
 
-const policy::AccessPolicy& Nodes::access(int node) const { return *access_[node]->policy; }
+const sharing::AccessPolicy& Nodes::access(int node) const { return *access_[node]->policy; }
 bool Nodes::is_up(NodeName node) const { return node_of(node).up; }
 
 Nodes::Node& Nodes::node_of(NodeName name) const {
@@ -85,15 +85,15 @@ void Nodes::start(NodeName name, Seconds now) {
   node_of(name).up = true;
   if (name.role == Role::kServer) {
     Server& server = *servers_[name.index];
-    server.policy.emplace(policy::ServerLimits{cluster.server_streams, cluster.servers},
+    server.policy.emplace(sharing::ServerLimits{cluster.server_streams, cluster.servers},
                           server.meter, server);
     for (const auto& node : access_) connect(name.index, node->index, now);
     return;
   }
   Access& node = *access_[name.index];
   node.last = {};
-  node.policy.emplace(policy::AccessLimits{cluster.access_streams, cluster.synch_buffer,
-                                           cluster.box_buffer, cluster.access_nodes},
+  node.policy.emplace(sharing::AccessLimits{cluster.access_streams, cluster.synch_buffer,
+                                            cluster.box_buffer, cluster.access_nodes},
                       node.meter, node);
   for (const auto& server : servers_) connect(server->index, name.index, now);
 }
@@ -113,7 +113,7 @@ int Nodes::busiest(Role role, Seconds now) {
   return most.second;
 }
 
-void Nodes::tell(int node, Seconds at, std::function<void(policy::AccessPolicy&, Seconds)> call) {
+void Nodes::tell(int node, Seconds at, std::function<void(sharing::AccessPolicy&, Seconds)> call) {
   access_[node]->calls.emplace_back(at, std::move(call));
 }
 

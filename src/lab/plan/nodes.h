@@ -3,11 +3,11 @@
 #include <functional>
 #include <memory>
 
-#include "core/directory.h"
+#include "base/core/directory.h"
 #include "lab/plan/meter.h"
 #include "lab/report/report.h"
-#include "policy/access_policy.h"
-#include "policy/server_policy.h"
+#include "service/sharing/access_policy.h"
+#include "service/sharing/server_policy.h"
 
 namespace kvod::lab::plan {
 
@@ -31,10 +31,10 @@ class Nodes {
   ~Nodes();
 
   // Has `call` made on the node's policy at time `at`, in the coming turn.
-  void tell(int node, Seconds at, std::function<void(policy::AccessPolicy&, Seconds)> call);
+  void tell(int node, Seconds at, std::function<void(sharing::AccessPolicy&, Seconds)> call);
   std::vector<Answer> run_turn(Seconds until);
 
-  const policy::AccessPolicy& access(int node) const;
+  const sharing::AccessPolicy& access(int node) const;
   bool is_up(NodeName node) const;
   bool share_a_server(TitleId one, TitleId other) const;
   // A scan with no server lives on pictures that the node fetches for others.

@@ -25,7 +25,7 @@ void Nodes::sample(Seconds now) {
     history::Usage& usage = node->usage.emplace_back();
     if (!node->up) continue;
     if (tidy) node->meter.settle_all(now);
-    const policy::AccessFigures figures = node->policy->figures(now);
+    const sharing::AccessFigures figures = node->policy->figures(now);
     usage.buffer = figures.buffered;
     usage.merges = figures.merges - node->last.merges;
     usage.merges_failed = figures.merges_failed - node->last.merges_failed;

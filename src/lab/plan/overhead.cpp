@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "wire/packet.h"
+#include "protocol/wire/packet.h"
 
 namespace kvod::lab::plan {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "core/title.h"
+#include "base/core/title.h"
 #include "lab/scenario/scenario.h"
 
 // What packets add to the film that policy schedules, and to the time that it takes. `plan` sends

@@ -9,7 +9,7 @@
 
 #include "lab/baselines/baselines.h"
 #include "lab/plan/crowd.h"
-#include "policy/capacity.h"
+#include "service/sharing/capacity.h"
 
 namespace kvod::lab::plan {
 namespace {
@@ -41,7 +41,7 @@ class Faults {
     }
   }
 
-  Seconds deadline() const { return agenda_.empty() ? policy::kForever : agenda_.begin()->first; }
+  Seconds deadline() const { return agenda_.empty() ? sharing::kForever : agenda_.begin()->first; }
   void advance(Seconds now) { agenda_.extract(agenda_.begin()).mapped()(now); }
 
  private:
@@ -86,7 +86,7 @@ std::optional<SizingPoint> size_for(Scenario scenario, Seconds synch_buffer, int
   }
   const double reserved = report.counters.at("server_reserved_total_max");
   const auto admits = [&](int servers) {
-    const policy::ServerCapacity capacity(server_streams, servers);
+    const sharing::ServerCapacity capacity(server_streams, servers);
     return static_cast<double>(capacity.for_newcomers()) * servers;
   };
   int servers = 2;

@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "core/error.h"
+#include "base/core/error.h"
 #include "lab/report/digest.h"
 #include "lab/report/measure.h"
 

@@ -1,12 +1,12 @@
 #include <gmock/gmock.h>
 
+#include "base/os/test_support.h"
 #include "lab/check/test_story.h"
 #include "lab/history/writer.h"
 #include "lab/report/assess.h"
 #include "lab/report/html.h"
 #include "lab/report/report_json.h"
 #include "lab/report/targets.h"
-#include "os/test_support.h"
 
 namespace kvod::lab {
 namespace {

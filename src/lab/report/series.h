@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "core/time.h"
+#include "base/core/time.h"
 
 namespace kvod::lab {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "config/table.h"
+#include "base/config/table.h"
 #include "lab/history/json_file.h"
 
 namespace kvod::lab {

@@ -2,10 +2,10 @@
 
 #include <deque>
 
-#include "cluster/process.h"
 #include "lab/hosts/box_host.h"
 #include "lab/hosts/json_tail.h"
 #include "lab/run/run.h"
+#include "operate/cluster/process.h"
 
 namespace kvod::lab {
 

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "base/os/replace_file.h"
 #include "lab/hosts/layout.h"
 #include "lab/hosts/tool.h"
-#include "os/replace_file.h"
 
 namespace kvod::lab {
 namespace {

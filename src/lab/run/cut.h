@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/cluster.h"
 #include "lab/scenario/scenario.h"
+#include "operate/cluster/cluster.h"
 
 namespace kvod::lab {
 

@@ -3,9 +3,9 @@
 #include <limits>
 #include <set>
 
-#include "cluster/credentials.h"
 #include "lab/hosts/layout.h"
-#include "store/etcd/health.h"
+#include "operate/cluster/credentials.h"
+#include "service/store/etcd/health.h"
 
 namespace kvod::lab {
 namespace {

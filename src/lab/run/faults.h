@@ -3,9 +3,9 @@
 #include <functional>
 #include <map>
 
-#include "cluster/local.h"
 #include "lab/history/events.h"
 #include "lab/run/cut.h"
+#include "operate/cluster/local.h"
 
 namespace kvod::lab {
 

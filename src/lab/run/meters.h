@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "cluster/local.h"
 #include "lab/history/writer.h"
 #include "lab/hosts/usage_feed.h"
+#include "operate/cluster/local.h"
 
 namespace kvod::lab {
 

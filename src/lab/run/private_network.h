@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
+#include "base/os/descriptor.h"
 #include "lab/hosts/layout.h"
-#include "os/descriptor.h"
 
 namespace kvod::lab {
 

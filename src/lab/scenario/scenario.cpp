@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "core/error.h"
+#include "base/core/error.h"
 #include "lab/scenario/sections.h"
 #include "lab/scenario/settings.h"
 

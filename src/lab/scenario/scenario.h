@@ -7,11 +7,11 @@
 #include <string_view>
 #include <vector>
 
-#include "core/random.h"
-#include "core/time.h"
+#include "base/core/random.h"
+#include "base/core/time.h"
+#include "film/media/generated.h"
+#include "lab/line/impairment.h"
 #include "lab/scenario/node_name.h"
-#include "line/impairment.h"
-#include "media/generated.h"
 
 // A scenario file, read and validated. docs/scenarios.md describes every key.
 namespace kvod::lab {

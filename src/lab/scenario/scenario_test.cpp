@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/error.h"
+#include "base/core/error.h"
 
 namespace kvod::lab {
 namespace {

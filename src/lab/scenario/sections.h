@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/table.h"
+#include "base/config/table.h"
 #include "lab/scenario/scenario.h"
 
 // The repeated sections of a scenario file. Each is checked against what has been read before it.

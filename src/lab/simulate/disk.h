@@ -1,10 +1,10 @@
 #pragma once
 
-#include "core/directory.h"
-#include "core/random.h"
+#include "base/core/directory.h"
+#include "base/core/random.h"
+#include "film/media/generated.h"
+#include "film/media/shelf.h"
 #include "lab/simulate/host.h"
-#include "media/generated.h"
-#include "media/shelf.h"
 
 namespace kvod::lab::simulate {
 

@@ -2,7 +2,7 @@
 
 #include <initializer_list>
 
-#include "core/random.h"
+#include "base/core/random.h"
 #include "lab/simulate/swarm.h"
 
 namespace kvod::lab::simulate {

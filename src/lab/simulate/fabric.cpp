@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "core/error.h"
+#include "base/core/error.h"
 
 namespace kvod::lab::simulate {
 

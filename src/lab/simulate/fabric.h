@@ -7,9 +7,9 @@
 #include <optional>
 #include <vector>
 
+#include "lab/line/line.h"
 #include "lab/scenario/scenario.h"
 #include "lab/simulate/host.h"
-#include "line/line.h"
 
 namespace kvod::lab::simulate {
 

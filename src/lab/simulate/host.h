@@ -5,7 +5,7 @@
 
 #include "lab/scenario/node_name.h"
 #include "lab/simulate/scheduler.h"
-#include "wire/network.h"
+#include "protocol/wire/network.h"
 
 namespace kvod::lab::simulate {
 

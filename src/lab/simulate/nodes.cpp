@@ -94,7 +94,7 @@ class AccessNode final : public Node, private store::SessionStore {
   void collect() override {
     const access::Status status = node_->status(host_.now());
     *usage_.feedback += static_cast<double>(growth("feedback", status.feedback_datagrams));
-    const policy::AccessFigures& figures = status.policy;
+    const sharing::AccessFigures& figures = status.policy;
     usage_.merges += count("merges", figures.merges);
     usage_.merges_failed += count("merges_failed", figures.merges_failed);
     count("delayed_controls", figures.delayed_controls);

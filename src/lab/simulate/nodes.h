@@ -4,13 +4,13 @@
 #include <memory>
 #include <string>
 
-#include "access/access_node.h"
-#include "auth/keys.h"
 #include "lab/history/events.h"
 #include "lab/simulate/disk.h"
 #include "lab/simulate/fabric.h"
-#include "server/server.h"
-#include "store/memory_store.h"
+#include "protocol/auth/keys.h"
+#include "service/access/access_node.h"
+#include "service/server/server.h"
+#include "service/store/memory_store.h"
 
 namespace kvod::lab::simulate {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "core/due_queue.h"
+#include "base/core/due_queue.h"
 
 namespace kvod::lab::simulate {
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "core/error.h"
+#include "base/core/error.h"
 #include "lab/report/assess.h"
 #include "lab/simulate/faults.h"
 #include "lab/viewer/viewer.h"

@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "core/error.h"
+#include "base/core/error.h"
 #include "lab/simulate/test_support.h"
 
 namespace kvod::lab::simulate {

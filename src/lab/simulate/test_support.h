@@ -4,7 +4,7 @@
 #include <sstream>
 #include <string>
 
-#include "os/test_support.h"
+#include "base/os/test_support.h"
 
 namespace kvod::lab::simulate {
 

@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "core/time.h"
+#include "base/core/time.h"
 
 namespace kvod::lab {
 

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "media/frames.h"
+#include "film/media/frames.h"
 
 namespace kvod::lab {
 namespace {

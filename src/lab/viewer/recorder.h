@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "box/observer.h"
+#include "client/box/observer.h"
 #include "lab/viewer/viewer.h"
 
 namespace kvod::lab {

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <optional>
 
-#include "auth/token.h"
-#include "box/box.h"
+#include "client/box/box.h"
 #include "lab/viewer/line_limit.h"
 #include "lab/viewer/recorder.h"
+#include "protocol/auth/token.h"
 
 namespace kvod::lab {
 namespace {

@@ -3,13 +3,13 @@
 #include <memory>
 #include <vector>
 
-#include "core/address.h"
-#include "core/bytes.h"
+#include "base/core/address.h"
+#include "base/core/bytes.h"
+#include "film/media/generated.h"
 #include "lab/audience/script.h"
 #include "lab/history/writer.h"
 #include "lab/viewer/progress.h"
-#include "media/generated.h"
-#include "wire/network.h"
+#include "protocol/wire/network.h"
 
 namespace kvod::lab {
 

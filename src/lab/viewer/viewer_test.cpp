@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 
+#include "base/os/test_support.h"
+#include "film/media/seal.h"
 #include "lab/history/reader.h"
 #include "lab/viewer/line_limit.h"
 #include "lab/viewer/recorder.h"
-#include "media/seal.h"
-#include "os/test_support.h"
 
 namespace kvod::lab {
 namespace {

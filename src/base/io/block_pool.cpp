@@ -1,0 +1,79 @@
+#include "base/io/block_pool.h"
+
+#include <sys/mman.h>
+
+#include <boost/interprocess/managed_external_buffer.hpp>
+#include <cstring>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/os/descriptor.h"
+
+namespace kvod::io {
+namespace {
+
+constexpr std::size_t kTouchingThreads = 8;
+
+struct Unmap {
+  std::size_t bytes;
+  void operator()(std::byte* start) const { munmap(start, bytes); }
+};
+using Mapping = std::unique_ptr<std::byte, Unmap>;
+
+Mapping map(std::size_t bytes, bool reserved) {
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | (reserved ? 0 : MAP_NORESERVE);
+  void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, -1, 0);
+  os::checked(start == MAP_FAILED ? -1 : 0, "reserve memory for the synch buffer");
+  Mapping mapping(static_cast<std::byte*>(start), {bytes});
+  if (!reserved) return mapping;
+  madvise(start, bytes, MADV_HUGEPAGE);  // only advice: a kernel without them gives small ones
+  std::vector<std::jthread> threads;
+  const std::size_t share = bytes / kTouchingThreads + 1;
+  for (std::size_t from = 0; from < bytes; from += share) {
+    threads.emplace_back(std::memset, mapping.get() + from, 0, std::min(share, bytes - from));
+  }
+  threads.clear();
+  return mapping;
+}
+
+}  // namespace
+
+struct BlockPool::State {
+  State(std::size_t bytes, bool reserved)
+      : mapping(map(bytes, reserved)),
+        best_fit(boost::interprocess::create_only, mapping.get(), bytes) {}
+
+  Mapping mapping;
+  std::mutex mutex;
+  boost::interprocess::managed_external_buffer best_fit;  // under mutex
+  std::pmr::memory_resource* heap = nullptr;
+};
+
+BlockPool::BlockPool(std::size_t bytes, bool reserved)
+    : state_(std::make_unique<State>(bytes, reserved)) {
+  state_->heap = std::pmr::set_default_resource(this);
+}
+
+BlockPool::~BlockPool() { std::pmr::set_default_resource(state_->heap); }
+
+bool BlockPool::holds(const void* address) const {
+  return state_->best_fit.belongs_to_segment(address);
+}
+
+// Blocks are bytes, and ask for no alignment.
+void* BlockPool::do_allocate(std::size_t bytes, std::size_t alignment) {
+  {
+    const std::lock_guard lock(state_->mutex);
+    if (void* address = state_->best_fit.allocate(bytes, std::nothrow)) return address;
+  }
+  return state_->heap->allocate(bytes, alignment);
+}
+
+void BlockPool::do_deallocate(void* address, std::size_t bytes, std::size_t alignment) {
+  if (!holds(address)) return state_->heap->deallocate(address, bytes, alignment);
+  const std::lock_guard lock(state_->mutex);
+  state_->best_fit.deallocate(address);
+}
+
+}  // namespace kvod::io

@@ -1,0 +1,45 @@
+#include "base/io/block_pool.h"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <vector>
+
+#include "protocol/wire/block.h"
+
+namespace kvod::io {
+namespace {
+
+wire::Block block_of(std::uint32_t bytes) { return {{}, wire::Shape{bytes}}; }
+
+TEST(BlockPool, GivesBlocksItsMemoryThenTheHeapsAndJoinsWhatIsFreed) {
+  const BlockPool pool(1 << 20, true);
+  const auto pooled = [&](const wire::Block& block) {
+    return pool.holds(block.datagrams().data());
+  };
+  std::vector<wire::Block> blocks;
+  blocks.reserve(4);
+  for (int i = 0; i < 4; ++i) blocks.push_back(block_of(300'000));
+  EXPECT_TRUE(pooled(blocks[2]));
+  EXPECT_FALSE(pooled(blocks[3]));
+  EXPECT_EQ(wire::read_header(blocks[3].datagram(7))->index, 7);
+
+  blocks.clear();
+  EXPECT_TRUE(pooled(block_of(900'000)));
+}
+
+TEST(BlockPool, UnlessReservedTakesOnlyWhatIsUsed) {
+  constexpr std::size_t kBytes = std::size_t{1} << 30;
+  const BlockPool pool(kBytes, false);
+  wire::Block block = block_of(300'000);
+  std::uint8_t* far = block.datagrams().data() + kBytes / 2;
+  far -= reinterpret_cast<std::uintptr_t>(far) % getpagesize();
+  ASSERT_TRUE(pool.holds(far));
+  unsigned char resident = 1;
+  ASSERT_EQ(mincore(far, 1, &resident), 0);
+  EXPECT_EQ(resident, 0);
+}
+
+}  // namespace
+}  // namespace kvod::io

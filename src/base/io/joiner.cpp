@@ -1,0 +1,24 @@
+#include "base/io/joiner.h"
+
+namespace kvod::io {
+
+Joiner::Joiner()
+    : thread_([this] {
+        pthread_setname_np(pthread_self(), "kvod-join");
+        loop_.run();
+      }) {}
+
+Joiner::~Joiner() { loop_.stop(); }
+
+std::shared_ptr<Socket> Joiner::join(Socket socket, const ip_mreqn& membership) {
+  const auto owner = std::make_shared<Socket>(std::move(socket));
+  std::shared_ptr<Socket> lent(owner.get(), [this, last = owner](Socket*) mutable {
+    loop_.post([closed_there = std::move(last)](Time) {});
+  });
+  loop_.post([this, owner, wanted = std::weak_ptr(lent), membership](Time) {
+    if (!wanted.expired() && !join_group(*owner, membership)) ++failures_;
+  });
+  return lent;
+}
+
+}  // namespace kvod::io

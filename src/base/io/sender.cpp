@@ -1,0 +1,117 @@
+#include "base/io/sender.h"
+
+#include <condition_variable>
+#include <thread>
+
+#include "base/core/random.h"
+#include "base/io/send_batch.h"
+
+namespace kvod::io {
+namespace {
+
+// A long turn of the loop hands its trains over in parts, so that the workers are not left idle.
+constexpr std::size_t kMostGathered = 32;
+// For each worker: about a third of a second at 13 Gbit/s. Receivers fetch what is dropped.
+constexpr std::size_t kMostQueuedPackets = 400'000;
+
+}  // namespace
+
+class Sender::Worker {
+ public:
+  Worker(SendTally& tally, std::size_t lane)
+      : tally_(tally), batch_(tally, lane, 0), thread_([this] { run(); }) {}
+
+  ~Worker() {
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+    }
+    wakeup_.notify_one();
+  }
+
+  void take(std::vector<Departure>& departures) {
+    {
+      const std::lock_guard lock(mutex_);
+      for (Departure& departure : departures) {
+        const std::size_t packets = departure.train.packets();
+        if (queued_packets_ + packets > kMostQueuedPackets) {
+          tally_.drops += packets;
+          continue;
+        }
+        queued_packets_ += packets;
+        queue_.push_back(std::move(departure));
+      }
+    }
+    wakeup_.notify_one();
+  }
+
+ private:
+  void run() {
+    pthread_setname_np(pthread_self(), "kvod-send");
+    for (std::vector<Departure> departures; next(departures); departures.clear()) {
+      batch_.send(departures);
+    }
+  }
+
+  bool next(std::vector<Departure>& departures) {
+    std::unique_lock lock(mutex_);
+    wakeup_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
+    departures.swap(queue_);
+    queued_packets_ = 0;
+    return !departures.empty();
+  }
+
+  SendTally& tally_;
+  SendBatch batch_;
+  std::mutex mutex_;
+  std::condition_variable wakeup_;
+  std::vector<Departure> queue_;
+  std::size_t queued_packets_ = 0;
+  bool stopping_ = false;
+  std::jthread thread_;
+};
+
+Sender::Sender(Loop& loop, int workers)
+    : gathered_(workers), hand_over_timer_(loop, [this](Time) { hand_over(); }) {
+  // Control has its own lanes, so a worker that fills its socket never holds up a control message.
+  for (int i = 0; i < workers; ++i) {
+    workers_.push_back(std::make_unique<Worker>(tally_, kControlLanes + i));
+  }
+}
+
+Sender::~Sender() { hand_over(); }
+
+void Sender::send(const Socket& socket, Address to, ByteView datagram) {
+  const sockaddr_in name = to_sockaddr(to);
+  if (sendto(socket.fd.get(), datagram.data(), datagram.size(), MSG_DONTWAIT,
+             reinterpret_cast<const sockaddr*>(&name), sizeof name) < 0) {
+    ++tally_.drops;
+    return;
+  }
+  ++tally_.datagrams;
+  tally_.bytes += datagram.size();
+}
+
+void Sender::send(Departure departure) {
+  if (workers_.empty()) {
+    SendBatch(tally_, 0, MSG_DONTWAIT).send({&departure, 1});
+    return;
+  }
+  const std::uint64_t spread = mix(std::uint64_t{departure.to.ip} << 16 | departure.to.port);
+  gathered_[spread % workers_.size()].push_back(std::move(departure));
+  if (++gathered_count_ == kMostGathered) {
+    hand_over();
+  } else {
+    hand_over_timer_.set(Time());
+  }
+}
+
+void Sender::hand_over() {
+  for (std::size_t i = 0; i < workers_.size(); ++i) {
+    if (!gathered_[i].empty()) workers_[i]->take(gathered_[i]);
+    gathered_[i].clear();
+  }
+  gathered_count_ = 0;
+}
+
+}  // namespace kvod::io

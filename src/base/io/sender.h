@@ -1,0 +1,60 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/io/socket.h"
+#include "base/io/usage.h"
+#include "service/relay/message.h"
+
+namespace kvod::io {
+
+// A port's sockets, which stay open until its last queued train has left.
+using Lanes = std::shared_ptr<std::vector<Socket>>;
+
+struct SendTally {
+  std::atomic<std::uint64_t> datagrams = 0;
+  std::atomic<std::uint64_t> bytes = 0;
+  std::atomic<std::uint64_t> drops = 0;
+  UsageMeter usage;
+};
+
+struct Departure {
+  Lanes lanes;
+  Address to;
+  wire::Train train;
+  std::optional<relay::Detour> detour;
+
+  // Of each datagram, as it leaves.
+  std::size_t stride() const {
+    return train.block->shape().datagram() + (detour ? relay::kHeaderBytes : 0);
+  }
+};
+
+// Hands datagrams and trains to the kernel. A train goes straight from its block, up to 64 KiB to a
+// message (UDP_SEGMENT) and many messages to a call. Trains to one destination keep their order.
+class Sender {
+ public:
+  Sender(Loop& loop, int workers);
+  ~Sender();
+
+  void send(const Socket& socket, Address to, ByteView datagram);
+  void send(Departure departure);
+
+  SendTally& tally() { return tally_; }
+
+ private:
+  class Worker;
+
+  void hand_over();
+
+  SendTally tally_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<std::vector<Departure>> gathered_;  // for each worker, since the last hand-over
+  std::size_t gathered_count_ = 0;
+  Timer hand_over_timer_;
+};
+
+}  // namespace kvod::io

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/io/loop.h"
+#include "base/io/usage.h"
+#include "lab/line/line.h"
+#include "protocol/wire/network.h"
+
+namespace kvod::io {
+
+inline constexpr int kControlLanes = 2;
+
+struct UdpOptions {
+  // Interfaces by name. Empty: the one that has the port's own address.
+  std::string join_interface;
+  std::string send_interface;  // for multicast
+  int ttl = 0;                 // of multicast; 0 never leaves this machine
+  int dscp = 0;
+  bool gro = true;
+  bool stamp_arrivals = false;  // gives taps the kernel's time of arrival, however late we read
+  int send_workers = 0;         // none: trains leave from the loop's own thread
+  // Threads that read the groups and the media lanes, and copy film into blocks. None: the loop
+  // does.
+  int receive_workers = 0;
+  bool join_worker = false;  // a thread joins and leaves groups, a moment after it is asked
+  // Sockets that share each port's address: one, or more than kControlLanes. Boxes' messages have a
+  // lane, link messages another, and media the rest by title, so that none crowds out another.
+  int lanes = 1;
+  // If there are any, multicast goes through them instead of the network's own routers.
+  std::vector<Address> relays;
+  std::uint32_t own_ip = 0;  // toward the relays; every port that multicasts must be on it
+};
+
+struct UdpCounters {
+  std::uint64_t datagrams_received = 0;
+  std::uint64_t datagrams_sent = 0;
+  std::uint64_t bytes_sent = 0;         // whole datagrams, without IP and UDP headers
+  std::uint64_t receive_overflows = 0;  // trains and datagrams that a full socket buffer lost
+  std::uint64_t send_drops = 0;         // the kernel refused them, or the send queue was full
+  std::uint64_t join_failures = 0;
+  std::uint64_t groups = 0;  // joined now
+};
+
+// The UDP path that all the ports on one loop share: send workers, receive buffers, and one socket
+// for each joined group, whose datagrams go to every port that is a member. It outlives its ports.
+class Udp {
+ public:
+  Udp(Loop& loop, UdpOptions options);
+  ~Udp();
+
+  // Whose film the receive workers copy into blocks. Anyone else's comes a datagram at a time.
+  void expect_film_from(const std::vector<Address>& sources);
+
+  UdpCounters counters() const;
+  std::deque<Usage> take_usage();
+
+ private:
+  friend class Port;
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+// An emulated line between a port and the network. The endpoint cannot tell it from a real one.
+struct Emulation {
+  std::optional<line::Line> inbound;
+  // Which senders `inbound` applies to. Unset: all.
+  std::function<bool(Address from)> behind_inbound;
+  // Senders that the port is cut off from.
+  std::function<bool(Address from)> deaf_to;
+  // Strikes what the port sends, but for trains: a box's own line carries both directions.
+  std::optional<line::Line> outbound;
+  // Takes datagrams out of what the port multicasts, after they are metered.
+  std::optional<line::Strikes> shared_loss;
+  // Told of all that enters the inbound line, lost or not: `count` datagrams, `bytes` in all, of
+  // which `first` is the first. It does not see what receive workers have put into blocks,
+  // nor beacons that wait.
+  std::function<void(Time arrived, ByteView first, std::size_t count, std::size_t bytes)> tap;
+};
+
+// One endpoint's unicast socket, memberships and timer:
+//
+//   io::Port port(udp, address);
+//   server::Server server(..., port);
+//   port.drive(server);
+//   loop.run();
+//
+// A port may not be destroyed from within a call to its own endpoint, nor outlive it while the loop
+// runs.
+class Port final : public wire::Network {
+ public:
+  // Port 0 takes any free one. Throws Error if it cannot bind.
+  Port(Udp& udp, Address address, Emulation emulation = {});
+  ~Port() override;
+
+  Address address() const;
+
+  // Feeds the endpoint datagrams and time, and reads its deadline before the loop sleeps.
+  void drive(wire::Endpoint& endpoint);
+  // For thousands on one loop: reads the deadline only after the port's own calls to the endpoint,
+  // and at `refresh`, which must follow any other call. It replaces an earlier endpoint. A beacon
+  // that repeats the last one waits for the port's next call, and then comes with its true time, or
+  // with that of the last `refresh` if that is later.
+  void drive_among_many(wire::Endpoint& endpoint);
+  void refresh();
+
+  void send(Address to, ByteView datagram) override;
+  void send(Address to, wire::Train train) override;
+  void join(Address group) override;  // joining twice is joining once
+  void leave(Address group) override;
+
+ private:
+  friend class Udp;
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+// This machine's address on the way to `peer`, for a box to bind. Sends nothing.
+std::uint32_t local_ip_toward(Address peer);
+
+// For a process that has a socket for each of thousands of boxes or groups.
+void raise_file_limit();
+
+}  // namespace kvod::io

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <list>
+
+#include "base/io/joiner.h"
+#include "base/io/receive_workers.h"
+#include "base/io/receiver.h"
+#include "base/io/schedule.h"
+#include "base/io/sender.h"
+#include "base/io/udp.h"
+#include "service/relay/overlay.h"
+
+// What udp.cpp and port.cpp share. A datagram is read from its socket, offered to each port that
+// hears that socket, struck or delayed by the port's line if it has one, and then delivered.
+namespace kvod::io {
+
+class Udp::State {
+ public:
+  struct HeldDatagram {
+    Lanes lanes;
+    Address to;
+    Bytes bytes;
+  };
+
+  State(Loop& loop, UdpOptions options);
+
+  void open_overlay(Udp& udp);
+  std::optional<relay::Detour> detour(Address to);
+  void send(const Lanes& lanes, Address to, ByteView datagram);
+  void read_unicast(Time now, Socket& socket, Port::State& port);
+  void join(Address group, Port::State& port, Time heard_from);
+  void leave(Address group, Port::State& port);
+  void forget(Port::State& port);
+  UdpCounters counters();
+
+  Loop& loop;
+  const UdpOptions options;
+  const std::unique_ptr<Joiner> joiner;  // outlives the groups' sockets
+  Receiver receiver;
+  ReceiveWorkers receive_workers;
+  Sender sender;
+  Schedule<HeldDatagram> leaving;
+  std::optional<Time> delivery_arrived;  // of the one in hand, whose cargo arrived with it
+
+ private:
+  struct Group {
+    std::shared_ptr<Socket> socket;
+    std::optional<Watch> watch;
+    std::optional<ReceiveWorkers::Loan> loan;         // in place of those two
+    absl::flat_hash_map<Port::State*, Time> members;  // and from when each hears it
+    Bytes last_beacon;
+  };
+
+  std::shared_ptr<Socket> open_member(Address address, std::uint32_t own_ip);
+  void listen(Address address, Group& group, std::uint32_t own_ip);
+  void read_group(Time now, Group& group);
+  static void offer(Time now, Group& group, std::span<const ParcelRef> parcels);
+
+  absl::node_hash_map<Address, Group> groups_;
+  std::vector<ParcelRef> parcels_;
+  std::uint64_t join_failures_ = 0;
+  std::optional<relay::Overlay> overlay_;
+  std::optional<Port> overlay_port_;
+};
+
+class Port::State {
+ public:
+  State(Udp::State& udp, Address address, Emulation emulation);
+
+  void offer(Time now, const ParcelRef& parcel);
+  void offer(Time now, const Haul& haul);
+  void offer_repeat(Time now, const ParcelRef& beacon);
+  void deliver_due(Time now) { arriving_.release_due(now); }
+  void send(Address to, ByteView datagram);
+  void send(Address to, wire::Train train);
+  void refresh();
+
+  Udp::State& udp;
+  Emulation emulation;
+  const Lanes lanes;
+  const Address address;
+  wire::Endpoint* endpoint = nullptr;
+  Timer timer;
+  bool among_many = false;
+  Time called;  // the endpoint's time must never go back from this
+  absl::flat_hash_set<Address> groups;
+
+ private:
+  struct Delivery {
+    Address from;
+    ParcelRef parcel;
+    wire::Placed packets;  // with no block, its mask stands for the parcel's datagrams
+  };
+  struct Repeat {
+    Time entered;
+    ParcelRef beacon;
+  };
+  static constexpr std::size_t kMostRepeats = 10;
+
+  void wake(Time now);
+  void hand_over_repeats(Time now);
+  bool hears(Address from) const;
+  line::Arrivals carry(Time entered, Address from, std::size_t count);
+  void enter_line(Time entered, Delivery delivery, std::size_t count);
+  void deliver(Time now, const Delivery& delivery);
+  bool strike_shared(wire::Train& train);
+
+  // Each port has its own, so that one box takes a whole block while it is in the cache, and leaves
+  // that memory to the next. In one queue a crowd would all take each train before any had the
+  // next.
+  Schedule<Delivery> arriving_;
+  absl::InlinedVector<Repeat, kMostRepeats> repeats_;
+  std::list<Watch> watches_;
+  std::list<ReceiveWorkers::Loan> loans_;
+};
+
+}  // namespace kvod::io

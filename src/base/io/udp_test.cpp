@@ -1,0 +1,425 @@
+#include "base/io/udp.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <filesystem>
+#include <numeric>
+#include <thread>
+
+#include "base/io/receiver.h"
+#include "service/relay/relay.h"
+
+namespace kvod::io {
+
+void PrintTo(const UdpOptions& options, std::ostream* out) {
+  *out << "gro_" << options.gro << "_workers_" << options.send_workers << "_"
+       << options.receive_workers;
+}
+
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr Address kLoopback{0x7F000001, 0};
+
+struct Listener : wire::Endpoint {
+  Listener(Udp& udp, Emulation emulation = {}) : port(udp, kLoopback, std::move(emulation)) {
+    port.drive_among_many(*this);
+  }
+  void receive(Time now, Address from, ByteView datagram) override {
+    heard.emplace_back(datagram.begin(), datagram.end());
+    last_from = from;
+    last_at = now;
+    if (on_receive) on_receive();
+  }
+  void overwhelmed(Time) override { ++overwhelmings; }
+  void advance(Time) override {}
+  Time deadline() const override { return kNever; }
+
+  std::vector<int> indexes() const {
+    std::vector<int> result;
+    result.reserve(heard.size());
+    for (const Bytes& datagram : heard) result.push_back(wire::read_header(datagram)->index);
+    return result;
+  }
+
+  Port port;
+  std::vector<Bytes> heard;
+  Address last_from;
+  Time last_at;
+  int overwhelmings = 0;
+  std::function<void()> on_receive;
+};
+
+wire::BlockRef make_block(std::uint32_t bytes, std::uint64_t title = 7) {
+  auto block = std::make_shared<wire::Block>(wire::BlockName{TitleId{title}}, wire::Shape{bytes});
+  for (std::size_t slot = 0; slot < block->count(); ++slot) {
+    std::ranges::fill(block->payload(slot), static_cast<std::uint8_t>(slot));
+  }
+  return block;
+}
+
+class UdpTest : public testing::Test {
+ protected:
+  void run_until(const std::function<bool()>& done) {
+    const Time give_up = Loop::now() + 30s;
+    Timer check(loop, [&](Time now) {
+      if (done() || now > give_up) loop.stop();
+      check.set(now + 1ms);
+    });
+    check.set(Time());
+    loop.run();
+    ASSERT_TRUE(done());
+  }
+
+  // On a port number that `owner` holds, so that tests in parallel never share a group.
+  static Address group(const Listener& owner, std::uint32_t index = 0) {
+    return {0xEFFF0000 + index, owner.port.address().port};
+  }
+
+  Loop loop;
+  Udp udp{loop, {}};
+  const Bytes hello{1, 2, 3};
+};
+
+// Each datagram that it reads brings another, so it never empties its socket.
+TEST_F(UdpTest, ANodeThatStaysBehindItsBoxesSkipsToTheirNewestMessages) {
+  Udp laned(loop, {.lanes = 3});
+  Listener node(laned);
+  Listener box(udp);
+  const auto say = [&] { box.port.send(node.port.address(), Bytes{1, 3}); };
+  node.on_receive = [&] {
+    if (node.overwhelmings == 0) say();
+  };
+  for (int i = 0; i < 300; ++i) say();
+  run_until([&] { return node.overwhelmings > 0; });
+  EXPECT_EQ(laned.counters().receive_overflows, 300 - 256);
+}
+
+class UdpPathTest : public UdpTest, public testing::WithParamInterface<UdpOptions> {};
+
+TEST_P(UdpPathTest, CarriesWholeBlocksAndChosenSlotsIntactAndInOrder) {
+  Udp tuned(loop, GetParam());
+  Listener sender(tuned);
+  Listener receiver(tuned);
+  tuned.expect_film_from({sender.port.address()});
+  const wire::BlockRef block = make_block(150'000);
+  sender.port.send(receiver.port.address(), wire::Train{block});
+  sender.port.send(receiver.port.address(), {block, wire::Purpose::kRepair, {90, 3, 4}});
+  run_until([&] { return receiver.heard.size() == block->count() + 3; });
+
+  std::vector<int> expected(block->count());
+  std::iota(expected.begin(), expected.end(), 0);
+  expected.insert(expected.end(), {90, 3, 4});
+  ASSERT_EQ(receiver.indexes(), expected);
+  for (std::size_t i = 0; i < expected.size(); ++i) {
+    EXPECT_TRUE(std::ranges::equal(receiver.heard[i], block->datagram(expected[i])));
+  }
+  EXPECT_EQ(receiver.last_from, sender.port.address());
+}
+
+INSTANTIATE_TEST_SUITE_P(Options, UdpPathTest,
+                         testing::Values(UdpOptions{}, UdpOptions{.gro = false},
+                                         UdpOptions{.send_workers = 3, .lanes = 8},
+                                         UdpOptions{.receive_workers = 2, .lanes = 8},
+                                         UdpOptions{
+                                             .gro = false, .receive_workers = 1, .lanes = 3}));
+
+TEST_F(UdpTest, ReceiveWorkersHearAGroupThroughALossyLineUntilItIsLeft) {
+  Udp tuned(loop, {.receive_workers = 2});
+  Listener sender(udp);
+  Listener lossy(tuned, {.inbound = line::Line({.loss = 0.5}, Random(1))});
+  Listener clean(tuned);
+  tuned.expect_film_from({sender.port.address()});
+  lossy.port.join(group(sender));
+  clean.port.join(group(sender));
+  const wire::BlockRef block = make_block(150'000);
+  sender.port.send(group(sender), wire::Train{block});
+  run_until([&] { return clean.heard.size() == block->count(); });
+  EXPECT_NEAR(lossy.heard.size(), block->count() * 0.5, block->count() * 0.2);
+
+  lossy.port.leave(group(sender));
+  clean.port.leave(group(sender));
+  clean.port.join(group(sender, 1));
+  sender.port.send(group(sender), wire::Train{block});
+  sender.port.send(group(sender, 1), hello);
+  run_until([&] { return clean.heard.back() == hello; });
+  EXPECT_EQ(clean.heard.size(), block->count() + 1);
+}
+
+TEST_F(UdpTest, ARepeatedBeaconWaitsForTheNextCallAndKeepsItsTime) {
+  const Bytes beacon{wire::kVersion, raw(wire::Kind::kBeacon), 1};
+  const Bytes changed{wire::kVersion, raw(wire::Kind::kBeacon), 2};
+  Listener sender(udp);
+  Listener box(udp);
+  box.port.join(group(sender));
+  for (std::uint64_t sent = 1; sent <= 3; ++sent) {
+    sender.port.send(group(sender), beacon);
+    run_until([&] { return udp.counters().datagrams_received == sent; });
+  }
+  EXPECT_THAT(box.heard, ElementsAre(beacon));
+
+  const Time read = Loop::now();
+  std::vector<bool> early;
+  box.on_receive = [&] { early.push_back(box.last_at < read); };
+  sender.port.send(group(sender), changed);
+  run_until([&] { return box.heard.size() == 4; });
+  EXPECT_THAT(box.heard, ElementsAre(beacon, beacon, beacon, changed));
+  EXPECT_THAT(early, ElementsAre(true, true, false));
+}
+
+TEST_F(UdpTest, ABeaconThatHasWaitedNeverTurnsTimeBack) {
+  const Bytes beacon{wire::kVersion, raw(wire::Kind::kBeacon), 1};
+  Listener sender(udp);
+  Listener box(udp);
+  box.port.join(group(sender));
+  for (std::uint64_t sent = 1; sent <= 2; ++sent) {
+    sender.port.send(group(sender), beacon);
+    run_until([&] { return udp.counters().datagrams_received == sent; });
+  }
+  ASSERT_THAT(box.heard, ElementsAre(beacon));
+
+  const Time pressed = Loop::now();
+  box.port.refresh();
+  box.on_receive = [&] { EXPECT_GE(box.last_at, pressed); };
+  sender.port.send(box.port.address(), hello);
+  run_until([&] { return box.heard.size() == 3; });
+}
+
+TEST_F(UdpTest, AJoinWorkerJoinsSoonAndClosesWhatIsLeft) {
+  const auto open_files = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  Udp aside(loop, {.join_worker = true});
+  Listener sender(udp);
+  Listener member(aside);
+  const auto files = open_files();
+  member.port.join(group(sender, 1));
+  member.port.leave(group(sender, 1));
+  member.port.join(group(sender));
+  run_until([&] {
+    sender.port.send(group(sender), hello);
+    return !member.heard.empty();
+  });
+  member.port.leave(group(sender));
+  run_until([&] { return open_files() == files; });
+  EXPECT_EQ(aside.counters().join_failures, 0);
+}
+
+TEST_F(UdpTest, HearsHundredsOfGroupsAndOnlyThoseJoined) {
+  Listener sender(udp);
+  Listener many(udp);
+  Listener one(udp);
+  for (std::uint32_t i = 0; i < 500; ++i) many.port.join(group(sender, i));
+  one.port.join(group(sender, 3));
+  one.port.join(group(sender, 3));
+  one.port.join(group(sender, 4));
+  one.port.leave(group(sender, 4));
+  for (std::uint32_t i = 0; i < 600; ++i) sender.port.send(group(sender, i), hello);
+  run_until([&] { return many.heard.size() == 500; });
+
+  EXPECT_THAT(one.heard, ElementsAre(hello));
+  EXPECT_EQ(udp.counters().groups, 500);
+  EXPECT_EQ(udp.counters().datagrams_received, 500);
+}
+
+TEST_F(UdpTest, AnEndpointMayLeaveTheGroupThatItIsHearing) {
+  Listener sender(udp);
+  Listener member(udp);
+  member.port.join(group(sender));
+  member.on_receive = [&] { member.port.leave(group(sender)); };
+  sender.port.send(group(sender), wire::Train{make_block(5000)});
+  run_until([&] { return !member.heard.empty(); });
+  EXPECT_EQ(udp.counters().groups, 0);
+}
+
+TEST_F(UdpTest, EachBoxLosesItsOwnDatagramsOfOneTrain) {
+  const line::Impairment impairment{.loss = 0.2, .delay_ms = 5};
+  Listener sender(udp);
+  std::deque<Listener> boxes;
+  std::size_t tapped = 0;
+  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+    boxes.emplace_back(
+        udp, Emulation{.inbound = line::Line(impairment, Random(seed)),
+                       .tap = [&](Time, ByteView, std::size_t count, auto) { tapped += count; }});
+    boxes.back().port.join(group(sender));
+  }
+  const Time sent_at = Loop::now();
+  sender.port.send(group(sender), wire::Train{make_block(40 * wire::kMaxPayload)});
+  run_until(
+      [&] { return std::ranges::none_of(boxes, [](auto& box) { return box.heard.empty(); }); });
+
+  std::size_t heard = 0;
+  for (const Listener& box : boxes) heard += box.heard.size();
+  EXPECT_NEAR(heard, 1600, 80);
+  EXPECT_EQ(tapped, 2000);
+  EXPECT_NE(boxes[0].indexes(), boxes[1].indexes());
+  EXPECT_GE(boxes[0].last_at, sent_at + 5ms);
+  EXPECT_EQ(udp.counters().datagrams_received, 40);
+}
+
+TEST_F(UdpTest, OneBoxTakesAllThatIsDueBeforeTheNextBoxBegins) {
+  Listener sender(udp);
+  std::deque<Listener> boxes;
+  std::vector<int> turns;
+  for (int box = 0; box < 3; ++box) {
+    boxes.emplace_back(udp, Emulation{.inbound = line::Line({.delay_ms = 100}, Random(1))});
+    boxes.back().port.join(group(sender));
+    boxes.back().on_receive = [&turns, box] { turns.push_back(box); };
+  }
+  for (int i = 0; i < 4; ++i) sender.port.send(group(sender), hello);
+  run_until([&] { return udp.counters().datagrams_received == 4; });
+  std::this_thread::sleep_for(100ms);
+  run_until([&] { return turns.size() == 12; });
+  EXPECT_EQ(std::unique(turns.begin(), turns.end()) - turns.begin(), 3);
+}
+
+TEST_F(UdpTest, SharedLossStrikesEveryReceiverAlikeAndIsStillMetered) {
+  Listener sender(udp, {.shared_loss = line::Strikes(0.5, 1, Random(1))});
+  Listener first(udp);
+  Listener second(udp);
+  first.port.join(group(sender));
+  second.port.join(group(sender));
+  const wire::Train train{make_block(40 * wire::kMaxPayload), wire::Purpose::kInteraction};
+  sender.port.send(group(sender), train);
+  double metered = 0;
+  run_until([&] {
+    for (const Usage& usage : udp.take_usage()) metered += usage.payload_bytes[raw(train.purpose)];
+    return metered > train.payload_bytes() - 1;
+  });
+
+  EXPECT_NEAR(metered, train.payload_bytes(), 0.01);
+  EXPECT_NEAR(first.heard.size(), 20, 10);
+  EXPECT_EQ(first.indexes(), second.indexes());
+}
+
+TEST_F(UdpTest, AFloodOfFilmOverflowsItsLaneButNotTheControlLane) {
+  Udp laned(loop, {.lanes = 4});
+  Listener sender(udp);
+  Listener node(laned);
+  const wire::BlockRef block = make_block(1'000'000);
+  for (int i = 0; i < 20; ++i) sender.port.send(node.port.address(), wire::Train{block});
+  for (int i = 0; i < 100; ++i) sender.port.send(node.port.address(), hello);
+  run_until([&] { return std::ranges::count(node.heard, hello) == 100; });
+
+  // The kernel reports drops with the next datagram that it does queue.
+  run_until([&] {
+    sender.port.send(node.port.address(), {block, wire::Purpose::kRepair, {0}});
+    return laned.counters().receive_overflows > 0;
+  });
+}
+
+TEST_F(UdpTest, ATapIsToldWhenADatagramArrivedAndNotWhenItWasRead) {
+  Udp stamping(loop, {.stamp_arrivals = true});
+  Time arrived = kNever;
+  Time sent = Time();
+  Listener box(stamping, {.tap = [&](Time at, auto...) { arrived = at; }});
+  // The kernel turns stamping on a moment after it is asked to.
+  run_until([&] {
+    if (arrived < box.last_at - 19ms) return true;
+    sent = Loop::now();
+    box.port.send(box.port.address(), hello);
+    std::this_thread::sleep_for(20ms);
+    return false;
+  });
+  EXPECT_GT(arrived, sent - 10s);
+}
+
+TEST_F(UdpTest, ABoxDoesNotHearWhatReachedItsHostBeforeItJoined) {
+  Udp stamping(loop, {.stamp_arrivals = true});
+  Listener sender(udp);
+  Listener neighbor(stamping);
+  Listener box(stamping, {.inbound = line::Line({}, Random(1))});
+  neighbor.port.join(group(sender));
+  // Again and again, as the kernel turns stamping on a moment after it is asked to.
+  run_until([&] {
+    if (!neighbor.heard.empty() && box.heard.empty()) return true;
+    box.port.leave(group(sender));
+    box.heard.clear();
+    neighbor.heard.clear();
+    sender.port.send(group(sender), hello);
+    std::this_thread::sleep_for(20ms);
+    box.port.join(group(sender));
+    return false;
+  });
+}
+
+TEST_F(UdpTest, RefusesAnAddressInUseAndAnUnknownInterface) {
+  Udp laned(loop, {.lanes = 4});
+  const Port first(laned, kLoopback);
+  EXPECT_THROW(Port(laned, first.address()), Error);
+  Udp misnamed(loop, {.join_interface = "no-such-if"});
+  EXPECT_THROW(Port(misnamed, kLoopback), Error);
+}
+
+TEST_F(UdpTest, ACutSenderIsNotHeardAndADestroyedPortGetsNothingLate) {
+  Listener cut(udp);
+  Listener other(udp, {.outbound = line::Line({.delay_ms = 20}, Random(1))});
+  Listener node(udp, {.deaf_to = [&](Address from) { return from == cut.port.address(); }});
+  auto gone = std::make_unique<Listener>(
+      udp, Emulation{.inbound = line::Line({.delay_ms = 10}, Random(1))});
+  cut.port.send(gone->port.address(), hello);
+  run_until([&] { return udp.counters().datagrams_received == 1; });
+  gone.reset();
+
+  cut.port.send(node.port.address(), hello);
+  other.port.send(node.port.address(), hello);
+  run_until([&] { return udp.counters().datagrams_received == 3; });
+  EXPECT_EQ(node.heard.size(), 1);
+  EXPECT_EQ(node.last_from, other.port.address());
+}
+
+TEST_F(UdpTest, ARelayCarriesOneCopyOfATrainToEachProcess) {
+  Port relay_port(udp, kLoopback);
+  relay::Relay relay(relay_port, Key{});
+  relay_port.drive(relay);
+  const UdpOptions relayed{.relays = {relay_port.address()}, .own_ip = kLoopback.ip};
+  Udp sending(loop, relayed);
+  Udp listening(loop, relayed);
+  Listener sender(sending);
+  Listener first(listening);
+  Listener second(listening);
+  for (Listener* member : {&sender, &first, &second}) member->port.join(group(sender));
+  run_until([&] { return relay.memberships() == 2; });
+
+  const wire::BlockRef block = make_block(50 * wire::kMaxPayload);
+  sender.port.send(group(sender), wire::Train{block});
+  sender.port.send(group(sender), block->datagram(3));
+  run_until([&] { return first.heard.size() == 51 && second.heard.size() == 51; });
+
+  EXPECT_THAT(first.heard[49], testing::ElementsAreArray(block->datagram(49)));
+  EXPECT_EQ(second.indexes().back(), 3);
+  EXPECT_EQ(first.last_from, sender.port.address());
+  EXPECT_EQ(relay.counters().carried, 51);
+  EXPECT_EQ(relay.counters().copies, 2 * 51);
+}
+
+// Each datagram that it reads brings another, for longer than it would bear a backlog from boxes.
+TEST_F(UdpTest, ANodeThatStaysBehindItsRelaySkipsNoFilm) {
+  Listener relay(udp);
+  Udp laned(loop, {.lanes = 3, .relays = {relay.port.address()}, .own_ip = kLoopback.ip});
+  Listener node(laned);
+  node.port.join(group(node));
+  run_until([&] { return !relay.heard.empty(); });
+
+  Bytes cargo;
+  relay::encode(relay::Cargo{.group = group(node), .datagram = hello}, cargo);
+  std::size_t sent = 0;
+  const auto forward = [&] {
+    relay.port.send(relay.last_from, cargo);
+    ++sent;
+  };
+  std::optional<Time> first_heard;
+  node.on_receive = [&] {
+    if (!first_heard) first_heard = node.last_at;
+    if (node.last_at < *first_heard + 2 * Receiver::kLongestBehind) forward();
+  };
+  for (int i = 0; i < 300; ++i) forward();
+  run_until([&] { return node.heard.size() + laned.counters().receive_overflows == sent; });
+  EXPECT_EQ(node.heard.size(), sent);
+}
+
+}  // namespace
+}  // namespace kvod::io

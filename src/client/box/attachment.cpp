@@ -1,0 +1,127 @@
+#include "client/box/attachment.h"
+
+#include <algorithm>
+
+#include "protocol/wire/location.h"
+
+namespace kvod::box {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRepeat = 30ms;
+constexpr Duration kSlowRepeat = 250ms;
+constexpr Duration kAnswerWait = 100ms;
+constexpr Duration kBusyRepeat = 500ms;
+constexpr Duration kKeepAlive = 1s;
+// Short enough to find a node deaf, and move, before that node ends the session.
+constexpr Duration kPatientKeepAlive = 2s;
+
+// Three beacons missed may be a burst of loss, or this box's own lateness, so the node is asked
+// before it is given up. Counting tries instead of time is what makes a late box safe.
+constexpr Duration kSilence = 160ms;
+constexpr int kProbes = 4;
+// A box that is not pressed for film waits until a block should have come, which no burst of loss
+// swallows, and keeps quiet for most of that time.
+constexpr Duration kPatientSilence = 340ms;
+constexpr int kPatientProbes = 6;
+constexpr int kDeafAfter = 16;
+// A node that was only late is asked by all its boxes at once, which makes it later still. So after
+// a false alarm a box allows a longer silence for a while.
+constexpr Duration kSilenceAfterAlarm = 3 * kSilence;
+constexpr Duration kAlarmRemembered = 10s;
+
+}  // namespace
+
+Attachment::Attachment(Time now, Node node, std::uint32_t command, Uplink& uplink)
+    : node_(node),
+      uplink_(uplink),
+      groups_(uplink.network()),
+      command_(command),
+      demanded_(now),
+      sent_(now),
+      heard_(now) {}
+
+void Attachment::demand(Time now, std::uint32_t command) {
+  command_ = command;
+  demanded_ = now;
+  copies_owed_ = 2;
+}
+
+Time Attachment::want_due() const {
+  if (copies_owed_ > 0) return sent_;
+  if (unanswered_ > kDeafAfter) return sent_ + kSlowRepeat;
+  Duration interval = pressed_ ? kKeepAlive : kPatientKeepAlive;
+  if (unanswered_ > 0) interval = kAnswerWait;
+  if (!granted()) {
+    interval = std::min(interval, std::clamp((sent_ - demanded_) / 8, kRepeat, kSlowRepeat));
+  }
+  if (busy_) interval = std::max(interval, kBusyRepeat);
+  return std::min(sent_ + interval, std::max(silent_at(), sent_ + kRepeat));
+}
+
+void Attachment::send(Time now, wire::Want want) {
+  wire::FromBox message;
+  want.set_groups_seen(groups_version_);
+  *message.mutable_want() = std::move(want);
+  for (int copies = std::max(std::exchange(copies_owed_, 0), 1); copies > 0; --copies) {
+    uplink_.send(node_.address, message);
+  }
+  // Wants that follow each other within a round trip prove nothing.
+  if (now >= sent_ + kRepeat || unanswered_ == 0) {
+    ++unanswered_;
+    if (now >= silent_at()) ++probes_;
+  }
+  sent_ = now;
+}
+
+void Attachment::say_goodbye(std::uint64_t session) {
+  wire::FromBox message;
+  message.mutable_leave()->set_session(session);
+  uplink_.send(node_.address, message);
+  uplink_.send(node_.address, message);
+}
+
+void Attachment::heard(Time now) {
+  if (std::exchange(probes_, 0) > 0) wary_until_ = now + kAlarmRemembered;
+  heard_ = now;
+}
+
+Time Attachment::silent_at() const {
+  if (busy_ || heard_ < wary_until_) return heard_ + kSilenceAfterAlarm;
+  return heard_ + (pressed_ ? kSilence : kPatientSilence);
+}
+
+void Attachment::receive(Time now, const wire::Status& status) {
+  heard(now);
+  // A node speaks unasked only until it hears that its groups are joined, and holds film back.
+  const bool prompted = unanswered_ == 0 && now >= sent_ + kRepeat;
+  if (prompted || groups_version_ != status.groups_version()) {
+    copies_owed_ = std::max(copies_owed_, 1);
+  }
+  unanswered_ = 0;
+  sends_away_ = status.go_elsewhere();
+  full_ = status.full();
+  // The latest word counts, not the highest: a node that has restarted counts from nothing.
+  granted_ = status.granted();
+  follow(status);
+}
+
+void Attachment::receive(Time now, const wire::Beacon& beacon) {
+  serving_ = beacon.serving();
+  busy_ = beacon.busy();
+  heard(now);
+}
+
+void Attachment::follow(const wire::Status& status) {
+  std::vector<Address> groups;
+  for (const wire::Location& group : status.groups()) groups.push_back(address_of(group));
+  groups_.change_to(std::move(groups));
+  groups_version_ = status.groups_version();
+}
+
+bool Attachment::failed() const {
+  return !serving_ || probes_ > (pressed_ ? kProbes : kPatientProbes) || unanswered_ > kDeafAfter;
+}
+
+}  // namespace kvod::box

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/box/observer.h"
+#include "protocol/wire/network.h"
+
+namespace kvod::box {
+
+inline constexpr int kMinScanSpeed = 2;
+inline constexpr int kMaxScanSpeed = 32;
+
+struct Options {
+  std::string token;                  // the subscriber's, as `kvod token` prints it
+  std::vector<Address> access_nodes;  // the home node first; it tells the box of the rest
+  std::uint64_t seed = 0;             // names its sessions, so it must differ after a reboot
+  Seconds buffer = 44;                // all the film that it may hold
+  Seconds save_every = 10;
+  bool keep_bytes = true;    // otherwise a block's bytes are dropped once they have been inspected
+  bool every_frame = false;  // wake for each frame and report it as it is presented
+};
+
+enum class State : std::uint8_t {
+  kIdle,      // never opened, refused or closed
+  kOpening,   // not yet admitted
+  kStarting,  // admitted, and waiting for the first frame
+  kPlaying,
+  kPaused,
+  kScanning,
+  kInterrupted,
+};
+
+struct Counters {
+  std::uint64_t malformed = 0;  // datagrams, and blocks that would not open
+  std::uint64_t fetches = 0;    // datagrams that asked for repair or for a missing block
+  std::uint64_t mended = 0;     // packets rebuilt from parity
+  std::uint64_t fenced = 0;     // saves
+  Seconds buffer_peak = 0;
+};
+
+// One set-top box, watching one film at a time. It needs an address of its own on `network`.
+// Destroying it is a power cut: it leaves its groups and tells nobody.
+class Box final : public wire::Endpoint {
+ public:
+  // Throws Error if the token is malformed.
+  Box(Options options, wire::Network& network, Observer& observer);
+  ~Box() override;
+
+  // With no frame it resumes from the store. Answered by `admitted` or `refused`, and the box is
+  // then free to open again. Whatever it was doing is forgotten.
+  void open(Time now, std::string title, std::optional<FrameIndex> frame);
+
+  // Controls do nothing unless the viewer is admitted. Positions are clamped to the film. A pause
+  // takes effect at once; the others when their first frame is ready, unless overtaken.
+  void play(Time now);
+  void pause(Time now);
+  void scan(Time now, int speed);      // 2 to 32, either sign; throws Error otherwise
+  void skip(Time now, Seconds by);     // from the target of a waiting seek, or else the picture
+  void jump(Time now, FrameIndex to);  // a skip or jump plays on, even from a pause
+  void bookmark(Time now);
+  void close(Time now);
+
+  State state() const;
+  // Idle, and its last saves have been acknowledged or given up: it may be destroyed.
+  bool finished() const;
+  const Title* title() const;           // null until it is described
+  FrameIndex position(Time now) const;  // the frame on the screen
+  Counters counters() const;
+
+  void receive(Time now, Address from, ByteView datagram) override;
+  void advance(Time now) override;
+  Time deadline() const override;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace kvod::box

@@ -1,0 +1,172 @@
+// The part of a Session that turns controls into commands, and commands into pictures.
+#include "client/box/session.h"
+
+namespace kvod::box {
+namespace {
+
+using Phase = Playout::Phase;
+
+// The node starts its clock at the grant. If the picture cannot start for this long, the two are
+// too far apart, and the command is made afresh.
+constexpr Duration kRenewal = std::chrono::seconds(2);
+constexpr Duration kStale = std::chrono::milliseconds(500);
+constexpr BlockIndex kWorthAPatch = 4;
+
+// Nobody is told of the box's own play after an interruption until it can take effect.
+bool is_unannounced(const Command& command) { return command.automatic && command.id == 0; }
+
+}  // namespace
+
+void Session::play(Time now) {
+  const auto* newest = waiting_.newest();
+  const bool plays_anyway = newest != nullptr ? newest->command.kind != CommandKind::kScan
+                                              : playout_.phase() == Phase::kPlaying;
+  if (plays_anyway) return;
+  // Calling off a scan that has not begun leaves the picture as it is, so it need not wait.
+  if (playout_.phase() == Phase::kPlaying) return obey(now, CommandKind::kPlay);
+  // Play names its frame now, so no earlier command may move the picture first.
+  waiting_.clear();
+  issue(now, {.kind = CommandKind::kPlay, .frame = playout_.next()});
+  if (playout_.phase() == Phase::kScanning) playout_.hold();
+}
+
+void Session::pause(Time now) {
+  if (playout_.phase() != Phase::kPaused || !waiting_.empty()) obey(now, CommandKind::kPause);
+}
+
+void Session::obey(Time now, CommandKind kind) {
+  const Command command = announce(now, {.kind = kind, .frame = playout_.next()});
+  waiting_.clear();
+  take_effect(now, {command, demand(now)});
+}
+
+void Session::scan(Time now, int speed) {
+  const Timeline& timeline = title_.timeline;
+  const FrameIndex nearest = clamp(playout_.next() + (timeline.frames_per_block - 1) / 2);
+  const FrameIndex key_frame = timeline.first_frame(timeline.block_of(nearest));
+  // In a gap there is no picture to keep going, so an earlier seek need not show itself first.
+  if (playout_.in_gap()) waiting_.clear();
+  issue(now, {.kind = CommandKind::kScan, .frame = key_frame, .speed = speed});
+  // A scan that has broken off would come back far from the picture that this one starts at.
+  if (playout_.in_gap() && playout_.phase() == Phase::kScanning) playout_.hold();
+}
+
+void Session::skip(Time now, Seconds by) {
+  const Timeline& timeline = title_.timeline;
+  const auto* newest = waiting_.newest();
+  const bool seeking = newest != nullptr && newest->command.kind == CommandKind::kSeek;
+  const FrameIndex from = seeking ? newest->command.frame : playout_.next();
+  jump(now, from + timeline.frame_at(std::clamp(by, -timeline.length(), timeline.length())));
+}
+
+void Session::jump(Time now, FrameIndex to) {
+  issue(now, {.kind = CommandKind::kSeek, .frame = clamp(to)});
+}
+
+void Session::bookmark(Time now) { saver_.save(now, position(now), SaveKind::kBookmark); }
+
+void Session::close(Time now, CloseReason reason) {
+  if (stage_ == Stage::kOver) return;
+  if (admitted()) {
+    // A film that was seen to its end starts over next time.
+    const FrameIndex frame = reason == CloseReason::kEnd ? 0 : position(now);
+    playout_.stop(now);
+    saver_.close(now, frame);
+  }
+  end();
+  observer_.closed(now, reason);
+}
+
+void Session::issue(Time now, const Command& command) {
+  if (!waiting_.empty() && is_unannounced(waiting_.newest()->command)) waiting_.clear();
+  if (command.kind != CommandKind::kScan) {
+    holdings_.keep_ahead_of(title_.timeline.block_of(command.frame));
+  }
+  // A play that waits may still take effect, at the picture that is held for it.
+  if (waiting_.empty()) playout_.release();
+  waiting_.add(announce(now, command), demand(now));
+}
+
+Command Session::announce(Time now, Command command) {
+  command.id = ++commands_;
+  playout_.name_gap(now);
+  observer_.commanded(now, command);
+  return command;
+}
+
+void Session::start_over(Time now, Command command) {
+  waiting_.clear();
+  waiting_.add(command, demand(now));
+}
+
+std::uint32_t Session::demand(Time now) {
+  roaming_->demand(now, ++numbers_);
+  return numbers_;
+}
+
+// A position is saved only once the picture is there, so a failure never resumes short of it.
+void Session::take_effect(Time now, WaitingCommands::Entry entry) {
+  auto& [command, number] = entry;
+  current_number_ = number;
+  playout_.stop(now);
+  if (is_unannounced(command)) command = announce(now, command);
+  if (command.id != 0) {
+    observer_.took_effect(now, command);
+    saver_.save(now, command.frame, SaveKind::kPosition);
+  }
+  next_save_ = now + to_duration(options_.save_every);
+  playout_.begin(now, command);
+}
+
+void Session::catch_up(Time now) {
+  if (!admitted()) return;
+  const Phase before = playout_.phase();
+  playout_.advance(now);
+  if (playout_.phase() == Phase::kEnded) return close(now, CloseReason::kEnd);
+  if (playout_.phase() == Phase::kInterrupted && before != Phase::kInterrupted) {
+    const Command resume{0, CommandKind::kPlay, playout_.next(), 1, true};
+    current_number_ = demand(now);
+    start_over(now, waiting_.empty() ? resume : waiting_.newest()->command);
+  }
+}
+
+void Session::follow_playout(Time now) {
+  if (const auto* granted = waiting_.granted()) {
+    if (playout_.ready(granted->command)) {
+      take_effect(now, waiting_.take_granted());
+    } else if (granted == waiting_.newest() && now >= waiting_.granted_at() + kRenewal) {
+      start_over(now, granted->command);
+    }
+  }
+  if (playout_.phase() == Phase::kEnded) return close(now, CloseReason::kEnd);
+  if (playout_.phase() == Phase::kRewound && waiting_.empty()) {
+    issue(now, {.kind = CommandKind::kPlay, .frame = 0, .automatic = true});
+  }
+  if (playout_.phase() != Phase::kPlaying) return;
+  if (waiting_.empty() && node_is_astray(now)) {
+    // Playing afresh, as far as the node can tell, sets it right. The viewer sees nothing of it.
+    current_number_ = demand(now);
+    intake_.count_afresh();
+  }
+  if (now >= next_save_) {
+    next_save_ = now + to_duration(options_.save_every);
+    saver_.save(now, position(now), SaveKind::kPosition);
+  }
+}
+
+// After an outage a node may queue a position that the picture has since left behind, send film
+// that has passed as a gap, or count a long stretch as sent that the box must fetch block by block.
+bool Session::node_is_astray(Time now) const {
+  const Attachment& node = roaming_->current();
+  if (!node.granted()) return !node.busy() && now >= node.demanded() + kStale;
+  if (playout_.in_gap()) return now >= node.demanded() + kRenewal;
+  if (!intake_.living_on_repairs()) return false;
+  const auto [in_hand, kept] = holdings_.runs_from(title_.timeline.block_of(playout_.next()));
+  return kept.from - in_hand.until >= kWorthAPatch;
+}
+
+FrameIndex Session::clamp(FrameIndex frame) const {
+  return std::clamp<FrameIndex>(frame, 0, title_.timeline.frames - 1);
+}
+
+}  // namespace kvod::box

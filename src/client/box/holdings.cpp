@@ -1,0 +1,127 @@
+#include "client/box/holdings.h"
+
+#include <algorithm>
+
+#include "service/sharing/access_policy.h"
+
+namespace kvod::box {
+namespace {
+
+// While a command waits, the picture must be able to go on and the new one to start.
+constexpr BlockIndex kPictureBlocks = 3;
+constexpr BlockIndex kTargetBlocks = 2;
+
+constexpr BlockIndex kWindowsKept = 3;  // film that is further ahead would idle for too long
+
+// A key frame is charged as this much of a block.
+constexpr double kPictureShare = 0.5;
+
+}  // namespace
+
+Holdings::Holdings(const Timeline& timeline, Seconds budget)
+    : block_length_(timeline.block_length()),
+      budget_(budget),
+      window_(static_cast<BlockIndex>(budget / block_length_)),
+      lead_(timeline.block_from(sharing::kLead) + kPictureBlocks) {}
+
+Holdings::Slot* Holdings::reserve(Piece piece, const Outlook& outlook) {
+  const auto place = [&] { return slots_.begin() + (lower_bound(piece) - slots_.cbegin()); };
+  if (reserved(piece)) return &*place();
+  if (piece.track == wire::Track::kPlay && !within_window(piece.index, outlook.picture) &&
+      !(outlook.target && within_window(piece.index, *outlook.target))) {
+    return nullptr;
+  }
+  slots_.insert(place(), {piece});
+  while (held() > budget_) {
+    const auto worst = std::ranges::max_element(
+        slots_, {}, [&](const Slot& slot) { return rank(slot.piece, outlook); });
+    const auto [track, block] = worst->piece;
+    if (track == wire::Track::kPlay && block >= kept_.from && block < kept_.until) {
+      kept_.from = block + 1;
+    }
+    slots_.erase(worst);
+  }
+  peak_ = std::max(peak_, held());
+  return reserved(piece) ? &*place() : nullptr;
+}
+
+// The highest goes first.
+BlockIndex Holdings::rank(Piece piece, const Outlook& outlook) const {
+  if (piece.track == wire::Track::kScan) return kPictureBlocks;
+  const BlockIndex block = piece.index;
+  const BlockIndex picture = outlook.picture;
+  const BlockIndex target = outlook.target.value_or(picture);
+  if (block >= picture && block - picture < kPictureBlocks) return block - picture;
+  if (block >= target && block - target < kTargetBlocks) return block - target;
+
+  const auto [fed, other] =
+      outlook.target_granted ? std::pair(target, picture) : std::pair(picture, target);
+  if (block >= std::max(kept_.from, fed + lead_) && block < kept_.until) return lead_;
+  if (within_window(block, fed)) return block - fed;
+  if (within_window(block, other)) return window_ + block - other;
+  return 2 * window_ + std::abs(block - fed);
+}
+
+const Holdings::Slot* Holdings::whole(Piece piece) const {
+  const auto slot = lower_bound(piece);
+  return slot != slots_.end() && slot->piece == piece && slot->whole ? &*slot : nullptr;
+}
+
+bool Holdings::reserved(Piece piece) const {
+  const auto slot = lower_bound(piece);
+  return slot != slots_.end() && slot->piece == piece;
+}
+
+std::pair<Holdings::Run, Holdings::Run> Holdings::runs_from(BlockIndex from) const {
+  Run first{from, from};
+  Run next;
+  for (auto slot = lower_bound({wire::Track::kPlay, from}); slot != slots_.end(); ++slot) {
+    const auto [track, block] = slot->piece;
+    if (track != wire::Track::kPlay || !within_window(block, from)) break;
+    if (!slot->whole) continue;
+    if (block == first.until) {
+      ++first.until;
+    } else if (next.until == 0) {
+      next = {block, block + 1};
+    } else if (block == next.until) {
+      ++next.until;
+    }
+  }
+  return {first, kept_.from > first.until && kept_.length() > 0 ? kept_ : next};
+}
+
+void Holdings::keep_ahead_of(BlockIndex from) {
+  Run longest;
+  Run run;
+  for (auto slot = lower_bound({wire::Track::kPlay, from}); slot != slots_.end(); ++slot) {
+    const auto [track, block] = slot->piece;
+    if (track != wire::Track::kPlay || block >= from + kWindowsKept * window_) break;
+    if (!slot->whole) continue;
+    run = {block == run.until ? run.from : block, block + 1};
+    if (run.length() > longest.length()) longest = run;
+  }
+  // The far end is the one to keep, as the node's buffer goes on from there.
+  longest.from = std::max(longest.from, longest.until - (window_ - lead_));
+  kept_ = longest.length() > 0 && longest.until > from + window_ ? longest : Run{};
+}
+
+// Film is mostly one unbroken run with no pictures, so two guesses spare a search's cache misses.
+std::vector<Holdings::Slot>::const_iterator Holdings::lower_bound(Piece piece) const {
+  if (slots_.empty() || slots_.back().piece < piece) return slots_.end();
+  const std::int64_t back = std::int64_t{slots_.back().piece.index} - piece.index;
+  if (back >= 0 && back < std::ssize(slots_) && slots_.end()[-1 - back].piece == piece) {
+    return slots_.end() - 1 - back;
+  }
+  return std::ranges::lower_bound(slots_, piece, {}, &Slot::piece);
+}
+
+Seconds Holdings::held() const {
+  const auto discount = static_cast<double>(pictures()) * (1 - kPictureShare);
+  return (static_cast<double>(slots_.size()) - discount) * block_length_;
+}
+
+bool Holdings::within_window(BlockIndex block, BlockIndex from) const {
+  return block >= from && block - from < window_;
+}
+
+}  // namespace kvod::box

@@ -1,0 +1,168 @@
+#include "client/box/intake.h"
+
+namespace kvod::box {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPlayNotice = 1200ms;  // well inside the lead, so streams come unasked
+constexpr Duration kScanNotice = 600ms;
+constexpr Duration kPatience = 130ms;  // a full line carries a block at least every 100 ms
+constexpr Duration kSlowestRetry = 400ms;
+constexpr Duration kStarvation = 650ms;
+
+// Asks are few and far apart, so one burst of loss on the way up could swallow a second of them.
+constexpr int kPlainAsks = 2;
+constexpr int kInsistentCopies = 3;
+
+constexpr BlockIndex kLongestSuspectHole = 3;  // a longer one is the stretch that a patch fills
+constexpr std::size_t kMaxSuspects = 16;
+constexpr std::size_t kFetchBytes = 700;  // with one more hole of any size, it fits a datagram
+
+Piece piece_of(const wire::BlockName& name) { return {name.track, name.index}; }
+
+wire::Hole& add_hole(wire::Fetch& fetch, Piece piece) {
+  wire::Hole& hole = *fetch.add_holes();
+  hole.set_scan(piece.track == wire::Track::kScan);
+  hole.set_block(piece.index);
+  return hole;
+}
+
+}  // namespace
+
+Intake::Intake(const Title& title, Holdings& holdings)
+    : title_(title), holdings_(holdings), reassembler_({}, *this) {}
+
+void Intake::expect(const Outlook& outlook, Needs needs) {
+  outlook_ = outlook;
+  needs_ = std::move(needs);
+  holdings_.drop_pictures_if([&](Piece picture) { return !needed(picture); });
+  std::erase_if(missing_, [&](const Missing& missing) {
+    return !needed(missing.piece) || holdings_.whole(missing.piece) != nullptr;
+  });
+}
+
+void Intake::restart(Time now) {
+  progress_ = now;
+  count_afresh();
+  missing_.clear();
+  suspects_.clear();
+}
+
+bool Intake::wants(Time now, const wire::BlockName& name) {
+  const Piece piece = piece_of(name);
+  if (name.title != title_.id || name.index >= title_.timeline.blocks() ||
+      holdings_.whole(piece) != nullptr) {
+    return false;
+  }
+  if (needed(piece)) {
+    if (!holdings_.reserved(piece)) progress_ = now;
+  } else if (piece.track == wire::Track::kScan) {
+    return false;
+  }
+  return holdings_.reserve(piece, outlook_) != nullptr;
+}
+
+bool Intake::urgent(Time now, const wire::BlockName& name) {
+  const auto need = std::ranges::find(needs_, piece_of(name), &Need::piece);
+  return need == needs_.end() ? name.index == outlook_.target : need->due < now + kPlayNotice;
+}
+
+void Intake::assembled(Time now, wire::BlockRef block) {
+  const Piece piece = piece_of(block->name());
+  if (needed(piece)) {
+    progress_ = now;
+    const auto missing = std::ranges::find(missing_, piece, &Missing::piece);
+    const bool fetched = missing != missing_.end() && missing->asks > 0;
+    fetched_in_a_row_ = fetched ? fetched_in_a_row_ + 1 : 0;
+  }
+  if (piece.track == wire::Track::kPlay) suspect_holes_before(now, piece.index);
+  assembled_ = std::move(block);
+}
+
+// Asking early finds the block still at the node. But the hole may be the last stretch of a patch,
+// so each block gets the time that a patch would take to reach it.
+void Intake::suspect_holes_before(Time now, BlockIndex block) {
+  BlockIndex first = block;
+  while (!holdings_.reserved({wire::Track::kPlay, first - 1})) {
+    if (block - --first > kLongestSuspectHole) return;
+  }
+  Time due = now + kPatience;
+  for (; first < block && suspects_.size() < kMaxSuspects; ++first) {
+    due += to_duration(title_.timeline.block_length());
+    suspects_.push_back({{wire::Track::kPlay, first}, due});
+  }
+}
+
+Intake::Asks Intake::take_asks(Time now) {
+  Asks asks;
+  auto& [fetch, copies] = asks;
+  next_ask_ = kNever;
+  ask_for_needs(now, asks);
+  lacking_since_ = lacking() ? std::min(lacking_since_, now) : kNever;
+  ask_for_suspects(now, fetch);
+  for (const transport::Hole& hole : reassembler_.take_holes(now)) {
+    if (fetch.ByteSizeLong() > kFetchBytes) break;  // the rest come round again
+    if (hole.asked >= kPlainAsks && !hole.packets.empty()) copies = kInsistentCopies;
+    add_hole(fetch, piece_of(hole.block))
+        .mutable_packets()
+        ->Add(hole.packets.begin(), hole.packets.end());
+  }
+  return asks;
+}
+
+void Intake::ask_for_needs(Time now, Asks& asks) {
+  for (const auto& [piece, due] : needs_) {
+    if (holdings_.whole(piece) != nullptr) continue;
+    const bool pulled = piece.track == wire::Track::kScan;
+    if (const Time notice = due - (pulled ? kScanNotice : kPlayNotice); now < notice) {
+      next_ask_ = std::min(next_ask_, notice);
+      continue;
+    }
+    auto missing = std::ranges::find(missing_, piece, &Missing::piece);
+    if (missing == missing_.end()) missing = missing_.insert(missing, {piece, now});
+    if (under_way(piece)) continue;
+
+    // If the film after it has come, the node is at work, and the block or the asks were lost.
+    const bool passed_over = !pulled && holdings_.whole({piece.track, piece.index + 1}) != nullptr;
+    if (!pulled && !passed_over) {
+      missing->ask_after = std::max(missing->ask_after, progress_ + kPatience);
+    }
+    if (now >= missing->ask_after) {
+      if (asks.fetch.ByteSizeLong() <= kFetchBytes) add_hole(asks.fetch, piece);
+      const bool unheard = passed_over && now < due && missing->asks >= kPlainAsks;
+      if (unheard) asks.copies = kInsistentCopies;
+      const int waits = unheard ? 1 : 1 + missing->asks / 2;
+      missing->ask_after = now + std::min(kPatience * waits, kSlowestRetry);
+      ++missing->asks;
+    }
+    next_ask_ = std::min(next_ask_, missing->ask_after);
+  }
+}
+
+void Intake::ask_for_suspects(Time now, wire::Fetch& fetch) {
+  std::erase_if(suspects_, [&](const Need& suspect) {
+    const Piece piece = suspect.piece;
+    if (holdings_.reserved(piece) || needed(piece) || piece.index < outlook_.picture) return true;
+    if (now < suspect.due) {
+      next_ask_ = std::min(next_ask_, suspect.due);
+      return false;
+    }
+    add_hole(fetch, piece);
+    return true;
+  });
+}
+
+bool Intake::starving(Time now) const {
+  return now - kStarvation > std::max(progress_, lacking_since_);
+}
+
+bool Intake::needed(Piece piece) const {
+  return std::ranges::find(needs_, piece, &Need::piece) != needs_.end();
+}
+
+bool Intake::under_way(Piece piece) const {
+  return reassembler_.has_part_of({title_.id, piece.track, piece.index});
+}
+
+}  // namespace kvod::box

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <vector>
+
+#include "client/box/course.h"
+#include "protocol/transport/reassembly.h"
+#include "protocol/wire/session.pb.h"
+
+namespace kvod::box {
+
+// Turns packets into blocks, and says what to ask the node for: lost packets, blocks that have
+// not come in time, and a scan's pictures.
+class Intake final : private transport::Reassembler::Owner {
+ public:
+  // Needs that are further off than this are of no interest yet.
+  static constexpr Duration kHorizon = std::chrono::milliseconds(1800);
+
+  Intake(const Title& title, Holdings& holdings);
+
+  // The block that this packet has made whole, if any.
+  wire::BlockRef receive(Time now, Address from, ByteView datagram) {
+    reassembler_.receive(now, from, datagram);
+    return std::move(assembled_);
+  }
+
+  void expect(const Outlook& outlook, Needs needs);
+  // A grant or a move: the node has only now begun to send, and knows of no earlier ask.
+  void restart(Time now);
+
+  struct Asks {
+    wire::Fetch fetch;
+    int copies = 1;
+  };
+  Asks take_asks(Time now);
+  Time deadline() const { return std::min(next_ask_, reassembler_.deadline()); }
+
+  bool lacking() const { return !missing_.empty(); }
+  // Film is needed soon, and none of it has come for longer than a server's failover takes.
+  bool starving(Time now) const;
+
+  // Block after block has had to be asked for, so no stream is bringing this stretch of the film.
+  bool living_on_repairs() const { return fetched_in_a_row_ >= 2; }
+  void count_afresh() { fetched_in_a_row_ = 0; }
+
+  const Outlook& outlook() const { return outlook_; }
+  const transport::ReassemblyCounters& counters() const { return reassembler_.counters(); }
+
+ private:
+  struct Missing {
+    Piece piece;
+    Time ask_after;
+    int asks = 0;
+  };
+
+  bool wants(Time now, const wire::BlockName& name) override;
+  bool urgent(Time now, const wire::BlockName& name) override;
+  void assembled(Time now, wire::BlockRef block) override;
+
+  void suspect_holes_before(Time now, BlockIndex block);
+  void ask_for_needs(Time now, Asks& asks);
+  void ask_for_suspects(Time now, wire::Fetch& fetch);
+  bool needed(Piece piece) const;
+  bool under_way(Piece piece) const;
+
+  const Title& title_;
+  Holdings& holdings_;
+  transport::Reassembler reassembler_;
+  wire::BlockRef assembled_;
+
+  Outlook outlook_;
+  Needs needs_;
+  std::vector<Missing> missing_;
+  std::vector<Need> suspects_;  // passed over by their stream; each is asked for once, when due
+  Time progress_;               // when a needed block last began or became whole
+  int fetched_in_a_row_ = 0;
+  Time lacking_since_ = kNever;
+  Time next_ask_ = kNever;
+};
+
+}  // namespace kvod::box

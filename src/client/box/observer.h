@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "base/core/title.h"
+#include "protocol/wire/packet.h"
+
+namespace kvod::box {
+
+enum class CommandKind : std::uint8_t { kPlay, kPause, kScan, kSeek };
+
+struct Command {
+  std::uint32_t id = 0;
+  CommandKind kind = CommandKind::kPlay;
+  // The first frame that it will present: for a scan a key frame. For a pause, the next one due.
+  FrameIndex frame = 0;
+  int speed = 1;
+  // The box's own play, after a scan has reached the start or an interruption has ended.
+  bool automatic = false;
+};
+
+// Frames of one block that were presented one after another, or one picture of a scan.
+struct FrameRun {
+  FrameIndex first = 0;
+  FrameIndex last = 0;
+  Time first_at;
+  Time last_at;
+  wire::Track track = wire::Track::kPlay;
+  bool intact = true;                  // what Observer::inspect said of the block
+  std::shared_ptr<const Bytes> block;  // all of its plaintext; null unless Options::keep_bytes
+};
+
+enum class SaveKind : std::uint8_t { kPosition, kBookmark };
+enum class CloseReason : std::uint8_t { kEnd, kQuit };
+
+// What the viewer gets, in the order in which it happens. Unless Options::every_frame is set,
+// frames are reported up to one block's time after they were presented, but always before any
+// later event. No call may re-enter the box.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+
+  // Sees each block once, when it has been opened and long before it is presented.
+  virtual bool inspect(const wire::BlockName& /*name*/, ByteView /*plaintext*/) { return true; }
+
+  // Play begins at `frame`, with no command or effect. Bookmarks are the store's, on a resume.
+  virtual void admitted(Time /*now*/, const Title& /*title*/, FrameIndex /*frame*/,
+                        std::span<const FrameIndex> /*bookmarks*/, AccessId /*node*/) {}
+  virtual void refused(Time /*now*/, std::string_view /*reason*/) {}
+  virtual void moved(Time /*now*/, AccessId /*node*/) {}
+  virtual void closed(Time /*now*/, CloseReason /*reason*/) {}
+
+  virtual void commanded(Time /*now*/, const Command& /*command*/) {}
+  virtual void took_effect(Time /*now*/, const Command& /*command*/) {}
+
+  virtual void presented(const FrameRun& /*run*/) {}
+  virtual void gap(Time /*now*/, FrameIndex /*first*/, FrameIndex /*count*/,
+                   std::string_view /*reason*/) {}
+  // Comes when the stall ends: `frame` was due `held` ago.
+  virtual void stalled(Time /*now*/, FrameIndex /*frame*/, Duration /*held*/) {}
+  virtual void interrupted(Time /*now*/) {}
+
+  virtual void saving(Time /*now*/, std::uint64_t /*id*/, FrameIndex /*frame*/, SaveKind /*kind*/) {
+  }
+  virtual void saved(Time /*now*/, std::uint64_t /*id*/) {}
+  virtual void not_saved(Time /*now*/, std::uint64_t /*id*/, std::string_view /*reason*/) {}
+};
+
+}  // namespace kvod::box

@@ -1,0 +1,203 @@
+#include "client/box/playout.h"
+
+#include "client/box/timing.h"
+
+namespace kvod::box {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Seconds kGapNotice = 0.5;
+
+// The promises say 2 s in any 10 s, and 2 s of silence. The margins are for a late timer.
+constexpr Duration kStallBudget = 1800ms;
+constexpr Duration kStallWindow = 10200ms;
+constexpr Duration kScanSilence = 1500ms;
+constexpr Duration kInterruption = 10s;
+
+}  // namespace
+
+Playout::Playout(const Timeline& timeline, const Holdings& holdings, Observer& observer,
+                 bool every_frame)
+    : holdings_(holdings), observer_(observer), every_frame_(every_frame), course_{timeline} {}
+
+bool Playout::ready(const Command& command) const {
+  const Timeline& timeline = course_.timeline;
+  const BlockIndex first = timeline.block_of(command.frame);
+  if (command.kind == CommandKind::kScan) {
+    return holdings_.whole({wire::Track::kScan, first}) != nullptr;
+  }
+  const FrameIndex last =
+      std::min(command.frame + timeline.frame_at(kCushion), timeline.frames - 1);
+  return holdings_.runs_from(first).first.until > timeline.block_of(last);
+}
+
+void Playout::stop(Time now) {
+  if (stall_until_) end_stall(now);
+  name_gap(now);
+  gap_since_.reset();
+  release();
+  phase_ = Phase::kPaused;
+}
+
+void Playout::begin(Time now, const Command& command) {
+  if (command.kind == CommandKind::kPause) return;
+  phase_ = command.kind == CommandKind::kScan ? Phase::kScanning : Phase::kPlaying;
+  course_ = {course_.timeline, command.frame, now, command.speed};
+  next_ = command.frame;
+  next_picture_ = 0;
+  advance(now);
+}
+
+void Playout::hold() { held_until_ = last_picture_at_ + kScanSilence; }
+
+void Playout::advance(Time now) {
+  if (phase_ == Phase::kPlaying) play(now);
+  if (phase_ == Phase::kScanning) scan(now);
+  if (gap_since_ && now >= *gap_since_ + kInterruption && phase_ != Phase::kEnded) {
+    stop(now);
+    phase_ = Phase::kInterrupted;
+    observer_.interrupted(now);
+  }
+}
+
+void Playout::play(Time now) {
+  while (next_ < course_.timeline.frames && course_.due(next_) <= now) {
+    const Holdings::Slot* slot = block_with(next_);
+    const bool breaks_off = slot == nullptr && !gap_since_;
+    if (breaks_off) {
+      const Time due = course_.due(next_);
+      if (!stall_until_) stall_until_ = due + stall_allowance(due);
+      if (now < *stall_until_) return;
+      gap_since_ = stall_until_;
+    }
+    if (stall_until_) end_stall(std::min(now, *stall_until_));
+
+    const FrameIndex last = std::clamp(course_.frame_due(now), next_, last_in_block(next_));
+    if (slot != nullptr) {
+      name_gap(now);
+      present(*slot, next_, last, course_.due(next_), std::min(course_.due(last), now));
+    } else {
+      unnamed_ += last - next_ + 1;
+    }
+    next_ = last + 1;
+    if (breaks_off || last == last_in_block(last)) name_gap(now);
+  }
+  if (next_ == course_.timeline.frames) phase_ = Phase::kEnded;
+}
+
+// A late picture is shown until a later one can be, so the scan keeps its speed.
+void Playout::scan(Time now) {
+  scanned_at_ = now;
+  if (now < held_until_) return;
+  const int last = course_.last_picture();
+  const int due = std::min(course_.picture_number(now), last);
+  const auto frame_of = [&](int number) {
+    return course_.timeline.first_frame(course_.picture(number).index);
+  };
+  const bool called_off = gap_since_ && held_until_ != Time{};
+  for (int number = due; number >= next_picture_ && !called_off; --number) {
+    if (const Holdings::Slot* slot = holdings_.whole(course_.picture(number))) {
+      next_ = frame_of(number);
+      present(*slot, next_, next_, now, now);
+      next_picture_ = number + 1;
+      last_picture_at_ = now;
+    }
+  }
+  if (next_picture_ <= due && now >= last_picture_at_ + kScanSilence) {
+    if (!gap_since_) gap_since_ = now;
+    observer_.gap(now, frame_of(due), 1, why_lost(course_.picture(due)));
+    next_picture_ = due + 1;
+    last_picture_at_ = now;
+  }
+  if (course_.speed > 0 && course_.picture_number(now) > last) phase_ = Phase::kEnded;
+  if (course_.speed < 0 && next_picture_ > last) {
+    stop(now);
+    next_ = 0;
+    phase_ = Phase::kRewound;
+  }
+}
+
+void Playout::present(const Holdings::Slot& slot, FrameIndex first, FrameIndex last, Time first_at,
+                      Time last_at) {
+  gap_since_.reset();
+  shown_ = last;
+  observer_.presented(
+      {first, last, first_at, last_at, slot.piece.track, slot.intact, slot.plaintext});
+}
+
+// A gap is named when it begins, and from then on a block at a time.
+void Playout::name_gap(Time now) {
+  const FrameIndex count = std::exchange(unnamed_, 0);
+  if (count == 0) return;
+  const FrameIndex first = next_ - count;
+  observer_.gap(now, first, count,
+                why_lost({wire::Track::kPlay, course_.timeline.block_of(first)}));
+}
+
+std::string_view Playout::why_lost(Piece piece) const {
+  return holdings_.reserved(piece) ? "not repaired in time" : "not received";
+}
+
+Duration Playout::stall_allowance(Time now) {
+  std::erase_if(stalls_, [&](const Stall& stall) { return stall.ended + kStallWindow < now; });
+  Duration allowance = kStallBudget;
+  for (const Stall& stall : stalls_) allowance -= stall.length;
+  return allowance;
+}
+
+void Playout::end_stall(Time now) {
+  stall_until_.reset();
+  const Duration length = now - course_.due(next_);
+  if (length <= Duration::zero()) return;
+  stalls_.push_back({now, length});
+  course_.start += length;
+  observer_.stalled(now, next_, length);
+}
+
+Time Playout::deadline() const {
+  const Time interruption = gap_since_ ? *gap_since_ + kInterruption : kNever;
+  if (phase_ == Phase::kScanning) {
+    const Time next_picture = course_.picture_due(course_.picture_number(scanned_at_) + 1);
+    return std::min(held_until_ > scanned_at_ ? held_until_ : interruption, next_picture);
+  }
+  if (phase_ != Phase::kPlaying) return kNever;
+  if (stall_until_) return *stall_until_;
+  const bool may_stall = !gap_since_ && block_with(next_) == nullptr;
+  return std::min(course_.due(every_frame_ || may_stall ? next_ : last_in_block(next_)),
+                  interruption);
+}
+
+FrameIndex Playout::on_screen(Time now) const {
+  if (phase_ != Phase::kPlaying || stall_until_ || now < course_.due(next_)) return shown_;
+  if (block_with(next_) == nullptr) return shown_;
+  return std::min(course_.frame_due(now), last_in_block(next_));
+}
+
+FrameIndex Playout::wanted_from() const {
+  if (phase_ != Phase::kPlaying || !gap_since_) return next_;
+  return std::min(last_in_block(next_ + course_.timeline.frame_at(kGapNotice)) + 1,
+                  course_.timeline.frames - 1);
+}
+
+void Playout::add_needs(Time now, Duration horizon, Needs& needs) const {
+  if (phase_ == Phase::kScanning) {
+    // One late picture is still worth having.
+    const int first = std::max(next_picture_, course_.picture_number(now) - 1);
+    course_.add_needs(first, now + horizon, needs);
+  } else if (phase_ == Phase::kPlaying) {
+    const Course course = stall_until_ ? Course{course_.timeline, next_, now} : course_;
+    course.add_needs(wanted_from(), now + horizon, needs);
+  }
+}
+
+const Holdings::Slot* Playout::block_with(FrameIndex frame) const {
+  return holdings_.whole({wire::Track::kPlay, course_.timeline.block_of(frame)});
+}
+
+FrameIndex Playout::last_in_block(FrameIndex frame) const {
+  const Timeline& timeline = course_.timeline;
+  return std::min(timeline.first_frame(timeline.block_of(frame) + 1), timeline.frames) - 1;
+}
+
+}  // namespace kvod::box

@@ -1,0 +1,97 @@
+#include "client/box/playout.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+namespace kvod::box {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::ElementsAre;
+
+class PlayoutTest : public testing::Test, public Observer {
+ protected:
+  void hold(wire::Track track, std::initializer_list<BlockIndex> blocks) {
+    playout.advance(now);
+    for (const BlockIndex block : blocks) holdings.reserve({track, block}, {block})->whole = true;
+    playout.advance(now);
+  }
+  void run_until(Duration time) {
+    while (playout.deadline() <= Time(time)) playout.advance(now = playout.deadline());
+    now = Time(time);
+  }
+
+  void presented(const FrameRun& run) override {
+    log.push_back(fmt::format("{}-{} at {}", run.first, run.last, ms(run.first_at - Time{})));
+  }
+  void gap(Time /*now*/, FrameIndex first, FrameIndex count, std::string_view /*why*/) override {
+    log.push_back(fmt::format("gap {}-{}", first, first + count - 1));
+  }
+  void stalled(Time /*now*/, FrameIndex frame, Duration held) override {
+    log.push_back(fmt::format("stall {} for {}", frame, ms(held)));
+  }
+  static std::int64_t ms(Duration duration) { return duration / 1ms; }
+
+  static constexpr Timeline kFilm{.frames = 1'200};
+  Holdings holdings{kFilm, 44};
+  Playout playout{kFilm, holdings, *this, false};
+  Time now;
+  std::vector<std::string> log;
+};
+
+TEST_F(PlayoutTest, StartsAtTheExactFrameAndWakesOnceABlock) {
+  hold(wire::Track::kPlay, {0});
+  const Command seek{1, CommandKind::kSeek, 10};
+  EXPECT_FALSE(playout.ready(seek));
+  hold(wire::Track::kPlay, {1, 2});
+  ASSERT_TRUE(playout.ready(seek));
+  playout.begin(now, seek);
+  run_until(1020ms);
+  EXPECT_THAT(log, ElementsAre("10-10 at 0", "11-11 at 40", "12-23 at 80", "24-35 at 560"));
+}
+
+TEST_F(PlayoutTest, ALateBlockPutsTheClockBack) {
+  hold(wire::Track::kPlay, {0});
+  playout.begin(now, {});
+  run_until(780ms);
+  hold(wire::Track::kPlay, {1});
+  EXPECT_THAT(log, ElementsAre("0-0 at 0", "1-11 at 40", "stall 12 for 300", "12-12 at 780"));
+}
+
+TEST_F(PlayoutTest, OnceStallsAreSpentALostBlockIsAGapAtOnce) {
+  hold(wire::Track::kPlay, {0, 2, 4});
+  playout.begin(now, {});
+  run_until(4190ms);
+  EXPECT_THAT(log,
+              ElementsAre("0-0 at 0", "1-11 at 40", "stall 12 for 1800", "gap 12-12", "gap 13-23",
+                          "24-35 at 2760", "gap 36-36", "gap 37-47", "48-59 at 3720"));
+}
+
+TEST_F(PlayoutTest, PausesItselfAfterTenSecondsOfGap) {
+  hold(wire::Track::kPlay, {0});
+  playout.begin(now, {});
+  run_until(12200ms);
+  EXPECT_EQ(playout.phase(), Playout::Phase::kPlaying);
+  run_until(60s);
+  EXPECT_EQ(playout.phase(), Playout::Phase::kInterrupted);
+  EXPECT_EQ(playout.next(), 12 + 251);
+}
+
+TEST_F(PlayoutTest, AScanKeepsItsSpeedPastALostPicture) {
+  hold(wire::Track::kScan, {10, 14, 22});
+  playout.begin(now, {1, CommandKind::kScan, 120, 8});
+  run_until(800ms);
+  EXPECT_THAT(log, ElementsAre("120-120 at 0", "168-168 at 240", "264-264 at 720"));
+}
+
+TEST_F(PlayoutTest, ARewindEndsOnTheFirstFrame) {
+  hold(wire::Track::kScan, {6, 2, 0});
+  playout.begin(now, {1, CommandKind::kScan, 72, -8});
+  run_until(5s);
+  EXPECT_THAT(log, Contains("0-0 at 480"));
+  EXPECT_EQ(playout.phase(), Playout::Phase::kRewound);
+}
+
+}  // namespace
+}  // namespace kvod::box

@@ -1,0 +1,284 @@
+#include "client/box/session.h"
+
+#include <ranges>
+
+#include "film/media/seal.h"
+
+namespace kvod::box {
+namespace {
+
+using Phase = Playout::Phase;
+
+constexpr std::size_t kMaxSealed = 4;
+constexpr std::size_t kMaxTicketBytes = 256;  // it must fit in every Want
+// Between asks of a busy node, and of one that has yet to start the film that they are for.
+constexpr Duration kBusyFetch = std::chrono::milliseconds(250);
+constexpr Duration kQueuedFetch = std::chrono::seconds(1);
+constexpr Duration kBlankPatience = std::chrono::seconds(1);
+
+wire::Mode mode_of(Phase phase) {
+  if (phase == Phase::kPlaying) return wire::PLAY;
+  return phase == Phase::kScanning || phase == Phase::kRewound ? wire::SCAN : wire::PAUSE;
+}
+
+}  // namespace
+
+Session::Session(Time now, Setup setup, const Options& options, Uplink& uplink, Observer& observer)
+    : options_(options),
+      uplink_(uplink),
+      observer_(observer),
+      id_(setup.id),
+      title_(std::move(setup.title)),
+      nodes_(std::move(setup.nodes)),
+      holdings_(title_.timeline, options.buffer),
+      intake_(title_, holdings_),
+      playout_(title_.timeline, holdings_, observer, options.every_frame),
+      saver_(id_, title_.id, uplink, observer) {
+  if (setup.frame) {
+    ask_admission(now, *setup.frame);
+  } else {
+    saver_.recall(now);
+  }
+}
+
+void Session::ask_admission(Time now, FrameIndex frame) {
+  stage_ = Stage::kAsking;
+  playout_.cue(clamp(frame));
+  waiting_.add({.frame = playout_.next()}, numbers_);
+  roaming_.emplace(now, nodes_, options_.access_nodes.front(), id_, uplink_,
+                   [this] { return make_want(); });
+}
+
+void Session::receive(Time now, Address from, const wire::ToBox& message) {
+  if (message.status().ticket().size() + message.recalled().ticket().size() > kMaxTicketBytes) {
+    ++counters_.malformed;
+    return;
+  }
+  if (message.has_status() && message.status().session() == id_) {
+    receive(now, from, message.status());
+  } else if (message.has_recalled() && message.recalled().session() == id_) {
+    receive(now, message.recalled());
+  } else if (message.has_saved() && message.saved().session() == id_) {
+    saver_.receive(now, message.saved());
+  }
+}
+
+void Session::receive(Time now, const wire::Recalled& recalled) {
+  saver_.receive(now, recalled);
+  if (stage_ != Stage::kRecalling) return;
+  ticket_ = recalled.ticket();
+  for (const Node& node : nodes_ | std::views::drop(1)) unasked_.push_back(node.id);
+  bookmarks_.assign(recalled.bookmarks().begin(), recalled.bookmarks().end());
+  ask_admission(now, recalled.frame());
+}
+
+void Session::receive(Time now, Address from, const wire::Status& status) {
+  if (!roaming_) return;
+  const AccessId before = roaming_->current().node().id;
+  if (!roaming_->receive(now, from, status)) return;
+  const Attachment& attachment = roaming_->current();
+  if (attachment.node().id != before) {
+    std::iter_swap(nodes_.begin(), std::ranges::find(nodes_, attachment.node().id, &Node::id));
+    intake_.restart(now);
+    if (admitted()) observer_.moved(now, attachment.node().id);
+  }
+  if (stage_ == Stage::kAsking && !status.refusal().empty() && !status.go_elsewhere()) {
+    std::erase(unasked_, attachment.node().id);
+    if (!unasked_.empty()) return ask_next_node(now);
+    end();
+    return observer_.refused(now, status.refusal());
+  }
+  if (waiting_.grant(now, status.granted())) intake_.restart(now);
+  // A ticket is the node's word. A rebooted box has one already, and waits only for the key.
+  const bool taken = !status.ticket().empty() || !ticket_.empty();
+  if (stage_ == Stage::kAsking && taken && status.key().size() == title_.key.size()) {
+    admit(now, status);
+  }
+}
+
+// A box that rebooted before its first save has no ticket. If the servers that could vouch for it
+// are down, only its old node knows it.
+void Session::ask_next_node(Time now) {
+  roaming_->say_goodbye();
+  std::iter_swap(nodes_.begin(), std::ranges::find(nodes_, unasked_.back(), &Node::id));
+  unasked_.pop_back();
+  waiting_.clear();
+  ask_admission(now, playout_.next());
+}
+
+void Session::admit(Time now, const wire::Status& status) {
+  stage_ = Stage::kAdmitted;
+  if (!status.ticket().empty()) ticket_ = status.ticket();
+  std::ranges::copy(status.key(), title_.key.begin());
+  observer_.admitted(now, title_, playout_.next(), bookmarks_, roaming_->current().node().id);
+  // This save marks the session as open, so that the box is no newcomer if it reboots.
+  saver_.save(now, playout_.next(), SaveKind::kPosition);
+  for (const wire::BlockRef& block : std::exchange(sealed_, {})) keep(now, block);
+}
+
+void Session::end() {
+  if (roaming_) roaming_->say_goodbye();
+  roaming_.reset();
+  waiting_.clear();
+  stage_ = Stage::kOver;
+}
+
+void Session::receive(Time now, const wire::Beacon& beacon) {
+  if (roaming_ && roaming_->receive(now, beacon)) advance(now);
+}
+
+void Session::receive_media(Time now, Address from, ByteView datagram) {
+  if (now >= deadline_) advance(now);
+  if (!roaming_) return;
+  roaming_->heard(now, from);
+  if (const wire::BlockRef block = intake_.receive(now, from, datagram)) {
+    keep(now, block);
+    advance(now);
+  }
+}
+
+void Session::keep(Time now, const wire::BlockRef& block) {
+  if (!admitted()) {
+    if (sealed_.size() < kMaxSealed) sealed_.push_back(block);
+    return;
+  }
+  // A block that is late must not be presented as if it had been here in time.
+  catch_up(now);
+
+  thread_local Bytes plaintext;  // saves each of thousands of boxes an allocation for each block
+  if (!media::unseal(title_.key, *block, plaintext)) {
+    ++counters_.malformed;
+    return;
+  }
+  const wire::BlockName& name = block->name();
+  Holdings::Slot* slot = holdings_.reserve({name.track, name.index}, intake_.outlook());
+  if (slot == nullptr) return;
+  slot->whole = true;
+  slot->intact = observer_.inspect(name, plaintext);
+  if (options_.keep_bytes) slot->plaintext = std::make_shared<const Bytes>(plaintext);
+}
+
+void Session::advance(Time now) {
+  catch_up(now);
+  if (admitted()) follow_playout(now);
+  if (roaming_) {
+    fetch(now);
+    roaming_->advance(now, {.starving = starving(now),
+                            .pressed = intake_.lacking() || !waiting_.empty(),
+                            .settled = admitted() && waiting_.empty()});
+  }
+  if (finished()) {
+    deadline_ = kNever;
+    return;
+  }
+  saver_.advance(now, nodes_);
+
+  deadline_ = saver_.deadline();
+  if (roaming_) deadline_ = std::min(deadline_, playout_.deadline());
+}
+
+// A rebooted box that is kept waiting has no picture to lose, so it too may try another node.
+bool Session::starving(Time now) const {
+  const Attachment& node = roaming_->current();
+  const bool blank = admitted() && playout_.phase() == Phase::kWaiting && !node.granted();
+  return intake_.starving(now) || (blank && now >= node.demanded() + kBlankPatience);
+}
+
+Time Session::deadline() const {
+  if (!roaming_) return deadline_;
+  return std::min({deadline_, std::max(intake_.deadline(), may_fetch_at_), roaming_->deadline()});
+}
+
+void Session::fetch(Time now) {
+  const Timeline& timeline = title_.timeline;
+  Outlook outlook{timeline.block_of(playout_.next())};
+  Needs needs;
+  const auto* granted = waiting_.granted();
+  const auto* coming = granted != nullptr ? granted : waiting_.newest();
+  if (coming != nullptr && coming->command.kind != CommandKind::kScan) {
+    outlook.target = timeline.block_of(coming->command.frame);
+    outlook.target_granted = granted != nullptr;
+  }
+  if (granted != nullptr) {
+    // The old feed has been given up, and the picture lives on what is left of it.
+    const Course course{timeline, granted->command.frame, now, granted->command.speed};
+    course.add_needs(course.speed == 1 ? course.frame : 0, now + Intake::kHorizon, needs);
+  } else {
+    playout_.add_needs(now, Intake::kHorizon, needs);
+  }
+  intake_.expect(outlook, std::move(needs));
+  if (now < may_fetch_at_) return;
+
+  auto [asks, copies] = intake_.take_asks(now);
+  if (asks.holes().empty()) return;
+  if (roaming_->current().busy()) {
+    const bool unfed = playout_.in_gap() && !roaming_->current().granted();
+    may_fetch_at_ = now + (unfed ? kQueuedFetch : kBusyFetch);
+    copies = 1;
+  }
+  asks.set_session(id_);
+  wire::FromBox message;
+  *message.mutable_fetch() = std::move(asks);
+  counters_.fetches += copies;
+  while (copies-- > 0) uplink_.send(roaming_->current().node().address, message);
+}
+
+wire::Want Session::make_want() const {
+  wire::Want want;
+  want.set_session(id_);
+  want.set_title(raw(title_.id));
+  want.set_ticket(ticket_);
+  if (playout_.phase() != Phase::kWaiting) {
+    describe(*want.mutable_current(), current_number_, mode_of(playout_.phase()), playout_.next(),
+             playout_.wanted_from());
+  }
+  if (!waiting_.empty()) {
+    const auto& [command, number] = *waiting_.newest();
+    describe(*want.mutable_next(), number,
+             command.kind == CommandKind::kScan ? wire::SCAN : wire::PLAY, command.frame,
+             command.frame);
+  }
+  return want;
+}
+
+void Session::describe(wire::Motion& motion, std::uint32_t number, wire::Mode mode,
+                       FrameIndex frame, FrameIndex wanted_from) const {
+  motion.set_command(number);
+  motion.set_mode(mode);
+  motion.set_frame(frame);
+  const auto [in_hand, kept] = holdings_.runs_from(title_.timeline.block_of(wanted_from));
+  motion.set_in_hand_until(in_hand.until);
+  if (kept.length() > 0) {
+    motion.mutable_kept()->set_from(kept.from);
+    motion.mutable_kept()->set_until(kept.until);
+  }
+}
+
+State Session::state() const {
+  if (stage_ == Stage::kOver) return State::kIdle;
+  if (!admitted()) return State::kOpening;
+  switch (playout_.phase()) {
+    case Phase::kWaiting:
+      return State::kStarting;
+    case Phase::kPaused:
+      return State::kPaused;
+    case Phase::kScanning:
+    case Phase::kRewound:
+      return State::kScanning;
+    case Phase::kInterrupted:
+      return State::kInterrupted;
+    default:
+      return State::kPlaying;
+  }
+}
+
+Counters Session::counters() const {
+  Counters counters = counters_;
+  counters.malformed += intake_.counters().malformed;
+  counters.mended = intake_.counters().mended;
+  counters.fenced = saver_.fenced();
+  counters.buffer_peak = holdings_.peak();
+  return counters;
+}
+
+}  // namespace kvod::box

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "client/box/box.h"
+#include "client/box/intake.h"
+#include "client/box/playout.h"
+#include "client/box/roaming.h"
+#include "client/box/saver.h"
+#include "client/box/waiting_commands.h"
+
+namespace kvod::box {
+
+// One viewing of one described title, from its opening to its last save. It turns the viewer's
+// controls into commands, and hands the picture to each when it is granted and its film is here.
+class Session {
+ public:
+  struct Setup {
+    std::uint64_t id = 0;
+    Title title;              // with no key yet
+    std::vector<Node> nodes;  // the one that answered first
+    std::optional<FrameIndex> frame;
+  };
+
+  Session(Time now, Setup setup, const Options& options, Uplink& uplink, Observer& observer);
+
+  void play(Time now);
+  void pause(Time now);
+  void scan(Time now, int speed);
+  void skip(Time now, Seconds by);
+  void jump(Time now, FrameIndex to);
+  void bookmark(Time now);
+  void close(Time now, CloseReason reason);
+
+  void receive_media(Time now, Address from, ByteView datagram);
+  void receive(Time now, Address from, const wire::ToBox& message);
+  void receive(Time now, const wire::Beacon& beacon);
+  // Presents what is due. It must come before a control, and `advance` after.
+  void catch_up(Time now);
+  void advance(Time now);
+  Time deadline() const;
+
+  State state() const;
+  bool admitted() const { return stage_ == Stage::kAdmitted; }
+  bool finished() const { return stage_ == Stage::kOver && saver_.idle(); }
+  const Title& title() const { return title_; }
+  FrameIndex position(Time now) const { return playout_.on_screen(now); }
+  Counters counters() const;
+
+ private:
+  enum class Stage : std::uint8_t { kRecalling, kAsking, kAdmitted, kOver };
+
+  void ask_admission(Time now, FrameIndex frame);
+  void receive(Time now, const wire::Recalled& recalled);
+  void receive(Time now, Address from, const wire::Status& status);
+  void ask_next_node(Time now);
+  void admit(Time now, const wire::Status& status);
+  void end();
+  void keep(Time now, const wire::BlockRef& block);
+
+  void obey(Time now, CommandKind kind);  // at once
+  void issue(Time now, const Command& command);
+  Command announce(Time now, Command command);
+  void start_over(Time now, Command command);
+  void take_effect(Time now, WaitingCommands::Entry entry);
+  std::uint32_t demand(Time now);
+  void follow_playout(Time now);
+  bool node_is_astray(Time now) const;
+  bool starving(Time now) const;
+  void fetch(Time now);
+  FrameIndex clamp(FrameIndex frame) const;
+
+  wire::Want make_want() const;
+  void describe(wire::Motion& motion, std::uint32_t number, wire::Mode mode, FrameIndex frame,
+                FrameIndex wanted_from) const;
+
+  const Options& options_;
+  Uplink& uplink_;
+  Observer& observer_;
+  std::uint64_t id_;
+  Title title_;
+  std::vector<Node> nodes_;  // the one that serves it first
+
+  Holdings holdings_;
+  Intake intake_;
+  Playout playout_;
+  Saver saver_;
+  std::optional<Roaming> roaming_;
+
+  Stage stage_ = Stage::kRecalling;
+  std::string ticket_;
+  std::vector<AccessId> unasked_;  // a resume counts as refused once every node has had its turn
+  std::vector<FrameIndex> bookmarks_;
+  std::vector<wire::BlockRef> sealed_;  // came before the key
+
+  std::uint32_t commands_ = 0;  // as the viewer counts them
+  std::uint32_t numbers_ = 1;   // as the node does: the opening is 1, and a command may be renewed
+  std::uint32_t current_number_ = 0;
+  WaitingCommands waiting_;
+
+  Time may_fetch_at_{};
+  Time next_save_ = kNever;
+  Time deadline_ = kNever;
+  Counters counters_;
+};
+
+}  // namespace kvod::box

@@ -1,0 +1,12 @@
+file(GLOB site CONFIGURE_DEPENDS site/*)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${site})
+set(entries "")
+foreach(file IN LISTS site)
+  cmake_path(GET file FILENAME name)
+  file(READ ${file} text)
+  string(APPEND entries "{\"/${name}\", R\"kvod_site(${text})kvod_site\"},\n")
+endforeach()
+file(CONFIGURE OUTPUT site.inc CONTENT "@entries@" @ONLY)
+
+kvod_library(gateway FOLDERS rtsp web USES kvod_settop kvod_playout kvod_daemon kvod_upkeep)
+target_include_directories(kvod_gateway PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/core/bytes.h"
+#include "base/core/time.h"
+
+namespace kvod::gateway::rtsp {
+
+// MPEG-TS in RTP (RFC 2250).
+class RtpStream {
+ public:
+  static constexpr int kPayloadType = 33;
+
+  explicit RtpStream(std::uint32_t source) : source_(source) {}
+
+  static std::uint32_t timestamp(Seconds clock);
+  std::uint16_t next_sequence() const { return sequence_; }
+
+  std::vector<std::string> pack(ByteView transport_stream, Seconds clock);
+  // The RTCP packet by which players know that the film has ended.
+  std::string goodbye() const;
+
+ private:
+  std::uint32_t source_;
+  std::uint16_t sequence_ = 0;
+};
+
+}  // namespace kvod::gateway::rtsp

@@ -1,0 +1,55 @@
+#include "client/gateway/web/feed.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/core/error.h"
+
+namespace kvod::gateway::web {
+
+namespace ts = media::ts;
+
+std::vector<std::string> Feed::present(const box::FrameRun& run) {
+  if (run.block != block_) frames_ = ts::unwrap_block(*run.block);
+  block_ = run.block;
+  if (frames_.empty()) throw Error("this title is not real video");
+
+  if (run.track == wire::Track::kScan) {
+    follows_.reset();
+    return {message(run.first, "scan")};
+  }
+  std::vector<std::string> messages;
+  if (run.first != follows_) {
+    const FrameIndex key = timeline_.first_frame(timeline_.block_of(run.first));
+    for (FrameIndex frame = key; frame < run.first; ++frame) {
+      messages.push_back(message(frame, "hidden"));
+    }
+  }
+  for (FrameIndex frame = run.first; frame <= run.last; ++frame) {
+    messages.push_back(message(frame, "play"));
+  }
+  follows_ = run.last + 1;
+  return messages;
+}
+
+std::string Feed::message(FrameIndex index, std::string_view role) const {
+  const std::size_t place = index % timeline_.frames_per_block;
+  const ts::Frame& frame = frames_.at(place);
+  std::string body(frame.picture.begin(), frame.picture.end());
+  auto sounds = nlohmann::json::array();
+  for (const ts::Sound& sound : frame.sounds) {
+    const auto format = ts::SoundFormat::of(sound.adts);
+    if (role != "play" || !format) continue;
+    sounds.push_back({{"track", sound.track},
+                      {"offset_s", static_cast<Seconds>(sound.offset) / ts::kTicksPerSecond},
+                      {"sample_rate", format->sample_rate},
+                      {"channels", format->channels},
+                      {"bytes", sound.adts.size()}});
+    body.append(sound.adts.begin(), sound.adts.end());
+  }
+  const nlohmann::json head{{"event", "frame"}, {"frame", index},
+                            {"role", role},     {"key", place == 0},
+                            {"sounds", sounds}, {"bytes", frame.picture.size()}};
+  return head.dump() + "\n" + body;
+}
+
+}  // namespace kvod::gateway::web

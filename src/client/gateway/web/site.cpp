@@ -1,0 +1,126 @@
+#include "client/gateway/web/site.h"
+
+#include <absl/strings/numbers.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/websocket/rfc6455.hpp>
+#include <nlohmann/json.hpp>
+
+#include "base/core/error.h"
+#include "client/gateway/url.h"
+#include "client/gateway/web/console.h"
+#include "client/gateway/web/player.h"
+
+namespace kvod::gateway::web {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using namespace std::chrono_literals;
+using Response = http::response<http::string_body>;
+
+constexpr std::size_t kTitlesPerPage = 60;
+
+const std::map<std::string_view, std::string_view> kFiles{
+#include "site.inc"
+};
+const std::map<std::string_view, std::string_view> kPages{{"/", "/index.html"},
+                                                          {"/console", "/console.html"}};
+const std::map<std::string_view, std::string_view> kTypes{
+    {".html", "text/html"}, {".css", "text/css"}, {".js", "text/javascript"}};
+
+Response respond(http::status status, std::string_view type, std::string body) {
+  Response response(status, 11, std::move(body));
+  response.set(http::field::content_type, fmt::format("{}; charset=utf-8", type));
+  response.set(http::field::cache_control, "no-store");
+  response.set("Content-Security-Policy",
+               "default-src 'self'; img-src data:; frame-ancestors 'none'");
+  response.set("X-Content-Type-Options", "nosniff");
+  if (status == http::status::unauthorized) response.set(http::field::www_authenticate, "Bearer");
+  return response;
+}
+
+Response say(http::status status, std::string words) {
+  return respond(status, "text/plain", std::move(words));
+}
+
+Response respond(const nlohmann::json& json) {
+  return respond(http::status::ok, "application/json",
+                 json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+Response file_at(std::string_view path) {
+  if (kPages.contains(path)) path = kPages.at(path);
+  if (!kFiles.contains(path)) return say(http::status::not_found, "no such page");
+  return respond(http::status::ok, kTypes.at(path.substr(path.rfind('.'))),
+                 std::string(kFiles.at(path)));
+}
+
+Response list_titles(const Url& url, std::string_view authorization, const Services& services) {
+  constexpr std::string_view kBearer = "Bearer ";
+  if (!auth::is_admin(services.keys, authorization) &&
+      !(authorization.starts_with(kBearer) &&
+        services.check_token(authorization.substr(kBearer.size())))) {
+    return say(http::status::unauthorized, "This needs a current token.");
+  }
+  std::size_t skip = 0;
+  if (url.query.contains("skip") && !absl::SimpleAtoi(url.parameter("skip"), &skip)) {
+    return say(http::status::bad_request, "skip must be a number");
+  }
+  const auto matches = services.library.search(url.parameter("q"), skip, kTitlesPerPage);
+  auto titles = nlohmann::json::array();
+  for (const Title& title : matches.page) {
+    titles.push_back({{"name", title.name},
+                      {"frames", title.timeline.frames},
+                      {"length_s", title.timeline.length()},
+                      {"audio_tracks", title.audio_tracks}});
+  }
+  return respond({{"total", matches.total}, {"titles", titles}});
+}
+
+asio::awaitable<Response> route(const Request& request, const Services& services) {
+  const auto url = Url::parse(request.target());
+  const std::string_view authorization = request[http::field::authorization];
+  if (!url) co_return say(http::status::bad_request, "malformed URL");
+  if (request.method() != http::verb::get) co_return say(http::status::not_implemented, "only GET");
+  if (url->path == "/health") {
+    if (services.library.is_loaded()) co_return say(http::status::ok, "ok");
+    co_return say(http::status::service_unavailable, "waiting for the store");
+  }
+  if (url->path == "/api/titles") co_return list_titles(*url, authorization, services);
+  if (url->path != "/api/console") co_return file_at(url->path);
+  if (!auth::is_admin(services.keys, authorization)) {
+    co_return say(http::status::unauthorized, "This needs the cluster's admin password.");
+  }
+  const std::string title = url->parameter("title");
+  const auto look = [&]() -> asio::awaitable<Response> {
+    co_return respond(console_figures(services.cluster, title));
+  };
+  co_return co_await asio::co_spawn(services.errands, look, asio::use_awaitable);
+}
+
+}  // namespace
+
+asio::awaitable<void> serve(asio::ip::tcp::socket socket, const Services& services) {
+  boost::beast::tcp_stream stream(std::move(socket));
+  boost::beast::flat_buffer input;
+  for (bool keep_alive = true; keep_alive;) {
+    Request request;
+    stream.expires_after(30s);
+    co_await http::async_read(stream, input, request, asio::use_awaitable);
+    if (boost::beast::websocket::is_upgrade(request) && request.target() == "/api/play") {
+      co_return co_await serve_player(stream.release_socket(), std::move(request), services);
+    }
+    Response response = co_await route(request, services);
+    keep_alive = request.keep_alive();
+    response.keep_alive(keep_alive);
+    response.prepare_payload();
+    co_await http::async_write(stream, response, asio::use_awaitable);
+  }
+}
+
+}  // namespace kvod::gateway::web

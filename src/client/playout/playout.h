@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+
+#include "base/core/title.h"
+#include "client/box/observer.h"
+
+namespace kvod::playout {
+
+// Play that starts inside a block lacks its key frame, so the rest of that block is encoded again.
+enum class Splice {
+  kLossless,    // the asset's very pictures, uncompressed: 3 MB each at 1080p, for a local player
+  kCompatible,  // all but the same pictures, at an ordinary bit rate, for a player on a network
+};
+
+struct Options {
+  Splice splice = Splice::kLossless;
+  std::size_t audio_track = 0;
+  Seconds start = 0;  // of the clock
+};
+
+// Joins what a box presents into one MPEG-TS of H.264 and AAC, for a player that cannot splice.
+// Its clock never jumps: a pause or a seek takes no time, and scans are silent.
+// Needs box::Options::keep_bytes. A splice takes tens of milliseconds of the calling thread.
+class Playout {
+ public:
+  // Throws UsageError if the title has audio tracks but not that one.
+  Playout(const Title& title, Options options);
+  ~Playout();
+
+  // Returns those frames, whole. Throws Error if they are not real video, as in a generated film.
+  Bytes present(const box::FrameRun& run);
+  // Lets the clock run on in silence, through a gap or a stall, for a player that keeps to real
+  // time.
+  Bytes hold(Duration duration);
+
+  void select_audio(std::size_t track);
+
+  // When the next frame will be shown. Timestamps are this plus media::ts::Muxer::kDelay.
+  Seconds clock() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace kvod::playout

@@ -1,0 +1,165 @@
+#include "client/playout/playout.h"
+
+#include <absl/strings/str_split.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/os/test_support.h"
+#include "film/ingest/ffmpeg.h"
+#include "film/ingest/make_asset.h"
+#include "film/media/asset.h"
+#include "film/media/generated.h"
+#include "film/media/seal.h"
+
+namespace kvod::playout {
+namespace {
+
+using namespace std::chrono_literals;
+using Strings = std::vector<std::string>;
+
+constexpr int kSampleRate = 48'000;
+constexpr int kSamplesPerFrame = kSampleRate / 25;
+constexpr FrameIndex kFrames = 150;
+
+std::string ffmpeg(Strings arguments) {
+  arguments.insert(arguments.begin(), {"-nostdin", "-v", "warning", "-y"});
+  ingest::Ffmpeg process(arguments);
+  std::string output;
+  std::array<std::uint8_t, 4096> piece{};
+  while (const std::size_t got = process.read(piece)) output.append(&piece[0], &piece[0] + got);
+  EXPECT_TRUE(process.succeeded());
+  EXPECT_EQ(process.last_complaint(), "");
+  return output;
+}
+
+Strings picture_checksums(const std::filesystem::path& film) {
+  Strings checksums;
+  const std::string lines =
+      ffmpeg({"-i", film, "-an", "-fps_mode", "passthrough", "-f", "framemd5", "-"});
+  for (const auto line : absl::StrSplit(lines, '\n', absl::SkipEmpty())) {
+    if (line[0] != '#') checksums.emplace_back(line.substr(line.rfind(' ') + 1));
+  }
+  return checksums;
+}
+
+// The film beeps during frames 0 to 3 of each second on track 0, and 10 to 13 on track 1.
+class PlayoutTest : public ::testing::Test {
+ protected:
+  PlayoutTest() {
+    const std::string sources =
+        "testsrc2=s=160x90:r=25:d=6;"
+        "aevalsrc='sin(6000*t)*lt(mod(t,1),0.16)/2':s=48000:d=6;"
+        "aevalsrc='sin(6000*t)*between(mod(t,1),0.4,0.56)/2':s=48000:d=6";
+    ffmpeg(
+        {"-filter_complex", sources, "-c:v", "libx264", "-c:a", "pcm_s16le", folder / "film.mkv"});
+    title = ingest::make_asset(ingest::probe(folder / "film.mkv"), TitleId{1}, 6000, asset,
+                               [](Seconds) {})
+                .title;
+    std::ofstream whole(folder / "whole.ts");
+    ingest::export_asset(asset, title.key, whole);
+  }
+
+  std::shared_ptr<const Bytes> block(wire::Track track, FrameIndex frame) {
+    const media::File file(asset, media::File::Mode::kRead);
+    const std::size_t entry =
+        media::AssetIndex::entry_of({title.id, track, title.timeline.block_of(frame)});
+    auto plaintext = std::make_shared<Bytes>();
+    EXPECT_TRUE(media::unseal(title.key, *media::AssetIndex::read(file).read_block(file, entry),
+                              *plaintext));
+    return plaintext;
+  }
+
+  void present(Playout& playout, wire::Track track, FrameIndex frame) {
+    const Bytes bytes = playout.present({frame, frame, now, now, track, true, block(track, frame)});
+    output.write(written, bytes);
+    written += bytes.size();
+    shown.push_back(frame);
+  }
+
+  void play(Playout& playout, FrameIndex first, FrameIndex end) {
+    for (FrameIndex frame = first; frame < end; ++frame, now += 40ms) {
+      played_at.emplace_back(frame, playout.clock());
+      present(playout, wire::Track::kPlay, frame);
+    }
+  }
+
+  void watch_restlessly(Playout& playout) {
+    play(playout, 5, 31);
+    now += 1min;
+    play(playout, 31, 40);
+    for (const FrameIndex frame : {48, 72, 96}) {
+      present(playout, wire::Track::kScan, frame);
+      now += 240ms;
+    }
+    play(playout, 96, 110);
+    play(playout, 107, 109);
+    for (FrameIndex first = 47; first < 77; ++first) play(playout, first, first + 7);
+    play(playout, 119, kFrames);
+  }
+
+  // Each beep's middle frames must be loud, and those a frame clear of any beep quiet.
+  void expect_beeps_from(FrameIndex first) {
+    const std::string pcm = ffmpeg({"-i", folder / "out.ts", "-f", "s8", "-ac", "1", "-"});
+    for (std::size_t i = 1; i + 1 < played_at.size(); ++i) {
+      const auto [frame, time] = played_at[i];
+      if (played_at[i - 1].first != frame - 1 || played_at[i + 1].first != frame + 1) continue;
+      const auto samples = pcm.substr(std::lround(time * kSampleRate), kSamplesPerFrame);
+      const auto loud = std::ranges::count_if(
+          samples, [](char sample) { return std::abs(static_cast<signed char>(sample)) > 16; });
+      const FrameIndex into_beep = (frame + 25 - first) % 25;
+      if (into_beep == 1 || into_beep == 2) {
+        EXPECT_GT(loud, kSamplesPerFrame / 2) << frame << " at " << time;
+      } else if (into_beep > 4 && into_beep < 24) {
+        EXPECT_EQ(loud, 0) << frame << " at " << time;
+      }
+    }
+  }
+
+  os::testing::TemporaryFolder folder;
+  std::filesystem::path asset = folder / "asset";
+  media::File output{folder / "out.ts", media::File::Mode::kWrite};
+  std::uint64_t written = 0;
+  Title title;
+  Time now;
+  std::vector<FrameIndex> shown;
+  std::vector<std::pair<FrameIndex, Seconds>> played_at;
+};
+
+TEST_F(PlayoutTest, ShowsExactlyTheAssetsPicturesWithSoundInStep) {
+  Playout playout(title, {});
+  watch_restlessly(playout);
+  const Strings film = picture_checksums(folder / "whole.ts");
+  ASSERT_EQ(film.size(), kFrames);
+  Strings expected;
+  for (const FrameIndex frame : shown) expected.push_back(film[frame]);
+  EXPECT_EQ(picture_checksums(folder / "out.ts"), expected);
+  EXPECT_NEAR(playout.clock(), 0.04 * (std::ssize(shown) - 2) + 2 * 0.24, 1e-6);
+  expect_beeps_from(0);
+}
+
+TEST_F(PlayoutTest, PlaysTheChosenTrackThroughCompatibleSplices) {
+  Playout playout(title, {.splice = Splice::kCompatible, .audio_track = 1});
+  watch_restlessly(playout);
+  EXPECT_EQ(picture_checksums(folder / "out.ts").size(), shown.size());
+  expect_beeps_from(10);
+}
+
+TEST_F(PlayoutTest, HoldingMovesTheClockOnInSilence) {
+  Playout playout(title, {.start = 100});
+  EXPECT_GT(playout.hold(2s).size(), 90 * 188);
+  EXPECT_EQ(playout.clock(), 102);
+  EXPECT_THROW(playout.select_audio(2), UsageError);
+}
+
+TEST(Playout, SaysThatAGeneratedFilmIsNotVideo) {
+  const media::GeneratedCatalog catalog({.titles = 1});
+  const Title& title = catalog.titles()[0];
+  auto block = std::make_shared<Bytes>();
+  ASSERT_TRUE(media::unseal(title.key, *catalog.make_block({title.id}), *block));
+  EXPECT_THAT([&] { Playout(title, {}).present({.block = block}); },
+              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("not real video")));
+}
+
+}  // namespace
+}  // namespace kvod::playout

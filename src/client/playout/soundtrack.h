@@ -1,0 +1,26 @@
+#pragma once
+
+#include "film/media/ts/muxer.h"
+
+namespace kvod::playout {
+
+// The one audio track of the output: unbroken, and never more than a part of one audio frame from
+// where the pictures want it, however many splices there have been.
+class Soundtrack {
+ public:
+  Soundtrack(media::ts::Muxer& muxer, Seconds start) : muxer_(muxer), end_(start) {}
+
+  // Drops the frame if its time is already filled.
+  void add(Seconds time, ByteView adts);
+  void fill_with_silence(Seconds until);
+
+ private:
+  void write(ByteView adts);
+
+  media::ts::Muxer& muxer_;
+  Seconds end_;
+  media::ts::SoundFormat format_;
+  Bytes silence_;  // one frame in that format, made when first needed
+};
+
+}  // namespace kvod::playout

@@ -1,0 +1,96 @@
+#include "client/settop/narrator.h"
+
+#include <fmt/core.h>
+
+#include "base/core/timecode.h"
+
+namespace kvod::settop {
+namespace {
+
+using Kind = Notice::Kind;
+
+// While the store is down no save is answered.
+constexpr std::size_t kMaxUnansweredSaves = 1024;
+
+}  // namespace
+
+void Narrator::admitted(Time, const Title& title, FrameIndex frame,
+                        std::span<const FrameIndex> bookmarks, AccessId node) {
+  timeline_ = title.timeline;
+  shown_ = frame;
+  screen_.tune(title);
+  screen_.tell({.kind = Kind::kAdmitted,
+                .text = fmt::format("Playing from {} of {}, through access node {}", clock(frame),
+                                    clock(timeline_.frames), raw(node)),
+                .frame = frame,
+                .bookmarks = {bookmarks.begin(), bookmarks.end()}});
+}
+
+void Narrator::refused(Time, std::string_view reason) {
+  screen_.tell({Kind::kRefused, std::string(reason)});
+}
+
+void Narrator::moved(Time, AccessId node) {
+  screen_.tell({Kind::kMoved, fmt::format("Moved to access node {}", raw(node)), shown_});
+}
+
+void Narrator::closed(Time, box::CloseReason reason) {
+  screen_.tell({Kind::kClosed, reason == box::CloseReason::kEnd ? "The end" : "Stopped", shown_});
+}
+
+void Narrator::took_effect(Time, const box::Command& command) {
+  const FrameIndex frame = command.frame;
+  if (command.kind == box::CommandKind::kPause) {
+    screen_.tell({Kind::kPaused, "Paused at " + clock(frame), frame});
+  } else if (command.kind == box::CommandKind::kScan) {
+    screen_.tell(
+        {.kind = Kind::kScanning,
+         .text = fmt::format("{} at {}x from {}", command.speed > 0 ? "Fast-forward" : "Rewind",
+                             std::abs(command.speed), clock(frame)),
+         .frame = frame,
+         .speed = command.speed});
+  } else {
+    screen_.tell({Kind::kPlaying, "Playing from " + clock(frame), frame});
+  }
+}
+
+void Narrator::presented(const box::FrameRun& run) {
+  shown_ = run.last;
+  screen_.show(run);
+}
+
+void Narrator::gap(Time, FrameIndex first, FrameIndex count, std::string_view reason) {
+  screen_.tell({Kind::kGap, fmt::format("Gap of {} frames at {}: {}", count, clock(first), reason),
+                first, count});
+}
+
+void Narrator::stalled(Time, FrameIndex frame, Duration held) {
+  screen_.tell({Kind::kStall,
+                fmt::format("Picture held for {:.2f} s at {}", to_seconds(held), clock(frame)),
+                frame});
+}
+
+void Narrator::interrupted(Time) {
+  screen_.tell({Kind::kInterrupted, "No service; play goes on when it is back", shown_});
+}
+
+void Narrator::saving(Time, std::uint64_t id, FrameIndex frame, box::SaveKind kind) {
+  if (saves_.size() == kMaxUnansweredSaves) saves_.erase(saves_.begin());
+  saves_[id] = kind == box::SaveKind::kBookmark
+                   ? Notice{Kind::kBookmarked, "Saved a bookmark at " + clock(frame), frame}
+                   : Notice{Kind::kSaved, "Saved your place at " + clock(frame), frame};
+}
+
+void Narrator::saved(Time, std::uint64_t id) {
+  if (const auto save = saves_.extract(id)) screen_.tell(save.mapped());
+}
+
+void Narrator::not_saved(Time, std::uint64_t id, std::string_view reason) {
+  if (const auto save = saves_.extract(id)) {
+    screen_.tell({Kind::kNotSaved, fmt::format("Not saved: {}", reason), save.mapped().frame});
+  }
+}
+
+std::string Narrator::clock(FrameIndex frame) const { return timecode(timeline_.time_of(frame)); }
+
+}  // namespace kvod::settop

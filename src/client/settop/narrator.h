@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "client/settop/screen.h"
+
+namespace kvod::settop {
+
+// Puts what a box reports into words, for a Screen.
+class Narrator final : public box::Observer {
+ public:
+  explicit Narrator(Screen& screen) : screen_(screen) {}
+
+  void admitted(Time now, const Title& title, FrameIndex frame,
+                std::span<const FrameIndex> bookmarks, AccessId node) override;
+  void refused(Time now, std::string_view reason) override;
+  void moved(Time now, AccessId node) override;
+  void closed(Time now, box::CloseReason reason) override;
+  void took_effect(Time now, const box::Command& command) override;
+  void presented(const box::FrameRun& run) override;
+  void gap(Time now, FrameIndex first, FrameIndex count, std::string_view reason) override;
+  void stalled(Time now, FrameIndex frame, Duration held) override;
+  void interrupted(Time now) override;
+  void saving(Time now, std::uint64_t id, FrameIndex frame, box::SaveKind kind) override;
+  void saved(Time now, std::uint64_t id) override;
+  void not_saved(Time now, std::uint64_t id, std::string_view reason) override;
+
+ private:
+  std::string clock(FrameIndex frame) const;
+
+  Screen& screen_;
+  Timeline timeline_;
+  FrameIndex shown_ = 0;
+  std::map<std::uint64_t, Notice> saves_;  // what to say of each once it is acknowledged
+};
+
+}  // namespace kvod::settop

@@ -1,0 +1,29 @@
+#include "client/settop/screen.h"
+
+#include <nlohmann/json.hpp>
+
+namespace kvod::settop {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Notice::Kind, {{Notice::Kind::kAdmitted, "admitted"},
+                                            {Notice::Kind::kRefused, "refused"},
+                                            {Notice::Kind::kPlaying, "playing"},
+                                            {Notice::Kind::kPaused, "paused"},
+                                            {Notice::Kind::kScanning, "scanning"},
+                                            {Notice::Kind::kMoved, "moved"},
+                                            {Notice::Kind::kGap, "gap"},
+                                            {Notice::Kind::kStall, "stall"},
+                                            {Notice::Kind::kInterrupted, "interrupted"},
+                                            {Notice::Kind::kSaved, "saved"},
+                                            {Notice::Kind::kBookmarked, "bookmarked"},
+                                            {Notice::Kind::kNotSaved, "not_saved"},
+                                            {Notice::Kind::kClosed, "closed"}})
+
+std::string Notice::to_json() const {
+  nlohmann::ordered_json json{{"event", kind}, {"frame", frame}, {"text", text}};
+  if (kind == Kind::kAdmitted) json["bookmarks"] = bookmarks;
+  if (kind == Kind::kScanning) json["speed"] = speed;
+  if (kind == Kind::kGap) json["count"] = count;
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace kvod::settop

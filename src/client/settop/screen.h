@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/box/observer.h"
+
+namespace kvod::settop {
+
+// Something that the viewer should be told.
+struct Notice {
+  enum class Kind : std::uint8_t {
+    kAdmitted,
+    kRefused,
+    kPlaying,  // these three: a command has taken effect
+    kPaused,
+    kScanning,
+    kMoved,
+    kGap,
+    kStall,
+    kInterrupted,
+    kSaved,
+    kBookmarked,
+    kNotSaved,
+    kClosed,
+  };
+
+  Kind kind{};
+  std::string text;  // for a person to read
+  FrameIndex frame = 0;
+  FrameIndex count = 0;               // of a gap
+  int speed = 1;                      // of a scan
+  std::vector<FrameIndex> bookmarks;  // on admission
+
+  std::string to_json() const;
+};
+
+// Where a set-top box's output goes. No call may re-enter the box.
+class Screen {
+ public:
+  virtual ~Screen() = default;
+  virtual void tune(const Title& title) = 0;  // just before the notice of admission
+  virtual void show(const box::FrameRun& run) = 0;
+  virtual void tell(const Notice& notice) = 0;
+};
+
+}  // namespace kvod::settop

@@ -1,0 +1,104 @@
+#include "client/settop/set_top.h"
+
+#include <algorithm>
+
+#include "base/core/random.h"
+#include "base/os/entropy.h"
+
+namespace kvod::settop {
+namespace {
+
+using Button = Press::Button;
+
+box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options& options) {
+  std::vector<Address> nodes;
+  for (const auto& node : cluster.all(cluster::Role::kAccess)) nodes.push_back(node.address);
+  if (nodes.empty()) throw UsageError("{} lists no access node", cluster.file.string());
+  const Address home = options.home
+                           ? cluster.node({cluster::Role::kAccess, *options.home}).address
+                           : nodes[mix(raw(options.token.claim.subscriber)) % nodes.size()];
+  std::ranges::rotate(nodes, std::ranges::find(nodes, home));
+  return {.token = options.token.to_string(),
+          .access_nodes = std::move(nodes),
+          .seed = os::fresh_seed(),
+          .buffer = cluster.budgets.box_buffer_s,
+          .every_frame = true};
+}
+
+io::Emulation emulation_of(const std::optional<line::Impairment>& impairment) {
+  if (!impairment) return {};
+  return {.inbound = line::Line(*impairment, Random(os::fresh_seed())),
+          .outbound = line::Line(*impairment, Random(os::fresh_seed()))};
+}
+
+}  // namespace
+
+io::UdpOptions udp_options(const cluster::Cluster& cluster) {
+  const std::vector<Address> relays = cluster.relays();
+  return {.dscp = cluster.plant.dscp,
+          .gro = cluster.gro,
+          .relays = relays,
+          .own_ip = relays.empty() ? 0 : io::local_ip_toward(relays.front())};
+}
+
+SetTop::SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& options,
+               Screen& screen)
+    : SetTop(udp, box_options(cluster, options), options, screen) {}
+
+SetTop::SetTop(io::Udp& udp, box::Options box, const Options& options, Screen& screen)
+    : narrator_(screen),
+      port_(udp, {io::local_ip_toward(box.access_nodes.front()), 0}, emulation_of(options.line)),
+      box_(std::move(box), port_, narrator_) {
+  port_.drive_among_many(box_);
+}
+
+void SetTop::open(Time now, std::string title, std::optional<FrameIndex> frame) {
+  held_.reset();
+  box_.open(now, std::move(title), frame);
+  port_.refresh();
+}
+
+void SetTop::press(Time now, Press press) {
+  if (press.button != Button::kBookmark) held_.reset();
+  switch (press.button) {
+    case Button::kPlay:
+      box_.play(now);
+      break;
+    case Button::kPause:
+      box_.pause(now);
+      break;
+    case Button::kScan:
+      scan_speed_ = press.amount;
+      box_.scan(now, static_cast<int>(press.amount));
+      break;
+    case Button::kSkip:
+      box_.skip(now, press.amount);
+      break;
+    case Button::kJump:
+      box_.jump(now, static_cast<FrameIndex>(press.amount));
+      break;
+    case Button::kGoto:
+      if (const Title* title = box_.title()) box_.jump(now, title->timeline.frame_at(press.amount));
+      break;
+    case Button::kBookmark:
+      box_.bookmark(now);
+      break;
+    case Button::kQuit:
+      box_.close(now);
+      break;
+  }
+  port_.refresh();
+}
+
+void SetTop::hold(Time now) {
+  const box::State state = box_.state();
+  if (state != box::State::kPlaying && state != box::State::kScanning) return;
+  press(now, {Button::kPause});
+  held_ = state == box::State::kPlaying ? Press{Button::kPlay} : Press{Button::kScan, scan_speed_};
+}
+
+void SetTop::release(Time now) {
+  if (held_) press(now, *held_);
+}
+
+}  // namespace kvod::settop

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/io/udp.h"
+#include "client/box/box.h"
+#include "client/settop/narrator.h"
+#include "client/settop/remote.h"
+#include "operate/cluster/cluster.h"
+#include "protocol/auth/token.h"
+
+namespace kvod::settop {
+
+io::UdpOptions udp_options(const cluster::Cluster& cluster);
+
+// A box on real sockets, with a remote control and a screen. It lives on its loop's thread.
+class SetTop {
+ public:
+  struct Options {
+    auth::Token token;
+    std::optional<std::uint32_t> home;     // its access node; by default the subscriber decides
+    std::optional<line::Impairment> line;  // emulated, in both directions
+  };
+
+  SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& options, Screen& screen);
+
+  void open(Time now, std::string title, std::optional<FrameIndex> frame);
+  void press(Time now, Press press);
+
+  // Pauses for a screen that has fallen behind, so that it misses nothing. `release` goes on as
+  // before, unless the viewer has pressed something since.
+  void hold(Time now);
+  void release(Time now);
+
+  const box::Box& box() const { return box_; }
+
+ private:
+  SetTop(io::Udp& udp, box::Options box, const Options& options, Screen& screen);
+
+  Narrator narrator_;
+  io::Port port_;
+  box::Box box_;
+  double scan_speed_ = 0;
+  std::optional<Press> held_;
+};
+
+}  // namespace kvod::settop

@@ -1,0 +1,88 @@
+#include "client/watch/outlet.h"
+
+#include <fcntl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <filesystem>
+#include <vector>
+
+#include "base/os/spawn.h"
+
+namespace kvod::watch {
+namespace {
+
+// The box holds the lead, so a player's own buffer would only delay the remote control.
+const std::vector<std::vector<std::string>> kPlayers{
+    {"mpv", "--no-terminal", "--title=kvod", "--cache=no", "--demuxer-lavf-format=mpegts",
+     "--demuxer-lavf-analyzeduration=0.2", "-"},
+    {"ffplay", "-loglevel", "fatal", "-window_title", "kvod", "-autoexit", "-analyzeduration",
+     "200000", "-f", "mpegts", "-"},
+};
+
+}  // namespace
+
+Outlet::Outlet(const std::string& path) {
+  std::signal(SIGPIPE, SIG_IGN);
+  if (path.empty()) {
+    start_player();
+  } else if (path == "-") {
+    if (::isatty(STDOUT_FILENO) != 0) {
+      throw UsageError("--output - would fill the terminal with video; pipe it to a player");
+    }
+    file_ = os::Descriptor(os::checked(::dup(STDOUT_FILENO), "use standard output"));
+  } else {
+    const int file = ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
+    file_ = os::Descriptor(os::checked(file, "create " + path));
+    replaces_file_ = std::filesystem::is_regular_file(path);
+  }
+}
+
+Outlet::~Outlet() {
+  file_ = os::Descriptor();
+  if (player_ != 0) ::waitpid(player_, nullptr, 0);
+}
+
+void Outlet::start_player() {
+  os::Pipe pipe = os::make_pipe();
+  file_ = std::move(pipe.write_end);
+  for (const std::vector<std::string>& command : kPlayers) {
+    player_ = std::max(0, os::spawn(command, {{pipe.read_end.get(), STDIN_FILENO}}));
+    if (player_ != 0) return;
+  }
+  throw Error("neither mpv nor ffplay is installed; add one, or use --output");
+}
+
+void Outlet::begin() {
+  if (!std::exchange(replaces_file_, false)) return;
+  os::checked(::ftruncate(file_.get(), 0), "empty the output file");
+}
+
+// Closing the window gives 0, and a signal 4 (mpv) or 123 (ffplay).
+void Outlet::check_player() const {
+  constexpr int kLastFailure = 3;
+  siginfo_t end{};
+  if (player_ == 0 || ::waitid(P_PID, player_, &end, WEXITED | WNOWAIT) != 0) return;
+  if (end.si_code == CLD_EXITED && end.si_status != 0 && end.si_status <= kLastFailure) {
+    throw Error("the player failed, as it does with no display: use --output, or a browser");
+  }
+}
+
+bool Outlet::write(ByteView bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = ::write(file_.get(), bytes.data(), bytes.size());
+    if (written < 0 && errno == EINTR) continue;
+    if (written < 0 && errno == EPIPE) {
+      check_player();
+      return false;
+    }
+    bytes = bytes.subspan(os::checked(written, "write the film"));
+  }
+  return true;
+}
+
+void Outlet::close_player() {
+  if (player_ != 0) ::kill(player_, SIGTERM);
+}
+
+}  // namespace kvod::watch

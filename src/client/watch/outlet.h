@@ -1,0 +1,34 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+#include "base/core/bytes.h"
+#include "base/os/descriptor.h"
+
+namespace kvod::watch {
+
+// Where the MPEG-TS goes: a file, standard output ("-"), or with no path a player's window.
+class Outlet {
+ public:
+  explicit Outlet(const std::string& path);  // throws Error
+  Outlet(const Outlet&) = delete;
+  ~Outlet();  // waits for a player to show all that it has
+
+  // Empties the file. Until then, a viewing that fails to start leaves an older one alone.
+  void begin();
+  // Blocks. False once the reader has gone; throws Error on any other failure.
+  bool write(ByteView bytes);
+  void close_player();
+
+ private:
+  void start_player();
+  void check_player() const;
+
+  os::Descriptor file_;
+  bool replaces_file_ = false;
+  pid_t player_ = 0;
+};
+
+}  // namespace kvod::watch

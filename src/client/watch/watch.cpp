@@ -1,0 +1,157 @@
+#include "client/watch/watch.h"
+
+#include <absl/strings/ascii.h>
+
+#include "client/watch/keyboard.h"
+#include "client/watch/projector.h"
+
+namespace kvod::watch {
+namespace {
+
+using namespace std::chrono_literals;
+using settop::Notice;
+using Button = settop::Press::Button;
+
+constexpr Duration kPatience = 15s;
+constexpr Duration kLastSaveCheck = 20ms;
+
+class Viewing final : public settop::Screen {
+ public:
+  Viewing(const cluster::Cluster& cluster, const Options& options)
+      : options_(options),
+        outlet_(options.output),
+        udp_(loop_, settop::udp_options(cluster)),
+        set_top_(udp_, cluster, options.box, *this),
+        audio_track_(options.audio_track) {}
+
+  void run() {
+    {
+      const io::StopSignals signals(loop_, [this](Time now) { quit(now); });
+      set_top_.open(io::Loop::now(), options_.title, options_.start);
+      patience_.set(io::Loop::now() + kPatience);
+      loop_.run();
+    }
+    keyboard_.reset();
+    projector_.reset();
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
+  void tune(const Title& title) override {
+    title_ = title;
+    patience_.set(kNever);
+    try {
+      projector_.emplace(title, audio_track_, outlet_, projector_signals());
+      outlet_.begin();
+    } catch (const Error&) {
+      end(std::current_exception());
+      return;
+    }
+    keyboard_.emplace([this](std::string input) {
+      loop_.post([this, input = std::move(input)](Time now) { obey(now, input); });
+    });
+    if (keyboard_->is_terminal()) fmt::print(stderr, "{}\n\n", kKeyHelp);
+  }
+
+  void show(const box::FrameRun& run) override {
+    if (!projector_) return;
+    projector_->add([run](playout::Playout& playout) { return playout.present(run); });
+    if (projector_->is_behind()) loop_.post([this](Time now) { set_top_.hold(now); });
+  }
+
+  void tell(const Notice& notice) override {
+    if (notice.kind == Notice::Kind::kRefused) {
+      end(std::make_exception_ptr(Error("cannot watch \"{}\": {}", options_.title, notice.text)));
+      return;
+    }
+    fmt::print(stderr, "{}\n", options_.json ? notice.to_json() : notice.text);
+    if (notice.kind == Notice::Kind::kScanning) scan_speed_ = notice.speed;
+    if (notice.kind == Notice::Kind::kClosed) finish_.set(io::Loop::now());
+    if (notice.kind == Notice::Kind::kGap && projector_) {
+      const Duration length = to_duration(title_.timeline.time_of(notice.count));
+      projector_->add([length](playout::Playout& playout) { return playout.hold(length); });
+    }
+  }
+
+ private:
+  Projector::Signals projector_signals() {
+    return {.caught_up = [this] { loop_.post([this](Time now) { set_top_.release(now); }); },
+            .ended = [this](const std::exception_ptr& failure) { end(failure); }};
+  }
+
+  // From either thread.
+  void end(const std::exception_ptr& failure) {
+    if (failure) std::call_once(failed_, [&] { failure_ = failure; });
+    loop_.post([this](Time now) { quit(now); });
+  }
+
+  // Nodes ignore a forged token, so silence may mean that too.
+  void give_up() {
+    end(
+        std::make_exception_ptr(Error("the cluster does not answer: see whether it is running, and "
+                                      "whether the token is its own")));
+  }
+
+  void quit(Time now) {
+    set_top_.press(now, {Button::kQuit});
+    outlet_.close_player();
+    finish_.set(now);
+  }
+
+  void obey(Time now, const std::string& input) {
+    const std::string words(absl::StripAsciiWhitespace(input));
+    const box::State state = set_top_.box().state();
+    std::optional<settop::Press> press;
+    if (words == (keyboard_->is_terminal() ? "a" : "audio")) {
+      next_audio_track();
+    } else if (keyboard_->is_terminal()) {
+      const int speed = state == box::State::kScanning ? scan_speed_ : 0;
+      press = press_for(input, state, speed, title_.timeline.length());
+    } else if (!words.empty()) {
+      try {
+        press = settop::Press::parse(words);
+      } catch (const UsageError& error) {
+        fmt::print(stderr, "kvod: {}\n", error.what());
+      }
+    }
+    if (!press) return;
+    press->button == Button::kQuit ? quit(now) : set_top_.press(now, *press);
+  }
+
+  void next_audio_track() {
+    if (title_.audio_tracks.empty()) return;
+    audio_track_ = (audio_track_ + 1) % title_.audio_tracks.size();
+    projector_->add([track = audio_track_](playout::Playout& playout) {
+      playout.select_audio(track);
+      return Bytes{};
+    });
+    if (options_.json) return;
+    fmt::print(stderr, "Audio track {} ({})\n", audio_track_, title_.audio_tracks[audio_track_]);
+  }
+
+  void stop_once_saved(Time now) {
+    set_top_.box().finished() ? loop_.stop() : finish_.set(now + kLastSaveCheck);
+  }
+
+  const Options& options_;
+  Outlet outlet_;
+  io::Loop loop_;
+  io::Udp udp_;
+  settop::SetTop set_top_;
+  io::Timer finish_{loop_, [this](Time now) { stop_once_saved(now); }};
+  io::Timer patience_{loop_, [this](Time) { give_up(); }};
+  Title title_;
+  std::size_t audio_track_;
+  int scan_speed_ = 0;
+  std::once_flag failed_;
+  std::exception_ptr failure_;
+  std::optional<Projector> projector_;
+  std::optional<Keyboard> keyboard_;
+};
+
+}  // namespace
+
+void watch(const cluster::Cluster& cluster, const Options& options) {
+  Viewing(cluster, options).run();
+}
+
+}  // namespace kvod::watch

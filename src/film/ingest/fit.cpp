@@ -1,0 +1,25 @@
+#include "film/ingest/fit.h"
+
+#include <numeric>
+
+namespace kvod::ingest {
+
+RateCheck::RateCheck(const Timeline& timeline, double stream_kbps)
+    : timeline_(timeline), bytes_per_s_(bytes_per_s(stream_kbps)) {}
+
+void RateCheck::add(std::size_t play_bytes, std::size_t scan_bytes) {
+  const auto require = [this](std::size_t bytes, Seconds allowed, const char* what) {
+    if (static_cast<double>(bytes) <= allowed * bytes_per_s_) return;
+    throw DoesNotFit("{} has {} bytes, and one stream allows {:.0f}", what, bytes,
+                     allowed * bytes_per_s_);
+  };
+  const int window = blocks_in_window(timeline_);
+  window_.push_back(play_bytes);
+  if (std::ssize(window_) > window) window_.pop_front();
+  require(scan_bytes, kLargestScanPicture, "a key frame");
+  require(play_bytes, kLargestBlock, "a group of pictures");
+  require(std::reduce(window_.begin(), window_.end()), window * timeline_.block_length(),
+          "a second of it");
+}
+
+}  // namespace kvod::ingest

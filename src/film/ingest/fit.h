@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+
+#include "base/core/error.h"
+#include "base/core/title.h"
+
+// What a film must be like to travel as one stream.
+namespace kvod::ingest {
+
+inline constexpr double kLeastFps = 2;  // so that half a second has a frame
+inline constexpr double kMostFps = 60;
+inline constexpr std::int64_t kMostPixels = 1920 * 1088;
+inline constexpr Seconds kLongestFilm = 24 * 3600;  // the clock of MPEG-TS wraps after 26 hours
+
+inline constexpr Seconds kShortestBlock = 0.25;
+inline constexpr Seconds kUsualBlock = 0.5;  // a scan at 2x then shows four pictures a second
+inline constexpr Seconds kLongestBlock = 1.001;
+
+// Sizes, in seconds of one stream.
+inline constexpr Seconds kLargestScanPicture = 1 / 4.2;
+inline constexpr Seconds kLargestBlock = 0.7;  // a box's line carries 0.8 in 100 ms
+
+// The film cannot be used as it is. Encoding it, or encoding it more tightly, may help.
+class DoesNotFit : public Error {
+ public:
+  using Error::Error;
+};
+
+// Budgets hold over any second, so the rate is checked over the run of blocks nearest to one.
+inline int blocks_in_window(const Timeline& timeline) {
+  return std::max(1, static_cast<int>(std::lround(1 / timeline.block_length())));
+}
+
+// Sees each block's plaintext sizes in turn, and throws DoesNotFit at the first that is too large.
+class RateCheck {
+ public:
+  RateCheck(const Timeline& timeline, double stream_kbps);
+
+  void add(std::size_t play_bytes, std::size_t scan_bytes);
+
+ private:
+  Timeline timeline_;
+  double bytes_per_s_;
+  std::deque<std::size_t> window_;
+};
+
+}  // namespace kvod::ingest

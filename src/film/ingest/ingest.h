@@ -1,0 +1,43 @@
+#pragma once
+
+#include "film/ingest/make_asset.h"
+#include "protocol/auth/keys.h"
+#include "service/store/store_config.h"
+
+namespace kvod::ingest {
+
+struct Destination {
+  store::StoreConfig store;
+  auth::Keys keys;
+  std::size_t servers = 0;  // in the cluster file
+};
+
+struct Request {
+  std::filesystem::path file;
+  std::string name;
+  double stream_kbps = 0;
+  std::optional<Destination> destination;  // without one, the asset is made and discarded
+};
+
+enum class Work { kCopied, kTranscoded, kAlreadyThere };
+
+struct Outcome {
+  Title title;
+  Work work = Work::kCopied;
+};
+
+// Makes the asset, has three servers put it on disk, and only then publishes the title, so that
+// an interruption at any point publishes nothing. Does nothing if this very file is already
+// published under that name. `progress` is told the share of the film that is done. Throws Error.
+Outcome ingest(const Request& request, const std::function<void(double)>& progress);
+
+// Fetches a published film from its servers, and writes it as plain MPEG-TS. Throws Error.
+// It calls `open` only once it has the film, so that a failure leaves an older file alone.
+void export_title(const Destination& cluster, std::string_view name,
+                  const std::function<std::ostream&()>& open);
+
+// Files stand for themselves. A folder stands for the films at any depth in it, in order of path:
+// the files that are not hidden and have a film's extension. Throws Error if it has none.
+std::vector<std::filesystem::path> find_films(const std::vector<std::filesystem::path>& paths);
+
+}  // namespace kvod::ingest

@@ -1,0 +1,190 @@
+#include "film/media/asset.h"
+
+#include <xxhash.h>
+
+#include <boost/endian/arithmetic.hpp>
+#include <cstring>
+
+#include "base/core/error.h"
+#include "film/media/seal.h"
+
+namespace kvod::media {
+namespace {
+
+namespace endian = boost::endian;
+
+constexpr std::array<char, 8> kMagic{'K', 'V', 'O', 'D', 'F', 'I', 'L', 'M'};
+
+struct Header {
+  std::array<char, 8> magic = kMagic;
+  endian::big_uint32_t version = AssetIndex::kVersion;
+  endian::big_int32_t frames_per_block = 0;
+  endian::big_uint64_t title = 0;
+  endian::big_int64_t frames = 0;
+  endian::big_int32_t rate_num = 0;
+  endian::big_int32_t rate_den = 0;
+  endian::big_uint64_t index_offset = 0;
+  endian::big_uint64_t index_checksum = 0;
+  endian::big_uint64_t checksum = 0;  // of all the fields above
+};
+static_assert(sizeof(Header) == 64);
+
+struct Row {
+  endian::big_uint32_t bytes = 0;
+  endian::big_uint64_t checksum = 0;
+};
+static_assert(sizeof(Row) == 12);
+
+std::uint64_t checksum_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+std::uint64_t checksum_of(const Header& header) {
+  return XXH3_64bits(&header, offsetof(Header, checksum));
+}
+
+Timeline timeline_of(const Header& header) {
+  return {header.frames, header.frames_per_block, header.rate_num, header.rate_den};
+}
+
+Header parse_header(const Bytes& bytes) {
+  Header header;
+  std::memcpy(static_cast<void*>(&header), bytes.data(), sizeof header);
+  if (header.magic != kMagic) throw Error("not an asset");
+  if (header.version != AssetIndex::kVersion) {
+    throw Error("the asset has format version {}, and this program reads version {}",
+                header.version.value(), AssetIndex::kVersion);
+  }
+  if (header.checksum != checksum_of(header)) throw Error("the asset's header is damaged");
+  const Timeline timeline = timeline_of(header);
+  if (header.title == 0 || !timeline.is_sound() || timeline.blocks() > AssetIndex::kMaxBlocks) {
+    throw Error("the asset's header describes an impossible film");
+  }
+  return header;
+}
+
+wire::BlockName name_of(TitleId title, std::size_t entry) {
+  return {title, static_cast<wire::Track>(entry % 2), static_cast<BlockIndex>(entry / 2)};
+}
+
+}  // namespace
+
+bool AssetIndex::Entry::matches(ByteView datagrams) const {
+  return datagrams.size() == size() && checksum_of(datagrams) == checksum;
+}
+
+AssetIndex AssetIndex::read(const Source& source) {
+  const Header header = parse_header(source(0, sizeof(Header)));
+  AssetIndex index;
+  index.title_ = TitleId{header.title.value()};
+  index.timeline_ = timeline_of(header);
+
+  const std::size_t entries = 2 * index.timeline_.blocks();
+  const Bytes rows = source(header.index_offset, entries * sizeof(Row));
+  if (checksum_of(rows) != header.index_checksum) throw Error("the asset's index is damaged");
+  index.places_.reserve(entries);
+  for (std::size_t entry = 0; entry < entries; ++entry) {
+    Row row;
+    std::memcpy(static_cast<void*>(&row), &rows[entry * sizeof row], sizeof row);
+    if (row.bytes < wire::kTagBytes || row.bytes > wire::kMaxBlockBytes) {
+      throw Error("the asset's index lists a block of {} bytes", row.bytes.value());
+    }
+    index.append({row.bytes}, row.checksum);
+  }
+  if (index.index_offset() != header.index_offset) {
+    throw Error("the asset's blocks do not end where its index begins");
+  }
+  return index;
+}
+
+AssetIndex AssetIndex::read(const File& file) {
+  AssetIndex index =
+      read([&](std::uint64_t offset, std::size_t bytes) { return file.read(offset, bytes); });
+  if (file.size() != index.file_bytes()) throw Error("the asset has bytes after its index");
+  return index;
+}
+
+void AssetIndex::write(File& file) const {
+  Bytes rows(entries() * sizeof(Row));
+  for (std::size_t entry = 0; entry < entries(); ++entry) {
+    const Row row{places_[entry].shape.bytes, places_[entry].checksum};
+    std::memcpy(&rows[entry * sizeof row], &row, sizeof row);
+  }
+  Header header{.frames_per_block = timeline_.frames_per_block,
+                .title = raw(title_),
+                .frames = timeline_.frames,
+                .rate_num = timeline_.rate_num,
+                .rate_den = timeline_.rate_den,
+                .index_offset = index_offset(),
+                .index_checksum = checksum_of(rows)};
+  header.checksum = checksum_of(header);
+  file.resize(file_bytes());
+  file.write(index_offset(), rows);
+  file.write(0, {reinterpret_cast<const std::uint8_t*>(&header), sizeof header});
+}
+
+std::uint64_t AssetIndex::file_bytes() const { return index_offset() + entries() * sizeof(Row); }
+
+AssetIndex::Entry AssetIndex::operator[](std::size_t entry) const {
+  const Place& place = places_.at(entry);
+  return {name_of(title_, entry), place.shape, place.offset, place.checksum};
+}
+
+std::size_t AssetIndex::entry_of(wire::BlockName name) {
+  return 2 * static_cast<std::size_t>(name.index) + raw(name.track);
+}
+
+wire::BlockRef AssetIndex::read_block(const File& file, std::size_t entry) const {
+  const Entry wanted = (*this)[entry];
+  const wire::Block::InSectors place{File::kSectorBytes, wanted.offset};
+  auto block = std::make_shared<wire::Block>(place, wanted.name, wanted.shape);
+  file.read_sectors(wanted.offset, block->datagrams());
+  return wanted.matches(block->datagrams()) ? block : nullptr;
+}
+
+void AssetIndex::append(wire::Shape shape, std::uint64_t checksum) {
+  places_.push_back({index_offset(), checksum, shape});
+}
+
+std::uint64_t AssetIndex::index_offset() const {
+  if (places_.empty()) return sizeof(Header);
+  const Entry last = (*this)[entries() - 1];
+  return last.offset + last.size();
+}
+
+AssetWriter::AssetWriter(const std::filesystem::path& path, TitleId title, const Key& key)
+    : file_(path, File::Mode::kWrite), key_(key) {
+  file_.resize(0);
+  index_.title_ = title;
+}
+
+void AssetWriter::add(ByteView play, ByteView scan) {
+  if (index_.entries() / 2 == AssetIndex::kMaxBlocks) {
+    throw Error("the film is longer than {} blocks", AssetIndex::kMaxBlocks);
+  }
+  append(play);
+  append(scan);
+}
+
+void AssetWriter::finish(const Timeline& timeline) {
+  ensure(index_.entries() == 2 * static_cast<std::size_t>(timeline.blocks()),
+         "the asset has the blocks of its timeline");
+  index_.timeline_ = timeline;
+  index_.write(file_);
+}
+
+void AssetWriter::append(ByteView plaintext) {
+  const wire::BlockRef block = seal(key_, name_of(index_.title_, index_.entries()), plaintext);
+  file_.write(index_.index_offset(), block->datagrams());
+  index_.append(block->shape(), checksum_of(block->datagrams()));
+}
+
+AssetIndex verify_asset(const std::filesystem::path& path) {
+  const File file(path, File::Mode::kRead);
+  AssetIndex index = AssetIndex::read(file);
+  for (std::size_t entry = 0; entry < index.entries(); ++entry) {
+    if (!index.read_block(file, entry)) {
+      throw Error("the asset's block {} is damaged", index[entry].name.index);
+    }
+  }
+  return index;
+}
+
+}  // namespace kvod::media

@@ -1,0 +1,33 @@
+#include "film/media/disk_shelf.h"
+
+#include <algorithm>
+
+namespace kvod::media {
+
+DiskShelf::DiskShelf(ServerId self, const Directory& directory, AssetFolder& assets,
+                     const GeneratedCatalog& generated, Post post)
+    : self_(self),
+      directory_(directory),
+      assets_(assets),
+      generated_(generated),
+      post_(std::move(post)) {}
+
+bool DiskShelf::holds(TitleId title) const {
+  if (generated_.find(title) == nullptr) return assets_.holds(title);
+  return std::ranges::count(directory_.holders(title), self_) > 0;
+}
+
+void DiskShelf::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
+  const auto answer = [this, done = std::move(done)](wire::BlockRef block) {
+    post_([alive = std::weak_ptr(alive_), done, block = std::move(block)](Time now) {
+      if (!alive.expired()) done(now, block);
+    });
+  };
+  // Waking a thread would cost about as much as making the block.
+  if (generated_.find(name.title) != nullptr) return answer(generated_.make_block(name));
+  const bool queued =
+      pool_.submit(name.title, [this, name, answer] { answer(assets_.read(name)); });
+  if (!queued) answer(nullptr);
+}
+
+}  // namespace kvod::media

@@ -1,0 +1,113 @@
+#include "film/media/disk_shelf.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <latch>
+
+#include "film/media/test_support.h"
+
+namespace kvod::media::testing {
+namespace {
+
+constexpr TitleId kFilm{42};
+
+class DiskShelfTest : public ::testing::Test {
+ protected:
+  DiskShelfTest() {
+    write_asset(folder / "upload", kFilm, 4, 2000);
+    AssetFolder(folder / "").install(kFilm, folder / "upload");
+    restart();
+  }
+
+  void restart() {
+    shelf.reset();
+    assets.emplace(folder / "");
+    shelf.emplace(ServerId{0}, directory, *assets, generated,
+                  [this](std::function<void(Time)> task) { posted.set_value(std::move(task)); });
+  }
+
+  wire::BlockRef read(TitleId title, BlockIndex index) {
+    posted = {};
+    auto task = posted.get_future();
+    wire::BlockRef answer;
+    shelf->read({title, wire::Track::kPlay, index},
+                [&](Time, wire::BlockRef block) { answer = std::move(block); });
+    task.get()({});
+    return answer;
+  }
+
+  TemporaryFolder folder;
+  Directory directory;
+  GeneratedCatalog generated{{.titles = 40, .bitrate_kbps = 60}};
+  std::promise<std::function<void(Time)>> posted;
+  std::optional<AssetFolder> assets;
+  std::optional<DiskShelf> shelf;
+};
+
+TEST_F(DiskShelfTest, AskingPastTheEndDoesNotWithdrawAFilm) {
+  EXPECT_EQ(read(kFilm, 3)->name().index, 3);
+  EXPECT_EQ(read(kFilm, 4), nullptr);
+  EXPECT_EQ(read(kFilm, -1), nullptr);
+  EXPECT_EQ(read(TitleId{44}, 0), nullptr);
+  EXPECT_TRUE(shelf->holds(kFilm));
+}
+
+TEST_F(DiskShelfTest, ADamagedFilmIsWithdrawnAtOnceAndStaysSoAfterARestart) {
+  flip_byte(assets->whole_path(kFilm), 100);
+  EXPECT_EQ(read(kFilm, 0), nullptr);
+  EXPECT_FALSE(shelf->holds(kFilm));
+  EXPECT_EQ(read(kFilm, 1), nullptr);
+  EXPECT_EQ(assets->counters().withdrawn, 1);
+  restart();
+  EXPECT_FALSE(shelf->holds(kFilm));
+  EXPECT_THROW(assets->install(kFilm, assets->partial_path(kFilm)), Error);
+}
+
+TEST_F(DiskShelfTest, ATruncatedOrMisnamedFilmIsNeverOffered) {
+  std::filesystem::copy(assets->whole_path(kFilm), assets->whole_path(TitleId{44}));
+  std::filesystem::resize_file(assets->whole_path(kFilm), 9000);
+  restart();
+  EXPECT_FALSE(shelf->holds(kFilm));
+  EXPECT_FALSE(shelf->holds(TitleId{44}));
+}
+
+TEST_F(DiskShelfTest, GeneratedFilmsAreHeldWhereTheDirectorySays) {
+  for (std::uint32_t id = 0; id < 6; ++id) directory.servers[ServerId{id}] = {};
+  int held = 0;
+  for (const Title& title : generated.titles()) {
+    const bool holder = std::ranges::count(directory.holders(title.id), ServerId{0}) > 0;
+    ASSERT_EQ(shelf->holds(title.id), holder);
+    held += holder && read(title.id, 7)->name().title == title.id ? 1 : 0;
+  }
+  EXPECT_GT(held, 10);
+  EXPECT_LT(held, 30);
+}
+
+TEST_F(DiskShelfTest, GivesNoAnswerOnceDestroyed) {
+  auto task = posted.get_future();
+  bool answered = false;
+  shelf->read({kFilm}, [&](Time, const wire::BlockRef&) { answered = true; });
+  task.wait();
+  shelf.reset();
+  task.get()({});
+  EXPECT_FALSE(answered);
+}
+
+TEST(ReadPool, AStuckFilmHoldsUpNoOtherAndItsQueueIsBounded) {
+  constexpr std::size_t kRoom = ReadPool::kThreadsForOneFilm + ReadPool::kMaxWaitingForOneFilm;
+  std::latch disk_answers(1);
+  std::latch all_read(kRoom);
+  ReadPool pool;
+  const auto stuck = [&] {
+    disk_answers.wait();
+    all_read.count_down();
+  };
+  for (std::size_t i = 0; i < kRoom; ++i) EXPECT_TRUE(pool.submit(TitleId{1}, stuck));
+  EXPECT_FALSE(pool.submit(TitleId{1}, [] {}));
+  EXPECT_TRUE(pool.submit(TitleId{2}, [&] { disk_answers.count_down(); }));
+  all_read.wait();
+}
+
+}  // namespace
+}  // namespace kvod::media::testing

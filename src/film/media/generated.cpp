@@ -1,0 +1,150 @@
+#include "film/media/generated.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/core/error.h"
+#include "base/core/random.h"
+#include "film/media/frames.h"
+#include "film/media/seal.h"
+
+namespace kvod::media {
+namespace {
+
+constexpr int kFramesPerBlock = 12;
+constexpr std::size_t kKeyFrameShares = 5;
+constexpr std::size_t kShares = kKeyFrameShares + kFramesPerBlock - 1;
+constexpr std::size_t kLeastFrameBytes = 8;  // enough to tell it from every other frame
+constexpr int kMostTitles = 1'000'000;
+constexpr int kMostFps = 1000;
+constexpr Seconds kLongest = 7 * 24 * 3600;
+
+// A frame is a run of 64-bit counters that start from its title and index, so that a byte from any
+// other frame or offset is wrong. They advance two at a time, at the speed of memory.
+class Pattern {
+ public:
+  Pattern(TitleId title, FrameIndex frame)
+      : words_{mix(raw(title) + frame), mix(raw(title) + ~frame)} {}
+
+  void fill(std::span<std::uint8_t> out) const {
+    Words words = words_;
+#pragma GCC unroll 4
+    for (; out.size() >= sizeof words; out = out.subspan(sizeof words), words += kStep) {
+      std::memcpy(out.data(), &words, sizeof words);
+    }
+    const Words last = words;
+    std::memcpy(out.data(), &last, out.size());
+  }
+
+  bool matches(ByteView in) const {
+    Words words = words_;
+    Words difference{};
+    for (; in.size() >= sizeof words; in = in.subspan(sizeof words), words += kStep) {
+      Words found;
+      std::memcpy(&found, in.data(), sizeof found);
+      difference |= found ^ words;
+    }
+    const Words last = words;
+    return (difference[0] | difference[1]) == 0 && std::memcmp(in.data(), &last, in.size()) == 0;
+  }
+
+ private:
+  using Words [[gnu::vector_size(16)]] = std::uint64_t;
+  static constexpr std::uint64_t kStep = 0x9E3779B97F4A7C15;
+
+  Words words_;
+};
+
+// The payload of the play track up to a block. Rounding here, not for each block, keeps it exact.
+std::size_t bytes_before(const CatalogSpec& spec, std::int64_t block) {
+  return block * kFramesPerBlock * spec.bitrate_kbps * (1000 / 8) / spec.fps;
+}
+
+void validate(const CatalogSpec& spec) {
+  if (spec.titles < 0 || spec.titles > kMostTitles) {
+    throw UsageError("catalog.titles must be from 0 to {}", kMostTitles);
+  }
+  if (spec.fps < 1 || spec.fps > kMostFps) {
+    throw UsageError("catalog.fps must be from 1 to {}", kMostFps);
+  }
+  const bool in_range = spec.shortest > 0 && spec.longest <= kLongest;
+  if (!in_range || spec.shortest > spec.longest) {
+    throw UsageError("catalog.length_s must be a rising range above 0 and up to {}", kLongest);
+  }
+  const std::size_t least = Frames::table_bytes(kFramesPerBlock) + kShares * kLeastFrameBytes;
+  if (spec.bitrate_kbps < 1 || bytes_before(spec, 1) < least ||
+      bytes_before(spec, 1) >= kMaxPlaintextBytes) {
+    throw UsageError("catalog.bitrate_kbps must make {} frames from {} to {} bytes",
+                     kFramesPerBlock, least, kMaxPlaintextBytes);
+  }
+}
+
+Title make_title(const CatalogSpec& spec, int rank) {
+  Random random(spec.seed, rank);
+  Title title{.id = TitleId{random.next() | 1}, .name = fmt::format("film-{}", rank)};
+  title.timeline.frames_per_block = kFramesPerBlock;
+  title.timeline.rate_num = spec.fps;
+  title.timeline.frames =
+      std::max<FrameIndex>(1, std::llround(random.between(spec.shortest, spec.longest) * spec.fps));
+  for (std::uint8_t& byte : title.key) byte = random.next();
+  if (rank <= std::ssize(spec.copies)) title.copies = spec.copies[rank - 1];
+  return title;
+}
+
+}  // namespace
+
+GeneratedCatalog::GeneratedCatalog(const CatalogSpec& spec) : spec_(spec) {
+  validate(spec);
+  titles_.reserve(spec.titles);
+  for (int rank = 1; rank <= spec.titles; ++rank) {
+    titles_.push_back(make_title(spec, rank));
+    ranks_[titles_.back().id] = titles_.size() - 1;
+  }
+}
+
+const Title* GeneratedCatalog::find(TitleId id) const {
+  const auto found = ranks_.find(id);
+  return found == ranks_.end() ? nullptr : &titles_[found->second];
+}
+
+wire::BlockRef GeneratedCatalog::make_block(wire::BlockName name) const {
+  const Title* title = find(name.title);
+  if (title == nullptr || name.index < 0 || name.index >= title->timeline.blocks()) return nullptr;
+  const FrameIndex first = title->timeline.first_frame(name.index);
+  const FrameIndex count = std::min<FrameIndex>(
+      name.track == wire::Track::kScan ? 1 : kFramesPerBlock, title->timeline.frames - first);
+
+  std::array<std::size_t, kFramesPerBlock> sizes{};
+  for (FrameIndex i = 0; i < count; ++i) sizes[i] = frame_bytes(first + i);
+  const auto frames = std::span(sizes).first(count);
+  // This stays in the cache, and the cipher hides the wait for the block's own memory.
+  thread_local Bytes scratch;
+  const std::size_t bytes = Frames::plaintext_bytes(frames);
+  scratch.resize(std::max(scratch.size(), bytes));
+  const std::span plaintext(scratch.data(), bytes);
+  Frames::lay_out(frames, plaintext);
+  std::span out = plaintext.subspan(Frames::table_bytes(count));
+  for (FrameIndex i = 0; i < count; ++i) {
+    Pattern(name.title, first + i).fill(out.first(sizes[i]));
+    out = out.subspan(sizes[i]);
+  }
+  return seal(title->key, name, plaintext);
+}
+
+bool GeneratedCatalog::verify_frame(TitleId title, FrameIndex frame, ByteView bytes) const {
+  const Title* found = find(title);
+  return found != nullptr && frame >= 0 && frame < found->timeline.frames &&
+         bytes.size() == frame_bytes(frame) && Pattern(title, frame).matches(bytes);
+}
+
+std::size_t GeneratedCatalog::frame_bytes(FrameIndex frame) const {
+  const std::int64_t block = frame / kFramesPerBlock;
+  const std::size_t bytes = bytes_before(spec_, block + 1) - bytes_before(spec_, block) -
+                            Frames::table_bytes(kFramesPerBlock);
+  const std::size_t share = bytes / kShares;
+  const std::size_t place = frame % kFramesPerBlock;
+  if (place == 0) return kKeyFrameShares * share;
+  return place == kFramesPerBlock - 1 ? share + bytes % kShares : share;
+}
+
+}  // namespace kvod::media

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "base/core/address.h"
+#include "film/media/asset_folder.h"
+#include "protocol/auth/keys.h"
+
+namespace kvod::http {
+class Server;
+}
+
+namespace kvod::replication {
+
+// A server's films travel over TCP, two ports above its datagrams.
+inline Address film_address(Address server) {
+  return {server.ip, static_cast<std::uint16_t>(server.port + 2)};
+}
+
+inline constexpr std::size_t kMaxReadBytes = std::size_t{16} << 20;
+
+// Offers a folder over HTTP to whoever has the cluster's credentials.
+//   GET /films/ID               204 if the film is whole, else 404
+//   GET /films/ID/OFFSET/BYTES  that part of the file, even of a partial one: the reader verifies
+//   PUT /films/ID               204 once the film is verified and on disk for good
+class FilmService {
+ public:
+  // Throws Error if it cannot listen.
+  FilmService(Address server, const auth::Keys& keys, media::AssetFolder& assets);
+  ~FilmService();
+
+ private:
+  std::unique_ptr<http::Server> http_;
+};
+
+}  // namespace kvod::replication

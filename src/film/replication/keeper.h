@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+
+#include "film/replication/peer.h"
+#include "film/replication/replicator.h"
+#include "film/replication/throttle.h"
+
+namespace kvod::replication {
+
+// Decides which films one server fetches and which it deletes.
+class Keeper {
+ public:
+  // A copy that others have taken over stays this long, so that its streams can move.
+  static constexpr Duration kSurplusGrace = std::chrono::minutes(10);
+  // A film that the catalog does not name may be an ingest in progress, or the catalog may be
+  // waiting for a restore.
+  static constexpr Duration kUnknownGrace = std::chrono::days(14);
+  static constexpr Duration kFirstRetry = std::chrono::seconds(2);
+  static constexpr Duration kLongestRetry = std::chrono::minutes(10);
+
+  Keeper(const Config& config, media::AssetFolder& assets) : config_(config), assets_(assets) {}
+
+  // One round. `directory` names only titles that have assets. A film takes minutes to fetch
+  // and the directory may change meanwhile, so the round ends with the first, and returns true.
+  bool tend(const Directory& directory, Time now, Throttle& throttle);
+
+  Counters counters() const { return {missing_, refilled_, dropped_}; }  // from any thread
+
+ private:
+  struct Retry {
+    Time at;
+    Duration wait{};
+  };
+
+  bool belongs_here(const Directory& directory, TitleId title) const;
+  bool fetch(const Directory& directory, TitleId title, Time now, Peers& peers, Throttle& throttle);
+  bool may_drop(const Directory& directory, TitleId title, Duration unwanted_for, Peers& peers);
+
+  Config config_;
+  media::AssetFolder& assets_;
+  std::map<TitleId, Retry> retries_;
+  std::map<TitleId, Time> unwanted_since_;
+  std::set<TitleId> retired_;  // as of the last round
+  bool any_on_view_ = false;
+  std::atomic<std::size_t> missing_ = 0;
+  std::atomic<std::uint64_t> refilled_ = 0;
+  std::atomic<std::uint64_t> dropped_ = 0;
+};
+
+}  // namespace kvod::replication

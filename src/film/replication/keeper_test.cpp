@@ -1,0 +1,244 @@
+#include "film/replication/keeper.h"
+
+#include <gmock/gmock.h>
+
+#include "film/media/test_support.h"
+#include "film/replication/film_service.h"
+#include "film/replication/place.h"
+#include "operate/cluster/local.h"
+
+namespace kvod::replication {
+namespace {
+
+using namespace media::testing;
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+constexpr TitleId kFilm{42};
+constexpr TitleId kOtherFilm{43};
+
+struct Server {
+  Server(const Config& config, const std::filesystem::path& folder)
+      : assets(folder),
+        keeper(config, assets),
+        service(std::in_place, config.address, config.keys, assets) {}
+
+  media::AssetFolder assets;
+  Keeper keeper;
+  std::optional<FilmService> service;
+};
+
+// Five servers with real sockets and folders, whose keepers run on the test's clock.
+class Replication : public ::testing::Test {
+ protected:
+  Replication() {
+    for (std::uint32_t number = 0; number < 5; ++number) {
+      const Config config{ServerId{number}, {slice.box_ip(number + 1), 9000}, keys};
+      directory.servers[config.self] = config.address;
+      servers.try_emplace(config.self, config, folder / std::to_string(number));
+    }
+    write_asset(original, kFilm, 30, 50'000);
+    ranked = directory.rank_servers(kFilm);
+  }
+
+  void publish() {
+    place(kFilm, original, directory, keys);
+    directory.put({.id = kFilm, .name = "film"});
+  }
+
+  void pass(Duration time) {
+    now += time;
+    Throttle unlimited;
+    for (auto& [id, server] : servers) {
+      if (server.service) server.keeper.tend(directory, now, unlimited);
+    }
+  }
+
+  Server& server(std::size_t rank) { return servers.at(ranked[rank]); }
+
+  void damage(std::size_t rank, BlockIndex block) {
+    media::AssetFolder& assets = server(rank).assets;
+    const wire::BlockName name{kFilm, wire::Track::kPlay, block};
+    flip_byte(assets.whole_path(kFilm),
+              (*assets.index_of(kFilm))[media::AssetIndex::entry_of(name)].offset + 99);
+    ASSERT_EQ(assets.read(name), nullptr);
+  }
+
+  // Whoever holds the film must hold it byte for byte.
+  std::vector<std::size_t> ranks_holding() {
+    std::vector<std::size_t> ranks;
+    for (std::size_t rank = 0; rank < ranked.size(); ++rank) {
+      if (!server(rank).assets.holds(kFilm)) continue;
+      EXPECT_TRUE(contents_of(server(rank).assets.whole_path(kFilm)) == contents_of(original));
+      ranks.push_back(rank);
+    }
+    return ranks;
+  }
+  using Ranks = std::vector<std::size_t>;
+
+  cluster::LoopbackSlice slice;
+  TemporaryFolder folder;
+  std::filesystem::path original = folder / "original";
+  auth::Keys keys = auth::Keys::from_seed(1);
+  Directory directory;
+  std::map<ServerId, Server> servers;
+  std::vector<ServerId> ranked;
+  Time now;
+};
+
+TEST_F(Replication, ExtraCopiesAreMadeBeforeTheyAreUsedAndDroppedAfter) {
+  publish();
+  directory.put({.id = kFilm, .name = "film", .copies_under_way = 1});
+  pass(Keeper::kSurplusGrace);
+  pass(Keeper::kSurplusGrace);
+  EXPECT_EQ(ranks_holding(), (std::vector<std::size_t>{0, 1, 2, 3}));
+  EXPECT_EQ(directory.holders(kFilm).size(), 3);
+
+  directory.put({.id = kFilm, .name = "film"});
+  pass(Keeper::kSurplusGrace);
+  pass(Keeper::kSurplusGrace);
+  EXPECT_EQ(ranks_holding(), (std::vector<std::size_t>{0, 1, 2}));
+}
+
+TEST_F(Replication, AFilmDeletedUnderARunningServerIsRefilled) {
+  publish();
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+  std::filesystem::remove_all(server(1).assets.whole_path(kFilm).parent_path());
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+  EXPECT_EQ(server(1).keeper.counters().refilled, 1);
+}
+
+TEST_F(Replication, ThreeDamagedCopiesMendOneAnother) {
+  publish();
+  for (int rank = 0; rank < 3; ++rank) damage(rank, 10 * rank);
+  EXPECT_EQ(ranks_holding(), Ranks{});
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+}
+
+TEST_F(Replication, AFilmThatCannotBeMendedIsKeptButNotServed) {
+  publish();
+  for (int rank = 0; rank < 3; ++rank) damage(rank, 5);
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), Ranks{});
+  EXPECT_EQ(server(0).keeper.counters().missing, 1);
+  EXPECT_TRUE(std::filesystem::exists(server(0).assets.partial_path(kFilm)));
+}
+
+TEST_F(Replication, AServerGoneForGoodIsReplaced) {
+  publish();
+  server(0).service.reset();
+  pass(1h);
+  EXPECT_FALSE(server(3).assets.holds(kFilm));
+  directory.servers.erase(ranked[0]);
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2, 3}));
+}
+
+TEST_F(Replication, AStandInKeepsItsCopyUntilTheRightfulHolderHasOne) {
+  server(1).service.reset();
+  publish();
+  pass(1s);
+  pass(24h);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 2, 3}));
+  server(1).service.emplace(directory.servers[ranked[1]], keys, server(1).assets);
+  pass(1s);
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+}
+
+TEST_F(Replication, PlacingFailsWithoutThreeCopies) {
+  for (const int rank : {0, 2, 4}) server(rank).service.reset();
+  EXPECT_THAT([&] { publish(); }, ThrowsMessage<Error>(HasSubstr("only 2 of 3 copies")));
+}
+
+TEST_F(Replication, APurgedFilmGoesAtOnceButAnUnknownOneOnlyAfterWeeks) {
+  directory.put({.id = kOtherFilm, .name = "other"});
+  publish();
+  pass(1s);
+  directory.erase(kFilm);
+  pass(1s);
+  pass(Keeper::kUnknownGrace - 1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), Ranks{});
+
+  publish();
+  directory.put({.id = kFilm, .name = "film", .retired = true});
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+  directory.erase(kFilm);
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), Ranks{});
+}
+
+TEST_F(Replication, AnEmptyDirectoryDeletesNothing) {
+  publish();
+  directory = {};
+  pass(1s);
+  pass(2 * Keeper::kUnknownGrace);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+}
+
+TEST_F(Replication, ALostCatalogIsNoPurgeHoweverLongItsRestoreTakes) {
+  publish();
+  directory.put({.id = kFilm, .name = "film", .retired = true});
+  directory.put({.id = kOtherFilm, .name = "other"});
+  pass(1s);
+  directory.erase(kFilm);
+  directory.erase(kOtherFilm);
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+  pass(2 * Keeper::kUnknownGrace);
+  directory.put({.id = kOtherFilm, .name = "other"});  // the restore's first batch
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+}
+
+TEST_F(Replication, ARoundFetchesOneFilmSoThatABriefDirectoryFillsNoDisk) {
+  Directory brief;  // as when only two servers are back from a long power cut
+  for (const int rank : {0, 4}) brief.servers[ranked[rank]] = directory.servers[ranked[rank]];
+  for (const TitleId title : {kFilm, kOtherFilm}) {
+    write_asset(original, title, 3, 1000);
+    Peer(directory.servers[ranked[0]], keys).upload(title, original);
+    brief.put({.id = title, .name = media::to_hex(title)});
+  }
+  Throttle unlimited;
+  server(4).keeper.tend(brief, now, unlimited);
+  EXPECT_EQ(server(4).assets.list().size(), 1);
+  server(4).keeper.tend(brief, now, unlimited);
+  EXPECT_EQ(server(4).assets.list().size(), 2);
+}
+
+TEST_F(Replication, AnotherClustersKeysAreRefused) {
+  publish();
+  Peer stranger(directory.servers[ranked[0]], auth::Keys::from_seed(2));
+  const auto refused = ThrowsMessage<Error>(HasSubstr("credentials"));
+  EXPECT_THAT([&] { stranger.read(kFilm, 0, 64); }, refused);
+  EXPECT_THAT([&] { stranger.upload(TitleId{7}, original); }, refused);
+}
+
+TEST_F(Replication, ADamagedOrMisnamedUploadLeavesNothing) {
+  Peer peer(directory.servers[ranked[0]], keys);
+  EXPECT_THAT([&] { peer.upload(TitleId{7}, original); },
+              ThrowsMessage<Error>(HasSubstr("holds film")));
+  flip_byte(original, 1000);
+  EXPECT_THAT([&] { peer.upload(kFilm, original); }, ThrowsMessage<Error>(HasSubstr("damaged")));
+  EXPECT_TRUE(std::filesystem::is_empty(server(0).assets.whole_path(kFilm).parent_path()));
+}
+
+TEST(Throttle, NeverRunsAheadOfItsRateAndCanBeStopped) {
+  std::stop_source stop;
+  Throttle throttle(100'000, stop.get_token());
+  const Time start = std::chrono::steady_clock::now();
+  for (int i = 0; i < 6; ++i) throttle.wait_to_spend(1000);
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 50ms);
+  throttle.wait_to_spend(1'000'000'000);
+  stop.request_stop();
+  EXPECT_THROW(throttle.wait_to_spend(1), Stopped);
+}
+
+}  // namespace
+}  // namespace kvod::replication

@@ -1,0 +1,81 @@
+#include "film/replication/peer.h"
+
+#include <httplib.h>
+
+#include "base/core/error.h"
+#include "film/replication/film_service.h"
+
+namespace kvod::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kPatience = 5s;
+constexpr auto kPatienceWithUpload = 10min;  // the server reads and syncs gigabytes first
+constexpr std::size_t kUploadPieceBytes = 1 << 20;
+
+std::string path_of(TitleId title) { return "/films/" + media::to_hex(title); }
+
+}  // namespace
+
+Peer::Peer(Address server, const auth::Keys& keys)
+    : name_(film_address(server).to_string()),
+      http_(std::make_unique<httplib::Client>("http://" + name_)) {
+  http_->set_bearer_token_auth(auth::admin_password(keys));
+  http_->set_connection_timeout(kPatience);
+  http_->set_write_timeout(1min);
+  http_->set_tcp_nodelay(true);
+}
+
+Peer::~Peer() = default;
+
+bool Peer::holds(TitleId title) {
+  const httplib::Result result = get(path_of(title));
+  if (result && result->status == 404) return false;
+  require(result, 204);
+  return true;
+}
+
+Bytes Peer::read(TitleId title, std::uint64_t offset, std::size_t bytes) {
+  const httplib::Result result = get(fmt::format("{}/{}/{}", path_of(title), offset, bytes));
+  require(result, 200);
+  if (result->body.size() != bytes) throw Error("server {} sent too few or too many bytes", name_);
+  return {result->body.begin(), result->body.end()};
+}
+
+void Peer::upload(TitleId title, const std::filesystem::path& asset) {
+  if (holds(title)) return;  // asking also shows quickly that it is up and takes our credentials
+  const media::File file(asset, media::File::Mode::kRead);
+  const auto send_piece = [&file](std::size_t offset, std::size_t rest, httplib::DataSink& sink) {
+    const Bytes piece = file.read(offset, std::min(rest, kUploadPieceBytes));
+    return sink.write(reinterpret_cast<const char*>(piece.data()), piece.size());
+  };
+  http_->set_read_timeout(kPatienceWithUpload);
+  require(http_->Put(path_of(title), file.size(), send_piece, "application/octet-stream"), 204);
+}
+
+httplib::Result Peer::get(const std::string& path) {
+  if (silent_) return {nullptr, httplib::Error::Connection};
+  http_->set_read_timeout(kPatience);
+  httplib::Result result = http_->Get(path);
+  silent_ = !result;
+  return result;
+}
+
+void Peer::require(const httplib::Result& result, int status) const {
+  if (!result) throw Error("server {} does not answer", name_);
+  if (result->status != status) throw Error("server {} refused: {}", name_, result->body);
+}
+
+Peers::Peers(const Directory& directory, const auth::Keys& keys) {
+  for (const auto& [server, address] : directory.servers) peers_.try_emplace(server, address, keys);
+}
+
+std::vector<Peer*> Peers::operator[](const std::vector<ServerId>& servers) {
+  std::vector<Peer*> chosen;
+  chosen.reserve(servers.size());
+  for (const ServerId server : servers) chosen.push_back(&peers_.at(server));
+  return chosen;
+}
+
+}  // namespace kvod::replication

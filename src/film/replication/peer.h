@@ -1,0 +1,50 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+
+#include "base/core/directory.h"
+#include "protocol/auth/keys.h"
+
+namespace httplib {
+class Client;
+class Result;
+}  // namespace httplib
+
+namespace kvod::replication {
+
+// Another server's FilmService. Every call blocks, and throws Error naming the server. Once it has
+// failed to answer, it is not waited for again: make a new Peer to try anew.
+class Peer {
+ public:
+  Peer(Address server, const auth::Keys& keys);
+  ~Peer();
+
+  bool holds(TitleId title);
+  Bytes read(TitleId title, std::uint64_t offset, std::size_t bytes);  // unverified
+  // Returns once the server has verified the film and has it on disk for good.
+  void upload(TitleId title, const std::filesystem::path& asset);
+
+ private:
+  httplib::Result get(const std::string& path);
+  void require(const httplib::Result& result, int status) const;
+
+  std::string name_;
+  std::unique_ptr<httplib::Client> http_;
+  bool silent_ = false;
+};
+
+// A Peer for each server in a directory, for one round of work.
+class Peers {
+ public:
+  Peers(const Directory& directory, const auth::Keys& keys);
+
+  Peer& operator[](ServerId server) { return peers_.at(server); }
+  std::vector<Peer*> operator[](const std::vector<ServerId>& servers);
+
+ private:
+  std::map<ServerId, Peer> peers_;
+};
+
+}  // namespace kvod::replication

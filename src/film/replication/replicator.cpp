@@ -1,0 +1,104 @@
+#include "film/replication/replicator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "film/replication/film_service.h"
+#include "film/replication/keeper.h"
+
+namespace kvod::replication {
+namespace {
+
+constexpr Duration kBetweenRounds = std::chrono::seconds(2);
+constexpr Duration kBetweenScrubs = std::chrono::hours(1);
+
+Time now() { return std::chrono::steady_clock::now(); }
+
+// Reading a damaged block withdraws its film, and the keeper then mends it. The order is random, so
+// that a server that restarts often still reaches every film.
+void scrub(media::AssetFolder& assets, Throttle& throttle) {
+  const std::set<TitleId> on_disk = assets.list();
+  std::vector<TitleId> titles(on_disk.begin(), on_disk.end());
+  std::ranges::shuffle(titles, std::random_device());
+  for (const TitleId title : titles) {
+    assets.check_index(title);
+    const auto index = assets.index_of(title);
+    for (std::size_t entry = 0; index && entry < index->entries(); ++entry) {
+      throttle.wait_to_spend((*index)[entry].size());
+      if (!assets.read((*index)[entry].name)) break;
+    }
+  }
+}
+
+std::jthread repeat(Duration rest, double bytes_per_s, std::function<void(Throttle&)> work) {
+  return std::jthread([=, work = std::move(work)](const std::stop_token& stop) {
+    Throttle throttle(bytes_per_s, stop);
+    try {
+      for (;; rest_until(now() + rest, stop)) {
+        try {
+          work(throttle);
+        } catch (const std::filesystem::filesystem_error& error) {
+          spdlog::error("cannot look after the films: {}", error.what());
+        }
+      }
+    } catch (const Stopped&) {
+      return;
+    }
+  });
+}
+
+}  // namespace
+
+class Replicator::Impl {
+ public:
+  Impl(const Config& config, media::AssetFolder& assets, const media::GeneratedCatalog& generated)
+      : generated_(generated),
+        service_(config.address, config.keys, assets),
+        keeper_(config, assets),
+        keeping_(repeat(kBetweenRounds, config.refill_bytes_per_s,
+                        [this](Throttle& throttle) {
+                          while (keeper_.tend(snapshot(), now(), throttle)) {
+                          }
+                        })),
+        scrubbing_(repeat(kBetweenScrubs, config.scrub_bytes_per_s,
+                          [&assets](Throttle& throttle) { scrub(assets, throttle); })) {}
+
+  void follow(const Directory& directory) {
+    Directory with_assets;
+    with_assets.servers = directory.servers;
+    for (const auto& [id, title] : directory.titles()) {
+      if (generated_.find(id) == nullptr) with_assets.put(title);
+    }
+    const std::scoped_lock lock(mutex_);
+    std::swap(directory_, with_assets);
+  }
+
+  Counters counters() const { return keeper_.counters(); }
+
+ private:
+  Directory snapshot() {
+    const std::scoped_lock lock(mutex_);
+    return directory_;
+  }
+
+  const media::GeneratedCatalog& generated_;
+  std::mutex mutex_;
+  Directory directory_;
+  FilmService service_;
+  Keeper keeper_;
+  std::jthread keeping_;
+  std::jthread scrubbing_;
+};
+
+Replicator::Replicator(const Config& config, media::AssetFolder& assets,
+                       const media::GeneratedCatalog& generated)
+    : impl_(std::make_unique<Impl>(config, assets, generated)) {}
+Replicator::~Replicator() = default;
+
+void Replicator::follow(const Directory& directory) { impl_->follow(directory); }
+Counters Replicator::counters() const { return impl_->counters(); }
+
+}  // namespace kvod::replication

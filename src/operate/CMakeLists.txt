@@ -1,1 +1,0 @@
-kvod_library(operate USES kvod_cluster)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "operate/cluster/cluster.h"
+#include "protocol/auth/keys.h"
+
+namespace kvod::cluster {
+
+// Asks a server's or access node's administration port. Each call blocks for a few seconds at
+// most, and throws Error, naming the node, unless the answer is a success.
+class AdminClient {
+ public:
+  using Query = std::multimap<std::string, std::string>;
+
+  explicit AdminClient(const auth::Keys& keys) : password_(auth::admin_password(keys)) {}
+
+  nlohmann::json get(const Node& node, const std::string& path, const Query& query = {}) const;
+  nlohmann::json post(const Node& node, const std::string& path) const;
+
+ private:
+  std::string password_;
+};
+
+// Whether a server, access node or gateway says that it is fit to serve.
+bool is_healthy(const Node& node);
+
+}  // namespace kvod::cluster

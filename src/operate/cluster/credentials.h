@@ -1,0 +1,17 @@
+#pragma once
+
+#include "operate/cluster/cluster.h"
+#include "protocol/auth/keys.h"
+#include "service/store/store_config.h"
+
+namespace kvod::cluster {
+
+// Writes new keys unless the cluster has some. True if it did.
+bool make_keys(const Cluster& cluster);
+// Throws Error if there are none, or this user may not read them.
+auth::Keys load_keys(const Cluster& cluster);
+store::StoreConfig store_config(const Cluster& cluster);
+// For a node, whose connections come from its own address.
+store::StoreConfig store_config(const Cluster& cluster, const Node& self);
+
+}  // namespace kvod::cluster

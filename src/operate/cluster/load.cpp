@@ -1,0 +1,192 @@
+#include <algorithm>
+#include <cstdlib>
+#include <limits>
+#include <map>
+
+#include "base/config/table.h"
+#include "base/core/error.h"
+#include "operate/cluster/cluster.h"
+
+namespace kvod::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+using config::Table;
+
+constexpr std::int64_t kMaxId = 9'999;
+constexpr std::uint32_t kFirstRoutedGroup = 0xE0000100;  // below it are link-local control groups
+constexpr std::uint64_t kEndOfGroups = 0xF0000000;
+
+fs::path read_path(Table& table, std::string_view key, const fs::path& base,
+                   const std::string& fallback) {
+  const std::string text = table.text(key, fallback);
+  if (text.empty()) table.reject(key, "must not be empty");
+  return (base / text).lexically_normal();
+}
+
+std::uint64_t read_seed(Table& table) {
+  using Limits = std::numeric_limits<std::int64_t>;
+  return table.integer("seed", Limits::min(), Limits::max(), 1);
+}
+
+Budgets read_budgets(Table table) {
+  Budgets budgets;
+  budgets.bitrate_kbps = table.number("bitrate_kbps", 1, 100'000, budgets.bitrate_kbps);
+  budgets.server_streams = table.number("server_streams", 1, 1e7, budgets.server_streams);
+  budgets.access_streams = table.number("access_streams", 1, 1e7, budgets.access_streams);
+  budgets.synch_buffer_s = table.number("synch_buffer_s", 1, 1e9, budgets.synch_buffer_s);
+  budgets.box_buffer_s = table.number("box_buffer_s", 4, 1e5, budgets.box_buffer_s);
+  table.finish();
+  return budgets;
+}
+
+// One past the last group that `senders` use.
+std::uint64_t end_of_groups(const Hop& hop, const std::vector<Node>& senders) {
+  return hop.first_group.ip + std::uint64_t{hop.groups_per_node} * (senders.back().name.id + 1);
+}
+
+Hop read_hop(Table table, Hop hop, const std::vector<Node>& senders) {
+  const std::optional<Address> first =
+      parse_address(table.text("first_group", hop.first_group.to_string()), hop.first_group.port);
+  if (!first || !first->is_multicast() || first->ip < kFirstRoutedGroup || first->port == 0) {
+    table.reject("first_group", "must be a multicast address from 224.0.1.0 on, like 239.64.0.0");
+  }
+  hop.first_group = *first;
+  hop.groups_per_node = table.integer("groups_per_node", 16, 1 << 20, hop.groups_per_node);
+  if (end_of_groups(hop, senders) > kEndOfGroups) {
+    table.reject("first_group", fmt::format("leaves no room below 240.0.0.0 for the groups of {}",
+                                            senders.back().name.to_string()));
+  }
+  hop.interface = table.text("interface", "");
+  hop.ttl = table.integer("ttl", 0, 255, hop.ttl);
+  hop.dscp = table.integer("dscp", 0, 63, hop.dscp);
+  table.finish();
+  return hop;
+}
+
+void read_hops(Table& root, Cluster& cluster) {
+  const std::vector<Node> servers = cluster.all(Role::kServer);
+  const std::vector<Node> access_nodes = cluster.all(Role::kAccess);
+  cluster.core = read_hop(root.table("core"), cluster.core, servers);
+  cluster.plant = read_hop(root.table("plant"), cluster.plant, access_nodes);
+  if (cluster.core.first_group.ip < end_of_groups(cluster.plant, access_nodes) &&
+      cluster.plant.first_group.ip < end_of_groups(cluster.core, servers)) {
+    root.reject("plant.first_group", "the plant's groups overlap the core's");
+  }
+}
+
+Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
+  const NodeName name{facts.role, static_cast<std::uint32_t>(table.integer("id", 0, kMaxId))};
+  const std::optional<Address> address = parse_address(table.text("address"), facts.default_port);
+  if (!address || address->ip == 0 || address->ip >> 28 >= 0xE) {
+    table.reject("address",
+                 "must be the machine's own IPv4 address, like 10.0.0.1 or 10.0.0.1:7410");
+  }
+  if (address->port == 0 || address->port + facts.ports > 0x10000) {
+    table.reject("address", fmt::format("its port must be from 1 to {}", 0x10000 - facts.ports));
+  }
+  Node node{name, *address, read_path(table, "folder", state, name.file_name())};
+  table.finish();
+  return node;
+}
+
+void read_nodes(Table& root, Cluster& cluster) {
+  const fs::path state = read_path(root, "state", cluster.file.parent_path(), ".");
+  std::map<Address, NodeName> ports;
+  std::map<NodeName, Node> nodes;
+  for (const RoleFacts& facts : kRoles) {
+    for (Table& table : root.tables(facts.name)) {
+      const Node node = read_node(table, facts, state);
+      if (!nodes.emplace(node.name, node).second) table.reject("id", "is used twice");
+      for (Address port = node.address; std::uint16_t(port.port - node.address.port) < facts.ports;
+           ++port.port) {
+        if (const auto [owner, fresh] = ports.emplace(port, node.name); !fresh) {
+          table.reject("address", fmt::format("needs {}, which {} has", port.to_string(),
+                                              owner->second.to_string()));
+        }
+      }
+    }
+  }
+  for (const auto& [name, node] : nodes) cluster.nodes.push_back(node);
+}
+
+void check_roles(const Table& root, const Cluster& cluster) {
+  for (const Role role : {Role::kStore, Role::kServer, Role::kAccess}) {
+    if (cluster.all(role).empty()) root.reject(facts_of(role).name, "at least one is required");
+  }
+  const std::vector<Node> members = cluster.all(Role::kStore);
+  if ((members.size() != 3 && members.size() != 1) ||
+      members.back().name.id != members.size() - 1) {
+    root.reject("store", "must have three members, with the ids 0, 1 and 2, or member 0 alone");
+  }
+}
+
+GeneratedCatalog read_generated(Table table) {
+  GeneratedCatalog catalog;
+  catalog.seed = read_seed(table);
+  catalog.titles = table.integer("titles", 0, 1'000'000, 0);
+  std::tie(catalog.shortest_s, catalog.longest_s) =
+      table.range("length_s", 1, 1e6, std::pair(catalog.shortest_s, catalog.longest_s));
+  catalog.fps = table.integer("fps", 1, 240, catalog.fps);
+  catalog.copies = table.integers("copies", Title::kUsualCopies, 1'000'000);
+  table.finish();
+  return catalog;
+}
+
+Emulation read_emulation(Table table) {
+  const Emulation emulation{read_seed(table), line::read_impairment(table.table("core")),
+                            line::read_impairment(table.table("plant"))};
+  table.finish();
+  return emulation;
+}
+
+Cluster read_cluster(Table root, const fs::path& file) {
+  Cluster cluster{.file = file};
+  cluster.keys = read_path(root, "keys", file.parent_path(), "keys.toml");
+  cluster.receive_workers = root.integer("receive_workers", 0, 16, cluster.receive_workers);
+  cluster.send_workers = root.integer("send_workers", 0, 16, cluster.send_workers);
+  cluster.nap_ms = root.integer("nap_ms", 1, 8, cluster.nap_ms);
+  cluster.gro = root.boolean("gro", cluster.gro);
+  cluster.reserve_buffer = root.boolean("reserve_buffer", cluster.reserve_buffer);
+  cluster.gone_after_s = root.number("gone_after_s", 5, 1e6, cluster.gone_after_s);
+  cluster.budgets = read_budgets(root.table("budgets"));
+  cluster.generated = read_generated(root.table("generated"));
+  const Emulation emulation = read_emulation(root.table("emulation"));
+  if (root.has("emulation")) cluster.emulation = emulation;
+  read_nodes(root, cluster);
+
+  // A misspelt list of nodes is reported as that, before the nodes are missed.
+  root.node("core");
+  root.node("plant");
+  root.finish();
+  check_roles(root, cluster);
+  read_hops(root, cluster);
+  return cluster;
+}
+
+fs::path find_file(fs::path path) {
+  const char* from_environment = std::getenv("KVOD_CLUSTER");
+  if (path.empty() && from_environment != nullptr) path = from_environment;
+  if (path.empty()) {
+    path = default_state_folder() / "cluster.toml";
+    if (!fs::exists(path)) {
+      throw UsageError("there is no {}: start a cluster with `kvod up`, or name one with --cluster",
+                       path.string());
+    }
+  }
+  return fs::absolute(fs::is_directory(path) ? path / "cluster.toml" : path).lexically_normal();
+}
+
+}  // namespace
+
+Cluster load(const fs::path& path) {
+  const fs::path file = find_file(path);
+  const toml::table document = config::parse_file(file);
+  try {
+    return read_cluster(Table(document), file);
+  } catch (const UsageError& error) {
+    throw UsageError("{}: {}", file.string(), error.what());
+  }
+}
+
+}  // namespace kvod::cluster

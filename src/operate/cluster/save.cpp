@@ -1,0 +1,94 @@
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "base/os/durable.h"
+#include "base/os/replace_file.h"
+#include "operate/cluster/cluster.h"
+
+namespace kvod::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Relative where it can be, so that the cluster's folder can be moved or copied.
+std::string path_text(const Cluster& cluster, const fs::path& path) {
+  const fs::path relative = path.lexically_relative(cluster.file.parent_path());
+  return relative.empty() || *relative.begin() == ".." ? path : relative;
+}
+
+toml::table to_toml(const Budgets& budgets) {
+  return toml::table{{"bitrate_kbps", budgets.bitrate_kbps},
+                     {"server_streams", budgets.server_streams},
+                     {"access_streams", budgets.access_streams},
+                     {"synch_buffer_s", budgets.synch_buffer_s},
+                     {"box_buffer_s", budgets.box_buffer_s}};
+}
+
+toml::table to_toml(const Hop& hop) {
+  return toml::table{{"first_group", hop.first_group.to_string()},
+                     {"groups_per_node", hop.groups_per_node},
+                     {"interface", hop.interface},
+                     {"ttl", hop.ttl},
+                     {"dscp", hop.dscp}};
+}
+
+toml::table to_toml(const GeneratedCatalog& catalog) {
+  toml::table table{{"seed", static_cast<std::int64_t>(catalog.seed)},
+                    {"titles", catalog.titles},
+                    {"length_s", toml::array{catalog.shortest_s, catalog.longest_s}},
+                    {"fps", catalog.fps}};
+  toml::array copies;
+  copies.insert(copies.end(), catalog.copies.begin(), catalog.copies.end());
+  if (!copies.empty()) table.insert("copies", copies);
+  return table;
+}
+
+toml::table to_toml(const line::Impairment& line) {
+  return toml::table{{"loss", line.loss},
+                     {"burst", line.burst},
+                     {"shared_loss", line.shared_loss},
+                     {"delay_ms", line.delay_ms},
+                     {"jitter_ms", line.jitter_ms},
+                     {"reorder", line.reorder},
+                     {"duplicate", line.duplicate},
+                     {"join_ms", line.join_ms}};
+}
+
+toml::table to_toml(const Cluster& cluster) {
+  toml::table root{{"keys", path_text(cluster, cluster.keys)},
+                   {"send_workers", cluster.send_workers},
+                   {"receive_workers", cluster.receive_workers},
+                   {"nap_ms", cluster.nap_ms},
+                   {"reserve_buffer", cluster.reserve_buffer},
+                   {"gro", cluster.gro},
+                   {"gone_after_s", cluster.gone_after_s},
+                   {"budgets", to_toml(cluster.budgets)},
+                   {"core", to_toml(cluster.core)},
+                   {"plant", to_toml(cluster.plant)}};
+  if (cluster.generated.titles > 0) root.insert("generated", to_toml(cluster.generated));
+  if (const auto& emulation = cluster.emulation) {
+    root.insert("emulation", toml::table{{"seed", static_cast<std::int64_t>(emulation->seed)},
+                                         {"core", to_toml(emulation->core)},
+                                         {"plant", to_toml(emulation->plant)}});
+  }
+  for (const Node& node : cluster.nodes) {
+    toml::node& list = root.emplace<toml::array>(facts_of(node.name.role).name).first->second;
+    list.as_array()->push_back(toml::table{{"id", node.name.id},
+                                           {"address", node.address.to_string()},
+                                           {"folder", path_text(cluster, node.folder)}});
+  }
+  return root;
+}
+
+}  // namespace
+
+void save(const Cluster& cluster) {
+  os::make_folders_durably(cluster.file.parent_path());
+  std::ostringstream text;
+  text << to_toml(cluster) << '\n';
+  os::replace_file(cluster.file, text.str());
+  os::sync_with_name(cluster.file);
+}
+
+}  // namespace kvod::cluster

@@ -1,0 +1,35 @@
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "lab/report/assess.h"
+#include "lab/report/targets.h"
+#include "operate/commands/commands.h"
+
+namespace kvod::commands {
+
+void add_check(CLI::App& app) {
+  const auto dir = std::make_shared<std::filesystem::path>();
+  CLI::App* check = app.add_subcommand("check", "Check a run's history against the promises");
+  check->add_option("DIR", *dir, "The folder that `run` or `simulate` wrote")->required();
+  check->callback([dir] {
+    const lab::Verdict verdict = lab::assess(*dir).verdict;
+    fmt::print("{}", verdict.to_string());
+    if (!verdict.passed()) throw CLI::RuntimeError(1);
+  });
+}
+
+void add_targets(CLI::App& app) {
+  const auto dir = std::make_shared<std::filesystem::path>();
+  const auto file = std::make_shared<std::filesystem::path>();
+  CLI::App* targets = app.add_subcommand("targets", "Compare a report with a file of limits");
+  targets->add_option("DIR", *dir, "The folder with report.json")->required();
+  targets->add_option("FILE", *file, "Such as scenarios/targets.toml")->required();
+  targets->callback([dir, file] {
+    const lab::TargetResults results = lab::compare_with_targets(*dir, *file);
+    fmt::print("{}", results.text);
+    if (!results.met) throw CLI::RuntimeError(1);
+  });
+}
+
+}  // namespace kvod::commands

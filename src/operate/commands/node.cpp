@@ -1,0 +1,30 @@
+#include "client/gateway/gateway.h"
+#include "operate/commands/cluster_option.h"
+#include "operate/commands/commands.h"
+#include "operate/daemon/daemon.h"
+
+namespace kvod::commands {
+namespace {
+
+// Adds `kvod NAME --cluster FILE --id N`, which runs that node.
+void add_node_command(CLI::App& app, const std::string& name, const std::string& summary,
+                      void (*run)(const cluster::Cluster&, std::uint32_t id)) {
+  CLI::App& command = *app.add_subcommand(name, summary);
+  const auto load_cluster = add_cluster_option(command);
+  const auto id = std::make_shared<std::uint32_t>();
+  command.add_option("--id", *id, "Its number in the cluster file")->required();
+  command.callback([=] { run(load_cluster(), *id); });
+}
+
+}  // namespace
+
+void add_nodes(CLI::App& app) {
+  add_node_command(app, "server", "Run one stream server", daemon::run_server);
+  add_node_command(app, "access", "Run one access node", daemon::run_access_node);
+  add_node_command(app, "store", "Run one member of the store", daemon::run_store_member);
+  add_node_command(app, "gateway", "Run one gateway: RTSP, the web player and the console",
+                   gateway::run);
+  add_node_command(app, "relay", "Carry multicast where the network has none", daemon::run_relay);
+}
+
+}  // namespace kvod::commands

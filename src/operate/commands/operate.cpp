@@ -1,0 +1,134 @@
+#include <algorithm>
+
+#include "base/core/error.h"
+#include "operate/cluster/credentials.h"
+#include "operate/commands/cluster_option.h"
+#include "operate/commands/commands.h"
+#include "operate/upkeep/doctor.h"
+#include "operate/upkeep/drain.h"
+#include "operate/upkeep/survey.h"
+
+namespace kvod::upkeep {
+NLOHMANN_JSON_SERIALIZE_ENUM(Verdict, {{Verdict::kOk, "ok"},
+                                       {Verdict::kWarning, "warning"},
+                                       {Verdict::kFailure, "failure"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, check, subject, verdict, detail)
+}  // namespace kvod::upkeep
+
+namespace kvod::commands {
+namespace {
+
+using upkeep::Json;
+
+// A subcommand with --cluster and --json.
+struct Command {
+  Command(CLI::App& parent, const std::string& name, const std::string& summary)
+      : app(parent.add_subcommand(name, summary)), load_cluster(add_cluster_option(*app)) {
+    app->add_flag("--json")->description("Print JSON");
+  }
+
+  bool wants_json() const { return app->count("--json") > 0; }
+  void conclude(const Json& json, const std::string& text, bool good = true) const {
+    fmt::print("{}", wants_json() ? json.dump(2) + '\n' : text);
+    if (!good) throw CLI::RuntimeError(1);
+  }
+
+  CLI::App* app;
+  std::function<cluster::Cluster()> load_cluster;
+};
+
+void add_status(CLI::App& app) {
+  const Command command(app, "status",
+                        "Show every node's health and load; exit 1 if one is unwell");
+  command.app->callback([=] {
+    const Json survey = upkeep::survey(command.load_cluster());
+    command.conclude(survey, upkeep::survey_text(survey), survey["healthy"]);
+  });
+}
+
+void add_sessions(CLI::App& app) {
+  const Command command(app, "sessions", "Show what a subscriber is getting, and why");
+  const auto subscriber = std::make_shared<std::optional<std::uint64_t>>();
+  const auto title = std::make_shared<std::string>();
+  CLI::App& which = *command.app->add_option_group("Which sessions")->require_option(1);
+  which.add_option("subscriber", *subscriber, "A subscriber's number");
+  which.add_option("--title", *title, "Every session of this title");
+  command.app->callback([=] {
+    const cluster::Cluster cluster = command.load_cluster();
+    const Json found = *subscriber
+                           ? upkeep::sessions_of_subscriber(cluster, SubscriberId{**subscriber})
+                           : upkeep::sessions_of_title(cluster, *title);
+    command.conclude(found, upkeep::sessions_text(found), found["unanswered"].empty());
+  });
+}
+
+void add_drain(CLI::App& app) {
+  const Command command(app, "drain", "Move a node's work to its peers, unnoticed by viewers");
+  const auto names = std::make_shared<std::vector<std::string>>();
+  const auto options = std::make_shared<upkeep::DrainOptions>();
+  CLI::Option* restart = command.app->add_flag(
+      "--restart", options->restart, "Then stop each, and wait for its supervisor to restart it");
+  command.app->add_flag("--force", options->force, "Even if a peer is unhealthy, or there is none");
+  command.app->add_option("--timeout-s", options->patience, "For each step")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, 1e6));
+  CLI::App& which = *command.app->add_option_group("Which nodes")->require_option(1);
+  which.add_option("node", *names, "Such as server:0 or access:1; one after another");
+  which.add_flag("--all")
+      ->description("Every server and access node: a rolling restart")
+      ->needs(restart);
+  command.app->callback([=] {
+    const cluster::Cluster cluster = command.load_cluster();
+    std::vector<cluster::Node> nodes;
+    for (const std::string& name : *names) {
+      nodes.push_back(cluster.node(cluster::NodeName::parse(name)));
+    }
+    Json done = Json::array();
+    for (const cluster::Node& node : nodes.empty() ? cluster.streaming_nodes() : nodes) {
+      done.push_back(upkeep::drain(cluster, node.name, *options));
+      if (command.wants_json()) continue;
+      fmt::print("{} drained in {:.1f} s{}\n", node.name.to_string(),
+                 done.back()["drained_s"].get<double>(), options->restart ? ", and is back" : "");
+      std::fflush(stdout);
+    }
+    command.conclude({{"nodes", done}}, "");
+  });
+}
+
+void add_doctor(CLI::App& app) {
+  const Command command(app, "doctor", "Check this machine's multicast, MTU, limits and disks");
+  command.app->callback([=] {
+    const std::vector<upkeep::Finding> findings = upkeep::diagnose(command.load_cluster());
+    std::string text;
+    for (const upkeep::Finding& finding : findings) {
+      text += fmt::format("{:<8}{:<15}{}: {}\n", Json(finding.verdict).get<std::string>(),
+                          finding.check, finding.subject, finding.detail);
+    }
+    const bool fit =
+        std::ranges::count(findings, upkeep::Verdict::kFailure, &upkeep::Finding::verdict) == 0;
+    command.conclude({{"fit", fit}, {"findings", findings}}, text, fit);
+  });
+}
+
+void add_keys(CLI::App& app) {
+  const Command command(app, "keys", "Make a new cluster's keys; never replaces any");
+  command.app->callback([=] {
+    const cluster::Cluster cluster = command.load_cluster();
+    if (!cluster::make_keys(cluster)) throw Error("{} exists already", cluster.keys.string());
+    command.conclude(
+        {{"keys", cluster.keys}},
+        fmt::format("Wrote {}. Copy it to every node's machine.\n", cluster.keys.string()));
+  });
+}
+
+}  // namespace
+
+void add_operating(CLI::App& app) {
+  add_status(app);
+  add_sessions(app);
+  add_drain(app);
+  add_doctor(app);
+  add_keys(app);
+}
+
+}  // namespace kvod::commands

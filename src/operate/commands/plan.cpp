@@ -1,0 +1,49 @@
+#include "lab/plan/plan.h"
+
+#include <future>
+#include <memory>
+
+#include "operate/commands/at_least.h"
+#include "operate/commands/commands.h"
+#include "operate/commands/scenario_options.h"
+
+namespace kvod::commands {
+
+void add_plan(CLI::App& app) {
+  struct Options {
+    ScenarioOptions scenario;
+    bool baselines = true;
+    std::optional<int> threads;
+    std::vector<Seconds> sweep;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand(
+      "plan",
+      "Drive the admission and merge code with a scenario, without packets: hours at full size");
+  options->scenario.add_to(command);
+  command.add_flag("!--no-baselines", options->baselines, "Skip the comparison with other designs");
+  command
+      .add_option("--sweep", options->sweep,
+                  "Also find the servers needed for these values of synch_buffer_s")
+      ->delimiter(',')
+      ->check(at_least(1));
+  command.add_option("--threads", options->threads, "By default, as many as the scenario can use")
+      ->check(CLI::Range(1, 1024));
+  command.callback([options] {
+    const lab::Scenario scenario = options->scenario.load();
+    auto baselines = std::async(std::launch::async, [&] {
+      return options->baselines ? lab::plan::plan_baselines(scenario)
+                                : std::vector<lab::Baseline>{};
+    });
+    // Threads meet many times a second, so each needs a few thousand viewers to be worth it.
+    constexpr int kViewersEach = 4000;
+    const int threads = options->threads.value_or(
+        std::clamp(scenario.viewers() / kViewersEach, 1, scenario.cluster.access_nodes));
+    lab::Report report = lab::plan::plan(scenario, threads);
+    report.sizing = lab::plan::sweep(scenario, options->sweep, threads);
+    report.baselines = baselines.get();
+    options->scenario.conclude(report);
+  });
+}
+
+}  // namespace kvod::commands

@@ -1,0 +1,40 @@
+#include "operate/commands/scenario_options.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "base/os/write_error.h"
+#include "lab/report/targets.h"
+
+namespace kvod::commands {
+
+void ScenarioOptions::add_to(CLI::App& command) {
+  command.add_option("SCENARIO", file, "A scenario file (TOML)")->required();
+  command.add_option("--out", out, "The folder for the report and history")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--set", settings, "Overrides a key, such as audience.0.viewers=500")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  command.add_option("--targets", targets, "Also fail unless the report meets this file's limits")
+      ->check(CLI::ExistingFile);
+}
+
+lab::Scenario ScenarioOptions::load() const {
+  lab::Scenario scenario = lab::load_scenario(file, settings);
+  if (!targets.empty()) lab::require_targets(targets, scenario.name);
+  create_directories(out);
+  if (::access(out.c_str(), W_OK) != 0) os::cannot_write(out.string());
+  return scenario;
+}
+
+void ScenarioOptions::conclude(const lab::Report& report) const {
+  lab::write_report(out, report);
+  fmt::print("{}", lab::summarize(report));
+  const lab::TargetResults results =
+      targets.empty() ? lab::TargetResults() : lab::compare_with_targets(out, targets);
+  fmt::print("{}Report: {}\n", results.text, (out / "report.html").string());
+  if (!report.verdict.passed() || !results.met) throw CLI::RuntimeError(1);
+}
+
+}  // namespace kvod::commands

@@ -1,0 +1,40 @@
+#include "protocol/auth/token.h"
+
+#include <fmt/core.h>
+
+#include "base/core/time.h"
+#include "operate/cluster/credentials.h"
+#include "operate/commands/at_least.h"
+#include "operate/commands/cluster_option.h"
+#include "operate/commands/commands.h"
+
+namespace kvod::commands {
+
+void add_token(CLI::App& app) {
+  struct Arguments {
+    std::uint64_t subscriber = 0;
+    double hours = 24;
+    bool admin = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  auto* command = app.add_subcommand("token", "Print a subscriber's token, as billing would");
+  auto* subscriber = command->add_option("subscriber", arguments->subscriber, "Their number")
+                         ->check(at_least(0))
+                         ->capture_default_str();
+  command->add_option("--hours", arguments->hours, "How long it admits new sessions")
+      ->check(CLI::Range(0.0, 24.0 * 366 * 10))
+      ->capture_default_str();
+  command->add_flag("--admin", arguments->admin, "Print the admin password instead")
+      ->excludes(subscriber);
+
+  command->callback([arguments, load = add_cluster_option(*command)] {
+    const auth::Keys keys = cluster::load_keys(load());
+    const auto life =
+        std::chrono::floor<std::chrono::seconds>(to_duration(arguments->hours * 3600));
+    const auth::Claim claim{SubscriberId{arguments->subscriber}, auth::wall_now() + life};
+    fmt::print("{}\n", arguments->admin ? auth::admin_password(keys)
+                                        : auth::Token::issue(keys, claim).to_string());
+  });
+}
+
+}  // namespace kvod::commands

@@ -1,0 +1,67 @@
+#include "client/watch/watch.h"
+
+#include "operate/cluster/credentials.h"
+#include "operate/commands/at_least.h"
+#include "operate/commands/cluster_option.h"
+#include "operate/commands/commands.h"
+
+namespace kvod::commands {
+namespace {
+
+struct Arguments {
+  watch::Options options;
+  std::string token;
+  std::uint64_t subscriber = 0;
+  line::Impairment line;
+};
+
+auth::Token token_for(const Arguments& arguments, const cluster::Cluster& cluster) {
+  if (arguments.token.empty()) {
+    return auth::Token::issue(
+        cluster::load_keys(cluster),
+        {SubscriberId{arguments.subscriber}, auth::wall_now() + std::chrono::days(1)});
+  }
+  const auto token = auth::Token::parse(arguments.token);
+  if (!token) throw UsageError("--token is malformed; `kvod token` makes one");
+  return *token;
+}
+
+}  // namespace
+
+void add_watch(CLI::App& app) {
+  auto* command =
+      app.add_subcommand("watch", "Watch a film on one real box, with a remote control");
+  command->footer(
+      "On a terminal the keys are the remote. Otherwise standard input takes one command a line:\n"
+      "play, pause, scan SPEED, skip SECONDS, jump FRAME, goto TIME, bookmark, audio, quit.");
+  const auto arguments = std::make_shared<Arguments>();
+  watch::Options& options = arguments->options;
+  command->add_option("title", options.title, "The film's name in the catalog")->required();
+  command->add_option(
+      "--output", options.output,
+      "Write MPEG-TS to this file, or - for standard output (default: mpv or ffplay)");
+  command->add_option("--start", options.start, "First frame (default: resume)")
+      ->check(at_least(0));
+  command->add_option("--audio", options.audio_track, "Audio track, from 0")->check(at_least(0));
+  command->add_flag("--json", options.json, "Write notices to standard error as JSON lines");
+  command->add_option("--token", arguments->token, "The subscriber's token")->envname("KVOD_TOKEN");
+  command
+      ->add_option("--subscriber", arguments->subscriber,
+                   "With no token, make one for this subscriber from the cluster's keys")
+      ->check(at_least(0))
+      ->capture_default_str();
+  command->add_option("--node", options.box.home, "Home access node");
+  command->add_option("--loss", arguments->line.loss, "Emulate a line that loses this share")
+      ->check(CLI::Range(0.0, 0.9));
+  command->add_option("--delay-ms", arguments->line.delay_ms, "Emulate this delay each way")
+      ->check(CLI::Range(0.0, 1000.0));
+
+  command->callback([arguments, load = add_cluster_option(*command)] {
+    const cluster::Cluster cluster = load();
+    arguments->options.box.token = token_for(*arguments, cluster);
+    if (arguments->line != line::Impairment{}) arguments->options.box.line = arguments->line;
+    watch::watch(cluster, arguments->options);
+  });
+}
+
+}  // namespace kvod::commands

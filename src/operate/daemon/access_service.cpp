@@ -1,0 +1,166 @@
+#include "base/io/block_pool.h"
+#include "operate/daemon/daemon.h"
+#include "operate/daemon/shell.h"
+#include "service/access/access_node.h"
+#include "service/store/catalog/enrolment.h"
+#include "service/store/sessions/etcd_session_store.h"
+
+namespace kvod::sharing {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AccessFigures, viewers, waiting_controls, reserved_streams,
+                                   feeds, buffered, stream_worth, merges, merges_failed,
+                                   delayed_controls)
+NLOHMANN_JSON_SERIALIZE_ENUM(Mode, {{Mode::kPlay, "play"},
+                                    {Mode::kPause, "pause"},
+                                    {Mode::kScan, "scan"}})
+}  // namespace kvod::sharing
+
+namespace kvod::daemon {
+namespace {
+
+constexpr std::size_t kTopTitles = 10;
+// The heap rounds real films' blocks up by a fifth, which only a small buffer can afford.
+constexpr std::size_t kMostOnTheHeap = std::size_t{1536} << 20;
+
+access::Config config_of(const Shell& shell) {
+  const cluster::Budgets& budgets = shell.cluster.budgets;
+  const Seconds unix_now = to_seconds(std::chrono::system_clock::now().time_since_epoch());
+  return {.id = AccessId{shell.node.name.id},
+          .streams = budgets.access_streams,
+          .synch_buffer = budgets.synch_buffer_s,
+          .box_buffer = budgets.box_buffer_s,
+          .bitrate_kbps = budgets.bitrate_kbps,
+          .groups = shell.cluster.groups(shell.node.name),
+          .cluster_key = shell.keys.cluster,
+          .token_key = shell.keys.billing,
+          .unix_at_zero = unix_now - to_seconds(io::Loop::now()),
+          .seed = shell.incarnation,
+          .restarted = true};
+}
+
+// Beside the film: its headers, the blocks on their way in and out, and the gaps between them.
+std::size_t pool_bytes(const cluster::Budgets& budgets) {
+  const std::size_t film = budgets.synch_buffer_bytes();
+  return film + film / 25 + (std::size_t{64} << 20);
+}
+
+Json trouble_of(const access::Status& status) {
+  if (status.draining) return "draining";
+  return status.serving ? Json() : Json("hears too few servers");
+}
+
+Json json_of(std::optional<ServerId> server) { return server ? Json(*server) : Json(); }
+
+class AccessService final : public Service {
+ public:
+  explicit AccessService(Shell& shell)
+      : shell_(shell),
+        store_(shell.store, shell.loop().poster()),
+        node_(config_of(shell), shell.directory(), shell.network(), store_),
+        enrolment_(shell.store, AccessId{shell.node.name.id},
+                   {shell.node.address, shell.cluster.beacon(shell.node.name)},
+                   to_duration(shell.cluster.gone_after_s)) {}
+
+  wire::Endpoint& endpoint() override { return node_; }
+  void drain(Time now) override { node_.drain(now); }
+  Seconds buffered() const override { return node_.buffered(); }
+  std::vector<Seconds> take_merge_times() override { return node_.take_merge_times(); }
+
+  Json status(Time now) const override {
+    const access::Status status = node_.status(now);
+    const store::EtcdSessionStore::Counters saves = store_.counters();
+    const cluster::Budgets& budgets = shell_.cluster.budgets;
+    return {{"trouble", trouble_of(status)},
+            {"serving", status.serving},
+            {"draining", status.draining},
+            {"busy", status.busy},
+            {"lag_s", status.lag},
+            {"drained", status.draining && status.sessions == 0},
+            {"budget", {{"streams", budgets.access_streams}, {"buffer_s", budgets.synch_buffer_s}}},
+            {"servers_up", status.servers_up},
+            {"sessions", status.sessions},
+            {"sessions_refused", status.sessions_refused},
+            {"policy", status.policy},
+            {"streams", status.streams},
+            {"shared_streams", status.shared_streams},
+            {"interaction_streams", status.interaction_streams},
+            {"buffered", status.buffered},
+            {"buffered_peak", status.buffered_peak},
+            {"sent", status.sent},
+            {"feedback_datagrams", status.feedback_datagrams},
+            {"events", status.events},
+            {"top_titles", top_titles()},
+            {"store",
+             {{"batches", saves.batches},
+              {"failed_batches", saves.failed_batches},
+              {"dropped", saves.dropped}}}};
+  }
+
+  Json title(const Title& title, Time now) const override {
+    const access::TitleView view = node_.view_of(title.id, now);
+    Json rings = Json::array();
+    for (const sharing::RingView& ring : view.rings) {
+      rings.push_back({{"from", ring.held.from},
+                       {"until", ring.held.until},
+                       {"server", json_of(ring.server)},
+                       {"stream", ring.stream}});
+    }
+    Json sessions = Json::array();
+    for (const access::SessionView& session : view.sessions) sessions.push_back(describe(session));
+    return {{"length_s", title.timeline.length()}, {"rings", rings}, {"sessions", sessions}};
+  }
+
+  Json session(SubscriberId subscriber, Time now) const override {
+    const std::optional<access::SessionView> session = node_.session_of(subscriber, now);
+    return session ? describe(*session) : Json();
+  }
+
+ private:
+  Json describe(const access::SessionView& session) const {
+    const sharing::ViewerView& viewer = session.viewer;
+    return {{"subscriber", session.subscriber},
+            {"box", session.box.to_string()},
+            {"title", name_of(viewer.title)},
+            {"mode", viewer.mode},
+            {"position", viewer.position},
+            {"sent_until", viewer.sent_until},
+            {"sent_ahead", {{"from", viewer.sent_ahead.from}, {"until", viewer.sent_ahead.until}}},
+            {"waiting", viewer.waiting},
+            {"merging", viewer.merging},
+            {"fellow_riders", viewer.fellow_riders},
+            {"server", json_of(viewer.server)},
+            {"stream", viewer.stream}};
+  }
+
+  Json top_titles() const {
+    Json titles = Json::array();
+    for (const auto& [id, viewers] : node_.top_titles(kTopTitles)) {
+      titles.push_back({{"name", name_of(id)}, {"viewers", viewers}});
+    }
+    return titles;
+  }
+
+  std::string name_of(TitleId id) const {
+    const Title* title = shell_.directory().find(id);
+    return title == nullptr ? "" : title->name;
+  }
+
+  Shell& shell_;
+  store::EtcdSessionStore store_;
+  access::AccessNode node_;
+  store::Enrolment enrolment_;
+};
+
+}  // namespace
+
+void run_access_node(const cluster::Cluster& cluster, std::uint32_t id) {
+  io::raise_file_limit();
+  std::optional<io::BlockPool> pool;
+  if (cluster.reserve_buffer || cluster.budgets.synch_buffer_bytes() > kMostOnTheHeap) {
+    pool.emplace(pool_bytes(cluster.budgets), cluster.reserve_buffer);
+  }
+  Shell shell(cluster, {cluster::Role::kAccess, id});
+  AccessService service(shell);
+  shell.run(service);
+}
+
+}  // namespace kvod::daemon

@@ -1,0 +1,123 @@
+#include "operate/daemon/admin_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+#include <future>
+
+#include "base/http/server.h"
+#include "operate/daemon/metrics.h"
+
+namespace kvod::daemon {
+namespace {
+
+using httplib::Request;
+using httplib::Response;
+
+constexpr std::chrono::seconds kPatience{2};
+constexpr std::size_t kThreads = 4;
+
+void reply(Response& response, int status, const Json& body) {
+  response.status = status;
+  response.set_content(body.dump(-1, ' ', false, Json::error_handler_t::replace),
+                       "application/json");
+}
+
+void refuse(Response& response, int status, std::string_view reason) {
+  reply(response, status, {{"error", reason}});
+}
+
+void limit(httplib::Server& http) {
+  http.set_read_timeout(1).set_payload_max_length(1024);
+  http.set_exception_handler(
+      [](const Request&, Response& response, const std::exception_ptr& what) {
+        try {
+          std::rethrow_exception(what);
+        } catch (const std::exception& error) {
+          refuse(response, 503, error.what());
+        }
+      });
+}
+
+}  // namespace
+
+AdminServer::AdminServer(Address address, const auth::Keys& keys, Subject subject)
+    : subject_(std::move(subject)), http_(std::make_unique<http::Server>(kThreads)) {
+  limit(*http_);
+  http_->set_pre_routing_handler([keys](const Request& request, Response& response) {
+    using Outcome = httplib::Server::HandlerResponse;
+    const bool open = request.path == "/health" || request.path == "/metrics";
+    if ((open && request.method == "GET") ||
+        auth::is_admin(keys, request.get_header_value("Authorization"))) {
+      return Outcome::Unhandled;
+    }
+    response.set_header("WWW-Authenticate", "Bearer");
+    refuse(response, 401, "this needs the cluster's credentials");
+    return Outcome::Handled;
+  });
+  add_open_routes();
+  add_guarded_routes();
+  http_->start(address);
+}
+
+AdminServer::~AdminServer() = default;
+
+void AdminServer::add_open_routes() {
+  http_->Get("/health", [this](const Request&, Response& response) {
+    const Json trouble = ask(subject_.status).at("trouble");
+    reply(response, trouble.is_null() ? 200 : 503,
+          {{"healthy", trouble.is_null()}, {"trouble", trouble}});
+  });
+  http_->Get("/metrics", [this](const Request&, Response& response) {
+    response.set_content(to_prometheus(ask(subject_.status)), "text/plain; version=0.0.4");
+  });
+}
+
+void AdminServer::add_guarded_routes() {
+  http_->Get("/status", [this](const Request&, Response& response) {
+    reply(response, 200, ask(subject_.status));
+  });
+  http_->Get("/title", [this](const Request& request, Response& response) {
+    const Json view = ask([this, name = request.get_param_value("name")](Time now) {
+      const Title* title = subject_.directory.find(name);
+      return title == nullptr ? Json() : subject_.service.title(*title, now);
+    });
+    view.is_null() ? refuse(response, 404, "no title has that name") : reply(response, 200, view);
+  });
+  http_->Get("/session", [this](const Request& request, Response& response) {
+    const std::string text = request.get_param_value("subscriber");
+    std::uint64_t number = 0;
+    const auto [end, failure] = std::from_chars(text.data(), text.data() + text.size(), number);
+    if (failure != std::errc() || end != text.data() + text.size()) {
+      return refuse(response, 400, "subscriber must be a whole number");
+    }
+    const Json session = ask(
+        [this, number](Time now) { return subject_.service.session(SubscriberId{number}, now); });
+    reply(response, 200,
+          {{"sessions", session.is_null() ? Json::array() : Json::array({session})}});
+  });
+  http_->Post("/drain", [this](const Request& request, Response& response) {
+    spdlog::info("draining, as {} asked", request.remote_addr);
+    reply(response, 200, ask([this](Time now) {
+            subject_.service.drain(now);
+            return subject_.status(now);
+          }));
+  });
+  http_->Post("/stop", [this](const Request& request, Response& response) {
+    spdlog::info("stopping, as {} asked", request.remote_addr);
+    reply(response, 200, Json::object());
+    subject_.loop.stop();
+  });
+}
+
+Json AdminServer::ask(std::function<Json(Time)> question) const {
+  auto task = std::make_shared<std::packaged_task<Json(Time)>>(std::move(question));
+  std::future<Json> answer = task->get_future();
+  subject_.loop.post([task](Time now) { (*task)(now); });
+  if (answer.wait_for(kPatience) != std::future_status::ready) {
+    throw Error("the node's loop gave no answer in {} s", kPatience.count());
+  }
+  return answer.get();
+}
+
+}  // namespace kvod::daemon

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "operate/cluster/cluster.h"
+
+// Each runs one node of the cluster until SIGINT, SIGTERM or an operator's request to stop.
+namespace kvod::daemon {
+
+void run_store_member(const cluster::Cluster& cluster, std::uint32_t id);
+void run_relay(const cluster::Cluster& cluster, std::uint32_t id);
+void run_server(const cluster::Cluster& cluster, std::uint32_t id);
+void run_access_node(const cluster::Cluster& cluster, std::uint32_t id);
+
+}  // namespace kvod::daemon

@@ -1,0 +1,68 @@
+#include "operate/daemon/live_directory.h"
+
+#include "operate/cluster/generated.h"
+
+namespace kvod::daemon {
+namespace {
+
+constexpr Duration kTimeToEnrol = std::chrono::seconds(30);
+
+// Returns whether one of the `listed` nodes has only now lost its entry.
+template <typename Nodes>
+bool expect_the_absent(const Nodes& listed, const Nodes& stored, Nodes& expected) {
+  bool lost = false;
+  for (const auto& node : listed) {
+    if (stored.contains(node.first)) {
+      expected.erase(node.first);
+    } else {
+      lost |= expected.insert(node).second;
+    }
+  }
+  return lost;
+}
+
+}  // namespace
+
+LiveDirectory::LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster)
+    : loop_(loop),
+      generated_(cluster::generated_spec(cluster)),
+      expected_(cluster.directory()),
+      directory_(expected_),
+      stop_expecting_(loop, [this](Time) {
+        expected_ = {};
+        merge();
+      }) {
+  for (const Title& title : generated_.titles()) directory_.put(title);
+}
+
+void LiveDirectory::follow(const store::StoreConfig& store, std::function<void()> changed) {
+  changed_ = std::move(changed);
+  follower_.emplace(store, stored_, loop_.poster(), [this](Time now) {
+    bool expecting = !std::exchange(has_read_store_, true);
+    expecting |= expect_the_absent(directory_.servers, stored_.servers, expected_.servers);
+    expecting |=
+        expect_the_absent(directory_.access_nodes, stored_.access_nodes, expected_.access_nodes);
+    if (expecting) stop_expecting_.set(now + kTimeToEnrol);
+    merge();
+  });
+}
+
+void LiveDirectory::merge() {
+  directory_.servers = stored_.servers;
+  directory_.servers.insert(expected_.servers.begin(), expected_.servers.end());
+  directory_.access_nodes = stored_.access_nodes;
+  directory_.access_nodes.insert(expected_.access_nodes.begin(), expected_.access_nodes.end());
+
+  std::vector<TitleId> gone;
+  for (const auto& [id, title] : directory_.titles()) {
+    if (stored_.find(id) == nullptr && generated_.find(id) == nullptr) gone.push_back(id);
+  }
+  for (const TitleId id : gone) directory_.erase(id);
+  for (const auto& [id, title] : stored_.titles()) {
+    const Title* known = directory_.find(id);
+    if (known == nullptr || *known != title) directory_.put(title);
+  }
+  changed_();
+}
+
+}  // namespace kvod::daemon

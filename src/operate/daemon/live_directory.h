@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "base/io/loop.h"
+#include "film/media/generated.h"
+#include "operate/cluster/cluster.h"
+#include "service/store/catalog/follower.h"
+
+namespace kvod::daemon {
+
+// The directory that a node's logic reads: the store's titles and nodes, and the generated films.
+// For its first half minute it has the cluster file's nodes too, so that nodes that start together
+// agree at once on where each film belongs. A node whose entry lapses stays as long again: a store
+// leader that wakes from a pause revokes the leases of healthy nodes, which then enrol anew.
+class LiveDirectory {
+ public:
+  LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster);
+
+  // `changed` is called after the store's first answer, and after each change.
+  void follow(const store::StoreConfig& store, std::function<void()> changed);
+
+  const Directory& get() const { return directory_; }
+  const media::GeneratedCatalog& generated() const { return generated_; }
+  bool has_read_store() const { return has_read_store_; }
+
+ private:
+  void merge();
+
+  io::Loop& loop_;
+  media::GeneratedCatalog generated_;
+  Directory expected_;
+  Directory stored_;
+  Directory directory_;
+  bool has_read_store_ = false;
+  std::function<void()> changed_;
+  io::Timer stop_expecting_;
+  std::optional<store::Follower> follower_;
+};
+
+}  // namespace kvod::daemon

@@ -1,0 +1,94 @@
+#include "operate/daemon/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+namespace kvod::daemon {
+namespace {
+
+// A name that ends in _total is a counter, and any other a gauge.
+struct Metric {
+  const char* where;  // in the status; a node that lacks it has no such metric
+  std::string_view name;
+  const char* help;
+  const char* label = nullptr;  // for an object: its keys become this label's values
+};
+
+constexpr Metric kMetrics[] = {
+    {"/healthy", "healthy", "1 if the node is fit to serve."},
+    {"/draining", "draining", "1 if the node was asked to hand its work to others."},
+    {"/uptime_s", "uptime_seconds", "Time since the node started."},
+    {"/cpu_s", "cpu_seconds_total", "User and system time."},
+    {"/peak_memory_bytes", "peak_memory_bytes", "The most memory that the process has held."},
+    {"/titles", "titles", "Titles in the catalog, as this node knows it."},
+    {"/budget/streams", "budget_streams", "The most that the node may send, in streams."},
+    {"/budget/stream_bytes_per_s", "stream_bytes_per_second", "The payload rate of one stream."},
+    {"/budget/buffer_s", "budget_buffer_seconds", "The most film that the synch buffer may hold."},
+    {"/sent", "sent_payload_bytes_total", "Film sent; a multicast counts once.", "purpose"},
+    {"/streams", "streams", "Streams that the node runs."},
+    {"/shared_streams", "shared_streams", "Streams with more than one receiver."},
+    {"/interaction_streams", "interaction_streams", "Private streams that serve a control."},
+    {"/feedback_datagrams", "feedback_datagrams_total", "Requests for repair received."},
+    {"/events", "events_total", "Abnormal events.", "event"},
+
+    {"/nodes_up", "access_nodes_up", "Access nodes that this server hears."},
+    {"/load/reserved", "server_reserved_streams", "Streams that access nodes have reserved."},
+    {"/films/held", "films_held", "Whole films on this server's disk."},
+    {"/films/missing", "films_missing", "Films that this server should hold and does not."},
+    {"/films/withdrawn", "films_withdrawn_total", "Films found damaged."},
+    {"/films/refilled", "films_refilled_total", "Films copied from other servers."},
+
+    {"/servers_up", "servers_up", "Servers that this access node hears."},
+    {"/sessions", "sessions", "Open sessions, paused ones too."},
+    {"/sessions_refused", "sessions_refused_total", "Newcomers refused."},
+    {"/lag_s", "lag_seconds", "How late this access node's timers have been of late."},
+    {"/busy", "busy", "1 while it catches up after running late, and takes no newcomer."},
+    {"/buffered", "buffer_seconds", "Film in the synch buffer."},
+    {"/policy/reserved_streams", "access_reserved_streams", "Streams reserved toward boxes."},
+    {"/policy/feeds", "feeds", "Server streams that this access node subscribes to."},
+    {"/policy/stream_worth", "stream_worth_seconds", "Buffer that is spent to save one stream."},
+    {"/policy/waiting_controls", "waiting_controls", "Controls that wait for capacity now."},
+    {"/policy/delayed_controls", "delayed_controls_total", "Controls that had to wait."},
+    {"/policy/merges", "merges_total", "Merges into a shared stream."},
+    {"/policy/merges_failed", "merges_failed_total", "Resumes that had to open a service stream."},
+    {"/merging_s", "merging_seconds_total", "Time from resume to merge, over all merges."},
+    {"/store/batches", "store_batches_total", "Batches sent to the store."},
+    {"/store/failed_batches", "store_failed_batches_total", "Batches that the store did not take."},
+    {"/store/dropped", "store_dropped_requests_total", "Saves and recalls left unanswered."},
+
+    {"/udp/datagrams_sent", "udp_sent_datagrams_total", "Datagrams sent."},
+    {"/udp/bytes_sent", "udp_sent_bytes_total", "Bytes sent, without IP and UDP headers."},
+    {"/udp/datagrams_received", "udp_received_datagrams_total", "Datagrams received."},
+    {"/udp/receive_overflows", "udp_receive_overflows_total", "Reads lost to a full socket."},
+    {"/udp/send_drops", "udp_send_drops_total", "Datagrams that could not be sent."},
+    {"/udp/join_failures", "udp_join_failures_total", "Groups that could not be joined."},
+    {"/udp/groups", "udp_groups", "Multicast groups joined."},
+};
+
+prometheus::ClientMetric sample_of(const Json& value, const Json& status) {
+  prometheus::ClientMetric sample;
+  sample.label = {{"role", status.at("role")}, {"node", status.at("node")}};
+  sample.counter.value = value.is_boolean() ? double(value.get<bool>()) : value.get<double>();
+  sample.gauge.value = sample.counter.value;
+  return sample;
+}
+
+}  // namespace
+
+std::string to_prometheus(const Json& status) {
+  using prometheus::MetricType;
+  std::vector<prometheus::MetricFamily> families;
+  for (const Metric& metric : kMetrics) {
+    const Json::json_pointer where(metric.where);
+    if (!status.contains(where)) continue;
+    families.push_back({"kvod_" + std::string(metric.name), metric.help,
+                        metric.name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge});
+    for (const auto& [key, value] : status.at(where).items()) {
+      auto& sample = families.back().metric.emplace_back(sample_of(value, status));
+      if (metric.label != nullptr) sample.label.push_back({metric.label, key});
+    }
+  }
+  return prometheus::TextSerializer().Serializer::Serialize(families);
+}
+
+}  // namespace kvod::daemon

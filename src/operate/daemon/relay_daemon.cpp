@@ -1,0 +1,37 @@
+#include <spdlog/spdlog.h>
+
+#include "base/io/udp.h"
+#include "operate/cluster/credentials.h"
+#include "operate/daemon/daemon.h"
+#include "operate/daemon/json_log.h"
+#include "service/relay/relay.h"
+
+namespace kvod::daemon {
+
+void run_relay(const cluster::Cluster& cluster, std::uint32_t id) {
+  const cluster::NodeName name{cluster::Role::kRelay, id};
+  const JsonLog log(name.to_string());
+  io::raise_file_limit();
+  io::Loop loop;
+  io::Udp udp(loop, {.dscp = cluster.plant.dscp, .gro = cluster.gro});
+  io::Port port(udp, cluster.node(name).address);
+  // The same after a restart, so that senders' cookies stay good.
+  relay::Relay relay(port, cluster::load_keys(cluster).derive(name.to_string()));
+  port.drive(relay);
+
+  io::Timer report(loop, [&](Time now) {
+    const relay::Relay::Counters& counters = relay.counters();
+    spdlog::info(
+        "memberships={} carried={} copies={} malformed={} unproven={} refused={} overflows={} "
+        "drops={}",
+        relay.memberships(), counters.carried, counters.copies, counters.malformed,
+        counters.unproven, counters.refused, udp.counters().receive_overflows,
+        udp.counters().send_drops);
+    report.set(now + std::chrono::seconds(10));
+  });
+  report.set(Time());
+  const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
+  loop.run();
+}
+
+}  // namespace kvod::daemon

@@ -1,0 +1,95 @@
+#include <cmath>
+
+#include "film/media/disk_shelf.h"
+#include "film/replication/replicator.h"
+#include "operate/daemon/daemon.h"
+#include "operate/daemon/shell.h"
+#include "service/server/server.h"
+#include "service/store/catalog/enrolment.h"
+
+namespace kvod::daemon {
+namespace {
+
+class ServerService final : public Service {
+ public:
+  explicit ServerService(Shell& shell)
+      : shell_(shell),
+        id_{shell.node.name.id},
+        assets_(shell.node.folder),
+        shelf_(id_, shell.directory(), assets_, shell.generated(), shell.loop().poster()),
+        replicator_({.self = id_, .address = shell.node.address, .keys = shell.keys}, assets_,
+                    shell.generated()),
+        server_({.id = id_,
+                 .streams = shell.cluster.budgets.server_streams,
+                 .bitrate_kbps = shell.cluster.budgets.bitrate_kbps,
+                 .groups = shell.cluster.groups(shell.node.name),
+                 .cluster_key = shell.keys.cluster,
+                 .seed = shell.incarnation,
+                 .restarted = true},
+                shell.directory(), shell.network(), shelf_),
+        enrolment_(shell.store, id_, shell.node.address, to_duration(shell.cluster.gone_after_s)) {}
+
+  wire::Endpoint& endpoint() override { return server_; }
+  void drain(Time now) override { server_.drain(now); }
+  void directory_changed() override { replicator_.follow(shell_.directory()); }
+
+  Json status(Time) const override {
+    const server::Status status = server_.status();
+    const media::AssetFolder::Counters assets = assets_.counters();
+    const replication::Counters copies = replicator_.counters();
+    return {{"trouble", status.draining ? Json("draining") : Json()},
+            {"draining", status.draining},
+            {"drained", status.draining && status.load.reserved == 0 && status.streams == 0},
+            {"budget", {{"streams", shell_.cluster.budgets.server_streams}}},
+            {"nodes_up", status.nodes_up},
+            {"load", {{"reserved", status.load.reserved}, {"capacity", status.load.capacity}}},
+            {"streams", status.streams},
+            {"shared_streams", status.shared_streams},
+            {"interaction_streams", status.interaction_streams},
+            {"sent", status.sent},
+            {"feedback_datagrams", status.feedback_datagrams},
+            {"events", status.events},
+            {"films",
+             {{"held", assets.films},
+              {"withdrawn", assets.withdrawn},
+              {"missing", copies.missing},
+              {"refilled", copies.refilled},
+              {"dropped", copies.dropped}}}};
+  }
+
+  Json title(const Title& title, Time now) const override {
+    const Seconds length = title.timeline.length();
+    Json streams = Json::array();
+    for (const sharing::StreamNews& stream : server_.streams_of(title.id, now)) {
+      streams.push_back(
+          {{"stream", stream.stream},
+           {"from", stream.span.from},
+           {"until", std::min(stream.span.until, length)},
+           {"position",
+            std::min(std::max(stream.phase + to_seconds(now), stream.span.from), length)},
+           {"parked", std::isinf(stream.phase)},
+           {"subscribers", stream.subscribers}});
+    }
+    return {{"length_s", length}, {"held", shelf_.holds(title.id)}, {"streams", streams}};
+  }
+
+ private:
+  Shell& shell_;
+  ServerId id_;
+  media::AssetFolder assets_;
+  media::DiskShelf shelf_;
+  replication::Replicator replicator_;
+  server::Server server_;
+  store::Enrolment enrolment_;
+};
+
+}  // namespace
+
+void run_server(const cluster::Cluster& cluster, std::uint32_t id) {
+  io::raise_file_limit();
+  Shell shell(cluster, {cluster::Role::kServer, id});
+  ServerService service(shell);
+  shell.run(service);
+}
+
+}  // namespace kvod::daemon

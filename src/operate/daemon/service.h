@@ -1,0 +1,37 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "base/core/title.h"
+#include "protocol/transport/counters.h"
+#include "protocol/wire/network.h"
+
+namespace kvod::transport {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, service, interaction, parity, repair)
+}
+
+namespace kvod::daemon {
+
+using Json = nlohmann::json;
+
+// A stream server or an access node, with all that it needs, as the shell sees it. Every call is
+// made on the loop's thread.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  virtual wire::Endpoint& endpoint() = 0;
+  virtual void drain(Time now) = 0;
+  virtual void directory_changed() {}
+
+  // Holds at least `trouble` (null if there is none), `draining` and `drained`.
+  virtual Json status(Time now) const = 0;
+  virtual Json title(const Title& title, Time now) const = 0;
+  virtual Json session(SubscriberId, Time) const { return nullptr; }
+
+  virtual Seconds buffered() const { return 0; }
+  virtual std::vector<Seconds> take_merge_times() { return {}; }
+};
+
+}  // namespace kvod::daemon

@@ -1,0 +1,161 @@
+#include "operate/daemon/shell.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <numeric>
+#include <ranges>
+
+#include "base/os/entropy.h"
+#include "operate/daemon/admin_server.h"
+
+namespace kvod::io {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UdpCounters, datagrams_received, datagrams_sent, bytes_sent,
+                                   receive_overflows, send_drops, join_failures, groups)
+}
+
+namespace kvod::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::Role;
+
+constexpr Duration kTick = 20ms;
+// Half of what one can send. Workers beyond the need only add wake-ups.
+constexpr double kKbpsPerWorker = 12e6;
+constexpr double kKbpsWorthAWorker = 1e5;
+// A server has a block to send about every millisecond, and its film is not needed so promptly.
+constexpr Duration kServerNapsLonger = 4ms;
+// An access node takes in gigabits, and a stock kernel lets one socket hold a single block.
+constexpr int kAccessLanes = io::kControlLanes + 31;  // a prime spreads titles whatever their ids
+
+io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node& node) {
+  const bool server = node.name.role == Role::kServer;
+  const double kbps = cluster.budgets.kbps_of(node.name.role);
+  const int needed = kbps < kKbpsWorthAWorker ? 0 : 1 + static_cast<int>(kbps / kKbpsPerWorker);
+  const int send_workers = std::min(cluster.send_workers, needed);
+  const int receive_workers = server ? 0 : cluster.receive_workers;
+  const cluster::Hop& sends_on = server ? cluster.core : cluster.plant;
+  return {
+      .join_interface = cluster.core.interface,
+      .send_interface = sends_on.interface,
+      .ttl = sends_on.ttl,
+      .dscp = sends_on.dscp,
+      .gro = cluster.gro,
+      .send_workers = send_workers,
+      .receive_workers = receive_workers,
+      .join_worker = !server,
+      .lanes = receive_workers > 0 ? kAccessLanes : io::kControlLanes + std::max(send_workers, 1),
+      .relays = cluster.relays(),
+      .own_ip = node.address.ip};
+}
+
+Seconds seconds_of(timeval time) { return time.tv_sec + time.tv_usec / 1e6; }
+
+}  // namespace
+
+Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name)
+    : cluster(cluster),
+      node(cluster.node(name)),
+      keys(cluster::load_keys(cluster)),
+      store(cluster::store_config(cluster, node)),
+      incarnation(os::fresh_seed()),
+      log_(name.to_string()),
+      loop_(cluster.nap() + (name.role == Role::kServer ? kServerNapsLonger : 0ms)),
+      bench_(cluster.emulation ? std::make_unique<TestBench>(cluster, name) : nullptr),
+      udp_(loop_, udp_options(cluster, node)),
+      port_(udp_, node.address, bench_ ? bench_->emulation() : io::Emulation()),
+      directory_(loop_, cluster) {
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+void Shell::run(Service& service) {
+  // Until it has read the catalog the node is silent, rather than deny that titles exist.
+  directory_.follow(store, [&] {
+    const auto servers = std::views::values(directory().servers);
+    udp_.expect_film_from({servers.begin(), servers.end()});
+    port_.drive(service.endpoint());
+    service.directory_changed();
+  });
+  io::Timer tick(loop_, [&](Time now) {
+    if (bench_) bench_->sample(service.buffered());
+    close_seconds(service, now);
+    tick.set(now + kTick);
+  });
+  tick.set(started_);
+  const io::StopSignals signals(loop_, [this](Time) { loop_.stop(); });
+  const AdminServer admin(node.second_address(), keys, {loop_, directory(), service, [&](Time now) {
+                                                          return status(service, now);
+                                                        }});
+
+  spdlog::info("kvod {} is at UDP {}, with administration at http://{}", KVOD_VERSION,
+               node.address.to_string(), node.second_address().to_string());
+  loop_.run();
+  spdlog::info("stopped");
+}
+
+Json Shell::status(const Service& service, Time now) const {
+  rusage used{};
+  getrusage(RUSAGE_SELF, &used);
+  Json status = service.status(now);
+  if (!directory_.has_read_store()) status["trouble"] = "waiting for the store";
+  status["budget"]["stream_bytes_per_s"] = bytes_per_s(cluster.budgets.bitrate_kbps);
+  status.update({{"node", node.name.to_string()},
+                 {"role", cluster::facts_of(node.name.role).name},
+                 {"version", KVOD_VERSION},
+                 {"incarnation", fmt::format("{:016x}", incarnation)},
+                 {"healthy", status.at("trouble").is_null()},
+                 {"uptime_s", to_seconds(now - started_)},
+                 {"cpu_s", seconds_of(used.ru_utime) + seconds_of(used.ru_stime)},
+                 {"peak_memory_bytes", used.ru_maxrss * 1024},
+                 {"titles", directory().titles().size()},
+                 {"streams_sent", streams_sent_},
+                 {"udp", udp_.counters()}});
+  if (node.name.role == Role::kAccess) status["merging_s"] = merging_;
+  return status;
+}
+
+void Shell::close_seconds(Service& service, Time now) {
+  const std::deque<io::Usage> seconds = udp_.take_usage();
+  if (seconds.empty()) return;
+  const auto& bytes = seconds.back().payload_bytes;
+  streams_sent_ =
+      std::reduce(bytes.begin(), bytes.end()) / bytes_per_s(cluster.budgets.bitrate_kbps);
+  std::vector<Seconds> merge_times = service.take_merge_times();
+  merging_ += std::reduce(merge_times.begin(), merge_times.end());
+
+  const Json current = status(service, now);
+  log_changes(current);
+  if (!bench_) return;
+  for (const io::Usage& second : seconds) {
+    bench_->record(second, current, std::exchange(merge_times, {}));
+  }
+}
+
+// At most once a second, so that repeated trouble is one counted line.
+void Shell::log_changes(const Json& status) {
+  const auto changed = [&](const char* where) {
+    const Json::json_pointer pointer(where);
+    const Json value = status.value(pointer, Json(0));
+    const bool differs = logged_.value(where, Json(0)) != value;
+    logged_[where] = value;
+    return differs ? std::optional(value) : std::nullopt;
+  };
+  if (const auto trouble = changed("/trouble")) {
+    trouble->is_null() ? spdlog::info("healthy")
+                       : spdlog::warn("not healthy: {}", trouble->get<std::string>());
+  }
+  if (const auto up = changed("/servers_up")) spdlog::info("servers heard: {}", up->dump());
+  if (const auto up = changed("/nodes_up")) spdlog::info("access nodes heard: {}", up->dump());
+  for (const auto& [where, meaning] :
+       {std::pair{"/udp/receive_overflows", "reads lost to a full socket buffer"},
+        std::pair{"/udp/send_drops", "datagrams that could not be sent"},
+        std::pair{"/udp/join_failures", "multicast groups that could not be joined"}}) {
+    if (const auto count = changed(where)) {
+      spdlog::warn("{}: {} so far; see `kvod doctor`", meaning, count->dump());
+    }
+  }
+}
+
+}  // namespace kvod::daemon

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "base/io/udp.h"
+#include "operate/cluster/credentials.h"
+#include "operate/daemon/json_log.h"
+#include "operate/daemon/live_directory.h"
+#include "operate/daemon/service.h"
+#include "operate/daemon/test_bench.h"
+
+namespace kvod::daemon {
+
+// What `kvod server` and `kvod access` have in common: the loop, the sockets, the directory, the
+// log and the administration port. A Service is built on it and then run by it.
+class Shell {
+ public:
+  Shell(const cluster::Cluster& cluster, cluster::NodeName name);
+
+  void run(Service& service);
+
+  const cluster::Cluster& cluster;
+  const cluster::Node& node;
+  const auth::Keys keys;
+  const store::StoreConfig store;
+  const std::uint64_t incarnation;  // drawn at each start
+
+  io::Loop& loop() { return loop_; }
+  wire::Network& network() { return port_; }
+  const Directory& directory() const { return directory_.get(); }
+  const media::GeneratedCatalog& generated() const { return directory_.generated(); }
+
+ private:
+  Json status(const Service& service, Time now) const;
+  void close_seconds(Service& service, Time now);
+  void log_changes(const Json& status);
+
+  JsonLog log_;
+  Time started_ = io::Loop::now();
+  io::Loop loop_;
+  std::unique_ptr<TestBench> bench_;
+  io::Udp udp_;
+  io::Port port_;
+  LiveDirectory directory_;
+  double streams_sent_ = 0;  // over the last whole second
+  Seconds merging_ = 0;
+  Json logged_ = Json::object();
+};
+
+}  // namespace kvod::daemon

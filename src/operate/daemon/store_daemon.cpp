@@ -1,0 +1,28 @@
+#include <future>
+#include <thread>
+
+#include "base/io/loop.h"
+#include "operate/cluster/credentials.h"
+#include "operate/daemon/daemon.h"
+#include "service/store/member/member.h"
+
+namespace kvod::daemon {
+
+void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
+  const cluster::Node& node = cluster.node({cluster::Role::kStore, id});
+  const store::StoreConfig config = cluster::store_config(cluster, node);
+
+  io::Loop loop;
+  std::stop_source stop;
+  const io::StopSignals signals(loop, [&](Time) { stop.request_stop(); });
+  std::packaged_task member([&] { store::run_member(config, id, node.folder, stop.get_token()); });
+  std::future<void> outcome = member.get_future();
+  const std::jthread thread([&] {
+    member();
+    loop.post([&](Time) { loop.stop(); });
+  });
+  loop.run();
+  outcome.get();
+}
+
+}  // namespace kvod::daemon

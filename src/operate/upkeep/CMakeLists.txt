@@ -1,0 +1,1 @@
+kvod_library(upkeep USES kvod_cluster)

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "operate/cluster/cluster.h"
+
+namespace kvod::upkeep {
+
+enum class Verdict : std::uint8_t {
+  kOk,
+  kWarning,  // it will run, but not at its budgets
+  kFailure,
+};
+
+struct Finding {
+  std::string check;
+  std::string subject;
+  Verdict verdict = Verdict::kOk;
+  std::string detail;  // what was seen, and what to do about it
+};
+
+// Checks this machine for the nodes that have their address on it, and listens for every access
+// node's beacon. It changes no setting.
+std::vector<Finding> diagnose(const cluster::Cluster& cluster);
+
+// The parts of `diagnose`.
+std::vector<Finding> check_machine(const cluster::Cluster& cluster,
+                                   const std::vector<cluster::Node>& local);
+std::vector<Finding> check_network(const cluster::Cluster& cluster,
+                                   const std::vector<cluster::Node>& local);
+// The interface that has this address; empty if this machine does not.
+std::string interface_of(std::uint32_t ip);
+
+}  // namespace kvod::upkeep

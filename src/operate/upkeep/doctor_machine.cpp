@@ -1,0 +1,134 @@
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/io/socket.h"
+#include "base/os/descriptor.h"
+#include "operate/cluster/credentials.h"
+#include "operate/upkeep/doctor.h"
+
+namespace kvod::upkeep {
+namespace {
+
+namespace fs = std::filesystem;
+using cluster::Cluster;
+using cluster::Node;
+using cluster::Role;
+
+constexpr double kGiB = 1 << 30;
+// Each save waits for one, and a member that is much slower loses its elections.
+constexpr Seconds kSlowestSync = 0.05;
+
+Verdict warn_unless(bool good) { return good ? Verdict::kOk : Verdict::kWarning; }
+
+Finding check_keys(const Cluster& cluster) {
+  try {
+    cluster::load_keys(cluster);
+  } catch (const Error& error) {
+    return {"keys", cluster.keys, Verdict::kFailure, error.what()};
+  }
+  const bool secret =
+      (fs::status(cluster.keys).permissions() & fs::perms::others_all) == fs::perms::none;
+  return {"keys", cluster.keys, secret ? Verdict::kOk : Verdict::kFailure,
+          secret ? "closed to other users" : "every user may read them: chmod o= the file"};
+}
+
+Finding check_socket_limit(const std::string& name) {
+  long bytes = 0;
+  std::ifstream("/proc/sys/net/core/" + name) >> bytes;
+  const bool enough = bytes >= io::kSocketBufferBytes;
+  return {"socket buffers", "net.core." + name, warn_unless(enough),
+          enough
+              ? fmt::format("{} bytes", bytes)
+              : fmt::format("{} bytes, so bursts are lost and sent again: sysctl -w net.core.{}={}",
+                            bytes, name, io::kSocketBufferBytes)};
+}
+
+// An access node opens a socket for each group that it joins, and a server a file for each film.
+Finding check_open_files(const Cluster& cluster) {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  const double needed = 2 * cluster.budgets.access_streams + 1024;
+  return {"open files", "hard limit", warn_unless(files.rlim_max >= needed),
+          fmt::format("{}, where the budgets may need {:.0f}", files.rlim_max, needed)};
+}
+
+Finding check_memory(const Cluster& cluster, std::size_t access_nodes) {
+  const double film = cluster.budgets.synch_buffer_s * bytes_per_s(cluster.budgets.bitrate_kbps);
+  const double needed = access_nodes * (1.1 * film + kGiB / 4);
+  const double present = static_cast<double>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  return {"memory", "budgets.synch_buffer_s", present >= needed ? Verdict::kOk : Verdict::kFailure,
+          fmt::format("full synch buffers need {:.1f} GiB, and this machine has {:.1f}",
+                      needed / kGiB, present / kGiB)};
+}
+
+Finding check_etcd() {
+  const char* path = std::getenv("PATH");
+  for (const auto folder : absl::StrSplit(path == nullptr ? "" : path, ':')) {
+    const fs::path program = fs::path(std::string(folder)) / "etcd";
+    if (access(program.c_str(), X_OK) == 0) return {"etcd", "PATH", Verdict::kOk, program};
+  }
+  return {"etcd", "PATH", Verdict::kFailure, "not found: install the package etcd-server"};
+}
+
+// The middle of a few small durable writes to a file with no name.
+Seconds time_syncs(const fs::path& folder) {
+  const std::string action = "write in " + folder.string();
+  const os::Descriptor file(os::checked(open(folder.c_str(), O_TMPFILE | O_WRONLY, 0600), action));
+  std::array<Seconds, 5> times{};
+  for (Seconds& time : times) {
+    const Time start = io::Loop::now();
+    os::checked(write(file.get(), action.data(), action.size()), action);
+    os::checked(fdatasync(file.get()), action);
+    time = to_seconds(io::Loop::now() - start);
+  }
+  std::ranges::sort(times);
+  return times[times.size() / 2];
+}
+
+Finding check_disk(const Node& node) {
+  try {
+    fs::path folder = node.folder;
+    while (!fs::exists(folder)) folder = folder.parent_path();
+    const Seconds sync = time_syncs(folder);
+    const double free = fs::space(folder).available / kGiB;
+    const bool quick = node.name.role != Role::kStore || sync <= kSlowestSync;
+    return {"disk", node.name.to_string(), warn_unless(quick && free >= 2),
+            fmt::format("{:.1f} GiB free; a durable write takes {:.1f} ms", free, sync * 1000)};
+  } catch (const std::runtime_error& error) {
+    return {"disk", node.name.to_string(), Verdict::kFailure, error.what()};
+  }
+}
+
+}  // namespace
+
+std::vector<Finding> check_machine(const Cluster& cluster, const std::vector<Node>& local) {
+  const auto count = [&](Role role) {
+    return std::ranges::count(local, role, [](const Node& node) { return node.name.role; });
+  };
+  std::vector<Finding> findings{check_keys(cluster), check_socket_limit("rmem_max"),
+                                check_socket_limit("wmem_max"), check_open_files(cluster)};
+  if (count(Role::kAccess) > 0) findings.push_back(check_memory(cluster, count(Role::kAccess)));
+  if (count(Role::kStore) > 0) findings.push_back(check_etcd());
+  for (const Node& node : local) {
+    const Role role = node.name.role;
+    if (role == Role::kStore || role == Role::kServer) findings.push_back(check_disk(node));
+  }
+  return findings;
+}
+
+std::vector<Finding> diagnose(const Cluster& cluster) {
+  std::vector<Node> local = cluster.nodes;
+  std::erase_if(local, [](const Node& node) { return interface_of(node.address.ip).empty(); });
+  std::vector<Finding> findings{
+      {"addresses", cluster.file, warn_unless(!local.empty()),
+       fmt::format("this machine has {} of the {} nodes", local.size(), cluster.nodes.size())}};
+  std::ranges::move(check_machine(cluster, local), std::back_inserter(findings));
+  std::ranges::move(check_network(cluster, local), std::back_inserter(findings));
+  return findings;
+}
+
+}  // namespace kvod::upkeep

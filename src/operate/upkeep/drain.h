@@ -1,0 +1,22 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "operate/cluster/cluster.h"
+
+namespace kvod::upkeep {
+
+struct DrainOptions {
+  // Then stop the node, and wait until its supervisor has brought it back with all its links.
+  bool restart = false;
+  // Go ahead although a peer is unhealthy, or there is none.
+  bool force = false;
+  Seconds patience = 300;  // for each of those steps
+};
+
+// Has a server or an access node hand all its work to its peers, and returns {node, drained_s,
+// restarted}. Throws Error if that is unsafe or time runs out; a node with work is never stopped.
+nlohmann::json drain(const cluster::Cluster& cluster, cluster::NodeName name,
+                     const DrainOptions& options);
+
+}  // namespace kvod::upkeep

@@ -1,0 +1,157 @@
+#include "operate/upkeep/survey.h"
+
+#include <future>
+
+#include "base/core/error.h"
+#include "base/core/timecode.h"
+#include "operate/cluster/admin_client.h"
+#include "operate/cluster/credentials.h"
+#include "service/store/etcd/health.h"
+
+namespace kvod::upkeep {
+namespace {
+
+using cluster::Node;
+using cluster::Role;
+
+Json status_of(const store::MemberHealth& member) {
+  if (!member.answers) throw Error("down, or catching up");
+  return {{"healthy", true}, {"leads", member.leads}, {"database_bytes", member.database_bytes}};
+}
+
+std::string node_text(const Json& node) {
+  if (node.contains("leads")) {
+    return fmt::format("{}, {:.1f} MB", node["leads"] ? "leads" : "follows",
+                       node["database_bytes"].get<double>() / 1e6);
+  }
+  if (!node.contains("budget")) return "";
+  const auto number = [&](const char* where) {
+    return node.at(Json::json_pointer(where)).get<double>();
+  };
+  const std::string sending = fmt::format("sends {:.1f} of {:.0f} streams", number("/streams_sent"),
+                                          number("/budget/streams"));
+  if (node.contains("films")) {
+    return fmt::format("{}, holds {} films, lacks {}", sending, number("/films/held"),
+                       number("/films/missing"));
+  }
+  return fmt::format("{}, {} viewers, buffer {:.0f}% full, {} controls waiting", sending,
+                     number("/sessions"), 100 * number("/buffered") / number("/budget/buffer_s"),
+                     number("/policy/waiting_controls"));
+}
+
+// Says why the viewer gets what it gets.
+std::string source_of(const Json& session) {
+  if (session["waiting"]) return "its last control waits for capacity, and the picture goes on";
+  const std::string server =
+      session["server"].is_null() ? "" : fmt::format("server:{}", session["server"].dump());
+  if (session["mode"] == "pause") return "paused, keeping its reservation";
+  if (session["mode"] == "scan") return "scanning on a private interaction stream";
+  const std::string feed =
+      server.empty() ? "from the synch buffer alone"
+                     : fmt::format("fed by stream {} of {}", session["stream"].dump(), server);
+  if (session["merging"]) return fmt::format("merging: on a private patch, then {}", feed);
+  return fmt::format("on a virtual stream with {} others, {}", session["fellow_riders"].dump(),
+                     feed);
+}
+
+Json gather_sessions(const cluster::Cluster& cluster, const std::string& path,
+                     const cluster::AdminClient::Query& query) {
+  const cluster::AdminClient admin(cluster::load_keys(cluster));
+  Json found{{"sessions", Json::array()}, {"unanswered", Json::array()}};
+  for (const Json& answer : ask_all(cluster.all(Role::kAccess), [&](const Node& node) {
+         return admin.get(node, path, query);
+       })) {
+    if (answer.contains("trouble")) found["unanswered"].push_back(answer["trouble"]);
+    for (Json session : answer.value("sessions", Json::array())) {
+      session["node"] = answer["node"];
+      session["why"] = source_of(session);
+      found["sessions"].push_back(std::move(session));
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+std::vector<Json> ask_all(const std::vector<Node>& nodes,
+                          const std::function<Json(const Node&)>& ask) {
+  std::vector<std::future<Json>> asked;
+  asked.reserve(nodes.size());
+  for (const Node& node : nodes) asked.push_back(std::async(std::launch::async, ask, node));
+  std::vector<Json> answers(nodes.size());
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    try {
+      answers[i] = asked[i].get();
+    } catch (const Error& error) {
+      answers[i] = {{"healthy", false}, {"trouble", error.what()}};
+    }
+    answers[i]["node"] = nodes[i].name.to_string();
+    answers[i]["address"] = nodes[i].address.to_string();
+  }
+  return answers;
+}
+
+Json survey(const cluster::Cluster& cluster) {
+  const cluster::AdminClient admin(cluster::load_keys(cluster));
+  const std::vector<store::MemberHealth> members =
+      store::probe_members(cluster::store_config(cluster));
+  std::vector<Node> asked = cluster.nodes;
+  std::erase_if(asked, [](const Node& node) { return node.name.role == Role::kRelay; });
+  const std::vector<Json> nodes = ask_all(asked, [&](const Node& node) -> Json {
+    if (node.name.role == Role::kStore) return status_of(members[node.name.id]);
+    if (node.name.role != Role::kGateway) return admin.get(node, "/status");
+    if (!cluster::is_healthy(node)) throw Error("does not answer");
+    return {{"healthy", true}};
+  });
+
+  bool healthy = true;
+  std::size_t viewers = 0;
+  std::map<std::string, double> streams;
+  for (const Json& node : nodes) {
+    healthy &= node["healthy"].get<bool>();
+    viewers += node.value("sessions", 0);
+    streams[node.value("role", "")] += node.value("streams_sent", 0.0);
+  }
+  return {{"healthy", healthy},
+          {"viewers", viewers},
+          {"server_streams", streams["server"]},
+          {"plant_streams", streams["access"]},
+          {"nodes", nodes}};
+}
+
+std::string survey_text(const Json& survey) {
+  std::string text;
+  for (const Json& node : survey["nodes"]) {
+    const std::string state = node["healthy"] ? "ok" : node["trouble"].get<std::string>();
+    text += fmt::format("{:<11} {:<21} {}  {}\n", node["node"].get<std::string>(),
+                        node["address"].get<std::string>(), state, node_text(node));
+  }
+  return text + fmt::format("{} viewers on {:.1f} server streams and {:.1f} plant streams\n",
+                            survey["viewers"].dump(), survey["server_streams"].get<double>(),
+                            survey["plant_streams"].get<double>());
+}
+
+Json sessions_of_subscriber(const cluster::Cluster& cluster, SubscriberId subscriber) {
+  return gather_sessions(cluster, "/session", {{"subscriber", std::to_string(raw(subscriber))}});
+}
+
+Json sessions_of_title(const cluster::Cluster& cluster, const std::string& title) {
+  return gather_sessions(cluster, "/title", {{"name", title}});
+}
+
+std::string sessions_text(const Json& found) {
+  std::string text = found["sessions"].empty() ? "no open session\n" : "";
+  for (const Json& session : found["sessions"]) {
+    const double position = session["position"];
+    text +=
+        fmt::format("subscriber {} at {} on {}: {} at {}, sent {:.1f} s ahead\n  {}\n",
+                    session["subscriber"].dump(), session["box"].get<std::string>(),
+                    session["node"].get<std::string>(), session["title"].dump(), timecode(position),
+                    std::max(0.0, session["sent_until"].get<double>() - position),
+                    session["why"].get<std::string>());
+  }
+  for (const Json& reason : found["unanswered"]) text += reason.get<std::string>() + '\n';
+  return text;
+}
+
+}  // namespace kvod::upkeep

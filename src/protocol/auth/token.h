@@ -1,0 +1,61 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/core/ids.h"
+#include "protocol/auth/keys.h"
+
+namespace kvod::auth {
+
+using WallTime = std::chrono::sys_seconds;
+
+// For shells only: logic is handed its time.
+inline WallTime wall_now() {
+  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+}
+
+// What the billing system vouches for.
+struct Claim {
+  // Longer than any film with its pauses, and than the error of a clock in the wrong time zone.
+  static constexpr std::chrono::hours kGrace{48};
+
+  SubscriberId subscriber{};
+  WallTime expires{};
+
+  // Whether a newcomer may be admitted.
+  bool admits(WallTime now) const { return now < expires; }
+  // Whether a ticket, a save or a recall is honoured. A session already held needs no clock.
+  bool continues(WallTime now) const { return now - kGrace < expires; }
+
+  bool operator==(const Claim&) const = default;
+};
+
+// The signature is never sent to a node: it is the key of the envelopes, which a node works out
+// from the claim. So a token that was forged or altered opens nothing.
+struct Token {
+  Claim claim;
+  Key signature{};
+
+  static Token issue(const Keys& keys, Claim claim);
+  static std::optional<Token> parse(std::string_view text);
+  std::string to_string() const;
+  bool is_genuine(const Keys& keys) const;
+};
+
+// A ticket shows any access node that a session was admitted.
+class Tickets {
+ public:
+  explicit Tickets(const Keys& keys) : key_(keys.derive("ticket")) {}
+
+  std::string issue(SubscriberId subscriber, TitleId title, std::uint64_t session) const;
+  bool verify(std::string_view ticket, SubscriberId subscriber, TitleId title,
+              std::uint64_t session) const;
+
+ private:
+  Key key_;
+};
+
+}  // namespace kvod::auth

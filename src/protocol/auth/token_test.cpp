@@ -1,0 +1,117 @@
+#include "protocol/auth/token.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/core/error.h"
+#include "base/core/random.h"
+
+namespace kvod::auth {
+namespace {
+
+using namespace std::chrono_literals;
+
+const Keys kKeys = Keys::from_seed(1);
+const Claim kClaim{SubscriberId{42}, WallTime(1'800'000'000s)};
+
+TEST(Token, SurvivesBeingWrittenDown) {
+  const auto token = Token::parse(Token::issue(kKeys, kClaim).to_string() + "\r\n");
+  ASSERT_TRUE(token);
+  EXPECT_EQ(token->claim, kClaim);
+  EXPECT_TRUE(token->is_genuine(kKeys));
+  EXPECT_FALSE(token->is_genuine(Keys::from_seed(2)));
+}
+
+TEST(Token, NoMutationIsGenuine) {
+  const std::string good = Token::issue(kKeys, kClaim).to_string();
+  Random random(1);
+  for (int round = 0; round < 20'000; ++round) {
+    std::string text = good;
+    text[random.below(text.size())] ^= static_cast<char>(1 + random.below(255));
+    if (random.chance(0.2)) text.resize(random.below(2 * text.size()), 'A');
+    const auto token = Token::parse(text);
+    ASSERT_FALSE(token && token->is_genuine(kKeys)) << text;
+  }
+}
+
+TEST(Claim, StopsAdmittingAtExpiryButLetsASessionGoOn) {
+  EXPECT_TRUE(kClaim.admits(kClaim.expires - 1s));
+  EXPECT_FALSE(kClaim.admits(kClaim.expires));
+  EXPECT_TRUE(kClaim.continues(kClaim.expires + 30h));
+  EXPECT_FALSE(kClaim.continues(kClaim.expires + Claim::kGrace));
+}
+
+TEST(Tickets, NameOneSessionOfOneSubscriberOnOneTitle) {
+  const std::string ticket = Tickets(kKeys).issue(SubscriberId{1}, TitleId{2}, 3);
+  const Tickets elsewhere(kKeys);
+  EXPECT_TRUE(elsewhere.verify(ticket, SubscriberId{1}, TitleId{2}, 3));
+  EXPECT_FALSE(elsewhere.verify(ticket, SubscriberId{9}, TitleId{2}, 3));
+  EXPECT_FALSE(elsewhere.verify(ticket, SubscriberId{1}, TitleId{9}, 3));
+  EXPECT_FALSE(elsewhere.verify(ticket, SubscriberId{1}, TitleId{2}, 9));
+  EXPECT_FALSE(elsewhere.verify("", SubscriberId{1}, TitleId{2}, 3));
+  EXPECT_FALSE(Tickets(Keys::from_seed(2)).verify(ticket, SubscriberId{1}, TitleId{2}, 3));
+}
+
+TEST(LinkSigner, RefusesAnyChangeAndAnyOtherCluster) {
+  const LinkSigner signer(kKeys);
+  Bytes datagram{1, 2, 3};
+  signer.sign(datagram);
+  EXPECT_THAT(signer.verify(datagram).value(), testing::ElementsAre(1, 2, 3));
+  EXPECT_FALSE(LinkSigner(Keys::from_seed(2)).verify(datagram));
+  for (std::size_t at = 0; at < datagram.size(); ++at) {
+    Bytes changed = datagram;
+    changed[at] ^= 1;
+    EXPECT_FALSE(signer.verify(changed));
+    EXPECT_FALSE(signer.verify(ByteView(datagram).first(at)));
+  }
+}
+
+TEST(Admin, NeedsThisClustersPassword) {
+  EXPECT_TRUE(is_admin(kKeys, "Bearer " + admin_password(kKeys)));
+  EXPECT_FALSE(is_admin(kKeys, "Bearer " + admin_password(Keys::from_seed(2))));
+  EXPECT_FALSE(is_admin(kKeys, "Bearer " + Token::issue(kKeys, kClaim).to_string()));
+  EXPECT_FALSE(is_admin(kKeys, "Bearer "));
+  EXPECT_FALSE(is_admin(kKeys, ""));
+}
+
+class KeyFile : public testing::Test {
+ protected:
+  ~KeyFile() override { std::filesystem::remove(file); }
+  const std::filesystem::path file = fmt::format("{}kvod-keys-{}", testing::TempDir(), getpid());
+};
+
+TEST_F(KeyFile, IsPrivateAndNeverReplaced) {
+  using std::filesystem::perms;
+  const Keys keys = Keys::generate();
+  keys.save(file);
+  EXPECT_EQ(std::filesystem::status(file).permissions(), perms::owner_read | perms::owner_write);
+  EXPECT_THROW(Keys::generate().save(file), Error);
+  EXPECT_EQ(Keys::load(file), keys);
+}
+
+TEST_F(KeyFile, MayComeFromWindows) {
+  const std::string digits(64, 'A');
+  std::ofstream(file) << "\xEF\xBB\xBF" << "billing=\"" << digits << "\"\r\ncluster = \"" << digits
+                      << "\"\r\n";
+  EXPECT_EQ(Keys::load(file).cluster[31], 0xAA);
+}
+
+TEST_F(KeyFile, AnOldKeyKeptBesideTheNewOneIsNotUsed) {
+  const std::string was = '"' + std::string(64, '1') + "\"\n";
+  const std::string is = '"' + std::string(64, '2') + "\"  # since May\n";
+  std::ofstream(file) << "# billing = " << was << "billing = " << is << "old_cluster = " << was
+                      << "  cluster = " << is;
+  EXPECT_EQ(Keys::load(file).billing[0], 0x22);
+  EXPECT_EQ(Keys::load(file).cluster[0], 0x22);
+}
+
+TEST_F(KeyFile, NamesTheKeyThatIsBroken) {
+  std::ofstream(file) << "billing = \"" << std::string(64, 'a') << "\"\ncluster = \"abc\"\n";
+  EXPECT_THAT([&] { Keys::load(file); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("no line cluster")));
+}
+
+}  // namespace
+}  // namespace kvod::auth

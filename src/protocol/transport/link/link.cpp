@@ -1,0 +1,191 @@
+#include "protocol/transport/link/link.h"
+
+#include <algorithm>
+#include <array>
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+using wire::link::Frame;
+
+constexpr Duration kAckDelay = 4ms;
+constexpr Duration kResend = 20ms;
+// Once a heartbeat is overdue we probe fast, so that a burst of loss is not taken for a failure.
+constexpr Duration kOverdue = 120ms;
+constexpr Duration kProbe = 5ms;
+// Dozens of resends. A peer that leaves a hole for so long does not know that it owes the segment.
+constexpr Duration kLongestHole = 1s;
+
+constexpr std::size_t kWindow = 128;  // segments
+constexpr std::size_t kResendBurst = 8;
+constexpr std::size_t kMaxOutbox = 100'000;  // a peer so far behind is better started afresh
+constexpr std::size_t kFieldBytes = 3;       // a message's tag and length
+
+constexpr Duration kRoundTripAging = 20us;  // for each sample, so that a longer path is learnt
+
+Time time_of(std::int64_t nanoseconds) { return Time(Duration(nanoseconds)); }
+
+// No clock reads over 70 years, and sums of such times cannot overflow.
+bool has_sane_times(const Frame& frame) {
+  constexpr std::int64_t kMost = std::int64_t{1} << 61;
+  return std::ranges::all_of(std::array{frame.sent_ns(), frame.echo_ns(), frame.echo_held_ns()},
+                             [](std::int64_t time) { return time > -kMost && time < kMost; });
+}
+
+}  // namespace
+
+void Link::send(wire::link::Message message) {
+  if (up_) outbox_.push_back(std::move(message));
+}
+
+bool Link::carries(const Frame& frame) const {
+  return up_ && frame.incarnation() == peer_incarnation_ &&
+         frame.peer_incarnation() == incarnation_;
+}
+
+Link::Outcome Link::receive(Time now, Frame frame) {
+  Outcome outcome;
+  if (!has_sane_times(frame)) return outcome;
+  // Only a frame that has lately heard this very incarnation can be trusted not to be an old one.
+  const bool hears_us =
+      frame.peer_incarnation() == incarnation_ && time_of(frame.echo_ns()) > now - kTimeout;
+  // A peer that counts a segment which we have yet to send would drop the true one as a repeat.
+  if (up_ && (!carries(frame) || frame.received() > segments_sent_)) {
+    if (!hears_us) return outcome;
+    reset();
+    outcome.went_down = true;
+  }
+  hear(now, frame);
+  if (!up_ && hears_us && !outcome.went_down) {
+    up_ = outcome.came_up = true;
+    echoed_ = Time::min();
+    round_trip_ = kTimeout;
+    answer_at_ = now;
+  }
+  if (up_) {
+    measure(now, frame);
+    accept(now, std::move(frame), outcome);
+  }
+  return outcome;
+}
+
+void Link::hear(Time now, const Frame& frame) {
+  if (frame.incarnation() != peer_incarnation_) {
+    peer_incarnation_ = frame.incarnation();
+    answer_at_ = now;
+  } else if (time_of(frame.sent_ns()) < peer_sent_at_) {
+    return;
+  }
+  peer_sent_at_ = time_of(frame.sent_ns());
+  heard_at_ = now;
+}
+
+void Link::measure(Time now, const Frame& frame) {
+  const Time echo = time_of(frame.echo_ns());
+  if (echo <= echoed_) return;
+  echoed_ = echo;
+  progress_at_ = now;
+
+  // As in NTP, the quickest round trips say the most about the peer's clock.
+  const Duration round_trip = std::max(now - echo - Duration(frame.echo_held_ns()), 0ns);
+  round_trip_ += kRoundTripAging;
+  if (round_trip > round_trip_) return;
+  round_trip_ = round_trip;
+  offset_ = to_seconds(time_of(frame.sent_ns()) + round_trip / 2 - now);
+}
+
+void Link::accept(Time now, Frame frame, Outcome& outcome) {
+  while (!unacknowledged_.empty() &&
+         unacknowledged_.front().content.segment() <= frame.received()) {
+    unacknowledged_.pop_front();
+  }
+  const std::uint64_t segment = frame.segment();
+  if (segment == 0) return;
+  answer_at_ = std::min(answer_at_, now + kAckDelay);
+  if (segment > segments_received_ && segment <= segments_received_ + kWindow) {
+    if (early_.empty()) hole_since_ = now;
+    early_[segment] = std::move(frame);
+  }
+  while (auto next = early_.extract(segments_received_ + 1)) {
+    ++segments_received_;
+    hole_since_ = now;
+    std::ranges::move(*next.mapped().mutable_messages(), std::back_inserter(outcome.messages));
+  }
+}
+
+Link::Outcome Link::advance(Time now) {
+  Outcome outcome;
+  const bool blocked = !early_.empty() && now >= hole_since_ + kLongestHole;
+  if (up_ && (now >= progress_at_ + kTimeout || outbox_.size() > kMaxOutbox || blocked)) {
+    reset();
+    outcome.went_down = true;
+  }
+  if (now >= resend_time()) {
+    // A peer that is overdue may be only late, and has all its other links' resends to read too.
+    const std::size_t burst = now < progress_at_ + kOverdue ? kResendBurst : 1;
+    for (Segment& segment : unacknowledged_) {
+      if (outcome.resent++ == burst) break;
+      segment.sent_at = now;
+      outcome.frames.push_back(frame_of(now, segment));
+    }
+    outcome.resent = outcome.frames.size();
+  }
+  flush(now, outcome);
+  if (now >= std::min(answer_at_, heartbeat_time())) outcome.frames.push_back(bare_frame(now));
+  return outcome;
+}
+
+void Link::flush(Time now, Outcome& outcome) {
+  while (can_flush()) {
+    Segment& segment = unacknowledged_.emplace_back(Segment{{}, now});
+    segment.content.set_segment(++segments_sent_);
+    for (std::size_t bytes = 0; !outbox_.empty(); outbox_.pop_front()) {
+      bytes += outbox_.front().ByteSizeLong() + kFieldBytes;
+      if (bytes > kMaxContent) break;
+      *segment.content.add_messages() = std::move(outbox_.front());
+    }
+    outcome.frames.push_back(frame_of(now, segment));
+  }
+}
+
+Frame Link::bare_frame(Time now) {
+  Frame frame;
+  frame.set_incarnation(incarnation_);
+  frame.set_peer_incarnation(peer_incarnation_);
+  frame.set_sent_ns(now.time_since_epoch().count());
+  frame.set_echo_ns(peer_sent_at_.time_since_epoch().count());
+  frame.set_echo_held_ns((now - heard_at_).count());
+  frame.set_received(segments_received_);
+  spoke_at_ = now;
+  answer_at_ = kNever;
+  return frame;
+}
+
+Frame Link::frame_of(Time now, const Segment& segment) {
+  Frame frame = bare_frame(now);
+  frame.MergeFrom(segment.content);
+  return frame;
+}
+
+void Link::reset() { *this = Link(random_); }
+
+bool Link::can_flush() const { return !outbox_.empty() && unacknowledged_.size() < kWindow; }
+
+Time Link::resend_time() const {
+  if (unacknowledged_.empty()) return kNever;
+  return unacknowledged_.front().sent_at + kResend + round_trip_;
+}
+
+Time Link::heartbeat_time() const {
+  const Time usual = spoke_at_ + kHeartbeat;
+  return up_ ? std::min(usual, std::max(progress_at_ + kOverdue, spoke_at_ + kProbe)) : usual;
+}
+
+Time Link::deadline() const {
+  if (can_flush()) return spoke_at_;
+  return std::min(
+      {answer_at_, heartbeat_time(), resend_time(), up_ ? progress_at_ + kTimeout : kNever});
+}
+
+}  // namespace kvod::transport

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/core/random.h"
+#include "base/core/time.h"
+#include "protocol/wire/link.pb.h"
+
+namespace kvod::transport {
+
+// One end of the link between an access node and a server. While it is up, messages arrive once
+// and in order. When it goes down all that is on its way is dropped, and the other end is sure to
+// go down too before it is up again.
+class Link {
+ public:
+  static constexpr Duration kHeartbeat = std::chrono::milliseconds(50);
+  // Without news that the peer hears us. A cut in either direction stops that news.
+  static constexpr Duration kTimeout = std::chrono::milliseconds(300);
+  static constexpr std::size_t kMaxContent = 1280;  // bytes of messages or asks in one frame
+
+  // What a call brought about, in this order.
+  struct Outcome {
+    bool went_down = false;
+    bool came_up = false;
+    std::vector<wire::link::Message> messages;
+    std::vector<wire::link::Frame> frames;  // to send
+    std::size_t resent = 0;
+  };
+
+  explicit Link(Random random) : random_(random), incarnation_(random_.next()) {}
+
+  void send(wire::link::Message message);  // dropped unless the link is up
+  Outcome receive(Time now, wire::link::Frame frame);
+  Outcome advance(Time now);
+  Time deadline() const;
+
+  // A frame with no messages, for asks to ride on.
+  wire::link::Frame bare_frame(Time now);
+  // Whether `frame` belongs to the link as it is up now.
+  bool carries(const wire::link::Frame& frame) const;
+
+  void reset();
+  // This process stood still for `pause`, which is no fault of the peer's.
+  void forgive(Duration pause) {
+    progress_at_ += pause;
+    hole_since_ += pause;
+  }
+
+  bool up() const { return up_; }
+  // The peer's clock minus ours.
+  Seconds offset() const { return offset_; }
+
+ private:
+  struct Segment {
+    wire::link::Frame content;
+    Time sent_at;
+  };
+
+  void hear(Time now, const wire::link::Frame& frame);
+  void measure(Time now, const wire::link::Frame& frame);
+  void accept(Time now, wire::link::Frame frame, Outcome& outcome);
+  void flush(Time now, Outcome& outcome);
+  wire::link::Frame frame_of(Time now, const Segment& segment);
+  bool can_flush() const;
+  Time resend_time() const;
+  Time heartbeat_time() const;
+
+  Random random_;
+  std::uint64_t incarnation_;
+  std::uint64_t peer_incarnation_ = 0;
+  bool up_ = false;
+
+  Time spoke_at_ = Time::min();
+  Time answer_at_ = kNever;
+  Time heard_at_;
+  Time peer_sent_at_;  // by its clock
+  Time echoed_;        // the newest of our own times that it has echoed
+  Time progress_at_;
+
+  Duration round_trip_{};  // the shortest of late
+  Seconds offset_ = 0;
+
+  std::deque<wire::link::Message> outbox_;
+  std::deque<Segment> unacknowledged_;
+  std::uint64_t segments_sent_ = 0;
+  std::uint64_t segments_received_ = 0;
+  std::map<std::uint64_t, wire::link::Frame> early_;
+  Time hole_since_;  // when the segment that those wait for became the next one due
+};
+
+}  // namespace kvod::transport

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "protocol/auth/keys.h"
+#include "protocol/transport/agenda.h"
+#include "protocol/transport/counters.h"
+#include "protocol/transport/link/link.h"
+#include "protocol/wire/network.h"
+
+namespace kvod::transport {
+
+// A node's links to all its peers: an access node's to the servers, or a server's to the nodes.
+class Links {
+ public:
+  using PeerId = std::uint32_t;
+  using Asks = google::protobuf::RepeatedPtrField<wire::link::Ask>;
+
+  // Every call may send.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void link_up(Time now, PeerId peer) = 0;
+    virtual void link_down(Time now, PeerId peer) = 0;
+    virtual void message(Time now, PeerId peer, const wire::link::Message& message) = 0;
+    // Comes with every frame, while the link is up.
+    virtual void clock_read(Time /*now*/, PeerId /*peer*/, Seconds /*offset*/) {}
+    virtual void asks(Time /*now*/, PeerId /*peer*/, const Asks& /*asks*/) {}
+    // Asked at every heartbeat of a link that is up. If so it is reset, and both ends start afresh.
+    virtual bool is_stuck(Time /*now*/, PeerId /*peer*/) { return false; }
+  };
+
+  Links(PeerId self, const auth::Keys& keys, std::uint64_t seed, wire::Network& network,
+        Listener& listener, Counters& counters);
+
+  // Starts calling a peer. One that calls us needs no introduction, as it holds the cluster's key.
+  void call(Time now, PeerId peer, Address address);
+
+  // Comes first whenever the node is given the time. True if the process has just woken from a
+  // pause so long that its peers have given it up; then every link has gone down.
+  bool check_for_pause(Time now);
+
+  void receive(Time now, Address from, ByteView datagram);
+  void advance(Time now);
+  Time deadline() const;
+
+  void send(PeerId peer, wire::link::Message message);
+  void ask(Time now, PeerId peer, std::span<const wire::link::Ask> asks);
+
+  bool is_up(PeerId peer) const;
+  std::size_t count_up() const { return count_up_; }
+  Address address_of(PeerId peer) const { return peers_.at(peer).address; }
+  wire::link::Revision revision_of(PeerId peer) const { return peers_.at(peer).revision; }
+  Seconds offset_of(PeerId peer) const;
+
+ private:
+  struct Peer : Appointment {
+    PeerId id;
+    Address address;
+    Link link;
+    Time heard;
+    wire::link::Revision revision{};
+  };
+
+  Peer& meet(Time now, PeerId id, Address address);
+  void carry_out(Time now, Peer& peer, Link::Outcome outcome);
+  void transmit(const Peer& peer, wire::link::Frame& frame);
+
+  PeerId self_;
+  auth::LinkSigner signer_;
+  Random random_;
+  wire::Network& network_;
+  Listener& listener_;
+  Counters& counters_;
+  Agenda<Peer> agenda_;
+  std::map<PeerId, Peer> peers_;
+  std::size_t count_up_ = 0;
+  Time running_at_ = kNever;
+};
+
+}  // namespace kvod::transport

@@ -1,0 +1,211 @@
+#include "protocol/transport/reassembly.h"
+
+#include <algorithm>
+
+#include "protocol/transport/parity.h"
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A block and its parity leave as one burst, so a short silence means that the rest was lost.
+constexpr Duration kQuiet = 5ms;
+constexpr Duration kUnhurried = 60ms;
+// Chance seldom loses so many in a row. More likely the sender, or this reader, was held up in the
+// middle of the burst, and then a whole crowd would ask for what is about to come.
+constexpr std::size_t kLongRun = 10;
+constexpr Duration kHeldUp = 250ms;
+constexpr Duration kParityRemembered = 1s;
+constexpr Duration kMaxSpread = 50ms;
+constexpr Duration kBatch = 2ms;  // the least time between two rounds of asking
+
+// After this many asks that brought nothing the path is in trouble, and more would add to it.
+constexpr int kPromptAsks = 3;
+constexpr Duration kSlowestRetry = 250ms;
+
+constexpr std::size_t kMaxListed = 256;    // so that a hole fits a datagram
+constexpr std::size_t kAlwaysListed = 32;  // fewer are never worth the whole block
+
+std::size_t memory_of(wire::Shape shape) { return shape.packets() * shape.datagram(); }
+
+}  // namespace
+
+struct Reassembler::Entry {
+  PartialBlock block;
+  Address source;
+  Time heard;
+  Time asked_at{};
+  Time unanswered_since{};
+  int asks = 0;
+  int unanswered = 0;
+  std::size_t reached = 0;  // one past the highest packet that came by itself
+};
+
+Reassembler::Reassembler(ReassemblyLimits limits, Owner& owner)
+    : limits_(limits), owner_(owner), round_trip_(limits.round_trip) {}
+
+Reassembler::~Reassembler() = default;
+
+void Reassembler::receive(Time now, Address from, ByteView datagram) {
+  ++counters_.packets;
+  const auto header = wire::read_header(datagram);
+  if (!header || header->index >= header->shape.packets() + max_parity(header->shape)) {
+    ++counters_.malformed;
+    return;
+  }
+  if (header->index >= header->shape.packets() + kLongRun) much_parity_at_ = now;
+  Entry* entry = entry_for(now, *header, nullptr);
+  if (entry != nullptr && entry->block.shape() != header->shape) {
+    ++counters_.malformed;
+  } else if (entry && entry->block.add(header->index, datagram.subspan(wire::kHeaderBytes))) {
+    entry->reached = std::max<std::size_t>(entry->reached, header->index + 1);
+    took(now, from, *entry);
+  } else {
+    ++counters_.unwanted;
+  }
+}
+
+void Reassembler::receive(Time now, Address from, const wire::Placed& packets) {
+  const wire::Block& block = *packets.block;
+  const std::size_t count = std::popcount(packets.mask);
+  counters_.packets += count;
+  Entry* entry = entry_for(now, {block.name(), block.shape()}, packets.block);
+  if (entry != nullptr && entry->block.shape() != block.shape()) {
+    counters_.malformed += count;
+    return;
+  }
+  std::size_t added = 0;
+  packets.for_each([&](wire::PacketIndex index) {
+    if (entry != nullptr && entry->block.add(index, block.payload(index))) ++added;
+  });
+  counters_.unwanted += count - added;
+  if (added > 0) took(now, from, *entry);
+}
+
+void Reassembler::took(Time now, Address from, Entry& entry) {
+  entry.source = from;
+  if (now != entry.heard || entry.unanswered > 0) learn(now, entry);
+  if (entry.block.lacking() > 0) [[likely]] {
+    return;
+  }
+
+  ++counters_.blocks;
+  counters_.mended += entry.block.lost();
+  spread_ -= spread_ / 16;
+  owner_.assembled(now, std::move(remove(entry.block.name())->block).finish());
+}
+
+// Null for a block that is not wanted. A new one is made in `storage`, if there is any.
+Reassembler::Entry* Reassembler::entry_for(Time now, const wire::PacketHeader& header,
+                                           const std::shared_ptr<wire::Block>& storage) {
+  if (latest_ != nullptr && latest_->block.name() == header.block) [[likely]] {
+    return latest_;
+  }
+  if (const auto found = partials_.find(header.block); found != partials_.end()) {
+    return latest_ = found->second.get();
+  }
+  if (!owner_.wants(now, header.block)) return nullptr;
+  make_room(memory_of(header.shape));
+  bytes_ += memory_of(header.shape);
+  PartialBlock block(
+      storage ? storage
+              : std::make_shared<wire::Block>(wire::Block::Blank(), header.block, header.shape));
+  auto& entry = partials_[header.block];
+  entry = std::make_unique<Entry>(Entry{std::move(block), {}, now});
+  deadline_ = std::min(deadline_, ask_time(now, *entry));
+  return latest_ = entry.get();
+}
+
+void Reassembler::make_room(std::size_t bytes) {
+  while (!partials_.empty() && bytes_ + bytes > limits_.bytes) {
+    const auto idlest = std::ranges::min_element(partials_, {}, [](const auto& partial) {
+      return std::pair(partial.second->heard, partial.first);
+    });
+    abandon(idlest->first);
+  }
+}
+
+void Reassembler::abandon(wire::BlockName name) {
+  ++counters_.abandoned;
+  remove(name);
+  owner_.abandoned(name);
+}
+
+// Measures the round trip and the jitter from a packet that was of use.
+void Reassembler::learn(Time now, Entry& entry) {
+  const Duration waited = now - entry.unanswered_since;
+  const bool straggler = entry.unanswered > 0 ? waited < limits_.round_trip / 4 : entry.asks == 0;
+  if (straggler) {
+    spread_ = std::clamp(now - entry.heard, spread_, kMaxSpread);
+  } else if (entry.unanswered > 0) {
+    // A long wait may be a lost ask rather than a long path, so it counts for less.
+    round_trip_ +=
+        (std::min(waited, kSlowestRetry) - round_trip_) / (waited < round_trip_ ? 2 : 16);
+  }
+  entry.heard = now;
+  if (std::exchange(entry.unanswered, 0) > 0) deadline_ = std::min(deadline_, ask_time(now, entry));
+}
+
+bool Reassembler::broke_off(const Entry& entry) const {
+  const std::size_t packets = entry.block.shape().packets();
+  if (entry.reached == 0 || entry.reached > packets) return false;
+  return entry.reached + kLongRun < packets || entry.heard < much_parity_at_ + kParityRemembered;
+}
+
+Time Reassembler::ask_time(Time now, const Entry& entry) const {
+  const Duration quiet = kQuiet + spread_ * 3 / 2;
+  if (entry.asks == 0) {
+    if (owner_.urgent(now, entry.block.name())) return entry.heard + quiet;
+    return entry.heard + quiet + (broke_off(entry) ? kHeldUp : kUnhurried);
+  }
+  const int doublings = std::clamp(entry.unanswered - kPromptAsks + 1, 0, 8);
+  const Duration retry = std::min((round_trip_ + quiet) * (1 << doublings), kSlowestRetry);
+  return std::max(entry.asked_at + retry, entry.heard + quiet);
+}
+
+std::vector<Hole> Reassembler::take_holes(Time now) {
+  std::vector<Hole> holes;
+  if (now < deadline_) return holes;
+  std::vector<wire::BlockName> names;
+  names.reserve(partials_.size());
+  for (const auto& [name, entry] : partials_) names.push_back(name);
+  std::ranges::sort(names);  // the map's own order differs from run to run
+
+  Time next = kNever;
+  for (const wire::BlockName& name : names) {
+    Entry& entry = *partials_.at(name);
+    if (ask_time(now, entry) <= now) {
+      if (now - entry.heard >= limits_.give_up || !owner_.wants(now, name)) {
+        abandon(name);
+        continue;
+      }
+      PacketList packets = entry.block.needed(entry.asks);
+      counters_.asked += packets.size();
+      if (packets.size() > std::max(kAlwaysListed, entry.block.shape().packets() * 7 / 8)) {
+        packets.clear();
+      }
+      packets.resize(std::min(packets.size(), kMaxListed));
+      holes.push_back({name, entry.source, entry.asks++, std::move(packets)});
+      entry.asked_at = now;
+      if (entry.unanswered++ == 0) entry.unanswered_since = now;
+    }
+    next = std::min(next, ask_time(now, entry));
+  }
+  deadline_ = std::max(next, now + kBatch);
+  return holes;
+}
+
+void Reassembler::forget(const wire::BlockName& name) {
+  if (partials_.contains(name)) remove(name);
+}
+
+std::unique_ptr<Reassembler::Entry> Reassembler::remove(wire::BlockName name) {
+  std::unique_ptr<Entry> entry = std::move(partials_.extract(name).mapped());
+  bytes_ -= memory_of(entry->block.shape());
+  if (latest_ == entry.get()) latest_ = nullptr;
+  if (partials_.empty()) deadline_ = kNever;
+  return entry;
+}
+
+}  // namespace kvod::transport

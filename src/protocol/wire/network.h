@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <bit>
+
+#include "base/core/address.h"
+#include "base/core/time.h"
+#include "protocol/wire/block.h"
+
+// The seam between logic and I/O. Servers, access nodes and boxes are Endpoints that act through a
+// Network; a daemon backs that with sockets, and the simulator with queues.
+namespace kvod::wire {
+
+enum class Purpose : std::uint8_t { kService, kInteraction, kParity, kRepair };
+
+// Packets of one block that leave together.
+struct Train {
+  BlockRef block;
+  Purpose purpose = Purpose::kService;
+  absl::InlinedVector<PacketIndex, 12> slots;  // empty: all of them
+
+  std::size_t packets() const { return slots.empty() ? block->count() : slots.size(); }
+
+  // What budgets and reports count: no headers, and no authentication tag.
+  double payload_bytes() const {
+    const Shape& shape = block->shape();
+    return static_cast<double>(packets() * (shape.bytes - kTagBytes)) /
+           static_cast<double>(shape.packets());
+  }
+};
+
+// Data packets of one block that arrived together, and that the driver has put in their places in
+// `block`, whose other bytes mean nothing. The endpoint may keep that block and fill in the rest.
+struct Placed {
+  std::shared_ptr<Block> block;
+  std::size_t first = 0;
+  std::uint64_t mask = 0;  // bit i stands for packet first + i
+
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    for (std::uint64_t left = mask; left != 0; left &= left - 1) {
+      visit(static_cast<PacketIndex>(first + std::countr_zero(left)));
+    }
+  }
+};
+
+// No call blocks, fails or calls back into its caller.
+class Network {
+ public:
+  virtual ~Network() = default;
+  virtual void send(Address to, ByteView datagram) = 0;
+  virtual void send(Address to, Train train) = 0;
+  virtual void join(Address group) = 0;
+  virtual void leave(Address group) = 0;
+};
+
+// Logic that touches no socket, disk, clock or unseeded randomness. One thread drives it. The
+// deadline can change with any call.
+class Endpoint {
+ public:
+  virtual ~Endpoint() = default;
+  virtual void receive(Time now, Address from, ByteView datagram) = 0;
+  // The same as receiving each of them, but with the chance to save a copy.
+  virtual void receive_placed(Time now, Address from, const Placed& packets) {
+    packets.for_each(
+        [&](PacketIndex index) { receive(now, from, packets.block->datagram(index)); });
+  }
+  // Boxes' messages have been coming faster than it reads them, and the driver has dropped some.
+  virtual void overwhelmed(Time /*now*/) {}
+  virtual void advance(Time now) = 0;
+  virtual Time deadline() const = 0;
+};
+
+}  // namespace kvod::wire

@@ -1,0 +1,57 @@
+#include "protocol/wire/packet.h"
+
+#include <boost/endian/arithmetic.hpp>
+#include <cstring>
+
+namespace kvod::wire {
+namespace {
+
+struct Layout {
+  std::uint8_t version;
+  Kind kind;
+  Track track;
+  std::uint8_t reserved;
+  boost::endian::big_int32_t block;
+  boost::endian::big_uint64_t title;
+  boost::endian::big_uint32_t block_bytes;
+  boost::endian::big_uint16_t packet;
+  boost::endian::big_uint16_t reserved_too;
+};
+static_assert(sizeof(Layout) == kHeaderBytes);
+
+}  // namespace
+
+std::optional<Kind> kind_of(ByteView datagram) {
+  if (datagram.size() < 2 || datagram[0] != kVersion) return std::nullopt;
+  const Kind kind{datagram[1]};
+  if (kind < Kind::kMedia || kind > Kind::kRelay) return std::nullopt;
+  return kind;
+}
+
+std::optional<PacketHeader> read_header(ByteView datagram) {
+  if (datagram.size() <= kHeaderBytes || kind_of(datagram) != Kind::kMedia) return std::nullopt;
+  Layout layout;
+  std::memcpy(&layout, datagram.data(), sizeof layout);
+  const Shape shape{layout.block_bytes};
+  if (layout.track > Track::kScan || layout.block < 0 || shape.bytes <= kTagBytes ||
+      shape.bytes > kMaxBlockBytes || datagram.size() != shape.datagram()) {
+    return std::nullopt;
+  }
+  return PacketHeader{
+      {TitleId{layout.title.value()}, layout.track, layout.block}, shape, layout.packet};
+}
+
+void write_header(const PacketHeader& header, std::uint8_t* out) {
+  const Layout layout{kVersion,
+                      Kind::kMedia,
+                      header.block.track,
+                      0,
+                      header.block.index,
+                      raw(header.block.title),
+                      header.shape.bytes,
+                      header.index,
+                      0};
+  std::memcpy(out, &layout, sizeof layout);
+}
+
+}  // namespace kvod::wire

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <optional>
+#include <utility>
+
+#include "base/core/bytes.h"
+#include "base/core/ids.h"
+
+namespace kvod::wire {
+
+// Every datagram begins with the version and then its kind.
+inline constexpr std::uint8_t kVersion = 1;
+enum class Kind : std::uint8_t { kMedia = 1, kLink = 2, kSession = 3, kBeacon = 4, kRelay = 5 };
+std::optional<Kind> kind_of(ByteView datagram);
+
+// 24 bytes under what a 1,500-byte MTU allows, which leaves room for a relay's header.
+inline constexpr std::size_t kMaxDatagram = 1448;
+inline constexpr std::size_t kHeaderBytes = 24;
+inline constexpr std::size_t kMaxPayload = kMaxDatagram - kHeaderBytes;
+inline constexpr std::size_t kMaxBlockBytes = std::size_t{4} << 20;
+inline constexpr std::size_t kTagBytes = 16;  // of each block's bytes; not counted as payload
+
+enum class Track : std::uint8_t {
+  kPlay = 0,  // one group of pictures, with its sound
+  kScan = 1,  // the key frame of that group alone
+};
+
+// Blocks are named by content, never by stream, so any copy from any source fills a hole.
+struct BlockName {
+  TitleId title{};
+  Track track = Track::kPlay;
+  BlockIndex index = 0;
+
+  auto operator<=>(const BlockName&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const BlockName& name) {
+    return Hash::combine(std::move(hash), name.title, name.track, name.index);
+  }
+};
+
+using PacketIndex = std::uint16_t;
+
+// How a block of `bytes` is cut: into the fewest packets that hold it, all of one size.
+struct Shape {
+  std::uint32_t bytes = 0;
+
+  std::size_t packets() const { return (bytes + kMaxPayload - 1) / kMaxPayload; }
+  std::size_t payload() const { return (bytes + packets() - 1) / packets(); }
+  std::size_t datagram() const { return kHeaderBytes + payload(); }
+
+  bool operator==(const Shape&) const = default;
+};
+
+struct PacketHeader {
+  BlockName block;
+  Shape shape;
+  PacketIndex index = 0;  // parity packets follow the shape's own packets
+};
+
+// Empty unless `datagram` is a whole, well-formed media packet.
+std::optional<PacketHeader> read_header(ByteView datagram);
+void write_header(const PacketHeader& header, std::uint8_t* out);
+
+}  // namespace kvod::wire

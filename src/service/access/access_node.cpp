@@ -1,0 +1,281 @@
+#include "service/access/access_node.h"
+
+#include "protocol/transport/policy_clock.h"
+#include "service/access/beacon.h"
+#include "service/access/desk.h"
+#include "service/access/sessions.h"
+#include "service/access/supply.h"
+#include "service/access/upstream.h"
+
+namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Draining sends this part of the sessions away at each beat, so it takes ten seconds at most.
+constexpr std::size_t kDrainBeats = 200;
+constexpr Duration kDrainGrace = 3s;  // for the last box to move before the beacon moves it
+
+transport::Hop plant_of(const Config& config) {
+  return {transport::Hop::Kind::kPlant, config.streams, config.bitrate_kbps, config.groups};
+}
+
+sharing::AccessLimits limits_of(const Config& config, const Directory& directory) {
+  return {.streams = config.streams,
+          .synch_buffer = config.synch_buffer,
+          .box_buffer = config.box_buffer,
+          .access_nodes = static_cast<int>(directory.access_nodes.size())};
+}
+
+bool asks_for_repair(const wire::Fetch& fetch) {
+  return std::ranges::any_of(fetch.holes(), [](const wire::Hole& hole) {
+    return !hole.scan() || !hole.packets().empty();
+  });
+}
+
+}  // namespace
+
+// The parts refer to each other, but none uses another while it is being built or destroyed.
+class AccessNode::State final : sharing::AccessEffects, transport::Sender::Listener {
+ public:
+  State(const Config& config, const Directory& directory, wire::Network& network,
+        store::SessionStore& store)
+      : directory_(directory),
+        witnesses_(directory, links_),
+        upstream_(links_, policy_, witnesses_, network, counters_),
+        links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, upstream_,
+               counters_),
+        buffer_(config.synch_buffer, std::bind_front(&Supply::pins, &supply_), counters_),
+        fetcher_(directory, plant_of(config).stream_bytes(), buffer_, links_, strain_, counters_,
+                 std::bind_front(&transport::Sender::arrived, &sender_)),
+        supply_(directory, policy_, sender_, buffer_, fetcher_, counters_),
+        sender_(plant_of(config), directory, network, supply_, *this, counters_),
+        policy_(limits_of(config, directory), sender_, *this),
+        boxes_(config, network, counters_),
+        desk_(config.id, directory, store, witnesses_, boxes_, counters_),
+        sessions_(config, directory, boxes_, witnesses_, policy_, sender_, strain_, counters_),
+        beacon_(config.id, directory, network, config.restarted ? transport::Outlet::kWindow : 0s) {
+  }
+
+  void receive(Time now, Address from, ByteView datagram) {
+    wake(now);
+    const std::optional<wire::Kind> kind = wire::kind_of(datagram);
+    if (kind == wire::Kind::kMedia) {
+      fetcher_.receive(now, from, datagram);
+    } else if (kind == wire::Kind::kLink) {
+      links_.receive(now, from, datagram);
+    } else if (kind != wire::Kind::kSession) {
+      ++counters_["datagram_malformed"];
+    } else if (const auto received = boxes_.receive(now, from, datagram)) {
+      answer(now, received->caller, received->message);
+    }
+  }
+
+  void receive(Time now, Address from, const wire::Placed& packets) {
+    wake(now);
+    fetcher_.receive(now, from, packets);
+  }
+
+  void overwhelmed() {
+    ++counters_["box_backlog_skipped"];
+    strain_.note_backlog();
+  }
+
+  // Sessions come before the sender, so that a box hears of a grant before its film.
+  void advance(Time now) {
+    wake(now);
+    if (now >= beat_at_) beat(now);
+    transport::catch_up(policy_, now);
+    witnesses_.advance(now);
+    sessions_.advance(now);
+    sender_.advance(now);
+    fetcher_.advance(now);
+    links_.advance(now);
+  }
+
+  Time deadline() const {
+    return std::min({beat_at_, transport::deadline_of(policy_), witnesses_.deadline(),
+                     sessions_.deadline(), sender_.deadline(), fetcher_.deadline(),
+                     links_.deadline()});
+  }
+
+  void drain() {
+    if (!draining()) drain_batch_ = 1 + sessions_.size() / kDrainBeats;
+  }
+
+  Status status(Time now) const {
+    const transport::Sender::Census census = sender_.census();
+    Status status{.serving = beacon_.serving(),
+                  .draining = draining(),
+                  .busy = sessions_.busy(),
+                  .lag = to_seconds(strain_.lag()),
+                  .servers_up = links_.count_up(),
+                  .sessions = sessions_.size(),
+                  .policy = policy_.figures(to_seconds(now)),
+                  .streams = census.streams,
+                  .shared_streams = census.shared,
+                  .interaction_streams = census.interaction,
+                  .buffered = buffer_.held(),
+                  .buffered_peak = buffer_.peak(),
+                  .sent = sender_.sent(),
+                  .feedback_datagrams = feedback_datagrams_,
+                  .sessions_refused = sessions_.refusals(),
+                  .events = counters_};
+    const auth::Gate::Counters& gate = boxes_.refusals();
+    const transport::ReassemblyCounters& media = fetcher_.reassembly();
+    status.events.insert({{"envelope_malformed", gate.malformed},
+                          {"envelope_forged", gate.forged},
+                          {"envelope_replayed", gate.replayed},
+                          {"envelope_crowded", gate.crowded},
+                          {"packets_malformed", media.malformed},
+                          {"packets_mended", media.mended},
+                          {"packets_asked", media.asked},
+                          {"blocks_abandoned", media.abandoned}});
+    return status;
+  }
+
+  std::optional<SessionView> view_of(const Session* session, Time now) const {
+    if (session == nullptr) return std::nullopt;
+    const auto viewer = policy_.view(session->viewer, to_seconds(now));
+    if (!viewer) return std::nullopt;
+    return SessionView{session->caller.claim.subscriber, session->caller.address, *viewer};
+  }
+
+  const SynchBuffer& buffer() const { return buffer_; }
+  const Sessions& sessions() const { return sessions_; }
+  sharing::AccessPolicy& policy() { return policy_; }
+
+ private:
+  void wake(Time now) {
+    if (now == now_) return;
+    now_ = now;
+    if (links_.check_for_pause(now)) {
+      // The boxes have gone elsewhere, and sending what fell due meanwhile would be a burst.
+      sessions_.forget_all(now);
+      beacon_.restart();
+    }
+  }
+
+  void beat(Time now) {
+    strain_.note_lag(now - beat_at_, sessions_.size());
+    beat_at_ = now + Beacon::kPeriod;
+    for (const auto& [server, address] : directory_.servers) {
+      links_.call(now, raw(server), address);
+      fetcher_.introduce(server, address);
+    }
+    if (draining() && !sessions_.send_away(now, drain_batch_)) {
+      retire_at_ = std::min(retire_at_, now + kDrainGrace);
+    }
+    sessions_.set_cut_off(links_.count_up() == 0);
+    beacon_.announce(now, links_.count_up(), now >= retire_at_, sessions_.busy());
+    buffer_.tidy(now);
+  }
+
+  void answer(Time now, const auth::Caller& caller, const wire::FromBox& message) {
+    switch (message.body_case()) {
+      case wire::FromBox::kDescribe:
+        return desk_.describe(now, caller, message.describe());
+      case wire::FromBox::kRecall:
+        return desk_.recall(now, caller, message.recall());
+      case wire::FromBox::kSave:
+        return desk_.save(now, caller, message.save());
+      case wire::FromBox::kWant:
+        return sessions_.want(now, caller, message.want(), beacon_.serving() && !draining());
+      case wire::FromBox::kLeave:
+        return sessions_.leave(now, caller, message.leave().session());
+      case wire::FromBox::kFetch:
+        return serve(now, caller, message.fetch());
+      default:
+        ++counters_["box_message_malformed"];
+    }
+  }
+
+  void serve(Time now, const auth::Caller& caller, const wire::Fetch& fetch) {
+    if (asks_for_repair(fetch)) ++feedback_datagrams_;
+    if (Session* session = sessions_.visit(now, caller, fetch.session())) {
+      supply_.serve(now, *session, fetch);
+    }
+  }
+
+  void send(ServerId server, const sharing::ToServer& message) override {
+    upstream_.send(server, message);
+  }
+  std::vector<ServerId> holders(TitleId title) const override { return directory_.holders(title); }
+  void granted(Seconds /*now*/, ViewerId viewer, std::uint32_t command) override {
+    sessions_.granted(now_, viewer, command);
+  }
+  void refused(Seconds /*now*/, ViewerId viewer, std::string_view reason) override {
+    sessions_.refused(now_, viewer, reason);
+  }
+  void regrouped(const transport::Receiver& box, Address /*group*/, bool /*member*/) override {
+    sessions_.regrouped(now_, ViewerId{box.id()});
+  }
+
+  bool draining() const { return drain_batch_ > 0; }
+
+  const Directory& directory_;
+  transport::Counters counters_;
+  Strain strain_;
+  Witnesses witnesses_;
+  Upstream upstream_;
+  transport::Links links_;
+  SynchBuffer buffer_;
+  Fetcher fetcher_;
+  Supply supply_;
+  transport::Sender sender_;
+  sharing::AccessPolicy policy_;
+  Boxes boxes_;
+  Desk desk_;
+  Sessions sessions_;
+  Beacon beacon_;
+
+  Time now_ = kNever;
+  Time beat_at_{};
+  std::size_t drain_batch_ = 0;
+  Time retire_at_ = kNever;
+  std::uint64_t feedback_datagrams_ = 0;
+};
+
+AccessNode::AccessNode(const Config& config, const Directory& directory, wire::Network& network,
+                       store::SessionStore& store)
+    : state_(std::make_unique<State>(config, directory, network, store)) {}
+
+AccessNode::~AccessNode() = default;
+
+void AccessNode::receive(Time now, Address from, ByteView datagram) {
+  state_->receive(now, from, datagram);
+}
+void AccessNode::receive_placed(Time now, Address from, const wire::Placed& packets) {
+  state_->receive(now, from, packets);
+}
+void AccessNode::overwhelmed(Time /*now*/) { state_->overwhelmed(); }
+void AccessNode::advance(Time now) { state_->advance(now); }
+Time AccessNode::deadline() const { return state_->deadline(); }
+void AccessNode::drain(Time /*now*/) { state_->drain(); }
+Status AccessNode::status(Time now) const { return state_->status(now); }
+Seconds AccessNode::buffered() const { return state_->buffer().held(); }
+std::vector<Seconds> AccessNode::take_merge_times() { return state_->policy().take_merge_times(); }
+
+std::optional<SessionView> AccessNode::session_of(SubscriberId subscriber, Time now) const {
+  return state_->view_of(state_->sessions().find(subscriber), now);
+}
+
+std::vector<std::pair<TitleId, std::size_t>> AccessNode::top_titles(std::size_t count) const {
+  const std::map<TitleId, std::size_t> counts = state_->sessions().count_by_title();
+  std::vector<std::pair<TitleId, std::size_t>> top(counts.begin(), counts.end());
+  std::ranges::stable_sort(top, std::greater{}, [](const auto& title) { return title.second; });
+  top.resize(std::min(top.size(), count));
+  return top;
+}
+
+TitleView AccessNode::view_of(TitleId title, Time now) const {
+  TitleView view{state_->policy().rings(title, to_seconds(now)), {}};
+  for (const ViewerId viewer : state_->policy().viewers_of(title)) {
+    if (const auto session = state_->view_of(&state_->sessions().at(viewer), now)) {
+      view.sessions.push_back(*session);
+    }
+  }
+  return view;
+}
+
+}  // namespace kvod::access

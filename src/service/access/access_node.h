@@ -1,0 +1,92 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/core/directory.h"
+#include "protocol/transport/counters.h"
+#include "protocol/wire/network.h"
+#include "service/sharing/access_policy.h"
+#include "service/store/session_store.h"
+
+namespace kvod::access {
+
+struct Config {
+  AccessId id{};       // its beacon group is the directory's
+  double streams = 0;  // the most that it may send to boxes over any second
+  Seconds synch_buffer = 0;
+  Seconds box_buffer = 0;
+  double bitrate_kbps = 0;  // of one stream
+  GroupRange groups;        // one for each virtual stream that several boxes share
+  Key cluster_key{};
+  Key token_key{};           // checks the subscribers' tokens
+  Seconds unix_at_zero = 0;  // the calendar time at which the node's clock read 0; tokens expire
+  std::uint64_t seed = 0;    // must differ at each start
+  // An earlier process may have spent the budget of the last second, so this one waits that out.
+  bool restarted = false;
+};
+
+struct Status {
+  bool serving = false;  // as the beacon says
+  bool draining = false;
+  bool busy = false;  // it has been running late, and takes no newcomer
+  Seconds lag = 0;    // how late its timers have been of late
+  std::size_t servers_up = 0;
+  std::size_t sessions = 0;
+  sharing::AccessFigures policy;
+  std::size_t streams = 0;
+  std::size_t shared_streams = 0;
+  std::size_t interaction_streams = 0;
+  Seconds buffered = 0;  // all the film that the synch buffer holds
+  Seconds buffered_peak = 0;
+  transport::Traffic sent;
+  std::uint64_t feedback_datagrams = 0;  // asking for repair
+  std::uint64_t sessions_refused = 0;
+  transport::Counters events;
+};
+
+// What one subscriber is getting.
+struct SessionView {
+  SubscriberId subscriber{};
+  Address box;
+  sharing::ViewerView viewer;
+};
+
+struct TitleView {
+  std::vector<sharing::RingView> rings;
+  std::vector<SessionView> sessions;
+};
+
+// A neighborhood's access node: the boxes' sessions, the synch buffer, and the streams out of it.
+class AccessNode final : public wire::Endpoint {
+ public:
+  // Keeps the references. Callbacks that `store` has not yet made must die with the node.
+  AccessNode(const Config& config, const Directory& directory, wire::Network& network,
+             store::SessionStore& store);
+  ~AccessNode() override;
+
+  void receive(Time now, Address from, ByteView datagram) override;
+  void receive_placed(Time now, Address from, const wire::Placed& packets) override;
+  void overwhelmed(Time now) override;
+  void advance(Time now) override;
+  Time deadline() const override;
+
+  // Sends the boxes elsewhere, a few at a time. It is drained once no session is left.
+  void drain(Time now);
+
+  Status status(Time now) const;
+  Seconds buffered() const;  // as in Status, but cheap enough for every turn
+  std::optional<SessionView> session_of(SubscriberId subscriber, Time now) const;
+  TitleView view_of(TitleId title, Time now) const;
+  // The most watched titles, with their viewers, most first.
+  std::vector<std::pair<TitleId, std::size_t>> top_titles(std::size_t count) const;
+  // How long each merge took, from the resume, since the last call.
+  std::vector<Seconds> take_merge_times();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace kvod::access

@@ -1,0 +1,159 @@
+#include "service/access/fetcher.h"
+
+namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRetry = 80ms;
+constexpr int kMostDoublings = 3;
+constexpr Duration kLifetime = 500ms;  // unless somebody asks for the block again
+constexpr std::size_t kMaxMissing = 16'384;
+
+// A node that falls behind loses packets, and asking for them all would bury it. So over a second
+// it asks for no more than a share of the film that it has managed to take in, and a floor.
+constexpr double kAskShare = 0.25;
+constexpr double kAskShareWhenLate = 0.05;  // much of what seems missing is only waiting to be read
+constexpr Seconds kAskFloor = 40;
+// One packet may save a whole block, so asks for blocks leave some of that allowance to them.
+constexpr double kBlocksPart = 0.9;
+constexpr std::size_t kFewPackets = 8;
+constexpr Duration kAskLater = 60ms;
+
+// How often one server is asked before the next holder is.
+constexpr int kAsksForBlock = 2;
+constexpr int kAsksForPackets = 4;
+
+constexpr transport::ReassemblyLimits kCoreLimits{
+    .bytes = std::size_t{192} << 20, .round_trip = 4ms, .give_up = 2s};
+
+wire::link::Ask ask_for(const wire::BlockName& name, const transport::PacketList& packets) {
+  wire::link::Ask ask;
+  ask.set_title(raw(name.title));
+  ask.set_scan(name.track == wire::Track::kScan);
+  ask.set_block(name.index);
+  ask.mutable_packets()->Add(packets.begin(), packets.end());
+  return ask;
+}
+
+}  // namespace
+
+Fetcher::Fetcher(const Directory& directory, double stream_bytes, SynchBuffer& buffer,
+                 transport::Links& links, const Strain& strain, transport::Counters& counters,
+                 Arrived arrived)
+    : directory_(directory),
+      stream_bytes_(stream_bytes),
+      buffer_(buffer),
+      links_(links),
+      strain_(strain),
+      counters_(counters),
+      arrived_(std::move(arrived)),
+      reassembler_(kCoreLimits, *this) {}
+
+void Fetcher::receive(Time now, Address from, ByteView datagram) {
+  if (trusts(from, 1)) reassembler_.receive(now, from, datagram);
+}
+
+void Fetcher::receive(Time now, Address from, const wire::Placed& packets) {
+  if (trusts(from, std::popcount(packets.mask))) reassembler_.receive(now, from, packets);
+}
+
+bool Fetcher::trusts(Address from, std::size_t packets) {
+  if (from != last_server_ && !servers_.contains(from)) {
+    counters_["media_from_stranger"] += packets;
+    return false;
+  }
+  last_server_ = from;
+  return true;
+}
+
+// A picture's size is not known here, so until it is whole it counts as a block.
+bool Fetcher::wants(Time now, const wire::BlockName& name) {
+  if (buffer_.holds(name)) return false;
+  const Title* title = directory_.find(name.title);
+  return title != nullptr && buffer_.begin(now, name, title->timeline.block_length());
+}
+
+void Fetcher::assembled(Time now, wire::BlockRef block) {
+  const wire::BlockName name = block->name();
+  missing_.erase(name);
+  const Title* title = directory_.find(name.title);
+  if (title == nullptr) return buffer_.abandon(name);
+  const Seconds film = name.track == wire::Track::kPlay ? title->timeline.block_length()
+                                                        : block->shape().bytes / stream_bytes_;
+  taken_in_.add(now, film);
+  if (buffer_.put(now, std::move(block), film)) arrived_(now, name);
+}
+
+bool Fetcher::pursue(Time now, const wire::BlockName& name) {
+  const auto found = missing_.find(name);
+  if (found == missing_.end()) return buffer_.holds(name) || reassembler_.has_part_of(name);
+  found->second.expires = now + kLifetime;
+  return true;
+}
+
+bool Fetcher::fetch(Time now, const wire::BlockName& name, std::optional<ServerId> first) {
+  if (pursue(now, name)) return false;
+  if (missing_.size() == kMaxMissing) {
+    ++counters_["fetch_table_full"];
+    return false;
+  }
+  ++counters_[name.track == wire::Track::kScan ? "pictures_fetched" : "blocks_fetched"];
+  agenda_.put(missing_[name] = {{}, name, first, 0, now + kLifetime}, now);
+  return true;
+}
+
+void Fetcher::advance(Time now) {
+  std::map<ServerId, std::vector<wire::link::Ask>> asks;
+  for (const transport::Hole& hole : reassembler_.take_holes(now)) {
+    if (!may_ask(now, hole.block, hole.packets.size())) continue;
+    const auto server =
+        choose(hole.block.title, servers_.at(hole.source), hole.asked / kAsksForPackets);
+    if (server) asks[*server].push_back(ask_for(hole.block, hole.packets));
+  }
+  while (Missing* missing = agenda_.take(now)) {
+    const wire::BlockName name = missing->name;
+    if (now >= missing->expires || reassembler_.has_part_of(name)) {
+      missing_.erase(name);
+      continue;
+    }
+    const bool reserved = name.track == wire::Track::kScan && missing->asked == 0;
+    if (!reserved && !may_ask(now, name, 0)) {
+      agenda_.put(*missing, now + kAskLater);
+      continue;
+    }
+    const int doublings = std::min(missing->asked, kMostDoublings);
+    const auto server = choose(name.title, missing->first, missing->asked++ / kAsksForBlock);
+    if (server) asks[*server].push_back(ask_for(name, {}));
+    agenda_.put(*missing, now + kRetry * (1 << doublings));
+  }
+  for (const auto& [server, list] : asks) links_.ask(now, raw(server), list);
+}
+
+// With no `packets`, for the whole block.
+bool Fetcher::may_ask(Time now, const wire::BlockName& name, std::size_t packets) {
+  const Seconds allowance =
+      kAskFloor + (strain_.late() ? kAskShareWhenLate : kAskShare) * taken_in_.sum(now);
+  if (asked_for_.sum(now) >=
+      (packets == 0 || packets > kFewPackets ? kBlocksPart : 1) * allowance) {
+    ++counters_["asks_held_back"];
+    return false;
+  }
+  const Title* title = directory_.find(name.title);
+  if (title == nullptr) return false;
+  const Seconds part = static_cast<double>(packets * wire::kMaxPayload) / stream_bytes_;
+  asked_for_.add(now, packets == 0 ? title->timeline.block_length() : part);
+  return true;
+}
+
+std::optional<ServerId> Fetcher::choose(TitleId title, std::optional<ServerId> first,
+                                        int turn) const {
+  if (turn == 0 && first && links_.is_up(raw(*first))) return first;
+  std::vector<ServerId> live = directory_.holders(title);
+  std::erase_if(live, [&](ServerId server) { return !links_.is_up(raw(server)); });
+  if (live.empty()) return std::nullopt;
+  const auto start = std::ranges::find(live, first) - live.begin();
+  return live[(start + turn) % live.size()];
+}
+
+}  // namespace kvod::access

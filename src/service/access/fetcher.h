@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <functional>
+#include <optional>
+
+#include "base/core/directory.h"
+#include "protocol/transport/link/links.h"
+#include "protocol/transport/meters.h"
+#include "protocol/transport/reassembly.h"
+#include "service/access/strain.h"
+#include "service/access/synch_buffer.h"
+
+namespace kvod::access {
+
+// Fills the synch buffer from the servers' packets, and asks them for what is lost or missing.
+// However many viewers want a block, it is asked for once at a time.
+class Fetcher final : transport::Reassembler::Owner {
+ public:
+  using Arrived = std::function<void(Time, const wire::BlockName&)>;
+
+  Fetcher(const Directory& directory, double stream_bytes, SynchBuffer& buffer,
+          transport::Links& links, const Strain& strain, transport::Counters& counters,
+          Arrived arrived);
+
+  // Film is taken only from servers that have been introduced.
+  void introduce(ServerId server, Address address) { servers_[address] = server; }
+  void receive(Time now, Address from, ByteView datagram);
+  void receive(Time now, Address from, const wire::Placed& packets);
+
+  // Asks `first`, and then each live holder in turn. False if there was no need to start.
+  bool fetch(Time now, const wire::BlockName& name, std::optional<ServerId> first);
+  // True if the block is here or under way, and then it is not given up for a while yet.
+  bool pursue(Time now, const wire::BlockName& name);
+
+  void advance(Time now);
+  Time deadline() const { return std::min(agenda_.next(), reassembler_.deadline()); }
+
+  const transport::ReassemblyCounters& reassembly() const { return reassembler_.counters(); }
+
+ private:
+  struct Missing : transport::Appointment {
+    wire::BlockName name;
+    std::optional<ServerId> first;
+    int asked = 0;
+    Time expires;
+  };
+
+  bool wants(Time now, const wire::BlockName& name) override;
+  void abandoned(const wire::BlockName& name) override { buffer_.abandon(name); }
+  void assembled(Time now, wire::BlockRef block) override;
+
+  bool trusts(Address from, std::size_t packets);
+  bool may_ask(Time now, const wire::BlockName& name, std::size_t packets);
+  std::optional<ServerId> choose(TitleId title, std::optional<ServerId> first, int turn) const;
+
+  const Directory& directory_;
+  double stream_bytes_;
+  SynchBuffer& buffer_;
+  transport::Links& links_;
+  const Strain& strain_;
+  transport::Counters& counters_;
+  Arrived arrived_;
+  transport::Reassembler reassembler_;
+  absl::flat_hash_map<Address, ServerId> servers_;
+  std::optional<Address> last_server_;                          // packets come in runs
+  transport::SlidingWindow taken_in_{std::chrono::seconds(1)};  // seconds of film
+  transport::SlidingWindow asked_for_{std::chrono::seconds(1)};
+  transport::Agenda<Missing> agenda_;
+  absl::node_hash_map<wire::BlockName, Missing> missing_;
+};
+
+}  // namespace kvod::access

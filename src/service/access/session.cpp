@@ -1,0 +1,71 @@
+#include "service/access/session.h"
+
+#include <algorithm>
+
+namespace kvod::access {
+namespace {
+
+// A box that has stalled is behind where policy believes it to be, until it says so.
+constexpr Seconds kBehind = 4;
+// After a rewind a box keeps the film that it had ahead, up to this many buffers away.
+constexpr double kKeptReach = 3;
+
+bool is_valid(const wire::Motion& motion, const Timeline& timeline) {
+  return motion.command() > 0 && wire::Mode_IsValid(motion.mode()) && motion.frame() >= 0 &&
+         motion.frame() <= timeline.frames;
+}
+
+}  // namespace
+
+const wire::Motion& latest_of(const wire::Want& want) {
+  return want.next().command() > want.current().command() ? want.next() : want.current();
+}
+
+bool is_valid(const wire::Want& want, const Timeline& timeline) {
+  return is_valid(latest_of(want), timeline) &&
+         (!want.has_current() || is_valid(want.current(), timeline));
+}
+
+sharing::Control to_control(const wire::Motion& motion, const Timeline& timeline,
+                            Seconds box_buffer) {
+  const FrameIndex frame = std::min(motion.frame(), timeline.frames - 1);
+  const Seconds position = timeline.time_of(frame);
+  const BlockIndex first = timeline.block_of(frame);
+  const auto start_of = [&](BlockIndex block, Seconds limit) {
+    return timeline.start_of(std::clamp(block, first, timeline.block_from(limit)));
+  };
+  const Seconds kept_from = start_of(std::max(motion.kept().from(), motion.in_hand_until()),
+                                     position + kKeptReach * box_buffer);
+  const sharing::Span kept{kept_from, start_of(motion.kept().until(), kept_from + box_buffer)};
+  return {.command = motion.command(),
+          .mode = motion.mode() == wire::PLAY    ? sharing::Mode::kPlay
+                  : motion.mode() == wire::PAUSE ? sharing::Mode::kPause
+                                                 : sharing::Mode::kScan,
+          .position = position,
+          .in_hand_until = start_of(motion.in_hand_until(), position + box_buffer),
+          .kept = kept.empty() ? sharing::Span{} : kept};
+}
+
+bool may_fetch(const sharing::ViewerView& viewer, const Timeline& timeline,
+               const wire::Hole& hole) {
+  const BlockIndex block = hole.block();
+  if (block < 0 || block >= timeline.blocks()) return false;
+  if (hole.scan() || viewer.mode == sharing::Mode::kScan) {
+    return hole.scan() && viewer.mode == sharing::Mode::kScan;
+  }
+  if (block < timeline.block_from(viewer.position - kBehind)) return false;
+  // A box that has part of a block has been sent it, whatever the rounding says.
+  const BlockIndex slack = hole.packets().empty() ? 0 : 1;
+  if (block < timeline.block_from(viewer.sent_until) + slack) return true;
+  return !viewer.sent_ahead.empty() && block >= timeline.block_from(viewer.sent_ahead.from) &&
+         block < timeline.block_from(viewer.sent_ahead.until) + slack;
+}
+
+bool may_miss(Time now, const Session& session, Seconds position, const wire::Hole& hole) {
+  constexpr Seconds kPressing = 1;
+  const bool pressing =
+      hole.scan() || session.timeline.start_of(hole.block()) <= position + kPressing;
+  return session.misses.open_at() <= now - to_duration(pressing ? 0 : kPressing);
+}
+
+}  // namespace kvod::access

@@ -1,0 +1,102 @@
+#include "service/access/test_node.h"
+
+namespace kvod::access::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+TEST_F(FullNode, RefusesANewcomerAndAForgedTicketButAdoptsARealOne) {
+  viewer(1, 100);
+  EXPECT_THAT(viewer(2, 900).status.refusal(), testing::HasSubstr("full"));
+
+  const auth::Tickets tickets(keys);
+  Box& forger = add_box(3);
+  forger.want.set_ticket(tickets.issue(SubscriberId{4}, kFilm, forger.want.session()));
+  forger.play(1500);
+  Box& stray = add_box(4);
+  stray.want.set_ticket(tickets.issue(SubscriberId{4}, kFilm, stray.want.session()));
+  stray.play(2000);
+  run(2s);
+  EXPECT_THAT(forger.blocks, IsEmpty());
+  EXPECT_THAT(forger.status.key(), IsEmpty());
+  EXPECT_THAT(stray.blocks, runs_from(2000, 2));
+  EXPECT_EQ(status().sessions_refused, 2);
+}
+
+TEST_F(FullNode, ARebootedBoxTakesOverItsSessionEvenAfterItHasExpired) {
+  viewer(1, 100).stopped = true;
+  run(6s);
+  EXPECT_EQ(status().sessions, 0);
+  viewer(2, 900);
+  EXPECT_EQ(viewer(1, 110).status.granted(), 1);
+}
+
+TEST_F(Node, TheOldSessionsLastWantsDoNotTakeItBack) {
+  Box& old = viewer(1, 100);
+  const Box& rebooted = viewer(1, 300);
+  old.repeat_want();
+  run(10ms);
+  EXPECT_EQ(status().sessions, 1);
+  EXPECT_EQ(node->session_of(SubscriberId{1}, now)->box, rebooted.address);
+}
+
+TEST_F(Node, RefusesAnExpiredTokenAndARetiredTitle) {
+  directory.put({.id = kFilm, .name = "film", .timeline = kTimeline, .retired = true});
+  EXPECT_EQ(viewer(1, 0).status.refusal(), "the title is retired");
+  now += 2h;
+  run(500ms);
+  EXPECT_EQ(viewer(2, 0).status.refusal(), "the token has expired");
+}
+
+TEST_F(Node, AViewingLeftOpenIsNoWayToStartAFilmOnAnExpiredToken) {
+  const auto resume = [&](std::uint64_t subscriber) -> Box& {
+    Box& box = add_box(subscriber);
+    box.recall();
+    run(50ms);
+    box.play(0);
+    run(200ms);
+    return box;
+  };
+  EXPECT_NE(resume(1).want.ticket(), "");
+  now += 2h;
+  run(500ms);
+  const Box& late = resume(2);
+  EXPECT_EQ(late.status.refusal(), "the token has expired");
+  EXPECT_EQ(late.status.key(), "");
+}
+
+TEST_F(Node, ARebootedBoxThatLooksElsewhereAndComesBackIsStillKnown) {
+  Box& box = viewer(1, 100);
+  box.want.set_session(box.want.session() + 1);
+  box.repeat_want();
+  run(200ms);
+  ASSERT_EQ(events("takeovers"), 1);
+
+  wire::FromBox goodbye;
+  goodbye.mutable_leave()->set_session(box.want.session());
+  box.say(goodbye);
+  run(2s);
+  EXPECT_EQ(events("takeovers"), 2);
+}
+
+TEST_F(Node, ABoxThatBeginsSessionAfterSessionDoesNotHoldUpTheControlsOfOthers) {
+  Box& bystander = viewer(1, 100);
+  Box& restless = viewer(2, 900);
+  *restless.want.mutable_current() = restless.want.next();
+  for (int round = 0; round < 300; ++round) {
+    restless.want.set_session(restless.want.session() + 1);
+    restless.repeat_want();
+    run(10ms);
+  }
+  bystander.play(2000);
+  run(200ms);
+  EXPECT_EQ(bystander.status.granted(), 2);
+  EXPECT_LE(events("takeovers"), 30);
+
+  run(1s);
+  EXPECT_EQ(restless.status.session(), restless.want.session()) << "its last one is served";
+}
+
+}  // namespace
+}  // namespace kvod::access::test

@@ -1,0 +1,85 @@
+#include "service/access/supply.h"
+
+#include <ranges>
+
+namespace kvod::access {
+namespace {
+
+constexpr int kMaxHoles = 32;  // in one Fetch
+constexpr BlockIndex kLongestHole = 32;
+// A scan shows two pictures in a block's time, and is charged a little less than that for each.
+constexpr double kPictureShare = 0.45;
+
+}  // namespace
+
+wire::BlockRef Supply::find(Time now, const wire::BlockName& name) {
+  return buffer_.use(now, name);
+}
+
+// A ring fills in order, so a block is lost, and not just late, if the ring has a later one. Holes
+// are mended only as a rider nears them, which spreads the work and spares what nobody will read.
+void Supply::expect(Time now, const wire::BlockName& name) {
+  if (buffer_.holds(name) ||
+      !buffer_.holds_any(name.title, {name.index, name.index + kLongestHole})) {
+    return;
+  }
+  const std::optional<Ring> ring = ring_with(now, name);
+  if (ring && buffer_.holds_any(name.title, {name.index, ring->blocks.until})) {
+    if (fetcher_.fetch(now, name, ring->server)) ++counters_["ring_holes"];
+  }
+}
+
+void Supply::overdue(Time now, const wire::BlockName& name) {
+  if (fetcher_.pursue(now, name)) return;
+  const std::optional<Ring> ring = ring_with(now, name);
+  if (fetcher_.fetch(now, name, ring ? ring->server : std::nullopt)) ++counters_["blocks_overdue"];
+}
+
+void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
+  const auto viewer = policy_.view(session.viewer, to_seconds(now));
+  if (!viewer || !session.admitted) return;
+  for (const wire::Hole& hole : fetch.holes() | std::views::take(kMaxHoles)) {
+    const wire::BlockName name{session.title, hole.scan() ? wire::Track::kScan : wire::Track::kPlay,
+                               hole.block()};
+    const bool allowed = may_fetch(*viewer, session.timeline, hole);
+    if (allowed && hole.packets().empty()) {
+      if (const Title* title = directory_.find(name.title)) buffer_.doubt(name, title->key);
+    }
+    if (!allowed || !sender_.repair(now, raw(session.viewer), name,
+                                    {hole.packets().begin(), hole.packets().end()})) {
+      ++counters_["asks_ignored"];
+    } else if (may_miss(now, session, viewer->position, hole) &&
+               fetcher_.fetch(now, name, viewer->server)) {
+      if (!hole.scan()) ++counters_["repairs_missed"];
+      session.misses.spend(now,
+                           session.timeline.block_length() * (hole.scan() ? kPictureShare : 1));
+    }
+  }
+}
+
+std::vector<transport::BlockRange> Supply::pins(Time now, TitleId title) const {
+  std::vector<transport::BlockRange> pins = sender_.awaited(title);
+  for (const Ring& ring : rings(now, title)) pins.push_back(ring.blocks);
+  return pins;
+}
+
+std::vector<Supply::Ring> Supply::rings(Time now, TitleId title) const {
+  std::vector<Ring> rings;
+  const Title* known = directory_.find(title);
+  if (known == nullptr) return rings;
+  const Timeline& timeline = known->timeline;
+  for (const sharing::RingView& view : policy_.rings(title, to_seconds(now))) {
+    rings.push_back(
+        {{timeline.block_from(view.held.from), timeline.block_from(view.held.until)}, view.server});
+  }
+  return rings;
+}
+
+std::optional<Supply::Ring> Supply::ring_with(Time now, const wire::BlockName& name) const {
+  for (const Ring& ring : rings(now, name.title)) {
+    if (ring.blocks.contains(name.index)) return ring;
+  }
+  return std::nullopt;
+}
+
+}  // namespace kvod::access

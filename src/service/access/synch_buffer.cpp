@@ -1,0 +1,194 @@
+#include "service/access/synch_buffer.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "film/media/seal.h"
+
+namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kKeepSpare = 2s;  // as long as a box goes on asking for repair
+
+// Listing the spares of every title would hold a large node up, so a list covers some titles, in
+// turn. It is used until it runs out, grows old, or offers a block that has only just been sent.
+constexpr std::size_t kTitlesListed = 100;
+constexpr Duration kListLifetime = 250ms;
+constexpr Duration kListInterval = 10ms;
+constexpr Duration kJustUsed = 150ms;
+
+// In a storm of rewinds many viewers want each scan picture, seconds apart.
+Time used_at(Time now, const wire::BlockName& name) {
+  return name.track == wire::Track::kScan ? now + 8s : now;
+}
+
+// What has only just been sent is likely to be wanted for repair, so an older picture goes first.
+constexpr Duration kRepairsCome = 300ms;
+
+}  // namespace
+
+SynchBuffer::SynchBuffer(Seconds budget, Pins pins, transport::Counters& counters)
+    : budget_(std::chrono::floor<Duration>(std::chrono::duration<Seconds>(budget))),
+      pins_(std::move(pins)),
+      counters_(counters) {}
+
+bool SynchBuffer::begin(Time now, const wire::BlockName& name, Seconds film) {
+  if (begun_.contains(name)) return true;
+  if (!take_room(now, name, to_duration(film))) return false;
+  begun_[name] = to_duration(film);
+  return true;
+}
+
+void SynchBuffer::abandon(const wire::BlockName& name) {
+  if (const auto begun = begun_.extract(name)) held_ -= begun.mapped();
+}
+
+bool SynchBuffer::put(Time now, wire::BlockRef block, Seconds film) {
+  const wire::BlockName name = block->name();
+  abandon(name);
+  if (holds(name)) return true;
+  if (!take_room(now, name, to_duration(film))) return false;
+  titles_[name.title][{name.track, name.index}] = {std::move(block), to_duration(film),
+                                                   used_at(now, name)};
+  return true;
+}
+
+bool SynchBuffer::take_room(Time now, const wire::BlockName& name, Duration film) {
+  while (held_ + film > budget_) {
+    if (!evict_spare(now) && !evict_pinned_for(name)) {
+      ++counters_["buffer_turned_away"];
+      return false;
+    }
+  }
+  held_ += film;
+  peak_ = std::max(peak_, held_);
+  return true;
+}
+
+wire::BlockRef SynchBuffer::use(Time now, const wire::BlockName& name) {
+  Entry* entry = find(name);
+  if (entry == nullptr) return nullptr;
+  entry->used = used_at(now, name);
+  return entry->block;
+}
+
+const SynchBuffer::Entry* SynchBuffer::find(const wire::BlockName& name) const {
+  const auto title = titles_.find(name.title);
+  if (title == titles_.end()) return nullptr;
+  const auto found = title->second.find({name.track, name.index});
+  return found == title->second.end() ? nullptr : &found->second;
+}
+
+SynchBuffer::Entry* SynchBuffer::find(const wire::BlockName& name) {
+  return const_cast<Entry*>(std::as_const(*this).find(name));
+}
+
+bool SynchBuffer::holds_any(TitleId title, transport::BlockRange blocks) const {
+  const auto found = titles_.find(title);
+  if (found == titles_.end()) return false;
+  const auto first = found->second.lower_bound({wire::Track::kPlay, blocks.from});
+  return first != found->second.end() && first->first < Place{wire::Track::kPlay, blocks.until};
+}
+
+void SynchBuffer::doubt(const wire::BlockName& name, const Key& key) {
+  Entry* entry = find(name);
+  if (entry == nullptr || ++entry->doubts != 2) return;
+  if (Bytes plaintext; media::unseal(key, *entry->block, plaintext)) return;
+  ++counters_["blocks_damaged"];
+  erase(name);
+}
+
+// Steps over each pinned range at once, so that it costs the spare blocks and not all of them.
+void SynchBuffer::list_spares(Time now, TitleId title, std::vector<Spare>& spares) const {
+  const auto& blocks = titles_.at(title);
+  auto next = blocks.begin();
+  const auto list = [&] {
+    const auto& [place, entry] = *next;
+    spares.push_back({entry.used, {title, place.first, place.second}});
+  };
+  std::vector<transport::BlockRange> pins = pins_(now, title);
+  std::ranges::sort(pins, {}, &transport::BlockRange::from);
+  for (const transport::BlockRange& pin : pins) {
+    const Place first{wire::Track::kPlay, pin.from};
+    const Place after{wire::Track::kPlay, pin.until};
+    for (; next != blocks.end() && next->first < first; ++next) list();
+    if (next != blocks.end() && next->first < after) next = blocks.lower_bound(after);
+  }
+  for (; next != blocks.end(); ++next) list();
+}
+
+// The spares of the next titles in `round`, which starts afresh when it is over.
+std::vector<SynchBuffer::Spare> SynchBuffer::list_next(Time now, std::vector<TitleId>& round,
+                                                       std::size_t titles) const {
+  if (round.empty()) {
+    std::ranges::copy(std::views::keys(titles_), std::back_inserter(round));
+    std::ranges::sort(round);
+  }
+  std::vector<Spare> spares;
+  for (; titles > 0 && !round.empty(); --titles, round.pop_back()) {
+    if (titles_.contains(round.back())) list_spares(now, round.back(), spares);
+  }
+  return spares;
+}
+
+void SynchBuffer::refresh_spares(Time now) {
+  const auto outworn = [&] {
+    return spares_.empty() || spares_.back().used > now - kJustUsed ||
+           listed_at_ < now - kListLifetime;
+  };
+  while (may_list_after_ <= now && outworn()) {
+    listed_at_ = now;
+    // The lists of one round may follow each other at once.
+    const Duration round = kListInterval * static_cast<int>(titles_.size() / kTitlesListed);
+    may_list_after_ = std::max(may_list_after_, now - round) + kListInterval;
+    spares_ = list_next(now, to_list_, kTitlesListed);
+    std::ranges::sort(spares_, std::greater{});
+    std::ranges::stable_partition(spares_, [now](const Spare& spare) {
+      return spare.used > used_at(now - kRepairsCome, spare.name);
+    });
+  }
+}
+
+bool SynchBuffer::evict_spare(Time now) {
+  for (refresh_spares(now); !spares_.empty(); refresh_spares(now)) {
+    const Spare spare = spares_.back();
+    spares_.pop_back();
+    if (const Entry* entry = find(spare.name); entry != nullptr && entry->used == spare.used) {
+      erase(spare.name);
+      return true;
+    }
+  }
+  return false;
+}
+
+// Everything is pinned. A block that extends a ring can be fetched again before it is needed, but
+// one that a viewer is waiting for cannot: it takes the place of the fullest title's last block.
+bool SynchBuffer::evict_pinned_for(const wire::BlockName& name) {
+  const bool extends_a_ring = name.track == wire::Track::kPlay &&
+                              holds({name.title, name.track, name.index - 1}) &&
+                              holds({name.title, name.track, name.index - 2});
+  if (extends_a_ring || titles_.empty()) return false;
+  const auto fullest = std::ranges::max_element(
+      titles_, {}, [](const auto& title) { return std::pair(title.second.size(), title.first); });
+  ++counters_["buffer_evicted_pinned"];
+  const auto [track, index] = fullest->second.rbegin()->first;
+  erase({fullest->first, track, index});
+  return true;
+}
+
+void SynchBuffer::tidy(Time now) {
+  for (const Spare& spare : list_next(now, to_tidy_, titles_.size() / kTidyRounds + 1)) {
+    if (spare.used < now - kKeepSpare) erase(spare.name);
+  }
+}
+
+void SynchBuffer::erase(const wire::BlockName& name) {
+  const auto title = titles_.find(name.title);
+  held_ -= title->second.extract({name.track, name.index}).mapped().film;
+  if (title->second.empty()) titles_.erase(title);
+}
+
+}  // namespace kvod::access

@@ -1,0 +1,146 @@
+#include "service/access/synch_buffer.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "base/core/random.h"
+#include "film/media/seal.h"
+
+namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+
+wire::BlockName play(BlockIndex block, std::uint64_t title = 1) {
+  return {TitleId{title}, wire::Track::kPlay, block};
+}
+
+struct Rig {
+  explicit Rig(Seconds budget)
+      : buffer(budget, [this](Time, TitleId title) { return pins[title]; }, counters) {}
+
+  bool put(const wire::BlockName& name, Seconds film = 1) {
+    now += 20ms;
+    return buffer.put(now, std::make_shared<wire::Block>(name, wire::Shape{100}), film);
+  }
+
+  Time now{1s};
+  std::map<TitleId, std::vector<transport::BlockRange>> pins;
+  transport::Counters counters;
+  SynchBuffer buffer;
+};
+
+TEST(SynchBuffer, HoldsABlockOnceAndCountsAPictureByItsSize) {
+  Rig rig(10);
+  rig.put(play(1));
+  rig.put(play(1));
+  rig.put({TitleId{1}, wire::Track::kScan, 1}, 0.25);
+  EXPECT_EQ(rig.buffer.held(), 1.25);
+  EXPECT_TRUE(rig.buffer.holds_any(TitleId{1}, {0, 2}));
+  EXPECT_FALSE(rig.buffer.holds_any(TitleId{1}, {2, 9}));
+}
+
+TEST(SynchBuffer, DropsADoubtedBlockOnlyIfItIsDamaged) {
+  constexpr Key kKey{7};
+  Rig rig(10);
+  rig.buffer.put(rig.now, media::seal(kKey, play(1), Bytes(100)), 1);
+  rig.buffer.put(rig.now, media::seal(Key{8}, play(2), Bytes(100)), 1);
+  for (const BlockIndex block : {1, 2, 3, 1, 2, 3}) rig.buffer.doubt(play(block), kKey);
+  EXPECT_TRUE(rig.buffer.holds(play(1)));
+  EXPECT_FALSE(rig.buffer.holds(play(2)));
+  EXPECT_EQ(rig.buffer.held(), 1);
+}
+
+TEST(SynchBuffer, ABlockCountsOnceFromItsFirstPacketUntilItIsAbandoned) {
+  Rig rig(2);
+  rig.put(play(0));
+  for (const BlockIndex block : {1, 1, 2}) EXPECT_TRUE(rig.buffer.begin(rig.now, play(block), 1));
+  EXPECT_FALSE(rig.buffer.holds(play(0)));
+  EXPECT_FALSE(rig.buffer.begin(rig.now, play(3), 1));
+  EXPECT_TRUE(rig.put(play(1)));
+  rig.buffer.abandon(play(2));
+  EXPECT_EQ(rig.buffer.held(), 1);
+  EXPECT_EQ(rig.buffer.peak(), 2);
+}
+
+TEST(SynchBuffer, TheLongestUnusedSpareMakesRoom) {
+  Rig rig(3);
+  rig.pins[TitleId{1}] = {{0, 1}};
+  for (const BlockIndex block : {0, 1, 2}) rig.put(play(block));
+  rig.buffer.use(rig.now + 1ms, play(1));
+  rig.put(play(3));
+  EXPECT_TRUE(rig.buffer.holds(play(0)));
+  EXPECT_TRUE(rig.buffer.holds(play(1)));
+  EXPECT_FALSE(rig.buffer.holds(play(2)));
+}
+
+TEST(SynchBuffer, APictureOutlastsOlderFilmButNotFilmThatWasJustSent) {
+  const wire::BlockName picture{TitleId{1}, wire::Track::kScan, 1};
+  Rig rig(2);
+  rig.put(picture);
+  rig.put(play(1));
+  rig.now += 1s;
+  rig.put(play(2));
+  EXPECT_TRUE(rig.buffer.holds(picture));
+  rig.put(play(3));
+  EXPECT_FALSE(rig.buffer.holds(picture));
+  EXPECT_TRUE(rig.buffer.holds(play(2)));
+}
+
+TEST(SynchBuffer, SparesStayForRepairAndThenGo) {
+  Rig rig(10);
+  rig.pins[TitleId{1}] = {{1, 2}};
+  for (const BlockIndex block : {0, 1, 2}) rig.put(play(block));
+  rig.buffer.tidy(rig.now + 1s);
+  EXPECT_EQ(rig.buffer.held(), 3);
+  rig.buffer.tidy(rig.now + 5s);
+  EXPECT_EQ(rig.buffer.held(), 1);
+  EXPECT_TRUE(rig.buffer.holds(play(1)));
+}
+
+TEST(SynchBuffer, FindsTheOneSpareAmongManyTitles) {
+  constexpr int kTitles = 450;
+  for (const int unpinned : {1, 200, kTitles}) {
+    Rig rig(kTitles);
+    for (int title = 1; title <= kTitles; ++title) {
+      if (title != unpinned) rig.pins[TitleId(title)] = {{0, 1}};
+      rig.put(play(0, title));
+    }
+    rig.now += 1s;
+    EXPECT_TRUE(rig.put(play(1, 7)));
+    EXPECT_FALSE(rig.buffer.holds(play(0, unpinned)));
+  }
+}
+
+TEST(SynchBuffer, WhenAllIsPinnedARingStopsGrowingButANewOneCanStart) {
+  Rig rig(3);
+  rig.pins[TitleId{1}] = {{0, 100}};
+  for (const BlockIndex block : {0, 1, 2}) rig.put(play(block));
+  EXPECT_FALSE(rig.put(play(3)));
+  EXPECT_TRUE(rig.put(play(0, 2)));
+  EXPECT_TRUE(rig.buffer.holds(play(0)));
+  EXPECT_EQ(rig.buffer.peak(), 3);
+}
+
+RC_GTEST_PROP(SynchBuffer, KeepsItsBudgetAndEveryPinnedBlockThatFits, (std::uint64_t seed)) {
+  Random random(seed);
+  Rig rig(20);
+  for (int pin = 0; pin < 4; ++pin) {
+    const auto from = static_cast<BlockIndex>(random.below(30));
+    rig.pins[TitleId{1 + random.below(3)}].push_back({from, from + 4});
+  }
+  std::vector<wire::BlockName> pinned;
+  for (int step = 0; step < 400; ++step) {
+    const wire::BlockName name =
+        play(static_cast<BlockIndex>(random.below(40)), 1 + random.below(3));
+    RC_ASSERT(rig.put(name));
+    const auto covers = [&](transport::BlockRange pin) { return pin.contains(name.index); };
+    if (std::ranges::any_of(rig.pins[name.title], covers)) pinned.push_back(name);
+    if (random.chance(0.1)) rig.buffer.tidy(rig.now += 1s);
+  }
+  RC_ASSERT(rig.buffer.peak() <= 20.0);
+  for (const wire::BlockName& name : pinned) RC_ASSERT(rig.buffer.holds(name));
+}
+
+}  // namespace
+}  // namespace kvod::access

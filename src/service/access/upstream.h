@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/transport/link/links.h"
+#include "service/access/witnesses.h"
+#include "service/sharing/access_policy.h"
+
+namespace kvod::access {
+
+// Carries messages between policy and the servers, and keeps the node in the groups of their
+// shared streams.
+class Upstream final : public transport::Links::Listener {
+ public:
+  using PeerId = transport::Links::PeerId;
+
+  Upstream(transport::Links& links, sharing::AccessPolicy& policy, Witnesses& witnesses,
+           wire::Network& network, transport::Counters& counters)
+      : links_(links),
+        policy_(policy),
+        witnesses_(witnesses),
+        network_(network),
+        counters_(counters) {}
+
+  void send(ServerId server, const sharing::ToServer& message);
+
+  void link_up(Time now, PeerId server) override;
+  void link_down(Time now, PeerId server) override;
+  void message(Time now, PeerId server, const wire::link::Message& message) override;
+  bool is_stuck(Time now, PeerId server) override;
+  void clock_read(Time now, PeerId server, Seconds offset) override;
+
+ private:
+  struct Feed {
+    sharing::Amend need;                         // by our clock
+    std::optional<wire::link::Message> granted;  // by the server's
+    bool overdue = false;                        // it was not yet granted at the last review
+  };
+  // All that the two have agreed in terms of their clocks.
+  struct Server {
+    Seconds agreed_offset = 0;
+    std::map<FeedId, Feed> feeds;
+    std::map<TitleId, sharing::Bands> watched;
+    std::map<Address, int> joins;
+    Time review_at{};
+  };
+
+  void deliver(Time now, PeerId server, const wire::link::Message& message);
+  void regroup(PeerId server, const wire::link::Membership& membership);
+
+  transport::Links& links_;
+  sharing::AccessPolicy& policy_;
+  Witnesses& witnesses_;
+  wire::Network& network_;
+  transport::Counters& counters_;
+  std::map<PeerId, Server> servers_;
+};
+
+}  // namespace kvod::access

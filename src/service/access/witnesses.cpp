@@ -1,0 +1,101 @@
+#include "service/access/witnesses.h"
+
+namespace kvod::access {
+namespace {
+
+using wire::link::Viewing;
+
+// A link that is up delivers well before this.
+constexpr Duration kPatience = std::chrono::seconds(2);
+
+Viewing viewing_of(Viewing::State state, store::Viewing viewing, std::uint64_t session) {
+  Viewing message;
+  message.set_state(state);
+  message.set_subscriber(raw(viewing.subscriber));
+  message.set_title(raw(viewing.title));
+  message.set_session(session);
+  return message;
+}
+
+// Takes `server` off the list, and says whether that has emptied it.
+bool ends_wait(std::vector<ServerId>& awaited, ServerId server) {
+  return std::erase(awaited, server) > 0 && awaited.empty();
+}
+
+}  // namespace
+
+void Witnesses::tell_admitted(Time now, store::Viewing viewing, std::uint64_t session, Done done) {
+  const auto question = pose(now, viewing_of(Viewing::ADMITTED, viewing, session), std::move(done));
+  // During an upgrade the only holder that works may be one that will never answer.
+  if (std::ranges::any_of(directory_.holders(viewing.title),
+                          [this](ServerId server) { return is_too_old(server); })) {
+    question->second.verdict = Verdict::kAdmitted;
+    return settle(question);
+  }
+  // Losing them all settles nothing: a node that is cut off sends the box elsewhere meanwhile.
+  question->second.awaited.clear();
+}
+
+void Witnesses::tell_closed(store::Viewing viewing, std::uint64_t session) {
+  send(viewing_of(Viewing::CLOSED, viewing, session));
+}
+
+void Witnesses::ask(Time now, store::Viewing viewing, Done done) {
+  const auto question = pose(now, viewing_of(Viewing::IN_DOUBT, viewing, 0), std::move(done));
+  if (!question->second.awaited.empty()) return;
+  question->second.verdict = Verdict::kStranger;
+  settle(question);
+}
+
+Witnesses::Questions::iterator Witnesses::pose(Time now, Viewing viewing, Done done) {
+  viewing.set_question(++numbered_);
+  Question question{.awaited = send(viewing), .until = now + kPatience, .done = std::move(done)};
+  return open_.emplace(numbered_, std::move(question)).first;
+}
+
+// Returns those to whom it went.
+std::vector<ServerId> Witnesses::send(const Viewing& viewing) {
+  std::vector<ServerId> servers = directory_.holders(TitleId{viewing.title()});
+  std::erase_if(servers, [this](ServerId server) {
+    return !links_.is_up(raw(server)) || is_too_old(server);
+  });
+  wire::link::Message message;
+  *message.mutable_viewing() = viewing;
+  for (const ServerId server : servers) links_.send(raw(server), message);
+  return servers;
+}
+
+bool Witnesses::is_too_old(ServerId server) const {
+  return links_.is_up(raw(server)) && links_.revision_of(raw(server)) < wire::link::WITNESSES;
+}
+
+void Witnesses::hear(ServerId server, const wire::link::Testimony& testimony) {
+  const auto found = open_.find(testimony.question());
+  if (found == open_.end()) return;
+  Question& question = found->second;
+  question.verdict = testimony.admitted() ? Verdict::kAdmitted : Verdict::kStranger;
+  if (testimony.admitted() || ends_wait(question.awaited, server)) settle(found);
+}
+
+void Witnesses::lose(ServerId server) {
+  for (auto next = open_.begin(); next != open_.end();) {
+    const auto question = next++;
+    if (ends_wait(question->second.awaited, server)) settle(question);
+  }
+}
+
+void Witnesses::settle(Questions::iterator question) {
+  settled_.push_back(std::move(open_.extract(question).mapped()));
+}
+
+void Witnesses::advance(Time now) {
+  while (!open_.empty() && open_.begin()->second.until <= now) settle(open_.begin());
+  for (const Question& question : std::exchange(settled_, {})) question.done(now, question.verdict);
+}
+
+Time Witnesses::deadline() const {
+  if (!settled_.empty()) return Time{};
+  return open_.empty() ? kNever : open_.begin()->second.until;
+}
+
+}  // namespace kvod::access

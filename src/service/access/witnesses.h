@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/core/directory.h"
+#include "protocol/transport/link/links.h"
+#include "service/store/session_store.h"
+
+namespace kvod::access {
+
+// The servers that hold a title remember who is admitted to it. One of them knows before the box
+// does, so no admission rests on one node alone, even while the store is out of reach.
+class Witnesses {
+ public:
+  enum class Verdict : std::uint8_t {
+    kAdmitted,  // one of them says so
+    kStranger,  // all who answered deny it, or there is nobody to ask
+    kUnheard,   // none of those who were asked has answered
+  };
+  // Called once, from `advance`.
+  using Done = std::function<void(Time, Verdict)>;
+
+  Witnesses(const Directory& directory, transport::Links& links)
+      : directory_(directory), links_(links) {}
+
+  void tell_admitted(Time now, store::Viewing viewing, std::uint64_t session, Done done);
+  void tell_closed(store::Viewing viewing, std::uint64_t session);
+  void ask(Time now, store::Viewing viewing, Done done);
+
+  void hear(ServerId server, const wire::link::Testimony& testimony);
+  void lose(ServerId server);
+
+  void advance(Time now);
+  Time deadline() const;
+
+ private:
+  struct Question {
+    std::vector<ServerId> awaited;
+    Verdict verdict = Verdict::kUnheard;  // so far
+    Time until;
+    Done done;
+  };
+  using Questions = std::map<std::uint64_t, Question>;
+
+  Questions::iterator pose(Time now, wire::link::Viewing viewing, Done done);
+  std::vector<ServerId> send(const wire::link::Viewing& viewing);
+  void settle(Questions::iterator question);
+  bool is_too_old(ServerId server) const;
+
+  const Directory& directory_;
+  transport::Links& links_;
+  Questions open_;  // by number, so the oldest is first
+  std::vector<Question> settled_;
+  std::uint64_t numbered_ = 0;
+};
+
+}  // namespace kvod::access

@@ -1,0 +1,157 @@
+#include "protocol/wire/link.pb.h"
+#include "protocol/wire/message.h"
+#include "service/access/test_node.h"
+
+namespace kvod::access::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+// Makes a server seem to be of the first release, and counts what that could not have read.
+class OlderServer final : public wire::Endpoint {
+ public:
+  explicit OlderServer(Server& server) : server_(server), signer_(server.cluster.keys) {
+    server.endpoint = this;
+    server.rewrite = [this](Bytes& datagram) {
+      if (auto frame = frame_in(datagram)) {
+        frame->clear_revision();
+        datagram = wire::framed(wire::Kind::kLink, *frame);
+        signer_.sign(datagram);
+      }
+    };
+  }
+
+  void receive(Time now, Address from, ByteView datagram) override {
+    if (const auto frame = frame_in(datagram)) {
+      unreadable += std::ranges::count_if(frame->messages(), &wire::link::Message::has_viewing);
+    }
+    server_.logic.receive(now, from, datagram);
+  }
+  void advance(Time now) override { server_.logic.advance(now); }
+  Time deadline() const override { return server_.logic.deadline(); }
+
+  std::ptrdiff_t unreadable = 0;
+
+ private:
+  std::optional<wire::link::Frame> frame_in(ByteView datagram) const {
+    const auto body = signer_.verify(datagram);
+    wire::link::Frame frame;
+    if (!body || !wire::parse_framed(*body, frame)) return std::nullopt;
+    return frame;
+  }
+
+  Server& server_;
+  auth::LinkSigner signer_;
+};
+
+// The node has room for one newcomer, and its store never answers a save.
+class Witnessed : public FullNode {
+ protected:
+  static bool is_admitted(const Box& box) { return !box.status.key().empty(); }
+
+  // The node forgets all, and a stranger takes its one place.
+  void restart_and_fill() {
+    for (Box& box : boxes) box.stopped = true;
+    start_node();
+    run(1s);
+    ASSERT_TRUE(is_admitted(viewer(2, 900)));
+  }
+};
+
+TEST_F(Witnessed, ABoxThatOnlyTheServersRememberIsNoNewcomer) {
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
+  restart_and_fill();
+  EXPECT_THAT(viewer(3, 100).status.refusal(), HasSubstr("full"));
+  EXPECT_THAT(viewer(3, 100).status.refusal(), HasSubstr("full")) << "a refusal is no admission";
+  EXPECT_TRUE(is_admitted(viewer(1, 100, 1100ms)));
+  EXPECT_EQ(status().sessions_refused, 2);
+}
+
+TEST_F(Witnessed, OneServersWordIsEnoughAndADeadOneOnlyDelaysARefusal) {
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
+  restart_and_fill();
+  servers[0].stopped = true;
+  const Box& rebooted = viewer(1, 100, 0ms);
+  EXPECT_THAT(viewer(3, 100, 500ms).status.refusal(), HasSubstr("full"));
+  run(1s);
+  EXPECT_TRUE(is_admitted(rebooted));
+}
+
+TEST_F(Witnessed, ItMayFinishARetiredTitle) {
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
+  restart_and_fill();
+  directory.put({.id = kFilm, .name = "film", .timeline = kTimeline, .retired = true});
+  EXPECT_TRUE(is_admitted(viewer(1, 100, 1100ms)));
+}
+
+TEST_F(Witnessed, ABoxThatClosedIsANewcomerAgainThoughItHadRebooted) {
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
+  restart_and_fill();
+  Box& rebooted = viewer(1, 100, 1100ms);
+  ASSERT_TRUE(is_admitted(rebooted));
+  rebooted.close();
+  run(100ms);
+  restart_and_fill();
+  EXPECT_THAT(viewer(1, 100).status.refusal(), HasSubstr("full"));
+}
+
+TEST_F(Witnessed, ANodeThatHearsNoWitnessRefusesNobody) {
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
+  for (Server& server : servers) server.stopped = true;
+  const Box& box = viewer(3, 900, 1500ms);
+  EXPECT_EQ(box.status.refusal(), "");
+  EXPECT_TRUE(box.status.go_elsewhere());
+}
+
+TEST_F(Witnessed, ANewcomerIsNotToldUntilAServerKnows) {
+  for (Server& server : servers) server.stopped = true;
+  Box& box = add_box(2);
+  box.want.mutable_next()->set_mode(wire::PAUSE);
+  box.play(100);
+  run(50ms);
+  ASSERT_FALSE(node->session_of(SubscriberId{2}, now)->viewer.waiting) << "a pause needs no server";
+  EXPECT_EQ(box.status.granted(), 0);
+  EXPECT_FALSE(is_admitted(box));
+  servers[1].stopped = false;
+  run(150ms);
+  EXPECT_EQ(box.status.granted(), 1);
+  EXPECT_TRUE(is_admitted(box));
+}
+
+TEST_F(Witnessed, ItsOwnNodeTakesARebootedBoxBackAtOnceButWaitsForAnotherTitle) {
+  directory.put({.id = TitleId{8}, .name = "other", .timeline = kTimeline});
+  viewer(1, 100).stopped = true;
+  for (Server& server : servers) server.stopped = true;
+  EXPECT_TRUE(is_admitted(viewer(1, 100, 50ms)));
+
+  Box& switched = add_box(1);
+  switched.want.set_title(8);
+  switched.play(0);
+  run(50ms);
+  EXPECT_EQ(events("takeovers"), 2);
+  EXPECT_FALSE(is_admitted(switched));
+}
+
+TEST_F(Witnessed, OlderServersAreToldNothingAndHoldNobodyUp) {
+  OlderServer first(servers[0]);
+  OlderServer second(servers[1]);
+  run(100ms);
+  Box& box = viewer(1, 100);
+  EXPECT_TRUE(is_admitted(box));
+  EXPECT_THAT(viewer(3, 900).status.refusal(), HasSubstr("full"));
+  box.close();
+  run(100ms);
+  EXPECT_EQ(first.unreadable + second.unreadable, 0);
+}
+
+TEST_F(Witnessed, AnUpgradedServerTestifiesBesideAnOlderOne) {
+  OlderServer older(servers[0]);
+  run(100ms);
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
+  restart_and_fill();
+  EXPECT_TRUE(is_admitted(viewer(1, 100, 1100ms)));
+}
+
+}  // namespace
+}  // namespace kvod::access::test

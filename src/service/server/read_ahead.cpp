@@ -1,0 +1,63 @@
+#include "service/server/read_ahead.h"
+
+namespace kvod::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kKeepExpected = 2500ms;
+constexpr Duration kKeepForRepair = 150ms;
+constexpr std::size_t kMaxReading = 4096;  // a disk that has hung must not take the memory too
+
+}  // namespace
+
+wire::BlockRef ReadAhead::find(Time now, const wire::BlockName& name) {
+  Entry* entry = touch(now, name);
+  if (entry == nullptr || !entry->block) return nullptr;
+  entry->expected = std::max(entry->expected - 1, 0);
+  return entry->block;
+}
+
+void ReadAhead::expect(Time now, const wire::BlockName& name) {
+  if (Entry* entry = touch(now, name)) ++entry->expected;
+}
+
+ReadAhead::Entry* ReadAhead::touch(Time now, const wire::BlockName& name) {
+  auto found = entries_.find(name);
+  if (found == entries_.end()) {
+    if (reading_ == kMaxReading) {
+      ++counters_["shelf_overloaded"];
+      return nullptr;
+    }
+    ++reading_;
+    found = entries_.try_emplace(name).first;
+    shelf_.read(
+        name, [this, name](Time at, wire::BlockRef block) { finish(at, name, std::move(block)); });
+  }
+  if (found->second.block) found->second.touched = now;
+  return &found->second;
+}
+
+// A failed read stays for a moment too, so that it is not repeated at full speed.
+void ReadAhead::finish(Time now, const wire::BlockName& name, wire::BlockRef block) {
+  --reading_;
+  Entry& entry = entries_.at(name);
+  entry.reading = false;
+  entry.touched = now;
+  entry.block = std::move(block);
+  if (entry.block) {
+    arrived_(now, name);
+  } else {
+    ++counters_["read_failed"];
+  }
+}
+
+void ReadAhead::drop_stale(Time now) {
+  absl::erase_if(entries_, [now](const auto& named) {
+    const Entry& entry = named.second;
+    const bool expected = entry.block && entry.expected > 0;
+    return !entry.reading && now > entry.touched + (expected ? kKeepExpected : kKeepForRepair);
+  });
+}
+
+}  // namespace kvod::server

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+
+#include "film/media/shelf.h"
+#include "protocol/transport/counters.h"
+#include "protocol/transport/send/block_source.h"
+
+namespace kvod::server {
+
+// The blocks that a server is about to send or may have to repair. Each is read from the shelf
+// once, however many streams and nodes want it at that moment.
+class ReadAhead final : public transport::BlockSource {
+ public:
+  using Arrived = std::function<void(Time, const wire::BlockName&)>;
+
+  ReadAhead(media::Shelf& shelf, transport::Counters& counters, Arrived arrived)
+      : shelf_(shelf), counters_(counters), arrived_(std::move(arrived)) {}
+
+  wire::BlockRef find(Time now, const wire::BlockName& name) override;
+  void expect(Time now, const wire::BlockName& name) override;
+
+  void drop_stale(Time now);
+
+ private:
+  struct Entry {
+    wire::BlockRef block;
+    bool reading = true;
+    int expected = 0;  // by streams that have not taken it yet
+    Time touched;
+  };
+
+  Entry* touch(Time now, const wire::BlockName& name);
+  void finish(Time now, const wire::BlockName& name, wire::BlockRef block);
+
+  media::Shelf& shelf_;
+  transport::Counters& counters_;
+  Arrived arrived_;
+  absl::flat_hash_map<wire::BlockName, Entry> entries_;
+  std::size_t reading_ = 0;
+};
+
+}  // namespace kvod::server

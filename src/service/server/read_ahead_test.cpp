@@ -1,0 +1,64 @@
+#include "service/server/read_ahead.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace kvod::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr wire::BlockName kName{TitleId{1}, wire::Track::kPlay, 5};
+
+class ReadAheadTest : public testing::Test, media::Shelf {
+ protected:
+  bool holds(TitleId /*title*/) const override { return true; }
+  void read(wire::BlockName /*name*/, std::function<void(Time, wire::BlockRef)> done) override {
+    reads.push_back(std::move(done));
+  }
+  void finish_read() { reads.back()(now, std::make_shared<wire::Block>(kName, wire::Shape{100})); }
+
+  Time now{1s};
+  std::vector<std::function<void(Time, wire::BlockRef)>> reads;
+  int arrivals = 0;
+  transport::Counters counters;
+  ReadAhead blocks{*this, counters, [this](Time, const wire::BlockName&) { ++arrivals; }};
+};
+
+TEST_F(ReadAheadTest, ReadsABlockOnceHoweverManyWaitAndHoweverLong) {
+  blocks.expect(now, kName);
+  EXPECT_FALSE(blocks.find(now, kName));
+  blocks.drop_stale(now += 1min);
+  EXPECT_FALSE(blocks.find(now, kName));
+  finish_read();
+  EXPECT_TRUE(blocks.find(now, kName));
+  EXPECT_EQ(reads.size(), 1);
+  EXPECT_EQ(arrivals, 1);
+}
+
+TEST_F(ReadAheadTest, KeepsABlockUntilEachStreamThatExpectsItHasTakenIt) {
+  blocks.expect(now, kName);
+  blocks.expect(now, kName);
+  finish_read();
+  for (int stream = 0; stream < 2; ++stream) {
+    blocks.drop_stale(now += 1s);
+    EXPECT_TRUE(blocks.find(now, kName));
+  }
+  blocks.drop_stale(now += 1s);
+  EXPECT_FALSE(blocks.find(now, kName));
+}
+
+TEST_F(ReadAheadTest, TriesAFailedReadAgainOnlyAfterAWhile) {
+  blocks.find(now, kName);
+  reads.back()(now, nullptr);
+  blocks.find(now, kName);
+  EXPECT_EQ(reads.size(), 1);
+  EXPECT_EQ(counters["read_failed"], 1);
+  blocks.drop_stale(now += 1s);
+  blocks.find(now, kName);
+  EXPECT_EQ(reads.size(), 2);
+}
+
+}  // namespace
+}  // namespace kvod::server

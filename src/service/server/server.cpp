@@ -1,0 +1,203 @@
+#include "service/server/server.h"
+
+#include <set>
+
+#include "protocol/transport/link/links.h"
+#include "protocol/transport/link/messages.h"
+#include "protocol/transport/policy_clock.h"
+#include "protocol/transport/send/sender.h"
+#include "service/server/read_ahead.h"
+#include "service/server/witness.h"
+#include "service/sharing/server_policy.h"
+
+namespace kvod::server {
+namespace {
+
+using transport::Links;
+
+constexpr Duration kTidyEvery = std::chrono::milliseconds(100);
+
+}  // namespace
+
+class Server::State final : Links::Listener, transport::Sender::Listener, sharing::ServerEffects {
+ public:
+  State(const Config& config, const Directory& directory, wire::Network& network,
+        media::Shelf& shelf)
+      : directory_(directory),
+        shelf_(shelf),
+        blocks_(shelf, counters_,
+                [this](Time now, const wire::BlockName& name) { sender_.arrived(now, name); }),
+        links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, *this,
+               counters_),
+        sender_({transport::Hop::Kind::kCore, config.streams, config.bitrate_kbps, config.groups},
+                directory, network, blocks_, *this, counters_),
+        policy_({config.streams, static_cast<int>(directory.servers.size())}, sender_, *this) {
+    if (!config.restarted) starts_at_ = Time::min();
+  }
+
+  void receive(Time now, Address from, ByteView datagram) {
+    if (!starts_at_) starts_at_ = now + transport::Outlet::kWindow;
+    if (now < *starts_at_) return;
+    links_.check_for_pause(now);
+    if (wire::kind_of(datagram) == wire::Kind::kLink) {
+      links_.receive(now, from, datagram);
+    } else {
+      ++counters_["datagram_malformed"];
+    }
+  }
+
+  void advance(Time now) {
+    links_.check_for_pause(now);
+    if (now >= tidy_at_) tidy(now);
+    transport::catch_up(policy_, now);
+    links_.advance(now);
+    sender_.advance(now);
+  }
+
+  Time deadline() const {
+    return std::min(
+        {tidy_at_, transport::deadline_of(policy_), links_.deadline(), sender_.deadline()});
+  }
+
+  void drain(Time now) {
+    draining_ = true;
+    tidy_at_ = now;
+  }
+
+  Status status() const {
+    const transport::Sender::Census census = sender_.census();
+    return {.draining = draining_,
+            .nodes_up = links_.count_up(),
+            .load = policy_.load(),
+            .streams = census.streams,
+            .shared_streams = census.shared,
+            .interaction_streams = census.interaction,
+            .sent = sender_.sent(),
+            .feedback_datagrams = feedback_datagrams_,
+            .events = counters_};
+  }
+
+  const sharing::ServerPolicy& policy() const { return policy_; }
+
+ private:
+  void link_up(Time now, Links::PeerId node) override {
+    sender_.add_receiver(node, links_.address_of(node), 0);
+    policy_.node_up(to_seconds(now), AccessId{node});
+  }
+
+  void link_down(Time now, Links::PeerId node) override {
+    policy_.node_down(to_seconds(now), AccessId{node});
+    sender_.remove_receiver(now, node);
+  }
+
+  void message(Time now, Links::PeerId node, const wire::link::Message& message) override {
+    if (message.has_membership_seen()) {
+      sender_.receiver(node).confirm(now, message.membership_seen());
+    } else if (message.has_viewing()) {
+      testify(now, node, message.viewing());
+    } else if (const auto decoded = transport::decode_to_server(message)) {
+      const TitleId title{message.subscribe().title()};
+      if (message.has_subscribe() && holds(title)) customers_[title].insert(node);
+      policy_.receive(to_seconds(now), AccessId{node}, *decoded);
+    } else {
+      ++counters_["link_message_malformed"];
+    }
+  }
+
+  void testify(Time now, Links::PeerId node, const wire::link::Viewing& viewing) {
+    if (const auto testimony = witness_.hear(now, viewing)) {
+      wire::link::Message message;
+      *message.mutable_testimony() = *testimony;
+      links_.send(node, std::move(message));
+    }
+  }
+
+  void asks(Time now, Links::PeerId node, const Links::Asks& asks) override {
+    const auto is_repair = [](const auto& ask) { return !ask.scan() || !ask.packets().empty(); };
+    if (std::ranges::any_of(asks, is_repair)) ++feedback_datagrams_;
+    for (const wire::link::Ask& ask : asks) {
+      const Title* title = directory_.find(TitleId{ask.title()});
+      if (title == nullptr || !shelf_.holds(title->id) || ask.block() < 0 ||
+          ask.block() >= title->timeline.blocks()) {
+        ++counters_["ask_not_held"];
+        continue;
+      }
+      const wire::Track track = ask.scan() ? wire::Track::kScan : wire::Track::kPlay;
+      sender_.repair(now, node, {title->id, track, ask.block()},
+                     {ask.packets().begin(), ask.packets().end()});
+    }
+  }
+
+  void regrouped(const transport::Receiver& node, Address group, bool member) override {
+    wire::link::Message message;
+    wire::link::Membership& membership = *message.mutable_membership();
+    membership.set_ip(group.ip);
+    membership.set_port(group.port);
+    membership.set_member(member);
+    membership.set_version(node.version());
+    links_.send(node.id(), std::move(message));
+  }
+
+  void send(AccessId node, const sharing::ToAccess& message) override {
+    links_.send(raw(node), transport::encode(message));
+  }
+
+  bool holds(TitleId title) const override {
+    return !draining_ && directory_.find(title) != nullptr && shelf_.holds(title);
+  }
+
+  std::size_t copies_of(TitleId id) const override {
+    const Title* title = directory_.find(id);
+    return title != nullptr ? std::min(directory_.servers.size(), title->copies) : 1;
+  }
+
+  void tidy(Time now) {
+    tidy_at_ = now + kTidyEvery;
+    blocks_.drop_stale(now);
+    std::erase_if(customers_, [this](const auto& entry) {
+      const auto& [title, nodes] = entry;
+      if (holds(title)) return false;
+      ++counters_["title_withdrawn"];
+      wire::link::Message message;
+      message.set_avoid_title(raw(title));
+      for (const Links::PeerId node : nodes) links_.send(node, message);
+      return true;
+    });
+  }
+
+  const Directory& directory_;
+  media::Shelf& shelf_;
+  transport::Counters counters_;
+  ReadAhead blocks_;
+  Links links_;
+  transport::Sender sender_;
+  sharing::ServerPolicy policy_;
+  Witness witness_;
+
+  // The nodes that must be told if a title can no longer be sent.
+  std::map<TitleId, std::set<Links::PeerId>> customers_;
+  std::optional<Time> starts_at_;  // until then it answers no node
+  bool draining_ = false;
+  Time tidy_at_{};
+  std::uint64_t feedback_datagrams_ = 0;
+};
+
+Server::Server(const Config& config, const Directory& directory, wire::Network& network,
+               media::Shelf& shelf)
+    : state_(std::make_unique<State>(config, directory, network, shelf)) {}
+
+Server::~Server() = default;
+
+void Server::receive(Time now, Address from, ByteView datagram) {
+  state_->receive(now, from, datagram);
+}
+void Server::advance(Time now) { state_->advance(now); }
+Time Server::deadline() const { return state_->deadline(); }
+void Server::drain(Time now) { state_->drain(now); }
+Status Server::status() const { return state_->status(); }
+
+std::vector<sharing::StreamNews> Server::streams_of(TitleId title, Time now) const {
+  return state_->policy().streams_of(title, to_seconds(now));
+}
+
+}  // namespace kvod::server

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/core/directory.h"
+#include "film/media/shelf.h"
+#include "protocol/transport/counters.h"
+#include "protocol/wire/network.h"
+#include "service/sharing/messages.h"
+
+namespace kvod::server {
+
+struct Config {
+  ServerId id{};
+  double streams = 0;       // the most that it may send over any second
+  double bitrate_kbps = 0;  // of one stream
+  GroupRange groups;        // one for each stream that several nodes share
+  Key cluster_key{};
+  std::uint64_t seed = 0;  // must differ at each start
+  // An earlier process may have spent the budget of the last second, so this one waits that out.
+  bool restarted = false;
+};
+
+struct Status {
+  bool draining = false;
+  std::size_t nodes_up = 0;
+  sharing::Load load;
+  std::size_t streams = 0;
+  std::size_t shared_streams = 0;
+  std::size_t interaction_streams = 0;
+  transport::Traffic sent;
+  std::uint64_t feedback_datagrams = 0;  // asking for repair
+  transport::Counters events;
+};
+
+// A stream server: sends the access nodes what its policy has reserved, and repairs it.
+class Server final : public wire::Endpoint {
+ public:
+  // Keeps the references. Callbacks that `shelf` has not yet made must die with the server.
+  Server(const Config& config, const Directory& directory, wire::Network& network,
+         media::Shelf& shelf);
+  ~Server() override;
+
+  void receive(Time now, Address from, ByteView datagram) override;
+  void advance(Time now) override;
+  Time deadline() const override;
+
+  // Asks the nodes to move their feeds to other servers. It is drained once nothing is reserved.
+  void drain(Time now);
+
+  Status status() const;
+  std::vector<sharing::StreamNews> streams_of(TitleId title, Time now) const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace kvod::server

@@ -1,0 +1,39 @@
+#include "service/server/witness.h"
+
+namespace kvod::server {
+namespace {
+
+using wire::link::Viewing;
+
+constexpr Duration kForgetEvery = std::chrono::minutes(1);
+
+}  // namespace
+
+std::optional<wire::link::Testimony> Witness::hear(Time now, const Viewing& viewing) {
+  forget_old(now);
+  const SubscriberId subscriber{viewing.subscriber()};
+  const TitleId title{viewing.title()};
+  if (viewing.state() == Viewing::ADMITTED &&
+      (admissions_.size() < kMaxViewings || admissions_.contains(subscriber))) {
+    admissions_[subscriber] = {title, viewing.session(), now + kMemory};
+  }
+  const auto found = admissions_.find(subscriber);
+  const bool known = found != admissions_.end() && found->second.title == title;
+  if (viewing.state() == Viewing::CLOSED) {
+    // An older session's last word may come after a newer one's admission.
+    if (known && found->second.session == viewing.session()) admissions_.erase(found);
+    return std::nullopt;
+  }
+  wire::link::Testimony testimony;
+  testimony.set_question(viewing.question());
+  testimony.set_admitted(known);
+  return testimony;
+}
+
+void Witness::forget_old(Time now) {
+  if (now < tidy_at_) return;
+  tidy_at_ = now + kForgetEvery;
+  absl::erase_if(admissions_, [now](const auto& entry) { return now >= entry.second.until; });
+}
+
+}  // namespace kvod::server

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "base/core/ids.h"
+#include "base/core/time.h"
+#include "protocol/wire/link.pb.h"
+
+namespace kvod::server {
+
+// Who has been admitted to which of this server's titles, and has not closed. It is what proves a
+// rebooted box to be no newcomer, when the store never heard of it and its access node has failed.
+class Witness {
+ public:
+  // Longer than a film, since the store may be out of reach for all of one.
+  static constexpr Duration kMemory = std::chrono::hours(6);
+  static constexpr std::size_t kMaxViewings = 1'000'000;
+
+  // The answer, if one is due.
+  std::optional<wire::link::Testimony> hear(Time now, const wire::link::Viewing& viewing);
+
+ private:
+  struct Admission {
+    TitleId title{};
+    std::uint64_t session = 0;
+    Time until;
+  };
+
+  void forget_old(Time now);
+
+  absl::flat_hash_map<SubscriberId, Admission> admissions_;  // a subscriber has one session
+  Time tidy_at_{};
+};
+
+}  // namespace kvod::server

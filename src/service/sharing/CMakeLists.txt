@@ -1,0 +1,1 @@
+kvod_library(sharing FOLDERS access server USES kvod_core absl::btree)

@@ -1,0 +1,86 @@
+#include "service/store/backup/archive.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <map>
+
+#include "base/core/error.h"
+#include "base/os/test_support.h"
+#include "service/store/backup/backup.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
+
+namespace kvod::store {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+// Written by version 1.0.0, and never to be written again: it stands for operators' stored data.
+const fs::path kSample = fs::path(KVOD_SOURCE_DIR) / "src/service/store/backup/version-1.sample";
+
+TEST(Sample, KeysAndValuesOfVersionOneStillOpen) {
+  EXPECT_EQ(verify_backup(kSample), (BackupContents{.titles = 2, .positions = 1, .bookmarks = 3}));
+  std::map<std::string, std::string> entries;
+  read_archive(kSample, [&](const auto& key, const auto& value) { entries[key] = value; });
+
+  EXPECT_EQ(decode_viewing(entries.at(keys::of(Viewing{SubscriberId{4711}, TitleId{0xABC}}))),
+            (ViewingRecord{.epoch = 3,
+                           .session = 33,
+                           .sequence = 9,
+                           .frame = 54321,
+                           .left_open = true,
+                           .bookmarks = {0, 1500, 170000}}));
+  const Title title = decode_title(entries.at(keys::of(TitleId{0xABC})));
+  EXPECT_EQ(title.name, "Amélie");
+  EXPECT_EQ(title.timeline, (Timeline{180000, 12, 25, 1}));
+  EXPECT_EQ(title.key, (Key{1, 2, 3}));
+  EXPECT_THAT(title.audio_tracks, ElementsAre("fra", "eng"));
+  EXPECT_TRUE(decode_title(entries.at(keys::of(TitleId{0xDEF}))).retired);
+}
+
+class Archive : public testing::Test {
+ protected:
+  void verify(const std::string& bytes) const {
+    std::ofstream(file_) << bytes;
+    verify_backup(file_);
+  }
+
+  os::testing::TemporaryFolder temporary_;
+  fs::path folder_ = temporary_.path();
+  fs::path file_ = folder_ / "backup";
+};
+
+TEST_F(Archive, EveryChangedByteAndEveryWrongLengthIsRefused) {
+  std::ifstream sample(kSample);
+  const std::string sound(std::istreambuf_iterator<char>(sample), {});
+  verify(sound);
+  EXPECT_THROW(verify(sound + "\n"), Error);
+  for (std::size_t at = 0; at < sound.size(); ++at) {
+    std::string changed = sound;
+    changed[at] ^= 0x40;
+    EXPECT_THROW(verify(changed), Error) << at;
+    EXPECT_THROW(verify(sound.substr(0, at)), Error) << at;
+  }
+}
+
+TEST_F(Archive, AValueOfALaterVersionIsRefusedByName) {
+  ArchiveWriter writer(file_);
+  writer.add(keys::of(Viewing{}), "\x02");
+  writer.finish();
+  EXPECT_THAT([&] { verify_backup(file_); }, ThrowsMessage<Error>(HasSubstr("format version 2")));
+}
+
+TEST_F(Archive, AnUnfinishedOneLeavesTheLastInPlace) {
+  fs::copy(kSample, file_);
+  ArchiveWriter(file_).add("key", "value");
+  EXPECT_EQ(verify_backup(file_).titles, 2);
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder_), {}), 1);
+}
+
+}  // namespace
+}  // namespace kvod::store

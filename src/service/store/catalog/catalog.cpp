@@ -1,0 +1,138 @@
+#include "service/store/catalog/catalog.h"
+
+#include <algorithm>
+#include <set>
+
+#include "service/store/catalog/directory_entries.h"
+#include "service/store/etcd/client.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
+
+namespace kvod::store {
+namespace {
+
+constexpr std::size_t kTitlesAtOnce = 200;
+
+void check(std::span<const Title> titles) {
+  std::set<std::string_view> names;
+  for (const Title& title : titles) {
+    Catalog::check_name(title.name);
+    decode_title(encode(title));  // throws for what no daemon could read back
+    ensure(!title.retired, "a title is not retired when it is published");
+    if (!names.insert(title.name).second) throw Error("two titles are named '{}'", title.name);
+  }
+}
+
+Json publication(const Title& title) {
+  const std::string name = keys::of_name(title.name);
+  const std::string key = keys::of(title.id);
+  return when({last_changed(one_key(name), 0), last_changed(one_key(key), 0)},
+              {put(name, encode(title.id)), put(key, encode(title))}, {get(one_key(key))});
+}
+
+void check_published(const Title& title, const Json& result) {
+  if (held(result)) return;
+  const std::optional<Entry> same_id = found(inner_results(result).at(0));
+  if (!same_id) throw Error("the catalog already has a title named '{}'", title.name);
+  if (same_id->value == encode(title)) return;
+  const Title other = decode_title(same_id->value);
+  throw Error("the catalog already has this film, {} '{}'",
+              other.retired ? "retired and not yet purged, as" : "as", other.name);
+}
+
+// The entries of a name and of its title.
+std::optional<std::pair<Entry, Entry>> find_entries(Client& client, std::string_view name) {
+  const std::optional<Entry> named = client.read(keys::of_name(name));
+  const auto stored = named ? client.read(keys::of(decode_name(named->value))) : std::nullopt;
+  if (!stored) return std::nullopt;
+  return std::pair(*named, *stored);
+}
+
+std::pair<Entry, Entry> look_up(Client& client, std::string_view name) {
+  const auto entries = find_entries(client, name);
+  if (!entries) throw Error("the catalog has no title named '{}'", name);
+  return *entries;
+}
+
+}  // namespace
+
+Catalog::Catalog(const StoreConfig& config, Duration patience)
+    : client_(std::make_unique<Client>(config, patience)) {}
+
+Catalog::~Catalog() = default;
+
+void Catalog::check_name(const std::string& name) {
+  if (name.empty() || name.size() > kMaxNameBytes) {
+    throw Error("a title's name must have 1 to {} bytes, not {}", kMaxNameBytes, name.size());
+  }
+  if (std::ranges::any_of(name, [](unsigned char c) { return c < ' ' || c == 0x7F; })) {
+    throw Error("a title's name may not hold control characters");
+  }
+  try {
+    std::ignore = Json(name).dump();
+  } catch (const Json::type_error&) {
+    throw Error("a title's name must be UTF-8");
+  }
+}
+
+void Catalog::publish(std::span<const Title> titles) {
+  check(titles);
+  while (!titles.empty()) {
+    const auto some = titles.first(std::min(titles.size(), kTitlesAtOnce));
+    titles = titles.subspan(some.size());
+    std::vector<Json> operations(some.size());
+    std::ranges::transform(some, operations.begin(), publication);
+    const Json results = client_->commit(std::move(operations)).results;
+    for (std::size_t i = 0; i < some.size(); ++i) check_published(some[i], results.at(i));
+  }
+}
+
+std::optional<Title> Catalog::find(std::string_view name) {
+  const auto entries = find_entries(*client_, name);
+  if (!entries) return std::nullopt;
+  Title title = decode_title(entries->second.value);
+  if (title.retired) return std::nullopt;  // between the two reads
+  return title;
+}
+
+Directory Catalog::read() {
+  Directory directory;
+  client_->scan(keys::kDirectory, 0, [&](const Entry& entry) { apply(entry, directory); });
+  return directory;
+}
+
+Title Catalog::amend(std::string_view name, const std::function<void(Title&)>& change) {
+  while (true) {
+    const auto [named, stored] = look_up(*client_, name);
+    Title title = decode_title(stored.value);
+    change(title);
+    const Json attempt = when({last_changed(one_key(named.key), named.revision),
+                               last_changed(one_key(stored.key), stored.revision)},
+                              {put(stored.key, encode(title))});
+    if (held(client_->commit({attempt}).results.at(0))) return title;
+  }
+}
+
+Title Catalog::retire(std::string_view name) {
+  const auto [named, stored] = look_up(*client_, name);
+  Title title = decode_title(stored.value);
+  title.retired = true;
+  // The name changes only when its title is retired, so a failed condition leaves nothing to do.
+  client_->commit({when({last_changed(one_key(named.key), named.revision)},
+                        {erase(one_key(named.key)), put(stored.key, encode(title))})});
+  return title;
+}
+
+std::vector<Title> Catalog::purge_retired() {
+  std::vector<Title> purged;
+  client_->scan(keys::kTitles, 0, [&](const Entry& entry) {
+    Title title = decode_title(entry.value);
+    if (!title.retired) return;
+    client_->commit(
+        {when({last_changed(one_key(entry.key), entry.revision)}, {erase(one_key(entry.key))})});
+    purged.push_back(std::move(title));
+  });
+  return purged;
+}
+
+}  // namespace kvod::store

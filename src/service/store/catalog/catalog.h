@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/core/directory.h"
+#include "service/store/store_config.h"
+
+namespace kvod::store {
+
+class Client;
+
+// The catalog, for commands. Every call blocks, and throws Error if the store gives no answer
+// within `patience`. One thread at a time.
+class Catalog {
+ public:
+  static constexpr std::size_t kMaxNameBytes = 200;
+  static void check_name(const std::string& name);  // throws Error unless a title may have it
+
+  explicit Catalog(const StoreConfig& config, Duration patience = std::chrono::seconds(10));
+  ~Catalog();
+
+  // Publishes each title whole or not at all. Throws Error if another title that is not retired
+  // has its name. Publishing the same id and name again is harmless.
+  void publish(const Title& title) { publish({&title, 1}); }
+  void publish(std::span<const Title> titles);
+
+  std::optional<Title> find(std::string_view name);  // never a retired one
+  Directory read();                                  // every title and node, as of one instant
+
+  // Applies `change`, which must be harmless twice and keep the name and id, to the title as it is
+  // now. Returns the result. Throws Error if there is none such.
+  Title amend(std::string_view name, const std::function<void(Title&)>& change);
+  // Takes no new sessions from now on, and frees the name. Throws Error if there is none such.
+  Title retire(std::string_view name);
+  // Erases the retired titles, so that servers may delete them, and returns them.
+  std::vector<Title> purge_retired();
+
+ private:
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace kvod::store

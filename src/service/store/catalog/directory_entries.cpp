@@ -1,0 +1,41 @@
+#include "service/store/catalog/directory_entries.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/core/error.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
+
+namespace kvod::store {
+namespace {
+
+void erase_from(Directory& directory, std::string_view key) {
+  const std::uint64_t id = keys::id_in(key);
+  if (key.starts_with(keys::kTitles)) directory.erase(TitleId{id});
+  if (key.starts_with(keys::kServers)) directory.servers.erase(static_cast<ServerId>(id));
+  if (key.starts_with(keys::kAccessNodes)) directory.access_nodes.erase(static_cast<AccessId>(id));
+}
+
+void put_into(Directory& directory, std::string_view key, std::string_view value) {
+  const std::uint64_t id = keys::id_in(key);
+  if (key.starts_with(keys::kTitles)) directory.put(decode_title(value));
+  if (key.starts_with(keys::kServers)) {
+    directory.servers.insert_or_assign(static_cast<ServerId>(id), decode_node(value).address);
+  }
+  if (key.starts_with(keys::kAccessNodes)) {
+    directory.access_nodes.insert_or_assign(static_cast<AccessId>(id), decode_node(value));
+  }
+}
+
+}  // namespace
+
+void apply(const Entry& entry, Directory& directory) {
+  if (entry.value.empty()) return erase_from(directory, entry.key);
+  try {
+    put_into(directory, entry.key, entry.value);
+  } catch (const Error& error) {
+    spdlog::error("store: {}: {}", entry.key, error.what());
+  }
+}
+
+}  // namespace kvod::store

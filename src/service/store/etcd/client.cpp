@@ -1,0 +1,108 @@
+#include "service/store/etcd/client.h"
+
+#include <algorithm>
+#include <random>
+
+namespace kvod::store {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// A paused member, and a follower whose leader is gone, fail only by silence. The deadline is
+// short to get past them, and grows so that a store that is merely slow still serves.
+constexpr Duration kShortestDeadline = 300ms;
+constexpr Duration kLongestDeadline = 5s;
+constexpr Duration kTimeForEachByte = 3us;  // the gateway decodes about 1 MB a second
+constexpr Duration kRestBetweenRounds = 50ms;
+
+constexpr Duration kWatchSilence = 3s;  // members report progress every second
+constexpr int kPageKeys = 2000;
+
+}  // namespace
+
+Client::Client(const StoreConfig& config, Duration patience, std::stop_token stop)
+    : patience_(patience), deadline_(kShortestDeadline), stop_(std::move(stop)) {
+  ensure(!config.members.empty(), "a store has members");
+  for (const Address& member : config.members) members_.emplace_back(config, member, stop_);
+  current_ = std::random_device()() % members_.size();  // spreads the work of decoding JSON
+}
+
+Json Client::call(std::string_view path, const Json& request) {
+  const std::string body = request.dump();
+  const Time give_up = Clock::now() + patience_;
+  std::size_t silences = 0;
+  for (std::size_t tries = 1;; ++tries) {
+    const Time sent = Clock::now();
+    const Duration allowed = deadline_ + std::ssize(body) * kTimeForEachByte;
+    try {
+      Json answer = parse_answer(members_[current_].exchange(path, body, allowed));
+      deadline_ = std::clamp(3 * (Clock::now() - sent), kShortestDeadline, kLongestDeadline);
+      return answer;
+    } catch (const Unanswered& failure) {
+      current_ = (current_ + 1) % members_.size();
+      const Time now = Clock::now();
+      if (now - sent >= allowed && ++silences % members_.size() == 0) {
+        deadline_ = std::min(2 * deadline_, kLongestDeadline);
+      }
+      const bool round_over = tries % members_.size() == 0;
+      if (now >= give_up || !rest(stop_, round_over ? kRestBetweenRounds : 0ms)) {
+        throw Unanswered("the store does not answer ({})", failure.what());
+      }
+    }
+  }
+}
+
+// Before 3.4.42, a leader that was paused or deposed can answer a mere read from the past. A branch
+// that is never taken makes this a write, which is ordered by the log.
+Client::Committed Client::commit(std::vector<Json> operations) {
+  Json answer = call("/v3/kv/txn", {{"success", std::move(operations)},
+                                    {"failure", Json::array({erase(one_key("none"))})}});
+  return {std::move(answer["responses"]),
+          static_cast<std::int64_t>(number_in(answer.at("header"), "revision"))};
+}
+
+std::optional<Entry> Client::read(std::string_view key) {
+  return found(commit({get(one_key(key))}).results.at(0));
+}
+
+std::int64_t Client::scan(std::string_view prefix, std::int64_t revision,
+                          const std::function<void(Entry)>& visit) {
+  Json request = keys_under(prefix);
+  request["limit"] = kPageKeys;
+  while (true) {
+    request["revision"] = std::to_string(revision);
+    Json page;
+    if (revision == 0) {
+      Committed first = commit({get(request)});
+      page = std::move(first.results.at(0).at("response_range"));
+      revision = first.revision;
+    } else {
+      page = call("/v3/kv/range", request);
+    }
+    std::vector<Entry> entries = entries_in(page);
+    if (!entries.empty()) request.update(one_key(entries.back().key + '\0'));
+    for (Entry& entry : entries) visit(std::move(entry));
+    if (!page.value("more", false)) return revision;
+  }
+}
+
+void Client::watch(std::string_view prefix, std::int64_t revision,
+                   const std::function<void(std::vector<Entry>)>& on_changes) {
+  Json request = keys_under(prefix);
+  request["start_revision"] = std::to_string(revision + 1);
+  request["progress_notify"] = true;
+  const auto on_line = [&](std::string_view line) {
+    const Json result = parse_answer(line).value("result", Json::object());
+    if (result.value("canceled", false)) throw Unanswered("the store ended a watch");
+    std::vector<Entry> changes;
+    for (const Json& event : result.value("events", Json::array())) {
+      changes.push_back(entry_in(event.at("kv")));
+    }
+    if (!changes.empty()) on_changes(std::move(changes));
+  };
+  members_[current_].listen("/v3/watch", Json{{"create_request", request}}.dump(), kWatchSilence,
+                            on_line);
+}
+
+}  // namespace kvod::store

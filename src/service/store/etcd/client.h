@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "service/store/etcd/connection.h"
+#include "service/store/etcd/requests.h"
+
+namespace kvod::store {
+
+// Blocking calls to whichever member answers. A request is sent again until `patience` runs out,
+// so it must be harmless when it takes effect twice, or late. Reads are linearizable.
+class Client {
+ public:
+  struct Committed {
+    Json results;  // one for each operation
+    std::int64_t revision = 0;
+  };
+
+  Client(const StoreConfig& config, Duration patience, std::stop_token stop = {});
+
+  Json call(std::string_view path, const Json& request);
+  Committed commit(std::vector<Json> operations);
+  std::optional<Entry> read(std::string_view key);
+
+  // Visits every key under `prefix` as it was at `revision` (0 for now), and returns that revision.
+  std::int64_t scan(std::string_view prefix, std::int64_t revision,
+                    const std::function<void(Entry)>& visit);
+
+  // Passes on each batch of changes under `prefix` after `revision`; an erased key has no value.
+  // Throws Error once the member is lost, or `stop` is requested.
+  [[noreturn]] void watch(std::string_view prefix, std::int64_t revision,
+                          const std::function<void(std::vector<Entry>)>& on_changes);
+
+ private:
+  std::vector<Connection> members_;
+  std::size_t current_;
+  Duration patience_;
+  Duration deadline_;  // for one try
+  std::stop_token stop_;
+};
+
+}  // namespace kvod::store

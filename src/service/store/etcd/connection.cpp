@@ -1,0 +1,154 @@
+#include "service/store/etcd/connection.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+
+#include "service/store/etcd/credentials.h"
+
+namespace kvod::store {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using Clock = std::chrono::steady_clock;
+using Parser = http::response_parser<http::string_body>;
+
+constexpr std::uint64_t kMaxBodyBytes = 256 << 20;
+
+asio::ssl::context make_tls(const Credentials& credentials) {
+  asio::ssl::context tls(asio::ssl::context::tls_client);
+  tls.use_certificate(asio::buffer(credentials.certificate_pem), asio::ssl::context::pem);
+  tls.use_private_key(asio::buffer(credentials.key_pem), asio::ssl::context::pem);
+  tls.add_certificate_authority(asio::buffer(credentials.certificate_pem));
+  tls.set_verify_mode(asio::ssl::verify_peer);
+  return tls;
+}
+
+}  // namespace
+
+// Asio's blocking calls have no deadline, so each step is an asynchronous one that is waited for.
+class Connection::Channel {
+ public:
+  Channel(const StoreConfig& config, Address address, std::stop_token stop)
+      : address_(address),
+        source_ip_(config.source_ip),
+        tls_(make_tls(derive_credentials(config))),
+        stop_(std::move(stop)) {}
+
+  void send(std::string_view path, std::string body, Time deadline) {
+    if (!stream_) connect(deadline);
+    http::request<http::string_body> request(body.empty() ? http::verb::get : http::verb::post,
+                                             path, 11, std::move(body));
+    request.set(http::field::host, address_.to_string());
+    // A member that has no leader then says so at once, and ends its watches.
+    request.set("Grpc-Metadata-Hasleader", "true");
+    request.prepare_payload();
+    await(deadline, [&](auto done) { http::async_write(*stream_, request, done); });
+  }
+
+  void receive_some(Parser& parser, Time deadline) {
+    await(deadline, [&](auto done) { http::async_read_some(*stream_, buffer_, parser, done); });
+  }
+
+  void close() {
+    stream_.reset();
+    buffer_.clear();
+  }
+
+  [[noreturn]] void fail(std::string_view reason) {
+    close();
+    throw Unanswered("{}: {}", address_.to_string(), reason);
+  }
+
+ private:
+  void connect(Time deadline) {
+    tcp::socket& socket = stream_.emplace(io_, tls_).next_layer();
+    boost::system::error_code error;
+    if (socket.open(tcp::v4(), error) || socket.set_option(tcp::no_delay(true), error) ||
+        (source_ip_ != 0 && socket.bind({asio::ip::address_v4(source_ip_), 0}, error))) {
+      fail(error.message());
+    }
+    const tcp::endpoint remote(asio::ip::address_v4(address_.ip), address_.port);
+    await(deadline, [&](auto done) { socket.async_connect(remote, done); });
+    await(deadline, [&](auto done) { stream_->async_handshake(stream_->client, done); });
+  }
+
+  template <typename Start>
+  void await(Time deadline, Start start) {
+    std::optional<boost::system::error_code> result;
+    start([&result](boost::system::error_code error, auto...) { result = error; });
+    io_.restart();
+    {
+      const std::stop_callback interrupt(stop_, [this] { io_.stop(); });
+      io_.run_until(deadline);
+    }
+    if (!result) {
+      stream_->next_layer().close();
+      io_.restart();
+      io_.run();
+      fail("no answer in time");
+    }
+    if (*result) fail(result->message());
+  }
+
+  Address address_;
+  std::uint32_t source_ip_;
+  asio::io_context io_{1};
+  asio::ssl::context tls_;
+  std::optional<asio::ssl::stream<tcp::socket>> stream_;
+  boost::beast::flat_buffer buffer_;
+  std::stop_token stop_;
+};
+
+Connection::Connection(const StoreConfig& config, Address address, std::stop_token stop)
+    : channel_(std::make_unique<Channel>(config, address, std::move(stop))) {}
+Connection::Connection(Connection&&) noexcept = default;
+Connection::~Connection() = default;
+
+std::string Connection::exchange(std::string_view path, std::string body, Duration deadline) {
+  const Time until = Clock::now() + deadline;
+  channel_->send(path, std::move(body), until);
+  Parser parser;
+  parser.eager(true);
+  parser.body_limit(kMaxBodyBytes);
+  while (!parser.is_done()) channel_->receive_some(parser, until);
+  if (!parser.keep_alive()) channel_->close();
+  return std::move(parser.get().body());
+}
+
+void Connection::listen(std::string_view path, std::string body, Duration silence,
+                        const std::function<void(std::string_view)>& on_line) {
+  channel_->send(path, std::move(body), Clock::now() + silence);
+  Parser parser;
+  parser.body_limit(std::numeric_limits<std::uint64_t>::max());
+  std::string& unread = parser.get().body();
+  while (!parser.is_done() && unread.size() < kMaxBodyBytes) {
+    channel_->receive_some(parser, Clock::now() + silence);
+    for (std::size_t end = unread.find('\n'); end != std::string::npos; end = unread.find('\n')) {
+      try {
+        on_line(std::string_view(unread).substr(0, end));
+      } catch (...) {
+        channel_->close();  // the rest of this answer must not be taken for the next one
+        throw;
+      }
+      unread.erase(0, end + 1);
+    }
+  }
+  channel_->fail("the stream ended");
+}
+
+bool rest(const std::stop_token& stop, Duration duration) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, duration, [] { return false; });
+  return !stop.stop_requested();
+}
+
+}  // namespace kvod::store

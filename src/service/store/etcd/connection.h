@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <string_view>
+
+#include "base/core/error.h"
+#include "service/store/store_config.h"
+
+namespace kvod::store {
+
+// No answer came. The request may have taken effect, or may yet.
+class Unanswered : public Error {
+ public:
+  using Error::Error;
+};
+
+// Blocking HTTP over mutual TLS to one address, connected when needed and kept open. Calls throw
+// Unanswered when they fail or run out of time, and at once when `stop` is requested.
+class Connection {
+ public:
+  Connection(const StoreConfig& config, Address address, std::stop_token stop = {});
+  Connection(Connection&&) noexcept;
+  ~Connection();
+
+  // A POST, or with no body a GET. Returns the answer's body, whatever its status.
+  std::string exchange(std::string_view path, std::string body, Duration deadline);
+
+  // A POST whose answer has no end. Passes on its lines until none has come for `silence`.
+  [[noreturn]] void listen(std::string_view path, std::string body, Duration silence,
+                           const std::function<void(std::string_view line)>& on_line);
+
+ private:
+  class Channel;
+  std::unique_ptr<Channel> channel_;
+};
+
+// Sleeps, and returns false early if `stop` is requested.
+bool rest(const std::stop_token& stop, Duration duration);
+
+}  // namespace kvod::store

@@ -1,0 +1,31 @@
+#include "service/store/format/keys.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "base/core/random.h"
+
+namespace kvod::store::keys {
+
+std::string slice(int index) { return fmt::format("{}{:02x}/", kViewings, index); }
+
+std::string of(Viewing viewing) {
+  const std::uint64_t subscriber = raw(viewing.subscriber);
+  return fmt::format("{}{:x}/{:x}", slice(static_cast<int>(mix(subscriber) % kSlices)), subscriber,
+                     raw(viewing.title));
+}
+
+std::string of(TitleId id) { return fmt::format("{}{:x}", kTitles, raw(id)); }
+std::string of(ServerId id) { return fmt::format("{}{:x}", kServers, raw(id)); }
+std::string of(AccessId id) { return fmt::format("{}{:x}", kAccessNodes, raw(id)); }
+std::string of_name(std::string_view name) { return fmt::format("{}{}", kNames, name); }
+
+std::uint64_t id_in(std::string_view key) {
+  key.remove_prefix(key.rfind('/') + 1);
+  std::uint64_t id = 0;
+  std::from_chars(key.data(), key.data() + key.size(), id, 16);
+  return id;
+}
+
+}  // namespace kvod::store::keys

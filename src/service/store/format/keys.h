@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "service/store/session_store.h"
+
+// Where everything lies in etcd. Numbers are in hexadecimal, so that etcdctl can show and take
+// them.
+namespace kvod::store::keys {
+
+inline constexpr std::string_view kDirectory = "directory/";  // all that daemons follow
+inline constexpr std::string_view kTitles = "directory/title/";
+inline constexpr std::string_view kServers = "directory/server/";
+inline constexpr std::string_view kAccessNodes = "directory/access/";
+inline constexpr std::string_view kNames = "name/";  // of the titles that are not retired
+inline constexpr std::string_view kViewings = "viewing/";
+inline constexpr std::string_view kBarrier = "barrier";
+inline constexpr std::string_view kRestoring = "restoring";
+
+// Subscribers are spread evenly over slices, so that a backup reads small ranges.
+inline constexpr int kSlices = 256;
+std::string slice(int index);
+
+std::string of(Viewing viewing);
+std::string of(TitleId id);
+std::string of(ServerId id);
+std::string of(AccessId id);
+std::string of_name(std::string_view name);
+
+// The id that ends a key under kDirectory.
+std::uint64_t id_in(std::string_view key);
+
+}  // namespace kvod::store::keys

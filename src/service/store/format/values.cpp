@@ -1,0 +1,109 @@
+#include "service/store/format/values.h"
+
+#include <algorithm>
+
+#include "base/core/error.h"
+#include "service/store/format/values.pb.h"
+
+namespace kvod::store {
+namespace {
+
+std::string versioned(const google::protobuf::MessageLite& message) {
+  return kFormatVersion + message.SerializeAsString();
+}
+
+template <typename Message>
+Message parse(std::string_view value) {
+  if (!value.empty() && value.front() != kFormatVersion) {
+    throw Error("a stored value has format version {}, and this program reads version {}",
+                int{value.front()}, int{kFormatVersion});
+  }
+  Message message;
+  if (value.empty() ||
+      !message.ParseFromArray(value.data() + 1, static_cast<int>(value.size() - 1))) {
+    throw Error("a stored value is damaged");
+  }
+  return message;
+}
+
+}  // namespace
+
+std::string encode(const ViewingRecord& record) {
+  stored::Viewing out;
+  out.set_epoch(record.epoch);
+  out.set_session(record.session);
+  if (record.sequence) out.set_sequence(*record.sequence);
+  if (record.frame) out.set_frame(*record.frame);
+  out.set_left_open(record.left_open);
+  out.mutable_bookmarks()->Add(record.bookmarks.begin(), record.bookmarks.end());
+  return versioned(out);
+}
+
+ViewingRecord decode_viewing(std::string_view value) {
+  const auto in = parse<stored::Viewing>(value);
+  ViewingRecord record{.epoch = in.epoch(),
+                       .session = in.session(),
+                       .left_open = in.left_open(),
+                       .bookmarks = {in.bookmarks().begin(), in.bookmarks().end()}};
+  if (in.has_sequence()) record.sequence = in.sequence();
+  if (in.has_frame()) record.frame = in.frame();
+  return record;
+}
+
+std::string encode(const Title& title) {
+  stored::Title out;
+  out.set_id(raw(title.id));
+  out.set_name(title.name);
+  out.set_frames(title.timeline.frames);
+  out.set_frames_per_block(title.timeline.frames_per_block);
+  out.set_rate_num(title.timeline.rate_num);
+  out.set_rate_den(title.timeline.rate_den);
+  out.set_key(title.key.data(), title.key.size());
+  for (const std::string& language : title.audio_tracks) out.add_audio_tracks(language);
+  out.set_retired(title.retired);
+  out.set_extra_copies(title.copies - Title::kUsualCopies);
+  out.set_copies_under_way(title.copies_under_way);
+  return versioned(out);
+}
+
+Title decode_title(std::string_view value) {
+  const auto in = parse<stored::Title>(value);
+  const Timeline timeline{in.frames(), in.frames_per_block(), in.rate_num(), in.rate_den()};
+  if (in.id() == 0 || in.key().size() != sizeof(Key) || !timeline.is_sound()) {
+    throw Error("the title '{}' lacks an id, a key, frames or a frame rate", in.name());
+  }
+  Title title{.id = TitleId{in.id()},
+              .name = in.name(),
+              .timeline = timeline,
+              .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
+              .retired = in.retired(),
+              .copies = Title::kUsualCopies + in.extra_copies(),
+              .copies_under_way = in.copies_under_way()};
+  std::ranges::copy(in.key(), title.key.begin());
+  return title;
+}
+
+std::string encode(TitleId named) {
+  stored::Name out;
+  out.set_title(raw(named));
+  return versioned(out);
+}
+
+TitleId decode_name(std::string_view value) { return TitleId{parse<stored::Name>(value).title()}; }
+
+std::string encode(const Directory::AccessEntry& node) {
+  stored::Node out;
+  out.set_ip(node.address.ip);
+  out.set_port(node.address.port);
+  out.set_beacon_ip(node.beacon.ip);
+  out.set_beacon_port(node.beacon.port);
+  return versioned(out);
+}
+
+Directory::AccessEntry decode_node(std::string_view value) {
+  const auto in = parse<stored::Node>(value);
+  return {.address = {in.ip(), static_cast<std::uint16_t>(in.port())},
+          .beacon = {in.beacon_ip(), static_cast<std::uint16_t>(in.beacon_port())}};
+}
+
+}  // namespace kvod::store

@@ -1,0 +1,53 @@
+#include "service/store/member/barrier.h"
+
+#include "service/store/etcd/health.h"
+#include "service/store/etcd/requests.h"
+#include "service/store/format/keys.h"
+#include "service/store/member/rejoin.h"
+
+namespace kvod::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Quorum {
+  std::size_t leader = 0;
+  std::uint64_t follower_id = 0;
+};
+
+Quorum find_quorum(const StoreConfig& config, std::size_t self) {
+  const std::vector<MemberHealth> members = probe_members(config);
+  if (members[self].answers) throw Unanswered("another etcd runs at this member's address");
+  const std::optional<std::size_t> leader = leader_among(members);
+  if (!leader) throw Unanswered("the other members have no leader");
+  const MemberHealth& follower = members[kMembers - self - *leader];  // 0 + 1 + 2 = kMembers
+  if (!follower.answers) throw Unanswered("the leader's follower does not answer");
+  return {*leader, follower.id};
+}
+
+Json call(Connection& member, std::string_view path, const Json& request) {
+  return parse_answer(member.exchange(path, request.dump(), 3s));
+}
+
+}  // namespace
+
+Source pass_barrier(const StoreConfig& config, std::size_t self, const std::stop_token& stop) {
+  const std::size_t leader = find_quorum(config, self).leader;
+  // On one connection, so that the member that tells its commit index is one that has the write.
+  Connection etcd(config, config.members[leader], stop);
+  call(etcd, "/v3/kv/txn", {{"success", Json::array({put(keys::kBarrier, "")})}});
+  const Json status = call(etcd, "/v3/maintenance/status", Json::object());
+  return {.member = leader,
+          .runs = true,
+          .log = {number_in(status.at("header"), "cluster_id"),
+                  {number_in(status, "raftTerm"), number_in(status, "raftIndex")}}};
+}
+
+void swap_leader(const StoreConfig& config, std::size_t self, const std::stop_token& stop) {
+  const Quorum quorum = find_quorum(config, self);
+  Connection etcd(config, config.members[quorum.leader], stop);
+  call(etcd, "/v3/maintenance/transfer-leadership",
+       {{"targetID", std::to_string(quorum.follower_id)}});
+}
+
+}  // namespace kvod::store

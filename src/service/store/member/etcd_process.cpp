@@ -1,0 +1,117 @@
+#include "service/store/member/etcd_process.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/core/error.h"
+#include "base/os/spawn.h"
+#include "service/store/etcd/requests.h"
+
+namespace kvod::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kCannotRun = 127;
+constexpr Duration kTimeToHandOver = 1s;  // a leader that is asked to stop names its successor
+
+std::vector<std::string> command_line(const StoreConfig& config, std::size_t index,
+                                      const MemberFolder& folder,
+                                      std::optional<std::uint64_t> founding) {
+  std::vector<std::string> peers;
+  peers.reserve(config.members.size());
+  for (const Address& member : config.members) {
+    peers.push_back(fmt::format("store-{}={}", peers.size(), url(peer_address(member))));
+  }
+  const Address self = config.members[index];
+  std::vector<std::string> arguments{
+      "etcd",
+      fmt::format("--name=store-{}", index),
+      "--data-dir=" + folder.data().string(),
+      "--listen-client-urls=" + url(self),
+      "--advertise-client-urls=" + url(self),
+      "--listen-peer-urls=" + url(peer_address(self)),
+      "--initial-advertise-peer-urls=" + url(peer_address(self)),
+      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+      fmt::format("--initial-cluster-state={}", founding ? "new" : "existing"),
+      fmt::format("--initial-cluster-token={}", founding.value_or(0)),
+      // A lost leader is replaced in about a second, and a returning member deposes nobody.
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
+      "--pre-vote",
+      "--backend-batch-limit=1000",
+      fmt::format("--max-txn-ops={}", kMaxOperations),
+      "--auto-compaction-retention=2m",  // old values are kept for two to four minutes
+      // A quota does not count nested puts, so it would not slow the growth. It would only keep
+      // members from rejoining and nodes from enrolling.
+      "--quota-backend-bytes=-1",
+      "--snapshot-count=10000",  // an entry is a whole batch, and all are held in memory
+      "--experimental-watch-progress-notify-interval=1s",
+      // The certificate is the proof. A peer's source address is whichever its kernel chose.
+      "--experimental-peer-skip-client-san-verification",
+      "--logger=zap",
+      "--log-level=error",
+  };
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.push_back(prefix + "client-cert-auth");
+    arguments.push_back(prefix + "cert-file=" + folder.certificate().string());
+    arguments.push_back(prefix + "trusted-ca-file=" + folder.certificate().string());
+    arguments.push_back(prefix + "key-file=" + folder.key().string());
+  }
+  return arguments;
+}
+
+pid_t spawn(const std::vector<std::string>& arguments) {
+  const std::vector<char*> argv = os::argv_of(arguments);
+  char* no_environment = nullptr;  // ETCD_* and proxy variables would change what it does
+
+  const pid_t parent = getpid();
+  const pid_t child = os::checked(fork(), "start etcd");
+  if (child > 0) return child;
+
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  close_range(3, ~0U, 0);
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() == parent) execvpe(argv[0], argv.data(), &no_environment);
+  _exit(kCannotRun);
+}
+
+}  // namespace
+
+std::string url(Address address) { return "https://" + address.to_string(); }
+
+EtcdProcess::EtcdProcess(const StoreConfig& config, std::size_t index, const MemberFolder& folder,
+                         std::optional<std::uint64_t> founding)
+    : pid_(spawn(command_line(config, index, folder, founding))) {}
+
+EtcdProcess::~EtcdProcess() {
+  if (!running()) return;
+  kill(pid_, SIGTERM);
+  const Time give_up = std::chrono::steady_clock::now() + kTimeToHandOver;
+  while (running()) {
+    if (std::chrono::steady_clock::now() >= give_up) kill(pid_, SIGKILL);
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+bool EtcdProcess::running() {
+  if (int status = 0; !status_ && waitpid(pid_, &status, WNOHANG) != 0) status_ = status;
+  return !status_;
+}
+
+bool EtcdProcess::failed() const {
+  if (!status_ || !WIFEXITED(*status_)) return false;
+  if (WEXITSTATUS(*status_) == kCannotRun) {
+    throw Error("cannot run etcd: install Debian's etcd-server, or put etcd 3.4 on PATH");
+  }
+  return WEXITSTATUS(*status_) != 0;
+}
+
+}  // namespace kvod::store

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "service/store/store_config.h"
+
+namespace kvod::store {
+
+// Durably. etcd complains of any other.
+void make_private_folder(const std::filesystem::path& folder);
+
+// All that one member keeps on disk.
+class MemberFolder {
+ public:
+  // Makes it private and writes the credentials. Throws Error if it is another member's.
+  MemberFolder(std::filesystem::path root, const StoreConfig& config, std::size_t index);
+
+  std::filesystem::path data() const { return root_ / "etcd"; }
+  std::filesystem::path damaged_data() const { return root_ / "etcd.damaged"; }
+  std::filesystem::path incoming_data() const { return root_ / "etcd.incoming"; }
+  std::filesystem::path certificate() const { return root_ / "certificate.pem"; }
+  std::filesystem::path key() const { return root_ / "key.pem"; }
+
+  // etcd syncs its log and the log's name, but not the folders that it makes above that, nor the
+  // name of its database. These do: the first before it starts, the second once it listens.
+  void make_data_folders() const;
+  void sync_database_name() const;
+
+  // Moves data() to damaged_data(), and logs why.
+  void set_data_aside(std::string_view reason) const;
+
+ private:
+  std::filesystem::path root_;
+};
+
+}  // namespace kvod::store

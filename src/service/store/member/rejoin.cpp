@@ -1,0 +1,86 @@
+#include "service/store/member/rejoin.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace kvod::store {
+namespace {
+
+using Phase = Standing::Phase;
+
+std::array<std::size_t, 2> others(std::size_t self) {
+  return {(self + 1) % kMembers, (self + 2) % kMembers};
+}
+
+bool both_are(Phase phase, const Roll& roll, std::size_t self) {
+  return std::ranges::all_of(
+      others(self), [&](std::size_t other) { return roll[other] && roll[other]->phase == phase; });
+}
+
+std::uint64_t cluster_of(const RaftLog& log) { return log.has_had_leader() ? log.cluster : 0; }
+
+Move compare_logs(const Roll& roll, std::size_t self) {
+  std::set<std::uint64_t> clusters;
+  for (const auto& standing : roll) clusters.insert(cluster_of(standing->log));
+  clusters.erase(0);
+  if (clusters.size() > 1) {
+    return {.reason = "the members' folders are of different stores: empty the wrong one"};
+  }
+
+  // The first two are to start, once both have the longest log, which may be the third's.
+  std::array<std::size_t, kMembers> order{0, 1, 2};
+  const auto end = [&](std::size_t member) { return roll[member]->log.end; };
+  std::ranges::stable_sort(order, std::greater{}, [&](std::size_t member) {
+    return std::pair(!roll[member]->failing, end(member));
+  });
+  const std::size_t source = *std::ranges::max_element(order, {}, end);
+  const Standing& longest = *roll[source];
+  for (const std::size_t member : {order[0], order[1]}) {
+    if (!longest.log.has_had_leader() || end(member) == longest.log.end) continue;
+    if (member != self) return {.reason = "another member has yet to copy the longest log"};
+    return {.kind = Move::Kind::kCopy,
+            .reason = "no member runs, and another has a longer log",
+            .cluster = longest.log.cluster,
+            .partner = longest.ticket,
+            .source = source};
+  }
+  if (order[0] != self) return {.reason = "another member has the longest log, and starts first"};
+  return {.kind = Move::Kind::kLead,
+          .reason = "no member runs, and this one has the longest log",
+          .cluster = cluster_of(roll[self]->log),
+          .partner = roll[order[1]]->ticket,
+          .third = roll[order[2]]->ticket};
+}
+
+}  // namespace
+
+Move next_move(const Roll& roll, std::size_t self) {
+  for (const std::size_t other : others(self)) {
+    // With no data of its own, etcd fails at once unless the member that it joins is listening.
+    if (roll[other] && roll[other]->invites == roll[self]->ticket &&
+        (roll[other]->phase == Phase::kRunning || roll[self]->log.has_had_leader())) {
+      return {.kind = Move::Kind::kFollow,
+              .reason = "the member with the longest log has invited this one",
+              .cluster = cluster_of(roll[other]->log),
+              .partner = roll[self]->ticket};
+    }
+  }
+  if (both_are(Phase::kRunning, roll, self)) {
+    return {Move::Kind::kRejoin, "it has caught up with the other members, which run"};
+  }
+  if (both_are(Phase::kWaiting, roll, self)) return compare_logs(roll, self);
+  if (std::ranges::all_of(roll, &std::optional<Standing>::has_value)) {
+    return {.reason = "the other members have no quorum yet"};
+  }
+  return {.reason = "a member cannot be reached, and may hold the only copy of a write"};
+}
+
+bool should_stand_down(const Roll& roll, std::size_t self) {
+  return both_are(Phase::kWaiting, roll, self) &&
+         std::ranges::none_of(others(self), [&](std::size_t other) {
+           return roll[other]->ticket == roll[self]->invites;
+         });
+}
+
+}  // namespace kvod::store

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/core/random.h"
+#include "service/store/session_store.h"
+#include "service/store/viewing_record.h"
+
+namespace kvod::store {
+
+// The store of a simulation: what the real one guarantees, in memory and in virtual time.
+class MemoryStore {
+ public:
+  // One node's way to the store. Destroying it, as in a crash, drops the answers on their way;
+  // the requests may still commit.
+  class Client;
+
+  // Runs a task `delay` from now, giving it the virtual time then.
+  using Schedule = std::function<void(Duration delay, std::function<void(Time)> task)>;
+
+  MemoryStore(Schedule schedule, std::uint64_t seed);
+
+  // These may change at any time.
+  Duration commit_delay = std::chrono::milliseconds(20);  // a request takes 1 to 2 times this
+  bool available = true;   // while false, as with no leader, every request is lost
+  double answer_loss = 0;  // the share of requests that commit and are never answered
+
+  std::uint64_t fenced_saves() const { return fenced_saves_; }
+
+ private:
+  SaveOutcome save(const Save& save);
+
+  Schedule schedule_;
+  Random random_;
+  std::map<Viewing, ViewingRecord> records_;
+  std::uint64_t fenced_saves_ = 0;
+};
+
+class MemoryStore::Client final : public SessionStore {
+ public:
+  explicit Client(MemoryStore& store) : store_(store) {}
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  void recall(Viewing viewing, std::uint64_t session,
+              std::function<void(Time, const Recalled&)> done) override;
+  void save(const Save& save, std::function<void(Time, SaveOutcome)> done) override;
+
+  bool reachable = true;  // while false, this node's requests and answers are lost
+
+ private:
+  template <typename Commit, typename Done>
+  void submit(Commit commit, Done done);
+
+  MemoryStore& store_;
+  std::shared_ptr<Client*> self_ = std::make_shared<Client*>(this);  // answers hold it weakly
+};
+
+}  // namespace kvod::store

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/core/ids.h"
+#include "base/core/time.h"
+
+namespace kvod::store {
+
+inline constexpr std::size_t kMaxBookmarks = 200;  // for each viewing; they fit one datagram
+
+// One subscriber's place in one film.
+struct Viewing {
+  SubscriberId subscriber{};
+  TitleId title{};
+
+  auto operator<=>(const Viewing&) const = default;
+};
+
+struct Recalled {
+  std::uint64_t epoch = 0;  // from now on, saves of earlier epochs are fenced
+  std::optional<FrameIndex> frame;
+  std::vector<FrameIndex> bookmarks;
+  bool left_open = false;           // the newest save was not a closing one
+  std::uint64_t last_sequence = 0;  // of the positions saved in this epoch
+};
+
+// The box numbers its saves, so it does not matter which node writes one, how late or how often.
+struct Save {
+  Viewing viewing;
+  std::uint64_t epoch = 0;
+  std::uint64_t sequence = 0;
+  FrameIndex frame = 0;
+  bool bookmark = false;  // adds a bookmark; otherwise moves the position
+  bool closing = false;
+};
+
+enum class SaveOutcome : std::uint8_t {
+  kCommitted,  // or overtaken by a later position of the same epoch
+  kFenced,
+  kTooManyBookmarks,
+};
+
+// Positions and bookmarks. An answer comes later, on the caller's thread, at most once; while the
+// store is out of reach it may never come, and the box asks again.
+class SessionStore {
+ public:
+  virtual ~SessionStore() = default;
+
+  // Raises the epoch, unless `session` already holds it, and then reads.
+  virtual void recall(Viewing viewing, std::uint64_t session,
+                      std::function<void(Time, const Recalled&)> done) = 0;
+  virtual void save(const Save& save, std::function<void(Time, SaveOutcome)> done) = 0;
+};
+
+}  // namespace kvod::store

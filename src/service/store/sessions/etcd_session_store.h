@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "service/store/session_store.h"
+#include "service/store/store_config.h"
+
+namespace kvod::store {
+
+// Positions and bookmarks in etcd. Requests are queued, batched and sent by threads of its own,
+// so no call blocks. Use and destroy it on the thread that `post` runs tasks on; tasks that are
+// still waiting there when it is destroyed do nothing.
+class EtcdSessionStore final : public SessionStore {
+ public:
+  struct Counters {
+    std::uint64_t batches = 0;
+    std::uint64_t failed_batches = 0;
+    std::uint64_t dropped = 0;  // never answered: the queue was full, or they waited too long
+  };
+
+  EtcdSessionStore(const StoreConfig& config, Post post);
+  ~EtcdSessionStore() override;
+
+  void recall(Viewing viewing, std::uint64_t session,
+              std::function<void(Time, const Recalled&)> done) override;
+  void save(const Save& save, std::function<void(Time, SaveOutcome)> done) override;
+
+  Counters counters() const;
+
+ private:
+  class Batcher;
+  std::unique_ptr<Batcher> batcher_;
+};
+
+}  // namespace kvod::store

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/core/address.h"
+#include "base/core/bytes.h"
+#include "base/core/time.h"
+
+namespace kvod::store {
+
+// A member listens on three TCP ports, from its address's own on: for clients, for the other
+// members' etcd, and for their guards.
+constexpr Address peer_address(Address member) {
+  return {member.ip, static_cast<std::uint16_t>(member.port + 1)};
+}
+constexpr Address guard_address(Address member) {
+  return {member.ip, static_cast<std::uint16_t>(member.port + 2)};
+}
+
+// All that a member or a client needs to know of the store.
+struct StoreConfig {
+  std::vector<Address> members;  // three, or one; in the same order on every machine
+  Key secret{};                  // the certificates for mutual TLS are derived from it
+  std::uint32_t source_ip = 0;   // where connections come from; 0 leaves it to the kernel
+};
+
+// Runs a task on the daemon's own thread, with the time there. Called from other threads.
+using Post = std::function<void(std::function<void(Time)>)>;
+
+}  // namespace kvod::store

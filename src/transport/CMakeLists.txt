@@ -1,3 +1,0 @@
-kvod_library(transport FOLDERS link send
-             USES kvod_auth kvod_policy kvod_wire absl::btree PkgConfig::isal
-             TEST_USES rapidcheck)
