@@ -3,7 +3,7 @@ FUZZ_SECONDS ?= 300
 SANITIZED := build-address build-thread
 
 .PHONY: build build-tests $(SANITIZED) test audit fuzz lint format bench demo bundle deb clean
-.PHONY: packages test-packages
+.PHONY: packages test-packages quick fresh-machine
 # Nothing may compile while tests run in real time.
 .NOTPARALLEL:
 
@@ -24,6 +24,13 @@ test: lint $(SANITIZED)
 	@mkdir -p build-all
 	@echo 'subdirs($(addprefix ../,build $(SANITIZED)))' >build-all/CTestTestfile.cmake
 	ctest --test-dir build-all -j $(JOBS) --output-on-failure --no-tests=error
+
+quick: build-tests
+	ctest --test-dir build -j $(JOBS) --output-on-failure --no-tests=error -LE real_time
+
+fresh-machine:
+	@echo debootstrap | scripts/install-packages -
+	scripts/fresh-machine
 
 audit: build
 	PYTHONPATH=tests /usr/bin/python3 -B -m audit

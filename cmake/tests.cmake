@@ -36,14 +36,16 @@ function(kvod_unit_tests name)
     target_precompile_headers(${name}_test REUSE_FROM test_headers)
   endif()
   set(cores 1)
+  set(label virtual_time)
   if(name IN_LIST real_time_suites)
     set(cores 2)
+    set(label real_time)
   endif()
 
   set_target_properties(${name}_test PROPERTIES EXCLUDE_FROM_ALL OFF)
   gtest_discover_tests(${name}_test TEST_PREFIX ${test_prefix}${name}. TEST_FILTER ${filter}
                        DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES PROCESSORS ${cores} TIMEOUT 600)
+                       PROPERTIES PROCESSORS ${cores} LABELS ${label} TIMEOUT 600)
 endfunction()
 
 function(kvod_end_to_end_test name file)
@@ -55,5 +57,5 @@ function(kvod_end_to_end_test name file)
            --basetemp ${CMAKE_CURRENT_BINARY_DIR}/${name})
   # A cost makes ctest start these long tests first.
   set_tests_properties(${test} PROPERTIES ENVIRONMENT KVOD=$<TARGET_FILE:kvod>
-                       PROCESSORS ${real_time_cores} COST 100 TIMEOUT 900)
+                       PROCESSORS ${real_time_cores} LABELS real_time COST 100 TIMEOUT 900)
 endfunction()
