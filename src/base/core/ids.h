@@ -17,6 +17,11 @@ enum class ViewerId : std::uint32_t {};  // a session; unique within its access 
 using FrameIndex = std::int64_t;  // from 0, in display order
 using BlockIndex = std::int32_t;
 
+enum class Track : std::uint8_t {
+  kPlay = 0,  // one group of pictures, with its sound
+  kScan = 1,  // the key frame of that group alone
+};
+
 template <typename Id>
   requires std::is_enum_v<Id>
 constexpr auto raw(Id id) {

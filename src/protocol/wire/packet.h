@@ -22,10 +22,7 @@ inline constexpr std::size_t kMaxPayload = kMaxDatagram - kHeaderBytes;
 inline constexpr std::size_t kMaxBlockBytes = std::size_t{4} << 20;
 inline constexpr std::size_t kTagBytes = 16;  // of each block's bytes; not counted as payload
 
-enum class Track : std::uint8_t {
-  kPlay = 0,  // one group of pictures, with its sound
-  kScan = 1,  // the key frame of that group alone
-};
+using kvod::Track;
 
 // Blocks are named by content, never by stream, so any copy from any source fills a hole.
 struct BlockName {

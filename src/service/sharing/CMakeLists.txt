@@ -1,1 +1,1 @@
-kvod_library(sharing FOLDERS access server USES kvod_core absl::btree)
+kvod_library(sharing FOLDERS access server USES kvod_capacity absl::btree absl::node_hash_map)

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/core/title.h"
+#include "service/capacity/repair_share.h"
 #include "service/sharing/messages.h"
 
 namespace kvod::sharing {
@@ -13,8 +13,20 @@ namespace kvod::sharing {
 struct AccessLimits {
   double streams = 0;
   Seconds synch_buffer = 0;
-  Seconds box_buffer = 0;
-  int access_nodes = 1;  // in the cluster: admission keeps room for losing one
+  int access_nodes = 1;  // in the cluster
+  int hub_size = 1;      // those that can take over each other's boxes, this one included
+
+  bool operator==(const AccessLimits&) const = default;
+};
+
+// What the node knows of a viewer's box and its line.
+struct Box {
+  Seconds buffer = 0;
+  bool hears_groups = true;  // otherwise it shares no stream on the plant
+  bool at_home = true;       // otherwise it uses the room that is kept for a failure
+  double repair_share = capacity::kMostRepairShare;
+
+  bool operator==(const Box&) const = default;
 };
 
 enum class Mode : std::uint8_t { kPlay, kPause, kScan };
@@ -23,16 +35,15 @@ enum class Mode : std::uint8_t { kPlay, kPause, kScan };
 struct Control {
   std::uint32_t command = 0;
   Mode mode = Mode::kPlay;
-  Seconds position = 0;
-  Seconds in_hand_until = 0;  // the box holds the film from `position` up to here
-  Span kept;                  // and this later part
+  FrameIndex frame = 0;
+  BlockSet in_hand;  // from that frame's block on
 };
 
 enum class Standing : std::uint8_t {
   kNewcomer,    // may be refused
   kHomecoming,  // served elsewhere, so may be refused
   kAdmitted,    // adopted after a failure: never refused
-  kRebooted,    // never refused, but may wait
+  kRebooted,    // never refused, but goes after those whose pictures are moving
 };
 
 constexpr bool is_admitted(Standing standing) { return standing >= Standing::kAdmitted; }
@@ -42,18 +53,20 @@ class AccessEffects {
  public:
   virtual ~AccessEffects() = default;
   virtual void send(ServerId server, const ToServer& message) = 0;
-  // The servers that may hold the title.
+  // The servers that hold the title, best first.
   virtual std::vector<ServerId> holders(TitleId title) const = 0;
-  // The command's streams are reserved, and the old ones given up.
-  virtual void granted(Seconds now, ViewerId viewer, std::uint32_t command) = 0;
+  // The command's streams are leased, and the old ones given up.
+  virtual void granted(Time now, ViewerId viewer, std::uint32_t command) = 0;
   // The policy has forgotten the viewer.
-  virtual void refused(Seconds now, ViewerId viewer, std::string_view reason) = 0;
+  virtual void refused(Time now, ViewerId viewer, std::string_view reason) = 0;
+  // The node has no stream for the viewer, whose box should try another. It waits here meanwhile.
+  virtual void crowded_out(Time now, ViewerId viewer) = 0;
 };
 
 // A stretch of film that the synch buffer should hold now. What is missing from it was lost on the
 // way, and transport should fetch it.
 struct RingView {
-  Span held;
+  BlockRange held;
   std::optional<ServerId> server;  // whose stream extends it
   StreamId stream{};
 };
@@ -62,9 +75,8 @@ struct ViewerView {
   TitleId title{};
   Mode mode = Mode::kPlay;
   Seconds position = 0;
-  Seconds sent_until = 0;  // with no hole from `position` on
-  Span sent_ahead;         // beyond a hole that an interaction stream is filling
-  bool waiting = false;    // for a command's grant
+  BlockSet sent;         // what its box had, or has been due, from about its position on
+  bool waiting = false;  // for a command's grant
   bool merging = false;
   std::size_t fellow_riders = 0;
   // Whose stream feeds it, or who is charged for its scan.
@@ -75,7 +87,8 @@ struct ViewerView {
 struct AccessFigures {
   std::size_t viewers = 0;
   std::size_t waiting_controls = 0;
-  std::size_t reserved_streams = 0;
+  double reserved_streams = 0;
+  double free_for_controls = 0;  // the streams that a control could still book on the plant
   std::size_t feeds = 0;
   Seconds buffered = 0;
   Seconds stream_worth = 0;  // the buffered seconds that the node would spend to save one stream
@@ -84,36 +97,47 @@ struct AccessFigures {
   std::uint64_t delayed_controls = 0;
 };
 
-// One access node's admission, reservations, splits and merges. Viewers ride virtual streams,
-// which read rings of the synch buffer, which are fed by the servers' streams.
+// One access node's admission, leases, splits and merges. Viewers ride virtual streams, which read
+// the synch buffer, which is fed by the servers' streams.
 class AccessPolicy {
  public:
   AccessPolicy(AccessLimits limits, Streams& streams, AccessEffects& effects);
   ~AccessPolicy();
 
   // Answered by `granted` or `refused`.
-  void open(Seconds now, ViewerId viewer, const Title& title, Standing standing,
+  void open(Time now, ViewerId viewer, const Title& title, Standing standing, const Box& box,
             const Control& control);
   // Answered by `granted`, unless the next control overtakes it. Until then the old feed goes on.
-  void control(Seconds now, ViewerId viewer, const Control& control);
+  void control(Time now, ViewerId viewer, const Control& control);
   // Where the box says it is under its granted command, which stalls and clock drift move.
-  void correct(Seconds now, ViewerId viewer, Seconds position);
-  void close(Seconds now, ViewerId viewer);
+  void correct(Time now, ViewerId viewer, FrameIndex frame);
+  void describe(Time now, ViewerId viewer, const Box& box);
+  void close(Time now, ViewerId viewer);
 
-  void server_up(Seconds now, ServerId server);
-  void server_down(Seconds now, ServerId server);
+  // If fewer streams are left than are leased, viewers are crowded out until the rest fit.
+  void set_limits(Time now, const AccessLimits& limits);
+  // Whether the servers' multicast reaches the node.
+  void set_hears_groups(Time now, bool hears);
+  // A track that the node can read by name, from its flash, needs no server and no buffer. When
+  // one is lost, its viewers are crowded out.
+  void set_resident(Time now, TitleId title, Track track, bool resident);
+  // Has the servers send these blocks once, from spare capacity, for the node to store.
+  void fill(Time now, const Title& title, Track track, const BlockSet& blocks);
+
+  void server_up(Time now, ServerId server);
+  void server_down(Time now, ServerId server);
   // The server has lost its copy of the title, or is draining.
-  void avoid(Seconds now, ServerId server, TitleId title);
-  void receive(Seconds now, ServerId server, const ToAccess& message);
-  void advance(Seconds now);
-  Seconds deadline() const;
+  void avoid(Time now, ServerId server, TitleId title);
+  void receive(Time now, ServerId server, const ToAccess& message);
+  void advance(Time now);
+  Time deadline() const;
 
-  std::vector<RingView> rings(TitleId title, Seconds now) const;  // in order of position
-  std::optional<ViewerView> view(ViewerId viewer, Seconds now) const;
-  // Whether the viewer waits for a stream that this node cannot spare, and should ask another.
+  // In order of position.
+  std::vector<RingView> rings(TitleId title, Track track, Time now) const;
+  std::optional<ViewerView> view(ViewerId viewer, Time now) const;
   bool crowded_out(ViewerId viewer) const;
   std::vector<ViewerId> viewers_of(TitleId title) const;
-  AccessFigures figures(Seconds now) const;
+  AccessFigures figures(Time now) const;
   // Roughly the bytes that its records take. It walks them all.
   std::size_t bookkeeping() const;
   // How long each merge took, from the resume, since the last call.
@@ -121,9 +145,6 @@ class AccessPolicy {
 
  private:
   class State;
-  template <typename Event>
-  void apply(Seconds now, const Event& event);
-
   std::unique_ptr<State> state_;
 };
 

@@ -2,80 +2,114 @@
 
 #include <variant>
 
-#include "service/sharing/bands.h"
 #include "service/sharing/streams.h"
 
 // What access nodes and servers tell each other, over a link that keeps order and loses nothing
-// until it is declared down. The link converts each `phase` to the receiver's clock.
+// until it is declared down. The link converts each phase to the receiver's clock.
 namespace kvod::sharing {
 
-// Who gets capacity first. A rebooted box may reserve as much as one that fails over, but has no
-// picture to keep moving, so it waits until a lead can be spared. A control that has waited
-// for a second is overdue.
-enum class Priority : std::uint8_t { kFailover, kReboot, kOverdue, kControl, kRegroup, kNewcomer };
+// Who gets capacity first, and how much of it they may fill.
+enum class Priority : std::uint8_t {
+  kFailover,  // an admitted viewer with no film coming: may use the room for a failure
+  kControl,   // may use the interaction pool
+  kNewcomer,  // and whatever else can be done without
+};
 
-// Reserves a stream, or a place on one. Answered by Granted or Denied.
+// Why a node wants a feed.
+enum class Use : std::uint8_t {
+  kLead,     // a viewer has no other source in reach. Only such blocks are announced to others
+  kFollow,   // the stream runs anyway, for somebody else
+  kFill,     // the node keeps the blocks, whenever they come. The server chooses the phase
+  kScan,     // only a lease, for pictures that are asked for by name
+  kStandby,  // only room, which newcomers must leave for a viewer who has just paused
+};
+
+// Answered by Granted or Denied.
 struct Subscribe {
   FeedId feed{};
   TitleId title{};
-  StreamId stream{};        // none: open one
-  Span span;                // `until` only says when the node expects to leave; empty for a scan
-  Seconds phase = kParked;  // the least that serves this node's foremost rider in time
+  Track track = Track::kPlay;
+  Use use = Use::kLead;
+  StreamId stream{};  // none: one at about this phase, which is opened if need be
+  BlockRange blocks;
+  Phase phase;
   Priority priority = Priority::kControl;
-  FeedId replaces{};  // will be given up once this is granted, so its reservation can be reused
+  FeedId replaces{};     // will be given up once this is granted, so its lease can be counted on
+  bool unicast = false;  // the node hears no multicast, so it needs a stream of its own
 };
 
-// Changes what a granted feed needs. It never gives up the reservation.
+// Gives up some of a feed's blocks, or changes between leading and following. It cannot fail.
 struct Amend {
   FeedId feed{};
-  Span span;
-  Seconds phase = kParked;
+  Use use = Use::kLead;
+  BlockRange blocks;
 };
 
+// What has fallen due is still sent.
 struct Unsubscribe {
   FeedId feed{};
-  Seconds until = 0;  // the node counts on the film before this, which may still be on its way
 };
 
-// Asks for the news of a title's streams in these bands, and in no others.
-struct Watch {
+// Where one of the node's viewers is. The title's holders answer with news of the streams near it.
+struct Position {
   TitleId title{};
-  Bands bands;
+  ViewerId viewer{};
+  Phase need;         // the least that brings its film in time; never: it has gone
+  Seconds room = 0;   // its box can take film from this much further ahead
+  Seconds reach = 0;  // its node would hold film for it from this much further still
+  bool playing = false;
+  bool to_planner = false;  // the receiver is to advise it
 };
 
-using ToServer = std::variant<Subscribe, Amend, Unsubscribe, Watch>;
+// What a node tells every server of itself.
+struct Outlook {
+  double exposure = 0;       // the server streams more that its viewers would take if it failed
+  Seconds stream_worth = 0;  // the seconds of buffer that it would spend to save one
+};
 
-// Sent again whenever the stream's phase changes.
+using ToServer = std::variant<Subscribe, Amend, Unsubscribe, Position, Outlook>;
+
+// The link repeats it when the two clocks have drifted.
 struct Granted {
   FeedId feed{};
   StreamId stream{};
-  Seconds phase = kParked;
+  Phase phase;
 };
 
 struct Denied {
-  enum class Reason : std::uint8_t { kFull, kBusy, kNoCopy, kStreamGone };
+  enum class Reason : std::uint8_t {
+    kFull,
+    kBusy,  // it has room for the stream, but not yet for its start
+    kNoCopy,
+    kStreamGone,
+    kRevoked,  // it was granted, but the server's capacity has fallen
+  };
   FeedId feed{};
   Reason reason = Reason::kFull;
 };
 
-// A stream as it is now, sent to those who watch the band that it is in or has just left.
+// The blocks that a stream will send whoever else subscribes. None: it is no longer on offer.
 struct StreamNews {
   TitleId title{};
   StreamId stream{};
-  Span span;  // it sends nothing before `from`, and is expected to end at `until`
-  Seconds phase = kParked;
-  std::uint32_t subscribers = 0;  // none: it has ended
+  BlockRange blocks;
+  Phase phase;
 };
 
-// Up to this capacity, a server counts every stream that waits as a whole reservation.
-inline constexpr std::size_t kSmallServer = 100;
+// The planner's word on whether a viewer should have a lasting stream at its own phase.
+struct Advice {
+  ViewerId viewer{};
+  bool leads = false;
+};
 
+// In streams.
 struct Load {
-  std::uint32_t reserved = 0;
-  std::uint32_t capacity = 0;
-  bool starved = false;  // an overdue control waits for it, so its films take no newcomers
+  double reserved = 0;
+  double capacity = 0;
+  double for_newcomers = 0;  // still free
+  bool waiting = false;      // an admitted viewer waits for it, so its films take no newcomers
 };
 
-using ToAccess = std::variant<Granted, Denied, StreamNews, Load>;
+using ToAccess = std::variant<Granted, Denied, StreamNews, Advice, Load>;
 
 }  // namespace kvod::sharing

@@ -10,6 +10,8 @@ namespace kvod::sharing {
 struct ServerLimits {
   double streams = 0;
   int servers = 1;  // in the cluster: admission keeps room for losing one
+
+  bool operator==(const ServerLimits&) const = default;
 };
 
 // No call may re-enter the policy.
@@ -17,26 +19,37 @@ class ServerEffects {
  public:
   virtual ~ServerEffects() = default;
   virtual void send(AccessId node, const ToAccess& message) = 0;
-  virtual bool holds(TitleId title) const = 0;
+  virtual const Title* held(TitleId title) const = 0;      // null unless it can send the title
   virtual std::size_t copies_of(TitleId title) const = 0;  // in the cluster
 };
 
-// One server's reservations and the schedule of its streams.
+struct StreamView {
+  StreamId stream{};
+  Phase phase;
+  BlockRange blocks;  // that it has yet to send
+  std::size_t subscribers = 0;
+};
+
+// One server's leases and the schedule of its streams.
 class ServerPolicy {
  public:
   ServerPolicy(ServerLimits limits, Streams& streams, ServerEffects& effects);
   ~ServerPolicy();
 
-  void node_up(Seconds now, AccessId node);
-  void node_down(Seconds now, AccessId node);  // forgets all that the node had asked for
-  void receive(Seconds now, AccessId node, const ToServer& message);
-  void advance(Seconds now);
-  Seconds deadline() const;
+  void node_up(Time now, AccessId node);
+  void node_down(Time now, AccessId node);  // forgets all that the node had asked for
+  void receive(Time now, AccessId node, const ToServer& message);
+  // If fewer streams are left than are leased, streams are revoked until the rest fit.
+  void set_limits(Time now, const ServerLimits& limits);
+  // The part of its film more that repair and parity may take for this node.
+  void set_repair_share(Time now, AccessId node, double share);
+  void advance(Time now);
+  Time deadline() const;
 
   Load load() const;
   // Roughly the bytes that its records take. It walks them all.
   std::size_t bookkeeping() const;
-  std::vector<StreamNews> streams_of(TitleId title, Seconds now) const;
+  std::vector<StreamView> streams_of(TitleId title, Time now) const;
 
  private:
   class State;

@@ -1,64 +1,56 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 
-#include "base/core/ids.h"
-#include "base/core/time.h"
+#include "base/core/phase.h"
 
-// Policy thinks in spans of film and in phases. A phase is a film position minus the local clock:
-// it stays the same while something moves at normal speed, and the greater phase is further ahead.
 namespace kvod::sharing {
-
-inline constexpr Seconds kForever = std::numeric_limits<Seconds>::infinity();
-inline constexpr Seconds kParked = -kForever;  // the phase of something that stands still
 
 // A box is sent film at least this far ahead of its picture: enough to ride out a failover.
 inline constexpr Seconds kLead = 2.0;
 // A viewer gives up this much lead rather than take a stream of their own.
 inline constexpr Seconds kLeadSlack = 0.4;
-
-// Film from `from` up to `until`. It stands for the blocks that start in it.
-struct Span {
-  Seconds from = 0;
-  Seconds until = 0;
-
-  bool empty() const { return until <= from; }
-  Seconds length() const { return empty() ? 0 : until - from; }
-  bool operator==(const Span&) const = default;
-};
+// A box's line carries this many streams. It is never booked for more than kMostRides at once.
+inline constexpr double kLineStreams = 8;
+inline constexpr int kMostRides = 3;
 
 // Who receives a stream: a viewer on the plant, or one feed of an access node on the core.
 enum class RiderId : std::uint64_t {};
 constexpr RiderId rider_of(ViewerId viewer) { return RiderId{raw(viewer)}; }
 constexpr ViewerId viewer_of(RiderId rider) { return static_cast<ViewerId>(raw(rider)); }
-constexpr RiderId rider_of(AccessId node, FeedId feed) {
+constexpr RiderId rider_of(AccessId node, FeedId feed = {}) {
   return RiderId{std::uint64_t{raw(node)} << 32 | raw(feed)};
 }
 constexpr AccessId node_of(RiderId rider) { return static_cast<AccessId>(raw(rider) >> 32); }
 
-// The seam between policy and transport, alike for a server's streams and an access node's.
+// The seam between policy and transport, alike for a server's streams and an access node's. Rates
+// are in streams, of the cluster's bit rate.
 //
-// The block that starts at position p is due at time p - phase, and goes once to all the riders
-// whose spans hold it. Blocks that are due already, as when a lead is built, go as fast as spare
-// capacity allows. A ride ends when its span has been sent, and a stream with its last ride.
+// A block falls due when its stream's phase reaches its start, and goes once to all the riders who
+// are to have it. Policy has leased one stream for that, for as long as any rider has blocks
+// falling due. It has leased nothing else but what it says here, so all else must go from spare
+// capacity.
 class Streams {
  public:
   virtual ~Streams() = default;
 
-  // Comes before a stream's first ride, and whenever its phase or kind changes.
-  virtual void pace(Seconds now, StreamId stream, TitleId title, Seconds phase,
-                    bool interaction) = 0;
-  // Adds a ride, or changes its span. What the rider has been sent is not sent again, and a later
-  // start does not cancel what is due to it already.
-  virtual void ride(Seconds now, StreamId stream, RiderId rider, Span span) = 0;
+  // A stream never changes its phase, and may wait for minutes before its first block.
+  virtual void open(Time now, StreamId stream, TitleId title, Track track, Phase phase) = 0;
+  // Sets the blocks that the rider is to have from the stream. Those that fell due under an earlier
+  // call are still sent, and none is sent twice. Any others that are due already are a backlog.
+  virtual void ride(Time now, StreamId stream, RiderId rider, const BlockSet& blocks) = 0;
+  // Nothing more falls due. What has is still sent.
+  virtual void close(Time now, StreamId stream) = 0;
   // Ends all of a rider's rides at once, sent or not.
-  virtual void drop(Seconds now, RiderId rider) = 0;
+  virtual void drop(Time now, RiderId rider) = 0;
 
-  // The phase of a viewer's picture, which says how long each of its blocks could wait.
-  virtual void show(RiderId /*rider*/, Seconds /*picture*/) {}
-  // For how long normal play or repair has been waiting for the budget. Flows never wait.
-  virtual Seconds arrears(Seconds /*now*/) const { return 0; }
+  // Leases `rate` more for the rider's backlog, until then.
+  virtual void lease_start(Time now, RiderId rider, double rate, Time until) = 0;
+  // Leases `rate`, until further notice, for what a box or a node asks for by name (repair and a
+  // scan's pictures), and for its share of its groups' parity.
+  virtual void lease_asks(Time now, RiderId rider, double rate) = 0;
+  // The phase of a viewer's picture, which says when each of its blocks will be shown.
+  virtual void show(RiderId viewer, Phase picture) = 0;
 };
 
 }  // namespace kvod::sharing

@@ -8,21 +8,20 @@ namespace {
 using wire::link::Message;
 
 template <typename Wire>
-void put_schedule(Wire& out, sharing::Span span, Seconds phase) {
-  out.set_from(span.from);
-  out.set_until(span.until);
-  out.set_phase(phase);
+void put_blocks(Wire& out, BlockRange blocks) {
+  out.set_from(blocks.from);
+  out.set_until(blocks.until);
 }
 
 template <typename Wire>
-bool has_schedule(const Wire& in) {
-  return !std::isnan(in.from()) && !std::isnan(in.until()) && in.phase() < sharing::kForever;
+BlockRange blocks_of(const Wire& in) {
+  return {std::max(0, in.from()), std::max(0, in.until())};
 }
 
-template <typename Wire>
-sharing::Span span_of(const Wire& in) {
-  return {in.from(), in.until()};
-}
+// No clock or film is so far from another. A phase may also be "never".
+bool is_phase(Seconds offset) { return std::abs(offset) < 1e9 || Phase(offset) == Phase::never(); }
+bool is_amount(double amount) { return amount >= 0 && amount < 1e9; }
+bool is_use(std::uint32_t use) { return use <= raw(sharing::Use::kStandby); }
 
 struct Encoder {
   Message& message;
@@ -32,34 +31,44 @@ struct Encoder {
     auto& out = *message.mutable_subscribe();
     out.set_feed(raw(in.feed));
     out.set_title(raw(in.title));
+    out.set_scan_track(in.track == Track::kScan);
+    out.set_use(raw(in.use));
     out.set_stream(raw(in.stream));
-    put_schedule(out, in.span, in.phase - offset);
+    put_blocks(out, in.blocks);
+    out.set_phase((in.phase - offset).offset());
     out.set_priority(raw(in.priority));
     out.set_replaces(raw(in.replaces));
+    out.set_unicast(in.unicast);
   }
   void operator()(const sharing::Amend& in) const {
     auto& out = *message.mutable_amend();
     out.set_feed(raw(in.feed));
-    put_schedule(out, in.span, in.phase - offset);
+    out.set_use(raw(in.use));
+    put_blocks(out, in.blocks);
   }
   void operator()(const sharing::Unsubscribe& in) const {
-    auto& out = *message.mutable_unsubscribe();
-    out.set_feed(raw(in.feed));
-    out.set_until(in.until);
+    message.mutable_unsubscribe()->set_feed(raw(in.feed));
   }
-  void operator()(const sharing::Watch& in) const {
-    auto& out = *message.mutable_watch();
+  void operator()(const sharing::Position& in) const {
+    auto& out = *message.mutable_position();
     out.set_title(raw(in.title));
-    out.set_on(in.bands.mask != 0);
-    out.set_ignored_bands(~in.bands.mask);
-    out.set_band_width(in.bands.width);
-    out.set_band_origin(in.bands.origin - offset);
+    out.set_viewer(raw(in.viewer));
+    out.set_need((in.need - offset).offset());
+    out.set_room(static_cast<float>(in.room));
+    out.set_reach(static_cast<float>(in.reach));
+    out.set_playing(in.playing);
+    out.set_to_planner(in.to_planner);
+  }
+  void operator()(const sharing::Outlook& in) const {
+    auto& out = *message.mutable_outlook();
+    out.set_exposure(static_cast<float>(in.exposure));
+    out.set_stream_worth(static_cast<float>(in.stream_worth));
   }
   void operator()(const sharing::Granted& in) const {
     auto& out = *message.mutable_granted();
     out.set_feed(raw(in.feed));
     out.set_stream(raw(in.stream));
-    out.set_phase(in.phase);
+    out.set_phase(in.phase.offset());
   }
   void operator()(const sharing::Denied& in) const {
     auto& out = *message.mutable_denied();
@@ -70,14 +79,20 @@ struct Encoder {
     auto& out = *message.mutable_news();
     out.set_title(raw(in.title));
     out.set_stream(raw(in.stream));
-    put_schedule(out, in.span, in.phase);
-    out.set_subscribers(in.subscribers);
+    put_blocks(out, in.blocks);
+    out.set_phase(in.phase.offset());
+  }
+  void operator()(const sharing::Advice& in) const {
+    auto& out = *message.mutable_advice();
+    out.set_viewer(raw(in.viewer));
+    out.set_leads(in.leads);
   }
   void operator()(const sharing::Load& in) const {
     auto& out = *message.mutable_load();
-    out.set_reserved(in.reserved);
-    out.set_capacity(in.capacity);
-    out.set_starved(in.starved);
+    out.set_reserved(static_cast<float>(in.reserved));
+    out.set_capacity(static_cast<float>(in.capacity));
+    out.set_for_newcomers(static_cast<float>(in.for_newcomers));
+    out.set_waiting(in.waiting);
   }
 };
 
@@ -99,32 +114,41 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
   switch (message.body_case()) {
     case Message::kSubscribe: {
       const auto& in = message.subscribe();
-      if (!has_schedule(in) || in.priority() > raw(sharing::Priority::kNewcomer)) break;
+      if (!is_phase(in.phase()) || !is_use(in.use())) break;
+      if (in.priority() > raw(sharing::Priority::kNewcomer)) break;
       return sharing::Subscribe{.feed = FeedId{in.feed()},
                                 .title = TitleId{in.title()},
+                                .track = in.scan_track() ? Track::kScan : Track::kPlay,
+                                .use = static_cast<sharing::Use>(in.use()),
                                 .stream = StreamId{in.stream()},
-                                .span = span_of(in),
-                                .phase = in.phase(),
+                                .blocks = blocks_of(in),
+                                .phase = Phase(in.phase()),
                                 .priority = static_cast<sharing::Priority>(in.priority()),
-                                .replaces = FeedId{in.replaces()}};
+                                .replaces = FeedId{in.replaces()},
+                                .unicast = in.unicast()};
     }
     case Message::kAmend: {
       const auto& in = message.amend();
-      if (!has_schedule(in)) break;
-      return sharing::Amend{.feed = FeedId{in.feed()}, .span = span_of(in), .phase = in.phase()};
+      if (!is_use(in.use())) break;
+      return sharing::Amend{FeedId{in.feed()}, static_cast<sharing::Use>(in.use()), blocks_of(in)};
     }
-    case Message::kUnsubscribe: {
-      const auto& in = message.unsubscribe();
-      if (std::isnan(in.until())) break;
-      return sharing::Unsubscribe{FeedId{in.feed()}, in.until()};
+    case Message::kUnsubscribe:
+      return sharing::Unsubscribe{FeedId{message.unsubscribe().feed()}};
+    case Message::kPosition: {
+      const auto& in = message.position();
+      if (!is_phase(in.need()) || !is_amount(in.room()) || !is_amount(in.reach())) break;
+      return sharing::Position{.title = TitleId{in.title()},
+                               .viewer = ViewerId{in.viewer()},
+                               .need = Phase(in.need()),
+                               .room = in.room(),
+                               .reach = in.reach(),
+                               .playing = in.playing(),
+                               .to_planner = in.to_planner()};
     }
-    case Message::kWatch: {
-      const auto& in = message.watch();
-      if (!std::isfinite(in.band_width() + in.band_origin()) || in.band_width() < 0) break;
-      return sharing::Watch{TitleId{in.title()},
-                            {.mask = in.on() ? ~in.ignored_bands() : 0,
-                             .width = in.band_width() > 0 ? in.band_width() : 1,
-                             .origin = in.band_origin()}};
+    case Message::kOutlook: {
+      const auto& in = message.outlook();
+      if (!is_amount(in.exposure()) || !is_amount(in.stream_worth())) break;
+      return sharing::Outlook{in.exposure(), in.stream_worth()};
     }
     default:
       break;
@@ -136,26 +160,30 @@ std::optional<sharing::ToAccess> decode_to_access(const Message& message, Second
   switch (message.body_case()) {
     case Message::kGranted: {
       const auto& in = message.granted();
-      if (!(in.phase() < sharing::kForever)) break;
-      return sharing::Granted{FeedId{in.feed()}, StreamId{in.stream()}, in.phase() + offset};
+      if (!is_phase(in.phase())) break;
+      return sharing::Granted{FeedId{in.feed()}, StreamId{in.stream()}, Phase(in.phase()) + offset};
     }
     case Message::kDenied: {
       const auto& in = message.denied();
-      if (in.reason() > raw(sharing::Denied::Reason::kStreamGone)) break;
+      if (in.reason() > raw(sharing::Denied::Reason::kRevoked)) break;
       return sharing::Denied{FeedId{in.feed()}, static_cast<sharing::Denied::Reason>(in.reason())};
     }
     case Message::kNews: {
       const auto& in = message.news();
-      if (!has_schedule(in)) break;
+      if (!is_phase(in.phase())) break;
       return sharing::StreamNews{.title = TitleId{in.title()},
                                  .stream = StreamId{in.stream()},
-                                 .span = span_of(in),
-                                 .phase = in.phase() + offset,
-                                 .subscribers = in.subscribers()};
+                                 .blocks = blocks_of(in),
+                                 .phase = Phase(in.phase()) + offset};
     }
-    case Message::kLoad:
-      return sharing::Load{message.load().reserved(), message.load().capacity(),
-                           message.load().starved()};
+    case Message::kAdvice:
+      return sharing::Advice{ViewerId{message.advice().viewer()}, message.advice().leads()};
+    case Message::kLoad: {
+      const auto& in = message.load();
+      if (!is_amount(in.reserved()) || !is_amount(in.capacity())) break;
+      if (!is_amount(in.for_newcomers())) break;
+      return sharing::Load{in.reserved(), in.capacity(), in.for_newcomers(), in.waiting()};
+    }
     default:
       break;
   }

@@ -1,0 +1,1 @@
+kvod_library(capacity USES kvod_core)
