@@ -11,8 +11,6 @@ namespace {
 constexpr double kUnitsPerStream = 1000;
 constexpr std::int64_t kNoEnd = std::numeric_limits<std::int64_t>::max();
 
-std::int64_t slot_of(Time time) { return time.time_since_epoch() / Ledger::kSlot; }
-
 }  // namespace
 
 Lease::~Lease() {
@@ -25,7 +23,7 @@ Ledger::Change Ledger::Change::then(Change next) const {
   return {total + next.total, std::max(highest, total + next.highest)};
 }
 
-Ledger::Ledger() : tree_(2 * kSlots) {}
+Ledger::Ledger(Duration slot) : slot_(slot), tree_(2 * kSlots) {}
 
 void Ledger::advance(Time now) {
   const std::int64_t slot = slot_of(now);
@@ -76,13 +74,9 @@ Ledger::Change Ledger::over(std::size_t from, std::size_t until) const {
   return left.then(right);
 }
 
-double Ledger::peak() const { return peak_until(kNever); }
-
-double Ledger::peak_until(Time until) const {
-  const std::int64_t from = now_ % kSlots;
-  const std::int64_t end = from + std::clamp<std::int64_t>(slot_of(until) - now_ + 1, 0, kSlots);
-  const Change ahead =
-      over(from, std::min(end, kSlots)).then(over(0, std::max<std::int64_t>(0, end - kSlots)));
+double Ledger::peak() const {
+  const std::size_t present = now_ % kSlots;
+  const Change ahead = over(present, kSlots).then(over(0, present));
   return static_cast<double>(level_ + ahead.highest) / kUnitsPerStream;
 }
 

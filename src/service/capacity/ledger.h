@@ -53,9 +53,8 @@ class Lease {
 // It only adds up. Whoever books sees to it that the peak stays under their ceiling.
 class Ledger {
  public:
-  static constexpr Duration kSlot = std::chrono::milliseconds(250);
-
-  Ledger();
+  // Times are rounded down to a multiple of `slot`.
+  explicit Ledger(Duration slot);
   Ledger(const Ledger&) = delete;
   Ledger& operator=(const Ledger&) = delete;
 
@@ -64,12 +63,10 @@ class Ledger {
 
   // The most that is leased at any time from now on.
   double peak() const;
-  // The same, but only until then.
-  double peak_until(Time until) const;
 
  private:
   friend class Lease;
-  // Past these, about an hour, a lease counts as if it began then and never ended.
+  // Past these, a lease counts as if it began then and never ended.
   static constexpr std::int64_t kSlots = 1 << 14;
 
   // A run of slots: by how much the leased rate changes over it, and the most that it rises.
@@ -80,10 +77,12 @@ class Ledger {
     Change then(Change next) const;
   };
 
+  std::int64_t slot_of(Time time) const { return time.time_since_epoch() / slot_; }
   void enter(const Lease::Entry& entry, int sign);
   void add(std::int64_t slot, std::int32_t units);
   Change over(std::size_t from, std::size_t until) const;
 
+  Duration slot_;
   std::int64_t now_ = 0;      // the present slot
   std::int64_t level_ = 0;    // what is leased in it
   std::vector<Change> tree_;  // a segment tree, whose leaves are a ring of the coming slots

@@ -2,18 +2,14 @@
 
 #include <variant>
 
+#include "service/capacity/priority.h"
 #include "service/sharing/streams.h"
 
 // What access nodes and servers tell each other, over a link that keeps order and loses nothing
 // until it is declared down. The link converts each phase to the receiver's clock.
 namespace kvod::sharing {
 
-// Who gets capacity first, and how much of it they may fill.
-enum class Priority : std::uint8_t {
-  kFailover,  // an admitted viewer with no film coming: may use the room for a failure
-  kControl,   // may use the interaction pool
-  kNewcomer,  // and whatever else can be done without
-};
+using capacity::Priority;
 
 // Why a node wants a feed.
 enum class Use : std::uint8_t {
@@ -31,7 +27,7 @@ struct Subscribe {
   Track track = Track::kPlay;
   Use use = Use::kLead;
   StreamId stream{};  // none: one at about this phase, which is opened if need be
-  BlockRange blocks;
+  BlockSet blocks;
   Phase phase;
   Priority priority = Priority::kControl;
   FeedId replaces{};     // will be given up once this is granted, so its lease can be counted on
@@ -41,8 +37,8 @@ struct Subscribe {
 // Gives up some of a feed's blocks, or changes between leading and following. It cannot fail.
 struct Amend {
   FeedId feed{};
-  Use use = Use::kLead;
-  BlockRange blocks;
+  BlockSet blocks;
+  BlockSet leading;  // those of them that are announced
 };
 
 // What has fallen due is still sent.
@@ -88,11 +84,11 @@ struct Denied {
   Reason reason = Reason::kFull;
 };
 
-// The blocks that a stream will send whoever else subscribes. None: it is no longer on offer.
+// The blocks that a stream will send for other nodes' sake. None: it is no longer on offer.
 struct StreamNews {
   TitleId title{};
   StreamId stream{};
-  BlockRange blocks;
+  BlockSet blocks;
   Phase phase;
 };
 

@@ -7,15 +7,27 @@ namespace {
 
 using wire::link::Message;
 
-template <typename Wire>
-void put_blocks(Wire& out, BlockRange blocks) {
-  out.set_from(blocks.from);
-  out.set_until(blocks.until);
+using Edges = google::protobuf::RepeatedField<std::int32_t>;
+
+// So that a message fits a datagram, the last run that it names swallows any beyond.
+void put_blocks(Edges& out, const BlockSet& blocks) {
+  constexpr int kMostEdges = 100;
+  for (const BlockRange run : blocks) {
+    if (out.size() == kMostEdges) {
+      out.Set(kMostEdges - 1, run.until);
+    } else {
+      out.Add(run.from);
+      out.Add(run.until);
+    }
+  }
 }
 
-template <typename Wire>
-BlockRange blocks_of(const Wire& in) {
-  return {std::max(0, in.from()), std::max(0, in.until())};
+BlockSet blocks_of(const Edges& in) {
+  BlockSet blocks;
+  for (int edge = 1; edge < in.size(); edge += 2) {
+    blocks.insert({std::max(0, in[edge - 1]), in[edge]});
+  }
+  return blocks;
 }
 
 // No clock or film is so far from another. A phase may also be "never".
@@ -34,7 +46,7 @@ struct Encoder {
     out.set_scan_track(in.track == Track::kScan);
     out.set_use(raw(in.use));
     out.set_stream(raw(in.stream));
-    put_blocks(out, in.blocks);
+    put_blocks(*out.mutable_blocks(), in.blocks);
     out.set_phase((in.phase - offset).offset());
     out.set_priority(raw(in.priority));
     out.set_replaces(raw(in.replaces));
@@ -43,8 +55,8 @@ struct Encoder {
   void operator()(const sharing::Amend& in) const {
     auto& out = *message.mutable_amend();
     out.set_feed(raw(in.feed));
-    out.set_use(raw(in.use));
-    put_blocks(out, in.blocks);
+    put_blocks(*out.mutable_blocks(), in.blocks);
+    put_blocks(*out.mutable_leading(), in.leading);
   }
   void operator()(const sharing::Unsubscribe& in) const {
     message.mutable_unsubscribe()->set_feed(raw(in.feed));
@@ -79,7 +91,7 @@ struct Encoder {
     auto& out = *message.mutable_news();
     out.set_title(raw(in.title));
     out.set_stream(raw(in.stream));
-    put_blocks(out, in.blocks);
+    put_blocks(*out.mutable_blocks(), in.blocks);
     out.set_phase(in.phase.offset());
   }
   void operator()(const sharing::Advice& in) const {
@@ -121,7 +133,7 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
                                 .track = in.scan_track() ? Track::kScan : Track::kPlay,
                                 .use = static_cast<sharing::Use>(in.use()),
                                 .stream = StreamId{in.stream()},
-                                .blocks = blocks_of(in),
+                                .blocks = blocks_of(in.blocks()),
                                 .phase = Phase(in.phase()),
                                 .priority = static_cast<sharing::Priority>(in.priority()),
                                 .replaces = FeedId{in.replaces()},
@@ -129,8 +141,7 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
     }
     case Message::kAmend: {
       const auto& in = message.amend();
-      if (!is_use(in.use())) break;
-      return sharing::Amend{FeedId{in.feed()}, static_cast<sharing::Use>(in.use()), blocks_of(in)};
+      return sharing::Amend{FeedId{in.feed()}, blocks_of(in.blocks()), blocks_of(in.leading())};
     }
     case Message::kUnsubscribe:
       return sharing::Unsubscribe{FeedId{message.unsubscribe().feed()}};
@@ -173,7 +184,7 @@ std::optional<sharing::ToAccess> decode_to_access(const Message& message, Second
       if (!is_phase(in.phase())) break;
       return sharing::StreamNews{.title = TitleId{in.title()},
                                  .stream = StreamId{in.stream()},
-                                 .blocks = blocks_of(in),
+                                 .blocks = blocks_of(in.blocks()),
                                  .phase = Phase(in.phase()) + offset};
     }
     case Message::kAdvice:
