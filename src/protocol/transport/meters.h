@@ -12,10 +12,12 @@ class SlidingWindow {
  public:
   explicit SlidingWindow(Duration length) : length_(length) {}
 
-  // An amount that is spent `for_later` counts from now, and keeps later ones in with it.
-  void add(Time now, double amount, Duration for_later = {}) {
+  void add(Time now, double amount) {
     sum_ = sum(now) + amount;
-    entries_.push_back({now + for_later + length_, amount});
+    if (entries_.empty() || entries_.back().expires != now + length_) {
+      entries_.push_back({now + length_, 0});
+    }
+    entries_.back().amount += amount;
   }
 
   double sum(Time now) {

@@ -9,15 +9,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A block and its parity leave as one burst, so a short silence means that the rest was lost.
+// A block's packets come in order, in trains with pauses between them, and then its parity. Once the
+// last has come, a short silence means that the rest were lost.
 constexpr Duration kQuiet = 5ms;
 constexpr Duration kUnhurried = 60ms;
-// Chance seldom loses so many in a row. More likely the sender, or this reader, was held up in the
-// middle of the burst, and then a whole crowd would ask for what is about to come.
+// Chance seldom loses so many in a row. More likely the rest is waiting its turn at the sender, and
+// then a whole crowd would ask for what is about to come.
 constexpr std::size_t kLongRun = 10;
 constexpr Duration kHeldUp = 250ms;
+constexpr Duration kLongestPause = 400ms;
 constexpr Duration kParityRemembered = 1s;
 constexpr Duration kMaxSpread = 50ms;
+// A group that is joined or left in the middle of a block leaves a part that nobody will complete.
+constexpr Duration kFragmentRetry = 1s;
 constexpr Duration kBatch = 2ms;  // the least time between two rounds of asking
 
 // After this many asks that brought nothing the path is in trouble, and more would add to it.
@@ -39,7 +43,7 @@ struct Reassembler::Entry {
   Time unanswered_since{};
   int asks = 0;
   int unanswered = 0;
-  std::size_t reached = 0;  // one past the highest packet that came by itself
+  std::size_t reached = 0;  // one past the highest packet that has come
 };
 
 Reassembler::Reassembler(ReassemblyLimits limits, Owner& owner)
@@ -54,13 +58,12 @@ void Reassembler::receive(Time now, Address from, ByteView datagram) {
     ++counters_.malformed;
     return;
   }
-  if (header->index >= header->shape.packets() + kLongRun) much_parity_at_ = now;
+  if (header->index >= header->shape.packets()) parity_at_ = now;
   Entry* entry = entry_for(now, *header, nullptr);
   if (entry != nullptr && entry->block.shape() != header->shape) {
     ++counters_.malformed;
   } else if (entry && entry->block.add(header->index, datagram.subspan(wire::kHeaderBytes))) {
-    entry->reached = std::max<std::size_t>(entry->reached, header->index + 1);
-    took(now, from, *entry);
+    took(now, from, *entry, header->index + 1);
   } else {
     ++counters_.unwanted;
   }
@@ -80,19 +83,24 @@ void Reassembler::receive(Time now, Address from, const wire::Placed& packets) {
     if (entry != nullptr && entry->block.add(index, block.payload(index))) ++added;
   });
   counters_.unwanted += count - added;
-  if (added > 0) took(now, from, *entry);
+  if (added > 0) took(now, from, *entry, packets.first + std::bit_width(packets.mask));
 }
 
-void Reassembler::took(Time now, Address from, Entry& entry) {
+void Reassembler::took(Time now, Address from, Entry& entry, std::size_t reached) {
   entry.source = from;
-  if (now != entry.heard || entry.unanswered > 0) learn(now, entry);
+  if (now != entry.heard || entry.unanswered > 0) learn(now, entry, reached > entry.reached);
+  entry.reached = std::max(entry.reached, reached);
   if (entry.block.lacking() > 0) [[likely]] {
+    if (reached + kLongRun >= entry.block.shape().packets()) {
+      deadline_ = std::min(deadline_, now + kQuiet + spread_ * 3 / 2);
+    }
     return;
   }
 
   ++counters_.blocks;
   counters_.mended += entry.block.lost();
   spread_ -= spread_ / 16;
+  pause_ -= pause_ / 16;
   owner_.assembled(now, std::move(remove(entry.block.name())->block).finish());
 }
 
@@ -132,11 +140,13 @@ void Reassembler::abandon(wire::BlockName name) {
   owner_.abandoned(name);
 }
 
-// Measures the round trip and the jitter from a packet that was of use.
-void Reassembler::learn(Time now, Entry& entry) {
+// Measures the round trip, the jitter and the sender's pace from a packet that was of use.
+void Reassembler::learn(Time now, Entry& entry, bool in_order) {
   const Duration waited = now - entry.unanswered_since;
   const bool straggler = entry.unanswered > 0 ? waited < limits_.round_trip / 4 : entry.asks == 0;
-  if (straggler) {
+  if (straggler && in_order) {
+    pause_ = std::clamp(now - entry.heard, pause_, kLongestPause);
+  } else if (straggler) {
     spread_ = std::clamp(now - entry.heard, spread_, kMaxSpread);
   } else if (entry.unanswered > 0) {
     // A long wait may be a lost ask rather than a long path, so it counts for less.
@@ -147,17 +157,22 @@ void Reassembler::learn(Time now, Entry& entry) {
   if (std::exchange(entry.unanswered, 0) > 0) deadline_ = std::min(deadline_, ask_time(now, entry));
 }
 
-bool Reassembler::broke_off(const Entry& entry) const {
+// How long a silence must last, beyond the jitter, before the first ask.
+Duration Reassembler::patience(const Entry& entry, bool urgent) const {
   const std::size_t packets = entry.block.shape().packets();
-  if (entry.reached == 0 || entry.reached > packets) return false;
-  return entry.reached + kLongRun < packets || entry.heard < much_parity_at_ + kParityRemembered;
+  const bool more_to_come = entry.reached < packets || entry.heard < parity_at_ + kParityRemembered;
+  if (!more_to_come) return urgent ? Duration{} : kUnhurried;
+  const Duration pause = pause_ * 3 / 2;
+  return urgent && entry.reached + kLongRun >= packets ? std::min(pause, kUnhurried)
+                                                       : std::max(pause, kHeldUp);
 }
 
 Time Reassembler::ask_time(Time now, const Entry& entry) const {
   const Duration quiet = kQuiet + spread_ * 3 / 2;
-  if (entry.asks == 0) {
-    if (owner_.urgent(now, entry.block.name())) return entry.heard + quiet;
-    return entry.heard + quiet + (broke_off(entry) ? kHeldUp : kUnhurried);
+  const bool urgent = owner_.urgent(now, entry.block.name());
+  if (entry.asks == 0) return entry.heard + quiet + patience(entry, urgent);
+  if (!urgent && entry.unanswered > 1 && entry.block.lacking() > kLongRun) {
+    return entry.asked_at + kFragmentRetry;
   }
   const int doublings = std::clamp(entry.unanswered - kPromptAsks + 1, 0, 8);
   const Duration retry = std::min((round_trip_ + quiet) * (1 << doublings), kSlowestRetry);

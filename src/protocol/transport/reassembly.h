@@ -74,11 +74,11 @@ class Reassembler {
 
   Entry* entry_for(Time now, const wire::PacketHeader& header,
                    const std::shared_ptr<wire::Block>& storage);
-  void took(Time now, Address from, Entry& entry);
+  void took(Time now, Address from, Entry& entry, std::size_t reached);
   void abandon(wire::BlockName name);
   void make_room(std::size_t bytes);
-  void learn(Time now, Entry& entry);
-  bool broke_off(const Entry& entry) const;
+  void learn(Time now, Entry& entry, bool in_order);
+  Duration patience(const Entry& entry, bool urgent) const;
   Time ask_time(Time now, const Entry& entry) const;
   std::unique_ptr<Entry> remove(wire::BlockName name);
 
@@ -88,8 +88,9 @@ class Reassembler {
   Entry* latest_ = nullptr;  // packets come in runs, so most need no look-up
   std::size_t bytes_ = 0;
   Duration round_trip_;
-  Duration spread_{};  // the longest recent pause inside one burst
-  Time much_parity_at_{};
+  Duration spread_{};  // how late a packet has come of late, after one that was sent behind it
+  Duration pause_{};   // the longest recent pause between the trains of one block
+  Time parity_at_ = Time::min();
   Time deadline_ = kNever;
   ReassemblyCounters counters_;
 };

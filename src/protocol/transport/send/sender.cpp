@@ -1,210 +1,178 @@
 #include "protocol/transport/send/sender.h"
 
+#include <ranges>
+
 namespace kvod::transport {
-namespace {
-
-using namespace std::chrono_literals;
-
-constexpr Duration kTidyEvery = 1s;
-// Policy may lengthen a ride that has just ended, as it does not know how far sending has got.
-constexpr Duration kLinger = 5s;
-constexpr Duration kInFlight = 40ms;  // an ask this soon after a block may have crossed it
-constexpr int kStartingBlocks = 2;    // the most that a box needs before it shows a frame
-
-// Starts or stops an idle clock, and says whether it has run out.
-bool lingered(Time now, bool idle, Time& since) {
-  since = idle ? std::min(since, now) : kNever;
-  return idle && now - since >= kLinger;
-}
-
-}  // namespace
 
 Sender::Sender(const Hop& hop, const Directory& directory, wire::Network& network,
                BlockSource& source, Listener& listener, Counters& counters)
     : hop_(hop),
       directory_(directory),
-      source_(source),
-      listener_(listener),
-      counters_(counters),
-      outlet_(hop, network),
-      repairs_(hop, outlet_, source, counters) {}
+      depot_{source, counters},
+      scheduler_(hop.streams * hop.stream_bytes(), network),
+      surroundings_{hop_, depot_, scheduler_, listener, GroupPool(hop.groups)} {}
 
 Receiver& Sender::add_receiver(ReceiverId id, Address address, Receiver::Version version) {
   return clients_.try_emplace(id, hop_, id, address, version).first->second.receiver;
 }
 
 void Sender::remove_receiver(Time now, ReceiverId id) {
-  const std::vector<Ride*>& rides = clients_.at(id).rides;
-  while (!rides.empty()) end(now, *rides.back());
-  repairs_.forget(id);
+  Client& client = clients_.at(id);
+  while (!client.seats.empty()) unseat(now, client, client.seats.back());
   clients_.erase(id);
 }
 
-void Sender::pace(Seconds now, StreamId id, TitleId title, Seconds phase, bool interaction) {
-  const Time at = to_time(now);
-  if (!streams_.contains(id)) {
-    const Title* known = directory_.find(title);
-    if (known == nullptr) return;
-    Stream& opened = streams_[id];
-    opened.id = id;
-    opened.title = title;
-    opened.timeline = known->timeline;
-    by_title_[title].push_back(&opened);
-  }
-  Stream& stream = streams_.at(id);
-  const BlockIndex was_due = stream.due_until(at);
-  const Seconds was_at = std::exchange(stream.phase, phase);
-  if (const BlockIndex due = stream.due_until(at); due < was_due) {
-    stream.phase = was_at;
-    release(at, stream, was_due);  // policy counts on those
-    stream.phase = phase;
-    stream.head = due;
-  }
-  stream.interaction = interaction;
-  stream.idle_since = kNever;
-  ticks_.put_no_later(stream, at);
+void Sender::open(Time now, StreamId id, TitleId title, Track track, Phase phase) {
+  const Title* known = directory_.find(title);
+  if (known == nullptr) return;
+  const Course course{id, title, track, known->timeline, phase};
+  const auto [entry, is_new] = streams_.try_emplace(id, now, surroundings_, course);
+  if (is_new) by_title_[title].push_back(&entry->second);
 }
 
-void Sender::ride(Seconds now, StreamId id, sharing::RiderId rider, sharing::Span span) {
+void Sender::ride(Time now, StreamId id, sharing::RiderId rider, const BlockSet& blocks) {
   const auto found = streams_.find(id);
-  const auto client = clients_.find(hop_.receiver_of(rider));
-  // A stream that has reached the end of its film is gone before policy lets go of it.
-  if (found == streams_.end() || client == clients_.end()) return;
-  const Time at = to_time(now);
+  Client* client = client_of(rider);
+  if (found == streams_.end() || client == nullptr) return;
   Stream& stream = found->second;
-  std::vector<Ride*>& rides = client->second.rides;
-  auto same = std::ranges::find_if(
-      rides, [&](const Ride* ride) { return ride->stream == &stream && ride->rider == rider; });
-  const BlockRange blocks{stream.timeline.block_from(span.from),
-                          stream.timeline.block_from(span.until)};
-  if (same == rides.end()) {
-    Ride& added = stream.rides.emplace_back();
-    added.stream = &stream;
-    added.rider = rider;
-    added.phase = stream.phase;
-    added.receiver = &client->second.receiver;
-    added.span = {blocks.from, blocks.from};
-    added.starting = std::clamp(stream.due_until(at) - blocks.from, 0, kStartingBlocks);
-    same = rides.insert(rides.end(), &added);
+  if (stream.ride(now, rider, flow_of(*client, rider), blocks)) {
+    client->seats.push_back({rider, &stream});
   }
-  Ride& ride = **same;
-  const BlockIndex was_next = ride.has_backlog() ? ride.next() : -1;
-  ride.change_span(blocks);
-  ride.released = std::max(ride.released, std::min(stream.head, stream.due_until(at)));
-  if (ride.next() != was_next) begin_backlog(at, ride);
-  ticks_.put_no_later(stream, at);
+  ticks_.fire_soon(stream);
 }
 
-void Sender::drop(Seconds now, sharing::RiderId rider) {
-  const auto client = clients_.find(hop_.receiver_of(rider));
-  if (client == clients_.end()) return;
-  const std::vector<Ride*>& rides = client->second.rides;
-  for (std::size_t i = rides.size(); i-- > 0;) {
-    if (rides[i]->rider == rider) end(to_time(now), *rides[i]);
+void Sender::close(Time now, StreamId id) {
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return;
+  found->second.close(now);
+  ticks_.fire_soon(found->second);
+}
+
+void Sender::drop(Time now, sharing::RiderId rider) {
+  Client* client = client_of(rider);
+  if (client == nullptr) return;
+  for (std::size_t i = client->seats.size(); i-- > 0;) {
+    if (client->seats[i].rider == rider) unseat(now, *client, client->seats[i]);
   }
+  retire_flow(*client, rider);
 }
 
-void Sender::show(sharing::RiderId rider, Seconds picture) {
-  const auto client = clients_.find(hop_.receiver_of(rider));
-  if (client != clients_.end()) client->second.receiver.show(picture);
+void Sender::lease_start(Time now, sharing::RiderId rider, double rate, Time until) {
+  Client* client = client_of(rider);
+  if (client == nullptr) return;
+  PrivateFlow& flow = flow_of(*client, rider);
+  flow.lease_start(now, rate, until);
+  scheduler_.wake(flow);
 }
 
-void Sender::end(Time now, Ride& ride) {
-  seat(ride, false);
-  std::erase(clients_.at(ride.receiver->id()).rides, &ride);
-  Stream& stream = *ride.stream;
-  stream.rides.remove_if([&](const Ride& other) { return &other == &ride; });
-  ticks_.put_no_later(stream, now);
+void Sender::lease_asks(Time now, sharing::RiderId rider, double rate) {
+  Client* client = client_of(rider);
+  if (client == nullptr) return;
+  client->asks_leased[rider] = rate;
+  if (rate <= 0) client->asks_leased.erase(rider);
+  double sum = 0;
+  for (const double each : std::views::values(client->asks_leased)) sum += each;
+  client->receiver.asks.set_rate(now, sum);
+  scheduler_.wake(flow_of(*client, hop_.first_rider_of(client->receiver.id())));
+}
+
+void Sender::show(sharing::RiderId viewer, Phase picture) {
+  if (Client* client = client_of(viewer)) client->receiver.picture = picture;
 }
 
 bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets) {
+  std::ranges::sort(packets);
+  packets.erase(std::unique(packets.begin(), packets.end()), packets.end());
   Client& client = clients_.at(id);
-  if (now < client.receiver.slicing_until() + kInFlight) return false;
-  Time pressing_at = kNever;
-  for (Ride* ride : client.rides) {
-    Stream& stream = *ride->stream;
-    if (stream.name_of(name.index) != name) continue;
-    pressing_at = ride->pressing_at(name.index);
-    if (packets.empty()) {
-      const bool due = name.index < std::max(ride->released, stream.due_until(now));
-      const bool just_sent = name.index == ride->sent_last && now < ride->sent_at + kInFlight;
-      if ((due && ride->owes(name.index)) || just_sent) return false;
-    } else if (ride->multicast.contains(name.index)) {
-      stream.parity.asked(id, name.index, packets.size());
-    }
+  Time shown_at = now;
+  for (const auto& [rider, stream] : client.seats) {
+    const Course& course = stream->course();
+    if (course.name_of(name.index) != name) continue;
+    if (!stream->hear_ask(now, rider, name.index, packets)) return false;
+    if (client.receiver.picture) shown_at = course.shown_at(name.index, client.receiver.picture);
   }
-  return repairs_.ask(now, client.receiver, name, std::move(packets), pressing_at);
+  PrivateFlow& flow = flow_of(client, hop_.first_rider_of(id));
+  scheduler_.wake(flow);
+  return flow.ask(now, name, std::move(packets), shown_at);
 }
 
 void Sender::arrived(Time now, const wire::BlockName& name) {
-  repairs_.arrived(now, name);
-  for (const StreamId id : waiters_.take(name)) {
-    const auto found = streams_.find(id);
-    if (found == streams_.end()) continue;
-    ticks_.put_no_later(found->second, now);
-    for (Ride& ride : found->second.rides) {
-      if (ride.starved && ride.next() == name.index) asleep_.put(ride, now);
-    }
+  for (const FlowId id : depot_.waiters.take(name)) {
+    if (Flow* flow = find_flow(now, id, name)) scheduler_.wake(*flow);
   }
+}
+
+// Null if it has ended. Otherwise it has been told of the block.
+Flow* Sender::find_flow(Time now, FlowId id, const wire::BlockName& arrived) {
+  if (const auto* stream = std::get_if<StreamId>(&id)) {
+    const auto found = streams_.find(*stream);
+    return found == streams_.end() ? nullptr : found->second.group();
+  }
+  const auto rider = std::get<sharing::RiderId>(id);
+  Client* client = client_of(rider);
+  if (client == nullptr || !client->flows.contains(rider)) return nullptr;
+  PrivateFlow& flow = client->flows.at(rider);
+  flow.arrived(now, arrived);
+  return &flow;
 }
 
 void Sender::advance(Time now) {
-  if (now >= tidy_at_) tidy(now);
-  outlet_.advance(now);
-  repairs_.advance(now);  // first, or play that waits would take all the room that comes free
   while (Stream* stream = ticks_.take(now)) tick(now, *stream);
-  while (Ride* ride = asleep_.take(now)) line_up(now, *ride);
-  if (now >= backlogs_wait_until_) send_backlogs(now, in_turn_);
-  send_backlogs(now, out_of_turn_);
-  const bool waiting = std::min(in_turn_.next(), out_of_turn_.next()) != kNever;
-  ready_at_ = waiting ? now + Outlet::kRetry : kNever;
+  scheduler_.advance(now);
 }
 
-Time Sender::deadline() const {
-  return std::min({ticks_.next(), asleep_.next(), ready_at_, repairs_.deadline(),
-                   outlet_.deadline(), streams_.empty() ? kNever : tidy_at_});
-}
-
-void Sender::tidy(Time now) {
-  tidy_at_ = now + kTidyEvery;
-  for (auto entry = streams_.begin(); entry != streams_.end();) {
-    Stream& stream = entry->second;
-    for (auto next = stream.rides.begin(); next != stream.rides.end();) {
-      Ride& ride = *next++;
-      if (lingered(now, ride.is_over(), ride.idle_since)) end(now, ride);
-    }
-    if (!lingered(now, stream.rides.empty(), stream.idle_since)) {
-      ++entry;
-      continue;
-    }
-    regroup(now, stream);
-    std::erase(by_title_[stream.title], &stream);
-    if (by_title_[stream.title].empty()) by_title_.erase(stream.title);
-    entry = streams_.erase(entry);
+void Sender::tick(Time now, Stream& stream) {
+  const Stream::Outcome outcome = stream.advance(now);
+  for (const sharing::RiderId rider : outcome.finished) {
+    unseat(now, *client_of(rider), {rider, &stream});
   }
+  if (!stream.is_over()) return ticks_.set(stream, std::max(outcome.again, now + Duration(1)));
+  const Course course = stream.course();
+  std::erase(by_title_[course.title], &stream);
+  if (by_title_[course.title].empty()) by_title_.erase(course.title);
+  streams_.erase(course.stream);
 }
 
-std::vector<BlockRange> Sender::awaited(TitleId title) const {
+Sender::Client* Sender::client_of(sharing::RiderId rider) {
+  const auto found = clients_.find(hop_.receiver_of(rider));
+  return found == clients_.end() ? nullptr : &found->second;
+}
+
+PrivateFlow& Sender::flow_of(Client& client, sharing::RiderId rider) {
+  return client.flows.try_emplace(rider, hop_, depot_, rider, client.receiver).first->second;
+}
+
+void Sender::unseat(Time now, Client& client, Seat seat) {
+  seat.stream->remove(now, seat.rider);
+  ticks_.fire_soon(*seat.stream);
+  std::erase(client.seats, seat);
+  retire_flow(client, seat.rider);
+}
+
+// A feed's flow goes with its last ride. The receiver's own stays, for what it asks.
+void Sender::retire_flow(Client& client, sharing::RiderId rider) const {
+  const auto flow = client.flows.find(rider);
+  if (flow == client.flows.end() || rider == hop_.first_rider_of(client.receiver.id())) return;
+  if (!flow->second.has_rides()) client.flows.erase(flow);
+}
+
+std::vector<BlockRange> Sender::awaited(TitleId title, Track track) const {
   std::vector<BlockRange> ranges;
   const auto found = by_title_.find(title);
   if (found == by_title_.end()) return ranges;
   for (const Stream* stream : found->second) {
-    if (stream->running) ranges.push_back({stream->head, stream->head + 1});
-    for (const Ride& ride : stream->rides) {
-      if (!ride.has_backlog()) continue;
-      ranges.push_back({ride.next(), std::min(ride.released, ride.span.until)});
-    }
+    if (stream->course().track == track) stream->list_awaited(ranges);
   }
   return ranges;
 }
 
 Sender::Census Sender::census() const {
   Census census;
-  for (const auto& [id, stream] : streams_) {
-    if (!stream.running) continue;
+  for (const Stream& stream : std::views::values(streams_)) {
+    if (!stream.is_running()) continue;
     ++census.streams;
-    if (stream.group) ++census.shared;
-    if (stream.interaction) ++census.interaction;
+    if (stream.group() != nullptr) ++census.shared;
+    if (stream.course().purpose == wire::Purpose::kInteraction) ++census.interaction;
   }
   return census;
 }

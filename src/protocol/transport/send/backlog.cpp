@@ -1,0 +1,70 @@
+#include "protocol/transport/send/backlog.h"
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr BlockIndex kLookAhead = 2;
+constexpr Duration kOverdue = 120ms;
+// By then the box has shown the block as a gap, and wants the ones after it.
+constexpr Duration kPatience = 4s;
+constexpr Duration kInFlight = 40ms;  // an ask this soon after a block may have crossed it
+
+}  // namespace
+
+void Backlog::skip_to(BlockIndex block) {
+  if (empty() || block <= first()) return;
+  blocks_.erase(BlockRange{0, block});
+  shipment_.reset();
+  missing_since_ = kNever;
+}
+
+Shipment* Backlog::front(Time now, Depot& depot, FlowId flow, Time& again) {
+  if (shipment_ && shipment_->block().name().index != first()) shipment_.reset();
+  while (!shipment_ && !empty()) {
+    const wire::BlockName name = course_.name_of(first());
+    wire::BlockRef block = depot.find(now, name, flow);
+    look_ahead(now, depot.source);
+    if (block) {
+      shipment_.emplace(std::move(block), course_.purpose);
+      missing_since_ = kNever;
+      break;
+    }
+    missing_since_ = std::min(missing_since_, now);
+    if (now < missing_since_ + kPatience) {
+      const bool overdue = now >= missing_since_ + kOverdue;
+      if (overdue) depot.source.overdue(now, name);
+      again = std::min(again, overdue ? now + Depot::kLookAgain : missing_since_ + kOverdue);
+      return nullptr;
+    }
+    ++depot.counters["block_given_up"];
+    skip_to(name.index + 1);
+  }
+  return shipment_ ? &*shipment_ : nullptr;
+}
+
+void Backlog::look_ahead(Time now, BlockSource& source) {
+  const BlockIndex until = first() + 1 + kLookAhead;
+  for (BlockIndex block = std::max(first() + 1, expected_until_); block < until; ++block) {
+    if (blocks_.contains(block)) source.expect(now, course_.name_of(block));
+  }
+  expected_until_ = until;
+}
+
+void Backlog::pop(Time now) {
+  sent_last_ = first();
+  sent_at_ = now;
+  skip_to(sent_last_ + 1);
+}
+
+bool Backlog::trim(Time now, BlockIndex block, PacketList& packets) const {
+  if (!blocks_.contains(block)) {
+    return !packets.empty() || block != sent_last_ || now >= sent_at_ + kInFlight;
+  }
+  const std::size_t sent = shipment_ && block == first() ? shipment_->sent() : 0;
+  packets.erase(std::ranges::lower_bound(packets, sent), packets.end());
+  return !packets.empty();
+}
+
+}  // namespace kvod::transport

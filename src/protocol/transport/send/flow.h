@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "protocol/transport/agenda.h"
+#include "protocol/transport/send/lease_clock.h"
+#include "protocol/transport/timer_wheel.h"
+#include "protocol/wire/network.h"
+
+namespace kvod::transport {
+
+// Who goes first.
+enum class Tier : std::uint8_t {
+  kStart,   // a lease that a viewer is waiting on
+  kLeased,  // first come, first served
+  kSpare,   // by when the film will be shown
+};
+
+// What a flow would send next.
+struct Bid {
+  bool ready = false;
+  Time again = kNever;  // when the answer may change by itself
+  Tier tier = Tier::kSpare;
+  LeaseClock* lease = nullptr;  // that pays, unless it goes from the spare
+  Time shown_at;
+
+  // The first lease to be offered that has credit pays.
+  void offer(Time now, LeaseClock& clock, Tier its_tier = Tier::kLeased) {
+    if (lease != nullptr) return;
+    if (clock.credit_at() > now) {
+      again = std::min(again, clock.credit_at());
+      return;
+    }
+    lease = &clock;
+    tier = its_tier;
+  }
+};
+
+// Packets that leave back to back: some of a block's own, some of its parity, or both.
+using Trains = absl::InlinedVector<wire::Train, 2>;
+
+// All the film that goes to one group, one box, or one feed of an access node. It paces itself and
+// knows its leases, and leaves it to the Scheduler to say when its turn has come.
+class Flow : public Timer {
+ public:
+  // Its place among those that wait for the node's link.
+  struct Place : Appointment {
+    Flow* flow = nullptr;
+    Tier tier{};
+  };
+
+  explicit Flow(Address to) : to_(to) { place.flow = this; }
+  Flow(const Flow&) = delete;
+  Flow& operator=(const Flow&) = delete;
+  virtual ~Flow() = default;
+
+  Address to() const { return to_; }
+  virtual Bid bid(Time now) = 0;
+  // Hands over what it has just bid, of at most so many packets.
+  virtual Trains take(Time now, std::size_t most) = 0;
+
+  Place place;
+
+ private:
+  Address to_;
+};
+
+}  // namespace kvod::transport

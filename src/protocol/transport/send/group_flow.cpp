@@ -1,0 +1,94 @@
+#include "protocol/transport/send/group_flow.h"
+
+namespace kvod::transport {
+namespace {
+
+// Times normal speed. A group that its source has held up must win back its riders' lead.
+constexpr double kUsualSpeed = 1.1;
+constexpr double kCatchUpSpeed = 1.7;
+constexpr Duration kBehind = std::chrono::milliseconds(250);
+
+}  // namespace
+
+GroupFlow::GroupFlow(const Hop& hop, Depot& depot, const Course& course, Address address,
+                     ParityLevel::Experience& experience, Hearers hearers)
+    : Flow(address),
+      hop_(hop),
+      depot_(depot),
+      experience_(experience),
+      hearers_(std::move(hearers)),
+      load_(std::make_shared<GroupLoad>(address, kUsualSpeed * hop.stream_bytes())),
+      backlog_(course),
+      play_(hop),
+      parity_lease_(hop) {}
+
+void GroupFlow::add(BlockIndex block, Time leased_until) {
+  backlog_.add(BlockRange{block, block + 1});
+  play_.grant(backlog_.course().stream, leased_until);
+}
+
+Bid GroupFlow::bid(Time now) {
+  Bid bid;
+  const StreamId stream = backlog_.course().stream;
+  film_ = backlog_.front(now, depot_, stream, bid.again);
+  // Parity that nobody has paid for must not hold up the next block.
+  if (film_ != nullptr && film_->only_parity_left() && parity_lease_.credit_at() > now &&
+      backlog_.blocks().size() > 1) {
+    backlog_.pop(now);
+    film_ = backlog_.front(now, depot_, stream, bid.again);
+  }
+  if (film_ == nullptr) return bid;
+  if (pace_at_ - kTick > now) return {.again = pace_at_ - kTick};
+  bid.ready = true;
+  bid.shown_at = backlog_.course().shown_at(backlog_.first());
+  bid.offer(now, film_->only_parity_left() ? parity_lease_ : play_.clock(now));
+  return bid;
+}
+
+Trains GroupFlow::take(Time now, std::size_t most) {
+  if (film_->sent() == 0) begin_block(now);
+  most = std::min(most, longest_train(hop_));
+  if (hop_.to_boxes()) most = std::min(most, GroupLoad::kTrain);
+  // Film and parity have different payers, so they go in different trains.
+  if (!film_->only_parity_left()) most = std::min(most, film_->block().count() - film_->sent());
+  Trains trains = film_->cut(most);
+  if (hop_.to_boxes()) {
+    pace_at_ = std::max(pace_at_, now) + to_duration(bytes_of(trains) / load_->bytes_per_s);
+  }
+  if (film_->left() == 0) backlog_.pop(now);
+  return trains;
+}
+
+void GroupFlow::begin_block(Time now) {
+  const BlockIndex block = backlog_.first();
+  const wire::Shape shape = film_->block().shape();
+  const std::vector<Receiver*> hearers = hearers_(block);
+  parity_.consult(experience_, hearers.size());
+  const std::size_t parity = parity_.packets_for(shape);
+  parity_.sent(block, shape, hearers.size());
+  film_->add_parity(parity);
+  share_out(now, hearers, parity);
+
+  const bool behind = now > backlog_.course().due_at(block) + kBehind;
+  const double with_parity = 1 + static_cast<double>(parity) / static_cast<double>(shape.packets());
+  load_->bytes_per_s = (behind ? kCatchUpSpeed : kUsualSpeed) * with_parity * hop_.stream_bytes();
+}
+
+// Each hearer whose own lease has credit pays its part of the parity into the group's.
+void GroupFlow::share_out(Time now, const std::vector<Receiver*>& hearers, std::size_t parity) {
+  const wire::Shape shape = film_->block().shape();
+  double paid = 0;
+  for (Receiver* hearer : hearers) {
+    const double part = static_cast<double>(parity) / static_cast<double>(hearers.size());
+    hearer->losses.film += static_cast<double>(shape.packets());
+    hearer->losses.parity += part;
+    if (parity == 0 || hearer->asks.credit_at() > now) continue;
+    const double bytes = part * static_cast<double>(shape.payload());
+    hearer->asks.charge(now, bytes);
+    paid += bytes;
+  }
+  const double block_bytes = backlog_.course().timeline.block_length() * hop_.stream_bytes();
+  parity_lease_.set_rate(now, paid / block_bytes);
+}
+
+}  // namespace kvod::transport

@@ -1,0 +1,85 @@
+#include "protocol/transport/send/line.h"
+
+#include "protocol/transport/timer_wheel.h"
+#include "protocol/wire/packet.h"
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+// In packets. The queue holds 43. Trains that follow each other closely leave room for a tick.
+constexpr std::size_t kRestedTrain = 43;
+constexpr std::size_t kCloseTrain = 32;
+constexpr std::size_t kShortestTrain = 4;
+constexpr Duration kRest = 5ms;
+constexpr Seconds kLongestTrain = 0.02;
+
+// A switch goes on sending a group for 2 s after the box has left it, and the box is told late.
+constexpr Duration kLeaving = 2200ms;
+constexpr std::size_t kMostGroups = 4;
+// What another node is taken to send to a box that has just come from it.
+constexpr std::size_t kForeignGroups = 2;
+
+// Of the line: the most that is ever used, and the least that is left to private film.
+constexpr double kFull = 0.99;
+constexpr double kLeastPrivate = 0.25;
+
+}  // namespace
+
+std::size_t longest_train(const Hop& hop) {
+  const double packets = kLongestTrain * hop.line_bytes() / wire::kMaxPayload;
+  return std::clamp(static_cast<std::size_t>(packets), kShortestTrain, kRestedTrain);
+}
+
+void Line::join(std::shared_ptr<const GroupLoad> group) {
+  std::erase_if(heard_, [&](const Heard& heard) { return heard.group == group; });
+  heard_.push_back({std::move(group)});
+}
+
+void Line::leave(Time now, const GroupLoad& group) {
+  for (Heard& heard : heard_) {
+    if (heard.group.get() == &group) heard.until = now + kLeaving;
+  }
+}
+
+void Line::share(Time now) { shared_until_ = now + kLeaving; }
+
+bool Line::has_room_for_group(Time now) {
+  forget_silent(now);
+  return heard_.size() < kMostGroups;
+}
+
+void Line::forget_silent(Time now) {
+  std::erase_if(heard_, [now](const Heard& heard) {
+    return now >= heard.until || heard.group->bytes_per_s == 0;
+  });
+}
+
+std::size_t Line::groups(Time now) const {
+  return heard_.size() + (now < shared_until_ ? kForeignGroups : 0);
+}
+
+Time Line::open_at(Time now, bool hurry) {
+  forget_silent(now);
+  const bool rests = !hurry && groups(now) == 0 && longest_train(hop_) > kCloseTrain;
+  return rests ? pace_at_ + kRest : pace_at_ - kTick;
+}
+
+std::size_t Line::train(Time now) const {
+  const std::size_t taken = groups(now) * GroupLoad::kTrain;
+  const std::size_t fits = taken == 0 && now >= pace_at_ + kRest
+                               ? kRestedTrain
+                               : kCloseTrain - std::min(taken, kCloseTrain - kShortestTrain);
+  return std::min(fits, longest_train(hop_));
+}
+
+void Line::carry(Time now, double bytes) {
+  double rate = kFull * hop_.line_bytes();
+  for (const Heard& heard : heard_) rate -= heard.group->bytes_per_s;
+  if (now < shared_until_) rate -= kForeignGroups * hop_.stream_bytes();
+  rate = std::max(rate, kLeastPrivate * hop_.line_bytes());
+  pace_at_ = std::max(pace_at_, now) + to_duration(bytes / rate);
+}
+
+}  // namespace kvod::transport

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/transport/send/hop.h"
+
+namespace kvod::transport {
+
+// What a group puts on the line of each box that hears it.
+struct GroupLoad {
+  static constexpr std::size_t kTrain = 8;  // packets, at most
+
+  Address address;
+  double bytes_per_s = 0;  // none once the group has ended
+};
+
+// The longest train for a box. On a thin line a long one would hold up all that comes after it.
+std::size_t longest_train(const Hop& hop);
+
+// Paces one box's private film, so that 64 KB of queue is enough for its line. Groups never wait
+// for a line, or one box could hold up a crowd, so private film leaves room for those that it hears.
+class Line {
+ public:
+  explicit Line(const Hop& hop) : hop_(hop) {}
+
+  void join(std::shared_ptr<const GroupLoad> group);
+  void leave(Time now, const GroupLoad& group);
+  // Another node may be sending to the box for a while yet.
+  void share(Time now);
+  bool has_room_for_group(Time now);
+
+  // When the next train may go. One that is in no `hurry` waits for the queue to empty, so that it
+  // can be longer, which takes less of the processor.
+  Time open_at(Time now, bool hurry);
+  std::size_t train(Time now) const;
+  void carry(Time now, double bytes);
+
+ private:
+  struct Heard {
+    std::shared_ptr<const GroupLoad> group;
+    Time until = kNever;
+  };
+
+  void forget_silent(Time now);
+  std::size_t groups(Time now) const;
+
+  const Hop& hop_;
+  std::vector<Heard> heard_;
+  Time shared_until_;
+  Time pace_at_;  // when what has been sent will have left the queue
+};
+
+}  // namespace kvod::transport

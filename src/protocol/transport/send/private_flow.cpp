@@ -1,0 +1,122 @@
+#include "protocol/transport/send/private_flow.h"
+
+#include <cmath>
+
+#include "protocol/transport/parity.h"
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kStartingBlocks = 2;  // the most that a box needs before it shows a frame
+// No picture stalls for so long, so it has gone on in a gap.
+constexpr Duration kTooLate = 2500ms;
+// A box with less film in hand is sent more at its line's full speed.
+constexpr Duration kThinLead = 1s;
+
+// Until its own line has shown otherwise, a box is taken to lose 1%.
+constexpr double kUsualLoss = 0.01;
+constexpr double kUsualLossWeight = 100;  // packets
+
+// Three standard deviations more than the expected loss, so that a start seldom needs a repair.
+std::size_t starting_parity(wire::Shape shape, const LossRecord& losses) {
+  const double loss = std::clamp(
+      (losses.asked + kUsualLoss * kUsualLossWeight) / (losses.film + kUsualLossWeight), kUsualLoss,
+      capacity::kMostRepairShare);
+  const std::size_t groups = parity_groups(shape);
+  const double lost = loss * static_cast<double>(shape.packets()) / static_cast<double>(groups);
+  return groups * static_cast<std::size_t>(std::ceil(lost + 3 * std::sqrt(lost)));
+}
+
+}  // namespace
+
+PrivateFlow::PrivateFlow(const Hop& hop, Depot& depot, sharing::RiderId rider, Receiver& receiver)
+    : Flow(receiver.address()),
+      hop_(hop),
+      depot_(depot),
+      rider_(rider),
+      receiver_(receiver),
+      requests_(hop),
+      play_(hop),
+      start_(hop) {}
+
+void PrivateFlow::lease_start(Time now, double rate, Time until) {
+  start_.set_rate(now, rate);
+  start_until_ = until;
+  starting_ = hop_.to_boxes() && until > now ? kStartingBlocks : 0;
+}
+
+bool PrivateFlow::ask(Time now, const wire::BlockName& name, PacketList packets, Time shown_at) {
+  return requests_.add(now, depot_, rider_, {name, std::move(packets), shown_at});
+}
+
+Bid PrivateFlow::bid(Time now) {
+  Bid bid;
+  request_ = requests_.front(now, depot_, rider_, bid.again);
+  if (request_ != nullptr) {
+    bid.shown_at = request_->shown_at;
+  } else if (choose_film(now, bid); film_ == nullptr) {
+    return bid;
+  }
+
+  if (hop_.to_boxes()) {
+    const bool hurry = request_ != nullptr || bid.shown_at < now + kThinLead;
+    if (const Time open_at = receiver_.line.open_at(now, hurry); open_at > now) {
+      return {.again = open_at};
+    }
+  }
+  bid.ready = true;
+  if (now < start_until_) bid.offer(now, start_, Tier::kStart);
+  if (request_ != nullptr) bid.offer(now, receiver_.asks);
+  bid.offer(now, play_.clock(now));
+  return bid;
+}
+
+void PrivateFlow::choose_film(Time now, Bid& bid) {
+  film_ = nullptr;
+  const std::optional<Phase> picture = receiver_.picture;
+  for (Backlog* backlog : backlogs_) {
+    if (backlog->empty()) continue;
+    const Course& course = backlog->course();
+    if (picture && starting_ == 0 && course.shown_at(backlog->first(), picture) < now - kTooLate) {
+      backlog->skip_to(due_until(course.timeline, *picture, now));
+    }
+    Shipment* shipment = backlog->front(now, depot_, rider_, bid.again);
+    if (shipment == nullptr || (film_ != nullptr && backlog_->first() <= backlog->first())) continue;
+    backlog_ = backlog;
+    film_ = shipment;
+    bid.shown_at = course.shown_at(backlog->first(), picture);
+  }
+}
+
+Trains PrivateFlow::take(Time now, std::size_t most) {
+  most = std::min(most, hop_.to_boxes() ? receiver_.line.train(now) : longest_train(hop_));
+  Trains trains = request_ != nullptr ? cut_request(now, most) : cut_film(now, most);
+  if (hop_.to_boxes()) receiver_.line.carry(now, bytes_of(trains));
+  return trains;
+}
+
+// Whole blocks are asked for after a failure, which says nothing of the line.
+Trains PrivateFlow::cut_request(Time now, std::size_t most) {
+  const bool lost = !request_->packets.empty();
+  Trains trains = requests_.cut(now, *request_, most);
+  if (lost) receiver_.losses.asked += static_cast<double>(trains.front().packets());
+  return trains;
+}
+
+Trains PrivateFlow::cut_film(Time now, std::size_t most) {
+  const wire::Shape shape = film_->block().shape();
+  if (film_->sent() == 0 && starting_ > 0) {
+    film_->add_parity(starting_parity(shape, receiver_.losses));
+  }
+  Trains trains = film_->cut(most);
+  if (film_->left() == 0) {
+    receiver_.losses.film += static_cast<double>(shape.packets());
+    starting_ = std::max(starting_ - 1, 0);
+    backlog_->pop(now);
+  }
+  return trains;
+}
+
+}  // namespace kvod::transport

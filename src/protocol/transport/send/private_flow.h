@@ -1,0 +1,57 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/transport/send/backlog.h"
+#include "protocol/transport/send/receiver.h"
+#include "protocol/transport/send/requests.h"
+
+namespace kvod::transport {
+
+// All that goes to one rider by unicast: first what it has asked for, and then the film that will
+// be shown soonest. Its leases for film pay for either, since a block with a hole is of no use.
+class PrivateFlow final : public Flow {
+ public:
+  PrivateFlow(const Hop& hop, Depot& depot, sharing::RiderId rider, Receiver& receiver);
+
+  void attach(Backlog& backlog) { backlogs_.push_back(&backlog); }
+  void detach(Backlog& backlog) { std::erase(backlogs_, &backlog); }
+  bool has_rides() const { return !backlogs_.empty(); }
+
+  void lease_start(Time now, double rate, Time until);
+  PlayLease& play_lease() { return play_; }
+  // A viewer is waiting for the next blocks.
+  bool is_starting(Time now) const { return starting_ > 0 && now < start_until_; }
+
+  bool ask(Time now, const wire::BlockName& name, PacketList packets, Time shown_at);
+  void arrived(Time now, const wire::BlockName& name) { requests_.arrived(now, name); }
+
+  Bid bid(Time now) override;
+  Trains take(Time now, std::size_t most) override;
+
+  Receiver& receiver() const { return receiver_; }
+
+ private:
+  void choose_film(Time now, Bid& bid);
+  Trains cut_film(Time now, std::size_t most);
+  Trains cut_request(Time now, std::size_t most);
+
+  const Hop& hop_;
+  Depot& depot_;
+  sharing::RiderId rider_;
+  Receiver& receiver_;
+  std::vector<Backlog*> backlogs_;
+  Requests requests_;
+
+  PlayLease play_;
+  LeaseClock start_;
+  Time start_until_;
+  int starting_ = 0;  // blocks
+
+  // What it has bid: a request, or else a backlog's first block.
+  Requests::Request* request_ = nullptr;
+  Backlog* backlog_ = nullptr;
+  Shipment* film_ = nullptr;
+};
+
+}  // namespace kvod::transport

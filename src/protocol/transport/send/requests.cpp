@@ -1,0 +1,87 @@
+#include "protocol/transport/send/requests.h"
+
+namespace kvod::transport {
+namespace {
+
+// Whoever still wants something asks again well within this.
+constexpr Duration kLifetime = std::chrono::milliseconds(600);
+constexpr std::size_t kBoxRequests = 16;
+constexpr std::size_t kNodeRequests = 1024;
+
+bool is_whole(const Requests::Request& request) { return request.packets.empty(); }
+bool has_begun(const Requests::Request& request) {
+  return request.shipment && request.shipment->sent() > 0;
+}
+
+}  // namespace
+
+Requests::Requests(const Hop& hop) : most_waiting_(hop.to_boxes() ? kBoxRequests : kNodeRequests) {
+  if (hop.to_boxes()) allowance_.emplace(hop.stream_bytes(), sharing::kLead * hop.stream_bytes());
+}
+
+bool Requests::add(Time now, Depot& depot, FlowId flow, Request request) {
+  auto place = std::ranges::find(waiting_, request.name, &Request::name);
+  if (place == waiting_.end()) {
+    if (waiting_.size() == most_waiting_) {
+      ++depot.counters["repair_queue_full"];
+      return false;
+    }
+    place = waiting_.emplace(is_whole(request) ? place : std::ranges::find_if(waiting_, is_whole));
+  } else if (is_whole(*place) && has_begun(*place)) {
+    place->expires = now + kLifetime;
+    return false;
+  }
+  *place = std::move(request);
+  place->expires = now + kLifetime;
+  load(now, depot, flow, *place);
+  return true;
+}
+
+void Requests::load(Time now, Depot& depot, FlowId flow, Request& request) {
+  wire::BlockRef block = depot.find(now, request.name, flow);
+  request.look_at = now + Depot::kLookAgain;
+  if (!block) return;
+  if (!is_whole(request) && request.packets.back() >= block->count()) {
+    ++depot.counters["repair_malformed"];
+    request.expires = now;
+    return;
+  }
+  const bool picture = request.name.track == Track::kScan && is_whole(request);
+  request.shipment.emplace(std::move(block),
+                           picture ? wire::Purpose::kInteraction : wire::Purpose::kRepair);
+  request.shipment->select(request.packets);
+}
+
+void Requests::arrived(Time now, const wire::BlockName& name) {
+  const auto request = std::ranges::find(waiting_, name, &Request::name);
+  if (request != waiting_.end()) request->look_at = now;
+}
+
+Requests::Request* Requests::front(Time now, Depot& depot, FlowId flow, Time& again) {
+  for (auto request = waiting_.begin(); request != waiting_.end();) {
+    if (now >= request->expires) {
+      ++depot.counters["repair_expired"];
+      request = waiting_.erase(request);
+      continue;
+    }
+    if (allowance_ && allowance_->open_at() > now) {
+      again = std::min(again, allowance_->open_at());
+      break;
+    }
+    if (!request->shipment && now >= request->look_at) load(now, depot, flow, *request);
+    if (request->shipment) return &*request;
+    again = std::min(again, request->look_at);
+    ++request;
+  }
+  return nullptr;
+}
+
+Trains Requests::cut(Time now, Request& request, std::size_t most) {
+  Trains trains = request.shipment->cut(most);
+  request.expires = now + kLifetime;
+  if (allowance_) allowance_->spend(now, bytes_of(trains));
+  if (request.shipment->left() == 0) waiting_.erase(waiting_.begin() + (&request - waiting_.data()));
+  return trains;
+}
+
+}  // namespace kvod::transport

@@ -1,0 +1,59 @@
+#include "protocol/transport/send/scheduler.h"
+
+#include "base/core/error.h"
+
+namespace kvod::transport {
+namespace {
+
+constexpr Duration kFurthestShowing = std::chrono::hours(1);
+
+}  // namespace
+
+void Scheduler::advance(Time now) {
+  while (Flow* flow = timers_.take(now)) line_up(now, *flow, flow->bid(now));
+  while (any_waits()) {
+    const std::size_t room = outlet_.room(now);
+    if (room == 0) return;
+    Flow& flow = *next_in_line();
+    Bid bid = flow.bid(now);
+    // A lease may have ended while its flow waited.
+    if (bid.ready && bid.tier <= flow.place.tier) {
+      send(now, flow, bid, room);
+      bid = flow.bid(now);
+    }
+    line_up(now, flow, bid);
+  }
+}
+
+Time Scheduler::deadline() const {
+  return std::min(timers_.next(), any_waits() ? outlet_.open_at() : kNever);
+}
+
+// Film that is overdue takes turns, so nobody gains by claiming to be further behind.
+void Scheduler::line_up(Time now, Flow& flow, const Bid& bid) {
+  const bool leased = bid.ready && bid.tier != Tier::kSpare;
+  timers_.set(flow, leased ? kNever : std::max(bid.again, now + Duration(1)));
+  if (!bid.ready) return flow.place.unlink();
+  const Time rank = leased ? now : std::clamp(bid.shown_at, now, now + kFurthestShowing);
+  if (std::exchange(flow.place.tier, bid.tier) != bid.tier) flow.place.unlink();
+  queues_[raw(bid.tier)].put_no_later(flow.place, rank);
+}
+
+Flow* Scheduler::next_in_line() {
+  for (Agenda<Flow::Place>& queue : queues_) {
+    if (const Flow::Place* place = queue.take(kNever)) return place->flow;
+  }
+  return nullptr;
+}
+
+void Scheduler::send(Time now, Flow& flow, const Bid& bid, std::size_t most) {
+  ensure(bid.lease != nullptr ? bid.lease->credit_at() <= now
+                              : !waits(Tier::kStart) && !waits(Tier::kLeased),
+         "every byte is charged to a lease with credit, or is spare");
+  for (wire::Train& train : flow.take(now, most)) {
+    if (bid.lease != nullptr) bid.lease->charge(now, train.payload_bytes());
+    outlet_.send(now, flow.to(), std::move(train));
+  }
+}
+
+}  // namespace kvod::transport

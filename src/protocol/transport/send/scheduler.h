@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+
+#include "protocol/transport/send/flow.h"
+#include "protocol/transport/send/outlet.h"
+
+namespace kvod::transport {
+
+// Shares a node's link among its flows, a train at a time. Each train is charged to a lease that
+// has credit, or else goes only when no such lease is waiting. So as long as the leases sum to no
+// more than the capacity, each gets its rate, whatever the other flows do.
+class Scheduler {
+ public:
+  Scheduler(double bytes_per_s, wire::Network& network) : outlet_(bytes_per_s, network) {}
+
+  void set_capacity(double bytes_per_s) { outlet_.set_capacity(bytes_per_s); }
+  // The flow may have something new to send, or a new lease.
+  void wake(Flow& flow) { timers_.fire_soon(flow); }
+
+  void advance(Time now);
+  Time deadline() const;
+
+  const Traffic& sent() const { return outlet_.sent(); }
+
+ private:
+  void line_up(Time now, Flow& flow, const Bid& bid);
+  Flow* next_in_line();
+  void send(Time now, Flow& flow, const Bid& bid, std::size_t most);
+  bool waits(Tier tier) const { return queues_[raw(tier)].next() != kNever; }
+  bool any_waits() const { return waits(Tier::kStart) || waits(Tier::kLeased) || waits(Tier::kSpare); }
+
+  Outlet outlet_;
+  TimerWheel<Flow> timers_;
+  std::array<Agenda<Flow::Place>, 3> queues_;  // by tier
+};
+
+}  // namespace kvod::transport

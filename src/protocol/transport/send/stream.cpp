@@ -1,0 +1,252 @@
+#include "protocol/transport/send/stream.h"
+
+#include <cmath>
+#include <ranges>
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+using std::views::values;
+
+// So long before a block falls due, the source is told of it and its riders join the group.
+constexpr Seconds kNotice = 0.9;
+// From telling a receiver to join until the network can be relied on to bring it the group.
+constexpr Duration kJoinTime = 80ms;
+// A block waits this long for a crowd that is joining, rather than go to each of them.
+constexpr Duration kCrowdWait = 150ms;
+constexpr std::ptrdiff_t kCrowd = 4;
+constexpr Duration kCrowdPoll = 20ms;
+constexpr Duration kDrainPoll = 250ms;
+
+}  // namespace
+
+bool Stream::Ride::hears_group(Time now) const {
+  return joined_in != 0 && now >= joined_at + kJoinTime && flow.receiver().has_seen(joined_in);
+}
+
+Stream::Stream(Time now, Surroundings& around, const Course& course)
+    : around_(around), course_(course), head_(due_until(course.timeline, course.phase, now)) {}
+
+bool Stream::ride(Time now, sharing::RiderId rider, PrivateFlow& flow, const BlockSet& blocks) {
+  release_due(now);
+  const auto [entry, is_new] = rides_.try_emplace(rider, flow, course_);
+  Ride& ride = entry->second;
+  if (is_new) flow.attach(ride.backlog);
+  set_wanted(ride, blocks & BlockRange{0, closed_ ? head_ : course_.timeline.blocks()});
+
+  const BlockSet due = (ride.wanted & BlockRange{0, head_}) - ride.had;
+  if (due.empty()) return is_new;
+  ride.backlog.add(due);
+  // The stream runs from now on, and not only once its next block falls due.
+  if (now >= leased_until_ && ride.wanted.contains(head_)) {
+    payee_ = &ride;
+    flow.play_lease().grant(course_.stream, leased_until_ = course_.due_at(head_));
+  }
+  around_.scheduler.wake(flow);
+  return is_new;
+}
+
+void Stream::set_wanted(Ride& ride, const BlockSet& blocks) const {
+  ride.had.insert(ride.wanted & BlockRange{0, head_});
+  ride.wanted = blocks;
+}
+
+void Stream::remove(Time now, sharing::RiderId rider) {
+  Ride& ride = rides_.at(rider);
+  seat(now, ride, false);
+  ride.flow.detach(ride.backlog);
+  ride.flow.play_lease().revoke(course_.stream);
+  if (payee_ == &ride) {
+    payee_ = nullptr;
+    leased_until_ = now;
+  }
+  rides_.erase(rider);
+}
+
+void Stream::close(Time now) {
+  release_due(now);
+  closed_ = true;
+  for (Ride& ride : values(rides_)) set_wanted(ride, {});
+}
+
+Stream::Outcome Stream::advance(Time now) {
+  if (awaits_crowd(now)) return {now + kCrowdPoll};
+  release_due(now);
+  regroup(now);
+  look_ahead(now);
+
+  Outcome outcome;
+  bool reaches_end = false;
+  bool draining = group_ != nullptr;
+  for (const auto& [rider, ride] : rides_) {
+    reaches_end |= ride.wanted.hull().until == course_.timeline.blocks();
+    if (!ride.wanted.empty()) continue;
+    if (ride.backlog.empty() && ride.joined_in == 0) {
+      outcome.finished.push_back(rider);
+    } else {
+      draining = true;
+    }
+  }
+  const BlockIndex next = next_wanted();
+  running_ = next == head_;
+  if (next != kLastBlock) {
+    course_.purpose = reaches_end ? wire::Purpose::kService : wire::Purpose::kInteraction;
+    outcome.again = course_.due_at(std::max(head_, next - coming().size()));
+  }
+  if (draining && !running_) outcome.again = std::min(outcome.again, now + kDrainPoll);
+  return outcome;
+}
+
+BlockIndex Stream::next_wanted() const {
+  BlockIndex next = kLastBlock;
+  for (const Ride& ride : values(rides_)) {
+    next = std::min(next, ride.wanted.first_present(head_));
+    if (next == head_) break;
+  }
+  return next;
+}
+
+BlockRange Stream::coming() const {
+  const double blocks = std::ceil(kNotice / course_.timeline.block_length());
+  return {head_, head_ + std::max(2, static_cast<BlockIndex>(blocks))};
+}
+
+void Stream::release_due(Time now) {
+  const BlockIndex due = due_until(course_.timeline, course_.phase, now);
+  while (head_ < due) {
+    head_ = std::min(next_wanted(), due);
+    if (head_ < due) release(now, head_++);
+  }
+}
+
+// Without a group, the lease goes to a rider who has done as it was told, or else stays where it
+// was. So a box that never confirms its groups cannot take it from another.
+void Stream::release(Time now, BlockIndex block) {
+  const auto hears = [&](const Ride& ride) {
+    return ride.wanted.contains(block) && ride.hears_group(now);
+  };
+  const bool shared = std::ranges::distance(values(rides_) | std::views::filter(hears) |
+                                            std::views::take(2)) == 2;
+  const auto claim = [&](const Ride& ride) { return std::pair(hears(ride), &ride == payee_); };
+  Ride* payee = nullptr;
+  for (Ride& ride : values(rides_)) {
+    if (shared && hears(ride)) {
+      ride.multicast = {ride.multicast.until == block ? ride.multicast.from : block, block + 1};
+    } else if (ride.wanted.contains(block)) {
+      ride.backlog.add(BlockRange{block, block + 1});
+      around_.scheduler.wake(ride.flow);
+      if (!shared && (payee == nullptr || claim(ride) > claim(*payee))) payee = &ride;
+    }
+  }
+  payee_ = payee;
+  leased_until_ = course_.due_at(block + 1);
+  if (payee != nullptr) return payee->flow.play_lease().grant(course_.stream, leased_until_);
+  group_->add(block, leased_until_);
+  around_.scheduler.wake(*group_);
+}
+
+bool Stream::awaits_crowd(Time now) const {
+  const Time due = course_.due_at(head_);
+  if (!group_ || now < due || now >= due + kCrowdWait) return false;
+  const auto joining = [&](const Ride& ride) {
+    return ride.joined_in != 0 && now < ride.joined_at + kCrowdWait && !ride.hears_group(now) &&
+           ride.wanted.contains(head_);
+  };
+  const std::ptrdiff_t crowd = std::ranges::count_if(values(rides_), joining);
+  return crowd >= kCrowd && 2 * crowd > std::ssize(rides_);
+}
+
+void Stream::look_ahead(Time now) {
+  for (BlockIndex block = std::max(head_, expected_until_); block < coming().until; ++block) {
+    const auto wants = [block](const Ride& ride) { return ride.wanted.contains(block); };
+    if (std::ranges::none_of(values(rides_), wants)) continue;
+    around_.depot.source.expect(now, course_.name_of(block));
+    expected_until_ = block + 1;
+  }
+}
+
+// Only those who are about to want a block are in the group, and only if there are several.
+void Stream::regroup(Time now) {
+  const BlockRange soon = coming();
+  const auto nears = [soon](const Ride& ride) { return ride.wanted.intersects(soon); };
+  const bool shared = std::ranges::count_if(values(rides_), nears) >= 2 && form_group();
+  if (!group_) return;
+  // A group would slow down a box's first pictures, and its line has room for only so many.
+  const auto may_join = [&](const Ride& ride) {
+    return !around_.hop.to_boxes() ||
+           (!ride.flow.is_starting(now) && ride.flow.receiver().line.has_room_for_group(now));
+  };
+  bool needed = shared;
+  for (Ride& ride : values(rides_)) {
+    const bool stays = awaits_group(ride);
+    needed |= stays;
+    seat(now, ride, stays || (shared && nears(ride) && (ride.joined_in != 0 || may_join(ride))));
+  }
+  if (!needed) dissolve_group();
+}
+
+bool Stream::form_group() {
+  if (group_) return true;
+  const std::optional<Address> address = around_.groups.take();
+  if (!address) {
+    ++around_.depot.counters["groups_exhausted"];
+    return false;
+  }
+  group_ = std::make_unique<GroupFlow>(around_.hop, around_.depot, course_, *address,
+                                       around_.experience,
+                                       std::bind_front(&Stream::hearers_of, this));
+  return true;
+}
+
+void Stream::dissolve_group() {
+  if (group_) around_.groups.give_back(group_->to());
+  group_.reset();
+}
+
+bool Stream::awaits_group(const Ride& ride) const {
+  return ride.joined_in != 0 && group_->backlog().blocks().intersects(ride.multicast);
+}
+
+void Stream::seat(Time now, Ride& ride, bool member) {
+  if (member == (ride.joined_in != 0)) return;
+  Receiver& receiver = ride.flow.receiver();
+  if (member) {
+    receiver.join(group_->load());
+  } else {
+    receiver.leave(now, *group_->load());
+  }
+  ride.joined_in = member ? receiver.version() : 0;
+  ride.joined_at = now;
+  around_.listener.regrouped(receiver, group_->to(), member);
+}
+
+std::vector<Receiver*> Stream::hearers_of(BlockIndex block) const {
+  std::vector<Receiver*> hearers;
+  for (const Ride& ride : values(rides_)) {
+    if (ride.multicast.contains(block)) hearers.push_back(&ride.flow.receiver());
+  }
+  return hearers;
+}
+
+bool Stream::hear_ask(Time now, sharing::RiderId rider, BlockIndex block, PacketList& packets) {
+  const Ride& ride = rides_.at(rider);
+  if (!group_ || !ride.multicast.contains(block)) {
+    const bool held_back = block >= head_ && ride.wanted.contains(block) && course_.due_at(block) <= now;
+    return !held_back && ride.backlog.trim(now, block, packets);
+  }
+  if (!group_->backlog().trim(now, block, packets)) return false;
+  if (!packets.empty()) group_->parity().asked(ride.flow.receiver().id(), block, packets.size());
+  return true;
+}
+
+void Stream::list_awaited(std::vector<BlockRange>& ranges) const {
+  const auto list = [&](const Backlog& backlog) {
+    ranges.insert(ranges.end(), backlog.blocks().begin(), backlog.blocks().end());
+  };
+  if (running_) ranges.push_back({head_, head_ + 1});
+  if (group_) list(group_->backlog());
+  for (const Ride& ride : values(rides_)) list(ride.backlog);
+}
+
+}  // namespace kvod::transport
