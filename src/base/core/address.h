@@ -13,6 +13,8 @@ struct Address {
   std::uint16_t port = 0;
 
   bool is_multicast() const { return ip >> 28 == 0xE; }
+  // Its Ethernet address is that of a group in 224.0.0.x, which switches send to every port.
+  bool is_flooded() const { return is_multicast() && (ip & 0x7FFF00) == 0; }
   std::string host() const;       // "10.0.0.1"
   std::string to_string() const;  // "10.0.0.1:7410"
 
@@ -23,12 +25,13 @@ struct Address {
   }
 };
 
-// The multicast groups that one node may send to.
+// The multicast groups that one node may send to: `count` from `first` on, not counting the
+// flooded ones, which are skipped.
 struct GroupRange {
   Address first;
   std::uint32_t count = 0;
 
-  Address operator[](std::uint32_t index) const { return {first.ip + index, first.port}; }
+  Address operator[](std::uint32_t index) const;
 };
 
 }  // namespace kvod

@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::uint16_t kPort = 7400;
 constexpr std::uint32_t kGroupsEach = 4096;
-constexpr std::uint32_t kFirstGroup = 0xE1000000;
+constexpr std::uint32_t kFirstGroup = 0xE1000100;
 
 // No two clocks agree, and the worst are twice as bad as an ordinary crystal.
 constexpr Seconds kMaxSkew = 86'400;

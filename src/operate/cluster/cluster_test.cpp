@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <set>
 
 #include "base/os/test_support.h"
 #include "operate/cluster/credentials.h"
@@ -61,6 +62,26 @@ TEST_F(ClusterTest, TheManualsExampleLoadsAndShowsTheRealDefaults) {
   EXPECT_EQ(shown.plant.first_group, defaults.plant.first_group);
   EXPECT_EQ(shown.node({Role::kServer, 0}).folder, "/srv/films");
   EXPECT_EQ(shown.node({Role::kServer, 1}).folder, "/var/lib/kvod/server-1");
+}
+
+TEST_F(ClusterTest, NoNodeIsGivenAGroupThatSwitchesFlood) {
+  EXPECT_FALSE(Cluster().core.first_group.is_flooded());
+  EXPECT_FALSE(Cluster().plant.first_group.is_flooded());
+  for (const std::string_view first : {"239.128.0.0", "232.0.0.77", "225.127.255.200"}) {
+    const Cluster cluster =
+        read(fmt::format("{}{}access = [{{ id = 0, address = \"10.0.2.1\" }}, {{ id = 1, address = "
+                         "\"10.0.2.2\" }}]\n"
+                         "[plant]\nfirst_group = \"{}\"\ngroups_per_node = 100\n",
+                         kStore, kServer, first));
+    std::set<Address> used;
+    for (const Node& node : cluster.all(Role::kAccess)) {
+      used.insert(cluster.beacon(node.name));
+      const GroupRange groups = cluster.groups(node.name);
+      for (std::uint32_t i = 0; i < groups.count; ++i) used.insert(groups[i]);
+    }
+    EXPECT_EQ(used.size(), 200) << first;
+    for (const Address group : used) EXPECT_GE(group.ip & 0x7FFFFF, 256) << group.to_string();
+  }
 }
 
 TEST_F(ClusterTest, NamesTheKeyAndTheRule) {

@@ -53,7 +53,8 @@ Hop read_hop(Table table, Hop hop, const std::vector<Node>& senders) {
   }
   hop.first_group = *first;
   hop.groups_per_node = table.integer("groups_per_node", 16, 1 << 20, hop.groups_per_node);
-  if (end_of_groups(hop, senders) > kEndOfGroups) {
+  const std::uint64_t end = end_of_groups(hop, senders);
+  if (end > kEndOfGroups || !GroupRange{*first}[end - first->ip - 1].is_multicast()) {
     table.reject("first_group", fmt::format("leaves no room below 240.0.0.0 for the groups of {}",
                                             senders.back().name.to_string()));
   }
