@@ -19,7 +19,7 @@ class Wires {
 
     void send(Address to, ByteView datagram) override;
     void send(Address to, wire::Train train) override;
-    void join(Address group) override { groups_.insert(group); }
+    void join(Address group, Address /*source*/) override { groups_.insert(group); }
     void leave(Address group) override { groups_.erase(group); }
 
     const Address address;

@@ -10,7 +10,7 @@ Joiner::Joiner()
 
 Joiner::~Joiner() { loop_.stop(); }
 
-std::shared_ptr<Socket> Joiner::join(Socket socket, const ip_mreqn& membership) {
+std::shared_ptr<Socket> Joiner::join(Socket socket, const group_source_req& membership) {
   const auto owner = std::make_shared<Socket>(std::move(socket));
   std::shared_ptr<Socket> lent(owner.get(), [this, last = owner](Socket*) mutable {
     loop_.post([closed_there = std::move(last)](Time) {});

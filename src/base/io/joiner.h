@@ -17,7 +17,7 @@ class Joiner {
 
   // Soon makes the socket a member. It is closed soon after the last copy of the result goes, on
   // any thread, which must be while the joiner lives.
-  std::shared_ptr<Socket> join(Socket socket, const ip_mreqn& membership);
+  std::shared_ptr<Socket> join(Socket socket, const group_source_req& membership);
 
   std::uint64_t failures() const { return failures_; }
 

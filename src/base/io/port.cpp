@@ -28,9 +28,9 @@ void Port::refresh() {
 void Port::send(Address to, ByteView datagram) { state_->send(to, datagram); }
 void Port::send(Address to, wire::Train train) { state_->send(to, std::move(train)); }
 
-void Port::join(Address group) {
+void Port::join(Address group, Address source) {
   const std::optional<line::Line>& inbound = state_->emulation.inbound;
-  state_->udp.join(group, *state_, inbound ? inbound->joined(Loop::now()) : Time());
+  state_->udp.join({group, source.ip}, *state_, inbound ? inbound->joined(Loop::now()) : Time());
 }
 
 void Port::leave(Address group) { state_->udp.leave(group, *state_); }

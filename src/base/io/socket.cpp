@@ -7,6 +7,8 @@
 
 #include <array>
 
+#include "base/io/interfaces.h"
+
 namespace kvod::io {
 namespace {
 
@@ -50,6 +52,12 @@ ip_mreqn on_interface(const std::string& name, std::uint32_t own_ip) {
     if (request.imr_ifindex == 0) throw Error("there is no network interface named {}", name);
   }
   return request;
+}
+
+// The one with this name, or else the one that has the address.
+std::uint32_t interface_index(const std::string& name, std::uint32_t own_ip) {
+  return name.empty() ? if_nametoindex(interface_with(own_ip).c_str())
+                      : on_interface(name, own_ip).imr_ifindex;
 }
 
 // Has the kernel choose the lane: 1 for a link message, one of the rest by title for media, else 0.
@@ -101,14 +109,15 @@ Socket open_group(Address group, const UdpOptions& options) {
   return {std::move(fd)};
 }
 
-ip_mreqn membership_of(Address group, std::uint32_t own_ip, const UdpOptions& options) {
-  ip_mreqn membership = on_interface(options.join_interface, own_ip);
-  membership.imr_multiaddr.s_addr = htonl(group.ip);
+group_source_req membership_of(Channel channel, std::uint32_t own_ip, const UdpOptions& options) {
+  group_source_req membership{.gsr_interface = interface_index(options.join_interface, own_ip)};
+  *reinterpret_cast<sockaddr_in*>(&membership.gsr_group) = to_sockaddr({channel.group.ip});
+  *reinterpret_cast<sockaddr_in*>(&membership.gsr_source) = to_sockaddr({channel.source});
   return membership;
 }
 
-bool join_group(const Socket& socket, const ip_mreqn& membership) {
-  return setsockopt(socket.fd.get(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership,
+bool join_group(const Socket& socket, const group_source_req& membership) {
+  return setsockopt(socket.fd.get(), IPPROTO_IP, MCAST_JOIN_SOURCE_GROUP, &membership,
                     sizeof membership) == 0;
 }
 

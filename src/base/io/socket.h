@@ -21,6 +21,14 @@ struct Socket {
   Time behind_since = kNever;  // reads have left something waiting since then
 };
 
+// What one machine sends to one group: a channel of source-specific multicast (RFC 4607).
+struct Channel {
+  Address group;
+  std::uint32_t source = 0;
+
+  auto operator<=>(const Channel&) const = default;
+};
+
 inline sockaddr_in to_sockaddr(Address address) {
   return {AF_INET, htons(address.port), {htonl(address.ip)}};
 }
@@ -34,8 +42,8 @@ std::vector<Socket> open_lanes(Address address, const UdpOptions& options);
 // memberships, and lets the kernel find a packet's socket by hash instead of searching every
 // socket's list.
 Socket open_group(Address group, const UdpOptions& options);
-ip_mreqn membership_of(Address group, std::uint32_t own_ip, const UdpOptions& options);
-bool join_group(const Socket& socket, const ip_mreqn& membership);  // false if it cannot
+group_source_req membership_of(Channel channel, std::uint32_t own_ip, const UdpOptions& options);
+bool join_group(const Socket& socket, const group_source_req& membership);  // false if it cannot
 Address bound_address(const os::Descriptor& socket);
 
 }  // namespace kvod::io

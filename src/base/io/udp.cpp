@@ -31,9 +31,11 @@ void Udp::State::open_overlay(Udp& udp) {
   overlay_port_->state_->lanes->front().perishable = false;  // here that lane carries film
   overlay_.emplace(*overlay_port_, options.relays, std::random_device()(),
                    [this](Time now, const relay::Cargo& cargo) {
+                     const auto group = groups_.find({cargo.group, cargo.source.ip});
+                     if (group == groups_.end()) return;
                      const ParcelRef parcel =
                          receiver.copy(cargo.source, cargo.datagram, delivery_arrived);
-                     offer(now, groups_.at(cargo.group), {&parcel, 1});
+                     offer(now, group->second, {&parcel, 1});
                    });
   overlay_port_->drive(*overlay_);
 }
@@ -63,16 +65,16 @@ void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
   port.deliver_due(now);
 }
 
-std::shared_ptr<Socket> Udp::State::open_member(Address address, std::uint32_t own_ip) {
-  Socket socket = open_group(address, options);
-  const ip_mreqn membership = membership_of(address, own_ip, options);
+std::shared_ptr<Socket> Udp::State::open_member(Channel channel, std::uint32_t own_ip) {
+  Socket socket = open_group(channel.group, options);
+  const group_source_req membership = membership_of(channel, own_ip, options);
   if (joiner) return joiner->join(std::move(socket), membership);
-  if (!join_group(socket, membership)) throw Error("cannot join {}", address.to_string());
+  if (!join_group(socket, membership)) throw Error("cannot join {}", channel.group.to_string());
   return std::make_shared<Socket>(std::move(socket));
 }
 
-void Udp::State::listen(Address address, Group& group, std::uint32_t own_ip) {
-  std::shared_ptr<Socket> socket = open_member(address, own_ip);
+void Udp::State::listen(Channel channel, Group& group, std::uint32_t own_ip) {
+  std::shared_ptr<Socket> socket = open_member(channel, own_ip);
   if (options.receive_workers == 0) {
     group.socket = std::move(socket);
     group.watch.emplace(loop, group.socket->fd.get(),
@@ -110,36 +112,44 @@ void Udp::State::offer(Time now, Group& group, std::span<const ParcelRef> parcel
   }
 }
 
-void Udp::State::join(Address address, Port::State& port, Time heard_from) {
-  Group& group = groups_[address];
+void Udp::State::join(Channel channel, Port::State& port, Time heard_from) {
+  if (const auto old = port.groups.find(channel.group); old != port.groups.end()) {
+    if (old->second == channel.source) return;
+    leave(channel.group, port);
+  }
+  Group& group = groups_[channel];
   if (overlay_) {
-    overlay_->join(address);
+    overlay_->join(channel.group);
   } else if (group.members.empty()) {
     try {
-      listen(address, group, port.address.ip);
+      listen(channel, group, port.address.ip);
     } catch (const Error&) {
       // The endpoint hears nothing on this group, and fetches what it lacks by unicast.
       ++join_failures_;
-      groups_.erase(address);
+      groups_.erase(channel);
       return;
     }
   }
-  if (group.members.try_emplace(&port, heard_from).second) port.groups.insert(address);
+  group.members[&port] = heard_from;
+  port.groups[channel.group] = channel.source;
 }
 
 void Udp::State::leave(Address address, Port::State& port) {
-  if (port.groups.erase(address) == 0) return;
-  Group& group = groups_.at(address);
+  const auto joined = port.groups.extract(address);
+  if (!joined) return;
+  const Channel channel{address, joined.mapped()};
+  Group& group = groups_.at(channel);
   group.members.erase(&port);
   if (!group.members.empty()) return;
-  groups_.erase(address);
-  if (overlay_) overlay_->leave(address);
+  groups_.erase(channel);
+  const auto other_source = groups_.lower_bound({address, 0});
+  if (overlay_ && (other_source == groups_.end() || other_source->first.group != address)) {
+    overlay_->leave(address);
+  }
 }
 
 void Udp::State::forget(Port::State& port) {
-  for (const Address group : std::vector(port.groups.begin(), port.groups.end())) {
-    leave(group, port);
-  }
+  while (!port.groups.empty()) leave(port.groups.begin()->first, port);
 }
 
 UdpCounters Udp::State::counters() {

@@ -110,7 +110,7 @@ class Port final : public wire::Network {
 
   void send(Address to, ByteView datagram) override;
   void send(Address to, wire::Train train) override;
-  void join(Address group) override;  // joining twice is joining once
+  void join(Address group, Address source) override;  // joining twice is joining once
   void leave(Address group) override;
 
  private:

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-#include <absl/container/node_hash_map.h>
 
 #include <list>
+#include <map>
 
 #include "base/io/joiner.h"
 #include "base/io/receive_workers.h"
@@ -32,7 +31,7 @@ class Udp::State {
   std::optional<relay::Detour> detour(Address to);
   void send(const Lanes& lanes, Address to, ByteView datagram);
   void read_unicast(Time now, Socket& socket, Port::State& port);
-  void join(Address group, Port::State& port, Time heard_from);
+  void join(Channel channel, Port::State& port, Time heard_from);
   void leave(Address group, Port::State& port);
   void forget(Port::State& port);
   UdpCounters counters();
@@ -55,12 +54,12 @@ class Udp::State {
     Bytes last_beacon;
   };
 
-  std::shared_ptr<Socket> open_member(Address address, std::uint32_t own_ip);
-  void listen(Address address, Group& group, std::uint32_t own_ip);
+  std::shared_ptr<Socket> open_member(Channel channel, std::uint32_t own_ip);
+  void listen(Channel channel, Group& group, std::uint32_t own_ip);
   void read_group(Time now, Group& group);
   static void offer(Time now, Group& group, std::span<const ParcelRef> parcels);
 
-  absl::node_hash_map<Address, Group> groups_;
+  std::map<Channel, Group> groups_;
   std::vector<ParcelRef> parcels_;
   std::uint64_t join_failures_ = 0;
   std::optional<relay::Overlay> overlay_;
@@ -87,7 +86,7 @@ class Port::State {
   Timer timer;
   bool among_many = false;
   Time called;  // the endpoint's time must never go back from this
-  absl::flat_hash_set<Address> groups;
+  absl::flat_hash_map<Address, std::uint32_t> groups;  // and the source of each
 
  private:
   struct Delivery {

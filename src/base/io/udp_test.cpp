@@ -133,8 +133,8 @@ TEST_F(UdpTest, ReceiveWorkersHearAGroupThroughALossyLineUntilItIsLeft) {
   Listener lossy(tuned, {.inbound = line::Line({.loss = 0.5}, Random(1))});
   Listener clean(tuned);
   tuned.expect_film_from({sender.port.address()});
-  lossy.port.join(group(sender));
-  clean.port.join(group(sender));
+  lossy.port.join(group(sender), sender.port.address());
+  clean.port.join(group(sender), sender.port.address());
   const wire::BlockRef block = make_block(150'000);
   sender.port.send(group(sender), wire::Train{block});
   run_until([&] { return clean.heard.size() == block->count(); });
@@ -142,11 +142,28 @@ TEST_F(UdpTest, ReceiveWorkersHearAGroupThroughALossyLineUntilItIsLeft) {
 
   lossy.port.leave(group(sender));
   clean.port.leave(group(sender));
-  clean.port.join(group(sender, 1));
+  clean.port.join(group(sender, 1), sender.port.address());
   sender.port.send(group(sender), wire::Train{block});
   sender.port.send(group(sender, 1), hello);
   run_until([&] { return clean.heard.back() == hello; });
   EXPECT_EQ(clean.heard.size(), block->count() + 1);
+}
+
+TEST_F(UdpTest, AMemberHearsOnlyTheSourceThatItNamed) {
+  Listener sender(udp);
+  Listener member(udp);
+  Port stranger(udp, {kLoopback.ip + 1, 0});
+  const Address specific{0xE8010203, sender.port.address().port};  // 232.1.2.3
+  member.port.join(specific, sender.port.address());
+  stranger.send(specific, Bytes{9});
+  sender.port.send(specific, hello);
+  run_until([&] { return !member.heard.empty(); });
+
+  member.port.join(specific, stranger.address());
+  sender.port.send(specific, hello);
+  stranger.send(specific, Bytes{8});
+  run_until([&] { return member.heard.size() >= 2; });
+  EXPECT_THAT(member.heard, ElementsAre(hello, Bytes{8}));
 }
 
 TEST_F(UdpTest, ARepeatedBeaconWaitsForTheNextCallAndKeepsItsTime) {
@@ -154,7 +171,7 @@ TEST_F(UdpTest, ARepeatedBeaconWaitsForTheNextCallAndKeepsItsTime) {
   const Bytes changed{wire::kVersion, raw(wire::Kind::kBeacon), 2};
   Listener sender(udp);
   Listener box(udp);
-  box.port.join(group(sender));
+  box.port.join(group(sender), sender.port.address());
   for (std::uint64_t sent = 1; sent <= 3; ++sent) {
     sender.port.send(group(sender), beacon);
     run_until([&] { return udp.counters().datagrams_received == sent; });
@@ -174,7 +191,7 @@ TEST_F(UdpTest, ABeaconThatHasWaitedNeverTurnsTimeBack) {
   const Bytes beacon{wire::kVersion, raw(wire::Kind::kBeacon), 1};
   Listener sender(udp);
   Listener box(udp);
-  box.port.join(group(sender));
+  box.port.join(group(sender), sender.port.address());
   for (std::uint64_t sent = 1; sent <= 2; ++sent) {
     sender.port.send(group(sender), beacon);
     run_until([&] { return udp.counters().datagrams_received == sent; });
@@ -196,9 +213,9 @@ TEST_F(UdpTest, AJoinWorkerJoinsSoonAndClosesWhatIsLeft) {
   Listener sender(udp);
   Listener member(aside);
   const auto files = open_files();
-  member.port.join(group(sender, 1));
+  member.port.join(group(sender, 1), sender.port.address());
   member.port.leave(group(sender, 1));
-  member.port.join(group(sender));
+  member.port.join(group(sender), sender.port.address());
   run_until([&] {
     sender.port.send(group(sender), hello);
     return !member.heard.empty();
@@ -212,10 +229,10 @@ TEST_F(UdpTest, HearsHundredsOfGroupsAndOnlyThoseJoined) {
   Listener sender(udp);
   Listener many(udp);
   Listener one(udp);
-  for (std::uint32_t i = 0; i < 500; ++i) many.port.join(group(sender, i));
-  one.port.join(group(sender, 3));
-  one.port.join(group(sender, 3));
-  one.port.join(group(sender, 4));
+  for (std::uint32_t i = 0; i < 500; ++i) many.port.join(group(sender, i), sender.port.address());
+  one.port.join(group(sender, 3), sender.port.address());
+  one.port.join(group(sender, 3), sender.port.address());
+  one.port.join(group(sender, 4), sender.port.address());
   one.port.leave(group(sender, 4));
   for (std::uint32_t i = 0; i < 600; ++i) sender.port.send(group(sender, i), hello);
   run_until([&] { return many.heard.size() == 500; });
@@ -228,7 +245,7 @@ TEST_F(UdpTest, HearsHundredsOfGroupsAndOnlyThoseJoined) {
 TEST_F(UdpTest, AnEndpointMayLeaveTheGroupThatItIsHearing) {
   Listener sender(udp);
   Listener member(udp);
-  member.port.join(group(sender));
+  member.port.join(group(sender), sender.port.address());
   member.on_receive = [&] { member.port.leave(group(sender)); };
   sender.port.send(group(sender), wire::Train{make_block(5000)});
   run_until([&] { return !member.heard.empty(); });
@@ -244,7 +261,7 @@ TEST_F(UdpTest, EachBoxLosesItsOwnDatagramsOfOneTrain) {
     boxes.emplace_back(
         udp, Emulation{.inbound = line::Line(impairment, Random(seed)),
                        .tap = [&](Time, ByteView, std::size_t count, auto) { tapped += count; }});
-    boxes.back().port.join(group(sender));
+    boxes.back().port.join(group(sender), sender.port.address());
   }
   const Time sent_at = Loop::now();
   sender.port.send(group(sender), wire::Train{make_block(40 * wire::kMaxPayload)});
@@ -266,7 +283,7 @@ TEST_F(UdpTest, OneBoxTakesAllThatIsDueBeforeTheNextBoxBegins) {
   std::vector<int> turns;
   for (int box = 0; box < 3; ++box) {
     boxes.emplace_back(udp, Emulation{.inbound = line::Line({.delay_ms = 100}, Random(1))});
-    boxes.back().port.join(group(sender));
+    boxes.back().port.join(group(sender), sender.port.address());
     boxes.back().on_receive = [&turns, box] { turns.push_back(box); };
   }
   for (int i = 0; i < 4; ++i) sender.port.send(group(sender), hello);
@@ -280,8 +297,8 @@ TEST_F(UdpTest, SharedLossStrikesEveryReceiverAlikeAndIsStillMetered) {
   Listener sender(udp, {.shared_loss = line::Strikes(0.5, 1, Random(1))});
   Listener first(udp);
   Listener second(udp);
-  first.port.join(group(sender));
-  second.port.join(group(sender));
+  first.port.join(group(sender), sender.port.address());
+  second.port.join(group(sender), sender.port.address());
   const wire::Train train{make_block(40 * wire::kMaxPayload), wire::Purpose::kInteraction};
   sender.port.send(group(sender), train);
   double metered = 0;
@@ -332,7 +349,7 @@ TEST_F(UdpTest, ABoxDoesNotHearWhatReachedItsHostBeforeItJoined) {
   Listener sender(udp);
   Listener neighbor(stamping);
   Listener box(stamping, {.inbound = line::Line({}, Random(1))});
-  neighbor.port.join(group(sender));
+  neighbor.port.join(group(sender), sender.port.address());
   // Again and again, as the kernel turns stamping on a moment after it is asked to.
   run_until([&] {
     if (!neighbor.heard.empty() && box.heard.empty()) return true;
@@ -341,7 +358,7 @@ TEST_F(UdpTest, ABoxDoesNotHearWhatReachedItsHostBeforeItJoined) {
     neighbor.heard.clear();
     sender.port.send(group(sender), hello);
     std::this_thread::sleep_for(20ms);
-    box.port.join(group(sender));
+    box.port.join(group(sender), sender.port.address());
     return false;
   });
 }
@@ -381,7 +398,8 @@ TEST_F(UdpTest, ARelayCarriesOneCopyOfATrainToEachProcess) {
   Listener sender(sending);
   Listener first(listening);
   Listener second(listening);
-  for (Listener* member : {&sender, &first, &second}) member->port.join(group(sender));
+  for (Listener* member : {&sender, &first, &second})
+    member->port.join(group(sender), sender.port.address());
   run_until([&] { return relay.memberships() == 2; });
 
   const wire::BlockRef block = make_block(50 * wire::kMaxPayload);
@@ -401,11 +419,12 @@ TEST_F(UdpTest, ANodeThatStaysBehindItsRelaySkipsNoFilm) {
   Listener relay(udp);
   Udp laned(loop, {.lanes = 3, .relays = {relay.port.address()}, .own_ip = kLoopback.ip});
   Listener node(laned);
-  node.port.join(group(node));
+  node.port.join(group(node), node.port.address());
   run_until([&] { return !relay.heard.empty(); });
 
   Bytes cargo;
-  relay::encode(relay::Cargo{.group = group(node), .datagram = hello}, cargo);
+  relay::encode(
+      relay::Cargo{.group = group(node), .source = node.port.address(), .datagram = hello}, cargo);
   std::size_t sent = 0;
   const auto forward = [&] {
     relay.port.send(relay.last_from, cargo);

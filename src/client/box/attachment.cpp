@@ -114,8 +114,8 @@ void Attachment::receive(Time now, const wire::Beacon& beacon) {
 }
 
 void Attachment::follow(const wire::Status& status) {
-  std::vector<Address> groups;
-  for (const wire::Location& group : status.groups()) groups.push_back(address_of(group));
+  Memberships::Sources groups;
+  for (const wire::Location& group : status.groups()) groups[address_of(group)] = node_.address;
   groups_.change_to(std::move(groups));
   groups_version_ = status.groups_version();
 }

@@ -29,7 +29,7 @@ struct Outbox : wire::Network {
     sent.emplace_back(to, Bytes(datagram.begin(), datagram.end()));
   }
   void send(Address /*to*/, wire::Train /*train*/) override {}
-  void join(Address group) override { groups.insert(group); }
+  void join(Address group, Address /*source*/) override { groups.insert(group); }
   void leave(Address group) override { groups.erase(group); }
 
   std::vector<std::pair<Address, Bytes>> sent;

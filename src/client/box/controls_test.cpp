@@ -47,7 +47,7 @@ class Controls : public testing::Test, Observer, wire::Network {
   void presented(const FrameRun& frames) override { shown_.push_back(frames.first); }
   void send(Address /*to*/, ByteView /*datagram*/) override {}
   void send(Address /*to*/, wire::Train /*train*/) override {}
-  void join(Address /*group*/) override {}
+  void join(Address /*group*/, Address /*source*/) override {}
   void leave(Address /*group*/) override {}
 
   Time now_{1s};

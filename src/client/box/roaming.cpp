@@ -158,9 +158,9 @@ void Roaming::draw_homecoming() {
 }
 
 void Roaming::listen_to_beacons() {
-  std::vector<Address> beacons{current_->node().beacon};
-  if (suitor_) beacons.push_back(suitor_->node().beacon);
-  if (home_) beacons.push_back(home_->beacon);
+  Memberships::Sources beacons{{current_->node().beacon, current_->node().address}};
+  if (suitor_) beacons.emplace(suitor_->node().beacon, suitor_->node().address);
+  if (home_) beacons.emplace(home_->beacon, home_->address);
   beacons_.change_to(std::move(beacons));
 }
 

@@ -63,7 +63,7 @@ class Port final : public wire::Network {
 
   void send(Address to, ByteView datagram) override;
   void send(Address to, wire::Train train) override;
-  void join(Address group) override;
+  void join(Address group, Address source) override;
   void leave(Address group) override;
   void leave_all();
 

@@ -28,7 +28,7 @@ class Plug final : public wire::Network {
   void send(Address to, wire::Train train) override {
     if (!pulled_) network_.send(to, std::move(train));
   }
-  void join(Address group) override { network_.join(group); }
+  void join(Address group, Address source) override { network_.join(group, source); }
   void leave(Address group) override { network_.leave(group); }
 
  private:

@@ -29,7 +29,5 @@ std::vector<Finding> check_machine(const cluster::Cluster& cluster,
                                    const std::vector<cluster::Node>& local);
 std::vector<Finding> check_network(const cluster::Cluster& cluster,
                                    const std::vector<cluster::Node>& local);
-// The interface that has this address; empty if this machine does not.
-std::string interface_of(std::uint32_t ip);
 
 }  // namespace kvod::upkeep

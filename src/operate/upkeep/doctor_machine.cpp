@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/io/interfaces.h"
 #include "base/io/socket.h"
 #include "base/os/descriptor.h"
 #include "operate/cluster/credentials.h"
@@ -122,7 +123,8 @@ std::vector<Finding> check_machine(const Cluster& cluster, const std::vector<Nod
 
 std::vector<Finding> diagnose(const Cluster& cluster) {
   std::vector<Node> local = cluster.nodes;
-  std::erase_if(local, [](const Node& node) { return interface_of(node.address.ip).empty(); });
+  std::erase_if(local,
+                [](const Node& node) { return io::interface_with(node.address.ip).empty(); });
   std::vector<Finding> findings{
       {"addresses", cluster.file, warn_unless(!local.empty()),
        fmt::format("this machine has {} of the {} nodes", local.size(), cluster.nodes.size())}};

@@ -1,4 +1,3 @@
-#include <ifaddrs.h>
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
 #include <net/if.h>
@@ -7,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/io/interfaces.h"
 #include "base/io/socket.h"
 #include "base/os/descriptor.h"
 #include "operate/cluster/admin_client.h"
@@ -98,7 +98,7 @@ Finding check_multicast(const Cluster& cluster, const Node& node, const std::str
     for (std::size_t slot = 0; slot < block->count(); ++slot) {
       std::ranges::fill(block->payload(slot), 0);
     }
-    ear.port.join(group);
+    ear.port.join(group, ear.port.address());
     ear.port.send(group, wire::Train{block});
     ear.listen({ear.port.address()}, block->count());
     if (!ear.heard(ear.port.address())) {
@@ -131,7 +131,7 @@ std::vector<Finding> check_beacons(const Cluster& cluster) {
   Ear ear(ip, {.relays = cluster.relays(), .own_ip = ip});
   std::vector<Address> senders;
   for (const Node& node : running) {
-    ear.port.join(cluster.beacon(node.name));
+    ear.port.join(cluster.beacon(node.name), node.address);
     senders.push_back(node.address);
   }
   ear.listen(senders, 1);
@@ -146,23 +146,6 @@ std::vector<Finding> check_beacons(const Cluster& cluster) {
 
 }  // namespace
 
-std::string interface_of(std::uint32_t ip) {
-  ifaddrs* list = nullptr;
-  os::checked(getifaddrs(&list), "list the network interfaces");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(list, freeifaddrs);
-  const auto ip_of = [](const sockaddr* address) {
-    return io::to_address(*reinterpret_cast<const sockaddr_in*>(address)).ip;
-  };
-  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
-    // A loopback interface has every address of its subnet.
-    const std::uint32_t mask =
-        (entry->ifa_flags & IFF_LOOPBACK) != 0 ? ip_of(entry->ifa_netmask) : ~0U;
-    if ((ip_of(entry->ifa_addr) & mask) == (ip & mask)) return entry->ifa_name;
-  }
-  return "";
-}
-
 std::vector<Finding> check_network(const Cluster& cluster, const std::vector<Node>& local) {
   std::vector<Finding> findings;
   std::set<std::string> interfaces;
@@ -171,7 +154,7 @@ std::vector<Finding> check_network(const Cluster& cluster, const std::vector<Nod
     const Role role = node.name.role;
     if (role != Role::kServer && role != Role::kAccess) continue;
     const auto or_own = [&](const cluster::Hop& hop) {
-      return hop.interface.empty() ? interface_of(node.address.ip) : hop.interface;
+      return hop.interface.empty() ? io::interface_with(node.address.ip) : hop.interface;
     };
     const std::string sends_on = or_own(role == Role::kServer ? cluster.core : cluster.plant);
     interfaces.insert({sends_on, or_own(cluster.core)});

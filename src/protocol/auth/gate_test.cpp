@@ -17,7 +17,7 @@ struct Outbox : wire::Network {
     sent.emplace_back(datagram.begin(), datagram.end());
   }
   void send(Address, wire::Train) override {}
-  void join(Address) override {}
+  void join(Address, Address) override {}
   void leave(Address) override {}
 
   Bytes take() {

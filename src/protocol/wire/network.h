@@ -51,7 +51,8 @@ class Network {
   virtual ~Network() = default;
   virtual void send(Address to, ByteView datagram) = 0;
   virtual void send(Address to, Train train) = 0;
-  virtual void join(Address group) = 0;
+  // Hears what `source` sends to the group, and nobody else. Joining again replaces the source.
+  virtual void join(Address group, Address source) = 0;
   virtual void leave(Address group) = 0;
 };
 

@@ -33,7 +33,7 @@ class Host : public wire::Network {
       send(to, train.block->datagram(train.slots.empty() ? i : train.slots[i]));
     }
   }
-  void join(Address group) override { groups.insert(group); }
+  void join(Address group, Address /*source*/) override { groups.insert(group); }
   void leave(Address group) override { groups.erase(group); }
 
   Time clock() const;

@@ -102,7 +102,7 @@ void Upstream::regroup(PeerId server, const wire::link::Membership& membership) 
   const Address group{membership.ip(), static_cast<std::uint16_t>(membership.port())};
   std::map<Address, int>& joins = servers_.at(server).joins;
   if (membership.member()) {
-    if (joins[group]++ == 0) network_.join(group);
+    if (joins[group]++ == 0) network_.join(group, links_.address_of(server));
   } else if (joins.contains(group) && --joins[group] == 0) {
     joins.erase(group);
     network_.leave(group);

@@ -31,7 +31,7 @@ class Overlaid : public testing::Test {
       world.in_flight.push_back({address, to, {datagram.begin(), datagram.end()}});
     }
     void send(Address, wire::Train) override { FAIL(); }
-    void join(Address) override { FAIL(); }
+    void join(Address, Address) override { FAIL(); }
     void leave(Address) override { FAIL(); }
 
     Overlaid& world;

@@ -94,7 +94,7 @@ class Rig final : wire::Network, BlockSource, Sender::Listener {
 
  private:
   void send(Address /*to*/, ByteView /*datagram*/) override {}
-  void join(Address /*group*/) override {}
+  void join(Address /*group*/, Address /*source*/) override {}
   void leave(Address /*group*/) override {}
   void send(Address to, wire::Train train) override {
     sent.push_back({now, to, std::move(train), to.is_multicast() ? members_[to] : std::set{to.ip}});
