@@ -46,7 +46,7 @@ TEST_F(ClusterTest, NeedsOnlyTheNodesAndTakesAByteOrderMarkAndCrlf) {
   EXPECT_EQ(cluster.node(server).address.to_string(), "10.0.0.1:7410");
   EXPECT_EQ(cluster.node(server).folder, folder / "server-4");
   EXPECT_EQ(cluster.groups(server).first.to_string(), "239.64.128.1:7430");
-  EXPECT_EQ(cluster.beacon({Role::kAccess, 0}).to_string(), "239.128.0.0:7431");
+  EXPECT_EQ(cluster.beacon({Role::kAccess, 0}).to_string(), "239.128.1.0:7431");
   EXPECT_FALSE(cluster.emulation);
 }
 

@@ -16,6 +16,7 @@ struct Metric {
 
 constexpr Metric kMetrics[] = {
     {"/healthy", "healthy", "1 if the node is fit to serve."},
+    {"/trouble_counts", "troubles", "What is wrong now; `kvod status` explains each.", "kind"},
     {"/draining", "draining", "1 if the node was asked to hand its work to others."},
     {"/uptime_s", "uptime_seconds", "Time since the node started."},
     {"/cpu_s", "cpu_seconds_total", "User and system time."},
@@ -75,8 +76,12 @@ prometheus::ClientMetric sample_of(const Json& value, const Json& status) {
 
 }  // namespace
 
-std::string to_prometheus(const Json& status) {
+std::string to_prometheus(Json status) {
   using prometheus::MetricType;
+  std::map<std::string, int> trouble_counts;
+  for (const Json& trouble : status.at("troubles")) ++trouble_counts[trouble.at("kind")];
+  status["trouble_counts"] = trouble_counts;
+
   std::vector<prometheus::MetricFamily> families;
   for (const Metric& metric : kMetrics) {
     const Json::json_pointer where(metric.where);

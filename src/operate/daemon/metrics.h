@@ -8,6 +8,6 @@ namespace kvod::daemon {
 
 // A node's status in Prometheus's text format. No label names a viewer, a title or a stream, so the
 // number of series does not grow with the audience.
-std::string to_prometheus(const Json& status);
+std::string to_prometheus(Json status);
 
 }  // namespace kvod::daemon

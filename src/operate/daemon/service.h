@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/core/title.h"
+#include "base/core/trouble.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/network.h"
 
@@ -25,8 +26,10 @@ class Service {
   virtual void drain(Time now) = 0;
   virtual void directory_changed() {}
 
-  // Holds at least `trouble` (null if there is none), `draining` and `drained`.
+  // Holds at least `trouble` (why it cannot serve; null if it can), `draining` and `drained`.
   virtual Json status(Time now) const = 0;
+  // All that is wrong now, whether or not the node can still serve. Asked about once a second.
+  virtual Troubles troubles(Time) const { return {}; }
   virtual Json title(const Title& title, Time now) const = 0;
   virtual Json session(SubscriberId, Time) const { return nullptr; }
 

@@ -106,6 +106,7 @@ Json Shell::status(const Service& service, Time now) const {
                  {"version", KVOD_VERSION},
                  {"incarnation", fmt::format("{:016x}", incarnation)},
                  {"healthy", status.at("trouble").is_null()},
+                 {"troubles", troubles(service, now)},
                  {"uptime_s", to_seconds(now - started_)},
                  {"cpu_s", seconds_of(used.ru_utime) + seconds_of(used.ru_stime)},
                  {"peak_memory_bytes", used.ru_maxrss * 1024},
@@ -115,6 +116,8 @@ Json Shell::status(const Service& service, Time now) const {
   if (node.name.role == Role::kAccess) status["merging_s"] = merging_;
   return status;
 }
+
+Troubles Shell::troubles(const Service& service, Time now) const { return service.troubles(now); }
 
 void Shell::close_seconds(Service& service, Time now) {
   const std::deque<io::Usage> seconds = udp_.take_usage();
@@ -127,6 +130,7 @@ void Shell::close_seconds(Service& service, Time now) {
 
   const Json current = status(service, now);
   log_changes(current);
+  trouble_log_.note(now, troubles(service, now));
   if (!bench_) return;
   for (const io::Usage& second : seconds) {
     bench_->record(second, current, std::exchange(merge_times, {}));

@@ -6,6 +6,7 @@
 #include "operate/daemon/live_directory.h"
 #include "operate/daemon/service.h"
 #include "operate/daemon/test_bench.h"
+#include "operate/daemon/trouble_log.h"
 
 namespace kvod::daemon {
 
@@ -30,6 +31,7 @@ class Shell {
 
  private:
   Json status(const Service& service, Time now) const;
+  Troubles troubles(const Service& service, Time now) const;
   void close_seconds(Service& service, Time now);
   void log_changes(const Json& status);
 
@@ -42,6 +44,7 @@ class Shell {
   LiveDirectory directory_;
   double streams_sent_ = 0;  // over the last whole second
   Seconds merging_ = 0;
+  TroubleLog trouble_log_;
   Json logged_ = Json::object();
 };
 

@@ -39,6 +39,15 @@ std::string node_text(const Json& node) {
                      number("/policy/waiting_controls"));
 }
 
+// A node that can still serve is not healthy while it has a fault.
+Json judged(Json node) {
+  for (const Json& trouble : node.value("troubles", Json::array())) {
+    if (!trouble["fault"] || !node["healthy"]) continue;
+    node.update({{"healthy", false}, {"trouble", trouble["sentence"]}});
+  }
+  return node;
+}
+
 // Says why the viewer gets what it gets.
 std::string source_of(const Json& session) {
   if (session["waiting"]) return "its last control waits for capacity, and the picture goes on";
@@ -99,7 +108,7 @@ Json survey(const cluster::Cluster& cluster) {
   std::erase_if(asked, [](const Node& node) { return node.name.role == Role::kRelay; });
   const std::vector<Json> nodes = ask_all(asked, [&](const Node& node) -> Json {
     if (node.name.role == Role::kStore) return status_of(members[node.name.id]);
-    if (node.name.role != Role::kGateway) return admin.get(node, "/status");
+    if (node.name.role != Role::kGateway) return judged(admin.get(node, "/status"));
     if (!cluster::is_healthy(node)) throw Error("does not answer");
     return {{"healthy", true}};
   });
@@ -122,9 +131,16 @@ Json survey(const cluster::Cluster& cluster) {
 std::string survey_text(const Json& survey) {
   std::string text;
   for (const Json& node : survey["nodes"]) {
-    const std::string state = node["healthy"] ? "ok" : node["trouble"].get<std::string>();
+    const Json troubles = node.value("troubles", Json::array());
+    std::string state = node["healthy"] ? "ok" : node["trouble"].get<std::string>();
+    std::string sentences;
+    for (const Json& trouble : troubles) {
+      if (trouble["sentence"] == state) state = "in trouble";
+      sentences += fmt::format("{:<12}{}\n", "", trouble["sentence"].get<std::string>());
+    }
     text += fmt::format("{:<11} {:<21} {}  {}\n", node["node"].get<std::string>(),
                         node["address"].get<std::string>(), state, node_text(node));
+    text += sentences;
   }
   return text + fmt::format("{} viewers on {:.1f} server streams and {:.1f} plant streams\n",
                             survey["viewers"].dump(), survey["server_streams"].get<double>(),
