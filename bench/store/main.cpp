@@ -9,13 +9,6 @@
 namespace kvod::store {
 namespace {
 
-std::string summarize(std::vector<Seconds> waits) {
-  if (waits.empty()) return "none";
-  std::ranges::sort(waits);
-  return fmt::format("{:4.0f} {:5.0f} {:5.0f}", 1e3 * waits[waits.size() / 2],
-                     1e3 * waits[waits.size() * 99 / 100], 1e3 * waits.back());
-}
-
 class Bench {
  public:
   explicit Bench(Savers::Size size) : savers_(store_.start_all().config(), size) {

@@ -49,9 +49,9 @@ RealStore::~RealStore() {
 
 fs::path RealStore::folder(std::size_t member) const { return cluster().node(name(member)).folder; }
 
-RealStore& RealStore::start_all() {
+RealStore& RealStore::start_all(Duration patience) {
   for (std::size_t member = 0; member < config_.members.size(); ++member) start(member);
-  await_healthy(config_, kPatience);
+  await_healthy(config_, patience);
   return *this;
 }
 

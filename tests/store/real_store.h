@@ -26,7 +26,7 @@ class RealStore {
   std::filesystem::path folder(std::size_t member) const;
   std::filesystem::path scratch(std::string_view name) const { return root_ / name; }
 
-  RealStore& start_all();  // and waits until all have caught up
+  RealStore& start_all(Duration patience = kPatience);  // and waits until all have caught up
   void start(std::size_t member) { nodes_->start(name(member)); }
   void kill(std::size_t member);
   void pause(std::size_t member) { nodes_->pause(name(member)); }

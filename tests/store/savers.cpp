@@ -133,4 +133,11 @@ Savers::Tally Savers::take_tally() {
   return on_loop([this] { return std::exchange(tally_, {}); });
 }
 
+std::string summarize(std::vector<Seconds> waits) {
+  if (waits.empty()) return "none";
+  std::ranges::sort(waits);
+  return fmt::format("{:4.0f} {:5.0f} {:5.0f}", 1e3 * waits[waits.size() / 2],
+                     1e3 * waits[waits.size() * 99 / 100], 1e3 * waits.back());
+}
+
 }  // namespace kvod::store

@@ -47,4 +47,7 @@ class Savers {
   std::thread thread_;
 };
 
+// The median, the 99th percentile and the longest, in milliseconds.
+std::string summarize(std::vector<Seconds> waits);
+
 }  // namespace kvod::store

@@ -1,0 +1,81 @@
+// Friday's saves against a store that is years old: does each compaction end before the next?
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "database.h"
+#include "savers.h"
+#include "service/store/etcd/compactions.h"
+#include "service/store/etcd/connection.h"
+#include "service/store/etcd/health.h"
+
+namespace kvod::store {
+namespace {
+
+Seconds since(Time start) { return to_seconds(io::Loop::now() - start); }
+
+void start_with(RealStore& store, std::uint64_t positions) {
+  const std::size_t members = store.start_all().config().members.size();
+  for (std::size_t member = 0; member < members; ++member) store.kill(member);
+  for (std::size_t member = 0; member < members; ++member) {
+    write_database(store.folder(member) / "etcd/member/snap/db", positions);
+  }
+  const Time start = io::Loop::now();
+  store.start_all(1h);
+  fmt::print("{} positions; the store started in {:.0f} s\n", positions, since(start));
+}
+
+// Returns whether the first member kept up.
+bool measure(RealStore& store, Savers& savers, std::uint64_t rounds) {
+  fmt::print("{:>12} {:>7} {:>7} {:>16} {:>5} {:>6}\n", "compaction s", "waiting", "saves/s",
+             "save p50 p99 max", "cores", "db MB");
+  Compactions compactions;
+  bool kept_up = true;
+  for (std::uint64_t round = 0; round < rounds; ++round) {
+    std::fflush(stdout);
+    const Time start = io::Loop::now();
+    const Seconds cpu_before = store.cpu_time();
+    std::uint64_t waiting = 0;
+    while (compactions.finished() <= round) {
+      std::this_thread::sleep_for(1s);
+      Connection etcd(store.config(), store.config().members[0]);
+      compactions.observe(etcd.exchange("/metrics", "", kPatience));
+      waiting = std::max(waiting, compactions.waiting());
+    }
+    const Savers::Tally tally = savers.take_tally();
+    fmt::print("{:12.1f} {:7} {:7.0f} {:>16} {:5.2f} {:6}\n", compactions.last_took(), waiting,
+               static_cast<double>(tally.save_waits.size()) / since(start),
+               summarize(tally.save_waits), (store.cpu_time() - cpu_before) / since(start),
+               probe_members(store.config())[0].database_bytes / 1'000'000);
+    kept_up &= waiting == 0 && tally.lost == 0;
+  }
+  return kept_up;
+}
+
+int run(int argc, char** argv) {
+  Savers::Size size{.boxes = 70'000, .nodes = 16, .save_every = 10s, .reboot_every = 100};
+  std::uint64_t positions = 25'000'000;
+  std::size_t members = 1;
+  std::uint64_t rounds = 3;
+  CLI::App app("Measures the compaction of a large store under Friday's saves");
+  app.add_option("--positions", positions)->check(CLI::PositiveNumber);
+  app.add_option("--boxes", size.boxes)->check(CLI::PositiveNumber);
+  app.add_option("--members", members)->check(CLI::IsMember({1, 3}));
+  app.add_option("--rounds", rounds, "Compactions to wait for; one is ordered every two minutes");
+  CLI11_PARSE(app, argc, argv);
+  RealStore store(members);
+  start_with(store, positions);
+  Savers savers(store.config(), size);
+  return measure(store, savers, rounds) ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace kvod::store
+
+int main(int argc, char** argv) {
+  try {
+    return kvod::store::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s\n", error.what());
+    return 1;
+  }
+}
