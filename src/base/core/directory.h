@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -37,6 +38,7 @@ class Directory {
 
   std::map<ServerId, Address> servers;
   std::map<AccessId, AccessEntry> access_nodes;
+  std::set<TitleId> purged;  // every title that was ever erased on purpose
 
  private:
   std::unordered_map<TitleId, Title> titles_;

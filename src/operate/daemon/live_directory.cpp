@@ -53,6 +53,7 @@ void LiveDirectory::merge() {
   directory_.access_nodes = stored_.access_nodes;
   directory_.access_nodes.insert(expected_.access_nodes.begin(), expected_.access_nodes.end());
 
+  directory_.purged = stored_.purged;
   std::vector<TitleId> gone;
   for (const auto& [id, title] : directory_.titles()) {
     if (stored_.find(id) == nullptr && generated_.find(id) == nullptr) gone.push_back(id);

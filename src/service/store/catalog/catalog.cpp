@@ -129,7 +129,8 @@ std::vector<Title> Catalog::purge_retired() {
     Title title = decode_title(entry.value);
     if (!title.retired) return;
     client_->commit(
-        {when({last_changed(one_key(entry.key), entry.revision)}, {erase(one_key(entry.key))})});
+        {when({last_changed(one_key(entry.key), entry.revision)},
+              {erase(one_key(entry.key)), put(keys::purged(title.id), encode(title.id))})});
     purged.push_back(std::move(title));
   });
   return purged;

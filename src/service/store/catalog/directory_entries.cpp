@@ -19,6 +19,11 @@ void erase_from(Directory& directory, std::string_view key) {
 void put_into(Directory& directory, std::string_view key, std::string_view value) {
   const std::uint64_t id = keys::id_in(key);
   if (key.starts_with(keys::kTitles)) directory.put(decode_title(value));
+  if (key.starts_with(keys::kPurged)) {
+    const TitleId title = decode_name(value);
+    directory.purged.insert(title);
+    directory.erase(title);
+  }
   if (key.starts_with(keys::kServers)) {
     directory.servers.insert_or_assign(static_cast<ServerId>(id), decode_node(value).address);
   }

@@ -12,6 +12,7 @@ namespace kvod::store::keys {
 
 inline constexpr std::string_view kDirectory = "directory/";  // all that daemons follow
 inline constexpr std::string_view kTitles = "directory/title/";
+inline constexpr std::string_view kPurged = "directory/purged/";  // titles that were erased
 inline constexpr std::string_view kServers = "directory/server/";
 inline constexpr std::string_view kAccessNodes = "directory/access/";
 inline constexpr std::string_view kNames = "name/";  // of the titles that are not retired
@@ -28,6 +29,7 @@ std::string of(TitleId id);
 std::string of(ServerId id);
 std::string of(AccessId id);
 std::string of_name(std::string_view name);
+std::string purged(TitleId id);
 
 // The id that ends a key under kDirectory.
 std::uint64_t id_in(std::string_view key);
