@@ -51,10 +51,11 @@ void check(const Timeline& timeline) {
          "a film's last block holds its last frame");
 }
 
+// In version 1, which holds the same messages and has no checksum to stop at.
 std::string mutated_value(Dice& dice, const std::string& value) {
-  Bytes message(value.begin() + 1, value.end());
+  Bytes message(value.begin() + 1, value.end() - sizeof(std::uint32_t));
   dice.one_in(4) ? mutate_bytes(dice, message) : mutate_message(dice, message);
-  return value.front() + std::string(message.begin(), message.end());
+  return '\1' + std::string(message.begin(), message.end());
 }
 
 std::string sample_viewing() {

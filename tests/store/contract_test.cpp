@@ -96,8 +96,10 @@ TYPED_TEST(Contract, ResumesOnAnotherNodeFromWhatWasSaved) {
   EXPECT_THAT(second.bookmarks, ElementsAre(40));
   EXPECT_TRUE(second.left_open);
 
-  this->save(1, {kViewing, 2, 1, 77, false, /*closing=*/true});
+  const std::chrono::sys_seconds evening(1'800'000'000s);
+  this->save(1, {kViewing, 2, 1, 77, false, /*closing=*/true, evening});
   EXPECT_FALSE(this->recall(0, 300).left_open);
+  EXPECT_EQ(this->recall(0, 301).saved_at, evening);
 
   for (const Viewing other :
        {Viewing{SubscriberId{8}, TitleId{9}}, {SubscriberId{7}, TitleId{1}}}) {

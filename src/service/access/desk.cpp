@@ -8,6 +8,8 @@ constexpr double kRequestsPerSecond = 50;
 constexpr double kRequestBurst = 100;
 constexpr Duration kTidyEvery = std::chrono::seconds(10);
 constexpr int kListedNodes = 24;
+// A box that was unplugged for longer is a newcomer again. The servers forget it as soon.
+constexpr std::chrono::hours kOpenFor{6};
 
 wire::Saved::Outcome to_wire(store::SaveOutcome outcome) {
   switch (outcome) {
@@ -60,7 +62,7 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
   const std::uint64_t session = request.session();
   // A box can leave any viewing open, so a ticket for that must not outlast the token.
   const bool may_start = caller.claim.admits(boxes_.wall_time(now));
-  store_.recall(viewing, session, [=, this](Time, const store::Recalled& stored) {
+  store_.recall(viewing, session, [=, this](Time then, const store::Recalled& stored) {
     wire::ToBox answer;
     wire::Recalled& recalled = *answer.mutable_recalled();
     recalled.set_session(session);
@@ -68,7 +70,8 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
     recalled.set_last_sequence(stored.last_sequence);
     if (stored.frame) recalled.set_frame(*stored.frame);
     recalled.mutable_bookmarks()->Add(stored.bookmarks.begin(), stored.bookmarks.end());
-    if (stored.left_open && may_start) {
+    const bool recent = std::chrono::abs(boxes_.wall_time(then) - stored.saved_at) < kOpenFor;
+    if (stored.left_open && recent && may_start) {
       recalled.set_ticket(boxes_.tickets().issue(viewing.subscriber, viewing.title, session));
     }
     boxes_.send(caller, answer);
@@ -87,7 +90,8 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
                          .sequence = request.sequence(),
                          .frame = request.frame(),
                          .bookmark = request.bookmark(),
-                         .closing = request.closing()};
+                         .closing = request.closing(),
+                         .at = boxes_.wall_time(now)};
   if (save.closing) witnesses_.tell_closed(save.viewing, request.session());
   store_.save(save, [this, caller, session = request.session(), sequence = save.sequence](
                         Time, store::SaveOutcome outcome) {

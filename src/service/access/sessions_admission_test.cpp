@@ -66,6 +66,22 @@ TEST_F(Node, AViewingLeftOpenIsNoWayToStartAFilmOnAnExpiredToken) {
   EXPECT_EQ(late.status.key(), "");
 }
 
+TEST_F(FullNode, AViewingLeftOpenLongAgoIsNoWayPastAdmission) {
+  viewer(1, 100);
+  const auto resume = [&](std::uint64_t subscriber, std::chrono::seconds unplugged_for) -> Box& {
+    stored.saved_at = std::chrono::sys_seconds(-unplugged_for);
+    Box& box = add_box(subscriber);
+    box.recall();
+    run(50ms);
+    box.play(900);
+    run(1s);
+    return box;
+  };
+  EXPECT_THAT(resume(2, 30 * 24h).status.refusal(), testing::HasSubstr("full"));
+  EXPECT_THAT(resume(3, -30 * 24h).status.refusal(), testing::HasSubstr("full"));  // a wrong clock
+  EXPECT_EQ(resume(4, 5h).status.granted(), 1);
+}
+
 TEST_F(Node, ARebootedBoxThatLooksElsewhereAndComesBackIsStillKnown) {
   Box& box = viewer(1, 100);
   box.want.set_session(box.want.session() + 1);

@@ -194,11 +194,12 @@ class Cluster : store::SessionStore {
   std::deque<Server> servers;
   std::optional<AccessNode> node;
   std::deque<Box> boxes;
+  store::Recalled stored{.epoch = 1, .left_open = true};  // the answer to every recall
 
  private:
   void recall(store::Viewing /*viewing*/, std::uint64_t /*session*/,
               std::function<void(Time, const store::Recalled&)> done) override {
-    next_tick.emplace_back([this, done] { done(now, {.epoch = 1, .left_open = true}); });
+    next_tick.emplace_back([this, done] { done(now, stored); });
   }
   void save(const store::Save& /*save*/,
             std::function<void(Time, store::SaveOutcome)> /*done*/) override {}

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <functional>
 #include <optional>
@@ -24,8 +25,9 @@ struct Recalled {
   std::uint64_t epoch = 0;  // from now on, saves of earlier epochs are fenced
   std::optional<FrameIndex> frame;
   std::vector<FrameIndex> bookmarks;
-  bool left_open = false;           // the newest save was not a closing one
-  std::uint64_t last_sequence = 0;  // of the positions saved in this epoch
+  bool left_open = false;               // the newest save was not a closing one
+  std::chrono::sys_seconds saved_at{};  // when that save was made
+  std::uint64_t last_sequence = 0;      // of the positions saved in this epoch
 };
 
 // The box numbers its saves, so it does not matter which node writes one, how late or how often.
@@ -36,6 +38,7 @@ struct Save {
   FrameIndex frame = 0;
   bool bookmark = false;  // adds a bookmark; otherwise moves the position
   bool closing = false;
+  std::chrono::sys_seconds at{};  // by the clock of the node that writes it
 };
 
 enum class SaveOutcome : std::uint8_t {

@@ -14,6 +14,7 @@ Recalled ViewingRecord::recall(std::uint64_t by_session) {
           .frame = frame,
           .bookmarks = bookmarks,
           .left_open = left_open,
+          .saved_at = saved_at,
           .last_sequence = sequence.value_or(0)};
 }
 
@@ -28,6 +29,7 @@ SaveOutcome ViewingRecord::save(const Save& save) {
     sequence = save.sequence;
     frame = save.frame;
     left_open = !save.closing;
+    saved_at = save.at;
   }
   return SaveOutcome::kCommitted;
 }

@@ -16,7 +16,8 @@ struct ViewingRecord {
   std::optional<std::uint64_t> sequence;  // of the position, if it was saved in this epoch
   std::optional<FrameIndex> frame;
   bool left_open = false;
-  std::vector<FrameIndex> bookmarks;  // sorted
+  std::chrono::sys_seconds saved_at{};  // when the position was
+  std::vector<FrameIndex> bookmarks;    // sorted
 
   Recalled recall(std::uint64_t by_session);
   SaveOutcome save(const Save& save);

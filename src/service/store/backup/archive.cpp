@@ -9,7 +9,6 @@
 #include "base/core/error.h"
 #include "base/os/durable.h"
 #include "base/os/write_error.h"
-#include "service/store/format/values.h"
 
 namespace kvod::store {
 namespace {
@@ -18,6 +17,7 @@ namespace fs = std::filesystem;
 using Length = boost::endian::little_uint32_t;
 
 constexpr std::string_view kMagic = "KVODBAK";
+constexpr char kVersion = 1;  // of the layout; each value has its own
 constexpr std::uint32_t kMaxFieldBytes = 1 << 20;
 
 void begin(crypto_generichash_state& digest) {
@@ -52,9 +52,9 @@ class Reader {
     if (fs::file_size(path) <= kMagic.size() || read(kMagic.size()) != kMagic) {
       throw Error("{} is not a kvod backup", path.string());
     }
-    if (const char version = read(1)[0]; version != kFormatVersion) {
+    if (const char version = read(1)[0]; version != kVersion) {
       throw Error("{} has format version {}, and this program reads version {}", path.string(),
-                  int{version}, int{kFormatVersion});
+                  int{version}, int{kVersion});
     }
   }
 
@@ -102,7 +102,7 @@ ArchiveWriter::ArchiveWriter(fs::path path)
   file_.reset(fdopen(descriptor, "w"));
   check(file_ != nullptr);
   begin(digest_);
-  write(std::string(kMagic) + kFormatVersion);
+  write(std::string(kMagic) + kVersion);
 }
 
 ArchiveWriter::~ArchiveWriter() { unlink(draft_.c_str()); }

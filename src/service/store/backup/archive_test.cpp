@@ -70,9 +70,9 @@ TEST_F(Archive, EveryChangedByteAndEveryWrongLengthIsRefused) {
 
 TEST_F(Archive, AValueOfALaterVersionIsRefusedByName) {
   ArchiveWriter writer(file_);
-  writer.add(keys::of(Viewing{}), "\x02");
+  writer.add(keys::of(Viewing{}), "\x03");
   writer.finish();
-  EXPECT_THAT([&] { verify_backup(file_); }, ThrowsMessage<Error>(HasSubstr("format version 2")));
+  EXPECT_THAT([&] { verify_backup(file_); }, ThrowsMessage<Error>(HasSubstr("format version 3")));
 }
 
 TEST_F(Archive, AnUnfinishedOneLeavesTheLastInPlace) {

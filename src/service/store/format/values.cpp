@@ -1,6 +1,9 @@
 #include "service/store/format/values.h"
 
+#include <isa-l/crc.h>
+
 #include <algorithm>
+#include <boost/endian/arithmetic.hpp>
 
 #include "base/core/error.h"
 #include "service/store/format/values.pb.h"
@@ -8,25 +11,42 @@
 namespace kvod::store {
 namespace {
 
+using Checksum = boost::endian::little_uint32_t;
+
+constexpr char kWithoutChecksum = 1;
+
+std::string with_checksum(std::string bytes) {
+  const Checksum checksum = ~crc32_iscsi(reinterpret_cast<unsigned char*>(bytes.data()),
+                                         static_cast<int>(bytes.size()), ~0U);
+  return bytes.append(reinterpret_cast<const char*>(checksum.data()), sizeof checksum);
+}
+
 std::string versioned(const google::protobuf::MessageLite& message) {
-  return kFormatVersion + message.SerializeAsString();
+  return with_checksum(kFormatVersion + message.SerializeAsString());
 }
 
 template <typename Message>
 Message parse(std::string_view value) {
-  if (!value.empty() && value.front() != kFormatVersion) {
-    throw Error("a stored value has format version {}, and this program reads version {}",
+  if (!value.empty() && value.front() != kFormatVersion && value.front() != kWithoutChecksum) {
+    throw Error("a stored value has format version {}, and this program reads up to version {}",
                 int{value.front()}, int{kFormatVersion});
   }
+  if (!is_intact(value)) throw Error("a stored value is damaged");
+  if (value.front() == kFormatVersion) value.remove_suffix(sizeof(Checksum));
   Message message;
-  if (value.empty() ||
-      !message.ParseFromArray(value.data() + 1, static_cast<int>(value.size() - 1))) {
+  if (!message.ParseFromArray(value.data() + 1, static_cast<int>(value.size() - 1))) {
     throw Error("a stored value is damaged");
   }
   return message;
 }
 
 }  // namespace
+
+bool is_intact(std::string_view value) {
+  if (value.starts_with(kWithoutChecksum)) return true;
+  return value.size() > sizeof(Checksum) &&
+         value == with_checksum(std::string(value.substr(0, value.size() - sizeof(Checksum))));
+}
 
 std::string encode(const ViewingRecord& record) {
   stored::Viewing out;
@@ -35,6 +55,7 @@ std::string encode(const ViewingRecord& record) {
   if (record.sequence) out.set_sequence(*record.sequence);
   if (record.frame) out.set_frame(*record.frame);
   out.set_left_open(record.left_open);
+  out.set_saved_at(record.saved_at.time_since_epoch().count());
   out.mutable_bookmarks()->Add(record.bookmarks.begin(), record.bookmarks.end());
   return versioned(out);
 }
@@ -44,6 +65,7 @@ ViewingRecord decode_viewing(std::string_view value) {
   ViewingRecord record{.epoch = in.epoch(),
                        .session = in.session(),
                        .left_open = in.left_open(),
+                       .saved_at = std::chrono::sys_seconds(std::chrono::seconds(in.saved_at())),
                        .bookmarks = {in.bookmarks().begin(), in.bookmarks().end()}};
   if (in.has_sequence()) record.sequence = in.sequence();
   if (in.has_frame()) record.frame = in.frame();

@@ -8,12 +8,15 @@
 
 namespace kvod::store {
 
-inline constexpr char kFormatVersion = 1;
+inline constexpr char kFormatVersion = 2;  // version 1 had no checksum, and is still read
 
 std::string encode(const ViewingRecord& record);
 std::string encode(const Title& title);
-std::string encode(TitleId named);
+std::string encode(TitleId named);                       // under a name, and as the mark of a purge
 std::string encode(const Directory::AccessEntry& node);  // a server's has no beacon
+
+// Whether the value's checksum holds, as far as it has one.
+bool is_intact(std::string_view value);
 
 // These throw Error for a value of another version, or a damaged one.
 ViewingRecord decode_viewing(std::string_view value);
