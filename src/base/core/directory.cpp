@@ -59,4 +59,14 @@ std::vector<ServerId> Directory::keepers(TitleId id) const {
   return rank_servers(id, title != nullptr ? title->copies + title->copies_under_way : 0);
 }
 
+std::vector<AccessId> Directory::hub_of(AccessId node) const {
+  const auto self = access_nodes.find(node);
+  if (self == access_nodes.end()) return {};
+  std::vector<AccessId> hub;
+  for (const auto& [id, entry] : access_nodes) {
+    if (entry.hub == self->second.hub) hub.push_back(id);
+  }
+  return hub;
+}
+
 }  // namespace kvod

@@ -20,6 +20,7 @@ class Directory {
   struct AccessEntry {
     Address address;  // where boxes reach it
     Address beacon;   // the group on which it says that it is alive
+    std::string hub;  // boxes reach only the nodes of one hub
   };
 
   void put(Title title);
@@ -35,6 +36,9 @@ class Directory {
   std::vector<ServerId> holders(TitleId id) const;
   // Those, and then any that are to become holders once they have a copy.
   std::vector<ServerId> keepers(TitleId id) const;
+
+  // The access nodes that share a hub with `node`, which is among them, in order of id.
+  std::vector<AccessId> hub_of(AccessId node) const;
 
   std::map<ServerId, Address> servers;
   std::map<AccessId, AccessEntry> access_nodes;

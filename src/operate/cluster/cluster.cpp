@@ -73,7 +73,7 @@ Directory Cluster::directory() const {
   Directory result;
   for (const Node& node : all(Role::kServer)) result.servers[ServerId{node.name.id}] = node.address;
   for (const Node& node : all(Role::kAccess)) {
-    result.access_nodes[AccessId{node.name.id}] = {node.address, beacon(node.name)};
+    result.access_nodes[AccessId{node.name.id}] = {node.address, beacon(node.name), node.hub};
   }
   return result;
 }

@@ -50,6 +50,7 @@ struct Node {
     return {address.ip, static_cast<std::uint16_t>(address.port + 1)};
   }
   std::filesystem::path folder;  // absolute; all that the node keeps on disk
+  std::string hub;               // of an access node: its boxes reach only the nodes with the same
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).

@@ -87,6 +87,7 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
     table.reject("address", fmt::format("its port must be from 1 to {}", 0x10000 - facts.ports));
   }
   Node node{name, *address, read_path(table, "folder", state, name.file_name())};
+  if (facts.role == Role::kAccess) node.hub = table.text("hub", "");
   table.finish();
   return node;
 }

@@ -77,6 +77,7 @@ toml::table to_toml(const Cluster& cluster) {
     list.as_array()->push_back(toml::table{{"id", node.name.id},
                                            {"address", node.address.to_string()},
                                            {"folder", path_text(cluster, node.folder)}});
+    if (!node.hub.empty()) list.as_array()->back().as_table()->insert("hub", node.hub);
   }
   return root;
 }

@@ -57,7 +57,7 @@ class AccessService final : public Service {
         store_(shell.store, shell.loop().poster()),
         node_(config_of(shell), shell.directory(), shell.network(), store_),
         enrolment_(shell.store, AccessId{shell.node.name.id},
-                   {shell.node.address, shell.cluster.beacon(shell.node.name)},
+                   {shell.node.address, shell.cluster.beacon(shell.node.name), shell.node.hub},
                    to_duration(shell.cluster.gone_after_s)) {}
 
   wire::Endpoint& endpoint() override { return node_; }

@@ -22,9 +22,10 @@ static_assert(sizeof(Layout) == kHeaderBytes);
 }  // namespace
 
 std::optional<Kind> kind_of(ByteView datagram) {
-  if (datagram.size() < 2 || datagram[0] != kVersion) return std::nullopt;
+  if (datagram.size() < 2) return std::nullopt;
   const Kind kind{datagram[1]};
   if (kind < Kind::kMedia || kind > Kind::kRelay) return std::nullopt;
+  if (datagram[0] != (kind == Kind::kMedia ? kMediaVersion : kVersion)) return std::nullopt;
   return kind;
 }
 
@@ -42,15 +43,9 @@ std::optional<PacketHeader> read_header(ByteView datagram) {
 }
 
 void write_header(const PacketHeader& header, std::uint8_t* out) {
-  const Layout layout{kVersion,
-                      Kind::kMedia,
-                      header.block.track,
-                      0,
-                      header.block.index,
-                      raw(header.block.title),
-                      header.shape.bytes,
-                      header.index,
-                      0};
+  const Layout layout{
+      kMediaVersion,           Kind::kMedia,       header.block.track, 0, header.block.index,
+      raw(header.block.title), header.shape.bytes, header.index,       0};
   std::memcpy(out, &layout, sizeof layout);
 }
 

@@ -26,12 +26,6 @@ bool ends_wait(std::vector<ServerId>& awaited, ServerId server) {
 
 void Witnesses::tell_admitted(Time now, store::Viewing viewing, std::uint64_t session, Done done) {
   const auto question = pose(now, viewing_of(Viewing::ADMITTED, viewing, session), std::move(done));
-  // During an upgrade the only holder that works may be one that will never answer.
-  if (std::ranges::any_of(directory_.holders(viewing.title),
-                          [this](ServerId server) { return is_too_old(server); })) {
-    question->second.verdict = Verdict::kAdmitted;
-    return settle(question);
-  }
   // Losing them all settles nothing: a node that is cut off sends the box elsewhere meanwhile.
   question->second.awaited.clear();
 }
@@ -56,17 +50,11 @@ Witnesses::Questions::iterator Witnesses::pose(Time now, Viewing viewing, Done d
 // Returns those to whom it went.
 std::vector<ServerId> Witnesses::send(const Viewing& viewing) {
   std::vector<ServerId> servers = directory_.holders(TitleId{viewing.title()});
-  std::erase_if(servers, [this](ServerId server) {
-    return !links_.is_up(raw(server)) || is_too_old(server);
-  });
+  std::erase_if(servers, [this](ServerId server) { return !links_.is_up(raw(server)); });
   wire::link::Message message;
   *message.mutable_viewing() = viewing;
   for (const ServerId server : servers) links_.send(raw(server), message);
   return servers;
-}
-
-bool Witnesses::is_too_old(ServerId server) const {
-  return links_.is_up(raw(server)) && links_.revision_of(raw(server)) < wire::link::WITNESSES;
 }
 
 void Witnesses::hear(ServerId server, const wire::link::Testimony& testimony) {

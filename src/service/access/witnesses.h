@@ -47,7 +47,6 @@ class Witnesses {
   Questions::iterator pose(Time now, wire::link::Viewing viewing, Done done);
   std::vector<ServerId> send(const wire::link::Viewing& viewing);
   void settle(Questions::iterator question);
-  bool is_too_old(ServerId server) const;
 
   const Directory& directory_;
   transport::Links& links_;

@@ -1,5 +1,3 @@
-#include "protocol/wire/link.pb.h"
-#include "protocol/wire/message.h"
 #include "service/access/test_node.h"
 
 namespace kvod::access::test {
@@ -7,43 +5,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::HasSubstr;
-
-// Makes a server seem to be of the first release, and counts what that could not have read.
-class OlderServer final : public wire::Endpoint {
- public:
-  explicit OlderServer(Server& server) : server_(server), signer_(server.cluster.keys) {
-    server.endpoint = this;
-    server.rewrite = [this](Bytes& datagram) {
-      if (auto frame = frame_in(datagram)) {
-        frame->clear_revision();
-        datagram = wire::framed(wire::Kind::kLink, *frame);
-        signer_.sign(datagram);
-      }
-    };
-  }
-
-  void receive(Time now, Address from, ByteView datagram) override {
-    if (const auto frame = frame_in(datagram)) {
-      unreadable += std::ranges::count_if(frame->messages(), &wire::link::Message::has_viewing);
-    }
-    server_.logic.receive(now, from, datagram);
-  }
-  void advance(Time now) override { server_.logic.advance(now); }
-  Time deadline() const override { return server_.logic.deadline(); }
-
-  std::ptrdiff_t unreadable = 0;
-
- private:
-  std::optional<wire::link::Frame> frame_in(ByteView datagram) const {
-    const auto body = signer_.verify(datagram);
-    wire::link::Frame frame;
-    if (!body || !wire::parse_framed(*body, frame)) return std::nullopt;
-    return frame;
-  }
-
-  Server& server_;
-  auth::LinkSigner signer_;
-};
 
 // The node has room for one newcomer, and its store never answers a save.
 class Witnessed : public FullNode {
@@ -131,26 +92,6 @@ TEST_F(Witnessed, ItsOwnNodeTakesARebootedBoxBackAtOnceButWaitsForAnotherTitle) 
   run(50ms);
   EXPECT_EQ(events("takeovers"), 2);
   EXPECT_FALSE(is_admitted(switched));
-}
-
-TEST_F(Witnessed, OlderServersAreToldNothingAndHoldNobodyUp) {
-  OlderServer first(servers[0]);
-  OlderServer second(servers[1]);
-  run(100ms);
-  Box& box = viewer(1, 100);
-  EXPECT_TRUE(is_admitted(box));
-  EXPECT_THAT(viewer(3, 900).status.refusal(), HasSubstr("full"));
-  box.close();
-  run(100ms);
-  EXPECT_EQ(first.unreadable + second.unreadable, 0);
-}
-
-TEST_F(Witnessed, AnUpgradedServerTestifiesBesideAnOlderOne) {
-  OlderServer older(servers[0]);
-  run(100ms);
-  ASSERT_TRUE(is_admitted(viewer(1, 100)));
-  restart_and_fill();
-  EXPECT_TRUE(is_admitted(viewer(1, 100, 1100ms)));
 }
 
 }  // namespace

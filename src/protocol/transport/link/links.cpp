@@ -64,7 +64,6 @@ void Links::receive(Time now, Address from, ByteView datagram) {
     return;
   }
   Peer& peer = meet(now, frame.sender(), from);
-  peer.revision = frame.revision();
   if (!frame.asks().empty() && peer.link.carries(frame)) listener_.asks(now, peer.id, frame.asks());
   carry_out(now, peer, peer.link.receive(now, std::move(frame)));
   if (peer.link.up()) listener_.clock_read(now, peer.id, offset_of(peer.id));
@@ -122,7 +121,6 @@ void Links::ask(Time now, PeerId peer, std::span<const wire::link::Ask> asks) {
 
 void Links::transmit(const Peer& peer, wire::link::Frame& frame) {
   frame.set_sender(self_);
-  frame.set_revision(wire::link::Revision_MAX);
   Bytes datagram = wire::framed(wire::Kind::kLink, frame);
   signer_.sign(datagram);
   network_.send(peer.address, datagram);

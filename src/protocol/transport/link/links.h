@@ -51,7 +51,6 @@ class Links {
   bool is_up(PeerId peer) const;
   std::size_t count_up() const { return count_up_; }
   Address address_of(PeerId peer) const { return peers_.at(peer).address; }
-  wire::link::Revision revision_of(PeerId peer) const { return peers_.at(peer).revision; }
   Seconds offset_of(PeerId peer) const;
 
  private:
@@ -60,7 +59,6 @@ class Links {
     Address address;
     Link link;
     Time heard;
-    wire::link::Revision revision{};
   };
 
   Peer& meet(Time now, PeerId id, Address address);

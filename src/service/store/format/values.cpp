@@ -119,13 +119,15 @@ std::string encode(const Directory::AccessEntry& node) {
   out.set_port(node.address.port);
   out.set_beacon_ip(node.beacon.ip);
   out.set_beacon_port(node.beacon.port);
+  out.set_hub(node.hub);
   return versioned(out);
 }
 
 Directory::AccessEntry decode_node(std::string_view value) {
   const auto in = parse<stored::Node>(value);
   return {.address = {in.ip(), static_cast<std::uint16_t>(in.port())},
-          .beacon = {in.beacon_ip(), static_cast<std::uint16_t>(in.beacon_port())}};
+          .beacon = {in.beacon_ip(), static_cast<std::uint16_t>(in.beacon_port())},
+          .hub = in.hub()};
 }
 
 }  // namespace kvod::store
