@@ -66,3 +66,15 @@ def test_a_sweep_trades_buffer_for_servers(tmp_path):
     assert servers[0] > servers[-1]
     for needed, bought in zip(streams, servers):
         assert (bought - 1) * 150 > needed, "one server may be down"
+
+
+@pytest.mark.parametrize("key", ["network.plant.loss", "network.core.shared_loss"])
+def test_a_hopeless_line_is_refused_by_name(tmp_path, key):
+    refused = kvod("plan", FRIDAY_SMALL, "--out", tmp_path, *settings(f"{key}=0.9"), expect=2)
+    assert key in refused.stderr
+
+
+def test_a_line_that_is_nearly_hopeless_is_planned_to_the_end(tmp_path):
+    kvod("plan", SMALL, "--out", tmp_path, expect=None,
+         *settings("network.plant.loss=0.89", "catalog.bitrate_kbps=6000"))
+    assert report(tmp_path)["mode"] == "plan"

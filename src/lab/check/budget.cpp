@@ -15,8 +15,8 @@ std::optional<std::string> excess(std::string_view who, double used, double budg
 void check_budget(const history::Session& session, const history::Facts& facts,
                   Findings& findings) {
   if (!session.box) return;
-  if (const auto what =
-          excess("the box", session.box->buffer, facts.cluster.box_buffer, "s of film")) {
+  const Seconds memory = session.box->memory.value_or(facts.cluster.box_buffer);
+  if (const auto what = excess("the box", session.box->buffer, memory, "s of film")) {
     findings.broken(Promise::kBudget, session.ended_at, {}, *what);
   }
 }

@@ -95,6 +95,8 @@ inline constexpr std::array<std::string_view, 4> kCloseReasons = {"end", "quit",
 struct BoxUsage {
   Seconds buffer = 0;               // the most that it held
   std::uint64_t line_overruns = 0;  // packets that its line had no room for
+  std::optional<Seconds> memory;    // the most that it may hold; absent: the cluster's setting
+  std::vector<Seconds> joins;       // when it joined multicast groups
 };
 
 using Event = std::variant<Open, Admitted, Refused, Command, Effect, Frames, Gap, Stall,
@@ -128,6 +130,11 @@ struct Usage {
   std::uint64_t merges = 0;
   std::uint64_t merges_failed = 0;
   std::vector<Seconds> merge_times;
+  std::optional<double> reserved;  // in streams, as the second ended
+  std::optional<double> groups;    // the multicast groups that carry its film
+  std::optional<double> joins;     // of servers' groups, by an access node
+  double flash_read_streams = 0;
+  Seconds flash_written = 0;
 };
 
 }  // namespace kvod::lab::history

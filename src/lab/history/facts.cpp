@@ -3,8 +3,9 @@
 #include "lab/history/json_file.h"
 
 namespace kvod::lab {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterSpec, servers, access_nodes, server_streams,
-                                   access_streams, synch_buffer, box_buffer)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterSpec, servers, access_nodes, server_streams,
+                                                access_streams, synch_buffer, box_buffer, flash,
+                                                hub_size)
 }  // namespace kvod::lab
 
 namespace kvod::lab::history {

@@ -128,7 +128,8 @@ std::optional<Event> read_event(std::string_view name, const Fields& line) {
   if (name == "moved") return Moved{line.node("node").index};
   if (name == "close") return Close{line.choice<Close::Reason>("reason", kCloseReasons)};
   if (name == "box_usage") {
-    return BoxUsage{line.get<double>("buffer_s"), line.get<std::uint64_t>("line_overruns")};
+    return BoxUsage{line.get<double>("buffer_s"), line.get<std::uint64_t>("line_overruns"),
+                    line.find<double>("memory_s"), line.list<double>("joins_at")};
   }
   return std::nullopt;
 }
@@ -144,7 +145,12 @@ Usage read_usage(Seconds t, const Fields& line) {
           .cpu_cores = line.find<double>("cpu_cores"),
           .merges = line.find<std::uint64_t>("merges").value_or(0),
           .merges_failed = line.find<std::uint64_t>("merges_failed").value_or(0),
-          .merge_times = line.list<double>("merge_s")};
+          .merge_times = line.list<double>("merge_s"),
+          .reserved = line.find<double>("reserved"),
+          .groups = line.find<double>("groups"),
+          .joins = line.find<double>("joins"),
+          .flash_read_streams = line.find<double>("flash_read_streams").value_or(0),
+          .flash_written = line.find<double>("flash_written_s").value_or(0)};
 }
 
 void add_line(const Fields& line, Recording& recording) {

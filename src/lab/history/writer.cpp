@@ -66,6 +66,8 @@ class Fields {
   }
   void operator()(const BoxUsage& box) {
     add(R"("box_usage","buffer_s":{:.3f},"line_overruns":{})", box.buffer, box.line_overruns);
+    if (box.memory) add(R"(,"memory_s":{})", *box.memory);
+    if (!box.joins.empty()) add(R"(,"joins_at":[{:.3f}])", fmt::join(box.joins, ","));
   }
 
   template <typename... Args>
@@ -112,6 +114,13 @@ void Writer::write(const Usage& usage) {
   if (usage.repair_streams > 0) fields.add(R"(,"repair_streams":{:.4f})", usage.repair_streams);
   if (usage.feedback) fields.add(R"(,"feedback":{})", *usage.feedback);
   if (usage.cpu_cores) fields.add(R"(,"cpu_cores":{:.4f})", *usage.cpu_cores);
+  if (usage.reserved) fields.add(R"(,"reserved":{:.4f})", *usage.reserved);
+  if (usage.groups) fields.add(R"(,"groups":{})", *usage.groups);
+  if (usage.joins) fields.add(R"(,"joins":{})", *usage.joins);
+  if (usage.flash_read_streams + usage.flash_written > 0) {
+    fields.add(R"(,"flash_read_streams":{:.4f},"flash_written_s":{:.3f})", usage.flash_read_streams,
+               usage.flash_written);
+  }
   if (usage.merges + usage.merges_failed + usage.merge_times.size() > 0) {
     fields.add(R"(,"merges":{},"merges_failed":{},"merge_s":[{:.3f}])", usage.merges,
                usage.merges_failed, fmt::join(usage.merge_times, ","));

@@ -15,6 +15,9 @@ Impairment read_impairment(config::Table table, Impairment base) {
       .reorder = table.number("reorder", 0, 1, base.reorder),
       .duplicate = table.number("duplicate", 0, 1, base.duplicate),
       .join_ms = table.number("join_ms", 0, kLongestMs, base.join_ms),
+      .leave_ms = table.number("leave_ms", 0, kLongestMs, base.leave_ms),
+      .queue_kb = table.number("queue_kb", 2, 1e6, base.queue_kb),
+      .multicast = table.boolean("multicast", base.multicast),
   };
   table.finish();
   return read;

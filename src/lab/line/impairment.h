@@ -12,10 +12,13 @@ struct Impairment {
   double burst = 1;        // the mean run of lost datagrams; 1: losses are independent
   double shared_loss = 0;  // the share of multicast datagrams that all receivers lose
   double delay_ms = 0;
-  double jitter_ms = 0;  // up to this much more delay
-  double reorder = 0;    // the share that is held back so that later ones pass it
-  double duplicate = 0;  // the share that arrives twice
-  double join_ms = 0;    // from joining a group to hearing it
+  double jitter_ms = 0;   // up to this much more delay
+  double reorder = 0;     // the share that is held back so that later ones pass it
+  double duplicate = 0;   // the share that arrives twice
+  double join_ms = 0;     // from joining a group to hearing it
+  double leave_ms = 0;    // from leaving a group until it stops flowing
+  double queue_kb = 64;   // what may wait for a box's line, in units of 1,024 bytes
+  bool multicast = true;  // false: the receiver hears only unicast
 
   bool operator==(const Impairment&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/core/error.h"
 #include "protocol/wire/packet.h"
 
 namespace kvod::lab::plan {
@@ -15,12 +16,28 @@ constexpr double kKeyFrameWeight = 5;
 constexpr double kPicturesPerBlock = 2;
 constexpr Seconds kRepeatAfter = 0.03;
 constexpr Seconds kNoticeLossAfter = 0.007;
+constexpr Seconds kGapAfter = 2;  // a block that takes longer is given up
+constexpr double kHopelessLoss = 0.9;
+
+void refuse_if_hopeless(const line::Impairment& line, std::string_view key) {
+  if (line.loss + line.shared_loss < kHopelessLoss) return;
+  throw UsageError("{}.{}: plan needs loss and shared_loss to sum to under {}; try kvod simulate",
+                   key, line.loss >= line.shared_loss ? "loss" : "shared_loss", kHopelessLoss);
+}
 
 }  // namespace
 
+void refuse_hopeless_lines(const Scenario& scenario) {
+  refuse_if_hopeless(scenario.network.core, "network.core");
+  refuse_if_hopeless(scenario.network.plant, "network.plant");
+  for (std::size_t index = 0; index < scenario.audiences.size(); ++index) {
+    refuse_if_hopeless(scenario.audiences[index].plant, fmt::format("audience.{}.plant", index));
+  }
+}
+
 Overhead::Overhead(const line::Impairment& line, const Timeline& blocks, double stream_bytes_per_s)
     : line_(line),
-      loss_(std::min(0.9, line.loss + line.shared_loss)),
+      loss_(std::min(kHopelessLoss, line.loss + line.shared_loss)),
       packets_(std::ceil(stream_bytes_per_s * blocks.block_length() / wire::kMaxPayload)),
       scan_streams_(kPicturesPerBlock * kKeyFrameWeight /
                     (kKeyFrameWeight + blocks.frames_per_block - 1)) {}
@@ -57,7 +74,8 @@ Seconds Overhead::message_time(Random& random) const {
 
 Seconds Overhead::block_time(Random& random, double share) const {
   Seconds time = delay(random);
-  for (double packets = packets_ * share; random.chance(1 - std::pow(1 - loss_, packets));) {
+  for (double packets = packets_ * share;
+       time < kGapAfter && random.chance(1 - std::pow(1 - loss_, packets));) {
     time += kNoticeLossAfter + delay(random) + delay(random);
     packets = 1 + std::max(1.0, packets * loss_);  // the ask can be lost too
   }

@@ -9,6 +9,9 @@
 // none, so these are estimates; a test holds them to `simulate`.
 namespace kvod::lab::plan {
 
+// Throws UsageError, naming the key, if a line loses too much for the estimates to mean anything.
+void refuse_hopeless_lines(const Scenario& scenario);
+
 class Overhead {
  public:
   Overhead(const line::Impairment& line, const Timeline& blocks, double stream_bytes_per_s);

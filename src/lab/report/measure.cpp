@@ -83,6 +83,20 @@ void measure_scan(const Session& session, const Stretch& scan, Tally& tally) {
   tally.add_scan(pictures / (until - scan.from));
 }
 
+void measure_nodes(const Session& session, Tally& tally) {
+  if (!session.admitted) return;
+  for (std::size_t next = 1; next < session.residences.size(); ++next) {
+    const Residence& residence = session.residences[next];
+    if (tally.measures(residence.from) && residence.node != session.residences[next - 1].node) {
+      ++tally.moves;
+    }
+  }
+  if (!session.box) return;
+  for (const Seconds t : session.box->joins) {
+    if (tally.measures(t)) ++tally.plant_joins[session.nodes_during(t, t).back()];
+  }
+}
+
 }  // namespace
 
 void measure(const Session& session, Tally& tally) {
@@ -91,6 +105,7 @@ void measure(const Session& session, Tally& tally) {
   if (session.box) tally.line_overruns += session.box->line_overruns;
   measure_waits(session, tally);
   measure_saves(session, tally);
+  measure_nodes(session, tally);
   for (const Stretch& stretch : session.stretches) {
     measure_picture(stretch, tally);
     if (stretch.mode == Stretch::Mode::kScan) measure_scan(session, stretch, tally);

@@ -51,6 +51,7 @@ void add_streams(const Report& report, Json& json) {
   json["server_streams_mean"] = figures.mean(tally.server_streams);
   json["server_streams_peak"] = figures.peak(tally.server_streams);
   json["server_streams_busiest_minute"] = figures.busiest_minute(tally.server_streams);
+  json["server_reserved_peak"] = figures.peak(tally.server_reserved);
   json["interaction_streams_mean"] = figures.mean(tally.interaction_streams);
   json["interaction_streams_peak"] = figures.peak(tally.interaction_streams);
   json["merges"] = tally.merges;
@@ -60,11 +61,27 @@ void add_streams(const Report& report, Json& json) {
   json["plant_streams_peak"] = figures.peak(tally.plant_streams);
   json["plant_repair_streams_mean"] = figures.mean(tally.plant_repair_streams);
   json["synch_buffer_peak_s"] = Figures::known(tally.plant_streams, tally.synch_buffer_peak);
+  json["flash_read_streams_mean"] = figures.mean(tally.flash_read_streams);
+  json["flash_written_s"] = Figures::known(tally.flash_read_streams, tally.flash_written);
   json["server_feedback_per_s"] = figures.mean(tally.server_feedback);
   json["access_feedback_per_s"] = figures.mean(tally.access_feedback);
   for (const Role role : {Role::kServer, Role::kAccess, Role::kBoxes, Role::kStore}) {
     json["cpu_cores"][std::string(group_name(role))] = figures.mean(tally.cpu_cores[raw(role)]);
   }
+}
+
+void add_multicast(const Report& report, Json& json) {
+  const Tally& tally = report.tally;
+  const Figures figures(report);
+  std::uint64_t most_joins = 0;
+  for (const auto& [node, joins] : tally.plant_joins) most_joins = std::max(most_joins, joins);
+  const Seconds measured = report.facts.duration - report.facts.measure_from;
+  json["multicast_groups_peak"] = {
+      {"core", figures.peak(tally.core_groups)},
+      {"plant", tally.plant_groups_peak ? Json(*tally.plant_groups_peak) : Json()}};
+  json["multicast_joins_per_s"] = {
+      {"core", figures.mean(tally.core_joins)},
+      {"plant", Figures::known(tally.core_joins, static_cast<double>(most_joins) / measured)}};
 }
 
 void add_playback(const Report& report, Json& json) {
@@ -103,8 +120,10 @@ Json report_json(const Report& report) {
                {"measure_from_s", report.facts.measure_from},
                {"bitrate_kbps", report.facts.bitrate_kbps},
                {"viewers_mean", rounded(report.mean(report.tally.viewers))},
-               {"sessions_refused", report.tally.sessions_refused}};
+               {"sessions_refused", report.tally.sessions_refused},
+               {"moves", report.tally.moves}};
   add_streams(report, json);
+  add_multicast(report, json);
   add_playback(report, json);
   add_verdict(report.verdict, json);
   for (const Baseline& baseline : report.baselines) {

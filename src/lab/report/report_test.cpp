@@ -40,7 +40,8 @@ class Assessing : public testing::Test {
     Story steady(viewers, 1);
     steady.open(0);
     for (int run = 0; run < 17; ++run) steady.play(10);
-    steady.play(9.92).close();
+    steady.note(Moved{1}).play(9.92).close();
+    steady.note(BoxUsage{.joins = {1, 70, 171, 172, 173}});
 
     Story restless(viewers, 2);
     restless.wait(95).note(Open{"film-1", 0}).note(Refused{"full"}).wait(4.9).open(0).play(10);
@@ -51,8 +52,12 @@ class Assessing : public testing::Test {
 
     for (int second = 0; second < 180; ++second) {
       nodes.usage.push_back({1.0 * second, {Role::kServer, 0}, second < 120 ? 3.0 : 1.0, 0, 0.5});
+      nodes.usage.back().reserved = 200 - second;
+      nodes.usage.back().groups = 2;
       nodes.usage.push_back(
           {1.0 * second, {Role::kAccess, 0}, 2, 200.0 - second, 0, 0.25, 7, 0.5, 1, 0, {4}});
+      nodes.usage.back().groups = 300 - second;
+      nodes.usage.back().joins = 3;
     }
   }
 
@@ -95,6 +100,12 @@ TEST_F(Assessing, WorksOutEveryFigureOverTheMeasuredPeriod) {
       {"/server_streams_busiest_minute", 3},
       {"/server_streams_by_minute/2", 1},
       {"/interaction_streams_peak", 0.5},
+      {"/server_reserved_peak", 140},
+      {"/moves", 1},
+      {"/multicast_groups_peak/core", 2},
+      {"/multicast_groups_peak/plant", 240},
+      {"/multicast_joins_per_s/core", 3},
+      {"/multicast_joins_per_s/plant", 0.025},
       {"/merges", 120},
       {"/merge_s/p50", 4},
       {"/plant_streams_mean", 2},

@@ -12,12 +12,18 @@ void Tally::add(const history::Usage& usage) {
     server_streams.add(second, usage.streams);
     interaction_streams.add(second, usage.interaction_streams);
     if (usage.feedback) server_feedback.add(second, *usage.feedback);
+    if (usage.reserved) server_reserved.add(second, *usage.reserved);
+    if (usage.groups) core_groups.add(second, *usage.groups);
   }
   if (usage.node.role != Role::kAccess) return;
   plant_streams.add(second, usage.streams);
   plant_repair_streams.add(second, usage.repair_streams);
   if (usage.feedback) access_feedback.add(second, *usage.feedback);
+  if (usage.joins) core_joins.add(second, *usage.joins);
+  flash_read_streams.add(second, usage.flash_read_streams);
   if (!measures(second)) return;
+  plant_groups_peak = std::max(plant_groups_peak, usage.groups);
+  flash_written += usage.flash_written;
   synch_buffer_peak = std::max(synch_buffer_peak, usage.buffer);
   merges += usage.merges;
   merges_failed += usage.merges_failed;
@@ -27,20 +33,26 @@ void Tally::add(const history::Usage& usage) {
 void Tally::merge(const Tally& other) {
   for (const auto series :
        {&Tally::viewers, &Tally::server_streams, &Tally::interaction_streams, &Tally::plant_streams,
-        &Tally::plant_repair_streams, &Tally::server_feedback, &Tally::access_feedback}) {
+        &Tally::plant_repair_streams, &Tally::server_feedback, &Tally::access_feedback,
+        &Tally::server_reserved, &Tally::core_groups, &Tally::core_joins,
+        &Tally::flash_read_streams}) {
     (this->*series).merge(other.*series);
   }
   for (const auto distribution :
        {&Tally::start_ms, &Tally::control_ms, &Tally::save_ms, &Tally::stall_ms, &Tally::merge_s}) {
     (this->*distribution).merge(other.*distribution);
   }
-  for (const auto count : {&Tally::sessions_refused, &Tally::frames_presented, &Tally::gap_frames,
-                           &Tally::line_overruns, &Tally::merges, &Tally::merges_failed}) {
+  for (const auto count :
+       {&Tally::sessions_refused, &Tally::frames_presented, &Tally::gap_frames,
+        &Tally::line_overruns, &Tally::merges, &Tally::merges_failed, &Tally::moves}) {
     this->*count += other.*count;
   }
   for (std::size_t role = 0; role < cpu_cores.size(); ++role) {
     cpu_cores[role].merge(other.cpu_cores[role]);
   }
+  for (const auto& [node, joins] : other.plant_joins) plant_joins[node] += joins;
+  plant_groups_peak = std::max(plant_groups_peak, other.plant_groups_peak);
+  flash_written += other.flash_written;
   if (other.scan_fps_min) add_scan(*other.scan_fps_min);
   synch_buffer_peak = std::max(synch_buffer_peak, other.synch_buffer_peak);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 
 #include "lab/history/events.h"
@@ -26,6 +27,8 @@ struct Tally {
   std::uint64_t gap_frames = 0;
   Distribution stall_ms;
   std::uint64_t line_overruns = 0;  // over the whole run
+  std::uint64_t moves = 0;
+  std::map<int, std::uint64_t> plant_joins;  // by boxes, of each access node's groups
 
   // Kept by add(Usage).
   Series server_streams;
@@ -39,6 +42,12 @@ struct Tally {
   std::uint64_t merges = 0;
   std::uint64_t merges_failed = 0;
   Distribution merge_s;
+  Series server_reserved;
+  Series core_groups;
+  Series core_joins;
+  std::optional<double> plant_groups_peak;  // of any one access node
+  Series flash_read_streams;
+  Seconds flash_written = 0;
 
   bool measures(Seconds t) const { return t >= measure_from && t < measure_until; }
   void add(const history::Usage& usage);

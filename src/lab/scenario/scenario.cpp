@@ -13,22 +13,35 @@ using config::Table;
 
 constexpr int kMostNodes = 1000;  // of each role
 constexpr int kMostTitles = 1'000'000;
+constexpr int kMostEvenings = 366;
 constexpr int kFridayTitles = 6000;
 constexpr int kLeastFps = 6;  // or a block of 12 frames would be longer than a box's lead
 
 ClusterSpec read_cluster(Table table) {
   const ClusterSpec friday;
-  const ClusterSpec cluster{
+  ClusterSpec cluster{
       .servers = static_cast<int>(table.integer("servers", 1, kMostNodes, friday.servers)),
       .access_nodes =
           static_cast<int>(table.integer("access_nodes", 1, kMostNodes, friday.access_nodes)),
       .server_streams = table.number("server_streams", 1, 1e6, friday.server_streams),
       .access_streams = table.number("access_streams", 1, 1e6, friday.access_streams),
       .synch_buffer = table.number("synch_buffer_s", 1, 1e9, friday.synch_buffer),
-      .box_buffer = table.number("box_buffer_s", 4, 36'000, friday.box_buffer),
+      .box_buffer =
+          table.number("box_buffer_s", kLeastBoxBuffer, kMostBoxBuffer, friday.box_buffer),
+      .flash = table.number("flash_s", 0, 1e10, friday.flash),
   };
+  if (table.has("hub_size")) {
+    cluster.hub_size = static_cast<int>(table.integer("hub_size", 1, kMostNodes));
+  }
   table.finish();
   return cluster;
+}
+
+PastSpec read_past(Table table) {
+  const PastSpec past{.evenings = static_cast<int>(table.integer("evenings", 0, kMostEvenings, 0)),
+                      .new_titles = table.number("new_titles", 0, 1, 0)};
+  table.finish();
+  return past;
 }
 
 void read_catalog(Table table, const std::filesystem::path& folder, Scenario& scenario) {
@@ -62,8 +75,10 @@ void read_catalog(Table table, const std::filesystem::path& folder, Scenario& sc
 }
 
 NetworkSpec read_network(Table table) {
+  const Table core = table.table("core");
+  if (core.has("queue_kb")) core.reject("queue_kb", "a node's queue follows from its budget");
   const NetworkSpec network{
-      line::read_impairment(table.table("core"), {.loss = 0.001, .delay_ms = 1}),
+      line::read_impairment(core, {.loss = 0.001, .delay_ms = 1}),
       line::read_impairment(table.table("plant"), {.loss = 0.01, .delay_ms = 8})};
   table.finish();
   return network;
@@ -83,6 +98,7 @@ Scenario read_scenario(toml::table document, const std::vector<std::string>& set
                                                scenario.duration));
   }
   scenario.cluster = read_cluster(table.table("cluster"));
+  if (table.has("history")) scenario.past = read_past(table.table("history"));
   read_catalog(table.table("catalog"), file.parent_path(), scenario);
   scenario.network = read_network(table.table("network"));
   for (Table& audience : table.tables("audience")) {
@@ -112,6 +128,12 @@ Scenario parse_scenario(std::string_view text, const std::vector<std::string>& s
   } catch (const toml::parse_error& error) {
     throw UsageError("line {}: {}", error.source().begin.line, error.description());
   }
+}
+
+void refuse_flash(const Scenario& scenario) {
+  constexpr std::string_view kWhy = "access nodes have no flash in this version";
+  if (scenario.cluster.flash > 0) throw UsageError("cluster.flash_s: {}", kWhy);
+  if (scenario.past) throw UsageError("history: it fills the flash, and {}", kWhy);
 }
 
 }  // namespace kvod::lab

@@ -36,6 +36,17 @@ struct ClusterSpec {
   double access_streams = 4200;
   Seconds synch_buffer = 183000;
   Seconds box_buffer = 44;
+  Seconds flash = 0;  // of film, on each access node
+  int hub_size = 0;   // 0: all the access nodes are one hub
+
+  // Boxes reach only the nodes that are in the same hub as their home.
+  int hub_of(int access_node) const { return hub_size > 0 ? access_node / hub_size : 0; }
+};
+
+// What the cluster may know of earlier evenings.
+struct PastSpec {
+  int evenings = 0;       // with the same audiences and other seeds
+  double new_titles = 0;  // the share of the titles that was not there then
 };
 
 struct NetworkSpec {
@@ -71,7 +82,8 @@ struct AudienceSpec {
   std::vector<int> nodes;  // never empty
   double quit_share = 0;
   Draw quit_after;
-  line::Impairment plant;  // the network's, with this audience's own keys laid over it
+  line::Impairment plant;             // the network's, with this audience's own keys laid over it
+  std::optional<Seconds> box_buffer;  // absent: the cluster's
   Seconds save_every = 10;
   double controls_per_hour = 0;
   std::vector<ControlSpec> controls;
@@ -85,17 +97,40 @@ struct EventSpec {
   ControlSpec control;
 };
 
-enum class FaultKind : std::uint8_t { kKill, kPause, kCut, kWipe, kRollback };
+enum class FaultKind : std::uint8_t {
+  kKill,
+  kPause,
+  kCut,
+  kWipe,
+  kRollback,
+  kNarrow,
+  kLossy,
+  kMtu,
+  kNoMulticast,
+  kSlowDisk,
+  kFlash,
+};
 std::string_view name_of(FaultKind kind);
+bool is_of_network(FaultKind kind);
 
 struct FaultSpec {
+  struct Flap {
+    Seconds on = 0;
+    Seconds off = 0;
+  };
+
   Seconds at = 0;
   Seconds lasts = 0;
   FaultKind kind = FaultKind::kKill;
   Role role = Role::kServer;
   std::optional<int> index;  // absent: the busiest, or the store's leader
-  std::optional<Role> from;  // a cut from these only
+  std::optional<Role> from;  // a network fault on the links to these only
+  std::optional<Flap> flap;  // a network fault that comes and goes
   bool one_way = false;      // a cut that loses only what the target sends
+  double share = 1;          // narrow: of what the target was sending
+  double loss = 0;           // lossy
+  std::size_t mtu = 0;       // mtu: the largest IP packet that passes
+  Seconds read_time = 0;     // slow-disk
 };
 
 struct Scenario {
@@ -104,6 +139,7 @@ struct Scenario {
   Seconds duration = 0;
   Seconds measure_from = 0;
   ClusterSpec cluster;
+  std::optional<PastSpec> past;              // the file's [history]
   media::CatalogSpec catalog;                // its seed is the scenario's
   std::vector<std::filesystem::path> films;  // real ones, which replace the top ranks
   NetworkSpec network;
@@ -112,6 +148,9 @@ struct Scenario {
   std::vector<FaultSpec> faults;
 
   double stream_bytes_per_s() const { return bytes_per_s(catalog.bitrate_kbps); }
+  Seconds box_buffer_of(const AudienceSpec& audience) const {
+    return audience.box_buffer.value_or(cluster.box_buffer);
+  }
   int viewers() const {
     int all = 0;
     for (const AudienceSpec& audience : audiences) all += audience.viewers;
@@ -123,5 +162,8 @@ struct Scenario {
 Scenario load_scenario(const std::filesystem::path& file,
                        const std::vector<std::string>& settings = {});
 Scenario parse_scenario(std::string_view text, const std::vector<std::string>& settings = {});
+
+// Access nodes have no flash yet. Throws UsageError, naming the key, if the scenario needs one.
+void refuse_flash(const Scenario& scenario);
 
 }  // namespace kvod::lab

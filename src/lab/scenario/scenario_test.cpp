@@ -22,10 +22,11 @@ TEST(Scenario, ReadsEveryFileThatComesWithIt) {
 
 TEST(Scenario, DefaultsAreThoseOfFridayNight) {
   const auto defaults = [](const Scenario& of) {
-    const auto& [servers, nodes, server_streams, node_streams, buffer, box] = of.cluster;
-    return std::tuple(servers, nodes, server_streams, node_streams, buffer, box, of.catalog.titles,
-                      of.catalog.shortest, of.catalog.longest, of.catalog.bitrate_kbps,
-                      of.catalog.fps, of.network.core, of.network.plant);
+    const auto& [servers, nodes, server_streams, node_streams, buffer, box, flash, hub] =
+        of.cluster;
+    return std::tuple(servers, nodes, server_streams, node_streams, buffer, box, flash, hub,
+                      of.catalog.titles, of.catalog.shortest, of.catalog.longest,
+                      of.catalog.bitrate_kbps, of.catalog.fps, of.network.core, of.network.plant);
   };
   EXPECT_EQ(defaults(parse_scenario(kLeast)),
             defaults(load_scenario(kScenarios / "friday-night.toml")));
@@ -44,6 +45,37 @@ TEST(Scenario, ReadsControlsEventsAndFaults) {
   const FaultSpec cut = load_scenario(kScenarios / "failures.toml").faults[2];
   EXPECT_EQ(std::tuple(cut.kind, cut.role, cut.index, cut.from, cut.one_way),
             std::tuple(FaultKind::kCut, Role::kAccess, std::nullopt, Role::kBoxes, true));
+}
+
+TEST(Scenario, ReadsGreyFaultsAndLines) {
+  const Scenario grey = load_scenario(kScenarios / "grey-failures.toml");
+  EXPECT_EQ(std::tuple(grey.faults[0].share, grey.faults[0].from), std::tuple(0.5, Role::kBoxes));
+  EXPECT_EQ(grey.faults[1].mtu, 1000);
+  EXPECT_EQ(grey.faults[2].kind, FaultKind::kNoMulticast);
+  EXPECT_EQ(std::tuple(grey.faults[3].flap->on, grey.faults[3].flap->off), std::tuple(0.2, 0.1));
+  EXPECT_EQ(grey.faults[4].read_time, 5);
+  EXPECT_EQ(grey.faults[6].loss, 0.3);
+  EXPECT_EQ(std::tuple(grey.audiences[2].plant.leave_ms, grey.audiences[2].plant.multicast),
+            std::tuple(2000, false));
+}
+
+TEST(Scenario, ReadsHubsAndEachAudiencesBoxes) {
+  const Scenario scenario =
+      parse_scenario(kLeast, {"cluster.hub_size=3", "audience.1={viewers=1, box_buffer_s=300}"});
+  EXPECT_EQ(std::tuple(scenario.cluster.hub_of(2), scenario.cluster.hub_of(3)), std::tuple(0, 1));
+  EXPECT_EQ(parse_scenario(kLeast).cluster.hub_of(15), 0);
+  EXPECT_EQ(scenario.box_buffer_of(scenario.audiences[0]), 44);
+  EXPECT_EQ(scenario.box_buffer_of(scenario.audiences[1]), 300);
+}
+
+TEST(Scenario, FlashIsReadButRefusedByName) {
+  const Scenario friday = load_scenario(kScenarios / "friday-flash.toml");
+  EXPECT_EQ(std::tuple(friday.cluster.flash, friday.past->evenings, friday.past->new_titles),
+            std::tuple(10'666'000, 7, 0.02));
+  EXPECT_THAT([&] { refuse_flash(friday); },
+              testing::ThrowsMessage<UsageError>(testing::StartsWith("cluster.flash_s:")));
+  EXPECT_THAT([&] { refuse_flash(parse_scenario(kLeast, {"history.evenings=1"})); },
+              testing::ThrowsMessage<UsageError>(testing::StartsWith("history:")));
 }
 
 TEST(Scenario, SettingsReachIntoTablesAndListsAndMakeThem) {
@@ -99,6 +131,23 @@ TEST(Scenario, NamesTheKeyOfEachMistake) {
       {"fault=[{at_s=1, kind='kill', target='server:40'}]", "fault.0.target:"},
       {"fault=[{at_s=1, kind='kill', target='store:busiest'}]", "fault.0.target:"},
       {"fault=[{at_s=1, kind='kill', target='store:0', from='boxes'}]", "fault.0.from:"},
+      {"fault=[{at_s=1, kind='narrow', target='access:0'}]", "fault.0.share:"},
+      {"fault=[{at_s=1, kind='narrow', target='store:0', share=0.5}]", "fault.0.target:"},
+      {"fault=[{at_s=1, kind='lossy', target='access:0', loss=2}]", "fault.0.loss:"},
+      {"fault=[{at_s=1, kind='mtu', target='access:0', bytes=20}]", "fault.0.bytes:"},
+      {"fault=[{at_s=1, kind='cut', target='access:0', bytes=900}]", "fault.0.bytes:"},
+      {"fault=[{at_s=1, kind='cut', target='access:0', flap_s=[1, 0]}]", "fault.0.flap_s:"},
+      {"fault=[{at_s=1, kind='cut', target='access:0', flap_s=1}]", "fault.0.flap_s:"},
+      {"fault=[{at_s=1, kind='kill', target='access:0', flap_s=[1, 1]}]", "fault.0.flap_s:"},
+      {"fault=[{at_s=1, kind='slow-disk', target='store:0', read_ms=9}]", "fault.0.target:"},
+      {"fault=[{at_s=1, kind='flash', target='access:0'}]", "fault.0.target:"},
+      {"cluster.hub_size=0", "cluster.hub_size:"},
+      {"cluster.flash_s=-1", "cluster.flash_s:"},
+      {"history.new_titles=2", "history.new_titles:"},
+      {"network.plant.queue_kb=1", "network.plant.queue_kb:"},
+      {"network.plant.multicast=0", "network.plant.multicast:"},
+      {"network.core.queue_kb=64", "network.core.queue_kb:"},
+      {"audience.0.box_buffer_s=3", "audience.0.box_buffer_s:"},
       {"seed", "--set seed"}};
   for (const auto& mistake : mistakes) {
     EXPECT_THAT([&] { parse_scenario(kLeast, {mistake.first}); },

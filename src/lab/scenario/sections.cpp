@@ -15,8 +15,11 @@ using config::Table;
 
 constexpr std::array<std::string_view, 6> kControlKinds = {"pause", "scan",     "skip",
                                                            "jump",  "bookmark", "reboot"};
-constexpr std::array<std::string_view, 5> kFaultKinds = {"kill", "pause", "cut", "wipe",
-                                                         "rollback"};
+constexpr std::array<std::string_view, 11> kFaultKinds = {
+    "kill",  "pause", "cut",          "wipe",      "rollback", "narrow",
+    "lossy", "mtu",   "no-multicast", "slow-disk", "flash"};
+constexpr Seconds kShortestFlap = 0.01;
+constexpr int kLeastMtu = 68;  // of IPv4
 constexpr double kMostControlsPerHour = 360'000;
 constexpr double kMostPresses = 100'000;
 
@@ -130,9 +133,74 @@ void read_target(Table& table, const ClusterSpec& cluster, FaultSpec& fault) {
   fault.index = node->index;
 }
 
+void check_target(const Table& table, const ClusterSpec& cluster, const FaultSpec& fault) {
+  using enum FaultKind;
+  const bool has_flash = fault.role == Role::kAccess && cluster.flash > 0;
+  if (fault.kind == kFlash && !has_flash) {
+    table.reject("target", "must be an access node, and cluster.flash_s above 0");
+  }
+  if (fault.kind == kSlowDisk && fault.role != Role::kServer && !has_flash) {
+    table.reject("target", "must be a server, or an access node with flash");
+  }
+  if ((fault.kind == kNarrow || fault.kind == kNoMulticast) && fault.role == Role::kStore) {
+    table.reject("target", "must be a server or an access node");
+  }
+}
+
+// The two times are in no order, so they are not a range.
+FaultSpec::Flap read_flap(Table& table) {
+  const toml::array* times = table.node("flap_s")->as_array();
+  const auto time = [&](std::size_t index) {
+    const Seconds seconds =
+        times != nullptr && times->size() == 2 ? (*times)[index].value_or(0.0) : 0;
+    if (seconds >= kShortestFlap && seconds <= kLongestRun) return seconds;
+    table.reject("flap_s",
+                 fmt::format("must be [on, off], each from {} to {}", kShortestFlap, kLongestRun));
+  };
+  return {time(0), time(1)};
+}
+
+void read_reach(Table& table, FaultSpec& fault) {
+  for (const char* key : {"from", "flap_s"}) {
+    if (table.has(key) && !is_of_network(fault.kind)) {
+      table.reject(key, "is only for a fault of the network");
+    }
+  }
+  if (table.has("from")) {
+    fault.from = parse_role(table.text("from"));
+    if (!fault.from) table.reject("from", "must be one of servers, access, boxes, store");
+  }
+  if (table.has("flap_s")) fault.flap = read_flap(table);
+}
+
+void read_severity(Table& table, FaultSpec& fault) {
+  using enum FaultKind;
+  for (const auto& [key, kind] : {std::pair{"one_way", kCut},
+                                  {"share", kNarrow},
+                                  {"loss", kLossy},
+                                  {"bytes", kMtu},
+                                  {"read_ms", kSlowDisk}}) {
+    if (table.has(key) && fault.kind != kind) {
+      table.reject(key, fmt::format("is only for the kind \"{}\"", name_of(kind)));
+    }
+  }
+  fault.one_way = table.boolean("one_way", false);
+  if (fault.kind == kNarrow) fault.share = table.number("share", 0, 1000);
+  if (fault.kind == kLossy) fault.loss = table.number("loss", 0, 1);
+  if (fault.kind == kMtu) fault.mtu = table.integer("bytes", kLeastMtu, 65'535);
+  if (fault.kind == kSlowDisk) {
+    fault.read_time = table.number("read_ms", 0, kLongestRun * 1000) / 1000;
+  }
+}
+
 }  // namespace
 
 std::string_view name_of(FaultKind kind) { return kFaultKinds[raw(kind)]; }
+
+bool is_of_network(FaultKind kind) {
+  using enum FaultKind;
+  return kind == kCut || kind == kNarrow || kind == kLossy || kind == kMtu || kind == kNoMulticast;
+}
 
 AudienceSpec read_audience(Table table, const Scenario& scenario) {
   AudienceSpec audience;
@@ -164,6 +232,9 @@ AudienceSpec read_audience(Table table, const Scenario& scenario) {
     quit.finish();
   }
   audience.plant = line::read_impairment(table.table("plant"), scenario.network.plant);
+  if (table.has("box_buffer_s")) {
+    audience.box_buffer = table.number("box_buffer_s", kLeastBoxBuffer, kMostBoxBuffer);
+  }
   audience.save_every = table.number("save_every_s", 0.1, kLongestRun, audience.save_every);
   read_controls(table, audience);
   table.finish();
@@ -190,14 +261,9 @@ FaultSpec read_fault(Table table, const Scenario& scenario) {
   fault.lasts = table.number("for_s", 0, kLongestRun, kLongestRun);
   fault.kind = static_cast<FaultKind>(read_choice(table, "kind", kFaultKinds));
   read_target(table, scenario.cluster, fault);
-  for (const char* key : {"from", "one_way"}) {
-    if (table.has(key) && fault.kind != FaultKind::kCut) table.reject(key, "is only for a cut");
-  }
-  if (table.has("from")) {
-    fault.from = parse_role(table.text("from"));
-    if (!fault.from) table.reject("from", "must be one of servers, access, boxes, store");
-  }
-  fault.one_way = table.boolean("one_way", false);
+  check_target(table, scenario.cluster, fault);
+  read_reach(table, fault);
+  read_severity(table, fault);
   table.finish();
   return fault;
 }

@@ -7,6 +7,8 @@
 namespace kvod::lab {
 
 inline constexpr Seconds kLongestRun = 7 * 24 * 3600;
+inline constexpr Seconds kLeastBoxBuffer = 4;
+inline constexpr Seconds kMostBoxBuffer = 36'000;
 inline constexpr int kMostViewers = 5'000'000;
 
 AudienceSpec read_audience(config::Table table, const Scenario& scenario);

@@ -80,6 +80,7 @@ void Port::carry(Port& receiver, const ParcelRef& parcel, std::size_t first, lin
 void Port::join(Address group, Address /*source*/) {
   if (std::ranges::count(groups_, group) > 0) return;
   groups_.push_back(group);
+  ++joins_;
   fabric_.groups_[group].push_back({this, inbound_.joined(fabric_.scheduler_.now())});
 }
 

@@ -70,6 +70,7 @@ class Port final : public wire::Network {
   Role role() const { return role_; }
   // The payload that has left since the last call.
   Traffic take_traffic() { return std::exchange(traffic_, {}); }
+  std::uint64_t take_joins() { return std::exchange(joins_, 0); }
 
  private:
   // One datagram, or the packets of a train.
@@ -95,6 +96,7 @@ class Port final : public wire::Network {
   line::Strikes shared_loss_;
   std::vector<Address> groups_;
   Traffic traffic_;
+  std::uint64_t joins_ = 0;
 };
 
 }  // namespace kvod::lab::simulate

@@ -55,6 +55,8 @@ class ServerNode final : public Node {
   void collect() override {
     const server::Status status = server_->status();
     *usage_.feedback += static_cast<double>(growth("feedback", status.feedback_datagrams));
+    usage_.reserved = static_cast<double>(status.load.reserved);
+    usage_.groups = static_cast<double>(status.shared_streams);
     for (const auto& [event, total] : status.events) count(event, total);
   }
 
@@ -95,6 +97,8 @@ class AccessNode final : public Node, private store::SessionStore {
     const access::Status status = node_->status(host_.now());
     *usage_.feedback += static_cast<double>(growth("feedback", status.feedback_datagrams));
     const sharing::AccessFigures& figures = status.policy;
+    usage_.groups = static_cast<double>(status.shared_streams);
+    usage_.joins = static_cast<double>(port_.take_joins());
     usage_.merges += count("merges", figures.merges);
     usage_.merges_failed += count("merges_failed", figures.merges_failed);
     count("delayed_controls", figures.delayed_controls);
@@ -164,6 +168,7 @@ Node::Node(World& world, NodeName name)
 void Node::kill() {
   if (kills_++ > 0) return;
   collect();
+  usage_.reserved.reset();
   totals_.clear();
   host_.stop();
   halt();

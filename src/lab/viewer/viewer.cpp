@@ -22,18 +22,23 @@ class Plug final : public wire::Network {
   explicit Plug(wire::Network& network) : network_(network) {}
 
   void pull() { pulled_ = true; }
+  std::size_t joins() const { return joins_; }
   void send(Address to, ByteView datagram) override {
     if (!pulled_) network_.send(to, datagram);
   }
   void send(Address to, wire::Train train) override {
     if (!pulled_) network_.send(to, std::move(train));
   }
-  void join(Address group, Address source) override { network_.join(group, source); }
+  void join(Address group, Address source) override {
+    ++joins_;
+    network_.join(group, source);
+  }
   void leave(Address group) override { network_.leave(group); }
 
  private:
   wire::Network& network_;
   bool pulled_ = false;
+  std::size_t joins_ = 0;
 };
 
 // One box from power-on to power-off, with the instruments that watch it.
@@ -47,7 +52,7 @@ struct Rig {
   history::ViewerNumber viewer;
   Recorder recorder;
   Plug plug;
-  std::uint64_t line_overruns = 0;
+  history::BoxUsage usage;
   box::Box box;
 };
 
@@ -82,7 +87,7 @@ class Viewer::State {
     const std::size_t each = bytes / count;
     if (!rig_ || each <= wire::kHeaderBytes || wire::kind_of(first) != wire::Kind::kMedia) return;
     const std::size_t overruns = line_.carry(arrived, count, each - wire::kHeaderBytes);
-    rig_->line_overruns += overruns;
+    rig_->usage.line_overruns += overruns;
     to_drop_ += overruns;
   }
 
@@ -119,6 +124,7 @@ class Viewer::State {
   // Tells the script what the box has reported, which could not be done from within the box's call.
   void settle(Time now) {
     if (!rig_) return;
+    rig_->usage.joins.resize(rig_->plug.joins(), since_start(now));
     switch (rig_->recorder.take_news()) {
       case Recorder::News::kAdmitted:
         seat_.admitted(since_start(now));
@@ -175,7 +181,7 @@ class Viewer::State {
         .token = auth::Token::issue(keys, {visit.subscriber(), kTokenExpiry}).to_string(),
         .access_nodes = stage_.access_nodes,
         .seed = Random(mix(scenario.seed ^ stage_.entropy) + visit.viewer, ++boots_).next(),
-        .buffer = scenario.cluster.box_buffer,
+        .buffer = scenario.box_buffer_of(spec_),
         .save_every = spec_.save_every,
         .keep_bytes = false};
     std::ranges::rotate(options.access_nodes, options.access_nodes.begin() + visit.home);
@@ -189,8 +195,9 @@ class Viewer::State {
     rig_->box.close(now);
     rig_->recorder.close(now, reason);
 
-    rig_->recorder.note(now,
-                        history::BoxUsage{rig_->box.counters().buffer_peak, rig_->line_overruns});
+    rig_->usage.buffer = rig_->box.counters().buffer_peak;
+    rig_->usage.memory = spec_.box_buffer;
+    rig_->recorder.note(now, rig_->usage);
     rig_.reset();
   }
 

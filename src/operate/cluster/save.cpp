@@ -52,7 +52,10 @@ toml::table to_toml(const line::Impairment& line) {
                      {"jitter_ms", line.jitter_ms},
                      {"reorder", line.reorder},
                      {"duplicate", line.duplicate},
-                     {"join_ms", line.join_ms}};
+                     {"join_ms", line.join_ms},
+                     {"leave_ms", line.leave_ms},
+                     {"queue_kb", line.queue_kb},
+                     {"multicast", line.multicast}};
 }
 
 toml::table to_toml(const Cluster& cluster) {

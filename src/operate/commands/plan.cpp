@@ -3,6 +3,7 @@
 #include <future>
 #include <memory>
 
+#include "lab/plan/overhead.h"
 #include "operate/commands/at_least.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/scenario_options.h"
@@ -31,6 +32,7 @@ void add_plan(CLI::App& app) {
       ->check(CLI::Range(1, 1024));
   command.callback([options] {
     const lab::Scenario scenario = options->scenario.load();
+    lab::plan::refuse_hopeless_lines(scenario);
     auto baselines = std::async(std::launch::async, [&] {
       return options->baselines ? lab::plan::plan_baselines(scenario)
                                 : std::vector<lab::Baseline>{};
