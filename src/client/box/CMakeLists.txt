@@ -1,1 +1,1 @@
-kvod_library(box USES kvod_auth kvod_media kvod_transport TEST_USES rapidcheck)
+kvod_library(box USES kvod_auth kvod_media kvod_transport TEST_USES kvod_access kvod_server rapidcheck)

@@ -56,6 +56,10 @@ class Box::Impl {
         uplink_(parse_token(options_.token), options_.seed, network),
         random_(options_.seed) {
     if (options_.access_nodes.empty()) throw Error("a box needs the address of an access node");
+    const Decoder decoder = options_.decoder.value_or(Decoder{});
+    if (!(decoder.delay >= 0 && decoder.delay < decoder.capacity && decoder.capacity <= 3600)) {
+      throw Error("a decoder's delay must be from 0 to under its capacity, an hour at most");
+    }
   }
 
   void open(Time now, std::string title, std::optional<FrameIndex> frame) {
@@ -180,6 +184,7 @@ void Box::skip(Time now, Seconds by) {
 }
 void Box::jump(Time now, FrameIndex to) { impl_->control(&Session::jump, now, to); }
 void Box::bookmark(Time now) { impl_->control(&Session::bookmark, now); }
+void Box::showing(Time now, FrameIndex frame) { impl_->control(&Session::showing, now, frame); }
 void Box::close(Time now) { impl_->close(now); }
 
 void Box::scan(Time now, int speed) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/box/decoder.h"
 #include "client/box/observer.h"
 #include "protocol/wire/network.h"
 
@@ -21,6 +22,7 @@ struct Options {
   Seconds save_every = 10;
   bool keep_bytes = true;    // otherwise a block's bytes are dropped once they have been inspected
   bool every_frame = false;  // wake for each frame and report it as it is presented
+  std::optional<Decoder> decoder;  // if there is one, the owner must call `showing`
 };
 
 enum class State : std::uint8_t {
@@ -62,6 +64,10 @@ class Box final : public wire::Endpoint {
   void jump(Time now, FrameIndex to);  // a skip or jump plays on, even from a pause
   void bookmark(Time now);
   void close(Time now);
+
+  // With Options::decoder: this frame is on the screen now. Controls and saves act on the last one
+  // named, and its clock paces the library's. One not presented since the last effect is ignored.
+  void showing(Time now, FrameIndex frame);
 
   State state() const;
   // Idle, and its last saves have been acknowledged or given up: it may be destroyed.

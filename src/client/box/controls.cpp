@@ -19,14 +19,14 @@ bool is_unannounced(const Command& command) { return command.automatic && comman
 
 void Session::play(Time now) {
   const auto* newest = waiting_.newest();
-  const bool plays_anyway = newest != nullptr ? newest->command.kind != CommandKind::kScan
-                                              : playout_.phase() == Phase::kPlaying;
+  const bool plays_anyway =
+      newest != nullptr ? newest->command.kind != CommandKind::kScan : state() == State::kPlaying;
   if (plays_anyway) return;
   // Calling off a scan that has not begun leaves the picture as it is, so it need not wait.
   if (playout_.phase() == Phase::kPlaying) return obey(now, CommandKind::kPlay);
   // Play names its frame now, so no earlier command may move the picture first.
   waiting_.clear();
-  issue(now, {.kind = CommandKind::kPlay, .frame = playout_.next()});
+  issue(now, {.kind = CommandKind::kPlay, .frame = playout_.place()});
   if (playout_.phase() == Phase::kScanning) playout_.hold();
 }
 
@@ -35,14 +35,14 @@ void Session::pause(Time now) {
 }
 
 void Session::obey(Time now, CommandKind kind) {
-  const Command command = announce(now, {.kind = kind, .frame = playout_.next()});
+  const Command command = announce(now, {.kind = kind, .frame = playout_.place()});
   waiting_.clear();
   take_effect(now, {command, demand(now)});
 }
 
 void Session::scan(Time now, int speed) {
   const Timeline& timeline = title_.timeline;
-  const FrameIndex nearest = clamp(playout_.next() + (timeline.frames_per_block - 1) / 2);
+  const FrameIndex nearest = clamp(playout_.place() + (timeline.frames_per_block - 1) / 2);
   const FrameIndex key_frame = timeline.first_frame(timeline.block_of(nearest));
   // In a gap there is no picture to keep going, so an earlier seek need not show itself first.
   if (playout_.in_gap()) waiting_.clear();
@@ -55,7 +55,7 @@ void Session::skip(Time now, Seconds by) {
   const Timeline& timeline = title_.timeline;
   const auto* newest = waiting_.newest();
   const bool seeking = newest != nullptr && newest->command.kind == CommandKind::kSeek;
-  const FrameIndex from = seeking ? newest->command.frame : playout_.next();
+  const FrameIndex from = seeking ? newest->command.frame : playout_.place();
   jump(now, from + timeline.frame_at(std::clamp(by, -timeline.length(), timeline.length())));
 }
 
@@ -65,11 +65,14 @@ void Session::jump(Time now, FrameIndex to) {
 
 void Session::bookmark(Time now) { saver_.save(now, position(now), SaveKind::kBookmark); }
 
+void Session::showing(Time now, FrameIndex frame) { playout_.showing(now, frame); }
+
 void Session::close(Time now, CloseReason reason) {
   if (stage_ == Stage::kOver) return;
   if (admitted()) {
     // A film that was seen to its end starts over next time.
-    const FrameIndex frame = reason == CloseReason::kEnd ? 0 : position(now);
+    const bool seen = reason == CloseReason::kEnd && !playout_.in_gap();
+    const FrameIndex frame = seen ? 0 : position(now);
     playout_.stop(now);
     saver_.close(now, frame);
   }
@@ -108,11 +111,15 @@ std::uint32_t Session::demand(Time now) {
 void Session::take_effect(Time now, WaitingCommands::Entry entry) {
   auto& [command, number] = entry;
   current_number_ = number;
+  if (command.id == 0 && playout_.phase() == Phase::kHeld) return playout_.go_on(now);
   playout_.stop(now);
   if (is_unannounced(command)) command = announce(now, command);
   if (command.id != 0) {
     observer_.took_effect(now, command);
-    saver_.save(now, command.frame, SaveKind::kPosition);
+    // Behind a decoder there may be nobody watching where the box has gone by itself.
+    if (!command.automatic || !options_.decoder) {
+      saver_.save(now, command.frame, SaveKind::kPosition);
+    }
   }
   next_save_ = now + to_duration(options_.save_every);
   playout_.begin(now, command);
@@ -122,8 +129,10 @@ void Session::catch_up(Time now) {
   if (!admitted()) return;
   const Phase before = playout_.phase();
   playout_.advance(now);
-  if (playout_.phase() == Phase::kEnded) return close(now, CloseReason::kEnd);
-  if (playout_.phase() == Phase::kInterrupted && before != Phase::kInterrupted) {
+  if (playout_.over()) return close(now, CloseReason::kEnd);
+  if (playout_.phase() == before) return;
+  if (playout_.phase() == Phase::kHeld && waiting_.empty()) current_number_ = demand(now);
+  if (playout_.phase() == Phase::kInterrupted) {
     const Command resume{0, CommandKind::kPlay, playout_.next(), 1, true};
     current_number_ = demand(now);
     start_over(now, waiting_.empty() ? resume : waiting_.newest()->command);
@@ -138,9 +147,12 @@ void Session::follow_playout(Time now) {
       start_over(now, granted->command);
     }
   }
-  if (playout_.phase() == Phase::kEnded) return close(now, CloseReason::kEnd);
+  if (playout_.over()) return close(now, CloseReason::kEnd);
   if (playout_.phase() == Phase::kRewound && waiting_.empty()) {
     issue(now, {.kind = CommandKind::kPlay, .frame = 0, .automatic = true});
+  }
+  if (playout_.phase() == Phase::kHeld && !playout_.awaits_decoder() && waiting_.empty()) {
+    start_over(now, {.frame = playout_.next(), .automatic = true});
   }
   if (playout_.phase() != Phase::kPlaying) return;
   if (waiting_.empty() && node_is_astray(now)) {

@@ -15,11 +15,23 @@ constexpr Duration kStallWindow = 10200ms;
 constexpr Duration kScanSilence = 1500ms;
 constexpr Duration kInterruption = 10s;
 
+// An owner that is later than this was frozen, and what fell due meanwhile was never on a screen.
+constexpr Duration kFrozen = 2s;
+constexpr Duration kHeldAfter = 1s;
+constexpr Seconds kLastMoment = 0.5;  // a player may never name the very last frame
+
 }  // namespace
 
 Playout::Playout(const Timeline& timeline, const Holdings& holdings, Observer& observer,
-                 bool every_frame)
-    : holdings_(holdings), observer_(observer), every_frame_(every_frame), course_{timeline} {}
+                 bool every_frame, std::optional<Decoder> decoder)
+    : holdings_(holdings), observer_(observer), every_frame_(every_frame), course_{timeline} {
+  if (decoder) screen_.emplace(timeline, *decoder);
+}
+
+void Playout::cue(FrameIndex frame) {
+  next_ = shown_ = frame;
+  if (screen_) screen_->place_at(frame);
+}
 
 bool Playout::ready(const Command& command) const {
   const Timeline& timeline = course_.timeline;
@@ -36,33 +48,67 @@ void Playout::stop(Time now) {
   if (stall_until_) end_stall(now);
   name_gap(now);
   gap_since_.reset();
+  full_since_.reset();
   release();
   phase_ = Phase::kPaused;
 }
 
 void Playout::begin(Time now, const Command& command) {
+  next_ = command.frame;
   if (command.kind == CommandKind::kPause) return;
   phase_ = command.kind == CommandKind::kScan ? Phase::kScanning : Phase::kPlaying;
   course_ = {course_.timeline, command.frame, now, command.speed};
-  next_ = command.frame;
   next_picture_ = 0;
+  scanned_at_ = now;
+  if (screen_) {
+    screen_->restart(now, command.frame);
+    if (!command.automatic) screen_->place_at(command.frame);
+  }
   advance(now);
+}
+
+void Playout::go_on(Time now) {
+  phase_ = Phase::kPlaying;
+  course_ = {course_.timeline, next_, now};
+  advance(now);
+}
+
+void Playout::interrupt(Time now) {
+  stop(std::min(now, deadline()));
+  phase_ = Phase::kInterrupted;
+  observer_.interrupted(now);
+}
+
+void Playout::showing(Time now, FrameIndex frame) {
+  const bool stopped = phase_ == Phase::kWaiting || phase_ == Phase::kPaused;
+  if (!screen_ || stopped || !screen_->show(frame, shown_)) return;
+  if (full_since_) {
+    if (!screen_->drained(next_)) return;
+    full_since_.reset();
+    if (phase_ == Phase::kPlaying) go_on(now);
+  } else if (phase_ == Phase::kPlaying && !stall_until_ && !gap_since_) {
+    course_.start += screen_->trim(now, now - course_.due(frame));
+  }
 }
 
 void Playout::hold() { held_until_ = last_picture_at_ + kScanSilence; }
 
 void Playout::advance(Time now) {
+  if (now - kFrozen > deadline()) return interrupt(now);
   if (phase_ == Phase::kPlaying) play(now);
   if (phase_ == Phase::kScanning) scan(now);
-  if (gap_since_ && now >= *gap_since_ + kInterruption && phase_ != Phase::kEnded) {
-    stop(now);
-    phase_ = Phase::kInterrupted;
-    observer_.interrupted(now);
-  }
+  if (gap_since_ && now >= *gap_since_ + kInterruption && phase_ != Phase::kEnded) interrupt(now);
+  if (full_since_ && now >= *full_since_ + kHeldAfter) phase_ = Phase::kHeld;
 }
 
 void Playout::play(Time now) {
-  while (next_ < course_.timeline.frames && course_.due(next_) <= now) {
+  while (!full_since_ && next_ < course_.timeline.frames && course_.due(next_) <= now) {
+    if (screen_ && next_ >= screen_->limit()) {
+      name_gap(now);
+      gap_since_.reset();
+      full_since_ = now;
+      return;
+    }
     const Holdings::Slot* slot = block_with(next_);
     const bool breaks_off = slot == nullptr && !gap_since_;
     if (breaks_off) {
@@ -73,12 +119,14 @@ void Playout::play(Time now) {
     }
     if (stall_until_) end_stall(std::min(now, *stall_until_));
 
-    const FrameIndex last = std::clamp(course_.frame_due(now), next_, last_in_block(next_));
+    FrameIndex last = std::clamp(course_.frame_due(now), next_, last_in_block(next_));
     if (slot != nullptr) {
+      if (screen_) last = std::min(last, screen_->limit() - 1);
       name_gap(now);
       present(*slot, next_, last, course_.due(next_), std::min(course_.due(last), now));
     } else {
       unnamed_ += last - next_ + 1;
+      if (screen_) screen_->pass_over(last - next_ + 1);
     }
     next_ = last + 1;
     if (breaks_off || last == last_in_block(last)) name_gap(now);
@@ -106,7 +154,7 @@ void Playout::scan(Time now) {
   }
   if (next_picture_ <= due && now >= last_picture_at_ + kScanSilence) {
     if (!gap_since_) gap_since_ = now;
-    observer_.gap(now, frame_of(due), 1, why_lost(course_.picture(due)));
+    report_gap(now, frame_of(due), 1, course_.picture(due));
     next_picture_ = due + 1;
     last_picture_at_ = now;
   }
@@ -131,8 +179,12 @@ void Playout::name_gap(Time now) {
   const FrameIndex count = std::exchange(unnamed_, 0);
   if (count == 0) return;
   const FrameIndex first = next_ - count;
-  observer_.gap(now, first, count,
-                why_lost({wire::Track::kPlay, course_.timeline.block_of(first)}));
+  report_gap(now, first, count, {wire::Track::kPlay, course_.timeline.block_of(first)});
+}
+
+void Playout::report_gap(Time now, FrameIndex first, FrameIndex count, Piece piece) {
+  gap_frames_ += count;
+  observer_.gap(now, first, count, why_lost(piece));
 }
 
 std::string_view Playout::why_lost(Piece piece) const {
@@ -152,6 +204,7 @@ void Playout::end_stall(Time now) {
   if (length <= Duration::zero()) return;
   stalls_.push_back({now, length});
   course_.start += length;
+  ++stalls_in_all_;
   observer_.stalled(now, next_, length);
 }
 
@@ -162,13 +215,30 @@ Time Playout::deadline() const {
     return std::min(held_until_ > scanned_at_ ? held_until_ : interruption, next_picture);
   }
   if (phase_ != Phase::kPlaying) return kNever;
+  if (full_since_) return *full_since_ + kHeldAfter;
   if (stall_until_) return *stall_until_;
   const bool may_stall = !gap_since_ && block_with(next_) == nullptr;
   return std::min(course_.due(every_frame_ || may_stall ? next_ : last_in_block(next_)),
                   interruption);
 }
 
+bool Playout::over() const {
+  if (phase_ != Phase::kEnded) return false;
+  return !screen_ ||
+         (screen_->named() && screen_->seen() + course_.timeline.frame_at(kLastMoment) >= shown_);
+}
+
+FrameIndex Playout::place() const {
+  const bool moving = phase_ == Phase::kPlaying || phase_ == Phase::kHeld ||
+                      phase_ == Phase::kScanning || phase_ == Phase::kEnded;
+  if (!screen_ || !moving) return next_;
+  if (!screen_->named()) return screen_->first();
+  if (course_.speed != 1) return screen_->seen();
+  return std::min(screen_->seen() + 1, course_.timeline.frames - 1);
+}
+
 FrameIndex Playout::on_screen(Time now) const {
+  if (screen_) return screen_->seen();
   if (phase_ != Phase::kPlaying || stall_until_ || now < course_.due(next_)) return shown_;
   if (block_with(next_) == nullptr) return shown_;
   return std::min(course_.frame_due(now), last_in_block(next_));

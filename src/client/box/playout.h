@@ -5,6 +5,7 @@
 
 #include "client/box/course.h"
 #include "client/box/observer.h"
+#include "client/box/screen_tracker.h"
 
 namespace kvod::box {
 
@@ -15,6 +16,7 @@ class Playout {
   enum class Phase : std::uint8_t {
     kWaiting,  // for the session's first frame
     kPlaying,
+    kHeld,  // the decoder has taken nothing for so long that the node should stop sending
     kPaused,
     kScanning,
     kRewound,  // a scan has reached the start
@@ -22,14 +24,20 @@ class Playout {
     kEnded,
   };
 
-  Playout(const Timeline& timeline, const Holdings& holdings, Observer& observer, bool every_frame);
+  Playout(const Timeline& timeline, const Holdings& holdings, Observer& observer, bool every_frame,
+          std::optional<Decoder> decoder = {});
 
-  void cue(FrameIndex frame) { next_ = shown_ = frame; }
+  void cue(FrameIndex frame);
   // Whether enough is held for the command to take effect.
   bool ready(const Command& command) const;
   // Ends whatever governs the picture; `begin` then hands it to the command.
   void stop(Time now);
   void begin(Time now, const Command& command);
+  // Goes on from kHeld, with all that the decoder has.
+  void go_on(Time now);
+  // Ends whatever governs the picture, until the session plays on by itself.
+  void interrupt(Time now);
+  void showing(Time now, FrameIndex frame);
   // Keeps a scan's picture on the screen for a while, so that play can go on from it. A scan
   // that has broken off already shows no more.
   void hold();
@@ -42,12 +50,20 @@ class Playout {
 
   Phase phase() const { return phase_; }
   bool in_gap() const { return gap_since_.has_value(); }
-  FrameIndex next() const { return next_; }  // where play goes on from
+  bool awaits_decoder() const { return full_since_.has_value(); }
+  // The film has ended, and the screen has come as far as it will.
+  bool over() const;
+  FrameIndex next() const { return next_; }  // to be presented
+  // Where a control goes on from. Behind a decoder that is short of `next`.
+  FrameIndex place() const;
   // Where film is still of use. In a gap the clock runs on, so what came at normal speed from the
   // next frame would all be too late.
   FrameIndex wanted_from() const;
   FrameIndex on_screen(Time now) const;
   void add_needs(Time now, Duration horizon, Needs& needs) const;
+
+  std::uint32_t stalls() const { return stalls_in_all_; }
+  std::uint32_t gap_frames() const { return gap_frames_; }
 
  private:
   struct Stall {
@@ -59,6 +75,7 @@ class Playout {
   void scan(Time now);
   void present(const Holdings::Slot& slot, FrameIndex first, FrameIndex last, Time first_at,
                Time last_at);
+  void report_gap(Time now, FrameIndex first, FrameIndex count, Piece piece);
   std::string_view why_lost(Piece piece) const;
   Duration stall_allowance(Time now);
   void end_stall(Time now);
@@ -68,6 +85,8 @@ class Playout {
   const Holdings& holdings_;
   Observer& observer_;
   bool every_frame_;
+  std::optional<ScreenTracker> screen_;
+  std::optional<Time> full_since_;  // the decoder
 
   Phase phase_ = Phase::kWaiting;
   Course course_;
@@ -82,6 +101,9 @@ class Playout {
   Time scanned_at_;
   Time last_picture_at_;
   Time held_until_;
+
+  std::uint32_t stalls_in_all_ = 0;
+  std::uint32_t gap_frames_ = 0;
 };
 
 }  // namespace kvod::box

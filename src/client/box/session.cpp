@@ -32,7 +32,7 @@ Session::Session(Time now, Setup setup, const Options& options, Uplink& uplink, 
       nodes_(std::move(setup.nodes)),
       holdings_(title_.timeline, options.buffer),
       intake_(title_, holdings_),
-      playout_(title_.timeline, holdings_, observer, options.every_frame),
+      playout_(title_.timeline, holdings_, observer, options.every_frame, options.decoder),
       saver_(id_, title_.id, uplink, observer) {
   if (setup.frame) {
     ask_admission(now, *setup.frame);

@@ -31,6 +31,7 @@ class Session {
   void skip(Time now, Seconds by);
   void jump(Time now, FrameIndex to);
   void bookmark(Time now);
+  void showing(Time now, FrameIndex frame);
   void close(Time now, CloseReason reason);
 
   void receive_media(Time now, Address from, ByteView datagram);

@@ -22,7 +22,8 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
           .access_nodes = std::move(nodes),
           .seed = os::fresh_seed(),
           .buffer = cluster.budgets.box_buffer_s,
-          .every_frame = true};
+          .every_frame = true,
+          .decoder = options.decoder};
 }
 
 io::Emulation emulation_of(const std::optional<line::Impairment>& impairment) {
@@ -87,6 +88,11 @@ void SetTop::press(Time now, Press press) {
       box_.close(now);
       break;
   }
+  port_.refresh();
+}
+
+void SetTop::showing(Time now, FrameIndex frame) {
+  box_.showing(now, frame);
   port_.refresh();
 }
 

@@ -18,12 +18,14 @@ class SetTop {
     auth::Token token;
     std::optional<std::uint32_t> home;     // its access node; by default the subscriber decides
     std::optional<line::Impairment> line;  // emulated, in both directions
+    std::optional<box::Decoder> decoder;
   };
 
   SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& options, Screen& screen);
 
   void open(Time now, std::string title, std::optional<FrameIndex> frame);
   void press(Time now, Press press);
+  void showing(Time now, FrameIndex frame);  // needs Options::decoder
 
   // Pauses for a screen that has fallen behind, so that it misses nothing. `release` goes on as
   // before, unless the viewer has pressed something since.

@@ -1,0 +1,128 @@
+// The viewer's place: nothing is saved, and no control acts, beyond what reached the screen.
+#include "client/box/test_field.h"
+
+namespace kvod::box::test {
+namespace {
+
+using testing::Each;
+using testing::Le;
+
+class BehindADecoder : public Field {
+ protected:
+  void open(FrameIndex frame) {
+    Options with_decoder = options();
+    with_decoder.decoder = Decoder{};
+    home = &watch(with_decoder, frame);
+  }
+
+  // Shows its first frame 300 ms after it was handed over, and the rest by a clock of its own.
+  void decode(Duration length, Duration frame_time = 40ms) {
+    for (const Time until = now + length; now < until; run(1ms)) {
+      if (home->frames.empty()) continue;
+      const auto [handed_at, frame] = home->frames.front();
+      if (!next_show) next_show = std::max(now, handed_at + 300ms);
+      if (now < *next_show) continue;
+      delay = now - handed_at;
+      *next_show += frame_time;
+      home->frames.pop_front();
+      home->box.showing(now, on_screen = frame);
+    }
+  }
+  void flush() {
+    home->frames.clear();
+    next_show.reset();
+  }
+
+  Home* home = nullptr;
+  std::optional<Time> next_show;
+  FrameIndex on_screen = 0;
+  Duration delay{};
+};
+
+TEST_F(BehindADecoder, ControlsAndSavesActOnTheFrameOnTheScreen) {
+  open(100);
+  decode(3s);
+  ASSERT_GE(home->frames.size(), 7);
+  home->box.bookmark(now);
+  EXPECT_EQ(home->saves.back(), on_screen);
+  home->box.pause(now);
+  EXPECT_EQ(home->effects.back().frame, on_screen + 1);
+
+  flush();
+  run(1s);
+  home->box.play(now);
+  run(200ms);
+  EXPECT_EQ(home->frames.front().second, on_screen + 1);
+
+  decode(2s);
+  home->box.skip(now, 10);
+  run(300ms);
+  EXPECT_EQ(home->effects.back().frame, on_screen + 251);
+  home->box.showing(now, on_screen + 1);  // a late report of the old picture
+  home->box.close(now);
+  EXPECT_EQ(home->saves.back(), on_screen + 251);
+}
+
+TEST_F(BehindADecoder, TheLibraryKeepsToAClockThatRunsSlowOrFast) {
+  open(0);
+  for (const Duration frame_time : {40'020us, 39'980us}) {
+    decode(200s, frame_time);  // 100 ms adrift, if nothing were done
+    EXPECT_NEAR(to_seconds(delay), 0.3, 0.02);
+  }
+  EXPECT_EQ(home->stalls + home->lost_frames, 0);
+}
+
+TEST_F(BehindADecoder, APlayerThatStopsIsNeitherPlayedToNorSavedFurther) {
+  open(0);
+  decode(3s);
+  run(10s);
+  const std::uint64_t sent = home->film_packets;
+  run(30s);
+  EXPECT_EQ(home->film_packets, sent);
+  EXPECT_LE(home->frames.size(), 50);
+  EXPECT_THAT(home->saves, Each(Le(on_screen)));
+  EXPECT_EQ(home->box.state(), State::kPlaying);
+
+  const FrameIndex stopped_at = on_screen;
+  next_show.reset();
+  decode(10s);
+  EXPECT_EQ(on_screen, stopped_at + 250);
+  EXPECT_EQ(home->stalls + home->lost_frames, 0);
+  EXPECT_THAT(home->effects, testing::IsEmpty());
+}
+
+TEST_F(BehindADecoder, TheFilmEndsOnlyWhenTheScreenHasReachedItsEnd) {
+  open(kTimeline.frames - 40);
+  run(5s);
+  EXPECT_FALSE(home->ending);
+  decode(2s);
+  EXPECT_EQ(home->ending, CloseReason::kEnd);
+  EXPECT_EQ(home->saves.back(), 0);
+}
+
+TEST_F(Field, AFrozenBoxPlaysOnFromWhereItWas) {
+  Home& home = watch(options(), kTimeline.frames - 500);
+  run(3s);
+  const FrameIndex last = home.frames.back().second;
+  home.frames.clear();
+  home.stopped = true;
+  run(30s);
+  home.stopped = false;
+  run(2s);
+  EXPECT_FALSE(home.ending);
+  ASSERT_TRUE(home.unharmed());
+  EXPECT_EQ(home.frames.front().second, last + 1);
+  EXPECT_EQ(home.saves.back(), last + 1);
+}
+
+TEST_F(Field, AnEndingThatWasLostIsNotTakenForSeen) {
+  Home& home = watch(options(), kTimeline.frames - 250);
+  run(2s);
+  home.line_loss = loses_film;
+  run(12s);
+  ASSERT_EQ(home.ending, CloseReason::kEnd);
+  EXPECT_EQ(home.saves.back(), home.frames.back().second);
+}
+
+}  // namespace
+}  // namespace kvod::box::test

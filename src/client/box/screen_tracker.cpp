@@ -1,0 +1,39 @@
+#include "client/box/screen_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace kvod::box {
+namespace {
+
+// One part in this many: far more than two crystals differ, and too little to be seen.
+constexpr int kMostTrim = 1000;
+
+}  // namespace
+
+ScreenTracker::ScreenTracker(const Timeline& timeline, Decoder decoder)
+    : delay_(to_duration(decoder.delay)),
+      capacity_(timeline.frame_at(decoder.capacity) + 1),
+      slack_(std::max<FrameIndex>(1, timeline.frame_at((decoder.capacity - decoder.delay) / 2))) {}
+
+void ScreenTracker::restart(Time now, FrameIndex first) {
+  first_ = first;
+  limit_ = first + capacity_;
+  named_ = false;
+  trimmed_at_ = now;
+}
+
+bool ScreenTracker::show(FrameIndex frame, FrameIndex handed) {
+  if (frame < std::min(first_, handed) || frame > std::max(first_, handed)) return false;
+  seen_ = frame;
+  named_ = true;
+  limit_ = std::max(limit_, frame + capacity_);
+  return true;
+}
+
+Duration ScreenTracker::trim(Time now, Duration lag) {
+  const Duration most = (now - std::exchange(trimmed_at_, now)) / kMostTrim;
+  return std::clamp(lag - delay_, -most, most);
+}
+
+}  // namespace kvod::box

@@ -1,0 +1,161 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "base/core/random.h"
+#include "client/box/box.h"
+#include "service/access/test_cluster.h"
+#include "service/store/memory_store.h"
+
+// For tests: real boxes and several real access nodes, in virtual time, on links that can go bad.
+namespace kvod::box::test {
+
+using namespace std::chrono_literals;
+using access::test::Cluster;
+using access::test::kTimeline;
+
+// Says whether a datagram to or from `peer` is lost.
+using Loss = std::function<bool(Address peer, ByteView datagram)>;
+
+inline bool is_film(ByteView datagram) { return wire::kind_of(datagram) == wire::Kind::kMedia; }
+inline bool loses_film(Address /*peer*/, ByteView datagram) { return is_film(datagram); }
+inline bool loses_all(Address /*peer*/, ByteView /*datagram*/) { return true; }
+inline Loss loses(double share) {
+  return [share, random = Random(1)](Address, ByteView) mutable {
+    return random.between(0, 1) < share;
+  };
+}
+
+class Node final : public access::test::Host {
+ public:
+  Node(Cluster& cluster, std::uint32_t id, store::MemoryStore& store, const std::string& hub,
+       double streams)
+      : Host(cluster, {0x0A030001 + id, 1}), store_(store) {
+    cluster.directory.access_nodes[AccessId{id}] = {address, {0xEF010001 + id, 1}, hub};
+    logic.emplace(access::Config{.id = AccessId{id},
+                                 .streams = streams,
+                                 .synch_buffer = 1000,
+                                 .box_buffer = 8,
+                                 .bitrate_kbps = access::test::kBitrateKbps,
+                                 .groups = {{0xEF020000 + 1000 * id, 1}, 100},
+                                 .cluster_key = cluster.keys.cluster,
+                                 .token_key = cluster.keys.billing,
+                                 .seed = 100 + id},
+                  cluster.directory, *this, store_);
+    endpoint = &*logic;
+  }
+
+  using Host::send;
+  void send(Address to, ByteView datagram) override {
+    const bool to_server = wire::kind_of(datagram) == wire::Kind::kLink;
+    if (to_server || !plant_loss || !plant_loss(to, datagram)) Host::send(to, datagram);
+  }
+  access::Status status() const { return logic->status(cluster.now); }
+
+  Loss plant_loss;
+  std::optional<access::AccessNode> logic;
+
+ private:
+  store::MemoryStore::Client store_;
+};
+
+// A box, its line, and a record of what its viewer got.
+class Home final : public access::test::Host, Observer, wire::Endpoint {
+ public:
+  Home(Cluster& cluster, Options options)
+      : Host(cluster, {0x0A040000 + static_cast<std::uint32_t>(cluster.hosts.size()), 1}),
+        box(std::move(options), *this, *this) {
+    endpoint = this;
+  }
+
+  bool unharmed() const { return stalls == 0 && lost_frames == 0 && !frames.empty(); }
+
+  Box box;
+  Loss line_loss;
+  std::uint64_t film_packets = 0;  // that entered its line
+
+  std::deque<std::pair<Time, FrameIndex>> frames;
+  std::vector<Command> effects;
+  std::vector<FrameIndex> saves;
+  std::vector<AccessId> nodes;  // that have served it, in order
+  int stalls = 0;
+  FrameIndex lost_frames = 0;
+  int interruptions = 0;
+  std::optional<CloseReason> ending;
+
+ private:
+  void receive(Time now, Address from, ByteView datagram) override {
+    film_packets += is_film(datagram) ? 1 : 0;
+    if (!line_loss || !line_loss(from, datagram)) box.receive(now, from, datagram);
+  }
+  void advance(Time now) override { box.advance(now); }
+  Time deadline() const override { return box.deadline(); }
+
+  void admitted(Time /*now*/, const Title& /*title*/, FrameIndex /*frame*/,
+                std::span<const FrameIndex> /*bookmarks*/, AccessId node) override {
+    nodes.push_back(node);
+  }
+  void moved(Time /*now*/, AccessId node) override { nodes.push_back(node); }
+  void closed(Time /*now*/, CloseReason reason) override { ending = reason; }
+  void took_effect(Time /*now*/, const Command& command) override { effects.push_back(command); }
+  void presented(const FrameRun& run) override {
+    for (FrameIndex frame = run.first; frame <= run.last; ++frame) {
+      frames.emplace_back(run.last_at, frame);
+    }
+  }
+  void gap(Time /*now*/, FrameIndex /*first*/, FrameIndex count,
+           std::string_view /*reason*/) override {
+    lost_frames += count;
+  }
+  void stalled(Time /*now*/, FrameIndex /*frame*/, Duration /*held*/) override { ++stalls; }
+  void interrupted(Time /*now*/) override { ++interruptions; }
+  void saving(Time /*now*/, std::uint64_t /*id*/, FrameIndex frame, SaveKind /*kind*/) override {
+    saves.push_back(frame);
+  }
+};
+
+// It begins with access nodes 0, 1 and 2, in place of the one that a Cluster has.
+class Field : public testing::Test, public Cluster {
+ protected:
+  Field() {
+    node_host.stopped = true;
+    for (int count = 0; count < 3; ++count) add_node();
+    run(500ms);
+  }
+
+  Node& add_node(const std::string& hub = "", double streams = 100) {
+    return nodes.emplace_back(*this, nodes.size(), store_, hub, streams);
+  }
+
+  // A new subscriber's, whose box knows only its home.
+  Options options(std::size_t home = 0) {
+    const auth::Claim claim{SubscriberId{++subscribers_}, auth::WallTime(24h)};
+    return {.token = auth::Token::issue(keys, claim).to_string(),
+            .access_nodes = {nodes[home].address},
+            .seed = subscribers_,
+            .buffer = 8,
+            .every_frame = true};
+  }
+
+  Home& watch(Options options, std::optional<FrameIndex> frame = 0) {
+    Home& home = homes.emplace_back(*this, std::move(options));
+    home.box.open(now, "film", frame);
+    return home;
+  }
+
+ private:
+  void after(Duration delay, std::function<void(Time)> task) {
+    next_tick.emplace_back([this, delay, task = std::move(task)] {
+      delay <= 1ms ? task(now) : after(delay - 1ms, task);
+    });
+  }
+
+  store::MemoryStore store_{std::bind_front(&Field::after, this), 1};
+  std::uint64_t subscribers_ = 0;
+
+ protected:
+  std::deque<Node> nodes;
+  std::deque<Home> homes;
+};
+
+}  // namespace kvod::box::test
