@@ -15,7 +15,7 @@ SO_TIMESTAMP = 29
 SERVERS = bytes([10, 1])
 IP_AT = 14
 MEDIA = struct.Struct(">BBBxiQIHxx")
-MOST_PAYLOAD = 1424
+MOST_PAYLOAD = 1384
 
 
 def media_packets(frame: bytes) -> Iterator[dict[str, object]]:

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
 
@@ -14,6 +15,10 @@ namespace {
 namespace endian = boost::endian;
 
 constexpr std::array<char, 8> kMagic{'K', 'V', 'O', 'D', 'F', 'I', 'L', 'M'};
+
+// Version 1 differs only in its longer datagrams, which needed an MTU of 1,500.
+constexpr std::uint32_t kFirstVersion = 1;
+constexpr std::size_t kFirstMaxPayload = 1424;
 
 struct Header {
   std::array<char, 8> magic = kMagic;
@@ -48,8 +53,8 @@ Header parse_header(const Bytes& bytes) {
   Header header;
   std::memcpy(static_cast<void*>(&header), bytes.data(), sizeof header);
   if (header.magic != kMagic) throw Error("not an asset");
-  if (header.version != AssetIndex::kVersion) {
-    throw Error("the asset has format version {}, and this program reads version {}",
+  if (header.version < kFirstVersion || header.version > AssetIndex::kVersion) {
+    throw Error("the asset has format version {}, and this program reads up to version {}",
                 header.version.value(), AssetIndex::kVersion);
   }
   if (header.checksum != checksum_of(header)) throw Error("the asset's header is damaged");
@@ -64,6 +69,31 @@ wire::BlockName name_of(TitleId title, std::size_t entry) {
   return {title, static_cast<wire::Track>(entry % 2), static_cast<BlockIndex>(entry / 2)};
 }
 
+// Lays the payloads of a block of version 1 end to end again, in the wire's shorter datagrams.
+wire::BlockRef recut(const AssetIndex::Entry& entry, ByteView stored) {
+  auto block = std::make_shared<wire::Block>(entry.name, entry.shape);
+  const std::size_t old_payload = entry.payload();
+  const std::size_t new_payload = entry.shape.payload();
+  std::ranges::fill(block->payload(block->count() - 1), 0);
+  for (std::size_t at = 0, run = 0; at < entry.shape.bytes; at += run) {
+    run = std::min(
+        {old_payload - at % old_payload, new_payload - at % new_payload, entry.shape.bytes - at});
+    std::copy_n(&stored[at + (at / old_payload + 1) * wire::kHeaderBytes], run,
+                &block->payload(at / new_payload)[at % new_payload]);
+  }
+  return block;
+}
+
+wire::BlockRef read_first_version(const File& file, const AssetIndex::Entry& entry) {
+  constexpr std::size_t kSector = File::kSectorBytes;
+  const auto memory = std::make_unique_for_overwrite<std::uint8_t[]>(entry.size() + 3 * kSector);
+  const std::size_t lead =
+      kSector - reinterpret_cast<std::uintptr_t>(memory.get()) % kSector + entry.offset % kSector;
+  const std::span stored(&memory[lead], entry.size());
+  file.read_sectors(entry.offset, stored);
+  return entry.matches(stored) ? recut(entry, stored) : nullptr;
+}
+
 }  // namespace
 
 bool AssetIndex::Entry::matches(ByteView datagrams) const {
@@ -73,6 +103,7 @@ bool AssetIndex::Entry::matches(ByteView datagrams) const {
 AssetIndex AssetIndex::read(const Source& source) {
   const Header header = parse_header(source(0, sizeof(Header)));
   AssetIndex index;
+  index.version_ = header.version;
   index.title_ = TitleId{header.title.value()};
   index.timeline_ = timeline_of(header);
 
@@ -107,7 +138,8 @@ void AssetIndex::write(File& file) const {
     const Row row{places_[entry].shape.bytes, places_[entry].checksum};
     std::memcpy(&rows[entry * sizeof row], &row, sizeof row);
   }
-  Header header{.frames_per_block = timeline_.frames_per_block,
+  Header header{.version = version_,
+                .frames_per_block = timeline_.frames_per_block,
                 .title = raw(title_),
                 .frames = timeline_.frames,
                 .rate_num = timeline_.rate_num,
@@ -124,7 +156,10 @@ std::uint64_t AssetIndex::file_bytes() const { return index_offset() + entries()
 
 AssetIndex::Entry AssetIndex::operator[](std::size_t entry) const {
   const Place& place = places_.at(entry);
-  return {name_of(title_, entry), place.shape, place.offset, place.checksum};
+  const std::size_t packets = version_ == kFirstVersion
+                                  ? (place.shape.bytes + kFirstMaxPayload - 1) / kFirstMaxPayload
+                                  : place.shape.packets();
+  return {name_of(title_, entry), place.shape, place.offset, place.checksum, packets};
 }
 
 std::size_t AssetIndex::entry_of(wire::BlockName name) {
@@ -133,6 +168,7 @@ std::size_t AssetIndex::entry_of(wire::BlockName name) {
 
 wire::BlockRef AssetIndex::read_block(const File& file, std::size_t entry) const {
   const Entry wanted = (*this)[entry];
+  if (version_ == kFirstVersion) return read_first_version(file, wanted);
   const wire::Block::InSectors place{File::kSectorBytes, wanted.offset};
   auto block = std::make_shared<wire::Block>(place, wanted.name, wanted.shape);
   file.read_sectors(wanted.offset, block->datagrams());

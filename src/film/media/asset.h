@@ -18,14 +18,16 @@ class AssetIndex {
     wire::Shape shape;
     std::uint64_t offset = 0;
     std::uint64_t checksum = 0;
+    std::size_t packets = 0;  // as it is cut in the file, which in version 1 is not as on the wire
 
-    std::size_t size() const { return shape.packets() * shape.datagram(); }
+    std::size_t payload() const { return (shape.bytes + packets - 1) / packets; }
+    std::size_t size() const { return packets * (wire::kHeaderBytes + payload()); }
     bool matches(ByteView datagrams) const;
   };
   // Returns exactly that part of a file, or throws Error.
   using Source = std::function<Bytes(std::uint64_t offset, std::size_t bytes)>;
 
-  static constexpr std::uint32_t kVersion = 1;
+  static constexpr std::uint32_t kVersion = 2;
   static constexpr BlockIndex kMaxBlocks = 1 << 19;  // a day and a half of the shortest
 
   // Both throw Error, saying what is wrong, unless the header and index are sound.
@@ -44,7 +46,7 @@ class AssetIndex {
   Entry operator[](std::size_t entry) const;
   static std::size_t entry_of(wire::BlockName name);
 
-  // Null if the bytes in the file are not that block.
+  // The block as it goes on the wire. Null if the bytes in the file are not that block.
   wire::BlockRef read_block(const File& file, std::size_t entry) const;
 
  private:
@@ -58,6 +60,7 @@ class AssetIndex {
   void append(wire::Shape shape, std::uint64_t checksum);
   std::uint64_t index_offset() const;
 
+  std::uint32_t version_ = kVersion;
   TitleId title_{};
   Timeline timeline_;
   std::vector<Place> places_;

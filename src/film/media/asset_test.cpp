@@ -15,7 +15,8 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
-const std::filesystem::path kSample = KVOD_SOURCE_DIR "/tests/samples/version-1.asset";
+const std::filesystem::path kSamples = KVOD_SOURCE_DIR "/tests/samples";
+const std::filesystem::path kSample = kSamples / "version-1.asset";
 constexpr TitleId kSampleTitle{0x0123456789ABCDEF};
 
 AssetIndex read_index(const Bytes& file) {
@@ -41,7 +42,29 @@ TEST(Asset, TheStoredSampleOfVersionOneOpens) {
 TEST(Asset, IsStillWrittenAsTheStoredSampleWas) {
   const TemporaryFolder folder;
   write_asset(folder / "film", kSampleTitle, 3, 800);
-  EXPECT_EQ(contents_of(folder / "film"), contents_of(kSample));
+  EXPECT_EQ(contents_of(folder / "film"), contents_of(kSamples / "version-2.asset"));
+}
+
+// The released program wrote this one. Its blocks are long enough to be cut differently now.
+TEST(Asset, VersionOneIsReadAsTheVeryDatagramsOfVersionTwo) {
+  const TemporaryFolder folder;
+  write_asset(folder / "film", kSampleTitle, 2, 21'000);
+  const File old_file(kSamples / "version-1-long.asset", File::Mode::kRead);
+  const File new_file(folder / "film", File::Mode::kRead);
+  const AssetIndex old_index = AssetIndex::read(old_file);
+  const AssetIndex new_index = AssetIndex::read(new_file);
+  ASSERT_LT(old_index[0].packets, new_index[0].packets);
+  for (std::size_t entry = 0; entry < new_index.entries(); ++entry) {
+    const wire::BlockRef block = old_index.read_block(old_file, entry);
+    EXPECT_LE(block->datagram(0).size() + 28, 1460);
+    EXPECT_TRUE(new_index[entry].matches(block->datagrams())) << entry;
+  }
+
+  // A copy is refilled under the index of its source, and must stay version 1.
+  std::filesystem::copy_file(kSamples / "version-1-long.asset", folder / "copy");
+  File copy(folder / "copy", File::Mode::kWrite);
+  old_index.write(copy);
+  EXPECT_EQ(contents_of(folder / "copy"), contents_of(kSamples / "version-1-long.asset"));
 }
 
 TEST(Asset, EveryChangedMissingOrExtraByteIsFound) {
@@ -63,8 +86,8 @@ TEST(Asset, EveryChangedMissingOrExtraByteIsFound) {
 
 TEST(Asset, ALaterVersionIsNamed) {
   Bytes file = contents_of(kSample);
-  file[11] = 2;
-  EXPECT_THAT([&] { read_index(file); }, ThrowsMessage<Error>(HasSubstr("format version 2")));
+  file[11] = 3;
+  EXPECT_THAT([&] { read_index(file); }, ThrowsMessage<Error>(HasSubstr("format version 3")));
 }
 
 // The checksums are put right after each mutation, so that it reaches the checks behind them.

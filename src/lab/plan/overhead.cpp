@@ -9,7 +9,7 @@
 namespace kvod::lab::plan {
 namespace {
 
-constexpr double kGroupPackets = 128;
+constexpr double kGroupPackets = 132;
 // Parity rises until about this many of a group's riders still have to ask.
 constexpr double kAskersPerGroup = 0.07;
 constexpr double kKeyFrameWeight = 5;

@@ -19,7 +19,7 @@ using cluster::Cluster;
 using cluster::Node;
 using cluster::Role;
 
-constexpr int kMtu = 1500;
+constexpr int kMtu = wire::kPathMtu;
 constexpr double kWithHeaders = 1.1;  // bytes on an Ethernet for each byte of film
 constexpr Duration kListenFor = std::chrono::seconds(2);
 

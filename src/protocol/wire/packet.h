@@ -17,8 +17,10 @@ inline constexpr std::uint8_t kMediaVersion = 1;
 enum class Kind : std::uint8_t { kMedia = 1, kLink = 2, kSession = 3, kBeacon = 4, kRelay = 5 };
 std::optional<Kind> kind_of(ByteView datagram);
 
-// 24 bytes under what a 1,500-byte MTU allows, which leaves room for a relay's header.
-inline constexpr std::size_t kMaxDatagram = 1448;
+// The least that every path must carry: what some clouds and tunnels leave of an Ethernet's 1,500.
+inline constexpr std::size_t kPathMtu = 1460;
+inline constexpr std::size_t kMaxDatagram =
+    kPathMtu - 28 - 24;  // less IP, UDP and a relay's header
 inline constexpr std::size_t kHeaderBytes = 24;
 inline constexpr std::size_t kMaxPayload = kMaxDatagram - kHeaderBytes;
 inline constexpr std::size_t kMaxBlockBytes = std::size_t{4} << 20;
