@@ -50,6 +50,7 @@ struct Node {
     return {address.ip, static_cast<std::uint16_t>(address.port + 1)};
   }
   std::filesystem::path folder;  // absolute; all that the node keeps on disk
+  std::string hub;               // of an access node: its boxes reach only the nodes with the same
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).
@@ -104,7 +105,7 @@ struct Cluster {
   std::filesystem::path keys;  // absolute; the file of the cluster's credentials
   Budgets budgets;
   Hop core{.first_group = {0xEF400000, 7430}};   // 239.64.0.0
-  Hop plant{.first_group = {0xEF800000, 7431}};  // 239.128.0.0
+  Hop plant{.first_group = {0xEF800100, 7431}};  // 239.128.1.0
   int send_workers = 4;                          // threads, on each server and access node
   int receive_workers = 2;                       // on each access node
   int nap_ms = 1;               // for which a node that has caught up lets work gather

@@ -52,7 +52,10 @@ toml::table to_toml(const line::Impairment& line) {
                      {"jitter_ms", line.jitter_ms},
                      {"reorder", line.reorder},
                      {"duplicate", line.duplicate},
-                     {"join_ms", line.join_ms}};
+                     {"join_ms", line.join_ms},
+                     {"leave_ms", line.leave_ms},
+                     {"queue_kb", line.queue_kb},
+                     {"multicast", line.multicast}};
 }
 
 toml::table to_toml(const Cluster& cluster) {
@@ -77,6 +80,7 @@ toml::table to_toml(const Cluster& cluster) {
     list.as_array()->push_back(toml::table{{"id", node.name.id},
                                            {"address", node.address.to_string()},
                                            {"folder", path_text(cluster, node.folder)}});
+    if (!node.hub.empty()) list.as_array()->back().as_table()->insert("hub", node.hub);
   }
   return root;
 }

@@ -10,13 +10,17 @@
 
 namespace kvod::wire {
 
-// Every datagram begins with the version and then its kind.
-inline constexpr std::uint8_t kVersion = 1;
+// Every datagram begins with a version and then its kind. Assets store media packets as they go on
+// the wire, so those have a version of their own, which moves only when their layout does.
+inline constexpr std::uint8_t kVersion = 2;
+inline constexpr std::uint8_t kMediaVersion = 1;
 enum class Kind : std::uint8_t { kMedia = 1, kLink = 2, kSession = 3, kBeacon = 4, kRelay = 5 };
 std::optional<Kind> kind_of(ByteView datagram);
 
-// 24 bytes under what a 1,500-byte MTU allows, which leaves room for a relay's header.
-inline constexpr std::size_t kMaxDatagram = 1448;
+// The least that every path must carry: what some clouds and tunnels leave of an Ethernet's 1,500.
+inline constexpr std::size_t kPathMtu = 1460;
+inline constexpr std::size_t kMaxDatagram =
+    kPathMtu - 28 - 24;  // less IP, UDP and a relay's header
 inline constexpr std::size_t kHeaderBytes = 24;
 inline constexpr std::size_t kMaxPayload = kMaxDatagram - kHeaderBytes;
 inline constexpr std::size_t kMaxBlockBytes = std::size_t{4} << 20;
