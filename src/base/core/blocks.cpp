@@ -2,6 +2,8 @@
 
 namespace kvod {
 
+BlockSet::BlockSet() = default;
+
 BlockIndex BlockSet::size() const {
   BlockIndex size = 0;
   for (const BlockRange run : runs_) size += run.size();

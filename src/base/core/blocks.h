@@ -29,7 +29,7 @@ struct BlockRange {
 // A set of blocks, which is nearly always a few runs. It iterates over them in order.
 class BlockSet {
  public:
-  BlockSet() = default;
+  BlockSet();  // not inline, or GCC takes the unused runs for uninitialized values
   BlockSet(BlockRange range) { insert(range); }  // a range is a set
 
   auto begin() const { return runs_.begin(); }

@@ -31,6 +31,8 @@ class Lease {
   ~Lease();
 
   double rate() const;
+  // The booking then stands until its time is over.
+  void let_run() && { ledger_ = nullptr; }
 
  private:
   friend class Ledger;

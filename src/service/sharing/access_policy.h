@@ -145,6 +145,11 @@ class AccessPolicy {
 
  private:
   class State;
+  template <typename Event>
+  void apply(Time now, const Event& event);
+  template <typename Event>
+  void apply(Time now, ViewerId viewer, const Event& event);
+
   std::unique_ptr<State> state_;
 };
 

@@ -1,0 +1,52 @@
+#include "service/capacity/budget.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/core/error.h"
+
+namespace kvod::capacity {
+namespace {
+
+constexpr double kHeadroom = 0.01;
+constexpr double kSlowestStart = 0.5;
+constexpr double kRounding = 1e-6;
+
+}  // namespace
+
+void Budget::advance(Time now) {
+  lasting_.advance(now);
+  starts_.advance(now);
+  standby_.advance(now);
+}
+
+bool Budget::admits(Priority priority, double before) const {
+  return reserved() <= std::max(before, ceiling(priority)) + kRounding;
+}
+
+bool Budget::is_overdrawn() const { return unleased() < -kRounding; }
+
+bool Budget::can_start() const { return unleased() >= kSlowestStart; }
+
+Start Budget::start(Time now, Seconds film, double most_rate) {
+  ensure(can_start(), "a start is leased only from what is free");
+  const double rate = std::floor(std::min(most_rate, unleased()) * 100) / 100;
+  const Time until = now + to_duration(film / rate);
+  starts_.book({rate, now, until}).let_run();
+  return {rate, until};
+}
+
+// Demand for controls is Poisson, so a small node needs a larger share for the same odds.
+double Budget::pool() const {
+  const double unharmed = std::max(0.0, streams_ - for_failure_);
+  return std::max(unharmed * pool_share_, std::sqrt(unharmed) / 2);
+}
+
+double Budget::ceiling(Priority priority) const {
+  const double usable = streams_ - std::max(kSlowestStart, kHeadroom * streams_);
+  if (priority == Priority::kFailover) return usable;
+  const double unharmed = usable - for_failure_;
+  return priority == Priority::kControl ? unharmed : unharmed - pool() - standby_.peak();
+}
+
+}  // namespace kvod::capacity

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "service/capacity/ledger.h"
+#include "service/capacity/priority.h"
+
+namespace kvod::capacity {
+
+// The lease on which a stream that has just begun builds its rider's lead.
+struct Start {
+  double rate = 0;
+  Time until;
+};
+
+// One node's link, in streams, and who may lease how much of it. From the top down:
+//
+//   headroom    only for starts, so that a full node can still build a lead
+//   a failure   for the viewers of a peer that dies
+//   the pool    for controls
+//   standby     for viewers who have just paused
+//   the rest    for newcomers
+//
+// Starts are brief, so they may use whatever is free in any layer.
+class Budget {
+ public:
+  static constexpr Duration kStandby = std::chrono::seconds(40);
+
+  Budget(double streams, double pool_share) : streams_(streams), pool_share_(pool_share) {}
+
+  void advance(Time now);
+  void set_streams(double streams) { streams_ = streams; }
+  void keep_for_failure(double streams) { for_failure_ = streams; }
+
+  // The caller checks afterwards, with `admits`, and gives the lease up if the answer is no.
+  [[nodiscard]] Lease book(const Booking& booking) { return lasting_.book(booking); }
+  // Whether what is booked now may stand, where `before` was reserved. A change that does not raise
+  // the peak always may.
+  bool admits(Priority priority, double before) const;
+  // Starts can hold what `admits` would allow, but only for a moment.
+  bool is_overdrawn() const;
+
+  // At `most_rate`, or at what is free. It needs `can_start`, and cannot be given back.
+  Start start(Time now, Seconds film, double most_rate);
+  bool can_start() const;
+  [[nodiscard]] Lease stand_by(Time now) { return standby_.book({1, now, now + kStandby}); }
+
+  double streams() const { return streams_; }
+  double reserved() const { return lasting_.peak(); }
+  double starting() const { return starts_.peak(); }
+  double ceiling(Priority priority) const;
+  double free_for(Priority priority) const { return ceiling(priority) - reserved(); }
+  double pool() const;
+
+ private:
+  double unleased() const { return streams_ - reserved() - starting(); }
+
+  double streams_;
+  double pool_share_;
+  double for_failure_ = 0;
+  Ledger lasting_{std::chrono::milliseconds(250)};
+  Ledger starts_{std::chrono::milliseconds(20)};
+  Ledger standby_{std::chrono::seconds(1)};
+};
+
+}  // namespace kvod::capacity

@@ -1,0 +1,207 @@
+#include "service/sharing/access/feeds.h"
+
+namespace kvod::sharing {
+namespace {
+
+constexpr Duration kShunFor = std::chrono::seconds(10);
+
+Feed& find(Film& film, FeedId id) { return *std::ranges::find(film.feeds, id, &Feed::id); }
+
+}  // namespace
+
+bool Feeds::order(Film& film, Feed feed, Time now) {
+  if (feed.stream != StreamId{} || feed.use == Use::kStandby) {
+    if (!servers_.is_up(feed.server)) return false;
+    ask(film, feed);
+  } else {
+    feed.untried = servers_.rank(film, now);
+    if (!ask_next(film, feed, now)) return false;
+  }
+  film.feeds.push_back(std::move(feed));
+  return true;
+}
+
+bool Feeds::order(Film& film, const Sources& sources, Priority priority, FeedId replaces, Time now) {
+  bool all = true;
+  for (const Source& source : sources.all()) {
+    if (source.wanted.empty()) continue;
+    const BlockSet missing = source.wanted - source.subscribed;
+    const BlockSet leading = missing & source.leading;
+    for (const Use use : {Use::kLead, Use::kFollow}) {
+      const BlockSet blocks = use == Use::kLead ? leading : missing - leading;
+      if (blocks.empty()) continue;
+      all &= order(film,
+                   {.use = use,
+                    .priority = priority,
+                    .server = source.server,
+                    .stream = source.stream,
+                    .phase = source.phase,
+                    .blocks = blocks,
+                    .leading = use == Use::kLead ? blocks : BlockSet{},
+                    .replaces = replaces},
+                   now);
+    }
+  }
+  return all;
+}
+
+bool Feeds::ask_next(Film& film, Feed& feed, Time now) {
+  std::erase_if(feed.untried, [this](ServerId server) { return !servers_.is_up(server); });
+  if (feed.state == Feed::State::kMoving) feed.blocks = feed.blocks & film.coming(feed.phase, now);
+  if (feed.untried.empty()) return false;
+  feed.server = feed.untried.back();
+  feed.untried.pop_back();
+  servers_.count_one_more(feed.server);
+  ask(film, feed);
+  return true;
+}
+
+// Each ask has a new id, so that a late answer to an earlier one finds nothing.
+void Feeds::ask(Film& film, Feed& feed) {
+  films_.erase(feed.id);
+  do {
+    last_id_ = FeedId{raw(last_id_) + 1};
+  } while (last_id_ == FeedId{} || !films_.emplace(last_id_, &film).second);
+  feed.id = last_id_;
+  feed.in_flight = true;
+  const bool moving = feed.state == Feed::State::kMoving;
+  effects_.send(feed.server, Subscribe{.feed = feed.id,
+                                       .title = film.id,
+                                       .track = feed.track,
+                                       .use = feed.use,
+                                       .stream = moving ? StreamId{} : feed.stream,
+                                       .blocks = feed.blocks,
+                                       .phase = feed.phase,
+                                       .priority = feed.priority,
+                                       .replaces = feed.replaces,
+                                       .unicast = unicast_});
+}
+
+void Feeds::trim(Film& film, const Sources& sources, Time now) {
+  for (Feed& feed : film.feeds) {
+    const Source* source = feed.use == Use::kFill ? nullptr : sources.of(feed);
+    if (source == nullptr) continue;
+    const BlockRange coming = feed.is_sure() ? film.coming(feed.phase, now) : film.all();
+    const BlockSet had = feed.blocks & coming;
+    feed.blocks = had & source->wanted;
+    BlockSet leading = feed.blocks & source->leading;
+    feed.untold = feed.untold || feed.blocks != had || leading != (feed.leading & coming);
+    feed.leading = std::move(leading);
+    feed.sole_reader = source->sole_reader;
+  }
+  release_if(film, [](const Feed& feed) { return feed.use < Use::kFill && feed.blocks.empty(); });
+  for (Feed& feed : film.feeds) sync(feed);
+}
+
+void Feeds::sync(Feed& feed) {
+  if (feed.state == Feed::State::kGranted && std::exchange(feed.untold, false)) {
+    effects_.send(feed.server, Amend{feed.id, feed.blocks, feed.leading});
+  }
+}
+
+void Feeds::release(Feed& feed) {
+  films_.erase(feed.id);
+  if (feed.state == Feed::State::kGranted || feed.in_flight) unsubscribe(feed.server, feed.id);
+  if (feed.leaving) unsubscribe(feed.leaving->first, feed.leaving->second);
+}
+
+void Feeds::unsubscribe(ServerId server, FeedId feed) {
+  if (servers_.is_up(server)) effects_.send(server, Unsubscribe{feed});
+}
+
+Film* Feeds::film_of(FeedId feed) const {
+  const auto found = films_.find(feed);
+  return found == films_.end() ? nullptr : found->second;
+}
+
+Feed& Feeds::granted(Film& film, const Granted& granted, Time now) {
+  Feed& feed = find(film, granted.feed);
+  if (const auto old = std::exchange(feed.leaving, std::nullopt)) unsubscribe(old->first, old->second);
+  if (feed.use == Use::kFill && !feed.is_sure()) {
+    feed.blocks = feed.blocks & film.coming(granted.phase, now);
+  }
+  feed.state = Feed::State::kGranted;
+  feed.in_flight = false;
+  feed.untried = {};
+  feed.stream = granted.stream;
+  feed.phase = granted.phase;
+  sync(feed);
+  return feed;
+}
+
+std::optional<Feed> Feeds::denied(Film& film, const Denied& denied, Time now) {
+  Feed& feed = find(film, denied.feed);
+  using Reason = Denied::Reason;
+  if (denied.reason == Reason::kNoCopy || denied.reason == Reason::kRevoked) {
+    Servers::shun(film, feed.server, now + kShunFor);
+  }
+  feed.met_full_server = feed.met_full_server || denied.reason == Reason::kFull;
+  if (feed.state == Feed::State::kGranted && feed.use != Use::kFill && feed.use != Use::kStandby) {
+    move(film, feed, now);
+    return std::nullopt;
+  }
+  if (feed.state == Feed::State::kAsking && feed.stream != StreamId{}) {
+    note(film, feed.server, {.stream = feed.stream});
+  }
+  feed.in_flight = false;
+  if (ask_next(film, feed, now) || feed.state == Feed::State::kMoving) return std::nullopt;
+  films_.erase(feed.id);
+  Feed lost = std::move(feed);
+  film.feeds.erase(film.feeds.begin() + (&feed - film.feeds.data()));
+  return lost;
+}
+
+void Feeds::note(Film& film, ServerId server, const StreamNews& news) {
+  std::erase_if(film.offers, [&](const Offer& offer) {
+    return offer.stream == news.stream && offer.server == server;
+  });
+  if (!news.blocks.empty()) film.offers.push_back({server, news.stream, news.phase, news.blocks});
+}
+
+std::vector<Feed> Feeds::leave(Film& film, ServerId server, Time now) {
+  Servers::shun(film, server, servers_.is_up(server) ? now + kShunFor : now);
+  std::vector<FeedId> concerned;
+  for (const Feed& feed : film.feeds) {
+    const bool waits = feed.state == Feed::State::kMoving && !feed.in_flight;
+    // A server that is up will answer what it has been asked.
+    const bool answers = feed.in_flight && servers_.is_up(server);
+    if (feed.server == server && !waits && !answers) concerned.push_back(feed.id);
+  }
+  std::vector<Feed> lost;
+  for (const FeedId id : concerned) {
+    Feed& feed = find(film, id);
+    if (servers_.is_up(server)) {
+      feed.leaving = {server, id};
+      if (feed.use == Use::kFill || feed.use == Use::kStandby) continue;
+    }
+    if (auto gone = denied(film, {id, Denied::Reason::kStreamGone}, now)) {
+      lost.push_back(std::move(*gone));
+    }
+  }
+  return lost;
+}
+
+void Feeds::move(Film& film, Feed& feed, Time now) {
+  feed.state = Feed::State::kMoving;
+  feed.priority = feed.leaving ? Priority::kControl : Priority::kFailover;
+  feed.replaces = {};
+  if (feed.use != Use::kScan) feed.use = Use::kFollow;
+  feed.untold = !feed.leading.empty();
+  feed.untried = servers_.rank(film, now, feed.stream);
+  if (feed.leaving && !unicast_) std::erase(feed.untried, feed.leaving->first);
+  films_.erase(std::exchange(feed.id, {}));
+  feed.in_flight = ask_next(film, feed, now);
+}
+
+bool Feeds::retry_moves(Film& film, Time now) {
+  bool waiting = false;
+  for (Feed& feed : film.feeds) {
+    if (feed.state != Feed::State::kMoving) continue;
+    if (feed.leaving && !servers_.is_up(feed.leaving->first)) feed.leaving.reset();
+    if (!feed.in_flight) move(film, feed, now);
+    waiting = true;
+  }
+  return waiting;
+}
+
+}  // namespace kvod::sharing

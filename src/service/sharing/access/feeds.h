@@ -1,0 +1,62 @@
+#pragma once
+
+#include "service/sharing/access/servers.h"
+#include "service/sharing/access/sources.h"
+
+namespace kvod::sharing {
+
+// An access node's subscriptions: asking for them, cutting them down, and moving them off a server
+// that has failed.
+class Feeds {
+ public:
+  Feeds(Servers& servers, AccessEffects& effects) : servers_(servers), effects_(effects) {}
+
+  void set_unicast(bool unicast) { unicast_ = unicast; }
+  bool is_unicast() const { return unicast_; }
+
+  // Asks the feed's own server if it names a stream, or else each holder in turn. False if there
+  // is nobody to ask.
+  bool order(Film& film, Feed feed, Time now);
+  // Orders what the readers want of these sources and the node has yet to ask for.
+  bool order(Film& film, const Sources& sources, Priority priority, FeedId replaces, Time now);
+  // Gives up what they do not want.
+  void trim(Film& film, const Sources& sources, Time now);
+  template <typename Unwanted>
+  void release_if(Film& film, const Unwanted& unwanted) {
+    std::erase_if(film.feeds, [&](Feed& feed) {
+      if (!unwanted(feed)) return false;
+      release(feed);
+      return true;
+    });
+  }
+
+  Film* film_of(FeedId feed) const;
+  Feed& granted(Film& film, const Granted& granted, Time now);
+  // Returns the feed, if no holder will grant it.
+  std::optional<Feed> denied(Film& film, const Denied& denied, Time now);
+  static void note(Film& film, ServerId server, const StreamNews& news);
+
+  // The server is down, or still sends but should be left. Returns the feeds that it had been
+  // asked for and that no other holder can be.
+  std::vector<Feed> leave(Film& film, ServerId server, Time now);
+  void move(Film& film, Feed& feed, Time now);
+  // Returns whether any move still waits.
+  bool retry_moves(Film& film, Time now);
+
+  std::size_t count() const { return films_.size(); }
+
+ private:
+  bool ask_next(Film& film, Feed& feed, Time now);
+  void ask(Film& film, Feed& feed);
+  void release(Feed& feed);
+  void unsubscribe(ServerId server, FeedId feed);
+  void sync(Feed& feed);
+
+  Servers& servers_;
+  AccessEffects& effects_;
+  absl::flat_hash_map<FeedId, Film*> films_;
+  FeedId last_id_{};
+  bool unicast_ = false;
+};
+
+}  // namespace kvod::sharing

@@ -1,0 +1,36 @@
+#include "service/sharing/access/film.h"
+
+namespace kvod::sharing {
+
+Seconds Viewer::room() const {
+  // A box starts its picture up to this long after its grant, and so runs behind what is assumed.
+  constexpr Seconds kStartSlack = 0.3;
+  // It also holds the block that it shows, and the one that starts at the limit.
+  return std::max(kLead, box.buffer - 2 * film->timeline.block_length() - kStartSlack);
+}
+
+void Viewer::settle(Time now) {
+  if (route.empty()) return;
+  lacking = {};
+  for (Ride& ride : route) {
+    ride.blocks = ride.blocks & film->coming(ride.phase, now);
+    lacking.insert(ride.blocks);
+  }
+}
+
+BlockSet Film::held(Time now) const {
+  if (is_resident(Track::kPlay)) return all();
+  BlockSet blocks;
+  for (const Hold& hold : holds) blocks.insert(hold.present(timeline, now));
+  return blocks;
+}
+
+std::size_t Film::stream_index(Phase phase, const Viewer& viewer) const {
+  const std::pair key{phase, viewer.box.hears_groups ? ViewerId{} : viewer.id};
+  const auto key_of = [](const VirtualStream& stream) {
+    return std::pair{stream.phase, stream.only};
+  };
+  return std::ranges::lower_bound(streams, key, std::greater{}, key_of) - streams.begin();
+}
+
+}  // namespace kvod::sharing

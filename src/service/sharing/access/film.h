@@ -1,0 +1,176 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <vector>
+
+#include "service/sharing/access/memory.h"
+#include "service/sharing/access_policy.h"
+#include "service/sharing/stream_lease.h"
+
+// What an access node knows of one title. Everything in it moves at a constant phase, so nothing
+// changes between events:
+//
+//   a server's stream --Feed--> Hold --VirtualStream--> Ride --> Viewer
+//
+// The invariant: each block that a playing viewer lacks is in one of its rides, whose stream is
+// leased, and is held or comes in time on a feed, which is leased too.
+namespace kvod::sharing {
+
+// Phases that differ by less may be one phase, read from two clocks.
+inline constexpr Seconds kJitter = 0.1;
+// A stream up to this far ahead of what a viewer needs is level with it.
+inline constexpr Seconds kLevel = 0.5;
+
+struct Film;
+
+// The blocks that one viewer takes from the virtual stream at this phase.
+struct Ride {
+  Phase phase;
+  BlockSet blocks;
+  StreamId stream{};  // none until the ride has begun
+};
+using Route = absl::InlinedVector<Ride, 2>;
+
+// A control that has not been granted yet.
+struct Wish {
+  Control control;
+  Priority priority = Priority::kControl;
+  Time since;
+  Time turn;            // its place among those of its priority
+  bool plays_on = false;  // the picture is moving through the film in hand
+  bool delayed = false;
+  bool crowded_out = false;
+  enum class State : std::uint8_t { kNew, kAsking, kWaiting } state = State::kNew;
+  capacity::Lease plant;  // kept for it while it asks a server
+};
+
+struct Viewer {
+  ViewerId id{};
+  Film* film = nullptr;
+  Box box;
+  Standing standing{};
+  bool admitted = false;
+  std::uint32_t command = 0;  // the one that was granted last
+  Mode mode = Mode::kPause;
+  Phase picture;  // as of `since`, if it is not playing
+  Time since;     // when its mode or its picture last changed
+
+  BlockSet lacking;  // as of the last time that it was settled
+  Route route;
+  capacity::Lease asks;  // for repair, and for a scan's pictures
+  capacity::Lease standby;
+  std::optional<Wish> wish;
+  std::optional<bool> leads;  // the planner's advice
+  std::optional<Time> split_at;  // when it last resumed, until it has merged or failed to
+  std::optional<Position> reported;
+  Seconds may_gain = 0;  // how far its box may yet claim to be ahead
+
+  bool plays() const { return mode == Mode::kPlay; }
+  Seconds position(Time now) const { return picture.position_at(plays() ? now : since); }
+  Phase need() const { return picture + kLead; }
+  // How far ahead of its picture the box can take film.
+  Seconds room() const;
+  // Leaves out of its rides what has fallen due.
+  void settle(Time now);
+};
+
+// What the node sends to all the viewers who ride at one phase.
+struct VirtualStream {
+  Phase phase;
+  ViewerId only{};  // if set, it is for a box that hears no group
+  StreamId id{};    // none until transport has been told
+  int riders = 0;
+  StreamLease lease;
+};
+
+// A subscription to a server's stream, or a lease there.
+struct Feed {
+  enum class State : std::uint8_t {
+    kAsking,
+    kGranted,
+    // Its server is gone or going. The viewers go on regardless, and transport fetches what is
+    // missing, until another server has taken it on at the same phase.
+    kMoving,
+  };
+
+  FeedId id{};
+  Use use = Use::kLead;
+  Track track = Track::kPlay;
+  Priority priority = Priority::kControl;
+  State state = State::kAsking;
+  ServerId server{};
+  StreamId stream{};
+  Phase phase;
+  BlockSet blocks;
+  BlockSet leading;
+  bool untold = false;  // those two have changed since the server last heard
+  FeedId replaces{};
+  ViewerId sole_reader{};         // if only one viewer has a use for it
+  std::vector<ServerId> untried;  // while it asks or moves, the best last
+  bool in_flight = true;          // otherwise a move waits to be tried again
+  bool met_full_server = false;
+  std::optional<std::pair<ServerId, FeedId>> leaving;  // still sends until the move is granted
+
+  bool is_sure() const { return state != State::kAsking; }
+  bool carries_play() const { return track == Track::kPlay && use <= Use::kFill; }
+};
+
+// Blocks that some server will send for another node's sake.
+struct Offer {
+  ServerId server{};
+  StreamId stream{};
+  Phase phase;
+  BlockSet blocks;
+};
+
+// How often viewers have lately begun to play at about one block.
+struct Landing {
+  BlockIndex block = 0;
+  double count = 0;  // fades
+  Time at;
+};
+
+struct Film {
+  TitleId id{};
+  Timeline timeline;
+  std::vector<Viewer*> viewers;
+  std::vector<Viewer*> asking;  // whose wishes wait for a server's answer
+  absl::flat_hash_map<std::int64_t, int> clusters;  // playing viewers, by second of phase
+
+  std::vector<VirtualStream> streams;  // foremost first
+  std::vector<Feed> feeds;
+  std::vector<Offer> offers;
+  std::vector<Hold> holds;
+  MemoryCalendar::Entry memory;
+
+  std::array<bool, 2> resident{};  // by track
+  std::array<BlockSet, 2> unfilled;
+  bool whole = false;  // it is kept in the buffer, both tracks
+  BlockSet kept;       // for viewers who have yet to ask for it
+  std::vector<Landing> landings;
+
+  std::vector<ServerId> informed;  // the holders that know where its viewers are; the planner first
+  std::vector<std::pair<ServerId, Time>> shunned_until;
+  Time regroup_at = kNever;
+  Time order_after{};  // a server has just said no
+  Seconds longest_hold = 0;
+  Seconds most_hold = 0;  // until `shed_until`, as the buffer has overflowed
+  Time shed_until{};
+  double exposure = 0;  // on the servers
+  double guests = 0;    // the streams that viewers from other nodes take
+
+  BlockRange all() const { return {0, timeline.blocks()}; }
+  BlockIndex block_at(Seconds position) const {
+    return timeline.block_of(std::max<FrameIndex>(0, timeline.frame_at(position)));
+  }
+  BlockRange coming(Phase phase, Time now) const { return still_to_come(timeline, phase, now); }
+  bool is_resident(Track track) const { return resident[raw(track)]; }
+  // The play blocks that the node has now, or that are on their way from a server.
+  BlockSet held(Time now) const;
+  // The stream that this viewer would ride at that phase, or where it would stand in `streams`.
+  std::size_t stream_index(Phase phase, const Viewer& viewer) const;
+};
+
+}  // namespace kvod::sharing

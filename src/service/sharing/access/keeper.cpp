@@ -1,0 +1,127 @@
+#include "service/sharing/access/keeper.h"
+
+#include "service/sharing/tune.h"
+
+namespace kvod::sharing {
+namespace {
+
+constexpr int kCrowd = 8;
+constexpr double kScanTrackShare = 0.32;
+
+constexpr Seconds kSamePlace = 16;
+const Seconds kLandingsFadeIn = tune("FADE", 1200);
+constexpr std::size_t kMostLandings = 64;
+// About how far a viewer who lands must be patched before some stream can take over.
+const Seconds kUsualPatch = tune("PATCH", 48);
+
+// A fill is cut into streams of this length, which run side by side.
+constexpr Seconds kFillStream = 120;
+constexpr double kMostFillStreams = 32;
+
+double count_at(const Landing& landing, Time now) {
+  return landing.count * std::exp(-to_seconds(now - landing.at) / kLandingsFadeIn);
+}
+
+Seconds whole_size(const Film& film) { return (1 + kScanTrackShare) * film.timeline.length(); }
+
+}  // namespace
+
+void Keeper::land(Film& film, BlockIndex block, Time now) {
+  const auto near = std::ranges::find_if(film.landings, [&](const Landing& landing) {
+    return std::abs(landing.block - block) * film.timeline.block_length() < kSamePlace;
+  });
+  if (near != film.landings.end()) {
+    *near = {std::min(near->block, block), count_at(*near, now) + 1, now};
+  } else if (film.landings.size() < kMostLandings) {
+    film.landings.push_back({block, 1, now});
+  } else {
+    const auto count = [now](const Landing& landing) { return count_at(landing, now); };
+    *std::ranges::min_element(film.landings, {}, count) = {block, 1, now};
+  }
+}
+
+// A second of film that is kept saves a second of a stream whenever somebody's patch would have
+// reached it. The first landings at a place may well be chance, and count for little.
+BlockSet Keeper::landing_places(Film& film, Time now) const {
+  static const double chance = tune("CHANCE", 2);
+  std::erase_if(film.landings, [now](const Landing& landing) { return count_at(landing, now) < 0.3; });
+  BlockSet places;
+  for (const Landing& landing : film.landings) {
+    const double count = count_at(landing, now);
+    const double rate = std::max(count - chance, count / 50) / kLandingsFadeIn;
+    const double gain = rate * price_.stream_worth();
+    if (gain <= 1) continue;
+    const Seconds length = std::min(kUsualPatch * std::log(gain), price_.limit() / 8);
+    places.insert(film.all() &
+                  BlockRange{landing.block, landing.block + film.timeline.block_from(length)});
+  }
+  return places;
+}
+
+bool Keeper::wants_whole(const Film& film) const {
+  int together = 0;
+  for (const auto& [second, viewers] : film.clusters) together += viewers > kCrowd ? viewers : 0;
+  // Once it has scattered, the crowd is living on what the node holds.
+  const double crowd = film.whole ? 2.0 * static_cast<double>(film.viewers.size()) : together;
+  const Seconds others = wholes_ - (film.whole ? whole_size(film) : 0);
+  return crowd * limits_.access_nodes > servers_.largest() / 2 && crowd > kCrowd &&
+         others + whole_size(film) <= price_.limit() / 3;
+}
+
+void Keeper::review(Film& film, const BlockSet& held, Time now) {
+  const bool keeps = !film.is_resident(Track::kPlay) && now >= film.shed_until;
+  const bool whole = !film.is_resident(Track::kPlay) && wants_whole(film);
+  if (whole != film.whole) {
+    wholes_ += whole ? whole_size(film) : -whole_size(film);
+    film.whole = whole;
+    film.unfilled[raw(Track::kPlay)] = {};
+    film.unfilled[raw(Track::kScan)] =
+        whole && !film.is_resident(Track::kScan) ? film.all() : BlockRange{};
+  }
+  film.kept = whole ? film.all() : keeps ? landing_places(film, now) : BlockSet{};
+  if (whole) film.unfilled[raw(Track::kPlay)] = film.kept - held;
+  fill(film, now);
+}
+
+void Keeper::fill(Film& film, Time now) {
+  std::array<BlockSet, 2> unordered;
+  double running = 0;
+  feeds_.release_if(film, [&](const Feed& feed) {
+    if (feed.use != Use::kFill) return false;
+    BlockSet& unfilled = film.unfilled[raw(feed.track)];
+    if (feed.is_sure()) unfilled.erase(feed.blocks - film.coming(feed.phase, now));
+    unordered[raw(feed.track)].insert(feed.blocks);
+    ++running;
+    return (feed.blocks & unfilled).empty();
+  });
+  if (film.unfilled[0].empty() && film.unfilled[1].empty()) return;
+  if (now < film.order_after) return;
+
+  const double most = std::min(kMostFillStreams, running + servers_.spare(film) / 8);
+  const BlockIndex each = film.timeline.block_from(kFillStream);
+  for (const Track track : {Track::kPlay, Track::kScan}) {
+    const BlockSet missing = film.unfilled[raw(track)] - unordered[raw(track)];
+    for (BlockIndex from = 0; from < missing.hull().until && running + 1 <= most; from += each) {
+      const BlockSet blocks = missing & BlockRange{from, from + each};
+      if (blocks.empty()) continue;
+      feeds_.order(film,
+                   {.use = Use::kFill, .track = track, .priority = Priority::kNewcomer, .blocks = blocks},
+                   now);
+      ++running;
+    }
+  }
+}
+
+// Even a few keep their lead's worth, since the next to join them starts there.
+Seconds Keeper::history(int crowd) const {
+  constexpr Seconds kMostHistory = 600;
+  if (crowd < 3) return 0;
+  return std::clamp(price_.longest_hold() * (crowd - kCrowd) / 50, 1.0,
+                    std::clamp(price_.limit() / 4, 1.0, kMostHistory));
+}
+
+Seconds Keeper::scan_track(const Film& film) {
+  return film.whole && !film.is_resident(Track::kScan) ? kScanTrackShare * film.timeline.length() : 0;
+}
+
+}  // namespace kvod::sharing

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "service/sharing/access/buffer_price.h"
+#include "service/sharing/access/feeds.h"
+
+namespace kvod::sharing {
+
+// Decides what the synch buffer keeps for viewers who have yet to ask: the places where they land,
+// the film behind a crowd, and all of a title whose crowd could swamp its servers by scattering.
+class Keeper {
+ public:
+  Keeper(const AccessLimits& limits, const BufferPrice& price, const Servers& servers, Feeds& feeds)
+      : limits_(limits), price_(price), servers_(servers), feeds_(feeds) {}
+
+  // A viewer begins to play here, with nothing in hand.
+  void land(Film& film, BlockIndex block, Time now);
+  // Brings `kept` and `whole` up to date, and orders the film that the node lacks for them.
+  void review(Film& film, const BlockSet& held, Time now);
+  // How much to keep behind so many viewers who sit together.
+  Seconds history(int crowd) const;
+
+  // The buffer that a title's scan track takes, where it is kept.
+  static Seconds scan_track(const Film& film);
+
+ private:
+  bool wants_whole(const Film& film) const;
+  BlockSet landing_places(Film& film, Time now) const;
+  void fill(Film& film, Time now);
+
+  const AccessLimits& limits_;
+  const BufferPrice& price_;
+  const Servers& servers_;
+  Feeds& feeds_;
+  Seconds wholes_ = 0;
+};
+
+}  // namespace kvod::sharing

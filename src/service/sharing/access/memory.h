@@ -1,0 +1,63 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/core/phase.h"
+
+namespace kvod::sharing {
+
+// Film in the synch buffer: each of these blocks from when one phase reaches it until another does.
+struct Hold {
+  BlockRange blocks;
+  Phase arrives = Phase::already();
+  Phase leaves = Phase::never();
+
+  BlockRange present(const Timeline& timeline, Time now, Seconds linger = 0) const {
+    return blocks & BlockRange{due_until(timeline, leaves - linger, now),
+                               due_until(timeline, arrives, now)};
+  }
+};
+
+// A block stays this long after its last reader, while it is sent and in case a box lost part of it.
+inline constexpr Seconds kLinger = 0.6;
+
+// How much film the synch buffer holds now, and will hold if nobody acts again.
+class MemoryCalendar {
+ public:
+  // What one title has booked: times, in milliseconds, at which it starts or stops growing.
+  struct Entry {
+    struct Bend {
+      std::int64_t at;
+      int slope;
+    };
+    std::vector<Bend> bends;
+    std::int64_t level = 0;
+  };
+
+  // Replaces what `entry` had booked with these holds, and `fixed` seconds more.
+  void book(Entry& entry, const Timeline& timeline, std::span<const Hold> holds, Seconds fixed,
+            Time now);
+  void advance(Time now);
+
+  Seconds held(Time now) const;
+  Seconds forecast() const;  // the most that it will hold
+
+ private:
+  static constexpr std::int64_t kSeconds = 1024;  // merges are seldom longer, and are booked again
+
+  // A straight line, in milliseconds of film over milliseconds of time.
+  struct Line {
+    std::int64_t level = 0;
+    std::int64_t slope = 0;
+  };
+
+  void enter(const Entry& entry, int sign);
+  Line through(std::int64_t second, Line line) const;
+
+  std::int64_t second_ = 0;  // what bends before it began is in `past_`
+  Line past_;
+  std::vector<Line> coming_ = std::vector<Line>(kSeconds);
+};
+
+}  // namespace kvod::sharing

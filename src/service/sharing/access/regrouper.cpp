@@ -1,0 +1,333 @@
+#include "service/sharing/access/regrouper.h"
+
+#include "service/sharing/access/scans.h"
+#include "service/sharing/tune.h"
+
+namespace kvod::sharing {
+namespace {
+
+using namespace std::chrono_literals;
+
+// News of the streams that a resume could merge into has come by then.
+constexpr Duration kVerdictAfter = 1500ms;
+constexpr Duration kRetryMovesAfter = 100ms;
+constexpr std::size_t kMostMergeTimes = 100'000;
+
+// Some blocks of one source, which must stay in the buffer until this phase has passed them.
+struct Pin {
+  int source;
+  Phase leaves;
+  BlockRange blocks;
+};
+
+Phase phase_of(const Sources& sources, int source) {
+  return source == Draw::kHeld ? Phase::already() : sources.all()[source].phase;
+}
+
+// A box that kept film far ahead through a rewind has that much less room.
+Phase room_of(const Viewer& viewer, const Reader& reader, Time now) {
+  const Film& film = *viewer.film;
+  const BlockRange beyond = film.coming(reader.room + kLevel, now);
+  const BlockIndex kept = beyond.size() - (reader.lacking & beyond).size();
+  return std::max(reader.need, reader.room - kept * film.timeline.block_length());
+}
+
+}  // namespace
+
+struct Regrouper::Pass {
+  Film& film;
+  Time now;
+  Sources sources;
+  bool may_order;
+  Priority priority = Priority::kNewcomer;
+  std::vector<Passenger> passengers;
+  std::vector<Pin> pins;
+  Time next;
+
+  void pin(const Draw& draw, Phase leaves, const BlockSet& blocks) {
+    for (const BlockRange run : blocks) pins.push_back({draw.source, leaves, run});
+  }
+};
+
+std::pair<Phase, BlockSet> start_of(const Viewer& viewer, Time now) {
+  const Film& film = *viewer.film;
+  const Wish& wish = *viewer.wish;
+  const Timeline& timeline = film.timeline;
+  const BlockIndex first = timeline.block_of(wish.control.frame);
+  Seconds position = timeline.time_of(wish.control.frame);
+  if (wish.plays_on) {
+    const Seconds runs_dry = timeline.start_of(wish.control.in_hand.first_absent(first));
+    position = std::clamp(runs_dry, position, position + to_seconds(now - wish.since));
+  }
+  return {Phase::passing(position, now),
+          BlockSet({first, timeline.blocks()}) - wish.control.in_hand};
+}
+
+Seconds Regrouper::furthest(const Film& film) const {
+  static const double most = tune("FAR", 1.1), times = tune("FARX", 2.5);
+  return std::min(most * price_.longest_hold(), times * price_.reach(film));
+}
+
+Reader Regrouper::reader_of(const Viewer& viewer, Phase picture, BlockSet lacking, Time now) const {
+  const Film& film = *viewer.film;
+  static const double patch = tune("REACH", 0.7), local = tune("LOCAL", 1.0);
+  Reader reader{.need = picture + kLead,
+                .room = picture + viewer.room(),
+                .lacking = std::move(lacking),
+                .reach = patch * price_.reach(film),
+                .lasting_reach = viewer.leads == false ? furthest(film) : local * price_.reach(film),
+                .leads = viewer.leads,
+                .joins = !feeds_.is_unicast()};
+  if (viewer.leads == false) reader.reach = reader.lasting_reach;
+  if (viewer.leads == true) reader.lasting_reach = reader.reach;
+  if (now < film.shed_until) {
+    const Seconds most = film.most_hold - (reader.room - reader.need);
+    reader.reach = std::min(reader.reach, most);
+    reader.lasting_reach = std::min(reader.lasting_reach, most);
+  }
+  return reader;
+}
+
+Time Regrouper::regroup(Film& film, Time now) {
+  servers_.inform(film, furthest(film), now);
+  keeper_.review(film, film.held(now), now);
+  // Prices drift, so every title is looked at again now and then.
+  static const double longest = tune("REVIEW", 30);
+  Pass pass{.film = film,
+            .now = now,
+            .sources = Sources(film, price_.affordable(), now),
+            .may_order = now >= film.order_after,
+            .next = now + to_duration(std::clamp(price_.stream_worth() / 4, 2.0, longest))};
+  if (!pass.may_order) pass.next = film.order_after;
+
+  supply_players(pass);
+  if (!route(pass)) keep_routes(pass);
+  plant_.sweep(film, now);
+  supply_others(pass);
+  hold(pass);
+  count(pass);
+
+  feeds_.trim(film, pass.sources, now);
+  if (pass.may_order) feeds_.order(film, pass.sources, pass.priority, {}, now);
+  std::size_t scans = scan_leases_needed(film);
+  feeds_.release_if(film, [&](const Feed& feed) {
+    if (feed.use == Use::kScan) return scans == 0 || (--scans, false);
+    return feed.use == Use::kStandby && std::ranges::none_of(film.viewers, [&](const Viewer* v) {
+             return v->id == feed.sole_reader && v->mode == Mode::kPause &&
+                    now < v->since + capacity::Budget::kStandby;
+           });
+  });
+  if (feeds_.retry_moves(film, now)) pass.next = std::min(pass.next, now + kRetryMovesAfter);
+  if (!film.unfilled[0].empty() || !film.unfilled[1].empty()) {
+    pass.next = std::min(pass.next, now + 2s);
+  }
+  return pass.next;
+}
+
+void Regrouper::supply_players(Pass& pass) {
+  Film& film = pass.film;
+  std::ranges::sort(film.viewers, std::greater{}, [](const Viewer* viewer) {
+    return std::pair{viewer->picture, viewer->id};
+  });
+  pass.passengers.reserve(film.viewers.size());
+  for (Viewer* viewer : film.viewers) {
+    if (!viewer->plays()) continue;
+    viewer->settle(pass.now);
+    Reader reader = reader_of(*viewer, viewer->picture, viewer->lacking, pass.now);
+    Supply supply = pass.sources.choose(reader);
+    if (!pass.sources.is_granted(supply)) {
+      Supply meanwhile = pass.sources.make_do(reader);
+      if (!pass.sources.is_granted(meanwhile)) pass.priority = Priority::kFailover;
+      if (!pass.sources.is_subscribed(supply) && pass.may_order) {
+        for (const Draw& draw : supply) {
+          if (draw.source >= 0) price_.spend(std::max(0.0, draw.phase - reader.room));
+        }
+      }
+      if (pass.may_order) pass.sources.adopt(supply, viewer->id);
+      // What it only makes do with is not to be followed by others.
+      for (Draw& draw : meanwhile) draw.leads = draw.leads && !pass.may_order;
+      supply = std::move(meanwhile);
+      const auto unsupplied = [](const Draw& draw) { return draw.source == Draw::kNew; };
+      supply.erase(std::remove_if(supply.begin(), supply.end(), unsupplied), supply.end());
+    }
+    pass.sources.adopt(supply, viewer->id);
+    const Phase room = room_of(*viewer, reader, pass.now);
+    pass.passengers.push_back(
+        {viewer, reader.need, room, std::move(reader.lacking), std::move(supply)});
+  }
+}
+
+// Returns whether the new routes fit.
+bool Regrouper::route(Pass& pass) {
+  capacity::Budget& budget = plant_.budget();
+  // Sending early can wait, so it must not be what turns a newcomer away.
+  const bool hurry = price_.is_dear() && !pass.film.is_resident(Track::kPlay) &&
+                     budget.free_for(Priority::kNewcomer) > budget.pool() / 2;
+  Timetable timetable;
+  for (std::size_t at = 0; at < pass.passengers.size(); ++at) {
+    choose_route(std::span(pass.passengers).subspan(at), timetable, hurry, pass.now);
+    timetable.add(*pass.passengers[at].viewer, pass.passengers[at].route);
+  }
+  const double before = budget.reserved();
+  plant_.book(pass.film, timetable, pass.now);
+  if (!budget.admits(Priority::kControl, before) || budget.is_overdrawn()) return false;
+  for (Passenger& passenger : pass.passengers) {
+    plant_.board(*passenger.viewer, passenger.route, pass.now);
+  }
+  return true;
+}
+
+// Each ride then needs its film as early as it runs.
+void Regrouper::keep_routes(Pass& pass) {
+  Timetable timetable;
+  for (Passenger& passenger : pass.passengers) {
+    const Viewer& viewer = *passenger.viewer;
+    timetable.add(viewer, viewer.route);
+    passenger.route = viewer.route;
+    for (const Ride& ride : viewer.route) {
+      BlockSet late;
+      for (Draw& draw : passenger.supply) {
+        if (draw.phase + kJitter >= ride.phase) continue;
+        late.insert(draw.blocks & ride.blocks);
+        draw.blocks.erase(ride.blocks);
+      }
+      const Phase need = ride.phase + kLeadSlack - kJitter;
+      for (Draw& draw : pass.sources.make_do({need, need, late})) {
+        if (draw.source != Draw::kNew) passenger.supply.push_back(std::move(draw));
+      }
+    }
+    pass.sources.adopt(passenger.supply, viewer.id);
+  }
+  plant_.book(pass.film, timetable, pass.now);
+  pass.next = std::min(pass.next, pass.now + 2s);
+}
+
+// Those who have stopped keep what passes, for as long as resuming would be a merge. Those who are
+// about to start keep what they have asked for.
+void Regrouper::supply_others(Pass& pass) {
+  const Film& film = pass.film;
+  for (Viewer* viewer : film.viewers) {
+    const auto& wish = viewer->wish;
+    if (wish && wish->state == Wish::State::kAsking && wish->control.mode == Mode::kPlay) {
+      auto [picture, lacking] = start_of(*viewer, pass.now);
+      Reader reader = reader_of(*viewer, picture, std::move(lacking), pass.now);
+      reader.leads.reset();
+      reader.joins = false;
+      Supply supply = pass.sources.choose(reader);
+      if (pass.sources.is_subscribed(supply)) {
+        pass.sources.adopt(supply, viewer->id);
+        for (const Draw& draw : supply) pass.pin(draw, picture - kLead, draw.blocks);
+      }
+    }
+    if (viewer->plays() || !viewer->admitted || film.is_resident(Track::kPlay)) continue;
+    static const double part = tune("PAUSED", 1.0);
+    const Seconds position = viewer->position(pass.now);
+    const Reader reader = reader_of(*viewer, Phase::passing(position, pass.now), {}, pass.now);
+    const Seconds reach = part * reader.reach - to_seconds(pass.now - viewer->since) / 2;
+    const BlockRange window{0, due_until(film.timeline, reader.room + reach, pass.now)};
+    const bool joins = pass.may_order && reader.joins && price_.affordable() > reach;
+    Supply supply = pass.sources.glean(viewer->lacking & window, reader.need, joins);
+    pass.sources.adopt(supply, viewer->id);
+    for (const Draw& draw : supply) pass.pin(draw, Phase::never(), draw.blocks);
+  }
+}
+
+// A block stays from when its source brings it until the last ride that reads it from there.
+void Regrouper::hold(Pass& pass) {
+  Film& film = pass.film;
+  film.holds.clear();
+  film.longest_hold = 0;
+  std::int64_t last_second = 0;
+  for (const Passenger& passenger : pass.passengers) {
+    const Phase picture = passenger.viewer->picture;
+    const auto second = static_cast<std::int64_t>(std::floor(picture.offset()));
+    const bool first = std::exchange(last_second, second) != second || &passenger == &pass.passengers[0];
+    const Seconds history = first && pass.now >= film.shed_until ? keeper_.history(film.clusters.at(second)) : 0;
+    for (const Draw& draw : passenger.supply) {
+      for (const Ride& ride : passenger.route) pass.pin(draw, ride.phase, draw.blocks & ride.blocks);
+      const Phase last = Phase::passing(film.timeline.start_of(draw.blocks.hull().until), pass.now);
+      const Seconds hold = std::min(draw.phase, last) - passenger.need;
+      if (!(draw.blocks - film.kept).empty()) film.longest_hold = std::max(film.longest_hold, hold);
+      if (history > 0 && draw.phase <= passenger.room) pass.pin(draw, picture - history, draw.blocks);
+    }
+    if (history > 0) {
+      const BlockRange behind{due_until(film.timeline, picture - history, pass.now),
+                              passenger.lacking.hull().from};
+      pass.pin({}, picture - history, pass.sources.held() & behind);
+    }
+  }
+
+  // What is kept comes from the first source that brings it.
+  BlockSet unkept = film.kept;
+  if (!unkept.empty()) {
+    for (const BlockRange run : unkept & pass.sources.held()) film.holds.push_back({run});
+    unkept.erase(pass.sources.held());
+    std::vector<const Source*> foremost;
+    for (const Source& source : pass.sources.all()) foremost.push_back(&source);
+    std::ranges::stable_sort(foremost, std::greater{}, &Source::phase);
+    for (const Source* source : foremost) {
+      BlockSet coming = source->granted & source->wanted;
+      for (const Feed& feed : film.feeds) {
+        if (feed.use == Use::kFill && pass.sources.of(feed) == source) coming = source->granted;
+      }
+      for (const BlockRange run : unkept & coming) film.holds.push_back({run, source->phase});
+      unkept.erase(coming);
+    }
+  }
+  const BlockSet kept = film.kept - unkept;
+
+  std::ranges::sort(pass.pins, {}, [](const Pin& pin) {
+    return std::tuple{pin.source, pin.leaves, pin.blocks.from, pin.blocks.until};
+  });
+  BlockSet covered;
+  for (std::size_t at = 0; at < pass.pins.size(); ++at) {
+    const Pin& pin = pass.pins[at];
+    if (at == 0 || pin.source != pass.pins[at - 1].source) covered = kept;
+    for (const BlockRange run : BlockSet(pin.blocks) - covered) {
+      film.holds.push_back({run, phase_of(pass.sources, pin.source), pin.leaves});
+    }
+    covered.insert(pin.blocks);
+  }
+  if (film.is_resident(Track::kPlay)) film.holds.clear();
+  memory_.book(film.memory, film.timeline, film.holds, Keeper::scan_track(film), pass.now);
+}
+
+void Regrouper::count(Pass& pass) {
+  Film& film = pass.film;
+  const bool safe = film.whole || film.is_resident(Track::kPlay);
+  const double exposure = safe ? 0 : static_cast<double>(film.clusters.size());
+  exposure_ += exposure - std::exchange(film.exposure, exposure);
+
+  double guests = 0;
+  for (const Viewer* viewer : film.viewers) {
+    if (viewer->box.at_home) continue;
+    guests += viewer->asks.rate();
+    if (viewer->route.empty()) continue;
+    guests += 1.0 / film.streams[film.stream_index(viewer->route.front().phase, *viewer)].riders;
+  }
+  plant_.count_guests(film, guests);
+
+  for (const Passenger& passenger : pass.passengers) {
+    Viewer& viewer = *passenger.viewer;
+    if (!viewer.split_at) continue;
+    if (pass.now < *viewer.split_at + kVerdictAfter) {
+      pass.next = std::min(pass.next, *viewer.split_at + kVerdictAfter);
+      continue;
+    }
+    // It has merged once the last block has come that is sent for it alone.
+    Time merged_at = *viewer.split_at;
+    bool merges = true;
+    for (const Draw& draw : passenger.supply) {
+      if (!draw.leads || pass.sources.all()[draw.source].sole_reader != viewer.id) continue;
+      merges = merges && draw.blocks.hull().until < film.timeline.blocks();
+      merged_at = std::max(merged_at, due_at(film.timeline, draw.phase, draw.blocks.hull().until));
+    }
+    ++(merges ? merges_ : merges_failed_);
+    if (merges && merge_times_.size() < kMostMergeTimes) {
+      merge_times_.push_back(to_seconds(merged_at - *viewer.split_at));
+    }
+    viewer.split_at.reset();
+  }
+}
+
+}  // namespace kvod::sharing

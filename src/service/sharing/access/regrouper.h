@@ -1,0 +1,60 @@
+#pragma once
+
+#include "service/sharing/access/keeper.h"
+#include "service/sharing/access/plant.h"
+
+namespace kvod::sharing {
+
+// Works out afresh who follows whom in one title, at both hops, and moves towards that. It makes
+// before it breaks: no feed or stream is given up until what replaces it has been leased, and what
+// does not fit is not done.
+class Regrouper {
+ public:
+  Regrouper(Plant& plant, Servers& servers, Feeds& feeds, Keeper& keeper, BufferPrice& price,
+            MemoryCalendar& memory)
+      : plant_(plant),
+        servers_(servers),
+        feeds_(feeds),
+        keeper_(keeper),
+        price_(price),
+        memory_(memory) {}
+
+  // Returns when it should be done again, if nothing happens before.
+  Time regroup(Film& film, Time now);
+
+  // How a viewer with this picture would choose its sources now.
+  Reader reader_of(const Viewer& viewer, Phase picture, BlockSet lacking, Time now) const;
+  // How far beyond its box's room a viewer of this film may be asked to follow.
+  Seconds furthest(const Film& film) const;
+
+  double exposure() const { return exposure_; }
+  std::uint64_t merges() const { return merges_; }
+  std::uint64_t merges_failed() const { return merges_failed_; }
+  std::vector<Seconds> take_merge_times() { return std::exchange(merge_times_, {}); }
+
+ private:
+  struct Pass;
+
+  void supply_players(Pass& pass);
+  void supply_others(Pass& pass);
+  bool route(Pass& pass);
+  void keep_routes(Pass& pass);
+  void hold(Pass& pass);
+  void count(Pass& pass);
+
+  Plant& plant_;
+  Servers& servers_;
+  Feeds& feeds_;
+  Keeper& keeper_;
+  BufferPrice& price_;
+  MemoryCalendar& memory_;
+  double exposure_ = 0;
+  std::uint64_t merges_ = 0;
+  std::uint64_t merges_failed_ = 0;
+  std::vector<Seconds> merge_times_;
+};
+
+// The film that a wish to play lacks, and the phase of its picture if it were granted now.
+std::pair<Phase, BlockSet> start_of(const Viewer& viewer, Time now);
+
+}  // namespace kvod::sharing

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "service/sharing/access/sources.h"
+
+// The merge rule on the plant, which is the servers' rule with a box's memory for a reach. Viewers
+// are served foremost first. Each takes every block that it can from the virtual streams that those
+// ahead have called for, and leads a stream for the rest.
+namespace kvod::sharing {
+
+// What one virtual stream is to send.
+struct Slot {
+  Phase phase;
+  ViewerId only{};
+  BlockSet blocks;
+  int riders = 0;
+};
+
+// A title's virtual streams, as they are or as they might be.
+class Timetable {
+ public:
+  Timetable() = default;
+  Timetable(const Film& film, Time now);
+
+  void add(const Viewer& viewer, const Route& route);
+  // A stream that has other riders keeps all its blocks, until the title is next regrouped.
+  void remove(const Viewer& viewer, const Route& route);
+
+  std::span<const Slot> slots() const { return slots_; }  // foremost first
+  std::span<const Slot> between(Phase least, Phase most) const;
+
+ private:
+  std::vector<Slot>::iterator place_of(const Viewer& viewer, Phase phase);
+
+  std::vector<Slot> slots_;
+};
+
+// A playing viewer, with its film's sources chosen.
+struct Passenger {
+  Viewer* viewer = nullptr;
+  Phase need;
+  Phase room;
+  BlockSet lacking;
+  Supply supply;
+  Route route;
+
+  // The earliest that the end of its film can be sent, and the phase of that end's source.
+  Phase earliest() const { return std::min(room, lasting()); }
+  Phase lasting() const;
+};
+
+// Sets the route of the first of these, and leaves room on its stream for those behind. With
+// `hurry`, film that only this viewer's group still needs goes to their boxes as early as it can.
+void choose_route(std::span<Passenger> passengers, const Timetable& timetable, bool hurry, Time now);
+
+}  // namespace kvod::sharing

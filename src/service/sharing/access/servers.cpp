@@ -1,0 +1,122 @@
+#include "service/sharing/access/servers.h"
+
+#include "base/core/random.h"
+
+namespace kvod::sharing {
+
+void Servers::up(ServerId server) {
+  loads_[server] = {};
+  effects_.send(server, told_);
+}
+
+void Servers::note(ServerId server, const Load& load) {
+  if (const auto found = loads_.find(server); found != loads_.end()) found->second = load;
+}
+
+std::vector<ServerId> Servers::rank(const Film& film, Time now, StreamId lost) const {
+  std::vector<ServerId> holders = effects_.holders(film.id);
+  std::erase_if(holders, [this](ServerId server) { return !is_up(server); });
+  // A shunned server is still better than none.
+  std::ranges::stable_sort(holders, {}, [&](ServerId server) {
+    const bool welcome = std::ranges::none_of(film.shunned_until, [&](const auto& entry) {
+      return entry.first == server && entry.second > now;
+    });
+    const Load& load = loads_.at(server);
+    return std::pair{welcome, lost != StreamId{} ? Random(raw(lost), raw(server)).unit()
+                              : load.for_newcomers > 0
+                                  ? load.for_newcomers
+                                  : load.for_newcomers - load.reserved / (load.capacity + 1)};
+  });
+  return holders;
+}
+
+void Servers::shun(Film& film, ServerId server, Time until) {
+  std::erase_if(film.offers, [&](const Offer& offer) { return offer.server == server; });
+  std::erase_if(film.shunned_until, [&](const auto& entry) { return entry.first == server; });
+  film.shunned_until.emplace_back(server, until);
+}
+
+double Servers::spare() const {
+  double streams = 0;
+  for (const auto& [server, load] : loads_) streams += std::max(0.0, load.for_newcomers);
+  return streams;
+}
+
+double Servers::spare(const Film& film) const {
+  double streams = 0;
+  for (const ServerId server : effects_.holders(film.id)) {
+    if (is_up(server)) streams += std::max(0.0, loads_.at(server).for_newcomers);
+  }
+  return streams;
+}
+
+double Servers::largest() const {
+  double streams = 0;
+  for (const auto& [server, load] : loads_) streams = std::max(streams, load.capacity);
+  return streams;
+}
+
+bool Servers::is_awaited(const Film& film) const {
+  return std::ranges::any_of(effects_.holders(film.id), [this](ServerId server) {
+    return is_up(server) && loads_.at(server).waiting;
+  });
+}
+
+void Servers::inform(Film& film, Seconds reach, Time now) {
+  std::vector<ServerId> holders = effects_.holders(film.id);
+  std::erase_if(holders, [this](ServerId server) { return !is_up(server); });
+  if (holders != film.informed) {
+    for (Viewer* viewer : film.viewers) withdraw(*viewer);
+    film.informed = std::move(holders);
+  }
+  for (Viewer* viewer : film.viewers) {
+    constexpr double kWorthTelling = 1.5;
+    const auto& told = viewer->reported;
+    if (viewer->admitted && (!told || reach > kWorthTelling * told->reach + 1)) {
+      report(*viewer, reach, now);
+    }
+  }
+}
+
+void Servers::report(Viewer& viewer, Seconds reach, Time now) {
+  const Film& film = *viewer.film;
+  if (film.is_resident(Track::kPlay)) return withdraw(viewer);
+  viewer.reported = Position{.title = film.id,
+                             .viewer = viewer.id,
+                             .need = Phase::passing(viewer.position(now) + kLead, now),
+                             .room = viewer.room() - kLead,
+                             .reach = reach,
+                             .playing = viewer.plays()};
+  for (const ServerId server : film.informed) send(film, server, *viewer.reported);
+}
+
+void Servers::withdraw(Viewer& viewer) {
+  Film& film = *viewer.film;
+  viewer.leads.reset();
+  if (!std::exchange(viewer.reported, std::nullopt)) return;
+  for (const ServerId server : film.informed) send(film, server, {film.id, viewer.id});
+  // The servers then stop telling of the title's streams.
+  if (std::ranges::none_of(film.viewers, [](const Viewer* other) { return other->reported.has_value(); })) {
+    film.offers.clear();
+  }
+}
+
+// The first of a title's holders that is up is its planner.
+void Servers::send(const Film& film, ServerId server, Position position) {
+  position.to_planner = server == film.informed.front();
+  if (is_up(server)) effects_.send(server, position);
+}
+
+void Servers::tell(const Outlook& outlook) {
+  const auto differs = [](double told, double now, double by) {
+    return std::abs(now - told) > by * std::max(told, now) + 0.5;
+  };
+  if (!differs(told_.exposure, outlook.exposure, 0.03) &&
+      !differs(told_.stream_worth, outlook.stream_worth, 0.04)) {
+    return;
+  }
+  told_ = outlook;
+  for (const auto& [server, load] : loads_) effects_.send(server, outlook);
+}
+
+}  // namespace kvod::sharing

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "service/sharing/access/film.h"
+
+namespace kvod::sharing {
+
+// What an access node knows of the servers, and what it tells them of itself and its viewers.
+class Servers {
+ public:
+  explicit Servers(AccessEffects& effects) : effects_(effects) {}
+
+  void up(ServerId server);
+  void down(ServerId server) { loads_.erase(server); }
+  bool is_up(ServerId server) const { return loads_.contains(server); }
+  void note(ServerId server, const Load& load);
+
+  // The film's holders that are up, the best to ask last. The subscribers of a `lost` stream all
+  // put them in the same order, and so meet again.
+  std::vector<ServerId> rank(const Film& film, Time now, StreamId lost = {}) const;
+  // Until its next report, so that a storm is spread.
+  void count_one_more(ServerId server) { --loads_.at(server).for_newcomers; }
+  static void shun(Film& film, ServerId server, Time until);
+
+  // What newcomers could take, from all servers or from the film's.
+  double spare() const;
+  double spare(const Film& film) const;
+  double largest() const;
+  // Whether an admitted viewer, at any node, waits for one of the film's holders.
+  bool is_awaited(const Film& film) const;
+
+  // Sees that the film's holders know where its viewers are.
+  void inform(Film& film, Seconds reach, Time now);
+  void report(Viewer& viewer, Seconds reach, Time now);
+  void withdraw(Viewer& viewer);
+  void tell(const Outlook& outlook);
+
+ private:
+  void send(const Film& film, ServerId server, Position position);
+
+  AccessEffects& effects_;
+  absl::btree_map<ServerId, Load> loads_;
+  Outlook told_;
+};
+
+}  // namespace kvod::sharing

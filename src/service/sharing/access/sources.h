@@ -1,0 +1,85 @@
+#pragma once
+
+#include "service/sharing/access/film.h"
+
+// The merge rule at the servers' hop. Viewers are served foremost first. Each takes every block that
+// it lacks from the nearest source ahead that is within its reach and will have the block anyway,
+// and leads a stream of its own for the rest.
+namespace kvod::sharing {
+
+// One viewer, as the rule sees it.
+struct Reader {
+  Phase need;
+  Phase room;  // following a source beyond this costs the node the film between
+  BlockSet lacking;
+  Seconds reach = 0;          // for film that is held, or comes on a stream that will end
+  Seconds lasting_reach = 0;  // for a stream that runs to the end of the film
+  std::optional<bool> leads;  // as advised
+  bool joins = true;          // otherwise it follows only what the node has subscribed to
+};
+
+// A stream that the node could take film from, or has yet to have opened.
+struct Source {
+  Phase phase;
+  ServerId server{};
+  StreamId stream{};
+  BlockSet offered;  // these will be sent whether or not the next reader takes them
+  BlockSet subscribed;
+  BlockSet granted;
+  // What the readers so far take from it, and for which of that they have no other source.
+  BlockSet wanted;
+  BlockSet leading;
+  ViewerId sole_reader{};
+};
+
+// Some of a reader's blocks, and where they come from.
+struct Draw {
+  static constexpr int kHeld = -1;
+  static constexpr int kNew = -2;
+
+  int source = kHeld;
+  Phase phase = Phase::already();
+  BlockSet blocks;
+  bool leads = false;
+};
+using Supply = absl::InlinedVector<Draw, 3>;
+
+class Sources {
+ public:
+  // `affordable` is the most film that the node can hold for a merge that has yet to begin.
+  Sources(const Film& film, Seconds affordable, Time now);
+
+  Supply choose(const Reader& reader) const;
+  // Only from what is held or granted, at whatever cost.
+  Supply make_do(const Reader& reader) const;
+  // For a viewer who has stopped: whatever is held or passes of these blocks.
+  Supply glean(BlockSet blocks, Phase need, bool joins) const;
+
+  bool is_granted(const Supply& supply) const;
+  bool is_subscribed(const Supply& supply) const;
+  // Those who come after can then count on it.
+  void adopt(Supply& supply, ViewerId reader);
+
+  const BlockSet& held() const { return held_; }
+  const std::vector<Source>& all() const { return sources_; }
+  // The source that this feed is a subscription to, if it is for play.
+  const Source* of(const Feed& feed) const;
+
+ private:
+  int add(Phase phase, ServerId server, StreamId stream);
+  int find(ServerId server, StreamId stream, Phase phase) const;
+  std::span<const int> between(Phase least, Phase most) const;
+  void follow(const Reader& reader, BlockSet& rest, Supply& supply) const;
+  void lead(const Reader& reader, BlockSet& rest, Supply& supply) const;
+  BlockSet held_for(const Reader& reader, Seconds reach) const;
+  void take(int source, const BlockSet& blocks, bool leads, BlockSet& rest, Supply& supply) const;
+
+  const Film& film_;
+  Seconds affordable_;
+  Time now_;
+  BlockSet held_;
+  std::vector<Source> sources_;
+  absl::InlinedVector<int, 16> by_phase_;
+};
+
+}  // namespace kvod::sharing

@@ -1,0 +1,261 @@
+#include "service/sharing/access/starter.h"
+
+#include "service/sharing/access/scans.h"
+
+namespace kvod::sharing {
+namespace {
+
+using Outcome = Starter::Outcome;
+
+// The lease on a server that the viewer's next control would free.
+FeedId own_feed(const Viewer& viewer, Time now) {
+  const Film& film = *viewer.film;
+  for (const Feed& feed : film.feeds) {
+    if (feed.state != Feed::State::kGranted) continue;
+    const bool runs = feed.sole_reader == viewer.id && feed.use == Use::kLead &&
+                      feed.blocks.contains(film.coming(feed.phase, now).from);
+    if (viewer.mode == Mode::kScan ? feed.use == Use::kScan : runs) return feed.id;
+  }
+  return {};
+}
+
+}  // namespace
+
+// Books a viewer's new route and asks in place of its old ones, and undoes that unless it is kept.
+class Starter::Trial {
+ public:
+  Trial(Plant& plant, Viewer& viewer, Time now)
+      : plant_(plant),
+        viewer_(viewer),
+        now_(now),
+        old_(*viewer.film, now),
+        old_asks_(viewer.asks.rate()),
+        before_(plant.budget().reserved()),
+        timetable(old_) {
+    timetable.remove(viewer, viewer.route);
+  }
+  Trial(const Trial&) = delete;
+  Trial& operator=(const Trial&) = delete;
+  ~Trial() {
+    if (!kept_) {
+      plant_.book(*viewer_.film, old_, now_);
+      viewer_.asks = plant_.budget().book({old_asks_});
+    }
+    plant_.sweep(*viewer_.film, now_);
+  }
+
+  // Returns what stands in its way, if anything does.
+  std::optional<Outcome> book(Mode mode, Phase picture, bool starts, Terms terms) {
+    capacity::Budget& budget = plant_.budget();
+    plant_.book(*viewer_.film, timetable, now_);
+    viewer_.asks = budget.book({Plant::asks_of(viewer_, mode)});
+    rise_ = budget.reserved() - before_;
+    const Priority priority = viewer_.wish->priority;
+    if (!budget.admits(priority, before_) || !could_fail_over(mode, picture)) return Outcome::kNoRoom;
+    const bool takes = rise_ > 0 || starts;
+    if ((takes && !terms.may_take) || (rise_ > 0 && budget.is_overdrawn()) ||
+        (starts && !budget.can_start())) {
+      return Outcome::kNoStart;
+    }
+    return std::nullopt;
+  }
+  double rise() const { return std::max(0.0, rise_); }
+  void keep() { kept_ = true; }
+
+ private:
+  bool could_fail_over(Mode mode, Phase picture) {
+    const Viewer changed{.film = viewer_.film, .box = viewer_.box, .mode = mode, .picture = picture};
+    const double before = plant_.exposure();
+    if (viewer_.admitted) plant_.expose(viewer_, -1);
+    plant_.expose(changed, 1);
+    const bool could = mode == Mode::kPause && viewer_.admitted
+                           ? true
+                           : plant_.could_fail_over(viewer_.wish->priority, before);
+    plant_.expose(changed, -1);
+    if (viewer_.admitted) plant_.expose(viewer_, 1);
+    return could;
+  }
+
+  Plant& plant_;
+  Viewer& viewer_;
+  Time now_;
+  Timetable old_;
+  double old_asks_;
+  double before_;
+  double rise_ = 0;
+  bool kept_ = false;
+
+ public:
+  Timetable timetable;
+};
+
+Outcome Starter::attempt(Viewer& viewer, Terms terms, Time now) {
+  viewer.wish->plant = {};
+  viewer.settle(now);
+  return viewer.wish->control.mode == Mode::kPlay ? play(viewer, terms, now)
+                                                  : stand(viewer, terms, now);
+}
+
+Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
+  Film& film = *viewer.film;
+  Wish& wish = *viewer.wish;
+  auto [picture, lacking] = start_of(viewer, now);
+  Sources sources(film, price_.affordable(), now);
+  Reader reader = regrouper_.reader_of(viewer, picture, std::move(lacking), now);
+  reader.leads.reset();
+  reader.joins = false;
+  // Memory that would be dear is still better than waiting for a server.
+  if (wish.delayed) reader.reach = reader.lasting_reach = std::max(reader.reach, price_.affordable() / 4);
+  // It starts just in time, and is regrouped with the rest in a moment.
+  const BlockRange in_reach = film.coming(reader.room, now);
+  const bool keeps_more = wish.control.in_hand.intersects(in_reach);
+  Passenger passenger{&viewer, reader.need, keeps_more ? reader.need : reader.room, reader.lacking,
+                      sources.choose(reader)};
+
+  double rise = 0;
+  {
+    Trial trial(plant_, viewer, now);
+    Route old = std::exchange(viewer.route, {});
+    choose_route({&passenger, 1}, trial.timetable, false, now);
+    viewer.route = std::move(old);
+    trial.timetable.add(viewer, passenger.route);
+    BlockIndex backlog = 0;
+    for (const Ride& ride : passenger.route) {
+      backlog += (ride.blocks - film.coming(ride.phase, now)).size();
+    }
+    // A viewer who is failing over must not wait for a start, and builds its lead from the spare.
+    const bool starts = backlog > 0 && wish.priority != Priority::kFailover;
+    if (const auto obstacle = trial.book(Mode::kPlay, picture, starts, terms)) return *obstacle;
+    rise = trial.rise();
+
+    if (sources.is_granted(passenger.supply)) {
+      trial.keep();
+      Streams& transport = plant_.transport();
+      const RiderId rider = rider_of(viewer.id);
+      transport.drop(now, rider);
+      transport.show(rider, picture);
+      viewer.route.clear();
+      plant_.board(viewer, passenger.route, now);
+      if (starts) {
+        const Seconds owed = backlog * film.timeline.block_length();
+        const auto start = plant_.budget().start(now, owed, kLineStreams - 1);
+        transport.lease_start(now, rider, start.rate, start.until);
+      }
+      for (const Draw& draw : passenger.supply) {
+        for (const BlockRange run : draw.blocks) film.holds.push_back({run, draw.phase, picture - kLead});
+      }
+      const bool lands = wish.control.in_hand.empty() && wish.priority != Priority::kFailover &&
+                         (!viewer.admitted || viewer.plays());
+      if (lands) keeper_.land(film, reader.lacking.hull().from, now);
+      viewer.lacking = std::move(passenger.lacking);
+      viewer.split_at = now;
+      conclude(viewer, Mode::kPlay, picture, now);
+      return Outcome::kGranted;
+    }
+  }
+
+  if (!sources.is_subscribed(passenger.supply)) {
+    sources.adopt(passenger.supply, viewer.id);
+    if (!terms.may_order || !feeds_.order(film, sources, wish.priority, own_feed(viewer, now), now)) {
+      return Outcome::kNoServer;
+    }
+  }
+  wish.plant = plant_.budget().book({rise});
+  return Outcome::kAsking;
+}
+
+// A pause or a scan, in which the viewer's play stands still.
+Outcome Starter::stand(Viewer& viewer, Terms terms, Time now) {
+  Film& film = *viewer.film;
+  Wish& wish = *viewer.wish;
+  const Mode mode = wish.control.mode;
+  std::size_t granted = 0;
+  std::size_t asked = 0;
+  for (const Feed& feed : film.feeds) {
+    if (feed.use == Use::kScan) ++(feed.is_sure() ? granted : asked);
+  }
+  const bool supplied = mode == Mode::kPause || viewer.mode == Mode::kScan ||
+                        granted >= scan_leases_needed(film, &viewer);
+  auto [picture, lacking] = start_of(viewer, now);
+  // A scan that changes its speed keeps its first place, where its neighbors' leases are counted.
+  if (mode == Mode::kScan && viewer.mode == Mode::kScan) {
+    picture = Phase::passing(viewer.position(now), now);
+  }
+
+  double rise = 0;
+  {
+    Trial trial(plant_, viewer, now);
+    const auto obstacle = trial.book(mode, picture, false, terms);
+    if (obstacle && (mode == Mode::kScan || !viewer.admitted)) return *obstacle;
+    rise = trial.rise();
+    if (supplied) {
+      trial.keep();
+      if (mode == Mode::kPause && viewer.plays()) stand_by(viewer, now);
+      if (viewer.plays()) {
+        viewer.lacking = viewer.lacking & lacking;
+      } else if (viewer.mode != Mode::kScan || mode != Mode::kScan) {
+        viewer.lacking = std::move(lacking);
+      }
+      plant_.board(viewer, {}, now);
+      viewer.split_at.reset();
+      conclude(viewer, mode, picture, now);
+      return Outcome::kGranted;
+    }
+  }
+
+  wish.state = Wish::State::kAsking;
+  if (granted + asked < scan_leases_needed(film)) {
+    const Feed feed{.use = Use::kScan,
+                    .track = Track::kScan,
+                    .priority = wish.priority,
+                    .replaces = own_feed(viewer, now)};
+    if (!terms.may_order || !feeds_.order(film, feed, now)) return Outcome::kNoServer;
+  }
+  wish.plant = plant_.budget().book({rise});
+  return Outcome::kAsking;
+}
+
+// Newcomers must not take the streams that a viewer who has just paused will want back.
+void Starter::stand_by(Viewer& viewer, Time now) {
+  Film& film = *viewer.film;
+  viewer.standby = plant_.budget().stand_by(now);
+  const auto own = std::ranges::find(film.feeds, own_feed(viewer, now), &Feed::id);
+  if (own == film.feeds.end() || own->id == FeedId{}) return;
+  feeds_.order(film, {.use = Use::kStandby, .server = own->server, .sole_reader = viewer.id}, now);
+}
+
+void Starter::conclude(Viewer& viewer, Mode mode, Phase picture, Time now) {
+  // A box starts its picture a moment after its grant, and its first report may not allow for that.
+  constexpr Seconds kMayGain = 1;
+  viewer.command = viewer.wish->control.command;
+  viewer.may_gain = kMayGain;
+  viewer.leads.reset();
+  if (mode != Mode::kPause) viewer.standby = {};
+  set_course(viewer, mode, picture, now);
+  plant_.transport().lease_asks(now, rider_of(viewer.id), viewer.asks.rate());
+}
+
+void Starter::set_course(Viewer& viewer, Mode mode, Phase picture, Time now) {
+  if (std::exchange(viewer.admitted, true)) plant_.expose(viewer, -1);
+  viewer.mode = mode;
+  viewer.picture = picture;
+  viewer.since = now;
+  plant_.expose(viewer, 1);
+  if (viewer.film->informed.empty()) servers_.inform(*viewer.film, regrouper_.furthest(*viewer.film), now);
+  servers_.report(viewer, regrouper_.furthest(*viewer.film), now);
+}
+
+void Starter::stop(Viewer& viewer, Time now) {
+  plant_.alight(viewer, now);
+  viewer.asks = {};
+  viewer.split_at.reset();
+  plant_.transport().lease_asks(now, rider_of(viewer.id), 0);
+  if (viewer.admitted) plant_.expose(viewer, -1);
+  viewer.picture = Phase::passing(viewer.position(now), now);
+  viewer.since = now;
+  viewer.mode = Mode::kPause;
+  viewer.admitted = false;
+  servers_.withdraw(viewer);
+}
+
+}  // namespace kvod::sharing

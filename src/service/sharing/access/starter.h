@@ -1,0 +1,54 @@
+#pragma once
+
+#include "service/sharing/access/regrouper.h"
+
+namespace kvod::sharing {
+
+// Tries to grant one wish. It leases all that the wish needs while the old streams go on, and then
+// switches in one step.
+class Starter {
+ public:
+  enum class Outcome : std::uint8_t {
+    kGranted,
+    kAsking,    // a server has yet to answer
+    kNoRoom,    // on the plant
+    kNoStart,   // the plant has room, once those who have just started have their leads
+    kNoServer,  // and none was asked
+  };
+  struct Terms {
+    bool may_take = true;  // nobody with a better claim waits for the plant
+    bool may_order = true;
+  };
+
+  Starter(Plant& plant, Servers& servers, Feeds& feeds, Keeper& keeper, const BufferPrice& price,
+          const Regrouper& regrouper)
+      : plant_(plant),
+        servers_(servers),
+        feeds_(feeds),
+        keeper_(keeper),
+        price_(price),
+        regrouper_(regrouper) {}
+
+  Outcome attempt(Viewer& viewer, Terms terms, Time now);
+  // Gives up the viewer's rides and its lease for repair, and keeps its place.
+  void stop(Viewer& viewer, Time now);
+  // The only way in which a viewer's mode or picture may change.
+  void set_course(Viewer& viewer, Mode mode, Phase picture, Time now);
+
+ private:
+  class Trial;
+
+  Outcome play(Viewer& viewer, Terms terms, Time now);
+  Outcome stand(Viewer& viewer, Terms terms, Time now);
+  void stand_by(Viewer& viewer, Time now);
+  void conclude(Viewer& viewer, Mode mode, Phase picture, Time now);
+
+  Plant& plant_;
+  Servers& servers_;
+  Feeds& feeds_;
+  Keeper& keeper_;
+  const BufferPrice& price_;
+  const Regrouper& regrouper_;
+};
+
+}  // namespace kvod::sharing

@@ -1,0 +1,385 @@
+#include "service/sharing/access/state.h"
+
+#include "base/core/error.h"
+#include "service/sharing/tune.h"
+
+namespace kvod::sharing {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Regrouping takes time in proportion to a title's viewers, and each change to a large title
+// matters little.
+const Duration kRegroupAfter = to_duration(tune("AFTER", 0.02));
+const Duration kRegroupAfterPerViewer = to_duration(tune("PER", 0.005));
+constexpr Duration kRegroupAfterAtMost = 1s;
+constexpr Duration kOrderAgainAfter = 2s;
+// A box that has only rebooted goes after guests whose film runs out sooner than this.
+constexpr Duration kRebootsYield = 2s;
+
+constexpr Seconds kWorthCorrecting = 0.25;
+constexpr double kMostDrift = 0.002;
+// Even a stream that is held for nobody needs this much buffer for the blocks that pass through.
+constexpr Seconds kWorkingRoomPerFeed = 0.9;
+
+}  // namespace
+
+AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects& effects)
+    : limits_(limits),
+      effects_(effects),
+      plant_(limits_, streams),
+      servers_(effects),
+      feeds_(servers_, effects),
+      price_(limits_),
+      keeper_(limits_, price_, servers_, feeds_),
+      regrouper_(plant_, servers_, feeds_, keeper_, price_, memory_),
+      starter_(plant_, servers_, feeds_, keeper_, price_, regrouper_),
+      wishes_(starter_, servers_) {}
+
+Viewer* AccessPolicy::State::find(ViewerId id) {
+  const auto found = viewers_.find(id);
+  return found == viewers_.end() ? nullptr : &found->second;
+}
+
+Film* AccessPolicy::State::find(TitleId id) {
+  const auto found = films_.find(id);
+  return found == films_.end() ? nullptr : &found->second;
+}
+
+Film& AccessPolicy::State::film_of(const Title& title) {
+  const auto [entry, first] = films_.try_emplace(title.id);
+  Film& film = entry->second;
+  if (first) {
+    film.id = title.id;
+    film.timeline = title.timeline;
+    if (const auto found = resident_.find(title.id); found != resident_.end()) {
+      film.resident = found->second;
+    }
+  }
+  return film;
+}
+
+std::vector<Film*> AccessPolicy::State::films() {
+  std::vector<Film*> all;
+  for (auto& [id, film] : films_) all.push_back(&film);
+  std::ranges::sort(all, {}, &Film::id);
+  return all;
+}
+
+void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standing standing,
+                               const Box& box, const Control& control) {
+  if (Viewer* old = find(id)) close(now, *old);
+  if (!is_admitted(standing) &&
+      kWorkingRoomPerFeed * static_cast<Seconds>(feeds_.count()) > limits_.synch_buffer) {
+    return effects_.refused(now, id, "the service is full");
+  }
+  Film& film = film_of(title);
+  Viewer& viewer = viewers_[id] = {.id = id, .film = &film, .box = box, .standing = standing};
+  viewer.picture = Phase::passing(title.timeline.time_of(control.frame), now);
+  viewer.since = now;
+  film.viewers.push_back(&viewer);
+  changed(film, now);
+
+  Wish wish{.control = control, .priority = Priority::kNewcomer, .since = now, .turn = now};
+  if (is_admitted(standing)) {
+    const BlockIndex first = title.timeline.block_of(control.frame);
+    const Seconds in_hand = (control.in_hand.first_absent(first) - first) * title.timeline.block_length();
+    wish.priority = Priority::kFailover;
+    wish.turn += standing == Standing::kRebooted ? kRebootsYield : to_duration(in_hand);
+  }
+  wish.plays_on = control.mode == Mode::kPlay &&
+                  (standing == Standing::kAdmitted || standing == Standing::kHomecoming);
+  wishes_.add(viewer, std::move(wish), now);
+}
+
+void AccessPolicy::State::control(Time now, Viewer& viewer, const Control& control) {
+  wishes_.add(viewer, {.control = control, .since = now, .turn = now}, now);
+}
+
+// A picture can fall behind by stalling, but can gain only as clocks drift. A box that says
+// otherwise would cost others their streams, and is believed no further.
+void AccessPolicy::State::correct(Time now, Viewer& viewer, FrameIndex frame) {
+  if (!viewer.plays()) return;
+  const Seconds elapsed = to_seconds(now - viewer.since);
+  const Seconds may_gain = viewer.may_gain + kMostDrift * elapsed;
+  const Seconds gain = std::clamp(viewer.film->timeline.time_of(frame) - viewer.position(now),
+                                  -elapsed - kLead, may_gain);
+  if (std::abs(gain) <= kWorthCorrecting) return;
+  viewer.may_gain = may_gain - std::max(0.0, gain);
+  starter_.set_course(viewer, Mode::kPlay, viewer.picture + gain, now);
+  plant_.transport().show(rider_of(viewer.id), viewer.picture);
+  changed(*viewer.film, now);
+}
+
+void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
+  if (box.hears_groups != viewer.box.hears_groups) {
+    // Its rides are filed under whether they can be shared, so it must start again.
+    if (viewer.admitted) displace(viewer, now);
+    viewer.box.hears_groups = box.hears_groups;
+  }
+  if (box.buffer != viewer.box.buffer || box.at_home != viewer.box.at_home) {
+    changed(*viewer.film, now);
+  }
+  viewer.box.buffer = box.buffer;
+  viewer.box.at_home = box.at_home;
+
+  // A lease for repair may rise into the room for a failure, as far as that is free.
+  constexpr double kWorthChanging = 0.002;
+  capacity::Budget& budget = plant_.budget();
+  double change = box.repair_share - viewer.box.repair_share;
+  if (change > 0) {
+    const double unleased = budget.streams() - budget.reserved() - budget.starting();
+    change = std::clamp(std::min(budget.free_for(Priority::kFailover), unleased) - 0.001, 0.0, change);
+  }
+  if (!viewer.admitted || std::abs(change) < kWorthChanging) return;
+  viewer.box.repair_share += change;
+  viewer.asks = budget.book({Plant::asks_of(viewer, viewer.mode)});
+  plant_.transport().lease_asks(now, rider_of(viewer.id), viewer.asks.rate());
+}
+
+void AccessPolicy::State::close(Time now, Viewer& viewer) {
+  Film& film = *viewer.film;
+  wishes_.withdraw(viewer);
+  starter_.stop(viewer, now);
+  plant_.transport().drop(now, rider_of(viewer.id));
+  std::erase(film.viewers, &viewer);
+  viewers_.erase(ViewerId{viewer.id});
+  changed(film, now);
+}
+
+// Takes all of the viewer's leases. It then wishes for what it had, as a guest would.
+void AccessPolicy::State::displace(Viewer& viewer, Time now) {
+  const Film& film = *viewer.film;
+  const Mode mode = viewer.mode;
+  starter_.stop(viewer, now);
+  const FrameIndex frame =
+      std::clamp<FrameIndex>(film.timeline.frame_at(viewer.position(now)), 0, film.timeline.frames - 1);
+  const BlockSet in_hand = BlockSet({film.timeline.block_of(frame), film.timeline.blocks()}) - viewer.lacking;
+  Wish wish{.control = {viewer.command, mode, frame, in_hand},
+            .priority = Priority::kFailover,
+            .since = now,
+            .turn = now,
+            .plays_on = mode == Mode::kPlay};
+  if (viewer.wish) {
+    wish.control = viewer.wish->control;
+    wish.plays_on = viewer.wish->plays_on;
+    wishes_.withdraw(viewer);
+  }
+  wishes_.hold(viewer, std::move(wish), now);
+  changed(*viewer.film, now);
+}
+
+// Guests go first, and then those who have a stream to themselves, the newest of each.
+void AccessPolicy::State::set_limits(Time now, const AccessLimits& limits) {
+  const bool rehoused = limits.hub_size != limits_.hub_size;
+  for (auto& [id, viewer] : viewers_) {
+    if (rehoused && viewer.admitted) plant_.expose(viewer, -1);
+  }
+  limits_ = limits;
+  plant_.set_limits();
+  for (auto& [id, viewer] : viewers_) {
+    if (rehoused && viewer.admitted) plant_.expose(viewer, 1);
+  }
+  const auto fits = [this] { return plant_.budget().free_for(Priority::kFailover) >= 0; };
+  if (fits()) return;
+  std::vector<std::tuple<bool, bool, ViewerId>> order;
+  for (const auto& [id, viewer] : viewers_) {
+    if (!viewer.admitted) continue;
+    const Film& film = *viewer.film;
+    const bool alone = std::ranges::any_of(viewer.route, [&](const Ride& ride) {
+      return film.streams[film.stream_index(ride.phase, viewer)].riders == 1;
+    });
+    order.emplace_back(alone || viewer.mode == Mode::kScan, !viewer.box.at_home, id);
+  }
+  std::ranges::sort(order, std::greater{});
+  for (auto next = order.begin(); next != order.end() && !fits(); ++next) {
+    displace(viewers_.at(std::get<ViewerId>(*next)), now);
+  }
+}
+
+void AccessPolicy::State::set_hears_groups(Time now, bool hears) {
+  if (feeds_.is_unicast() != hears) return;
+  feeds_.set_unicast(!hears);
+  for (Film* film : films()) {
+    for (Feed& feed : film->feeds) {
+      if (hears || feed.state != Feed::State::kGranted || feed.use >= Use::kFill) continue;
+      feed.leaving = {feed.server, feed.id};
+      feeds_.move(*film, feed, now);
+    }
+    changed(*film, now);
+  }
+}
+
+void AccessPolicy::State::set_resident(Time now, TitleId title, Track track, bool resident) {
+  resident_[title][raw(track)] = resident;
+  if (resident_[title] == std::array{false, false}) resident_.erase(title);
+  Film* film = find(title);
+  if (film == nullptr || std::exchange(film->resident[raw(track)], resident) == resident) return;
+  film->unfilled[raw(track)] = {};
+  for (Viewer* viewer : film->viewers) {
+    const Mode reads = track == Track::kPlay ? Mode::kPlay : Mode::kScan;
+    if (resident) {
+      if (track == Track::kPlay) servers_.withdraw(*viewer);
+    } else if (viewer->admitted && viewer->mode == reads) {
+      displace(*viewer, now);
+    }
+  }
+  changed(*film, now);
+}
+
+void AccessPolicy::State::fill(Time now, const Title& title, Track track, const BlockSet& blocks) {
+  Film& film = film_of(title);
+  film.unfilled[raw(track)] = blocks & film.all();
+  changed(film, now);
+}
+
+void AccessPolicy::State::server_up(Time now, ServerId server) {
+  servers_.up(server);
+  for (Film* film : films()) {
+    // It may have been down too briefly for the title to notice, and has forgotten its viewers.
+    if (std::ranges::count(film->informed, server) > 0) film->informed.push_back(server);
+    if (std::ranges::count(effects_.holders(film->id), server) > 0) changed(*film, now);
+  }
+}
+
+void AccessPolicy::State::leave_server(Time now, ServerId server, Film& film) {
+  const auto from_it = [server](const Feed& feed) { return feed.server == server; };
+  if (std::ranges::count(film.informed, server) == 0 && std::ranges::none_of(film.feeds, from_it)) {
+    return;
+  }
+  for (const Feed& feed : feeds_.leave(film, server, now)) lose(film, feed, now);
+  changed(film, now);
+}
+
+void AccessPolicy::State::on(Time now, ServerId /*server*/, const Granted& granted) {
+  Film* film = feeds_.film_of(granted.feed);
+  if (film == nullptr) return;
+  const Feed& feed = feeds_.granted(*film, granted, now);
+  if (feed.use == Use::kStandby) return;
+  // Its film is kept until the title is next regrouped, which sees who wants it.
+  if (feed.carries_play()) {
+    const Phase leaves = feed.use == Use::kFill ? Phase::never() : feed.phase - 4 * kLead;
+    for (const BlockRange run : feed.blocks) {
+      const BlockRange coming = run & film->coming(leaves, now);
+      if (!coming.empty()) film->holds.push_back({coming, feed.phase, leaves});
+    }
+  }
+  wishes_.answered(*film, nullptr, now);
+  changed(*film, now);
+}
+
+void AccessPolicy::State::on(Time now, ServerId /*server*/, const Denied& denied) {
+  Film* film = feeds_.film_of(denied.feed);
+  if (film == nullptr) return;
+  if (const auto feed = feeds_.denied(*film, denied, now)) lose(*film, *feed, now);
+  changed(*film, now);
+}
+
+void AccessPolicy::State::lose(Film& film, const Feed& feed, Time now) {
+  if (feed.priority == Priority::kNewcomer && feed.stream == StreamId{}) {
+    film.order_after = now + kOrderAgainAfter;
+  }
+  wishes_.answered(film, &feed, now);
+}
+
+void AccessPolicy::State::on(Time now, ServerId server, const StreamNews& news) {
+  Film* film = find(news.title);
+  if (film == nullptr || feeds_.is_unicast()) return;
+  Feeds::note(*film, server, news);
+  changed(*film, now);
+}
+
+void AccessPolicy::State::on(Time now, ServerId /*server*/, const Advice& advice) {
+  Viewer* viewer = find(advice.viewer);
+  if (viewer == nullptr || !viewer->plays()) return;
+  viewer->leads = advice.leads;
+  changed(*viewer->film, now);
+}
+
+void AccessPolicy::State::on(Time /*now*/, ServerId server, const Load& load) {
+  servers_.note(server, load);
+}
+
+void AccessPolicy::State::changed(Film& film, Time now) {
+  const auto viewers = static_cast<std::int64_t>(film.viewers.size());
+  regroup_by(film, now + std::min(kRegroupAfter + viewers * kRegroupAfterPerViewer, kRegroupAfterAtMost));
+}
+
+void AccessPolicy::State::regroup_by(Film& film, Time at) {
+  if (at >= film.regroup_at) return;
+  film.regroup_at = at;
+  agenda_.add(at, film.id);
+}
+
+void AccessPolicy::State::regroup(Film& film, Time now) {
+  film.regroup_at = kNever;
+  const Time next = regrouper_.regroup(film, now);
+  // A wish whose feed has been given up meanwhile must ask again.
+  wishes_.answered(film, nullptr, now);
+  const bool idle = film.viewers.empty() && film.feeds.empty() && film.holds.empty() &&
+                    film.unfilled[0].empty() && film.unfilled[1].empty();
+  if (idle) {
+    films_.erase(TitleId{film.id});
+  } else {
+    regroup_by(film, next);
+  }
+}
+
+// Undoes the merges that cost most, and gives up what their titles keep.
+void AccessPolicy::State::shed(Time now) {
+  constexpr Duration kShedFor = 20s;
+  Seconds excess = memory_.held(now) - price_.limit();
+  if (excess <= 0) return;
+  std::vector<Film*> dearest = films();
+  std::ranges::stable_sort(dearest, std::greater{}, &Film::longest_hold);
+  for (Film* film : dearest) {
+    if (excess <= 0) break;
+    excess -= std::max(film->longest_hold / 2, kLead);
+    film->most_hold = film->longest_hold / 2;
+    film->shed_until = now + kShedFor;
+    regroup_by(*film, now);
+  }
+}
+
+void AccessPolicy::State::begin(Time now) {
+  plant_.budget().advance(now);
+  if (now < price_.deadline()) return;
+  memory_.advance(now);
+  price_.steer(now, memory_, viewers_.size(), servers_.spare() / limits_.access_nodes);
+  // With no peer, a node's viewers have nowhere to fail over to.
+  servers_.tell({limits_.hub_size > 1 ? std::max(0.0, regrouper_.exposure()) : 0,
+                 std::min(price_.stream_worth(), 2 * price_.longest_hold())});
+  shed(now);
+}
+
+void AccessPolicy::State::finish(Time now) {
+  using Kind = Wishes::Result::Kind;
+  for (const auto [id, kind] : wishes_.take_results()) {
+    Viewer* viewer = find(id);
+    if (viewer == nullptr) continue;
+    if (kind == Kind::kGranted) {
+      changed(*viewer->film, now);
+      effects_.granted(now, id, viewer->command);
+    } else if (kind == Kind::kCrowdedOut) {
+      effects_.crowded_out(now, id);
+    } else {
+      close(now, *viewer);
+      effects_.refused(now, id, kind == Kind::kFull ? "the service is full" : "no server can start this title now");
+    }
+  }
+}
+
+void AccessPolicy::State::advance(Time now) {
+  while (agenda_.next() <= now) {
+    const Time at = agenda_.next();
+    Film* film = find(agenda_.take());
+    if (film != nullptr && film->regroup_at == at) regroup(*film, now);
+  }
+  wishes_.advance(now);
+}
+
+Time AccessPolicy::State::deadline() const {
+  return films_.empty() ? kNever : std::min({agenda_.next(), wishes_.deadline(), price_.deadline()});
+}
+
+}  // namespace kvod::sharing

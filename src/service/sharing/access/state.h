@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "base/core/due_queue.h"
+#include "service/sharing/access/wishes.h"
+
+namespace kvod::sharing {
+
+// Owns the parts of the policy, passes each event to the title that it concerns, and decides when
+// each title is regrouped.
+class AccessPolicy::State {
+ public:
+  State(AccessLimits limits, Streams& streams, AccessEffects& effects);
+
+  void open(Time now, ViewerId id, const Title& title, Standing standing, const Box& box,
+            const Control& control);
+  void control(Time now, Viewer& viewer, const Control& control);
+  void correct(Time now, Viewer& viewer, FrameIndex frame);
+  void describe(Time now, Viewer& viewer, const Box& box);
+  void close(Time now, Viewer& viewer);
+
+  void set_limits(Time now, const AccessLimits& limits);
+  void set_hears_groups(Time now, bool hears);
+  void set_resident(Time now, TitleId title, Track track, bool resident);
+  void fill(Time now, const Title& title, Track track, const BlockSet& blocks);
+
+  void server_up(Time now, ServerId server);
+  void leave_server(Time now, ServerId server, Film& film);
+  void on(Time now, ServerId server, const Granted& granted);
+  void on(Time now, ServerId server, const Denied& denied);
+  void on(Time now, ServerId server, const StreamNews& news);
+  void on(Time now, ServerId server, const Advice& advice);
+  void on(Time now, ServerId server, const Load& load);
+
+  void begin(Time now);
+  void finish(Time now);
+  void advance(Time now);
+  Time deadline() const;
+
+ private:
+  friend class AccessPolicy;
+
+  Viewer* find(ViewerId id);
+  Film* find(TitleId id);
+  Film& film_of(const Title& title);
+  std::vector<Film*> films();  // in an order that replays
+  void changed(Film& film, Time now);
+  void regroup_by(Film& film, Time at);
+  void regroup(Film& film, Time now);
+  void lose(Film& film, const Feed& feed, Time now);
+  void displace(Viewer& viewer, Time now);
+  void shed(Time now);
+
+  AccessLimits limits_;
+  AccessEffects& effects_;
+  Plant plant_;
+  Servers servers_;
+  Feeds feeds_;
+  MemoryCalendar memory_;
+  BufferPrice price_;
+  Keeper keeper_;
+  Regrouper regrouper_;
+  Starter starter_;
+  Wishes wishes_;
+  absl::node_hash_map<TitleId, Film> films_;
+  absl::node_hash_map<ViewerId, Viewer> viewers_;
+  absl::flat_hash_map<TitleId, std::array<bool, 2>> resident_;
+  DueQueue<TitleId> agenda_;  // an entry counts only if its time is the title's `regroup_at`
+};
+
+}  // namespace kvod::sharing

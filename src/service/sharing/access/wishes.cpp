@@ -1,0 +1,123 @@
+#include "service/sharing/access/wishes.h"
+
+namespace kvod::sharing {
+namespace {
+
+using namespace std::chrono_literals;
+using Outcome = Starter::Outcome;
+using State = Wish::State;
+
+constexpr Duration kRetryEvery = 50ms;
+// Each round tries the head of the queue until so many have failed, and as many of the rest in turn.
+constexpr int kFailuresInARound = 24;
+// A box whose node has lost the servers moves on well before this.
+constexpr Duration kNewcomerPatience = 3s;
+// A crowd that lands together finds the plant full only until its first stream has been granted.
+constexpr Duration kCrowdedOutAfter = 150ms;
+
+}  // namespace
+
+Wishes::Key Wishes::key_of(const Viewer& viewer) {
+  return {viewer.wish->priority, viewer.wish->turn, viewer.id};
+}
+
+void Wishes::add(Viewer& viewer, Wish wish, Time now) {
+  if (viewer.wish) {
+    wish.priority = viewer.wish->priority;
+    wish.turn = viewer.wish->turn;
+    withdraw(viewer);
+  }
+  viewer.wish = std::move(wish);
+  attempt(viewer, nullptr, now);
+}
+
+void Wishes::hold(Viewer& viewer, Wish wish, Time now) {
+  viewer.wish = std::move(wish);
+  wait(viewer, Outcome::kNoStart, false, now);
+}
+
+void Wishes::withdraw(Viewer& viewer) {
+  if (!viewer.wish) return;
+  queue_.erase(key_of(viewer));
+  std::erase(viewer.film->asking, &viewer);
+  if (queue_.empty()) first_for_plant_.reset();
+  viewer.wish.reset();
+}
+
+void Wishes::answered(Film& film, const Feed* denied, Time now) {
+  for (Viewer* viewer : std::exchange(film.asking, {})) attempt(*viewer, denied, now);
+}
+
+// Whether the servers have no room for one more viewer, though this one may need no stream yet.
+bool Wishes::is_barred(const Viewer& newcomer) const {
+  const Film& film = *newcomer.film;
+  return !film.is_resident(Track::kPlay) && servers_.is_awaited(film);
+}
+
+// Returns whether it got anywhere.
+bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
+  Wish& wish = *viewer.wish;
+  const Key key = key_of(viewer);
+  // One who outranks the feed that was denied may still ask for itself.
+  const bool turned_away = denied != nullptr && denied->stream == StreamId{} &&
+                           denied->priority <= wish.priority;
+  const Starter::Terms terms{
+      .may_take = wish.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_,
+      .may_order = !turned_away};
+  const bool barred = wish.priority == Priority::kNewcomer && is_barred(viewer);
+  const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
+  queue_.erase(key);
+  if (queue_.empty()) first_for_plant_.reset();
+  if (outcome == Outcome::kGranted) {
+    viewer.wish.reset();
+    results_.push_back({viewer.id, Result::Kind::kGranted});
+  } else if (outcome == Outcome::kAsking) {
+    wish.state = State::kAsking;
+    viewer.film->asking.push_back(&viewer);
+  } else {
+    wait(viewer, outcome, turned_away && denied->met_full_server, now);
+    return false;
+  }
+  return true;
+}
+
+void Wishes::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time now) {
+  Wish& wish = *viewer.wish;
+  wish.state = State::kWaiting;
+  if (wish.priority == Priority::kNewcomer) {
+    const bool full = outcome == Outcome::kNoRoom || servers_full;
+    if (full || now > wish.turn + kNewcomerPatience) {
+      const bool unreachable = outcome == Outcome::kNoServer && !full && !is_barred(viewer);
+      viewer.wish.reset();
+      return results_.push_back({viewer.id, unreachable ? Result::Kind::kNoServer : Result::Kind::kFull});
+    }
+  }
+  const Key key = key_of(viewer);
+  if (outcome != Outcome::kNoServer) first_for_plant_ = std::min(first_for_plant_.value_or(key), key);
+  if (outcome == Outcome::kNoRoom && wish.priority == Priority::kFailover &&
+      now >= wish.since + kCrowdedOutAfter && !std::exchange(wish.crowded_out, true)) {
+    results_.push_back({viewer.id, Result::Kind::kCrowdedOut});
+  }
+  if (!std::exchange(wish.delayed, true)) ++delayed_;
+  if (queue_.empty()) retry_at_ = now + kRetryEvery;
+  queue_.emplace(key, &viewer);
+}
+
+void Wishes::advance(Time now) {
+  if (now < deadline()) return;
+  first_for_plant_.reset();
+  const auto try_from = [&](Key from) {
+    for (int failures = 0; failures < kFailuresInARound;) {
+      const auto next = queue_.upper_bound(from);
+      if (next == queue_.end()) return Key{};
+      from = next->first;
+      if (!attempt(*next->second, nullptr, now)) ++failures;
+    }
+    return from;
+  };
+  const Key reached = try_from({Priority{}, Time::min(), ViewerId{}});
+  if (reached != Key{}) resume_from_ = try_from(std::max(reached, resume_from_));
+  retry_at_ = now + kRetryEvery;
+}
+
+}  // namespace kvod::sharing

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "service/sharing/access/starter.h"
+
+namespace kvod::sharing {
+
+// The one queue of an access node. A wish that cannot be granted waits its turn in it, by priority
+// and then by age, and nobody behind it takes what it waits for. Only a newcomer is ever refused.
+class Wishes {
+ public:
+  // What became of a wish. A viewer who was refused holds nothing.
+  struct Result {
+    enum class Kind : std::uint8_t { kGranted, kFull, kNoServer, kCrowdedOut };
+    ViewerId viewer;
+    Kind kind;
+  };
+
+  Wishes(Starter& starter, const Servers& servers) : starter_(starter), servers_(servers) {}
+
+  // A wish that overtakes another keeps its place, so pressing again neither gains nor loses.
+  void add(Viewer& viewer, Wish wish, Time now);
+  // It joins the queue without a try, so those with a better claim have theirs first.
+  void hold(Viewer& viewer, Wish wish, Time now);
+  void withdraw(Viewer& viewer);
+  // A server has granted one of the film's feeds; or none would grant `denied`.
+  void answered(Film& film, const Feed* denied, Time now);
+
+  void advance(Time now);
+  Time deadline() const { return queue_.empty() ? kNever : retry_at_; }
+
+  std::vector<Result> take_results() { return std::exchange(results_, {}); }
+  std::size_t waiting() const { return queue_.size(); }
+  std::uint64_t delayed() const { return delayed_; }
+
+ private:
+  using Key = std::tuple<Priority, Time, ViewerId>;
+  static Key key_of(const Viewer& viewer);
+
+  bool attempt(Viewer& viewer, const Feed* denied, Time now);
+  bool is_barred(const Viewer& newcomer) const;
+  void wait(Viewer& viewer, Starter::Outcome outcome, bool servers_full, Time now);
+
+  Starter& starter_;
+  const Servers& servers_;
+  absl::btree_map<Key, Viewer*> queue_;
+  std::optional<Key> first_for_plant_;
+  Key resume_from_{};
+  Time retry_at_{};
+  std::vector<Result> results_;
+  std::uint64_t delayed_ = 0;
+};
+
+}  // namespace kvod::sharing

@@ -1,0 +1,175 @@
+#include "service/sharing/access_policy.h"
+
+#include "service/sharing/access/state.h"
+
+namespace kvod::sharing {
+
+AccessPolicy::AccessPolicy(AccessLimits limits, Streams& streams, AccessEffects& effects)
+    : state_(std::make_unique<State>(limits, streams, effects)) {}
+AccessPolicy::~AccessPolicy() = default;
+
+// An event applies to a state that is up to date, and its answers are given before returning.
+template <typename Event>
+void AccessPolicy::apply(Time now, const Event& event) {
+  state_->begin(now);
+  event(*state_);
+  state_->finish(now);
+}
+
+template <typename Event>
+void AccessPolicy::apply(Time now, ViewerId id, const Event& event) {
+  if (Viewer* viewer = state_->find(id)) apply(now, [&](State& state) { event(state, *viewer); });
+}
+
+void AccessPolicy::open(Time now, ViewerId viewer, const Title& title, Standing standing,
+                        const Box& box, const Control& control) {
+  apply(now, [&](State& state) { state.open(now, viewer, title, standing, box, control); });
+}
+void AccessPolicy::control(Time now, ViewerId id, const Control& control) {
+  apply(now, id, [&](State& state, Viewer& viewer) { state.control(now, viewer, control); });
+}
+void AccessPolicy::correct(Time now, ViewerId id, FrameIndex frame) {
+  apply(now, id, [&](State& state, Viewer& viewer) { state.correct(now, viewer, frame); });
+}
+void AccessPolicy::describe(Time now, ViewerId id, const Box& box) {
+  apply(now, id, [&](State& state, Viewer& viewer) { state.describe(now, viewer, box); });
+}
+void AccessPolicy::close(Time now, ViewerId id) {
+  apply(now, id, [&](State& state, Viewer& viewer) { state.close(now, viewer); });
+}
+
+void AccessPolicy::set_limits(Time now, const AccessLimits& limits) {
+  apply(now, [&](State& state) { state.set_limits(now, limits); });
+}
+void AccessPolicy::set_hears_groups(Time now, bool hears) {
+  apply(now, [&](State& state) { state.set_hears_groups(now, hears); });
+}
+void AccessPolicy::set_resident(Time now, TitleId title, Track track, bool resident) {
+  apply(now, [&](State& state) { state.set_resident(now, title, track, resident); });
+}
+void AccessPolicy::fill(Time now, const Title& title, Track track, const BlockSet& blocks) {
+  apply(now, [&](State& state) { state.fill(now, title, track, blocks); });
+}
+
+void AccessPolicy::server_up(Time now, ServerId server) {
+  apply(now, [&](State& state) { state.server_up(now, server); });
+}
+void AccessPolicy::server_down(Time now, ServerId server) {
+  apply(now, [&](State& state) {
+    state.servers_.down(server);
+    for (Film* film : state.films()) state.leave_server(now, server, *film);
+  });
+}
+void AccessPolicy::avoid(Time now, ServerId server, TitleId title) {
+  apply(now, [&](State& state) {
+    if (Film* film = state.find(title)) state.leave_server(now, server, *film);
+  });
+}
+void AccessPolicy::receive(Time now, ServerId server, const ToAccess& message) {
+  apply(now, [&](State& state) {
+    std::visit([&](const auto& body) { state.on(now, server, body); }, message);
+  });
+}
+void AccessPolicy::advance(Time now) {
+  apply(now, [&](State& state) { state.advance(now); });
+}
+Time AccessPolicy::deadline() const { return state_->deadline(); }
+
+std::vector<RingView> AccessPolicy::rings(TitleId title, Track track, Time now) const {
+  std::vector<RingView> views;
+  const Film* film = state_->find(title);
+  if (film == nullptr || film->is_resident(track)) return views;
+  BlockSet held;
+  if (track == Track::kScan) {
+    if (film->whole) held = film->all();
+  } else {
+    for (const Hold& hold : film->holds) held.insert(hold.present(film->timeline, now, kLinger));
+  }
+  for (const BlockRange run : held) views.push_back({run});
+  for (const Feed& feed : film->feeds) {
+    if (feed.state != Feed::State::kGranted || feed.track != track) continue;
+    const BlockIndex last = film->coming(feed.phase, now).from - 1;
+    const auto ring = std::ranges::upper_bound(views, last, {}, [](const RingView& view) { return view.held.until; });
+    if (ring != views.end() && ring->held.contains(last)) *ring = {ring->held, feed.server, feed.stream};
+  }
+  return views;
+}
+
+std::optional<ViewerView> AccessPolicy::view(ViewerId id, Time now) const {
+  const Viewer* viewer = state_->find(id);
+  if (viewer == nullptr) return std::nullopt;
+  const Film& film = *viewer->film;
+  ViewerView view{.title = film.id,
+                  .mode = viewer->mode,
+                  .position = std::min(viewer->position(now), film.timeline.length()),
+                  .sent = BlockSet(film.all()) - viewer->lacking,
+                  .waiting = viewer->wish.has_value()};
+  if (viewer->command == 0) view.sent = {};
+  int running = 0;
+  for (const Ride& ride : viewer->route) {
+    const BlockRange coming = film.coming(ride.phase, now);
+    view.sent.insert(ride.blocks - coming);
+    if (!ride.blocks.intersects(coming)) continue;
+    view.merging = ++running > 1;
+    const auto riders = film.streams[film.stream_index(ride.phase, *viewer)].riders;
+    view.fellow_riders = std::max<std::size_t>(view.fellow_riders, riders - 1);
+  }
+  // The nearest feed ahead of it.
+  const Feed* source = nullptr;
+  for (const Feed& feed : film.feeds) {
+    if (feed.state != Feed::State::kGranted) continue;
+    const bool feeds_it = viewer->mode == Mode::kScan
+                              ? feed.use == Use::kScan
+                              : feed.carries_play() && feed.phase >= viewer->need() - kLeadSlack;
+    if (feeds_it && (source == nullptr || feed.phase < source->phase)) source = &feed;
+  }
+  if (source != nullptr) {
+    view.server = source->server;
+    view.stream = source->stream;
+  }
+  return view;
+}
+
+bool AccessPolicy::crowded_out(ViewerId id) const {
+  const Viewer* viewer = state_->find(id);
+  return viewer != nullptr && viewer->wish && viewer->wish->crowded_out;
+}
+
+std::vector<ViewerId> AccessPolicy::viewers_of(TitleId title) const {
+  std::vector<ViewerId> ids;
+  if (const Film* film = state_->find(title)) {
+    for (const Viewer* viewer : film->viewers) ids.push_back(viewer->id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+AccessFigures AccessPolicy::figures(Time now) const {
+  const capacity::Budget& budget = state_->plant_.budget();
+  return {.viewers = state_->viewers_.size(),
+          .waiting_controls = state_->wishes_.waiting(),
+          .reserved_streams = budget.reserved() + budget.starting(),
+          .free_for_controls = std::max(0.0, state_->plant_.free_for_controls()),
+          .feeds = state_->feeds_.count(),
+          .buffered = state_->memory_.held(now),
+          .stream_worth = state_->price_.longest_hold(),
+          .merges = state_->regrouper_.merges(),
+          .merges_failed = state_->regrouper_.merges_failed(),
+          .delayed_controls = state_->wishes_.delayed()};
+}
+
+std::size_t AccessPolicy::bookkeeping() const {
+  std::size_t bytes = state_->viewers_.size() * sizeof(Viewer);
+  for (const auto& [id, film] : state_->films_) {
+    bytes += sizeof(Film) + film.streams.capacity() * sizeof(VirtualStream) +
+             film.feeds.capacity() * sizeof(Feed) + film.offers.capacity() * sizeof(Offer) +
+             film.holds.capacity() * sizeof(Hold);
+  }
+  return bytes;
+}
+
+std::vector<Seconds> AccessPolicy::take_merge_times() {
+  return state_->regrouper_.take_merge_times();
+}
+
+}  // namespace kvod::sharing

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <optional>
+
+#include "service/capacity/repair_share.h"
+#include "service/sharing/server/schedule.h"
+#include "service/sharing/server_policy.h"
+
+namespace kvod::sharing {
+
+// A server's budget: the room that it keeps for a failure, what each node may ask for by name, and
+// who is waiting.
+class Admission {
+ public:
+  Admission(ServerLimits limits, const Schedule& schedule, Streams& transport,
+            ServerEffects& effects);
+
+  capacity::Budget& budget() { return budget_; }
+  void set_limits(const ServerLimits& limits);
+
+  void node_up(AccessId node);
+  void node_down(AccessId node) { nodes_.erase(node); }
+  bool is_up(AccessId node) const { return nodes_.contains(node); }
+  void note(AccessId node, const Outlook& outlook) { nodes_.at(node).exposure = outlook.exposure; }
+  void set_repair_share(AccessId node, double share) { nodes_.at(node).repair_share = share; }
+  void count_scan(Time now, AccessId node, int change);
+
+  // Why what has just been booked for this node may not stand, where `before` was reserved.
+  std::optional<Denied::Reason> objection(Time now, AccessId node, Priority priority, double before,
+                                          bool starts);
+
+  // Brings the room and the repair leases up to date, and tells the nodes the load.
+  void review(Time now);
+  Time deadline() const { return nodes_.empty() ? kNever : review_at_; }
+  Load load() const;
+
+ private:
+  struct Node {
+    double exposure = 0;
+    double repair_share = capacity::kMostRepairShare;
+    int scans = 0;
+    capacity::Lease repair;
+    bool owed_load = false;  // it has asked for a stream, and has guessed at the load since
+  };
+  struct Census {
+    double riding = 0;
+    double alone = 0;
+  };
+
+  absl::flat_hash_map<AccessId, Census> take_census(Time now) const;
+  double room_for_a_server() const;
+  void tell_load();
+
+  ServerLimits limits_;
+  const Schedule& schedule_;
+  Streams& transport_;
+  ServerEffects& effects_;
+  capacity::Budget budget_;
+  absl::btree_map<AccessId, Node> nodes_;
+  // Nodes repeat what was denied, and until they have, what comes free is kept from lower ranks.
+  std::array<Time, raw(Priority::kNewcomer)> kept_until_;
+  bool waiting_ = false;
+  Load told_;
+  Time review_at_{};
+};
+
+}  // namespace kvod::sharing

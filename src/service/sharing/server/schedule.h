@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "service/sharing/messages.h"
+#include "service/sharing/stream_lease.h"
+
+namespace kvod::sharing {
+
+struct Subscriber {
+  AccessId node{};
+  FeedId feed{};
+  BlockSet blocks;
+  BlockSet leading;
+
+  RiderId rider() const { return rider_of(node, feed); }
+};
+
+// A stream belongs to nobody. It sends what any of its subscribers wants, at one phase for life.
+struct Stream {
+  StreamId id{};
+  TitleId title{};
+  Track track = Track::kPlay;
+  Timeline timeline;
+  Phase phase;
+  bool fills = false;
+  bool unicast = false;  // for one node that hears no multicast
+  absl::InlinedVector<Subscriber, 2> subscribers;
+  StreamLease lease;
+
+  BlockRange coming(Time now) const { return still_to_come(timeline, phase, now); }
+  Subscriber& subscriber(RiderId rider) {
+    return *std::ranges::find(subscribers, rider, &Subscriber::rider);
+  }
+};
+
+// The streams that a server runs.
+class Schedule {
+ public:
+  Stream& open(const Title& title, Track track, Phase phase) {
+    do {
+      last_id_ = StreamId{raw(last_id_) + 1};
+    } while (last_id_ == StreamId{} || streams_.contains(last_id_));
+    titles_[title.id].emplace(phase, last_id_);
+    return streams_[last_id_] = {last_id_, title.id, track, title.timeline, phase};
+  }
+
+  void close(const Stream& stream) {
+    const auto title = titles_.find(stream.title);
+    title->second.erase({stream.phase, stream.id});
+    if (title->second.empty()) titles_.erase(title);
+    streams_.erase(StreamId{stream.id});
+  }
+
+  Stream* find(StreamId id) {
+    const auto found = streams_.find(id);
+    return found == streams_.end() ? nullptr : &found->second;
+  }
+
+  // The title's streams with a phase from `least` to `most`, in that order.
+  template <typename Visit>
+  void for_each(TitleId id, Phase least, Phase most, const Visit& visit) {
+    const auto title = titles_.find(id);
+    if (title == titles_.end()) return;
+    for (auto entry = title->second.lower_bound({least, StreamId{}});
+         entry != title->second.end() && entry->first <= most; ++entry) {
+      visit(streams_.at(entry->second));
+    }
+  }
+
+  // Nothing may depend on their order.
+  const auto& all() const { return streams_; }
+  const auto& by_title() const { return titles_; }
+
+ private:
+  absl::node_hash_map<StreamId, Stream> streams_;
+  absl::flat_hash_map<TitleId, absl::btree_set<std::pair<Phase, StreamId>>> titles_;
+  StreamId last_id_{};
+};
+
+}  // namespace kvod::sharing
