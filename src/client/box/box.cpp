@@ -126,7 +126,7 @@ class Box::Impl {
 
   std::uint64_t rejected() const { return uplink_.rejected(); }
   bool inquiring() const { return inquiry_.has_value(); }
-  const std::optional<Session>& session() const { return session_; }
+  std::optional<Session>& session() { return session_; }
 
  private:
   struct Inquiry {
@@ -185,6 +185,12 @@ void Box::skip(Time now, Seconds by) {
 void Box::jump(Time now, FrameIndex to) { impl_->control(&Session::jump, now, to); }
 void Box::bookmark(Time now) { impl_->control(&Session::bookmark, now); }
 void Box::showing(Time now, FrameIndex frame) { impl_->control(&Session::showing, now, frame); }
+void Box::reached(Place place) {
+  if (impl_->session()) impl_->session()->reached(place);
+}
+void Box::discard_film() {
+  if (impl_->session()) impl_->session()->discard_film();
+}
 void Box::close(Time now) { impl_->close(now); }
 
 void Box::scan(Time now, int speed) {

@@ -23,6 +23,9 @@ struct Options {
   bool keep_bytes = true;    // otherwise a block's bytes are dropped once they have been inspected
   bool every_frame = false;  // wake for each frame and report it as it is presented
   std::optional<Decoder> decoder;  // if there is one, the owner must call `showing`
+  // For a player at a distance, with a buffer of unknown depth: the saved position is only ever
+  // what the owner has given to `reached`, and until then it stays what it was.
+  bool owner_names_place = false;
 };
 
 enum class State : std::uint8_t {
@@ -68,6 +71,11 @@ class Box final : public wire::Endpoint {
   // With Options::decoder: this frame is on the screen now. Controls and saves act on the last one
   // named, and its clock paces the library's. One not presented since the last effect is ignored.
   void showing(Time now, FrameIndex frame);
+  // With Options::owner_names_place: what the next saves say. It changes nothing else.
+  void reached(Place place);
+  // Forgets the film that it holds, for an owner that took the bytes from `inspect` and has lost
+  // them.
+  void discard_film();
 
   State state() const;
   // Idle, and its last saves have been acknowledged or given up: it may be destroyed.

@@ -11,6 +11,8 @@ using Phase = Playout::Phase;
 constexpr Duration kRenewal = std::chrono::seconds(2);
 constexpr Duration kStale = std::chrono::milliseconds(500);
 constexpr BlockIndex kWorthAPatch = 4;
+// A distant player tells late where it is, so one that is this near the end has seen the film.
+constexpr Seconds kCredits = 15;
 
 // Nobody is told of the box's own play after an interruption until it can take effect.
 bool is_unannounced(const Command& command) { return command.automatic && command.id == 0; }
@@ -73,6 +75,10 @@ void Session::close(Time now, CloseReason reason) {
     // A film that was seen to its end starts over next time.
     const bool seen = reason == CloseReason::kEnd && !playout_.in_gap();
     const FrameIndex frame = seen ? 0 : position(now);
+    const auto& named = saver_.pinned();
+    if (seen && named && title_.timeline.time_of(playout_.next() - named->frame) <= kCredits) {
+      saver_.pin({});
+    }
     playout_.stop(now);
     saver_.close(now, frame);
   }

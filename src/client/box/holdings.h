@@ -51,6 +51,10 @@ class Holdings {
     const auto is_stale = [&](const Slot& slot) { return stale(slot.piece); };
     slots_.erase(std::remove_if(slots_.end() - pictures(), slots_.end(), is_stale), slots_.end());
   }
+  void clear() {
+    slots_.clear();
+    kept_ = {};
+  }
 
   const Slot* whole(Piece piece) const;
   bool reserved(Piece piece) const;

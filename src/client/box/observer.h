@@ -33,6 +33,11 @@ struct FrameRun {
   std::shared_ptr<const Bytes> block;  // all of its plaintext; null unless Options::keep_bytes
 };
 
+struct Place {
+  FrameIndex frame = 0;
+  bool keeps_later = false;  // if the position that the session found in the store is later
+};
+
 enum class SaveKind : std::uint8_t { kPosition, kBookmark };
 enum class CloseReason : std::uint8_t { kEnd, kQuit };
 

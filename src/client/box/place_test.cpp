@@ -100,6 +100,58 @@ TEST_F(BehindADecoder, TheFilmEndsOnlyWhenTheScreenHasReachedItsEnd) {
   EXPECT_EQ(home->saves.back(), 0);
 }
 
+class ForADistantPlayer : public Field {
+ protected:
+  ForADistantPlayer() { named.owner_names_place = true; }
+
+  // Plays for 12 s, with the owner naming `place`, and returns where the next box resumes.
+  FrameIndex saved_after(FrameIndex first, std::optional<Place> place) {
+    ++named.seed;
+    Home& home = watch(named, first);
+    run(1s);
+    if (place) home.box.reached(*place);
+    run(11s);
+    home.box.close(now);
+    run(1s);
+    home.frames.clear();
+    home.box.open(now, "film", std::nullopt);
+    run(1s);
+    home.box.close(now);
+    run(1s);
+    return home.frames.front().second;
+  }
+
+  Options named = options();
+};
+
+TEST_F(ForADistantPlayer, OnlyWhatTheOwnerNamesIsSaved) {
+  EXPECT_EQ(saved_after(1000, Place{1010}), 1010);
+  EXPECT_EQ(saved_after(0, std::nullopt), 1010);
+  EXPECT_EQ(saved_after(0, Place{200, true}), 1010);
+  EXPECT_EQ(saved_after(0, Place{200}), 200);
+  EXPECT_EQ(saved_after(0, Place{250, true}), 250);
+}
+
+TEST_F(ForADistantPlayer, TheEndCountsOnlyIfThePlayerCameNearIt) {
+  EXPECT_EQ(saved_after(kTimeline.frames - 100, Place{1000}), 1000);
+  EXPECT_EQ(saved_after(kTimeline.frames - 100, Place{kTimeline.frames - 50}), 0);
+}
+
+TEST_F(Field, FilmThatWasDiscardedComesAgain) {
+  Home& home = watch(options());
+  run(3s);
+  home.box.pause(now);
+  run(3s);
+  const std::uint64_t before = home.film_packets;
+  home.frames.clear();
+  home.box.discard_film();
+  home.box.jump(now, 0);
+  run(300ms);
+  EXPECT_GT(home.film_packets, before);
+  run(5s);
+  EXPECT_TRUE(home.unharmed());
+}
+
 TEST_F(Field, AFrozenBoxPlaysOnFromWhereItWas) {
   Home& home = watch(options(), kTimeline.frames - 500);
   run(3s);

@@ -43,8 +43,9 @@ void Saver::save(Time now, FrameIndex frame, SaveKind kind) {
   for (Pending& earlier : saves_) {
     if (kind == SaveKind::kPosition && earlier.kind == kind) earlier.attempts.next = kNever;
   }
-  saves_.push_back({++sequence_, frame, kind, {now, now}});
-  observer_.saving(now, sequence_, frame, kind);
+  const Place place = kind == SaveKind::kPosition && pinned_ ? *pinned_ : Place{frame};
+  saves_.push_back({++sequence_, place, kind, {now, now}});
+  observer_.saving(now, sequence_, place.frame, kind);
 }
 
 void Saver::close(Time now, FrameIndex frame) {
@@ -56,7 +57,10 @@ void Saver::close(Time now, FrameIndex frame) {
 void Saver::receive(Time now, const wire::Recalled& recalled) {
   if (!recalling_) return;
   // An earlier boot may have drawn the same session number. Its saves must not outrank ours.
-  if (epoch_ == 0) numbered_from_ = recalled.last_sequence();
+  if (epoch_ == 0) {
+    numbered_from_ = recalled.last_sequence();
+    found_ = recalled.frame();
+  }
   // Even a lower one: the store may have been restored, and a stale one is only fenced again.
   epoch_ = recalled.epoch();
   recalling_.reset();
@@ -110,7 +114,7 @@ void Saver::send(const Pending& save, Address node) {
   body.set_title(raw(title_));
   body.set_epoch(epoch_);
   body.set_sequence(numbered_from_ + save.sequence);
-  body.set_frame(save.frame);
+  body.set_frame(std::max(save.place.frame, save.place.keeps_later ? found_ : 0));
   body.set_bookmark(save.kind == SaveKind::kBookmark);
   body.set_closing(save.sequence == closing_sequence_);
   uplink_.send(node, message);

@@ -16,6 +16,9 @@ class Saver {
   Saver(std::uint64_t session, TitleId title, Uplink& uplink, Observer& observer);
 
   void recall(Time now);
+  // From now on a position is saved as this, whatever frame `save` or `close` is given.
+  void pin(Place place) { pinned_ = place; }
+  const std::optional<Place>& pinned() const { return pinned_; }
   void save(Time now, FrameIndex frame, SaveKind kind);
   // The last save. From now on a newer session is left in peace, and in the end it gives up.
   void close(Time now, FrameIndex frame);
@@ -37,7 +40,7 @@ class Saver {
   };
   struct Pending {
     std::uint64_t sequence;
-    FrameIndex frame;
+    Place place;
     SaveKind kind;
     Attempts attempts;
   };
@@ -51,6 +54,8 @@ class Saver {
   Uplink& uplink_;
   Observer& observer_;
 
+  std::optional<Place> pinned_;
+  FrameIndex found_ = 0;  // in the store, at the first recall
   std::uint64_t epoch_ = 0;
   std::optional<Attempts> recalling_;
   std::uint64_t sequence_ = 0;

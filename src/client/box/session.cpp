@@ -34,6 +34,7 @@ Session::Session(Time now, Setup setup, const Options& options, Uplink& uplink, 
       intake_(title_, holdings_),
       playout_(title_.timeline, holdings_, observer, options.every_frame, options.decoder),
       saver_(id_, title_.id, uplink, observer) {
+  if (options.owner_names_place) reached({.keeps_later = true});
   if (setup.frame) {
     ask_admission(now, *setup.frame);
   } else {

@@ -32,6 +32,8 @@ class Session {
   void jump(Time now, FrameIndex to);
   void bookmark(Time now);
   void showing(Time now, FrameIndex frame);
+  void reached(Place place) { saver_.pin({clamp(place.frame), place.keeps_later}); }
+  void discard_film() { holdings_.clear(); }
   void close(Time now, CloseReason reason);
 
   void receive_media(Time now, Address from, ByteView datagram);

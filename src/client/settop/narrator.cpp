@@ -14,6 +14,11 @@ constexpr std::size_t kMaxUnansweredSaves = 1024;
 
 }  // namespace
 
+bool Narrator::inspect(const wire::BlockName& name, ByteView plaintext) {
+  if (sink_ && name.track == wire::Track::kPlay) sink_(name, plaintext);
+  return true;
+}
+
 void Narrator::admitted(Time, const Title& title, FrameIndex frame,
                         std::span<const FrameIndex> bookmarks, AccessId node) {
   timeline_ = title.timeline;

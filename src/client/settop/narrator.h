@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "client/settop/screen.h"
@@ -9,8 +10,11 @@ namespace kvod::settop {
 // Puts what a box reports into words, for a Screen.
 class Narrator final : public box::Observer {
  public:
-  explicit Narrator(Screen& screen) : screen_(screen) {}
+  using BlockSink = std::function<void(const wire::BlockName& name, ByteView plaintext)>;
 
+  Narrator(Screen& screen, BlockSink sink) : screen_(screen), sink_(std::move(sink)) {}
+
+  bool inspect(const wire::BlockName& name, ByteView plaintext) override;
   void admitted(Time now, const Title& title, FrameIndex frame,
                 std::span<const FrameIndex> bookmarks, AccessId node) override;
   void refused(Time now, std::string_view reason) override;
@@ -29,6 +33,7 @@ class Narrator final : public box::Observer {
   std::string clock(FrameIndex frame) const;
 
   Screen& screen_;
+  BlockSink sink_;
   Timeline timeline_;
   FrameIndex shown_ = 0;
   std::map<std::uint64_t, Notice> saves_;  // what to say of each once it is acknowledged

@@ -22,8 +22,10 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
           .access_nodes = std::move(nodes),
           .seed = os::fresh_seed(),
           .buffer = cluster.budgets.box_buffer_s,
-          .every_frame = true,
-          .decoder = options.decoder};
+          .keep_bytes = !options.block_sink,
+          .every_frame = !options.block_sink,
+          .decoder = options.decoder,
+          .owner_names_place = options.owner_names_place};
 }
 
 io::Emulation emulation_of(const std::optional<line::Impairment>& impairment) {
@@ -36,7 +38,8 @@ io::Emulation emulation_of(const std::optional<line::Impairment>& impairment) {
 
 io::UdpOptions udp_options(const cluster::Cluster& cluster) {
   const std::vector<Address> relays = cluster.relays();
-  return {.dscp = cluster.plant.dscp,
+  return {.join_interface = cluster.plant.interface,
+          .dscp = cluster.plant.dscp,
           .gro = cluster.gro,
           .relays = relays,
           .own_ip = relays.empty() ? 0 : io::local_ip_toward(relays.front())};
@@ -47,7 +50,7 @@ SetTop::SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& opt
     : SetTop(udp, box_options(cluster, options), options, screen) {}
 
 SetTop::SetTop(io::Udp& udp, box::Options box, const Options& options, Screen& screen)
-    : narrator_(screen),
+    : narrator_(screen, options.block_sink),
       port_(udp, {io::local_ip_toward(box.access_nodes.front()), 0}, emulation_of(options.line)),
       box_(std::move(box), port_, narrator_) {
   port_.drive_among_many(box_);

@@ -19,6 +19,10 @@ class SetTop {
     std::optional<std::uint32_t> home;     // its access node; by default the subscriber decides
     std::optional<line::Impairment> line;  // emulated, in both directions
     std::optional<box::Decoder> decoder;
+    bool owner_names_place = false;
+    // If set, it takes each block of play as it arrives, and the screen is shown runs with no
+    // bytes.
+    Narrator::BlockSink block_sink;
   };
 
   SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& options, Screen& screen);
@@ -26,6 +30,8 @@ class SetTop {
   void open(Time now, std::string title, std::optional<FrameIndex> frame);
   void press(Time now, Press press);
   void showing(Time now, FrameIndex frame);  // needs Options::decoder
+  void reached(box::Place place) { box_.reached(place); }
+  void discard_film() { box_.discard_film(); }
 
   // Pauses for a screen that has fallen behind, so that it misses nothing. `release` goes on as
   // before, unless the viewer has pressed something since.
