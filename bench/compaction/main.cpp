@@ -38,7 +38,7 @@ bool measure(RealStore& store, Savers& savers, std::uint64_t rounds) {
     while (compactions.finished() <= round) {
       std::this_thread::sleep_for(1s);
       Connection etcd(store.config(), store.config().members[0]);
-      compactions.observe(etcd.exchange("/metrics", "", kPatience));
+      compactions.observe(etcd.get("/metrics", kPatience));
       waiting = std::max(waiting, compactions.waiting());
     }
     const Savers::Tally tally = savers.take_tally();

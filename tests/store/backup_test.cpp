@@ -100,7 +100,7 @@ TEST_F(Backup, OutlastsTheOldValuesThatItBeganWith) {
       const std::int64_t revision = client_.commit({put("tick", "1")}).revision;
       // Straight to the member: a second try at a compaction would be refused.
       Connection(store_.config(), store_.config().members[0])
-          .exchange("/v3/kv/compaction", Json{{"revision", revision}}.dump(), kPatience);
+          .post("/v3/kv/compaction", Json{{"revision", revision}}.dump(), kPatience);
     }
   });
   EXPECT_EQ(back_up(store_.config(), file_).positions, 100);

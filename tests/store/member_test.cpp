@@ -56,7 +56,7 @@ TEST_P(ForgottenWrite, IsLostWithoutTheGuard) {
     }
     return find_leader(config).has_value();
   });
-  EXPECT_FALSE(client_.read("precious").has_value());
+  EXPECT_FALSE(Client::of_member(config, 2, kPatience).read("precious").has_value());
 }
 
 INSTANTIATE_TEST_SUITE_P(Disks, ForgottenWrite, testing::Values(Disk::kEmpty, Disk::kOld),
@@ -256,7 +256,7 @@ TEST(Member, RefusesAnotherMembersFolder) {
 TEST(Member, HasNoQuotaThatWouldKeepOthersFromRejoining) {
   RealStore store(1);
   Connection etcd(store.start_all().config(), store.config().members[0]);
-  EXPECT_THAT(etcd.exchange("/metrics", "", kPatience),
+  EXPECT_THAT(etcd.get("/metrics", kPatience),
               testing::HasSubstr("etcd_server_quota_backend_bytes -1"));
 }
 

@@ -14,7 +14,7 @@ void await_healthy(const StoreConfig& config, Duration patience) {
   const Time give_up = std::chrono::steady_clock::now() + patience;
   while (true) {
     const std::vector<MemberHealth> members = probe_members(config);
-    const auto silent = std::ranges::find(members, false, &MemberHealth::answers);
+    const auto silent = std::ranges::find(members, false, &MemberHealth::serves);
     if (silent == members.end() && leader_among(members)) return;
     if (std::chrono::steady_clock::now() >= give_up) {
       if (silent == members.end()) throw Error("the store has no leader");

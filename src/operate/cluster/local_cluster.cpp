@@ -20,7 +20,7 @@ constexpr std::streamoff kLogTailBytes = 2000;
 std::optional<NodeName> find_unhealthy(const Cluster& cluster) {
   const std::vector<store::MemberHealth> members = store::probe_members(store_config(cluster));
   for (const Node& node : cluster.all(Role::kStore)) {
-    if (!members[node.name.id].answers) return node.name;
+    if (!members[node.name.id].serves()) return node.name;
   }
   for (const Role role : {Role::kServer, Role::kAccess, Role::kGateway}) {
     for (const Node& node : cluster.all(role)) {

@@ -14,9 +14,18 @@ namespace {
 using cluster::Node;
 using cluster::Role;
 
-Json status_of(const store::MemberHealth& member) {
-  if (!member.answers) throw Error("down, or catching up");
-  return {{"healthy", true}, {"leads", member.leads}, {"database_bytes", member.database_bytes}};
+Json status_of(const std::vector<store::MemberHealth>& members, std::size_t index) {
+  const store::MemberHealth& member = members[index];
+  Json status{{"healthy", true}, {"sound", member.is_sound()}, {"troubles", Json::array()}};
+  for (const Trouble& trouble : store::troubles_of(members, index)) {
+    status["troubles"].push_back(
+        {{"kind", trouble.kind}, {"sentence", trouble.sentence}, {"fault", true}});
+  }
+  if (member.guard) status["compaction_s"] = member.guard->compaction_s;
+  if (member.answers) {
+    status.update({{"leads", member.leads}, {"database_bytes", member.database_bytes}});
+  }
+  return status;
 }
 
 std::string node_text(const Json& node) {
@@ -107,7 +116,7 @@ Json survey(const cluster::Cluster& cluster) {
   std::vector<Node> asked = cluster.nodes;
   std::erase_if(asked, [](const Node& node) { return node.name.role == Role::kRelay; });
   const std::vector<Json> nodes = ask_all(asked, [&](const Node& node) -> Json {
-    if (node.name.role == Role::kStore) return status_of(members[node.name.id]);
+    if (node.name.role == Role::kStore) return judged(status_of(members, node.name.id));
     if (node.name.role != Role::kGateway) return judged(admin.get(node, "/status"));
     if (!cluster::is_healthy(node)) throw Error("does not answer");
     return {{"healthy", true}};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <random>
 
+#include "service/store/etcd/guard_report.h"
+
 namespace kvod::store {
 namespace {
 
@@ -15,6 +17,8 @@ constexpr Duration kShortestDeadline = 300ms;
 constexpr Duration kLongestDeadline = 5s;
 constexpr Duration kTimeForEachByte = 3us;  // the gateway decodes about 1 MB a second
 constexpr Duration kRestBetweenRounds = 50ms;
+constexpr Duration kGuardDeadline = 1s;
+constexpr Duration kRestIfUnchecked = 50ms;  // spares the guard a flood of handshakes
 
 constexpr Duration kWatchSilence = 3s;  // members report progress every second
 constexpr int kPageKeys = 2000;
@@ -22,10 +26,37 @@ constexpr int kPageKeys = 2000;
 }  // namespace
 
 Client::Client(const StoreConfig& config, Duration patience, std::stop_token stop)
-    : patience_(patience), deadline_(kShortestDeadline), stop_(std::move(stop)) {
+    : config_(config),
+      sound_(config.members.size()),
+      patience_(patience),
+      deadline_(kShortestDeadline),
+      stop_(std::move(stop)) {
   ensure(!config.members.empty(), "a store has members");
   for (const Address& member : config.members) members_.emplace_back(config, member, stop_);
   current_ = std::random_device()() % members_.size();  // spreads the work of decoding JSON
+}
+
+Client Client::of_member(const StoreConfig& config, std::size_t member, Duration patience,
+                         std::stop_token stop) {
+  Client client(config, patience, std::move(stop));
+  client.current_ = member;
+  client.pinned_ = true;
+  return client;
+}
+
+void Client::move_on() {
+  if (!pinned_) current_ = (current_ + 1) % members_.size();
+}
+
+// A member with a damaged database takes part in Raft like any other, but decides conditions by
+// itself: it can report a write that nobody else has made.
+void Client::check_soundness() {
+  const Address member = config_.members[current_];
+  sound_[current_] =
+      ask_guard(config_, member, kGuardDeadline, stop_).data == GuardReport::Data::kSound;
+  if (sound_[current_]) return;
+  rest(stop_, kRestIfUnchecked);
+  throw Unanswered("{}: its data has not been found sound", member.to_string());
 }
 
 Json Client::call(std::string_view path, const Json& request) {
@@ -36,11 +67,16 @@ Json Client::call(std::string_view path, const Json& request) {
     const Time sent = Clock::now();
     const Duration allowed = deadline_ + std::ssize(body) * kTimeForEachByte;
     try {
-      Json answer = parse_answer(members_[current_].exchange(path, body, allowed));
+      if (!members_[current_].is_open()) sound_[current_] = false;
+      Json answer = parse_answer(members_[current_].post(path, body, allowed));
+      if (!answer.contains("header") && !answer.contains("result")) {
+        throw Unanswered("an answer has no header");
+      }
       deadline_ = std::clamp(3 * (Clock::now() - sent), kShortestDeadline, kLongestDeadline);
+      if (!sound_[current_] && !pinned_) check_soundness();
       return answer;
     } catch (const Unanswered& failure) {
-      current_ = (current_ + 1) % members_.size();
+      move_on();
       const Time now = Clock::now();
       if (now - sent >= allowed && ++silences % members_.size() == 0) {
         deadline_ = std::min(2 * deadline_, kLongestDeadline);

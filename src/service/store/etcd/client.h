@@ -8,8 +8,9 @@
 
 namespace kvod::store {
 
-// Blocking calls to whichever member answers. A request is sent again until `patience` runs out,
-// so it must be harmless when it takes effect twice, or late. Reads are linearizable.
+// Blocking calls to whichever member answers and has sound data. A request is sent again until
+// `patience` runs out, so it must be harmless when it takes effect twice, or late. Reads are
+// linearizable.
 class Client {
  public:
   struct Committed {
@@ -18,6 +19,12 @@ class Client {
   };
 
   Client(const StoreConfig& config, Duration patience, std::stop_token stop = {});
+  // Of one member alone, whether it is sound or not.
+  static Client of_member(const StoreConfig& config, std::size_t member, Duration patience,
+                          std::stop_token stop = {});
+
+  // Turns to the next member, as when this one has given a damaged value.
+  void move_on();
 
   Json call(std::string_view path, const Json& request);
   Committed commit(std::vector<Json> operations);
@@ -33,8 +40,13 @@ class Client {
                           const std::function<void(std::vector<Entry>)>& on_changes);
 
  private:
+  void check_soundness();
+
+  StoreConfig config_;
   std::vector<Connection> members_;
+  std::vector<bool> sound_;  // as each one's guard said, since its connection was opened
   std::size_t current_;
+  bool pinned_ = false;
   Duration patience_;
   Duration deadline_;  // for one try
   std::stop_token stop_;

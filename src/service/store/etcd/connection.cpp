@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "service/store/etcd/credentials.h"
+#include "service/store/etcd/requests.h"
 
 namespace kvod::store {
 namespace {
@@ -42,10 +43,9 @@ class Connection::Channel {
         tls_(make_tls(derive_credentials(config))),
         stop_(std::move(stop)) {}
 
-  void send(std::string_view path, std::string body, Time deadline) {
+  void send(http::verb verb, std::string_view path, std::string body, Time deadline) {
     if (!stream_) connect(deadline);
-    http::request<http::string_body> request(body.empty() ? http::verb::get : http::verb::post,
-                                             path, 11, std::move(body));
+    http::request<http::string_body> request(verb, path, 11, std::move(body));
     request.set(http::field::host, address_.to_string());
     // A member that has no leader then says so at once, and ends its watches.
     request.set("Grpc-Metadata-Hasleader", "true");
@@ -56,6 +56,27 @@ class Connection::Channel {
   void receive_some(Parser& parser, Time deadline) {
     await(deadline, [&](auto done) { http::async_read_some(*stream_, buffer_, parser, done); });
   }
+
+  // The rest of an answer, which is a failure whatever it says unless its status is 200.
+  std::string receive_all(Parser& parser, Time deadline) {
+    parser.eager(true);
+    while (!parser.is_done()) receive_some(parser, deadline);
+    if (!parser.keep_alive()) close();
+    http::response<http::string_body>& answer = parser.get();
+    if (answer.result() != http::status::ok) throw_refusal(answer.result_int(), answer.body());
+    return std::move(answer.body());
+  }
+
+  std::string exchange(http::verb verb, std::string_view path, std::string body,
+                       Duration deadline) {
+    const Time until = Clock::now() + deadline;
+    send(verb, path, std::move(body), until);
+    Parser parser;
+    parser.body_limit(kMaxBodyBytes);
+    return receive_all(parser, until);
+  }
+
+  bool is_open() const { return stream_.has_value(); }
 
   void close() {
     stream_.reset();
@@ -112,25 +133,27 @@ Connection::Connection(const StoreConfig& config, Address address, std::stop_tok
 Connection::Connection(Connection&&) noexcept = default;
 Connection::~Connection() = default;
 
-std::string Connection::exchange(std::string_view path, std::string body, Duration deadline) {
-  const Time until = Clock::now() + deadline;
-  channel_->send(path, std::move(body), until);
-  Parser parser;
-  parser.eager(true);
-  parser.body_limit(kMaxBodyBytes);
-  while (!parser.is_done()) channel_->receive_some(parser, until);
-  if (!parser.keep_alive()) channel_->close();
-  return std::move(parser.get().body());
+std::string Connection::get(std::string_view path, Duration deadline, std::string body) {
+  return channel_->exchange(http::verb::get, path, std::move(body), deadline);
 }
+
+std::string Connection::post(std::string_view path, std::string body, Duration deadline) {
+  return channel_->exchange(http::verb::post, path, std::move(body), deadline);
+}
+
+bool Connection::is_open() const { return channel_->is_open(); }
 
 void Connection::listen(std::string_view path, std::string body, Duration silence,
                         const std::function<void(std::string_view)>& on_line) {
-  channel_->send(path, std::move(body), Clock::now() + silence);
+  channel_->send(http::verb::post, path, std::move(body), Clock::now() + silence);
   Parser parser;
   parser.body_limit(std::numeric_limits<std::uint64_t>::max());
   std::string& unread = parser.get().body();
   while (!parser.is_done() && unread.size() < kMaxBodyBytes) {
     channel_->receive_some(parser, Clock::now() + silence);
+    if (parser.get().result() != http::status::ok) {
+      channel_->receive_all(parser, Clock::now() + silence);
+    }
     for (std::size_t end = unread.find('\n'); end != std::string::npos; end = unread.find('\n')) {
       try {
         on_line(std::string_view(unread).substr(0, end));

@@ -25,8 +25,12 @@ class Connection {
   Connection(Connection&&) noexcept;
   ~Connection();
 
-  // A POST, or with no body a GET. Returns the answer's body, whatever its status.
-  std::string exchange(std::string_view path, std::string body, Duration deadline);
+  // These return the answer's body. Any status but 200 is thrown, as by throw_refusal().
+  std::string get(std::string_view path, Duration deadline, std::string body = {});
+  std::string post(std::string_view path, std::string body, Duration deadline);
+
+  // While it is, the same process answers.
+  bool is_open() const;
 
   // A POST whose answer has no end. Passes on its lines until none has come for `silence`.
   [[noreturn]] void listen(std::string_view path, std::string body, Duration silence,

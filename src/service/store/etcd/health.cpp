@@ -13,10 +13,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-MemberHealth probe(const StoreConfig& config, Address member) {
+MemberHealth probe_etcd(const StoreConfig& config, Address member) {
   try {
     const Json status =
-        parse_answer(Connection(config, member).exchange("/v3/maintenance/status", "{}", 500ms));
+        parse_answer(Connection(config, member).post("/v3/maintenance/status", "{}", 500ms));
     const std::uint64_t id = number_in(status.at("header"), "member_id");
     return {.answers = true,
             .leads = number_in(status, "leader") == id,
@@ -27,6 +27,44 @@ MemberHealth probe(const StoreConfig& config, Address member) {
   } catch (const Unanswered&) {
     return {};
   }
+}
+
+MemberHealth probe(const StoreConfig& config, Address member) {
+  auto guard = std::async(std::launch::async, [&] { return ask_guard(config, member, 500ms); });
+  MemberHealth health = probe_etcd(config, member);
+  try {
+    health.guard = guard.get();
+  } catch (const Unanswered&) {
+    health.guard.reset();
+  }
+  return health;
+}
+
+// Its folder may be emptied only while no other copy is missing.
+std::string advice_for_the_absent(const std::vector<MemberHealth>& members) {
+  const auto waiting_with_logs = std::ranges::count_if(members, [](const MemberHealth& member) {
+    return member.guard && !member.answers && member.guard->log_entries > 0;
+  });
+  if (waiting_with_logs == 0 || std::ranges::any_of(members, &MemberHealth::answers)) return "down";
+  return fmt::format(
+      "down, and the store waits for it, as it may hold the only copy of a save. Start it{}",
+      waiting_with_logs + 1 < std::ssize(members)
+          ? ", with its disk"
+          : "; if its disk or machine is lost for good, start it at the same address with an empty "
+            "folder");
+}
+
+std::string why_not_serving(const MemberHealth& member, const GuardReport& guard) {
+  if (guard.data == GuardReport::Data::kDamaged) {
+    return "its database is damaged, so it is not used; it is copied afresh once both others run";
+  }
+  if (member.answers) return "not in use until its database has matched another member's";
+  if (guard.waits_for.empty()) return "starting, or without a quorum";
+  return fmt::format("waits with {}: {}",
+                     guard.log_entries == 0
+                         ? "an empty folder"
+                         : fmt::format("a sound log of {} entries", guard.log_entries),
+                     guard.waits_for);
 }
 
 }  // namespace
@@ -52,6 +90,17 @@ std::optional<std::size_t> leader_among(const std::vector<MemberHealth>& members
 
 std::optional<std::size_t> find_leader(const StoreConfig& config) {
   return leader_among(probe_members(config));
+}
+
+Troubles troubles_of(const std::vector<MemberHealth>& members, std::size_t index) {
+  const MemberHealth& member = members[index];
+  if (!member.guard) return {{"member_down", advice_for_the_absent(members)}};
+  if (!member.serves()) return {{"member_not_serving", why_not_serving(member, *member.guard)}};
+  if (member.guard->compactions_waiting == 0) return {};
+  return {{"compaction_behind",
+           fmt::format("compaction does not keep up ({} waiting), so old values pile up: give the "
+                       "member a faster disk or more CPU",
+                       member.guard->compactions_waiting)}};
 }
 
 }  // namespace kvod::store

@@ -5,7 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "service/store/store_config.h"
+#include "base/core/trouble.h"
+#include "service/store/etcd/guard_report.h"
 
 namespace kvod::store {
 
@@ -16,11 +17,18 @@ struct MemberHealth {
   std::uint64_t cluster = 0;
   std::uint64_t term = 0;
   std::uint64_t database_bytes = 0;
+  std::optional<GuardReport> guard;  // empty if that does not answer either
+
+  bool is_sound() const { return guard && guard->data == GuardReport::Data::kSound; }
+  bool serves() const { return answers && is_sound(); }
 };
 
-// Asks every member at once, and blocks for at most about half a second.
+// Asks every member at once, and blocks for at most about a second.
 std::vector<MemberHealth> probe_members(const StoreConfig& config);
 std::optional<std::size_t> leader_among(const std::vector<MemberHealth>& members);
 std::optional<std::size_t> find_leader(const StoreConfig& config);
+
+// What is wrong with one of them, and what to do about it.
+Troubles troubles_of(const std::vector<MemberHealth>& members, std::size_t index);
 
 }  // namespace kvod::store

@@ -11,13 +11,17 @@ namespace {
 constexpr int kInvalidArgument = 3;
 constexpr int kOutOfRange = 11;
 
+constexpr std::size_t kMostQuoted = 200;
+
 std::string base64(std::string_view bytes) {
   return absl::Base64Escape({bytes.data(), bytes.size()});
 }
 
 std::string bytes_in(const Json& object, const char* field) {
   std::string bytes;
-  absl::Base64Unescape(object.value(field, ""), &bytes);
+  if (!absl::Base64Unescape(object.value(field, ""), &bytes)) {
+    throw Error("the store sent a {} that is not in base64", field);
+  }
   return bytes;
 }
 
@@ -63,15 +67,26 @@ Json has_value(std::string_view key, std::string_view value) {
   return condition;
 }
 
+void throw_refusal(unsigned http_status, std::string_view body) {
+  Json answer = Json::parse(body, nullptr, false);
+  if (!answer.is_object()) answer = Json::object();
+  const std::string reason =
+      answer["message"].is_string()
+          ? answer["message"].get<std::string>()
+          : fmt::format("HTTP status {}: {}", http_status,
+                        absl::CEscape(std::string(body.substr(0, kMostQuoted))));
+  if (reason.ends_with("has been compacted")) throw Compacted("the store refused: {}", reason);
+  if (answer["code"] == kInvalidArgument || answer["code"] == kOutOfRange) {
+    throw Error("the store refused: {}", reason);
+  }
+  throw Unanswered("{}", reason);
+}
+
 Json parse_answer(std::string_view body) {
   Json answer = Json::parse(body, nullptr, false);
   if (!answer.is_object()) throw Unanswered("an answer is not a JSON object");
-  if (!answer.contains("error")) return answer;
-  const std::string reason = answer.value("message", answer["error"].dump());
-  const int code = answer.value("code", 0);
-  if (reason.ends_with("has been compacted")) throw Compacted("the store refused: {}", reason);
-  if (code == kInvalidArgument || code == kOutOfRange) throw Error("the store refused: {}", reason);
-  throw Unanswered("{}", reason);
+  if (answer.contains("error")) throw_refusal(200, body);
+  return answer;
 }
 
 std::uint64_t number_in(const Json& object, const char* field) {

@@ -44,7 +44,10 @@ class Compacted : public Error {
   using Error::Error;
 };
 
-// Parses an answer. Throws Error if etcd refused the request, Unanswered if another try may do.
+// Throws Error if no member would answer otherwise, and Unanswered if another try may do.
+[[noreturn]] void throw_refusal(unsigned http_status, std::string_view body);
+
+// An answer, or one line of a stream, where a failure comes too late to set the status.
 Json parse_answer(std::string_view body);
 
 std::uint64_t number_in(const Json& object, const char* field);

@@ -10,6 +10,12 @@ namespace kvod::store::keys {
 
 std::string slice(int index) { return fmt::format("{}{:02x}/", kViewings, index); }
 
+std::vector<std::string> all_ranges() {
+  std::vector<std::string> ranges{std::string(kDirectory), std::string(kNames)};
+  for (int index = 0; index < kSlices; ++index) ranges.push_back(slice(index));
+  return ranges;
+}
+
 std::string of(Viewing viewing) {
   const std::uint64_t subscriber = raw(viewing.subscriber);
   return fmt::format("{}{:x}/{:x}", slice(static_cast<int>(mix(subscriber) % kSlices)), subscriber,

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "service/store/session_store.h"
 
@@ -18,11 +19,15 @@ inline constexpr std::string_view kAccessNodes = "directory/access/";
 inline constexpr std::string_view kNames = "name/";  // of the titles that are not retired
 inline constexpr std::string_view kViewings = "viewing/";
 inline constexpr std::string_view kBarrier = "barrier";
+inline constexpr std::string_view kAudit = "audit";
 inline constexpr std::string_view kRestoring = "restoring";
 
 // Subscribers are spread evenly over slices, so that a backup reads small ranges.
 inline constexpr int kSlices = 256;
 std::string slice(int index);
+
+// Small ranges that together hold every title, name, node and viewing.
+std::vector<std::string> all_ranges();
 
 std::string of(Viewing viewing);
 std::string of(TitleId id);

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 struct Quorum {
   std::size_t leader = 0;
   std::uint64_t follower_id = 0;
+  GuardReport::Data leaders_data{};
 };
 
 Quorum find_quorum(const StoreConfig& config, std::size_t self) {
@@ -22,23 +23,30 @@ Quorum find_quorum(const StoreConfig& config, std::size_t self) {
   if (!leader) throw Unanswered("the other members have no leader");
   const MemberHealth& follower = members[kMembers - self - *leader];  // 0 + 1 + 2 = kMembers
   if (!follower.answers) throw Unanswered("the leader's follower does not answer");
-  return {*leader, follower.id};
+  const std::optional<GuardReport>& guard = members[*leader].guard;
+  return {*leader, follower.id, guard ? guard->data : GuardReport::Data::kUnchecked};
 }
 
 Json call(Connection& member, std::string_view path, const Json& request) {
-  return parse_answer(member.exchange(path, request.dump(), 3s));
+  return parse_answer(member.post(path, request.dump(), 3s));
 }
 
 }  // namespace
 
 Source pass_barrier(const StoreConfig& config, std::size_t self, const std::stop_token& stop) {
-  const std::size_t leader = find_quorum(config, self).leader;
+  const Quorum quorum = find_quorum(config, self);
+  if (quorum.leaders_data == GuardReport::Data::kDamaged) {
+    swap_leader(config, self, stop);
+    throw Unanswered("the leader's database is damaged");
+  }
+  const std::size_t leader = quorum.leader;
   // On one connection, so that the member that tells its commit index is one that has the write.
   Connection etcd(config, config.members[leader], stop);
   call(etcd, "/v3/kv/txn", {{"success", Json::array({put(keys::kBarrier, "")})}});
   const Json status = call(etcd, "/v3/maintenance/status", Json::object());
   return {.member = leader,
           .runs = true,
+          .in_doubt = quorum.leaders_data != GuardReport::Data::kSound,
           .log = {number_in(status.at("header"), "cluster_id"),
                   {number_in(status, "raftTerm"), number_in(status, "raftIndex")}}};
 }

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <regex>
 #include <thread>
 
 #include "base/core/error.h"
@@ -18,6 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kCannotRun = 127;
+constexpr int kOldestPatch = 23;          // Debian 12's
 constexpr Duration kTimeToHandOver = 1s;  // a leader that is asked to stop names its successor
 
 std::vector<std::string> command_line(const StoreConfig& config, std::size_t index,
@@ -47,6 +49,8 @@ std::vector<std::string> command_line(const StoreConfig& config, std::size_t ind
       "--backend-batch-limit=1000",
       fmt::format("--max-txn-ops={}", kMaxOperations),
       "--auto-compaction-retention=2m",  // old values are kept for two to four minutes
+      // A compaction walks every key, and rests for 10 ms after each batch.
+      "--experimental-compaction-batch-limit=10000",
       // A quota does not count nested puts, so it would not slow the growth. It would only keep
       // members from rejoining and nodes from enrolling.
       "--quota-backend-bytes=-1",
@@ -66,7 +70,7 @@ std::vector<std::string> command_line(const StoreConfig& config, std::size_t ind
   return arguments;
 }
 
-pid_t spawn(const std::vector<std::string>& arguments) {
+pid_t spawn(const std::vector<std::string>& arguments, int output = STDOUT_FILENO) {
   const std::vector<char*> argv = os::argv_of(arguments);
   char* no_environment = nullptr;  // ETCD_* and proxy variables would change what it does
 
@@ -77,6 +81,7 @@ pid_t spawn(const std::vector<std::string>& arguments) {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
+  dup2(output, STDOUT_FILENO);
   close_range(3, ~0U, 0);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() == parent) execvpe(argv[0], argv.data(), &no_environment);
@@ -107,11 +112,28 @@ bool EtcdProcess::running() {
 }
 
 bool EtcdProcess::failed() const {
-  if (!status_ || !WIFEXITED(*status_)) return false;
-  if (WEXITSTATUS(*status_) == kCannotRun) {
+  return status_ && WIFEXITED(*status_) && WEXITSTATUS(*status_) != 0;
+}
+
+void check_etcd_version() {
+  std::string said(256, '\0');
+  os::Pipe output = os::make_pipe();
+  const pid_t child = spawn({"etcd", "--version"}, output.write_end.get());
+  output.write_end = os::Descriptor();
+  int status = 0;
+  waitpid(child, &status, 0);
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotRun) {
     throw Error("cannot run etcd: install Debian's etcd-server, or put etcd 3.4 on PATH");
   }
-  return WEXITSTATUS(*status_) != 0;
+  said.resize(
+      os::checked(read(output.read_end.get(), said.data(), said.size()), "ask etcd its version"));
+  std::smatch found;
+  if (std::regex_search(said, found, std::regex(R"(^etcd Version: 3\.4\.(\d{1,3})\n)")) &&
+      std::stoi(found[1]) >= kOldestPatch) {
+    return;
+  }
+  throw Error("the store needs etcd 3.4.{} or a later 3.4, and the etcd on PATH says \"{}\"",
+              kOldestPatch, said.substr(0, said.find('\n')));
 }
 
 }  // namespace kvod::store

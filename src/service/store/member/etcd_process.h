@@ -20,13 +20,17 @@ class EtcdProcess {
   ~EtcdProcess();
 
   bool running();
-  // It gave up by itself, rather than being killed. Throws Error if there is no etcd to run.
+  // It gave up by itself, rather than being killed.
   bool failed() const;
 
  private:
   pid_t pid_;
   std::optional<int> status_;
 };
+
+// Throws Error unless the etcd on PATH is of a release that the store has been tested with. The
+// guard reads and writes etcd's files, and a later etcd would change them for good.
+void check_etcd_version();
 
 // How etcd spells an address, on its command line and in its data.
 std::string url(Address address);

@@ -68,8 +68,12 @@ LogCopy::LogCopy(const StoreConfig& config, std::size_t self, const MemberFolder
   }
   if (own_.file.empty()) find_self_in_log();
   // The database of a source that waits may be damaged, so that one is taken only if it must be.
-  const bool far_behind = source.runs && source.log.end.index > own_.commit + kMostToReplay;
+  const bool far_behind =
+      source.runs && !source.in_doubt && source.log.end.index > own_.commit + kMostToReplay;
   if (!far_behind && fetch_log(std::nullopt)) return;
+  if (source.in_doubt) {
+    throw Unanswered("the database of member {} is not yet checked", source.member);
+  }
   if (!fetch_log(fetch_snapshot())) {
     throw Unanswered("the log of member {} cannot be read to its end", source.member);
   }

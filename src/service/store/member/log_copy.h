@@ -12,7 +12,8 @@ namespace kvod::store {
 struct Source {
   std::size_t member = 0;
   bool runs = false;
-  RaftLog log;  // a copy that ends before this is no good
+  bool in_doubt = false;  // a copy of its database would then vouch for it, even if it is damaged
+  RaftLog log;            // a copy that ends before this is no good
 };
 
 // Brings the log of a member whose etcd is stopped up to date, so that etcd never runs, and so

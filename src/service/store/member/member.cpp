@@ -6,6 +6,7 @@
 #include "service/store/member/barrier.h"
 #include "service/store/member/etcd_process.h"
 #include "service/store/member/log_copy.h"
+#include "service/store/member/monitor.h"
 #include "service/store/member/roll_call.h"
 
 namespace kvod::store {
@@ -37,7 +38,7 @@ class Guard {
     while (!stop_.stop_requested()) {
       standing_ = {.ticket = draw_ticket(),
                    .log = read_raft_log(folder_.data()),
-                   .failing = failures_ >= kFailuresForDamage};
+                   .failing = damaged_ || failures_ >= kFailuresForDamage};
       const std::optional<Move> move = await_turn();
       if (!move || !prepare(*move)) continue;
       spdlog::info("store: starting etcd: {}", move->reason);
@@ -57,6 +58,13 @@ class Guard {
     roll_call_.announce(standing_);
   }
 
+  void report_waiting(std::string_view reason) {
+    roll_call_.announce(
+        GuardReport{.data = damaged_ ? GuardReport::Data::kDamaged : GuardReport::Data::kUnchecked,
+                    .waits_for = std::string(reason),
+                    .log_entries = standing_.log.has_had_leader() ? standing_.log.end.index : 0});
+  }
+
   std::optional<Move> await_turn() {
     if (alone()) {
       return Move{Move::Kind::kLead, "it is the only member", standing_.log.cluster,
@@ -69,6 +77,7 @@ class Guard {
       if (move.kind == Move::Kind::kWait) {
         if (std::exchange(logged, move.reason) != move.reason) {
           spdlog::info("store: waiting: {}", move.reason);
+          report_waiting(move.reason);
         }
         continue;
       }
@@ -82,6 +91,7 @@ class Guard {
 
   // Does all that `move` asks before etcd starts. Returns false if it is not to start after all.
   bool prepare(const Move& move) {
+    report_waiting("it is catching up");
     try {
       if (move.kind == Move::Kind::kRejoin) {
         rejoin();
@@ -132,6 +142,13 @@ class Guard {
       return true;
     }
     if (!standing_.failing) return false;
+    if (damaged_) {
+      if (kind != Move::Kind::kRejoin) return false;  // its log is sound, and is needed
+      folder_.set_data_aside("its database differs from the others'");
+      damaged_ = standing_.failing = false;
+      standing_.log = {};
+      return true;
+    }
     // The data may be sound. Only past the barrier do both others hold all that it does.
     if (kind != Move::Kind::kRejoin || data_is_new_ || !fs::exists(folder_.data() / "member/wal")) {
       throw Error("etcd keeps failing, for the reason that it gives above");
@@ -146,6 +163,7 @@ class Guard {
   bool supervise(const Move& move) {
     const bool founds = move.kind != Move::Kind::kRejoin && move.cluster == 0;
     folder_.make_data_folders();
+    roll_call_.announce(GuardReport{});
     EtcdProcess etcd(config_, self_, folder_, founds ? std::optional(move.partner) : std::nullopt);
     if (move.kind == Move::Kind::kLead) standing_.invites = move.partner;
     enter(Phase::kStarting);
@@ -153,20 +171,32 @@ class Guard {
     }
     folder_.sync_database_name();
     if (etcd.running()) enter(Phase::kRunning);
-    while (etcd.running() && rest(stop_, kPollRunning)) {
-      if (!alone() && should_stand_down(roll_call_.call(), self_)) {
-        spdlog::warn("store: both other members have stopped; stopping too, to compare logs");
-        break;
-      }
-    }
+    watch(etcd);
+    roll_call_.announce(GuardReport{});
     standing_.invites = 0;
     enter(Phase::kStarting);
     return etcd.failed();
   }
 
+  // Returns when etcd has ended, or is to be stopped.
+  void watch(EtcdProcess& etcd) {
+    const Monitor monitor(config_, self_,
+                          [this](const GuardReport& report) { roll_call_.announce(report); });
+    while (etcd.running() && rest(stop_, kPollRunning)) {
+      if (alone()) continue;
+      const Roll roll = roll_call_.call();
+      damaged_ |= monitor.found_damage();
+      if (damaged_ && both_others_run(roll, self_)) return;
+      if (should_stand_down(roll, self_)) {
+        spdlog::warn("store: both other members have stopped; stopping too, to compare logs");
+        return;
+      }
+    }
+  }
+
   bool etcd_listens() {
     try {
-      Connection(config_, peer_address(config_.members[self_]), stop_).exchange("/version", "", 1s);
+      Connection(config_, peer_address(config_.members[self_]), stop_).get("/version", 1s);
       return true;
     } catch (const Unanswered&) {
       return false;
@@ -182,6 +212,7 @@ class Guard {
   RollCall roll_call_;
   Standing standing_;
   int failures_ = 0;
+  bool damaged_ = false;      // an audit found its database so
   bool data_is_new_ = false;  // so that damage is not why etcd fails
 };
 
@@ -194,6 +225,7 @@ void run_member(const StoreConfig& config, std::size_t index, const fs::path& fo
     throw UsageError("a store has three members, or one for a trial, not {}", members);
   }
   ensure(index < members, "the member is one of the store's");
+  check_etcd_version();
   Guard(config, index, folder, stop).run();
 }
 

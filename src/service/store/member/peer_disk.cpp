@@ -71,9 +71,9 @@ PeerDisk::PeerDisk(const StoreConfig& config, std::size_t member, const std::sto
 
 std::string PeerDisk::fetch(const std::string& path) {
   try {
-    return guard_.exchange(path, "", kSilence);
+    return guard_.get(path, kSilence);
   } catch (const Unanswered&) {
-    return guard_.exchange(path, "", kSilence);  // a guard soon closes a connection that is idle
+    return guard_.get(path, kSilence);  // a guard soon closes a connection that is idle
   }
 }
 

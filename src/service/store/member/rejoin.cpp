@@ -66,7 +66,7 @@ Move next_move(const Roll& roll, std::size_t self) {
               .partner = roll[self]->ticket};
     }
   }
-  if (both_are(Phase::kRunning, roll, self)) {
+  if (both_others_run(roll, self)) {
     return {Move::Kind::kRejoin, "it has caught up with the other members, which run"};
   }
   if (both_are(Phase::kWaiting, roll, self)) return compare_logs(roll, self);
@@ -74,6 +74,10 @@ Move next_move(const Roll& roll, std::size_t self) {
     return {.reason = "the other members have no quorum yet"};
   }
   return {.reason = "a member cannot be reached, and may hold the only copy of a write"};
+}
+
+bool both_others_run(const Roll& roll, std::size_t self) {
+  return both_are(Phase::kRunning, roll, self);
 }
 
 bool should_stand_down(const Roll& roll, std::size_t self) {

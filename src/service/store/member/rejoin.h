@@ -27,7 +27,8 @@ struct Standing {
   std::uint64_t ticket = 0;   // drawn afresh whenever the log may have changed
   RaftLog log;                // as it was before etcd started
   std::uint64_t invites = 0;  // the ticket of the member that is to make a quorum with this one
-  bool failing = false;       // its etcd keeps failing, so its log is only for others to copy
+  bool failing = false;  // its etcd keeps failing or its database is damaged, so its log is only
+                         // for others to copy
 
   bool operator==(const Standing&) const = default;
 };
@@ -57,6 +58,8 @@ struct Move {
 
 // For a member whose etcd is not running.
 Move next_move(const Roll& roll, std::size_t self);
+
+bool both_others_run(const Roll& roll, std::size_t self);
 
 // For one whose etcd is: the others wait to compare logs, and cannot while this one's may grow.
 bool should_stand_down(const Roll& roll, std::size_t self);

@@ -20,7 +20,7 @@ constexpr std::size_t kThreads = 8;  // each open connection holds one
 
 std::optional<Standing> ask(Connection& guard) {
   try {
-    return Json::parse(guard.exchange(kPath, "", 1s)).get<Standing>();
+    return Json::parse(guard.get(kPath, 1s)).get<Standing>();
   } catch (const Unanswered&) {
     return std::nullopt;
   } catch (const Json::exception&) {
@@ -51,6 +51,10 @@ RollCall::RollCall(const StoreConfig& config, std::size_t self, const MemberFold
     const std::scoped_lock lock(mutex_);
     if (standing_) response.set_content(Json(*standing_).dump(), "application/json");
   });
+  server_->Get(GuardReport::kPath, [this](const httplib::Request&, httplib::Response& response) {
+    const std::scoped_lock lock(mutex_);
+    response.set_content(report_.to_json(), "application/json");
+  });
   serve_disk(*server_, folder.data());
 
   const Address address = guard_address(config.members[self]);
@@ -70,6 +74,11 @@ RollCall::~RollCall() {
 void RollCall::announce(const Standing& standing) {
   const std::scoped_lock lock(mutex_);
   standing_ = standing;
+}
+
+void RollCall::announce(const GuardReport& report) {
+  const std::scoped_lock lock(mutex_);
+  report_ = report;
 }
 
 Roll RollCall::call() {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "service/store/etcd/connection.h"
+#include "service/store/etcd/guard_report.h"
 #include "service/store/member/member_folder.h"
 #include "service/store/member/rejoin.h"
 
@@ -15,8 +16,8 @@ class SSLServer;
 
 namespace kvod::store {
 
-// Tells the other members' guards this one's standing, and asks for theirs. They may also read
-// this member's data through the same port.
+// Tells the other members' guards this one's standing, and asks for theirs. Through the same port
+// they may read this member's data, and clients its report.
 class RollCall {
  public:
   // Throws Error if the guard's port is taken, as when this member is running already.
@@ -25,6 +26,7 @@ class RollCall {
   ~RollCall();
 
   void announce(const Standing& standing);
+  void announce(const GuardReport& report);  // from any thread
   Roll call();
 
  private:
@@ -32,6 +34,7 @@ class RollCall {
   std::vector<Connection> guards_;
   std::mutex mutex_;
   std::optional<Standing> standing_;
+  GuardReport report_;
   std::unique_ptr<httplib::SSLServer> server_;
   std::thread thread_;
 };

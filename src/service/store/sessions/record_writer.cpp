@@ -78,13 +78,15 @@ void RecordWriter::remember(Viewing viewing, Seen seen) {
   recent_.insert_or_assign(viewing, std::move(seen));
 }
 
-// A record that cannot be read is neither overwritten nor guessed at, and holds up no other.
+// A record that cannot be read is neither overwritten nor guessed at, and holds up no other. The
+// box asks again, and another member may have it whole.
 bool RecordWriter::learn(Viewing viewing, const std::optional<Entry>& stored) {
   try {
     remember(viewing, stored ? Seen{decode_viewing(stored->value), stored->value} : Seen{});
     return true;
   } catch (const Error& error) {
     spdlog::error("store: {}: {}", keys::of(viewing), error.what());
+    client_.move_on();
     return false;
   }
 }

@@ -1,0 +1,155 @@
+// Members whose databases are damaged in ways that etcd does not notice.
+#include <fstream>
+
+#include "real_store.h"
+#include "service/store/etcd/client.h"
+#include "service/store/etcd/health.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
+#include "service/store/sessions/etcd_session_store.h"
+
+namespace kvod::store {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+
+constexpr Viewing kViewing{SubscriberId{0x4711}, TitleId{0xABC}};
+const ViewingRecord kRecord{
+    .epoch = 1, .session = 0x1122334455667788, .frame = 500, .bookmarks = {7}};
+
+class Damage : public testing::Test {
+ protected:
+  void store(const std::string& value) {
+    Client(store_.start_all().config(), kPatience).commit({put(keys::of(kViewing), value)});
+    for (const std::size_t member : {0, 1, 2}) {
+      await([&] { return !places_of(member, value).empty(); });
+    }
+  }
+
+  // Flips a bit in the last byte of each copy of `bytes`.
+  void flip(std::size_t member, const std::string& bytes) {
+    const std::vector<std::size_t> places = places_of(member, bytes);
+    ASSERT_FALSE(places.empty());
+    std::fstream file(database(member));
+    for (const std::size_t at : places) {
+      file.seekp(static_cast<std::streamoff>(at + bytes.size() - 1))
+          .put(static_cast<char>(bytes.back() ^ 1));
+    }
+  }
+
+  // Through many nodes, as each begins with a member at random, and from the moment that the
+  // damaged member answers. Then every member must hold every bookmark.
+  void expect_bookmarks_to_reach_all(std::size_t damaged) {
+    await([&] { return probe_members(store_.config())[damaged].answers || is_rebuilt(damaged); });
+    std::vector<FrameIndex> bookmarks = kRecord.bookmarks;
+    for (FrameIndex frame = 100; frame < 112; ++frame) {
+      add_bookmark(frame);
+      bookmarks.push_back(frame);
+    }
+    await([&] { return is_rebuilt(damaged); });
+    store_.start_all();
+    for (const std::size_t member : {0, 1, 2}) {
+      const auto stored =
+          Client::of_member(store_.config(), member, kPatience).read(keys::of(kViewing));
+      EXPECT_EQ(decode_viewing(stored.value().value).bookmarks, bookmarks) << member;
+      EXPECT_EQ(decode_viewing(stored.value().value).frame, kRecord.frame) << member;
+      EXPECT_EQ(is_rebuilt(member), member == damaged) << member;
+    }
+  }
+
+  void restart_with_a_flip_in(const std::string& bytes) {
+    store_.kill(1);
+    flip(1, bytes);
+    store_.start(1);
+  }
+
+  RealStore store_;
+
+ private:
+  fs::path database(std::size_t member) const {
+    return store_.folder(member) / "etcd/member/snap/db";
+  }
+  bool is_rebuilt(std::size_t member) const {
+    return fs::exists(store_.folder(member) / "etcd.damaged");
+  }
+
+  std::vector<std::size_t> places_of(std::size_t member, const std::string& bytes) const {
+    std::ifstream file(database(member));
+    const std::string all(std::istreambuf_iterator<char>(file), {});
+    std::vector<std::size_t> places;
+    for (auto at = all.find(bytes); at != std::string::npos; at = all.find(bytes, at + 1)) {
+      places.push_back(at);
+    }
+    return places;
+  }
+
+  // As a box does: it recalls, saves, and asks again until it is answered.
+  void add_bookmark(FrameIndex frame) {
+    io::Loop loop;
+    EtcdSessionStore node(store_.config(), loop.poster());
+    bool saved = false;
+    io::Timer ask(loop, [&](Time now) {
+      node.recall(kViewing, kRecord.session, [&](Time, const Recalled& recalled) {
+        node.save({kViewing, recalled.epoch, 1, frame, true},
+                  [&](Time, SaveOutcome outcome) { saved |= outcome == SaveOutcome::kCommitted; });
+      });
+      ask.set(now + 500ms);
+    });
+    ask.set(io::Loop::now());
+    run_until(loop, [&] { return saved; });
+  }
+};
+
+TEST_F(Damage, InAValueOfAStoppedMember) {
+  store(encode(kRecord));
+  restart_with_a_flip_in(encode(kRecord).substr(0, 12));
+  expect_bookmarks_to_reach_all(1);
+}
+
+TEST_F(Damage, InAValueOfVersionOneWhichHasNoChecksum) {
+  const std::string now = encode(kRecord);
+  const std::string old = '\1' + now.substr(1, now.size() - 5);
+  store(old);
+  restart_with_a_flip_in(old);
+  expect_bookmarks_to_reach_all(1);
+}
+
+TEST_F(Damage, InAKey) {
+  store(encode(kRecord));
+  restart_with_a_flip_in(keys::of(kViewing));
+  expect_bookmarks_to_reach_all(1);
+}
+
+TEST_F(Damage, InARunningLeader) {
+  store(encode(kRecord));
+  const std::size_t leader = store_.leader();
+  flip(leader, encode(kRecord).substr(0, 12));
+  expect_bookmarks_to_reach_all(leader);
+}
+
+TEST_F(Damage, InTheMemberThatStartsFirstAfterAPowerCut) {
+  store(encode(kRecord));
+  for (const std::size_t member : {2, 1, 0}) store_.kill(member);
+  flip(0, keys::of(kViewing));
+  for (const std::size_t member : {0, 1, 2}) store_.start(member);
+  expect_bookmarks_to_reach_all(0);
+}
+
+TEST_F(Damage, WithNoThirdMemberToAskIsPlacedByTheChecksum) {
+  store(encode(kRecord));
+  store_.kill(2);
+  flip(0, encode(kRecord).substr(0, 12));
+  await([&] {
+    return !probe_members(store_.config())[0].is_sound() && probe_members(store_.config())[0].guard;
+  });
+  const std::vector<MemberHealth> members = probe_members(store_.config());
+  EXPECT_THAT(troubles_of(members, 0),
+              ElementsAre(testing::Field(&Trouble::sentence, testing::HasSubstr("damaged"))));
+  EXPECT_TRUE(members[1].serves());
+  store_.start(2);
+  expect_bookmarks_to_reach_all(0);
+}
+
+}  // namespace
+}  // namespace kvod::store
