@@ -1,11 +1,32 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
+
+#include "base/io/loop.h"
 
 namespace kvod::io {
 
 // The name of the interface that has this address. Empty if none has.
 std::string interface_with(std::uint32_t ip);
+
+// The machine's network interfaces, as they are now. One that is deleted and made again, as
+// `ifdown; ifup` does to a VLAN or a bond, has a new index and none of its old memberships.
+class Interfaces {
+ public:
+  static constexpr int kNone = 0;
+
+  // `changed` is called when any answer of `index_of` may have changed.
+  Interfaces(Loop& loop, Task changed);
+
+  // Of the one with this name or, if that is empty, of the one that has the address.
+  int index_of(const std::string& name, std::uint32_t ip);
+
+ private:
+  os::Descriptor news_;
+  Watch watch_;
+  std::map<std::pair<std::string, std::uint32_t>, int> known_;
+};
 
 }  // namespace kvod::io

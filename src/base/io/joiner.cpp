@@ -10,13 +10,13 @@ Joiner::Joiner()
 
 Joiner::~Joiner() { loop_.stop(); }
 
-std::shared_ptr<Socket> Joiner::join(Socket socket, const group_source_req& membership) {
+std::shared_ptr<Socket> Joiner::join(Socket socket, std::function<void(const Socket&)> join) {
   const auto owner = std::make_shared<Socket>(std::move(socket));
   std::shared_ptr<Socket> lent(owner.get(), [this, last = owner](Socket*) mutable {
     loop_.post([closed_there = std::move(last)](Time) {});
   });
-  loop_.post([this, owner, wanted = std::weak_ptr(lent), membership](Time) {
-    if (!wanted.expired() && !join_group(*owner, membership)) ++failures_;
+  loop_.post([owner, wanted = std::weak_ptr(lent), join = std::move(join)](Time) {
+    if (!wanted.expired()) join(*owner);
   });
   return lent;
 }

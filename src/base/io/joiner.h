@@ -1,6 +1,6 @@
 #pragma once
 
-#include <atomic>
+#include <functional>
 #include <memory>
 #include <thread>
 
@@ -15,15 +15,12 @@ class Joiner {
   Joiner();
   ~Joiner();
 
-  // Soon makes the socket a member. It is closed soon after the last copy of the result goes, on
-  // any thread, which must be while the joiner lives.
-  std::shared_ptr<Socket> join(Socket socket, const group_source_req& membership);
-
-  std::uint64_t failures() const { return failures_; }
+  // Soon calls `join` with the socket, on its own thread. The socket is closed soon after the last
+  // copy of the result goes, on any thread, which must be while the joiner lives.
+  std::shared_ptr<Socket> join(Socket socket, std::function<void(const Socket&)> join);
 
  private:
   Loop loop_;
-  std::atomic<std::uint64_t> failures_ = 0;
   std::jthread thread_;
 };
 

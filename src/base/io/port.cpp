@@ -40,6 +40,7 @@ Port::State::State(Udp::State& udp, Address address, Emulation emulation)
       emulation(std::move(emulation)),
       lanes(std::make_shared<std::vector<Socket>>(open_lanes(address, udp.options))),
       address(bound_address(lanes->front().fd)),
+      send_sockets(std::make_shared<SendSockets>(lanes, udp.options)),
       timer(udp.loop, [this](Time now) { wake(now); }),
       arriving_(udp.loop, [this](Time now, const Delivery& delivery) { deliver(now, delivery); }) {
   for (Socket& socket : *lanes) {
@@ -142,17 +143,17 @@ void Port::State::deliver(Time now, const Delivery& delivery) {
 void Port::State::send(Address to, ByteView datagram) {
   if (emulation.shared_loss && to.is_multicast() && emulation.shared_loss->next(1) != 0) return;
   if (!emulation.outbound) {
-    udp.send(lanes, to, datagram);
+    udp.send(*send_sockets, to, datagram);
     return;
   }
   for (const line::Arrival& arrival : emulation.outbound->carry(Loop::now(), 1)) {
-    udp.leaving.add(arrival.at, {lanes, to, Bytes(datagram.begin(), datagram.end())});
+    udp.leaving.add(arrival.at, {send_sockets, to, Bytes(datagram.begin(), datagram.end())});
   }
 }
 
 void Port::State::send(Address to, wire::Train train) {
   if (emulation.shared_loss && to.is_multicast() && !strike_shared(train)) return;
-  udp.sender.send({lanes, to, std::move(train), udp.detour(to)});
+  udp.send(send_sockets, to, std::move(train));
 }
 
 // False if nothing is left of the train. What is struck was sent all the same, so it is metered.

@@ -10,15 +10,12 @@ namespace {
 
 constexpr std::size_t kMaxMessageBytes = 65'507;  // what one IPv4 packet holds of UDP payload
 
-iovec piece_of(ByteView bytes) { return {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}; }
-
 }  // namespace
 
 void SendBatch::send(std::span<const Departure> departures) {
   for (const Departure& departure : departures) {
-    const int fd = (*departure.lanes)[lane_ % departure.lanes->size()].fd.get();
-    if (fd != fd_) flush();
-    fd_ = fd;
+    if (departure.sockets.get() != sockets_) flush();
+    sockets_ = departure.sockets.get();
 
     const std::size_t most = std::min(kMaxSegments, kMaxMessageBytes / departure.stride());
     const std::size_t packets = departure.train.packets();
@@ -66,8 +63,11 @@ void SendBatch::add(const Departure& departure, std::size_t first, std::size_t c
 // sendmmsg stops at the first message that fails, and reports why only if that is its first.
 void SendBatch::flush() {
   for (std::size_t done = 0; done < size_;) {
-    const int sent = sendmmsg(fd_, &headers_[done], size_ - done, flags_);
-    if (sent < 0 && errno != EINTR) tally_.drops += messages_[done++].datagrams;
+    const int sent = sockets_->send(thread_, {&headers_[done], size_ - done});
+    if (sent < 0) {
+      tally_.drops.add({to_address(messages_[done].to), errno}, messages_[done].datagrams);
+      ++done;
+    }
     for (int i = 0; i < sent; ++i, ++done) {
       tally_.datagrams += messages_[done].datagrams;
       tally_.bytes += headers_[done].msg_len;

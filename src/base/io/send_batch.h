@@ -8,12 +8,14 @@
 
 namespace kvod::io {
 
+inline iovec piece_of(ByteView bytes) {
+  return {const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
+}
+
 // Turns trains into sendmmsg calls on one thread.
 class SendBatch {
  public:
-  // `lane` picks the socket of each port. `flags` says whether to wait for room in it.
-  SendBatch(SendTally& tally, std::size_t lane, int flags)
-      : tally_(tally), lane_(lane), flags_(flags) {}
+  SendBatch(SendTally& tally, std::size_t thread) : tally_(tally), thread_(thread) {}
 
   void send(std::span<const Departure> departures);
 
@@ -35,9 +37,8 @@ class SendBatch {
   void flush();
 
   SendTally& tally_;
-  std::size_t lane_;
-  int flags_;
-  int fd_ = -1;
+  std::size_t thread_;
+  SendSockets* sockets_ = nullptr;  // of the messages in hand
   std::size_t size_ = 0;
   std::array<mmsghdr, kMaxMessages> headers_;
   std::array<Message, kMaxMessages> messages_;

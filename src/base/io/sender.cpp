@@ -18,8 +18,8 @@ constexpr std::size_t kMostQueuedPackets = 400'000;
 
 class Sender::Worker {
  public:
-  Worker(SendTally& tally, std::size_t lane)
-      : tally_(tally), batch_(tally, lane, 0), thread_([this] { run(); }) {}
+  Worker(SendTally& tally, std::size_t thread)
+      : tally_(tally), batch_(tally, thread), thread_([this] { run(); }) {}
 
   ~Worker() {
     {
@@ -35,7 +35,7 @@ class Sender::Worker {
       for (Departure& departure : departures) {
         const std::size_t packets = departure.train.packets();
         if (queued_packets_ + packets > kMostQueuedPackets) {
-          tally_.drops += packets;
+          tally_.drops.add({departure.to, ENOBUFS}, packets);
           continue;
         }
         queued_packets_ += packets;
@@ -73,19 +73,20 @@ class Sender::Worker {
 
 Sender::Sender(Loop& loop, int workers)
     : gathered_(workers), hand_over_timer_(loop, [this](Time) { hand_over(); }) {
-  // Control has its own lanes, so a worker that fills its socket never holds up a control message.
   for (int i = 0; i < workers; ++i) {
-    workers_.push_back(std::make_unique<Worker>(tally_, kControlLanes + i));
+    workers_.push_back(std::make_unique<Worker>(tally_, 1 + i));
   }
 }
 
 Sender::~Sender() { hand_over(); }
 
-void Sender::send(const Socket& socket, Address to, ByteView datagram) {
-  const sockaddr_in name = to_sockaddr(to);
-  if (sendto(socket.fd.get(), datagram.data(), datagram.size(), MSG_DONTWAIT,
-             reinterpret_cast<const sockaddr*>(&name), sizeof name) < 0) {
-    ++tally_.drops;
+void Sender::send(SendSockets& sockets, Address to, ByteView datagram) {
+  sockaddr_in name = to_sockaddr(to);
+  iovec bytes = piece_of(datagram);
+  mmsghdr message{
+      {.msg_name = &name, .msg_namelen = sizeof name, .msg_iov = &bytes, .msg_iovlen = 1}};
+  if (sockets.send(0, {&message, 1}) < 0) {
+    tally_.drops.add({to, errno});
     return;
   }
   ++tally_.datagrams;
@@ -94,7 +95,7 @@ void Sender::send(const Socket& socket, Address to, ByteView datagram) {
 
 void Sender::send(Departure departure) {
   if (workers_.empty()) {
-    SendBatch(tally_, 0, MSG_DONTWAIT).send({&departure, 1});
+    SendBatch(tally_, 0).send({&departure, 1});
     return;
   }
   const std::uint64_t spread = mix(std::uint64_t{departure.to.ip} << 16 | departure.to.port);

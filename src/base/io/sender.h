@@ -5,24 +5,21 @@
 #include <span>
 #include <vector>
 
-#include "base/io/socket.h"
+#include "base/io/send_sockets.h"
 #include "base/io/usage.h"
 #include "service/relay/message.h"
 
 namespace kvod::io {
 
-// A port's sockets, which stay open until its last queued train has left.
-using Lanes = std::shared_ptr<std::vector<Socket>>;
-
 struct SendTally {
   std::atomic<std::uint64_t> datagrams = 0;
   std::atomic<std::uint64_t> bytes = 0;
-  std::atomic<std::uint64_t> drops = 0;
+  Refusals drops;
   UsageMeter usage;
 };
 
 struct Departure {
-  Lanes lanes;
+  std::shared_ptr<SendSockets> sockets;
   Address to;
   wire::Train train;
   std::optional<relay::Detour> detour;
@@ -40,7 +37,7 @@ class Sender {
   Sender(Loop& loop, int workers);
   ~Sender();
 
-  void send(const Socket& socket, Address to, ByteView datagram);
+  void send(SendSockets& sockets, Address to, ByteView datagram);
   void send(Departure departure);
 
   SendTally& tally() { return tally_; }

@@ -5,8 +5,6 @@
 #include <netinet/udp.h>
 #include <sys/resource.h>
 
-#include <array>
-
 #include "base/io/interfaces.h"
 
 namespace kvod::io {
@@ -45,61 +43,72 @@ os::Descriptor open_receiver(const UdpOptions& options) {
   return fd;
 }
 
-ip_mreqn on_interface(const std::string& name, std::uint32_t own_ip) {
-  ip_mreqn request{.imr_address = {htonl(own_ip)}};
-  if (!name.empty()) {
-    request.imr_ifindex = static_cast<int>(if_nametoindex(name.c_str()));
-    if (request.imr_ifindex == 0) throw Error("there is no network interface named {}", name);
-  }
-  return request;
+void prepare_to_send(const os::Descriptor& fd, const UdpOptions& options) {
+  enlarge(fd, SO_SNDBUF, SO_SNDBUFFORCE);
+  set_option(fd, IPPROTO_IP, IP_TOS, options.dscp << 2);
+  set_option(fd, IPPROTO_IP, IP_MULTICAST_TTL, options.ttl);
 }
 
-// The one with this name, or else the one that has the address.
-std::uint32_t interface_index(const std::string& name, std::uint32_t own_ip) {
-  return name.empty() ? if_nametoindex(interface_with(own_ip).c_str())
-                      : on_interface(name, own_ip).imr_ifindex;
-}
+}  // namespace
 
-// Has the kernel choose the lane: 1 for a link message, one of the rest by title for media, else 0.
-void steer(const os::Descriptor& fd, std::uint32_t lanes) {
+// Lane 1 for a link message, one of the rest by title for media, else 0.
+void steer(const Socket& first_lane, int lanes) {
   constexpr std::uint32_t kKindAt = 1;
   constexpr std::uint32_t kTitleAt = 12;
-  std::array<sock_filter, 9> code{{
+  std::vector<sock_filter> code{
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kKindAt),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, raw(wire::Kind::kMedia), 3, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, raw(wire::Kind::kLink), 1, 0),
       BPF_STMT(BPF_RET | BPF_K, 0),
       BPF_STMT(BPF_RET | BPF_K, 1),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kTitleAt),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, lanes - kControlLanes),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, static_cast<std::uint32_t>(lanes - kControlLanes)),
       BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, kControlLanes),
       BPF_STMT(BPF_RET | BPF_A, 0),
-  }};
-  set_option(fd, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{code.size(), code.data()});
+  };
+  if (lanes == 1) code = {BPF_STMT(BPF_RET | BPF_K, 0)};
+  set_option(first_lane.fd, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
+             sock_fprog{static_cast<std::uint16_t>(code.size()), code.data()});
 }
 
-}  // namespace
-
 std::vector<Socket> open_lanes(Address address, const UdpOptions& options) {
-  const ip_mreqn multicast_interface = on_interface(options.send_interface, address.ip);
-  on_interface(options.join_interface, address.ip);  // fails now rather than at each join
+  for (const std::string& name : {options.send_interface, options.join_interface}) {
+    if (!name.empty() && if_nametoindex(name.c_str()) == 0) {
+      throw Error("there is no network interface named {}", name);
+    }
+  }
 
+  const bool shared = options.lanes > 1 || options.sends_to_many;
   std::vector<Socket> lanes;
   for (int lane = 0; lane < options.lanes; ++lane) {
     os::Descriptor fd = open_receiver(options);
     // The first binds before it allows sharing, so that an address in use is still an error.
     if (lane > 0) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
     bind_to(fd, address);
-    if (lane == 0 && options.lanes > 1) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
+    if (lane == 0 && shared) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
     address = bound_address(fd);
-    enlarge(fd, SO_SNDBUF, SO_SNDBUFFORCE);
-    set_option(fd, IPPROTO_IP, IP_TOS, options.dscp << 2);
-    set_option(fd, IPPROTO_IP, IP_MULTICAST_TTL, options.ttl);
-    set_option(fd, IPPROTO_IP, IP_MULTICAST_IF, multicast_interface);
     lanes.push_back({.fd = std::move(fd), .perishable = lane == 0 && options.lanes > 1});
   }
-  if (options.lanes > 1) steer(lanes.front().fd, options.lanes);
+  prepare_to_send(lanes.front().fd, options);
+  if (options.lanes > 1) steer(lanes.front(), options.lanes);
   return lanes;
+}
+
+os::Descriptor open_send_only(Address address, const UdpOptions& options) {
+  os::Descriptor fd = open_udp();
+  prepare_to_send(fd, options);
+  set_option(fd, IPPROTO_IP, IP_RECVERR, 1);
+  set_option(fd, SOL_SOCKET, SO_RCVBUF, 0);  // the ICMP errors that this queues are never read
+  // The kernel asks any one of an address's sockets whether to gather what arrives there.
+  set_option(fd, SOL_UDP, UDP_GRO, int{options.gro});
+  set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
+  bind_to(fd, address);
+  return fd;
+}
+
+bool send_multicast_on(const os::Descriptor& socket, int interface) {
+  const ip_mreqn choice{.imr_ifindex = interface};
+  return setsockopt(socket.get(), IPPROTO_IP, IP_MULTICAST_IF, &choice, sizeof choice) == 0;
 }
 
 Socket open_group(Address group, const UdpOptions& options) {
@@ -109,14 +118,14 @@ Socket open_group(Address group, const UdpOptions& options) {
   return {std::move(fd)};
 }
 
-group_source_req membership_of(Channel channel, std::uint32_t own_ip, const UdpOptions& options) {
-  group_source_req membership{.gsr_interface = interface_index(options.join_interface, own_ip)};
+bool join_channel(const Socket& socket, Channel channel, int interface) {
+  if (interface == Interfaces::kNone) {  // with which the kernel would choose one by its routes
+    errno = ENODEV;
+    return false;
+  }
+  group_source_req membership{.gsr_interface = static_cast<std::uint32_t>(interface)};
   *reinterpret_cast<sockaddr_in*>(&membership.gsr_group) = to_sockaddr({channel.group.ip});
   *reinterpret_cast<sockaddr_in*>(&membership.gsr_source) = to_sockaddr({channel.source});
-  return membership;
-}
-
-bool join_group(const Socket& socket, const group_source_req& membership) {
   return setsockopt(socket.fd.get(), IPPROTO_IP, MCAST_JOIN_SOURCE_GROUP, &membership,
                     sizeof membership) == 0;
 }

@@ -38,12 +38,19 @@ inline Address to_address(const sockaddr_in& address) {
 
 // `options.lanes` sockets, all bound to `address`.
 std::vector<Socket> open_lanes(Address address, const UdpOptions& options);
-// Once it has joined, it hears that group alone. One socket a group avoids the limit of 20
+// Has the kernel give each datagram to its lane, and none to a socket that only sends. Another
+// socket must already share the address.
+void steer(const Socket& first_lane, int lanes);
+// One more on the lanes' address. Its sends fail with ENOBUFS when the interface's queue drops
+// them.
+os::Descriptor open_send_only(Address address, const UdpOptions& options);
+bool send_multicast_on(const os::Descriptor& socket, int interface);  // false if it cannot
+
+// Once it has joined, it hears that channel alone. One socket a group avoids the limit of 20
 // memberships, and lets the kernel find a packet's socket by hash instead of searching every
 // socket's list.
 Socket open_group(Address group, const UdpOptions& options);
-group_source_req membership_of(Channel channel, std::uint32_t own_ip, const UdpOptions& options);
-bool join_group(const Socket& socket, const group_source_req& membership);  // false if it cannot
+bool join_channel(const Socket& socket, Channel channel, int interface);  // false, with errno
 Address bound_address(const os::Descriptor& socket);
 
 }  // namespace kvod::io

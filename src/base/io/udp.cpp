@@ -3,6 +3,11 @@
 #include "base/io/udp_state.h"
 
 namespace kvod::io {
+namespace {
+
+constexpr Duration kRejoinEvery = std::chrono::seconds(1);
+
+}  // namespace
 
 Udp::Udp(Loop& loop, UdpOptions options)
     : state_(std::make_unique<State>(loop, std::move(options))) {
@@ -15,6 +20,7 @@ void Udp::expect_film_from(const std::vector<Address>& sources) {
 }
 
 UdpCounters Udp::counters() const { return state_->counters(); }
+std::vector<Address> Udp::silent_relays() const { return state_->silent_relays(); }
 std::deque<Usage> Udp::take_usage() { return state_->sender.tally().usage.take(); }
 
 Udp::State::State(Loop& loop, UdpOptions options)
@@ -24,7 +30,9 @@ Udp::State::State(Loop& loop, UdpOptions options)
       receiver(this->options.gro),
       receive_workers(loop, this->options.receive_workers),
       sender(loop, this->options.send_workers),
-      leaving(loop, [this](Time, HeldDatagram& held) { send(held.lanes, held.to, held.bytes); }) {}
+      leaving(loop, [this](Time, HeldDatagram& held) { send(*held.sockets, held.to, held.bytes); }),
+      interfaces_(loop, [this](Time now) { mend_memberships(now); }),
+      mend_timer_(loop, [this](Time now) { mend_memberships(now); }) {}
 
 void Udp::State::open_overlay(Udp& udp) {
   overlay_port_.emplace(udp, Address{options.own_ip, 0});
@@ -40,19 +48,28 @@ void Udp::State::open_overlay(Udp& udp) {
   overlay_port_->drive(*overlay_);
 }
 
-std::optional<relay::Detour> Udp::State::detour(Address to) {
-  if (!overlay_ || !to.is_multicast()) return std::nullopt;
-  return overlay_->detour(to);
+// A multicast goes by way of a relay, or else out of the interface as it is now.
+std::optional<relay::Detour> Udp::State::route(SendSockets& sockets, Address to) {
+  if (!to.is_multicast()) return std::nullopt;
+  if (overlay_) return overlay_->detour(to);
+  const int interface = interfaces_.index_of(options.send_interface, sockets.address().ip);
+  if (interface != Interfaces::kNone) sockets.multicast_on(interface);
+  return std::nullopt;
 }
 
-void Udp::State::send(const Lanes& lanes, Address to, ByteView datagram) {
-  if (const std::optional<relay::Detour> way = detour(to)) {
+void Udp::State::send(std::shared_ptr<SendSockets> sockets, Address to, wire::Train train) {
+  const std::optional<relay::Detour> way = route(*sockets, to);
+  sender.send({std::move(sockets), to, std::move(train), way});
+}
+
+void Udp::State::send(SendSockets& sockets, Address to, ByteView datagram) {
+  if (const std::optional<relay::Detour> way = route(sockets, to)) {
     Bytes cargo(way->prefix.size() + datagram.size());
     std::copy_n(datagram.data(), datagram.size(),
                 std::ranges::copy(way->prefix, cargo.begin()).out);
-    sender.send(lanes->front(), way->relay, cargo);
+    sender.send(sockets, way->relay, cargo);
   } else {
-    sender.send(lanes->front(), to, datagram);
+    sender.send(sockets, to, datagram);
   }
 }
 
@@ -65,27 +82,58 @@ void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
   port.deliver_due(now);
 }
 
-std::shared_ptr<Socket> Udp::State::open_member(Channel channel, std::uint32_t own_ip) {
-  Socket socket = open_group(channel.group, options);
-  const group_source_req membership = membership_of(channel, own_ip, options);
-  if (joiner) return joiner->join(std::move(socket), membership);
-  if (!join_group(socket, membership)) throw Error("cannot join {}", channel.group.to_string());
-  return std::make_shared<Socket>(std::move(socket));
+// Null if there is no socket to be had.
+std::shared_ptr<Socket> Udp::State::open_member(Channel channel, Group& group) {
+  group.interface = std::make_shared<std::atomic<int>>(
+      interfaces_.index_of(options.join_interface, group.own_ip));
+  const auto refused = [this, channel, interface = group.interface] {
+    join_failures.add({channel.group, errno});
+    *interface = Interfaces::kNone;
+  };
+  const auto join = [=, index = group.interface->load()](const Socket& socket) {
+    if (!join_channel(socket, channel, index)) refused();
+  };
+  try {
+    Socket socket = open_group(channel.group, options);
+    if (joiner) return joiner->join(std::move(socket), join);
+    join(socket);
+    return std::make_shared<Socket>(std::move(socket));
+  } catch (const Error&) {
+    refused();
+    return nullptr;
+  }
 }
 
-void Udp::State::listen(Channel channel, Group& group, std::uint32_t own_ip) {
-  std::shared_ptr<Socket> socket = open_member(channel, own_ip);
+void Udp::State::listen(Channel channel, Group& group) {
+  group.watch.reset();
+  group.loan.reset();
+  group.socket.reset();
+  std::shared_ptr<Socket> socket = open_member(channel, group);
+  if (!socket) return;
   if (options.receive_workers == 0) {
     group.socket = std::move(socket);
     group.watch.emplace(loop, group.socket->fd.get(),
                         [this, &group](Time now) { read_group(now, group); });
     return;
   }
-  group.loan.emplace(receive_workers, std::move(socket), [&group](Time now, const Haul& haul) {
-    for (const auto& [port, heard_from] : group.members) {
-      if (now >= heard_from) port->offer(now, haul);
-    }
-  });
+  group.loan.emplace(receive_workers, std::move(socket),
+                     [this, &group](Time now, const Haul& haul) {
+                       ++group_reads_;
+                       for (const auto& [port, heard_from] : group.members) {
+                         if (now >= heard_from) port->offer(now, haul);
+                       }
+                     });
+}
+
+// Until a membership is mended its ports hear nothing there, and fetch what they lack by unicast.
+void Udp::State::mend_memberships(Time now) {
+  if (overlay_ || groups_.empty()) return;
+  for (auto& [channel, group] : groups_) {
+    const int joined = *group.interface;
+    const int wanted = interfaces_.index_of(options.join_interface, group.own_ip);
+    if (joined == Interfaces::kNone || joined != wanted) listen(channel, group);
+  }
+  mend_timer_.set(now + kRejoinEvery);
 }
 
 // A lone member takes the parcels while they are in the cache. Several wait for their own timers,
@@ -98,6 +146,7 @@ void Udp::State::read_group(Time now, Group& group) {
 }
 
 void Udp::State::offer(Time now, Group& group, std::span<const ParcelRef> parcels) {
+  group_reads_ += parcels.size();
   for (const ParcelRef& parcel : parcels) {
     const ByteView first = parcel->datagram(0);
     const bool beacon = parcel->count() == 1 && wire::kind_of(first) == wire::Kind::kBeacon;
@@ -121,14 +170,9 @@ void Udp::State::join(Channel channel, Port::State& port, Time heard_from) {
   if (overlay_) {
     overlay_->join(channel.group);
   } else if (group.members.empty()) {
-    try {
-      listen(channel, group, port.address.ip);
-    } catch (const Error&) {
-      // The endpoint hears nothing on this group, and fetches what it lacks by unicast.
-      ++join_failures_;
-      groups_.erase(channel);
-      return;
-    }
+    group.own_ip = port.address.ip;
+    listen(channel, group);
+    mend_timer_.set(std::min(mend_timer_.when(), Loop::now() + kRejoinEvery));
   }
   group.members[&port] = heard_from;
   port.groups[channel.group] = channel.source;
@@ -157,9 +201,16 @@ UdpCounters Udp::State::counters() {
           .datagrams_sent = sender.tally().datagrams,
           .bytes_sent = sender.tally().bytes,
           .receive_overflows = receiver.overflows() + receive_workers.overflows(),
-          .send_drops = sender.tally().drops,
-          .join_failures = join_failures_ + (joiner ? joiner->failures() : 0),
-          .groups = groups_.size()};
+          .send_drops = sender.tally().drops.count(),
+          .join_failures = join_failures.count(),
+          .groups = groups_.size(),
+          .group_reads = group_reads_,
+          .last_send_drop = sender.tally().drops.latest(),
+          .last_join_failure = join_failures.latest()};
+}
+
+std::vector<Address> Udp::State::silent_relays() const {
+  return overlay_ ? overlay_->silent_relays() : std::vector<Address>();
 }
 
 }  // namespace kvod::io

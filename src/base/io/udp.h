@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/io/loop.h"
+#include "base/io/refusals.h"
 #include "base/io/usage.h"
 #include "lab/line/line.h"
 #include "protocol/wire/network.h"
@@ -31,6 +32,8 @@ struct UdpOptions {
   // Sockets that share each port's address: one, or more than kControlLanes. Boxes' messages have a
   // lane, link messages another, and media the rest by title, so that none crowds out another.
   int lanes = 1;
+  // For a node, whose receivers must not suffer for each other. It costs a socket for each thread.
+  bool sends_to_many = false;
   // If there are any, multicast goes through them instead of the network's own routers.
   std::vector<Address> relays;
   std::uint32_t own_ip = 0;  // toward the relays; every port that multicasts must be on it
@@ -41,9 +44,12 @@ struct UdpCounters {
   std::uint64_t datagrams_sent = 0;
   std::uint64_t bytes_sent = 0;         // whole datagrams, without IP and UDP headers
   std::uint64_t receive_overflows = 0;  // trains and datagrams that a full socket buffer lost
-  std::uint64_t send_drops = 0;         // the kernel refused them, or the send queue was full
+  std::uint64_t send_drops = 0;         // the kernel refused them, or a queue was full
   std::uint64_t join_failures = 0;
-  std::uint64_t groups = 0;  // joined now
+  std::uint64_t groups = 0;       // joined now
+  std::uint64_t group_reads = 0;  // what has come on them
+  Refusal last_send_drop;
+  Refusal last_join_failure;
 };
 
 // The UDP path that all the ports on one loop share: send workers, receive buffers, and one socket
@@ -57,6 +63,7 @@ class Udp {
   void expect_film_from(const std::vector<Address>& sources);
 
   UdpCounters counters() const;
+  std::vector<Address> silent_relays() const;
   std::deque<Usage> take_usage();
 
  private:

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 
+#include "base/io/interfaces.h"
 #include "base/io/joiner.h"
 #include "base/io/receive_workers.h"
 #include "base/io/receiver.h"
@@ -20,7 +21,7 @@ namespace kvod::io {
 class Udp::State {
  public:
   struct HeldDatagram {
-    Lanes lanes;
+    std::shared_ptr<SendSockets> sockets;
     Address to;
     Bytes bytes;
   };
@@ -28,16 +29,18 @@ class Udp::State {
   State(Loop& loop, UdpOptions options);
 
   void open_overlay(Udp& udp);
-  std::optional<relay::Detour> detour(Address to);
-  void send(const Lanes& lanes, Address to, ByteView datagram);
+  void send(SendSockets& sockets, Address to, ByteView datagram);
+  void send(std::shared_ptr<SendSockets> sockets, Address to, wire::Train train);
   void read_unicast(Time now, Socket& socket, Port::State& port);
   void join(Channel channel, Port::State& port, Time heard_from);
   void leave(Address group, Port::State& port);
   void forget(Port::State& port);
   UdpCounters counters();
+  std::vector<Address> silent_relays() const;
 
   Loop& loop;
   const UdpOptions options;
+  Refusals join_failures;
   const std::unique_ptr<Joiner> joiner;  // outlives the groups' sockets
   Receiver receiver;
   ReceiveWorkers receive_workers;
@@ -47,6 +50,9 @@ class Udp::State {
 
  private:
   struct Group {
+    std::uint32_t own_ip = 0;
+    // Where it is joined, or is about to be. kNone once the kernel has refused.
+    std::shared_ptr<std::atomic<int>> interface;
     std::shared_ptr<Socket> socket;
     std::optional<Watch> watch;
     std::optional<ReceiveWorkers::Loan> loan;         // in place of those two
@@ -54,14 +60,18 @@ class Udp::State {
     Bytes last_beacon;
   };
 
-  std::shared_ptr<Socket> open_member(Channel channel, std::uint32_t own_ip);
-  void listen(Channel channel, Group& group, std::uint32_t own_ip);
+  std::optional<relay::Detour> route(SendSockets& sockets, Address to);
+  std::shared_ptr<Socket> open_member(Channel channel, Group& group);
+  void listen(Channel channel, Group& group);
+  void mend_memberships(Time now);
   void read_group(Time now, Group& group);
-  static void offer(Time now, Group& group, std::span<const ParcelRef> parcels);
+  void offer(Time now, Group& group, std::span<const ParcelRef> parcels);
 
+  Interfaces interfaces_;
+  Timer mend_timer_;
   std::map<Channel, Group> groups_;
   std::vector<ParcelRef> parcels_;
-  std::uint64_t join_failures_ = 0;
+  std::uint64_t group_reads_ = 0;
   std::optional<relay::Overlay> overlay_;
   std::optional<Port> overlay_port_;
 };
@@ -82,6 +92,7 @@ class Port::State {
   Emulation emulation;
   const Lanes lanes;
   const Address address;
+  const std::shared_ptr<SendSockets> send_sockets;
   wire::Endpoint* endpoint = nullptr;
   Timer timer;
   bool among_many = false;

@@ -14,7 +14,7 @@ namespace kvod::io {
 
 void PrintTo(const UdpOptions& options, std::ostream* out) {
   *out << "gro_" << options.gro << "_workers_" << options.send_workers << "_"
-       << options.receive_workers;
+       << options.receive_workers << (options.sends_to_many ? "_many" : "");
 }
 
 namespace {
@@ -120,12 +120,12 @@ TEST_P(UdpPathTest, CarriesWholeBlocksAndChosenSlotsIntactAndInOrder) {
   EXPECT_EQ(receiver.last_from, sender.port.address());
 }
 
-INSTANTIATE_TEST_SUITE_P(Options, UdpPathTest,
-                         testing::Values(UdpOptions{}, UdpOptions{.gro = false},
-                                         UdpOptions{.send_workers = 3, .lanes = 8},
-                                         UdpOptions{.receive_workers = 2, .lanes = 8},
-                                         UdpOptions{
-                                             .gro = false, .receive_workers = 1, .lanes = 3}));
+INSTANTIATE_TEST_SUITE_P(
+    Options, UdpPathTest,
+    testing::Values(UdpOptions{}, UdpOptions{.gro = false},
+                    UdpOptions{.send_workers = 3, .lanes = 8, .sends_to_many = true},
+                    UdpOptions{.sends_to_many = true}, UdpOptions{.receive_workers = 2, .lanes = 8},
+                    UdpOptions{.gro = false, .receive_workers = 1, .lanes = 3}));
 
 TEST_F(UdpTest, ReceiveWorkersHearAGroupThroughALossyLineUntilItIsLeft) {
   Udp tuned(loop, {.receive_workers = 2});

@@ -52,6 +52,14 @@ void Overlay::advance(Time now) {
   }
 }
 
+std::vector<Address> Overlay::silent_relays() const {
+  std::vector<Address> silent;
+  for (const Uplink& uplink : uplinks_) {
+    if (uplink.silent()) silent.push_back(uplink.relay());
+  }
+  return silent;
+}
+
 // The best two by rendezvous hashing. A lone relay is its own standby.
 std::array<Uplink*, 2> Overlay::relays_of(Address group) {
   std::array<Uplink*, 2> best = {&uplinks_.front(), &uplinks_.front()};

@@ -28,6 +28,7 @@ class Overlay : public wire::Endpoint {
   void advance(Time now) override;
   Time deadline() const override { return due_; }
 
+  std::vector<Address> silent_relays() const;
   std::uint64_t malformed() const { return malformed_; }
 
  private:

@@ -19,6 +19,9 @@ class Uplink {
   Address relay() const { return relay_; }
   bool answering() const { return introduced_ && unanswered_ <= kPatience; }
 
+  // For about two seconds, which is more than a restart takes.
+  bool silent() const { return unanswered_ > kSilence; }
+
   bool joined(Address group) const { return groups_.contains(group); }
   void set_joined(Address group, bool joined);
   Detour detour(Address group);
@@ -32,6 +35,7 @@ class Uplink {
   // Doing so wrongly costs nothing, as members listen at the standby too.
   static constexpr Duration kRetry = std::chrono::milliseconds(30);
   static constexpr int kPatience = 2;
+  static constexpr int kSilence = 20;
   static constexpr Duration kSenderProbe = std::chrono::milliseconds(60);
   static constexpr Duration kIdleProbe = std::chrono::seconds(1);
 

@@ -1,0 +1,48 @@
+#include "base/io/send_sockets.h"
+
+namespace kvod::io {
+namespace {
+
+// An ICMP error about an earlier datagram, to any destination, fails the next send once.
+constexpr int kTries = 4;
+
+}  // namespace
+
+SendSockets::SendSockets(Lanes lanes, const UdpOptions& options)
+    : lanes_(std::move(lanes)),
+      address_(bound_address(lanes_->front().fd)),
+      options_(options),
+      slots_(1 + options.send_workers) {
+  if (!options.sends_to_many) return;
+  for (Slot& slot : slots_) slot.own = open_send_only(address_, options);
+  steer(lanes_->front(), options.lanes);
+}
+
+int SendSockets::send(std::size_t thread, std::span<mmsghdr> messages) {
+  Slot& slot = slots_[thread];
+  for (int tries = 1;; ++tries) {
+    const int sent =
+        sendmmsg(socket_of(slot).get(), messages.data(), messages.size(), MSG_DONTWAIT);
+    if (sent >= 0 || errno == ENOBUFS || tries == kTries) return sent;
+    if (errno == EAGAIN && !renew(slot)) return -1;
+  }
+}
+
+const os::Descriptor& SendSockets::socket_of(Slot& slot) {
+  const os::Descriptor& fd = options_.sends_to_many ? slot.own : lanes_->front().fd;
+  const int interface = interface_;
+  if (slot.interface != interface && send_multicast_on(fd, interface)) slot.interface = interface;
+  return fd;
+}
+
+bool SendSockets::renew(Slot& slot) const {
+  if (!options_.sends_to_many) return false;
+  try {
+    slot = {open_send_only(address_, options_)};
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace kvod::io

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/io/socket.h"
+
+namespace kvod::io {
+
+// A port's sockets, which stay open until its last queued train has left.
+using Lanes = std::shared_ptr<std::vector<Socket>>;
+
+// The way out of one port. No send waits, and no destination can cost another its datagrams.
+//
+// Linux charges a packet to its socket until it has left the machine, and one for a host that has
+// vanished waits 3 s for an answer to ARP. A few dozen such hosts fill any socket. So a port that
+// `sends_to_many` has sockets that only send, and swaps one that is full for a new one. What waited
+// in the old one stays in the queue of its own neighbor or interface, which the kernel bounds.
+class SendSockets {
+ public:
+  SendSockets(Lanes lanes, const UdpOptions& options);
+
+  Address address() const { return address_; }
+  void multicast_on(int interface) { interface_ = interface; }
+
+  // As sendmmsg. `thread` is 0 for the loop, and from 1 for its send workers.
+  int send(std::size_t thread, std::span<mmsghdr> messages);
+
+ private:
+  struct Slot {
+    os::Descriptor own;  // if it has none, it uses the first lane
+    int interface = 0;   // that its socket was last given
+  };
+
+  const os::Descriptor& socket_of(Slot& slot);
+  bool renew(Slot& slot) const;
+
+  Lanes lanes_;
+  Address address_;
+  UdpOptions options_;
+  std::atomic<int> interface_ = 0;
+  std::vector<Slot> slots_;
+};
+
+}  // namespace kvod::io
