@@ -1,1 +1,1 @@
-kvod_library(os USES kvod_core)
+kvod_library(os USES kvod_core Threads::Threads)

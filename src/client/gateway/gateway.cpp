@@ -18,7 +18,6 @@
 #include "client/gateway/tuner.h"
 #include "client/gateway/web/site.h"
 #include "operate/cluster/credentials.h"
-#include "operate/daemon/json_log.h"
 #include "service/store/catalog/follower.h"
 
 namespace kvod::gateway {
@@ -87,7 +86,6 @@ asio::awaitable<void> accept(tcp::acceptor acceptor, Protocol serve, const Servi
 void run(const cluster::Cluster& cluster, std::uint32_t id) {
   const cluster::Node& node = cluster.node({cluster::Role::kGateway, id});
   const auth::Keys keys = cluster::load_keys(cluster);
-  const daemon::JsonLog log(node.name.to_string());
   io::raise_file_limit();
   std::signal(SIGPIPE, SIG_IGN);
 

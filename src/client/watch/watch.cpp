@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "base/os/log.h"
 #include "client/watch/keyboard.h"
 #include "client/watch/projector.h"
 
@@ -49,7 +50,7 @@ class Viewing final : public settop::Screen {
     keyboard_.emplace([this](std::string input) {
       loop_.post([this, input = std::move(input)](Time now) { obey(now, input); });
     });
-    if (keyboard_->is_terminal()) fmt::print(stderr, "{}\n\n", kKeyHelp);
+    if (keyboard_->is_terminal()) os::log(fmt::format("{}\n\n", kKeyHelp));
   }
 
   void show(const box::FrameRun& run) override {
@@ -63,7 +64,7 @@ class Viewing final : public settop::Screen {
       end(std::make_exception_ptr(Error("cannot watch \"{}\": {}", options_.title, notice.text)));
       return;
     }
-    fmt::print(stderr, "{}\n", options_.json ? notice.to_json() : notice.text);
+    os::log(fmt::format("{}\n", options_.json ? notice.to_json() : notice.text));
     if (notice.kind == Notice::Kind::kScanning) scan_speed_ = notice.speed;
     if (notice.kind == Notice::Kind::kClosed) finish_.set(io::Loop::now());
     if (notice.kind == Notice::Kind::kGap && projector_) {
@@ -110,7 +111,7 @@ class Viewing final : public settop::Screen {
       try {
         press = settop::Press::parse(words);
       } catch (const UsageError& error) {
-        fmt::print(stderr, "kvod: {}\n", error.what());
+        os::log(fmt::format("kvod: {}\n", error.what()));
       }
     }
     if (!press) return;
@@ -125,7 +126,7 @@ class Viewing final : public settop::Screen {
       return Bytes{};
     });
     if (options_.json) return;
-    fmt::print(stderr, "Audio track {} ({})\n", audio_track_, title_.audio_tracks[audio_track_]);
+    os::log(fmt::format("Audio track {} ({})\n", audio_track_, title_.audio_tracks[audio_track_]));
   }
 
   void stop_once_saved(Time now) {

@@ -1,6 +1,7 @@
 #include <cstdio>
 
 #include "base/core/error.h"
+#include "base/os/log.h"
 #include "base/os/write_error.h"
 #include "operate/commands/commands.h"
 
@@ -52,7 +53,7 @@ int main(int argc, char** argv) {
   try {
     return run(argc, argv);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "kvod: %s\n", error.what());
+    kvod::os::log(std::string("kvod: ") + error.what() + '\n');
     return dynamic_cast<const kvod::UsageError*>(&error) != nullptr ? 2 : 1;
   }
 }

@@ -1,7 +1,12 @@
+#include <fmt/core.h>
+
+#include <csignal>
+
 #include "client/gateway/gateway.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/daemon/daemon.h"
+#include "operate/daemon/json_log.h"
 
 namespace kvod::commands {
 namespace {
@@ -13,7 +18,11 @@ void add_node_command(CLI::App& app, const std::string& name, const std::string&
   const auto load_cluster = add_cluster_option(command);
   const auto id = std::make_shared<std::uint32_t>();
   command.add_option("--id", *id, "Its number in the cluster file")->required();
-  command.callback([=] { run(load_cluster(), *id); });
+  command.callback([=] {
+    daemon::log_as_json(fmt::format("{}:{}", name, *id));
+    std::signal(SIGPIPE, SIG_IGN);
+    run(load_cluster(), *id);
+  });
 }
 
 }  // namespace

@@ -1,16 +1,25 @@
 #include "operate/daemon/json_log.h"
 
-#include <spdlog/async.h>
 #include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include <mutex>
 #include <nlohmann/json.hpp>
+
+#include "base/os/log.h"
 
 namespace kvod::daemon {
 namespace {
 
-constexpr std::size_t kQueuedLines = 1024;
+class LogSink final : public spdlog::sinks::base_sink<std::mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    os::log(fmt::to_string(line));
+  }
+  void flush_() override {}
+};
 
 class QuotedMessage final : public spdlog::custom_flag_formatter {
  public:
@@ -26,20 +35,13 @@ class QuotedMessage final : public spdlog::custom_flag_formatter {
 
 }  // namespace
 
-JsonLog::JsonLog(const std::string& node)
-    : writer_(std::make_shared<spdlog::details::thread_pool>(kQueuedLines, 1)) {
+void log_as_json(const std::string& node) {
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<QuotedMessage>('*').set_pattern(
       R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l","node":"%n","message":%*})");
-  auto sink = std::make_shared<spdlog::sinks::stderr_sink_mt>();
+  auto sink = std::make_shared<LogSink>();
   sink->set_formatter(std::move(formatter));
-  spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
-      node, sink, writer_, spdlog::async_overflow_policy::overrun_oldest));
-}
-
-JsonLog::~JsonLog() {
-  const std::shared_ptr<spdlog::logger> queued = spdlog::default_logger();
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>(queued->name(), queued->sinks()[0]));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(node, sink));
 }
 
 }  // namespace kvod::daemon

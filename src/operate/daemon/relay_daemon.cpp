@@ -3,17 +3,15 @@
 #include "base/io/udp.h"
 #include "operate/cluster/credentials.h"
 #include "operate/daemon/daemon.h"
-#include "operate/daemon/json_log.h"
 #include "service/relay/relay.h"
 
 namespace kvod::daemon {
 
 void run_relay(const cluster::Cluster& cluster, std::uint32_t id) {
   const cluster::NodeName name{cluster::Role::kRelay, id};
-  const JsonLog log(name.to_string());
   io::raise_file_limit();
   io::Loop loop;
-  io::Udp udp(loop, {.dscp = cluster.plant.dscp, .gro = cluster.gro});
+  io::Udp udp(loop, {.dscp = cluster.plant.dscp, .gro = cluster.gro, .sends_to_many = true});
   io::Port port(udp, cluster.node(name).address);
   // The same after a restart, so that senders' cookies stay good.
   relay::Relay relay(port, cluster::load_keys(cluster).derive(name.to_string()));

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include <csignal>
 #include <numeric>
 #include <ranges>
 
@@ -47,6 +46,7 @@ io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node&
       .receive_workers = receive_workers,
       .join_worker = !server,
       .lanes = receive_workers > 0 ? kAccessLanes : io::kControlLanes + std::max(send_workers, 1),
+      .sends_to_many = true,
       .relays = cluster.relays(),
       .own_ip = node.address.ip};
 }
@@ -61,14 +61,11 @@ Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name)
       keys(cluster::load_keys(cluster)),
       store(cluster::store_config(cluster, node)),
       incarnation(os::fresh_seed()),
-      log_(name.to_string()),
       loop_(cluster.nap() + (name.role == Role::kServer ? kServerNapsLonger : 0ms)),
       bench_(cluster.emulation ? std::make_unique<TestBench>(cluster, name) : nullptr),
       udp_(loop_, udp_options(cluster, node)),
       port_(udp_, node.address, bench_ ? bench_->emulation() : io::Emulation()),
-      directory_(loop_, cluster) {
-  std::signal(SIGPIPE, SIG_IGN);
-}
+      directory_(loop_, cluster) {}
 
 void Shell::run(Service& service) {
   // Until it has read the catalog the node is silent, rather than deny that titles exist.

@@ -2,7 +2,6 @@
 
 #include "base/io/udp.h"
 #include "operate/cluster/credentials.h"
-#include "operate/daemon/json_log.h"
 #include "operate/daemon/live_directory.h"
 #include "operate/daemon/service.h"
 #include "operate/daemon/test_bench.h"
@@ -35,7 +34,6 @@ class Shell {
   void close_seconds(Service& service, Time now);
   void log_changes(const Json& status);
 
-  JsonLog log_;
   Time started_ = io::Loop::now();
   io::Loop loop_;
   std::unique_ptr<TestBench> bench_;

@@ -5,6 +5,7 @@
 
 #include "base/io/loop.h"
 #include "base/os/descriptor.h"
+#include "base/os/log.h"
 
 namespace kvod::upkeep {
 namespace {
@@ -70,8 +71,8 @@ void supervise(const fs::path& folder, const LocalWishes& wishes,
   const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
   io::Timer restart(loop, [&](Time now) {
     for (const cluster::NodeName name : local.take_crashed()) {
-      fmt::print(stderr, "{} has exited, and is started again; its log is {}\n", name.to_string(),
-                 cluster.log_file(name).string());
+      os::log(fmt::format("{} has exited, and is started again; its log is {}\n", name.to_string(),
+                          cluster.log_file(name).string()));
       local.start(name);
     }
     restart.set(now + kRestartEvery);

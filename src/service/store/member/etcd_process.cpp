@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/core/error.h"
+#include "base/os/log.h"
 #include "base/os/spawn.h"
 #include "service/store/etcd/requests.h"
 
@@ -74,6 +75,7 @@ pid_t spawn(const std::vector<std::string>& arguments, int output = STDOUT_FILEN
   const std::vector<char*> argv = os::argv_of(arguments);
   char* no_environment = nullptr;  // ETCD_* and proxy variables would change what it does
 
+  const int log = os::log_descriptor();
   const pid_t parent = getpid();
   const pid_t child = os::checked(fork(), "start etcd");
   if (child > 0) return child;
@@ -82,6 +84,7 @@ pid_t spawn(const std::vector<std::string>& arguments, int output = STDOUT_FILEN
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
   dup2(output, STDOUT_FILENO);
+  dup2(log, STDERR_FILENO);
   close_range(3, ~0U, 0);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() == parent) execvpe(argv[0], argv.data(), &no_environment);

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+// Standard error, for a program that must go on whether or not anybody reads it. A thread of its
+// own writes it. If that falls a megabyte behind the oldest text is lost, and if the reader has
+// gone, all is. At exit the program waits for the rest only while the reader is taking it.
+namespace kvod::os {
+
+// From any thread. Never blocks and never fails.
+void log(std::string text);
+
+// A descriptor for a child's standard error. Its lines go to `log`, so the child never blocks.
+int log_descriptor();
+
+}  // namespace kvod::os
