@@ -1,8 +1,11 @@
 #include "client/settop/set_top.h"
 
+#include <net/if.h>
+
 #include <algorithm>
 
 #include "base/core/random.h"
+#include "base/io/interfaces.h"
 #include "base/os/entropy.h"
 
 namespace kvod::settop {
@@ -34,11 +37,19 @@ io::Emulation emulation_of(const std::optional<line::Impairment>& impairment) {
           .outbound = line::Line(*impairment, Random(os::fresh_seed()))};
 }
 
+// The cluster file names the interfaces of the operator's machines, and not those of a home.
+std::string plant_interface(const cluster::Cluster& cluster) {
+  const bool on_a_gateway = std::ranges::any_of(
+      cluster.all(cluster::Role::kGateway),
+      [](const cluster::Node& node) { return !io::interface_with(node.address.ip).empty(); });
+  return on_a_gateway && if_nametoindex(cluster.plant.interface.c_str()) != 0 ? cluster.plant.interface : "";
+}
+
 }  // namespace
 
 io::UdpOptions udp_options(const cluster::Cluster& cluster) {
   const std::vector<Address> relays = cluster.relays();
-  return {.join_interface = cluster.plant.interface,
+  return {.join_interface = plant_interface(cluster),
           .dscp = cluster.plant.dscp,
           .gro = cluster.gro,
           .relays = relays,
