@@ -398,8 +398,9 @@ TEST_F(UdpTest, ARelayCarriesOneCopyOfATrainToEachProcess) {
   Listener sender(sending);
   Listener first(listening);
   Listener second(listening);
-  for (Listener* member : {&sender, &first, &second})
+  for (Listener* member : {&sender, &first, &second}) {
     member->port.join(group(sender), sender.port.address());
+  }
   run_until([&] { return relay.memberships() == 2; });
 
   const wire::BlockRef block = make_block(50 * wire::kMaxPayload);
