@@ -95,7 +95,7 @@ Outcome ingest(const Request& request, const std::function<void(double)>& progre
     replication::place(id, asset.path(), directory, request.destination->keys);
     catalog->publish(made.title);
   }
-  return {made.title, made.transcoded ? Work::kTranscoded : Work::kCopied};
+  return {made.title, made.transcoded ? Work::kTranscoded : Work::kCopied, made.changes};
 }
 
 void export_title(const Destination& cluster, std::string_view name,

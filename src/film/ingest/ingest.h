@@ -24,6 +24,7 @@ enum class Work { kCopied, kTranscoded, kAlreadyThere };
 struct Outcome {
   Title title;
   Work work = Work::kCopied;
+  std::vector<std::string> changes;  // as in Made
 };
 
 // Makes the asset, has three servers put it on disk, and only then publishes the title, so that

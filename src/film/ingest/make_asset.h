@@ -10,12 +10,15 @@ namespace kvod::ingest {
 struct Made {
   Title title;  // whole but for its name
   bool transcoded = false;
+  std::vector<std::string> changes;  // a sentence for each thing that was dropped or changed
 };
 
-// Told how much of the film is done. It starts again if one way of making the asset is given up.
+// Told how much of the work is done, out of the source's estimated length. It falls back if one way
+// of making the asset is given up.
 using Progress = std::function<void(Seconds done)>;
 
-// Writes the asset, keeping the film's pictures as they are if they fit a stream. Throws Error.
+// Writes the asset, keeping the film's pictures as they are if they fit a stream, and checks it
+// against the source. Throws Error.
 Made make_asset(const Source& source, TitleId id, double stream_kbps,
                 const std::filesystem::path& asset, const Progress& progress);
 

@@ -48,11 +48,13 @@ void print_outcome(const ingest::Request& request, const ingest::Outcome& outcom
                 {"frames", title.timeline.frames},
                 {"audio_tracks", title.audio_tracks.size()},
                 {"languages", title.audio_tracks},
-                {"work", name_of(outcome.work)}});
+                {"work", name_of(outcome.work)},
+                {"changes", outcome.changes}});
   } else {
     fmt::print("{}: {:.1f} s, {} frames, audio tracks: {}; {}{}\n", title.name,
                title.timeline.length(), title.timeline.frames, title.audio_tracks.size(),
                name_of(outcome.work), request.destination ? "" : " and discarded");
+    for (const std::string& change : outcome.changes) fmt::print("{}: {}\n", title.name, change);
   }
 }
 

@@ -5,8 +5,13 @@
 namespace kvod::media::av {
 namespace {
 
+thread_local std::size_t errors_logged = 0;
+
 // Failures reach the user as errors of our own, with the film's name, rather than as chatter.
-[[maybe_unused]] const bool kSilenced = (av_log_set_level(AV_LOG_QUIET), true);
+void count_errors(void* /*context*/, int level, const char* /*format*/, va_list /*arguments*/) {
+  if (level <= AV_LOG_ERROR) ++errors_logged;
+}
+[[maybe_unused]] const bool kSilenced = (av_log_set_callback(count_errors), true);
 
 using Transfer = int (*)(void* owner, std::uint8_t* bytes, int count);
 
@@ -36,6 +41,8 @@ int check(int result, std::string_view action) {
   av_strerror(result, cause.data(), cause.size());
   throw Error("cannot {}: {}", action, cause.data());
 }
+
+std::size_t complaints() { return errors_logged; }
 
 Options::Options(std::initializer_list<std::pair<const char*, std::string>> options) {
   for (const auto& [name, value] : options) av_dict_set(&dictionary_, name, value.c_str(), 0);

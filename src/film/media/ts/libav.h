@@ -2,6 +2,7 @@
 
 extern "C" {
 #include <libavcodec/avcodec.h>
+#include <libavcodec/bsf.h>
 #include <libavformat/avformat.h>
 #include <libavutil/opt.h>
 }
@@ -21,6 +22,7 @@ struct Free {
   void operator()(AVPacket* packet) const { av_packet_free(&packet); }
   void operator()(AVFrame* frame) const { av_frame_free(&frame); }
   void operator()(AVCodecContext* codec) const { avcodec_free_context(&codec); }
+  void operator()(AVBSFContext* filter) const { av_bsf_free(&filter); }
   void operator()(AVFormatContext* format) const { avformat_close_input(&format); }
   void operator()(AVIOContext* io) const {
     av_free(io->buffer);
@@ -32,6 +34,9 @@ using Owned = std::unique_ptr<T, Free>;
 
 // Returns `result`, or throws Error if it is one of FFmpeg's codes.
 int check(int result, std::string_view action);
+
+// How many errors FFmpeg has logged on this thread. Many of them reach no return value.
+std::size_t complaints();
 
 class Options {
  public:

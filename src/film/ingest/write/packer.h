@@ -1,8 +1,6 @@
 #pragma once
 
-#include "film/ingest/fit.h"
-#include "film/ingest/framer.h"
-#include "film/ingest/recipe.h"
+#include "film/ingest/plan/fit.h"
 #include "film/media/asset.h"
 #include "film/media/ts/muxer.h"
 
@@ -12,25 +10,23 @@ namespace kvod::ingest {
 // `finish` throw DoesNotFit at the first frame or block that breaks a rule in fit.h.
 class Packer {
  public:
-  Packer(const Title& title, const Recipe& recipe, double stream_kbps,
+  // The title gives the frame rate. Without `frames_per_block`, the first block shows it.
+  Packer(const Title& title, std::optional<int> frames_per_block, double stream_kbps,
          const std::filesystem::path& asset);
 
-  void add(const Framer::TimedFrame& timed);
+  void add(const media::ts::Frame& frame);
   Timeline finish();
 
   Seconds packed() const { return timeline_.length(); }
 
  private:
-  void check_timing(const Framer::TimedFrame& timed);
   void wrap(const media::ts::Frame& frame);
   void set_frames_per_block(int frames);
   void close_block();
 
-  bool transcoded_;
   double stream_kbps_;
   Timeline timeline_;
-  std::optional<RateCheck> rate_check_;  // once the length of a block is known
-  media::ts::Ticks first_pts_ = 0;
+  std::optional<RateCheck> rate_check_;       // once the length of a block is known
   std::vector<media::ts::Ticks> last_sound_;  // of each track
   media::ts::Muxer muxer_;
   media::AssetWriter writer_;

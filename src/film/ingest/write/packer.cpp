@@ -1,4 +1,4 @@
-#include "film/ingest/packer.h"
+#include "film/ingest/write/packer.h"
 
 #include "film/media/frames.h"
 
@@ -6,27 +6,25 @@ namespace kvod::ingest {
 
 namespace ts = media::ts;
 
-Packer::Packer(const Title& title, const Recipe& recipe, double stream_kbps,
+Packer::Packer(const Title& title, std::optional<int> frames_per_block, double stream_kbps,
                const std::filesystem::path& asset)
-    : transcoded_(recipe.transcodes),
-      stream_kbps_(stream_kbps),
-      timeline_{.rate_num = recipe.rate.num, .rate_den = recipe.rate.den},
+    : stream_kbps_(stream_kbps),
+      timeline_{.rate_num = title.timeline.rate_num, .rate_den = title.timeline.rate_den},
       last_sound_(title.audio_tracks.size(), -1),
       muxer_(title.audio_tracks),
       writer_(asset, title.id, title.key) {
-  if (recipe.frames_per_block) set_frames_per_block(*recipe.frames_per_block);
+  if (frames_per_block) set_frames_per_block(*frames_per_block);
 }
 
-void Packer::add(const Framer::TimedFrame& timed) {
-  check_timing(timed);
-  const bool key = ts::traits_of(timed.frame.picture).stands_alone();
+void Packer::add(const ts::Frame& frame) {
+  const bool key = ts::traits_of(frame.picture).stands_alone();
   if (!rate_check_ && key && !block_.empty()) set_frames_per_block(std::ssize(block_));
   if (rate_check_ && std::ssize(block_) == timeline_.frames_per_block) close_block();
   if (key != block_.empty()) throw DoesNotFit("its key frames are not evenly spaced");
   if (timeline_.time_of(std::ssize(block_) + 1) > kLongestBlock) {
     throw DoesNotFit("its key frames are over a second apart");
   }
-  wrap(timed.frame);
+  wrap(frame);
 }
 
 Timeline Packer::finish() {
@@ -35,17 +33,6 @@ Timeline Packer::finish() {
   close_block();
   writer_.finish(timeline_);
   return timeline_;
-}
-
-void Packer::check_timing(const Framer::TimedFrame& timed) {
-  if (timeline_.length() > kLongestFilm) throw Error("it is longer than 24 hours");
-  if (timed.reordered) throw DoesNotFit("it has B-frames");
-  if (timeline_.frames == 0) first_pts_ = timed.pts;
-  const ts::Ticks drift = timed.pts - first_pts_ - ts::to_ticks(timeline_.length());
-  // The frame-rate filter can skip a beat where the source changes its format.
-  if (!transcoded_ && std::abs(drift) > ts::to_ticks(timeline_.time_of(1) / 2)) {
-    throw DoesNotFit("its frame rate varies");
-  }
 }
 
 void Packer::wrap(const ts::Frame& frame) {

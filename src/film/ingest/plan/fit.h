@@ -10,7 +10,9 @@ namespace kvod::ingest {
 
 inline constexpr double kLeastFps = 2;  // so that half a second has a frame
 inline constexpr double kMostFps = 60;
-inline constexpr std::int64_t kMostPixels = 1920 * 1088;
+inline constexpr int kMostWidth = 1920;
+inline constexpr int kMostHeight = 1080;
+inline constexpr int kMostCodedHeight = 1088;  // whole macroblocks, which some encoders do not crop
 inline constexpr Seconds kLongestFilm = 24 * 3600;  // the clock of MPEG-TS wraps after 26 hours
 
 inline constexpr Seconds kShortestBlock = 0.25;

@@ -1,4 +1,4 @@
-#include "film/ingest/fit.h"
+#include "film/ingest/plan/fit.h"
 
 #include <numeric>
 

@@ -1,0 +1,126 @@
+#include "film/ingest/check.h"
+
+#include <algorithm>
+#include <future>
+
+#include "film/ingest/plan/fit.h"
+#include "film/ingest/play_track.h"
+#include "film/media/ts/frame.h"
+
+namespace kvod::ingest {
+namespace {
+
+namespace ts = media::ts;
+
+constexpr std::size_t kBlocksAtOnce = 4;
+constexpr Seconds kSoundSlack = 0.15;  // the resampler's, and a frame or two at each end
+
+// Unlike a Decoder it forgives nothing, not even a frame that is held back.
+class StrictDecoder {
+ public:
+  explicit StrictDecoder(AVCodecID codec)
+      : codec_(avcodec_alloc_context3(avcodec_find_decoder(codec))) {
+    av::check(avcodec_open2(codec_.get(), nullptr, nullptr), "open a decoder");
+  }
+
+  // Null if it fails.
+  av::Owned<AVFrame> decode(ByteView bytes) {
+    av::Owned<AVFrame> frame(av_frame_alloc());
+    const bool decoded = avcodec_send_packet(codec_.get(), av::to_packet(bytes).get()) >= 0 &&
+                         avcodec_receive_frame(codec_.get(), frame.get()) >= 0;
+    return decoded && frame->decode_error_flags == 0 ? std::move(frame) : nullptr;
+  }
+
+ private:
+  av::Owned<AVCodecContext> codec_;
+};
+
+void check_pictures(const std::vector<ts::Frame>& frames, FrameIndex number, const Film& film,
+                    const Recipe& recipe) {
+  const std::vector<std::uint64_t>& checksums = film.tracks.picture[0]->pictures.checksums;
+  StrictDecoder decoder(AV_CODEC_ID_H264);
+  for (const ts::Frame& frame : frames) {
+    const av::Owned<AVFrame> picture = decoder.decode(frame.picture);
+    if (!picture) throw DoesNotFit("picture {} of its asset does not decode", number);
+    if (!PictureFormat::of(*picture).shows_like(recipe.format)) {
+      throw DoesNotFit("picture {} of its asset has the wrong size, shape or colours", number);
+    }
+    if (!recipe.encoding && checksum_of(*picture) != checksums.at(number)) {
+      throw DoesNotFit("picture {} of its asset differs from the source's", number);
+    }
+    ++number;
+  }
+}
+
+// Returns how much sound the track has in these frames.
+Seconds check_sound(const std::vector<ts::Frame>& frames, std::size_t track, int channels) {
+  StrictDecoder decoder(AV_CODEC_ID_AAC);
+  Seconds heard = 0;
+  for (const ts::Frame& frame : frames) {
+    for (const ts::Sound& sound : frame.sounds) {
+      if (sound.track != track) continue;
+      const av::Owned<AVFrame> samples = decoder.decode(sound.adts);
+      if (!samples || samples->ch_layout.nb_channels != channels) {
+        throw DoesNotFit("audio track {} of its asset does not decode to {} channels", track,
+                         channels);
+      }
+      heard += seconds(samples->nb_samples, {1, samples->sample_rate});
+    }
+  }
+  return heard;
+}
+
+// Returns how much sound each track has in the block.
+std::vector<Seconds> check_block(const PlayTrack& asset, BlockIndex block, const Film& film,
+                                 const Recipe& recipe) {
+  const std::vector<ts::Frame> frames = ts::unwrap_block(asset.read(block));
+  const FrameIndex first = asset.timeline().first_frame(block);
+  if (first + std::ssize(frames) !=
+      std::min(recipe.frames, asset.timeline().first_frame(block + 1))) {
+    throw DoesNotFit("block {} of its asset lacks pictures", block);
+  }
+  check_pictures(frames, first, film, recipe);
+  std::vector<Seconds> heard(recipe.sound.size());
+  for (std::size_t track = 0; track < heard.size(); ++track) {
+    heard[track] = check_sound(frames, track, recipe.sound[track].channels);
+  }
+  return heard;
+}
+
+// Encoded sound is padded back to the film's start.
+Seconds sound_due(const Track& track, const Recipe::Sound& recipe, Seconds length) {
+  const auto [start, end] = extent_of(track);
+  return std::clamp(end, 0.0, length) - (recipe.copied ? std::clamp(start, 0.0, length) : 0);
+}
+
+}  // namespace
+
+void check_asset(const std::filesystem::path& asset, const Key& key, const Film& film,
+                 const Recipe& recipe, const std::function<void(double)>& progress) {
+  const PlayTrack blocks(asset, key);
+  const Timeline& timeline = blocks.timeline();
+  if (timeline.frames != recipe.frames) {
+    throw DoesNotFit("its asset has {} pictures, not {}", timeline.frames, recipe.frames);
+  }
+
+  std::vector<Seconds> heard(recipe.sound.size());
+  std::deque<std::future<std::vector<Seconds>>> checks;
+  for (BlockIndex next = 0; next < timeline.blocks() || !checks.empty(); checks.pop_front()) {
+    for (; next < timeline.blocks() && checks.size() < kBlocksAtOnce; ++next) {
+      checks.push_back(std::async(std::launch::async,
+                                  [&, next] { return check_block(blocks, next, film, recipe); }));
+    }
+    std::ranges::transform(heard, checks.front().get(), heard.begin(), std::plus());
+    progress(static_cast<double>(next) / timeline.blocks());
+  }
+
+  for (std::size_t track = 0; track < heard.size(); ++track) {
+    const Seconds due = sound_due(film.tracks.sound[track], recipe.sound[track], timeline.length());
+    if (std::abs(heard[track] - due) > kSoundSlack + timeline.time_of(1)) {
+      throw DoesNotFit("audio track {} of its asset has {:.1f} s of sound, not {:.1f} s", track,
+                       heard[track], due);
+    }
+  }
+}
+
+}  // namespace kvod::ingest

@@ -1,0 +1,78 @@
+#include "film/ingest/plan/changes.h"
+
+#include <algorithm>
+
+namespace kvod::ingest {
+namespace {
+
+void add_once(Changes& changes, std::string change) {
+  if (std::ranges::count(changes, change) == 0) changes.push_back(std::move(change));
+}
+
+void list_formats(const Film& film, const PictureFormat& to, Changes& changes) {
+  for (const Stream* stream : film.tracks.picture) {
+    for (const auto& [from, time] : stream->pictures.formats) {
+      if (from.is_hdr()) {
+        add_once(changes, "tone-mapped HDR to SDR");
+      } else if (from.has_wide_gamut()) {
+        add_once(changes, "narrowed the colours to BT.709");
+      }
+      if (from.area() != to.area()) {
+        add_once(changes, fmt::format("scaled {}x{} to {}x{}", from.width, from.height, to.width,
+                                      to.height));
+      }
+      if (!nearly_equal(from.shape(), film.format.shape())) {
+        add_once(changes, fmt::format("put black bars around pictures of {:.2f}:1", from.shape()));
+      }
+    }
+  }
+  if (film.turn != Turn()) changes.emplace_back("turned the picture upright");
+}
+
+void list_motion(const Film& film, FrameIndex frames, Changes& changes) {
+  FrameIndex pictures = 0;
+  for (const Stream* stream : film.tracks.picture) {
+    for (const Scan scan : stream->pictures.scans) pictures += scan == Scan::kProgressive ? 1 : 2;
+    if (stream->pictures.has_fields) add_once(changes, "deinterlaced");
+  }
+  if (pictures == frames) return;
+  changes.push_back(fmt::format("made {} pictures into {}, for a constant {:.5g} a second",
+                                pictures, frames, av_q2d(film.rate)));
+}
+
+void list_sound(const Film& film, const Track& track, const Recipe::Sound& to, Changes& changes) {
+  constexpr Seconds kWorthNaming = 1;
+  Seconds heard = 0;
+  for (const Stream* stream : track) {
+    heard += total_duration(stream->stamps);
+    if (to.copied) continue;
+    changes.push_back(fmt::format("encoded {} as AAC at {} kbit/s", stream->name, to.kbps));
+    for (const auto& [channels, time] : stream->sound.channels) {
+      if (channels == to.channels) continue;
+      changes.push_back(
+          fmt::format("mixed {} from {} channels to {}", stream->name, channels, to.channels));
+    }
+  }
+  if (film.length - heard > kWorthNaming) {
+    changes.push_back(fmt::format("left silence for the {:.1f} s in which {} has no sound",
+                                  film.length - heard, track[0]->name));
+  }
+}
+
+}  // namespace
+
+Changes list_changes(const Film& film, const Recipe& recipe) {
+  Changes changes = film.changes;
+  if (recipe.encoding) {
+    list_formats(film, recipe.format, changes);
+    list_motion(film, recipe.frames, changes);
+  } else if (film.tracks.picture[0]->pictures.retagged) {
+    changes.emplace_back("wrote the container's shape and colour tags into the pictures");
+  }
+  for (std::size_t track = 0; track < recipe.sound.size(); ++track) {
+    list_sound(film, film.tracks.sound[track], recipe.sound[track], changes);
+  }
+  return changes;
+}
+
+}  // namespace kvod::ingest

@@ -1,0 +1,163 @@
+#include "film/ingest/plan/film.h"
+
+#include <algorithm>
+
+#include "film/ingest/plan/clock.h"
+#include "film/ingest/plan/fit.h"
+#include "film/ingest/plan/frame_rate.h"
+
+namespace kvod::ingest {
+namespace {
+
+// A recording begins with sound whose pictures cannot be decoded, and ends between packets. Sound
+// that reaches further beyond the picture than that is meant.
+constexpr Seconds kLongestRaggedStart = 2;
+constexpr Seconds kLongestRaggedEnd = 0.5;
+constexpr Seconds kWorthNaming = 0.1;
+
+template <typename... Args>
+void note(Film& film, fmt::format_string<Args...> format, Args&&... args) {
+  film.changes.push_back(fmt::format(format, std::forward<Args>(args)...));
+}
+
+Track all_sound(const Tracks& tracks) {
+  Track streams;
+  for (const Track& track : tracks.sound) streams.insert(streams.end(), track.begin(), track.end());
+  return streams;
+}
+
+Track all_streams(const Tracks& tracks) {
+  Track streams = all_sound(tracks);
+  streams.insert(streams.begin(), tracks.picture.begin(), tracks.picture.end());
+  return streams;
+}
+
+std::vector<Stamps*> stamps_of(const Track& streams) {
+  std::vector<Stamps*> stamps;
+  for (Stream* stream : streams) stamps.push_back(&stream->stamps);
+  return stamps;
+}
+
+// Field pairs have two packets for a frame, so packets that give no frame prove nothing alone.
+void require_usable(const Film& film, const Survey& survey) {
+  for (const Stream* stream : film.tracks.picture) {
+    if (stream->pictures.needs_dolby_vision) {
+      throw Error(
+          "it is Dolby Vision with no ordinary picture underneath, as in profile 5: "
+          "use an HDR10 or SDR master");
+    }
+  }
+  const Stream& picture = *film.tracks.picture[0];
+  if (2 * picture.errors > picture.packets) {
+    throw Error("most of the pictures in {} are damaged", picture.name);
+  }
+  if (!film.tracks.sound.empty()) return;
+  for (const Stream& stream : survey.streams) {
+    if (stream.type == AVMEDIA_TYPE_AUDIO && stream.stamps.empty() &&
+        stream.programmes == picture.programmes) {
+      throw Error("its only sound, {}, cannot be decoded", stream.name);
+    }
+  }
+}
+
+const char* why_dropped(const Stream& stream, const Stream& picture) {
+  if (stream.type != AVMEDIA_TYPE_VIDEO && stream.type != AVMEDIA_TYPE_AUDIO) {
+    return "only picture and sound are kept";
+  }
+  if (stream.programmes != picture.programmes) return "it belongs to another programme";
+  return stream.type == AVMEDIA_TYPE_VIDEO ? "it is not the main picture" : "it cannot be decoded";
+}
+
+void note_tracks(Film& film, const Survey& survey) {
+  const Track kept = all_streams(film.tracks);
+  for (const Stream& stream : survey.streams) {
+    if (std::ranges::count(kept, &stream) == 0) {
+      note(film, "dropped {}: {}", stream.name, why_dropped(stream, *kept[0]));
+    } else if (stream.errors > 0) {
+      note(film, "hid damage in {} frames of {}", stream.errors, stream.name);
+    }
+  }
+  if (survey.has_chapters) note(film, "dropped the chapters");
+  if (kept[0]->pictures.dolby_vision) note(film, "dropped the Dolby Vision data");
+
+  std::vector<Track> tracks = film.tracks.sound;
+  if (!std::ranges::is_sorted(tracks, {}, [](const Track& track) { return track[0]->index; })) {
+    note(film, "reordered the audio tracks: the first is {}", tracks[0][0]->name);
+  }
+  tracks.push_back(film.tracks.picture);
+  for (const Track& track : tracks) {
+    for (const Stream* stream : std::span(track).subspan(1)) {
+      note(film, "joined {} to {}, as they take turns", stream->name, track[0]->name);
+    }
+  }
+}
+
+void set_clock(Film& film, bool broadcast) {
+  for (Stream* stream : all_streams(film.tracks)) {
+    if (const int strays = mend_strays(stream->stamps, broadcast)) {
+      note(film, "corrected {} stray timestamps in {}", strays, stream->name);
+    }
+  }
+  const Track sound = all_sound(film.tracks);
+  if (const int joins = join_reels(stamps_of(film.tracks.picture), stamps_of(sound), broadcast)) {
+    note(film, "closed {} jumps of the clock", joins);
+  }
+}
+
+void set_length(Film& film) {
+  film.length = extent_of(film.tracks.picture).second;
+  const auto [first_sound, last_sound] = extent_of(all_sound(film.tracks));
+  if (const Seconds more = last_sound - film.length; more > kLongestRaggedEnd) {
+    film.length = last_sound;
+    note(film, "held the last picture for {:.1f} s, until the sound ends", more);
+  } else if (more > kWorthNaming) {
+    note(film, "dropped {:.1f} s of sound after the last picture", more);
+  }
+  if (const Seconds lead = -first_sound; lead > kLongestRaggedStart) {
+    const Seconds delay = std::ceil(lead * av_q2d(film.rate)) / av_q2d(film.rate);
+    for (Stream* stream : all_streams(film.tracks)) {
+      for (Stamp& stamp : stream->stamps) stamp.time += delay;
+    }
+    film.length += delay;
+    note(film, "showed the first picture {:.1f} s early, from when the sound begins", lead);
+  } else if (lead > kWorthNaming) {
+    note(film, "dropped {:.1f} s of sound before the first picture", lead);
+  }
+  if (film.length > kLongestFilm) throw Error("it is longer than 24 hours");
+}
+
+// The largest format that has a fair share of the time. Advertisements and idents do not decide.
+PictureFormat main_format(const Track& picture) {
+  std::vector<std::pair<PictureFormat, Seconds>> formats;
+  for (const Stream* stream : picture) {
+    for (const auto& [format, time] : stream->pictures.formats) {
+      auto known = std::ranges::find(formats, format, &std::pair<PictureFormat, Seconds>::first);
+      if (known == formats.end()) known = formats.emplace(known, format, 0);
+      known->second += time;
+    }
+  }
+  const Seconds longest =
+      std::ranges::max(formats, {}, &std::pair<PictureFormat, Seconds>::second).second;
+  return std::ranges::max(formats, {},
+                          [longest](const auto& each) {
+                            return std::tuple(4 * each.second >= longest, each.first.area(),
+                                              each.second);
+                          })
+      .first;
+}
+
+}  // namespace
+
+Film find_film(Survey& survey) {
+  Film film{choose_tracks(survey)};
+  require_usable(film, survey);
+  note_tracks(film, survey);
+  set_clock(film, survey.broadcast);
+  film.rate = usable_rate(natural_rate(film.tracks.picture));
+  set_length(film);
+  film.format = main_format(film.tracks.picture);
+  film.turn = film.tracks.picture[0]->pictures.turn;
+  return film;
+}
+
+}  // namespace kvod::ingest

@@ -1,0 +1,121 @@
+#include "film/ingest/read/input.h"
+
+#include <span>
+
+namespace kvod::ingest {
+namespace {
+
+// FFmpeg's names for the containers that films come in. Playlists, which could name other files,
+// and text and still images, which it would play as video, are not among them.
+constexpr const char* kContainers =
+    "asf,avi,dv,flv,h264,hevc,ivf,m4v,matroska,mov,mpeg,mpegts,mpegvideo,mxf,nut,ogg,rm,wtv,"
+    "yuv4mpegpipe";
+
+constexpr int kMostErrorsInARow = 100;  // a demuxer that fails so often is not moving on
+constexpr int kDecoderThreads = 6;
+
+std::string url_of(const Part& part) {
+  if (part.begin == 0 && part.end == 0) return part.path;
+  return fmt::format("subfile,,start,{},end,{},,:{}", part.begin, part.end, part.path.string());
+}
+
+}  // namespace
+
+Input::Input(const Part& part) {
+  const std::size_t complaints = av::complaints();
+  AVFormatContext* format = nullptr;
+  av::Options options{{"format_whitelist", kContainers},
+                      {"protocol_whitelist", "file,subfile"},
+                      {"scan_all_pmts", "1"}};
+  const int result = avformat_open_input(&format, url_of(part).c_str(), nullptr, options.get());
+  if (result == AVERROR_INVALIDDATA || result == AVERROR_EOF || result == AVERROR(EINVAL)) {
+    throw Error("it is not a film in a known container, or is cut short before its index");
+  }
+  av::check(result, "open it");
+  format_.reset(format);
+
+  // These are noted now, as FFmpeg goes on to overwrite them with what the first picture says.
+  for (const AVStream* stream : std::span(format->streams, format->nb_streams)) {
+    const AVCodecParameters& codec = *stream->codecpar;
+    tags_[stream->index] = {.full_range = codec.color_range == AVCOL_RANGE_JPEG,
+                            .matrix = codec.color_space,
+                            .primaries = codec.color_primaries,
+                            .transfer = codec.color_trc};
+  }
+  av::check(avformat_find_stream_info(format, nullptr), "find its streams");
+  complained_ = av::complaints() != complaints;
+}
+
+Input::Input(const Part& part, int stream) : Input(part) {
+  only_ = stream;
+  for (AVStream* other : std::span(format_->streams, format_->nb_streams)) {
+    if (other->index != stream) other->discard = AVDISCARD_ALL;
+  }
+}
+
+av::Owned<AVPacket> Input::read() {
+  av::Owned<AVPacket> packet(av_packet_alloc());
+  for (int errors = 0; errors < kMostErrorsInARow; av_packet_unref(packet.get())) {
+    const std::size_t complaints = av::complaints();
+    const int result = av_read_frame(format_.get(), packet.get());
+    complained_ |= av::complaints() != complaints || (packet->flags & AV_PKT_FLAG_CORRUPT) != 0;
+    av::check(format_->pb->error, "read it");
+    if (result == AVERROR_EOF) break;
+    errors = result < 0 ? errors + 1 : 0;
+    complained_ |= result < 0;
+    // An empty packet would tell a decoder that the stream has ended.
+    if (result >= 0 && packet->size > 0 && (!only_ || packet->stream_index == *only_)) {
+      return packet;
+    }
+  }
+  return nullptr;
+}
+
+PictureTags Input::tags_of(int index) const {
+  PictureTags tags = tags_.contains(index) ? tags_.at(index) : PictureTags();
+  const AVStream& track = stream(index);
+  tags.width = track.codecpar->width;
+  tags.height = track.codecpar->height;
+  if (track.sample_aspect_ratio.num > 0 && track.sample_aspect_ratio.den > 0) {
+    tags.pixel_aspect = av_q2d(track.sample_aspect_ratio);
+  }
+  return tags;
+}
+
+AVRational Input::declared_rate(int index) const {
+  const AVRational rate = av_guess_frame_rate(format_.get(), &stream(index), nullptr);
+  return rate.num > 0 && rate.den > 0 ? rate : AVRational{25, 1};
+}
+
+Decoder::Decoder(const AVStream& stream) {
+  const AVCodec* kind = avcodec_find_decoder(stream.codecpar->codec_id);
+  if (kind == nullptr) return;
+  codec_.reset(avcodec_alloc_context3(kind));
+  av::check(avcodec_parameters_to_context(codec_.get(), stream.codecpar), "set up a decoder");
+  codec_->pkt_timebase = stream.time_base;
+  codec_->thread_count = kind->type == AVMEDIA_TYPE_VIDEO ? kDecoderThreads : 1;
+  // A frame is to carry only what its own bitstream says.
+  codec_->sample_aspect_ratio = {0, 1};
+  codec_->color_range = AVCOL_RANGE_UNSPECIFIED;
+  codec_->colorspace = AVCOL_SPC_UNSPECIFIED;
+  codec_->color_primaries = AVCOL_PRI_UNSPECIFIED;
+  codec_->color_trc = AVCOL_TRC_UNSPECIFIED;
+  if (avcodec_open2(codec_.get(), kind, nullptr) < 0) codec_.reset();
+}
+
+void Decoder::send(const AVPacket* packet) {
+  if (works() && avcodec_send_packet(codec_.get(), packet) < 0) ++errors_;
+}
+
+av::Owned<AVFrame> Decoder::receive() {
+  av::Owned<AVFrame> frame(av_frame_alloc());
+  for (int tries = 0; works() && tries < kMostErrorsInARow; ++tries) {
+    const int result = avcodec_receive_frame(codec_.get(), frame.get());
+    if (result == AVERROR(EAGAIN) || result == AVERROR_EOF) break;
+    if (result < 0 || frame->decode_error_flags != 0) ++errors_;
+    if (result >= 0) return frame;
+  }
+  return nullptr;
+}
+
+}  // namespace kvod::ingest

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "base/core/time.h"
+#include "film/ingest/read/picture_format.h"
+
+namespace kvod::ingest {
+
+inline constexpr AVRational kMicroseconds{1, AV_TIME_BASE};
+
+inline Seconds seconds(std::int64_t count, AVRational unit) {
+  return static_cast<Seconds>(count) * av_q2d(unit);
+}
+
+// A run of a file's bytes that FFmpeg is to read as if it were a file.
+struct Part {
+  std::filesystem::path path;  // absolute
+  std::int64_t begin = 0;
+  std::int64_t end = 0;  // 0 is the end of the file
+
+  bool operator==(const Part&) const = default;
+};
+
+// The packets of a film file. Two inputs of one part number its streams alike.
+class Input {
+ public:
+  // Throws Error if the file is not in one of the containers that films come in.
+  explicit Input(const Part& part);
+  // Reads one stream alone, which may appear only later in the file.
+  Input(const Part& part, int stream);
+
+  av::Owned<AVPacket> read();  // null at the end
+
+  const AVFormatContext& format() const { return *format_; }
+  AVStream& stream(int index) const { return *format_->streams[index]; }
+  PictureTags tags_of(int stream) const;
+  AVRational declared_rate(int stream) const;
+  // MPEG's streams, in which the clock may jump and tracks may come and go.
+  bool is_broadcast() const { return (format_->iformat->flags & AVFMT_TS_DISCONT) != 0; }
+  // Whether FFmpeg has found fault with the container.
+  bool complained() const { return complained_; }
+
+ private:
+  av::Owned<AVFormatContext> format_;
+  std::map<int, PictureTags> tags_;
+  std::optional<int> only_;
+  bool complained_ = false;
+};
+
+// Decodes one stream, and carries on past damage.
+class Decoder {
+ public:
+  explicit Decoder(const AVStream& stream);
+
+  bool works() const { return codec_ != nullptr; }
+  const AVCodecContext& codec() const { return *codec_; }
+
+  // Null ends the stream. Take every frame before sending again.
+  void send(const AVPacket* packet);
+  av::Owned<AVFrame> receive();  // null if there is none for now
+
+  std::int64_t errors() const { return errors_; }
+
+ private:
+  av::Owned<AVCodecContext> codec_;
+  std::int64_t errors_ = 0;
+};
+
+}  // namespace kvod::ingest

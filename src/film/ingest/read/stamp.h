@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "base/core/time.h"
+
+namespace kvod::ingest {
+
+// When one decoded frame is to be shown or heard.
+struct Stamp {
+  Seconds time = 0;  // by the file's clock, until a plan puts it on the film's; NaN if it has none
+  Seconds duration = 0;
+  std::int64_t position = 0;  // in the file; never less than that of the frame before
+
+  Seconds end() const { return time + duration; }
+};
+using Stamps = std::vector<Stamp>;
+
+inline Seconds total_duration(const Stamps& stamps) {
+  Seconds total = 0;
+  for (const Stamp& stamp : stamps) total += stamp.duration;
+  return total;
+}
+
+}  // namespace kvod::ingest

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <set>
+
+#include "film/ingest/read/input.h"
+#include "film/ingest/read/stamp.h"
+#include "film/ingest/source.h"
+
+namespace kvod::ingest {
+
+enum class Scan : std::uint8_t { kProgressive, kTopFirst, kBottomFirst };
+
+// How to turn a picture upright, in this order.
+struct Turn {
+  bool transpose = false;
+  bool mirror = false;
+  bool flip = false;
+
+  bool operator==(const Turn&) const = default;
+};
+
+// One stream of a file, as it proved to be when all of it was decoded.
+struct Stream {
+  struct Pictures {
+    std::vector<std::pair<PictureFormat, Seconds>> formats;  // and for how long each is used
+    std::vector<Scan> scans;                                 // of each frame
+    std::vector<std::uint64_t> checksums;                    // of each frame, while `plain`
+    PictureTags tags;
+    AVRational declared_rate{};
+    Turn turn;
+    bool has_fields = false;
+    bool retagged = false;  // the container says something that the pictures do not
+    bool dolby_vision = false;
+    bool needs_dolby_vision = false;  // there is no ordinary picture underneath
+  };
+  struct Sound {
+    std::map<int, Seconds> channels;  // for how long it has each number of them
+    std::set<int> sample_rates;
+  };
+
+  Part part;
+  int index = 0;
+  std::string name;  // for people
+  AVMediaType type = AVMEDIA_TYPE_UNKNOWN;
+  std::string language;
+  int disposition = 0;
+  std::set<int> programmes;
+  std::int64_t packets = 0;
+  std::int64_t errors = 0;
+  bool plain = false;  // H.264 or AAC that any player takes
+  Stamps stamps;       // of each frame, in the order that they are decoded
+  Pictures pictures;
+  Sound sound;
+};
+
+struct Survey {
+  std::deque<Stream> streams;
+  bool broadcast = false;  // see Input
+  bool has_chapters = false;
+};
+
+// Decodes the whole file. `progress` is told the share that is done. Throws Error if the file is
+// encrypted or cut short.
+Survey survey(const Source& source, const std::function<void(double)>& progress);
+
+}  // namespace kvod::ingest

@@ -1,0 +1,34 @@
+#include "film/ingest/write/framer.h"
+
+namespace kvod::ingest {
+
+namespace ts = media::ts;
+
+Framer::Framer(const Film& film, const Recipe& recipe)
+    : timeline_{.rate_num = film.rate.num, .rate_den = film.rate.den},
+      pictures_(make_pictures(film, recipe)) {
+  for (std::size_t number = 0; number < recipe.sound.size(); ++number) {
+    AudioTrack& track = tracks_.emplace_back();
+    track.sounds = make_sounds(film.tracks.sound[number], recipe.sound[number]);
+    track.coming = track.sounds->next();
+  }
+}
+
+std::optional<ts::Frame> Framer::next() {
+  std::optional<Bytes> picture = pictures_->next();
+  if (!picture) return std::nullopt;
+  ts::Frame frame{std::move(*picture)};
+  const ts::Ticks start = ts::to_ticks(timeline_.length());
+  ++timeline_.frames;
+  const ts::Ticks end = ts::to_ticks(timeline_.length());
+  for (std::size_t number = 0; number < tracks_.size(); ++number) {
+    auto& [sounds, coming] = tracks_[number];
+    for (; coming && ts::to_ticks(coming->time) < end; coming = sounds->next()) {
+      const ts::Ticks offset = ts::to_ticks(coming->time) - start;
+      if (offset >= 0) frame.sounds.push_back({number, offset, std::move(coming->adts)});
+    }
+  }
+  return frame;
+}
+
+}  // namespace kvod::ingest

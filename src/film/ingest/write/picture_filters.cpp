@@ -1,0 +1,66 @@
+#include "film/ingest/write/picture_filters.h"
+
+#include "film/ingest/read/filter.h"
+
+namespace kvod::ingest {
+namespace {
+
+int even(double length) { return 2 * std::max(1, static_cast<int>(std::lround(length / 2))); }
+
+// The largest size inside `to` at which the picture keeps its shape.
+std::pair<int, int> size_within(const PictureFormat& to, double shape) {
+  const double wider = shape / to.shape();
+  if (std::abs(wider - 1) < 0.02) return {to.width, to.height};
+  return wider > 1 ? std::pair(to.width, even(to.height / wider))
+                   : std::pair(even(to.width * wider), to.height);
+}
+
+// swscale takes any layout of pixels to one that zimg knows, and zimg does the colours.
+std::string scale_and_recolour(const PictureFormat& from, const PictureFormat& to, int width,
+                               int height) {
+  const bool rgb = from.matrix == AVCOL_SPC_RGB;
+  std::string scale = fmt::format(
+      "scale={}:{}:flags=bicubic+accurate_rnd:in_color_matrix=bt601:out_color_matrix=bt601:"
+      "in_range={}:out_range={},",
+      width, height, from.full_range ? "pc" : "tv", rgb ? "pc" : "tv");
+  const bool remapped = from.is_hdr() || from.has_wide_gamut();
+  if (!remapped && from.matrix == to.matrix) return scale;
+
+  // zimg numbers its matrices, primaries and curves as H.273 does. 1 is BT.709.
+  const std::string read =
+      fmt::format("{}format={},zscale=min={}:rin={}:pin={}:tin={}:", scale,
+                  rgb ? "gbrp16le" : "yuv420p10le", int{from.matrix}, rgb ? "pc" : "tv",
+                  remapped ? int{from.primaries} : 1, from.is_hdr() ? int{from.transfer} : 1);
+  const std::string write = fmt::format("p=1:t=1:m={}:r=tv,", int{to.matrix});
+  if (!from.is_hdr()) return read + write;
+  return read + fmt::format("p={}:t=linear:npl=100,", int{from.primaries}) +
+         "format=gbrpf32le,zscale=p=1,tonemap=hable:desat=0,zscale=" + write;
+}
+
+}  // namespace
+
+std::string picture_filters(const PictureFormat& to, AVFrame& frame, const Stream& stream,
+                            std::size_t number) {
+  const PictureFormat from = PictureFormat::of(frame, stream.pictures.tags);
+  const Scan scan = stream.pictures.scans[number];
+  frame.interlaced_frame = scan != Scan::kProgressive ? 1 : 0;
+  frame.top_field_first = scan == Scan::kTopFirst ? 1 : 0;
+  std::string chain = Filter::source_of_pictures(frame);
+  // The deinterlacer counts time in halves.
+  if (stream.pictures.has_fields) chain += ",bwdif=mode=send_field:deint=interlaced,settb=AVTB";
+
+  const Turn turn = stream.pictures.turn;
+  const auto [width, height] = size_within(to, turn.transpose ? 1 / from.shape() : from.shape());
+  chain += "," + (turn.transpose ? scale_and_recolour(from, to, height, width)
+                                 : scale_and_recolour(from, to, width, height));
+  chain += "format=yuv420p";
+  if (turn.transpose) chain += ",transpose=cclock_flip";
+  if (turn.mirror) chain += ",hflip";
+  if (turn.flip) chain += ",vflip";
+  if (width != to.width || height != to.height) {
+    chain += fmt::format(",pad={}:{}:-1:-1", to.width, to.height);
+  }
+  return chain + ",buffersink";
+}
+
+}  // namespace kvod::ingest

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "film/ingest/read/survey.h"
+
+namespace kvod::ingest {
+
+// A Converter::Chain that makes a picture progressive and upright, and gives it the format `to`.
+// It marks the frame with the scan that the survey found.
+std::string picture_filters(const PictureFormat& to, AVFrame& frame, const Stream& stream,
+                            std::size_t number);
+
+}  // namespace kvod::ingest
