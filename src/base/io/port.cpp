@@ -2,8 +2,7 @@
 
 namespace kvod::io {
 
-Port::Port(Udp& udp, Address address, Emulation emulation)
-    : state_(std::make_unique<State>(*udp.state_, address, std::move(emulation))) {}
+Port::Port(Udp& udp, Address address) : state_(std::make_unique<State>(*udp.state_, address)) {}
 
 Port::~Port() { state_->udp.forget(*state_); }
 
@@ -25,19 +24,21 @@ void Port::refresh() {
   state_->refresh();
 }
 
-void Port::send(Address to, ByteView datagram) { state_->send(to, datagram); }
-void Port::send(Address to, wire::Train train) { state_->send(to, std::move(train)); }
+void Port::listen_through(wire::Inlet& inlet) { state_->inlet = &inlet; }
 
-void Port::join(Address group, Address source) {
-  const std::optional<line::Line>& inbound = state_->emulation.inbound;
-  state_->udp.join({group, source.ip}, *state_, inbound ? inbound->joined(Loop::now()) : Time());
+void Port::send(Address to, ByteView datagram) {
+  state_->udp.send(*state_->send_sockets, to, datagram);
 }
 
+void Port::send(Address to, wire::Train train) {
+  state_->udp.send(state_->send_sockets, to, std::move(train));
+}
+
+void Port::join(Address group, Address source) { state_->udp.join({group, source.ip}, *state_); }
 void Port::leave(Address group) { state_->udp.leave(group, *state_); }
 
-Port::State::State(Udp::State& udp, Address address, Emulation emulation)
+Port::State::State(Udp::State& udp, Address address)
     : udp(udp),
-      emulation(std::move(emulation)),
       lanes(std::make_shared<std::vector<Socket>>(open_lanes(address, udp.options))),
       address(bound_address(lanes->front().fd)),
       send_sockets(std::make_shared<SendSockets>(lanes, udp.options)),
@@ -67,28 +68,24 @@ void Port::State::refresh() {
   if (among_many) timer.set(endpoint->deadline());
 }
 
-bool Port::State::hears(Address from) const {
-  return endpoint != nullptr && !(emulation.deaf_to && emulation.deaf_to(from));
-}
-
-void Port::State::offer(Time now, const ParcelRef& parcel) {
-  if (!hears(parcel->from())) return;
-  const std::size_t count = parcel->count();
+void Port::State::offer(Time now, const ParcelRef& parcel, std::optional<Address> group) {
   const Time arrived = std::min(parcel->arrived().value_or(now), now);
-  if (emulation.tap) emulation.tap(arrived, parcel->datagram(0), count, parcel->bytes());
-  enter_line(arrived, {parcel->from(), parcel}, count);
+  const ByteView first = parcel->datagram(0);
+  enter({arrived, parcel->from(), group, parcel->count(), first.size(),
+         wire::kind_of(first) == wire::Kind::kMedia},
+        {parcel->from(), parcel});
 }
 
 // Bringing thousands of boxes into the cache for every beacon was a third of their cost.
-void Port::State::offer_repeat(Time now, const ParcelRef& beacon) {
-  if (!among_many || repeats_.size() == kMostRepeats) return offer(now, beacon);
-  repeats_.push_back({std::min(beacon->arrived().value_or(now), now), beacon});
+void Port::State::offer_repeat(Time now, const ParcelRef& beacon, Address group) {
+  if (!among_many || repeats_.size() == kMostRepeats) return offer(now, beacon, group);
+  repeats_.push_back({std::min(beacon->arrived().value_or(now), now), beacon, group});
 }
 
 void Port::State::hand_over_repeats(Time now) {
-  for (const auto& [entered, beacon] : repeats_) {
-    if (!hears(beacon->from())) continue;
-    for (const line::Arrival& arrival : carry(entered, beacon->from(), 1)) {
+  for (const auto& [entered, beacon, group] : repeats_) {
+    for (const wire::Arrival& arrival :
+         admit({entered, beacon->from(), group, 1, beacon->bytes()})) {
       if (arrival.at > now) {
         arriving_.add(arrival.at, {beacon->from(), beacon, {.mask = 1}});
         continue;
@@ -101,26 +98,28 @@ void Port::State::hand_over_repeats(Time now) {
   called = now;
 }
 
-void Port::State::offer(Time now, const Haul& haul) {
-  if (!haul.block) return offer(now, udp.receiver.copy(haul.from, haul.datagram, std::nullopt));
-  if (!hears(haul.from)) return;
+void Port::State::offer(Time now, const Haul& haul, std::optional<Address> group) {
+  if (!haul.block) {
+    return offer(now, udp.receiver.copy(haul.from, haul.datagram, std::nullopt), group);
+  }
   for (const Haul::Run& run : haul.runs) {
-    enter_line(now, {haul.from, nullptr, {haul.block, run.first}}, run.count);
+    enter({now, haul.from, group, run.count, haul.block->shape().datagram(), true},
+          {haul.from, nullptr, {haul.block, run.first}});
   }
 }
 
-line::Arrivals Port::State::carry(Time entered, Address from, std::size_t count) {
-  const bool impaired =
-      emulation.inbound && (!emulation.behind_inbound || emulation.behind_inbound(from));
-  return impaired ? emulation.inbound->carry(entered, count)
-                  : line::Arrivals{{entered, line::all_of(count)}};
+wire::Arrivals Port::State::admit(const wire::Inlet::Offer& offer) {
+  if (endpoint == nullptr) return {};
+  return inlet != nullptr ? inlet->admit(offer)
+                          : wire::Arrivals{{offer.at, wire::all_of(offer.count)}};
 }
 
-// For `count` datagrams from the delivery's first on.
-void Port::State::enter_line(Time entered, Delivery delivery, std::size_t count) {
-  for (std::size_t batch = 0; count > 0; count -= batch, delivery.packets.first += batch) {
-    batch = std::min(line::kMaxBatch, count);
-    for (const line::Arrival& arrival : carry(entered, delivery.from, batch)) {
+// For the offer's datagrams, however many, from the delivery's first on.
+void Port::State::enter(wire::Inlet::Offer offer, Delivery delivery) {
+  for (std::size_t left = offer.count; left > 0;
+       left -= offer.count, delivery.packets.first += offer.count) {
+    offer.count = std::min(wire::kMaxBatch, left);
+    for (const wire::Arrival& arrival : admit(offer)) {
       delivery.packets.mask = arrival.datagrams;
       arriving_.add(arrival.at, delivery);
     }
@@ -138,37 +137,6 @@ void Port::State::deliver(Time now, const Delivery& delivery) {
     endpoint->receive_placed(now, delivery.from, delivery.packets);
   }
   refresh();
-}
-
-void Port::State::send(Address to, ByteView datagram) {
-  if (emulation.shared_loss && to.is_multicast() && emulation.shared_loss->next(1) != 0) return;
-  if (!emulation.outbound) {
-    udp.send(*send_sockets, to, datagram);
-    return;
-  }
-  for (const line::Arrival& arrival : emulation.outbound->carry(Loop::now(), 1)) {
-    udp.leaving.add(arrival.at, {send_sockets, to, Bytes(datagram.begin(), datagram.end())});
-  }
-}
-
-void Port::State::send(Address to, wire::Train train) {
-  if (emulation.shared_loss && to.is_multicast() && !strike_shared(train)) return;
-  udp.send(send_sockets, to, std::move(train));
-}
-
-// False if nothing is left of the train. What is struck was sent all the same, so it is metered.
-bool Port::State::strike_shared(wire::Train& train) {
-  const std::size_t packets = train.packets();
-  decltype(train.slots) kept;
-  for (std::size_t i = 0; i < packets; ++i) {
-    if (emulation.shared_loss->next(1) != 0) continue;
-    kept.push_back(train.slots.empty() ? static_cast<wire::PacketIndex>(i) : train.slots[i]);
-  }
-  if (kept.size() == packets) return true;
-  udp.sender.tally().usage.count(train.purpose,
-                                 train.payload_bytes() * (packets - kept.size()) / packets);
-  train.slots = std::move(kept);
-  return !train.slots.empty();
 }
 
 }  // namespace kvod::io

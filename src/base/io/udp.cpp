@@ -19,6 +19,7 @@ void Udp::expect_film_from(const std::vector<Address>& sources) {
   state_->receive_workers.expect_film_from(sources);
 }
 
+Loop& Udp::loop() const { return state_->loop; }
 UdpCounters Udp::counters() const { return state_->counters(); }
 std::vector<Address> Udp::silent_relays() const { return state_->silent_relays(); }
 std::deque<Usage> Udp::take_usage() { return state_->sender.tally().usage.take(); }
@@ -30,7 +31,6 @@ Udp::State::State(Loop& loop, UdpOptions options)
       receiver(this->options.gro),
       receive_workers(loop, this->options.receive_workers),
       sender(loop, this->options.send_workers),
-      leaving(loop, [this](Time, HeldDatagram& held) { send(*held.sockets, held.to, held.bytes); }),
       interfaces_(loop, [this](Time now) { mend_memberships(now); }),
       mend_timer_(loop, [this](Time now) { mend_memberships(now); }) {}
 
@@ -119,8 +119,8 @@ void Udp::State::listen(Channel channel, Group& group) {
   group.loan.emplace(receive_workers, std::move(socket),
                      [this, &group](Time now, const Haul& haul) {
                        ++group_reads_;
-                       for (const auto& [port, heard_from] : group.members) {
-                         if (now >= heard_from) port->offer(now, haul);
+                       for (Port::State* port : group.members) {
+                         port->offer(now, haul, group.address);
                        }
                      });
 }
@@ -142,7 +142,7 @@ void Udp::State::read_group(Time now, Group& group) {
   receiver.read(*group.socket, parcels_);
   offer(now, group, parcels_);
   parcels_.clear();
-  if (group.members.size() == 1) group.members.begin()->first->deliver_due(now);
+  if (group.members.size() == 1) (*group.members.begin())->deliver_due(now);
 }
 
 void Udp::State::offer(Time now, Group& group, std::span<const ParcelRef> parcels) {
@@ -152,16 +152,14 @@ void Udp::State::offer(Time now, Group& group, std::span<const ParcelRef> parcel
     const bool beacon = parcel->count() == 1 && wire::kind_of(first) == wire::Kind::kBeacon;
     const bool repeat = beacon && std::ranges::equal(first, group.last_beacon);
     if (beacon) group.last_beacon.assign(first.begin(), first.end());
-    // A box that has just joined must not hear what was waiting here for its neighbors.
-    const Time arrived = parcel->arrived().value_or(now);
-    for (const auto& [port, heard_from] : group.members) {
-      if (arrived < heard_from) continue;
-      repeat ? port->offer_repeat(now, parcel) : port->offer(now, parcel);
+    for (Port::State* port : group.members) {
+      repeat ? port->offer_repeat(now, parcel, group.address)
+             : port->offer(now, parcel, group.address);
     }
   }
 }
 
-void Udp::State::join(Channel channel, Port::State& port, Time heard_from) {
+void Udp::State::join(Channel channel, Port::State& port) {
   if (const auto old = port.groups.find(channel.group); old != port.groups.end()) {
     if (old->second == channel.source) return;
     leave(channel.group, port);
@@ -174,7 +172,8 @@ void Udp::State::join(Channel channel, Port::State& port, Time heard_from) {
     listen(channel, group);
     mend_timer_.set(std::min(mend_timer_.when(), Loop::now() + kRejoinEvery));
   }
-  group.members[&port] = heard_from;
+  group.address = channel.group;
+  group.members.insert(&port);
   port.groups[channel.group] = channel.source;
 }
 

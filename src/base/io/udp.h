@@ -9,7 +9,7 @@
 #include "base/io/loop.h"
 #include "base/io/refusals.h"
 #include "base/io/usage.h"
-#include "lab/line/line.h"
+#include "protocol/wire/inlet.h"
 #include "protocol/wire/network.h"
 
 namespace kvod::io {
@@ -23,7 +23,7 @@ struct UdpOptions {
   int ttl = 0;                 // of multicast; 0 never leaves this machine
   int dscp = 0;
   bool gro = true;
-  bool stamp_arrivals = false;  // gives taps the kernel's time of arrival, however late we read
+  bool stamp_arrivals = false;  // gives inlets the kernel's time of arrival, however late we read
   int send_workers = 0;         // none: trains leave from the loop's own thread
   // Threads that read the groups and the media lanes, and copy film into blocks. None: the loop
   // does.
@@ -62,6 +62,7 @@ class Udp {
   // Whose film the receive workers copy into blocks. Anyone else's comes a datagram at a time.
   void expect_film_from(const std::vector<Address>& sources);
 
+  Loop& loop() const;
   UdpCounters counters() const;
   std::vector<Address> silent_relays() const;
   std::deque<Usage> take_usage();
@@ -70,23 +71,6 @@ class Udp {
   friend class Port;
   class State;
   std::unique_ptr<State> state_;
-};
-
-// An emulated line between a port and the network. The endpoint cannot tell it from a real one.
-struct Emulation {
-  std::optional<line::Line> inbound;
-  // Which senders `inbound` applies to. Unset: all.
-  std::function<bool(Address from)> behind_inbound;
-  // Senders that the port is cut off from.
-  std::function<bool(Address from)> deaf_to;
-  // Strikes what the port sends, but for trains: a box's own line carries both directions.
-  std::optional<line::Line> outbound;
-  // Takes datagrams out of what the port multicasts, after they are metered.
-  std::optional<line::Strikes> shared_loss;
-  // Told of all that enters the inbound line, lost or not: `count` datagrams, `bytes` in all, of
-  // which `first` is the first. It does not see what receive workers have put into blocks,
-  // nor beacons that wait.
-  std::function<void(Time arrived, ByteView first, std::size_t count, std::size_t bytes)> tap;
 };
 
 // One endpoint's unicast socket, memberships and timer:
@@ -101,7 +85,7 @@ struct Emulation {
 class Port final : public wire::Network {
  public:
   // Port 0 takes any free one. Throws Error if it cannot bind.
-  Port(Udp& udp, Address address, Emulation emulation = {});
+  Port(Udp& udp, Address address);
   ~Port() override;
 
   Address address() const;
@@ -114,6 +98,8 @@ class Port final : public wire::Network {
   // with that of the last `refresh` if that is later.
   void drive_among_many(wire::Endpoint& endpoint);
   void refresh();
+  // From now on `inlet` decides which datagrams the endpoint gets, and when.
+  void listen_through(wire::Inlet& inlet);
 
   void send(Address to, ByteView datagram) override;
   void send(Address to, wire::Train train) override;

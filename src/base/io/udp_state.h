@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <list>
 #include <map>
@@ -15,24 +16,18 @@
 #include "service/relay/overlay.h"
 
 // What udp.cpp and port.cpp share. A datagram is read from its socket, offered to each port that
-// hears that socket, struck or delayed by the port's line if it has one, and then delivered.
+// hears that socket, lost or delayed by the port's inlet if it has one, and then delivered.
 namespace kvod::io {
 
 class Udp::State {
  public:
-  struct HeldDatagram {
-    std::shared_ptr<SendSockets> sockets;
-    Address to;
-    Bytes bytes;
-  };
-
   State(Loop& loop, UdpOptions options);
 
   void open_overlay(Udp& udp);
   void send(SendSockets& sockets, Address to, ByteView datagram);
   void send(std::shared_ptr<SendSockets> sockets, Address to, wire::Train train);
   void read_unicast(Time now, Socket& socket, Port::State& port);
-  void join(Channel channel, Port::State& port, Time heard_from);
+  void join(Channel channel, Port::State& port);
   void leave(Address group, Port::State& port);
   void forget(Port::State& port);
   UdpCounters counters();
@@ -45,7 +40,6 @@ class Udp::State {
   Receiver receiver;
   ReceiveWorkers receive_workers;
   Sender sender;
-  Schedule<HeldDatagram> leaving;
   std::optional<Time> delivery_arrived;  // of the one in hand, whose cargo arrived with it
 
  private:
@@ -55,8 +49,9 @@ class Udp::State {
     std::shared_ptr<std::atomic<int>> interface;
     std::shared_ptr<Socket> socket;
     std::optional<Watch> watch;
-    std::optional<ReceiveWorkers::Loan> loan;         // in place of those two
-    absl::flat_hash_map<Port::State*, Time> members;  // and from when each hears it
+    std::optional<ReceiveWorkers::Loan> loan;  // in place of those two
+    absl::flat_hash_set<Port::State*> members;
+    Address address;
     Bytes last_beacon;
   };
 
@@ -78,18 +73,16 @@ class Udp::State {
 
 class Port::State {
  public:
-  State(Udp::State& udp, Address address, Emulation emulation);
+  State(Udp::State& udp, Address address);
 
-  void offer(Time now, const ParcelRef& parcel);
-  void offer(Time now, const Haul& haul);
-  void offer_repeat(Time now, const ParcelRef& beacon);
+  void offer(Time now, const ParcelRef& parcel, std::optional<Address> group = {});
+  void offer(Time now, const Haul& haul, std::optional<Address> group = {});
+  void offer_repeat(Time now, const ParcelRef& beacon, Address group);
   void deliver_due(Time now) { arriving_.release_due(now); }
-  void send(Address to, ByteView datagram);
-  void send(Address to, wire::Train train);
   void refresh();
 
   Udp::State& udp;
-  Emulation emulation;
+  wire::Inlet* inlet = nullptr;
   const Lanes lanes;
   const Address address;
   const std::shared_ptr<SendSockets> send_sockets;
@@ -108,16 +101,15 @@ class Port::State {
   struct Repeat {
     Time entered;
     ParcelRef beacon;
+    Address group;
   };
   static constexpr std::size_t kMostRepeats = 10;
 
   void wake(Time now);
   void hand_over_repeats(Time now);
-  bool hears(Address from) const;
-  line::Arrivals carry(Time entered, Address from, std::size_t count);
-  void enter_line(Time entered, Delivery delivery, std::size_t count);
+  wire::Arrivals admit(const wire::Inlet::Offer& offer);
+  void enter(wire::Inlet::Offer offer, Delivery delivery);
   void deliver(Time now, const Delivery& delivery);
-  bool strike_shared(wire::Train& train);
 
   // Each port has its own, so that one box takes a whole block while it is in the cache, and leaves
   // that memory to the next. In one queue a crowd would all take each train before any had the

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/io/receiver.h"
+#include "base/io/test_support.h"
 #include "service/relay/relay.h"
 
 namespace kvod::io {
@@ -21,68 +22,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::ElementsAre;
-
-constexpr Address kLoopback{0x7F000001, 0};
-
-struct Listener : wire::Endpoint {
-  Listener(Udp& udp, Emulation emulation = {}) : port(udp, kLoopback, std::move(emulation)) {
-    port.drive_among_many(*this);
-  }
-  void receive(Time now, Address from, ByteView datagram) override {
-    heard.emplace_back(datagram.begin(), datagram.end());
-    last_from = from;
-    last_at = now;
-    if (on_receive) on_receive();
-  }
-  void overwhelmed(Time) override { ++overwhelmings; }
-  void advance(Time) override {}
-  Time deadline() const override { return kNever; }
-
-  std::vector<int> indexes() const {
-    std::vector<int> result;
-    result.reserve(heard.size());
-    for (const Bytes& datagram : heard) result.push_back(wire::read_header(datagram)->index);
-    return result;
-  }
-
-  Port port;
-  std::vector<Bytes> heard;
-  Address last_from;
-  Time last_at;
-  int overwhelmings = 0;
-  std::function<void()> on_receive;
-};
-
-wire::BlockRef make_block(std::uint32_t bytes, std::uint64_t title = 7) {
-  auto block = std::make_shared<wire::Block>(wire::BlockName{TitleId{title}}, wire::Shape{bytes});
-  for (std::size_t slot = 0; slot < block->count(); ++slot) {
-    std::ranges::fill(block->payload(slot), static_cast<std::uint8_t>(slot));
-  }
-  return block;
-}
-
-class UdpTest : public testing::Test {
- protected:
-  void run_until(const std::function<bool()>& done) {
-    const Time give_up = Loop::now() + 30s;
-    Timer check(loop, [&](Time now) {
-      if (done() || now > give_up) loop.stop();
-      check.set(now + 1ms);
-    });
-    check.set(Time());
-    loop.run();
-    ASSERT_TRUE(done());
-  }
-
-  // On a port number that `owner` holds, so that tests in parallel never share a group.
-  static Address group(const Listener& owner, std::uint32_t index = 0) {
-    return {0xEFFF0000 + index, owner.port.address().port};
-  }
-
-  Loop loop;
-  Udp udp{loop, {}};
-  const Bytes hello{1, 2, 3};
-};
 
 // Each datagram that it reads brings another, so it never empties its socket.
 TEST_F(UdpTest, ANodeThatStaysBehindItsBoxesSkipsToTheirNewestMessages) {
@@ -126,28 +65,6 @@ INSTANTIATE_TEST_SUITE_P(
                     UdpOptions{.send_workers = 3, .lanes = 8, .sends_to_many = true},
                     UdpOptions{.sends_to_many = true}, UdpOptions{.receive_workers = 2, .lanes = 8},
                     UdpOptions{.gro = false, .receive_workers = 1, .lanes = 3}));
-
-TEST_F(UdpTest, ReceiveWorkersHearAGroupThroughALossyLineUntilItIsLeft) {
-  Udp tuned(loop, {.receive_workers = 2});
-  Listener sender(udp);
-  Listener lossy(tuned, {.inbound = line::Line({.loss = 0.5}, Random(1))});
-  Listener clean(tuned);
-  tuned.expect_film_from({sender.port.address()});
-  lossy.port.join(group(sender), sender.port.address());
-  clean.port.join(group(sender), sender.port.address());
-  const wire::BlockRef block = make_block(150'000);
-  sender.port.send(group(sender), wire::Train{block});
-  run_until([&] { return clean.heard.size() == block->count(); });
-  EXPECT_NEAR(lossy.heard.size(), block->count() * 0.5, block->count() * 0.2);
-
-  lossy.port.leave(group(sender));
-  clean.port.leave(group(sender));
-  clean.port.join(group(sender, 1), sender.port.address());
-  sender.port.send(group(sender), wire::Train{block});
-  sender.port.send(group(sender, 1), hello);
-  run_until([&] { return clean.heard.back() == hello; });
-  EXPECT_EQ(clean.heard.size(), block->count() + 1);
-}
 
 TEST_F(UdpTest, AMemberHearsOnlyTheSourceThatItNamed) {
   Listener sender(udp);
@@ -252,66 +169,6 @@ TEST_F(UdpTest, AnEndpointMayLeaveTheGroupThatItIsHearing) {
   EXPECT_EQ(udp.counters().groups, 0);
 }
 
-TEST_F(UdpTest, EachBoxLosesItsOwnDatagramsOfOneTrain) {
-  const line::Impairment impairment{.loss = 0.2, .delay_ms = 5};
-  Listener sender(udp);
-  std::deque<Listener> boxes;
-  std::size_t tapped = 0;
-  for (std::uint64_t seed = 0; seed < 50; ++seed) {
-    boxes.emplace_back(
-        udp, Emulation{.inbound = line::Line(impairment, Random(seed)),
-                       .tap = [&](Time, ByteView, std::size_t count, auto) { tapped += count; }});
-    boxes.back().port.join(group(sender), sender.port.address());
-  }
-  const Time sent_at = Loop::now();
-  sender.port.send(group(sender), wire::Train{make_block(40 * wire::kMaxPayload)});
-  run_until(
-      [&] { return std::ranges::none_of(boxes, [](auto& box) { return box.heard.empty(); }); });
-
-  std::size_t heard = 0;
-  for (const Listener& box : boxes) heard += box.heard.size();
-  EXPECT_NEAR(heard, 1600, 80);
-  EXPECT_EQ(tapped, 2000);
-  EXPECT_NE(boxes[0].indexes(), boxes[1].indexes());
-  EXPECT_GE(boxes[0].last_at, sent_at + 5ms);
-  EXPECT_EQ(udp.counters().datagrams_received, 40);
-}
-
-TEST_F(UdpTest, OneBoxTakesAllThatIsDueBeforeTheNextBoxBegins) {
-  Listener sender(udp);
-  std::deque<Listener> boxes;
-  std::vector<int> turns;
-  for (int box = 0; box < 3; ++box) {
-    boxes.emplace_back(udp, Emulation{.inbound = line::Line({.delay_ms = 100}, Random(1))});
-    boxes.back().port.join(group(sender), sender.port.address());
-    boxes.back().on_receive = [&turns, box] { turns.push_back(box); };
-  }
-  for (int i = 0; i < 4; ++i) sender.port.send(group(sender), hello);
-  run_until([&] { return udp.counters().datagrams_received == 4; });
-  std::this_thread::sleep_for(100ms);
-  run_until([&] { return turns.size() == 12; });
-  EXPECT_EQ(std::unique(turns.begin(), turns.end()) - turns.begin(), 3);
-}
-
-TEST_F(UdpTest, SharedLossStrikesEveryReceiverAlikeAndIsStillMetered) {
-  Listener sender(udp, {.shared_loss = line::Strikes(0.5, 1, Random(1))});
-  Listener first(udp);
-  Listener second(udp);
-  first.port.join(group(sender), sender.port.address());
-  second.port.join(group(sender), sender.port.address());
-  const wire::Train train{make_block(40 * wire::kMaxPayload), wire::Purpose::kInteraction};
-  sender.port.send(group(sender), train);
-  double metered = 0;
-  run_until([&] {
-    for (const Usage& usage : udp.take_usage()) metered += usage.payload_bytes[raw(train.purpose)];
-    return metered > train.payload_bytes() - 1;
-  });
-
-  EXPECT_NEAR(metered, train.payload_bytes(), 0.01);
-  EXPECT_NEAR(first.heard.size(), 20, 10);
-  EXPECT_EQ(first.indexes(), second.indexes());
-}
-
 TEST_F(UdpTest, AFloodOfFilmOverflowsItsLaneButNotTheControlLane) {
   Udp laned(loop, {.lanes = 4});
   Listener sender(udp);
@@ -328,64 +185,12 @@ TEST_F(UdpTest, AFloodOfFilmOverflowsItsLaneButNotTheControlLane) {
   });
 }
 
-TEST_F(UdpTest, ATapIsToldWhenADatagramArrivedAndNotWhenItWasRead) {
-  Udp stamping(loop, {.stamp_arrivals = true});
-  Time arrived = kNever;
-  Time sent = Time();
-  Listener box(stamping, {.tap = [&](Time at, auto...) { arrived = at; }});
-  // The kernel turns stamping on a moment after it is asked to.
-  run_until([&] {
-    if (arrived < box.last_at - 19ms) return true;
-    sent = Loop::now();
-    box.port.send(box.port.address(), hello);
-    std::this_thread::sleep_for(20ms);
-    return false;
-  });
-  EXPECT_GT(arrived, sent - 10s);
-}
-
-TEST_F(UdpTest, ABoxDoesNotHearWhatReachedItsHostBeforeItJoined) {
-  Udp stamping(loop, {.stamp_arrivals = true});
-  Listener sender(udp);
-  Listener neighbor(stamping);
-  Listener box(stamping, {.inbound = line::Line({}, Random(1))});
-  neighbor.port.join(group(sender), sender.port.address());
-  // Again and again, as the kernel turns stamping on a moment after it is asked to.
-  run_until([&] {
-    if (!neighbor.heard.empty() && box.heard.empty()) return true;
-    box.port.leave(group(sender));
-    box.heard.clear();
-    neighbor.heard.clear();
-    sender.port.send(group(sender), hello);
-    std::this_thread::sleep_for(20ms);
-    box.port.join(group(sender), sender.port.address());
-    return false;
-  });
-}
-
 TEST_F(UdpTest, RefusesAnAddressInUseAndAnUnknownInterface) {
   Udp laned(loop, {.lanes = 4});
   const Port first(laned, kLoopback);
   EXPECT_THROW(Port(laned, first.address()), Error);
   Udp misnamed(loop, {.join_interface = "no-such-if"});
   EXPECT_THROW(Port(misnamed, kLoopback), Error);
-}
-
-TEST_F(UdpTest, ACutSenderIsNotHeardAndADestroyedPortGetsNothingLate) {
-  Listener cut(udp);
-  Listener other(udp, {.outbound = line::Line({.delay_ms = 20}, Random(1))});
-  Listener node(udp, {.deaf_to = [&](Address from) { return from == cut.port.address(); }});
-  auto gone = std::make_unique<Listener>(
-      udp, Emulation{.inbound = line::Line({.delay_ms = 10}, Random(1))});
-  cut.port.send(gone->port.address(), hello);
-  run_until([&] { return udp.counters().datagrams_received == 1; });
-  gone.reset();
-
-  cut.port.send(node.port.address(), hello);
-  other.port.send(node.port.address(), hello);
-  run_until([&] { return udp.counters().datagrams_received == 3; });
-  EXPECT_EQ(node.heard.size(), 1);
-  EXPECT_EQ(node.last_from, other.port.address());
 }
 
 TEST_F(UdpTest, ARelayCarriesOneCopyOfATrainToEachProcess) {

@@ -1,1 +1,1 @@
-kvod_library(settop USES kvod_box kvod_cluster kvod_io absl::strings)
+kvod_library(settop USES kvod_box kvod_cluster kvod_emulator kvod_io absl::strings)

@@ -7,6 +7,7 @@
 #include "base/core/random.h"
 #include "base/io/interfaces.h"
 #include "base/os/entropy.h"
+#include "lab/emulator/box_line.h"
 
 namespace kvod::settop {
 namespace {
@@ -31,10 +32,11 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
           .owner_names_place = options.owner_names_place};
 }
 
-io::Emulation emulation_of(const std::optional<line::Impairment>& impairment) {
-  if (!impairment) return {};
-  return {.inbound = line::Line(*impairment, Random(os::fresh_seed())),
-          .outbound = line::Line(*impairment, Random(os::fresh_seed()))};
+std::unique_ptr<wire::Network> emulate(const std::optional<line::Impairment>& impairment,
+                                       io::Loop& loop, io::Port& port) {
+  if (!impairment) return nullptr;
+  const auto one_way = [&] { return line::Line(*impairment, Random(os::fresh_seed())); };
+  return std::make_unique<emulator::BoxLine>(loop, port, one_way(), one_way());
 }
 
 // The cluster file names the interfaces of the operator's machines, and not those of a home.
@@ -62,8 +64,9 @@ SetTop::SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& opt
 
 SetTop::SetTop(io::Udp& udp, box::Options box, const Options& options, Screen& screen)
     : narrator_(screen, options.block_sink),
-      port_(udp, {io::local_ip_toward(box.access_nodes.front()), 0}, emulation_of(options.line)),
-      box_(std::move(box), port_, narrator_) {
+      port_(udp, {io::local_ip_toward(box.access_nodes.front()), 0}),
+      line_(emulate(options.line, udp.loop(), port_)),
+      box_(std::move(box), line_ ? *line_ : port_, narrator_) {
   port_.drive_among_many(box_);
 }
 

@@ -45,6 +45,7 @@ class SetTop {
 
   Narrator narrator_;
   io::Port port_;
+  std::unique_ptr<wire::Network> line_;  // only if one is emulated
   box::Box box_;
   double scan_speed_ = 0;
   std::optional<Press> held_;

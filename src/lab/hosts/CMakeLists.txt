@@ -1,1 +1,1 @@
-kvod_library(hosts USES kvod_upkeep kvod_report kvod_store_catalog kvod_viewer)
+kvod_library(hosts USES kvod_daemon kvod_emulator kvod_upkeep kvod_report kvod_store_catalog kvod_viewer)

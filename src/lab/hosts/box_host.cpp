@@ -8,6 +8,7 @@
 
 #include "base/io/udp.h"
 #include "base/os/entropy.h"
+#include "lab/emulator/box_line.h"
 #include "lab/hosts/run_clock.h"
 #include "lab/hosts/tool.h"
 #include "operate/cluster/credentials.h"
@@ -27,21 +28,17 @@ constexpr std::size_t kMostNeighbors = 150;
 
 Seconds cpu_time() { return static_cast<Seconds>(std::clock()) / CLOCKS_PER_SEC; }
 
-io::Emulation line_of(const Audience& audience, SeatIndex seat, Viewer* viewer) {
-  const line::Impairment& plant = audience.spec_of(seat).plant;
-  const std::uint64_t seed = mix(~audience.scenario().seed);
-  return {.inbound = line::Line(plant, Random(seed, 2 * std::uint64_t{seat})),
-          .outbound = line::Line(plant, Random(seed, 2 * std::uint64_t{seat} + 1)),
-          .tap = std::bind_front(&Viewer::meter, viewer)};
-}
-
 struct SeatedBox {
   SeatedBox(io::Udp& udp, std::uint32_t ip, Stage& stage, SeatIndex seat)
-      : port(udp, {ip, 0}, line_of(stage.audience, seat, &viewer)), viewer(stage, seat, port) {
+      : port(udp, {ip, 0}),
+        line(udp.loop(), port, line_to_box(stage.audience, seat),
+             line_from_box(stage.audience, seat)),
+        viewer(stage, seat, line, line.inbound()) {
     port.drive_among_many(viewer);
   }
 
   io::Port port;
+  emulator::BoxLine line;
   Viewer viewer;
 };
 
@@ -56,8 +53,7 @@ class Host {
                .history = history_,
                .token_key = cluster::load_keys(cluster).billing,
                .origin = origin_of(options.start_unix_s),
-               .entropy = os::fresh_seed(),
-               .driver_meters = true},
+               .entropy = os::fresh_seed()},
         end_(stage_.origin + to_duration(audience.scenario().duration)),
         loop_(cluster.nap()) {
     for (const cluster::Node& node : cluster.all(cluster::Role::kAccess)) {

@@ -47,6 +47,7 @@ std::optional<history::Usage> usage_between(const json& before, const json& afte
   for (const auto& [purpose, total] : after.at("sent").items()) {
     payload_bytes[purpose] = grown("/sent/" + purpose) / elapsed;
   }
+  note_levels(usage, levels_in(after));
   count_streams(usage, payload_bytes, after.at("budget").at("stream_bytes_per_s"));
   return usage;
 }

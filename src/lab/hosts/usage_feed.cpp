@@ -1,5 +1,7 @@
 #include "lab/hosts/usage_feed.h"
 
+#include "lab/history/json_file.h"
+
 namespace kvod::lab {
 
 UsageFeed::UsageFeed(NodeName node, std::filesystem::path file, const Scenario& scenario,
@@ -23,10 +25,24 @@ std::vector<history::Usage> UsageFeed::take() {
                          .merges = line.value("merges", std::uint64_t{0}),
                          .merges_failed = line.value("merges_failed", std::uint64_t{0}),
                          .merge_times = line.value("merge_s", std::vector<Seconds>())};
+    usage.joins = line.value("joins", 0.0);
+    note_levels(usage, line.at("levels"));
     count_streams(usage, line.at("payload_bytes"), stream_bytes_);
     seconds.push_back(std::move(usage));
   }
   return seconds;
+}
+
+nlohmann::json levels_in(const nlohmann::json& status) {
+  const auto at = [&](const char* where) {
+    return status.value(nlohmann::json::json_pointer(where), nlohmann::json());
+  };
+  return {{"reserved", at("/load/reserved")}, {"groups", at("/shared_streams")}};
+}
+
+void note_levels(history::Usage& usage, const nlohmann::json& levels) {
+  levels.at("reserved").get_to(usage.reserved);
+  levels.at("groups").get_to(usage.groups);
 }
 
 void count_streams(history::Usage& usage, const nlohmann::json& payload_bytes,

@@ -25,6 +25,10 @@ class UsageFeed {
   std::int64_t start_unix_s_;
 };
 
+// The figures in a node's status that are not running totals, and how a history takes them.
+nlohmann::json levels_in(const nlohmann::json& status);
+void note_levels(history::Usage& usage, const nlohmann::json& levels);
+
 // Fills in the streams from one second's payload bytes, by purpose, as nodes give them.
 void count_streams(history::Usage& usage, const nlohmann::json& payload_bytes, double stream_bytes);
 

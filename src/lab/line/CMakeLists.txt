@@ -1,1 +1,1 @@
-kvod_library(line USES kvod_core kvod_config)
+kvod_library(line USES kvod_config kvod_wire)

@@ -6,19 +6,24 @@ class Table;
 
 namespace kvod::line {
 
+// The queues of a box's line and of a node's link, in units of 1,024 bytes. They are to be 64 and
+// 256 once the sender paces its blocks.
+inline constexpr double kLineQueueKb = 1024;
+inline constexpr double kLeastLinkQueueKb = 4096;
+
 // What an emulated line does to datagrams, in the words of a scenario's [network] table.
 struct Impairment {
   double loss = 0;         // the share that each receiver loses on its own
   double burst = 1;        // the mean run of lost datagrams; 1: losses are independent
   double shared_loss = 0;  // the share of multicast datagrams that all receivers lose
   double delay_ms = 0;
-  double jitter_ms = 0;   // up to this much more delay
-  double reorder = 0;     // the share that is held back so that later ones pass it
-  double duplicate = 0;   // the share that arrives twice
-  double join_ms = 0;     // from joining a group to hearing it
-  double leave_ms = 0;    // from leaving a group until it stops flowing
-  double queue_kb = 64;   // what may wait for a box's line, in units of 1,024 bytes
-  bool multicast = true;  // false: the receiver hears only unicast
+  double jitter_ms = 0;            // up to this much more delay
+  double reorder = 0;              // the share that is held back so that later ones pass it
+  double duplicate = 0;            // the share that arrives twice
+  double join_ms = 0;              // from joining a group to hearing it
+  double leave_ms = 0;             // from leaving a group until it stops flowing
+  double queue_kb = kLineQueueKb;  // what may wait for a box's line
+  bool multicast = true;           // false: the receiver hears only unicast
 
   bool operator==(const Impairment&) const = default;
 };

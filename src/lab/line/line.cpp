@@ -1,6 +1,7 @@
 #include "lab/line/line.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 
 namespace kvod::line {
@@ -31,7 +32,7 @@ Mask Strikes::next(std::size_t count) {
   Mask struck = 0;
   for (std::size_t done = 0; done < count;) {
     const std::size_t step = std::min<std::uint64_t>(left_, count - done);
-    if (striking_) struck |= all_of(step) << done;
+    if (striking_) struck |= wire::all_of(step) << done;
     done += step;
     left_ -= step;
     if (left_ == 0) {
@@ -49,23 +50,43 @@ std::uint64_t Strikes::run_length(double chance_to_end) {
   return 1 + static_cast<std::uint64_t>(std::min(extra, 0x1p62));
 }
 
-Line::Line(const Impairment& impairment, Random random)
+void Membership::join(Time now, const Impairment& line) {
+  if (now >= until_) since_ = now + from_ms(line.join_ms);
+  left_ = until_ = kNever;
+}
+
+void Membership::leave(Time now, const Impairment& line) {
+  if (left_ != kNever) return;
+  left_ = now;
+  until_ = now + from_ms(line.leave_ms);
+}
+
+Line::Line(const Impairment& impairment, Random random, std::optional<Queue> queue)
     : random_(random),
       lost_(impairment.loss, impairment.burst, Random(random_.next())),
       reordered_(impairment.reorder, 1, Random(random_.next())),
       duplicated_(impairment.duplicate, 1, Random(random_.next())),
-      delay_(from_ms(impairment.delay_ms)),
-      jitter_(from_ms(impairment.jitter_ms)),
-      join_delay_(from_ms(impairment.join_ms)) {}
+      impairment_(impairment),
+      queue_(std::move(queue)) {}
 
-Arrivals Line::carry(Time now, std::size_t count) {
-  const Mask alive = all_of(count) & ~lost_.next(count);
+Batch Line::occupy(const Batch& batch) {
+  if (!queue_) return batch;
+  const Batch passed = queue_->pass(batch);
+  overruns_ += std::popcount(batch.datagrams & ~passed.datagrams);
+  return passed;
+}
+
+wire::Arrivals Line::carry(const Batch& batch) {
+  const Batch passed = occupy(batch);
+  const std::size_t count = std::bit_width(passed.datagrams);
+  const Mask alive = passed.datagrams & ~lost_.next(count);
   const Mask late = alive & reordered_.next(count);
   const Mask twice = alive & duplicated_.next(count);
-  Time at = now + delay_;
-  if (jitter_.count() > 0) at += Duration(random_.below(jitter_.count()));
+  const double jitter_ms =
+      impairment_.jitter_ms > 0 ? random_.between(0, impairment_.jitter_ms) : 0;
+  const Time at = passed.until + from_ms(impairment_.delay_ms + jitter_ms);
 
-  Arrivals arrivals;
+  wire::Arrivals arrivals;
   if (alive != late) arrivals.push_back({at, alive & ~late});
   if (twice != 0) arrivals.push_back({at, twice});
   if (late != 0) arrivals.push_back({at + kReorderHold, late});

@@ -1,24 +1,20 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+#include <utility>
 
 #include "base/core/random.h"
 #include "base/core/time.h"
 #include "lab/line/impairment.h"
+#include "lab/line/queue.h"
 
 // A seeded model of a bad line, with no I/O. It decides the fate of up to 64 datagrams at a time,
 // and costs a draw for each one struck rather than for each one carried.
 namespace kvod::line {
 
-// Bit i stands for the i-th datagram of a batch.
-using Mask = std::uint64_t;
-inline constexpr std::size_t kMaxBatch = 64;
-constexpr Mask all_of(std::size_t count) {
-  return count == kMaxBatch ? ~Mask{0} : (Mask{1} << count) - 1;
-}
+using wire::Mask;
 
 // Strikes `share` of an endless sequence: independently, or in runs of mean length `burst`.
 class Strikes {
@@ -38,33 +34,47 @@ class Strikes {
   std::uint64_t left_ = 0;  // of the current run
 };
 
-// Some datagrams of a batch that arrive together.
-struct Arrival {
-  Time at;
-  Mask datagrams = 0;
+// One receiver's place in one multicast group.
+class Membership {
+ public:
+  // Joining again while the group still flows costs no delay.
+  void join(Time now, const Impairment& line);
+  void leave(Time now, const Impairment& line);
+
+  // Whether the group takes room on the line, and whether anybody is there to hear it.
+  bool flows(Time at) const { return at >= since_ && at < until_; }
+  bool is_wanted(Time at) const { return at < left_; }
+  Time until() const { return until_; }
+
+ private:
+  Time since_ = kNever;
+  Time left_ = Time::min();
+  Time until_ = Time::min();
 };
-using Arrivals = absl::InlinedVector<Arrival, 3>;
 
 // One direction of one receiver's line. Shared loss is not its business: a sender takes that out
 // of its multicast first, with Strikes(shared_loss, 1, ...).
 class Line {
  public:
-  Line(const Impairment& impairment, Random random);
+  Line(const Impairment& impairment, Random random, std::optional<Queue> queue = {});
 
-  // The fate of `count` datagrams that enter together; a lost one is in no arrival.
-  Arrivals carry(Time now, std::size_t count);
+  // A datagram that is lost is in no arrival. The others arrive as the last of them does.
+  wire::Arrivals carry(const Batch& batch);
+  // For a group that has been left: it takes its room in the queue, and nothing more.
+  Batch occupy(const Batch& batch);
 
-  // When a group that is joined at `now` begins to be heard.
-  Time joined(Time now) const { return now + join_delay_; }
+  const Impairment& impairment() const { return impairment_; }
+  // The packets that the queue has had no room for since the last call.
+  std::uint64_t take_overruns() { return std::exchange(overruns_, 0); }
 
  private:
   Random random_;
   Strikes lost_;
   Strikes reordered_;
   Strikes duplicated_;
-  Duration delay_;
-  Duration jitter_;
-  Duration join_delay_;
+  Impairment impairment_;
+  std::optional<Queue> queue_;
+  std::uint64_t overruns_ = 0;
 };
 
 }  // namespace kvod::line

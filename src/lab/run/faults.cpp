@@ -3,6 +3,7 @@
 #include <limits>
 #include <set>
 
+#include "base/io/loop.h"
 #include "lab/hosts/layout.h"
 #include "operate/cluster/credentials.h"
 #include "service/store/etcd/health.h"
@@ -20,11 +21,11 @@ Faults::Faults(std::vector<FaultSpec> specs, cluster::LocalCluster& nodes,
                std::vector<std::uint32_t> box_ips, FindBusiest busiest)
     : specs_(std::move(specs)),
       nodes_(nodes),
-      cuts_(nodes.cluster(), std::move(box_ips)),
+      firewall_(nodes.cluster(), std::move(box_ips)),
       busiest_(std::move(busiest)) {
   for (std::size_t i = 0; i < specs_.size(); ++i) {
-    steps_.emplace(specs_[i].at, Step{i, false});
-    steps_.emplace(specs_[i].at + specs_[i].lasts, Step{i, true});
+    steps_.emplace(specs_[i].at, Step{i, Step::Kind::kBegin});
+    steps_.emplace(specs_[i].at + specs_[i].lasts, Step{i, Step::Kind::kHeal});
   }
 }
 
@@ -47,22 +48,32 @@ Seconds Faults::due() const {
   return steps_.empty() ? std::numeric_limits<Seconds>::infinity() : steps_.begin()->first;
 }
 
-history::Fault Faults::step(const std::function<Seconds()>& clock) {
+std::optional<history::Fault> Faults::step(const std::function<Seconds()>& clock) {
   const Step step = steps_.extract(steps_.begin()).mapped();
+  if (step.kind == Step::Kind::kFlap) {
+    flip_firewall(step.fault, clock());
+    return std::nullopt;
+  }
   const FaultSpec& fault = specs_[step.fault];
-  if (!step.heals) targets_[step.fault] = resolve(fault);
+  const bool heals = step.kind == Step::Kind::kHeal;
+  if (!heals) targets_[step.fault] = resolve(fault);
   const NodeName target = targets_.at(step.fault);
-  const Seconds before = clock();
-  if (step.heals) {
+  const Seconds began = clock();
+  if (is_of_network(fault.kind) || fault.kind == FaultKind::kSlowDisk) {
+    afflict(step.fault, cluster_name(target), !heals);
+    if (heals ? firewalled_.contains(step.fault) : Firewall::has_a_part_in(fault)) {
+      flip_firewall(step.fault, began);
+    }
+  } else if (heals) {
     heal(step.fault, cluster_name(target));
   } else {
     inflict(step.fault, cluster_name(target));
   }
-  return {.t = step.heals ? clock() : before,
-          .healed = step.heals,
-          .kind = std::string(name_of(fault.kind)),
-          .target = target,
-          .from = fault.from};
+  return history::Fault{.t = heals ? clock() : began,
+                        .healed = heals,
+                        .kind = std::string(name_of(fault.kind)),
+                        .target = target,
+                        .from = fault.from};
 }
 
 NodeName Faults::resolve(const FaultSpec& fault) {
@@ -72,11 +83,39 @@ NodeName Faults::resolve(const FaultSpec& fault) {
   return {Role::kStore, static_cast<int>(last_leader_)};
 }
 
+void Faults::afflict(std::size_t fault, cluster::NodeName node, bool begins) {
+  const FaultSpec& spec = specs_[fault];
+  if (spec.role == Role::kStore) return;
+  Afflictions& afflictions = afflictions_[node];
+  if (!begins) {
+    afflictions.links.erase(fault);
+    afflictions.read_times.erase(fault);
+  } else if (spec.kind == FaultKind::kSlowDisk) {
+    afflictions.read_times[fault] = spec.read_time;
+  } else {
+    afflictions.links[fault] = spec.on_link(io::Loop::now());
+  }
+  afflictions.save(Afflictions::file_of(nodes_.cluster(), node));
+}
+
+// A node's link flaps by itself, but the kernel's rules have to be put in and taken out.
+void Faults::flip_firewall(std::size_t fault, Seconds now) {
+  const FaultSpec& spec = specs_[fault];
+  const bool on = firewalled_.insert(fault).second;
+  if (on) {
+    firewall_.impose(fault, cluster_name(targets_.at(fault)), spec);
+  } else {
+    firewalled_.erase(fault);
+    Firewall::lift(fault);
+  }
+  if (!spec.flap) return;
+  const Seconds next = now + (on ? spec.flap->on : spec.flap->off);
+  if (next < spec.at + spec.lasts) steps_.emplace(next, Step{fault, Step::Kind::kFlap});
+}
+
 void Faults::inflict(std::size_t fault, cluster::NodeName node) {
   const FaultKind kind = specs_[fault].kind;
-  if (kind == FaultKind::kCut) {
-    cuts_.cut(fault, node, specs_[fault]);
-  } else if (kind == FaultKind::kPause) {
+  if (kind == FaultKind::kPause) {
     if (pauses_[node]++ == 0 && kills_[node] == 0) nodes_.pause(node);
   } else if (kills_[node]++ == 0) {
     nodes_.kill(node);
@@ -90,10 +129,7 @@ void Faults::inflict(std::size_t fault, cluster::NodeName node) {
 }
 
 void Faults::heal(std::size_t fault, cluster::NodeName node) {
-  const FaultKind kind = specs_[fault].kind;
-  if (kind == FaultKind::kCut) {
-    cuts_.heal(fault, node);
-  } else if (kind == FaultKind::kPause) {
+  if (specs_[fault].kind == FaultKind::kPause) {
     if (--pauses_[node] == 0 && kills_[node] == 0) nodes_.wake(node);
   } else if (--kills_[node] == 0) {
     nodes_.start(node);

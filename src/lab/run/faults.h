@@ -2,9 +2,12 @@
 
 #include <functional>
 #include <map>
+#include <optional>
+#include <set>
 
 #include "lab/history/events.h"
-#include "lab/run/cut.h"
+#include "lab/hosts/afflictions.h"
+#include "lab/run/firewall.h"
 #include "operate/cluster/local.h"
 
 namespace kvod::lab {
@@ -22,22 +25,28 @@ class Faults {
 
   Seconds due() const;  // infinite when all are done
   // Takes the step that is due. A fault is timed from just before it begins until just after it
-  // ends.
-  history::Fault step(const std::function<Seconds()>& clock);
+  // ends. A flap has no line of its own.
+  std::optional<history::Fault> step(const std::function<Seconds()>& clock);
 
  private:
   struct Step {
+    enum class Kind : std::uint8_t { kBegin, kFlap, kHeal };
+
     std::size_t fault;
-    bool heals;
+    Kind kind;
   };
 
   NodeName resolve(const FaultSpec& fault);
   void inflict(std::size_t fault, cluster::NodeName node);
   void heal(std::size_t fault, cluster::NodeName node);
+  void afflict(std::size_t fault, cluster::NodeName node, bool begins);
+  void flip_firewall(std::size_t fault, Seconds now);
 
   std::vector<FaultSpec> specs_;
   cluster::LocalCluster& nodes_;
-  Cuts cuts_;
+  Firewall firewall_;
+  std::set<std::size_t> firewalled_;
+  std::map<cluster::NodeName, Afflictions> afflictions_;
   FindBusiest busiest_;
   std::multimap<Seconds, Step> steps_;
   std::map<std::size_t, NodeName> targets_;

@@ -57,10 +57,11 @@ class Run {
   }
 
   void take_fault() {
-    const history::Fault fault = faults_.step([this] { return now(); });
-    history_.write(fault);
-    say("{:5.0f} s  {} {}{}", fault.t, fault.kind, fault.target.to_string(),
-        fault.healed ? " is over" : "");
+    if (const std::optional<history::Fault> fault = faults_.step([this] { return now(); })) {
+      history_.write(*fault);
+      say("{:5.0f} s  {} {}{}", fault->t, fault->kind, fault->target.to_string(),
+          fault->healed ? " is over" : "");
+    }
     await_fault();
   }
 

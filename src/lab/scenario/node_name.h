@@ -1,14 +1,13 @@
 #pragma once
 
 #include <compare>
-#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
 
-namespace kvod::lab {
+#include "lab/line/role.h"
 
-enum class Role : std::uint8_t { kServer, kAccess, kStore, kBoxes };
+namespace kvod::lab {
 
 // A node as scenarios and histories write it: "server:3". "boxes:N" is a host of simulated boxes.
 struct NodeName {

@@ -10,7 +10,7 @@
 #include "base/core/random.h"
 #include "base/core/time.h"
 #include "film/media/generated.h"
-#include "lab/line/impairment.h"
+#include "lab/line/link.h"
 #include "lab/scenario/node_name.h"
 
 // A scenario file, read and validated. docs/scenarios.md describes every key.
@@ -114,23 +114,21 @@ std::string_view name_of(FaultKind kind);
 bool is_of_network(FaultKind kind);
 
 struct FaultSpec {
-  struct Flap {
-    Seconds on = 0;
-    Seconds off = 0;
-  };
-
   Seconds at = 0;
   Seconds lasts = 0;
   FaultKind kind = FaultKind::kKill;
   Role role = Role::kServer;
-  std::optional<int> index;  // absent: the busiest, or the store's leader
-  std::optional<Role> from;  // a network fault on the links to these only
-  std::optional<Flap> flap;  // a network fault that comes and goes
-  bool one_way = false;      // a cut that loses only what the target sends
-  double share = 1;          // narrow: of what the target was sending
-  double loss = 0;           // lossy
-  std::size_t mtu = 0;       // mtu: the largest IP packet that passes
-  Seconds read_time = 0;     // slow-disk
+  std::optional<int> index;        // absent: the busiest, or the store's leader
+  std::optional<Role> from;        // a network fault on the links to these only
+  std::optional<line::Flap> flap;  // a network fault that comes and goes
+  bool one_way = false;            // a cut that loses only what the target sends
+  double share = 1;                // narrow: of what the target was sending
+  double loss = 0;                 // lossy
+  std::size_t mtu = 0;             // mtu: the largest IP packet that passes
+  Seconds read_time = 0;           // slow-disk
+
+  // What a network fault that begins then does to its target's link.
+  line::LinkFault on_link(Time since) const;
 };
 
 struct Scenario {

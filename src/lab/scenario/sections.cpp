@@ -148,7 +148,7 @@ void check_target(const Table& table, const ClusterSpec& cluster, const FaultSpe
 }
 
 // The two times are in no order, so they are not a range.
-FaultSpec::Flap read_flap(Table& table) {
+line::Flap read_flap(Table& table) {
   const toml::array* times = table.node("flap_s")->as_array();
   const auto time = [&](std::size_t index) {
     const Seconds seconds =
@@ -200,6 +200,18 @@ std::string_view name_of(FaultKind kind) { return kFaultKinds[raw(kind)]; }
 bool is_of_network(FaultKind kind) {
   using enum FaultKind;
   return kind == kCut || kind == kNarrow || kind == kLossy || kind == kMtu || kind == kNoMulticast;
+}
+
+line::LinkFault FaultSpec::on_link(Time since) const {
+  line::LinkFault fault{since, flap, from, loss, loss};
+  if (kind == FaultKind::kCut) {
+    fault.outbound_loss = 1;
+    fault.inbound_loss = one_way ? 0 : 1;
+  }
+  if (kind == FaultKind::kMtu) fault.mtu = mtu;
+  if (kind == FaultKind::kNarrow) fault.share = share;
+  fault.multicast = kind != FaultKind::kNoMulticast;
+  return fault;
 }
 
 AudienceSpec read_audience(Table table, const Scenario& scenario) {

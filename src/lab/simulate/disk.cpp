@@ -29,7 +29,8 @@ bool Disk::holds(TitleId title) const {
 }
 
 void Disk::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
-  scheduler_.after(to_duration(kFastestRead + random_.exponential(kMeanQueue)),
+  const Seconds usual = kFastestRead + random_.exponential(kMeanQueue);
+  scheduler_.after(to_duration(slow_reads.empty() ? usual : *slow_reads.rbegin()),
                    [this, name, answer = host_.completion(std::move(done))] {
                      answer(holds(name.title) ? films_.make_block(name) : nullptr);
                    });

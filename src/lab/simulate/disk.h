@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/core/directory.h"
 #include "base/core/random.h"
 #include "film/media/generated.h"
@@ -16,6 +18,8 @@ class Disk final : public media::Shelf {
 
   // Empties it. From now on its films come back one by one, as if copied from their other holders.
   void wipe();
+  // While any are given, each read takes the longest of these times.
+  std::multiset<Seconds> slow_reads;
 
   bool holds(TitleId title) const override;
   void read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) override;

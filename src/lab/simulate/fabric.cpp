@@ -6,22 +6,8 @@
 
 namespace kvod::lab::simulate {
 
-bool Fabric::is_cut(const Port& sender, const Port& receiver) const {
-  return std::ranges::any_of(cuts, [&](const Cut& cut) {
-    const auto severs = [&](const Port& other) { return !cut.from || cut.from == other.role(); };
-    return (cut.target == &sender && severs(receiver)) ||
-           (cut.target == &receiver && !cut.one_way && severs(sender));
-  });
-}
-
-Port::Port(Fabric& fabric, Host& host, const Spec& spec)
-    : fabric_(fabric),
-      host_(host),
-      address_(spec.address),
-      role_(spec.role),
-      inbound_(spec.line, Random(spec.seed, 1)),
-      outbound_(spec.line, Random(spec.seed, 2)),
-      shared_loss_(spec.shared_loss, 1, Random(spec.seed, 3)) {
+Port::Port(Fabric& fabric, Host& host, Address address, Role role)
+    : fabric_(fabric), host_(host), address_(address), role_(role) {
   fabric.ports_[address_] = this;
 }
 
@@ -42,34 +28,47 @@ void Port::send(Address to, wire::Train train) {
   dispatch(to, std::make_shared<Parcel>(address_, Bytes(), std::move(train)));
 }
 
-void Port::dispatch(Address to, const ParcelRef& parcel) {
-  for (std::size_t first = 0; first < parcel->count(); first += line::kMaxBatch) {
-    const std::size_t count = std::min(parcel->count() - first, line::kMaxBatch);
-    if (!to.is_multicast()) {
-      const auto port = fabric_.ports_.find(to);
-      if (port != fabric_.ports_.end()) carry(*port->second, parcel, first, line::all_of(count));
-      continue;
-    }
-    const line::Mask alive = line::all_of(count) & ~shared_loss_.next(count);
-    const auto group = fabric_.groups_.find(to);
-    if (group == fabric_.groups_.end()) continue;
-    for (const auto& [member, since] : group->second) {
-      if (since <= fabric_.scheduler_.now()) carry(*member, parcel, first, alive);
+// A line's queue must meet batches in the order in which they reach it, whoever sent them. So one
+// that has to wait for its link waits here. Nodes queue nothing that they hear.
+void Port::dispatch(Address to, const std::shared_ptr<const Parcel>& parcel) {
+  const auto found = fabric_.ports_.find(to);
+  Port* const receiver = found == fabric_.ports_.end() ? nullptr : found->second;
+  const std::optional<Role> role =
+      to.is_multicast() ? std::nullopt
+                        : std::optional(receiver != nullptr ? receiver->role_ : Role::kBoxes);
+  const bool to_boxes = role.value_or(listeners_of(role_)) == Role::kBoxes;
+  const Time now = fabric_.scheduler_.now();
+  for (std::size_t first = 0; first < parcel->count(); first += wire::kMaxBatch) {
+    const std::size_t count = std::min(parcel->count() - first, wire::kMaxBatch);
+    const bool media = parcel->train.block != nullptr;
+    for (const line::Batch& batch :
+         depart(line::Batch::at_once(now, count, parcel->bytes_each(), media), role)) {
+      if (batch.datagrams == 0 || (role && receiver == nullptr)) continue;
+      auto go = [this, to, receiver, flight = Flight{parcel, first, batch}] {
+        receiver != nullptr ? carry(*receiver, flight, false) : fan_out(to, flight);
+      };
+      to_boxes&& batch.from > now ? fabric_.scheduler_.at(batch.from, std::move(go)) : go();
     }
   }
 }
 
-void Port::carry(Port& receiver, const ParcelRef& parcel, std::size_t first, line::Mask alive) {
-  if (fabric_.is_cut(*this, receiver)) return;
-  Scheduler& scheduler = fabric_.scheduler_;
-  line::Line& line = role_ == Role::kBoxes ? outbound_ : receiver.inbound_;
-  const std::size_t count = std::min(parcel->count() - first, line::kMaxBatch);
-  for (const line::Arrival& arrival : line.carry(scheduler.now(), count)) {
-    const line::Mask arriving = arrival.datagrams & alive;
-    if (arriving == 0) continue;
-    scheduler.at(arrival.at, [&host = receiver.host_, parcel, first, arriving] {
+void Port::fan_out(Address group, const Flight& flight) {
+  const auto members = fabric_.groups_.find(group);
+  if (members == fabric_.groups_.end()) return;
+  const Time now = fabric_.scheduler_.now();
+  for (const auto& [member, source, membership] : members->second) {
+    if (source.ip != address_.ip || !membership.flows(now)) continue;
+    membership.is_wanted(now) ? carry(*member, flight, true)
+                              : member->arrive_unwanted(flight.batch);
+  }
+}
+
+void Port::carry(Port& receiver, const Flight& flight, bool multicast) {
+  for (const auto& [at, datagrams] : receiver.arrive(flight.batch, role_, multicast)) {
+    fabric_.scheduler_.at(at, [&host = receiver.host_, parcel = flight.parcel, first = flight.first,
+                               arriving = datagrams] {
       host.run([&host, parcel, first, arriving](Time now) {
-        for (line::Mask left = arriving; left != 0; left &= left - 1) {
+        for (wire::Mask left = arriving; left != 0; left &= left - 1) {
           host.endpoint().receive(now, parcel->from, (*parcel)[first + std::countr_zero(left)]);
         }
       });
@@ -77,21 +76,41 @@ void Port::carry(Port& receiver, const ParcelRef& parcel, std::size_t first, lin
   }
 }
 
-void Port::join(Address group, Address /*source*/) {
-  if (std::ranges::count(groups_, group) > 0) return;
-  groups_.push_back(group);
-  ++joins_;
-  fabric_.groups_[group].push_back({this, inbound_.joined(fabric_.scheduler_.now())});
+std::vector<Fabric::Member>::iterator Port::place_in(Address group) {
+  std::vector<Fabric::Member>& members = fabric_.groups_[group];
+  const Time now = fabric_.scheduler_.now();
+  std::erase_if(members,
+                [now](const Fabric::Member& one) { return one.membership.until() <= now; });
+  const auto place = std::ranges::find(members, this, &Fabric::Member::port);
+  return place != members.end() ? place : members.insert(place, {this});
+}
+
+void Port::join(Address group, Address source) {
+  if (std::ranges::count(groups_, group) == 0) {
+    groups_.push_back(group);
+    ++joins_;
+  }
+  if (!impairment().multicast) return;
+  const auto place = place_in(group);
+  place->source = source;
+  place->membership.join(fabric_.scheduler_.now(), impairment());
 }
 
 void Port::leave(Address group) {
   if (std::erase(groups_, group) == 0) return;
-  std::erase_if(fabric_.groups_.at(group),
-                [this](const Fabric::Member& member) { return member.port == this; });
+  place_in(group)->membership.leave(fabric_.scheduler_.now(), impairment());
 }
 
 void Port::leave_all() {
   while (!groups_.empty()) leave(groups_.back());
+}
+
+Port::Departures BoxPort::depart(const line::Batch& batch, std::optional<Role> /*to*/) {
+  Departures departures;
+  for (const auto& [at, datagrams] : outbound_.carry(batch)) {
+    departures.push_back({at, at, datagrams, batch.bytes, batch.media});
+  }
+  return departures;
 }
 
 }  // namespace kvod::lab::simulate

@@ -2,13 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <list>
 #include <map>
 #include <optional>
 #include <vector>
 
-#include "lab/line/line.h"
-#include "lab/scenario/scenario.h"
+#include "lab/line/link.h"
 #include "lab/simulate/host.h"
 
 namespace kvod::lab::simulate {
@@ -17,47 +15,29 @@ class Port;
 
 using Traffic = std::map<wire::Purpose, double>;  // payload bytes
 
-// The cable plant and the core: who is where, who has joined what, and what is cut.
+// The cable plant and the core: who is where, and who has joined what.
 class Fabric {
  public:
-  struct Cut {
-    const Port* target = nullptr;
-    std::optional<Role> from;
-    bool one_way = false;
-  };
-
   explicit Fabric(Scheduler& scheduler) : scheduler_(scheduler) {}
-
-  std::list<Cut> cuts;
 
  private:
   friend class Port;
 
   struct Member {
     Port* port;
-    Time since;
+    Address source;
+    line::Membership membership;
   };
-
-  bool is_cut(const Port& sender, const Port& receiver) const;
 
   Scheduler& scheduler_;
   absl::flat_hash_map<Address, Port*> ports_;
   absl::flat_hash_map<Address, std::vector<Member>> groups_;
 };
 
-// A host's place on the fabric. A box's line impairs what it sends and what it hears; a node's
-// impairs what it hears from other nodes. Each has its own draws.
-class Port final : public wire::Network {
+// A host's place on the fabric. What it sends and hears passes its own line or link.
+class Port : public wire::Network {
  public:
-  struct Spec {
-    Address address;
-    Role role = Role::kBoxes;
-    line::Impairment line;
-    double shared_loss = 0;  // of the multicast that it sends
-    std::uint64_t seed = 0;
-  };
-
-  Port(Fabric& fabric, Host& host, const Spec& spec);
+  Port(Fabric& fabric, Host& host, Address address, Role role);
   Port(const Port&) = delete;
   Port& operator=(const Port&) = delete;
 
@@ -67,10 +47,18 @@ class Port final : public wire::Network {
   void leave(Address group) override;
   void leave_all();
 
-  Role role() const { return role_; }
-  // The payload that has left since the last call.
+  // The payload that it has sent since the last call, whether or not its link had room.
   Traffic take_traffic() { return std::exchange(traffic_, {}); }
   std::uint64_t take_joins() { return std::exchange(joins_, 0); }
+
+ protected:
+  using Departures = absl::InlinedVector<line::Batch, 3>;
+
+  // `to` is absent for multicast.
+  virtual Departures depart(const line::Batch& batch, std::optional<Role> to) = 0;
+  virtual wire::Arrivals arrive(const line::Batch& batch, Role from, bool multicast) = 0;
+  virtual void arrive_unwanted(const line::Batch& /*batch*/) {}
+  virtual const line::Impairment& impairment() const = 0;
 
  private:
   // One datagram, or the packets of a train.
@@ -80,23 +68,68 @@ class Port final : public wire::Network {
     wire::Train train;
 
     std::size_t count() const { return train.block ? train.packets() : 1; }
+    std::size_t bytes_each() const { return (*this)[0].size(); }
     ByteView operator[](std::size_t index) const;
   };
-  using ParcelRef = std::shared_ptr<const Parcel>;
+  // The batch of a parcel that begins with its datagram `first`.
+  struct Flight {
+    std::shared_ptr<const Parcel> parcel;
+    std::size_t first = 0;
+    line::Batch batch;
+  };
 
-  void dispatch(Address to, const ParcelRef& parcel);
-  void carry(Port& receiver, const ParcelRef& parcel, std::size_t first, line::Mask alive);
+  void dispatch(Address to, const std::shared_ptr<const Parcel>& parcel);
+  void fan_out(Address group, const Flight& flight);
+  void carry(Port& receiver, const Flight& flight, bool multicast);
+  std::vector<Fabric::Member>::iterator place_in(Address group);
 
   Fabric& fabric_;
   Host& host_;
   Address address_;
   Role role_;
-  line::Line inbound_;
-  line::Line outbound_;
-  line::Strikes shared_loss_;
   std::vector<Address> groups_;
   Traffic traffic_;
   std::uint64_t joins_ = 0;
+};
+
+class NodePort final : public Port {
+ public:
+  NodePort(Fabric& fabric, Host& host, Address address, const line::Link::Spec& spec, Random random)
+      : Port(fabric, host, address, spec.role), link_(spec, random) {}
+
+  line::Link& link() { return link_; }
+
+ private:
+  Departures depart(const line::Batch& batch, std::optional<Role> to) override {
+    return {link_.send(batch, to)};
+  }
+  wire::Arrivals arrive(const line::Batch& batch, Role from, bool multicast) override {
+    return link_.hear(batch, from, multicast);
+  }
+  const line::Impairment& impairment() const override { return link_.core(); }
+
+  line::Link link_;
+};
+
+class BoxPort final : public Port {
+ public:
+  BoxPort(Fabric& fabric, Host& host, Address address, line::Line inbound, line::Line outbound)
+      : Port(fabric, host, address, Role::kBoxes),
+        inbound_(std::move(inbound)),
+        outbound_(std::move(outbound)) {}
+
+  line::Line& inbound() { return inbound_; }
+
+ private:
+  Departures depart(const line::Batch& batch, std::optional<Role> to) override;
+  wire::Arrivals arrive(const line::Batch& batch, Role /*from*/, bool /*multicast*/) override {
+    return inbound_.carry(batch);
+  }
+  void arrive_unwanted(const line::Batch& batch) override { inbound_.occupy(batch); }
+  const line::Impairment& impairment() const override { return inbound_.impairment(); }
+
+  line::Line inbound_;
+  line::Line outbound_;
 };
 
 }  // namespace kvod::lab::simulate

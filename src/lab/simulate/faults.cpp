@@ -67,16 +67,11 @@ Faults::Undo Faults::strike_node(const FaultSpec& fault, Node& node) {
     node.host().pause();
     return [&node] { node.host().wake(); };
   }
-  if (fault.kind == FaultKind::kCut) {
-    auto& cuts = world_.fabric.cuts;
-    const auto cut = cuts.insert(cuts.end(), {&node.port(), fault.from, fault.one_way});
-    const bool from_store = fault.from.value_or(Role::kStore) == Role::kStore;
-    if (from_store) node.reach_store(false);
-    return [&node, &cuts, cut, from_store] {
-      cuts.erase(cut);
-      if (from_store) node.reach_store(true);
-    };
+  if (fault.kind == FaultKind::kSlowDisk) {
+    std::multiset<Seconds>& reads = node.disk()->slow_reads;
+    return [&reads, slow = reads.insert(fault.read_time)] { reads.erase(slow); };
   }
+  if (is_of_network(fault.kind)) return strike_link(fault, node);
   node.kill();
   return [&node, wiped = fault.kind == FaultKind::kWipe] {
     if (wiped) node.wipe();
@@ -84,11 +79,43 @@ Faults::Undo Faults::strike_node(const FaultSpec& fault, Node& node) {
   };
 }
 
+// The store is reached by TCP and in small messages, which only a cut is taken to stop.
+Faults::Undo Faults::strike_link(const FaultSpec& fault, Node& node) {
+  const std::size_t id = &fault - world_.scenario.faults.data();
+  node.link().impose(id, fault.on_link(world_.scheduler.now()));
+  const bool from_store =
+      fault.kind == FaultKind::kCut && fault.from.value_or(Role::kStore) == Role::kStore;
+  const Undo reconnect =
+      from_store ? hold(fault, [&node](bool cut) { node.reach_store(!cut); }) : [] {};
+  return [&node, id, reconnect] {
+    node.link().lift(id);
+    reconnect();
+  };
+}
+
 Faults::Undo Faults::strike_store(const FaultSpec& fault, int member) {
   // Neither servers nor boxes talk to the store on the playing path.
   if (fault.from == Role::kServer || fault.from == Role::kBoxes) return [] {};
-  quorum_.fail(member);
-  return [this, member] { quorum_.heal(member); };
+  return hold(fault,
+              [this, member](bool out) { out ? quorum_.fail(member) : quorum_.heal(member); });
+}
+
+Faults::Undo Faults::hold(const FaultSpec& fault, std::function<void(bool)> set) {
+  const auto held = std::make_shared<Switch>(Switch{std::move(set)});
+  flip(fault, held);
+  return [held] {
+    held->over = true;
+    if (held->on) held->set(false);
+  };
+}
+
+void Faults::flip(const FaultSpec& fault, const std::shared_ptr<Switch>& held) {
+  if (held->over) return;
+  held->on = !held->on;
+  held->set(held->on);
+  if (!fault.flap) return;
+  world_.scheduler.after(to_duration(held->on ? fault.flap->on : fault.flap->off),
+                         [this, &fault, held] { flip(fault, held); });
 }
 
 }  // namespace kvod::lab::simulate

@@ -41,11 +41,20 @@ class Faults {
 
  private:
   using Undo = std::function<void()>;
+  struct Switch {
+    std::function<void(bool)> set;
+    bool on = false;
+    bool over = false;
+  };
 
   void begin(const FaultSpec& fault);
   int pick_target(const FaultSpec& fault);
   Undo strike_node(const FaultSpec& fault, Node& node);
+  Undo strike_link(const FaultSpec& fault, Node& node);
   Undo strike_store(const FaultSpec& fault, int member);
+  // Switches something on until it is undone, and off and on again as the fault flaps.
+  Undo hold(const FaultSpec& fault, std::function<void(bool)> set);
+  void flip(const FaultSpec& fault, const std::shared_ptr<Switch>& held);
 
   World& world_;
   Nodes& nodes_;

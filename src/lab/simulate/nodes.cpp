@@ -27,6 +27,13 @@ Clock draw_clock(Random& random) {
   return {to_duration(random.between(0, kMaxSkew)), random.between(-kMaxDrift, kMaxDrift)};
 }
 
+line::Link::Spec link_of(const Scenario& scenario, Role role) {
+  const ClusterSpec& cluster = scenario.cluster;
+  const double streams = role == Role::kServer ? cluster.server_streams : cluster.access_streams;
+  return {role, streams * scenario.stream_bytes_per_s(), scenario.network.core,
+          scenario.network.plant};
+}
+
 class ServerNode final : public Node {
  public:
   ServerNode(World& world, int index)
@@ -34,6 +41,7 @@ class ServerNode final : public Node {
         disk_(id(), world.directory, world.films, world.scheduler, host_, Random(random_.next())) {}
 
   void wipe() override { disk_.wipe(); }
+  Disk* disk() override { return &disk_; }
 
  private:
   ServerId id() const { return static_cast<ServerId>(name_.index); }
@@ -149,7 +157,8 @@ World::World(const Scenario& scenario)
   }
   for (int index = 0; index < scenario.cluster.access_nodes; ++index) {
     const NodeName name{Role::kAccess, index};
-    directory.access_nodes[static_cast<AccessId>(index)] = {address_of(name), first_group(name)};
+    directory.access_nodes[static_cast<AccessId>(index)] = {
+        address_of(name), first_group(name), std::to_string(scenario.cluster.hub_of(index))};
   }
 }
 
@@ -158,11 +167,8 @@ Node::Node(World& world, NodeName name)
       name_(name),
       random_(world.scenario.seed, address_of(name).ip),
       host_(world.scheduler, name, draw_clock(random_)),
-      port_(world.fabric, host_,
-            {address_of(name), name.role, world.scenario.network.core,
-             name.role == Role::kServer ? world.scenario.network.core.shared_loss
-                                        : world.scenario.network.plant.shared_loss,
-             random_.next()}),
+      port_(world.fabric, host_, address_of(name), link_of(world.scenario, name.role),
+            Random(random_.next())),
       usage_{.node = name, .feedback = 0} {}
 
 void Node::kill() {

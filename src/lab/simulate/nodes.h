@@ -5,6 +5,7 @@
 #include <string>
 
 #include "lab/history/events.h"
+#include "lab/scenario/scenario.h"
 #include "lab/simulate/disk.h"
 #include "lab/simulate/fabric.h"
 #include "protocol/auth/keys.h"
@@ -40,6 +41,7 @@ class Node {
   void kill();
   void restart();
   virtual void wipe() {}
+  virtual Disk* disk() { return nullptr; }
   virtual void reach_store(bool /*reachable*/) {}
 
   // What it has done since the last call.
@@ -47,7 +49,7 @@ class Node {
   double last_streams() const { return last_streams_; }
 
   Host& host() { return host_; }
-  const Port& port() const { return port_; }
+  line::Link& link() { return port_.link(); }
 
  protected:
   virtual void boot(std::uint64_t seed, bool restarted) = 0;
@@ -64,7 +66,7 @@ class Node {
   NodeName name_;
   Random random_;
   Host host_;
-  Port port_;
+  NodePort port_;
   history::Usage usage_;
 
  private:

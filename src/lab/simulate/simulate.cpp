@@ -16,15 +16,14 @@ using namespace std::chrono_literals;
 struct SeatHost {
   SeatHost(World& world, Stage& stage, SeatIndex seat)
       : host(world.scheduler, {Role::kBoxes, static_cast<int>(seat)}, {}),
-        port(world.fabric, host,
-             {address_of({Role::kBoxes, static_cast<int>(seat)}), Role::kBoxes,
-              stage.audience.spec_of(seat).plant, 0, mix(world.scenario.seed) + seat}),
-        viewer(stage, seat, port) {
+        port(world.fabric, host, address_of({Role::kBoxes, static_cast<int>(seat)}),
+             line_to_box(stage.audience, seat), line_from_box(stage.audience, seat)),
+        viewer(stage, seat, port, port.inbound()) {
     host.start(viewer);
   }
 
   Host host;
-  Port port;
+  BoxPort port;
   Viewer viewer;
 };
 

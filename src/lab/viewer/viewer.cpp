@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "client/box/box.h"
-#include "lab/viewer/line_limit.h"
 #include "lab/viewer/recorder.h"
 #include "protocol/auth/token.h"
 
@@ -64,31 +63,18 @@ double loss_of(const line::Impairment& line) {
 
 class Viewer::State {
  public:
-  State(Stage& stage, SeatIndex seat, wire::Network& network)
+  State(Stage& stage, SeatIndex seat, wire::Network& network, line::Line& line)
       : stage_(stage),
         spec_(stage.audience.spec_of(seat)),
         seat_(stage.audience, seat),
         network_(network),
-        line_(stage.audience.scenario().stream_bytes_per_s()) {}
+        line_(line) {}
 
   void receive(Time now, Address from, ByteView datagram) {
     if (!rig_) return;
-    if (!stage_.driver_meters) meter(now, datagram, 1, datagram.size());
-    if (to_drop_ > 0 && wire::kind_of(datagram) == wire::Kind::kMedia) {
-      --to_drop_;
-      return;
-    }
     rig_->recorder.receiving(now);
     rig_->box.receive(now, from, datagram);
     settle(now);
-  }
-
-  void meter(Time arrived, ByteView first, std::size_t count, std::size_t bytes) {
-    const std::size_t each = bytes / count;
-    if (!rig_ || each <= wire::kHeaderBytes || wire::kind_of(first) != wire::Kind::kMedia) return;
-    const std::size_t overruns = line_.carry(arrived, count, each - wire::kHeaderBytes);
-    rig_->usage.line_overruns += overruns;
-    to_drop_ += overruns;
   }
 
   void advance(Time now) {
@@ -179,13 +165,24 @@ class Viewer::State {
     const auth::Keys keys{.billing = stage_.token_key};
     box::Options options{
         .token = auth::Token::issue(keys, {visit.subscriber(), kTokenExpiry}).to_string(),
-        .access_nodes = stage_.access_nodes,
+        .access_nodes = hub_from(visit.home),
         .seed = Random(mix(scenario.seed ^ stage_.entropy) + visit.viewer, ++boots_).next(),
         .buffer = scenario.box_buffer_of(spec_),
         .save_every = spec_.save_every,
         .keep_bytes = false};
-    std::ranges::rotate(options.access_nodes, options.access_nodes.begin() + visit.home);
     return options;
+  }
+
+  // The nodes that a box can reach, its home first.
+  std::vector<Address> hub_from(int home) const {
+    const ClusterSpec& cluster = stage_.audience.scenario().cluster;
+    const int nodes = static_cast<int>(stage_.access_nodes.size());
+    std::vector<Address> hub;
+    for (int step = 0; step < nodes; ++step) {
+      const int node = (home + step) % nodes;
+      if (cluster.hub_of(node) == cluster.hub_of(home)) hub.push_back(stage_.access_nodes[node]);
+    }
+    return hub;
   }
 
   // Closing makes the box report the frames that it has shown; with the plug out, nobody hears.
@@ -196,6 +193,7 @@ class Viewer::State {
     rig_->recorder.close(now, reason);
 
     rig_->usage.buffer = rig_->box.counters().buffer_peak;
+    rig_->usage.line_overruns = line_.take_overruns();
     rig_->usage.memory = spec_.box_buffer;
     rig_->recorder.note(now, rig_->usage);
     rig_.reset();
@@ -205,23 +203,29 @@ class Viewer::State {
   const AudienceSpec& spec_;
   Seat seat_;
   wire::Network& network_;
-  LineLimit line_;
-  std::size_t to_drop_ =
-      0;  // media packets that are on their way, but that the line had no room for
+  line::Line& line_;
   std::optional<Rig> rig_;
   std::uint64_t boots_ = 0;
   bool finished_ = false;
 };
 
-Viewer::Viewer(Stage& stage, SeatIndex seat, wire::Network& network)
-    : state_(std::make_unique<State>(stage, seat, network)) {}
+line::Line line_to_box(const Audience& audience, SeatIndex seat) {
+  const line::Impairment& plant = audience.spec_of(seat).plant;
+  const Scenario& scenario = audience.scenario();
+  return {plant, Random(mix(scenario.seed) + seat, 1),
+          line::Queue::of_box(scenario.stream_bytes_per_s(), plant.queue_kb)};
+}
+
+line::Line line_from_box(const Audience& audience, SeatIndex seat) {
+  return {audience.spec_of(seat).plant, Random(mix(audience.scenario().seed) + seat, 2)};
+}
+
+Viewer::Viewer(Stage& stage, SeatIndex seat, wire::Network& network, line::Line& line)
+    : state_(std::make_unique<State>(stage, seat, network, line)) {}
 Viewer::~Viewer() = default;
 
 void Viewer::receive(Time now, Address from, ByteView datagram) {
   state_->receive(now, from, datagram);
-}
-void Viewer::meter(Time arrived, ByteView first, std::size_t count, std::size_t bytes) {
-  state_->meter(arrived, first, count, bytes);
 }
 void Viewer::advance(Time now) { state_->advance(now); }
 Time Viewer::deadline() const { return state_->deadline(); }

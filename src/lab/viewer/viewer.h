@@ -23,22 +23,23 @@ struct Stage {
   Time origin;                        // when the run began, on the clock that viewers are given
   std::uint64_t entropy = 0;          // differs between runs that may meet the same cluster
   Progress progress;
-  bool driver_meters = false;  // it calls Viewer::meter, knowing better when datagrams arrived
 };
+
+// The two directions of a seat's line. Only the first has a rate and a queue.
+line::Line line_to_box(const Audience& audience, SeatIndex seat);
+line::Line line_from_box(const Audience& audience, SeatIndex seat);
 
 // One seat's simulated viewers, with their box. It follows the script, verifies every frame of a
 // generated film, watches the box's budgets and records the history.
 class Viewer final : public wire::Endpoint {
  public:
-  Viewer(Stage& stage, SeatIndex seat, wire::Network& network);
+  // `line` is the one that brings it what `network` hears.
+  Viewer(Stage& stage, SeatIndex seat, wire::Network& network, line::Line& line);
   ~Viewer() override;
 
   void receive(Time now, Address from, ByteView datagram) override;
   void advance(Time now) override;
   Time deadline() const override;
-  // Counts `count` datagrams like `first`, `bytes` in all, against the box's line. For each that
-  // the line has no room for, receive() drops one.
-  void meter(Time arrived, ByteView first, std::size_t count, std::size_t bytes);
   // The run is over: closes the session in the history, and does nothing more.
   void finish(Time now);
 

@@ -3,26 +3,10 @@
 #include "base/os/test_support.h"
 #include "film/media/seal.h"
 #include "lab/history/reader.h"
-#include "lab/viewer/line_limit.h"
 #include "lab/viewer/recorder.h"
 
 namespace kvod::lab {
 namespace {
-
-TEST(LineLimit, CarriesEightStreamsInAnyTenthOfASecondWhateverOrderItIsToldIn) {
-  LineLimit line(750'000);
-  EXPECT_EQ(line.carry(to_time(0.001), 360, 1000), 0);
-  EXPECT_EQ(line.carry(to_time(0.091), 360, 1000), 120);
-  EXPECT_EQ(line.carry(to_time(0.101), 360, 1000), 0);
-  EXPECT_EQ(line.carry(to_time(2.001), 600, 1000), 0);
-  EXPECT_EQ(line.carry(to_time(1.951), 5, 1000), 5);
-  EXPECT_EQ(line.carry(to_time(1.851), 5, 1000), 0);
-  EXPECT_EQ(line.carry(to_time(2.001 + 2.56), 600, 1000), 0);
-}
-
-TEST(LineLimit, CarriesAtLeastAMegabit) {
-  EXPECT_EQ(LineLimit(7500).carry(to_time(5), 20, 1000), 8);
-}
 
 class Recording : public testing::Test {
  protected:

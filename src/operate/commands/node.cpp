@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "client/gateway/gateway.h"
+#include "lab/hosts/test_bench.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/daemon/daemon.h"
@@ -25,11 +26,19 @@ void add_node_command(CLI::App& app, const std::string& name, const std::string&
   });
 }
 
+void run_server(const cluster::Cluster& cluster, std::uint32_t id) {
+  daemon::run_server(cluster, id, lab::harness_for(cluster, {cluster::Role::kServer, id}));
+}
+
+void run_access_node(const cluster::Cluster& cluster, std::uint32_t id) {
+  daemon::run_access_node(cluster, id, lab::harness_for(cluster, {cluster::Role::kAccess, id}));
+}
+
 }  // namespace
 
 void add_nodes(CLI::App& app) {
-  add_node_command(app, "server", "Run one stream server", daemon::run_server);
-  add_node_command(app, "access", "Run one access node", daemon::run_access_node);
+  add_node_command(app, "server", "Run one stream server", run_server);
+  add_node_command(app, "access", "Run one access node", run_access_node);
   add_node_command(app, "store", "Run one member of the store", daemon::run_store_member);
   add_node_command(app, "gateway", "Run one gateway: RTSP, the web player and the console",
                    gateway::run);

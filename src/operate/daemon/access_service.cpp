@@ -152,13 +152,14 @@ class AccessService final : public Service {
 
 }  // namespace
 
-void run_access_node(const cluster::Cluster& cluster, std::uint32_t id) {
+void run_access_node(const cluster::Cluster& cluster, std::uint32_t id,
+                     const MakeHarness& harness) {
   io::raise_file_limit();
   std::optional<io::BlockPool> pool;
   if (cluster.reserve_buffer || cluster.budgets.synch_buffer_bytes() > kMostOnTheHeap) {
     pool.emplace(pool_bytes(cluster.budgets), cluster.reserve_buffer);
   }
-  Shell shell(cluster, {cluster::Role::kAccess, id});
+  Shell shell(cluster, {cluster::Role::kAccess, id}, harness);
   AccessService service(shell);
   shell.run(service);
 }

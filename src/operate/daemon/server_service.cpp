@@ -26,7 +26,7 @@ class ServerService final : public Service {
                  .cluster_key = shell.keys.cluster,
                  .seed = shell.incarnation,
                  .restarted = true},
-                shell.directory(), shell.network(), shelf_),
+                shell.directory(), shell.network(), shell.disk(shelf_)),
         enrolment_(shell.store, id_, shell.node.address, to_duration(shell.cluster.gone_after_s)) {}
 
   wire::Endpoint& endpoint() override { return server_; }
@@ -85,9 +85,9 @@ class ServerService final : public Service {
 
 }  // namespace
 
-void run_server(const cluster::Cluster& cluster, std::uint32_t id) {
+void run_server(const cluster::Cluster& cluster, std::uint32_t id, const MakeHarness& harness) {
   io::raise_file_limit();
-  Shell shell(cluster, {cluster::Role::kServer, id});
+  Shell shell(cluster, {cluster::Role::kServer, id}, harness);
   ServerService service(shell);
   shell.run(service);
 }

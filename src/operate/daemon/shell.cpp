@@ -55,16 +55,16 @@ Seconds seconds_of(timeval time) { return time.tv_sec + time.tv_usec / 1e6; }
 
 }  // namespace
 
-Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name)
+Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name, const MakeHarness& harness)
     : cluster(cluster),
       node(cluster.node(name)),
       keys(cluster::load_keys(cluster)),
       store(cluster::store_config(cluster, node)),
       incarnation(os::fresh_seed()),
       loop_(cluster.nap() + (name.role == Role::kServer ? kServerNapsLonger : 0ms)),
-      bench_(cluster.emulation ? std::make_unique<TestBench>(cluster, name) : nullptr),
       udp_(loop_, udp_options(cluster, node)),
-      port_(udp_, node.address, bench_ ? bench_->emulation() : io::Emulation()),
+      port_(udp_, node.address),
+      harness_(harness ? harness(loop_, port_) : nullptr),
       directory_(loop_, cluster) {}
 
 void Shell::run(Service& service) {
@@ -76,7 +76,7 @@ void Shell::run(Service& service) {
     service.directory_changed();
   });
   io::Timer tick(loop_, [&](Time now) {
-    if (bench_) bench_->sample(service.buffered());
+    if (harness_) harness_->sample(service.buffered());
     close_seconds(service, now);
     tick.set(now + kTick);
   });
@@ -122,16 +122,13 @@ void Shell::close_seconds(Service& service, Time now) {
   const auto& bytes = seconds.back().payload_bytes;
   streams_sent_ =
       std::reduce(bytes.begin(), bytes.end()) / bytes_per_s(cluster.budgets.bitrate_kbps);
-  std::vector<Seconds> merge_times = service.take_merge_times();
+  const std::vector<Seconds> merge_times = service.take_merge_times();
   merging_ += std::reduce(merge_times.begin(), merge_times.end());
 
   const Json current = status(service, now);
   log_changes(current);
   trouble_log_.note(now, troubles(service, now));
-  if (!bench_) return;
-  for (const io::Usage& second : seconds) {
-    bench_->record(second, current, std::exchange(merge_times, {}));
-  }
+  if (harness_) harness_->record(current, merge_times);
 }
 
 // At most once a second, so that repeated trouble is one counted line.

@@ -2,9 +2,9 @@
 
 #include "base/io/udp.h"
 #include "operate/cluster/credentials.h"
+#include "operate/daemon/harness.h"
 #include "operate/daemon/live_directory.h"
 #include "operate/daemon/service.h"
-#include "operate/daemon/test_bench.h"
 #include "operate/daemon/trouble_log.h"
 
 namespace kvod::daemon {
@@ -13,7 +13,7 @@ namespace kvod::daemon {
 // log and the administration port. A Service is built on it and then run by it.
 class Shell {
  public:
-  Shell(const cluster::Cluster& cluster, cluster::NodeName name);
+  Shell(const cluster::Cluster& cluster, cluster::NodeName name, const MakeHarness& harness);
 
   void run(Service& service);
 
@@ -24,7 +24,8 @@ class Shell {
   const std::uint64_t incarnation;  // drawn at each start
 
   io::Loop& loop() { return loop_; }
-  wire::Network& network() { return port_; }
+  wire::Network& network() { return harness_ ? harness_->network() : port_; }
+  media::Shelf& disk(media::Shelf& own) { return harness_ ? harness_->wrap(own) : own; }
   const Directory& directory() const { return directory_.get(); }
   const media::GeneratedCatalog& generated() const { return directory_.generated(); }
 
@@ -36,9 +37,9 @@ class Shell {
 
   Time started_ = io::Loop::now();
   io::Loop loop_;
-  std::unique_ptr<TestBench> bench_;
   io::Udp udp_;
   io::Port port_;
+  std::unique_ptr<Harness> harness_;
   LiveDirectory directory_;
   double streams_sent_ = 0;  // over the last whole second
   Seconds merging_ = 0;

@@ -1,0 +1,1 @@
+kvod_library(emulator USES kvod_io kvod_line)

@@ -1,0 +1,63 @@
+#include "lab/emulator/node_link.h"
+
+#include <bit>
+
+namespace kvod::emulator {
+namespace {
+
+// A loop naps for up to this long, so to hold a packet for less would only make it later than that.
+constexpr Duration kShortestHold = std::chrono::milliseconds(5);
+
+wire::Train part_of(const wire::Train& train, std::size_t first, wire::Mask packets) {
+  wire::Train part = train;
+  part.slots.clear();
+  for (; packets != 0; packets &= packets - 1) {
+    const std::size_t index = first + std::countr_zero(packets);
+    part.slots.push_back(train.slots.empty() ? static_cast<wire::PacketIndex>(index)
+                                             : train.slots[index]);
+  }
+  return part;
+}
+
+}  // namespace
+
+NodeLink::NodeLink(io::Loop& loop, io::Port& port, line::Link link,
+                   absl::flat_hash_map<Address, lab::Role> nodes)
+    : EmulatedPort(loop, port, link.core()), link_(std::move(link)), nodes_(std::move(nodes)) {}
+
+void NodeLink::send(Address to, ByteView datagram) {
+  const line::Batch left =
+      link_.send(line::Batch::at_once(io::Loop::now(), 1, datagram.size(), false), role_of(to));
+  if (left.datagrams != 0) send_at(left.from, kShortestHold, to, datagram);
+}
+
+void NodeLink::send(Address to, wire::Train train) {
+  sent_.count(train.purpose, train.payload_bytes());
+  const Time now = io::Loop::now();
+  const std::size_t packets = train.packets();
+  const std::size_t bytes = train.block->shape().datagram();
+  for (std::size_t first = 0; first < packets; first += wire::kMaxBatch) {
+    const std::size_t count = std::min(packets - first, wire::kMaxBatch);
+    const line::Batch left = link_.send(line::Batch::at_once(now, count, bytes, true), role_of(to));
+    if (std::cmp_equal(std::popcount(left.datagrams), packets)) {
+      return send_at(left.from, kShortestHold, to, std::move(train));
+    }
+    if (left.datagrams != 0) {
+      send_at(left.from, kShortestHold, to, part_of(train, first, left.datagrams));
+    }
+  }
+}
+
+wire::Arrivals NodeLink::arrive(const Offer& offer) {
+  if (deaf_to_.contains(offer.from.ip)) return {};
+  return link_.hear(line::Batch::of(offer), role_of(offer.from).value_or(lab::Role::kBoxes),
+                    offer.group.has_value());
+}
+
+std::optional<lab::Role> NodeLink::role_of(Address address) const {
+  if (address.is_multicast()) return std::nullopt;
+  const auto node = nodes_.find(address);
+  return node == nodes_.end() ? lab::Role::kBoxes : node->second;
+}
+
+}  // namespace kvod::emulator

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "lab/emulator/emulated_port.h"
+#include "lab/line/link.h"
+
+namespace kvod::emulator {
+
+// The link of a server or an access node, in front of its real port.
+class NodeLink final : public EmulatedPort {
+ public:
+  // Whoever is not among `nodes` is a box.
+  NodeLink(io::Loop& loop, io::Port& port, line::Link link,
+           absl::flat_hash_map<Address, lab::Role> nodes);
+
+  void send(Address to, ByteView datagram) override;
+  void send(Address to, wire::Train train) override;
+
+  line::Link& link() { return link_; }
+  void be_deaf_to(absl::flat_hash_set<std::uint32_t> ips) { deaf_to_ = std::move(ips); }
+  // All the film that the node has sent, whether or not the link carried it.
+  std::deque<io::Usage> take_usage() { return sent_.take(); }
+
+ private:
+  wire::Arrivals arrive(const Offer& offer) override;
+  std::optional<lab::Role> role_of(Address address) const;  // none for a group
+
+  line::Link link_;
+  absl::flat_hash_map<Address, lab::Role> nodes_;
+  absl::flat_hash_set<std::uint32_t> deaf_to_;
+  io::UsageMeter sent_;
+};
+
+}  // namespace kvod::emulator
