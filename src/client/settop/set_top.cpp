@@ -1,9 +1,13 @@
 #include "client/settop/set_top.h"
 
+#include <net/if.h>
+
 #include <algorithm>
 
 #include "base/core/random.h"
+#include "base/io/interfaces.h"
 #include "base/os/entropy.h"
+#include "lab/emulator/box_line.h"
 
 namespace kvod::settop {
 namespace {
@@ -22,21 +26,33 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
           .access_nodes = std::move(nodes),
           .seed = os::fresh_seed(),
           .buffer = cluster.budgets.box_buffer_s,
-          .every_frame = true,
-          .decoder = options.decoder};
+          .keep_bytes = !options.block_sink,
+          .every_frame = !options.block_sink,
+          .decoder = options.decoder,
+          .owner_names_place = options.owner_names_place};
 }
 
-io::Emulation emulation_of(const std::optional<line::Impairment>& impairment) {
-  if (!impairment) return {};
-  return {.inbound = line::Line(*impairment, Random(os::fresh_seed())),
-          .outbound = line::Line(*impairment, Random(os::fresh_seed()))};
+std::unique_ptr<wire::Network> emulate(const std::optional<line::Impairment>& impairment,
+                                       io::Loop& loop, io::Port& port) {
+  if (!impairment) return nullptr;
+  const auto one_way = [&] { return line::Line(*impairment, Random(os::fresh_seed())); };
+  return std::make_unique<emulator::BoxLine>(loop, port, one_way(), one_way());
+}
+
+// The cluster file names the interfaces of the operator's machines, and not those of a home.
+std::string plant_interface(const cluster::Cluster& cluster) {
+  const bool on_a_gateway = std::ranges::any_of(
+      cluster.all(cluster::Role::kGateway),
+      [](const cluster::Node& node) { return !io::interface_with(node.address.ip).empty(); });
+  return on_a_gateway && if_nametoindex(cluster.plant.interface.c_str()) != 0 ? cluster.plant.interface : "";
 }
 
 }  // namespace
 
 io::UdpOptions udp_options(const cluster::Cluster& cluster) {
   const std::vector<Address> relays = cluster.relays();
-  return {.dscp = cluster.plant.dscp,
+  return {.join_interface = plant_interface(cluster),
+          .dscp = cluster.plant.dscp,
           .gro = cluster.gro,
           .relays = relays,
           .own_ip = relays.empty() ? 0 : io::local_ip_toward(relays.front())};
@@ -47,9 +63,10 @@ SetTop::SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& opt
     : SetTop(udp, box_options(cluster, options), options, screen) {}
 
 SetTop::SetTop(io::Udp& udp, box::Options box, const Options& options, Screen& screen)
-    : narrator_(screen),
-      port_(udp, {io::local_ip_toward(box.access_nodes.front()), 0}, emulation_of(options.line)),
-      box_(std::move(box), port_, narrator_) {
+    : narrator_(screen, options.block_sink),
+      port_(udp, {io::local_ip_toward(box.access_nodes.front()), 0}),
+      line_(emulate(options.line, udp.loop(), port_)),
+      box_(std::move(box), line_ ? *line_ : port_, narrator_) {
   port_.drive_among_many(box_);
 }
 

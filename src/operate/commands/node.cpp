@@ -1,7 +1,13 @@
+#include <fmt/core.h>
+
+#include <csignal>
+
 #include "client/gateway/gateway.h"
+#include "lab/hosts/test_bench.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/daemon/daemon.h"
+#include "operate/daemon/json_log.h"
 
 namespace kvod::commands {
 namespace {
@@ -13,14 +19,26 @@ void add_node_command(CLI::App& app, const std::string& name, const std::string&
   const auto load_cluster = add_cluster_option(command);
   const auto id = std::make_shared<std::uint32_t>();
   command.add_option("--id", *id, "Its number in the cluster file")->required();
-  command.callback([=] { run(load_cluster(), *id); });
+  command.callback([=] {
+    daemon::log_as_json(fmt::format("{}:{}", name, *id));
+    std::signal(SIGPIPE, SIG_IGN);
+    run(load_cluster(), *id);
+  });
+}
+
+void run_server(const cluster::Cluster& cluster, std::uint32_t id) {
+  daemon::run_server(cluster, id, lab::harness_for(cluster, {cluster::Role::kServer, id}));
+}
+
+void run_access_node(const cluster::Cluster& cluster, std::uint32_t id) {
+  daemon::run_access_node(cluster, id, lab::harness_for(cluster, {cluster::Role::kAccess, id}));
 }
 
 }  // namespace
 
 void add_nodes(CLI::App& app) {
-  add_node_command(app, "server", "Run one stream server", daemon::run_server);
-  add_node_command(app, "access", "Run one access node", daemon::run_access_node);
+  add_node_command(app, "server", "Run one stream server", run_server);
+  add_node_command(app, "access", "Run one access node", run_access_node);
   add_node_command(app, "store", "Run one member of the store", daemon::run_store_member);
   add_node_command(app, "gateway", "Run one gateway: RTSP, the web player and the console",
                    gateway::run);
