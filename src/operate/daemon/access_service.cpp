@@ -99,10 +99,11 @@ class AccessService final : public Service {
     const access::TitleView view = node_.view_of(title.id, now);
     Json rings = Json::array();
     for (const sharing::RingView& ring : view.rings) {
-      rings.push_back({{"from", ring.held.from},
-                       {"until", ring.held.until},
-                       {"server", json_of(ring.server)},
-                       {"stream", ring.stream}});
+      rings.push_back(
+          {{"from", title.timeline.start_of(ring.held.from)},
+           {"until", std::min(title.timeline.start_of(ring.held.until), title.timeline.length())},
+           {"server", json_of(ring.server)},
+           {"stream", ring.stream}});
     }
     Json sessions = Json::array();
     for (const access::SessionView& session : view.sessions) sessions.push_back(describe(session));

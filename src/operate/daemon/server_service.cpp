@@ -60,15 +60,15 @@ class ServerService final : public Service {
   Json title(const Title& title, Time now) const override {
     const Seconds length = title.timeline.length();
     Json streams = Json::array();
-    for (const sharing::StreamNews& stream : server_.streams_of(title.id, now)) {
-      streams.push_back(
-          {{"stream", stream.stream},
-           {"from", stream.span.from},
-           {"until", std::min(stream.span.until, length)},
-           {"position",
-            std::min(std::max(stream.phase + to_seconds(now), stream.span.from), length)},
-           {"parked", std::isinf(stream.phase)},
-           {"subscribers", stream.subscribers}});
+    for (const sharing::StreamView& stream : server_.streams_of(title.id, now)) {
+      const Seconds from = title.timeline.start_of(stream.blocks.from);
+      const Seconds position = stream.phase.position_at(now);
+      streams.push_back({{"stream", stream.stream},
+                         {"from", from},
+                         {"until", std::min(title.timeline.start_of(stream.blocks.until), length)},
+                         {"position", std::min(std::max(position, from), length)},
+                         {"parked", position < from - title.timeline.block_length()},
+                         {"subscribers", stream.subscribers}});
     }
     return {{"length_s", length}, {"held", shelf_.holds(title.id)}, {"streams", streams}};
   }

@@ -9,8 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A block's packets come in order, in trains with pauses between them, and then its parity. Once the
-// last has come, a short silence means that the rest were lost.
+// A block's packets come in order, in trains with pauses between them, and then its parity. Once
+// the last has come, a short silence means that the rest were lost.
 constexpr Duration kQuiet = 5ms;
 constexpr Duration kUnhurried = 60ms;
 // Chance seldom loses so many in a row. More likely the rest is waiting its turn at the sender, and

@@ -136,7 +136,7 @@ TEST(Reassembly, AsksOnlyForWhatParityCannotMend) {
   EXPECT_EQ(receiver.reassembler.counters().mended, 2);
 }
 
-TEST(Reassembly, WaitsLongerForABurstThatBrokeOffUnlessItIsUrgent) {
+TEST(Reassembly, WaitsLongerWhileMoreOfABlockMayCome) {
   const auto block = random_block(0, 100 * wire::kMaxPayload);
   const auto wait_for = [&](bool pressed, std::size_t packets, bool parity_before) {
     Receiver receiver;
@@ -154,7 +154,22 @@ TEST(Reassembly, WaitsLongerForABurstThatBrokeOffUnlessItIsUrgent) {
   EXPECT_LT(wait_for(false, 100, false), 100ms);
   EXPECT_GT(wait_for(false, 45, false), 200ms);
   EXPECT_GT(wait_for(false, 100, true), 200ms);
-  EXPECT_LT(wait_for(true, 45, true), 10ms);
+  EXPECT_LT(wait_for(true, 100, true), 10ms);
+  EXPECT_LT(wait_for(true, 98, false), 10ms);
+}
+
+TEST(Reassembly, AsksForNothingThatIsStillOnItsWayInAPacedBlock) {
+  for (const auto& [train, pause] : {std::pair(8, 14ms), {43, 15ms}, {43, 160ms}}) {
+    Receiver receiver;
+    const auto block = random_block(0, 252 * wire::kMaxPayload);
+    for (std::size_t slot = 0; slot < block->count(); ++slot) {
+      const Time next = receiver.now + (slot % train == 0 ? pause : 0ms);
+      while (receiver.reassembler.deadline() <= next) ASSERT_THAT(receiver.next_holes(), IsEmpty());
+      receiver.now = next;
+      receiver.hear(block->datagram(slot));
+    }
+    EXPECT_TRUE(receiver.got_only(*block));
+  }
 }
 
 TEST(Reassembly, BacksOffAndThenGivesUp) {

@@ -17,8 +17,8 @@ using Timer =
 inline constexpr Duration kTick = std::chrono::milliseconds(1);
 
 // Timers that cost the same however many there are. Times are rounded up to a tick, so that its
-// owner wakes at most once in each. A timer that is set beyond the wheel's four seconds fires early,
-// so whoever is woken must look at the clock.
+// owner wakes at most once in each. A timer that is set beyond the wheel's four seconds fires
+// early, so whoever is woken must look at the clock.
 template <typename Item>
 class TimerWheel {
  public:

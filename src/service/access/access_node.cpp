@@ -1,6 +1,5 @@
 #include "service/access/access_node.h"
 
-#include "protocol/transport/policy_clock.h"
 #include "service/access/beacon.h"
 #include "service/access/desk.h"
 #include "service/access/sessions.h"
@@ -23,8 +22,8 @@ transport::Hop plant_of(const Config& config) {
 sharing::AccessLimits limits_of(const Config& config, const Directory& directory) {
   return {.streams = config.streams,
           .synch_buffer = config.synch_buffer,
-          .box_buffer = config.box_buffer,
-          .access_nodes = static_cast<int>(directory.access_nodes.size())};
+          .access_nodes = static_cast<int>(directory.access_nodes.size()),
+          .hub_size = std::max(1, static_cast<int>(directory.hub_of(config.id).size()))};
 }
 
 bool asks_for_repair(const wire::Fetch& fetch) {
@@ -85,7 +84,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   void advance(Time now) {
     wake(now);
     if (now >= beat_at_) beat(now);
-    transport::catch_up(policy_, now);
+    if (now >= policy_.deadline()) policy_.advance(now);
     witnesses_.advance(now);
     sessions_.advance(now);
     sender_.advance(now);
@@ -94,9 +93,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   }
 
   Time deadline() const {
-    return std::min({beat_at_, transport::deadline_of(policy_), witnesses_.deadline(),
-                     sessions_.deadline(), sender_.deadline(), fetcher_.deadline(),
-                     links_.deadline()});
+    return std::min({beat_at_, policy_.deadline(), witnesses_.deadline(), sessions_.deadline(),
+                     sender_.deadline(), fetcher_.deadline(), links_.deadline()});
   }
 
   void drain() {
@@ -111,7 +109,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                   .lag = to_seconds(strain_.lag()),
                   .servers_up = links_.count_up(),
                   .sessions = sessions_.size(),
-                  .policy = policy_.figures(to_seconds(now)),
+                  .policy = policy_.figures(now),
                   .streams = census.streams,
                   .shared_streams = census.shared,
                   .interaction_streams = census.interaction,
@@ -136,7 +134,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
 
   std::optional<SessionView> view_of(const Session* session, Time now) const {
     if (session == nullptr) return std::nullopt;
-    const auto viewer = policy_.view(session->viewer, to_seconds(now));
+    const auto viewer = policy_.view(session->viewer, now);
     if (!viewer) return std::nullopt;
     return SessionView{session->caller.claim.subscriber, session->caller.address, *viewer};
   }
@@ -201,12 +199,13 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     upstream_.send(server, message);
   }
   std::vector<ServerId> holders(TitleId title) const override { return directory_.holders(title); }
-  void granted(Seconds /*now*/, ViewerId viewer, std::uint32_t command) override {
+  void granted(Time /*now*/, ViewerId viewer, std::uint32_t command) override {
     sessions_.granted(now_, viewer, command);
   }
-  void refused(Seconds /*now*/, ViewerId viewer, std::string_view reason) override {
+  void refused(Time /*now*/, ViewerId viewer, std::string_view reason) override {
     sessions_.refused(now_, viewer, reason);
   }
+  void crowded_out(Time /*now*/, ViewerId viewer) override { sessions_.regrouped(now_, viewer); }
   void regrouped(const transport::Receiver& box, Address /*group*/, bool /*member*/) override {
     sessions_.regrouped(now_, ViewerId{box.id()});
   }
@@ -269,7 +268,7 @@ std::vector<std::pair<TitleId, std::size_t>> AccessNode::top_titles(std::size_t 
 }
 
 TitleView AccessNode::view_of(TitleId title, Time now) const {
-  TitleView view{state_->policy().rings(title, to_seconds(now)), {}};
+  TitleView view{state_->policy().rings(title, Track::kPlay, now), {}};
   for (const ViewerId viewer : state_->policy().viewers_of(title)) {
     if (const auto session = state_->view_of(&state_->sessions().at(viewer), now)) {
       view.sessions.push_back(*session);

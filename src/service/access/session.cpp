@@ -31,19 +31,20 @@ sharing::Control to_control(const wire::Motion& motion, const Timeline& timeline
   const FrameIndex frame = std::min(motion.frame(), timeline.frames - 1);
   const Seconds position = timeline.time_of(frame);
   const BlockIndex first = timeline.block_of(frame);
-  const auto start_of = [&](BlockIndex block, Seconds limit) {
-    return timeline.start_of(std::clamp(block, first, timeline.block_from(limit)));
+  const auto within = [&](BlockIndex block, Seconds limit) {
+    return std::clamp(block, first, std::max(first, timeline.block_from(limit)));
   };
-  const Seconds kept_from = start_of(std::max(motion.kept().from(), motion.in_hand_until()),
-                                     position + kKeptReach * box_buffer);
-  const sharing::Span kept{kept_from, start_of(motion.kept().until(), kept_from + box_buffer)};
+  const BlockIndex kept_from = within(std::max(motion.kept().from(), motion.in_hand_until()),
+                                      position + kKeptReach * box_buffer);
+  BlockSet in_hand(BlockRange{first, within(motion.in_hand_until(), position + box_buffer)});
+  in_hand.insert(BlockRange{
+      kept_from, within(motion.kept().until(), timeline.start_of(kept_from) + box_buffer)});
   return {.command = motion.command(),
           .mode = motion.mode() == wire::PLAY    ? sharing::Mode::kPlay
                   : motion.mode() == wire::PAUSE ? sharing::Mode::kPause
                                                  : sharing::Mode::kScan,
-          .position = position,
-          .in_hand_until = start_of(motion.in_hand_until(), position + box_buffer),
-          .kept = kept.empty() ? sharing::Span{} : kept};
+          .frame = frame,
+          .in_hand = std::move(in_hand)};
 }
 
 bool may_fetch(const sharing::ViewerView& viewer, const Timeline& timeline,
@@ -56,9 +57,9 @@ bool may_fetch(const sharing::ViewerView& viewer, const Timeline& timeline,
   if (block < timeline.block_from(viewer.position - kBehind)) return false;
   // A box that has part of a block has been sent it, whatever the rounding says.
   const BlockIndex slack = hole.packets().empty() ? 0 : 1;
-  if (block < timeline.block_from(viewer.sent_until) + slack) return true;
-  return !viewer.sent_ahead.empty() && block >= timeline.block_from(viewer.sent_ahead.from) &&
-         block < timeline.block_from(viewer.sent_ahead.until) + slack;
+  // What policy lists begins about at the picture.
+  return block < timeline.block_from(viewer.position) ||
+         viewer.sent.intersects({block - slack, block + 1});
 }
 
 bool may_miss(Time now, const Session& session, Seconds position, const wire::Hole& hole) {

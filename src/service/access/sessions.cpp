@@ -208,7 +208,7 @@ void Sessions::close(Time now, Session& session, Duration ignore_for, Duration l
   past = {session.id, now + ignore_for, session.admitted ? now + linger_for : now,
           session.witnessed ? session.title : TitleId{}, past.sessions};
   past.sessions.spend(now, 1);
-  policy_.close(to_seconds(now), viewer);
+  policy_.close(now, viewer);
   sender_.remove_receiver(now, raw(viewer));
   by_subscriber_.erase(subscriber);
   sessions_.erase(viewer);

@@ -90,6 +90,7 @@ class Sessions {
   // A request's way to policy, in order, in sessions_requests.cpp.
   void arrive(Time now, Session& session, const wire::Want& want);
   void follow(Time now, Session& session, const wire::Want& want);
+  sharing::Box traits_of(const Session& session);
   void note_request(Time now, Session& session, const wire::Want& want);
   bool places_picture(Time now, const Session& session, const wire::Motion& current) const;
   void pursue(Time now, Session& session);

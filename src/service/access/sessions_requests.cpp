@@ -25,15 +25,22 @@ void Sessions::arrive(Time now, Session& session, const wire::Want& want) {
 void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   report_soon(now, session);
   if (!session.refusal.empty()) return;
-  sender_.receiver(raw(session.viewer)).confirm(now, want.groups_seen());
+  sender_.receiver(raw(session.viewer)).confirm(want.groups_seen());
   // A rebooted box has a ticket from the store, but no key until it has shown a frame.
   session.lacks_credentials = want.ticket().empty() || !want.has_current();
 
   note_request(now, session, want);
-  if (places_picture(now, session, want.current())) {
-    policy_.correct(to_seconds(now), session.viewer,
-                    session.timeline.time_of(want.current().frame()));
+  if (!session.request || session.request->kind != Kind::kArrival) {
+    policy_.describe(now, session.viewer, traits_of(session));
   }
+  if (places_picture(now, session, want.current())) {
+    policy_.correct(now, session.viewer, want.current().frame());
+  }
+}
+
+sharing::Box Sessions::traits_of(const Session& session) {
+  return {.buffer = box_buffer_,
+          .repair_share = sender_.receiver(raw(session.viewer)).losses.repair_share()};
 }
 
 void Sessions::note_request(Time now, Session& session, const wire::Want& want) {
@@ -61,7 +68,7 @@ bool Sessions::places_picture(Time now, const Session& session, const wire::Moti
   if (!session.request->in_line || current.command() == 0 || current.mode() != wire::PLAY) {
     return false;
   }
-  const auto fed = policy_.view(session.viewer, to_seconds(now));
+  const auto fed = policy_.view(session.viewer, now);
   return fed && std::abs(session.timeline.time_of(current.frame()) - fed->position) < kMostStalled;
 }
 
@@ -102,7 +109,7 @@ void Sessions::tell_policy(Time now, Session& session) {
   const wire::Want& want = request.want;
   if (request.kind != Kind::kArrival) {
     session.controls.spend(now, 1);
-    return policy_.control(to_seconds(now), session.viewer,
+    return policy_.control(now, session.viewer,
                            to_control(latest_of(want), session.timeline, box_buffer_));
   }
   const Title* title = directory_.find(session.title);
@@ -110,7 +117,7 @@ void Sessions::tell_policy(Time now, Session& session) {
   // The picture that is going on comes first, and a command that waits is then a request too.
   const wire::Motion& first = want.has_current() ? want.current() : want.next();
   session.command = first.command();
-  policy_.open(to_seconds(now), session.viewer, *title, session.standing,
+  policy_.open(now, session.viewer, *title, session.standing, traits_of(session),
                to_control(first, title->timeline, box_buffer_));
   follow(now, session, want);
 }
@@ -124,7 +131,7 @@ void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
     witness(now, session);
   }
   session.granted = command;
-  if (std::exchange(session.handed_over, false)) sender_.receiver(raw(viewer)).await_handover();
+  if (std::exchange(session.handed_over, false)) sender_.receiver(raw(viewer)).line.share(now);
   report_soon(now, session);
 }
 

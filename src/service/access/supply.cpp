@@ -19,24 +19,23 @@ wire::BlockRef Supply::find(Time now, const wire::BlockName& name) {
 // A ring fills in order, so a block is lost, and not just late, if the ring has a later one. Holes
 // are mended only as a rider nears them, which spreads the work and spares what nobody will read.
 void Supply::expect(Time now, const wire::BlockName& name) {
-  if (buffer_.holds(name) ||
-      !buffer_.holds_any(name.title, {name.index, name.index + kLongestHole})) {
+  if (buffer_.holds(name) || !buffer_.holds_any(name, name.index + kLongestHole)) {
     return;
   }
-  const std::optional<Ring> ring = ring_with(now, name);
-  if (ring && buffer_.holds_any(name.title, {name.index, ring->blocks.until})) {
+  const std::optional<sharing::RingView> ring = ring_with(now, name);
+  if (ring && buffer_.holds_any(name, ring->held.until)) {
     if (fetcher_.fetch(now, name, ring->server)) ++counters_["ring_holes"];
   }
 }
 
 void Supply::overdue(Time now, const wire::BlockName& name) {
   if (fetcher_.pursue(now, name)) return;
-  const std::optional<Ring> ring = ring_with(now, name);
+  const std::optional<sharing::RingView> ring = ring_with(now, name);
   if (fetcher_.fetch(now, name, ring ? ring->server : std::nullopt)) ++counters_["blocks_overdue"];
 }
 
 void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
-  const auto viewer = policy_.view(session.viewer, to_seconds(now));
+  const auto viewer = policy_.view(session.viewer, now);
   if (!viewer || !session.admitted) return;
   for (const wire::Hole& hole : fetch.holes() | std::views::take(kMaxHoles)) {
     const wire::BlockName name{session.title, hole.scan() ? wire::Track::kScan : wire::Track::kPlay,
@@ -57,27 +56,15 @@ void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
   }
 }
 
-std::vector<transport::BlockRange> Supply::pins(Time now, TitleId title) const {
-  std::vector<transport::BlockRange> pins = sender_.awaited(title);
-  for (const Ring& ring : rings(now, title)) pins.push_back(ring.blocks);
+std::vector<BlockRange> Supply::pins(Time now, TitleId title, Track track) const {
+  std::vector<BlockRange> pins = sender_.awaited(title, track);
+  for (const sharing::RingView& ring : policy_.rings(title, track, now)) pins.push_back(ring.held);
   return pins;
 }
 
-std::vector<Supply::Ring> Supply::rings(Time now, TitleId title) const {
-  std::vector<Ring> rings;
-  const Title* known = directory_.find(title);
-  if (known == nullptr) return rings;
-  const Timeline& timeline = known->timeline;
-  for (const sharing::RingView& view : policy_.rings(title, to_seconds(now))) {
-    rings.push_back(
-        {{timeline.block_from(view.held.from), timeline.block_from(view.held.until)}, view.server});
-  }
-  return rings;
-}
-
-std::optional<Supply::Ring> Supply::ring_with(Time now, const wire::BlockName& name) const {
-  for (const Ring& ring : rings(now, name.title)) {
-    if (ring.blocks.contains(name.index)) return ring;
+std::optional<sharing::RingView> Supply::ring_with(Time now, const wire::BlockName& name) const {
+  for (const sharing::RingView& ring : policy_.rings(name.title, name.track, now)) {
+    if (ring.held.contains(name.index)) return ring;
   }
   return std::nullopt;
 }

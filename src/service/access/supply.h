@@ -24,16 +24,10 @@ class Supply final : public transport::BlockSource {
   void overdue(Time now, const wire::BlockName& name) override;
 
   void serve(Time now, Session& session, const wire::Fetch& fetch);
-  std::vector<transport::BlockRange> pins(Time now, TitleId title) const;
+  std::vector<BlockRange> pins(Time now, TitleId title, Track track) const;
 
  private:
-  struct Ring {
-    transport::BlockRange blocks;
-    std::optional<ServerId> server;
-  };
-
-  std::vector<Ring> rings(Time now, TitleId title) const;
-  std::optional<Ring> ring_with(Time now, const wire::BlockName& name) const;
+  std::optional<sharing::RingView> ring_with(Time now, const wire::BlockName& name) const;
 
   const Directory& directory_;
   const sharing::AccessPolicy& policy_;

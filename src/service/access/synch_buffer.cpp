@@ -86,11 +86,11 @@ SynchBuffer::Entry* SynchBuffer::find(const wire::BlockName& name) {
   return const_cast<Entry*>(std::as_const(*this).find(name));
 }
 
-bool SynchBuffer::holds_any(TitleId title, transport::BlockRange blocks) const {
-  const auto found = titles_.find(title);
+bool SynchBuffer::holds_any(const wire::BlockName& from, BlockIndex until) const {
+  const auto found = titles_.find(from.title);
   if (found == titles_.end()) return false;
-  const auto first = found->second.lower_bound({wire::Track::kPlay, blocks.from});
-  return first != found->second.end() && first->first < Place{wire::Track::kPlay, blocks.until};
+  const auto first = found->second.lower_bound({from.track, from.index});
+  return first != found->second.end() && first->first < Place{from.track, until};
 }
 
 void SynchBuffer::doubt(const wire::BlockName& name, const Key& key) {
@@ -102,22 +102,23 @@ void SynchBuffer::doubt(const wire::BlockName& name, const Key& key) {
 }
 
 // Steps over each pinned range at once, so that it costs the spare blocks and not all of them.
-void SynchBuffer::list_spares(Time now, TitleId title, std::vector<Spare>& spares) const {
+void SynchBuffer::list_spares(Time now, TitleId title, Track track,
+                              std::vector<Spare>& spares) const {
   const auto& blocks = titles_.at(title);
-  auto next = blocks.begin();
-  const auto list = [&] {
-    const auto& [place, entry] = *next;
-    spares.push_back({entry.used, {title, place.first, place.second}});
+  auto next = blocks.lower_bound({track, 0});
+  const auto is_before = [&](BlockIndex block) {
+    return next != blocks.end() && next->first < Place{track, block};
   };
-  std::vector<transport::BlockRange> pins = pins_(now, title);
-  std::ranges::sort(pins, {}, &transport::BlockRange::from);
-  for (const transport::BlockRange& pin : pins) {
-    const Place first{wire::Track::kPlay, pin.from};
-    const Place after{wire::Track::kPlay, pin.until};
-    for (; next != blocks.end() && next->first < first; ++next) list();
-    if (next != blocks.end() && next->first < after) next = blocks.lower_bound(after);
+  if (!is_before(kLastBlock)) return;
+  std::vector<BlockRange> pins = pins_(now, title, track);
+  std::ranges::sort(pins, {}, &BlockRange::from);
+  pins.push_back({kLastBlock, kLastBlock});
+  for (const BlockRange& pin : pins) {
+    for (; is_before(pin.from); ++next) {
+      spares.push_back({next->second.used, {title, track, next->first.second}});
+    }
+    if (is_before(pin.until)) next = blocks.lower_bound({track, pin.until});
   }
-  for (; next != blocks.end(); ++next) list();
 }
 
 // The spares of the next titles in `round`, which starts afresh when it is over.
@@ -129,7 +130,10 @@ std::vector<SynchBuffer::Spare> SynchBuffer::list_next(Time now, std::vector<Tit
   }
   std::vector<Spare> spares;
   for (; titles > 0 && !round.empty(); --titles, round.pop_back()) {
-    if (titles_.contains(round.back())) list_spares(now, round.back(), spares);
+    if (!titles_.contains(round.back())) continue;
+    for (const Track track : {Track::kPlay, Track::kScan}) {
+      list_spares(now, round.back(), track, spares);
+    }
   }
   return spares;
 }

@@ -6,9 +6,9 @@
 #include <functional>
 #include <vector>
 
+#include "base/core/blocks.h"
 #include "base/core/time.h"
 #include "protocol/transport/counters.h"
-#include "protocol/transport/send/block_set.h"
 #include "protocol/wire/block.h"
 
 namespace kvod::access {
@@ -20,8 +20,8 @@ namespace kvod::access {
 // for repair, and the longest unused makes room first.
 class SynchBuffer {
  public:
-  // The play blocks of a title that are pinned now, in any order.
-  using Pins = std::function<std::vector<transport::BlockRange>(Time, TitleId)>;
+  // The blocks of a track that are pinned now, in any order.
+  using Pins = std::function<std::vector<BlockRange>(Time, TitleId, Track)>;
 
   SynchBuffer(Seconds budget, Pins pins, transport::Counters& counters);
 
@@ -32,7 +32,8 @@ class SynchBuffer {
   bool put(Time now, wire::BlockRef block, Seconds film);
   wire::BlockRef use(Time now, const wire::BlockName& name);  // null if absent
   bool holds(const wire::BlockName& name) const { return find(name) != nullptr; }
-  bool holds_any(TitleId title, transport::BlockRange blocks) const;
+  // Of the blocks of that track from `from` up to `until`.
+  bool holds_any(const wire::BlockName& from, BlockIndex until) const;
 
   // A box that cannot open a block asks for all of it, again and again. Opening every block here
   // would cost too much, so one is opened only when it is doubted twice, and dropped if damaged.
@@ -63,7 +64,7 @@ class SynchBuffer {
 
   const Entry* find(const wire::BlockName& name) const;
   Entry* find(const wire::BlockName& name);
-  void list_spares(Time now, TitleId title, std::vector<Spare>& spares) const;
+  void list_spares(Time now, TitleId title, Track track, std::vector<Spare>& spares) const;
   std::vector<Spare> list_next(Time now, std::vector<TitleId>& round, std::size_t titles) const;
   void refresh_spares(Time now);
   bool take_room(Time now, const wire::BlockName& name, Duration film);

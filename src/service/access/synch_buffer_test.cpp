@@ -17,7 +17,12 @@ wire::BlockName play(BlockIndex block, std::uint64_t title = 1) {
 
 struct Rig {
   explicit Rig(Seconds budget)
-      : buffer(budget, [this](Time, TitleId title) { return pins[title]; }, counters) {}
+      : buffer(
+            budget,
+            [this](Time, TitleId title, Track track) {
+              return (track == Track::kPlay ? pins : scan_pins)[title];
+            },
+            counters) {}
 
   bool put(const wire::BlockName& name, Seconds film = 1) {
     now += 20ms;
@@ -25,7 +30,8 @@ struct Rig {
   }
 
   Time now{1s};
-  std::map<TitleId, std::vector<transport::BlockRange>> pins;
+  std::map<TitleId, std::vector<BlockRange>> pins;
+  std::map<TitleId, std::vector<BlockRange>> scan_pins;
   transport::Counters counters;
   SynchBuffer buffer;
 };
@@ -36,8 +42,8 @@ TEST(SynchBuffer, HoldsABlockOnceAndCountsAPictureByItsSize) {
   rig.put(play(1));
   rig.put({TitleId{1}, wire::Track::kScan, 1}, 0.25);
   EXPECT_EQ(rig.buffer.held(), 1.25);
-  EXPECT_TRUE(rig.buffer.holds_any(TitleId{1}, {0, 2}));
-  EXPECT_FALSE(rig.buffer.holds_any(TitleId{1}, {2, 9}));
+  EXPECT_TRUE(rig.buffer.holds_any(play(0), 2));
+  EXPECT_FALSE(rig.buffer.holds_any(play(2), 9));
 }
 
 TEST(SynchBuffer, DropsADoubtedBlockOnlyIfItIsDamaged) {
@@ -98,6 +104,20 @@ TEST(SynchBuffer, SparesStayForRepairAndThenGo) {
   EXPECT_TRUE(rig.buffer.holds(play(1)));
 }
 
+TEST(SynchBuffer, EachTrackHasItsOwnPins) {
+  Rig rig(10);
+  rig.pins[TitleId{1}] = {{0, 1}};
+  rig.scan_pins[TitleId{1}] = {{1, 2}};
+  for (const BlockIndex block : {0, 1}) {
+    rig.put(play(block));
+    rig.put({TitleId{1}, Track::kScan, block});
+  }
+  rig.buffer.tidy(rig.now + 1min);
+  EXPECT_EQ(rig.buffer.held(), 2);
+  EXPECT_TRUE(rig.buffer.holds(play(0)));
+  EXPECT_TRUE(rig.buffer.holds({TitleId{1}, Track::kScan, 1}));
+}
+
 TEST(SynchBuffer, FindsTheOneSpareAmongManyTitles) {
   constexpr int kTitles = 450;
   for (const int unpinned : {1, 200, kTitles}) {
@@ -134,7 +154,7 @@ RC_GTEST_PROP(SynchBuffer, KeepsItsBudgetAndEveryPinnedBlockThatFits, (std::uint
     const wire::BlockName name =
         play(static_cast<BlockIndex>(random.below(40)), 1 + random.below(3));
     RC_ASSERT(rig.put(name));
-    const auto covers = [&](transport::BlockRange pin) { return pin.contains(name.index); };
+    const auto covers = [&](BlockRange pin) { return pin.contains(name.index); };
     if (std::ranges::any_of(rig.pins[name.title], covers)) pinned.push_back(name);
     if (random.chance(0.1)) rig.buffer.tidy(rig.now += 1s);
   }

@@ -1,6 +1,7 @@
 #include "service/access/upstream.h"
 
 #include <cmath>
+#include <ranges>
 
 #include "protocol/transport/link/messages.h"
 
@@ -19,45 +20,60 @@ void Upstream::send(ServerId id, const sharing::ToServer& message) {
   if (!links_.is_up(raw(id))) return;
   Server& server = servers_.at(raw(id));
   if (const auto* ask = std::get_if<sharing::Subscribe>(&message)) {
-    server.feeds[ask->feed] = {{ask->feed, ask->span, ask->phase}, {}};
-  } else if (const auto* amend = std::get_if<sharing::Amend>(&message)) {
-    const auto feed = server.feeds.find(amend->feed);
-    if (feed != server.feeds.end()) feed->second.need = *amend;
+    server.feeds[ask->feed] = {};
   } else if (const auto* leave = std::get_if<sharing::Unsubscribe>(&message)) {
     server.feeds.erase(leave->feed);
-  } else if (const auto& watch = std::get<sharing::Watch>(message); watch.bands.mask != 0) {
-    server.watched[watch.title] = watch.bands;
-  } else {
-    server.watched.erase(watch.title);
+  } else if (const auto* position = std::get_if<sharing::Position>(&message)) {
+    note(server, *position);
   }
   links_.send(raw(id), transport::encode(message, server.agreed_offset));
 }
 
+// News of a title stops coming with its last viewer.
+void Upstream::note(Server& server, const sharing::Position& position) {
+  const TitleId title = position.title;
+  server.positions[{title, position.viewer}] = position;
+  if (position.need != Phase::never()) return;
+  server.positions.erase({title, position.viewer});
+  const auto other = server.positions.lower_bound({title, {}});
+  if (other != server.positions.end() && other->first.first == title) return;
+  auto news = server.news.lower_bound({title, {}});
+  while (news != server.news.end() && news->first.first == title) news = server.news.erase(news);
+}
+
 void Upstream::link_up(Time now, PeerId server) {
   servers_[server].agreed_offset = links_.offset_of(server);
-  policy_.server_up(to_seconds(now), ServerId{server});
+  policy_.server_up(now, ServerId{server});
 }
 
 void Upstream::link_down(Time now, PeerId server) {
   for (const auto& [group, joins] : servers_.at(server).joins) network_.leave(group);
   servers_.erase(server);
   witnesses_.lose(ServerId{server});
-  policy_.server_down(to_seconds(now), ServerId{server});
+  policy_.server_down(now, ServerId{server});
 }
 
 void Upstream::message(Time now, PeerId id, const wire::link::Message& message) {
   if (message.has_membership()) return regroup(id, message.membership());
   if (message.has_testimony()) return witnesses_.hear(ServerId{id}, message.testimony());
   if (message.has_avoid_title()) {
-    return policy_.avoid(to_seconds(now), ServerId{id}, TitleId{message.avoid_title()});
+    return policy_.avoid(now, ServerId{id}, TitleId{message.avoid_title()});
   }
   Server& server = servers_.at(id);
-  if (message.has_denied()) server.feeds.erase(FeedId{message.denied().feed()});
-  if (const auto feed = server.feeds.find(FeedId{message.granted().feed()});
-      feed != server.feeds.end() && transport::decode_to_access(message, 0)) {
-    feed->second.granted = message;
+  const auto decoded = transport::decode_to_access(message, server.agreed_offset);
+  if (!decoded) {
+    ++counters_["link_message_malformed"];
+    return;
   }
-  deliver(now, id, message);
+  if (const auto* denied = std::get_if<sharing::Denied>(&*decoded)) {
+    server.feeds.erase(denied->feed);
+  } else if (const auto* granted = std::get_if<sharing::Granted>(&*decoded)) {
+    if (server.feeds.contains(granted->feed)) server.feeds[granted->feed].granted = message;
+  } else if (const auto* news = std::get_if<sharing::StreamNews>(&*decoded)) {
+    server.news[{news->title, news->stream}] = message;
+    if (news->blocks.empty()) server.news.erase({news->title, news->stream});
+  }
+  policy_.receive(now, ServerId{id}, *decoded);
 }
 
 // A server answers a subscription at once. If either end could not read what the other sent, policy
@@ -71,15 +87,6 @@ bool Upstream::is_stuck(Time now, PeerId id) {
   });
 }
 
-void Upstream::deliver(Time now, PeerId server, const wire::link::Message& message) {
-  if (const auto decoded =
-          transport::decode_to_access(message, servers_.at(server).agreed_offset)) {
-    policy_.receive(to_seconds(now), ServerId{server}, *decoded);
-  } else {
-    ++counters_["link_message_malformed"];
-  }
-}
-
 // Policy believes that a phase holds for good, so when the clocks have drifted apart each side is
 // told everything again. Otherwise a slow server's film would come later and later.
 void Upstream::clock_read(Time now, PeerId id, Seconds offset) {
@@ -87,15 +94,16 @@ void Upstream::clock_read(Time now, PeerId id, Seconds offset) {
   if (std::abs(offset - server.agreed_offset) <= kDriftTolerance) return;
   ++counters_["clock_corrections"];
   server.agreed_offset = offset;
-  std::vector<wire::link::Message> grants;
-  for (const auto& [feed_id, feed] : server.feeds) {
-    links_.send(id, transport::encode(feed.need, server.agreed_offset));
-    if (feed.granted) grants.push_back(*feed.granted);
+  for (const sharing::Position& position : std::views::values(server.positions)) {
+    links_.send(id, transport::encode(position, offset));
   }
-  for (const auto& [title, bands] : server.watched) {
-    links_.send(id, transport::encode(sharing::Watch{title, bands}, server.agreed_offset));
+  // Policy may answer each by changing its feeds.
+  std::vector<wire::link::Message> again;
+  for (const Feed& feed : std::views::values(server.feeds)) {
+    if (feed.granted) again.push_back(*feed.granted);
   }
-  for (const wire::link::Message& granted : grants) deliver(now, id, granted);
+  std::ranges::copy(std::views::values(server.news), std::back_inserter(again));
+  for (const wire::link::Message& each : again) message(now, id, each);
 }
 
 void Upstream::regroup(PeerId server, const wire::link::Membership& membership) {

@@ -32,20 +32,20 @@ class Upstream final : public transport::Links::Listener {
 
  private:
   struct Feed {
-    sharing::Amend need;                         // by our clock
-    std::optional<wire::link::Message> granted;  // by the server's
-    bool overdue = false;                        // it was not yet granted at the last review
+    std::optional<wire::link::Message> granted;
+    bool overdue = false;  // it was not yet granted at the last review
   };
-  // All that the two have agreed in terms of their clocks.
+  // All that the two have told each other in terms of their clocks.
   struct Server {
     Seconds agreed_offset = 0;
     std::map<FeedId, Feed> feeds;
-    std::map<TitleId, sharing::Bands> watched;
+    std::map<std::pair<TitleId, StreamId>, wire::link::Message> news;
+    std::map<std::pair<TitleId, ViewerId>, sharing::Position> positions;
     std::map<Address, int> joins;
     Time review_at{};
   };
 
-  void deliver(Time now, PeerId server, const wire::link::Message& message);
+  static void note(Server& server, const sharing::Position& position);
   void regroup(PeerId server, const wire::link::Membership& membership);
 
   transport::Links& links_;

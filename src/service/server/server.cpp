@@ -4,7 +4,6 @@
 
 #include "protocol/transport/link/links.h"
 #include "protocol/transport/link/messages.h"
-#include "protocol/transport/policy_clock.h"
 #include "protocol/transport/send/sender.h"
 #include "service/server/read_ahead.h"
 #include "service/server/witness.h"
@@ -16,6 +15,7 @@ namespace {
 using transport::Links;
 
 constexpr Duration kTidyEvery = std::chrono::milliseconds(100);
+constexpr Duration kReviewEvery = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -49,14 +49,13 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
   void advance(Time now) {
     links_.check_for_pause(now);
     if (now >= tidy_at_) tidy(now);
-    transport::catch_up(policy_, now);
+    if (now >= policy_.deadline()) policy_.advance(now);
     links_.advance(now);
     sender_.advance(now);
   }
 
   Time deadline() const {
-    return std::min(
-        {tidy_at_, transport::deadline_of(policy_), links_.deadline(), sender_.deadline()});
+    return std::min({tidy_at_, policy_.deadline(), links_.deadline(), sender_.deadline()});
   }
 
   void drain(Time now) {
@@ -82,23 +81,25 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
  private:
   void link_up(Time now, Links::PeerId node) override {
     sender_.add_receiver(node, links_.address_of(node), 0);
-    policy_.node_up(to_seconds(now), AccessId{node});
+    nodes_.insert(node);
+    policy_.node_up(now, AccessId{node});
   }
 
   void link_down(Time now, Links::PeerId node) override {
-    policy_.node_down(to_seconds(now), AccessId{node});
+    policy_.node_down(now, AccessId{node});
     sender_.remove_receiver(now, node);
+    nodes_.erase(node);
   }
 
   void message(Time now, Links::PeerId node, const wire::link::Message& message) override {
     if (message.has_membership_seen()) {
-      sender_.receiver(node).confirm(now, message.membership_seen());
+      sender_.receiver(node).confirm(message.membership_seen());
     } else if (message.has_viewing()) {
       testify(now, node, message.viewing());
     } else if (const auto decoded = transport::decode_to_server(message)) {
       const TitleId title{message.subscribe().title()};
-      if (message.has_subscribe() && holds(title)) customers_[title].insert(node);
-      policy_.receive(to_seconds(now), AccessId{node}, *decoded);
+      if (message.has_subscribe() && held(title) != nullptr) customers_[title].insert(node);
+      policy_.receive(now, AccessId{node}, *decoded);
     } else {
       ++counters_["link_message_malformed"];
     }
@@ -142,8 +143,8 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     links_.send(raw(node), transport::encode(message));
   }
 
-  bool holds(TitleId title) const override {
-    return !draining_ && directory_.find(title) != nullptr && shelf_.holds(title);
+  const Title* held(TitleId title) const override {
+    return !draining_ && shelf_.holds(title) ? directory_.find(title) : nullptr;
   }
 
   std::size_t copies_of(TitleId id) const override {
@@ -154,15 +155,23 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
   void tidy(Time now) {
     tidy_at_ = now + kTidyEvery;
     blocks_.drop_stale(now);
+    if (now >= review_at_) review_losses(now);
     std::erase_if(customers_, [this](const auto& entry) {
       const auto& [title, nodes] = entry;
-      if (holds(title)) return false;
+      if (held(title) != nullptr) return false;
       ++counters_["title_withdrawn"];
       wire::link::Message message;
       message.set_avoid_title(raw(title));
       for (const Links::PeerId node : nodes) links_.send(node, message);
       return true;
     });
+  }
+
+  void review_losses(Time now) {
+    review_at_ = now + kReviewEvery;
+    for (const Links::PeerId node : nodes_) {
+      policy_.set_repair_share(now, AccessId{node}, sender_.receiver(node).losses.repair_share());
+    }
   }
 
   const Directory& directory_;
@@ -174,11 +183,13 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
   sharing::ServerPolicy policy_;
   Witness witness_;
 
+  std::set<Links::PeerId> nodes_;  // that are up
   // The nodes that must be told if a title can no longer be sent.
   std::map<TitleId, std::set<Links::PeerId>> customers_;
   std::optional<Time> starts_at_;  // until then it answers no node
   bool draining_ = false;
   Time tidy_at_{};
+  Time review_at_{};
   std::uint64_t feedback_datagrams_ = 0;
 };
 
@@ -196,8 +207,8 @@ Time Server::deadline() const { return state_->deadline(); }
 void Server::drain(Time now) { state_->drain(now); }
 Status Server::status() const { return state_->status(); }
 
-std::vector<sharing::StreamNews> Server::streams_of(TitleId title, Time now) const {
-  return state_->policy().streams_of(title, to_seconds(now));
+std::vector<sharing::StreamView> Server::streams_of(TitleId title, Time now) const {
+  return state_->policy().streams_of(title, now);
 }
 
 }  // namespace kvod::server

@@ -7,7 +7,7 @@
 #include "film/media/shelf.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/network.h"
-#include "service/sharing/messages.h"
+#include "service/sharing/server_policy.h"
 
 namespace kvod::server {
 
@@ -50,7 +50,7 @@ class Server final : public wire::Endpoint {
   void drain(Time now);
 
   Status status() const;
-  std::vector<sharing::StreamNews> streams_of(TitleId title, Time now) const;
+  std::vector<sharing::StreamView> streams_of(TitleId title, Time now) const;
 
  private:
   class State;

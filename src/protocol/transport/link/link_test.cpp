@@ -212,32 +212,24 @@ RC_GTEST_PROP(Link, WhatIsHeardWhileUpHasNoHoles, (std::uint64_t seed)) {
 }
 
 TEST(LinkMessages, APhaseComesBackAsItWasSent) {
-  const sharing::Subscribe ask{FeedId{3}, TitleId{4}, StreamId{5}, {6, sharing::kForever}, 100};
+  const sharing::Subscribe ask{.feed = FeedId{3}, .blocks = BlockRange{6, 9}, .phase = Phase(100)};
   const auto at_server = std::get<sharing::Subscribe>(*decode_to_server(encode(ask, 40)));
-  EXPECT_EQ(at_server.phase, 60);
-  EXPECT_EQ(at_server.span, ask.span);
+  EXPECT_EQ(at_server.phase, Phase(60));
+  EXPECT_EQ(at_server.blocks, ask.blocks);
   const auto back = decode_to_access(encode(sharing::Granted{ask.feed, {}, at_server.phase}), 40);
-  EXPECT_EQ(std::get<sharing::Granted>(*back).phase, 100);
+  EXPECT_EQ(std::get<sharing::Granted>(*back).phase, Phase(100));
 }
 
-TEST(LinkMessages, BandsMoveWithTheClock) {
-  const sharing::Watch watch{TitleId{4}, {.mask = 0b100, .width = 10}};
-  const auto at_server = std::get<sharing::Watch>(*decode_to_server(encode(watch, 40)));
-  EXPECT_TRUE(at_server.bands.holds(25 - 40));
-  EXPECT_FALSE(at_server.bands.holds(25));
-}
-
-TEST(LinkMessages, AWatchWithoutBandsCoversTheWholeFilm) {
-  wire::link::Message message;
-  message.mutable_watch()->set_on(true);
-  EXPECT_EQ(std::get<sharing::Watch>(*decode_to_server(message)).bands.mask, sharing::Bands::kAll);
+TEST(LinkMessages, AViewerWhoHasGoneIsGoneByAnyClock) {
+  const auto gone = decode_to_server(encode(sharing::Position{.need = Phase::never()}, 40));
+  EXPECT_EQ(std::get<sharing::Position>(*gone).need, Phase::never());
 }
 
 TEST(LinkMessages, ImpossibleValuesAreRefused) {
-  EXPECT_FALSE(decode_to_server(encode(sharing::Watch{.bands = {.width = std::nan("")}}, 0)));
-  EXPECT_FALSE(decode_to_server(encode(sharing::Amend{.phase = std::nan("")}, 0)));
+  EXPECT_FALSE(decode_to_server(encode(sharing::Position{.room = std::nan("")}, 0)));
+  EXPECT_FALSE(decode_to_server(encode(sharing::Subscribe{.phase = Phase(std::nan(""))}, 0)));
   EXPECT_FALSE(decode_to_server(encode(sharing::Subscribe{.priority = sharing::Priority{9}}, 0)));
-  EXPECT_FALSE(decode_to_access(encode(sharing::Granted{.phase = sharing::kForever}), 0));
+  EXPECT_FALSE(decode_to_access(encode(sharing::Granted{.phase = Phase::already()}), 0));
   EXPECT_FALSE(decode_to_server(encode(sharing::Load{})));
 }
 

@@ -12,7 +12,7 @@ namespace kvod::transport {
 // Who goes first.
 enum class Tier : std::uint8_t {
   kStart,   // a lease that a viewer is waiting on
-  kLeased,  // first come, first served
+  kLeased,  // by how long the lease has had credit
   kSpare,   // by when the film will be shown
 };
 

@@ -3,10 +3,10 @@
 namespace kvod::transport {
 namespace {
 
-// Times normal speed. A group that its source has held up must win back its riders' lead.
+// Times normal speed. A group that has been held up must win back its riders' lead.
 constexpr double kUsualSpeed = 1.1;
 constexpr double kCatchUpSpeed = 1.7;
-constexpr Duration kBehind = std::chrono::milliseconds(250);
+constexpr Duration kBehind = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -52,9 +52,7 @@ Trains GroupFlow::take(Time now, std::size_t most) {
   // Film and parity have different payers, so they go in different trains.
   if (!film_->only_parity_left()) most = std::min(most, film_->block().count() - film_->sent());
   Trains trains = film_->cut(most);
-  if (hop_.to_boxes()) {
-    pace_at_ = std::max(pace_at_, now) + to_duration(bytes_of(trains) / load_->bytes_per_s);
-  }
+  if (hop_.to_boxes()) pace(now, bytes_of(trains));
   if (film_->left() == 0) backlog_.pop(now);
   return trains;
 }
@@ -69,9 +67,16 @@ void GroupFlow::begin_block(Time now) {
   film_->add_parity(parity);
   share_out(now, hearers, parity);
 
-  const bool behind = now > backlog_.course().due_at(block) + kBehind;
   const double with_parity = 1 + static_cast<double>(parity) / static_cast<double>(shape.packets());
-  load_->bytes_per_s = (behind ? kCatchUpSpeed : kUsualSpeed) * with_parity * hop_.stream_bytes();
+  normal_bytes_per_s_ = with_parity * hop_.stream_bytes();
+  scheduled_at_ = std::max(scheduled_at_, backlog_.course().due_at(block));
+}
+
+void GroupFlow::pace(Time now, double bytes) {
+  const bool behind = now > scheduled_at_ + kBehind;
+  load_->bytes_per_s = (behind ? kCatchUpSpeed : kUsualSpeed) * normal_bytes_per_s_;
+  scheduled_at_ += to_duration(bytes / (kUsualSpeed * normal_bytes_per_s_));
+  pace_at_ = std::max(pace_at_, now) + to_duration(bytes / load_->bytes_per_s);
 }
 
 // Each hearer whose own lease has credit pays its part of the parity into the group's.

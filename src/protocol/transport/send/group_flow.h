@@ -33,6 +33,7 @@ class GroupFlow final : public Flow {
 
  private:
   void begin_block(Time now);
+  void pace(Time now, double bytes);
   void share_out(Time now, const std::vector<Receiver*>& hearers, std::size_t parity);
 
   const Hop& hop_;
@@ -45,6 +46,8 @@ class GroupFlow final : public Flow {
   ParityLevel parity_;
   PlayLease play_;
   LeaseClock parity_lease_;
+  double normal_bytes_per_s_ = 0;  // with parity
+  Time scheduled_at_;              // when the next train would go if none had been held up
   Time pace_at_;
 };
 

@@ -3,8 +3,6 @@
 namespace kvod::transport {
 namespace {
 
-// A ride's last block may be a large one, and may have had to wait its turn.
-constexpr Duration kGrace = std::chrono::milliseconds(500);
 // In streams. Anything less would never pay for a packet, and would overflow the clock.
 constexpr double kLeastRate = 1e-6;
 
@@ -28,16 +26,14 @@ void LeaseClock::set_balance(Time now, double bytes) {
   paid_until_ = now - to_duration(bytes / rate_);
 }
 
-void PlayLease::grant(StreamId stream, Time until) {
-  if (const auto same = std::ranges::find(grants_, stream, &Grant::stream); same != grants_.end()) {
-    same->until = until;
-  } else {
-    grants_.push_back({stream, until});
-  }
+void PlayLease::grant(StreamId stream, Time until, Duration grace) {
+  auto same = std::ranges::find(grants_, stream, &Grant::stream);
+  if (same == grants_.end()) same = grants_.emplace(same);
+  *same = {stream, until, until + grace};
 }
 
 LeaseClock& PlayLease::clock(Time now) {
-  const auto lapsed = [now](const Grant& grant) { return grant.until <= now - kGrace; };
+  const auto lapsed = [now](const Grant& grant) { return grant.lapses <= now; };
   grants_.erase(std::remove_if(grants_.begin(), grants_.end(), lapsed), grants_.end());
   const auto running = [now](const Grant& grant) { return now < grant.until; };
   const auto streams = std::max<std::ptrdiff_t>(std::ranges::count_if(grants_, running), 1);

@@ -18,6 +18,7 @@ class LeaseClock {
   void set_rate(Time now, double streams);
   // From when it may pay for a train.
   Time credit_at() const { return rate_ > 0 ? paid_until_ : kNever; }
+  Time owed_since(Time now) const { return std::max(paid_until_, now - to_duration(kSavings)); }
   void charge(Time now, double bytes);
 
  private:
@@ -35,16 +36,21 @@ class LeaseClock {
 // time at once, to its group or to one rider, so no two flows spend it.
 class PlayLease {
  public:
+  // A ride's last block may be a large one, and may have had to wait its turn.
+  static constexpr Duration kGrace = std::chrono::milliseconds(500);
+
   explicit PlayLease(const Hop& hop) : clock_(hop) {}
 
-  void grant(StreamId stream, Time until);
-  void revoke(StreamId stream) { grant(stream, Time::min()); }
+  // For the `grace` after it, a grant counts only while no other is running.
+  void grant(StreamId stream, Time until, Duration grace = kGrace);
+  void revoke(StreamId stream) { grant(stream, Time::min(), {}); }
   LeaseClock& clock(Time now);
 
  private:
   struct Grant {
     StreamId stream;
     Time until;
+    Time lapses;
   };
 
   absl::InlinedVector<Grant, 2> grants_;

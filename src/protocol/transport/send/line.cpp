@@ -11,12 +11,13 @@ using namespace std::chrono_literals;
 // In packets. The queue holds 43. Trains that follow each other closely leave room for a tick.
 constexpr std::size_t kRestedTrain = 43;
 constexpr std::size_t kCloseTrain = 32;
-constexpr std::size_t kShortestTrain = 4;
+constexpr std::size_t kShortestTrain = 3;
 constexpr Duration kRest = 5ms;
-constexpr Seconds kLongestTrain = 0.02;
+constexpr Seconds kLongestTrain = 0.0105;
 
 // A switch goes on sending a group for 2 s after the box has left it, and the box is told late.
 constexpr Duration kLeaving = 2200ms;
+constexpr Duration kLastTrain = 20ms;  // of a group that has ended may still be in the queue
 constexpr std::size_t kMostGroups = 4;
 // What another node is taken to send to a box that has just come from it.
 constexpr std::size_t kForeignGroups = 2;
@@ -39,7 +40,7 @@ void Line::join(std::shared_ptr<const GroupLoad> group) {
 
 void Line::leave(Time now, const GroupLoad& group) {
   for (Heard& heard : heard_) {
-    if (heard.group.get() == &group) heard.until = now + kLeaving;
+    if (heard.group.get() == &group) heard.left_at = std::min(heard.left_at, now);
   }
 }
 
@@ -52,7 +53,7 @@ bool Line::has_room_for_group(Time now) {
 
 void Line::forget_silent(Time now) {
   std::erase_if(heard_, [now](const Heard& heard) {
-    return now >= heard.until || heard.group->bytes_per_s == 0;
+    return heard.left_at <= now - (heard.group->bytes_per_s > 0 ? kLeaving : kLastTrain);
   });
 }
 

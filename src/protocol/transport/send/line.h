@@ -19,7 +19,8 @@ struct GroupLoad {
 std::size_t longest_train(const Hop& hop);
 
 // Paces one box's private film, so that 64 KB of queue is enough for its line. Groups never wait
-// for a line, or one box could hold up a crowd, so private film leaves room for those that it hears.
+// for a line, or one box could hold up a crowd, so private film leaves room for those that it
+// hears.
 class Line {
  public:
   explicit Line(const Hop& hop) : hop_(hop) {}
@@ -39,7 +40,7 @@ class Line {
  private:
   struct Heard {
     std::shared_ptr<const GroupLoad> group;
-    Time until = kNever;
+    Time left_at = kNever;
   };
 
   void forget_silent(Time now);

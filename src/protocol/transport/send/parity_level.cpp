@@ -20,8 +20,7 @@ constexpr std::size_t kCalmRounds = 3;
 constexpr std::size_t kCalmRatio = 8;
 constexpr std::size_t kCrowd = 16;  // fewer riders say more about their own lines than the network
 
-// With any more, a usual block would not fit a box's line at once, and boxes would ask for the
-// second part while it waited. It mends a loss of about 30%.
+// With any more, a box's groups would leave too little of its line. It mends a loss of about 30%.
 std::size_t most_per_group(wire::Shape shape) {
   const std::size_t data = shape.packets() / parity_groups(shape);
   return std::max(2 + data / 2, data * 3 / 5);

@@ -6,7 +6,6 @@
 
 #include "base/core/random.h"
 #include "protocol/transport/parity.h"
-#include "protocol/transport/send/outlet.h"
 
 namespace kvod::transport {
 namespace {
@@ -67,10 +66,7 @@ TEST(ParityLevel, MeetsHeavyLossOnEveryLineWithParityThatStillFitsTheLine) {
   Crowd crowd{std::vector(100, 0.3)};
   crowd.play(40);
   EXPECT_LT(crowd.play(40).asks, 3);
-  const Hop plant{.kind = Hop::Kind::kPlant, .bitrate_kbps = 6000};
-  const Shipment shipment{{std::make_shared<wire::Block>(wire::BlockName(), kShape)},
-                          crowd.level.packets_for(kShape)};
-  EXPECT_EQ(plant.line_windows(shipment.wire_bytes()), 1);
+  EXPECT_LE(crowd.level.packets_for(kShape), kShape.packets() * 3 / 5);
 }
 
 TEST(ParityLevel, FallsAgainWhenTheLossStops) {

@@ -21,9 +21,9 @@ constexpr double kUsualLossWeight = 100;  // packets
 
 // Three standard deviations more than the expected loss, so that a start seldom needs a repair.
 std::size_t starting_parity(wire::Shape shape, const LossRecord& losses) {
-  const double loss = std::clamp(
-      (losses.asked + kUsualLoss * kUsualLossWeight) / (losses.film + kUsualLossWeight), kUsualLoss,
-      capacity::kMostRepairShare);
+  const double loss =
+      std::clamp((losses.asked + kUsualLoss * kUsualLossWeight) / (losses.film + kUsualLossWeight),
+                 kUsualLoss, capacity::kMostRepairShare);
   const std::size_t groups = parity_groups(shape);
   const double lost = loss * static_cast<double>(shape.packets()) / static_cast<double>(groups);
   return groups * static_cast<std::size_t>(std::ceil(lost + 3 * std::sqrt(lost)));
@@ -83,7 +83,8 @@ void PrivateFlow::choose_film(Time now, Bid& bid) {
       backlog->skip_to(due_until(course.timeline, *picture, now));
     }
     Shipment* shipment = backlog->front(now, depot_, rider_, bid.again);
-    if (shipment == nullptr || (film_ != nullptr && backlog_->first() <= backlog->first())) continue;
+    if (shipment == nullptr || (film_ != nullptr && backlog_->first() <= backlog->first()))
+      continue;
     backlog_ = backlog;
     film_ = shipment;
     bid.shown_at = course.shown_at(backlog->first(), picture);

@@ -34,7 +34,8 @@ void Scheduler::line_up(Time now, Flow& flow, const Bid& bid) {
   const bool leased = bid.ready && bid.tier != Tier::kSpare;
   timers_.set(flow, leased ? kNever : std::max(bid.again, now + Duration(1)));
   if (!bid.ready) return flow.place.unlink();
-  const Time rank = leased ? now : std::clamp(bid.shown_at, now, now + kFurthestShowing);
+  const Time rank =
+      leased ? bid.lease->owed_since(now) : std::clamp(bid.shown_at, now, now + kFurthestShowing);
   if (std::exchange(flow.place.tier, bid.tier) != bid.tier) flow.place.unlink();
   queues_[raw(bid.tier)].put_no_later(flow.place, rank);
 }

@@ -28,7 +28,9 @@ class Scheduler {
   Flow* next_in_line();
   void send(Time now, Flow& flow, const Bid& bid, std::size_t most);
   bool waits(Tier tier) const { return queues_[raw(tier)].next() != kNever; }
-  bool any_waits() const { return waits(Tier::kStart) || waits(Tier::kLeased) || waits(Tier::kSpare); }
+  bool any_waits() const {
+    return waits(Tier::kStart) || waits(Tier::kLeased) || waits(Tier::kSpare);
+  }
 
   Outlet outlet_;
   TimerWheel<Flow> timers_;

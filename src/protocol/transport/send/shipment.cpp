@@ -25,7 +25,9 @@ Trains Shipment::cut(std::size_t most) {
   if (const std::size_t own_until = std::min(until, own()); sent_ < own_until) {
     trains.push_back(packets_.empty()
                          ? run_of(block_, purpose_, sent_, own_until - sent_)
-                         : wire::Train{block_, purpose_, {packets_.begin() + sent_, packets_.begin() + own_until}});
+                         : wire::Train{block_,
+                                       purpose_,
+                                       {packets_.begin() + sent_, packets_.begin() + own_until}});
     sent_ = own_until;
   }
   if (sent_ < until) {

@@ -41,7 +41,7 @@ bool Stream::ride(Time now, sharing::RiderId rider, PrivateFlow& flow, const Blo
   // The stream runs from now on, and not only once its next block falls due.
   if (now >= leased_until_ && ride.wanted.contains(head_)) {
     payee_ = &ride;
-    flow.play_lease().grant(course_.stream, leased_until_ = course_.due_at(head_));
+    flow.play_lease().grant(course_.stream, leased_until_ = course_.due_at(head_), {});
   }
   around_.scheduler.wake(flow);
   return is_new;
@@ -89,10 +89,13 @@ Stream::Outcome Stream::advance(Time now) {
     }
   }
   const BlockIndex next = next_wanted();
-  running_ = next == head_;
+  running_ = next != kLastBlock && course_.due_at(next - 1) <= now + kTick;
   if (next != kLastBlock) {
     course_.purpose = reaches_end ? wire::Purpose::kService : wire::Purpose::kInteraction;
-    outcome.again = course_.due_at(std::max(head_, next - coming().size()));
+    const BlockIndex unnoticed = coming(now).until;
+    outcome.again = std::min(course_.due_at(next), unnoticed < course_.timeline.blocks()
+                                                       ? notice_at(std::max(next, unnoticed))
+                                                       : kNever);
   }
   if (draining && !running_) outcome.again = std::min(outcome.again, now + kDrainPoll);
   return outcome;
@@ -107,9 +110,16 @@ BlockIndex Stream::next_wanted() const {
   return next;
 }
 
-BlockRange Stream::coming() const {
+// When a block is near enough for the source to be told of it, and for its riders to join.
+Time Stream::notice_at(BlockIndex block) const {
   const double blocks = std::ceil(kNotice / course_.timeline.block_length());
-  return {head_, head_ + std::max(2, static_cast<BlockIndex>(blocks))};
+  return course_.due_at(block - std::max(2, static_cast<BlockIndex>(blocks)));
+}
+
+BlockRange Stream::coming(Time now) const {
+  BlockRange blocks{head_, head_};
+  while (blocks.until < course_.timeline.blocks() && notice_at(blocks.until) <= now) ++blocks.until;
+  return blocks;
 }
 
 void Stream::release_due(Time now) {
@@ -126,9 +136,12 @@ void Stream::release(Time now, BlockIndex block) {
   const auto hears = [&](const Ride& ride) {
     return ride.wanted.contains(block) && ride.hears_group(now);
   };
-  const bool shared = std::ranges::distance(values(rides_) | std::views::filter(hears) |
-                                            std::views::take(2)) == 2;
-  const auto claim = [&](const Ride& ride) { return std::pair(hears(ride), &ride == payee_); };
+  const bool shared =
+      std::ranges::distance(values(rides_) | std::views::filter(hears) | std::views::take(2)) == 2;
+  const auto claim = [&](const Ride& ride) {
+    const Receiver& receiver = ride.flow.receiver();
+    return std::tuple(hears(ride), receiver.has_seen(receiver.version()), &ride == payee_);
+  };
   Ride* payee = nullptr;
   for (Ride& ride : values(rides_)) {
     if (shared && hears(ride)) {
@@ -158,7 +171,8 @@ bool Stream::awaits_crowd(Time now) const {
 }
 
 void Stream::look_ahead(Time now) {
-  for (BlockIndex block = std::max(head_, expected_until_); block < coming().until; ++block) {
+  const BlockIndex until = coming(now).until;
+  for (BlockIndex block = std::max(head_, expected_until_); block < until; ++block) {
     const auto wants = [block](const Ride& ride) { return ride.wanted.contains(block); };
     if (std::ranges::none_of(values(rides_), wants)) continue;
     around_.depot.source.expect(now, course_.name_of(block));
@@ -168,7 +182,7 @@ void Stream::look_ahead(Time now) {
 
 // Only those who are about to want a block are in the group, and only if there are several.
 void Stream::regroup(Time now) {
-  const BlockRange soon = coming();
+  const BlockRange soon = coming(now);
   const auto nears = [soon](const Ride& ride) { return ride.wanted.intersects(soon); };
   const bool shared = std::ranges::count_if(values(rides_), nears) >= 2 && form_group();
   if (!group_) return;
@@ -193,9 +207,9 @@ bool Stream::form_group() {
     ++around_.depot.counters["groups_exhausted"];
     return false;
   }
-  group_ = std::make_unique<GroupFlow>(around_.hop, around_.depot, course_, *address,
-                                       around_.experience,
-                                       std::bind_front(&Stream::hearers_of, this));
+  group_ =
+      std::make_unique<GroupFlow>(around_.hop, around_.depot, course_, *address, around_.experience,
+                                  std::bind_front(&Stream::hearers_of, this));
   return true;
 }
 
@@ -232,7 +246,8 @@ std::vector<Receiver*> Stream::hearers_of(BlockIndex block) const {
 bool Stream::hear_ask(Time now, sharing::RiderId rider, BlockIndex block, PacketList& packets) {
   const Ride& ride = rides_.at(rider);
   if (!group_ || !ride.multicast.contains(block)) {
-    const bool held_back = block >= head_ && ride.wanted.contains(block) && course_.due_at(block) <= now;
+    const bool held_back =
+        block >= head_ && ride.wanted.contains(block) && course_.due_at(block) <= now;
     return !held_back && ride.backlog.trim(now, block, packets);
   }
   if (!group_->backlog().trim(now, block, packets)) return false;

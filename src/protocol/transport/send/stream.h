@@ -75,7 +75,8 @@ class Stream : public Timer {
 
   void set_wanted(Ride& ride, const BlockSet& blocks) const;
   BlockIndex next_wanted() const;
-  BlockRange coming() const;
+  Time notice_at(BlockIndex block) const;
+  BlockRange coming(Time now) const;
   void release_due(Time now);
   void release(Time now, BlockIndex block);
   bool awaits_crowd(Time now) const;
