@@ -1,10 +1,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <list>
 #include <map>
 
+#include "base/io/interfaces.h"
 #include "base/io/joiner.h"
 #include "base/io/receive_workers.h"
 #include "base/io/receiver.h"
@@ -14,74 +16,76 @@
 #include "service/relay/overlay.h"
 
 // What udp.cpp and port.cpp share. A datagram is read from its socket, offered to each port that
-// hears that socket, struck or delayed by the port's line if it has one, and then delivered.
+// hears that socket, lost or delayed by the port's inlet if it has one, and then delivered.
 namespace kvod::io {
 
 class Udp::State {
  public:
-  struct HeldDatagram {
-    Lanes lanes;
-    Address to;
-    Bytes bytes;
-  };
-
   State(Loop& loop, UdpOptions options);
 
   void open_overlay(Udp& udp);
-  std::optional<relay::Detour> detour(Address to);
-  void send(const Lanes& lanes, Address to, ByteView datagram);
+  void send(SendSockets& sockets, Address to, ByteView datagram);
+  void send(std::shared_ptr<SendSockets> sockets, Address to, wire::Train train);
   void read_unicast(Time now, Socket& socket, Port::State& port);
-  void join(Channel channel, Port::State& port, Time heard_from);
+  void join(Channel channel, Port::State& port);
   void leave(Address group, Port::State& port);
   void forget(Port::State& port);
   UdpCounters counters();
+  std::vector<Address> silent_relays() const;
 
   Loop& loop;
   const UdpOptions options;
+  Refusals join_failures;
   const std::unique_ptr<Joiner> joiner;  // outlives the groups' sockets
   Receiver receiver;
   ReceiveWorkers receive_workers;
   Sender sender;
-  Schedule<HeldDatagram> leaving;
   std::optional<Time> delivery_arrived;  // of the one in hand, whose cargo arrived with it
 
  private:
   struct Group {
+    std::uint32_t own_ip = 0;
+    // Where it is joined, or is about to be. kNone once the kernel has refused.
+    std::shared_ptr<std::atomic<int>> interface;
     std::shared_ptr<Socket> socket;
     std::optional<Watch> watch;
-    std::optional<ReceiveWorkers::Loan> loan;         // in place of those two
-    absl::flat_hash_map<Port::State*, Time> members;  // and from when each hears it
+    std::optional<ReceiveWorkers::Loan> loan;  // in place of those two
+    absl::flat_hash_set<Port::State*> members;
+    Address address;
     Bytes last_beacon;
   };
 
-  std::shared_ptr<Socket> open_member(Channel channel, std::uint32_t own_ip);
-  void listen(Channel channel, Group& group, std::uint32_t own_ip);
+  std::optional<relay::Detour> route(SendSockets& sockets, Address to);
+  std::shared_ptr<Socket> open_member(Channel channel, Group& group);
+  void listen(Channel channel, Group& group);
+  void mend_memberships(Time now);
   void read_group(Time now, Group& group);
-  static void offer(Time now, Group& group, std::span<const ParcelRef> parcels);
+  void offer(Time now, Group& group, std::span<const ParcelRef> parcels);
 
+  Interfaces interfaces_;
+  Timer mend_timer_;
   std::map<Channel, Group> groups_;
   std::vector<ParcelRef> parcels_;
-  std::uint64_t join_failures_ = 0;
+  std::uint64_t group_reads_ = 0;
   std::optional<relay::Overlay> overlay_;
   std::optional<Port> overlay_port_;
 };
 
 class Port::State {
  public:
-  State(Udp::State& udp, Address address, Emulation emulation);
+  State(Udp::State& udp, Address address);
 
-  void offer(Time now, const ParcelRef& parcel);
-  void offer(Time now, const Haul& haul);
-  void offer_repeat(Time now, const ParcelRef& beacon);
+  void offer(Time now, const ParcelRef& parcel, std::optional<Address> group = {});
+  void offer(Time now, const Haul& haul, std::optional<Address> group = {});
+  void offer_repeat(Time now, const ParcelRef& beacon, Address group);
   void deliver_due(Time now) { arriving_.release_due(now); }
-  void send(Address to, ByteView datagram);
-  void send(Address to, wire::Train train);
   void refresh();
 
   Udp::State& udp;
-  Emulation emulation;
+  wire::Inlet* inlet = nullptr;
   const Lanes lanes;
   const Address address;
+  const std::shared_ptr<SendSockets> send_sockets;
   wire::Endpoint* endpoint = nullptr;
   Timer timer;
   bool among_many = false;
@@ -97,16 +101,15 @@ class Port::State {
   struct Repeat {
     Time entered;
     ParcelRef beacon;
+    Address group;
   };
   static constexpr std::size_t kMostRepeats = 10;
 
   void wake(Time now);
   void hand_over_repeats(Time now);
-  bool hears(Address from) const;
-  line::Arrivals carry(Time entered, Address from, std::size_t count);
-  void enter_line(Time entered, Delivery delivery, std::size_t count);
+  wire::Arrivals admit(const wire::Inlet::Offer& offer);
+  void enter(wire::Inlet::Offer offer, Delivery delivery);
   void deliver(Time now, const Delivery& delivery);
-  bool strike_shared(wire::Train& train);
 
   // Each port has its own, so that one box takes a whole block while it is in the cache, and leaves
   // that memory to the next. In one queue a crowd would all take each train before any had the
