@@ -87,6 +87,7 @@ class Seat {
   Seat(const Audience& audience, SeatIndex index);
 
   const Visit& visit() const { return visit_; }
+  const AudienceSpec& spec() const { return audience_->scenario_.audiences[group_]; }
   Seconds due() const;
   Action take(Seconds now);
 
@@ -97,7 +98,6 @@ class Seat {
  private:
   enum class State : std::uint8_t { kArriving, kWaiting, kWatching, kInControl, kEmpty };
 
-  const AudienceSpec& spec() const { return audience_->scenario_.audiences[group_]; }
   const Timeline& timeline() const { return audience_->catalog_[visit_.title].timeline; }
   Seconds film_length() const { return timeline().length(); }
   Seconds clamp_to_film(Seconds position) const;

@@ -4,35 +4,34 @@
 
 namespace kvod::lab::plan {
 
-using sharing::Span;
-
-void BoxContents::take_stock(const sharing::ViewerView& view, Seconds budget,
-                             const Timeline& blocks) {
-  const auto whole = [&](Seconds position) { return blocks.start_of(blocks.block_from(position)); };
-  const Span ahead{whole(view.sent_ahead.from), whole(view.sent_ahead.until)};
-  const Seconds until = whole(view.sent_until);
-  const Seconds oldest = until + ahead.length() + blocks.block_length() - budget;
-  runs_ = {Span{std::min(view.position, std::max(unbroken_from_, oldest)), until}, ahead};
+void BoxContents::take_stock(const sharing::ViewerView& view, Seconds memory,
+                             const Timeline& timeline) {
+  const BlockIndex showing = timeline.block_of(timeline.frame_at(view.position));
+  const BlockIndex ahead = (view.sent & BlockRange{showing, kLastBlock}).size();
+  const auto behind = static_cast<BlockIndex>(memory / timeline.block_length()) - 1 - ahead;
+  held_ = view.sent &
+          BlockRange{std::min(showing, std::max(unbroken_from_, showing - behind)), kLastBlock};
 }
 
-void BoxContents::describe(sharing::Control& control, Seconds budget,
-                           const Timeline& blocks) const {
-  for (const Span& run : runs_) {
-    if (run.empty() || run.until <= control.position) continue;
-    if (run.from > control.position + blocks.block_length() / 100) {
-      // The box needs room for its lead while the hole before this run is filled.
-      const Seconds room = budget - sharing::kLead - 3 * blocks.block_length();
-      control.kept = {std::max(run.from, run.until - room), run.until};
-      return;
-    }
-    control.in_hand_until = run.until;
+BlockSet BoxContents::in_hand(BlockIndex from, Seconds memory, const Timeline& timeline) const {
+  const BlockIndex hole = held_.first_absent(from);
+  BlockSet blocks = BlockRange{from, hole};
+  // The box needs room for its lead while the hole before a later run is filled.
+  const BlockIndex room =
+      static_cast<BlockIndex>((memory - sharing::kLead) / timeline.block_length()) - 3;
+  const BlockIndex later = held_.first_present(hole);
+  constexpr double kKeptReach = 3;
+  if (later != kLastBlock && (later - from) * timeline.block_length() <= kKeptReach * memory) {
+    const BlockIndex until = held_.first_absent(later);
+    blocks.insert({std::max(later, until - room + (hole - from)), until});
   }
+  return blocks;
 }
 
-void BoxContents::play_from(Seconds position) {
-  const auto* const run = std::ranges::find_if(
-      runs_, [&](const Span& held) { return held.from <= position && position < held.until; });
-  unbroken_from_ = run != runs_.end() ? run->from : position;
+void BoxContents::play_from(BlockIndex block) {
+  const auto run =
+      std::ranges::find_if(held_, [&](BlockRange held) { return held.contains(block); });
+  unbroken_from_ = run != held_.end() ? run->from : block;
 }
 
 }  // namespace kvod::lab::plan

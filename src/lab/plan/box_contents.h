@@ -1,22 +1,22 @@
 #pragma once
 
-#include <array>
-
+#include "base/core/title.h"
 #include "service/sharing/access_policy.h"
 
 namespace kvod::lab::plan {
 
-// The film that a box holds: all that it was sent ahead, and behind the picture as much as fits.
+// The film that a box would hold: all that it has been sent ahead of its picture, and as much of
+// what it has shown as there is room for.
 class BoxContents {
  public:
-  void take_stock(const sharing::ViewerView& view, Seconds budget, const Timeline& blocks);
-  // Fills in what the box has for the control's position.
-  void describe(sharing::Control& control, Seconds budget, const Timeline& blocks) const;
-  void play_from(Seconds position);
+  void take_stock(const sharing::ViewerView& view, Seconds memory, const Timeline& timeline);
+  // What the box would claim to have for a control that goes to this block.
+  BlockSet in_hand(BlockIndex from, Seconds memory, const Timeline& timeline) const;
+  void play_from(BlockIndex block);
 
  private:
-  std::array<sharing::Span, 2> runs_;
-  Seconds unbroken_from_ = 0;
+  BlockSet held_;
+  BlockIndex unbroken_from_ = 0;
 };
 
 }  // namespace kvod::lab::plan

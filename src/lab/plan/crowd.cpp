@@ -5,9 +5,10 @@
 
 namespace kvod::lab::plan {
 
-using sharing::kForever;
 using sharing::Mode;
 using sharing::Standing;
+
+constexpr Seconds kKeepAliveEvery = 2;
 
 Crowd::Crowd(const Audience& audience, Report& report)
     : audience_(audience),
@@ -58,9 +59,10 @@ void Crowd::set_timer(Viewer& viewer) {
 }
 
 void Crowd::hear(const Answer& answer) {
-  agenda_.push({answer.at, raw(answer.viewer) - 1,
-                answer.granted ? Event::Kind::kGranted : Event::Kind::kRefused, answer.node,
-                answer.granted.value_or(0)});
+  const auto kind = answer.kind == Answer::Kind::kGranted   ? Event::Kind::kGranted
+                    : answer.kind == Answer::Kind::kRefused ? Event::Kind::kRefused
+                                                            : Event::Kind::kCrowdedOut;
+  agenda_.push({answer.at, raw(answer.viewer) - 1, kind, answer.node, answer.command});
 }
 
 void Crowd::advance(Nodes& nodes) {
@@ -79,6 +81,11 @@ void Crowd::advance(Nodes& nodes) {
     case Event::Kind::kRefused:
       on_refused(viewer, event);
       break;
+    case Event::Kind::kCrowdedOut:
+      on_crowded_out(nodes, viewer, event);
+      break;
+    case Event::Kind::kKeepAlive:
+      return keep_alive(nodes, viewer, event);
     case Event::Kind::kGoHome:
       go_home(nodes, viewer, now);
       break;
@@ -124,13 +131,40 @@ void Crowd::act(Nodes& nodes, Viewer& viewer, Seconds now) {
   }
 }
 
-int Crowd::live_node(const Nodes& nodes, const Viewer& viewer) {
-  const int count = audience_.scenario().cluster.access_nodes;
-  int node = viewer.seat.visit().home;
-  for (int tries = 0; tries < 20 * count && !nodes.is_up({Role::kAccess, node}); ++tries) {
-    node = static_cast<int>(random_.below(count));
-  }
-  return node;
+// Its home if that will do, or else any other node of its hub that is up.
+int Crowd::live_node(const Nodes& nodes, const Viewer& viewer, int but) {
+  const int home = viewer.seat.visit().home;
+  const auto unfit = [&](int node) { return node == but || !nodes.is_up({Role::kAccess, node}); };
+  if (but < 0 && !unfit(home)) return home;
+  std::vector<int> hub = nodes.hub_of(home);
+  std::erase_if(hub, unfit);
+  return hub.empty() ? (but < 0 ? home : but) : hub[random_.below(hub.size())];
+}
+
+Seconds Crowd::memory_of(const Viewer& viewer) const {
+  return audience_.scenario().box_buffer_of(viewer.seat.spec());
+}
+
+sharing::Box Crowd::box_of(const Viewer& viewer, int node, Seconds now) const {
+  const line::Impairment& line = viewer.seat.spec().plant;
+  const double loss = line.loss + line.shared_loss;
+  const double packets = (now - viewer.known_since) * plant_.packets_per_s();
+  return {.buffer = memory_of(viewer),
+          .hears_groups = line.multicast,
+          .at_home = node == viewer.seat.visit().home,
+          .repair_share = capacity::repair_share(packets * loss / (1 - loss), packets)};
+}
+
+// A real box speaks every two seconds, but what is known of its line soon stops changing.
+void Crowd::keep_alive(Nodes& nodes, Viewer& viewer, const Event& event) {
+  constexpr Seconds kWellKnown = 600;
+  if (event.number != viewer.stay || viewer.node < 0) return;
+  nodes.tell(event.node, event.at,
+             [id = id_of(viewer), box = box_of(viewer, event.node, event.at)](
+                 auto& policy, Time at) { policy.describe(at, id, box); });
+  const Seconds known_for = event.at - viewer.known_since;
+  if (known_for > kWellKnown) return;
+  agenda_.push({event.at + known_for, event.seat, event.kind, event.node, event.number});
 }
 
 void Crowd::open(Nodes& nodes, Viewer& viewer, Seconds position, Standing standing, Seconds now) {
@@ -157,7 +191,7 @@ void Crowd::command(Nodes& nodes, Viewer& viewer, Motion motion, Seconds now) {
     waiting_.emplace(now, &viewer);
   }
   nodes.tell(viewer.node, now,
-             [id = id_of(viewer), control = ask_for(viewer, motion)](auto& policy, Seconds at) {
+             [id = id_of(viewer), control = ask_for(viewer, motion)](auto& policy, Time at) {
                policy.control(at, id, control);
              });
 }
@@ -173,29 +207,38 @@ void Crowd::close(Nodes& nodes, Viewer& viewer, Seconds now) {
 
 void Crowd::tell_open(Nodes& nodes, Viewer& viewer, int node, Standing standing,
                       const Motion& motion, Seconds now) {
-  nodes.tell(
-      node, now,
-      [id = id_of(viewer), &title = title_of(viewer), standing, control = ask_for(viewer, motion)](
-          auto& policy, Seconds at) { policy.open(at, id, title, standing, control); });
+  // A box that has rebooted takes over its session, and with it what is known of its line.
+  if (std::exchange(viewer.known_at, node) != node || standing == Standing::kNewcomer)
+    viewer.known_since = now;
+  agenda_.push({now + kKeepAliveEvery, raw(id_of(viewer)) - 1, Event::Kind::kKeepAlive, node,
+                ++viewer.stay});
+  nodes.tell(node, now,
+             [id = id_of(viewer), &title = title_of(viewer), box = box_of(viewer, node, now),
+              standing, control = ask_for(viewer, motion)](auto& policy, Time at) {
+               policy.open(at, id, title, standing, box, control);
+             });
 }
 
 void Crowd::tell_close(Nodes& nodes, const Viewer& viewer, int node, Seconds now) {
-  nodes.tell(node, now, [id = id_of(viewer)](auto& policy, Seconds at) { policy.close(at, id); });
+  nodes.tell(node, now, [id = id_of(viewer)](auto& policy, Time at) { policy.close(at, id); });
 }
 
 sharing::Control Crowd::ask_for(Viewer& viewer, const Motion& motion) {
-  sharing::Control control{++viewer.command, motion.mode, motion.position};
-  viewer.box.describe(control, audience_.scenario().cluster.box_buffer, title_of(viewer).timeline);
-  viewer.in_hand = std::max(0.0, control.in_hand_until - control.position);
+  const Timeline& timeline = title_of(viewer).timeline;
+  const FrameIndex frame = std::min(timeline.frame_at(motion.position), timeline.frames - 1);
+  const BlockIndex block = timeline.block_of(frame);
+  sharing::Control control{++viewer.command, motion.mode, frame,
+                           viewer.box.in_hand(block, memory_of(viewer), timeline)};
+  viewer.in_hand =
+      std::max(0.0, timeline.start_of(control.in_hand.first_absent(block)) - motion.position);
   return control;
 }
 
 void Crowd::take_stock(const Nodes& nodes, Viewer& viewer, Seconds now) {
   if (viewer.motion.mode != Mode::kPlay) return;
-  const auto view = nodes.access(viewer.node).view(id_of(viewer), now);
+  const auto view = nodes.access(viewer.node).view(id_of(viewer), to_time(now));
   if (view && view->mode == Mode::kPlay) {
-    viewer.box.take_stock(*view, audience_.scenario().cluster.box_buffer,
-                          title_of(viewer).timeline);
+    viewer.box.take_stock(*view, memory_of(viewer), title_of(viewer).timeline);
   }
 }
 

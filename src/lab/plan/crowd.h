@@ -10,12 +10,14 @@
 
 namespace kvod::lab::plan {
 
+inline constexpr Seconds kForever = std::numeric_limits<Seconds>::infinity();
+
 // The audience without boxes: each viewer is a position, and the spans of film that its box holds.
 class Crowd {
  public:
   Crowd(const Audience& audience, Report& report);
 
-  Seconds deadline() const { return agenda_.empty() ? sharing::kForever : agenda_.top().at; }
+  Seconds deadline() const { return agenda_.empty() ? kForever : agenda_.top().at; }
   void advance(Nodes& nodes);
   void sample(Seconds now);
   void finish(Nodes& nodes, Seconds now);
@@ -48,17 +50,20 @@ class Crowd {
     bool opening = false;
     Seconds in_hand = 0;  // of the wanted position
     BoxContents box;
+    std::uint32_t stay = 0;  // counts its arrivals at a node
+    int known_at = -1;       // the node that knows its line, and since when
+    Seconds known_since = 0;
     std::optional<ServerId> scan_server;
     std::optional<Seconds> scan_since;
   };
 
   struct Event {
-    enum class Kind : std::uint8_t { kTimer, kGranted, kRefused, kGoHome };
+    enum class Kind : std::uint8_t { kTimer, kGranted, kRefused, kCrowdedOut, kGoHome, kKeepAlive };
     Seconds at;
     SeatIndex seat;
     Kind kind;
     int node;
-    std::uint32_t number;  // the timer's turn, or the command
+    std::uint32_t number;  // the timer's turn, the command, or the stay
 
     bool operator>(const Event& other) const {
       return std::tie(at, seat, kind, number) >
@@ -81,6 +86,10 @@ class Crowd {
   void stay_away(Nodes& nodes, Viewer& viewer, Seconds now);
   void plan_return(const Viewer& viewer, Seconds now);
   void on_granted(Nodes& nodes, Viewer& viewer, const Event& event);
+  void on_crowded_out(Nodes& nodes, Viewer& viewer, const Event& event);
+  void keep_alive(Nodes& nodes, Viewer& viewer, const Event& event);
+  sharing::Box box_of(const Viewer& viewer, int node, Seconds now) const;
+  Seconds memory_of(const Viewer& viewer) const;
   void on_refused(Viewer& viewer, const Event& event);
   void tell_open(Nodes& nodes, Viewer& viewer, int node, sharing::Standing standing,
                  const Motion& motion, Seconds now);
@@ -91,7 +100,7 @@ class Crowd {
   bool jumps_the_queue(const Nodes& nodes, const Viewer& newcomer, Seconds now) const;
   void end_wait(Viewer& viewer, Seconds until);
   void end_scan(Nodes& nodes, Viewer& viewer, Seconds now);
-  int live_node(const Nodes& nodes, const Viewer& viewer);
+  int live_node(const Nodes& nodes, const Viewer& viewer, int but = -1);
   void set_timer(Viewer& viewer);
 
   const Audience& audience_;

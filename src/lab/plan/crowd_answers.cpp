@@ -11,7 +11,7 @@ namespace {
 using sharing::Mode;
 using sharing::Standing;
 
-constexpr Seconds kBlockEvery = 0.101;   // in a burst, on a box's line
+constexpr Seconds kForecastMargin = 0.02;
 constexpr Seconds kReadTime = 0.003;     // for a server to read and send a block
 constexpr Seconds kLongestFairWait = 5;  // a newcomer admitted past this counts as a refusal
 constexpr double kNearlyFull = 0.9;
@@ -26,9 +26,10 @@ void Crowd::on_granted(Nodes& nodes, Viewer& viewer, const Event& event) {
     tell_close(nodes, viewer, viewer.node, now);
     viewer.going_home = false;
     viewer.node = event.node;
+    report_.tally.moves += std::uint64_t{report_.tally.measures(now)};
   }
   if (event.node != viewer.node) return;
-  const auto view = nodes.access(viewer.node).view(id_of(viewer), now);
+  const auto view = nodes.access(viewer.node).view(id_of(viewer), to_time(now));
   end_scan(nodes, viewer, now);
   if (viewer.wanted) {
     viewer.motion = *viewer.wanted;
@@ -38,7 +39,10 @@ void Crowd::on_granted(Nodes& nodes, Viewer& viewer, const Event& event) {
     const Seconds granted_at =
         prompt ? viewer.asked_at + core_.message_time(random_) + core_.message_time(random_) : now;
     end_wait(viewer, granted_at + time_to_picture(nodes, viewer, now));
-    if (viewer.motion.mode == Mode::kPlay) viewer.box.play_from(viewer.motion.position);
+    if (viewer.motion.mode == Mode::kPlay) {
+      const Timeline& timeline = title_of(viewer).timeline;
+      viewer.box.play_from(timeline.block_of(timeline.frame_at(viewer.motion.position)));
+    }
   }
   if (viewer.motion.mode == Mode::kScan && view) {
     viewer.scan_server = view->server;
@@ -59,8 +63,7 @@ void Crowd::on_granted(Nodes& nodes, Viewer& viewer, const Event& event) {
 
 // Whether a command has long been waiting for the newcomer's servers, or for its nearly full node.
 bool Crowd::jumps_the_queue(const Nodes& nodes, const Viewer& newcomer, Seconds now) const {
-  const auto reserved =
-      static_cast<double>(nodes.access(newcomer.node).figures(now).reserved_streams);
+  const double reserved = nodes.access(newcomer.node).figures(to_time(now)).reserved_streams;
   const bool node_full = reserved > kNearlyFull * audience_.scenario().cluster.access_streams;
   return std::any_of(waiting_.begin(), waiting_.lower_bound({now - kLongestFairWait, nullptr}),
                      [&](const auto& command) {
@@ -89,6 +92,21 @@ void Crowd::on_refused(Viewer& viewer, const Event& event) {
   viewer.seat.refused(event.at);
 }
 
+void Crowd::on_crowded_out(Nodes& nodes, Viewer& viewer, const Event& event) {
+  if (event.node != viewer.node) return;
+  const int refuge = live_node(nodes, viewer, event.node);
+  if (refuge == event.node) return;
+  stay_away(nodes, viewer, event.at);
+  take_stock(nodes, viewer, event.at);
+  end_scan(nodes, viewer, event.at);
+  tell_close(nodes, viewer, event.node, event.at);
+  viewer.node = refuge;
+  report_.tally.moves += std::uint64_t{report_.tally.measures(event.at)};
+  move(nodes, viewer, refuge, viewer.admitted ? Standing::kAdmitted : Standing::kRebooted,
+       event.at);
+  plan_return(viewer, event.at);
+}
+
 // All of the path that policy does not see: the command's way up, and the first film's way down.
 Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) {
   const auto round_trip = [&] {
@@ -104,19 +122,20 @@ Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) 
     return round_trip() + plant_.message_time(random_) + core_.message_time(random_) +
            from_server(plant_.scan_streams() / 2);
   }
-  if (viewer.in_hand >= box::kCushion) return greeting + round_trip();
+  if (viewer.in_hand > 0) return greeting + round_trip();
 
   const bool asked_a_server = now > viewer.asked_at;
   Seconds queued = nodes.queue_burst({Role::kAccess, viewer.node}, sharing::kLead, now);
-  if (const auto view = nodes.access(viewer.node).view(id_of(viewer), now);
+  if (const auto view = nodes.access(viewer.node).view(id_of(viewer), to_time(now));
       asked_a_server && view && view->server) {
     const NodeName server{Role::kServer, static_cast<int>(raw(*view->server))};
     queued = std::max(queued, nodes.queue_burst(server, sharing::kLead, now));
   }
-  Seconds film = from_server(1);
-  if (block - std::fmod(viewer.motion.position, block) < box::kCushion) {
-    film = std::max(film, kBlockEvery + from_server(1));
-  }
+  // The picture starts once its block is whole, and the next is forecast to come in time.
+  const Seconds on_the_line = block / sharing::kLineStreams;
+  const Seconds left = block - std::fmod(viewer.motion.position, block);
+  const Seconds film =
+      from_server(1) + on_the_line + std::max(0.0, on_the_line + kForecastMargin - left);
   return greeting + plant_.message_time(random_) + queued + film;
 }
 
@@ -146,6 +165,7 @@ void Crowd::evacuate(Nodes& nodes, int node, Seconds now) {
     take_stock(nodes, viewer, now);
     end_scan(nodes, viewer, now);
     viewer.node = refuge;
+    report_.tally.moves += std::uint64_t{report_.tally.measures(now)};
     move(nodes, viewer, refuge,
          viewer.admitted || !viewer.newcomer ? Standing::kAdmitted : Standing::kNewcomer, now);
   }
@@ -173,7 +193,7 @@ void Crowd::go_home(Nodes& nodes, Viewer& viewer, Seconds now) {
   if (viewer.node < 0 || !nodes.is_up({Role::kAccess, home}) || viewer.going_home) return;
   // Where no other node could take it, the box has waited for its own to come back.
   if (viewer.node == home) {
-    if (!nodes.access(home).view(id_of(viewer), now)) {
+    if (!nodes.access(home).view(id_of(viewer), to_time(now))) {
       move(nodes, viewer, home, Standing::kAdmitted, now);
     }
     return;

@@ -7,7 +7,6 @@
 namespace kvod::lab::plan {
 
 using sharing::RiderId;
-using sharing::Span;
 
 void Flow::add(Seconds from, Seconds until, double rate) {
   step(from, rate);
@@ -32,32 +31,45 @@ std::vector<double> Flow::by_second() const {
   return rates;
 }
 
-void Meter::pace(Seconds now, StreamId id, TitleId /*title*/, Seconds phase, bool is_interaction) {
-  Stream& stream = streams_[id];
-  settle(id, stream, now);
-  stream.phase = phase;
-  stream.interaction = is_interaction;
+void Meter::open(Time now, StreamId id, TitleId title, Track track, Phase phase) {
+  const Timeline& timeline = directory_.find(title)->timeline;
+  const double rate = track == Track::kScan ? overhead_.scan_streams() / 2 : 1;
+  streams_.insert_or_assign(id, Stream{&timeline, rate, phase, due_until(timeline, phase, now)});
 }
 
-void Meter::ride(Seconds now, StreamId id, RiderId rider, Span span) {
-  const auto found = streams_.find(id);
-  if (found == streams_.end()) return;
-  Stream& stream = found->second;
-  settle(id, stream, now);
+void Meter::ride(Time now, StreamId id, RiderId rider, const BlockSet& blocks) {
+  Stream& stream = streams_.at(id);
+  settle(stream, now);
+  const BlockSet backlog = blocks & BlockRange{0, stream.settled_until};
+  const Seconds burst = backlog.size() * stream.timeline->block_length();
+  if (burst > 0) {
+    bursts.add_at_once(to_seconds(now), burst);
+    interaction.add_at_once(to_seconds(now), burst);
+    repair.add_at_once(to_seconds(now), burst * overhead_.share(1));
+  }
+
   auto* const ride = std::ranges::find(stream.rides, rider, &Ride::rider);
   if (ride == stream.rides.end()) {
-    stream.rides.push_back({rider, span});
+    if (blocks.empty()) return;
+    stream.rides.push_back({rider, blocks - backlog});
     rides_[rider].push_back(id);
+  } else if (!blocks.empty()) {
+    ride->unsent = blocks - backlog;
   } else {
-    ride->unsent = {std::max(ride->unsent.from, span.from), span.until};
+    stream.rides.erase(ride);
+    const auto mine = rides_.find(rider);
+    mine->second.erase(std::ranges::find(mine->second, id));
+    if (mine->second.empty()) rides_.erase(mine);
   }
-  settle(id, stream, now);
 }
 
-void Meter::drop(Seconds now, RiderId rider) {
-  const auto found = rides_.find(rider);
-  if (found == rides_.end()) return;
-  for (const StreamId id : decltype(found->second)(found->second)) ride(now, id, rider, {});
+void Meter::close(Time now, StreamId id) {
+  while (!streams_.at(id).rides.empty()) ride(now, id, streams_.at(id).rides.back().rider, {});
+  streams_.erase(id);
+}
+
+void Meter::drop(Time now, RiderId rider) {
+  while (rides_.contains(rider)) ride(now, rides_.at(rider).back(), rider, {});
 }
 
 void Meter::add_scan(Seconds from, Seconds until) {
@@ -67,74 +79,55 @@ void Meter::add_scan(Seconds from, Seconds until) {
   repair.add(from, until, streams * overhead_.share(1));
 }
 
-std::size_t Meter::settle_all(Seconds now) {
+std::size_t Meter::settle_all(Time now) {
   std::size_t sending = 0;
-  absl::erase_if(streams_, [&](auto& entry) {
-    sending += std::size_t{settle(entry.first, entry.second, now)};
-    return entry.second.rides.empty();
-  });
+  for (auto& [id, stream] : streams_) {
+    settle(stream, now);
+    sending += std::ranges::any_of(stream.rides, [&stream = stream](const Ride& ride) {
+      return ride.unsent.contains(stream.settled_until);
+    });
+  }
   return sending;
 }
 
-void Meter::stop_all(Seconds now) {
+void Meter::stop_all(Time now) {
   settle_all(now);
   streams_.clear();
   rides_.clear();
 }
 
-// Returns whether the stream has reached any rider's film.
-bool Meter::settle(StreamId id, Stream& stream, Seconds now) {
-  const Seconds reached = now + stream.phase;
-  absl::InlinedVector<std::pair<Seconds, int>, 8> edges;
-  bool sending = false;
+void Meter::settle(Stream& stream, Time now) {
+  const BlockIndex due = due_until(*stream.timeline, stream.phase, now);
+  if (due <= stream.settled_until) return;
+  stream.settled_until = due;
+  absl::InlinedVector<std::pair<BlockIndex, int>, 8> edges;
+  bool lasts = false;
   for (Ride& ride : stream.rides) {
-    const Span sent{ride.unsent.from, std::min(ride.unsent.until, reached)};
-    sending = sending || reached >= sent.from;
-    if (sent.empty()) continue;
-    edges.emplace_back(sent.from, 1);
-    edges.emplace_back(sent.until, -1);
-    ride.unsent.from = sent.until;
+    lasts = lasts || ride.unsent.hull().until == stream.timeline->blocks();
+    for (const BlockRange run : ride.unsent& BlockRange{0, due}) {
+      edges.emplace_back(run.from, 1);
+      edges.emplace_back(run.until, -1);
+    }
+    ride.unsent.erase({0, due});
   }
   std::ranges::sort(edges);
   int riders = 0;
   for (std::size_t edge = 0; edge + 1 < edges.size(); ++edge) {
     riders += edges[edge].second;
-    const Span film{edges[edge].first, edges[edge + 1].first};
-    if (riders > 0 && !film.empty()) charge(stream, film, static_cast<std::size_t>(riders), now);
+    const BlockRange blocks{edges[edge].first, edges[edge + 1].first};
+    if (riders > 0 && !blocks.empty())
+      charge(stream, blocks, static_cast<std::size_t>(riders), lasts);
   }
-  const auto over = std::ranges::remove_if(stream.rides, [&](const Ride& ride) {
-    if (ride.unsent.empty()) forget(id, ride.rider);
-    return ride.unsent.empty();
-  });
-  stream.rides.erase(over.begin(), over.end());
-  stream.settled_at = now;
-  return sending;
 }
 
-void Meter::charge(const Stream& stream, Span film, std::size_t riders, Seconds now) {
-  // Film that was overdue went in a burst, and in whole blocks, which the rest is on average.
-  const Seconds on_time = std::clamp(stream.settled_at + stream.phase, film.from, film.until);
-  const double extra = overhead_.share(riders);
-  if (on_time > film.from + 1e-3) {
-    const Seconds block = blocks_.block_length();
-    const Seconds burst = on_time - film.from + block / 2;
-    const Seconds at = std::min(stream.settled_at, now);
-    bursts.add_at_once(at, burst);
-    interaction.add_at_once(at, burst);
-    repair.add_at_once(at, burst * extra);
-  }
-  if (on_time >= film.until) return;
-  const Seconds from = on_time - stream.phase;
-  const Seconds until = film.until - stream.phase;
-  paced.add(from, until, 1);
-  repair.add(from, until, extra);
-  if (stream.interaction) interaction.add(from, until, 1);
-}
-
-void Meter::forget(StreamId id, RiderId rider) {
-  const auto found = rides_.find(rider);
-  found->second.erase(std::ranges::find(found->second, id));
-  if (found->second.empty()) rides_.erase(found);
+void Meter::charge(const Stream& stream, BlockRange blocks, std::size_t riders, bool lasts) {
+  const Seconds from =
+      std::max(0.0, stream.timeline->start_of(blocks.from) - stream.phase.offset());
+  const Seconds until = from + blocks.size() * stream.timeline->block_length();
+  paced.add(from, until, stream.rate);
+  repair.add(from, until, stream.rate * overhead_.share(riders));
+  if (!lasts) interaction.add(from, until, stream.rate);
+  if (riders > 1) groups.add(from, until, 1);
 }
 
 }  // namespace kvod::lab::plan

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "base/core/directory.h"
 #include "lab/plan/overhead.h"
 #include "service/sharing/streams.h"
 
@@ -28,45 +29,52 @@ class Flow {
 // Stands where transport would, and counts the film that one node is told to send.
 class Meter : public sharing::Streams {
  public:
-  Meter(Seconds duration, const Timeline& blocks, Overhead overhead)
+  Meter(Seconds duration, const Directory& directory, Overhead overhead)
       : paced(duration),
         bursts(duration),
         interaction(duration),
         repair(duration),
-        blocks_(blocks),
+        groups(duration),
+        directory_(directory),
         overhead_(std::move(overhead)) {}
 
-  void pace(Seconds now, StreamId id, TitleId title, Seconds phase, bool is_interaction) override;
-  void ride(Seconds now, StreamId id, sharing::RiderId rider, sharing::Span span) override;
-  void drop(Seconds now, sharing::RiderId rider) override;
+  void open(Time now, StreamId id, TitleId title, Track track, Phase phase) override;
+  void ride(Time now, StreamId id, sharing::RiderId rider, const BlockSet& blocks) override;
+  void close(Time now, StreamId id) override;
+  void drop(Time now, sharing::RiderId rider) override;
+  void lease_start(Time /*now*/, sharing::RiderId /*rider*/, double /*rate*/,
+                   Time /*until*/) override {}
+  void lease_asks(Time /*now*/, sharing::RiderId /*rider*/, double /*rate*/) override {}
+  void show(sharing::RiderId /*viewer*/, Phase /*picture*/) override {}
 
   void add_scan(Seconds from, Seconds until);
   // Counts everything up to `now`, and returns how many streams are sending.
-  std::size_t settle_all(Seconds now);
-  void stop_all(Seconds now);
+  std::size_t settle_all(Time now);
+  void stop_all(Time now);
 
   Flow paced;
   Flow bursts;
   Flow interaction;  // the private part of the two above
   Flow repair;
+  Flow groups;
 
  private:
   struct Ride {
     sharing::RiderId rider;
-    sharing::Span unsent;
+    BlockSet unsent;
   };
   struct Stream {
-    Seconds phase = sharing::kParked;
-    Seconds settled_at = 0;
-    bool interaction = false;
+    const Timeline* timeline;
+    double rate;  // of the track
+    Phase phase;
+    BlockIndex settled_until;
     absl::InlinedVector<Ride, 2> rides;
   };
 
-  bool settle(StreamId id, Stream& stream, Seconds now);
-  void charge(const Stream& stream, sharing::Span film, std::size_t riders, Seconds now);
-  void forget(StreamId id, sharing::RiderId rider);
+  void settle(Stream& stream, Time now);
+  void charge(const Stream& stream, BlockRange blocks, std::size_t riders, bool lasts);
 
-  Timeline blocks_;
+  const Directory& directory_;
   Overhead overhead_;
   absl::flat_hash_map<StreamId, Stream> streams_;
   absl::flat_hash_map<sharing::RiderId, absl::InlinedVector<StreamId, 4>> rides_;

@@ -9,21 +9,22 @@ void Nodes::Server::run_turn(Seconds until) {
   std::ranges::stable_sort(inbox, {}, &Letter<sharing::ToServer>::at);
   for (const auto& letter : inbox) {
     now = std::max(now, letter.at);
-    policy->receive(now, AccessId(letter.from), letter.message);
+    policy->receive(to_time(now), AccessId(letter.from), letter.message);
   }
   if (until > all.scenario_.measure_from) messages += inbox.size();
   inbox.clear();
   now = until;
-  if (up) policy->advance(now);
+  if (up && policy->deadline() <= to_time(now)) policy->advance(to_time(now));
 }
 
 void Nodes::Access::run_turn(Seconds until) {
   if (up) {
-    for (const auto& letter : inbox) policy->receive(now, ServerId(letter.from), letter.message);
+    for (const auto& letter : inbox)
+      policy->receive(to_time(now), ServerId(letter.from), letter.message);
     if (until > all.scenario_.measure_from) messages += inbox.size();
     for (const auto& [at, call] : calls) {
       run_until(at);
-      call(*policy, now);
+      call(*policy, to_time(now));
     }
     run_until(until);
   }
@@ -33,9 +34,9 @@ void Nodes::Access::run_turn(Seconds until) {
 }
 
 void Nodes::Access::run_until(Seconds until) {
-  for (Seconds due = policy->deadline(); due <= until; due = policy->deadline()) {
-    now = std::max(now, due);
-    policy->advance(now);
+  for (Time due = policy->deadline(); due <= to_time(until); due = policy->deadline()) {
+    now = std::max(now, to_seconds(due));
+    policy->advance(std::max(due, to_time(now)));
   }
   now = std::max(now, until);
 }

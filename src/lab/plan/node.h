@@ -17,11 +17,12 @@ template <typename Message>
 using Mail = std::vector<Letter<Message>>;
 
 struct Nodes::Node {
-  Node(Nodes& nodes, int number, const Timeline& blocks, const line::Impairment& line)
+  Node(Nodes& nodes, int number, const line::Impairment& line)
       : all(nodes),
         index(number),
-        meter(nodes.scenario_.duration, blocks,
-              Overhead(line, blocks, nodes.scenario_.stream_bytes_per_s())) {}
+        meter(nodes.scenario_.duration, nodes.directory_,
+              Overhead(line, nodes.directory_.titles().begin()->second.timeline,
+                       nodes.scenario_.stream_bytes_per_s())) {}
 
   Nodes& all;
   int index;
@@ -30,7 +31,8 @@ struct Nodes::Node {
   Seconds now = 0;
   Seconds bursting_until = 0;
   std::uint64_t messages = 0;  // received in the measured period
-  std::size_t most_reserved = 0;
+  double most_reserved = 0;
+  std::vector<history::Usage> usage;  // by second; streams are filled in at the end
 };
 
 struct Nodes::Server : Node, sharing::ServerEffects {
@@ -39,7 +41,7 @@ struct Nodes::Server : Node, sharing::ServerEffects {
   void send(AccessId node, const sharing::ToAccess& message) override {
     outbox.push_back({now, index, static_cast<int>(raw(node)), message});
   }
-  bool holds(TitleId /*title*/) const override { return true; }
+  const Title* held(TitleId title) const override { return all.directory_.find(title); }
   std::size_t copies_of(TitleId title) const override { return all.holders_.at(title).size(); }
   void run_turn(Seconds until);
 
@@ -55,11 +57,14 @@ struct Nodes::Access : Node, sharing::AccessEffects {
     outbox.push_back({now, index, static_cast<int>(raw(server)), message});
   }
   std::vector<ServerId> holders(TitleId title) const override { return all.holders_.at(title); }
-  void granted(Seconds at, ViewerId viewer, std::uint32_t command) override {
-    answers.push_back({at, index, viewer, command});
+  void granted(Time at, ViewerId viewer, std::uint32_t command) override {
+    answers.push_back({to_seconds(at), index, viewer, Answer::Kind::kGranted, command});
   }
-  void refused(Seconds at, ViewerId viewer, std::string_view /*reason*/) override {
-    answers.push_back({at, index, viewer, std::nullopt});
+  void refused(Time at, ViewerId viewer, std::string_view /*reason*/) override {
+    answers.push_back({to_seconds(at), index, viewer, Answer::Kind::kRefused});
+  }
+  void crowded_out(Time at, ViewerId viewer) override {
+    answers.push_back({to_seconds(at), index, viewer, Answer::Kind::kCrowdedOut});
   }
   void run_turn(Seconds until);
   void run_until(Seconds until);
@@ -67,10 +72,9 @@ struct Nodes::Access : Node, sharing::AccessEffects {
   std::optional<sharing::AccessPolicy> policy;
   Mail<sharing::ToAccess> inbox;
   Mail<sharing::ToServer> outbox;
-  std::vector<std::pair<Seconds, std::function<void(sharing::AccessPolicy&, Seconds)>>> calls;
+  std::vector<std::pair<Seconds, std::function<void(sharing::AccessPolicy&, Time)>>> calls;
   std::vector<Answer> answers;
   sharing::AccessFigures last;
-  std::vector<history::Usage> usage;  // by second; streams are filled in at the end
   std::size_t most_feeds = 0;
 };
 

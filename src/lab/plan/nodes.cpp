@@ -8,24 +8,15 @@
 
 namespace kvod::lab::plan {
 
-namespace {
-
-const Timeline& blocks_of(const Directory& directory) {
-  return directory.titles().begin()->second.timeline;
-}
-
-}  // namespace
-
-Nodes::Nodes(const Scenario& scenario, const Directory& directory) : scenario_(scenario) {
+Nodes::Nodes(const Scenario& scenario, const Directory& directory)
+    : scenario_(scenario), directory_(directory) {
   for (const auto& [id, title] : directory.titles()) holders_[id] = directory.holders(id);
   for (int index = 0; index < scenario.cluster.servers; ++index) {
-    servers_.push_back(
-        std::make_unique<Server>(*this, index, blocks_of(directory), scenario.network.core));
+    servers_.push_back(std::make_unique<Server>(*this, index, scenario.network.core));
     start({Role::kServer, index}, 0);
   }
   for (int index = 0; index < scenario.cluster.access_nodes; ++index) {
-    access_.push_back(
-        std::make_unique<Access>(*this, index, blocks_of(directory), scenario.network.plant));
+    access_.push_back(std::make_unique<Access>(*this, index, scenario.network.plant));
     start({Role::kAccess, index}, 0);
   }
 }
@@ -34,6 +25,15 @@ Nodes::~Nodes() = default;
 
 const sharing::AccessPolicy& Nodes::access(int node) const { return *access_[node]->policy; }
 bool Nodes::is_up(NodeName node) const { return node_of(node).up; }
+
+std::vector<int> Nodes::hub_of(int node) const {
+  std::vector<int> hub;
+  const ClusterSpec& cluster = scenario_.cluster;
+  for (int other = 0; other < cluster.access_nodes; ++other) {
+    if (cluster.hub_of(other) == cluster.hub_of(node)) hub.push_back(other);
+  }
+  return hub;
+}
 
 Nodes::Node& Nodes::node_of(NodeName name) const {
   if (name.role == Role::kServer) return *servers_[name.index];
@@ -54,8 +54,7 @@ Seconds Nodes::queue_burst(NodeName name, Seconds film, Seconds now) {
   const double spare =
       name.role == Role::kServer
           ? cluster.server_streams - servers_[name.index]->policy->load().reserved
-          : cluster.access_streams -
-                static_cast<double>(access(name.index).figures(now).reserved_streams);
+          : cluster.access_streams - access(name.index).figures(to_time(now)).reserved_streams;
   Node& node = node_of(name);
   const Seconds starts = std::max(now, node.bursting_until);
   node.bursting_until = starts + film / std::max(spare, 1.0);
@@ -65,18 +64,18 @@ Seconds Nodes::queue_burst(NodeName name, Seconds film, Seconds now) {
 void Nodes::stop(NodeName name, Seconds now) {
   Node& node = node_of(name);
   node.up = false;
-  node.meter.stop_all(now);
+  node.meter.stop_all(to_time(now));
 }
 
 void Nodes::notice_stopped(NodeName name, Seconds now) {
   if (name.role == Role::kAccess) {
     for (const auto& server : servers_) {
-      if (server->up) server->policy->node_down(now, AccessId(name.index));
+      if (server->up) server->policy->node_down(to_time(now), AccessId(name.index));
     }
     return;
   }
   for (const auto& node : access_) {
-    if (node->up) node->policy->server_down(now, ServerId(name.index));
+    if (node->up) node->policy->server_down(to_time(now), ServerId(name.index));
   }
 }
 
@@ -92,28 +91,34 @@ void Nodes::start(NodeName name, Seconds now) {
   }
   Access& node = *access_[name.index];
   node.last = {};
-  node.policy.emplace(sharing::AccessLimits{cluster.access_streams, cluster.synch_buffer,
-                                            cluster.box_buffer, cluster.access_nodes},
-                      node.meter, node);
+  node.policy.emplace(
+      sharing::AccessLimits{cluster.access_streams, cluster.synch_buffer, cluster.access_nodes,
+                            static_cast<int>(hub_of(name.index).size())},
+      node.meter, node);
   for (const auto& server : servers_) connect(server->index, name.index, now);
 }
 
 void Nodes::connect(int server, int access, Seconds now) {
   if (!servers_[server]->up || !access_[access]->up) return;
-  servers_[server]->policy->node_up(now, AccessId(access));
-  access_[access]->policy->server_up(now, ServerId(server));
+  servers_[server]->policy->node_up(to_time(now), AccessId(access));
+  // The link's evidence takes a real server a second or two to gather.
+  const line::Impairment& core = scenario_.network.core;
+  servers_[server]->policy->set_repair_share(
+      to_time(now), AccessId(access),
+      std::min(capacity::kMostRepairShare, 2 * (core.loss + core.shared_loss)));
+  access_[access]->policy->server_up(to_time(now), ServerId(server));
 }
 
 int Nodes::busiest(Role role, Seconds now) {
   const auto count = static_cast<int>(role == Role::kServer ? servers_.size() : access_.size());
   std::pair<std::size_t, int> most{0, 0};
   for (int index = 0; index < count; ++index) {
-    most = std::max(most, {node_of({role, index}).meter.settle_all(now), index});
+    most = std::max(most, {node_of({role, index}).meter.settle_all(to_time(now)), index});
   }
   return most.second;
 }
 
-void Nodes::tell(int node, Seconds at, std::function<void(sharing::AccessPolicy&, Seconds)> call) {
+void Nodes::tell(int node, Seconds at, std::function<void(sharing::AccessPolicy&, Time)> call) {
   access_[node]->calls.emplace_back(at, std::move(call));
 }
 

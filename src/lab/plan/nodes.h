@@ -13,10 +13,13 @@ namespace kvod::lab::plan {
 
 // What an access node told a viewer.
 struct Answer {
+  enum class Kind : std::uint8_t { kGranted, kRefused, kCrowdedOut };
+
   Seconds at = 0;
   int node = 0;
   ViewerId viewer{};
-  std::optional<std::uint32_t> granted;  // the command; absent: refused
+  Kind kind = Kind::kGranted;
+  std::uint32_t command = 0;  // that was granted
 };
 
 // The production policies of all servers and access nodes, joined by links that only delay.
@@ -31,11 +34,12 @@ class Nodes {
   ~Nodes();
 
   // Has `call` made on the node's policy at time `at`, in the coming turn.
-  void tell(int node, Seconds at, std::function<void(sharing::AccessPolicy&, Seconds)> call);
+  void tell(int node, Seconds at, std::function<void(sharing::AccessPolicy&, Time)> call);
   std::vector<Answer> run_turn(Seconds until);
 
   const sharing::AccessPolicy& access(int node) const;
   bool is_up(NodeName node) const;
+  std::vector<int> hub_of(int node) const;  // the access nodes that its boxes reach
   bool share_a_server(TitleId one, TitleId other) const;
   // A scan with no server lives on pictures that the node fetches for others.
   void add_scan(int node, std::optional<ServerId> server, Seconds from, Seconds until);
@@ -61,11 +65,12 @@ class Nodes {
   void report_usage(Node& node, NodeName name, double budget, Report& report);
 
   const Scenario& scenario_;
+  const Directory& directory_;
 
   absl::flat_hash_map<TitleId, std::vector<ServerId>> holders_;
   std::vector<std::unique_ptr<Server>> servers_;
   std::vector<std::unique_ptr<Access>> access_;
-  std::size_t most_reserved_ = 0;  // on all servers together
+  double most_reserved_ = 0;  // on all servers together
 };
 
 }  // namespace kvod::lab::plan

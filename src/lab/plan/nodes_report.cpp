@@ -9,14 +9,12 @@
 namespace kvod::lab::plan {
 
 void Nodes::sample(Seconds now) {
-  // Streams that nothing has touched are counted now and then, only so that they are freed.
-  const bool tidy = std::fmod(now, 300) == 0;
   const bool measured = now >= scenario_.measure_from;
-  std::size_t all_reserved = 0;
+  double all_reserved = 0;
   for (const auto& server : servers_) {
+    history::Usage& usage = server->usage.emplace_back(history::Usage{.reserved = 0});
     if (!server->up) continue;
-    if (tidy) server->meter.settle_all(now);
-    const std::size_t reserved = server->policy->load().reserved;
+    const double reserved = usage.reserved.emplace(server->policy->load().reserved);
     if (measured) server->most_reserved = std::max(server->most_reserved, reserved);
     all_reserved += reserved;
   }
@@ -24,8 +22,7 @@ void Nodes::sample(Seconds now) {
   for (const auto& node : access_) {
     history::Usage& usage = node->usage.emplace_back();
     if (!node->up) continue;
-    if (tidy) node->meter.settle_all(now);
-    const sharing::AccessFigures figures = node->policy->figures(now);
+    const sharing::AccessFigures figures = node->policy->figures(to_time(now));
     usage.buffer = figures.buffered;
     usage.merges = figures.merges - node->last.merges;
     usage.merges_failed = figures.merges_failed - node->last.merges_failed;
@@ -45,17 +42,17 @@ void Nodes::report(Report& report) {
   const auto keep_most = [&](const std::string& key, double value) {
     report.counters[key] = std::max(report.counters[key], value);
   };
-  keep_most("server_reserved_total_max", static_cast<double>(most_reserved_));
+  keep_most("server_reserved_total_max", most_reserved_);
   for (const auto& server : servers_) {
     report_usage(*server, {Role::kServer, server->index}, scenario_.cluster.server_streams, report);
     keep_most("server_messages_per_s_max", static_cast<double>(server->messages) / measured);
     keep_most("server_bookkeeping_bytes_max", static_cast<double>(server->policy->bookkeeping()));
-    keep_most("server_reserved_max", static_cast<double>(server->most_reserved));
+    keep_most("server_reserved_max", server->most_reserved);
   }
   for (const auto& node : access_) {
     report_usage(*node, {Role::kAccess, node->index}, scenario_.cluster.access_streams, report);
     keep_most("access_messages_per_s_max", static_cast<double>(node->messages) / measured);
-    keep_most("access_reserved_max", static_cast<double>(node->most_reserved));
+    keep_most("access_reserved_max", node->most_reserved);
     keep_most("access_bookkeeping_bytes_max", static_cast<double>(node->policy->bookkeeping()));
     keep_most("access_feeds_max", static_cast<double>(node->most_feeds));
     keep_most("stream_worth_s_max", node->last.stream_worth);
@@ -64,15 +61,16 @@ void Nodes::report(Report& report) {
 }
 
 void Nodes::report_usage(Node& node, NodeName name, double budget, Report& report) {
-  node.meter.settle_all(scenario_.duration);
+  node.meter.settle_all(to_time(scenario_.duration));
   const std::vector<double> paced = node.meter.paced.by_second();
   const std::vector<double> bursts = node.meter.bursts.by_second();
   const std::vector<double> interaction = node.meter.interaction.by_second();
   const std::vector<double> repair = node.meter.repair.by_second();
+  const std::vector<double> groups = node.meter.groups.by_second();
   double backlog = 0;  // bursts wait for spare capacity
   for (std::size_t second = 0; static_cast<Seconds>(second) < scenario_.duration; ++second) {
-    history::Usage usage;
-    if (name.role == Role::kAccess) usage = std::move(access_[name.index]->usage.at(second));
+    history::Usage usage = std::move(node.usage.at(second));
+    usage.groups = groups[second];
     const double steady = paced[second] + repair[second];
     backlog += bursts[second];
     const double burst = std::clamp(budget - steady, 0.0, std::max(backlog, 0.0));

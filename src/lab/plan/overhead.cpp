@@ -39,6 +39,7 @@ Overhead::Overhead(const line::Impairment& line, const Timeline& blocks, double 
     : line_(line),
       loss_(std::min(kHopelessLoss, line.loss + line.shared_loss)),
       packets_(std::ceil(stream_bytes_per_s * blocks.block_length() / wire::kMaxPayload)),
+      packets_per_s_(packets_ / blocks.block_length()),
       scan_streams_(kPicturesPerBlock * kKeyFrameWeight /
                     (kKeyFrameWeight + blocks.frames_per_block - 1)) {}
 

@@ -18,6 +18,7 @@ class Overhead {
 
   // Parity and repair, as a share of a stream with so many riders.
   double share(std::size_t riders);
+  double packets_per_s() const { return packets_per_s_; }
   double scan_streams() const { return scan_streams_; }
 
   // One way, for a message that is sent twice and repeated until answered.
@@ -31,6 +32,7 @@ class Overhead {
   line::Impairment line_;
   double loss_;
   double packets_;  // in a block
+  double packets_per_s_;
   double scan_streams_;
   std::vector<double> shares_;
 };

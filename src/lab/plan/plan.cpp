@@ -9,7 +9,6 @@
 
 #include "lab/baselines/baselines.h"
 #include "lab/plan/crowd.h"
-#include "service/sharing/capacity.h"
 
 namespace kvod::lab::plan {
 namespace {
@@ -41,7 +40,7 @@ class Faults {
     }
   }
 
-  Seconds deadline() const { return agenda_.empty() ? sharing::kForever : agenda_.begin()->first; }
+  Seconds deadline() const { return agenda_.empty() ? kForever : agenda_.begin()->first; }
   void advance(Seconds now) { agenda_.extract(agenda_.begin()).mapped()(now); }
 
  private:
@@ -86,8 +85,7 @@ std::optional<SizingPoint> size_for(Scenario scenario, Seconds synch_buffer, int
   }
   const double reserved = report.counters.at("server_reserved_total_max");
   const auto admits = [&](int servers) {
-    const sharing::ServerCapacity capacity(server_streams, servers);
-    return static_cast<double>(capacity.for_newcomers()) * servers;
+    return sharing::server_ceiling({server_streams, servers}) * servers;
   };
   int servers = 2;
   while (admits(servers) < reserved) ++servers;
@@ -106,8 +104,8 @@ Report plan(const Scenario& scenario, int threads) {
   report.verdict.mark_checked(Promise::kRefusal);
   report.verdict.mark_checked(Promise::kBudget);
 
-  Crowd crowd(audience, report);
   Nodes nodes(scenario, directory);
+  Crowd crowd(audience, report);
   Faults faults(scenario, nodes, crowd, report);
   for (std::int64_t turn = 0; turn * Nodes::kTurn < scenario.duration; ++turn) {
     const Seconds now = turn * Nodes::kTurn;

@@ -44,9 +44,10 @@ class ServerPolicy::State {
   void on(Time now, AccessId node, const Subscribe& ask) {
     if (feeds_.contains(rider_of(node, ask.feed))) return;
     const Title* title = effects_.held(ask.title);
-    const auto denial = title == nullptr                                  ? Denied::Reason::kNoCopy
-                        : ask.use == Use::kScan || ask.use == Use::kStandby ? reserve(now, node, ask)
-                                                                            : seat(now, node, ask, *title);
+    const auto denial = title == nullptr ? Denied::Reason::kNoCopy
+                        : ask.use == Use::kScan || ask.use == Use::kStandby
+                            ? reserve(now, node, ask)
+                            : seat(now, node, ask, *title);
     if (denial) effects_.send(node, Denied{ask.feed, *denial});
   }
 
@@ -90,7 +91,8 @@ class ServerPolicy::State {
       if (!begun && budget().free_for(Priority::kFailover) >= 0) break;
       transport_.drop(now, rider);
       remove(now, rider);
-      effects_.send(node_of(rider), Denied{static_cast<FeedId>(raw(rider)), Denied::Reason::kRevoked});
+      effects_.send(node_of(rider),
+                    Denied{static_cast<FeedId>(raw(rider)), Denied::Reason::kRevoked});
     }
   }
 
@@ -123,8 +125,9 @@ class ServerPolicy::State {
     const RiderId old = rider_of(node, ask.replaces);
     const auto feed = feeds_.find(old);
     const Stream* stream = stream_of(old);
-    const bool frees_one = feed != feeds_.end() &&
-                           (stream != nullptr ? stream->subscribers.size() == 1 : feed->second.scan);
+    const bool frees_one =
+        feed != feeds_.end() &&
+        (stream != nullptr ? stream->subscribers.size() == 1 : feed->second.scan);
     return budget().reserved() + (frees_one ? 1 : 0);
   }
 
@@ -189,7 +192,8 @@ class ServerPolicy::State {
     Stream* found = nullptr;
     const auto consider = [&](Stream& stream) {
       if (stream.title != ask.title || stream.track != ask.track || stream.unicast) return;
-      const bool helps = !fills || !(ask.blocks & stream.lease.blocks() & stream.coming(now)).empty();
+      const bool helps =
+          !fills || !(ask.blocks & stream.lease.blocks() & stream.coming(now)).empty();
       if (found == nullptr && stream.fills == fills && helps) found = &stream;
     };
     if (ask.stream != StreamId{}) {
@@ -258,8 +262,8 @@ void ServerPolicy::set_repair_share(Time /*now*/, AccessId node, double share) {
 void ServerPolicy::advance(Time now) { state_->advance(now); }
 
 Time ServerPolicy::deadline() const {
-  return std::min({state_->planner_.deadline(), state_->announcer_.deadline(),
-                   state_->admission_.deadline()});
+  return std::min(
+      {state_->planner_.deadline(), state_->announcer_.deadline(), state_->admission_.deadline()});
 }
 
 Load ServerPolicy::load() const { return state_->admission_.load(); }

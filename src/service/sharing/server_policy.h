@@ -14,6 +14,9 @@ struct ServerLimits {
   bool operator==(const ServerLimits&) const = default;
 };
 
+// The streams that such a server lets newcomers fill, beside the room for losing another.
+double server_ceiling(const ServerLimits& limits);
+
 // No call may re-enter the policy.
 class ServerEffects {
  public:

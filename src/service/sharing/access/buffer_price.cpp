@@ -20,7 +20,8 @@ Seconds BufferPrice::limit() const {
   // A start's lead arrives at once, and stays until the box's line has carried it.
   constexpr Seconds kRoomForStarts = 4 * kLead;
   static const double most = tune("LIMIT", 0.997);
-  return std::max(1.0, std::min(most * limits_.synch_buffer, limits_.synch_buffer - kRoomForStarts));
+  return std::max(1.0,
+                  std::min(most * limits_.synch_buffer, limits_.synch_buffer - kRoomForStarts));
 }
 
 void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t viewers,
@@ -40,7 +41,8 @@ void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t view
   // A merge takes about `worth_` seconds to fill its memory, and steering faster would oscillate.
   // An idle buffer says nothing of what the price will be once it is full.
   if (excess > -0.2) {
-    per_share_ *= std::exp(-kDrift * std::min(excess, 0.1) * elapsed / std::max(longest_hold(), 10.0));
+    per_share_ *=
+        std::exp(-kDrift * std::min(excess, 0.1) * elapsed / std::max(longest_hold(), 10.0));
     per_share_ = std::clamp(per_share_, 0.2, 200.0);
   }
   worth_ = per_share_ * std::exp(kStiffness * std::max(1 - forecast, -1.0)) * limit() / crowd;

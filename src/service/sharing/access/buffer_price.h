@@ -21,7 +21,8 @@ class BufferPrice {
   Seconds stream_worth() const { return worth_; }
   // The most that is ever held for one viewer.
   Seconds longest_hold() const;
-  // How much is worth holding so that a viewer of this film need not lead, by this node's own guess.
+  // How much is worth holding so that a viewer of this film need not lead, by this node's own
+  // guess.
   Seconds reach(const Film& film) const;
   // Whether memory is dear enough to send film to boxes early, which wastes some of the plant.
   bool is_dear() const;

@@ -21,7 +21,8 @@ bool Feeds::order(Film& film, Feed feed, Time now) {
   return true;
 }
 
-bool Feeds::order(Film& film, const Sources& sources, Priority priority, FeedId replaces, Time now) {
+bool Feeds::order(Film& film, const Sources& sources, Priority priority, FeedId replaces,
+                  Time now) {
   bool all = true;
   for (const Source& source : sources.all()) {
     if (source.wanted.empty()) continue;
@@ -116,7 +117,8 @@ Film* Feeds::film_of(FeedId feed) const {
 
 Feed& Feeds::granted(Film& film, const Granted& granted, Time now) {
   Feed& feed = find(film, granted.feed);
-  if (const auto old = std::exchange(feed.leaving, std::nullopt)) unsubscribe(old->first, old->second);
+  if (const auto old = std::exchange(feed.leaving, std::nullopt))
+    unsubscribe(old->first, old->second);
   if (feed.use == Use::kFill && !feed.is_sure()) {
     feed.blocks = feed.blocks & film.coming(granted.phase, now);
   }

@@ -38,7 +38,7 @@ struct Wish {
   Control control;
   Priority priority = Priority::kControl;
   Time since;
-  Time turn;            // its place among those of its priority
+  Time turn;              // its place among those of its priority
   bool plays_on = false;  // the picture is moving through the film in hand
   bool delayed = false;
   bool crowded_out = false;
@@ -62,7 +62,7 @@ struct Viewer {
   capacity::Lease asks;  // for repair, and for a scan's pictures
   capacity::Lease standby;
   std::optional<Wish> wish;
-  std::optional<bool> leads;  // the planner's advice
+  std::optional<bool> leads;     // the planner's advice
   std::optional<Time> split_at;  // when it last resumed, until it has merged or failed to
   std::optional<Position> reported;
   Seconds may_gain = 0;  // how far its box may yet claim to be ahead
@@ -136,7 +136,7 @@ struct Film {
   TitleId id{};
   Timeline timeline;
   std::vector<Viewer*> viewers;
-  std::vector<Viewer*> asking;  // whose wishes wait for a server's answer
+  std::vector<Viewer*> asking;                      // whose wishes wait for a server's answer
   absl::flat_hash_map<std::int64_t, int> clusters;  // playing viewers, by second of phase
 
   std::vector<VirtualStream> streams;  // foremost first

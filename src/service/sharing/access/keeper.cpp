@@ -44,7 +44,8 @@ void Keeper::land(Film& film, BlockIndex block, Time now) {
 // reached it. The first landings at a place may well be chance, and count for little.
 BlockSet Keeper::landing_places(Film& film, Time now) const {
   static const double chance = tune("CHANCE", 2);
-  std::erase_if(film.landings, [now](const Landing& landing) { return count_at(landing, now) < 0.3; });
+  std::erase_if(film.landings,
+                [now](const Landing& landing) { return count_at(landing, now) < 0.3; });
   BlockSet places;
   for (const Landing& landing : film.landings) {
     const double count = count_at(landing, now);
@@ -104,9 +105,10 @@ void Keeper::fill(Film& film, Time now) {
     for (BlockIndex from = 0; from < missing.hull().until && running + 1 <= most; from += each) {
       const BlockSet blocks = missing & BlockRange{from, from + each};
       if (blocks.empty()) continue;
-      feeds_.order(film,
-                   {.use = Use::kFill, .track = track, .priority = Priority::kNewcomer, .blocks = blocks},
-                   now);
+      feeds_.order(
+          film,
+          {.use = Use::kFill, .track = track, .priority = Priority::kNewcomer, .blocks = blocks},
+          now);
       ++running;
     }
   }
@@ -121,7 +123,8 @@ Seconds Keeper::history(int crowd) const {
 }
 
 Seconds Keeper::scan_track(const Film& film) {
-  return film.whole && !film.is_resident(Track::kScan) ? kScanTrackShare * film.timeline.length() : 0;
+  return film.whole && !film.is_resident(Track::kScan) ? kScanTrackShare * film.timeline.length()
+                                                       : 0;
 }
 
 }  // namespace kvod::sharing

@@ -14,12 +14,13 @@ struct Hold {
   Phase leaves = Phase::never();
 
   BlockRange present(const Timeline& timeline, Time now, Seconds linger = 0) const {
-    return blocks & BlockRange{due_until(timeline, leaves - linger, now),
-                               due_until(timeline, arrives, now)};
+    return blocks &
+           BlockRange{due_until(timeline, leaves - linger, now), due_until(timeline, arrives, now)};
   }
 };
 
-// A block stays this long after its last reader, while it is sent and in case a box lost part of it.
+// A block stays this long after its last reader, while it is sent and in case a box lost part of
+// it.
 inline constexpr Seconds kLinger = 0.6;
 
 // How much film the synch buffer holds now, and will hold if nobody acts again.

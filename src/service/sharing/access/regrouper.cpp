@@ -71,13 +71,14 @@ Seconds Regrouper::furthest(const Film& film) const {
 Reader Regrouper::reader_of(const Viewer& viewer, Phase picture, BlockSet lacking, Time now) const {
   const Film& film = *viewer.film;
   static const double patch = tune("REACH", 0.7), local = tune("LOCAL", 1.0);
-  Reader reader{.need = picture + kLead,
-                .room = picture + viewer.room(),
-                .lacking = std::move(lacking),
-                .reach = patch * price_.reach(film),
-                .lasting_reach = viewer.leads == false ? furthest(film) : local * price_.reach(film),
-                .leads = viewer.leads,
-                .joins = !feeds_.is_unicast()};
+  Reader reader{
+      .need = picture + kLead,
+      .room = picture + viewer.room(),
+      .lacking = std::move(lacking),
+      .reach = patch * price_.reach(film),
+      .lasting_reach = viewer.leads == false ? furthest(film) : local * price_.reach(film),
+      .leads = viewer.leads,
+      .joins = !feeds_.is_unicast()};
   if (viewer.leads == false) reader.reach = reader.lasting_reach;
   if (viewer.leads == true) reader.lasting_reach = reader.reach;
   if (now < film.shed_until) {
@@ -126,9 +127,8 @@ Time Regrouper::regroup(Film& film, Time now) {
 
 void Regrouper::supply_players(Pass& pass) {
   Film& film = pass.film;
-  std::ranges::sort(film.viewers, std::greater{}, [](const Viewer* viewer) {
-    return std::pair{viewer->picture, viewer->id};
-  });
+  std::ranges::sort(film.viewers, std::greater{},
+                    [](const Viewer* viewer) { return std::pair{viewer->picture, viewer->id}; });
   pass.passengers.reserve(film.viewers.size());
   for (Viewer* viewer : film.viewers) {
     if (!viewer->plays()) continue;
@@ -241,14 +241,18 @@ void Regrouper::hold(Pass& pass) {
   for (const Passenger& passenger : pass.passengers) {
     const Phase picture = passenger.viewer->picture;
     const auto second = static_cast<std::int64_t>(std::floor(picture.offset()));
-    const bool first = std::exchange(last_second, second) != second || &passenger == &pass.passengers[0];
-    const Seconds history = first && pass.now >= film.shed_until ? keeper_.history(film.clusters.at(second)) : 0;
+    const bool first =
+        std::exchange(last_second, second) != second || &passenger == &pass.passengers[0];
+    const Seconds history =
+        first && pass.now >= film.shed_until ? keeper_.history(film.clusters.at(second)) : 0;
     for (const Draw& draw : passenger.supply) {
-      for (const Ride& ride : passenger.route) pass.pin(draw, ride.phase, draw.blocks & ride.blocks);
+      for (const Ride& ride : passenger.route)
+        pass.pin(draw, ride.phase, draw.blocks & ride.blocks);
       const Phase last = Phase::passing(film.timeline.start_of(draw.blocks.hull().until), pass.now);
       const Seconds hold = std::min(draw.phase, last) - passenger.need;
       if (!(draw.blocks - film.kept).empty()) film.longest_hold = std::max(film.longest_hold, hold);
-      if (history > 0 && draw.phase <= passenger.room) pass.pin(draw, picture - history, draw.blocks);
+      if (history > 0 && draw.phase <= passenger.room)
+        pass.pin(draw, picture - history, draw.blocks);
     }
     if (history > 0) {
       const BlockRange behind{due_until(film.timeline, picture - history, pass.now),
@@ -260,7 +264,7 @@ void Regrouper::hold(Pass& pass) {
   // What is kept comes from the first source that brings it.
   BlockSet unkept = film.kept;
   if (!unkept.empty()) {
-    for (const BlockRange run : unkept & pass.sources.held()) film.holds.push_back({run});
+    for (const BlockRange run : unkept& pass.sources.held()) film.holds.push_back({run});
     unkept.erase(pass.sources.held());
     std::vector<const Source*> foremost;
     for (const Source& source : pass.sources.all()) foremost.push_back(&source);
@@ -270,7 +274,7 @@ void Regrouper::hold(Pass& pass) {
       for (const Feed& feed : film.feeds) {
         if (feed.use == Use::kFill && pass.sources.of(feed) == source) coming = source->granted;
       }
-      for (const BlockRange run : unkept & coming) film.holds.push_back({run, source->phase});
+      for (const BlockRange run : unkept& coming) film.holds.push_back({run, source->phase});
       unkept.erase(coming);
     }
   }

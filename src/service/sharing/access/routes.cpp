@@ -78,7 +78,8 @@ class Itinerary {
     absl::InlinedVector<Period, kMostRidesAhead> shared;
     for (const Ride& other : passenger_.route) {
       const Period period = period_of(other.phase, other.blocks.hull());
-      const Period both{std::max(period.first, wanted.first), std::min(period.second, wanted.second)};
+      const Period both{std::max(period.first, wanted.first),
+                        std::min(period.second, wanted.second)};
       if (other.phase == phase || both.first >= both.second) continue;
       for (const Period& third : shared) {
         if (std::max(both.first, third.first) < std::min(both.second, third.second)) return false;
@@ -152,7 +153,8 @@ Timetable::Timetable(const Film& film, Time now) {
 }
 
 std::vector<Slot>::iterator Timetable::place_of(const Viewer& viewer, Phase phase) {
-  return std::ranges::lower_bound(slots_, std::pair{phase, only_for(viewer)}, std::greater{}, key_of);
+  return std::ranges::lower_bound(slots_, std::pair{phase, only_for(viewer)}, std::greater{},
+                                  key_of);
 }
 
 void Timetable::add(const Viewer& viewer, const Route& route) {
@@ -175,7 +177,8 @@ void Timetable::remove(const Viewer& viewer, const Route& route) {
 
 std::span<const Slot> Timetable::between(Phase least, Phase most) const {
   const auto first = std::ranges::lower_bound(slots_, most, std::greater{}, &Slot::phase);
-  return {first, std::ranges::upper_bound(first, slots_.end(), least, std::greater{}, &Slot::phase)};
+  return {first,
+          std::ranges::upper_bound(first, slots_.end(), least, std::greater{}, &Slot::phase)};
 }
 
 Phase Passenger::lasting() const {
@@ -209,7 +212,8 @@ void choose_route(std::span<Passenger> passengers, const Timetable& timetable, b
     Phase early = std::min(passenger.room, draw.phase);
     if (!hurry || film.whole || early - passenger.need < 2 * least_gain(passenger)) continue;
     for (const Ride& old : viewer.route) {
-      if (old.phase <= early + kJitter && early - old.phase < least_gain(passenger)) early = old.phase;
+      if (old.phase <= early + kJitter && early - old.phase < least_gain(passenger))
+        early = old.phase;
     }
     itinerary.ride(early, draw.blocks - film.kept);
   }

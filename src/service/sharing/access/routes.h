@@ -50,6 +50,7 @@ struct Passenger {
 
 // Sets the route of the first of these, and leaves room on its stream for those behind. With
 // `hurry`, film that only this viewer's group still needs goes to their boxes as early as it can.
-void choose_route(std::span<Passenger> passengers, const Timetable& timetable, bool hurry, Time now);
+void choose_route(std::span<Passenger> passengers, const Timetable& timetable, bool hurry,
+                  Time now);
 
 }  // namespace kvod::sharing

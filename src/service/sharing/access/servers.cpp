@@ -96,7 +96,8 @@ void Servers::withdraw(Viewer& viewer) {
   if (!std::exchange(viewer.reported, std::nullopt)) return;
   for (const ServerId server : film.informed) send(film, server, {film.id, viewer.id});
   // The servers then stop telling of the title's streams.
-  if (std::ranges::none_of(film.viewers, [](const Viewer* other) { return other->reported.has_value(); })) {
+  if (std::ranges::none_of(film.viewers,
+                           [](const Viewer* other) { return other->reported.has_value(); })) {
     film.offers.clear();
   }
 }

@@ -196,7 +196,8 @@ void Sources::adopt(Supply& supply, ViewerId reader) {
       if (draw.source < 0) draw.source = add(draw.phase, {}, {});
     }
     Source& source = sources_[draw.source];
-    source.sole_reader = source.wanted.empty() || source.sole_reader == reader ? reader : ViewerId{};
+    source.sole_reader =
+        source.wanted.empty() || source.sole_reader == reader ? reader : ViewerId{};
     source.wanted.insert(draw.blocks);
     if (!draw.leads) continue;
     source.leading.insert(draw.blocks);

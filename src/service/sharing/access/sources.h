@@ -2,9 +2,9 @@
 
 #include "service/sharing/access/film.h"
 
-// The merge rule at the servers' hop. Viewers are served foremost first. Each takes every block that
-// it lacks from the nearest source ahead that is within its reach and will have the block anyway,
-// and leads a stream of its own for the rest.
+// The merge rule at the servers' hop. Viewers are served foremost first. Each takes every block
+// that it lacks from the nearest source ahead that is within its reach and will have the block
+// anyway, and leads a stream of its own for the rest.
 namespace kvod::sharing {
 
 // One viewer, as the rule sees it.

@@ -51,7 +51,8 @@ class Starter::Trial {
     viewer_.asks = budget.book({Plant::asks_of(viewer_, mode)});
     rise_ = budget.reserved() - before_;
     const Priority priority = viewer_.wish->priority;
-    if (!budget.admits(priority, before_) || !could_fail_over(mode, picture)) return Outcome::kNoRoom;
+    if (!budget.admits(priority, before_) || !could_fail_over(mode, picture))
+      return Outcome::kNoRoom;
     const bool takes = rise_ > 0 || starts;
     if ((takes && !terms.may_take) || (rise_ > 0 && budget.is_overdrawn()) ||
         (starts && !budget.can_start())) {
@@ -64,7 +65,8 @@ class Starter::Trial {
 
  private:
   bool could_fail_over(Mode mode, Phase picture) {
-    const Viewer changed{.film = viewer_.film, .box = viewer_.box, .mode = mode, .picture = picture};
+    const Viewer changed{
+        .film = viewer_.film, .box = viewer_.box, .mode = mode, .picture = picture};
     const double before = plant_.exposure();
     if (viewer_.admitted) plant_.expose(viewer_, -1);
     plant_.expose(changed, 1);
@@ -105,7 +107,8 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   reader.leads.reset();
   reader.joins = false;
   // Memory that would be dear is still better than waiting for a server.
-  if (wish.delayed) reader.reach = reader.lasting_reach = std::max(reader.reach, price_.affordable() / 4);
+  if (wish.delayed)
+    reader.reach = reader.lasting_reach = std::max(reader.reach, price_.affordable() / 4);
   // It starts just in time, and is regrouped with the rest in a moment.
   const BlockRange in_reach = film.coming(reader.room, now);
   const bool keeps_more = wish.control.in_hand.intersects(in_reach);
@@ -142,7 +145,8 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
         transport.lease_start(now, rider, start.rate, start.until);
       }
       for (const Draw& draw : passenger.supply) {
-        for (const BlockRange run : draw.blocks) film.holds.push_back({run, draw.phase, picture - kLead});
+        for (const BlockRange run : draw.blocks)
+          film.holds.push_back({run, draw.phase, picture - kLead});
       }
       const bool lands = wish.control.in_hand.empty() && wish.priority != Priority::kFailover &&
                          (!viewer.admitted || viewer.plays());
@@ -156,7 +160,8 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
 
   if (!sources.is_subscribed(passenger.supply)) {
     sources.adopt(passenger.supply, viewer.id);
-    if (!terms.may_order || !feeds_.order(film, sources, wish.priority, own_feed(viewer, now), now)) {
+    if (!terms.may_order ||
+        !feeds_.order(film, sources, wish.priority, own_feed(viewer, now), now)) {
       return Outcome::kNoServer;
     }
   }
@@ -241,7 +246,8 @@ void Starter::set_course(Viewer& viewer, Mode mode, Phase picture, Time now) {
   viewer.picture = picture;
   viewer.since = now;
   plant_.expose(viewer, 1);
-  if (viewer.film->informed.empty()) servers_.inform(*viewer.film, regrouper_.furthest(*viewer.film), now);
+  if (viewer.film->informed.empty())
+    servers_.inform(*viewer.film, regrouper_.furthest(*viewer.film), now);
   servers_.report(viewer, regrouper_.furthest(*viewer.film), now);
 }
 

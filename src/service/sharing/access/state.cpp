@@ -83,7 +83,8 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
   Wish wish{.control = control, .priority = Priority::kNewcomer, .since = now, .turn = now};
   if (is_admitted(standing)) {
     const BlockIndex first = title.timeline.block_of(control.frame);
-    const Seconds in_hand = (control.in_hand.first_absent(first) - first) * title.timeline.block_length();
+    const Seconds in_hand =
+        (control.in_hand.first_absent(first) - first) * title.timeline.block_length();
     wish.priority = Priority::kFailover;
     wish.turn += standing == Standing::kRebooted ? kRebootsYield : to_duration(in_hand);
   }
@@ -129,7 +130,8 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
   double change = box.repair_share - viewer.box.repair_share;
   if (change > 0) {
     const double unleased = budget.streams() - budget.reserved() - budget.starting();
-    change = std::clamp(std::min(budget.free_for(Priority::kFailover), unleased) - 0.001, 0.0, change);
+    change =
+        std::clamp(std::min(budget.free_for(Priority::kFailover), unleased) - 0.001, 0.0, change);
   }
   if (!viewer.admitted || std::abs(change) < kWorthChanging) return;
   viewer.box.repair_share += change;
@@ -152,9 +154,10 @@ void AccessPolicy::State::displace(Viewer& viewer, Time now) {
   const Film& film = *viewer.film;
   const Mode mode = viewer.mode;
   starter_.stop(viewer, now);
-  const FrameIndex frame =
-      std::clamp<FrameIndex>(film.timeline.frame_at(viewer.position(now)), 0, film.timeline.frames - 1);
-  const BlockSet in_hand = BlockSet({film.timeline.block_of(frame), film.timeline.blocks()}) - viewer.lacking;
+  const FrameIndex frame = std::clamp<FrameIndex>(film.timeline.frame_at(viewer.position(now)), 0,
+                                                  film.timeline.frames - 1);
+  const BlockSet in_hand =
+      BlockSet({film.timeline.block_of(frame), film.timeline.blocks()}) - viewer.lacking;
   Wish wish{.control = {viewer.command, mode, frame, in_hand},
             .priority = Priority::kFailover,
             .since = now,
@@ -302,7 +305,8 @@ void AccessPolicy::State::on(Time /*now*/, ServerId server, const Load& load) {
 
 void AccessPolicy::State::changed(Film& film, Time now) {
   const auto viewers = static_cast<std::int64_t>(film.viewers.size());
-  regroup_by(film, now + std::min(kRegroupAfter + viewers * kRegroupAfterPerViewer, kRegroupAfterAtMost));
+  regroup_by(film,
+             now + std::min(kRegroupAfter + viewers * kRegroupAfterPerViewer, kRegroupAfterAtMost));
 }
 
 void AccessPolicy::State::regroup_by(Film& film, Time at) {
@@ -364,7 +368,9 @@ void AccessPolicy::State::finish(Time now) {
       effects_.crowded_out(now, id);
     } else {
       close(now, *viewer);
-      effects_.refused(now, id, kind == Kind::kFull ? "the service is full" : "no server can start this title now");
+      effects_.refused(
+          now, id,
+          kind == Kind::kFull ? "the service is full" : "no server can start this title now");
     }
   }
 }
@@ -379,7 +385,8 @@ void AccessPolicy::State::advance(Time now) {
 }
 
 Time AccessPolicy::State::deadline() const {
-  return films_.empty() ? kNever : std::min({agenda_.next(), wishes_.deadline(), price_.deadline()});
+  return films_.empty() ? kNever
+                        : std::min({agenda_.next(), wishes_.deadline(), price_.deadline()});
 }
 
 }  // namespace kvod::sharing

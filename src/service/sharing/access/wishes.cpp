@@ -8,7 +8,8 @@ using Outcome = Starter::Outcome;
 using State = Wish::State;
 
 constexpr Duration kRetryEvery = 50ms;
-// Each round tries the head of the queue until so many have failed, and as many of the rest in turn.
+// Each round tries the head of the queue until so many have failed, and as many of the rest in
+// turn.
 constexpr int kFailuresInARound = 24;
 // A box whose node has lost the servers moves on well before this.
 constexpr Duration kNewcomerPatience = 3s;
@@ -59,8 +60,8 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
   Wish& wish = *viewer.wish;
   const Key key = key_of(viewer);
   // One who outranks the feed that was denied may still ask for itself.
-  const bool turned_away = denied != nullptr && denied->stream == StreamId{} &&
-                           denied->priority <= wish.priority;
+  const bool turned_away =
+      denied != nullptr && denied->stream == StreamId{} && denied->priority <= wish.priority;
   const Starter::Terms terms{
       .may_take = wish.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_,
       .may_order = !turned_away};
@@ -89,11 +90,13 @@ void Wishes::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time now) 
     if (full || now > wish.turn + kNewcomerPatience) {
       const bool unreachable = outcome == Outcome::kNoServer && !full && !is_barred(viewer);
       viewer.wish.reset();
-      return results_.push_back({viewer.id, unreachable ? Result::Kind::kNoServer : Result::Kind::kFull});
+      return results_.push_back(
+          {viewer.id, unreachable ? Result::Kind::kNoServer : Result::Kind::kFull});
     }
   }
   const Key key = key_of(viewer);
-  if (outcome != Outcome::kNoServer) first_for_plant_ = std::min(first_for_plant_.value_or(key), key);
+  if (outcome != Outcome::kNoServer)
+    first_for_plant_ = std::min(first_for_plant_.value_or(key), key);
   if (outcome == Outcome::kNoRoom && wish.priority == Priority::kFailover &&
       now >= wish.since + kCrowdedOutAfter && !std::exchange(wish.crowded_out, true)) {
     results_.push_back({viewer.id, Result::Kind::kCrowdedOut});

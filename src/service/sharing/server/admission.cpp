@@ -13,6 +13,13 @@ constexpr Duration kAsksAgainWithin = 400ms;
 
 }  // namespace
 
+double server_ceiling(const ServerLimits& limits) {
+  capacity::Budget budget(limits.streams, kPoolShare);
+  if (limits.servers > 1)
+    budget.keep_for_failure(budget.ceiling(Priority::kFailover) / limits.servers);
+  return budget.ceiling(Priority::kNewcomer);
+}
+
 Admission::Admission(ServerLimits limits, const Schedule& schedule, Streams& transport,
                      ServerEffects& effects)
     : schedule_(schedule),
@@ -119,9 +126,10 @@ Load Admission::load() const {
 void Admission::tell_load() {
   constexpr double kSmallChange = 0.03;
   const Load load = this->load();
-  const bool news = load.waiting != told_.waiting || load.capacity != told_.capacity ||
-                    (load.for_newcomers < 1) != (told_.for_newcomers < 1) ||
-                    std::abs(load.for_newcomers - told_.for_newcomers) > kSmallChange * load.capacity;
+  const bool news =
+      load.waiting != told_.waiting || load.capacity != told_.capacity ||
+      (load.for_newcomers < 1) != (told_.for_newcomers < 1) ||
+      std::abs(load.for_newcomers - told_.for_newcomers) > kSmallChange * load.capacity;
   if (news) told_ = load;
   for (auto& [id, node] : nodes_) {
     if (std::exchange(node.owed_load, false) || news) effects_.send(id, load);
