@@ -65,11 +65,16 @@ def test_a_full_disk_is_named(cluster, film, tmp_path):
     assert done.returncode == 1
 
 
-@pytest.mark.parametrize("command", ["export", "watch"])
-def test_an_output_file_is_replaced_only_by_a_film(cluster, film, precious, command):
-    cluster.kvod(command, "Casablanca", "--output", precious, expect=1, stdin=subprocess.DEVNULL)
+def test_an_export_replaces_no_file_unless_forced(cluster, film, precious):
+    assert "exists" in cluster.kvod("export", film, "--output", precious, expect=1).stderr
     assert precious.read_text() == PRECIOUS
-    cluster.kvod(command, film, "--output", precious, stdin=subprocess.DEVNULL)
+
+
+@pytest.mark.parametrize("command", [["export", "--force"], ["watch"]])
+def test_an_output_file_is_replaced_only_by_a_film(cluster, film, precious, command):
+    cluster.kvod(*command, "Casablanca", "--output", precious, expect=1, stdin=subprocess.DEVNULL)
+    assert precious.read_text() == PRECIOUS
+    cluster.kvod(*command, film, "--output", precious, stdin=subprocess.DEVNULL)
     assert 0 < precious.stat().st_size < len(PRECIOUS)
 
 

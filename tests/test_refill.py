@@ -129,11 +129,14 @@ def test_a_fourth_copy_is_used_only_once_it_is_made_and_then_serves_alone(tmp_pa
         cluster.kvod("titles", "copies", "hit", 3)
         assert copies() == (3, 0)
 
+        flop = cluster.json("ingest", make_film(tmp_path / "flop.mp4"))["title"]
+        holders = cluster.json("titles")["titles"][0]["servers"]
+        [fourth] = set(servers) - {f"server:{id}" for id in holders}
         cluster.signal(fourth, signal.SIGSTOP)
-        order = cluster.spawn("titles", "copies", "hit", 4, stderr=subprocess.PIPE, text=True)
+        order = cluster.spawn("titles", "copies", flop, 4, stderr=subprocess.PIPE, text=True)
         assert fourth in order.stderr.readline()
-        cluster.kvod("titles", "retire", "hit")
-        cluster.kvod("titles", "purge")
+        cluster.kvod("titles", "retire", flop)
+        cluster.kvod("titles", "purge", flop)
         complaint = order.communicate(timeout=60)[1]
         cluster.signal(fourth, signal.SIGCONT)
-        assert order.returncode == 1 and "no title named 'hit'" in complaint, complaint
+        assert order.returncode == 1 and "no title named 'flop'" in complaint, complaint

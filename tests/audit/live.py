@@ -36,7 +36,7 @@ class Evening:
     def play(self, out: Path) -> tuple[Record, list[Finding]]:
         with Cluster(out, "--access-nodes", 3, "--bitrate-kbps", 1000) as cluster:
             ingest_counter_film(cluster)
-            cluster.kvod("export", TITLE, "--output", out / "asset.ts")
+            cluster.kvod("export", TITLE, "--force", "--output", out / "asset.ts")
             tapes, record = self.watch(cluster)
         record.sessions = transcribe(tapes, FILM, out)
         return record, [*promises.check(record), *check_exits(tapes)]

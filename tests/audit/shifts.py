@@ -125,7 +125,7 @@ class Shift:
         scenario = tomllib.loads(CROWD.read_text())
         with start_cluster(out, older) as cluster:
             ingest_counter_film(cluster, FILM.name)
-            cluster.kvod("export", FILM.name, "--output", out / "asset.ts")
+            cluster.kvod("export", FILM.name, "--force", "--output", out / "asset.ts")
             newer = copy.copy(cluster)
             newer.program = KVOD
             tapes, faults = self.watch([cluster, newer], scenario["duration_s"])

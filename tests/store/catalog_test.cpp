@@ -41,9 +41,27 @@ TEST_F(CatalogTest, ANameBelongsToOneTitleUntilItIsRetired) {
   catalog_.publish(make_title(2, first.name));
   EXPECT_THAT(catalog_.read().titles(), SizeIs(2));
 
-  EXPECT_EQ(catalog_.purge_retired().at(0).id, first.id);
+  catalog_.purge(first.id);
   EXPECT_THAT(catalog_.read().titles(), SizeIs(1));
   EXPECT_EQ(catalog_.find(first.name).value().id, TitleId{2});
+}
+
+TEST_F(CatalogTest, ADecomposedNameIsFoundAsItIsTyped) {
+  catalog_.publish(make_title(1, "Ame\u0301lie"));
+  EXPECT_EQ(catalog_.find("Am\u00e9lie").value().id, TitleId{1});
+  EXPECT_EQ(catalog_.retire("Am\u00e9lie").id, TitleId{1});
+  EXPECT_EQ(catalog_.find("Ame\u0301lie"), std::nullopt);
+}
+
+TEST_F(CatalogTest, AnAbandonedTitleIsNeverListedAndAListedOneNeverAbandoned) {
+  const std::array titles{make_title(1, "Heat"), make_title(2, "Heat"), make_title(3, "Ran")};
+  for (const Title& title : titles) catalog_.announce(title);
+  catalog_.publish(titles[1]);
+  catalog_.abandon_rivals_of(titles[1]);
+  catalog_.abandon(titles[1].id);
+  EXPECT_EQ(catalog_.read().purged, std::set{titles[0].id});
+  catalog_.retire("Heat");
+  EXPECT_THROW(catalog_.publish(titles[0]), Error);
 }
 
 TEST_F(CatalogTest, OneOfManyRacingForANameWins) {
@@ -104,13 +122,14 @@ TEST_F(Following, SeesTitlesComeAndGoAndKeepsThemThroughAnOutage) {
   store_.start_all();
   catalog_.retire("Heat");
   follow_until([&] { return directory_.find(TitleId{1})->retired; });
-  catalog_.purge_retired();
+  catalog_.purge(TitleId{1});
   follow_until([&] { return directory_.titles().empty(); });
 }
 
 TEST_F(Following, SeesNodesJoinAndLeave) {
-  std::optional<Enrolment> doomed(std::in_place, store_.config(), ServerId{0}, kSomewhere, 2s);
-  const Enrolment server(store_.config(), ServerId{17}, kSomewhere, 600s);
+  std::optional<Enrolment> doomed(std::in_place, store_.config(), ServerId{0},
+                                  ServerEntry{kSomewhere}, 2s);
+  const Enrolment server(store_.config(), ServerId{17}, {kSomewhere}, 600s);
   const Enrolment access(store_.config(), AccessId{0}, {kSomewhere, kBeacon}, 600s);
   follow_until([&] { return directory_.servers.size() == 2 && !directory_.access_nodes.empty(); });
   EXPECT_EQ(directory_.servers.at(ServerId{17}), kSomewhere);
@@ -121,8 +140,17 @@ TEST_F(Following, SeesNodesJoinAndLeave) {
   EXPECT_THAT(directory_.servers, SizeIs(1));
 }
 
+TEST_F(Following, SeesAServersRackAndInventory) {
+  Enrolment server(store_.config(), ServerId{3}, {kSomewhere, "west"}, 600s);
+  follow_until([&] { return directory_.servers.contains(ServerId{3}); });
+  const Inventory stock{{TitleId{1}, TitleId{2}}, {{TitleId{1}, 500}}, {{TitleId{2}, 7}}};
+  server.amend({kSomewhere, "west", stock});
+  follow_until([&] { return *directory_.inventories.at(ServerId{3}) == stock; });
+  EXPECT_EQ(directory_.racks.at(ServerId{3}), "west");
+}
+
 TEST_F(Following, ANodeEnrolsAgainInAStoreThatWasEmptied) {
-  const Enrolment server(store_.config(), ServerId{3}, kSomewhere, 4s);
+  const Enrolment server(store_.config(), ServerId{3}, {kSomewhere}, 4s);
   await([&] { return !catalog_.read().servers.empty(); });
   store_.kill(0);
   store_.wipe(0);

@@ -57,7 +57,7 @@ TEST_F(EtcdFaults, NodesWhoseLeasesAreRevokedStayInTheDirectoryUntilTheyEnrolAga
   daemon::LiveDirectory live(loop_, store_.cluster());
   live.follow(store_.config(), [] {});
   {
-    const Enrolment server(store_.config(), ServerId{17}, {0x0A000001, 7410}, 600s);
+    const Enrolment server(store_.config(), ServerId{17}, {{0x0A000001, 7410}}, 600s);
     const Enrolment access(store_.config(), AccessId{17}, {{0x0A000001, 7420}}, 600s);
     run_until(loop_, [&] {
       return live.get().servers.contains(ServerId{17}) &&

@@ -2,22 +2,31 @@
 
 #include <algorithm>
 
+#include "base/core/inventory.h"
 #include "base/core/random.h"
+#include "base/core/unicode.h"
 
 namespace kvod {
 
 void Directory::put(Title title) {
   Title& entry = titles_[title.id];  // in place: sessions point at it
-  if (find(entry.name) == &entry) by_name_.erase(entry.name);
+  unname(entry);
   entry = std::move(title);
   if (!entry.retired) by_name_[entry.name] = entry.id;
+  by_canonical_name_.emplace(canonical(entry.name), entry.id);
 }
 
 void Directory::erase(TitleId id) {
-  const Title* title = find(id);
-  if (title == nullptr) return;
-  if (find(title->name) == title) by_name_.erase(title->name);
+  if (const Title* title = find(id)) unname(*title);
   titles_.erase(id);
+}
+
+void Directory::unname(const Title& title) {
+  const auto exact = by_name_.find(title.name);
+  if (exact != by_name_.end() && exact->second == title.id) by_name_.erase(exact);
+  const auto [first, last] = by_canonical_name_.equal_range(canonical(title.name));
+  const auto own = std::find_if(first, last, [&](const auto& n) { return n.second == title.id; });
+  if (own != last) by_canonical_name_.erase(own);
 }
 
 const Title* Directory::find(TitleId id) const {
@@ -25,9 +34,20 @@ const Title* Directory::find(TitleId id) const {
   return found == titles_.end() ? nullptr : &found->second;
 }
 
+// The very spelling comes first, since an old catalog may have a title under each of two.
 const Title* Directory::find(std::string_view name) const {
-  const auto found = by_name_.find(name);
-  return found == by_name_.end() ? nullptr : find(found->second);
+  if (const auto exact = by_name_.find(name); exact != by_name_.end()) return find(exact->second);
+  const std::vector<const Title*> named = all_named(name);
+  return named.empty() || named.front()->retired ? nullptr : named.front();
+}
+
+std::vector<const Title*> Directory::all_named(std::string_view name) const {
+  std::vector<const Title*> named;
+  for (auto [next, last] = by_canonical_name_.equal_range(canonical(name)); next != last; ++next) {
+    named.push_back(find(next->second));
+  }
+  std::ranges::stable_partition(named, std::logical_not(), &Title::retired);
+  return named;
 }
 
 std::vector<Title> Directory::on_offer() const {
@@ -37,26 +57,80 @@ std::vector<Title> Directory::on_offer() const {
   return titles;
 }
 
-std::vector<ServerId> Directory::rank_servers(TitleId id, std::size_t most) const {
-  std::vector<std::pair<std::uint64_t, ServerId>> scores;
-  scores.reserve(servers.size());
-  for (const auto& [server, address] : servers) {
-    scores.emplace_back(mix(mix(raw(id)) + raw(server)), server);
-  }
-  std::vector<ServerId> ranked(std::min(most, scores.size()));
-  std::partial_sort(scores.begin(), scores.begin() + std::ssize(ranked), scores.end());
-  for (std::size_t i = 0; i < ranked.size(); ++i) ranked[i] = scores[i].second;
-  return ranked;
+std::vector<ServerId> Directory::holders(TitleId id) const {
+  std::vector<ServerId> stocked = copies_of(id);
+  return stocked.empty() ? keepers(id) : best_of(id, std::move(stocked), copies_wanted(id));
 }
 
-std::vector<ServerId> Directory::holders(TitleId id) const {
-  const Title* title = find(id);
-  return rank_servers(id, title != nullptr ? title->copies : Title::kUsualCopies);
+std::vector<ServerId> Directory::rank_servers(TitleId id, std::size_t most) const {
+  std::vector<ServerId> all;
+  all.reserve(servers.size());
+  for (const auto& [server, address] : servers) all.push_back(server);
+  return best_of(id, std::move(all), most);
 }
 
 std::vector<ServerId> Directory::keepers(TitleId id) const {
+  return rank_servers(id, copies_wanted(id));
+}
+
+std::vector<ServerId> Directory::copies_of(TitleId id) const {
+  std::vector<ServerId> stocked;
+  for (const auto& [server, inventory] : inventories) {
+    if (inventory->films.contains(id) && servers.contains(server)) stocked.push_back(server);
+  }
+  return stocked;
+}
+
+double Directory::load_of(TitleId id) const {
+  double load = 0;
+  for (const auto& [server, inventory] : inventories) {
+    if (servers.contains(server)) load += Inventory::number_for(id, inventory->load);
+  }
+  return load / Inventory::kWholeServer;
+}
+
+void Directory::learn_of_servers(const Directory& newer) {
+  for (const auto& [server, address] : newer.servers) {
+    racks.erase(server);
+    inventories.erase(server);
+  }
+  racks.insert(newer.racks.begin(), newer.racks.end());
+  inventories.insert(newer.inventories.begin(), newer.inventories.end());
+  std::erase_if(inventories, [this](const auto& each) { return !servers.contains(each.first); });
+}
+
+std::size_t Directory::copies_wanted(TitleId id) const {
   const Title* title = find(id);
-  return rank_servers(id, title != nullptr ? title->copies + title->copies_under_way : 0);
+  std::size_t wanted = title != nullptr ? title->copies : Title::kUsualCopies;
+  for (const auto& [server, inventory] : inventories) {
+    wanted = std::max<std::size_t>(wanted, Inventory::number_for(id, inventory->copies_asked));
+  }
+  return wanted;
+}
+
+std::vector<ServerId> Directory::best_of(TitleId id, std::vector<ServerId> some,
+                                         std::size_t most) const {
+  struct Standing {
+    std::size_t place_in_rack = 0;
+    std::uint64_t score = 0;
+    ServerId server{};
+    auto operator<=>(const Standing&) const = default;
+  };
+  std::vector<Standing> table;
+  table.reserve(some.size());
+  for (const ServerId server : some) table.push_back({0, mix(mix(raw(id)) + raw(server)), server});
+  if (!racks.empty()) {
+    std::sort(table.begin(), table.end());
+    absl::flat_hash_map<std::string_view, std::size_t> seen;
+    for (Standing& standing : table) {
+      const auto rack = racks.find(standing.server);
+      if (rack != racks.end()) standing.place_in_rack = seen[rack->second]++;
+    }
+  }
+  some.resize(std::min(most, some.size()));
+  std::partial_sort(table.begin(), table.begin() + std::ssize(some), table.end());
+  for (std::size_t i = 0; i < some.size(); ++i) some[i] = table[i].server;
+  return some;
 }
 
 std::vector<AccessId> Directory::hub_of(AccessId node) const {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <string_view>
@@ -12,6 +13,8 @@
 #include "base/core/title.h"
 
 namespace kvod {
+
+struct Inventory;
 
 // What the cluster consists of: its titles and nodes. A shell keeps it up to date, on the thread
 // of the logic that reads it.
@@ -26,27 +29,46 @@ class Directory {
   void put(Title title);
   void erase(TitleId id);
   const Title* find(TitleId id) const;
-  const Title* find(std::string_view name) const;  // never a retired one
+  // Names are found in any Unicode normal form.
+  const Title* find(std::string_view name) const;                    // never a retired one
+  std::vector<const Title*> all_named(std::string_view name) const;  // the retired ones last
   const std::unordered_map<TitleId, Title>& titles() const { return titles_; }
   std::vector<Title> on_offer() const;  // those that are not retired, in order of name
 
-  // Every server, best first, by rendezvous hashing.
-  std::vector<ServerId> rank_servers(TitleId id, std::size_t most = SIZE_MAX) const;
-  // The first of them, which viewers are sent to: three, for a title that is not yet published.
+  // Who serves a title now, best first: the servers that have it, up to the number that it should
+  // have. If none says that it has, as for a generated film, those that should.
   std::vector<ServerId> holders(TitleId id) const;
-  // Those, and then any that are to become holders once they have a copy.
+
+  // Every server, best first: by rendezvous hashing, but with no rack twice before all have had
+  // their turn. So one more copy, or one more server, moves as little as can be.
+  std::vector<ServerId> rank_servers(TitleId id, std::size_t most = SIZE_MAX) const;
+  // The first of them, on which the title belongs: as many as the operator or demand asks for.
   std::vector<ServerId> keepers(TitleId id) const;
+  // The servers that say that they have it whole, in order of id.
+  std::vector<ServerId> copies_of(TitleId id) const;
+  // How much of the cluster the title takes, in whole servers.
+  double load_of(TitleId id) const;
+
+  // Takes over what the servers in `newer` say of themselves, and remembers the word of the rest.
+  void learn_of_servers(const Directory& newer);
 
   // The access nodes that share a hub with `node`, which is among them, in order of id.
   std::vector<AccessId> hub_of(AccessId node) const;
 
   std::map<ServerId, Address> servers;
+  std::map<ServerId, std::string> racks;  // a server with none is a rack of its own
+  std::map<ServerId, std::shared_ptr<const Inventory>> inventories;
   std::map<AccessId, AccessEntry> access_nodes;
   std::set<TitleId> purged;  // every title that was ever erased on purpose
 
  private:
+  std::size_t copies_wanted(TitleId id) const;
+  void unname(const Title& title);
+  std::vector<ServerId> best_of(TitleId id, std::vector<ServerId> some, std::size_t most) const;
+
   std::unordered_map<TitleId, Title> titles_;
   std::map<std::string, TitleId, std::less<>> by_name_;
+  std::multimap<std::string, TitleId> by_canonical_name_;  // the retired ones too
 };
 
 }  // namespace kvod

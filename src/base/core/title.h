@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <string>
 #include <vector>
@@ -39,6 +40,10 @@ struct Timeline {
   }
   FrameIndex first_frame(BlockIndex block) const { return FrameIndex{block} * frames_per_block; }
   Seconds block_length() const { return time_of(frames_per_block); }
+  // Budgets hold over any second, so a film's rate is measured over this many blocks.
+  int blocks_nearest_a_second() const {
+    return std::max(1, static_cast<int>(std::lround(1 / block_length())));
+  }
   Seconds start_of(BlockIndex block) const { return time_of(first_frame(block)); }
 
   // A span of film stands for the blocks that start in it: [block_from(a), block_from(b)).
@@ -68,8 +73,11 @@ struct Title {
   Key key{};                              // opens its blocks; only admitted boxes are told it
   std::vector<std::string> audio_tracks;  // the language of each
   bool retired = false;                   // takes no new sessions
-  std::size_t copies = kUsualCopies;      // the servers that viewers are sent to
-  std::size_t copies_under_way = 0;       // further servers, which are to fetch it
+  std::size_t copies = kUsualCopies;      // at least; demand may ask for more
+  TitleId first_id{};                     // of the first title in this place, if it replaces one
+
+  // Positions and bookmarks are stored under this, so that they outlive the asset.
+  TitleId viewings_id() const { return first_id == TitleId{} ? id : first_id; }
 
   bool operator==(const Title&) const = default;
 };

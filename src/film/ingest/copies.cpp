@@ -4,25 +4,15 @@
 #include <thread>
 
 #include "base/core/error.h"
-#include "film/replication/peer.h"
 #include "service/store/catalog/catalog.h"
 
 namespace kvod::ingest {
 namespace {
 
-// Of the servers that are to join a title's holders.
-std::vector<ServerId> lacking(const Directory& directory, TitleId title, const auth::Keys& keys) {
-  if (directory.find(title) == nullptr) return {};  // purged meanwhile
-  replication::Peers peers(directory, keys);
-  std::vector<ServerId> servers = directory.keepers(title);
-  servers.erase(servers.begin(), servers.begin() + std::ssize(directory.holders(title)));
-  std::erase_if(servers, [&](ServerId server) {
-    try {
-      return peers[server].holds(title);
-    } catch (const Error&) {
-      return false;
-    }
-  });
+std::vector<ServerId> lacking(const Directory& directory, const Title& title) {
+  const std::vector<ServerId> copies = directory.copies_of(title.id);
+  std::vector<ServerId> servers = directory.rank_servers(title.id, title.copies);
+  std::erase_if(servers, [&](ServerId server) { return std::ranges::count(copies, server) > 0; });
   return servers;
 }
 
@@ -38,23 +28,16 @@ Title set_copies(const Destination& cluster, const std::string& name, std::size_
                      cluster.servers);
   }
   store::Catalog catalog(cluster.store);
-  const Title ordered = catalog.amend(name, [&](Title& title) {
-    title.copies = std::min(title.copies, copies);
-    title.copies_under_way = copies - title.copies;
-  });
+  const Title ordered = catalog.amend(name, [&](Title& title) { title.copies = copies; });
   while (true) {
-    const std::vector<ServerId> servers = lacking(catalog.read(), ordered.id, cluster.keys);
-    if (servers.empty()) break;
+    const std::optional<Title> title = catalog.find(name);
+    if (!title) throw Error("the catalog has no title named '{}'", name);
+    if (*title != ordered) throw Error("\"{}\" was changed meanwhile", name);
+    const std::vector<ServerId> servers = lacking(catalog.read_servers(), ordered);
+    if (servers.empty()) return *title;
     waiting(servers);
     std::this_thread::sleep_for(std::chrono::seconds(1));
   }
-  return catalog.amend(name, [&](Title& title) {
-    if (title.id != ordered.id || title.copies + title.copies_under_way != copies) {
-      throw Error("\"{}\" was changed meanwhile", name);
-    }
-    title.copies = copies;
-    title.copies_under_way = 0;
-  });
 }
 
 }  // namespace kvod::ingest

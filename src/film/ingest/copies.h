@@ -4,9 +4,9 @@
 
 namespace kvod::ingest {
 
-// Puts a title on that many servers. More are sent viewers only once all of them have the film,
-// which this waits for, telling `waiting` of those that lack it. It is safe to interrupt and
-// repeat. Throws Error if there is no such title, or if somebody sets another number meanwhile.
+// Sets the least number of servers that have a title, and waits until they do, telling `waiting` of
+// those that lack it. The copying goes on if it is interrupted. Throws Error if there is no such
+// title, or if somebody sets another number meanwhile.
 Title set_copies(const Destination& cluster, const std::string& name, std::size_t copies,
                  const std::function<void(const std::vector<ServerId>&)>& waiting);
 

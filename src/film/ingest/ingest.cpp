@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <random>
 #include <set>
-#include <thread>
 
+#include "base/core/unicode.h"
+#include "film/ingest/publish.h"
 #include "film/ingest/scratch_file.h"
 #include "film/media/file.h"
-#include "film/replication/place.h"
 #include "film/replication/refill.h"
 #include "service/store/catalog/catalog.h"
 
@@ -55,45 +55,30 @@ std::set<fs::path> films_in(const fs::path& folder) {
   return films;
 }
 
-// Servers that have lapsed, or have yet to enrol, must not make one copy seem enough.
-Directory await_servers(store::Catalog& catalog, const Destination& cluster) {
-  constexpr int kSecondsToEnrol = 10;
-  const std::size_t needed = std::min(cluster.servers, Title::kUsualCopies);
-  for (int waited = 0;; ++waited) {
-    Directory directory = catalog.read();
-    if (directory.servers.size() >= needed) return directory;
-    if (waited == kSecondsToEnrol) {
-      throw Error("only {} of the {} servers that a film needs are running",
-                  directory.servers.size(), needed);
-    }
-    std::this_thread::sleep_for(std::chrono::seconds(1));
-  }
-}
-
 }  // namespace
 
 Outcome ingest(const Request& request, const std::function<void(double)>& progress) {
   const Source source = probe(request.file);
-  store::Catalog::check_name(request.name);
+  const std::string name = canonical(request.name);
+  store::Catalog::check_name(name);
   const TitleId id = draw_id(source.path);
   std::optional<store::Catalog> catalog;
-  if (request.destination) {
-    if (const auto known = catalog.emplace(request.destination->store).find(request.name)) {
-      if (fingerprint_of(known->id) == fingerprint_of(id)) return {*known, Work::kAlreadyThere};
-      throw Error("another film is called \"{}\": retire it, or give this one a --name",
-                  request.name);
-    }
+  const std::optional<Title> known =
+      request.destination ? catalog.emplace(request.destination->store).find(name) : std::nullopt;
+  if (known && fingerprint_of(known->id) != fingerprint_of(id)) {
+    throw Error("another film is called \"{}\": retire it, or give this one a --name", name);
+  }
+  if (known && is_on_the_air(known->id, catalog->read_servers(), request.destination->keys)) {
+    return {*known, Work::kAlreadyThere};
   }
 
   const ScratchFile asset;
   Made made = make_asset(source, id, request.stream_kbps, asset.path(), [&](Seconds done) {
     if (source.estimated_length) progress(std::min(1.0, done / *source.estimated_length));
   });
-  made.title.name = request.name;
+  made.title.name = name;
   if (catalog) {
-    const Directory directory = await_servers(*catalog, *request.destination);
-    replication::place(id, asset.path(), directory, request.destination->keys);
-    catalog->publish(made.title);
+    made.title = publish(made.title, asset.path(), known, *catalog, *request.destination);
   }
   return {made.title, made.transcoded ? Work::kTranscoded : Work::kCopied, made.changes};
 }
@@ -106,15 +91,20 @@ void export_title(const Destination& cluster, std::string_view name,
   const ScratchFile asset;
   replication::Peers peers(directory, cluster.keys);
   replication::Throttle unlimited;
-  replication::refill(title->id, asset.path(), peers[directory.rank_servers(title->id)], unlimited);
+  const std::vector<replication::Peer*> sources = peers[directory.rank_servers(title->id)];
+  replication::refill(replication::find_index(title->id, asset.path(), sources), asset.path(),
+                      sources, unlimited);
   export_asset(asset.path(), title->key, open());
 }
 
 std::vector<fs::path> find_films(const std::vector<fs::path>& paths) {
   std::vector<fs::path> films;
+  std::set<fs::path> seen;
   for (const fs::path& path : paths) {
     const std::set<fs::path> found = fs::is_directory(path) ? films_in(path) : std::set{path};
-    films.insert(films.end(), found.begin(), found.end());
+    std::ranges::copy_if(found, std::back_inserter(films), [&](const fs::path& film) {
+      return seen.insert(fs::absolute(film).lexically_normal()).second;
+    });
   }
   return films;
 }

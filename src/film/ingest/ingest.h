@@ -28,8 +28,9 @@ struct Outcome {
 };
 
 // Makes the asset, has three servers put it on disk, and only then publishes the title, so that
-// an interruption at any point publishes nothing. Does nothing if this very file is already
-// published under that name. `progress` is told the share of the film that is done. Throws Error.
+// an interruption at any point publishes nothing. If this very file is already published under
+// that name it does nothing, unless every copy is lost: then it brings the title back.
+// `progress` is told the share of the film that is done. Throws Error.
 Outcome ingest(const Request& request, const std::function<void(double)>& progress);
 
 // Fetches a published film from its servers, and writes it as plain MPEG-TS. Throws Error.

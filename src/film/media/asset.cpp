@@ -154,6 +154,21 @@ void AssetIndex::write(File& file) const {
 
 std::uint64_t AssetIndex::file_bytes() const { return index_offset() + entries() * sizeof(Row); }
 
+double AssetIndex::peak_kbps() const {
+  const auto plaintext_bytes = [this](BlockIndex block) {
+    return places_[entry_of({title_, wire::Track::kPlay, block})].shape.bytes - wire::kTagBytes;
+  };
+  const int window = timeline_.blocks_nearest_a_second();
+  std::uint64_t bytes = 0;
+  std::uint64_t most = 0;
+  for (BlockIndex block = 0; block < timeline_.blocks(); ++block) {
+    bytes += plaintext_bytes(block);
+    if (block >= window) bytes -= plaintext_bytes(block - window);
+    most = std::max(most, bytes);
+  }
+  return static_cast<double>(most) / (window * timeline_.block_length()) / bytes_per_s(1);
+}
+
 AssetIndex::Entry AssetIndex::operator[](std::size_t entry) const {
   const Place& place = places_.at(entry);
   const std::size_t packets = version_ == kFirstVersion

@@ -40,6 +40,7 @@ class AssetIndex {
   TitleId title() const { return title_; }
   const Timeline& timeline() const { return timeline_; }
   std::uint64_t file_bytes() const;
+  double peak_kbps() const;  // the least stream that carries its busiest second
 
   // Entries are numbered in the order of the file.
   std::size_t entries() const { return places_.size(); }

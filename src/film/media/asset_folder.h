@@ -12,27 +12,36 @@ namespace kvod::media {
 
 // The asset files of one server. A film is either whole (ID.asset), and served, or partial
 // (ID.partial): half copied or known to be damaged, and kept for the blocks that are good.
-// Any thread may use it; only `holds` and `counters` are free of disk access.
+// Any thread may use it; `holds`, `whole_films` and `condition` are free of disk access.
 class AssetFolder {
  public:
-  struct Counters {
+  struct Condition {
     std::size_t films = 0;
     std::uint64_t withdrawn = 0;
+    double peak_kbps = 0;  // of the most demanding film
+    std::string trouble;   // why the disk cannot take a film, if it cannot
   };
 
-  // Creates the folder if need be, and takes up the films whose header, index and size are sound.
+  // Creates the folder if it can, and scans it. A disk that is absent or read-only is no error.
   explicit AssetFolder(std::filesystem::path folder);
+
+  // Takes up the films that have appeared, if their header, index and size are sound, and lets go
+  // of those that have vanished. Call it often: a disk may be mounted, or lost, at any time.
+  void scan();
 
   bool holds(TitleId title) const { return index_of(title) != nullptr; }
   std::shared_ptr<const AssetIndex> index_of(TitleId title) const;
+  std::vector<TitleId> whole_films() const;
   std::set<TitleId> list() const;  // partial ones too
-  Counters counters() const;
+  Condition condition() const;
 
   // The verified block, or null. A film whose block is bad or unreadable is withdrawn at once.
   wire::BlockRef read(wire::BlockName name);
   // Withdraws the film unless its header, index and size are still sound.
   void check_index(TitleId title);
 
+  // Call before writing a film. Throws Error, saying why, unless the disk can take that much.
+  void require_room(std::uint64_t bytes);
   // Verifies all of `file`, which must lie in this folder, makes it durable and serves it.
   // Throws Error if it is not that film, whole.
   void install(TitleId title, const std::filesystem::path& file);
@@ -40,20 +49,33 @@ class AssetFolder {
 
   std::filesystem::path whole_path(TitleId title) const;
   std::filesystem::path partial_path(TitleId title) const;
-  // A new name in this folder. Any such file is deleted at the next start.
+  // A new name in this folder. The next process to scan it deletes any such file.
   std::filesystem::path scratch_path();
 
  private:
   using IndexRef = std::shared_ptr<const AssetIndex>;
 
+  struct Whole {
+    IndexRef index;
+    double peak_kbps = 0;
+  };
+
+  std::vector<std::filesystem::path> files() const;
+  std::string lack_of_room(std::uint64_t bytes) const;
   void take_up(TitleId title);
-  void withdraw(TitleId title, const IndexRef& suspect, std::string_view reason);
+  void examine(TitleId title, const IndexRef& index, File::Mode mode,
+               const std::function<void(const File&)>& check);
+  void withdraw(TitleId title, const IndexRef& suspect, std::string_view reason, bool damaged);
   void set(TitleId title, IndexRef index);
 
   std::filesystem::path folder_;
-  std::mutex renaming_;       // held across disk access, so `holds` must never wait for it
-  mutable std::mutex mutex_;  // guards whole_
-  std::map<TitleId, IndexRef> whole_;
+  std::string scratch_prefix_;     // tells this process's uploads from those that others left
+  std::recursive_mutex renaming_;  // held across disk access, so `holds` must never wait for it
+  std::set<TitleId> misnamed_;     // damaged, on a disk that will not rename them
+  mutable std::mutex mutex_;       // guards the next two
+  std::map<TitleId, Whole> whole_;
+  std::string trouble_;
+  std::atomic<std::uint64_t> bytes_refused_ = 0;  // since the last film was installed
   std::atomic<std::uint64_t> withdrawn_ = 0;
   std::atomic<std::uint64_t> scratch_files_ = 0;
 };

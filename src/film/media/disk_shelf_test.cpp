@@ -58,7 +58,7 @@ TEST_F(DiskShelfTest, ADamagedFilmIsWithdrawnAtOnceAndStaysSoAfterARestart) {
   EXPECT_EQ(read(kFilm, 0), nullptr);
   EXPECT_FALSE(shelf->holds(kFilm));
   EXPECT_EQ(read(kFilm, 1), nullptr);
-  EXPECT_EQ(assets->counters().withdrawn, 1);
+  EXPECT_EQ(assets->condition().withdrawn, 1);
   restart();
   EXPECT_FALSE(shelf->holds(kFilm));
   EXPECT_THROW(assets->install(kFilm, assets->partial_path(kFilm)), Error);
@@ -70,6 +70,41 @@ TEST_F(DiskShelfTest, ATruncatedOrMisnamedFilmIsNeverOffered) {
   restart();
   EXPECT_FALSE(shelf->holds(kFilm));
   EXPECT_FALSE(shelf->holds(TitleId{44}));
+}
+
+TEST(AssetFolder, FollowsADiskThatComesLateAndGoesForAMoment) {
+  const TemporaryFolder root;
+  std::filesystem::create_directory(root / "disk");
+  write_asset(root / "disk" / "000000000000002a.asset", kFilm, 4, 2000);
+  write_asset(root / "disk" / "1.scratch", kFilm, 1, 10);
+  AssetFolder assets(root / "films");
+  EXPECT_FALSE(assets.holds(kFilm));
+  for (const bool read_meanwhile : {true, false, true}) {
+    std::filesystem::rename(root / "disk", root / "films");
+    assets.scan();
+    EXPECT_NE(assets.read({kFilm}), nullptr);
+    EXPECT_EQ(assets.condition().trouble, "");
+    std::filesystem::rename(root / "films", root / "disk");
+    if (read_meanwhile) {
+      EXPECT_EQ(assets.read({kFilm}), nullptr);
+    }
+    assets.scan();
+    EXPECT_FALSE(assets.holds(kFilm));
+    EXPECT_NE(assets.condition().trouble, "");
+  }
+  EXPECT_FALSE(std::filesystem::exists(root / "disk" / "1.scratch"));
+}
+
+TEST_F(DiskShelfTest, AnUploadInProgressSurvivesAScan) {
+  const std::filesystem::path upload = assets->scratch_path();
+  write_asset(upload, TitleId{44}, 1, 10);
+  assets->scan();
+  assets->install(TitleId{44}, upload);
+  EXPECT_TRUE(shelf->holds(TitleId{44}));
+}
+
+TEST_F(DiskShelfTest, KnowsTheRateThatItsFilmsNeed) {
+  EXPECT_DOUBLE_EQ(assets->condition().peak_kbps, 2 * (2 + 2 * (4 + 2000)) * 8 / 1000.0);
 }
 
 TEST_F(DiskShelfTest, GeneratedFilmsAreHeldWhereTheDirectorySays) {

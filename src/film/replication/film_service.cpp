@@ -12,6 +12,7 @@ using httplib::Request;
 using httplib::Response;
 
 constexpr std::size_t kThreads = 16;
+constexpr std::size_t kPieceBytes = 64 << 10;  // sent at once
 
 TitleId title_in(const Request& request) {
   return media::title_from_hex(request.matches[1].str()).value();
@@ -22,21 +23,54 @@ void refuse(Response& response, int status, const std::string& reason) {
   response.set_content(reason, "text/plain");
 }
 
-void lend(const media::AssetFolder& assets, const Request& request, Response& response) {
+void lend(const media::AssetFolder& assets, Throttle& throttle, const Request& request,
+          Response& response) {
   const TitleId title = title_in(request);
   const std::size_t bytes = std::stoull(request.matches[3]);
   if (bytes > kMaxReadBytes) return refuse(response, 400, "too many bytes for one request");
+  if (bytes == 0) return refuse(response, 400, "no bytes were asked for");
   try {
     const media::File file(
         assets.holds(title) ? assets.whole_path(title) : assets.partial_path(title),
         media::File::Mode::kRead);
-    response.body.resize(bytes);
-    file.read(std::stoull(request.matches[2]),
-              {reinterpret_cast<std::uint8_t*>(response.body.data()), bytes});
-    response.set_header("Content-Type", "application/octet-stream");
+    const auto send_piece = [&throttle, part = file.read(std::stoull(request.matches[2]), bytes)](
+                                std::size_t offset, std::size_t rest, httplib::DataSink& sink) {
+      const std::size_t piece = std::min(rest, kPieceBytes);
+      throttle.wait_to_spend(piece);
+      return sink.write(reinterpret_cast<const char*>(&part[offset]), piece);
+    };
+    response.set_content_provider(bytes, "application/octet-stream", send_piece);
   } catch (const Error& error) {
     refuse(response, 404, error.what());
   }
+}
+
+void offer_room(media::AssetFolder& assets, const Request& request, Response& response) {
+  try {
+    assets.require_room(std::stoull(request.matches[1]));
+    response.status = 204;
+  } catch (const std::runtime_error& error) {
+    refuse(response, 507, error.what());
+  }
+}
+
+// Reads all of the body even if the disk fails, for the sender listens only once it has finished.
+void write_down(const httplib::ContentReader& body, const std::filesystem::path& path) {
+  std::optional<media::File> file;
+  std::optional<std::string> failure;
+  std::uint64_t offset = 0;
+  const bool complete = body([&](const char* data, std::size_t bytes) {
+    if (failure) return true;
+    try {
+      if (!file) file.emplace(path, media::File::Mode::kWrite);
+      file->write(offset, {reinterpret_cast<const std::uint8_t*>(data), bytes});
+      offset += bytes;
+    } catch (const Error& error) {
+      failure = error.what();
+    }
+    return true;
+  });
+  if (failure || !complete) throw Error("{}", failure.value_or("the upload was cut short"));
 }
 
 void take(media::AssetFolder& assets, const Request& request, Response& response,
@@ -47,14 +81,7 @@ void take(media::AssetFolder& assets, const Request& request, Response& response
     std::filesystem::remove(path, ignored);
   };
   try {
-    media::File file(path, media::File::Mode::kWrite);
-    std::uint64_t offset = 0;
-    const bool complete = body([&](const char* data, std::size_t bytes) {
-      file.write(offset, {reinterpret_cast<const std::uint8_t*>(data), bytes});
-      offset += bytes;
-      return true;
-    });
-    if (!complete) throw Error("the upload was cut short");
+    write_down(body, path);
     assets.install(title_in(request), path);
     response.status = 204;
   } catch (const std::runtime_error& error) {
@@ -62,7 +89,8 @@ void take(media::AssetFolder& assets, const Request& request, Response& response
   }
 }
 
-void add_routes(httplib::Server& http, const auth::Keys& keys, media::AssetFolder& assets) {
+void add_routes(httplib::Server& http, const auth::Keys& keys, media::AssetFolder& assets,
+                Throttle& lending) {
   http.set_pre_routing_handler([keys](const Request& request, Response& response) {
     if (auth::is_admin(keys, request.get_header_value("Authorization"))) {
       return httplib::Server::HandlerResponse::Unhandled;
@@ -72,17 +100,20 @@ void add_routes(httplib::Server& http, const auth::Keys& keys, media::AssetFolde
   });
   const std::string film = "/films/([0-9a-f]{16})";
   http.Get(film, [&assets](const Request& request, Response& response) {
+    assets.check_index(title_in(request));  // copies are dropped on the strength of this answer
     response.status = assets.holds(title_in(request)) ? 204 : 404;
   });
-  http.Get(film + "/([0-9]{1,18})/([0-9]{1,18})", std::bind_front(lend, std::cref(assets)));
+  http.Get(film + "/([0-9]{1,18})/([0-9]{1,18})",
+           std::bind_front(lend, std::cref(assets), std::ref(lending)));
   http.Put(film, std::bind_front(take, std::ref(assets)));
+  http.Get("/room/([0-9]{1,18})", std::bind_front(offer_room, std::ref(assets)));
 }
 
 }  // namespace
 
 FilmService::FilmService(Address server, const auth::Keys& keys, media::AssetFolder& assets)
     : http_(std::make_unique<http::Server>(kThreads)) {
-  add_routes(*http_, keys, assets);
+  add_routes(*http_, keys, assets, lending_);
   http_->start(film_address(server));
 }
 

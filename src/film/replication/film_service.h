@@ -4,6 +4,7 @@
 
 #include "base/core/address.h"
 #include "film/media/asset_folder.h"
+#include "film/replication/throttle.h"
 #include "protocol/auth/keys.h"
 
 namespace kvod::http {
@@ -23,13 +24,18 @@ inline constexpr std::size_t kMaxReadBytes = std::size_t{16} << 20;
 //   GET /films/ID               204 if the film is whole, else 404
 //   GET /films/ID/OFFSET/BYTES  that part of the file, even of a partial one: the reader verifies
 //   PUT /films/ID               204 once the film is verified and on disk for good
+//   GET /room/BYTES             204 if the disk can take a film of that size, else 507 and why
 class FilmService {
  public:
   // Throws Error if it cannot listen.
   FilmService(Address server, const auth::Keys& keys, media::AssetFolder& assets);
   ~FilmService();
 
+  // Holds all that is read from here, together, to this rate.
+  void lend_at(double bytes_per_s) { lending_.set_rate(bytes_per_s); }
+
  private:
+  Throttle lending_;
   std::unique_ptr<http::Server> http_;
 };
 

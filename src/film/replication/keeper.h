@@ -1,6 +1,6 @@
 #pragma once
 
-#include <atomic>
+#include <mutex>
 
 #include "film/replication/peer.h"
 #include "film/replication/replicator.h"
@@ -25,27 +25,29 @@ class Keeper {
   // and the directory may change meanwhile, so the round ends with the first, and returns true.
   bool tend(const Directory& directory, Time now, Throttle& throttle);
 
-  Counters counters() const { return {missing_, refilled_, dropped_}; }  // from any thread
+  Counters counters() const;  // from any thread
 
  private:
   struct Retry {
     Time at;
     Duration wait{};
+    std::vector<ServerId> copies;  // at the last try; a change is worth another at once
   };
 
   bool belongs_here(const Directory& directory, TitleId title) const;
-  bool fetch(const Directory& directory, TitleId title, Time now, Peers& peers, Throttle& throttle);
+  void drop_surplus(const Directory& directory, Time now, Peers& peers);
   bool may_drop(const Directory& directory, TitleId title, Duration unwanted_for, Peers& peers);
+  std::vector<TitleId> find_missing(const Directory& directory) const;
+  std::vector<ServerId> sources_of(const Directory& directory, TitleId title) const;
+  bool fetch(const Directory& directory, TitleId title, Time now, Peers& peers, Throttle& throttle);
+  void take_count(const Directory& directory, const std::vector<TitleId>& missing);
 
   Config config_;
   media::AssetFolder& assets_;
   std::map<TitleId, Retry> retries_;
   std::map<TitleId, Time> unwanted_since_;
-  std::set<TitleId> retired_;  // as of the last round
-  bool any_on_view_ = false;
-  std::atomic<std::size_t> missing_ = 0;
-  std::atomic<std::uint64_t> refilled_ = 0;
-  std::atomic<std::uint64_t> dropped_ = 0;
+  mutable std::mutex mutex_;
+  Counters counters_;
 };
 
 }  // namespace kvod::replication

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
+#include "base/core/inventory.h"
 #include "film/media/test_support.h"
 #include "film/replication/film_service.h"
 #include "film/replication/place.h"
@@ -50,8 +53,20 @@ class Replication : public ::testing::Test {
   void pass(Duration time) {
     now += time;
     Throttle unlimited;
+    take_stock();
     for (auto& [id, server] : servers) {
       if (server.service) server.keeper.tend(directory, now, unlimited);
+    }
+    take_stock();
+  }
+
+  void take_stock() {
+    for (auto& [id, server] : servers) {
+      if (!server.service) continue;
+      server.assets.scan();
+      const std::vector<TitleId> films = server.assets.whole_films();
+      directory.inventories[id] = std::make_shared<Inventory>(
+          Inventory{.films = {films.begin(), films.end()}, .load = load});
     }
   }
 
@@ -84,16 +99,19 @@ class Replication : public ::testing::Test {
   Directory directory;
   std::map<ServerId, Server> servers;
   std::vector<ServerId> ranked;
+  Inventory::Numbers load;
   Time now;
 };
 
 TEST_F(Replication, ExtraCopiesAreMadeBeforeTheyAreUsedAndDroppedAfter) {
   publish();
-  directory.put({.id = kFilm, .name = "film", .copies_under_way = 1});
+  directory.put({.id = kFilm, .name = "film", .copies = 4});
+  take_stock();
+  EXPECT_EQ(directory.holders(kFilm).size(), 3);
   pass(Keeper::kSurplusGrace);
   pass(Keeper::kSurplusGrace);
   EXPECT_EQ(ranks_holding(), (std::vector<std::size_t>{0, 1, 2, 3}));
-  EXPECT_EQ(directory.holders(kFilm).size(), 3);
+  EXPECT_EQ(directory.holders(kFilm).size(), 4);
 
   directory.put({.id = kFilm, .name = "film"});
   pass(Keeper::kSurplusGrace);
@@ -124,6 +142,7 @@ TEST_F(Replication, AFilmThatCannotBeMendedIsKeptButNotServed) {
   pass(1s);
   EXPECT_EQ(ranks_holding(), Ranks{});
   EXPECT_EQ(server(0).keeper.counters().missing, 1);
+  EXPECT_THAT(server(0).keeper.counters().lost, ::testing::ElementsAre("film"));
   EXPECT_TRUE(std::filesystem::exists(server(0).assets.partial_path(kFilm)));
 }
 
@@ -146,7 +165,59 @@ TEST_F(Replication, AStandInKeepsItsCopyUntilTheRightfulHolderHasOne) {
   server(1).service.emplace(directory.servers[ranked[1]], keys, server(1).assets);
   pass(1s);
   pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2, 3})) << "its streams need time to move";
+  pass(Keeper::kSurplusGrace);
   EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+}
+
+TEST_F(Replication, AnOldCopyStaysWhileANewOneIsOnlyHearsay) {
+  server(1).service.reset();
+  publish();
+  pass(1s);
+  directory.inventories[ranked[1]] = directory.inventories[ranked[0]];
+  pass(1s);
+  pass(24h);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 2, 3}));
+}
+
+TEST_F(Replication, ALastCopyIsCopiedFirstAndThenTheMostWatched) {
+  std::erase_if(directory.servers, [](const auto& each) { return raw(each.first) >= 3; });
+  for (std::uint64_t id = 1; id <= 5; ++id) {
+    write_asset(original, TitleId{id}, 3, 1000);
+    for (std::uint32_t holder = id == 2 ? 2 : 1; holder < 3; ++holder) {
+      Peer(directory.servers[ServerId{holder}], keys).upload(TitleId{id}, original);
+    }
+    directory.put({.id = TitleId{id}, .name = std::to_string(id)});
+  }
+  load = {{TitleId{1}, 10}, {TitleId{3}, 900}, {TitleId{5}, 200}};
+  take_stock();
+  Server& empty = servers.at(ServerId{0});
+  for (const std::uint64_t next : {2, 3, 5, 1, 4}) {
+    Throttle unlimited;
+    empty.keeper.tend(directory, now, unlimited);
+    EXPECT_TRUE(empty.assets.holds(TitleId{next})) << next;
+  }
+}
+
+TEST_F(Replication, AllThatAServerLendsKeepsToItsSpareRate) {
+  publish();
+  server(0).service->lend_at(4e6);
+  const auto borrow = [&] { Peer(directory.servers[ranked[0]], keys).read(kFilm, 0, 1'000'000); };
+  const Time start = std::chrono::steady_clock::now();
+  std::jthread other(borrow);
+  borrow();
+  other.join();
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 480ms);
+}
+
+TEST_F(Replication, AFullDiskIsNamedToTheSenderAndToTheOperator) {
+  const TitleId huge{7};
+  write_asset(original, huge, 1, 10);
+  std::filesystem::resize_file(original, std::filesystem::space(original).capacity + 1);
+  EXPECT_THAT([&] { Peer(directory.servers[ranked[0]], keys).upload(huge, original); },
+              ThrowsMessage<Error>(HasSubstr("the disk is full")));
+  server(0).assets.scan();
+  EXPECT_THAT(server(0).assets.condition().trouble, HasSubstr("the disk is full"));
 }
 
 TEST_F(Replication, PlacingFailsWithoutThreeCopies) {
@@ -166,10 +237,9 @@ TEST_F(Replication, APurgedFilmGoesAtOnceButAnUnknownOneOnlyAfterWeeks) {
   EXPECT_EQ(ranks_holding(), Ranks{});
 
   publish();
-  directory.put({.id = kFilm, .name = "film", .retired = true});
-  pass(1s);
-  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
-  directory.erase(kFilm);
+  directory.erase(kFilm);  // no server saw it retired
+  directory.erase(kOtherFilm);
+  directory.purged = {kFilm, kOtherFilm};
   pass(1s);
   EXPECT_EQ(ranks_holding(), Ranks{});
 }

@@ -29,11 +29,9 @@ Peer::Peer(Address server, const auth::Keys& keys)
 
 Peer::~Peer() = default;
 
-bool Peer::holds(TitleId title) {
+bool Peer::confirms(TitleId title) {
   const httplib::Result result = get(path_of(title));
-  if (result && result->status == 404) return false;
-  require(result, 204);
-  return true;
+  return result && result->status == 204;
 }
 
 Bytes Peer::read(TitleId title, std::uint64_t offset, std::size_t bytes) {
@@ -44,8 +42,9 @@ Bytes Peer::read(TitleId title, std::uint64_t offset, std::size_t bytes) {
 }
 
 void Peer::upload(TitleId title, const std::filesystem::path& asset) {
-  if (holds(title)) return;  // asking also shows quickly that it is up and takes our credentials
   const media::File file(asset, media::File::Mode::kRead);
+  // Asking first shows quickly that it is up, takes our credentials and has room.
+  require(get(fmt::format("/room/{}", file.size())), 204);
   const auto send_piece = [&file](std::size_t offset, std::size_t rest, httplib::DataSink& sink) {
     const Bytes piece = file.read(offset, std::min(rest, kUploadPieceBytes));
     return sink.write(reinterpret_cast<const char*>(piece.data()), piece.size());

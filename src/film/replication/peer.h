@@ -21,7 +21,7 @@ class Peer {
   Peer(Address server, const auth::Keys& keys);
   ~Peer();
 
-  bool holds(TitleId title);
+  bool confirms(TitleId title);  // that it has the film whole; silence is a no, and no error
   Bytes read(TitleId title, std::uint64_t offset, std::size_t bytes);  // unverified
   // Returns once the server has verified the film and has it on disk for good.
   void upload(TitleId title, const std::filesystem::path& asset);

@@ -10,7 +10,7 @@ void place(TitleId title, const std::filesystem::path& asset, const Directory& d
            const auth::Keys& keys) {
   const std::vector<ServerId> ranked = directory.rank_servers(title);
   if (ranked.empty()) throw Error("the cluster has no stream server");
-  const std::size_t wanted = directory.holders(title).size();
+  const std::size_t wanted = std::min(ranked.size(), Title::kUsualCopies);
 
   Peers peers(directory, keys);
   std::size_t placed = 0;
@@ -30,7 +30,7 @@ void place(TitleId title, const std::filesystem::path& asset, const Directory& d
         failures += fmt::format("; {}", error.what());
       }
     }
-  } while (placed > 0 && placed < wanted && next != ranked.end());
+  } while (placed < wanted && next != ranked.end());
   if (placed < wanted) {
     throw Error("only {} of {} copies could be placed{}", placed, wanted, failures);
   }

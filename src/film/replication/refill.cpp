@@ -14,29 +14,6 @@ using Entries = std::vector<AssetIndex::Entry>;
 
 constexpr std::size_t kStretchBytes = 2 << 20;  // fetched with one request
 
-// Peers come first, as they may have the index when a half-copied file has none.
-AssetIndex find_index(TitleId title, const std::filesystem::path& path,
-                      const std::vector<Peer*>& sources) {
-  std::vector<std::function<AssetIndex()>> readers;
-  readers.reserve(sources.size() + 1);
-  for (Peer* peer : sources) {
-    readers.emplace_back(
-        [=] { return AssetIndex::read(std::bind_front(&Peer::read, peer, title)); });
-  }
-  readers.emplace_back([&] { return AssetIndex::read(File(path, File::Mode::kRead)); });
-
-  std::string first_failure;
-  for (const auto& read : readers) {
-    try {
-      AssetIndex index = read();
-      if (index.title() == title) return index;
-    } catch (const Error& error) {
-      if (first_failure.empty()) first_failure = error.what();
-    }
-  }
-  throw Error("no server has the film's index ({})", first_failure);
-}
-
 std::optional<Bytes> try_to_read(Peer& peer, TitleId title, std::uint64_t offset,
                                  std::size_t bytes) {
   try {
@@ -75,9 +52,31 @@ bool is_good(const AssetIndex& index, const File& file, std::size_t entry) {
 
 }  // namespace
 
-void refill(TitleId title, const std::filesystem::path& path, std::vector<Peer*> sources,
+// Peers come first, as they may have the index when a half-copied file has none.
+AssetIndex find_index(TitleId title, const std::filesystem::path& path,
+                      const std::vector<Peer*>& sources) {
+  std::vector<std::function<AssetIndex()>> readers;
+  readers.reserve(sources.size() + 1);
+  for (Peer* peer : sources) {
+    readers.emplace_back(
+        [=] { return AssetIndex::read(std::bind_front(&Peer::read, peer, title)); });
+  }
+  readers.emplace_back([&] { return AssetIndex::read(File(path, File::Mode::kRead)); });
+
+  std::string first_failure;
+  for (const auto& read : readers) {
+    try {
+      AssetIndex index = read();
+      if (index.title() == title) return index;
+    } catch (const Error& error) {
+      if (first_failure.empty()) first_failure = error.what();
+    }
+  }
+  throw Error("no server has the film's index ({})", first_failure);
+}
+
+void refill(const AssetIndex& index, const std::filesystem::path& path, std::vector<Peer*> sources,
             Throttle& throttle) {
-  const AssetIndex index = find_index(title, path, sources);
   File file(path, File::Mode::kWrite);
   index.write(file);
 

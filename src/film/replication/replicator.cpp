@@ -12,16 +12,19 @@
 namespace kvod::replication {
 namespace {
 
+constexpr Duration kBetweenScans = std::chrono::seconds(1);
 constexpr Duration kBetweenRounds = std::chrono::seconds(2);
 constexpr Duration kBetweenScrubs = std::chrono::hours(1);
+// Even a full server lends this much, for copies are what will relieve it.
+constexpr double kLeastLendingBytesPerS = 1.25e6;
+constexpr double kShareOfSpare = 0.5;  // the rest is for a storm that begins before we notice
 
 Time now() { return std::chrono::steady_clock::now(); }
 
 // Reading a damaged block withdraws its film, and the keeper then mends it. The order is random, so
 // that a server that restarts often still reaches every film.
 void scrub(media::AssetFolder& assets, Throttle& throttle) {
-  const std::set<TitleId> on_disk = assets.list();
-  std::vector<TitleId> titles(on_disk.begin(), on_disk.end());
+  std::vector<TitleId> titles = assets.whole_films();
   std::ranges::shuffle(titles, std::random_device());
   for (const TitleId title : titles) {
     assets.check_index(title);
@@ -58,37 +61,47 @@ class Replicator::Impl {
       : generated_(generated),
         service_(config.address, config.keys, assets),
         keeper_(config, assets),
+        scanning_(repeat(kBetweenScans, config.scrub_bytes_per_s,
+                         [&assets](Throttle&) { assets.scan(); })),
         keeping_(repeat(kBetweenRounds, config.refill_bytes_per_s,
                         [this](Throttle& throttle) {
-                          while (keeper_.tend(snapshot(), now(), throttle)) {
+                          while (keeper_.tend(newest(), now(), throttle)) {
                           }
                         })),
         scrubbing_(repeat(kBetweenScrubs, config.scrub_bytes_per_s,
                           [&assets](Throttle& throttle) { scrub(assets, throttle); })) {}
 
   void follow(const Directory& directory) {
-    Directory with_assets;
-    with_assets.servers = directory.servers;
-    for (const auto& [id, title] : directory.titles()) {
-      if (generated_.find(id) == nullptr) with_assets.put(title);
-    }
+    std::optional<Directory> copy = directory;
     const std::scoped_lock lock(mutex_);
-    std::swap(directory_, with_assets);
+    news_.swap(copy);
+  }
+
+  void set_spare(double bytes_per_s) {
+    service_.lend_at(std::max(kShareOfSpare * bytes_per_s, kLeastLendingBytesPerS));
   }
 
   Counters counters() const { return keeper_.counters(); }
 
  private:
-  Directory snapshot() {
-    const std::scoped_lock lock(mutex_);
+  const Directory& newest() {
+    std::unique_lock lock(mutex_);
+    std::optional<Directory> news = std::exchange(news_, std::nullopt);
+    lock.unlock();
+    if (news) {
+      directory_ = *std::move(news);
+      for (const Title& title : generated_.titles()) directory_.erase(title.id);
+    }
     return directory_;
   }
 
   const media::GeneratedCatalog& generated_;
   std::mutex mutex_;
-  Directory directory_;
+  std::optional<Directory> news_;
+  Directory directory_;  // the keeper's own, without the generated films
   FilmService service_;
   Keeper keeper_;
+  std::jthread scanning_;
   std::jthread keeping_;
   std::jthread scrubbing_;
 };
@@ -99,6 +112,7 @@ Replicator::Replicator(const Config& config, media::AssetFolder& assets,
 Replicator::~Replicator() = default;
 
 void Replicator::follow(const Directory& directory) { impl_->follow(directory); }
+void Replicator::set_spare(double bytes_per_s) { impl_->set_spare(bytes_per_s); }
 Counters Replicator::counters() const { return impl_->counters(); }
 
 }  // namespace kvod::replication

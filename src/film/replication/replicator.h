@@ -21,10 +21,11 @@ struct Counters {
   std::size_t missing = 0;  // films that this server should hold and does not
   std::uint64_t refilled = 0;
   std::uint64_t dropped = 0;
+  std::set<std::string> lost;  // the names of those missing films that no server has whole
 };
 
 // Keeps one server's folder as the directory says it should be, on threads of its own: it takes
-// uploads, lends blocks to peers, scrubs, refills, and drops what others now hold.
+// uploads, lends blocks to peers, scans, scrubs, refills, and drops what others now hold.
 class Replicator {
  public:
   // Keeps the references. Throws Error if it cannot listen.
@@ -34,6 +35,9 @@ class Replicator {
 
   // Call whenever the directory has changed. Nothing is fetched or dropped before the first call.
   void follow(const Directory& directory);
+
+  // How much of the server's budget its viewers leave unused. Copies are sent out of that.
+  void set_spare(double bytes_per_s);
 
   Counters counters() const;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <stop_token>
@@ -19,22 +20,27 @@ inline void rest_until(Time time, const std::stop_token& stop) {
   if (stop.stop_requested()) throw Stopped();
 }
 
-// Holds work to a rate. Idle time earns no burst.
+// Holds the work of any number of threads to a rate. Idle time earns no burst.
 class Throttle {
  public:
   Throttle() = default;  // no limit
   Throttle(double bytes_per_s, std::stop_token stop)
       : seconds_per_byte_(1 / bytes_per_s), stop_(std::move(stop)) {}
 
+  void set_rate(double bytes_per_s) { seconds_per_byte_ = 1 / bytes_per_s; }
+
   void wait_to_spend(std::size_t bytes) {
+    std::unique_lock lock(mutex_);
     const Time start = std::max(free_at_, std::chrono::steady_clock::now());
     free_at_ = start + to_duration(static_cast<double>(bytes) * seconds_per_byte_);
+    lock.unlock();
     rest_until(start, stop_);
   }
 
  private:
-  double seconds_per_byte_ = 0;
+  std::atomic<double> seconds_per_byte_ = 0;
   std::stop_token stop_;
+  std::mutex mutex_;
   Time free_at_;
 };
 

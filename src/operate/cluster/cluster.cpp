@@ -71,7 +71,10 @@ std::vector<Address> Cluster::relays() const {
 
 Directory Cluster::directory() const {
   Directory result;
-  for (const Node& node : all(Role::kServer)) result.servers[ServerId{node.name.id}] = node.address;
+  for (const Node& node : all(Role::kServer)) {
+    result.servers[ServerId{node.name.id}] = node.address;
+    if (!node.rack.empty()) result.racks[ServerId{node.name.id}] = node.rack;
+  }
   for (const Node& node : all(Role::kAccess)) {
     result.access_nodes[AccessId{node.name.id}] = {node.address, beacon(node.name), node.hub};
   }

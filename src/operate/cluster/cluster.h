@@ -51,6 +51,7 @@ struct Node {
   }
   std::filesystem::path folder;  // absolute; all that the node keeps on disk
   std::string hub;               // of an access node: its boxes reach only the nodes with the same
+  std::string rack;              // of a server; may be empty
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).

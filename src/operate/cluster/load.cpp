@@ -88,6 +88,7 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   }
   Node node{name, *address, read_path(table, "folder", state, name.file_name())};
   if (facts.role == Role::kAccess) node.hub = table.text("hub", "");
+  if (facts.role == Role::kServer) node.rack = table.text("rack", "");
   table.finish();
   return node;
 }

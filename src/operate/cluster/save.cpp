@@ -77,10 +77,12 @@ toml::table to_toml(const Cluster& cluster) {
   }
   for (const Node& node : cluster.nodes) {
     toml::node& list = root.emplace<toml::array>(facts_of(node.name.role).name).first->second;
-    list.as_array()->push_back(toml::table{{"id", node.name.id},
-                                           {"address", node.address.to_string()},
-                                           {"folder", path_text(cluster, node.folder)}});
-    if (!node.hub.empty()) list.as_array()->back().as_table()->insert("hub", node.hub);
+    toml::table entry{{"id", node.name.id},
+                      {"address", node.address.to_string()},
+                      {"folder", path_text(cluster, node.folder)}};
+    if (!node.hub.empty()) entry.insert("hub", node.hub);
+    if (!node.rack.empty()) entry.insert("rack", node.rack);
+    list.as_array()->push_back(std::move(entry));
   }
   return root;
 }

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/core/error.h"
+#include "base/core/unicode.h"
 #include "base/os/write_error.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/at_least.h"
@@ -20,6 +21,8 @@ namespace kvod::commands {
 namespace {
 
 using namespace std::chrono_literals;
+
+using FilesByName = std::map<std::string, std::vector<std::filesystem::path>>;
 
 struct IngestOptions {
   std::vector<std::filesystem::path> paths;
@@ -58,7 +61,16 @@ void print_outcome(const ingest::Request& request, const ingest::Outcome& outcom
   }
 }
 
-bool ingest_one(const ingest::Request& request, bool json) {
+// Which of two files would get the name is a matter of chance, so neither does.
+void require_own_name(const ingest::Request& request, const FilesByName& files) {
+  for (const std::filesystem::path& other : files.at(canonical(request.name))) {
+    if (other == request.file) continue;
+    throw Error("{} would be called \"{}\" too: ingest each alone, with a --name", other.string(),
+                request.name);
+  }
+}
+
+bool ingest_one(const ingest::Request& request, const FilesByName& files, bool json) {
   const Duration between_reports = ::isatty(STDERR_FILENO) != 0 ? 2s : 30s;
   Time next_report = std::chrono::steady_clock::now() + between_reports;
   const auto report_progress = [&](double share) {
@@ -68,6 +80,7 @@ bool ingest_one(const ingest::Request& request, bool json) {
     fmt::print(stderr, "{}: {:.0f}%\n", request.name, 100 * share);
   };
   try {
+    require_own_name(request, files);
     print_outcome(request, ingest::ingest(request, report_progress), json);
     return true;
   } catch (const std::runtime_error& error) {
@@ -81,14 +94,21 @@ bool ingest_one(const ingest::Request& request, bool json) {
 void ingest_all(const IngestOptions& options, const ingest::Request& common) {
   const std::vector<std::filesystem::path> files = ingest::find_films(options.paths);
   if (!options.name.empty() && files.size() > 1) throw UsageError("--name needs a single file");
+  const auto name_for = [&](const std::filesystem::path& file) {
+    return options.name.empty() ? file.stem().string() : options.name;
+  };
+  FilesByName by_name;
+  for (const std::filesystem::path& file : files) {
+    by_name[canonical(name_for(file))].push_back(file);
+  }
   std::atomic<std::size_t> next = 0;
   std::atomic<bool> failed = false;
   const auto work = [&] {
     for (std::size_t i = next++; i < files.size(); i = next++) {
       ingest::Request request = common;
       request.file = files[i];
-      request.name = options.name.empty() ? files[i].stem().string() : options.name;
-      if (!ingest_one(request, options.json)) failed = true;
+      request.name = name_for(files[i]);
+      if (!ingest_one(request, by_name, options.json)) failed = true;
       std::fflush(stdout);
     }
   };
@@ -98,16 +118,27 @@ void ingest_all(const IngestOptions& options, const ingest::Request& common) {
   if (failed) throw CLI::RuntimeError(1);
 }
 
+// A device, a pipe or an empty file has nothing to lose.
+void refuse_to_replace(const std::filesystem::path& file) {
+  if (is_regular_file(file) && !is_empty(file)) {
+    throw Error("{} exists: name a new file, or add --force", file.string());
+  }
+}
+
 void add_export(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("export", "Write a published film as MPEG-TS");
   auto name = std::make_shared<std::string>();
   auto output = std::make_shared<std::string>();
   command.add_option("title", *name, "The title's name")->required();
   command.add_option("--output", *output, "File to write, or - for standard output")->required();
+  const CLI::Option* force = command.add_flag("--force")->description("Replace an existing file");
   command.callback([=, load_cluster = add_cluster_option(command)] {
+    const bool careful = !*force && *output != "-";
+    if (careful) refuse_to_replace(*output);
     std::ofstream file;
     ingest::export_title(connect_to(load_cluster()), *name, [&]() -> std::ostream& {
       if (*output == "-") return std::cout;
+      if (careful) refuse_to_replace(*output);  // again, since fetching takes minutes
       file.open(*output, std::ios::binary);
       if (!file) os::cannot_write(*output);
       return file;

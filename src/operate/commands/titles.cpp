@@ -9,6 +9,7 @@
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/destination.h"
+#include "operate/upkeep/purge.h"
 #include "service/store/catalog/catalog.h"
 
 namespace kvod::commands {
@@ -20,40 +21,63 @@ double fps_of(const Title& title) {
   return static_cast<double>(title.timeline.rate_num) / title.timeline.rate_den;
 }
 
-std::string copies_of(const Title& title) {
-  if (title.copies_under_way == 0) return std::to_string(title.copies);
-  return fmt::format("{}+{}", title.copies, title.copies_under_way);
-}
+// A title's copies as the servers report them.
+struct Copies {
+  Copies(const Directory& directory, const Title& title) {
+    if (directory.find(title.id) == nullptr) return;  // just purged
+    const std::vector<ServerId> whole = directory.copies_of(title.id);
+    lost = whole.empty();
+    if (lost) return;
+    for (const ServerId server : directory.holders(title.id)) serving.push_back(raw(server));
+    under_way = std::ranges::count_if(directory.keepers(title.id), [&](ServerId keeper) {
+      return std::ranges::count(whole, keeper) == 0;
+    });
+  }
 
-void print_json(const std::vector<Title>& titles) {
+  std::string to_string() const {
+    if (under_way == 0) return std::to_string(serving.size());
+    return fmt::format("{}+{}", serving.size(), under_way);
+  }
+
+  std::vector<std::uint32_t> serving;
+  std::size_t under_way = 0;
+  bool lost = false;
+};
+
+void print_json(const std::vector<Title>& titles, const Directory& directory) {
   OrderedJson list = OrderedJson::array();
   for (const Title& title : titles) {
+    const Copies copies(directory, title);
     list.push_back({{"id", media::to_hex(title.id)},
                     {"name", title.name},
                     {"duration_s", title.timeline.length()},
                     {"frames", title.timeline.frames},
                     {"fps", fps_of(title)},
                     {"audio_tracks", title.audio_tracks},
-                    {"copies", title.copies},
-                    {"copies_under_way", title.copies_under_way},
+                    {"copies", copies.serving.size()},
+                    {"copies_under_way", copies.under_way},
+                    {"least_copies", title.copies},
+                    {"servers", copies.serving},
+                    {"lost", copies.lost},
                     {"retired", title.retired}});
   }
   fmt::print("{}\n", OrderedJson{{"titles", list}}.dump(2, ' ', false,
                                                         OrderedJson::error_handler_t::replace));
 }
 
-void print_table(const std::vector<Title>& titles) {
+void print_table(const std::vector<Title>& titles, const Directory& directory) {
   constexpr std::string_view kRow = "{:16}  {:>8}  {:7}  {:6}  {:11}  {}\n";
   fmt::print(kRow, "ID", "LENGTH", "STATE", "COPIES", "AUDIO", "NAME");
   for (const Title& title : titles) {
+    const Copies copies(directory, title);
+    const char* unless_retired = copies.lost ? "lost" : "on view";
     fmt::print(kRow, media::to_hex(title.id), timecode(title.timeline.length()),
-               title.retired ? "retired" : "on view", copies_of(title),
+               title.retired ? "retired" : unless_retired, copies.to_string(),
                fmt::to_string(fmt::join(title.audio_tracks, ",")), title.name);
   }
 }
 
-std::vector<Title> list_by_name(store::Catalog& catalog) {
-  const Directory directory = catalog.read();
+std::vector<Title> list_by_name(const Directory& directory) {
   std::vector<Title> titles;
   for (const auto& [id, title] : directory.titles()) titles.push_back(title);
   std::ranges::stable_sort(titles, {}, &Title::name);
@@ -83,25 +107,34 @@ void add_titles(CLI::App& app) {
       command.add_subcommand("retire", "Take no new sessions; those watching may finish");
   const CLI::Option* name = retire->add_option("name", "The title's name")->required();
   CLI::App* copies =
-      command.add_subcommand("copies", "Put a title on more servers, or on fewer again");
+      command.add_subcommand("copies", "Set the least number of servers that have a title");
   const CLI::Option* copied = copies->add_option("name", "The title's name")->required();
   const CLI::Option* count =
       copies->add_option("count", "At least 3")->required()->check(CLI::Range(0, 1'000'000));
-  const CLI::App* purge =
-      command.add_subcommand("purge", "Erase every retired title, even if it is being watched");
+  CLI::App* purge =
+      command.add_subcommand("purge", "Erase a retired title that nobody is watching");
+  const auto purged = std::make_shared<std::optional<std::string>>();
+  purge->add_option("name", *purged, "The title's name (default: every retired title)");
+  const CLI::Option* force = purge->add_flag("--force")->description("Even if it is being watched");
 
   command.callback([=] {
     const cluster::Cluster cluster = load_cluster();
     store::Catalog catalog(cluster::store_config(cluster));
-    std::vector<Title> titles;
+    std::optional<std::vector<Title>> changed;
+    std::vector<std::string> refusals;
     if (*retire) {
-      titles = {catalog.retire(name->as<std::string>())};
+      changed = {catalog.retire(name->as<std::string>())};
     } else if (*copies) {
-      titles = {set_copies(cluster, copied->as<std::string>(), count->as<std::size_t>())};
-    } else {
-      titles = *purge ? catalog.purge_retired() : list_by_name(catalog);
+      changed = {set_copies(cluster, copied->as<std::string>(), count->as<std::size_t>())};
+    } else if (*purge) {
+      upkeep::Purge done = upkeep::purge(cluster, *purged, force->as<bool>());
+      changed = std::move(done.erased);
+      refusals = std::move(done.refusals);
     }
-    *json ? print_json(titles) : print_table(titles);
+    const Directory directory = catalog.read();
+    (*json ? print_json : print_table)(changed ? *changed : list_by_name(directory), directory);
+    for (const std::string& refusal : refusals) fmt::print(stderr, "kvod: {}\n", refusal);
+    if (!refusals.empty()) throw CLI::RuntimeError(1);
   });
 }
 

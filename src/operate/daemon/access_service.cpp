@@ -1,4 +1,5 @@
 #include "base/io/block_pool.h"
+#include "film/media/asset_folder.h"
 #include "operate/daemon/daemon.h"
 #include "operate/daemon/shell.h"
 #include "service/access/access_node.h"
@@ -120,6 +121,8 @@ class AccessService final : public Service {
     return {{"subscriber", session.subscriber},
             {"box", session.box.to_string()},
             {"title", name_of(viewer.title)},
+            {"title_id", media::to_hex(viewer.title)},
+            {"film_lost", is_lost(viewer.title)},
             {"mode", viewer.mode},
             {"position", viewer.position},
             {"sent_until", viewer.sent_until},
@@ -137,6 +140,10 @@ class AccessService final : public Service {
       titles.push_back({{"name", name_of(id)}, {"viewers", viewers}});
     }
     return titles;
+  }
+
+  bool is_lost(TitleId id) const {
+    return shell_.generated().find(id) == nullptr && shell_.directory().copies_of(id).empty();
   }
 
   std::string name_of(TitleId id) const {

@@ -78,10 +78,8 @@ void AdminServer::add_guarded_routes() {
     reply(response, 200, ask(subject_.status));
   });
   http_->Get("/title", [this](const Request& request, Response& response) {
-    const Json view = ask([this, name = request.get_param_value("name")](Time now) {
-      const Title* title = subject_.directory.find(name);
-      return title == nullptr ? Json() : subject_.service.title(*title, now);
-    });
+    const Json view = ask(
+        [this, name = request.get_param_value("name")](Time now) { return view_of(name, now); });
     view.is_null() ? refuse(response, 404, "no title has that name") : reply(response, 200, view);
   });
   http_->Get("/session", [this](const Request& request, Response& response) {
@@ -108,6 +106,20 @@ void AdminServer::add_guarded_routes() {
     reply(response, 200, Json::object());
     subject_.loop.stop();
   });
+}
+
+// That of the title on view, with the sessions of any retired titles of the same name too.
+Json AdminServer::view_of(const std::string& name, Time now) const {
+  Json view;
+  for (const Title* title : subject_.directory.all_named(name)) {
+    const Json own = subject_.service.title(*title, now);
+    if (view.is_null()) {
+      view = own;
+    } else if (own.contains("sessions")) {
+      std::ranges::copy(own["sessions"], std::back_inserter(view["sessions"]));
+    }
+  }
+  return view;
 }
 
 Json AdminServer::ask(std::function<Json(Time)> question) const {

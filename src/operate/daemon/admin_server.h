@@ -31,6 +31,7 @@ class AdminServer {
  private:
   void add_open_routes();
   void add_guarded_routes();
+  Json view_of(const std::string& name, Time now) const;
   Json ask(std::function<Json(Time)> question) const;
 
   Subject subject_;

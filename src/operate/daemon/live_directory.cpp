@@ -50,6 +50,7 @@ void LiveDirectory::follow(const store::StoreConfig& store, std::function<void()
 void LiveDirectory::merge() {
   directory_.servers = stored_.servers;
   directory_.servers.insert(expected_.servers.begin(), expected_.servers.end());
+  directory_.learn_of_servers(stored_);
   directory_.access_nodes = stored_.access_nodes;
   directory_.access_nodes.insert(expected_.access_nodes.begin(), expected_.access_nodes.end());
 

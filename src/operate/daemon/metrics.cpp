@@ -36,6 +36,7 @@ constexpr Metric kMetrics[] = {
     {"/load/reserved", "server_reserved_streams", "Streams that access nodes have reserved."},
     {"/films/held", "films_held", "Whole films on this server's disk."},
     {"/films/missing", "films_missing", "Films that this server should hold and does not."},
+    {"/films/lost", "films_lost", "Missing films that no other server has whole either."},
     {"/films/withdrawn", "films_withdrawn_total", "Films found damaged."},
     {"/films/refilled", "films_refilled_total", "Films copied from other servers."},
 

@@ -1,11 +1,10 @@
 #include <cmath>
 
 #include "film/media/disk_shelf.h"
-#include "film/replication/replicator.h"
 #include "operate/daemon/daemon.h"
+#include "operate/daemon/film_library.h"
 #include "operate/daemon/shell.h"
 #include "service/server/server.h"
-#include "service/store/catalog/enrolment.h"
 
 namespace kvod::daemon {
 namespace {
@@ -17,8 +16,6 @@ class ServerService final : public Service {
         id_{shell.node.name.id},
         assets_(shell.node.folder),
         shelf_(id_, shell.directory(), assets_, shell.generated(), shell.loop().poster()),
-        replicator_({.self = id_, .address = shell.node.address, .keys = shell.keys}, assets_,
-                    shell.generated()),
         server_({.id = id_,
                  .streams = shell.cluster.budgets.server_streams,
                  .bitrate_kbps = shell.cluster.budgets.bitrate_kbps,
@@ -27,16 +24,14 @@ class ServerService final : public Service {
                  .seed = shell.incarnation,
                  .restarted = true},
                 shell.directory(), shell.network(), shell.disk(shelf_)),
-        enrolment_(shell.store, id_, shell.node.address, to_duration(shell.cluster.gone_after_s)) {}
+        library_(shell, assets_, server_) {}
 
   wire::Endpoint& endpoint() override { return server_; }
   void drain(Time now) override { server_.drain(now); }
-  void directory_changed() override { replicator_.follow(shell_.directory()); }
+  void directory_changed() override { library_.directory_changed(); }
 
   Json status(Time) const override {
     const server::Status status = server_.status();
-    const media::AssetFolder::Counters assets = assets_.counters();
-    const replication::Counters copies = replicator_.counters();
     return {{"trouble", status.draining ? Json("draining") : Json()},
             {"draining", status.draining},
             {"drained", status.draining && status.load.reserved == 0 && status.streams == 0},
@@ -49,13 +44,10 @@ class ServerService final : public Service {
             {"sent", status.sent},
             {"feedback_datagrams", status.feedback_datagrams},
             {"events", status.events},
-            {"films",
-             {{"held", assets.films},
-              {"withdrawn", assets.withdrawn},
-              {"missing", copies.missing},
-              {"refilled", copies.refilled},
-              {"dropped", copies.dropped}}}};
+            {"films", library_.status()}};
   }
+
+  Troubles troubles(Time) const override { return library_.troubles(); }
 
   Json title(const Title& title, Time now) const override {
     const Seconds length = title.timeline.length();
@@ -78,9 +70,8 @@ class ServerService final : public Service {
   ServerId id_;
   media::AssetFolder assets_;
   media::DiskShelf shelf_;
-  replication::Replicator replicator_;
   server::Server server_;
-  store::Enrolment enrolment_;
+  FilmLibrary library_;
 };
 
 }  // namespace

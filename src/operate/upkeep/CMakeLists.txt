@@ -1,1 +1,1 @@
-kvod_library(upkeep USES kvod_cluster)
+kvod_library(upkeep USES kvod_cluster kvod_media kvod_store_catalog)

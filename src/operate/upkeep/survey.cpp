@@ -59,6 +59,7 @@ Json judged(Json node) {
 
 // Says why the viewer gets what it gets.
 std::string source_of(const Json& session) {
+  if (session["film_lost"]) return "no server has a whole copy of its film, so the picture stops";
   if (session["waiting"]) return "its last control waits for capacity, and the picture goes on";
   const std::string server =
       session["server"].is_null() ? "" : fmt::format("server:{}", session["server"].dump());

@@ -62,7 +62,8 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
   const std::uint64_t session = request.session();
   // A box can leave any viewing open, so a ticket for that must not outlast the token.
   const bool may_start = caller.claim.admits(boxes_.wall_time(now));
-  store_.recall(viewing, session, [=, this](Time then, const store::Recalled& stored) {
+  const store::Viewing kept{viewing.subscriber, title->viewings_id()};
+  store_.recall(kept, session, [=, this](Time then, const store::Recalled& stored) {
     wire::ToBox answer;
     wire::Recalled& recalled = *answer.mutable_recalled();
     recalled.set_session(session);
@@ -85,14 +86,14 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
     ++counters_["box_message_malformed"];
     return;
   }
-  const store::Save save{.viewing = {caller.claim.subscriber, title->id},
+  const store::Save save{.viewing = {caller.claim.subscriber, title->viewings_id()},
                          .epoch = request.epoch(),
                          .sequence = request.sequence(),
                          .frame = request.frame(),
                          .bookmark = request.bookmark(),
                          .closing = request.closing(),
                          .at = boxes_.wall_time(now)};
-  if (save.closing) witnesses_.tell_closed(save.viewing, request.session());
+  if (save.closing) witnesses_.tell_closed({save.viewing.subscriber, title->id}, request.session());
   store_.save(save, [this, caller, session = request.session(), sequence = save.sequence](
                         Time, store::SaveOutcome outcome) {
     if (outcome == store::SaveOutcome::kFenced) ++counters_["save_fenced"];

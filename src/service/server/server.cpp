@@ -147,8 +147,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
   }
 
   std::size_t copies_of(TitleId id) const override {
-    const Title* title = directory_.find(id);
-    return title != nullptr ? std::min(directory_.servers.size(), title->copies) : 1;
+    return std::max<std::size_t>(directory_.holders(id).size(), 1);
   }
 
   void tidy(Time now) {

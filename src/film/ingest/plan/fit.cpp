@@ -13,7 +13,7 @@ void RateCheck::add(std::size_t play_bytes, std::size_t scan_bytes) {
     throw DoesNotFit("{} has {} bytes, and one stream allows {:.0f}", what, bytes,
                      allowed * bytes_per_s_);
   };
-  const int window = blocks_in_window(timeline_);
+  const int window = timeline_.blocks_nearest_a_second();
   window_.push_back(play_bytes);
   if (std::ssize(window_) > window) window_.pop_front();
   require(scan_bytes, kLargestScanPicture, "a key frame");

@@ -29,11 +29,6 @@ class DoesNotFit : public Error {
   using Error::Error;
 };
 
-// Budgets hold over any second, so the rate is checked over the run of blocks nearest to one.
-inline int blocks_in_window(const Timeline& timeline) {
-  return std::max(1, static_cast<int>(std::lround(1 / timeline.block_length())));
-}
-
 // Sees each block's plaintext sizes in turn, and throws DoesNotFit at the first that is too large.
 class RateCheck {
  public:

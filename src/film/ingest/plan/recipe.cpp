@@ -146,7 +146,7 @@ Recipe transcoding(const Film& film, double stream_kbps, double share) {
   }
 
   // Over any stretch the encoder spends at most its rate plus one full buffer.
-  const Seconds window = blocks_in_window(timeline) * timeline.block_length();
+  const Seconds window = timeline.blocks_nearest_a_second() * timeline.block_length();
   const double buffer = share * room * kEncoderBuffer;
   const double kbps = std::min(share * room - buffer / window, buffer * fps);
   return {.frames = frames_of(film),

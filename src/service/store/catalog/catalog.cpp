@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/core/unicode.h"
 #include "service/store/catalog/directory_entries.h"
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
@@ -23,12 +24,18 @@ void check(std::span<const Title> titles) {
   }
 }
 
-Json publication(const Title& title) {
+// Lists the title under a name that has this value now: none, for a name that is free.
+Json publication(const Title& title, std::string_view named_now, std::vector<Json> besides) {
   const std::string name = keys::of_name(title.name);
   const std::string key = keys::of(title.id);
-  return when({last_changed(one_key(name), 0), last_changed(one_key(key), 0)},
-              {put(name, encode(title.id)), put(key, encode(title))}, {get(one_key(key))});
+  const Json purged = one_key(keys::purged(title.id));
+  besides.insert(besides.end(), {put(name, encode(title.id)), put(key, encode(title)),
+                                 erase(one_key(keys::arriving(title.id)))});
+  return when({has_value(name, named_now), last_changed(one_key(key), 0), last_changed(purged, 0)},
+              std::move(besides), {get(one_key(key))});
 }
+
+Json mark_purged(TitleId id) { return put(keys::purged(id), encode(id)); }
 
 void check_published(const Title& title, const Json& result) {
   if (held(result)) return;
@@ -40,9 +47,20 @@ void check_published(const Title& title, const Json& result) {
               other.retired ? "retired and not yet purged, as" : "as", other.name);
 }
 
+// Ingest now stores names in their canonical form, but an older catalog may have any.
+std::optional<Entry> find_name(Client& client, std::string_view name) {
+  std::optional<Entry> named = client.read(keys::of_name(name));
+  if (named) return named;
+  const std::string wanted = canonical(name);
+  client.scan(keys::kNames, 0, [&](const Entry& entry) {
+    if (canonical(entry.key.substr(keys::kNames.size())) == wanted) named = entry;
+  });
+  return named;
+}
+
 // The entries of a name and of its title.
 std::optional<std::pair<Entry, Entry>> find_entries(Client& client, std::string_view name) {
-  const std::optional<Entry> named = client.read(keys::of_name(name));
+  const std::optional<Entry> named = find_name(client, name);
   const auto stored = named ? client.read(keys::of(decode_name(named->value))) : std::nullopt;
   if (!stored) return std::nullopt;
   return std::pair(*named, *stored);
@@ -52,6 +70,12 @@ std::pair<Entry, Entry> look_up(Client& client, std::string_view name) {
   const auto entries = find_entries(client, name);
   if (!entries) throw Error("the catalog has no title named '{}'", name);
   return *entries;
+}
+
+Directory read_directory(Client& client, std::string_view prefix) {
+  Directory directory;
+  client.scan(prefix, 0, [&](const Entry& entry) { apply(entry, directory); });
+  return directory;
 }
 
 }  // namespace
@@ -81,10 +105,37 @@ void Catalog::publish(std::span<const Title> titles) {
     const auto some = titles.first(std::min(titles.size(), kTitlesAtOnce));
     titles = titles.subspan(some.size());
     std::vector<Json> operations(some.size());
-    std::ranges::transform(some, operations.begin(), publication);
+    std::ranges::transform(some, operations.begin(),
+                           [](const Title& title) { return publication(title, "", {}); });
     const Json results = client_->commit(std::move(operations)).results;
     for (std::size_t i = 0; i < some.size(); ++i) check_published(some[i], results.at(i));
   }
+}
+
+void Catalog::replace(const Title& old, const Title& title) {
+  check({&title, 1});
+  const auto [named, stored] = look_up(*client_, old.name);
+  Title retired = decode_title(stored.value);
+  if (retired.id != old.id) throw Error("'{}' was replaced meanwhile", old.name);
+  retired.retired = true;
+  const Json attempt = publication(title, named.value, {put(stored.key, encode(retired))});
+  check_published(title, client_->commit({attempt}).results.at(0));
+}
+
+void Catalog::announce(const Title& title) {
+  client_->commit({put(keys::arriving(title.id), encode(title))});
+}
+
+void Catalog::abandon(TitleId id) {
+  client_->commit({when({last_changed(one_key(keys::of(id)), 0)}, {mark_purged(id)}),
+                   erase(one_key(keys::arriving(id)))});
+}
+
+void Catalog::abandon_rivals_of(const Title& title) {
+  client_->scan(keys::kArriving, 0, [&](const Entry& entry) {
+    const Title rival = decode_title(entry.value);
+    if (canonical(rival.name) == canonical(title.name)) abandon(rival.id);
+  });
 }
 
 std::optional<Title> Catalog::find(std::string_view name) {
@@ -95,11 +146,8 @@ std::optional<Title> Catalog::find(std::string_view name) {
   return title;
 }
 
-Directory Catalog::read() {
-  Directory directory;
-  client_->scan(keys::kDirectory, 0, [&](const Entry& entry) { apply(entry, directory); });
-  return directory;
-}
+Directory Catalog::read() { return read_directory(*client_, keys::kDirectory); }
+Directory Catalog::read_servers() { return read_directory(*client_, keys::kServers); }
 
 Title Catalog::amend(std::string_view name, const std::function<void(Title&)>& change) {
   while (true) {
@@ -123,17 +171,12 @@ Title Catalog::retire(std::string_view name) {
   return title;
 }
 
-std::vector<Title> Catalog::purge_retired() {
-  std::vector<Title> purged;
-  client_->scan(keys::kTitles, 0, [&](const Entry& entry) {
-    Title title = decode_title(entry.value);
-    if (!title.retired) return;
-    client_->commit(
-        {when({last_changed(one_key(entry.key), entry.revision)},
-              {erase(one_key(entry.key)), put(keys::purged(title.id), encode(title.id))})});
-    purged.push_back(std::move(title));
-  });
-  return purged;
+// Nothing changes a retired title, so it cannot have gone back on view since it was read.
+void Catalog::purge(TitleId id) {
+  const std::optional<Entry> stored = client_->read(keys::of(id));
+  if (!stored) return;
+  ensure(decode_title(stored->value).retired, "only a retired title is purged");
+  client_->commit({erase(one_key(stored->key)), mark_purged(id)});
 }
 
 }  // namespace kvod::store

@@ -28,16 +28,29 @@ class Catalog {
   void publish(const Title& title) { publish({&title, 1}); }
   void publish(std::span<const Title> titles);
 
+  // Retires `old` and publishes `title` under its name, in one step. Throws Error if `old` is no
+  // longer on view.
+  void replace(const Title& old, const Title& title);
+
+  // Says that copies of a title are being placed, so that they can be found if it is never listed.
+  void announce(const Title& title);
+  // Unless the title is listed, sees to it that it never will be, and has its copies deleted.
+  void abandon(TitleId id);
+  // Abandons whatever else was announced under this title's name, as by an ingest that was killed.
+  void abandon_rivals_of(const Title& title);
+
+  // Names are found in any Unicode normal form.
   std::optional<Title> find(std::string_view name);  // never a retired one
   Directory read();                                  // every title and node, as of one instant
+  Directory read_servers();                          // those alone
 
   // Applies `change`, which must be harmless twice and keep the name and id, to the title as it is
   // now. Returns the result. Throws Error if there is none such.
   Title amend(std::string_view name, const std::function<void(Title&)>& change);
   // Takes no new sessions from now on, and frees the name. Throws Error if there is none such.
   Title retire(std::string_view name);
-  // Erases the retired titles, so that servers may delete them, and returns them.
-  std::vector<Title> purge_retired();
+  // Erases a title that is retired, and has the servers delete it.
+  void purge(TitleId id);
 
  private:
   std::unique_ptr<Client> client_;

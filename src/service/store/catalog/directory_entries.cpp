@@ -9,10 +9,23 @@
 namespace kvod::store {
 namespace {
 
+void erase_server(Directory& directory, ServerId id) {
+  directory.servers.erase(id);
+  directory.racks.erase(id);
+  directory.inventories.erase(id);
+}
+
+void put_server(Directory& directory, ServerId id, ServerEntry server) {
+  erase_server(directory, id);
+  directory.servers[id] = server.address;
+  if (!server.rack.empty()) directory.racks[id] = server.rack;
+  directory.inventories[id] = std::make_shared<const Inventory>(std::move(server.inventory));
+}
+
 void erase_from(Directory& directory, std::string_view key) {
   const std::uint64_t id = keys::id_in(key);
   if (key.starts_with(keys::kTitles)) directory.erase(TitleId{id});
-  if (key.starts_with(keys::kServers)) directory.servers.erase(static_cast<ServerId>(id));
+  if (key.starts_with(keys::kServers)) erase_server(directory, static_cast<ServerId>(id));
   if (key.starts_with(keys::kAccessNodes)) directory.access_nodes.erase(static_cast<AccessId>(id));
 }
 
@@ -25,7 +38,7 @@ void put_into(Directory& directory, std::string_view key, std::string_view value
     directory.erase(title);
   }
   if (key.starts_with(keys::kServers)) {
-    directory.servers.insert_or_assign(static_cast<ServerId>(id), decode_node(value).address);
+    put_server(directory, static_cast<ServerId>(id), decode_server(value));
   }
   if (key.starts_with(keys::kAccessNodes)) {
     directory.access_nodes.insert_or_assign(static_cast<AccessId>(id), decode_node(value));

@@ -41,33 +41,52 @@ class Lease {
   std::int64_t id_ = 0;
 };
 
-void stay_enrolled(const std::stop_token& stop, const StoreConfig& config, const std::string& key,
-                   const std::string& value, Duration gone_after) {
+}  // namespace
+
+Enrolment::Enrolment(const StoreConfig& config, ServerId id, const ServerEntry& entry,
+                     Duration gone_after)
+    : value_(encode(entry)),
+      thread_(std::bind_front(&Enrolment::stay_enrolled, this), config, keys::of(id), gone_after) {}
+
+Enrolment::Enrolment(const StoreConfig& config, AccessId id, const Directory::AccessEntry& entry,
+                     Duration gone_after)
+    : value_(encode(entry)),
+      thread_(std::bind_front(&Enrolment::stay_enrolled, this), config, keys::of(id), gone_after) {}
+
+void Enrolment::amend(const ServerEntry& entry) {
+  const std::scoped_lock lock(mutex_);
+  value_ = encode(entry);
+  amended_.notify_one();
+}
+
+// Each renewal compares the value too, which mends it if an older request took effect late.
+void Enrolment::stay_enrolled(const std::stop_token& stop, const StoreConfig& config,
+                              const std::string& key, Duration gone_after) {
   Client client(config, kPatience, stop);
   Lease lease(client, gone_after);
-  Duration pause{};
-  while (rest(stop, pause)) {
+  std::string stored;
+  while (true) {
+    const std::string value = await_change(stop, stored, std::min(gone_after / 4, kLongestRenewal));
+    if (stop.stop_requested()) return;
     try {
       const std::int64_t id = lease.renew();
       Json on_lease = one_key(key);
       on_lease.update({{"target", "LEASE"}, {"lease", std::to_string(id)}});
-      client.commit({when({on_lease}, {}, {put(key, value, id)})});
-      pause = std::min(gone_after / 4, kLongestRenewal);
+      client.commit({when({on_lease, has_value(key, value)}, {}, {put(key, value, id)})});
+      stored = value;
     } catch (const std::exception& error) {
       spdlog::debug("store: not enrolled: {}", error.what());
-      pause = 100ms;
+      stored.clear();
+      rest(stop, 100ms);
     }
   }
 }
 
-}  // namespace
-
-Enrolment::Enrolment(const StoreConfig& config, ServerId id, Address address, Duration gone_after)
-    : thread_(stay_enrolled, config, keys::of(id), encode(Directory::AccessEntry{address}),
-              gone_after) {}
-
-Enrolment::Enrolment(const StoreConfig& config, AccessId id, const Directory::AccessEntry& entry,
-                     Duration gone_after)
-    : thread_(stay_enrolled, config, keys::of(id), encode(entry), gone_after) {}
+std::string Enrolment::await_change(const std::stop_token& stop, const std::string& stored,
+                                    Duration longest) {
+  std::unique_lock lock(mutex_);
+  amended_.wait_for(lock, stop, longest, [&] { return value_ != stored; });
+  return value_;
+}
 
 }  // namespace kvod::store

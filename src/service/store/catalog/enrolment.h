@@ -1,9 +1,11 @@
 #pragma once
 
+#include <condition_variable>
+#include <mutex>
 #include <string>
 #include <thread>
 
-#include "base/core/directory.h"
+#include "service/store/format/values.h"
 #include "service/store/store_config.h"
 
 namespace kvod::store {
@@ -12,12 +14,24 @@ namespace kvod::store {
 // The entry outlives this object by `gone_after`, so that a restart moves no films.
 class Enrolment {
  public:
-  Enrolment(const StoreConfig& config, ServerId id, Address address, Duration gone_after);
+  Enrolment(const StoreConfig& config, ServerId id, const ServerEntry& entry, Duration gone_after);
   Enrolment(const StoreConfig& config, AccessId id, const Directory::AccessEntry& entry,
             Duration gone_after);
 
+  // The store gets the newest entry as soon as it can be reached. It does not block.
+  void amend(const ServerEntry& entry);
+
  private:
-  std::jthread thread_;
+  void stay_enrolled(const std::stop_token& stop, const StoreConfig& config, const std::string& key,
+                     Duration gone_after);
+  // Waits for the value to differ from `stored`, but no longer than `longest`.
+  std::string await_change(const std::stop_token& stop, const std::string& stored,
+                           Duration longest);
+
+  std::mutex mutex_;
+  std::condition_variable_any amended_;
+  std::string value_;
+  std::jthread thread_;  // last, so that it ends first
 };
 
 }  // namespace kvod::store

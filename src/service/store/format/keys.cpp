@@ -26,6 +26,7 @@ std::string of(TitleId id) { return fmt::format("{}{:x}", kTitles, raw(id)); }
 std::string of(ServerId id) { return fmt::format("{}{:x}", kServers, raw(id)); }
 std::string of(AccessId id) { return fmt::format("{}{:x}", kAccessNodes, raw(id)); }
 std::string of_name(std::string_view name) { return fmt::format("{}{}", kNames, name); }
+std::string arriving(TitleId id) { return fmt::format("{}{:x}", kArriving, raw(id)); }
 std::string purged(TitleId id) { return fmt::format("{}{:x}", kPurged, raw(id)); }
 
 std::uint64_t id_in(std::string_view key) {

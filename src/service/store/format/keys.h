@@ -16,7 +16,8 @@ inline constexpr std::string_view kTitles = "directory/title/";
 inline constexpr std::string_view kPurged = "directory/purged/";  // titles that were erased
 inline constexpr std::string_view kServers = "directory/server/";
 inline constexpr std::string_view kAccessNodes = "directory/access/";
-inline constexpr std::string_view kNames = "name/";  // of the titles that are not retired
+inline constexpr std::string_view kNames = "name/";         // of the titles that are not retired
+inline constexpr std::string_view kArriving = "arriving/";  // titles whose copies are being placed
 inline constexpr std::string_view kViewings = "viewing/";
 inline constexpr std::string_view kBarrier = "barrier";
 inline constexpr std::string_view kAudit = "audit";
@@ -35,6 +36,7 @@ std::string of(ServerId id);
 std::string of(AccessId id);
 std::string of_name(std::string_view name);
 std::string purged(TitleId id);
+std::string arriving(TitleId id);
 
 // The id that ends a key under kDirectory.
 std::uint64_t id_in(std::string_view key);

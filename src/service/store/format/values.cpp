@@ -84,7 +84,7 @@ std::string encode(const Title& title) {
   for (const std::string& language : title.audio_tracks) out.add_audio_tracks(language);
   out.set_retired(title.retired);
   out.set_extra_copies(title.copies - Title::kUsualCopies);
-  out.set_copies_under_way(title.copies_under_way);
+  out.set_first_id(raw(title.first_id));
   return versioned(out);
 }
 
@@ -99,8 +99,8 @@ Title decode_title(std::string_view value) {
               .timeline = timeline,
               .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
               .retired = in.retired(),
-              .copies = Title::kUsualCopies + in.extra_copies(),
-              .copies_under_way = in.copies_under_way()};
+              .copies = Title::kUsualCopies + in.extra_copies() + in.copies_under_way(),
+              .first_id = TitleId{in.first_id()}};
   std::ranges::copy(in.key(), title.key.begin());
   return title;
 }
@@ -128,6 +128,28 @@ Directory::AccessEntry decode_node(std::string_view value) {
   return {.address = {in.ip(), static_cast<std::uint16_t>(in.port())},
           .beacon = {in.beacon_ip(), static_cast<std::uint16_t>(in.beacon_port())},
           .hub = in.hub()};
+}
+
+std::string encode(const ServerEntry& server) {
+  stored::Node out;
+  out.set_ip(server.address.ip);
+  out.set_port(server.address.port);
+  out.set_rack(server.rack);
+  const auto& [films, load, copies_asked] = server.inventory;
+  for (const TitleId film : films) out.add_films(raw(film));
+  for (const auto& [film, share] : load) (*out.mutable_load())[raw(film)] = share;
+  for (const auto& [film, count] : copies_asked) (*out.mutable_copies_asked())[raw(film)] = count;
+  return versioned(out);
+}
+
+ServerEntry decode_server(std::string_view value) {
+  const auto in = parse<stored::Node>(value);
+  ServerEntry server{{in.ip(), static_cast<std::uint16_t>(in.port())}, in.rack()};
+  auto& [films, load, copies_asked] = server.inventory;
+  for (const std::uint64_t film : in.films()) films.insert(TitleId{film});
+  for (const auto& [film, share] : in.load()) load[TitleId{film}] = share;
+  for (const auto& [film, count] : in.copies_asked()) copies_asked[TitleId{film}] = count;
+  return server;
 }
 
 }  // namespace kvod::store

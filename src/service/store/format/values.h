@@ -4,16 +4,24 @@
 #include <string_view>
 
 #include "base/core/directory.h"
+#include "base/core/inventory.h"
 #include "service/store/viewing_record.h"
 
 namespace kvod::store {
 
 inline constexpr char kFormatVersion = 2;  // version 1 had no checksum, and is still read
 
+struct ServerEntry {
+  Address address;
+  std::string rack;
+  Inventory inventory;
+};
+
 std::string encode(const ViewingRecord& record);
 std::string encode(const Title& title);
-std::string encode(TitleId named);                       // under a name, and as the mark of a purge
-std::string encode(const Directory::AccessEntry& node);  // a server's has no beacon
+std::string encode(TitleId named);  // under a name, and as the mark of a purge
+std::string encode(const Directory::AccessEntry& node);
+std::string encode(const ServerEntry& server);
 
 // Whether the value's checksum holds, as far as it has one.
 bool is_intact(std::string_view value);
@@ -23,5 +31,6 @@ ViewingRecord decode_viewing(std::string_view value);
 Title decode_title(std::string_view value);
 TitleId decode_name(std::string_view value);
 Directory::AccessEntry decode_node(std::string_view value);
+ServerEntry decode_server(std::string_view value);
 
 }  // namespace kvod::store

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "film/replication/replicator.h"
+#include "film/replication/stocktaker.h"
+#include "operate/daemon/shell.h"
+#include "service/server/server.h"
+#include "service/store/catalog/enrolment.h"
+
+namespace kvod::daemon {
+
+// Ties a server's films to the cluster: it enrols the server with its inventory, keeps that up to
+// date, and has the films copied as the directory says.
+class FilmLibrary {
+ public:
+  // Keeps the references.
+  FilmLibrary(Shell& shell, media::AssetFolder& assets, const server::Server& server);
+
+  void directory_changed() { replicator_.follow(shell_.directory()); }
+
+  Json status() const;
+  Troubles troubles() const;
+
+ private:
+  void review(Time now);
+  Inventory take_stock(Time now) const;
+
+  Shell& shell_;
+  media::AssetFolder& assets_;
+  const server::Server& server_;
+  replication::Replicator replicator_;
+  replication::Stocktaker stocktaker_;
+  store::Enrolment enrolment_;
+  io::Timer reviewing_;
+};
+
+}  // namespace kvod::daemon
