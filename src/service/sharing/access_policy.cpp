@@ -154,7 +154,7 @@ AccessFigures AccessPolicy::figures(Time now) const {
           .free_for_controls = std::max(0.0, state_->plant_.free_for_controls()),
           .feeds = state_->feeds_.count(),
           .buffered = state_->memory_.held(now),
-          .stream_worth = state_->price_.longest_hold(),
+          .stream_worth = state_->price_.stream_worth(),
           .merges = state_->regrouper_.merges(),
           .merges_failed = state_->regrouper_.merges_failed(),
           .delayed_controls = state_->wishes_.delayed()};

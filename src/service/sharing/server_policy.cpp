@@ -2,6 +2,7 @@
 
 #include "service/sharing/server/admission.h"
 #include "service/sharing/server/announcer.h"
+#include "service/sharing/tune.h"
 
 namespace kvod::sharing {
 namespace {
@@ -56,6 +57,8 @@ class ServerPolicy::State {
     Stream* stream = stream_of(rider);
     if (stream == nullptr) return;
     Subscriber& subscriber = stream->subscriber(rider);
+    TR(stream->title, now, "n{} amend f{} {:.1f} {} L{}", raw(node), raw(amend.feed),
+       stream->phase.offset(), str(amend.blocks), str(amend.leading));  // DBG
     subscriber.blocks = subscriber.blocks & amend.blocks;
     subscriber.leading = subscriber.blocks & amend.leading;
     transport_.ride(now, stream->id, rider, subscriber.blocks & stream->coming(now));
@@ -70,6 +73,14 @@ class ServerPolicy::State {
   void on(Time now, AccessId node, const Position& position) {
     planner_.note(now, node, position);
     announcer_.moved(now, node, position);
+    static const double at = tune("TT", 1e9), n = tune("TN", 10);
+    if (g_traced == TitleId{} && to_seconds(now) > at && planner_.audience_of(position.title) &&
+        planner_.audience_of(position.title)->size() == n)
+      g_traced = position.title;
+    if (position.to_planner) {
+      TR(position.title, now, "n{} POS v{} {:.1f} {} reach {:.0f}", raw(node), raw(position.viewer),
+         position.need.offset(), position.playing, position.reach);
+    }  // DBG
   }
 
   void on(Time /*now*/, AccessId node, const Outlook& outlook) {
@@ -180,6 +191,8 @@ class ServerPolicy::State {
       const auto start = budget().start(now, std::min(backlog, kLongestStart), kLineStreams - 1);
       transport_.lease_start(now, subscriber.rider(), start.rate, start.until);
     }
+    TR(title.id, now, "n{} sub f{} {:.1f} use{} p{} {}", raw(node), raw(ask.feed),
+       stream->phase.offset(), raw(ask.use), raw(ask.priority), str(blocks));  // DBG
     if (ask.use == Use::kLead) announcer_.changed(now, *stream);
     effects_.send(node, Granted{ask.feed, stream->id, stream->phase});
     return std::nullopt;
@@ -216,6 +229,8 @@ class ServerPolicy::State {
     Stream* stream = stream_of(rider);
     if (feeds_.extract(rider).mapped().scan) admission_.count_scan(now, node_of(rider), -1);
     if (stream == nullptr) return;
+    TR(stream->title, now, "n{} unsub f{} {:.1f}", raw(node_of(rider)), uint32_t(raw(rider)),
+       stream->phase.offset());  // DBG
     transport_.ride(now, stream->id, rider, {});
     const Subscriber& subscriber = stream->subscriber(rider);
     const bool led = !subscriber.leading.empty();

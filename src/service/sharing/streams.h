@@ -10,6 +10,8 @@ namespace kvod::sharing {
 inline constexpr Seconds kLead = 2.0;
 // A viewer gives up this much lead rather than take a stream of their own.
 inline constexpr Seconds kLeadSlack = 0.4;
+// A stream up to this far ahead of what a viewer needs is level with it.
+inline constexpr Seconds kLevel = 0.5;
 // A box's line carries this many streams. It is never booked for more than kMostRides at once.
 inline constexpr double kLineStreams = 8;
 inline constexpr int kMostRides = 3;

@@ -7,12 +7,12 @@
 namespace kvod::sharing {
 namespace {
 
-constexpr Seconds kLongestHold = 3600;
+constexpr Seconds kLeastWorth = 0.5;
 // Viewers leave, so the buffer never becomes as full as its forecast.
-const double kMostOverbooked = tune("OVERBOOK", 0.15);
-// How hard the price answers the forecast at once, and the fill over time.
-const double kStiffness = tune("KP", 5);
-const double kDrift = tune("KI", 10);
+const double kMostOverbooked = tune("OVERBOOK", 0.3);
+// Titles take up a new price within half a minute, and steering faster would oscillate.
+const Seconds kSteersIn = tune("TAU", 60);
+constexpr double kFastestChange = 0.1;  // a second
 
 }  // namespace
 
@@ -31,31 +31,28 @@ void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t view
   const double crowd = static_cast<double>(viewers) + 1;
   const double fill = memory.held(now) / limit();
   const double forecast = memory.forecast() / limit();
-  const double overbooked = std::min(kMostOverbooked, spare_streams * longest_hold() / 2 / limit());
+  const double overbooked = std::min(kMostOverbooked, spare_streams * worth_ / 2 / limit());
   affordable_ = fill < 1 ? std::max(0.0, 1 + overbooked - forecast) * limit() : 0;
 
   // The fewer the viewers, the more the fill swings, and the more room it needs.
   static const double swing_by = tune("SWING", 0.4);
   const double swing = std::min(0.25, swing_by / std::sqrt(crowd));
-  const double excess = std::max(fill, forecast - overbooked + swing) - (1 - swing);
-  // A merge takes about `worth_` seconds to fill its memory, and steering faster would oscillate.
-  // An idle buffer says nothing of what the price will be once it is full.
-  if (excess > -0.2) {
-    per_share_ *=
-        std::exp(-kDrift * std::min(excess, 0.1) * elapsed / std::max(longest_hold(), 10.0));
-    per_share_ = std::clamp(per_share_, 0.2, 200.0);
-  }
-  worth_ = per_share_ * std::exp(kStiffness * std::max(1 - forecast, -1.0)) * limit() / crowd;
+  // The forecast answers a change of price at once, and the fill only as merges complete. So the
+  // price follows the forecast, less what that has lately been too high by.
+  static const double slow = tune("SLOW", 1);
+  optimism_ += (forecast - fill - optimism_) * elapsed / (slow * std::max(worth_, kSteersIn));
+  optimism_ = std::min(optimism_, overbooked * 2 / 3);
+  const double excess = std::max(forecast - optimism_, fill) - (1 - swing);
+  const double change = -excess / kSteersIn * (1 + std::abs(excess) / (5 * swing));
+  worth_ *= std::exp(elapsed * std::clamp(change, -kFastestChange, kFastestChange));
+  worth_ = std::clamp(worth_, kLeastWorth, std::min(kLongestHold, limit() / 2));
 }
-
-Seconds BufferPrice::longest_hold() const { return std::min(worth_, kLongestHold); }
 
 // With N viewers on a film of length L, streams r apart cost L/r streams and about N*r/2 buffered
 // seconds. That sum is least at this r.
 Seconds BufferPrice::reach(const Film& film) const {
   const double audience = static_cast<double>(film.viewers.size()) * limits_.access_nodes;
-  return std::min(longest_hold(),
-                  std::sqrt(2 * film.timeline.length() * worth_ / std::max(audience, 1.0)));
+  return std::min(worth_, std::sqrt(2 * film.timeline.length() * worth_ / std::max(audience, 1.0)));
 }
 
 // A box drops what it holds about once in twenty minutes, so a second of film that is sent early

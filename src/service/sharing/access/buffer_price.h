@@ -17,10 +17,7 @@ class BufferPrice {
 
   // The most that may be held. The rest is for blocks in passing.
   Seconds limit() const;
-  // It has no bound, since idle memory is worth nothing.
   Seconds stream_worth() const { return worth_; }
-  // The most that is ever held for one viewer.
-  Seconds longest_hold() const;
   // How much is worth holding so that a viewer of this film need not lead, by this node's own
   // guess.
   Seconds reach(const Film& film) const;
@@ -32,12 +29,13 @@ class BufferPrice {
   void spend(Seconds film) { affordable_ = std::max(0.0, affordable_ - film); }
 
  private:
+  static constexpr Seconds kLongestHold = 3600;
   static constexpr Duration kSteerEvery = std::chrono::milliseconds(500);
 
   const AccessLimits& limits_;
   Time steered_at_{};
-  double per_share_ = 12;  // the slow part: worth over each viewer's share of the buffer
-  Seconds worth_ = 0;
+  double optimism_ = 0;  // as a part of the buffer
+  Seconds worth_ = kLongestHold;
   Seconds affordable_ = 0;
 };
 

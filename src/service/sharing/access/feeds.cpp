@@ -10,11 +10,15 @@ Feed& find(Film& film, FeedId id) { return *std::ranges::find(film.feeds, id, &F
 }  // namespace
 
 bool Feeds::order(Film& film, Feed feed, Time now) {
-  if (feed.stream != StreamId{} || feed.use == Use::kStandby) {
+  if (feed.use == Use::kFollow || feed.use == Use::kStandby) {
     if (!servers_.is_up(feed.server)) return false;
     ask(film, feed);
   } else {
     feed.untried = servers_.rank(film, now);
+    if (std::exchange(feed.stream, {}) != StreamId{}) {
+      std::ranges::stable_partition(feed.untried,
+                                    [&](ServerId other) { return other != feed.server; });
+    }
     if (!ask_next(film, feed, now)) return false;
   }
   film.feeds.push_back(std::move(feed));
@@ -143,7 +147,7 @@ std::optional<Feed> Feeds::denied(Film& film, const Denied& denied, Time now) {
     return std::nullopt;
   }
   if (feed.state == Feed::State::kAsking && feed.stream != StreamId{}) {
-    note(film, feed.server, {.stream = feed.stream});
+    note(film, feed.server, {.stream = feed.stream}, now);
   }
   feed.in_flight = false;
   if (ask_next(film, feed, now) || feed.state == Feed::State::kMoving) return std::nullopt;
@@ -153,11 +157,23 @@ std::optional<Feed> Feeds::denied(Film& film, const Denied& denied, Time now) {
   return lost;
 }
 
-void Feeds::note(Film& film, ServerId server, const StreamNews& news) {
+bool Feeds::note(Film& film, ServerId server, const StreamNews& news, Time now) {
+  BlockSet old;
   std::erase_if(film.offers, [&](const Offer& offer) {
-    return offer.stream == news.stream && offer.server == server;
+    const bool same = offer.stream == news.stream && offer.server == server;
+    if (same) old = offer.blocks & film.coming(offer.phase, now);
+    return same;
   });
   if (!news.blocks.empty()) film.offers.push_back({server, news.stream, news.phase, news.blocks});
+  const BlockSet added = news.blocks - old;
+  const BlockSet withdrawn = old - news.blocks;
+  return added.hull().until == film.timeline.blocks() ||
+         std::ranges::any_of(film.feeds, [&](const Feed& feed) {
+           if (feed.stream == news.stream && feed.server == server) {
+             return !added.empty() || !(feed.blocks & withdrawn).empty();
+           }
+           return feed.phase <= news.phase + kLevel && !(feed.leading & added).empty();
+         });
 }
 
 std::vector<Feed> Feeds::leave(Film& film, ServerId server, Time now) {

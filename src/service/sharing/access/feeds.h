@@ -14,8 +14,8 @@ class Feeds {
   void set_unicast(bool unicast) { unicast_ = unicast; }
   bool is_unicast() const { return unicast_; }
 
-  // Asks the feed's own server if it names a stream, or else each holder in turn. False if there
-  // is nobody to ask.
+  // Asks each holder in turn, beginning with the feed's own if it names a stream. To follow, it
+  // asks that one alone. False if there is nobody to ask.
   bool order(Film& film, Feed feed, Time now);
   // Orders what the readers want of these sources and the node has yet to ask for.
   bool order(Film& film, const Sources& sources, Priority priority, FeedId replaces, Time now);
@@ -34,7 +34,8 @@ class Feeds {
   Feed& granted(Film& film, const Granted& granted, Time now);
   // Returns the feed, if no holder will grant it.
   std::optional<Feed> denied(Film& film, const Denied& denied, Time now);
-  static void note(Film& film, ServerId server, const StreamNews& news);
+  // Returns whether it could change what the node wants.
+  static bool note(Film& film, ServerId server, const StreamNews& news, Time now);
 
   // The server is down, or still sends but should be left. Returns the feeds that it had been
   // asked for and that no other holder can be.

@@ -20,8 +20,6 @@ namespace kvod::sharing {
 
 // Phases that differ by less may be one phase, read from two clocks.
 inline constexpr Seconds kJitter = 0.1;
-// A stream up to this far ahead of what a viewer needs is level with it.
-inline constexpr Seconds kLevel = 0.5;
 
 struct Film;
 
@@ -62,8 +60,9 @@ struct Viewer {
   capacity::Lease asks;  // for repair, and for a scan's pictures
   capacity::Lease standby;
   std::optional<Wish> wish;
-  std::optional<bool> leads;     // the planner's advice
-  std::optional<Time> split_at;  // when it last resumed, until it has merged or failed to
+  std::optional<bool> leads;        // the planner's advice
+  std::optional<Time> split_at;     // when it last resumed, until it has merged or failed to
+  std::optional<Time> orphaned_at;  // when the stream that it follows lost its leader
   std::optional<Position> reported;
   Seconds may_gain = 0;  // how far its box may yet claim to be ahead
 

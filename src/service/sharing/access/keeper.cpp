@@ -118,7 +118,7 @@ void Keeper::fill(Film& film, Time now) {
 Seconds Keeper::history(int crowd) const {
   constexpr Seconds kMostHistory = 600;
   if (crowd < 3) return 0;
-  return std::clamp(price_.longest_hold() * (crowd - kCrowd) / 50, 1.0,
+  return std::clamp(price_.stream_worth() * (crowd - kCrowd) / 50, 1.0,
                     std::clamp(price_.limit() / 4, 1.0, kMostHistory));
 }
 

@@ -1,5 +1,7 @@
 #include "service/sharing/access/regrouper.h"
 
+#include <fmt/core.h>  //DBG
+
 #include "service/sharing/access/scans.h"
 #include "service/sharing/tune.h"
 
@@ -10,6 +12,10 @@ using namespace std::chrono_literals;
 
 // News of the streams that a resume could merge into has come by then.
 constexpr Duration kVerdictAfter = 1500ms;
+// A viewer who has just started follows nobody new until its planner has had time to speak.
+constexpr Duration kAdviceWithin = 400ms;
+// When a leader goes its followers do not all open streams at once, since one will soon be named.
+const Duration kSuccessorWithin = to_duration(tune("SUCC", 1.5));
 constexpr Duration kRetryMovesAfter = 100ms;
 constexpr std::size_t kMostMergeTimes = 100'000;
 
@@ -44,6 +50,11 @@ struct Regrouper::Pass {
   std::vector<Pin> pins;
   Time next;
 
+  // Whether that time is still to come. If so, the title is regrouped again then.
+  bool waits_until(Time time) {
+    if (now < time) next = std::min(next, time);
+    return now < time;
+  }
   void pin(const Draw& draw, Phase leaves, const BlockSet& blocks) {
     for (const BlockRange run : blocks) pins.push_back({draw.source, leaves, run});
   }
@@ -65,7 +76,7 @@ std::pair<Phase, BlockSet> start_of(const Viewer& viewer, Time now) {
 
 Seconds Regrouper::furthest(const Film& film) const {
   static const double most = tune("FAR", 1.1), times = tune("FARX", 2.5);
-  return std::min(most * price_.longest_hold(), times * price_.reach(film));
+  return std::min(most * price_.stream_worth(), times * price_.reach(film));
 }
 
 Reader Regrouper::reader_of(const Viewer& viewer, Phase picture, BlockSet lacking, Time now) const {
@@ -108,6 +119,40 @@ Time Regrouper::regroup(Film& film, Time now) {
   hold(pass);
   count(pass);
 
+  // DBG
+  static const double dump_at = tune("DUMP", -1), dump_n = tune("DUMPN", 0);
+  static Film* traced = nullptr;
+  static int left = tune("DUMPS", 1);
+  if (dump_at >= 0 && to_seconds(now) > dump_at && film.viewers.size() == dump_n && !traced)
+    traced = &film;
+  if (traced == &film) {
+    const auto str = [](const BlockSet& s) {
+      std::string t;
+      for (auto r : s) t += fmt::format("[{},{})", r.from, r.until);
+      return t;
+    };
+    fmt::print(stderr,
+               "aff {} shed {} t {} W {} reach {} viewers {} feeds {} offers {} streams {} holds "
+               "{} kept {} held {}\n",
+               price_.affordable(), now < film.shed_until, to_seconds(now), price_.stream_worth(),
+               price_.reach(film), film.viewers.size(), film.feeds.size(), film.offers.size(),
+               film.streams.size(), film.holds.size(), str(film.kept), str(pass.sources.held()));
+    for (auto& s : pass.sources.all())
+      fmt::print(stderr, " src {:.1f} {}:{} off {} gr {} want {} lead {}\n", s.phase.offset(),
+                 raw(s.server), raw(s.stream), str(s.offered), str(s.granted), str(s.wanted),
+                 str(s.leading));
+    for (auto& p : pass.passengers) {
+      fmt::print(stderr, " v need {:.1f} leads {}:", p.need.offset(),
+                 p.viewer->leads ? int(*p.viewer->leads) : -1);
+      for (auto& d : p.supply)
+        fmt::print(stderr, " {:.1f}{}{}", d.phase.offset(), d.leads ? "L" : "", str(d.blocks));
+      fmt::print(stderr, " ||");
+      for (auto& d : p.route) fmt::print(stderr, " {:.1f}{}", d.phase.offset(), str(d.blocks));
+      fmt::print(stderr, "\n");
+    }
+    if (--left == 0) std::_Exit(3);
+  }
+  // GBD
   feeds_.trim(film, pass.sources, now);
   if (pass.may_order) feeds_.order(film, pass.sources, pass.priority, {}, now);
   std::size_t scans = scan_leases_needed(film);
@@ -134,23 +179,39 @@ void Regrouper::supply_players(Pass& pass) {
     if (!viewer->plays()) continue;
     viewer->settle(pass.now);
     Reader reader = reader_of(*viewer, viewer->picture, viewer->lacking, pass.now);
+    const bool settled =
+        !viewer->split_at || viewer->leads || !pass.waits_until(*viewer->split_at + kAdviceWithin);
+    reader.joins = reader.joins && settled;
     Supply supply = pass.sources.choose(reader);
+    if (!pass.sources.opens_a_stream(supply)) viewer->orphaned_at.reset();
     if (!pass.sources.is_granted(supply)) {
       Supply meanwhile = pass.sources.make_do(reader);
-      if (!pass.sources.is_granted(meanwhile)) pass.priority = Priority::kFailover;
-      if (!pass.sources.is_subscribed(supply) && pass.may_order) {
-        for (const Draw& draw : supply) {
-          if (draw.source >= 0) price_.spend(std::max(0.0, draw.phase - reader.room));
-        }
+      bool orders = pass.may_order;
+      if (!pass.sources.is_granted(meanwhile)) {
+        pass.priority = Priority::kFailover;
+      } else if (viewer->leads != true && pass.sources.opens_a_stream(supply)) {
+        viewer->orphaned_at = viewer->orphaned_at.value_or(pass.now);
+        orders = orders && !pass.waits_until(*viewer->orphaned_at + kSuccessorWithin);
       }
-      if (pass.may_order) pass.sources.adopt(supply, viewer->id);
+      if (orders) {
+        for (const Draw& draw : supply) {
+          if (draw.source >= 0 && pass.sources.all()[draw.source].subscribed.empty() &&
+              pass.sources.all()[draw.source].wanted.empty()) {
+            price_.spend(std::max(0.0, draw.phase - reader.room));
+          }
+        }
+        pass.sources.adopt(supply, viewer->id);
+      }
       // What it only makes do with is not to be followed by others.
-      for (Draw& draw : meanwhile) draw.leads = draw.leads && !pass.may_order;
+      for (Draw& draw : meanwhile) {
+        draw.leads =
+            draw.leads && draw.phase <= reader.need + kLevel && (!orders || viewer->leads == true);
+      }
       supply = std::move(meanwhile);
       const auto unsupplied = [](const Draw& draw) { return draw.source == Draw::kNew; };
       supply.erase(std::remove_if(supply.begin(), supply.end(), unsupplied), supply.end());
     }
-    pass.sources.adopt(supply, viewer->id);
+    pass.sources.adopt(supply, viewer->id, settled);
     const Phase room = room_of(*viewer, reader, pass.now);
     pass.passengers.push_back(
         {viewer, reader.need, room, std::move(reader.lacking), std::move(supply)});
@@ -215,7 +276,7 @@ void Regrouper::supply_others(Pass& pass) {
       reader.joins = false;
       Supply supply = pass.sources.choose(reader);
       if (pass.sources.is_subscribed(supply)) {
-        pass.sources.adopt(supply, viewer->id);
+        pass.sources.adopt(supply, viewer->id, false);
         for (const Draw& draw : supply) pass.pin(draw, picture - kLead, draw.blocks);
       }
     }
@@ -314,10 +375,7 @@ void Regrouper::count(Pass& pass) {
   for (const Passenger& passenger : pass.passengers) {
     Viewer& viewer = *passenger.viewer;
     if (!viewer.split_at) continue;
-    if (pass.now < *viewer.split_at + kVerdictAfter) {
-      pass.next = std::min(pass.next, *viewer.split_at + kVerdictAfter);
-      continue;
-    }
+    if (pass.waits_until(*viewer.split_at + kVerdictAfter)) continue;
     // It has merged once the last block has come that is sent for it alone.
     Time merged_at = *viewer.split_at;
     bool merges = true;

@@ -11,14 +11,21 @@ namespace {
 constexpr Duration kJoinMargin = std::chrono::milliseconds(150);
 // Undoing a merge wastes what it has gathered, so it takes a clearly better bargain.
 const double kOverReach = tune("OVER", 1.3);
-// Film that is here is safer than a stream that may yet lose its leader, so it is preferred if it
-// costs no more than this.
-const Seconds kBirdInHand = tune("BIRD", 20);
+// Each piece of a leader's stream becomes one of all its followers' feeds, so short ones multiply.
+const Seconds kShortestHole = tune("HOLE", 30);
+const Seconds kShortestLink = tune("LINK", 4);
+
+Seconds over(Seconds reach) { return std::max(reach, kOverReach * reach); }
 
 }  // namespace
 
 Sources::Sources(const Film& film, Seconds affordable, Time now)
-    : film_(film), affordable_(affordable), now_(now), held_(film.held(now)) {
+    : film_(film),
+      affordable_(affordable),
+      now_(now),
+      shortest_hole_(film.timeline.block_from(kShortestHole)),
+      shortest_link_(film.timeline.block_from(kShortestLink)),
+      held_(film.held(now)) {
   sources_.reserve(film.feeds.size() + film.offers.size() + 1);
   for (const Feed& feed : film.feeds) {
     if (!feed.carries_play() || (feed.use == Use::kFill && !feed.is_sure())) continue;
@@ -83,47 +90,99 @@ void Sources::take(int source, const BlockSet& blocks, bool leads, BlockSet& res
 Supply Sources::choose(const Reader& reader) const {
   Supply supply;
   BlockSet rest = reader.lacking;
-  BlockSet certain = held_for(reader, std::min(kBirdInHand, reader.reach));
-  if (film_.is_resident(Track::kPlay)) certain = held_;
-  if (!film_.kept.empty()) certain.insert(film_.kept & held_);
-  take(Draw::kHeld, certain, false, rest, supply);
-  follow(reader, rest, supply);
+  if (film_.is_resident(Track::kPlay)) take(Draw::kHeld, held_, false, rest, supply);
+  if (!film_.kept.empty()) take(Draw::kHeld, film_.kept & held_, false, rest, supply);
+  if (reader.leads != true) follow_to_the_end(reader, rest, supply);
   if (rest.empty()) return supply;
-  const Seconds reach = std::max(reader.reach, reader.lasting_reach);
-  take(Draw::kHeld, held_for(reader, reach < 0 ? reach : kOverReach * reach), false, rest, supply);
+  chain(links_of(reader, rest.hull()), rest, supply);
+  // A few blocks that have lost their leader are not worth a stream of their own.
+  for (const BlockRange run : BlockSet(rest)) {
+    if (run.size() >= shortest_hole_) continue;
+    for (const int index : between(reader.need + kLevel, reader.room + over(reader.reach))) {
+      take(index, sources_[index].granted & run, false, rest, supply);
+    }
+    take(Draw::kHeld, (held_ & run) - own_blocks(reader), false, rest, supply);
+  }
   lead(reader, rest, supply);
   return supply;
 }
 
-// Others count on a leader's stream, so it does not give that up for film that happens to be here.
-BlockSet Sources::held_for(const Reader& reader, Seconds reach) const {
-  const BlockIndex until = due_until(film_.timeline, reader.room + reach, now_);
-  BlockSet blocks = held_ & BlockRange{reader.lacking.hull().from, until};
-  if (reader.leads == true && !blocks.empty()) {
-    for (const int level : between(reader.need - kLeadSlack, reader.need + kLevel)) {
-      blocks.erase(sources_[level].granted);
-    }
-  }
-  return blocks;
+bool Sources::is_in_reach(const Source& source, const Reader& reader, Seconds reach) const {
+  const Seconds cost = source.phase - reader.room;
+  return source.subscribed.empty() ? reader.joins && cost <= std::min(reach, affordable_)
+                                   : cost <= over(reach);
 }
 
-void Sources::follow(const Reader& reader, BlockSet& rest, Supply& supply) const {
-  const Phase nearest = reader.leads == false ? reader.need - kLeadSlack : reader.need + kLevel;
-  const Seconds furthest = kOverReach * std::max({reader.reach, reader.lasting_reach, 0.0});
-  for (const int index : between(nearest, reader.room + furthest)) {
-    if (rest.empty()) return;
+// The nearest lasting stream costs least memory.
+void Sources::follow_to_the_end(const Reader& reader, BlockSet& rest, Supply& supply) const {
+  for (const int index : between(reader.need + kLevel, reader.room + over(reader.lasting_reach))) {
     const Source& source = sources_[index];
     const BlockSet& blocks = reader.joins ? source.offered : source.subscribed;
-    const bool lasts = blocks.hull().until == film_.timeline.blocks();
-    if (lasts && reader.leads == true) continue;
-    const Seconds reach = lasts ? reader.lasting_reach : reader.reach;
-    const Seconds cost = source.phase - reader.room;
-    if (cost <= std::min(reach, affordable_)) {
-      take(index, blocks, false, rest, supply);
-    } else if (cost <= std::max(reach, kOverReach * reach) && reader.joins) {
-      take(index, blocks & source.subscribed, false, rest, supply);
+    if (blocks.hull().until == film_.timeline.blocks() &&
+        is_in_reach(source, reader, reader.lasting_reach)) {
+      return take(index, *std::prev(blocks.end()), false, rest, supply);
     }
   }
+}
+
+Sources::Links Sources::links_of(const Reader& reader, BlockRange within) const {
+  Links links;
+  // A hole far ahead in a lasting stream would echo through all the groups behind it.
+  const BlockIndex near = due_until(film_.timeline, reader.room + over(reader.reach), now_);
+  BlockSet held = held_ & within & BlockRange{0, near};
+  // Others count on a leader's stream, so it does not give that up for film that happens to be
+  // here.
+  if (reader.leads == true && !held.empty()) held.erase(own_blocks(reader));
+  for (const BlockRange run : held) links.push_back({Draw::kHeld, run, run.from == within.from});
+
+  for (const int index : between(reader.need + kLevel, reader.room + over(reader.reach))) {
+    const Source& source = sources_[index];
+    if (!is_in_reach(source, reader, reader.reach)) continue;
+    for (const BlockRange offer : reader.joins ? source.offered : source.subscribed) {
+      const BlockRange run = offer & within;
+      if (run.empty() || run.from > near || run.until == film_.timeline.blocks()) continue;
+      links.push_back({index, run, source.subscribed.intersects(run)});
+    }
+  }
+  return links;
+}
+
+// Works back from the last block that the reader lacks. A new link must save enough to be worth its
+// messages, and much more if it would cut the reader's own stream in two.
+void Sources::chain(const Links& links, BlockSet& rest, Supply& supply) const {
+  for (BlockIndex until = rest.hull().until; !rest.empty();) {
+    until = (rest & BlockRange{0, until}).hull().until;
+    const auto gap_after = [until](const Link& link) {
+      return std::max(0, until - link.blocks.until);
+    };
+    const auto rank = [&](const Link& link) {
+      return std::tuple{gap_after(link), link.source != Draw::kHeld, !link.begun, link.blocks.from};
+    };
+    const Link* best = nullptr;
+    for (const Link& link : links) {
+      const BlockIndex gain = (link.blocks & BlockRange{0, until}).size();
+      const BlockIndex least = link.begun                   ? 1
+                               : gap_after(link) > 0        ? shortest_hole_
+                               : link.source == Draw::kHeld ? 1
+                                                            : shortest_link_;
+      if (gain >= least && (best == nullptr || rank(link) < rank(*best))) best = &link;
+    }
+    if (best == nullptr) return;
+    // A short gap is closed by staying on the stream, which costs the same as a patch.
+    const bool bridges = best->source != Draw::kHeld && gap_after(*best) < shortest_hole_;
+    take(best->source,
+         BlockRange{best->blocks.from, bridges ? until : std::min(until, best->blocks.until)},
+         false, rest, supply);
+    until = best->blocks.from;
+  }
+}
+
+BlockSet Sources::own_blocks(const Reader& reader) const {
+  BlockSet blocks;
+  for (const int level : between(reader.need - kLeadSlack, reader.need + kLevel)) {
+    blocks.insert(sources_[level].granted);
+  }
+  return blocks;
 }
 
 // Every node puts level streams in the same order, so a crowd ends up on one.
@@ -141,15 +200,16 @@ void Sources::lead(const Reader& reader, BlockSet& rest, Supply& supply) const {
     take(index, blocks, true, rest, supply);
   }
   if (rest.empty()) return;
-  const Phase phase = level.empty() ? reader.need : sources_[level.front()].phase;
-  supply.push_back({Draw::kNew, phase, std::move(rest), true});
+  if (level.empty()) return supply.push_back({Draw::kNew, reader.need, std::move(rest), true});
+  take(level.front(), BlockSet(rest), true, rest, supply);
 }
 
 Supply Sources::make_do(const Reader& reader) const {
   Supply supply;
   BlockSet rest = reader.lacking;
   const std::span<const int> early = between(reader.need - kLeadSlack, Phase::already());
-  take(Draw::kHeld, held_for(reader, kBirdInHand), false, rest, supply);
+  const BlockIndex first = rest.hull().from;
+  take(Draw::kHeld, BlockRange{first, held_.first_absent(first)}, false, rest, supply);
   for (const int index : early) {
     const Source& source = sources_[index];
     take(index, source.granted & source.offered, false, rest, supply);
@@ -181,6 +241,14 @@ bool Sources::is_granted(const Supply& supply) const {
   });
 }
 
+bool Sources::opens_a_stream(const Supply& supply) const {
+  return std::ranges::any_of(supply, [this](const Draw& draw) {
+    return draw.leads && (draw.source < 0 || !(draw.blocks - sources_[draw.source].subscribed -
+                                               sources_[draw.source].offered)
+                                                  .empty());
+  });
+}
+
 bool Sources::is_subscribed(const Supply& supply) const {
   return std::ranges::all_of(supply, [this](const Draw& draw) {
     return draw.source == Draw::kHeld ||
@@ -188,7 +256,7 @@ bool Sources::is_subscribed(const Supply& supply) const {
   });
 }
 
-void Sources::adopt(Supply& supply, ViewerId reader) {
+void Sources::adopt(Supply& supply, ViewerId reader, bool firm) {
   for (Draw& draw : supply) {
     if (draw.source == Draw::kHeld) continue;
     if (draw.source == Draw::kNew) {
@@ -201,7 +269,7 @@ void Sources::adopt(Supply& supply, ViewerId reader) {
     source.wanted.insert(draw.blocks);
     if (!draw.leads) continue;
     source.leading.insert(draw.blocks);
-    source.offered.insert(draw.blocks);
+    if (firm) source.offered.insert(draw.blocks);
   }
 }
 

@@ -57,8 +57,9 @@ class Sources {
 
   bool is_granted(const Supply& supply) const;
   bool is_subscribed(const Supply& supply) const;
-  // Those who come after can then count on it.
-  void adopt(Supply& supply, ViewerId reader);
+  bool opens_a_stream(const Supply& supply) const;
+  // If it is `firm`, those who come after can count on it.
+  void adopt(Supply& supply, ViewerId reader, bool firm = true);
 
   const BlockSet& held() const { return held_; }
   const std::vector<Source>& all() const { return sources_; }
@@ -66,17 +67,30 @@ class Sources {
   const Source* of(const Feed& feed) const;
 
  private:
+  // A run of blocks that a reader could have at no cost in streams.
+  struct Link {
+    int source;
+    BlockRange blocks;
+    bool begun;  // the node is taking it already
+  };
+  using Links = absl::InlinedVector<Link, 16>;
+
   int add(Phase phase, ServerId server, StreamId stream);
   int find(ServerId server, StreamId stream, Phase phase) const;
   std::span<const int> between(Phase least, Phase most) const;
-  void follow(const Reader& reader, BlockSet& rest, Supply& supply) const;
+  bool is_in_reach(const Source& source, const Reader& reader, Seconds reach) const;
+  void follow_to_the_end(const Reader& reader, BlockSet& rest, Supply& supply) const;
+  Links links_of(const Reader& reader, BlockRange within) const;
+  void chain(const Links& links, BlockSet& rest, Supply& supply) const;
   void lead(const Reader& reader, BlockSet& rest, Supply& supply) const;
-  BlockSet held_for(const Reader& reader, Seconds reach) const;
+  BlockSet own_blocks(const Reader& reader) const;
   void take(int source, const BlockSet& blocks, bool leads, BlockSet& rest, Supply& supply) const;
 
   const Film& film_;
   Seconds affordable_;
   Time now_;
+  BlockIndex shortest_hole_;
+  BlockIndex shortest_link_;
   BlockSet held_;
   std::vector<Source> sources_;
   absl::InlinedVector<int, 16> by_phase_;

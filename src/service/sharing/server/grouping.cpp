@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "service/sharing/streams.h"
 #include "service/sharing/tune.h"
 
 namespace kvod::sharing {
 namespace {
 
-// Viewers so close together can ride one stream at no cost, so only the first of them may lead.
-constexpr Seconds kTogether = 0.5;
+// Viewers so close together can ride one stream at no cost, so they lead or follow as one.
+constexpr Seconds kTogether = kLevel;
 // A change of leaders takes messages, and film that is held for the old groups may be wasted.
 const double kIncumbentsDiscount = tune("INC", 0.03);
 // The chance a second that a follower leaves before reading what is held for it.
@@ -56,7 +57,9 @@ std::vector<bool> choose_leaders(std::span<const Candidate> viewers,
   }
 
   std::vector<bool> leads(viewers.size());
-  for (std::size_t leader = 0; leader < count; leader = next[leader]) leads[firsts[leader]] = true;
+  for (std::size_t leader = 0; leader < count; leader = next[leader]) {
+    for (std::size_t at = firsts[leader]; at < firsts[leader + 1]; ++at) leads[at] = true;
+  }
   return leads;
 }
 

@@ -103,6 +103,8 @@ bool Planner::plan(Audience& audience) {
   for (std::size_t at = 0; at < seats.size(); ++at) {
     Audience::Member& member = *seats[at].member;
     if (std::exchange(member.advised, leads[at]) != leads[at]) {
+      TR(member.position.title, Time{}, "n{} ADVICE {:.1f} {}", raw(seats[at].node),
+         member.position.need.offset(), bool(leads[at]));  // DBG
       effects_.send(seats[at].node, Advice{member.position.viewer, leads[at]});
     }
   }
