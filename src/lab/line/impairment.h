@@ -6,10 +6,9 @@ class Table;
 
 namespace kvod::line {
 
-// The queues of a box's line and of a node's link, in units of 1,024 bytes. They are to be 64 and
-// 256 once the sender paces its blocks.
-inline constexpr double kLineQueueKb = 1024;
-inline constexpr double kLeastLinkQueueKb = 4096;
+// The queues of a box's line and of a node's link, in units of 1,024 bytes.
+inline constexpr double kLineQueueKb = 64;
+inline constexpr double kLeastLinkQueueKb = 256;
 
 // What an emulated line does to datagrams, in the words of a scenario's [network] table.
 struct Impairment {
