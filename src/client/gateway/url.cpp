@@ -1,20 +1,44 @@
 #include "client/gateway/url.h"
 
-#include <boost/url/src.hpp>
+#include <absl/cleanup/cleanup.h>
+#include <uriparser/Uri.h>
 
 namespace kvod::gateway {
+namespace {
+
+std::string unescape(UriTextRangeA range) {
+  std::string text(range.first, range.afterLast);
+  text.resize(uriUnescapeInPlaceA(text.data()) - text.data());
+  return text;
+}
+
+std::map<std::string, std::string> parameters_in(UriTextRangeA query) {
+  UriQueryListA* list = nullptr;
+  if (uriDissectQueryMallocA(&list, nullptr, query.first, query.afterLast) != URI_SUCCESS) {
+    return {};
+  }
+  const absl::Cleanup free_list = [list] { uriFreeQueryListA(list); };
+  std::map<std::string, std::string> parameters;
+  for (const UriQueryListA* item = list; item != nullptr; item = item->next) {
+    parameters[item->key] = item->value != nullptr ? item->value : "";
+  }
+  return parameters;
+}
+
+}  // namespace
 
 std::optional<Url> Url::parse(std::string_view text) {
-  const auto parsed = boost::urls::parse_uri_reference(text);
-  if (!parsed) return std::nullopt;
-  Url url{parsed->path()};
-  // Boost 1.81 aborts when it comes to a last parameter that is empty. Its parser for a query alone
-  // reads past the end, so what is left is parsed as a URL again.
-  std::string query = "?" + std::string(parsed->encoded_query());
-  while (query.ends_with('&')) query.pop_back();
-  if (query == "?") return url;
-  const boost::urls::url_view trimmed(query);
-  for (const auto& parameter : trimmed.params()) url.query[parameter.key] = parameter.value;
+  UriUriA uri;
+  if (text.empty() ||
+      uriParseSingleUriExA(&uri, text.data(), text.data() + text.size(), nullptr) != URI_SUCCESS) {
+    return std::nullopt;
+  }
+  const absl::Cleanup free_uri = [&uri] { uriFreeUriMembersA(&uri); };
+  Url url{.query = parameters_in(uri.query)};
+  for (const UriPathSegmentA* part = uri.pathHead; part != nullptr; part = part->next) {
+    url.path += '/' + unescape(part->text);
+  }
+  if (url.path.empty()) url.path = "/";
   return url;
 }
 

@@ -28,7 +28,11 @@ TEST(Url, TheLastParameterEndsWithTheQuery) {
   EXPECT_EQ(Url::parse("/?skip=0#top").value().parameter("skip"), "0");
 }
 
-TEST(Url, RefusesBrokenEscapes) { EXPECT_FALSE(Url::parse("/film%2")); }
+TEST(Url, RefusesWhatIsNoUrl) {
+  for (const char* text : {"", "/film%2", "a:>", "rtsp://[", "/\xFF"}) {
+    EXPECT_FALSE(Url::parse(text)) << text;
+  }
+}
 
 }  // namespace
 }  // namespace kvod::gateway
