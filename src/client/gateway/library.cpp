@@ -1,42 +1,52 @@
 #include "client/gateway/library.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <set>
+
+#include "base/core/unicode.h"
 
 namespace kvod::gateway {
 
 void Library::replace(const Directory& directory) {
-  std::vector<Title> titles = directory.on_offer();
+  auto entries = std::make_shared<Entries>();
+  for (Title& title : directory.on_offer()) {
+    entries->push_back({canonical(title.name), folded(title.name), std::move(title)});
+  }
+  std::ranges::stable_sort(*entries, {}, &Entry::name);
   const std::scoped_lock lock(mutex_);
-  titles_ = std::move(titles);
-  loaded_ = true;
+  entries_ = std::move(entries);
 }
 
-bool Library::is_loaded() const {
+std::shared_ptr<const Library::Entries> Library::snapshot() const {
   const std::scoped_lock lock(mutex_);
-  return loaded_;
+  return entries_;
 }
 
 std::optional<Title> Library::find(std::string_view name) const {
-  const std::scoped_lock lock(mutex_);
-  const auto title = std::ranges::lower_bound(titles_, name, std::less<>(), &Title::name);
-  if (title == titles_.end() || title->name != name) return std::nullopt;
-  return *title;
+  const auto entries = snapshot();
+  if (!entries) return std::nullopt;
+  // A catalog from before names were normalized may hold one in both its forms.
+  const auto same = std::ranges::equal_range(*entries, canonical(name), {}, &Entry::name);
+  if (same.empty()) return std::nullopt;
+  const auto exact =
+      std::ranges::find_if(same, [&](const Entry& e) { return e.title.name == name; });
+  return (exact != same.end() ? *exact : same.front()).title;
 }
 
 Library::Matches Library::search(std::string_view words, std::size_t skip,
                                  std::size_t limit) const {
-  const std::vector<std::string> wanted =
-      absl::StrSplit(absl::AsciiStrToLower(std::string(words)), ' ', absl::SkipEmpty());
+  const auto entries = snapshot();
+  if (!entries) return {};
+  const std::set<std::string> wanted = absl::StrSplit(folded(words), ' ', absl::SkipEmpty());
   Matches matches;
-  const std::scoped_lock lock(mutex_);
-  for (const Title& title : titles_) {
-    const std::string name = absl::AsciiStrToLower(title.name);
-    const auto is_absent = [&](const std::string& word) { return name.find(word) == name.npos; };
-    if (std::ranges::any_of(wanted, is_absent)) continue;
-    if (matches.total++ >= skip && matches.page.size() < limit) matches.page.push_back(title);
+  for (const Entry& entry : *entries) {
+    const auto is_in_name = [&](const std::string& word) {
+      return entry.searchable.find(word) != std::string::npos;
+    };
+    if (!std::ranges::all_of(wanted, is_in_name)) continue;
+    if (matches.total++ >= skip && matches.page.size() < limit) matches.page.push_back(entry.title);
   }
   return matches;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -18,15 +19,23 @@ class Library {
 
   void replace(const Directory& directory);
 
-  bool is_loaded() const;
+  bool is_loaded() const { return snapshot() != nullptr; }
   std::optional<Title> find(std::string_view name) const;
-  // The titles whose names hold every word, in any case.
+  // The titles whose names hold every word, whatever its case and accents.
   Matches search(std::string_view words, std::size_t skip, std::size_t limit) const;
 
  private:
+  struct Entry {
+    std::string name;  // canonical
+    std::string searchable;
+    Title title;
+  };
+  using Entries = std::vector<Entry>;
+
+  std::shared_ptr<const Entries> snapshot() const;
+
   mutable std::mutex mutex_;
-  std::vector<Title> titles_;
-  bool loaded_ = false;
+  std::shared_ptr<const Entries> entries_;
 };
 
 }  // namespace kvod::gateway

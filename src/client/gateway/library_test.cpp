@@ -1,0 +1,37 @@
+#include "client/gateway/library.h"
+
+#include <gtest/gtest.h>
+
+namespace kvod::gateway {
+namespace {
+
+constexpr const char* kDecomposed = "Ame\u0301lie";
+
+class LibraryTest : public ::testing::Test {
+ protected:
+  LibraryTest() {
+    Directory directory;
+    directory.put({TitleId{1}, kDecomposed});
+    directory.put({TitleId{2}, "Брат 2"});
+    library.replace(directory);
+  }
+
+  Library library;
+};
+
+TEST_F(LibraryTest, SearchIgnoresCaseAndAccentsInAnyScript) {
+  for (const char* words : {"amelie", "AMÉLIE", kDecomposed, "брат", "2 БРАТ"}) {
+    EXPECT_EQ(library.search(words, 0, 9).total, 1) << words;
+  }
+  EXPECT_EQ(library.search("", 0, 9).total, 2);
+  EXPECT_EQ(library.search("amelie \xFF", 0, 9).total, 0);
+}
+
+TEST_F(LibraryTest, FindsANameInEitherForm) {
+  EXPECT_TRUE(library.find("Am\u00E9lie"));
+  EXPECT_TRUE(library.find(kDecomposed));
+  EXPECT_FALSE(library.find("Amelie"));
+}
+
+}  // namespace
+}  // namespace kvod::gateway
