@@ -6,10 +6,14 @@ import { byId, credential, fetchJson, html, showProblem, svg } from './page.js';
 const REFRESH_MS = 1000;
 const TREND_POINTS = 180;
 const RATE_WINDOW_S = 10;
+const STALE_AFTER_S = 4;
+const RESTART_SHOWN_S = 600;
 
 const trend = [];
 const pasts = new Map();
+const restarts = new Map(); // by node, since this page was opened
 let mostWatched = '';
+let drawnAt = null;
 
 const sum = (nodes, of) => nodes.reduce((total, node) => total + of(node), 0);
 const number = (value) => value.toLocaleString('en', { maximumFractionDigits: value < 10 ? 1 : 0 });
@@ -18,6 +22,8 @@ const mending = (node) => node.sent.parity + node.sent.repair;
 
 // Nodes count from their own start, so rates come from each node's own recent past.
 function remember(node) {
+  const last = (pasts.get(node.node) || []).at(-1);
+  if (last && last.incarnation !== node.incarnation) restarts.set(node.node, (restarts.get(node.node) || 0) + 1);
   const past = (pasts.get(node.node) || []).filter((earlier) =>
     earlier.incarnation === node.incarnation && earlier.uptime_s > node.uptime_s - RATE_WINDOW_S);
   pasts.set(node.node, [...past, node]);
@@ -68,6 +74,13 @@ function drawTrend() {
   byId('trend').replaceChildren(...grid, ...lines);
 }
 
+function restartNote(node) {
+  const count = restarts.get(node.node);
+  if (!count || !(node.uptime_s < RESTART_SHOWN_S)) return '';
+  const times = count > 1 ? ` ${count} times, last` : '';
+  return html('span', { class: 'restarted' }, ` restarted${times} ${Math.round(node.uptime_s)} s ago`);
+}
+
 function nodeRow(node) {
   const figures = [
     node.role === 'access' ? number(node.sessions) : '',
@@ -75,7 +88,7 @@ function nodeRow(node) {
     node.role === 'access' ? percent(node.buffered, node.budget.buffer_s) : ''];
   const health = node.trouble || (node.leads ? 'healthy, leads' : 'healthy');
   return html('tr', {}, html('td', {}, node.node),
-    html('td', { class: node.healthy ? 'well' : 'unwell' }, health),
+    html('td', { class: node.healthy ? 'well' : 'unwell' }, health, restartNote(node)),
     ...figures.map((figure) => html('td', {}, figure)));
 }
 
@@ -110,6 +123,14 @@ async function refresh() {
   byId('nodes').replaceChildren(...survey.nodes.map(nodeRow));
   drawLanes(title, survey.views);
   offerTitles(access);
+  drawnAt = performance.now();
+}
+
+// A request that hangs reports no error, so the figures' age is watched by the clock.
+function markStale() {
+  const age = drawnAt === null ? 0 : (performance.now() - drawnAt) / 1000;
+  byId('stale').hidden = age < STALE_AFTER_S;
+  byId('stale').textContent = `These figures are ${Math.round(age)} s old.`;
 }
 
 function keepRefreshing() {
@@ -119,3 +140,4 @@ function keepRefreshing() {
 }
 
 keepRefreshing();
+setInterval(markStale, REFRESH_MS);
