@@ -1,18 +1,20 @@
 import contextlib
+import ctypes
 import json
 import os
 import signal
 import socket
+import struct
 import subprocess
 import time
-import urllib.parse
 from pathlib import Path
 
 import gi
 import pytest
 
 from harness import wait_until
-from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, TITLE, Watcher, decode_numbers,
+from players import CableBox, rtsp_url, save_place, saved_place
+from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, Watcher, decode_numbers,
                      ingest_counter_film, numbers_in, runs_of, sessions, share_a_stream,
                      token)
 
@@ -29,8 +31,7 @@ def film(cluster):
 
 @pytest.fixture
 def url(cluster):
-    address = cluster.nodes["gateway:0"]["address"]
-    yield f"rtsp://{address}/{urllib.parse.quote(TITLE)}?token={token(cluster, PLAYER)}"
+    yield rtsp_url(cluster, PLAYER)
     wait_until(lambda: not sessions(cluster))
 
 
@@ -127,61 +128,6 @@ def test_mpv_seeks_and_pauses(cluster, url, neighbor, tmp_path):
         mpv.process.wait()
 
 
-class CableBox:
-    """Speaks RTSP by hand, over TCP, for what ordinary players never ask."""
-
-    def __init__(self, url):
-        self.url = url
-        self.socket = socket.socket()
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
-        self.socket.settimeout(60)
-        place = urllib.parse.urlsplit(url)
-        self.socket.connect((place.hostname, place.port))
-        self.input = self.socket.makefile("rb")
-        self.headers = {}
-        self.film = bytearray()
-        self.ended = False
-
-    def __enter__(self):
-        assert self.ask("SETUP", Transport="RTP/AVP/TCP;unicast;interleaved=0-1") == 200
-        return self
-
-    def __exit__(self, *_):
-        self.input.close()
-        self.socket.close()
-
-    def read_packet(self):
-        _, channel, high, low = self.input.read(4)
-        packet = self.input.read(high << 8 | low)
-        if channel == 0:
-            self.film += packet[12:]
-        else:
-            self.ended = True
-
-    def ask(self, method, **headers):
-        headers.setdefault("CSeq", 1)
-        if "Session" in self.headers:
-            headers["Session"] = self.headers["Session"]
-        lines = [f"{method} {self.url} RTSP/1.0", *(f"{k}: {v}" for k, v in headers.items())]
-        return self.say("\r\n".join([*lines, "", ""]))
-
-    def say(self, request):
-        self.socket.sendall(request.encode())
-        while self.input.peek(1)[:1] == b"$":
-            self.read_packet()
-        status, *lines = iter(lambda: self.input.readline().decode().strip(), "")
-        self.headers = dict(line.split(": ", 1) for line in lines)
-        self.input.read(int(self.headers.get("Content-Length", 0)))
-        return int(status.split()[1])
-
-    def frames_to_the_end(self, file):
-        while not self.ended:
-            self.read_packet()
-        file.write_bytes(self.film)
-        self.film, self.ended = bytearray(), False
-        return decode_numbers("-i", file)
-
-
 def test_scale_scans_both_ways(url, tmp_path):
     with CableBox(url) as box:
         assert box.ask("PLAY", Range="npt=96-", Scale=8) == 200
@@ -273,10 +219,68 @@ def test_one_subscriber_cannot_fill_the_gateway(url):
 def test_a_gateway_that_is_stopped_saves_its_viewers_places(cluster, url):
     with CableBox(url) as box:
         assert box.ask("PLAY", Range="npt=24-") == 200
-        time.sleep(3)
+        box.watch(3)
         cluster.signal("gateway:0", signal.SIGTERM)
         box.input.read()
     cluster.wait_until_healthy()
     with CableBox(url) as box:
         assert box.ask("PLAY") == 200
-        assert 25 < float(box.headers["Range"][4:].split("-")[0]) < 60
+        assert 25 < box.start_s() < 60
+
+
+def first_frame_of_ffmpeg(url):
+    return decode_numbers("-rtsp_transport", "tcp", "-i", url, "-t", 2)[0]
+
+
+def test_an_ffmpeg_that_reconnects_resumes_unless_the_url_says_where(cluster, url):
+    place = save_place(cluster, PLAYER, 1507)
+    assert first_frame_of_ffmpeg(url) == place - place % 12
+    assert first_frame_of_ffmpeg(f"{url}&start=0") == 0
+    wait_until(lambda: not sessions(cluster))
+    assert FPS < saved_place(cluster, PLAYER) < 20 * FPS
+
+
+def test_a_player_that_opens_at_0_unasked_leaves_the_saved_place_for_a_while(cluster, url):
+    place = save_place(cluster, PLAYER, 1507)
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=0.000-") == 200 and box.start_s() == 0
+        box.watch(2)
+    wait_until(lambda: not sessions(cluster))
+    assert saved_place(cluster, PLAYER) == place
+
+
+@contextlib.contextmanager
+def playing_over_udp(url):
+    """As from behind a NAT: its datagrams come from another port than the one that it names."""
+    box = CableBox(url)
+    host = box.socket.getsockname()[0]
+    with socket.socket(type=socket.SOCK_DGRAM) as named, socket.socket(type=named.type) as seen:
+        for end in named, seen:
+            end.bind((host, 0))
+            end.settimeout(10)
+        port = named.getsockname()[1]
+        assert box.ask("SETUP", Transport=f"RTP/AVP;unicast;client_port={port}-{port}") == 200
+        server_port = int(box.headers["Transport"].split("server_port=")[1].split("-")[0])
+        seen.sendto(bytes(12), (box.socket.getpeername()[0], server_port))
+        assert box.ask("PLAY", Range="npt=24-") == 200
+        yield box, seen
+        box.__exit__()
+
+
+def test_udp_goes_to_the_port_that_a_nat_gave_the_player(url):
+    with playing_over_udp(url) as (_, film):
+        assert film.recv(2000)[12] == 0x47
+
+
+def test_an_unplugged_player_is_neither_played_to_nor_saved_further(cluster, url):
+    attach_filter = 26
+    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    with playing_over_udp(url) as (box, _):
+        began = time.monotonic()
+        time.sleep(4)
+        box.socket.setsockopt(socket.SOL_SOCKET, attach_filter,
+                              struct.pack("HP", 1, ctypes.addressof(drop_all)))
+        seen_s = 24 + time.monotonic() - began
+        wait_until(lambda: mode_of_player(cluster) == ["pause"], 15)
+    wait_until(lambda: not sessions(cluster))
+    assert 25 < saved_place(cluster, PLAYER) / FPS < seen_s

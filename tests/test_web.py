@@ -1,6 +1,9 @@
+import contextlib
 import os
 import shutil
 import signal
+import socket
+import threading
 import time
 from pathlib import Path
 
@@ -12,7 +15,8 @@ from selenium.webdriver.common.by import By
 
 from film_checks import ffmpeg
 from harness import wait_until
-from viewing import BITS, FPS, TITLE, TONES_HZ, Watcher, ingest_counter_film, token
+from players import connect, saved_place
+from viewing import BITS, FPS, FRAMES, TITLE, TONES_HZ, Watcher, ingest_counter_film, token
 
 # The number in the picture and the frame that the page believes it shows, read in one step.
 READ_PICTURE = f"""
@@ -43,13 +47,28 @@ RECORD_PITCH = """
 
 
 class Page:
-    def __init__(self, driver, site):
+    def __init__(self, driver, site, folder):
+        self.folder = folder
         self.driver = driver
         self.site = site
 
     def visit(self, path):
         self.driver.get("about:blank")
         self.driver.get(self.site + path)
+
+    def shoot(self, name):
+        self.driver.save_screenshot(str(self.folder / f"{name}.png"))
+
+    def shown(self):
+        """The frames that have left the screen since the last call."""
+        return self.driver.execute_script("return shown.splice(0)")
+
+    def seek(self, frame):
+        self.driver.execute_script("const bar = document.getElementById('seek');"
+                                   f"bar.value = {frame}; bar.dispatchEvent(new Event('change'))")
+
+    def says(self, label):
+        wait_until(lambda: self.text("#state") == [label])
 
     def all(self, selector):
         return self.driver.find_elements(By.CSS_SELECTOR, selector)
@@ -94,7 +113,7 @@ def page(cluster):
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        yield Page(driver, f"http://{cluster.nodes['gateway:0']['second_address']}")
+        yield Page(driver, f"http://{cluster.nodes['gateway:0']['second_address']}", cluster.folder)
 
 
 def test_the_catalog_needs_a_token_and_can_be_searched(cluster, page):
@@ -104,17 +123,19 @@ def test_the_catalog_needs_a_token_and_can_be_searched(cluster, page):
     page.visit("/")
     wait_until(lambda: "needs a current token" in page.one("#problem").text)
 
+    page.shoot("sign-in")
+    page.one("#token").send_keys(f"{page.site}/#token={token(cluster, 1)}\n")
+    wait_until(lambda: len(page.all("#films h2")) == 2)
+
     page.visit(f"/#token={token(cluster, 1)}")
     wait_until(lambda: page.text("#films h2") == ["Another film", TITLE])
     assert "token" not in page.driver.current_url
-    page.one("#search").send_keys("<B> count")
+    page.one("#search").send_keys("<B> CAFE count")
     wait_until(lambda: page.text("#films h2") == [TITLE])
 
 
 def test_plays_pauses_scans_jumps_and_resumes(cluster, page):
-    def shown():
-        return page.driver.execute_script("return shown.splice(0)")
-
+    shown = page.shown
     page.open_film(token(cluster, 2), ".start")
     wait_until(lambda: page.frame() > FPS)
     page.press("#toggle", "paused")
@@ -129,8 +150,7 @@ def test_plays_pauses_scans_jumps_and_resumes(cluster, page):
     page.press("#toggle", "playing")
     assert len(shown()) < 10 * FPS
 
-    page.driver.execute_script("const bar = document.getElementById('seek');"
-                               "bar.value = 2003; bar.dispatchEvent(new Event('change'))")
+    page.seek(2003)
     wait_until(lambda: page.frame() > 2003 + FPS)
     assert next(frame for frame in shown() if frame > 1900) == 2003
 
@@ -140,12 +160,131 @@ def test_plays_pauses_scans_jumps_and_resumes(cluster, page):
     bookmark = page.one("#bookmarks button").text
     page.one("#notices .saved")
     assert not page.one("#problem").is_displayed()
-    page.driver.save_screenshot(str(cluster.folder / "player.png"))
+    page.shoot("player")
 
     page.open_film(token(cluster, 2), ".resume")
     wait_until(lambda: page.frame() > left_at + FPS)
     assert next(frame for frame in shown() if frame > 0) in (left_at, left_at + 1)
     assert page.text("#bookmarks button") == [bookmark]
+
+
+class Cable:
+    """A way to the gateway's web port that can stall."""
+
+    def __init__(self, cluster):
+        self.flowing = threading.Event()
+        self.flowing.set()
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.site = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
+        threading.Thread(target=self.accept, args=[cluster], daemon=True).start()
+
+    def accept(self, cluster):
+        while True:
+            ends = self.listener.accept()[0], connect(cluster)
+            for way in ends, ends[::-1]:
+                threading.Thread(target=self.carry, args=way, daemon=True).start()
+
+    def carry(self, source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                self.flowing.wait()
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+
+
+def test_after_a_stall_controls_act_on_the_frame_on_the_screen(cluster, page):
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    page.open_film(token(cluster, 5), ".start")
+    page.seek(1000)
+    wait_until(lambda: page.frame() > 1000 + FPS)
+    page.shown()
+    cable.flowing.clear()
+    page.says("Buffering")
+    page.shoot("buffering")
+    time.sleep(5)
+    stalled_at = page.frame()
+    cable.flowing.set()
+    wait_until(lambda: page.frame() > stalled_at + FPS)
+
+    pressed_at = page.driver.execute_script(
+        "for (const id of ['bookmark', 'toggle']) document.getElementById(id).click();"
+        "return Number(document.getElementById('picture').dataset.frame)")
+    assert page.still_frame() == pressed_at
+    played = page.shown()
+    assert played == list(range(played[0], pressed_at))
+    page.press("#rewind", "scanning")
+    wait_until(lambda: page.frame() < pressed_at - 2 * FPS)
+    assert max(page.shown()) <= pressed_at + 6  # a scan begins at the nearest key frame
+    page.press("#bookmarks button", "playing")
+    wait_until(lambda: page.frame() > pressed_at + 5)
+    assert pressed_at in (seen := page.shown()) and pressed_at - 1 not in seen
+
+    cable.flowing.clear()
+    page.press("#toggle", "paused")
+    left_at = page.still_frame()
+    page.one("#toggle").click()
+    page.says("Waiting")
+    page.one("#back").click()
+    cable.flowing.set()
+    page.one("#films li")
+    time.sleep(1)
+    assert saved_place(cluster, 5) in (left_at, left_at + 1)
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+def test_goes_on_from_the_same_frame_after_the_gateway_restarts(cluster, page, ending):
+    page.open_film(token(cluster, 6), ".start")
+    wait_until(lambda: page.frame() > 2 * FPS)
+    cluster.signal("gateway:0", ending)
+    page.says("Reconnecting")
+    lost_at = page.frame()
+    wait_until(lambda: page.frame() > lost_at + FPS)
+    played = [frame for frame in dict.fromkeys(page.shown()) if frame > 0]
+    assert played == list(range(1, len(played) + 1))
+
+
+def test_a_reload_a_fresh_start_and_the_end_lose_nothing(cluster, page):
+    page.open_film(token(cluster, 7), ".start")
+    page.seek(1500)
+    wait_until(lambda: page.frame() > 1500)
+    page.one("#bookmark").click()
+    bookmark = page.one("#bookmarks button").text
+    page.driver.refresh()
+    page.one("#player[data-state=playing]")
+    assert 1500 < wait_until(page.frame) < 2000
+
+    page.open_film(token(cluster, 7), ".start")
+    assert wait_until(page.frame) < 500 and page.text("#bookmarks button") == [bookmark]
+
+    page.seek(FRAMES - FPS)
+    page.says("The end")
+    page.press("#earlier", "playing")
+    wait_until(lambda: FRAMES - 11 * FPS < page.frame() < FRAMES - 5 * FPS)
+
+
+def test_the_controls_are_in_view_on_a_phone_in_a_short_window_and_in_full_screen(cluster, page):
+    def all_in_view():
+        return page.driver.execute_script("""
+          const parts = document.querySelectorAll('#picture, #seek, #remote :is(button, input)');
+          return [...parts].every((part) => {
+            const {left, top, width, height, right, bottom} = part.getBoundingClientRect();
+            return left >= 0 && top >= 0 && right <= innerWidth && bottom <= innerHeight &&
+                   document.elementFromPoint(left + width / 2, top + height / 2) === part;
+          })""")
+
+    page.open_film(token(cluster, 8), ".start")
+    wait_until(page.frame)
+    for name, width, height in ("phone", 360, 640), ("sideways", 740, 360), ("short", 1300, 560):
+        page.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+            "width": width, "height": height, "deviceScaleFactor": 1, "mobile": width < 1000})
+        page.shoot(name)
+        assert all_in_view(), name
+    page.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    page.one("#full").click()
+    page.one(":fullscreen")
+    wait_until(all_in_view)
+    page.shoot("full-screen")
 
 
 def test_plays_the_chosen_audio_track(cluster, page):
@@ -192,3 +331,12 @@ def test_the_console_shows_viewers_sharing_and_splitting_off(cluster, page):
         page.one("#nodes .unwell")
     finally:
         cluster.signal("server:2", signal.SIGCONT)
+
+    cluster.signal("server:1")
+    page.one("#nodes .restarted")
+    try:
+        cluster.signal("gateway:0", signal.SIGSTOP)
+        wait_until(page.one("#stale").is_displayed)
+        page.shoot("stale-console")
+    finally:
+        cluster.signal("gateway:0", signal.SIGCONT)

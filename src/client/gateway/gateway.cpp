@@ -1,21 +1,16 @@
 #include "client/gateway/gateway.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
-#include <boost/asio/redirect_error.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <boost/asio/strand.hpp>
 #include <boost/asio/thread_pool.hpp>
-#include <boost/asio/use_awaitable.hpp>
 #include <csignal>
 
-#include "base/os/descriptor.h"
+#include "base/io/udp.h"
+#include "client/gateway/listener.h"
+#include "client/gateway/rack.h"
 #include "client/gateway/rtsp/connection.h"
-#include "client/gateway/tuner.h"
 #include "client/gateway/web/site.h"
 #include "operate/cluster/credentials.h"
 #include "service/store/catalog/follower.h"
@@ -23,62 +18,27 @@
 namespace kvod::gateway {
 namespace {
 
-namespace asio = boost::asio;
-using namespace std::chrono_literals;
-using asio::ip::tcp;
-using Protocol = asio::awaitable<void> (*)(tcp::socket, const Services&);
+constexpr Duration kLogEvery = std::chrono::seconds(2);
+constexpr std::size_t kThreads = 4;  // for boxes, and as many for connections
 
-constexpr int kMaxConnections = 2 * Rack::kMaxBoxes;  // for each protocol
+// Connections post to the rack as they die, and the rack's tasks hold their strands. So a pool is
+// ended while the rack lives, and destroyed only after it.
+struct Pool : boost::asio::thread_pool {
+  using thread_pool::thread_pool;
 
-// A splice keeps its thread busy, so there must be others for the other players.
-constexpr std::size_t kThreads = 8;
-
-tcp::acceptor listen_at(asio::thread_pool& pool, Address address) try {
-  return {pool, {asio::ip::address_v4(address.ip), address.port}};
-} catch (const boost::system::system_error& error) {
-  throw Error("cannot listen at {}: {}", address.to_string(), error.code().message());
-}
-
-void tune(tcp::socket& socket) {
-  const auto set = [&](int level, int option, int value) {
-    os::checked(::setsockopt(socket.native_handle(), level, option, &value, sizeof value),
-                "set a socket option");
-  };
-  set(IPPROTO_TCP, TCP_NODELAY, 1);
-  // Film that the player has not taken then waits in our queue, where we can see it.
-  set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 << 10);
-  // A player that vanished during a pause is noticed within two minutes.
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 30);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, 10);
-}
-
-asio::awaitable<void> converse(tcp::socket socket, Protocol serve, const Services& services) try {
-  tune(socket);
-  co_await serve(std::move(socket), services);
-} catch (const boost::system::system_error& error) {
-  spdlog::debug("a connection ended: {}", error.code().message());
-} catch (const std::exception& error) {
-  spdlog::warn("dropped a connection: {}", error.what());
-}
-
-asio::awaitable<void> accept(tcp::acceptor acceptor, Protocol serve, const Services& services) {
-  const auto open = std::make_shared<std::atomic<int>>(0);
-  while (true) {
-    const asio::any_io_executor strand = asio::make_strand(acceptor.get_executor());
-    boost::system::error_code failure;
-    tcp::socket socket =
-        co_await acceptor.async_accept(strand, asio::redirect_error(asio::use_awaitable, failure));
-    if (failure) {
-      spdlog::warn("cannot accept a connection: {}", failure.message());
-      asio::steady_timer rest(strand, 1s);
-      co_await rest.async_wait(asio::use_awaitable);
-    } else if (*open < kMaxConnections) {
-      ++*open;
-      asio::co_spawn(strand, converse(std::move(socket), serve, services),
-                     [open](const std::exception_ptr&) { --*open; });
-    }
+  void halt() {
+    stop();
+    join();
   }
+  using thread_pool::shutdown;
+};
+
+// An RTSP connection may have three descriptors, and half of them all are for viewers.
+std::size_t lobby_room() {
+  constexpr rlim_t kMost = 4096;
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  return std::min(files.rlim_cur / 6, kMost);
 }
 
 }  // namespace
@@ -89,33 +49,35 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   io::raise_file_limit();
   std::signal(SIGPIPE, SIG_IGN);
 
-  // Connections post to the loop as they die, and the loop's tasks hold their strands. So the pool
-  // is shut down while the loop lives, and destroyed only after it.
-  struct Pool : asio::thread_pool {
-    using thread_pool::shutdown;
-    using thread_pool::thread_pool;
-  } pool(kThreads);
-  io::Loop loop;
-  Directory directory;
+  Incidents incidents;
+  Lobby lobby(lobby_room());
   Library library;
-  Rack rack(loop, cluster);
-  const Services services{cluster, keys, library, rack, asio::make_strand(pool)};
-  const store::Follower follower(cluster::store_config(cluster), directory, loop.poster(),
-                                 [&](Time) { library.replace(directory); });
-  const io::StopSignals signals(loop, [&](Time now) { rack.shut_down(now); });
+  Pool connections(kThreads);
+  Pool errands(1);
+  Rack rack(cluster, kThreads, incidents);
+  const Services services{cluster, keys, library, rack, lobby, incidents, errands.get_executor()};
   const absl::Cleanup end_connections = [&] {
-    pool.stop();
-    pool.join();
-    pool.shutdown();
+    for (Pool* pool : {&connections, &errands}) pool->halt();
+    for (Pool* pool : {&errands, &connections}) pool->shutdown();
   };
 
-  asio::co_spawn(pool, accept(listen_at(pool, node.address), rtsp::serve, services),
-                 asio::detached);
-  asio::co_spawn(pool, accept(listen_at(pool, node.second_address()), web::serve, services),
-                 asio::detached);
+  io::Loop loop;
+  Directory directory;
+  const store::Follower follower(cluster::store_config(cluster), directory, loop.poster(),
+                                 [&](Time) { library.replace(directory); });
+  const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
+  io::Timer logger(loop, [&](Time now) {
+    incidents.log_news();
+    logger.set(now + kLogEvery);
+  });
+  logger.set(io::Loop::now());
+
+  listen(connections.get_executor(), node.address, rtsp::serve, services);
+  listen(connections.get_executor(), node.second_address(), web::serve, services);
   spdlog::info("RTSP at {}, web site at {}", node.address.to_string(),
                node.second_address().to_string());
   loop.run();
+  rack.shut_down();
 }
 
 Links links(const cluster::Node& gateway, const auth::Keys& keys) {

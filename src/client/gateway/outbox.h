@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
 #include <memory>
 #include <string>
@@ -13,17 +14,19 @@ class Outbox : public std::enable_shared_from_this<Outbox> {
 
   // Hangs up on a peer that goes on asking for more while it reads nothing.
   void send(std::string message) {
+    total_ += message.size();
     backlog_ += message.size();
     if (backlog_ > kHopelessBytes) return hang_up();
     queue_.push_back(std::move(message));
-    backlog_changed(backlog_);
     if (queue_.size() == 1) start_write(queue_.front());
   }
+
+  std::uint64_t total_bytes() const { return total_; }
+  std::size_t unwritten_bytes() const { return backlog_; }
 
  protected:
   // Starts writing all of `message`, with `on_written()` as the handler.
   virtual void start_write(const std::string& message) = 0;
-  virtual void backlog_changed(std::size_t bytes) = 0;
   virtual void hang_up() = 0;
 
   auto on_written() {
@@ -31,7 +34,6 @@ class Outbox : public std::enable_shared_from_this<Outbox> {
       if (failure) return self->hang_up();
       self->backlog_ -= self->queue_.front().size();
       self->queue_.pop_front();
-      self->backlog_changed(self->backlog_);
       if (!self->queue_.empty()) self->start_write(self->queue_.front());
     };
   }
@@ -41,6 +43,7 @@ class Outbox : public std::enable_shared_from_this<Outbox> {
 
   std::deque<std::string> queue_;
   std::size_t backlog_ = 0;
+  std::uint64_t total_ = 0;
 };
 
 }  // namespace kvod::gateway

@@ -2,7 +2,9 @@
 
 #include <boost/asio/any_io_executor.hpp>
 
+#include "client/gateway/incidents.h"
 #include "client/gateway/library.h"
+#include "client/gateway/lobby.h"
 #include "operate/cluster/cluster.h"
 #include "protocol/auth/token.h"
 
@@ -16,15 +18,16 @@ struct Services {
   const auth::Keys& keys;
   const Library& library;
   Rack& rack;
-  boost::asio::any_io_executor errands;  // for work that blocks: one job at a time
+  Lobby& lobby;
+  Incidents& incidents;
+  boost::asio::any_io_executor errands;  // for work that blocks, on a thread of its own
 
   // Empty unless `text` is a genuine token that has not expired.
   std::optional<auth::Token> check_token(std::string_view text) const {
     const auto token = auth::Token::parse(text);
-    if (!token || !token->is_genuine(keys) || !token->claim.admits(auth::wall_now())) {
-      return std::nullopt;
-    }
-    return token;
+    if (token && token->is_genuine(keys) && token->claim.admits(auth::wall_now())) return token;
+    incidents.count(Incident::kBadToken);
+    return std::nullopt;
   }
 };
 

@@ -75,7 +75,8 @@ class Playout::Impl {
     if (place == 0) {
       reencoder_.reset();
     } else if (index != follows_) {
-      reencoder_.emplace(title_.timeline, options_.splice);
+      if (options_.splice == Splice::kHold) return advance(title_.timeline.time_of(1));
+      reencoder_.emplace(title_.timeline);
       for (std::size_t unseen = 0; unseen < place; ++unseen) {
         reencoder_->skip(frames_[unseen].picture);
       }

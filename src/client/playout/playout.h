@@ -7,10 +7,10 @@
 
 namespace kvod::playout {
 
-// Play that starts inside a block lacks its key frame, so the rest of that block is encoded again.
+// What becomes of play that starts inside a block, and so lacks its key frame.
 enum class Splice {
-  kLossless,    // the asset's very pictures, uncompressed: 3 MB each at 1080p, for a local player
-  kCompatible,  // all but the same pictures, at an ordinary bit rate, for a player on a network
+  kLossless,  // the asset's very pictures, uncompressed: 3 MB each at 1080p, for a local player
+  kHold,      // the last picture stays until the next key frame, which takes no work
 };
 
 struct Options {
@@ -21,7 +21,7 @@ struct Options {
 
 // Joins what a box presents into one MPEG-TS of H.264 and AAC, for a player that cannot splice.
 // Its clock never jumps: a pause or a seek takes no time, and scans are silent.
-// Needs box::Options::keep_bytes. A splice takes tens of milliseconds of the calling thread.
+// Needs box::Options::keep_bytes. A lossless splice takes tens of milliseconds.
 class Playout {
  public:
   // Throws UsageError if the title has audio tracks but not that one.

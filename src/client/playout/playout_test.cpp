@@ -138,11 +138,21 @@ TEST_F(PlayoutTest, ShowsExactlyTheAssetsPicturesWithSoundInStep) {
   expect_beeps_from(0);
 }
 
-TEST_F(PlayoutTest, PlaysTheChosenTrackThroughCompatibleSplices) {
-  Playout playout(title, {.splice = Splice::kCompatible, .audio_track = 1});
+TEST_F(PlayoutTest, PlaysTheChosenTrack) {
+  Playout playout(title, {.audio_track = 1});
   watch_restlessly(playout);
-  EXPECT_EQ(picture_checksums(folder / "out.ts").size(), shown.size());
   expect_beeps_from(10);
+}
+
+TEST_F(PlayoutTest, CanHoldThePictureUntilAKeyFrameInsteadOfSplicing) {
+  Playout playout(title, {.splice = Splice::kHold});
+  play(playout, 0, 5);
+  play(playout, 30, 40);
+  const Strings film = picture_checksums(folder / "whole.ts");
+  Strings expected(film.begin(), film.begin() + 5);
+  expected.insert(expected.end(), film.begin() + 36, film.begin() + 40);
+  EXPECT_EQ(picture_checksums(folder / "out.ts"), expected);
+  EXPECT_NEAR(playout.clock(), 15 * 0.04, 1e-6);
 }
 
 TEST_F(PlayoutTest, HoldingMovesTheClockOnInSilence) {

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "client/playout/playout.h"
+#include "base/core/title.h"
 #include "film/media/ts/libav.h"
 
 namespace kvod::playout {
 
-// Gives the later pictures of one group a key frame of their own. Each picture comes back at once.
+// Makes each of the later pictures of one group a key frame. Each picture comes back at once.
 class Reencoder {
  public:
-  Reencoder(const Timeline& timeline, Splice splice);
+  explicit Reencoder(const Timeline& timeline);
 
   // Both take the group's pictures in order: first those that must not be seen, then the rest.
   void skip(ByteView picture);
@@ -16,12 +16,9 @@ class Reencoder {
 
  private:
   media::av::Owned<AVFrame> decode(ByteView picture);
-  void open_encoder(const AVFrame& first);
 
   AVRational frame_rate_;
-  Splice splice_;
   media::av::Owned<AVCodecContext> decoder_;
-  media::av::Owned<AVCodecContext> encoder_;
   std::int64_t converted_ = 0;
 };
 

@@ -12,20 +12,44 @@ namespace kvod::gateway::rtsp {
 // Datagrams go only to the host that made the connection.
 class Carrier {
  public:
+  struct Acknowledgement {
+    Time at;
+    std::uint64_t control_bytes = 0;
+  };
+
   Carrier(Transport transport, boost::asio::ip::tcp::socket& control, Outbox& outbox);
 
   std::string describe() const;  // for the Transport header
   void send_rtp(const std::vector<std::string>& packets);
   void send_rtcp(const std::string& packet);
+  std::vector<std::string> receive_rtcp();  // over UDP; it does not wait
+
+  // A NAT may forget its ports during a pause, so the player may show us new ones.
+  void expect_new_ports();
+
+  std::uint64_t control_bytes() const { return outbox_.total_bytes(); }
+  // The newest from the player's host. Empty once the connection is closed.
+  std::optional<Acknowledgement> acknowledgement(Time now) const;
 
  private:
+  // A NAT may change the port that the player named. So the first datagram from its host says
+  // where ours must go (latching, RFC 7362). Players send one for this purpose before PLAY.
+  struct UdpPath {
+    std::vector<std::string> receive();
+    void send(const std::string& packet);
+
+    boost::asio::ip::udp::socket socket;
+    boost::asio::ip::udp::endpoint player;
+    bool latched = false;
+  };
+
   void bind_neighbors(const boost::asio::ip::address& own);
 
   Transport transport_;
+  boost::asio::ip::tcp::socket& control_;
   Outbox& outbox_;
-  boost::asio::ip::address player_;
-  boost::asio::ip::udp::socket rtp_;
-  boost::asio::ip::udp::socket rtcp_;
+  UdpPath rtp_;
+  UdpPath rtcp_;
 };
 
 }  // namespace kvod::gateway::rtsp

@@ -3,14 +3,12 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
 
 #include "base/os/entropy.h"
+#include "client/gateway/rtsp/reader.h"
 #include "client/gateway/rtsp/session.h"
 #include "client/gateway/url.h"
 
@@ -27,60 +25,53 @@ constexpr Duration kTimeToStart = 15s;
 
 class Connection final : public Outbox, public Session::Player {
  public:
-  Connection(asio::ip::tcp::socket socket, const Services& services)
-      : stream_(std::move(socket)), services_(services), answered_(stream_.get_executor()) {}
+  Connection(std::shared_ptr<Channel> channel, const Services& services)
+      : channel_(std::move(channel)), services_(services), answered_(channel_->get_executor()) {}
 
   awaitable<void> run() {
-    stream_.expires_after(kTimeToSetUp);
+    channel_->close_after(kTimeToSetUp);
     while (const auto request = co_await read_request()) {
+      if (session_) session_->heard_request();
       sequence_ = request->sequence;
       awaiting_answer_ = true;
       handle(*request);
-      if (!awaiting_answer_) continue;
-      boost::system::error_code cancelled;
-      answered_.expires_after(kTimeToStart);
-      co_await answered_.async_wait(asio::redirect_error(use_awaitable, cancelled));
-      if (!awaiting_answer_) continue;
-      end_session();
-      answer(Response::refusal(kUnavailable, "the cluster does not answer"));
+      if (awaiting_answer_) co_await await_answer();
     }
     end_session();
-    send(Response{kBadRequest}.to_string(0));
   }
 
  private:
-  struct Order {
-    auth::Token token;
-    Session::Film film;
-  };
-
-  awaitable<void> fill(std::size_t bytes) {
-    if (input_.size() >= bytes) co_return;
-    co_await asio::async_read(stream_, asio::dynamic_buffer(input_),
-                              asio::transfer_exactly(bytes - input_.size()), use_awaitable);
-  }
-
-  awaitable<void> discard(std::size_t bytes) {
-    co_await fill(bytes);
-    input_.erase(0, bytes);
-  }
-
+  // Empty if there will be no more.
   awaitable<std::optional<Request>> read_request() {
-    co_await fill(4);
-    while (input_[0] == '$' || input_[0] == '\r' || input_[0] == '\n') {
-      const bool report = input_[0] == '$';  // the player's RTCP; or else an empty line
-      co_await discard(report ? 4 + (input_[2] & 0xFF) * 256 + (input_[3] & 0xFF) : 1);
-      co_await fill(4);
+    while (true) {
+      Reader::Message message = reader_.next();
+      if (std::holds_alternative<Reader::NeedsMore>(message)) {
+        std::array<char, 2048> bytes;
+        boost::system::error_code ended;
+        const std::size_t count = co_await channel_->socket().async_read_some(
+            asio::buffer(bytes), asio::redirect_error(use_awaitable, ended));
+        if (ended) co_return std::nullopt;
+        reader_.add({bytes.data(), count});
+        continue;
+      }
+      co_await channel_->take_turn();
+      if (auto* request = std::get_if<Request>(&message)) co_return std::move(*request);
+      if (std::holds_alternative<Reader::Malformed>(message)) {
+        channel_->count(Incident::kMalformed);
+        send(Response{kBadRequest}.to_string(0));
+        co_return std::nullopt;
+      }
+      if (session_) session_->heard_rtcp(std::get<Reader::Interleaved>(message).packet);
     }
-    std::optional<std::size_t> head;
-    while (!(head = Request::head_bytes(input_))) {
-      if (input_.size() >= kMaxRequestBytes) co_return std::nullopt;
-      co_await asio::async_read(stream_, asio::dynamic_buffer(input_, kMaxRequestBytes),
-                                asio::transfer_at_least(1), use_awaitable);
-    }
-    auto request = Request::parse(std::string_view(input_).substr(0, *head));
-    if (request) co_await discard(*head + request->body_bytes);
-    co_return request;
+  }
+
+  awaitable<void> await_answer() {
+    boost::system::error_code cancelled;
+    answered_.expires_after(kTimeToStart);
+    co_await answered_.async_wait(asio::redirect_error(use_awaitable, cancelled));
+    if (!awaiting_answer_) co_return;
+    end_session();
+    answer(Response::refusal(kUnavailable, "the cluster does not answer"));
   }
 
   void handle(const Request& request) {
@@ -119,13 +110,13 @@ class Connection final : public Outbox, public Session::Player {
   }
 
   // Answers with the refusal if it returns nothing.
-  std::optional<Order> take_order(const Request& request) {
+  std::optional<Session::Order> take_order(const Request& request) {
     const auto refuse = [&](Status status, std::string why) {
       answer(Response::refusal(status, std::move(why)));
       return std::nullopt;
     };
     const auto url = Url::parse(request.target);
-    if (!url || url->path.empty()) return refuse(kBadRequest, "malformed URL");
+    if (!url) return refuse(kBadRequest, "malformed URL");
     const auto token = services_.check_token(url->parameter("token"));
     if (!token) return refuse(kForbidden, "the URL needs ?token= with a current token");
     auto title = services_.library.find(url->path.substr(1));
@@ -135,7 +126,12 @@ class Connection final : public Outbox, public Session::Player {
                                          track >= title->audio_tracks.size())) {
       return refuse(kNotFound, "no such audio track");
     }
-    return Order{*token, {std::move(*title), track, request.target}};
+    const auto start = settop::parse_clock(url->parameter("start"));
+    if (url->query.contains("start") && !start) {
+      return refuse(kBadRequest, "start takes a time, such as 90 or 1:30");
+    }
+    const bool is_ffmpeg = request.header("user-agent").value_or("").starts_with("Lavf");
+    return Session::Order{*token, std::move(*title), track, request.target, start, is_ffmpeg};
   }
 
   void describe(const Request& request) {
@@ -147,8 +143,7 @@ class Connection final : public Outbox, public Session::Player {
             fmt::format("v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=kvod\r\nc=IN IP4 0.0.0.0\r\nt=0 0\r\n"
                         "a=range:npt=0-{0:.3f}\r\nm=video 0 RTP/AVP {1}\r\n"
                         "a=rtpmap:{1} MP2T/90000\r\na=control:{2}\r\n",
-                        order->film.title.timeline.length(), RtpStream::kPayloadType,
-                        request.target)});
+                        order->title.timeline.length(), RtpStream::kPayloadType, request.target)});
   }
 
   void set_up(const Request& request) {
@@ -159,18 +154,19 @@ class Connection final : public Outbox, public Session::Player {
     if (!transport) return answer({kUnsupportedTransport});
 
     session_id_ = fmt::format("{:016x}", os::fresh_seed());
-    carrier_.emplace(*transport, stream_.socket(), *this);
-    session_ = std::make_shared<Session>(std::move(order->film), *this);
-    tuner_.emplace(services_.rack, order->token, session_, stream_.get_executor());
-    stream_.expires_never();
-    answer({kOk, {{"Transport", carrier_->describe()}}});
+    Carrier carrier(*transport, channel_->socket(), *this);
+    const std::string agreed = carrier.describe();
+    session_ = std::make_shared<Session>(std::move(*order), std::move(carrier), *this,
+                                         channel_->get_executor());
+    session_->attach(services_.rack);
+    channel_->keep_open();
+    answer({kOk, {{"Transport", agreed}}});
   }
 
   void end_session() {
     session_.reset();
-    tuner_.reset();
-    carrier_.reset();
-    stream_.expires_after(kTimeToSetUp);
+    channel_->set_watching(false);
+    channel_->close_after(kTimeToSetUp);
   }
 
   void play(const Request& request) {
@@ -187,38 +183,31 @@ class Connection final : public Outbox, public Session::Player {
     awaiting_answer_ = false;
     answered_.cancel();
   }
-  Tuner& tuner() override { return *tuner_; }
-  Carrier& carrier() override { return *carrier_; }
+  void set_watching(bool watching) override { channel_->set_watching(watching); }
   void abandon(std::string_view reason) override {
     spdlog::warn("ending an RTSP session: {}", reason);
     hang_up();
   }
 
   void start_write(const std::string& message) override {
-    asio::async_write(stream_.socket(), asio::buffer(message), on_written());
+    asio::async_write(channel_->socket(), asio::buffer(message), on_written());
   }
-  void backlog_changed(std::size_t bytes) override {
-    if (tuner_) return tuner_->note_backlog(bytes);
-    if (bytes > Tuner::kMaxBacklogBytes) hang_up();
-  }
-  void hang_up() override { stream_.close(); }
+  void hang_up() override { channel_->close(); }
 
-  boost::beast::tcp_stream stream_;
+  std::shared_ptr<Channel> channel_;
   const Services& services_;
-  std::string input_;
+  Reader reader_;
   std::string session_id_;
   std::uint32_t sequence_ = 0;
   bool awaiting_answer_ = false;
   asio::steady_timer answered_;
-  std::optional<Carrier> carrier_;
-  std::optional<Tuner> tuner_;
   std::shared_ptr<Session> session_;
 };
 
 }  // namespace
 
-awaitable<void> serve(asio::ip::tcp::socket socket, const Services& services) {
-  const auto connection = std::make_shared<Connection>(std::move(socket), services);
+awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& services) {
+  const auto connection = std::make_shared<Connection>(std::move(channel), services);
   co_await connection->run();
 }
 

@@ -59,13 +59,6 @@ std::optional<Transport> parse_offer(const std::string& offer) {
 
 }  // namespace
 
-// A line may end with a bare LF (RFC 2326, 4).
-std::optional<std::size_t> Request::head_bytes(std::string_view input) {
-  const std::size_t last_line_end = std::min(input.find("\n\r\n"), input.find("\n\n"));
-  if (last_line_end == input.npos) return std::nullopt;
-  return input.find('\n', last_line_end + 1) + 1;
-}
-
 // As in HTTP, a header may go on over an indented line, and one that is repeated is a list.
 std::optional<Request> Request::parse(std::string_view head) {
   const std::vector<std::string> lines = split(

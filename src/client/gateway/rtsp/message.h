@@ -21,9 +21,8 @@ struct Request {
   std::uint32_t sequence = 0;
   std::size_t body_bytes = 0;
   std::map<std::string, std::string> headers;  // by lower-case name
+  std::string body;
 
-  // The length of the head that `input` begins with, once its empty line has come.
-  static std::optional<std::size_t> head_bytes(std::string_view input);
   static std::optional<Request> parse(std::string_view head);
   std::optional<std::string> header(const std::string& name) const;
 };

@@ -26,9 +26,6 @@ TEST(Request, ReadsFoldedAndRepeatedHeadersAndBareLineFeeds) {
   const std::string head =
       "SETUP * RTSP/1.0\nCSeq: 1\nTransport: RTP/AVP;unicast;\r\n  client_port=4588-4589\n"
       "Transport: RTP/AVP;multicast\n\n";
-  EXPECT_EQ(Request::head_bytes(head + kPlay), head.size());
-  EXPECT_EQ(Request::head_bytes(kPlay + head), kPlay.size());
-  EXPECT_FALSE(Request::head_bytes(kPlay.substr(0, kPlay.size() - 1)));
   EXPECT_EQ(Transport::parse(Request::parse(head).value().header("transport").value()),
             (Transport{false, 4588, 4589}));
 }

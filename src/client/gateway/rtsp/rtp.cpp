@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/endian/arithmetic.hpp>
 #include <cmath>
+#include <cstring>
 
 namespace kvod::gateway::rtsp {
 namespace {
@@ -12,6 +13,8 @@ using boost::endian::big_uint32_t;
 
 constexpr std::size_t kPayloadBytes = 7 * 188;
 constexpr std::uint8_t kVersion = 0x80;
+constexpr std::uint8_t kReceiverReport = 201;
+constexpr std::uint8_t kBye = 203;
 
 struct RtpHeader {
   std::uint8_t version;
@@ -26,6 +29,15 @@ struct RtcpHeader {
   std::uint8_t type;
   big_uint16_t words_after;
   big_uint32_t source;
+};
+
+// As far as we read it (RFC 3550, 6.4.2).
+struct ReceiverReport {
+  RtcpHeader header;
+  big_uint32_t about_source;
+  big_uint32_t losses;
+  big_uint16_t cycles;
+  big_uint16_t highest_sequence;
 };
 
 template <typename Header>
@@ -46,7 +58,8 @@ std::vector<std::string> RtpStream::pack(ByteView transport_stream, Seconds cloc
         transport_stream.first(std::min(kPayloadBytes, transport_stream.size()));
     transport_stream = transport_stream.subspan(payload.size());
     packets.push_back(
-        text_of(RtpHeader{kVersion, kPayloadType, sequence_++, timestamp(clock), source_}));
+        text_of(RtpHeader{kVersion, kPayloadType, next_sequence(), timestamp(clock), source_}));
+    ++packets_;
     packets.back().append(reinterpret_cast<const char*>(payload.data()), payload.size());
   }
   return packets;
@@ -54,10 +67,21 @@ std::vector<std::string> RtpStream::pack(ByteView transport_stream, Seconds cloc
 
 std::string RtpStream::goodbye() const {
   // A compound packet must begin with a report, even an empty one (RFC 3550, 6.1).
-  constexpr std::uint8_t kReceiverReport = 201;
-  constexpr std::uint8_t kBye = 203;
   return text_of(RtcpHeader{kVersion, kReceiverReport, 1, source_}) +
          text_of(RtcpHeader{kVersion | 1, kBye, 1, source_});
+}
+
+std::optional<std::uint64_t> RtpStream::packets_reported(std::string_view rtcp) const {
+  ReceiverReport report{};
+  if (rtcp.size() < sizeof report) return std::nullopt;
+  std::memcpy(&report, rtcp.data(), sizeof report);
+  if (report.header.type != kReceiverReport || report.header.version_and_count == kVersion ||
+      report.about_source != source_) {
+    return std::nullopt;
+  }
+  // Players count the cycles from wherever they began, so only the low bits are common ground.
+  const auto behind = static_cast<std::uint16_t>(packets_ - 1 - report.highest_sequence);
+  return behind < packets_ ? std::optional(packets_ - behind) : std::nullopt;
 }
 
 }  // namespace kvod::gateway::rtsp

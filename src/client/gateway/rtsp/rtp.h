@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,15 +17,18 @@ class RtpStream {
   explicit RtpStream(std::uint32_t source) : source_(source) {}
 
   static std::uint32_t timestamp(Seconds clock);
-  std::uint16_t next_sequence() const { return sequence_; }
+  std::uint64_t packets() const { return packets_; }
+  std::uint16_t next_sequence() const { return static_cast<std::uint16_t>(packets_); }
 
   std::vector<std::string> pack(ByteView transport_stream, Seconds clock);
   // The RTCP packet by which players know that the film has ended.
   std::string goodbye() const;
+  // How many packets had been sent when the newest left that a player's RTCP says it has had.
+  std::optional<std::uint64_t> packets_reported(std::string_view rtcp) const;
 
  private:
   std::uint32_t source_;
-  std::uint16_t sequence_ = 0;
+  std::uint64_t packets_ = 0;
 };
 
 }  // namespace kvod::gateway::rtsp

@@ -15,5 +15,15 @@ TEST(RtpStream, CutsAtWholeTransportPacketsAndCountsOn) {
   EXPECT_EQ(stream.next_sequence(), 2);
 }
 
+TEST(RtpStream, ReadsHowFarAReceiverHasGot) {
+  RtpStream stream(0x0A0B0C0D);
+  for (int n = 0; n < 70'000; ++n) stream.pack(Bytes(188), 0);
+  const std::string report("\x81\xC9\x00\x07....\x0A\x0B\x0C\x0D......\x00\x05", 20);
+  EXPECT_EQ(stream.packets_reported(report), 65'536 + 6);
+  EXPECT_FALSE(stream.packets_reported(report.substr(0, 19)));
+  EXPECT_FALSE(stream.packets_reported("\x80" + report.substr(1)));
+  EXPECT_FALSE(RtpStream(0x0A0B0C0D).packets_reported(report));
+}
+
 }  // namespace
 }  // namespace kvod::gateway::rtsp

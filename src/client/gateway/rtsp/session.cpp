@@ -5,36 +5,74 @@
 
 namespace kvod::gateway::rtsp {
 
+namespace {
+
+using namespace std::chrono_literals;
 using Button = settop::Press::Button;
 using Kind = settop::Notice::Kind;
 
-Session::Session(Film film, Player& player)
-    : film_(std::move(film)), player_(player), rtp_(std::random_device()()) {}
+constexpr Duration kCheckEvery = 250ms;
+// A host is asked after every second, so this allows for two answers that are lost.
+constexpr Duration kMostUnacknowledged = 4s;
+
+}  // namespace
+
+Session::Session(Order order, Carrier carrier, Player& player,
+                 const boost::asio::any_io_executor& strand)
+    : order_(std::move(order)),
+      carrier_(std::move(carrier)),
+      player_(player),
+      next_check_(strand),
+      rtp_(std::random_device()()) {}
+
+void Session::attach(Rack& rack) {
+  tuner_.emplace(rack, settop::SetTop::Options{.token = order_.token, .owner_names_place = true},
+                 weak_from_this(), next_check_.get_executor());
+  keep_checking();
+}
 
 void Session::play(Range range, int scale) {
+  clock_from_zero_ = false;
+  if (!std::exchange(has_played_, true)) {
+    range = opening_range(range);
+  } else if (range.from) {
+    place_chosen_ = true;
+  }
   const bool same_course = open_ && !range.from && scale == scale_;
   if (same_course && !paused_) return confirm(shown_);
   if (!same_course) playout_.reset();
 
   wanted_ = Wanted{.scale = scale};
-  if (range.from) {
-    // From the key frame before, as players expect; they skip to the exact time themselves.
-    const Timeline& timeline = film_.title.timeline;
-    const FrameIndex frame = std::min(timeline.frame_at(*range.from), timeline.frames - 1);
-    wanted_->frame = timeline.first_frame(timeline.block_of(frame));
-  }
+  // Players expect the key frame before, and skip to the exact time themselves.
+  if (range.from) wanted_->frame = key_frame_before(order_.title.timeline.frame_at(*range.from));
   request();
+}
+
+// Stock players open every film with a range from 0, so that is not the viewer's choice.
+Range Session::opening_range(Range asked) {
+  if (asked.from.value_or(0) != 0) return asked;
+  // FFmpeg counts the time of a later seek from the first timestamp that it was sent.
+  clock_from_zero_ = order_.is_ffmpeg;
+  if (order_.start || order_.is_ffmpeg) return {order_.start};
+  place_chosen_ = !asked.from;
+  return asked;
+}
+
+FrameIndex Session::key_frame_before(FrameIndex frame) const {
+  const Timeline& timeline = order_.title.timeline;
+  return timeline.first_frame(timeline.block_of(std::min(frame, timeline.frames - 1)));
 }
 
 void Session::pause() {
   paused_ = true;
-  player_.tuner().press({Button::kPause});
+  carrier_.expect_new_ports();
+  tuner_->press({Button::kPause});
 }
 
 void Session::request() {
   const auto [frame, scale] = *wanted_;
-  Tuner& tuner = player_.tuner();
-  if (!open_) return tuner.open(film_.title.name, frame);
+  Tuner& tuner = *tuner_;
+  if (!open_) return tuner.open(order_.title.name, frame);
   tuner.press({Button::kPause});
   if (frame) {
     tuner.press({Button::kJump, static_cast<double>(*frame)});
@@ -53,9 +91,14 @@ void Session::started(FrameIndex frame, int scale) {
     return request();
   }
   if (!playout_) {
-    playout_.emplace(film_.title, playout::Options{.splice = playout::Splice::kCompatible,
-                                                   .audio_track = film_.audio_track,
-                                                   .start = film_.title.timeline.time_of(frame)});
+    // A saved place lies inside a block, which only an encoder could start at.
+    if (frame != key_frame_before(frame)) {
+      wanted_->frame = key_frame_before(frame);
+      return request();
+    }
+    const Seconds start = clock_from_zero_ ? 0 : order_.title.timeline.time_of(frame);
+    playout_.emplace(order_.title,
+                     playout::Options{playout::Splice::kHold, order_.audio_track, start});
   }
   wanted_.reset();
   paused_ = false;
@@ -63,13 +106,13 @@ void Session::started(FrameIndex frame, int scale) {
 }
 
 void Session::confirm(FrameIndex frame) {
-  const Timeline& timeline = film_.title.timeline;
+  const Timeline& timeline = order_.title.timeline;
   player_.answer(
       {kOk,
        {{"Range", fmt::format("npt={:.3f}-{:.3f}", timeline.time_of(frame),
                               scale_ > 0 ? timeline.length() : 0.0)},
         {"Scale", std::to_string(scale_)},
-        {"RTP-Info", fmt::format("url={};seq={};rtptime={}", film_.url, rtp_.next_sequence(),
+        {"RTP-Info", fmt::format("url={};seq={};rtptime={}", order_.url, rtp_.next_sequence(),
                                  RtpStream::timestamp(playout_->clock()))}}});
 }
 
@@ -78,7 +121,7 @@ void Session::emit(Make make) {
   if (!playout_) return;
   try {
     const Seconds clock = playout_->clock();
-    player_.carrier().send_rtp(rtp_.pack(make(*playout_), clock));
+    carrier_.send_rtp(rtp_.pack(make(*playout_), clock));
   } catch (const Error& error) {
     player_.abandon(error.what());
   }
@@ -86,11 +129,16 @@ void Session::emit(Make make) {
 
 void Session::show(const box::FrameRun& run) {
   shown_ = run.last;
+  if (!playout_) return;
+  const Time now = io::Loop::now();
   emit([&](playout::Playout& playout) { return playout.present(run); });
+  receipts_.sent(run.last, {now, carrier_.control_bytes(), rtp_.packets()});
 }
 
 void Session::tell(const settop::Notice& notice) {
   if (notice.kind == Kind::kAdmitted) open_ = true;
+  if (notice.kind == Kind::kClosed) open_ = false;
+  player_.set_watching(open_);
   if (notice.kind == Kind::kAdmitted || notice.kind == Kind::kPlaying ||
       notice.kind == Kind::kScanning) {
     started(notice.frame, notice.speed);
@@ -98,13 +146,55 @@ void Session::tell(const settop::Notice& notice) {
     wanted_.reset();
     player_.answer(Response::refusal(kNotEnoughBandwidth, notice.text));
   } else if (notice.kind == Kind::kGap) {
-    const Duration length = to_duration(film_.title.timeline.time_of(notice.count));
+    const Duration length = to_duration(order_.title.timeline.time_of(notice.count));
     emit([&](playout::Playout& playout) { return playout.hold(length); });
   } else if (notice.kind == Kind::kClosed) {
-    open_ = false;
-    if (!wanted_) return player_.carrier().send_rtcp(rtp_.goodbye());
+    if (!wanted_) return carrier_.send_rtcp(rtp_.goodbye());
     wanted_->frame = wanted_->frame.value_or(shown_);  // the film ended under a PLAY
     request();
+  }
+}
+
+void Session::heard_request() {
+  read_receipts();
+  receipts_.player_spoke();
+  follow_receipts();
+}
+
+void Session::heard_rtcp(std::string_view packet) {
+  if (const auto packets = rtp_.packets_reported(packet)) receipts_.player_reported(*packets);
+}
+
+void Session::keep_checking() {
+  next_check_.expires_after(kCheckEvery);
+  next_check_.async_wait([weak = weak_from_this()](const boost::system::error_code&) {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->read_receipts();
+    self->follow_receipts();
+    self->keep_checking();
+  });
+}
+
+void Session::read_receipts() {
+  for (const std::string& packet : carrier_.receive_rtcp()) heard_rtcp(packet);
+  if (const auto newest = carrier_.acknowledgement(io::Loop::now())) {
+    receipts_.host_acknowledged(newest->at, newest->control_bytes);
+  }
+}
+
+// The film waits for a player that is too far behind or has gone, until it has had all of it.
+void Session::follow_receipts() {
+  if (!open_) return;
+  if (const auto frame = receipts_.reached()) {
+    tuner_->reached(order_.title.timeline, *frame, place_chosen_);
+  }
+  const Duration behind = receipts_.unacknowledged_for(io::Loop::now());
+  if (behind > kMostUnacknowledged) {
+    holding_ = true;
+    tuner_->run([](Time now, settop::SetTop& set_top) { set_top.hold(now); });
+  } else if (behind == Duration::zero() && std::exchange(holding_, false)) {
+    tuner_->run([](Time now, settop::SetTop& set_top) { set_top.release(now); });
   }
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <boost/asio/steady_timer.hpp>
+
 #include "client/gateway/rtsp/carrier.h"
+#include "client/gateway/rtsp/receipts.h"
 #include "client/gateway/rtsp/rtp.h"
 #include "client/gateway/tuner.h"
 #include "client/playout/playout.h"
@@ -8,30 +11,37 @@
 namespace kvod::gateway::rtsp {
 
 // One player's film: turns PLAY and PAUSE into presses of a remote, and frames into RTP.
-class Session final : public settop::Screen {
+class Session final : public settop::Screen, public std::enable_shared_from_this<Session> {
  public:
   // What the connection provides.
   class Player {
    public:
     virtual ~Player() = default;
     virtual void answer(Response response) = 0;
-    virtual Carrier& carrier() = 0;
-    virtual Tuner& tuner() = 0;
+    virtual void set_watching(bool watching) = 0;
     virtual void abandon(std::string_view reason) = 0;
   };
-  struct Film {
+  struct Order {
+    auth::Token token;
     Title title;
     std::size_t audio_track = 0;
     std::string url;
+    std::optional<Seconds> start;  // what the URL says
+    bool is_ffmpeg = false;
   };
 
-  Session(Film film, Player& player);
+  Session(Order order, Carrier carrier, Player& player, const boost::asio::any_io_executor& strand);
+  void attach(Rack& rack);
 
   // Answered once the picture has started, so that the answer can say exactly where.
   void play(Range range, int scale);
   void pause();
 
-  void tune(const Title& title) override { film_.title = title; }
+  // Anything that the player sends on the control connection tells how far it has got.
+  void heard_request();
+  void heard_rtcp(std::string_view packet);
+
+  void tune(const Title& title) override { order_.title = title; }
   void show(const box::FrameRun& run) override;
   void tell(const settop::Notice& notice) override;
 
@@ -41,19 +51,33 @@ class Session final : public settop::Screen {
     int scale = 1;
   };
 
+  Range opening_range(Range asked);
+  FrameIndex key_frame_before(FrameIndex frame) const;
   void request();
   void started(FrameIndex frame, int scale);
   void confirm(FrameIndex frame);
   template <typename Make>
   void emit(Make make);
 
-  Film film_;
+  void keep_checking();
+  void read_receipts();
+  void follow_receipts();
+
+  Order order_;
+  Carrier carrier_;
   Player& player_;
+  boost::asio::steady_timer next_check_;
+  std::optional<Tuner> tuner_;
   RtpStream rtp_;
+  Receipts receipts_;
   std::optional<playout::Playout> playout_;  // absent while a new start is awaited
   std::optional<Wanted> wanted_;
+  bool has_played_ = false;
+  bool place_chosen_ = true;
+  bool clock_from_zero_ = false;
   bool open_ = false;
   bool paused_ = false;
+  bool holding_ = false;
   int scale_ = 1;
   FrameIndex shown_ = 0;
 };

@@ -6,24 +6,26 @@ import { Player } from './player.js';
 let player = null;
 let newestSearch = 0;
 
+// The film is in the tab's history, so Back, Forward and a reload all come to the right page.
+function showPage() {
+  const { title, frame } = history.state || {};
+  if (player) player.close();
+  byId('catalog').hidden = Boolean(title);
+  byId('player').hidden = !title;
+  document.title = title ? `${title.name} – kvod` : 'kvod';
+  player = title ? new Player(credential('token'), title, frame) : null;
+  if (title) history.replaceState({ title, frame: null }, '');
+  else search(0);
+}
+
 function watch(title, frame) {
   if (!('VideoDecoder' in window)) {
-    showProblem('Playing needs WebCodecs, which browsers offer only over HTTPS or on localhost.');
+    showProblem('This player needs HTTPS and a browser with WebCodecs.');
     return;
   }
   showProblem('');
-  history.pushState(null, '');
-  byId('catalog').hidden = true;
-  byId('player').hidden = false;
-  player = new Player(credential('token'), title, frame);
-}
-
-function browse() {
-  if (player) player.close();
-  player = null;
-  byId('catalog').hidden = false;
-  byId('player').hidden = true;
-  search(0);
+  history.pushState({ title, frame }, '');
+  showPage();
 }
 
 function card(title) {
@@ -48,8 +50,10 @@ async function search(skip) {
     films.append(...found.titles.map(card));
     byId('total').textContent = found.total || 'none found';
     byId('more').hidden = films.children.length >= found.total;
+    byId('sign-in').hidden = true;
     showProblem('');
   } catch (error) {
+    byId('sign-in').hidden = !error.unauthorized;
     showProblem(error.message);
   }
 }
@@ -57,5 +61,10 @@ async function search(skip) {
 byId('search').oninput = () => search(0);
 byId('more').onclick = () => search(byId('films').children.length);
 byId('back').onclick = () => history.back();
-window.onpopstate = browse;
-browse();
+byId('sign-in').onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem('token', byId('token').value.trim().replace(/^.*token=/, ''));
+  search(0);
+};
+window.onpopstate = showPage;
+showPage();

@@ -42,6 +42,8 @@ export async function fetchJson(path, query, secret) {
   }).catch(() => {
     throw new Error('The gateway does not answer.');
   });
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) {
+    throw Object.assign(new Error(await response.text()), { unauthorized: response.status === 401 });
+  }
   return response.json();
 }

@@ -1,53 +1,9 @@
-// Decodes the gateway's frames and shows each at its time. The box at the gateway keeps the pace
-// and holds the lead, so the page only has to smooth out the jitter of its own connection.
+// Decodes the gateway's frames and shows each at its time. The box at the gateway holds the lead
+// and follows this clock, so the page only has to smooth out the jitter of its own connection.
 
-const CUSHION_MS = 150;
-const SOUND_DRIFT_S = 0.05;
+import { Speaker } from './speaker.js';
 
-class Speaker {
-  constructor(onError) {
-    this.context = new AudioContext();
-    this.dueTimes = [];
-    this.format = '';
-    this.nextStart = 0;
-    this.decoder = new AudioDecoder({ output: (data) => this.schedule(data), error: onError });
-  }
-
-  add(sound, data, dueMs) {
-    const format = `${sound.sample_rate}/${sound.channels}`;
-    if (format !== this.format) {
-      this.decoder.configure({
-        codec: 'mp4a.40.2', sampleRate: sound.sample_rate, numberOfChannels: sound.channels,
-      });
-    }
-    this.format = format;
-    this.dueTimes.push(dueMs);
-    this.decoder.decode(new EncodedAudioChunk({ type: 'key', timestamp: dueMs * 1000, data }));
-  }
-
-  schedule(data) {
-    const buffer = this.context.createBuffer(data.numberOfChannels, data.numberOfFrames, data.sampleRate);
-    for (let channel = 0; channel < data.numberOfChannels; channel++) {
-      data.copyTo(buffer.getChannelData(channel), { planeIndex: channel, format: 'f32-planar' });
-    }
-    data.close();
-    const wait = (this.dueTimes.shift() - performance.now()) / 1000;
-    if (this.context.state !== 'running') return;
-
-    // Pieces are laid end to end, which avoids clicks, until they have drifted from the picture.
-    const due = this.context.currentTime + Math.max(0, wait - this.context.outputLatency);
-    if (Math.abs(due - this.nextStart) > SOUND_DRIFT_S) this.nextStart = due;
-    const source = new AudioBufferSourceNode(this.context, { buffer });
-    source.connect(this.context.destination);
-    source.start(this.nextStart);
-    this.nextStart += buffer.duration;
-  }
-
-  close() {
-    if (this.decoder.state !== 'closed') this.decoder.close();
-    this.context.close();
-  }
-}
+const CUSHION_MS = 250;
 
 export class Projector {
   constructor(canvas, frameMs, onShown, onError) {
@@ -55,7 +11,6 @@ export class Projector {
     this.audioTrack = 0;
     this.waiting = [];
     this.decoding = [];
-    this.follows = null;
     this.nextDue = 0;
     this.speaker = new Speaker(onError);
     this.decoder = new VideoDecoder({ output: (picture) => this.paint(picture), error: onError });
@@ -64,10 +19,7 @@ export class Projector {
 
   add(head, body) {
     const now = performance.now();
-    const leaps = head.key && head.frame !== this.follows;
-    if (leaps && head.role !== 'scan') this.waiting = [];
-    if (leaps || this.nextDue < now) this.nextDue = now + CUSHION_MS;
-    this.follows = head.frame + 1;
+    if (this.nextDue < now) this.nextDue = now + CUSHION_MS;
     const due = head.role === 'hidden' ? now : this.nextDue;
     if (head.role !== 'hidden') this.nextDue += this.frameMs;
 
@@ -78,6 +30,14 @@ export class Projector {
       if (sound.track === this.audioTrack) this.speaker.add(sound, data, due + 1000 * sound.offset_s);
     }
     this.decodeDue();
+  }
+
+  // Forgets all that has yet to be seen or heard. The picture on the screen stays.
+  drop() {
+    this.waiting = [];
+    for (const head of this.decoding) head.role = 'hidden';
+    this.nextDue = 0;
+    this.speaker.drop();
   }
 
   decodeDue() {

@@ -15,6 +15,7 @@ class Feed {
 
   // Throws Error if the frames are not real video.
   std::vector<std::string> present(const box::FrameRun& run);
+  void start_afresh() { follows_.reset(); }
 
  private:
   std::string message(FrameIndex index, std::string_view role) const;

@@ -1,5 +1,9 @@
 #include "client/gateway/web/player.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -18,29 +22,45 @@ namespace beast = boost::beast;
 using namespace std::chrono_literals;
 using settop::Notice;
 
-constexpr std::size_t kMaxMessageBytes = 2048;
+constexpr std::size_t kMaxMessageBytes = 4096;
+constexpr Duration kTimeToOpen = 10s;
+// The page's own cushion, and a round trip of up to a third of a second.
+constexpr box::Decoder kPageDecoder{.delay = 0.5, .capacity = 2};
+
+struct Opening {
+  std::string token;
+  std::string title;
+  std::optional<FrameIndex> frame;
+};
+
+// The parser's own errors quote the text, and so would put the token in the log.
+std::optional<Opening> parse_opening(const std::string& text) {
+  auto json = nlohmann::json::parse(text, nullptr, false);
+  if (!json.is_object() || !json["token"].is_string() || !json["title"].is_string()) return {};
+  Opening opening{json["token"], json["title"]};
+  if (json["frame"].is_number_integer()) opening.frame = json["frame"].get<FrameIndex>();
+  return opening;
+}
 
 class Player final : public Outbox, public settop::Screen {
  public:
-  Player(asio::ip::tcp::socket socket, const Services& services)
-      : socket_(std::move(socket)), services_(services) {}
+  Player(std::shared_ptr<Channel> channel, const Services& services)
+      : channel_(std::move(channel)), socket_(channel_->socket()), services_(services) {}
 
   asio::awaitable<void> run(Request upgrade) {
+    const absl::Cleanup close_box = [this] {
+      tuner_.reset();
+      channel_->set_watching(false);
+      channel_->close_after(kTimeToOpen);
+    };
     socket_.binary(true);
     socket_.auto_fragment(false);
     socket_.read_message_max(kMaxMessageBytes);
-    set_patience(10s, false);
+    socket_.set_option(beast::websocket::stream_base::timeout{kTimeToOpen, 2min, true});
+    channel_->close_after(kTimeToOpen);
     co_await socket_.async_accept(upgrade, asio::use_awaitable);
-    while (true) {
-      beast::flat_buffer message;
-      co_await socket_.async_read(message, asio::use_awaitable);
-      const std::string text = beast::buffers_to_string(message.data());
-      if (tuner_) {
-        tuner_->press(settop::Press::parse(text));
-      } else if (!open(text)) {
-        tell({Notice::Kind::kRefused, "your link has expired or is not valid"});
-        co_return;
-      }
+    if (!open(co_await read())) co_return;
+    while (obey(co_await read())) {
     }
   }
 
@@ -52,41 +72,77 @@ class Player final : public Outbox, public settop::Screen {
       for (std::string& message : feed_->present(run)) send(std::move(message));
     } catch (const Error& error) {
       feed_.reset();
-      tuner_->press({settop::Press::Button::kQuit});
+      if (tuner_) tuner_->press({settop::Press::Button::kQuit});
       tell({Notice::Kind::kRefused, error.what()});
     }
   }
 
-  void tell(const Notice& notice) override { send(notice.to_json() + "\n"); }
+  void tell(const Notice& notice) override {
+    using enum Notice::Kind;
+    if (notice.kind == kAdmitted || notice.kind == kClosed) {
+      channel_->set_watching(notice.kind == kAdmitted);
+    }
+    // The page drops the frames that it holds when a control takes effect.
+    const bool effect =
+        notice.kind == kPlaying || notice.kind == kPaused || notice.kind == kScanning;
+    if (feed_ && effect) feed_->start_afresh();
+    send(notice.to_json() + "\n");
+  }
 
  private:
-  void set_patience(Duration idle, bool ping) {
-    socket_.set_option(beast::websocket::stream_base::timeout{10s, idle, ping});
+  asio::awaitable<std::string> read() {
+    beast::flat_buffer message;
+    co_await socket_.async_read(message, asio::use_awaitable);
+    co_await channel_->take_turn();
+    co_return beast::buffers_to_string(message.data());
+  }
+
+  bool refuse(std::string why) {
+    tell({Notice::Kind::kRefused, std::move(why)});
+    return false;
+  }
+
+  bool refuse_as_malformed() {
+    channel_->count(Incident::kMalformed);
+    return refuse("the page sent a malformed message; reload it");
   }
 
   bool open(const std::string& text) {
-    const auto order = nlohmann::json::parse(text);
-    const auto token = services_.check_token(order.at("token").get<std::string>());
-    if (!token) return false;
-    std::optional<FrameIndex> frame;
-    if (!order.at("frame").is_null()) frame = order["frame"].get<FrameIndex>();
+    const auto opening = parse_opening(text);
+    if (!opening) return refuse_as_malformed();
+    const auto token = services_.check_token(opening->token);
+    if (!token) return refuse("your link has expired or is not valid");
 
-    set_patience(2min, true);
-    tuner_.emplace(services_.rack, *token, std::static_pointer_cast<Player>(shared_from_this()),
-                   socket_.get_executor());
-    tuner_->open(order.at("title").get<std::string>(), frame);
+    channel_->keep_open();
+    tuner_.emplace(services_.rack,
+                   settop::SetTop::Options{.token = *token, .decoder = kPageDecoder},
+                   std::static_pointer_cast<Player>(shared_from_this()), channel_->get_executor());
+    tuner_->open(opening->title, opening->frame);
     return true;
+  }
+
+  bool obey(const std::string& text) try {
+    const auto [number, line] =
+        std::pair<std::string, std::string>(absl::StrSplit(text, absl::MaxSplits(' ', 1)));
+    FrameIndex frame = 0;
+    if (!absl::SimpleAtoi(number, &frame)) return refuse_as_malformed();
+    const auto press = line.empty() ? std::nullopt : std::optional(settop::Press::parse(line));
+    tuner_->run([frame, press](Time now, settop::SetTop& set_top) {
+      if (frame >= 0) set_top.showing(now, frame);
+      if (press) set_top.press(now, *press);
+    });
+    return true;
+  } catch (const UsageError&) {
+    return refuse_as_malformed();
   }
 
   void start_write(const std::string& message) override {
     socket_.async_write(asio::buffer(message), on_written());
   }
-  void backlog_changed(std::size_t bytes) override {
-    if (tuner_) tuner_->note_backlog(bytes);
-  }
-  void hang_up() override { beast::close_socket(socket_.next_layer()); }
+  void hang_up() override { channel_->close(); }
 
-  beast::websocket::stream<asio::ip::tcp::socket, false> socket_;
+  std::shared_ptr<Channel> channel_;
+  beast::websocket::stream<Channel::Socket&, false> socket_;
   const Services& services_;
   std::optional<Tuner> tuner_;
   std::optional<Feed> feed_;
@@ -94,9 +150,9 @@ class Player final : public Outbox, public settop::Screen {
 
 }  // namespace
 
-asio::awaitable<void> serve_player(asio::ip::tcp::socket socket, Request upgrade,
+asio::awaitable<void> serve_player(std::shared_ptr<Channel> channel, Request upgrade,
                                    const Services& services) {
-  const auto player = std::make_shared<Player>(std::move(socket), services);
+  const auto player = std::make_shared<Player>(std::move(channel), services);
   co_await player->run(std::move(upgrade));
 }
 

@@ -3,9 +3,9 @@
 #include <absl/strings/numbers.h>
 
 #include <boost/asio/co_spawn.hpp>
+#include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
 #include <nlohmann/json.hpp>
@@ -103,23 +103,38 @@ asio::awaitable<Response> route(const Request& request, const Services& services
   co_return co_await asio::co_spawn(services.errands, look, asio::use_awaitable);
 }
 
+bool is_malformed(const boost::system::error_code& failure) {
+  return failure != http::error::end_of_stream &&
+         failure.category() == make_error_code(http::error::end_of_stream).category();
+}
+
+asio::awaitable<void> reply(Channel& channel, Response response, bool keep_alive) {
+  if (response.result() == http::status::bad_request) channel.count(Incident::kMalformed);
+  response.keep_alive(keep_alive);
+  response.prepare_payload();
+  co_await http::async_write(channel.socket(), response, asio::use_awaitable);
+}
+
 }  // namespace
 
-asio::awaitable<void> serve(asio::ip::tcp::socket socket, const Services& services) {
-  boost::beast::tcp_stream stream(std::move(socket));
+asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& services) {
   boost::beast::flat_buffer input;
   for (bool keep_alive = true; keep_alive;) {
     Request request;
-    stream.expires_after(30s);
-    co_await http::async_read(stream, input, request, asio::use_awaitable);
-    if (boost::beast::websocket::is_upgrade(request) && request.target() == "/api/play") {
-      co_return co_await serve_player(stream.release_socket(), std::move(request), services);
+    boost::system::error_code failure;
+    channel->close_after(30s);
+    co_await http::async_read(channel->socket(), input, request,
+                              asio::redirect_error(asio::use_awaitable, failure));
+    if (is_malformed(failure)) {
+      co_await reply(*channel, say(http::status::bad_request, failure.message()), false);
     }
-    Response response = co_await route(request, services);
+    if (failure) co_return;
+    co_await channel->take_turn();
+    if (boost::beast::websocket::is_upgrade(request) && request.target() == "/api/play") {
+      co_return co_await serve_player(channel, std::move(request), services);
+    }
     keep_alive = request.keep_alive();
-    response.keep_alive(keep_alive);
-    response.prepare_payload();
-    co_await http::async_write(stream, response, asio::use_awaitable);
+    co_await reply(*channel, co_await route(request, services), keep_alive);
   }
 }
 

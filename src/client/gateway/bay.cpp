@@ -1,0 +1,101 @@
+#include "client/gateway/bay.h"
+
+#include <boost/asio/post.hpp>
+
+namespace kvod::gateway {
+namespace {
+
+constexpr Duration kSweepEvery = std::chrono::milliseconds(100);
+
+template <typename Call>
+void forward(const Slot& slot, Call call) {
+  boost::asio::post(slot.strand, [player = slot.player, call = std::move(call)] {
+    if (const auto alive = player.lock()) call(*alive);
+  });
+}
+
+void stop_box(Time now, Slot& slot) {
+  if (slot.set_top) slot.set_top->press(now, {settop::Press::Button::kQuit});
+}
+
+}  // namespace
+
+void Slot::tune(const Title& title) {
+  forward(*this, [title](Screen& to) { to.tune(title); });
+}
+void Slot::show(const box::FrameRun& run) {
+  forward(*this, [run](Screen& to) { to.show(run); });
+}
+void Slot::tell(const settop::Notice& notice) {
+  forward(*this, [notice](Screen& to) { to.tell(notice); });
+}
+
+Bay::Bay(Rack& rack)
+    : rack_(rack),
+      udp_(loop_, settop::udp_options(rack.cluster_)),
+      sweeper_(loop_, [this](Time now) { sweep(now); }) {
+  sweeper_.set(io::Loop::now());
+  thread_ = std::thread([this] { loop_.run(); });
+}
+
+Bay::~Bay() {
+  loop_.stop();
+  if (thread_.joinable()) thread_.join();
+  for (const auto& [subscriber, slot] : slots_) slot->set_top.reset();
+}
+
+void Bay::begin_shutdown() {
+  post([this](Time now) {
+    shutting_down_ = true;
+    for (const auto& [subscriber, slot] : slots_) abandon(now, *slot);
+  });
+}
+
+void Bay::add(std::shared_ptr<Slot> slot) {
+  const SubscriberId subscriber = slot->subscriber();
+  if (!shutting_down_) slots_.emplace(subscriber, std::move(slot));
+}
+
+void Bay::open(Time now, Slot& slot, std::string title, std::optional<FrameIndex> frame) {
+  try {
+    if (shutting_down_) throw Error("the gateway is stopping");
+    if (!slot.set_top) install_box(slot);
+  } catch (const Error& error) {
+    rack_.incidents_.count(Incident::kRefused);
+    return slot.tell({settop::Notice::Kind::kRefused, error.what()});
+  }
+  // An access node holds one session for each subscriber, which two boxes would fight over.
+  for (auto [rival, end] = slots_.equal_range(slot.subscriber()); rival != end; ++rival) {
+    if (rival->second.get() != &slot) stop_box(now, *rival->second);
+  }
+  slot.set_top->open(now, std::move(title), frame);
+}
+
+void Bay::install_box(Slot& slot) {
+  std::size_t older = 0;
+  for (auto own = slots_.lower_bound(slot.subscriber()); own->second.get() != &slot; ++own) ++older;
+  if (older >= Rack::kMaxPlayersPerSubscriber) throw Error("you have too many players open");
+  if (!rack_.has_room()) throw Error("the gateway is full");
+  slot.set_top.emplace(udp_, rack_.cluster_, slot.options, slot);
+  ++rack_.boxes_;
+}
+
+void Bay::abandon(Time now, Slot& slot) {
+  slot.abandoned = true;
+  slot.player.reset();
+  stop_box(now, slot);
+}
+
+void Bay::sweep(Time now) {
+  for (const auto& [subscriber, slot] : slots_) {
+    if (!slot->set_top || !slot->set_top->box().finished()) continue;
+    slot->set_top.reset();
+    --rack_.boxes_;
+  }
+  std::erase_if(slots_,
+                [](const auto& slot) { return slot.second->abandoned && !slot.second->set_top; });
+  if (shutting_down_ && slots_.empty()) loop_.stop();
+  sweeper_.set(now + kSweepEvery);
+}
+
+}  // namespace kvod::gateway

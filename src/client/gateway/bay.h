@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/asio/any_io_executor.hpp>
+#include <map>
+#include <thread>
+
+#include "client/gateway/rack.h"
+#include "client/settop/set_top.h"
+
+namespace kvod::gateway {
+
+// One player's place in a bay, which passes its box's output to the player's strand. It has a box
+// only from the opening of a film to the last save. Touched only on the bay's thread.
+struct Slot final : settop::Screen {
+  Slot(settop::SetTop::Options options, std::weak_ptr<Screen> player,
+       boost::asio::any_io_executor strand)
+      : options(std::move(options)), player(std::move(player)), strand(std::move(strand)) {}
+
+  void tune(const Title& title) override;
+  void show(const box::FrameRun& run) override;
+  void tell(const settop::Notice& notice) override;
+
+  SubscriberId subscriber() const { return options.token.claim.subscriber; }
+
+  settop::SetTop::Options options;
+  std::weak_ptr<Screen> player;
+  boost::asio::any_io_executor strand;
+  std::optional<settop::SetTop> set_top;
+  bool abandoned = false;
+};
+
+// One thread of the rack, and the boxes that live on it.
+class Bay {
+ public:
+  explicit Bay(Rack& rack);
+  ~Bay();
+
+  // From any thread.
+  void post(io::Task task) { loop_.post(std::move(task)); }
+  void begin_shutdown();
+  void join() { thread_.join(); }
+
+  // On its own thread.
+  void add(std::shared_ptr<Slot> slot);
+  void open(Time now, Slot& slot, std::string title, std::optional<FrameIndex> frame);
+  void abandon(Time now, Slot& slot);
+
+ private:
+  void install_box(Slot& slot);  // throws Error, with words for the viewer
+  void sweep(Time now);
+
+  Rack& rack_;
+  io::Loop loop_;
+  io::Udp udp_;
+  io::Timer sweeper_;
+  std::multimap<SubscriberId, std::shared_ptr<Slot>> slots_;  // each one's oldest first
+  bool shutting_down_ = false;
+  std::thread thread_;
+};
+
+}  // namespace kvod::gateway

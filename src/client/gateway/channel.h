@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
+#include <optional>
+
+#include "base/core/time.h"
+#include "client/gateway/incidents.h"
+#include "client/gateway/lobby.h"
+
+namespace kvod::gateway {
+
+// One peer's connection, with the limits that keep it from disturbing others whatever protocol it
+// speaks. It is used on its socket's strand.
+class Channel : public std::enable_shared_from_this<Channel> {
+ public:
+  using Socket = boost::asio::ip::tcp::socket;
+
+  // It starts in the lobby.
+  static std::shared_ptr<Channel> open(Socket socket, Lobby::Host host, Lobby& lobby,
+                                       Incidents& incidents);
+
+  Socket& socket() { return socket_; }
+  Socket::executor_type get_executor() { return socket_.get_executor(); }
+
+  // A connection that is not watching a film is in the lobby, and may be closed to make room.
+  void set_watching(bool watching);
+  // Each replaces the last.
+  void close_after(Duration patience);
+  void keep_open() { deadline_.cancel(); }
+  void close();
+  void count(Incident incident) { incidents_.count(incident); }
+
+  // To be awaited before each message is acted on. It holds back a peer that sends more of them
+  // than any player needs, and TCP then holds back the rest.
+  boost::asio::awaitable<void> take_turn();
+
+ private:
+  Channel(Socket socket, Lobby::Host host, Lobby& lobby, Incidents& incidents);
+
+  Socket socket_;
+  Lobby::Host host_;
+  Lobby& lobby_;
+  Incidents& incidents_;
+  std::optional<Lobby::Place> place_;
+  boost::asio::steady_timer deadline_;
+  Time next_turn_;
+};
+
+}  // namespace kvod::gateway

@@ -1,0 +1,24 @@
+#include "client/gateway/rack.h"
+
+#include "base/core/random.h"
+#include "client/gateway/bay.h"
+
+namespace kvod::gateway {
+
+Rack::Rack(const cluster::Cluster& cluster, std::size_t threads, Incidents& incidents)
+    : cluster_(cluster), incidents_(incidents) {
+  while (bays_.size() < threads) bays_.push_back(std::make_unique<Bay>(*this));
+}
+
+Rack::~Rack() = default;
+
+void Rack::shut_down() {
+  for (const auto& bay : bays_) bay->begin_shutdown();
+  for (const auto& bay : bays_) bay->join();
+}
+
+Bay& Rack::bay_of(SubscriberId subscriber) { return *bays_[mix(raw(subscriber)) % bays_.size()]; }
+
+bool Rack::has_room() const { return boxes_ < kMaxBoxes; }
+
+}  // namespace kvod::gateway

@@ -1,0 +1,43 @@
+#include "client/gateway/rtsp/receipts.h"
+
+namespace kvod::gateway::rtsp {
+namespace {
+
+// The kernel keeps the time of an acknowledgement in ticks.
+constexpr Duration kKernelTick = std::chrono::milliseconds(10);
+// Over half a minute of frames, which is several times the interval between reports.
+constexpr std::size_t kMostUnreported = 2048;
+
+}  // namespace
+
+void Receipts::sent(FrameIndex frame, Sent so_far) { on_the_way_.push_back({frame, so_far}); }
+
+void Receipts::host_acknowledged(Time at, std::uint64_t control_bytes) {
+  for (; !on_the_way_.empty(); on_the_way_.pop_front()) {
+    const Sent& sent = on_the_way_.front().so_far;
+    if (sent.at > at + kKernelTick || sent.control_bytes > control_bytes) break;
+    if (at_the_host_.size() == kMostUnreported) at_the_host_.pop_front();
+    at_the_host_.push_back(on_the_way_.front());
+  }
+  if (!player_reports_) player_spoke();
+}
+
+void Receipts::player_reported(std::uint64_t packets) {
+  player_reports_ = true;
+  for (auto* entries : {&at_the_host_, &on_the_way_}) {
+    for (; !entries->empty() && entries->front().so_far.packets <= packets; entries->pop_front()) {
+      reached_ = entries->front().frame;
+    }
+  }
+}
+
+void Receipts::player_spoke() {
+  if (!at_the_host_.empty()) reached_ = at_the_host_.back().frame;
+  at_the_host_.clear();
+}
+
+Duration Receipts::unacknowledged_for(Time now) const {
+  return on_the_way_.empty() ? Duration::zero() : now - on_the_way_.front().so_far.at;
+}
+
+}  // namespace kvod::gateway::rtsp

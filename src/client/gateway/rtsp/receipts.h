@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/core/ids.h"
+#include "base/core/time.h"
+
+namespace kvod::gateway::rtsp {
+
+// What is known of how much film has reached a player. RTSP does not say, so it is pieced together.
+// The player's host acknowledges on the control connection, which shows that it is still there.
+// A player that sends RTCP reports, or a request, shows that it is running too.
+class Receipts {
+ public:
+  // All that had been sent to the player by some moment.
+  struct Sent {
+    Time at;
+    std::uint64_t control_bytes = 0;
+    std::uint64_t packets = 0;
+  };
+
+  void sent(FrameIndex frame, Sent so_far);
+
+  void host_acknowledged(Time at, std::uint64_t control_bytes);
+  void player_reported(std::uint64_t packets);
+  void player_spoke();
+
+  std::optional<FrameIndex> reached() const { return reached_; }
+  // For how long film has been on its way without the host's word.
+  Duration unacknowledged_for(Time now) const;
+
+ private:
+  struct Entry {
+    FrameIndex frame;
+    Sent so_far;
+  };
+
+  std::deque<Entry> on_the_way_;
+  std::deque<Entry> at_the_host_;  // and not yet reported by the player
+  bool player_reports_ = false;
+  std::optional<FrameIndex> reached_;
+};
+
+}  // namespace kvod::gateway::rtsp

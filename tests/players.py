@@ -1,0 +1,135 @@
+"""Players that are driven by hand, and ways to see what they left in the store."""
+
+import json
+import os
+import socket
+import time
+import urllib.parse
+from pathlib import Path
+
+from viewing import TITLE, Watcher, decode_numbers, token
+
+
+def rtsp_url(cluster, subscriber):
+    address = cluster.nodes["gateway:0"]["address"]
+    return f"rtsp://{address}/{urllib.parse.quote(TITLE)}?token={token(cluster, subscriber)}"
+
+
+def connect(cluster, port="second_address"):
+    host, number = cluster.nodes["gateway:0"][port].split(":")
+    return socket.create_connection((host, int(number)), timeout=60)
+
+
+def gateway_log(cluster):
+    return Path(cluster.nodes["gateway:0"]["log"]).read_text()
+
+
+def save_place(cluster, subscriber, frame):
+    """Returns the frame that was saved, which is a little later."""
+    watcher = Watcher(cluster, subscriber, Path(os.devnull), "--start", frame)
+    watcher.press("pause", "paused")
+    watcher.quit()
+    return [notice["frame"] for notice in watcher.notices if notice["event"] == "saved"][-1]
+
+
+def saved_place(cluster, subscriber):
+    watcher = Watcher(cluster, subscriber, Path(os.devnull))
+    watcher.quit()
+    return watcher.admission["frame"]
+
+
+class PageSocket:
+    """The web page's WebSocket, with no browser."""
+
+    def __init__(self, cluster):
+        self.socket = connect(cluster)
+        self.socket.sendall(b"GET /api/play HTTP/1.1\r\nHost: kvod\r\nUpgrade: websocket\r\n"
+                            b"Connection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
+                            b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+        self.input = self.socket.makefile("rb")
+        while self.input.readline().strip():
+            pass
+
+    @staticmethod
+    def framed(text):
+        """With a mask of zeros."""
+        size = len(text.encode())
+        length = bytes([0x80 | size]) if size < 126 else b"\xfe" + size.to_bytes(2, "big")
+        return b"\x81" + length + bytes(4) + text.encode()
+
+    def send(self, text):
+        self.socket.sendall(self.framed(text))
+
+    def receive(self):
+        """The line of JSON that the next message begins with."""
+        size = self.input.read(2)[1]
+        if size >= 126:
+            size = int.from_bytes(self.input.read(2 if size == 126 else 8), "big")
+        return json.loads(self.input.read(size).split(b"\n")[0])
+
+    def close(self):
+        self.input.close()
+        self.socket.close()
+
+
+class CableBox:
+    """Speaks RTSP by hand, over TCP, for what ordinary players never ask."""
+
+    def __init__(self, url):
+        self.url = url
+        self.socket = socket.socket()
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+        self.socket.settimeout(60)
+        place = urllib.parse.urlsplit(url)
+        self.socket.connect((place.hostname, place.port))
+        self.input = self.socket.makefile("rb")
+        self.headers = {}
+        self.film = bytearray()
+        self.ended = False
+
+    def __enter__(self):
+        assert self.ask("SETUP", Transport="RTP/AVP/TCP;unicast;interleaved=0-1") == 200
+        return self
+
+    def __exit__(self, *_):
+        self.input.close()
+        self.socket.close()
+
+    def read_packet(self):
+        _, channel, high, low = self.input.read(4)
+        packet = self.input.read(high << 8 | low)
+        if channel == 0:
+            self.film += packet[12:]
+        else:
+            self.ended = True
+
+    def watch(self, seconds):
+        until = time.monotonic() + seconds
+        while time.monotonic() < until:
+            self.read_packet()
+
+    def ask(self, method, **headers):
+        headers.setdefault("CSeq", 1)
+        if "Session" in self.headers:
+            headers["Session"] = self.headers["Session"]
+        lines = [f"{method} {self.url} RTSP/1.0", *(f"{k}: {v}" for k, v in headers.items())]
+        return self.say("\r\n".join([*lines, "", ""]))
+
+    def say(self, request):
+        self.socket.sendall(request.encode())
+        while self.input.peek(1)[:1] == b"$":
+            self.read_packet()
+        status, *lines = iter(lambda: self.input.readline().decode().strip(), "")
+        self.headers = dict(line.split(": ", 1) for line in lines)
+        self.input.read(int(self.headers.get("Content-Length", 0)))
+        return int(status.split()[1])
+
+    def frames_to_the_end(self, file):
+        while not self.ended:
+            self.read_packet()
+        file.write_bytes(self.film)
+        self.film, self.ended = bytearray(), False
+        return decode_numbers("-i", file)
+
+    def start_s(self):
+        return float(self.headers["Range"][4:].split("-")[0])

@@ -1,0 +1,93 @@
+"""What one peer of the gateway does must not touch the others."""
+
+import contextlib
+import json
+import resource
+import threading
+import time
+
+import pytest
+
+from harness import wait_until
+from players import CableBox, PageSocket, connect, gateway_log, rtsp_url, save_place
+from viewing import FPS, TITLE, ingest_counter_film, token
+
+
+@pytest.fixture(scope="module", autouse=True)
+def film(cluster):
+    ingest_counter_film(cluster)
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+
+
+@pytest.fixture(autouse=True)
+def bystander(cluster):
+    """Its picture never stops for as long as the 2 s that would make a gap."""
+    arrivals = []
+    done = threading.Event()
+
+    def watch():
+        while not done.is_set():
+            box.read_packet()
+            arrivals.append(time.monotonic())
+
+    with CableBox(rtsp_url(cluster, 1) + "&start=0") as box:
+        assert box.ask("PLAY") == 200
+        watcher = threading.Thread(target=watch)
+        watcher.start()
+        yield
+        time.sleep(0.5)
+        done.set()
+        watcher.join()
+        assert box.ask("OPTIONS") == 200
+    assert max(later - earlier for earlier, later in zip(arrivals, arrivals[1:])) < 2
+
+
+@pytest.mark.parametrize("port, request_line", [("second_address", "GET a:> HTTP/1.1"),
+                                                ("address", "DESCRIBE a:> RTSP/1.0")])
+def test_a_target_that_is_no_url_is_refused(cluster, port, request_line):
+    with connect(cluster, port) as peer:
+        peer.sendall(f"{request_line}\r\nCSeq: 1\r\n\r\n".encode())
+        assert peer.recv(100).split()[1] == b"400"
+
+
+def test_a_message_that_is_cut_short_leaves_no_token_in_the_log(cluster):
+    secret = token(cluster, 2)
+    logged = gateway_log(cluster)
+    with contextlib.closing(PageSocket(cluster)) as page:
+        page.send(f'{{"token": "{secret}')
+        assert page.receive()["event"] == "refused"
+    wait_until(lambda: "malformed" in gateway_log(cluster)[len(logged):])
+    assert secret[20:] not in gateway_log(cluster)
+
+
+def test_a_flood_of_controls_is_taken_at_a_viewers_pace(cluster):
+    with contextlib.closing(PageSocket(cluster)) as page:
+        page.send(json.dumps({"token": token(cluster, 3), "title": TITLE, "frame": 0}))
+        assert page.receive()["event"] == "admitted"
+        began = time.monotonic()
+        page.socket.sendall((page.framed("-1 jump 11") + page.framed("-1 pause")) * 2000)
+        pauses = 0
+        while time.monotonic() < began + 3:
+            pauses += page.receive()["event"] == "paused"
+        assert 2 * pauses <= 100 + 50 * (time.monotonic() - began)
+    wait_until(lambda: "came too fast" in gateway_log(cluster))
+
+
+def test_a_resume_starts_at_a_key_frame_and_so_needs_no_encoder(cluster):
+    place = save_place(cluster, 4, 1507)
+    with CableBox(rtsp_url(cluster, 4)) as box:
+        assert box.ask("PLAY") == 200
+        assert round(box.start_s() * FPS) == place - place % 12
+
+
+def test_idle_connections_and_sessions_that_never_play_keep_nobody_out(cluster):
+    urls = [rtsp_url(cluster, 100 + n) for n in range(65)]
+    with contextlib.ExitStack() as idlers:
+        for port in ("address", "second_address") * 2200:
+            idlers.enter_context(connect(cluster, port))
+        for url in urls * 8:
+            idlers.enter_context(CableBox(url))
+        assert cluster.http("gateway:0", "/health")[0] == 200
+        with CableBox(rtsp_url(cluster, 5)) as box:
+            assert box.ask("PLAY") == 200
+    wait_until(lambda: "idle connections closed" in gateway_log(cluster))
