@@ -1,5 +1,7 @@
 #include "service/access/upstream.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 #include <ranges>
 
@@ -13,6 +15,7 @@ namespace {
 constexpr Seconds kDriftTolerance = 0.03;
 
 constexpr Duration kReviewEvery = std::chrono::milliseconds(1500);  // five link timeouts
+constexpr int kDeafAfter = 10;                                      // beacons
 
 }  // namespace
 
@@ -41,7 +44,45 @@ void Upstream::note(Server& server, const sharing::Position& position) {
   while (news != server.news.end() && news->first.first == title) news = server.news.erase(news);
 }
 
+void Upstream::hear_beacon(Address from) {
+  const auto id = by_address_.find(from);
+  if (id != by_address_.end() && servers_.contains(id->second)) {
+    servers_.at(id->second).beacons_missed = 0;
+  }
+}
+
+// A server sends copies at once to a node that does not hear it, from its spare capacity. If the
+// fault is more likely the node's, policy leases streams of its own.
+void Upstream::review_beacons(Time now) {
+  std::size_t unheard = 0;
+  for (auto& [id, server] : servers_) {
+    server.beacons_missed = std::min(server.beacons_missed + 1, kDeafAfter + 1);
+    const bool heard = server.beacons_missed <= kDeafAfter;
+    if (!heard) ++unheard;
+    if (std::exchange(server.heard, heard) == heard) continue;
+    wire::link::Message message;
+    message.set_hears_groups(heard);
+    links_.send(id, std::move(message));
+  }
+  const bool hears = 2 * unheard <= servers_.size();
+  if (std::exchange(hears_groups_, hears) != hears) policy_.set_hears_groups(now, hears);
+}
+
+Troubles Upstream::troubles() const {
+  std::vector<PeerId> unheard;
+  for (const auto& [id, server] : servers_) {
+    if (!server.heard) unheard.push_back(id);
+  }
+  if (unheard.empty()) return {};
+  return {
+      {"core_multicast_lost",
+       fmt::format("it hears no multicast from server {}, so their film comes by unicast and is "
+                   "not shared; look at its firewall and at the core's IGMP",
+                   fmt::join(unheard, ", "))}};
+}
+
 void Upstream::link_up(Time now, PeerId server) {
+  by_address_[links_.address_of(server)] = server;
   servers_[server].agreed_offset = links_.offset_of(server);
   policy_.server_up(now, ServerId{server});
 }

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
+#include "base/core/trouble.h"
 #include "protocol/transport/link/links.h"
 #include "service/access/witnesses.h"
 #include "service/sharing/access_policy.h"
@@ -24,6 +27,12 @@ class Upstream final : public transport::Links::Listener {
 
   void send(ServerId server, const sharing::ToServer& message);
 
+  // Each server multicasts a beacon, to show that its groups reach the node.
+  void hear_beacon(Address from);
+  // Every 50 ms or so. Tells the servers and policy when that has changed.
+  void review_beacons(Time now);
+  Troubles troubles() const;
+
   void link_up(Time now, PeerId server) override;
   void link_down(Time now, PeerId server) override;
   void message(Time now, PeerId server, const wire::link::Message& message) override;
@@ -43,6 +52,8 @@ class Upstream final : public transport::Links::Listener {
     std::map<std::pair<TitleId, ViewerId>, sharing::Position> positions;
     std::map<Address, int> joins;
     Time review_at{};
+    int beacons_missed = 0;
+    bool heard = true;
   };
 
   static void note(Server& server, const sharing::Position& position);
@@ -54,6 +65,8 @@ class Upstream final : public transport::Links::Listener {
   wire::Network& network_;
   transport::Counters& counters_;
   std::map<PeerId, Server> servers_;
+  absl::flat_hash_map<Address, PeerId> by_address_;
+  bool hears_groups_ = true;
 };
 
 }  // namespace kvod::access

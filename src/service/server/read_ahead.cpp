@@ -31,8 +31,12 @@ ReadAhead::Entry* ReadAhead::touch(Time now, const wire::BlockName& name) {
     }
     ++reading_;
     found = entries_.try_emplace(name).first;
-    shelf_.read(
-        name, [this, name](Time at, wire::BlockRef block) { finish(at, name, std::move(block)); });
+    latest_ = name;
+    disk_.began(now);
+    shelf_.read(name, [this, name, now](Time at, wire::BlockRef block) {
+      disk_.finished(now, block ? block->shape().bytes : 0);
+      finish(at, name, std::move(block));
+    });
   }
   if (found->second.block) found->second.touched = now;
   return &found->second;
@@ -50,6 +54,10 @@ void ReadAhead::finish(Time now, const wire::BlockName& name, wire::BlockRef blo
   } else {
     ++counters_["read_failed"];
   }
+}
+
+void ReadAhead::exercise(Time now) {
+  if (!entries_.contains(latest_)) touch(now, latest_);
 }
 
 void ReadAhead::drop_stale(Time now) {

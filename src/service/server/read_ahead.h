@@ -7,6 +7,7 @@
 #include "film/media/shelf.h"
 #include "protocol/transport/counters.h"
 #include "protocol/transport/send/block_source.h"
+#include "service/server/disk_meter.h"
 
 namespace kvod::server {
 
@@ -16,13 +17,15 @@ class ReadAhead final : public transport::BlockSource {
  public:
   using Arrived = std::function<void(Time, const wire::BlockName&)>;
 
-  ReadAhead(media::Shelf& shelf, transport::Counters& counters, Arrived arrived)
-      : shelf_(shelf), counters_(counters), arrived_(std::move(arrived)) {}
+  ReadAhead(media::Shelf& shelf, DiskMeter& disk, transport::Counters& counters, Arrived arrived)
+      : shelf_(shelf), disk_(disk), counters_(counters), arrived_(std::move(arrived)) {}
 
   wire::BlockRef find(Time now, const wire::BlockName& name) override;
   void expect(Time now, const wire::BlockName& name) override;
 
   void drop_stale(Time now);
+  // Keeps an idle disk reading, so that it can show that it is well again.
+  void exercise(Time now);
 
  private:
   struct Entry {
@@ -36,10 +39,12 @@ class ReadAhead final : public transport::BlockSource {
   void finish(Time now, const wire::BlockName& name, wire::BlockRef block);
 
   media::Shelf& shelf_;
+  DiskMeter& disk_;
   transport::Counters& counters_;
   Arrived arrived_;
   absl::flat_hash_map<wire::BlockName, Entry> entries_;
   std::size_t reading_ = 0;
+  wire::BlockName latest_;  // to be read
 };
 
 }  // namespace kvod::server

@@ -5,6 +5,9 @@
 #include "protocol/transport/link/links.h"
 #include "protocol/transport/link/messages.h"
 #include "protocol/transport/send/sender.h"
+#include "protocol/wire/message.h"
+#include "protocol/wire/session.pb.h"
+#include "service/server/gauges.h"
 #include "service/server/read_ahead.h"
 #include "service/server/witness.h"
 #include "service/sharing/server_policy.h"
@@ -14,8 +17,12 @@ namespace {
 
 using transport::Links;
 
-constexpr Duration kTidyEvery = std::chrono::milliseconds(100);
+constexpr Duration kBeat = std::chrono::milliseconds(50);
 constexpr Duration kReviewEvery = std::chrono::seconds(1);
+
+transport::Hop core_of(const Config& config) {
+  return {transport::Hop::Kind::kCore, config.streams, config.bitrate_kbps, config.groups};
+}
 
 }  // namespace
 
@@ -25,13 +32,16 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
         media::Shelf& shelf)
       : directory_(directory),
         shelf_(shelf),
-        blocks_(shelf, counters_,
+        network_(network),
+        disk_(config.streams * core_of(config).stream_bytes()),
+        blocks_(shelf, disk_, counters_,
                 [this](Time now, const wire::BlockName& name) { sender_.arrived(now, name); }),
         links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, *this,
                counters_),
-        sender_({transport::Hop::Kind::kCore, config.streams, config.bitrate_kbps, config.groups},
-                directory, network, blocks_, *this, counters_),
-        policy_({config.streams, static_cast<int>(directory.servers.size())}, sender_, *this) {
+        sender_(core_of(config), directory, network, blocks_, *this, counters_),
+        policy_({config.streams, static_cast<int>(directory.servers.size())}, sender_, *this),
+        gauges_(core_of(config), directory, sender_, policy_, disk_),
+        beacon_(sender_.reserve_group()) {
     if (!config.restarted) starts_at_ = Time::min();
   }
 
@@ -48,24 +58,25 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
 
   void advance(Time now) {
     links_.check_for_pause(now);
-    if (now >= tidy_at_) tidy(now);
+    if (now >= beat_at_) beat(now);
     if (now >= policy_.deadline()) policy_.advance(now);
     links_.advance(now);
     sender_.advance(now);
   }
 
   Time deadline() const {
-    return std::min({tidy_at_, policy_.deadline(), links_.deadline(), sender_.deadline()});
+    return std::min({beat_at_, policy_.deadline(), links_.deadline(), sender_.deadline()});
   }
 
   void drain(Time now) {
     draining_ = true;
-    tidy_at_ = now;
+    beat_at_ = now;
   }
 
   Status status() const {
     const transport::Sender::Census census = sender_.census();
     return {.draining = draining_,
+            .budget = gauges_.budget(),
             .nodes_up = links_.count_up(),
             .load = policy_.load(),
             .streams = census.streams,
@@ -76,11 +87,25 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
             .events = counters_};
   }
 
+  Troubles troubles() const {
+    Troubles troubles = gauges_.troubles();
+    const auto deaf = [this](Links::PeerId node) { return !sender_.receiver(node).hears_groups; };
+    if (nodes_.size() > 1 && std::ranges::all_of(nodes_, deaf)) {
+      troubles.push_back(
+          {"multicast_unheard",
+           fmt::format("no access node hears its multicast to port {}, so it sends each a copy",
+                       beacon_.value_or(Address{}).port)});
+    }
+    return troubles;
+  }
+
+  Gauges& gauges() { return gauges_; }
   const sharing::ServerPolicy& policy() const { return policy_; }
 
  private:
   void link_up(Time now, Links::PeerId node) override {
-    sender_.add_receiver(node, links_.address_of(node), 0);
+    const transport::Receiver& receiver = sender_.add_receiver(node, links_.address_of(node), 0);
+    if (beacon_) regrouped(receiver, *beacon_, true);
     nodes_.insert(node);
     policy_.node_up(now, AccessId{node});
   }
@@ -89,11 +114,18 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     policy_.node_down(now, AccessId{node});
     sender_.remove_receiver(now, node);
     nodes_.erase(node);
+    gauges_.forget(node);
+  }
+
+  void echoed(Time now, Links::PeerId node, const transport::Link::Echo& echo) override {
+    gauges_.echoed(now, node, echo);
   }
 
   void message(Time now, Links::PeerId node, const wire::link::Message& message) override {
     if (message.has_membership_seen()) {
       sender_.receiver(node).confirm(message.membership_seen());
+    } else if (message.has_hears_groups()) {
+      sender_.receiver(node).hears_groups = message.hears_groups();
     } else if (message.has_viewing()) {
       testify(now, node, message.viewing());
     } else if (const auto decoded = transport::decode_to_server(message)) {
@@ -151,10 +183,17 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     return std::max<std::size_t>(directory_.holders(id).size(), 1);
   }
 
-  void tidy(Time now) {
-    tidy_at_ = now + kTidyEvery;
+  void beat(Time now) {
+    gauges_.advance(now, now - std::exchange(beat_at_, now + kBeat));
     blocks_.drop_stale(now);
+    if (disk_.is_limited()) blocks_.exercise(now);
     if (now >= review_at_) review_losses(now);
+    if (beacon_ && !nodes_.empty())
+      network_.send(*beacon_, wire::framed(wire::Kind::kBeacon, wire::Beacon()));
+    withdraw_titles();
+  }
+
+  void withdraw_titles() {
     std::erase_if(customers_, [this](const auto& entry) {
       const auto& [title, nodes] = entry;
       if (held(title) != nullptr) return false;
@@ -175,19 +214,23 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
 
   const Directory& directory_;
   media::Shelf& shelf_;
+  wire::Network& network_;
   transport::Counters counters_;
+  DiskMeter disk_;
   ReadAhead blocks_;
   Links links_;
   transport::Sender sender_;
   sharing::ServerPolicy policy_;
+  Gauges gauges_;
   Witness witness_;
+  std::optional<Address> beacon_;  // a group by which each node can tell that multicast reaches it
 
   std::set<Links::PeerId> nodes_;  // that are up
   // The nodes that must be told if a title can no longer be sent.
   std::map<TitleId, std::set<Links::PeerId>> customers_;
   std::optional<Time> starts_at_;  // until then it answers no node
   bool draining_ = false;
-  Time tidy_at_{};
+  Time beat_at_{};
   Time review_at_{};
   std::uint64_t feedback_datagrams_ = 0;
 };
@@ -204,6 +247,8 @@ void Server::receive(Time now, Address from, ByteView datagram) {
 void Server::advance(Time now) { state_->advance(now); }
 Time Server::deadline() const { return state_->deadline(); }
 void Server::drain(Time now) { state_->drain(now); }
+void Server::set_budget(double streams) { state_->gauges().set_budget(streams); }
+Troubles Server::troubles() const { return state_->troubles(); }
 Status Server::status() const { return state_->status(); }
 
 std::vector<sharing::StreamView> Server::streams_of(TitleId title, Time now) const {

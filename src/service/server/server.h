@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/core/directory.h"
+#include "base/core/trouble.h"
 #include "film/media/shelf.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/network.h"
@@ -24,6 +25,7 @@ struct Config {
 
 struct Status {
   bool draining = false;
+  double budget = 0;  // `load` has what it has found that it can send
   std::size_t nodes_up = 0;
   sharing::Load load;
   std::size_t streams = 0;
@@ -49,7 +51,10 @@ class Server final : public wire::Endpoint {
   // Asks the nodes to move their feeds to other servers. It is drained once nothing is reserved.
   void drain(Time now);
 
+  void set_budget(double streams);
+
   Status status() const;
+  Troubles troubles() const;
   std::vector<sharing::StreamView> streams_of(TitleId title, Time now) const;
 
  private:

@@ -64,7 +64,7 @@ Link::Outcome Link::receive(Time now, Frame frame) {
     answer_at_ = now;
   }
   if (up_) {
-    measure(now, frame);
+    outcome.echo = measure(now, frame);
     accept(now, std::move(frame), outcome);
   }
   return outcome;
@@ -81,18 +81,20 @@ void Link::hear(Time now, const Frame& frame) {
   heard_at_ = now;
 }
 
-void Link::measure(Time now, const Frame& frame) {
+std::optional<Link::Echo> Link::measure(Time now, const Frame& frame) {
   const Time echo = time_of(frame.echo_ns());
-  if (echo <= echoed_) return;
+  if (echo <= echoed_) return std::nullopt;
   echoed_ = echo;
   progress_at_ = now;
 
   // As in NTP, the quickest round trips say the most about the peer's clock.
   const Duration round_trip = std::max(now - echo - Duration(frame.echo_held_ns()), 0ns);
   round_trip_ += kRoundTripAging;
-  if (round_trip > round_trip_) return;
-  round_trip_ = round_trip;
-  offset_ = to_seconds(time_of(frame.sent_ns()) + round_trip / 2 - now);
+  if (round_trip <= round_trip_) {
+    round_trip_ = round_trip;
+    offset_ = to_seconds(time_of(frame.sent_ns()) + round_trip / 2 - now);
+  }
+  return Echo{echo, round_trip};
 }
 
 void Link::accept(Time now, Frame frame, Outcome& outcome) {

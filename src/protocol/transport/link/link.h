@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/core/random.h"
@@ -20,6 +21,12 @@ class Link {
   static constexpr Duration kTimeout = std::chrono::milliseconds(300);
   static constexpr std::size_t kMaxContent = 1280;  // bytes of messages or asks in one frame
 
+  // One of our frames that the peer has answered.
+  struct Echo {
+    Time sent_at;
+    Duration round_trip;
+  };
+
   // What a call brought about, in this order.
   struct Outcome {
     bool went_down = false;
@@ -27,6 +34,7 @@ class Link {
     std::vector<wire::link::Message> messages;
     std::vector<wire::link::Frame> frames;  // to send
     std::size_t resent = 0;
+    std::optional<Echo> echo;
   };
 
   explicit Link(Random random) : random_(random), incarnation_(random_.next()) {}
@@ -59,7 +67,7 @@ class Link {
   };
 
   void hear(Time now, const wire::link::Frame& frame);
-  void measure(Time now, const wire::link::Frame& frame);
+  std::optional<Echo> measure(Time now, const wire::link::Frame& frame);
   void accept(Time now, wire::link::Frame frame, Outcome& outcome);
   void flush(Time now, Outcome& outcome);
   wire::link::Frame frame_of(Time now, const Segment& segment);

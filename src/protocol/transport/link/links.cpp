@@ -97,6 +97,7 @@ void Links::carry_out(Time now, Peer& peer, Link::Outcome outcome) {
     ++count_up_;
     listener_.link_up(now, peer.id);
   }
+  if (outcome.echo && peer.link.up()) listener_.echoed(now, peer.id, *outcome.echo);
   for (const auto& message : outcome.messages) listener_.message(now, peer.id, message);
   agenda_.put(peer, peer.link.deadline());
 }

@@ -26,6 +26,7 @@ class Links {
     virtual void message(Time now, PeerId peer, const wire::link::Message& message) = 0;
     // Comes with every frame, while the link is up.
     virtual void clock_read(Time /*now*/, PeerId /*peer*/, Seconds /*offset*/) {}
+    virtual void echoed(Time /*now*/, PeerId /*peer*/, const Link::Echo& /*echo*/) {}
     virtual void asks(Time /*now*/, PeerId /*peer*/, const Asks& /*asks*/) {}
     // Asked at every heartbeat of a link that is up. If so it is reset, and both ends start afresh.
     virtual bool is_stuck(Time /*now*/, PeerId /*peer*/) { return false; }

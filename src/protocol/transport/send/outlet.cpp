@@ -1,7 +1,7 @@
 #include "protocol/transport/send/outlet.h"
 
 #include "base/core/error.h"
-#include "protocol/transport/timer_wheel.h"
+#include "protocol/transport/send/shipment.h"
 
 namespace kvod::transport {
 namespace {
@@ -9,25 +9,68 @@ namespace {
 // A link has at least 10 ms of queue. A burst and a train take up to seven of them.
 constexpr Duration kBurst = std::chrono::milliseconds(4);
 constexpr Seconds kLongestTrain = 0.003;
+constexpr std::size_t kPaddingPackets = 43;
 
 }  // namespace
 
+// What has been sent under the old budget is not held against the new one.
+void Outlet::set_budget(double budget) {
+  if (std::exchange(budget_, budget) > budget) window_ = SlidingWindow(kWindow);
+  rate_ = std::min(rate_, budget);
+}
+
+void Outlet::set_rate(double rate, Time from) {
+  rate_ = std::min(rate, budget_);
+  pace_at_ = std::max(pace_at_, from);
+}
+
+void Outlet::set_padding(double rate, Address nobody) {
+  padding_rate_ = rate;
+  nobody_ = nobody;
+  if (rate == 0 || padding_) return;
+  const wire::Shape shape{kPaddingPackets * wire::kMaxPayload};
+  const auto block = std::make_shared<wire::Block>(wire::BlockName{}, shape);
+  for (std::size_t slot = 0; slot < block->count(); ++slot)
+    std::ranges::fill(block->payload(slot), 0);
+  padding_ = block;
+}
+
+void Outlet::pad(Time now) {
+  while (pad_at() <= now) {
+    const std::size_t packets = std::min(room(now), kPaddingPackets);
+    if (packets == 0) return;
+    wire::Train train = run_of(padding_, wire::Purpose::kParity, 0, packets);
+    padded_ += train.payload_bytes();
+    send(now, nobody_, std::move(train));
+  }
+}
+
+Time Outlet::pad_at() const {
+  return padding_rate_ > 0
+             ? std::chrono::ceil<std::chrono::milliseconds>(std::max(padded_until_, open_at_))
+             : kNever;
+}
+
 std::size_t Outlet::room(Time now) {
-  const double left = capacity_ - window_.sum(now);
-  open_at_ = std::max(pace_at_ - kBurst, left < wire::kMaxPayload ? window_.next_fall() : now);
-  if (open_at_ > now) {
-    open_at_ = std::max(open_at_, now + kTick);
+  const double left = budget_ - window_.sum(now);
+  const Time open_at =
+      std::max(pace_at_ - kBurst, left < wire::kMaxPayload ? window_.next_fall() : now);
+  if (open_at > now) {
+    open_at_ = std::max(open_at, now + kTick);
     return 0;
   }
-  const double bytes = std::min(left, kLongestTrain * capacity_);
+  const double bytes = std::min(left, kLongestTrain * rate_);
   return std::max<std::size_t>(1, static_cast<std::size_t>(bytes / wire::kMaxPayload));
 }
 
 void Outlet::send(Time now, Address to, wire::Train train) {
   const double bytes = train.payload_bytes();
-  ensure(window_.sum(now) + bytes <= capacity_ + 1, "a node keeps within its budget");
+  ensure(window_.sum(now) + bytes <= budget_ + 1, "a node keeps within its budget");
   window_.add(now, bytes);
-  pace_at_ = std::max(pace_at_, now) + to_duration(bytes / capacity_);
+  pace_at_ = std::max(pace_at_, now) + to_duration(bytes / rate_);
+  if (padding_rate_ > 0) {
+    padded_until_ = std::max(padded_until_, now - kBurst) + to_duration(bytes / padding_rate_);
+  }
   (train.purpose == wire::Purpose::kService       ? sent_.service
    : train.purpose == wire::Purpose::kInteraction ? sent_.interaction
    : train.purpose == wire::Purpose::kParity      ? sent_.parity

@@ -6,30 +6,48 @@
 
 namespace kvod::transport {
 
-// The one way out for a node's film. It sends evenly, and never more than its capacity in a second.
+// The one way out for a node's film. It sends evenly, and never more than its budget in a second.
+// Rates are in bytes a second.
 class Outlet {
  public:
   static constexpr Duration kWindow = std::chrono::seconds(1);
 
-  Outlet(double bytes_per_s, wire::Network& network) : capacity_(bytes_per_s), network_(network) {}
+  Outlet(double budget, wire::Network& network)
+      : budget_(budget), rate_(budget), network_(network) {}
 
-  void set_capacity(double bytes_per_s) { capacity_ = bytes_per_s; }
+  void set_budget(double budget);
+  // Sends no faster than this, and not before then.
+  void set_rate(double rate, Time from);
+  // Makes up what it sends to `rate`, with packets for a group that has no members. Zero ends that.
+  void set_padding(double rate, Address nobody);
 
   // The most packets that may go now.
   std::size_t room(Time now);
   // When there may be some, once there has been none.
   Time open_at() const { return open_at_; }
   void send(Time now, Address to, wire::Train train);
+  // For when nothing else waits.
+  void pad(Time now);
+  Time pad_at() const;
 
   const Traffic& sent() const { return sent_; }
+  // What it has sent of that, which counts as parity.
+  double padded() const { return padded_; }
 
  private:
-  double capacity_;
+  double budget_;
+  double rate_;
   wire::Network& network_;
   Time pace_at_;
   Time open_at_;
   SlidingWindow window_{kWindow};
   Traffic sent_;
+
+  double padding_rate_ = 0;
+  Address nobody_;
+  wire::BlockRef padding_;
+  Time padded_until_;
+  double padded_ = 0;
 };
 
 }  // namespace kvod::transport

@@ -93,16 +93,8 @@ void PrivateFlow::choose_film(Time now, Bid& bid) {
 
 Trains PrivateFlow::take(Time now, std::size_t most) {
   most = std::min(most, hop_.to_boxes() ? receiver_.line.train(now) : longest_train(hop_));
-  Trains trains = request_ != nullptr ? cut_request(now, most) : cut_film(now, most);
+  Trains trains = request_ != nullptr ? requests_.cut(now, *request_, most) : cut_film(now, most);
   if (hop_.to_boxes()) receiver_.line.carry(now, bytes_of(trains));
-  return trains;
-}
-
-// Whole blocks are asked for after a failure, which says nothing of the line.
-Trains PrivateFlow::cut_request(Time now, std::size_t most) {
-  const bool lost = !request_->packets.empty();
-  Trains trains = requests_.cut(now, *request_, most);
-  if (lost) receiver_.losses.asked += static_cast<double>(trains.front().packets());
   return trains;
 }
 

@@ -34,7 +34,6 @@ class PrivateFlow final : public Flow {
  private:
   void choose_film(Time now, Bid& bid);
   Trains cut_film(Time now, std::size_t most);
-  Trains cut_request(Time now, std::size_t most);
 
   const Hop& hop_;
   Depot& depot_;

@@ -12,8 +12,9 @@ namespace kvod::transport {
 
 // What a receiver's losses have cost, in packets.
 struct LossRecord {
-  double film = 0;    // that it has been sent
-  double asked = 0;   // that it has been sent again
+  double film = 0;  // that it has been sent
+  double asked =
+      0;  // that it has asked for. Whole blocks are asked for after a failure, and do not count
   double parity = 0;  // its part of its groups'
 
   double repair_share() const { return capacity::repair_share(asked + parity, film); }
@@ -42,6 +43,7 @@ class Receiver {
   Line line;
   LeaseClock asks;  // pays for what it asks for by name, and for its part of its groups' parity
   LossRecord losses;
+  bool hears_groups = true;
   std::optional<Phase> picture;  // a node has many, and so none
 
  private:

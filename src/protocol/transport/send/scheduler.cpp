@@ -23,10 +23,11 @@ void Scheduler::advance(Time now) {
     }
     line_up(now, flow, bid);
   }
+  outlet_.pad(now);
 }
 
 Time Scheduler::deadline() const {
-  return std::min(timers_.next(), any_waits() ? outlet_.open_at() : kNever);
+  return std::min(timers_.next(), any_waits() ? outlet_.open_at() : outlet_.pad_at());
 }
 
 // Film that is overdue takes turns, so nobody gains by claiming to be further behind.

@@ -12,16 +12,13 @@ namespace kvod::transport {
 // more than the capacity, each gets its rate, whatever the other flows do.
 class Scheduler {
  public:
-  Scheduler(double bytes_per_s, wire::Network& network) : outlet_(bytes_per_s, network) {}
+  explicit Scheduler(Outlet& outlet) : outlet_(outlet) {}
 
-  void set_capacity(double bytes_per_s) { outlet_.set_capacity(bytes_per_s); }
   // The flow may have something new to send, or a new lease.
   void wake(Flow& flow) { timers_.fire_soon(flow); }
 
   void advance(Time now);
   Time deadline() const;
-
-  const Traffic& sent() const { return outlet_.sent(); }
 
  private:
   void line_up(Time now, Flow& flow, const Bid& bid);
@@ -32,7 +29,7 @@ class Scheduler {
     return waits(Tier::kStart) || waits(Tier::kLeased) || waits(Tier::kSpare);
   }
 
-  Outlet outlet_;
+  Outlet& outlet_;
   TimerWheel<Flow> timers_;
   std::array<Agenda<Flow::Place>, 3> queues_;  // by tier
 };

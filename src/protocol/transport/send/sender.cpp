@@ -9,8 +9,9 @@ Sender::Sender(const Hop& hop, const Directory& directory, wire::Network& networ
     : hop_(hop),
       directory_(directory),
       depot_{source, counters},
-      scheduler_(hop.streams * hop.stream_bytes(), network),
-      surroundings_{hop_, depot_, scheduler_, listener, GroupPool(hop.groups)} {}
+      outlet_(hop.streams * hop.stream_bytes(), network),
+      surroundings_{hop_, depot_, scheduler_, listener, GroupPool(hop.groups)},
+      nobody_(reserve_group()) {}
 
 Receiver& Sender::add_receiver(ReceiverId id, Address address, Receiver::Version version) {
   return clients_.try_emplace(id, hop_, id, address, version).first->second.receiver;
@@ -88,12 +89,28 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
   for (const auto& [rider, stream] : client.seats) {
     const Course& course = stream->course();
     if (course.name_of(name.index) != name) continue;
-    if (!stream->hear_ask(now, rider, name.index, packets)) return false;
+    if (!stream->trim_ask(now, rider, name.index, packets)) return false;
+    if (!congested_) stream->note_loss(rider, name.index, packets.size());
     if (client.receiver.picture) shown_at = course.shown_at(name.index, client.receiver.picture);
   }
   PrivateFlow& flow = flow_of(client, hop_.first_rider_of(id));
+  const auto lost = static_cast<double>(packets.size());
+  if (!flow.ask(now, name, std::move(packets), shown_at)) return false;
   scheduler_.wake(flow);
-  return flow.ask(now, name, std::move(packets), shown_at);
+  asked_ += lost * wire::kMaxPayload / hop_.stream_bytes();
+  if (!congested_) client.receiver.losses.asked += lost;
+  return true;
+}
+
+LinkMeter::Use Sender::link_use() const {
+  return {(outlet_.sent().total() - outlet_.padded()) / hop_.stream_bytes(), asked_};
+}
+
+void Sender::follow(const LinkMeter::Orders& orders) {
+  congested_ = orders.congested;
+  const double padding = nobody_ ? orders.padding : 0;
+  outlet_.set_rate(std::max(orders.capacity, padding) * hop_.stream_bytes(), orders.silent_until);
+  outlet_.set_padding(padding * hop_.stream_bytes(), nobody_.value_or(Address{}));
 }
 
 void Sender::arrived(Time now, const wire::BlockName& name) {

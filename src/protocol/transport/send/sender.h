@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/core/directory.h"
+#include "protocol/transport/measure/link_meter.h"
 #include "protocol/transport/send/stream.h"
 
 namespace kvod::transport {
@@ -30,6 +31,7 @@ class Sender final : public sharing::Streams {
   Receiver& add_receiver(ReceiverId id, Address address, Receiver::Version version);
   void remove_receiver(Time now, ReceiverId id);
   Receiver& receiver(ReceiverId id) { return clients_.at(id).receiver; }
+  const Receiver& receiver(ReceiverId id) const { return clients_.at(id).receiver; }
 
   void open(Time now, StreamId stream, TitleId title, Track track, Phase phase) override;
   void ride(Time now, StreamId stream, sharing::RiderId rider, const BlockSet& blocks) override;
@@ -43,7 +45,12 @@ class Sender final : public sharing::Streams {
   // way already.
   bool repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets);
   void arrived(Time now, const wire::BlockName& name);
-  void set_capacity(double streams) { scheduler_.set_capacity(streams * hop_.stream_bytes()); }
+
+  void set_budget(double streams) { outlet_.set_budget(streams * hop_.stream_bytes()); }
+  LinkMeter::Use link_use() const;
+  void follow(const LinkMeter::Orders& orders);
+  // An address that no stream will be given, if there is one left.
+  std::optional<Address> reserve_group() { return surroundings_.groups.take(); }
 
   void advance(Time now);
   Time deadline() const { return std::min(ticks_.next(), scheduler_.deadline()); }
@@ -51,7 +58,7 @@ class Sender final : public sharing::Streams {
   // The blocks of a track that are due to some rider, or next to be.
   std::vector<BlockRange> awaited(TitleId title, Track track) const;
   Census census() const;
-  const Traffic& sent() const { return scheduler_.sent(); }
+  const Traffic& sent() const { return outlet_.sent(); }
 
  private:
   struct Seat {
@@ -80,8 +87,12 @@ class Sender final : public sharing::Streams {
   Hop hop_;
   const Directory& directory_;
   Depot depot_;
-  Scheduler scheduler_;
+  Outlet outlet_;
+  Scheduler scheduler_{outlet_};
   Stream::Surroundings surroundings_;
+  std::optional<Address> nobody_;  // where padding goes
+  Seconds asked_ = 0;
+  bool congested_ = false;
   TimerWheel<Stream> ticks_;
   absl::node_hash_map<ReceiverId, Client> clients_;
   absl::node_hash_map<StreamId, Stream> streams_;  // nothing may depend on the order of these

@@ -5,7 +5,6 @@
 #include "protocol/transport/parity.h"
 
 namespace kvod::transport {
-namespace {
 
 wire::Train run_of(const wire::BlockRef& block, wire::Purpose purpose, std::size_t first,
                    std::size_t count) {
@@ -16,8 +15,6 @@ wire::Train run_of(const wire::BlockRef& block, wire::Purpose purpose, std::size
   }
   return train;
 }
-
-}  // namespace
 
 Trains Shipment::cut(std::size_t most) {
   const std::size_t until = sent_ + std::min(most, left());

@@ -32,6 +32,8 @@ class Shipment {
   std::size_t sent_ = 0;
 };
 
+wire::Train run_of(const wire::BlockRef& block, wire::Purpose purpose, std::size_t first,
+                   std::size_t count);
 // What they take of a line.
 double bytes_of(const Trains& trains);
 

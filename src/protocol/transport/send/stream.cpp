@@ -22,7 +22,9 @@ constexpr Duration kDrainPoll = 250ms;
 }  // namespace
 
 bool Stream::Ride::hears_group(Time now) const {
-  return joined_in != 0 && now >= joined_at + kJoinTime && flow.receiver().has_seen(joined_in);
+  const Receiver& receiver = flow.receiver();
+  return joined_in != 0 && now >= joined_at + kJoinTime && receiver.has_seen(joined_in) &&
+         receiver.hears_groups;
 }
 
 Stream::Stream(Time now, Surroundings& around, const Course& course)
@@ -243,16 +245,18 @@ std::vector<Receiver*> Stream::hearers_of(BlockIndex block) const {
   return hearers;
 }
 
-bool Stream::hear_ask(Time now, sharing::RiderId rider, BlockIndex block, PacketList& packets) {
+bool Stream::trim_ask(Time now, sharing::RiderId rider, BlockIndex block,
+                      PacketList& packets) const {
   const Ride& ride = rides_.at(rider);
-  if (!group_ || !ride.multicast.contains(block)) {
-    const bool held_back =
-        block >= head_ && ride.wanted.contains(block) && course_.due_at(block) <= now;
-    return !held_back && ride.backlog.trim(now, block, packets);
-  }
-  if (!group_->backlog().trim(now, block, packets)) return false;
-  if (!packets.empty()) group_->parity().asked(ride.flow.receiver().id(), block, packets.size());
-  return true;
+  if (group_ && ride.multicast.contains(block)) return group_->backlog().trim(now, block, packets);
+  const bool held = block >= head_ && ride.wanted.contains(block) && course_.due_at(block) <= now;
+  return !held && ride.backlog.trim(now, block, packets);
+}
+
+void Stream::note_loss(sharing::RiderId rider, BlockIndex block, std::size_t packets) {
+  const Ride& ride = rides_.at(rider);
+  if (!group_ || packets == 0 || !ride.multicast.contains(block)) return;
+  group_->parity().asked(ride.flow.receiver().id(), block, packets);
 }
 
 void Stream::list_awaited(std::vector<BlockRange>& ranges) const {

@@ -47,8 +47,9 @@ class Stream : public Timer {
   void close(Time now);
   Outcome advance(Time now);
 
-  // Takes note of a rider's ask, and trims it as a Backlog does.
-  bool hear_ask(Time now, sharing::RiderId rider, BlockIndex block, PacketList& packets);
+  // As Backlog::trim.
+  bool trim_ask(Time now, sharing::RiderId rider, BlockIndex block, PacketList& packets) const;
+  void note_loss(sharing::RiderId rider, BlockIndex block, std::size_t packets);
   // Adds the blocks that are due to some rider, or next to be.
   void list_awaited(std::vector<BlockRange>& ranges) const;
 

@@ -1,0 +1,61 @@
+#include "protocol/transport/measure/cpu_meter.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+// One hiccup, however long, does not make a node late; three in a row do.
+constexpr Duration kLate = 15ms;
+constexpr Duration kLongestLag = 60ms;
+constexpr int kSmoothing = 8;
+
+// With fewer, it is not they that hold the node up.
+constexpr std::size_t kCrowd = 100;
+constexpr double kKeptFree = 0.05;  // streams for each of them: about a fifth more work than play
+
+// After a second of this, it sheds a fifth of its load in each further second, for three at most.
+constexpr Duration kSwamped = 50ms;
+constexpr int kShedFrom = 20;
+constexpr int kShedUntil = 80;
+constexpr double kShed = 0.99;
+
+// Once it is on time, the limit is gone in under three seconds.
+constexpr double kGrowth = 1.02;
+constexpr double kRecovered = 3;
+
+}  // namespace
+
+void CpuMeter::note_lag(Duration lag) {
+  lag_ += (std::min(lag, kLongestLag) - lag_) / kSmoothing;
+  swamped_for_ = lag_ > kSwamped ? swamped_for_ + 1 : 0;
+  if (is_late()) return;
+  capacity_ *= kGrowth;
+  if (capacity_ > kRecovered * lowered_to_) capacity_ = kUnlimited;
+}
+
+void CpuMeter::note_backlog() { lag_ += (kLongestLag - lag_) / 4; }
+
+void CpuMeter::lower(const Load& load) {
+  if (load.crowd < kCrowd) return;
+  const double surplus = load.free - kKeptFree * static_cast<double>(load.crowd);
+  capacity_ = load.streams - std::max(0.0, surplus);
+  if (load.has_peers && swamped_for_ > kShedFrom && swamped_for_ <= kShedUntil) capacity_ *= kShed;
+  lowered_to_ = capacity_ = std::max(capacity_, 1.0);
+}
+
+bool CpuMeter::is_late() const { return lag_ > kLate; }
+
+Troubles CpuMeter::troubles() const {
+  if (!is_limited()) return {};
+  return {{"cpu_short",
+           fmt::format("it is short of processor time, so it takes no more than {:.0f} streams",
+                       capacity_),
+           is_late() ? Trouble::Grade::kFault : Trouble::Grade::kNotice}};
+}
+
+}  // namespace kvod::transport

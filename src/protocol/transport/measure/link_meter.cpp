@@ -1,0 +1,175 @@
+#include "protocol/transport/measure/link_meter.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kUsualOver = 10s;
+constexpr int kFewestSamples = 3;
+
+// A late echo scores one and any other minus two, so an alarm needs over two thirds to be late.
+constexpr Duration kLate = 4ms;
+constexpr int kAlarmPerWitness = 3;
+constexpr int kLeastAlarm = 6;
+constexpr int kMostAlarm = 24;
+constexpr int kAlertScore = 3;
+
+constexpr double kCut = 0.85;
+constexpr Duration kLongestSilence = 100ms;
+constexpr Duration kCongestionLingers = 1s;
+
+constexpr Duration kTrial = 250ms;
+constexpr Duration kRest = 100ms;
+constexpr Duration kLongestStage = 1s;
+constexpr Duration kTryAgain = 3s;
+constexpr int kStrikes = 3;
+// A load is tried ahead once it is within a fifth of what has been proved, unless it is tiny.
+constexpr double kNear = 1.25;
+constexpr double kAhead = 1.5;
+constexpr double kTinyLoad = 6;
+// A narrow link is tried for this much more, and then for twice as much more while it passes.
+constexpr double kLeastStep = 0.1;
+constexpr double kMostStep = 0.8;
+constexpr double kMargin = 0.95;
+
+void blend(double& mean, double value, Seconds elapsed, Seconds over) {
+  mean += (value - mean) * -std::expm1(-elapsed / over);
+}
+
+}  // namespace
+
+Duration UsualDelay::excess(Time now, Duration round_trip) {
+  const Duration excess = round_trip - mean_;
+  const Duration elapsed = std::min(now - std::exchange(sampled_at_, now), kUsualOver / 10);
+  samples_ = std::min(samples_ + 1, 1000);
+  const double weight = std::max(1.0 / samples_, to_seconds(elapsed) / to_seconds(kUsualOver));
+  mean_ += std::chrono::duration_cast<Duration>(excess * weight);
+  return samples_ > kFewestSamples ? excess : Duration{};
+}
+
+void LinkMeter::set_budget(double streams) {
+  capacity_ = is_narrow() ? std::min(capacity_, streams) : streams;
+  budget_ = streams;
+  trial_ = std::min(trial_, streams);
+}
+
+void LinkMeter::hear_echo(Time sent_at, Duration excess) {
+  if (sent_at < since_) return;
+  ++echoes_;
+  score_ = std::clamp(score_ + (excess > kLate ? 1 : -2), 0, 2 * alarm_);
+  if (excess > kLate) queue_ += (excess - queue_) / 8;
+}
+
+bool LinkMeter::is_alert() const { return stage_ != Stage::kWatching || score_ >= kAlertScore; }
+
+LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witnesses) {
+  smooth(now, use);
+  alarm_ = std::clamp(kAlarmPerWitness * static_cast<int>(witnesses), kLeastAlarm, kMostAlarm);
+  if (2 * score_ >= alarm_) congested_until_ = now + kCongestionLingers;
+  if (stage_ == Stage::kPadding) {
+    pad(now);
+  } else if (is_alarmed() && is_losing()) {
+    cut(now);
+  } else if (stage_ == Stage::kResting) {
+    rest(now);
+  } else {
+    watch(now, witnesses > 0);
+  }
+  return {.capacity = capacity_,
+          .padding = stage_ == Stage::kPadding ? trial_ : 0,
+          .silent_until = since_,
+          .congested = now < congested_until_};
+}
+
+void LinkMeter::smooth(Time now, const Use& use) {
+  const Time before = std::exchange(read_at_, now);
+  const Use earlier = std::exchange(use_, use);
+  if (before >= now) return;
+  const Seconds elapsed = to_seconds(now - before);
+  const double sent = (use.sent - earlier.sent) / elapsed;
+  blend(sending_, sent, elapsed, 0.1);
+  blend(load_, sent, elapsed, 0.5);
+  blend(asked_, (use.asked - earlier.asked) / elapsed, elapsed, 0.2);
+  if (now >= congested_until_ && sending_ > 0) {
+    blend(usual_loss_, std::min(asked_ / sending_, 1.0), elapsed, to_seconds(kUsualOver));
+  }
+}
+
+// Receivers that run late together, as on one busy machine, delay echoes but lose nothing.
+bool LinkMeter::is_losing() const { return asked_ > (1.5 * usual_loss_ + 0.02) * sending_; }
+
+void LinkMeter::watch(Time now, bool measurable) {
+  if (now < try_at_ || score_ >= kAlertScore) return;
+  if (!measurable) {
+    // Whoever comes will be a witness, and the link will then be tried ahead of them.
+    capacity_ = std::min(budget_, 2 * capacity_);
+    try_at_ = now + kLongestStage;
+  } else if (is_narrow()) {
+    trial_ = std::min(budget_, (1 + step_) * std::max(proved_, capacity_));
+    enter(now, Stage::kPadding);
+  } else if (load_ > kTinyLoad && proved_ < std::min(budget_, kNear * load_)) {
+    trial_ = std::min(budget_, kAhead * load_);
+    enter(now, Stage::kPadding);
+  }
+}
+
+void LinkMeter::pad(Time now) {
+  if (is_alarmed()) return enter(now, Stage::kResting);
+  const bool clear = now >= since_ + kTrial && echoes_ >= alarm_ && 4 * score_ <= alarm_;
+  if (clear) {
+    proved_ = trial_;
+    capacity_ = trial_ < budget_ ? std::max(capacity_, kMargin * trial_) : budget_;
+    step_ = std::min(2 * step_, kMostStep);
+    strikes_ = 0;
+  } else if (now < since_ + kLongestStage) {
+    return;
+  } else {
+    try_at_ = now + kTryAgain;
+  }
+  enter(now, Stage::kWatching);
+}
+
+// The padding is to blame only if the delay comes and goes with it, several times.
+void LinkMeter::rest(Time now) {
+  const bool gone = now >= since_ + kRest && 2 * echoes_ >= alarm_ && score_ < kAlertScore;
+  if (!gone && now < since_ + kLongestStage) return;
+  strikes_ = gone ? strikes_ + 1 : 0;
+  if (gone && !is_narrow() && strikes_ < kStrikes) return enter(now, Stage::kPadding);
+  if (gone && !is_narrow())
+    capacity_ = std::min(std::max(proved_, kNear * load_), kMargin * trial_);
+  strikes_ = 0;
+  step_ = kLeastStep;
+  try_at_ = now + kTryAgain;
+  enter(now, Stage::kWatching);
+}
+
+void LinkMeter::cut(Time now) {
+  proved_ = capacity_ = std::min(budget_, std::max(1.0, kCut * std::min(capacity_, sending_)));
+  step_ = kLeastStep;
+  strikes_ = 0;
+  try_at_ = now + kTryAgain;
+  enter(now + std::min(queue_, kLongestSilence), Stage::kWatching);
+}
+
+void LinkMeter::enter(Time now, Stage stage) {
+  stage_ = stage;
+  since_ = now;
+  score_ = echoes_ = 0;
+}
+
+Troubles LinkMeter::troubles() const {
+  if (!is_narrow()) return {};
+  return {
+      {"link_narrow",
+       fmt::format("its link carries only about {:.0f} of its {:.0f} streams, so it takes no more",
+                   capacity_, budget_)}};
+}
+
+}  // namespace kvod::transport

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/core/trouble.h"
+
+namespace kvod::transport {
+
+// One receiver's usual round trip, against which a queue on the way to it shows.
+class UsualDelay {
+ public:
+  // How much longer this one took. Zero until the usual is known.
+  Duration excess(Time now, Duration round_trip);
+
+ private:
+  Duration mean_{};
+  int samples_ = 0;
+  Time sampled_at_;
+};
+
+// Finds out how much a node's link really carries, in streams.
+//
+// A full link delays the echoes of all receivers at once, whereas a slow or lossy line affects one.
+// When it does, and repair has risen too, the capacity is cut until the delay is gone. It is raised
+// only by what padding has proved, which no viewer depends on. Padding also runs ahead of a load
+// that grows, so that a link that was always narrow is found before too many have been admitted.
+class LinkMeter {
+ public:
+  // Seconds of film since the node started.
+  struct Use {
+    Seconds sent = 0;  // without padding
+    Seconds asked = 0;
+  };
+  // What the sender is to do.
+  struct Orders {
+    double capacity = 0;
+    double padding = 0;      // the total to make up, if any
+    Time silent_until;       // so that the link's queue empties
+    bool congested = false;  // losses are the link's fault, and say nothing of the lines
+  };
+
+  explicit LinkMeter(double budget) : budget_(budget), capacity_(budget) {}
+
+  void set_budget(double streams);
+  void hear_echo(Time sent_at, Duration excess);
+  // Every 50 ms or so. With no `witnesses` to send echoes, nothing can be measured.
+  Orders advance(Time now, const Use& use, std::size_t witnesses);
+
+  // Echoes are wanted as fast as they can be had.
+  bool is_alert() const;
+  Troubles troubles() const;
+
+ private:
+  enum class Stage : std::uint8_t { kWatching, kPadding, kResting };
+
+  void smooth(Time now, const Use& use);
+  void watch(Time now, bool measurable);
+  void pad(Time now);
+  void rest(Time now);
+  void cut(Time now);
+  void enter(Time now, Stage stage);
+  bool is_narrow() const { return capacity_ < budget_; }
+  bool is_alarmed() const { return score_ >= alarm_; }
+  bool is_losing() const;
+
+  double budget_;
+  double capacity_;
+  double proved_ = 0;  // that the link carries
+  double trial_ = 0;   // the rate that padding makes up
+  double step_ = 0;
+  int strikes_ = 0;  // trials in a row that brought a delay which went with them
+
+  Stage stage_ = Stage::kWatching;
+  Time since_;  // older echoes say nothing of this stage
+  Time try_at_;
+  Time congested_until_;
+  int alarm_ = 1;
+  int score_ = 0;
+  int echoes_ = 0;
+  Duration queue_{};  // the excess of the latest late echoes
+
+  Use use_;
+  Time read_at_ = kNever;
+  double sending_ = 0;  // these are rates: the first two just now, and the others for a while
+  double asked_ = 0;
+  double load_ = 0;
+  double usual_loss_ = 0;
+};
+
+}  // namespace kvod::transport

@@ -1,0 +1,51 @@
+#include "service/server/gauges.h"
+
+namespace kvod::server {
+
+Gauges::Gauges(const transport::Hop& hop, const Directory& directory, transport::Sender& sender,
+               sharing::ServerPolicy& policy, DiskMeter& disk)
+    : directory_(directory),
+      sender_(sender),
+      policy_(policy),
+      disk_(disk),
+      stream_bytes_(hop.stream_bytes()),
+      budget_(hop.streams),
+      link_(hop.streams) {}
+
+void Gauges::set_budget(double streams) {
+  budget_ = streams;
+  sender_.set_budget(streams);
+  link_.set_budget(streams);
+  disk_.set_budget(streams * stream_bytes_);
+}
+
+void Gauges::echoed(Time now, transport::Links::PeerId node, const transport::Link::Echo& echo) {
+  link_.hear_echo(echo.sent_at, delays_[node].excess(now, echo.round_trip));
+}
+
+void Gauges::advance(Time now, Duration lag) {
+  const transport::LinkMeter::Orders orders =
+      link_.advance(now, sender_.link_use(), delays_.size());
+  sender_.follow(orders);
+  disk_.advance(now);
+  cpu_.note_lag(lag);
+  if (cpu_.is_late()) {
+    const sharing::Load load = policy_.load();
+    cpu_.lower({load.capacity, load.for_newcomers, static_cast<std::size_t>(load.reserved),
+                directory_.servers.size() > 1});
+  }
+  const sharing::ServerLimits limits{
+      std::min({orders.capacity, disk_.capacity() / stream_bytes_, cpu_.capacity()}),
+      static_cast<int>(directory_.servers.size())};
+  if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
+}
+
+Troubles Gauges::troubles() const {
+  Troubles all;
+  for (const Troubles& some : {link_.troubles(), disk_.troubles(), cpu_.troubles()}) {
+    all.insert(all.end(), some.begin(), some.end());
+  }
+  return all;
+}
+
+}  // namespace kvod::server

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/transport/link/links.h"
+#include "protocol/transport/measure/cpu_meter.h"
+#include "protocol/transport/send/sender.h"
+#include "service/server/disk_meter.h"
+#include "service/sharing/server_policy.h"
+
+namespace kvod::server {
+
+// What a server can really send, in streams: the least of its budget, its link, its disk and its
+// processor. It keeps the sender and policy within that.
+class Gauges {
+ public:
+  Gauges(const transport::Hop& hop, const Directory& directory, transport::Sender& sender,
+         sharing::ServerPolicy& policy, DiskMeter& disk);
+
+  void set_budget(double streams);
+  void echoed(Time now, transport::Links::PeerId node, const transport::Link::Echo& echo);
+  void forget(transport::Links::PeerId node) { delays_.erase(node); }
+  // `lag`: how long after its time this call has come.
+  void advance(Time now, Duration lag);
+
+  double budget() const { return budget_; }
+  Troubles troubles() const;
+
+ private:
+  const Directory& directory_;
+  transport::Sender& sender_;
+  sharing::ServerPolicy& policy_;
+  DiskMeter& disk_;
+  double stream_bytes_;
+  double budget_;
+  transport::LinkMeter link_;
+  transport::CpuMeter cpu_;
+  std::map<transport::Links::PeerId, transport::UsualDelay> delays_;
+  sharing::ServerLimits limits_;  // that policy was last given
+};
+
+}  // namespace kvod::server
