@@ -3,12 +3,16 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <fstream>
+
 #include "base/core/error.h"
 
 namespace kvod::config {
 namespace {
 
 constexpr std::uintmax_t kMaxFileBytes = std::uintmax_t{4} << 20;
+constexpr std::size_t kMaxKeyParts = 16;
 
 // Empty for anything but a number from `low` to `high`, so for NaN too.
 std::optional<double> number_within(const toml::node& node, double low, double high) {
@@ -16,7 +20,44 @@ std::optional<double> number_within(const toml::node& node, double low, double h
   return value && *value >= low && *value <= high ? value : std::nullopt;
 }
 
+// One past the end of the comment or string that begins at `at`.
+std::size_t skip_quoted(std::string_view text, std::size_t at) {
+  const char quote = text[at];
+  if (quote == '#') return std::min(text.find('\n', at), text.size());
+  const std::string triple(3, quote);
+  const std::string end = text.substr(at).starts_with(triple) ? triple : std::string(1, quote);
+  for (at += end.size(); at < text.size() && !text.substr(at).starts_with(end); ++at) {
+    if (quote == '"' && text[at] == '\\') ++at;
+  }
+  // Up to two quotes before the closing three still belong to the string.
+  return std::min(end == triple ? text.find_first_not_of(quote, at) : at + 1, text.size());
+}
+
+// toml++ bounds the nesting of values but not of keys, and recurses once for each part.
+void refuse_long_keys(std::string_view text, std::string_view source) {
+  std::size_t parts = 1;
+  for (std::size_t at = 0; at < text.size();) {
+    const char next = text[at];
+    at = next == '#' || next == '"' || next == '\'' ? skip_quoted(text, at) : at + 1;
+    if (next == '=' || next == ',' || next == '\n') parts = 1;
+    if (next == '.' && ++parts > kMaxKeyParts) {
+      throw UsageError("{}:{}: a key has more than {} dotted parts", source,
+                       1 + std::ranges::count(text.substr(0, at), '\n'), kMaxKeyParts);
+    }
+  }
+}
+
 }  // namespace
+
+toml::table parse(std::string_view text, std::string_view source) {
+  refuse_long_keys(text, source);
+  try {
+    return toml::parse(text, source);
+  } catch (const toml::parse_error& error) {
+    throw UsageError("{}:{}:{}: {}", source, error.source().begin.line, error.source().begin.column,
+                     error.description());
+  }
+}
 
 toml::table parse_file(const std::filesystem::path& file) {
   std::error_code failure;
@@ -24,12 +65,8 @@ toml::table parse_file(const std::filesystem::path& file) {
   if (!failure && ::access(file.c_str(), R_OK) != 0) failure = {errno, std::system_category()};
   if (failure) throw UsageError("cannot read {}: {}", file.string(), failure.message());
   if (bytes > kMaxFileBytes) throw UsageError("{} is larger than 4 MiB", file.string());
-  try {
-    return toml::parse_file(file.string());
-  } catch (const toml::parse_error& error) {
-    throw UsageError("{}:{}:{}: {}", file.string(), error.source().begin.line,
-                     error.source().begin.column, error.description());
-  }
+  std::ifstream in(file, std::ios::binary);
+  return parse(std::string(std::istreambuf_iterator<char>(in), {}), file.string());
 }
 
 Table::Table(const toml::table& table, std::string path) : table_(&table), path_(std::move(path)) {}

@@ -12,7 +12,8 @@
 
 namespace kvod::config {
 
-// Throws UsageError with the file, line and column of a syntax error.
+// Both throw UsageError, with the file, line and column of a syntax error. A key may have 16 parts.
+toml::table parse(std::string_view text, std::string_view source);
 toml::table parse_file(const std::filesystem::path& file);
 
 // Reads one TOML table strictly. Every failure is a UsageError that names the key by its whole

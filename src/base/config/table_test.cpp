@@ -11,6 +11,29 @@ using testing::ElementsAre;
 using testing::Pair;
 using testing::ThrowsMessage;
 
+TEST(Parse, RefusesAKeyOfTooManyPartsWhereverItStands) {
+  for (const std::string_view part : {"a.", "a . ", R"("=,\"#".)", "'\\'."}) {
+    std::string key;
+    for (int i = 0; i < 40'000; ++i) key += part;
+    key += "z";
+    for (const std::string& line :
+         {key + " = 1", "[" + key + "]", "[[" + key + "]]", "t = {" + key + " = 1}",
+          R"(t = {s = """x"""", )" + key + " = 1}"}) {
+      EXPECT_THAT([&] { parse("# it's\n" + line, "file"); },
+                  ThrowsMessage<UsageError>("file:2: a key has more than 16 dotted parts"));
+    }
+  }
+}
+
+TEST(Parse, CountsNoDotOfATextACommentOrANumber) {
+  const std::string dots(40, '.');
+  std::string numbers;
+  for (int i = 0; i < 40; ++i) numbers += "1.5, ";
+  const std::string text =
+      fmt::format("a = \"\\\"{0}\" # {0}\nb = '''\n'{0}'''\n'{0}' = [{1}]\n", dots, numbers);
+  EXPECT_EQ(parse(text, "file").size(), 3);
+}
+
 TEST(Table, ReadsEachFormOrItsFallback) {
   const toml::table document = toml::parse("whole = 3\npair = [1, 2.5]\nnames = ['a', 'b']");
   Table table(document);

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/core/error.h"
+#include "base/core/json.h"
 #include "base/os/write_error.h"
 
 // An absent value is null.
@@ -35,8 +36,8 @@ Value read_json(const std::filesystem::path& file) {
   std::ifstream in(file);
   if (!in || !is_regular_file(file)) throw UsageError("cannot read {}", file.string());
   try {
-    return nlohmann::json::parse(in).get<Value>();
-  } catch (const nlohmann::json::exception& error) {
+    return parse_json(std::string(std::istreambuf_iterator<char>(in), {})).get<Value>();
+  } catch (const std::exception& error) {
     throw UsageError("{}: {}", file.string(), error.what());
   }
 }

@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "base/core/json.h"
+
 namespace kvod::lab {
 
 std::vector<nlohmann::json> JsonTail::take() {
@@ -10,8 +12,12 @@ std::vector<nlohmann::json> JsonTail::take() {
   in.seekg(read_);
   for (std::string line; std::getline(in, line) && !in.eof();) {
     read_ += static_cast<std::streamoff>(line.size()) + 1;
-    nlohmann::json object = nlohmann::json::parse(line, nullptr, false);
-    if (object.is_object()) objects.push_back(std::move(object));
+    try {
+      nlohmann::json object = parse_json(line);
+      if (object.is_object()) objects.push_back(std::move(object));
+    } catch (const Error&) {
+      continue;
+    }
   }
   return objects;
 }

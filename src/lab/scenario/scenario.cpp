@@ -123,11 +123,7 @@ Scenario load_scenario(const std::filesystem::path& file,
 }
 
 Scenario parse_scenario(std::string_view text, const std::vector<std::string>& settings) {
-  try {
-    return read_scenario(toml::parse(text), settings, "scenario");
-  } catch (const toml::parse_error& error) {
-    throw UsageError("line {}: {}", error.source().begin.line, error.description());
-  }
+  return read_scenario(config::parse(text, "scenario"), settings, "scenario");
 }
 
 void refuse_flash(const Scenario& scenario) {

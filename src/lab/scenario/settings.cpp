@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/config/table.h"
 #include "base/core/error.h"
 
 namespace kvod::lab {
@@ -23,9 +24,9 @@ std::optional<std::size_t> as_index(const std::string& step) {
 // A document whose only key is "value".
 toml::table parse_value(std::string_view text) {
   try {
-    toml::table parsed = toml::parse(fmt::format("value = {}", text));
+    toml::table parsed = config::parse(fmt::format("value = {}", text), "--set");
     if (parsed.size() == 1) return parsed;
-  } catch (const toml::parse_error&) {  // NOLINT(bugprone-empty-catch): a shell ate the quotes
+  } catch (const UsageError&) {  // NOLINT(bugprone-empty-catch): a shell ate the quotes
   }
   return toml::table{{"value", text}};
 }
