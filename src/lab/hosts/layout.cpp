@@ -25,6 +25,22 @@ std::vector<std::uint32_t> read_hosts(config::Table& table, std::string_view key
   return ips;
 }
 
+// Debian's /etc/hosts gives a machine's own name as 127.0.1.1, which no other machine can reach.
+void refuse_mixed_loopback(const Machines& machines, const std::filesystem::path& file) {
+  std::vector<std::uint32_t> ips;
+  for (const auto* role :
+       {&machines.store, &machines.servers, &machines.access, &machines.relays}) {
+    ips.insert(ips.end(), role->begin(), role->end());
+  }
+  const auto is_loopback = [](std::uint32_t ip) { return ip >> 24 == IN_LOOPBACKNET; };
+  const auto loopback = std::ranges::find_if(ips, is_loopback);
+  if (loopback == ips.end() || std::ranges::all_of(ips, is_loopback)) return;
+  throw UsageError(
+      "{}: one machine is at {}, a loopback address that the others cannot reach; if that is this "
+      "one's own name in /etc/hosts, list its address on the network instead",
+      file.string(), Address{*loopback}.host());
+}
+
 // With few bytes to move, being woken is most of what a node costs.
 void wake_less_if_thin(cluster::Cluster& cluster) {
   constexpr double kThinKbps = 1'000'000;
@@ -47,6 +63,7 @@ Machines read_machines(const std::filesystem::path& file) {
                     .access = read_hosts(table, "access", true),
                     .relays = read_hosts(table, "relays", false)};
   table.finish();
+  refuse_mixed_loopback(machines, file);
   return machines;
 }
 

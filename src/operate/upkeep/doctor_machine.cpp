@@ -110,8 +110,13 @@ std::vector<Finding> check_machine(const Cluster& cluster, const std::vector<Nod
   const auto count = [&](Role role) {
     return std::ranges::count(local, role, [](const Node& node) { return node.name.role; });
   };
-  std::vector<Finding> findings{check_keys(cluster), check_socket_limit("rmem_max"),
-                                check_socket_limit("wmem_max"), check_open_files(cluster)};
+  std::vector<Finding> findings;
+  // A machine among the boxes has no node, and must not have the keys.
+  if (!local.empty() || fs::exists(cluster.keys)) findings.push_back(check_keys(cluster));
+  if (std::ssize(local) > count(Role::kStore)) {
+    findings.insert(findings.end(), {check_socket_limit("rmem_max"), check_socket_limit("wmem_max"),
+                                     check_open_files(cluster)});
+  }
   if (count(Role::kAccess) > 0) findings.push_back(check_memory(cluster, count(Role::kAccess)));
   if (count(Role::kStore) > 0) findings.push_back(check_etcd());
   for (const Node& node : local) {

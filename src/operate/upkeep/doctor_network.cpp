@@ -5,11 +5,11 @@
 
 #include <map>
 #include <set>
+#include <system_error>
 
 #include "base/io/interfaces.h"
 #include "base/io/socket.h"
 #include "base/os/descriptor.h"
-#include "operate/cluster/admin_client.h"
 #include "operate/upkeep/doctor.h"
 
 namespace kvod::upkeep {
@@ -31,18 +31,16 @@ class Ear final : public wire::Endpoint {
     port.drive(*this);
   }
 
-  // Until `datagrams` have come from each of `senders`, or time runs out.
-  void listen(const std::vector<Address>& senders, std::size_t datagrams) {
+  // Until each of `senders` has been heard, or time runs out.
+  void listen(const std::vector<Address>& senders) {
     awaited_ = {senders.begin(), senders.end()};
-    enough_ = datagrams;
     give_up_ = io::Loop::now() + kListenFor;
     loop_.run();
   }
+  io::UdpCounters counters() const { return udp_.counters(); }
   bool heard(Address sender) const { return !awaited_.contains(sender); }
 
-  void receive(Time, Address from, ByteView) override {
-    if (++counts_[from] >= enough_) awaited_.erase(from);
-  }
+  void receive(Time, Address from, ByteView) override { awaited_.erase(from); }
   void advance(Time) override { loop_.stop(); }
   Time deadline() const override { return awaited_.empty() ? Time() : give_up_; }
 
@@ -50,8 +48,6 @@ class Ear final : public wire::Endpoint {
   io::Loop loop_;
   io::Udp udp_;
   std::set<Address> awaited_;
-  std::map<Address, std::size_t> counts_;
-  std::size_t enough_ = 0;
   Time give_up_;
 
  public:
@@ -88,24 +84,29 @@ Finding check_speed(const std::string& interface, double budget_kbps) {
                       known ? fmt::format("{} Mbit/s", speed) : "not reported", needed)};
 }
 
-// Multicasts a train to itself with a TTL of 0, on a port that no node uses.
+// Sends a train as the node would, to the last of its groups, but with a TTL of 0. Being a member
+// keeps that on this machine. Whether it comes back says nothing, since a firewall need not let it.
 Finding check_multicast(const Cluster& cluster, const Node& node, const std::string& interface) {
   try {
     Ear ear(node.address.ip, {.join_interface = interface, .send_interface = interface});
-    const Address group{cluster.groups(node.name).first.ip, ear.port.address().port};
+    const GroupRange groups = cluster.groups(node.name);
+    const Address group = groups[groups.count - 1];
     auto block =
         std::make_shared<wire::Block>(wire::BlockName(), wire::Shape{8 * wire::kMaxPayload});
     for (std::size_t slot = 0; slot < block->count(); ++slot) {
       std::ranges::fill(block->payload(slot), 0);
     }
     ear.port.join(group, ear.port.address());
+    if (const int error = ear.counters().last_join_failure.error; error != 0) {
+      throw Error("cannot join a group on {}: {}", interface,
+                  std::system_category().message(error));
+    }
     ear.port.send(group, wire::Train{block});
-    ear.listen({ear.port.address()}, block->count());
-    if (!ear.heard(ear.port.address())) {
+    if (const int error = ear.counters().last_send_drop.error; error != 0) {
       throw Error(
-          "a segmented multicast on {} did not come back: check its MTU, its MULTICAST flag, "
-          "its transmit checksum offload and the firewall",
-          interface);
+          "cannot send a segmented multicast on {}: {}; check its MTU, its transmit checksum "
+          "offload and the firewall",
+          interface, std::system_category().message(error));
     }
     return {"multicast", node.name.to_string(), Verdict::kOk, "sends and joins on " + interface};
   } catch (const Error& error) {
@@ -113,33 +114,48 @@ Finding check_multicast(const Cluster& cluster, const Node& node, const std::str
   }
 }
 
-// Hearing a running access node's beacon proves that the network carries its multicast to here.
-std::vector<Finding> check_beacons(const Cluster& cluster) {
-  std::vector<Finding> findings;
-  std::vector<Node> running;
-  for (const Node& node : cluster.all(Role::kAccess)) {
-    if (cluster::is_healthy(node)) {
-      running.push_back(node);
-    } else {
-      findings.push_back({"beacon", node.name.to_string(), Verdict::kWarning,
-                          "the node is not serving, so its multicast cannot be checked"});
+// Those of `nodes` whose beacons come here, listening as a box or a gateway would.
+std::set<Address> hear_beacons(const Cluster& cluster, const std::vector<Node>& nodes,
+                               const std::string& interface) {
+  for (const Node& reachable : nodes) {
+    std::uint32_t ip = 0;
+    try {
+      ip = io::local_ip_toward(reachable.address);
+    } catch (const Error&) {
+      continue;
     }
+    Ear ear(ip, {.join_interface = interface, .relays = cluster.relays(), .own_ip = ip});
+    std::set<Address> senders;
+    for (const Node& node : nodes) {
+      ear.port.join(cluster.beacon(node.name), node.address);
+      senders.insert(node.address);
+    }
+    ear.listen({senders.begin(), senders.end()});
+    std::erase_if(senders, [&](Address sender) { return !ear.heard(sender); });
+    return senders;
   }
-  if (running.empty()) return findings;
+  return {};
+}
 
-  const std::uint32_t ip = io::local_ip_toward(running.front().address);
-  Ear ear(ip, {.relays = cluster.relays(), .own_ip = ip});
-  std::vector<Address> senders;
-  for (const Node& node : running) {
-    ear.port.join(cluster.beacon(node.name), node.address);
-    senders.push_back(node.address);
-  }
-  ear.listen(senders, 1);
-  for (const Node& node : running) {
-    const bool heard = ear.heard(node.address);
-    findings.push_back(
-        {"beacon", node.name.to_string(), heard ? Verdict::kOk : Verdict::kWarning,
-         heard ? "heard" : "not heard; if boxes are on this network, check plant.ttl and IGMP"});
+// Hearing an access node's beacon proves that the network carries its multicast to here. Of the
+// nodes, only a gateway needs that.
+std::vector<Finding> check_beacons(const Cluster& cluster, const std::vector<Node>& local) {
+  const bool watches = local.empty() || std::ranges::any_of(local, [](const Node& node) {
+                         return node.name.role == Role::kGateway;
+                       });
+  const bool on_plant = !local.empty() && if_nametoindex(cluster.plant.interface.c_str()) != 0;
+  const std::vector<Node> nodes = cluster.all(Role::kAccess);
+  const std::set<Address> heard =
+      hear_beacons(cluster, nodes, on_plant ? cluster.plant.interface : "");
+  std::vector<Finding> findings;
+  for (const Node& node : nodes) {
+    if (heard.contains(node.address)) {
+      findings.push_back({"beacon", node.name.to_string(), Verdict::kOk, "heard"});
+    } else if (watches) {
+      findings.push_back({"beacon", node.name.to_string(), Verdict::kWarning,
+                          "not heard; if it is running and its boxes are on this network, check "
+                          "plant.ttl and IGMP"});
+    }
   }
   return findings;
 }
@@ -165,7 +181,7 @@ std::vector<Finding> check_network(const Cluster& cluster, const std::vector<Nod
   for (const auto& [interface, kbps] : budget_kbps) {
     findings.push_back(check_speed(interface, kbps));
   }
-  std::ranges::move(check_beacons(cluster), std::back_inserter(findings));
+  std::ranges::move(check_beacons(cluster, local), std::back_inserter(findings));
   return findings;
 }
 
