@@ -3,6 +3,8 @@
 #include "base/io/udp.h"
 #include "operate/cluster/credentials.h"
 #include "operate/daemon/daemon.h"
+#include "operate/daemon/network_troubles.h"
+#include "operate/daemon/trouble_log.h"
 #include "service/relay/relay.h"
 
 namespace kvod::daemon {
@@ -28,6 +30,14 @@ void run_relay(const cluster::Cluster& cluster, std::uint32_t id) {
     report.set(now + std::chrono::seconds(10));
   });
   report.set(Time());
+  NetworkTroubles network;
+  TroubleLog trouble_log;
+  io::Timer look(loop, [&](Time now) {
+    network.add({udp.counters()});
+    trouble_log.note(now, network.troubles());
+    look.set(now + std::chrono::seconds(1));
+  });
+  look.set(Time());
   const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
   loop.run();
 }

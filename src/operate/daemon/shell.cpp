@@ -111,10 +111,18 @@ Json Shell::status(const Service& service, Time now) const {
                  {"streams_sent", streams_sent_},
                  {"udp", udp_.counters()}});
   if (node.name.role == Role::kAccess) status["merging_s"] = merging_;
+  for (const Address relay : udp_.silent_relays()) {
+    status["silent_relays"].push_back(relay.to_string());
+  }
   return status;
 }
 
-Troubles Shell::troubles(const Service& service, Time now) const { return service.troubles(now); }
+Troubles Shell::troubles(const Service& service, Time now) const {
+  Troubles all = service.troubles(now);
+  std::ranges::move(network_troubles_.troubles(), std::back_inserter(all));
+  std::ranges::move(store_reachability_.troubles(), std::back_inserter(all));
+  return all;
+}
 
 void Shell::close_seconds(Service& service, Time now) {
   const std::deque<io::Usage> seconds = udp_.take_usage();
@@ -127,11 +135,12 @@ void Shell::close_seconds(Service& service, Time now) {
 
   const Json current = status(service, now);
   log_changes(current);
+  network_troubles_.add({udp_.counters(), udp_.silent_relays(),
+                         current.value("/events/blocks_fetched"_json_pointer, std::uint64_t{0})});
   trouble_log_.note(now, troubles(service, now));
   if (harness_) harness_->record(current, merge_times);
 }
 
-// At most once a second, so that repeated trouble is one counted line.
 void Shell::log_changes(const Json& status) {
   const auto changed = [&](const char* where) {
     const Json::json_pointer pointer(where);
@@ -146,14 +155,6 @@ void Shell::log_changes(const Json& status) {
   }
   if (const auto up = changed("/servers_up")) spdlog::info("servers heard: {}", up->dump());
   if (const auto up = changed("/nodes_up")) spdlog::info("access nodes heard: {}", up->dump());
-  for (const auto& [where, meaning] :
-       {std::pair{"/udp/receive_overflows", "reads lost to a full socket buffer"},
-        std::pair{"/udp/send_drops", "datagrams that could not be sent"},
-        std::pair{"/udp/join_failures", "multicast groups that could not be joined"}}) {
-    if (const auto count = changed(where)) {
-      spdlog::warn("{}: {} so far; see `kvod doctor`", meaning, count->dump());
-    }
-  }
 }
 
 }  // namespace kvod::daemon

@@ -4,8 +4,10 @@
 #include "operate/cluster/credentials.h"
 #include "operate/daemon/harness.h"
 #include "operate/daemon/live_directory.h"
+#include "operate/daemon/network_troubles.h"
 #include "operate/daemon/service.h"
 #include "operate/daemon/trouble_log.h"
+#include "service/store/etcd/reachability.h"
 
 namespace kvod::daemon {
 
@@ -43,6 +45,8 @@ class Shell {
   LiveDirectory directory_;
   double streams_sent_ = 0;  // over the last whole second
   Seconds merging_ = 0;
+  NetworkTroubles network_troubles_;
+  store::Reachability store_reachability_{store};
   TroubleLog trouble_log_;
   Json logged_ = Json::object();
 };

@@ -57,6 +57,16 @@ Json judged(Json node) {
   return node;
 }
 
+// The operator's machine need not reach a relay, so the nodes that use it are asked.
+Json relay_status(const Node& relay, const std::vector<Json>& nodes) {
+  const auto hears_it = [&](const Json& node) {
+    const std::vector silent = node.value("silent_relays", std::vector<std::string>());
+    return node.contains("udp") && std::ranges::count(silent, relay.address.to_string()) == 0;
+  };
+  if (std::ranges::none_of(nodes, hears_it)) throw Error("no node hears this relay");
+  return {{"healthy", true}};
+}
+
 // Says why the viewer gets what it gets.
 std::string source_of(const Json& session) {
   if (session["film_lost"]) return "no server has a whole copy of its film, so the picture stops";
@@ -116,12 +126,15 @@ Json survey(const cluster::Cluster& cluster) {
       store::probe_members(cluster::store_config(cluster));
   std::vector<Node> asked = cluster.nodes;
   std::erase_if(asked, [](const Node& node) { return node.name.role == Role::kRelay; });
-  const std::vector<Json> nodes = ask_all(asked, [&](const Node& node) -> Json {
+  std::vector<Json> nodes = ask_all(asked, [&](const Node& node) -> Json {
     if (node.name.role == Role::kStore) return judged(status_of(members, node.name.id));
     if (node.name.role != Role::kGateway) return judged(admin.get(node, "/status"));
     if (!cluster::is_healthy(node)) throw Error("does not answer");
     return {{"healthy", true}};
   });
+  std::ranges::move(ask_all(cluster.all(Role::kRelay),
+                            [&](const Node& relay) { return relay_status(relay, nodes); }),
+                    std::back_inserter(nodes));
 
   bool healthy = true;
   std::size_t viewers = 0;

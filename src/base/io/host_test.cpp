@@ -1,0 +1,172 @@
+// The UDP path on a machine whose network goes wrong. Each test has a network namespace of its own.
+
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "base/io/udp.h"
+
+namespace kvod::io {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Address kHere{0x0A000001, 0};  // 10.0.0.1
+constexpr Address kGroup{0xE8010101, 7000};
+
+void run(const std::string& command) {
+  // NOLINTNEXTLINE(bugprone-command-processor,cert-env33-c): the commands are this file's own
+  ASSERT_EQ(std::system(("PATH=$PATH:/usr/sbin; " + command).c_str()), 0) << command;
+}
+
+void plug_in() {
+  run("ip link add near type veth peer name far && ip address add 10.0.0.1/16 dev near && "
+      "ip link set lo up && ip link set near up && ip link set far up");
+}
+
+// Outside, it runs this one test again in a namespace.
+bool is_inside() {
+  if (std::getenv("KVOD_TEST_INSIDE") != nullptr) {
+    plug_in();
+    return true;
+  }
+  const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
+  run(fmt::format("KVOD_TEST_INSIDE=1 unshare -rn '{}' --gtest_brief=1 --gtest_filter={}.{}",
+                  std::filesystem::read_symlink("/proc/self/exe").string(), test.test_suite_name(),
+                  test.name()));
+  return false;
+}
+
+struct Counter : wire::Endpoint {
+  explicit Counter(Udp& udp) : port(udp, kHere) { port.drive(*this); }
+  void receive(Time, Address, ByteView) override { ++heard; }
+  void advance(Time) override {}
+  Time deadline() const override { return kNever; }
+
+  Port port;
+  std::size_t heard = 0;
+};
+
+class HostTest : public testing::Test {
+ protected:
+  // Calls `step` every millisecond until it returns true.
+  bool comes_true(const std::function<bool()>& step) {
+    const Time give_up = Loop::now() + 20s;
+    bool done = false;
+    Timer check(loop, [&](Time now) {
+      done = step();
+      done || now > give_up ? loop.stop() : check.set(now + 1ms);
+    });
+    check.set(Time());
+    loop.run();
+    return done;
+  }
+
+  static wire::Train train_of(std::uint32_t packets) {
+    auto block = std::make_shared<wire::Block>(
+        wire::BlockName(), wire::Shape{static_cast<std::uint32_t>(packets * wire::kMaxPayload)});
+    for (std::size_t slot = 0; slot < packets; ++slot) std::ranges::fill(block->payload(slot), 0);
+    return {block};
+  }
+
+  Loop loop;
+  const wire::Train train = train_of(40);
+};
+
+TEST_F(HostTest, HostsThatHaveVanishedCostTheOthersNothing) {
+  if (!is_inside()) return;
+  for (const int workers : {0, 1}) {
+    Udp node_udp(loop, {.send_workers = workers, .sends_to_many = true});
+    Udp box_udp(loop, {});
+    Counter node(node_udp);
+    Counter box(box_udp);
+    for (std::uint32_t round = 1; round <= 4; ++round) {
+      for (std::uint32_t host = 0; host < 120; ++host) {
+        node.port.send({kHere.ip + 256 * (1 + workers) + host, 7000}, train);
+      }
+      node.port.send(box.port.address(), train);
+      ASSERT_TRUE(comes_true([&] { return box.heard == round * train.packets(); }));
+    }
+    EXPECT_EQ(node_udp.counters().send_drops, 0);
+    // Had a send waited for room, ARP would have given up by now.
+    run("! ip neighbor show | grep FAILED");
+
+    for (int i = 0; i < 20; ++i) Port(box_udp, kHere).send(node.port.address(), Bytes{1});
+    EXPECT_TRUE(comes_true([&] { return node.heard == 20; })) << "none goes to a send-only socket";
+  }
+}
+
+TEST_F(HostTest, AClosedPortsErrorsCostTheOthersNothing) {
+  if (!is_inside()) return;
+  Udp udp(loop, {.sends_to_many = true});
+  Counter node(udp);
+  Counter box(udp);
+  for (std::uint16_t port = 1; port <= 50; ++port) {
+    node.port.send({kHere.ip, port}, Bytes{1});
+    node.port.send(box.port.address(), Bytes{1});
+  }
+  EXPECT_TRUE(comes_true([&] { return box.heard == 50; }));
+  EXPECT_EQ(udp.counters().send_drops, 0);
+}
+
+TEST_F(HostTest, WhatTheKernelDropsOrRefusesIsCountedWithItsReason) {
+  if (!is_inside()) return;
+  run("ip neighbor add 10.0.0.2 lladdr 02:00:00:00:00:02 dev near && "
+      "tc qdisc add dev near root tbf rate 8kbit burst 2k limit 4k");
+  Udp udp(loop, {.sends_to_many = true});
+  Port node(udp, kHere);
+  for (int i = 0; i < 100; ++i) node.send({kHere.ip + 1, 7000}, Bytes(1000));
+  EXPECT_GT(udp.counters().send_drops, 70);
+  EXPECT_EQ(udp.counters().last_send_drop.error, ENOBUFS);
+
+  const Address unrouted{0x0B000001, 7000};
+  node.send(unrouted, train);
+  EXPECT_EQ(udp.counters().last_send_drop.error, ENETUNREACH);
+  EXPECT_EQ(udp.counters().last_send_drop.address, unrouted);
+}
+
+TEST_F(HostTest, MulticastComesBackOnAnInterfaceThatIsMadeAgain) {
+  if (!is_inside()) return;
+  const UdpOptions named{.join_interface = "near",
+                         .send_interface = "near",
+                         .send_workers = 1,
+                         .receive_workers = 1,
+                         .join_worker = true,
+                         .sends_to_many = true};
+  for (const UdpOptions& options : {UdpOptions(), named}) {
+    Udp udp(loop, options);
+    Counter node(udp);
+    Counter member(udp);
+    Counter latecomer(udp);
+    const Address later_group{kGroup.ip + 1, kGroup.port};
+    const auto hears = [&](Counter& listener, Address group) {
+      listener.heard = 0;
+      return comes_true([&] {
+        node.port.send(group, train);
+        return listener.heard > 10 * train.packets();
+      });
+    };
+    member.port.join(kGroup, node.port.address());
+    ASSERT_TRUE(hears(member, kGroup));
+
+    run("ip link delete near");
+    latecomer.port.join(later_group, node.port.address());
+    ASSERT_TRUE(comes_true([&] { return udp.counters().last_join_failure.error == ENODEV; }));
+    plug_in();
+    EXPECT_TRUE(hears(latecomer, later_group));
+    EXPECT_TRUE(hears(member, kGroup));
+  }
+}
+
+TEST_F(HostTest, TheLongestTrainFitsAnMtuOf1460) {
+  if (!is_inside()) return;
+  run("ip link set lo mtu 1460");
+  Udp udp(loop, {});
+  Counter node(udp);
+  node.port.send(node.port.address(), train);
+  EXPECT_TRUE(comes_true([&] { return node.heard == train.packets(); }));
+}
+
+}  // namespace
+}  // namespace kvod::io
