@@ -93,6 +93,12 @@ def stall(seconds):
             "late": frames(10 + seconds, 250, count), "pause": {"frame": 250 + count}}
 
 
+def server_failure(sending):
+    return {"open": {"title_id": 1}, "fault": fault(9, "server:2"),
+            "sent": line(8, "usage", None, node="server:2", streams=1, buffer_s=0,
+                         titles=[sending])}
+
+
 GAP = {"gap": line(10, "gap", first=250, count=150), "late": frames(16, 400, 100)}
 NO_RESUME = {"resumed": None, "after resume": None, "quit": None}
 
@@ -131,6 +137,11 @@ PLANTED = [
     *(("isolation", stall(0.2) | {"fault": fault(9, bystander)})
       for bystander in ("access:1", "server:3", "store:0")),
     ("isolation", stall(0.2) | starving(1, 4.9)),
+    ("isolation: .* stall of 0.400", {"held": line(54, "stall", frame=3000, ms=400),
+                                      "after seek": frames(54.4, 3000, 40)}),
+    ("isolation: .* gap of 25", {"lost": line(54, "gap", first=3000, count=25),
+                                 "after seek": frames(55, 3025, 25)}),
+    ("isolation", stall(0.2) | server_failure(sending=2)),
     ("resume", GAP | starving(1, 9)),
     ("resume", GAP | {"fault": fault(9, "access:0")}),
     ("resume", GAP | {"fault": fault(9, "server:2")}),
@@ -163,6 +174,8 @@ def test_finds_a_planted_fault(complaint, changes):
 @pytest.mark.parametrize("changes", [
     {},
     stall(0.08) | {"fault": fault(9, "access:0")},
+    stall(0.08) | server_failure(sending=1),
+    {"held": line(54, "stall", frame=3000, ms=200), "after seek": frames(54.2, 3000, 45)},
     GAP | starving(1, 11.5),
     GAP | {"open": {"line_loss": 0.2}},
     GAP | {f"fault {n}": fault(3, f"server:{n}") for n in range(3)},

@@ -29,9 +29,11 @@ def to_record(lines: Iterable[Line], scenario: dict[str, Any],
     for line in sorted(lines, key=lambda line: float(line["t"])):
         t, event = line["t"], line["event"]
         if event == "usage":
-            record.usage.append(Usage(t, line["node"], line["streams"], line["buffer_s"]))
+            record.usage.append(Usage(t, line["node"], line["streams"], line["buffer_s"],
+                                      line.get("titles")))
         elif event == "box_usage":
-            record.usage.append(Usage(t, f"box:{line['viewer']}", 0, line["buffer_s"]))
+            record.usage.append(Usage(t, f"box:{line['viewer']}", 0, line["buffer_s"],
+                                      memory_s=line.get("memory_s")))
         elif event == "fault":
             record.faults.append(Fault(t, math.inf, line["kind"], line["target"]))
         elif event == "healed":
@@ -49,9 +51,11 @@ def to_record(lines: Iterable[Line], scenario: dict[str, Any],
 def to_session(lines: list[Line], run_ends: float) -> Session:
     opening = lines[0]
     film = Film(opening["title"], opening["film_frames"],
-                opening["rate_num"] / opening["rate_den"], opening["key_every"])
+                opening["rate_num"] / opening["rate_den"], opening["key_every"],
+                opening.get("title_id"))
     session = Session(opening["viewer"], film, opening["t"], opening["frame"],
-                      opening["line_loss"], closed=run_ends)
+                      opening["line_loss"], closed=run_ends,
+                      round_trip=opening.get("round_trip_ms", 0) / 1000)
     commands: dict[int, Command] = {}
     saves: dict[int, Save] = {}
     for line in lines[1:]:

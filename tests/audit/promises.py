@@ -11,8 +11,9 @@ def check_budget(record: Record) -> Findings:
         role = usage.node.partition(":")[0]
         buffer = {"access": "synch_buffer_s", "box": "box_buffer_s"}.get(role, "")
         for used, key in ((usage.streams, f"{role}_streams"), (usage.buffer_s, buffer)):
-            if key in record.budgets and used > record.budgets[key] + ROUNDING:
-                what = f"{used} against {key} = {record.budgets[key]}"
+            budget = usage.memory_s or record.budgets.get(key)
+            if budget is not None and used > budget + ROUNDING:
+                what = f"{used} against {key} = {budget}"
                 yield Finding("budget", usage.t, usage.node, what)
 
 

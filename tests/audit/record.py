@@ -98,6 +98,7 @@ class Film:
     frames: int
     fps: float
     key_every: int
+    id: int | None = None
 
 
 @dataclass
@@ -115,6 +116,7 @@ class Session:
     saves: list[Save] = field(default_factory=list)
     closed: float = math.inf
     reason: str = ""
+    round_trip: float = 0
 
     def nodes_between(self, start: float, end: float) -> set[str]:
         earlier = [node for t, node in self.nodes if t <= start]
@@ -164,6 +166,8 @@ class Usage:
     node: str  # or "box:N"
     streams: float
     buffer_s: float
+    titles: list[int] | None = None  # that a server sent any of, if it is known
+    memory_s: float | None = None  # of a box that does not have the usual
 
 
 @dataclass

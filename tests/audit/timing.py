@@ -2,11 +2,10 @@
 
 from collections.abc import Iterator
 
-from .excuses import RECOVERY_S, excused, faults_of, stranded
+from .excuses import RECOVERY_S, SETTLING_S, excused, faults_of, stranded
 from .record import Finding, Findings, Gap, Record, Session, Shown, Stall, Stretch
 
 SILENCE_S = 2
-SETTLING_S = 2
 STALL_WINDOW_S = 10
 INTERRUPTION_S = 10
 
@@ -113,9 +112,15 @@ def scan_drifts(record: Record, session: Session, stretch: Stretch) -> Iterator[
 
 def check_isolation(record: Record) -> Findings:
     for session, stretch in plays(record):
+        # Before a start has a lead, it may wait a little for what its own line has lost.
+        patience = 0.25 + 4 * session.round_trip if session.loss else 0
         for item, due in schedule(session, stretch):
-            if isinstance(item, Shown) or due < clock_start(stretch) + SETTLING_S:
+            if isinstance(item, Shown):
                 continue
+            if isinstance(item, Stall) and due < clock_start(stretch) + SETTLING_S:
+                patience -= item.seconds
+                if patience >= 0:
+                    continue
             if not excused(record, session, due):
                 what = (f"a stall of {item.seconds:.3f} s at frame {item.frame}"
                         if isinstance(item, Stall) else f"a gap of {item.count} at {item.first}")

@@ -43,7 +43,7 @@ TEST_F(Check, PassesAnEveningWithEveryControl) {
   viewer.open(120).play(10).save(300).saved().save(333, true).saved().pause().wait(30).resume();
   viewer.play(4).scan(8).show_scan(24).resume().play(3).scan(-8).show_scan(-24).resume().play(1);
   viewer.command(Kind::kSeek, 9).play(0.2).command(Kind::kSeek, 5000).play(1).effect().play(0.4);
-  viewer.stall(0.5).play(8).note(Moved{1}).save(5100).reboot(300, {333}).play(5);
+  viewer.stall(0.2).play(8).note(Moved{1}).save(5100).reboot(300, {333}).play(5);
   viewer.seek(Story::kFilm.frames - 50).play(2).close(Close::Reason::kEnd).note(BoxUsage{8});
   recording.usage.push_back({1, {Role::kAccess, 0}, 4200, 500});
   EXPECT_TRUE(verdict().passed()) << verdict().to_string();
@@ -124,7 +124,7 @@ TEST_F(Check, ContentCatchesWrongBytes) {
 }
 
 TEST_F(Check, SilenceCatchesAStallOfOverTwoSeconds) {
-  viewer.open(0).play(1).stall(2.1).play(4).close();
+  viewer.open(0, 0, 0.3).play(1).stall(2.1).play(4).close();
   EXPECT_EQ(broken(), "silence");
 }
 
@@ -142,7 +142,7 @@ TEST_F(Check, SilenceCatchesAGapThatIsNamedLate) {
 
 TEST_F(Check, SilenceCatchesAHistoryThatJustStops) {
   viewer.open(0).play(1);
-  EXPECT_EQ(broken(), "silence");
+  EXPECT_EQ(broken(), "silence isolation");
 }
 
 TEST_F(Check, SilenceCatchesAnAdmissionOrAScanWithNoPicture) {
@@ -176,10 +176,46 @@ TEST_F(Check, AStallThatTheBoxKeepsQuietAboutBreaksPaceAndIsolation) {
 }
 
 TEST_F(Check, IsolationCatchesAStallOrAGapOnceTheViewerHasSettled) {
-  viewer.open(0).play(1.6).stall(0.1).play(4).seek(500).play(1).gap(0.8).play(1).close();
-  EXPECT_EQ(broken(), "");
-  Story(recording, 8).open(0).play(2.2).stall(0.1).play(4).gap(0.4).play(1).close();
+  viewer.open(0).play(2.2).stall(0.1).play(4).gap(0.4).play(1).close();
   EXPECT_EQ(verdict().counts[raw(Promise::kIsolation)], 2);
+}
+
+TEST_F(Check, AViewersOwnControlExcusesOnlyWhatItsOwnLineExplains) {
+  viewer.open(0).play(1.6).stall(0.1).play(4).seek(500).play(1).stall(0.2).play(1).close();
+  EXPECT_EQ(broken(), "");
+  Story(recording, 8).open(0).play(4).seek(500).play(1).gap(0.4).play(1).close();
+  Story(recording, 9)
+      .open(0)
+      .play(4)
+      .seek(500)
+      .play(0.4)
+      .stall(0.2)
+      .play(0.4)
+      .stall(0.2)
+      .play(1)
+      .close();
+  Story(recording, 10).open(0, 0, 0).play(4).seek(500).play(1).stall(0.04).play(1).close();
+  EXPECT_EQ(verdict().counts[raw(Promise::kIsolation)], 3);
+}
+
+TEST_F(Check, AServersFailureExcusesOnlyThoseWhoseFilmItWasSending) {
+  viewer.open(0).play(10).stall(1).play(10).close();
+  for (const auto& [server, title, expected] : {std::tuple{2, Story::kTitleId, ""},
+                                                {2, Story::kTitleId + 1, "isolation"},
+                                                {4, Story::kTitleId, ""}}) {
+    recording.faults.clear();
+    fail("server:" + std::to_string(server), 9, 50);
+    recording.usage = {{.t = 8, .node = {Role::kServer, server}, .titles = {{title}}}};
+    EXPECT_EQ(broken(), expected) << server << " sent " << title;
+  }
+}
+
+TEST_F(Check, ABoxHasNoPathOnceItsOwnHubIsOut) {
+  viewer.open(0).play(10).gap(9.6).play(10).close();
+  fail("access:0", 9, 18);
+  EXPECT_EQ(broken(), "isolation resume");
+  facts->cluster.hub_size = 1;
+  EXPECT_EQ(broken(), "");
 }
 
 TEST_F(Check, IsolationExcusesOnlyThoseWhomAFailureConcerns) {
@@ -226,7 +262,7 @@ TEST_F(Check, RefusalCatchesASlowPause) {
 
 TEST_F(Check, RefusalCatchesAPictureThatStopsWhileACommandWaits) {
   viewer.open(0).play(1).command(Kind::kSeek, 500).wait(0.5).effect().play(1).close();
-  EXPECT_EQ(broken(), "refusal");
+  EXPECT_EQ(broken(), "isolation refusal");
 }
 
 TEST_F(Check, ANewcomerMayBeRefusedButARebootedBoxMayNot) {
@@ -251,6 +287,58 @@ TEST_F(Check, RefusalCatchesANewcomerAdmittedToTheFullNodeThatACommandWaitsFor) 
   Story(recording, 9, "film-2").wait(7).open(0).play(1).close();
   recording.usage.push_back({7, {Role::kAccess, 0}, 4000});
   EXPECT_EQ(broken(), "refusal");
+}
+
+TEST_F(Check, RefusalCatchesACommandThatWaitsThoughThereIsRoomAtBothHops) {
+  viewer.open(0).play(1).command(Kind::kSeek, 500).play(4.4).effect().play(1).close();
+  for (const auto& [at_node, server, at_server, expected] : {std::tuple{9.0, 1, 9.0, "refusal"},
+                                                             {1.0, 1, 9.0, ""},
+                                                             {9.0, 1, 1.0, ""},
+                                                             {9.0, 4, 9.0, ""}}) {
+    recording.usage.clear();
+    for (int second = 0; second < 7; ++second) {
+      recording.usage.push_back({.t = 1.0 * second, .node = {Role::kAccess, 0}, .room = at_node});
+      recording.usage.push_back(
+          {.t = 1.0 * second, .node = {Role::kServer, server}, .room = at_server});
+    }
+    EXPECT_EQ(broken(), expected) << at_node << " and " << at_server << " on " << server;
+  }
+}
+
+class Sharing : public Check {
+ protected:
+  // Thirty viewers on one node, so many frames apart.
+  void seat(FrameIndex apart) {
+    recording.viewers.clear();
+    for (int each = 0; each < 30; ++each) {
+      Story(recording, each).open(each * apart).play(80).close();
+    }
+  }
+  std::string broken_by(NodeName node, double streams, int until = 80) {
+    recording.usage.clear();
+    for (int second = 0; second < until; ++second) {
+      recording.usage.push_back({1.0 * second, node, streams});
+    }
+    return broken();
+  }
+};
+
+TEST_F(Sharing, CatchesViewersWhoSitTogetherAndStayApartAtEitherHop) {
+  for (const Role role : {Role::kServer, Role::kAccess}) {
+    seat(1);
+    EXPECT_EQ(broken_by({role, 0}, 2), "");
+    EXPECT_EQ(broken_by({role, 0}, 10), "sharing");
+    EXPECT_EQ(broken_by({role, 0}, 30, 35), "") << "they merged in the end";
+    seat(250);
+    EXPECT_EQ(broken_by({role, 0}, 30), "");
+  }
+}
+
+TEST_F(Sharing, IsNotAskedOfBoxesThatHearNoMulticast) {
+  seat(1);
+  for (auto& [number, lines] : recording.viewers) std::get<Open>(lines[0].event).multicast = false;
+  EXPECT_EQ(broken_by({Role::kAccess, 0}, 30), "");
+  EXPECT_EQ(broken_by({Role::kServer, 0}, 30), "sharing");
 }
 
 TEST_F(Check, DurabilityTakesTheLastAcknowledgedSaveOrALaterOneSent) {

@@ -50,6 +50,7 @@ void examine_viewer(std::span<const Session> sessions, const std::optional<Facts
     check_durability(session, earlier, findings);
     check_resume(session, findings);
     if (facts) check_budget(session, *facts, findings);
+    if (facts) append(evidence.stints, stints_of(session, facts->cluster));
     note_load(session, earlier.empty() || earlier.back().closed != Close::Reason::kReboot,
               evidence);
   }
@@ -57,11 +58,22 @@ void examine_viewer(std::span<const Session> sessions, const std::optional<Facts
 
 }  // namespace
 
+const Reading* Evidence::reading(NodeName node, int second) const {
+  const auto seconds = readings.find(node);
+  if (seconds == readings.end()) return nullptr;
+  const auto found = seconds->second.find(second);
+  return found == seconds->second.end() ? nullptr : &found->second;
+}
+
 void Evidence::merge(const Evidence& other) {
   verdict.merge(other.verdict);
   append(suspicions, other.suspicions);
   append(newcomers, other.newcomers);
   append(faults, other.faults);
+  append(stints, other.stints);
+  for (const auto& [node, seconds] : other.readings) {
+    readings[node].insert(seconds.begin(), seconds.end());
+  }
   nodes.insert(other.nodes.begin(), other.nodes.end());
   nearly_full.insert(other.nearly_full.begin(), other.nearly_full.end());
   viewers += other.viewers;
@@ -80,6 +92,10 @@ Evidence examine(const Recording& recording, const std::optional<Facts>& facts,
   for (const Fault& fault : recording.faults) evidence.nodes.insert(fault.target);
   for (const Usage& usage : recording.usage) {
     evidence.nodes.insert(usage.node);
+    if (usage.node.role == Role::kServer || usage.node.role == Role::kAccess) {
+      evidence.readings[usage.node][static_cast<int>(std::lround(usage.t))] = {
+          usage.streams - usage.repair_streams, usage.room, usage.titles};
+    }
     if (!facts) continue;
     check_budget(usage, *facts, evidence.verdict);
     if (usage.node.role == Role::kAccess &&

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "lab/check/sharing.h"
 #include "lab/check/verdict.h"
 #include "lab/history/facts.h"
 #include "lab/history/reader.h"
@@ -23,6 +25,7 @@ struct Suspicion {
     kIfFailureOutlasts,  // if it covers the moment 5 s after a failure that had a way round
     kIfAfterFailure,
     kIfNewcomerAdmitted,  // to the capacity that was waited for
+    kIfRoomWasFree,
   };
 
   Test test = Test::kUnlessExcused;
@@ -30,6 +33,8 @@ struct Suspicion {
   Seconds until = 0;
   std::string title;
   std::vector<int> nodes;  // that the viewer was on from shortly before, the latest last
+  std::optional<std::uint64_t> title_id;
+  Seconds last_effect = 0;  // before it began, or the admission
 };
 
 struct Admission {
@@ -37,6 +42,13 @@ struct Admission {
   history::ViewerNumber viewer = 0;
   int node = 0;
   std::string title;
+};
+
+// What a node did in one second.
+struct Reading {
+  double film = 0;  // in streams, without parity and repair
+  std::optional<double> room;
+  std::optional<std::vector<std::uint64_t>> titles;
 };
 
 struct Evidence {
@@ -48,7 +60,10 @@ struct Evidence {
   std::set<std::pair<int, int>> nearly_full;  // an access node, and a second
   std::uint64_t viewers = 0;
   std::optional<Seconds> last_frame_at;
+  std::map<NodeName, std::map<int, Reading>> readings;  // by second
+  std::vector<Stint> stints;
 
+  const Reading* reading(NodeName node, int second) const;
   void merge(const Evidence& other);
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 
@@ -12,9 +13,10 @@ namespace kvod::lab {
 // The limits in the promises.
 inline constexpr Seconds kSilenceLimit = 2;
 inline constexpr Seconds kSetbackWindow = 10;
-inline constexpr Seconds kSettling = 2;
+inline constexpr Seconds kSettling = 2;  // a start builds its lead in this time
 inline constexpr Seconds kFailoverLimit = 5;
 inline constexpr Seconds kQueueLimit = 5;
+inline constexpr int kIdleRoomLimit = 3;  // seconds
 inline constexpr double kHopelessLoss = 0.1;
 // What a recorded time may be off by: under one frame of most films.
 inline constexpr Seconds kSlack = 0.025;
@@ -33,11 +35,16 @@ class Findings {
   void suspect(Suspicion::Test test, Promise promise, Seconds from, Seconds until,
                std::optional<FrameIndex> frame, std::string what) {
     if (session_.open.line_loss > kHopelessLoss + 1e-9) return;
-    evidence_.suspicions.push_back({test,
-                                    {promise, from, session_.viewer, frame, std::move(what)},
-                                    until,
-                                    session_.open.title,
-                                    session_.nodes_during(from - kFailoverLimit, until)});
+    const auto next =
+        std::ranges::upper_bound(session_.stretches, from, {}, &history::Stretch::from);
+    evidence_.suspicions.push_back(
+        {test,
+         {promise, from, session_.viewer, frame, std::move(what)},
+         until,
+         session_.open.title,
+         session_.nodes_during(from - kFailoverLimit, until),
+         session_.open.title_id,
+         next == session_.stretches.begin() ? from : std::prev(next)->from});
   }
 
  private:

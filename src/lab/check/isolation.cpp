@@ -1,30 +1,45 @@
-#include <algorithm>
-
 #include "lab/check/checkers.h"
 #include "lab/check/schedule.h"
 
 namespace kvod::lab {
+namespace {
 
-void check_isolation(const history::Session& session, Findings& findings) {
-  for (const history::Stretch& stretch : session.stretches) {
-    const std::vector<Beat> beats = schedule_of(session, stretch);
-    for (const Beat& beat : beats) {
-      const Seconds settled = beats.front().due + kSettling;
-      const auto disturbed = [&](Seconds until, std::string what) {
-        if (until < settled) return;
-        findings.suspect(Suspicion::Test::kUnlessExcused, Promise::kIsolation,
-                         std::max(beat.due, settled), until, beat.frame, std::move(what));
-      };
-      if (beat.kind == Beat::Kind::kGap) {
-        disturbed(beat.due + beat.stalled + session.timeline.time_of(beat.count - 1),
-                  fmt::format("a gap of {} frames in normal play", beat.count));
-      } else if (beat.stalled > 0) {
-        disturbed(beat.due,
-                  fmt::format("a stall of {:.0f} ms in normal play", beat.stalled * 1000));
-      } else if (beat.setback > kSlack && !beat.after_gap) {
-        disturbed(beat.due, fmt::format("the picture was held for {:.0f} ms", beat.setback * 1000));
-      }
+using namespace history;
+
+// A start has no lead yet to hide the repair of what its own line loses. That explains a few round
+// trips of stall, and nothing longer; on a line that loses nothing it explains none.
+Seconds own_lines_due(const Open& open) {
+  constexpr Seconds kToNoticeAndAsk = 0.25;
+  constexpr int kRoundTrips = 4;
+  return open.line_loss > 0 ? kToNoticeAndAsk + kRoundTrips * open.round_trip : 0;
+}
+
+void check_play(const Session& session, const Stretch& stretch, Findings& findings) {
+  const std::vector<Beat> beats = schedule_of(session, stretch);
+  Seconds explained = own_lines_due(session.open);
+  for (const Beat& beat : beats) {
+    const auto disturbed = [&](Seconds until, std::string what) {
+      findings.suspect(Suspicion::Test::kUnlessExcused, Promise::kIsolation, beat.due, until,
+                       beat.frame, std::move(what));
+    };
+    if (beat.kind == Beat::Kind::kGap) {
+      disturbed(beat.due + beat.stalled + session.timeline.time_of(beat.count - 1),
+                fmt::format("a gap of {} frames in normal play", beat.count));
+    } else if (beat.stalled > 0) {
+      explained -= beat.stalled;
+      if (explained >= 0 && beat.due < beats.front().due + kSettling) continue;
+      disturbed(beat.due, fmt::format("a stall of {:.0f} ms in normal play", beat.stalled * 1000));
+    } else if (beat.setback > kSlack && !beat.after_gap) {
+      disturbed(beat.due, fmt::format("the picture was held for {:.0f} ms", beat.setback * 1000));
     }
+  }
+}
+
+}  // namespace
+
+void check_isolation(const Session& session, Findings& findings) {
+  for (const Stretch& stretch : session.stretches) {
+    check_play(session, stretch, findings);
   }
 }
 

@@ -16,6 +16,7 @@ bool contains(const std::vector<int>& numbers, int number) {
 
 // Whether film cannot pass through the node. One that is cut off from its peers or the store works.
 bool stops_film(const Outage& outage) {
+  if (outage.kind == name_of(FaultKind::kFlash)) return false;
   if (!outage.cut_from) return true;
   return outage.target.role == Role::kServer
              ? outage.cut_from == Role::kAccess
@@ -42,6 +43,8 @@ class Judge {
         return outlasted_failure(suspicion);
       case Suspicion::Test::kIfAfterFailure:
         return blame(suspicion, suspicion.violation.t - kSetbackWindow, suspicion.until);
+      case Suspicion::Test::kIfRoomWasFree:
+        return idle_room(suspicion);
       case Suspicion::Test::kIfNewcomerAdmitted:
         break;
     }
@@ -56,18 +59,44 @@ class Judge {
     return found == facts_->holders.end() ? nullptr : &found->second;
   }
 
-  bool concerns(const Outage& outage, const Suspicion& suspicion) const {
-    if (outage.target.role == Role::kAccess) return contains(suspicion.nodes, outage.target.index);
-    const std::vector<int>* holders = holders_of(suspicion.title);
-    return outage.target.role == Role::kServer &&
-           (holders == nullptr || contains(*holders, outage.target.index));
+  bool holds(int server, const std::string& title) const {
+    const std::vector<int>* holders = holders_of(title);
+    return holders == nullptr || contains(*holders, server);
   }
 
-  std::size_t nodes_of(Role role) const {
-    if (facts_) {
-      return role == Role::kServer ? facts_->cluster.servers : facts_->cluster.access_nodes;
+  // Empty if the history does not say.
+  std::optional<bool> was_sending(const Outage& outage, const Suspicion& suspicion) const {
+    std::optional<bool> sending;
+    for (auto second = static_cast<int>(std::floor(outage.from - history::kSendingBefore));
+         second < outage.from + history::kSendingAfter && suspicion.title_id; ++second) {
+      const Reading* reading = evidence_.reading(outage.target, second);
+      if (reading == nullptr || !reading->titles) continue;
+      if (std::ranges::count(*reading->titles, *suspicion.title_id) > 0) return true;
+      sending = false;
     }
-    return std::ranges::count(evidence_.nodes, role, &NodeName::role);
+    return sending;
+  }
+
+  // A holder may also fail between granting a stream to a viewer who is starting and sending it.
+  bool concerns(const Outage& outage, const Suspicion& suspicion) const {
+    if (outage.target.role == Role::kAccess) return contains(suspicion.nodes, outage.target.index);
+    if (outage.target.role != Role::kServer) return false;
+    const bool holder = holds(outage.target.index, suspicion.title);
+    const bool starting = std::abs(suspicion.last_effect - outage.from) < kSettling;
+    return was_sending(outage, suspicion).value_or(holder) || (holder && starting);
+  }
+
+  bool same_hub(int node, int other) const {
+    return !facts_ || facts_->cluster.hub_of(node) == facts_->cluster.hub_of(other);
+  }
+
+  std::size_t size_of_hub(int node) const {
+    if (!facts_) return std::ranges::count(evidence_.nodes, Role::kAccess, &NodeName::role);
+    std::size_t size = 0;
+    for (int other = 0; other < facts_->cluster.access_nodes; ++other) {
+      size += same_hub(node, other) ? 1 : 0;
+    }
+    return size;
   }
 
   bool no_path_at(Seconds t, const Suspicion& suspicion) const {
@@ -75,15 +104,16 @@ class Judge {
     std::set<int> access_nodes;
     for (const Outage& outage : outages_) {
       if (t < outage.from || t >= outage.until || !stops_film(outage)) continue;
-      if (outage.target.role == Role::kAccess) access_nodes.insert(outage.target.index);
-      if (outage.target.role == Role::kServer && concerns(outage, suspicion)) {
-        servers.insert(outage.target.index);
+      const auto [role, index] = outage.target;
+      if (role == Role::kAccess && same_hub(index, suspicion.nodes.back())) {
+        access_nodes.insert(index);
       }
+      if (role == Role::kServer && holds(index, suspicion.title)) servers.insert(index);
     }
     const std::vector<int>* holders = holders_of(suspicion.title);
     const std::size_t copies = holders != nullptr ? holders->size() : Title::kUsualCopies;
     return servers.size() >= copies ||
-           (!access_nodes.empty() && access_nodes.size() >= nodes_of(Role::kAccess));
+           (!access_nodes.empty() && access_nodes.size() >= size_of_hub(suspicion.nodes.back()));
   }
 
   // A path can only be lost when an outage begins. Its return gets the same grace as a failure.
@@ -152,6 +182,40 @@ class Judge {
     return std::nullopt;
   }
 
+  // Whether, as that second ended, the viewer's node and a holder of the film could each have
+  // booked a play, its repair and its start. Nothing is known to be free at a node that is failing.
+  bool had_room(const Suspicion& suspicion, int second) const {
+    constexpr double kStreamsToStart = 3;
+    const auto has_room = [&](NodeName node) {
+      const Reading* reading = evidence_.reading(node, second);
+      return reading != nullptr && reading->room >= kStreamsToStart &&
+             std::ranges::none_of(outages_, [&](const Outage& outage) {
+               return outage.target == node && outage.from <= second + 1 &&
+                      second < outage.until + kFailoverLimit;
+             });
+    };
+    const std::vector<int>* holders = holders_of(suspicion.title);
+    return holders != nullptr &&
+           std::ranges::all_of(suspicion.nodes,
+                               [&](int node) { return has_room({Role::kAccess, node}); }) &&
+           std::ranges::any_of(*holders,
+                               [&](int server) { return has_room({Role::kServer, server}); });
+  }
+
+  std::optional<std::string> idle_room(const Suspicion& suspicion) const {
+    int in_a_row = 0;
+    for (auto second = static_cast<int>(std::ceil(suspicion.violation.t));
+         second + 1 < suspicion.until; ++second) {
+      const bool failing_over = blame(suspicion, second - kFailoverLimit, second + 1).has_value();
+      in_a_row = !failing_over && had_room(suspicion, second) ? in_a_row + 1 : 0;
+      if (in_a_row == kIdleRoomLimit) {
+        return fmt::format(", though its node and a server had room from {} s to {} s",
+                           second + 2 - in_a_row, second + 1);
+      }
+    }
+    return std::nullopt;
+  }
+
   const Evidence& evidence_;
   const std::optional<history::Facts>& facts_;
   std::vector<Outage> outages_;
@@ -185,6 +249,7 @@ Verdict judge(const Evidence& evidence, const std::optional<history::Facts>& fac
       verdict.add(std::move(violation));
     }
   }
+  if (facts && !facts->has_other_viewers) check_sharing(evidence, *facts, verdict);
   verdict.too_light = why_too_light(evidence, facts);
   return verdict;
 }

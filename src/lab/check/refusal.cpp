@@ -27,10 +27,13 @@ void check_request(const Request& request, Findings& findings) {
   } else if (command.kind == Command::Kind::kPause && waited > kSlack) {
     findings.broken(Promise::kRefusal, request.t, command.frame,
                     fmt::format("{} waited {:.3f} s", name(), waited));
-  } else if (waited > kQueueLimit) {
-    findings.suspect(Suspicion::Test::kIfNewcomerAdmitted, Promise::kRefusal, request.t,
-                     request.settled_at, command.frame,
-                     fmt::format("{} waited {:.3f} s", name(), waited));
+  } else if (waited > kIdleRoomLimit) {
+    const auto suspect = [&](Suspicion::Test test) {
+      findings.suspect(test, Promise::kRefusal, request.t, request.settled_at, command.frame,
+                       fmt::format("{} waited {:.3f} s", name(), waited));
+    };
+    suspect(Suspicion::Test::kIfRoomWasFree);
+    if (waited > kQueueLimit) suspect(Suspicion::Test::kIfNewcomerAdmitted);
   }
 }
 

@@ -11,6 +11,7 @@ class Story {
  public:
   using Kind = history::Command::Kind;
   static constexpr Timeline kFilm{100'000};
+  static constexpr std::uint64_t kTitleId = 11;
 
   Story(history::Recording& recording, history::ViewerNumber viewer, std::string title = "film-1")
       : lines_(recording.viewers[viewer]), title_(std::move(title)) {}
@@ -30,7 +31,7 @@ class Story {
 
   Story& open(FrameIndex frame, int node = 0, double line_loss = 0.01) {
     next = frame;
-    return note(history::Open{title_, frame, kFilm, line_loss})
+    return note(history::Open{title_, frame, kFilm, line_loss, 0, true, kTitleId})
         .wait(0.1)
         .note(history::Admitted{frame, {}, node});
   }

@@ -22,10 +22,11 @@ enum class Promise : std::uint8_t {
   kDurability,
   kResume,
   kBudget,
+  kSharing,
 };
-inline constexpr std::array<std::string_view, 9> kPromiseNames = {
-    "order",   "content",    "silence", "pace",  "isolation",
-    "refusal", "durability", "resume",  "budget"};
+inline constexpr std::array<std::string_view, 10> kPromiseNames = {
+    "order",   "content",    "silence", "pace",   "isolation",
+    "refusal", "durability", "resume",  "budget", "sharing"};
 
 struct Violation {
   Promise promise = Promise::kOrder;

@@ -33,6 +33,7 @@ void NodeLink::send(Address to, ByteView datagram) {
 
 void NodeLink::send(Address to, wire::Train train) {
   sent_.count(train.purpose, train.payload_bytes());
+  if (link_.role() == lab::Role::kServer) titles_.insert(raw(train.block->name().title));
   const Time now = io::Loop::now();
   const std::size_t packets = train.packets();
   const std::size_t bytes = train.block->shape().datagram();

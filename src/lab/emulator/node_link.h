@@ -21,6 +21,8 @@ class NodeLink final : public EmulatedPort {
   void be_deaf_to(absl::flat_hash_set<std::uint32_t> ips) { deaf_to_ = std::move(ips); }
   // All the film that the node has sent, whether or not the link carried it.
   std::deque<io::Usage> take_usage() { return sent_.take(); }
+  // The ids of the titles that a server has sent any of since the last call.
+  absl::flat_hash_set<std::uint64_t> take_titles() { return std::exchange(titles_, {}); }
 
  private:
   wire::Arrivals arrive(const Offer& offer) override;
@@ -30,6 +32,7 @@ class NodeLink final : public EmulatedPort {
   absl::flat_hash_map<Address, lab::Role> nodes_;
   absl::flat_hash_set<std::uint32_t> deaf_to_;
   io::UsageMeter sent_;
+  absl::flat_hash_set<std::uint64_t> titles_;
 };
 
 }  // namespace kvod::emulator

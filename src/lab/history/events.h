@@ -23,6 +23,9 @@ struct Open {
   std::optional<FrameIndex> frame;  // absent: resume from the store
   std::optional<Timeline> timeline;
   double line_loss = 0;
+  Seconds round_trip = 0;  // at most, from the box to a server and back
+  bool multicast = true;   // whether its line carries any
+  std::optional<std::uint64_t> title_id;
 };
 
 struct Admitted {
@@ -135,6 +138,10 @@ struct Usage {
   std::optional<double> joins;     // of servers' groups, by an access node
   double flash_read_streams = 0;
   Seconds flash_written = 0;
+  // The streams that a control could still book as the second ended; at a server, at least so many.
+  std::optional<double> room;
+  // The ids of the titles that a server sent any of. They are kept only around a server's fault.
+  std::optional<std::vector<std::uint64_t>> titles;
 };
 
 }  // namespace kvod::lab::history

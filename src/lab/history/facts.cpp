@@ -10,8 +10,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterSpec, servers, access_nod
 
 namespace kvod::lab::history {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Facts, scenario, mode, seed, duration, measure_from,
-                                   bitrate_kbps, seats, cluster, holders)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Facts, scenario, mode, seed, duration, measure_from,
+                                                bitrate_kbps, seats, cluster, holders,
+                                                has_other_viewers)
 
 Facts facts_of(const Scenario& scenario, std::string mode, const Directory& directory) {
   Facts facts{.scenario = scenario.name,

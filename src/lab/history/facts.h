@@ -22,6 +22,7 @@ struct Facts {
   std::uint64_t seats = 0;  // those whose first viewer is sure to arrive before the end
   ClusterSpec cluster;
   std::map<std::string, std::vector<int>> holders;  // by title: N of each "server:N" that has it
+  bool has_other_viewers = false;  // the cluster may be serving some who are not in the history
 };
 
 // "server:N" is the N-th of the directory's servers.

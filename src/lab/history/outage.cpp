@@ -5,6 +5,13 @@
 
 namespace kvod::lab::history {
 
+bool is_near_a_servers_fault(Seconds second, std::span<const FaultSpec> faults) {
+  return std::ranges::any_of(faults, [second](const FaultSpec& fault) {
+    return fault.role == Role::kServer && second + 1 > fault.at - kSendingBefore &&
+           second < fault.at + kSendingAfter;
+  });
+}
+
 std::vector<Outage> outages_of(std::vector<Fault> lines) {
   constexpr Seconds kUnhealed = std::numeric_limits<Seconds>::infinity();
   std::ranges::stable_sort(lines, {}, &Fault::t);

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "lab/history/events.h"
+#include "lab/scenario/scenario.h"
 
 namespace kvod::lab::history {
 
@@ -14,6 +16,12 @@ struct Outage {
   NodeName target;
   std::optional<Role> cut_from;
 };
+
+// A server is taken to have been sending a title when it failed if it sent any so near to then.
+inline constexpr Seconds kSendingBefore = 3;
+inline constexpr Seconds kSendingAfter = 5;
+// Whether the checker may ask what servers sent in that second.
+bool is_near_a_servers_fault(Seconds second, std::span<const FaultSpec> faults);
 
 std::vector<Outage> outages_of(std::vector<Fault> lines);  // in order of their start
 

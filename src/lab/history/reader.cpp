@@ -93,6 +93,9 @@ class Fields {
 Open read_open(const Fields& line) {
   Open open{line.text("title"), line.frame_or_null()};
   open.line_loss = line.find<double>("line_loss").value_or(0);
+  open.round_trip = line.find<double>("round_trip_ms").value_or(0) / 1000;
+  open.multicast = line.find<bool>("multicast").value_or(true);
+  open.title_id = line.find<std::uint64_t>("title_id");
   const auto small = [&](std::string_view key) {
     return static_cast<std::int32_t>(line.within<std::int64_t>(key, 1, 1 << 20));
   };
@@ -150,7 +153,10 @@ Usage read_usage(Seconds t, const Fields& line) {
           .groups = line.find<double>("groups"),
           .joins = line.find<double>("joins"),
           .flash_read_streams = line.find<double>("flash_read_streams").value_or(0),
-          .flash_written = line.find<double>("flash_written_s").value_or(0)};
+          .flash_written = line.find<double>("flash_written_s").value_or(0),
+          .room = line.find<double>("room"),
+          .titles = line.has("titles") ? std::optional(line.list<std::uint64_t>("titles"))
+                                       : std::nullopt};
 }
 
 void add_line(const Fields& line, Recording& recording) {

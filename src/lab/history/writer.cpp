@@ -27,6 +27,9 @@ class Fields {
   void operator()(const Open& open) {
     add(R"("open","title":{},"frame":{},"line_loss":{:.6g})", quote(open.title),
         or_null(open.frame), open.line_loss);
+    add(R"(,"round_trip_ms":{:.6g})", open.round_trip * 1000);
+    if (!open.multicast) add(R"(,"multicast":false)");
+    if (open.title_id) add(R"(,"title_id":{})", *open.title_id);
     if (const std::optional<Timeline>& film = open.timeline) {
       add(R"(,"film_frames":{},"key_every":{},"rate_num":{},"rate_den":{})", film->frames,
           film->frames_per_block, film->rate_num, film->rate_den);
@@ -115,6 +118,8 @@ void Writer::write(const Usage& usage) {
   if (usage.feedback) fields.add(R"(,"feedback":{})", *usage.feedback);
   if (usage.cpu_cores) fields.add(R"(,"cpu_cores":{:.4f})", *usage.cpu_cores);
   if (usage.reserved) fields.add(R"(,"reserved":{:.4f})", *usage.reserved);
+  if (usage.room) fields.add(R"(,"room":{:.2f})", *usage.room);
+  if (usage.titles) fields.add(R"(,"titles":[{}])", fmt::join(*usage.titles, ","));
   if (usage.groups) fields.add(R"(,"groups":{})", *usage.groups);
   if (usage.joins) fields.add(R"(,"joins":{})", *usage.joins);
   if (usage.flash_read_streams + usage.flash_written > 0) {

@@ -114,7 +114,9 @@ bool play_crowd(const std::filesystem::path& scenario_file, std::vector<std::str
   scenario.cluster.synch_buffer = budgets.synch_buffer_s;
   scenario.cluster.box_buffer = budgets.box_buffer_s;
 
-  history::begin_run(out, facts_of_run(scenario, cluster, films));
+  history::Facts facts = facts_of_run(scenario, cluster, films);
+  facts.has_other_viewers = true;
+  history::begin_run(out, facts);
   Surveyor surveyor(cluster, out);
   const auto each_second = [&](Seconds t, const HostProgress& progress) {
     surveyor.ask(t - 1);

@@ -125,6 +125,7 @@ class TestBench final : public daemon::Harness {
                     {"cpu_s", since_last("/cpu_s", 0.0)},
                     {"merge_s", std::exchange(merge_times_, {})},
                     {"joins", link_.take_joins()},
+                    {"titles", link_.take_titles()},
                     {"levels", levels_in(status)},
                     {"buffer_s", std::exchange(most_buffered_, status.value("buffered", 0.0))}};
     usage_file_ << line.dump() << '\n' << std::flush;

@@ -1,6 +1,7 @@
 #include "lab/hosts/usage_feed.h"
 
 #include "lab/history/json_file.h"
+#include "lab/history/outage.h"
 
 namespace kvod::lab {
 
@@ -9,6 +10,7 @@ UsageFeed::UsageFeed(NodeName node, std::filesystem::path file, const Scenario& 
     : node_(node),
       tail_(std::move(file)),
       stream_bytes_(scenario.stream_bytes_per_s()),
+      faults_(scenario.faults),
       duration_(scenario.duration),
       start_unix_s_(start_unix_s) {}
 
@@ -26,6 +28,9 @@ std::vector<history::Usage> UsageFeed::take() {
                          .merges_failed = line.value("merges_failed", std::uint64_t{0}),
                          .merge_times = line.value("merge_s", std::vector<Seconds>())};
     usage.joins = line.value("joins", 0.0);
+    if (node_.role == Role::kServer && history::is_near_a_servers_fault(t, faults_)) {
+      line.at("titles").get_to(usage.titles);
+    }
     note_levels(usage, line.at("levels"));
     count_streams(usage, line.at("payload_bytes"), stream_bytes_);
     seconds.push_back(std::move(usage));
@@ -37,12 +42,16 @@ nlohmann::json levels_in(const nlohmann::json& status) {
   const auto at = [&](const char* where) {
     return status.value(nlohmann::json::json_pointer(where), nlohmann::json());
   };
-  return {{"reserved", at("/load/reserved")}, {"groups", at("/shared_streams")}};
+  return {
+      {"reserved", at("/load/reserved")},
+      {"groups", at("/shared_streams")},
+      {"room", at(status.contains("load") ? "/load/for_newcomers" : "/policy/free_for_controls")}};
 }
 
 void note_levels(history::Usage& usage, const nlohmann::json& levels) {
   levels.at("reserved").get_to(usage.reserved);
   levels.at("groups").get_to(usage.groups);
+  levels.at("room").get_to(usage.room);
 }
 
 void count_streams(history::Usage& usage, const nlohmann::json& payload_bytes,

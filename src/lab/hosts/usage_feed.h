@@ -21,6 +21,7 @@ class UsageFeed {
   NodeName node_;
   JsonTail tail_;
   double stream_bytes_;
+  std::vector<FaultSpec> faults_;
   Seconds duration_;
   std::int64_t start_unix_s_;
 };

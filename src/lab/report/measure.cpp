@@ -108,6 +108,10 @@ void measure(const Session& session, Tally& tally) {
   measure_nodes(session, tally);
   for (const Stretch& stretch : session.stretches) {
     measure_picture(stretch, tally);
+    if (stretch.mode == Stretch::Mode::kInterrupted) {
+      tally.interrupted += std::max(0.0, std::min(stretch.until, tally.measure_until) -
+                                             std::max(stretch.from, tally.measure_from));
+    }
     if (stretch.mode == Stretch::Mode::kScan) measure_scan(session, stretch, tally);
   }
 }

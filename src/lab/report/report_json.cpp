@@ -96,6 +96,7 @@ void add_playback(const Report& report, Json& json) {
   json["gap_frames"] = from_boxes(tally.gap_frames);
   json["stalls"] = from_boxes(tally.stall_ms.count);
   json["stall_ms_max"] = from_boxes(rounded(tally.stall_ms.max));
+  json["interrupted_s"] = from_boxes(rounded(tally.interrupted));
   json["line_overruns"] = from_boxes(tally.line_overruns);
   json["save_ms"] = from_boxes(quantiles(tally.save_ms));
 }

@@ -44,7 +44,12 @@ class Assessing : public testing::Test {
     steady.note(BoxUsage{.joins = {1, 70, 171, 172, 173}});
 
     Story restless(viewers, 2);
-    restless.wait(95).note(Open{"film-1", 0}).note(Refused{"full"}).wait(4.9).open(0).play(10);
+    restless.wait(95)
+        .note(Open{"film-1", 0})
+        .note(Refused{"full"})
+        .wait(4.9)
+        .open(0, 0, 0.3)
+        .play(10);
     restless.command(Story::Kind::kSeek, 600).play(0.2).effect().play(1).stall(0.3).play(2.84);
     restless.save(1).play(0.04).saved().scan(8).show_scan(24).move_by(24).wait(0.1).show_scan(24);
     restless.resume().play(1).gap(0.4).play(1);

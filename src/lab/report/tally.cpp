@@ -52,6 +52,7 @@ void Tally::merge(const Tally& other) {
   }
   for (const auto& [node, joins] : other.plant_joins) plant_joins[node] += joins;
   plant_groups_peak = std::max(plant_groups_peak, other.plant_groups_peak);
+  interrupted += other.interrupted;
   flash_written += other.flash_written;
   if (other.scan_fps_min) add_scan(*other.scan_fps_min);
   synch_buffer_peak = std::max(synch_buffer_peak, other.synch_buffer_peak);

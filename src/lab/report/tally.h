@@ -26,6 +26,7 @@ struct Tally {
   std::uint64_t frames_presented = 0;
   std::uint64_t gap_frames = 0;
   Distribution stall_ms;
+  Seconds interrupted = 0;          // summed over viewers
   std::uint64_t line_overruns = 0;  // over the whole run
   std::uint64_t moves = 0;
   std::map<int, std::uint64_t> plant_joins;  // by boxes, of each access node's groups

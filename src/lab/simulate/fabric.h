@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "lab/line/link.h"
@@ -98,6 +99,14 @@ class NodePort final : public Port {
       : Port(fabric, host, address, spec.role), link_(spec, random) {}
 
   line::Link& link() { return link_; }
+  // The ids of the titles that it has sent any of since the last call.
+  std::set<std::uint64_t> take_titles() { return std::exchange(titles_, {}); }
+
+  using Port::send;
+  void send(Address to, wire::Train train) override {
+    if (link_.role() == Role::kServer) titles_.insert(raw(train.block->name().title));
+    Port::send(to, std::move(train));
+  }
 
  private:
   Departures depart(const line::Batch& batch, std::optional<Role> to) override {
@@ -109,6 +118,7 @@ class NodePort final : public Port {
   const line::Impairment& impairment() const override { return link_.core(); }
 
   line::Link link_;
+  std::set<std::uint64_t> titles_;
 };
 
 class BoxPort final : public Port {

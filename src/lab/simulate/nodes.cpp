@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "lab/history/outage.h"
+
 namespace kvod::lab::simulate {
 namespace {
 
@@ -175,6 +177,7 @@ void Node::kill() {
   if (kills_++ > 0) return;
   collect();
   usage_.reserved.reset();
+  usage_.room.reset();
   totals_.clear();
   host_.stop();
   halt();
@@ -185,7 +188,7 @@ void Node::restart() {
   if (--kills_ == 0) boot(random_.next(), world_.scheduler.now() > Time{});
 }
 
-history::Usage Node::take_usage() {
+history::Usage Node::take_usage(Seconds second) {
   if (kills_ == 0) collect();
   history::Usage usage = std::exchange(usage_, {.node = name_, .feedback = 0});
   for (const auto& [purpose, bytes] : port_.take_traffic()) {
@@ -194,6 +197,12 @@ history::Usage Node::take_usage() {
     if (purpose == wire::Purpose::kInteraction) usage.interaction_streams += streams;
     if (purpose >= wire::Purpose::kParity) usage.repair_streams += streams;
   }
+  const std::set<std::uint64_t> titles = port_.take_titles();
+  if (name_.role == Role::kServer &&
+      history::is_near_a_servers_fault(second, world_.scenario.faults)) {
+    usage.titles.emplace(titles.begin(), titles.end());
+  }
+  usage.t = second;
   last_streams_ = usage.streams;
   return usage;
 }

@@ -44,8 +44,8 @@ class Node {
   virtual Disk* disk() { return nullptr; }
   virtual void reach_store(bool /*reachable*/) {}
 
-  // What it has done since the last call.
-  history::Usage take_usage();
+  // What it has done in that second, which is the time since the last call.
+  history::Usage take_usage(Seconds second);
   double last_streams() const { return last_streams_; }
 
   Host& host() { return host_; }

@@ -70,9 +70,7 @@ class Simulation {
   void record_usage(Seconds second) {
     for (const Role role : {Role::kServer, Role::kAccess}) {
       for (const auto& node : nodes_.of(role)) {
-        history::Usage usage = node->take_usage();
-        usage.t = second;
-        history_.write(usage);
+        history_.write(node->take_usage(second));
       }
     }
   }

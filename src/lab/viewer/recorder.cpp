@@ -29,17 +29,28 @@ history::Command::Kind kind_of(const box::Command& command) {
   return kPlay;
 }
 
+double loss_of(const line::Impairment& line) {
+  return 1 - (1 - line.loss) * (1 - line.shared_loss);
+}
+Seconds round_trip_of(const line::Impairment& line) {
+  return 2 * (line.delay_ms + line.jitter_ms) / 1000;
+}
+
 }  // namespace
 
-Recorder::Recorder(Stage& stage, const Visit& visit)
+Recorder::Recorder(Stage& stage, const Visit& visit, const line::Impairment& plant)
     : stage_(stage),
       viewer_(visit.viewer),
       title_(stage.audience.catalog()[visit.title]),
+      plant_(plant),
       generated_(stage.films.find(title_.id) != nullptr) {}
 
-void Recorder::open(Time now, std::optional<FrameIndex> frame, double line_loss) {
+void Recorder::open(Time now, std::optional<FrameIndex> frame) {
+  const line::Impairment& core = stage_.audience.scenario().network.core;
   open_ = true;
-  note(now, history::Open{title_.name, frame, title_.timeline, line_loss});
+  note(now, history::Open{
+                title_.name, frame, title_.timeline, std::max(loss_of(plant_), loss_of(core)),
+                round_trip_of(plant_) + round_trip_of(core), plant_.multicast, raw(title_.id)});
 }
 
 void Recorder::note(Time now, const history::Event& event) {

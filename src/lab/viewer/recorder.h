@@ -17,9 +17,9 @@ class Recorder final : public box::Observer {
   // What the script needs to hear of.
   enum class News : std::uint8_t { kNone, kAdmitted, kRefused, kEnded };
 
-  Recorder(Stage& stage, const Visit& visit);
+  Recorder(Stage& stage, const Visit& visit, const line::Impairment& plant);
 
-  void open(Time now, std::optional<FrameIndex> frame, double line_loss);
+  void open(Time now, std::optional<FrameIndex> frame);
   void note(Time now, const history::Event& event);
   // The power is cut, or the run is over: the box may only own up to what it has already shown.
   void cut_short(history::Close::Reason reason) { cut_short_ = reason; }
@@ -54,6 +54,7 @@ class Recorder final : public box::Observer {
   Stage& stage_;
   history::ViewerNumber viewer_;
   const Title& title_;
+  const line::Impairment& plant_;
   bool generated_;
   bool open_ = false;
   bool watching_ = false;

@@ -42,9 +42,10 @@ class Plug final : public wire::Network {
 
 // One box from power-on to power-off, with the instruments that watch it.
 struct Rig {
-  Rig(Stage& stage, const Visit& visit, box::Options options, wire::Network& network)
+  Rig(Stage& stage, const Visit& visit, const line::Impairment& plant, box::Options options,
+      wire::Network& network)
       : viewer(visit.viewer),
-        recorder(stage, visit),
+        recorder(stage, visit, plant),
         plug(network),
         box(std::move(options), plug, recorder) {}
 
@@ -54,10 +55,6 @@ struct Rig {
   history::BoxUsage usage;
   box::Box box;
 };
-
-double loss_of(const line::Impairment& line) {
-  return 1 - (1 - line.loss) * (1 - line.shared_loss);
-}
 
 }  // namespace
 
@@ -153,9 +150,8 @@ class Viewer::State {
   }
 
   void open(Time now, std::optional<FrameIndex> frame) {
-    if (!rig_) rig_.emplace(stage_, seat_.visit(), next_box_options(), network_);
-    const double core_loss = loss_of(stage_.audience.scenario().network.core);
-    rig_->recorder.open(now, frame, std::max(loss_of(spec_.plant), core_loss));
+    if (!rig_) rig_.emplace(stage_, seat_.visit(), spec_.plant, next_box_options(), network_);
+    rig_->recorder.open(now, frame);
     rig_->box.open(now, title().name, frame);
   }
 

@@ -28,7 +28,7 @@ class Recording : public testing::Test {
     return firsts;
   }
 
-  void SetUp() override { recorder.open(Time(), 0, 0); }
+  void SetUp() override { recorder.open(Time(), 0); }
 
   os::testing::TemporaryFolder scratch;
   std::filesystem::path dir = scratch / ".";
@@ -38,7 +38,7 @@ class Recording : public testing::Test {
   Audience audience{scenario, films.titles()};
   history::Writer writer{dir, "boxes"};
   Stage stage{audience, films, writer};
-  Recorder recorder{stage, Visit{}};
+  Recorder recorder{stage, Visit{}, scenario.network.plant};
 };
 
 TEST_F(Recording, JoinsBlocksIntoRunsOfAtMostTenSeconds) {
