@@ -28,7 +28,8 @@ refuses only when the film is short of its declared length *and* FFmpeg complain
 pictures after play through the cluster. Several came 25 ms early. FFmpeg's frame-rate filter moves
 pictures to multiples of the frame time counted from the earliest *stream*, and leaves the sound where
 it was. That is half a frame at worst, which for a film of two frames a second measured 198 ms. Ingest
-now delays the whole input until the first picture lies on a multiple.
+then delayed the whole input until the first picture lay on a multiple. It has since come to
+[keep the clock itself](reading-a-film-before-believing-it.md), counted from the first picture.
 
 The same test also showed a beep 55 ms early. That one was the detector's fault: it took the AAC
 pre-echo, which the source file has too, for the beep. Its threshold went from 1.8 to 2.4 times the tone

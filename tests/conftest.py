@@ -3,6 +3,7 @@ import os
 import pytest
 
 from harness import Cluster
+from known_films import Bench
 
 
 @pytest.fixture(scope="module")
@@ -10,6 +11,11 @@ def cluster(tmp_path_factory):
     """A running cluster with no films, shared by the tests of one file."""
     with Cluster(tmp_path_factory.mktemp("cluster")) as running:
         yield running
+
+
+@pytest.fixture
+def bench(cluster, tmp_path):
+    return Bench(tmp_path, cluster)
 
 
 @pytest.fixture(scope="session", autouse=True)

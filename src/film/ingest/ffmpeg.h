@@ -9,7 +9,8 @@
 
 namespace kvod::ingest {
 
-// A running `ffmpeg` that writes to a pipe. It ends when this object or this process does.
+// A running `ffmpeg` that writes to a pipe, with which tests make and read films. It ends when this
+// object or this process does.
 class Ffmpeg {
  public:
   explicit Ffmpeg(std::vector<std::string> arguments);

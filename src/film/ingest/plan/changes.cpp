@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "film/ingest/plan/clock.h"
+
 namespace kvod::ingest {
 namespace {
 
@@ -42,11 +44,16 @@ void list_motion(const Film& film, FrameIndex frames, Changes& changes) {
 
 void list_sound(const Film& film, const Track& track, const Recipe::Sound& to, Changes& changes) {
   constexpr Seconds kWorthNaming = 1;
+  constexpr Seconds kOutOfStep = 0.03;
   Seconds heard = 0;
   for (const Stream* stream : track) {
     heard += total_duration(stream->stamps);
     if (to.copied) continue;
     changes.push_back(fmt::format("encoded {} as AAC at {} kbit/s", stream->name, to.kbps));
+    if (const double drift = drift_of(stream->stamps); std::abs(drift) * film.length > kOutOfStep) {
+      changes.push_back(
+          fmt::format("stretched {} by {:+.3f}%, to keep it in step", stream->name, 100 * drift));
+    }
     for (const auto& [channels, time] : stream->sound.channels) {
       if (channels == to.channels) continue;
       changes.push_back(

@@ -1,6 +1,7 @@
 #include "film/ingest/plan/clock.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 namespace kvod::ingest {
@@ -8,6 +9,7 @@ namespace {
 
 constexpr std::size_t kLongestStray = 64;  // frames; one stamp may time many frames of sound
 constexpr Seconds kLongestStrayEnd = 0.5;
+constexpr Seconds kRounding = 0.002;  // Matroska counts milliseconds
 constexpr Seconds kJitter = 0.1;
 constexpr Seconds kSoundJitter = 0.02;
 constexpr Seconds kLongestDropout = 10;  // a longer gap in every track is a new clock
@@ -32,7 +34,7 @@ void fill_missing(Stamps& stamps) {
 int mend_excursion(Stamps& stamps, std::size_t first) {
   const Seconds jump = std::abs(jump_before(stamps, first));
   const Stamp& before = stamps[first - 1];
-  if (jump < before.duration / 2) return 0;
+  if (jump < std::max(before.duration / 2, kRounding)) return 0;
   Seconds expected = before.duration;
   bool ran_backward = stamps[first].time <= before.time;
   for (std::size_t at = first + 1; at < std::min(stamps.size(), first + kLongestStray); ++at) {
@@ -203,6 +205,20 @@ int mend_strays(Stamps& stamps, bool broadcast) {
   int mended = 0;
   for (std::size_t at = 1; at < stamps.size(); ++at) mended += mend_excursion(stamps, at);
   return mended + (broadcast ? mend_ends(stamps) : 0);
+}
+
+double drift_of(const Stamps& sound) {
+  constexpr std::size_t kStretches = 15;
+  const std::size_t step = (sound.size() - 1) / kStretches;
+  if (step == 0) return 0;
+  std::array<double, kStretches> drifts{};
+  for (std::size_t first = 0; double& drift : drifts) {
+    const Seconds samples = total_duration(std::span(sound).subspan(first, step));
+    drift = (sound[first + step].time - sound[first].time) / samples - 1;
+    first += step;
+  }
+  std::ranges::sort(drifts);
+  return drifts[kStretches / 2];
 }
 
 // A multiplexer lets no stream run for much over a second while another waits.

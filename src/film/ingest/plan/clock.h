@@ -12,6 +12,9 @@ namespace kvod::ingest {
 // it. Returns how many were out of line.
 int mend_strays(Stamps& stamps, bool broadcast);
 
+// By what share the timestamps of sound steadily gain or lose on its samples. Steps do not count.
+double drift_of(const Stamps& sound);
+
 // Whether two streams are sent side by side, rather than one in place of the other.
 bool are_concurrent(const Stamps& a, const Stamps& b);
 

@@ -38,15 +38,7 @@ std::vector<Stamps*> stamps_of(const Track& streams) {
   return stamps;
 }
 
-// Field pairs have two packets for a frame, so packets that give no frame prove nothing alone.
 void require_usable(const Film& film, const Survey& survey) {
-  for (const Stream* stream : film.tracks.picture) {
-    if (stream->pictures.needs_dolby_vision) {
-      throw Error(
-          "it is Dolby Vision with no ordinary picture underneath, as in profile 5: "
-          "use an HDR10 or SDR master");
-    }
-  }
   const Stream& picture = *film.tracks.picture[0];
   if (2 * picture.errors > picture.packets) {
     throw Error("most of the pictures in {} are damaged", picture.name);
@@ -75,6 +67,14 @@ void note_tracks(Film& film, const Survey& survey) {
       note(film, "dropped {}: {}", stream.name, why_dropped(stream, *kept[0]));
     } else if (stream.errors > 0) {
       note(film, "hid damage in {} frames of {}", stream.errors, stream.name);
+    }
+  }
+  for (const Stream* stream : film.tracks.picture) {
+    // An interlaced frame may come as two packets.
+    const std::int64_t unshown = stream->packets - std::ssize(stream->stamps);
+    if (unshown > 0 && !stream->pictures.has_fields) {
+      note(film, "dropped {} pictures of {} that are hidden or cannot be decoded", unshown,
+           stream->name);
     }
   }
   if (survey.has_chapters) note(film, "dropped the chapters");

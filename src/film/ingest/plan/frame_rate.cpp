@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kWindow = 12;      // frames: whole cycles of pulldown
 constexpr double kMostUnevenness = 1.6;  // pulldown shows a frame for two fields or three
+constexpr double kLeastMovingFps = 20;
 constexpr int kLargestTerm = 240'000;
 
 // The pictures that come at about one rate.
@@ -19,7 +20,8 @@ struct Pace {
   double fps() const { return pictures / time; }
 };
 
-// Where frames are missing or held, the usual short step shows the rate that they were shot at.
+// Where frames are missing or held, the header's rate is believed if it has room for the usual
+// short step, and otherwise that step shows the rate.
 Pace pace_of(const Stream& stream, std::size_t first, std::size_t last) {
   std::vector<Seconds> steps;
   std::size_t interlaced = 0;
@@ -32,9 +34,12 @@ Pace pace_of(const Stream& stream, std::size_t first, std::size_t last) {
   std::ranges::sort(steps);
   const auto frames = static_cast<double>(last - first);
   const bool even = steps.size() == last - first && steps.back() < kMostUnevenness * steps.front();
-  return {2 * interlaced > last - first ? 2 * frames : frames,
-          even ? stream.stamps[last].time - stream.stamps[first].time
-               : frames * steps[steps.size() / 4]};
+  const double pictures = 2 * interlaced > last - first ? 2 * frames : frames;
+  if (even) return {pictures, stream.stamps[last].time - stream.stamps[first].time};
+  const Seconds step = steps[steps.size() / 4];
+  const Seconds declared = 1 / av_q2d(stream.pictures.declared_rate);
+  const bool believed = declared >= 1 / kMostFps && declared < 1.1 * step;
+  return {pictures, frames * (believed ? declared : step)};
 }
 
 std::vector<Pace> paces_of(const Track& picture) {
@@ -78,9 +83,11 @@ AVRational natural_rate(const Track& picture) {
 
   // Slower pictures lose little by being shown twice, but faster ones would lose half their motion.
   const Pace commonest = std::ranges::max(paces, {}, &Pace::pictures);
+  // Among slides or a still screen, even a little motion is worth its rate.
+  const double least_pictures = commonest.pictures / (commonest.fps() < kLeastMovingFps ? 50 : 5);
   Pace chosen = commonest;
   for (const Pace& pace : paces) {
-    if (pace.fps() > 1.9 * chosen.fps() && 5 * pace.pictures > commonest.pictures) chosen = pace;
+    if (pace.fps() > 1.9 * chosen.fps() && pace.pictures > least_pictures) chosen = pace;
   }
   return nearest_known(chosen, declared);
 }

@@ -14,11 +14,6 @@ constexpr const char* kContainers =
 constexpr int kMostErrorsInARow = 100;  // a demuxer that fails so often is not moving on
 constexpr int kDecoderThreads = 6;
 
-std::string url_of(const Part& part) {
-  if (part.begin == 0 && part.end == 0) return part.path;
-  return fmt::format("subfile,,start,{},end,{},,:{}", part.begin, part.end, part.path.string());
-}
-
 }  // namespace
 
 Input::Input(const Part& part) {
@@ -27,7 +22,12 @@ Input::Input(const Part& part) {
   av::Options options{{"format_whitelist", kContainers},
                       {"protocol_whitelist", "file,subfile"},
                       {"scan_all_pmts", "1"}};
-  const int result = avformat_open_input(&format, url_of(part).c_str(), nullptr, options.get());
+  const bool whole = part.begin == 0 && part.end == 0;
+  const std::string url = whole ? part.path.string()
+                                : fmt::format("subfile,,start,{},end,{},,:{}", part.begin, part.end,
+                                              part.path.string());
+  const int result = avformat_open_input(
+      &format, url.c_str(), whole ? nullptr : av_find_input_format("mpegts"), options.get());
   if (result == AVERROR_INVALIDDATA || result == AVERROR_EOF || result == AVERROR(EINVAL)) {
     throw Error("it is not a film in a known container, or is cut short before its index");
   }
@@ -76,8 +76,8 @@ PictureTags Input::tags_of(int index) const {
   const AVStream& track = stream(index);
   tags.width = track.codecpar->width;
   tags.height = track.codecpar->height;
-  if (track.sample_aspect_ratio.num > 0 && track.sample_aspect_ratio.den > 0) {
-    tags.pixel_aspect = av_q2d(track.sample_aspect_ratio);
+  for (const AVRational aspect : {track.codecpar->sample_aspect_ratio, track.sample_aspect_ratio}) {
+    if (aspect.num > 0 && aspect.den > 0) tags.pixel_aspect = av_q2d(aspect);
   }
   return tags;
 }

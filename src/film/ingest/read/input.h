@@ -14,7 +14,7 @@ inline Seconds seconds(std::int64_t count, AVRational unit) {
   return static_cast<Seconds>(count) * av_q2d(unit);
 }
 
-// A run of a file's bytes that FFmpeg is to read as if it were a file.
+// A whole file, or a run of the bytes of MPEG-TS that FFmpeg is to read as if it were one.
 struct Part {
   std::filesystem::path path;  // absolute
   std::int64_t begin = 0;
@@ -37,6 +37,7 @@ class Input {
   AVStream& stream(int index) const { return *format_->streams[index]; }
   PictureTags tags_of(int stream) const;
   AVRational declared_rate(int stream) const;
+  bool is(std::string_view container) const { return container == format_->iformat->name; }
   // MPEG's streams, in which the clock may jump and tracks may come and go.
   bool is_broadcast() const { return (format_->iformat->flags & AVFMT_TS_DISCONT) != 0; }
   // Whether FFmpeg has found fault with the container.

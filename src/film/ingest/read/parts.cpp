@@ -55,7 +55,7 @@ bool changes_a_codec(ByteView map, std::map<int, int>& types) {
 std::vector<Part> split_where_codecs_change(const std::filesystem::path& file) {
   constexpr std::size_t kMostParts = 1000;
   std::vector<Part> parts{{file}};
-  if (std::string_view(Input(parts[0]).format().iformat->name) != "mpegts") return parts;
+  if (!Input(parts[0]).is("mpegts")) return parts;
 
   std::ifstream in(file, std::ios::binary);
   std::array<std::uint8_t, kPacketBytes> packet{kSyncByte};

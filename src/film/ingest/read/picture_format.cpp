@@ -47,10 +47,7 @@ PictureFormat PictureFormat::of(const AVFrame& frame, const PictureTags& contain
     format.matrix = AVCOL_SPC_RGB;
     format.full_range = true;
   } else if (format.matrix == AVCOL_SPC_UNSPECIFIED) {
-    // JPEG has one matrix at every size.
-    const bool jpeg = frame.chroma_location == AVCHROMA_LOC_CENTER && format.full_range;
     format.matrix = format.primaries == AVCOL_PRI_BT2020 ? AVCOL_SPC_BT2020_NCL
-                    : jpeg                               ? AVCOL_SPC_SMPTE170M
                                                          : usual_matrix(frame.width, frame.height);
   } else if (format.matrix == AVCOL_SPC_BT470BG) {
     format.matrix = AVCOL_SPC_SMPTE170M;  // two names for BT.601

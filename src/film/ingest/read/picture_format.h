@@ -9,6 +9,8 @@ namespace kvod::ingest {
 
 namespace av = media::av;
 
+enum class Scan : std::uint8_t { kProgressive, kTopFirst, kBottomFirst };
+
 // What a container says of a picture track. The pictures themselves may say less, or otherwise.
 struct PictureTags {
   int width = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "base/core/time.h"
@@ -16,7 +17,7 @@ struct Stamp {
 };
 using Stamps = std::vector<Stamp>;
 
-inline Seconds total_duration(const Stamps& stamps) {
+inline Seconds total_duration(std::span<const Stamp> stamps) {
   Seconds total = 0;
   for (const Stamp& stamp : stamps) total += stamp.duration;
   return total;

@@ -56,28 +56,34 @@ bool is_plain_h264(const AVCodecContext& codec, const AVFrame& frame) {
          (frame.format == AV_PIX_FMT_YUV420P || frame.format == AV_PIX_FMT_YUVJ420P);
 }
 
-// Profile 5 and its kin keep their pictures in a colour space that only Dolby's data can undo. The
-// container's record says so, and so does each picture's own data.
-void note_dolby_vision(const AVStream& stream, const AVFrame& frame, Stream::Pictures& pictures) {
-  if (const auto* record = reinterpret_cast<const AVDOVIDecoderConfigurationRecord*>(
-          av_stream_get_side_data(&stream, AV_PKT_DATA_DOVI_CONF, nullptr))) {
-    pictures.dolby_vision = true;
-    pictures.needs_dolby_vision =
-        record->dv_profile == 5 ||
-        (record->dv_profile > 7 && record->dv_bl_signal_compatibility_id == 0);
-  } else if (const auto* data = av_frame_get_side_data(&frame, AV_FRAME_DATA_DOVI_METADATA)) {
+// Profile 5 and its kin keep their pictures in a colour space that only Dolby's data can undo, and
+// are refused. The container's record says so, or else each picture's own data.
+bool has_dolby_vision(const AVStream& stream, const AVFrame& frame) {
+  bool needed = false;
+  if (const auto* data = av_stream_get_side_data(&stream, AV_PKT_DATA_DOVI_CONF, nullptr)) {
+    const auto& record = *reinterpret_cast<const AVDOVIDecoderConfigurationRecord*>(data);
+    needed = record.dv_profile == 5 ||
+             (record.dv_profile > 7 && record.dv_bl_signal_compatibility_id == 0);
+  } else if (const auto* own = av_frame_get_side_data(&frame, AV_FRAME_DATA_DOVI_METADATA)) {
     const AVDOVIRpuDataHeader& header =
-        *av_dovi_get_header(reinterpret_cast<const AVDOVIMetadata*>(data->data));
-    pictures.dolby_vision = true;
-    pictures.needs_dolby_vision =
-        header.vdr_rpu_profile == 0 && header.bl_video_full_range_flag != 0;
+        *av_dovi_get_header(reinterpret_cast<const AVDOVIMetadata*>(own->data));
+    needed = header.vdr_rpu_profile == 0 && header.bl_video_full_range_flag != 0;
+  } else {
+    return false;
   }
+  if (needed) {
+    throw Error(
+        "it is Dolby Vision with no ordinary picture underneath, as in profile 5: use an HDR10 or "
+        "SDR master");
+  }
+  return true;
 }
 
 }  // namespace
 
 StreamSurveyor::StreamSurveyor(const Input& input, const Part& part, int index)
     : source_(input.stream(index)),
+      stamps_are_late_(input.is("avi")),
       stream_{.part = part,
               .index = index,
               .type = source_.codecpar->codec_type,
@@ -127,9 +133,10 @@ void StreamSurveyor::take_frames() {
       note_picture(*frame, duration);
     }
     position_ = std::max(position_, frame->pkt_pos);
-    const std::int64_t time = frame->best_effort_timestamp;
-    stream_.stamps.push_back({time == AV_NOPTS_VALUE ? NAN : seconds(time, source_.time_base),
-                              duration, stream_.part.begin + position_});
+    const std::int64_t stamp = frame->best_effort_timestamp;
+    Seconds time = stamp == AV_NOPTS_VALUE ? NAN : seconds(stamp, source_.time_base);
+    if (stamps_are_late_) time -= decoder_->codec().has_b_frames * duration;
+    stream_.stamps.push_back({time, duration, stream_.part.begin + position_});
   }
 }
 
@@ -147,7 +154,11 @@ void StreamSurveyor::note_picture(const AVFrame& frame, Seconds duration) {
                            : frame.top_field_first != 0 ? Scan::kTopFirst
                                                         : Scan::kBottomFirst);
   pictures.has_fields |= frame.interlaced_frame != 0;
-  look_for_combing(frame);
+  // Television is often encoded as if it were progressive, or with its fields in the wrong order.
+  const double fps = av_q2d(pictures.declared_rate);
+  if (frame.height <= 1088 && (nearly_equal(fps, 25) || nearly_equal(fps, 30))) {
+    comb_detector_.add(frame);
+  }
   stream_.plain &= is_plain_h264(decoder_->codec(), frame);
   if (stream_.plain) pictures.checksums.push_back(checksum_of(frame));
 }
@@ -163,11 +174,12 @@ void StreamSurveyor::note_first_picture(const AVFrame& frame) {
   } else if (const auto* own = av_frame_get_side_data(&frame, AV_FRAME_DATA_DISPLAYMATRIX)) {
     pictures.turn = turn_of(own->data);
   }
-  note_dolby_vision(source_, frame, pictures);
+  pictures.dolby_vision = has_dolby_vision(source_, frame);
 }
 
 void StreamSurveyor::note_sound(const AVFrame& frame, Seconds duration) {
   const int channels = frame.ch_layout.nb_channels;
+  if (stream_.stamps.empty()) stream_.sound.priming_packets = stream_.packets - 1;
   stream_.sound.channels[channels] += duration;
   stream_.sound.sample_rates.insert(frame.sample_rate);
   const AVCodecContext& codec = decoder_->codec();
@@ -175,33 +187,13 @@ void StreamSurveyor::note_sound(const AVFrame& frame, Seconds duration) {
       codec.codec_id == AV_CODEC_ID_AAC && codec.profile == FF_PROFILE_AAC_LOW && channels <= 2;
 }
 
-// Television is often encoded as if it were progressive, or with its fields in the wrong order.
-void StreamSurveyor::look_for_combing(const AVFrame& frame) {
-  const double fps = av_q2d(stream_.pictures.declared_rate);
-  if (frame.height > 1088 || !(nearly_equal(fps, 25) || nearly_equal(fps, 30))) return;
-  if (std::string chain = Filter::source_of_pictures(frame) + ",idet,buffersink";
-      chain != comb_chain_) {
-    comb_detector_.emplace(chain);
-    comb_chain_ = std::move(chain);
-  }
-  comb_detector_->send(&frame);
-  while (const av::Owned<AVFrame> judged = comb_detector_->receive()) {
-    ++comb_verdicts_[tag(judged->metadata, "lavfi.idet.single.current_frame")];
-  }
-}
-
-// Fine detail also looks combed, but in both orders alike. Telecine combs two frames in five.
 void StreamSurveyor::correct_scans() {
   std::vector<Scan>& scans = stream_.pictures.scans;
-  const std::size_t top = comb_verdicts_["tff"];
-  const std::size_t bottom = comb_verdicts_["bff"];
-  const auto [fewer, more] = std::minmax(top, bottom);
-  if (more < std::max<std::size_t>(10, scans.size() / 4) || more < 10 * fewer) return;
+  const std::optional<Scan> seen = comb_detector_.field_order();
+  if (!seen) return;
   const bool flagged = std::exchange(stream_.pictures.has_fields, true);
   for (Scan& scan : scans) {
-    if (!flagged || scan != Scan::kProgressive) {
-      scan = top > bottom ? Scan::kTopFirst : Scan::kBottomFirst;
-    }
+    if (!flagged || scan != Scan::kProgressive) scan = *seen;
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "film/ingest/read/filter.h"
+#include "film/ingest/read/comb_detector.h"
 #include "film/ingest/read/survey.h"
 
 namespace kvod::ingest {
@@ -19,16 +19,15 @@ class StreamSurveyor {
   void note_picture(const AVFrame& frame, Seconds duration);
   void note_first_picture(const AVFrame& frame);
   void note_sound(const AVFrame& frame, Seconds duration);
-  void look_for_combing(const AVFrame& frame);
   void correct_scans();
 
   const AVStream& source_;
+  // AVI times only decoding, so a picture that waits for B-frames gets a later picture's time.
+  bool stamps_are_late_;
   Stream stream_;
   std::optional<Decoder> decoder_;
   std::int64_t position_ = 0;
-  std::string comb_chain_;
-  std::optional<Filter> comb_detector_;
-  std::map<std::string, std::size_t> comb_verdicts_;
+  CombDetector comb_detector_;
 };
 
 }  // namespace kvod::ingest

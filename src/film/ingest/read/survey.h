@@ -10,8 +10,6 @@
 
 namespace kvod::ingest {
 
-enum class Scan : std::uint8_t { kProgressive, kTopFirst, kBottomFirst };
-
 // How to turn a picture upright, in this order.
 struct Turn {
   bool transpose = false;
@@ -33,11 +31,11 @@ struct Stream {
     bool has_fields = false;
     bool retagged = false;  // the container says something that the pictures do not
     bool dolby_vision = false;
-    bool needs_dolby_vision = false;  // there is no ordinary picture underneath
   };
   struct Sound {
     std::map<int, Seconds> channels;  // for how long it has each number of them
     std::set<int> sample_rates;
+    std::int64_t priming_packets = 0;  // before the first that is heard
   };
 
   Part part;
@@ -62,7 +60,7 @@ struct Survey {
 };
 
 // Decodes the whole file. `progress` is told the share that is done. Throws Error if the file is
-// encrypted or cut short.
+// encrypted, is cut short, or has pictures that only Dolby Vision can show.
 Survey survey(const Source& source, const std::function<void(double)>& progress);
 
 }  // namespace kvod::ingest

@@ -47,7 +47,7 @@ std::string picture_filters(const PictureFormat& to, AVFrame& frame, const Strea
   frame.top_field_first = scan == Scan::kTopFirst ? 1 : 0;
   std::string chain = Filter::source_of_pictures(frame);
   // The deinterlacer counts time in halves.
-  if (stream.pictures.has_fields) chain += ",bwdif=mode=send_field:deint=interlaced,settb=AVTB";
+  if (stream.pictures.has_fields) chain += ",yadif=mode=send_field:deint=interlaced,settb=AVTB";
 
   const Turn turn = stream.pictures.turn;
   const auto [width, height] = size_within(to, turn.transpose ? 1 / from.shape() : from.shape());

@@ -1,7 +1,9 @@
 #include "film/ingest/write/sounds.h"
 
+#include <algorithm>
 #include <array>
 
+#include "film/ingest/plan/clock.h"
 #include "film/ingest/plan/fit.h"
 #include "film/ingest/write/converter.h"
 #include "film/ingest/write/encoder.h"
@@ -52,8 +54,7 @@ class CopiedSounds : public Sounds {
       avcodec_parameters_copy(adts_.parameters(), input_.stream(stream_.index).codecpar);
     }
     const Seconds each = seconds(kSamples, {1, *stream_.sound.sample_rates.begin()});
-    const std::int64_t priming = stream_.packets - std::ssize(stream_.stamps);
-    const auto from_first_heard = static_cast<double>(sent_++ - priming);
+    const auto from_first_heard = static_cast<double>(sent_++ - stream_.sound.priming_packets);
     return Timed{stream_.stamps[0].end() + (from_first_heard - 1) * each, adts_.wrap(*packet)};
   }
 
@@ -83,24 +84,33 @@ std::string source_of_sound(const AVFrame& frame) {
   return has_front ? source : source + ",pan=stereo|c0=c0|c1=c1";
 }
 
-// The resampler stretches the sound to its timestamps by up to 0.3%, which nobody hears, and cuts
-// or pads it once it is 30 ms out. It would hold a long gap in memory, so a gap gets a new one.
+// The resampler stretches the sound to its timestamps, though by little more than they are known to
+// drift, as stretching bends the pitch. Once it is 30 ms out it cuts or pads instead. It would hold
+// a long gap in memory, so a gap gets a new resampler.
 class SoundFilters {
  public:
-  explicit SoundFilters(int channels) : channels_(channels) {}
+  SoundFilters(const Track& track, int channels) : channels_(channels) {
+    constexpr double kLeastStretch = 1e-4;
+    constexpr double kMostStretch = 0.05;
+    for (const Stream* stream : track) {
+      stretches_[stream] =
+          std::clamp(1.5 * std::abs(drift_of(stream->stamps)), kLeastStretch, kMostStretch);
+    }
+  }
 
   std::string operator()(AVFrame& frame, const Stream& stream, std::size_t number) {
     constexpr Seconds kGap = 0.1;
     const Stamp& stamp = stream.stamps[number];
     if (std::abs(stamp.time - std::exchange(end_, stamp.end())) > kGap) ++gaps_;
     return fmt::format(
-        "{},aresample@{}={}:flags=res:min_comp=0.005:max_soft_comp=0.003:min_hard_comp=0.03,"
+        "{},aresample@{}={}:flags=res:min_comp=0.005:max_soft_comp={}:min_hard_comp=0.03,"
         "aformat=sample_fmts=fltp:channel_layouts={}c,abuffersink",
-        source_of_sound(frame), gaps_, kRate, channels_);
+        source_of_sound(frame), gaps_, kRate, stretches_.at(&stream), channels_);
   }
 
  private:
   int channels_;
+  std::map<const Stream*, double> stretches_;
   Seconds end_ = 0;
   int gaps_ = 0;
 };
@@ -109,7 +119,7 @@ class SoundFilters {
 class EncodedSounds : public Sounds {
  public:
   EncodedSounds(const Track& track, const Recipe::Sound& recipe)
-      : converter_(track, SoundFilters(recipe.channels)),
+      : converter_(track, SoundFilters(track, recipe.channels)),
         encoder_(avcodec_alloc_context3(avcodec_find_encoder(AV_CODEC_ID_AAC))),
         coming_(converter_.next()) {
     encoder_->sample_fmt = AV_SAMPLE_FMT_FLTP;
