@@ -22,6 +22,12 @@ struct Trouble {
 
 using Troubles = std::vector<Trouble>;
 
+inline Troubles joined(std::initializer_list<Troubles> lists) {
+  Troubles all;
+  for (const Troubles& list : lists) all.insert(all.end(), list.begin(), list.end());
+  return all;
+}
+
 // A trouble that shows only in single events, such as a refusal, lasts so long after the latest.
 inline constexpr Duration kTroubleLingers = std::chrono::seconds(10);
 

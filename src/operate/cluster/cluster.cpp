@@ -56,6 +56,14 @@ std::vector<Node> Cluster::streaming_nodes() const {
   return result;
 }
 
+Cluster Cluster::as_run_by(NodeName name) const {
+  Cluster own = *this;
+  double& streams =
+      name.role == Role::kServer ? own.budgets.server_streams : own.budgets.access_streams;
+  streams = node(name).streams.value_or(streams);
+  return own;
+}
+
 GroupRange Cluster::groups(NodeName sender) const {
   const GroupRange run = run_of(*this, sender);
   return {run[1], run.count - 1};

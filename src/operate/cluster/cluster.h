@@ -49,9 +49,10 @@ struct Node {
   Address second_address() const {
     return {address.ip, static_cast<std::uint16_t>(address.port + 1)};
   }
-  std::filesystem::path folder;  // absolute; all that the node keeps on disk
-  std::string hub;               // of an access node: its boxes reach only the nodes with the same
-  std::string rack;              // of a server; may be empty
+  std::filesystem::path folder;   // absolute; all that the node keeps on disk
+  std::string hub;                // of an access node: its boxes reach only the nodes with the same
+  std::string rack;               // of a server; may be empty
+  std::optional<double> streams;  // its own budget, in place of its role's
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).
@@ -64,6 +65,9 @@ struct Hop {
 };
 
 struct Budgets {
+  static constexpr double kFewestStreams = 1;
+  static constexpr double kMostStreams = 1e7;
+
   double bitrate_kbps = 6000;  // of one stream
   double server_streams = 750;
   double access_streams = 4200;
@@ -121,6 +125,9 @@ struct Cluster {
   const Node& node(NodeName name) const;  // throws UsageError if there is none
   std::vector<Node> all(Role role) const;
   std::vector<Node> streaming_nodes() const;  // the servers, then the access nodes
+
+  // The same cluster, with that node's own budget as its role's.
+  Cluster as_run_by(NodeName name) const;
 
   GroupRange groups(NodeName sender) const;  // never holds the beacon
   Address beacon(NodeName access_node) const;

@@ -32,8 +32,10 @@ std::uint64_t read_seed(Table& table) {
 Budgets read_budgets(Table table) {
   Budgets budgets;
   budgets.bitrate_kbps = table.number("bitrate_kbps", 1, 100'000, budgets.bitrate_kbps);
-  budgets.server_streams = table.number("server_streams", 1, 1e7, budgets.server_streams);
-  budgets.access_streams = table.number("access_streams", 1, 1e7, budgets.access_streams);
+  budgets.server_streams = table.number("server_streams", Budgets::kFewestStreams,
+                                        Budgets::kMostStreams, budgets.server_streams);
+  budgets.access_streams = table.number("access_streams", Budgets::kFewestStreams,
+                                        Budgets::kMostStreams, budgets.access_streams);
   budgets.synch_buffer_s = table.number("synch_buffer_s", 1, 1e9, budgets.synch_buffer_s);
   budgets.box_buffer_s = table.number("box_buffer_s", 4, 1e5, budgets.box_buffer_s);
   table.finish();
@@ -89,6 +91,9 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   Node node{name, *address, read_path(table, "folder", state, name.file_name())};
   if (facts.role == Role::kAccess) node.hub = table.text("hub", "");
   if (facts.role == Role::kServer) node.rack = table.text("rack", "");
+  if ((facts.role == Role::kServer || facts.role == Role::kAccess) && table.has("streams")) {
+    node.streams = table.number("streams", Budgets::kFewestStreams, Budgets::kMostStreams);
+  }
   table.finish();
   return node;
 }

@@ -82,6 +82,7 @@ toml::table to_toml(const Cluster& cluster) {
                       {"folder", path_text(cluster, node.folder)}};
     if (!node.hub.empty()) entry.insert("hub", node.hub);
     if (!node.rack.empty()) entry.insert("rack", node.rack);
+    if (node.streams) entry.insert("streams", *node.streams);
     list.as_array()->push_back(std::move(entry));
   }
   return root;

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/core/error.h"
+#include "operate/cluster/admin_client.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
@@ -95,6 +96,30 @@ void add_drain(CLI::App& app) {
   });
 }
 
+void add_budget(CLI::App& app) {
+  const Command command(app, "budget", "Change one running node's budget, until it restarts");
+  const auto name = std::make_shared<std::string>();
+  const auto streams = std::make_shared<double>();
+  command.app->add_option("node", *name, "Such as server:0 or access:1")->required();
+  command.app->add_option("streams", *streams, "The most that it may send. Peers take any excess")
+      ->required()
+      ->check(CLI::Range(cluster::Budgets::kFewestStreams, cluster::Budgets::kMostStreams));
+  command.app->callback([=] {
+    const cluster::Cluster cluster = command.load_cluster();
+    const cluster::Node& node = cluster.node(cluster::NodeName::parse(*name));
+    if (node.name.role != cluster::Role::kServer && node.name.role != cluster::Role::kAccess) {
+      throw UsageError("only servers and access nodes have a budget, not {}", *name);
+    }
+    cluster::AdminClient(cluster::load_keys(cluster))
+        .post(node, fmt::format("/budget?streams={:f}", *streams));
+    command.conclude(
+        {{"node", node.name.to_string()}, {"streams", *streams}},
+        fmt::format("{} now has a budget of {} streams. To keep it after a restart, set "
+                    "`streams` in its entry of the cluster file.\n",
+                    node.name.to_string(), *streams));
+  });
+}
+
 void add_doctor(CLI::App& app) {
   const Command command(app, "doctor", "Check this machine's multicast, MTU, limits and disks");
   command.app->callback([=] {
@@ -127,6 +152,7 @@ void add_operating(CLI::App& app) {
   add_status(app);
   add_sessions(app);
   add_drain(app);
+  add_budget(app);
   add_doctor(app);
   add_keys(app);
 }

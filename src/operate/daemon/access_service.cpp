@@ -63,6 +63,7 @@ class AccessService final : public Service {
 
   wire::Endpoint& endpoint() override { return node_; }
   void drain(Time now) override { node_.drain(now); }
+  void set_budget(double streams) override { node_.set_budget(streams); }
   Seconds buffered() const override { return node_.buffered(); }
   std::vector<Seconds> take_merge_times() override { return node_.take_merge_times(); }
 
@@ -76,7 +77,8 @@ class AccessService final : public Service {
             {"busy", status.busy},
             {"lag_s", status.lag},
             {"drained", status.draining && status.sessions == 0},
-            {"budget", {{"streams", budgets.access_streams}, {"buffer_s", budgets.synch_buffer_s}}},
+            {"budget", {{"streams", status.budget}, {"buffer_s", budgets.synch_buffer_s}}},
+            {"capacity", status.capacity},
             {"servers_up", status.servers_up},
             {"sessions", status.sessions},
             {"sessions_refused", status.sessions_refused},
@@ -119,6 +121,11 @@ class AccessService final : public Service {
  private:
   Json describe(const access::SessionView& session) const {
     const sharing::ViewerView& viewer = session.viewer;
+    const Timeline& timeline = session.timeline;
+    const auto start_of = [&](BlockIndex block) { return timeline.start_of(block); };
+    const BlockIndex hole =
+        viewer.sent.first_absent(timeline.block_of(timeline.frame_at(viewer.position)));
+    const BlockRange ahead = (viewer.sent & BlockRange{hole, kLastBlock}).hull();
     return {{"subscriber", session.subscriber},
             {"box", session.box.to_string()},
             {"title", name_of(viewer.title)},
@@ -126,8 +133,8 @@ class AccessService final : public Service {
             {"film_lost", is_lost(viewer.title)},
             {"mode", viewer.mode},
             {"position", viewer.position},
-            {"sent_until", viewer.sent_until},
-            {"sent_ahead", {{"from", viewer.sent_ahead.from}, {"until", viewer.sent_ahead.until}}},
+            {"sent_until", start_of(hole)},
+            {"sent_ahead", {{"from", start_of(ahead.from)}, {"until", start_of(ahead.until)}}},
             {"waiting", viewer.waiting},
             {"merging", viewer.merging},
             {"fellow_riders", viewer.fellow_riders},
@@ -167,7 +174,9 @@ void run_access_node(const cluster::Cluster& cluster, std::uint32_t id,
   if (cluster.reserve_buffer || cluster.budgets.synch_buffer_bytes() > kMostOnTheHeap) {
     pool.emplace(pool_bytes(cluster.budgets), cluster.reserve_buffer);
   }
-  Shell shell(cluster, {cluster::Role::kAccess, id}, harness);
+  const cluster::NodeName name{cluster::Role::kAccess, id};
+  const cluster::Cluster own = cluster.as_run_by(name);
+  Shell shell(own, name, harness);
   AccessService service(shell);
   shell.run(service);
 }

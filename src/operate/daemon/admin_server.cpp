@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/http/server.h"
+#include "operate/cluster/cluster.h"
 #include "operate/daemon/metrics.h"
 
 namespace kvod::daemon {
@@ -25,6 +26,14 @@ void reply(Response& response, int status, const Json& body) {
 
 void refuse(Response& response, int status, std::string_view reason) {
   reply(response, status, {{"error", reason}});
+}
+
+template <typename Number>
+std::optional<Number> parse(const std::string& text) {
+  Number number{};
+  const auto [end, failure] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (failure != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return number;
 }
 
 void limit(httplib::Server& http) {
@@ -83,14 +92,12 @@ void AdminServer::add_guarded_routes() {
     view.is_null() ? refuse(response, 404, "no title has that name") : reply(response, 200, view);
   });
   http_->Get("/session", [this](const Request& request, Response& response) {
-    const std::string text = request.get_param_value("subscriber");
-    std::uint64_t number = 0;
-    const auto [end, failure] = std::from_chars(text.data(), text.data() + text.size(), number);
-    if (failure != std::errc() || end != text.data() + text.size()) {
+    const auto number = parse<std::uint64_t>(request.get_param_value("subscriber"));
+    if (!number) {
       return refuse(response, 400, "subscriber must be a whole number");
     }
     const Json session = ask(
-        [this, number](Time now) { return subject_.service.session(SubscriberId{number}, now); });
+        [this, number](Time now) { return subject_.service.session(SubscriberId{*number}, now); });
     reply(response, 200,
           {{"sessions", session.is_null() ? Json::array() : Json::array({session})}});
   });
@@ -98,6 +105,20 @@ void AdminServer::add_guarded_routes() {
     spdlog::info("draining, as {} asked", request.remote_addr);
     reply(response, 200, ask([this](Time now) {
             subject_.service.drain(now);
+            return subject_.status(now);
+          }));
+  });
+  http_->Post("/budget", [this](const Request& request, Response& response) {
+    using cluster::Budgets;
+    const std::optional<double> streams = parse<double>(request.get_param_value("streams"));
+    if (!streams || !(*streams >= Budgets::kFewestStreams && *streams <= Budgets::kMostStreams)) {
+      return refuse(response, 400,
+                    fmt::format("streams must be a number from {} to {}", Budgets::kFewestStreams,
+                                Budgets::kMostStreams));
+    }
+    spdlog::info("the budget is now {} streams, as {} asked", *streams, request.remote_addr);
+    reply(response, 200, ask([this, streams](Time now) {
+            subject_.service.set_budget(*streams);
             return subject_.status(now);
           }));
   });

@@ -38,12 +38,12 @@ void FilmLibrary::review(Time now) {
     enrolment_.amend(entry_of(shell_.node, *std::move(news)));
   }
   const cluster::Budgets& budgets = shell_.cluster.budgets;
-  replicator_.set_spare((budgets.server_streams - server_.status().load.reserved) *
-                        bytes_per_s(budgets.bitrate_kbps));
+  const sharing::Load load = server_.status().load;
+  replicator_.set_spare((load.capacity - load.reserved) * bytes_per_s(budgets.bitrate_kbps));
 }
 
 Inventory FilmLibrary::take_stock(Time now) const {
-  const double load_of_a_stream = Inventory::kWholeServer / shell_.cluster.budgets.server_streams;
+  const double load_of_a_stream = Inventory::kWholeServer / server_.status().budget;
   Inventory stock;
   for (const TitleId film : assets_.whole_films()) {
     stock.films.insert(film);

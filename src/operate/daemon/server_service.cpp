@@ -28,6 +28,7 @@ class ServerService final : public Service {
 
   wire::Endpoint& endpoint() override { return server_; }
   void drain(Time now) override { server_.drain(now); }
+  void set_budget(double streams) override { server_.set_budget(streams); }
   void directory_changed() override { library_.directory_changed(); }
 
   Json status(Time) const override {
@@ -35,7 +36,7 @@ class ServerService final : public Service {
     return {{"trouble", status.draining ? Json("draining") : Json()},
             {"draining", status.draining},
             {"drained", status.draining && status.load.reserved == 0 && status.streams == 0},
-            {"budget", {{"streams", shell_.cluster.budgets.server_streams}}},
+            {"budget", {{"streams", status.budget}}},
             {"nodes_up", status.nodes_up},
             {"load", {{"reserved", status.load.reserved}, {"capacity", status.load.capacity}}},
             {"streams", status.streams},
@@ -47,7 +48,9 @@ class ServerService final : public Service {
             {"films", library_.status()}};
   }
 
-  Troubles troubles(Time) const override { return library_.troubles(); }
+  Troubles troubles(Time) const override {
+    return joined({server_.troubles(), library_.troubles()});
+  }
 
   Json title(const Title& title, Time now) const override {
     const Seconds length = title.timeline.length();
@@ -78,7 +81,9 @@ class ServerService final : public Service {
 
 void run_server(const cluster::Cluster& cluster, std::uint32_t id, const MakeHarness& harness) {
   io::raise_file_limit();
-  Shell shell(cluster, {cluster::Role::kServer, id}, harness);
+  const cluster::NodeName name{cluster::Role::kServer, id};
+  const cluster::Cluster own = cluster.as_run_by(name);
+  Shell shell(own, name, harness);
   ServerService service(shell);
   shell.run(service);
 }

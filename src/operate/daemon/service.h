@@ -24,6 +24,7 @@ class Service {
 
   virtual wire::Endpoint& endpoint() = 0;
   virtual void drain(Time now) = 0;
+  virtual void set_budget(double streams) = 0;
   virtual void directory_changed() {}
 
   // Holds at least `trouble` (why it cannot serve; null if it can), `draining` and `drained`.

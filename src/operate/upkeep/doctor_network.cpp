@@ -174,7 +174,7 @@ std::vector<Finding> check_network(const Cluster& cluster, const std::vector<Nod
     };
     const std::string sends_on = or_own(role == Role::kServer ? cluster.core : cluster.plant);
     interfaces.insert({sends_on, or_own(cluster.core)});
-    budget_kbps[sends_on] += cluster.budgets.kbps_of(role);
+    budget_kbps[sends_on] += cluster.as_run_by(node.name).budgets.kbps_of(role);
     if (cluster.relays().empty()) findings.push_back(check_multicast(cluster, node, sends_on));
   }
   for (const std::string& interface : interfaces) findings.push_back(check_mtu(interface));

@@ -136,7 +136,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     if (session == nullptr) return std::nullopt;
     const auto viewer = policy_.view(session->viewer, now);
     if (!viewer) return std::nullopt;
-    return SessionView{session->caller.claim.subscriber, session->caller.address, *viewer};
+    return SessionView{session->caller.claim.subscriber, session->caller.address, session->timeline,
+                       *viewer};
   }
 
   const SynchBuffer& buffer() const { return buffer_; }

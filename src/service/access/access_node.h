@@ -50,6 +50,7 @@ struct Status {
 struct SessionView {
   SubscriberId subscriber{};
   Address box;
+  Timeline timeline;
   sharing::ViewerView viewer;
 };
 

@@ -41,11 +41,7 @@ void Gauges::advance(Time now, Duration lag) {
 }
 
 Troubles Gauges::troubles() const {
-  Troubles all;
-  for (const Troubles& some : {link_.troubles(), disk_.troubles(), cpu_.troubles()}) {
-    all.insert(all.end(), some.begin(), some.end());
-  }
-  return all;
+  return joined({link_.troubles(), disk_.troubles(), cpu_.troubles()});
 }
 
 }  // namespace kvod::server

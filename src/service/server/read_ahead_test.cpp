@@ -23,7 +23,8 @@ class ReadAheadTest : public testing::Test, media::Shelf {
   std::vector<std::function<void(Time, wire::BlockRef)>> reads;
   int arrivals = 0;
   transport::Counters counters;
-  ReadAhead blocks{*this, counters, [this](Time, const wire::BlockName&) { ++arrivals; }};
+  DiskMeter disk{1e6};
+  ReadAhead blocks{*this, disk, counters, [this](Time, const wire::BlockName&) { ++arrivals; }};
 };
 
 TEST_F(ReadAheadTest, ReadsABlockOnceHoweverManyWaitAndHoweverLong) {

@@ -36,6 +36,7 @@ class Line {
   Time open_at(Time now, bool hurry);
   std::size_t train(Time now) const;
   void carry(Time now, double bytes);
+  bool is_idle(Time now) const { return now >= pace_at_; }
 
  private:
   struct Heard {

@@ -1,0 +1,99 @@
+#include "protocol/transport/measure/link_meter.h"
+
+#include <gmock/gmock.h>
+
+#include "base/core/random.h"
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::Ge;
+using testing::IsEmpty;
+using testing::Le;
+
+// A node that sends what is wanted of it, as far as it may, into a link with 10 ms of queue.
+struct Link {
+  static constexpr double kBudget = 1000;
+  static constexpr Duration kBeat = 50ms;
+  static constexpr std::size_t kWitnesses = 16;
+
+  void run(Duration length) {
+    for (const Time until = now + length; now < until;) {
+      const double sent = std::min(wanted, orders.capacity);
+      const double excess = std::max(0.0, 1 - carries / std::max(sent, orders.padding));
+      for (std::size_t echo = 0; echo < (meter.is_alert() ? kWitnesses : 2); ++echo) {
+        const bool late = excess > 0 || random.chance(late_share);
+        meter.hear_echo(now, late ? 10ms : 0ms);
+      }
+      now += kBeat;
+      use.sent += sent * to_seconds(kBeat);
+      use.asked += sent * to_seconds(kBeat) * (line_loss + excess);
+      orders = meter.advance(now, use, kWitnesses);
+      least = std::min(least, orders.capacity);
+      if (orders.padding > 0) padded += kBeat;
+    }
+  }
+
+  double wanted = 600;
+  double carries = 1150;
+  double line_loss = 0.01;
+  double late_share = 0;  // for other reasons than the link
+
+  Time now{1s};
+  Random random{1};
+  LinkMeter meter{kBudget};
+  LinkMeter::Use use;
+  LinkMeter::Orders orders{.capacity = kBudget};
+  double least = kBudget;
+  Duration padded{};
+};
+
+TEST(LinkMeter, FindsALinkThatHalvesWithinASecondAndRecoversWhenItHeals) {
+  Link link;
+  link.run(10s);
+  link.carries = 300;
+  link.run(1s);
+  EXPECT_THAT(link.orders.capacity, AllOf(Ge(250), Le(300)));
+  EXPECT_EQ(link.meter.troubles().at(0).kind, "link_narrow");
+  for (int second = 0; second < 30; ++second, link.run(1s)) ASSERT_LE(link.orders.capacity, 300);
+  link.carries = 1150;
+  link.run(6s);
+  EXPECT_EQ(link.orders.capacity, Link::kBudget);
+  EXPECT_THAT(link.meter.troubles(), IsEmpty());
+}
+
+TEST(LinkMeter, FindsALinkThatWasAlwaysNarrowBeforeTheLoadReachesIt) {
+  Link link;
+  link.carries = 500;
+  for (link.wanted = 10; link.orders.capacity == Link::kBudget; link.wanted += 4) link.run(100ms);
+  EXPECT_LE(link.wanted, link.orders.capacity);
+  link.wanted = 1000;
+  link.run(20s);
+  EXPECT_THAT(link.orders.capacity, AllOf(Ge(420), Le(500)));
+}
+
+TEST(LinkMeter, BlamesTheLinkNeitherForLossyLinesNorForLateReceivers) {
+  Link link;
+  link.late_share = 0.3;
+  link.run(1min);
+  link.line_loss = 0.3;
+  link.run(10min);
+  link.line_loss = 0.01;
+  link.run(1min);
+  link.late_share = 1;
+  link.run(1min);
+  EXPECT_EQ(link.least, Link::kBudget);
+}
+
+TEST(LinkMeter, PadsOnlyWhileTheLoadIsNew) {
+  Link link;
+  link.run(5s);
+  link.padded = {};
+  link.run(1min);
+  EXPECT_EQ(link.padded, 0s);
+}
+
+}  // namespace
+}  // namespace kvod::transport

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "base/core/random.h"
+#include "protocol/transport/measure/link_meter.h"
+#include "service/access/sessions.h"
+
+namespace kvod::access {
+
+// A few boxes, drawn at random, that are asked in turn to echo the time. Each answer counts once,
+// so a box that lies is outvoted.
+class EchoPanel {
+ public:
+  EchoPanel(const Sessions& sessions, const transport::Sender& sender, Boxes& boxes,
+            transport::LinkMeter& meter, std::uint64_t seed)
+      : sessions_(sessions), sender_(sender), boxes_(boxes), meter_(meter), random_(seed) {}
+
+  // Replaces some of those who have gone.
+  void recruit();
+  void hear(Time now, ViewerId viewer, const wire::Echo& echo);
+  void advance(Time now);
+  Time deadline() const;
+
+  // None, if they are too few to tell the node's link from their own lines.
+  std::size_t witnesses() const;
+
+ private:
+  struct Member {
+    ViewerId viewer{};
+    transport::UsualDelay delay;
+    int owed = 0;  // answers
+  };
+
+  const Sessions& sessions_;
+  const transport::Sender& sender_;
+  Boxes& boxes_;
+  transport::LinkMeter& meter_;
+  Random random_;
+  std::vector<Member> members_;
+  std::size_t turn_ = 0;
+  Time asked_at_;
+};
+
+}  // namespace kvod::access

@@ -1,0 +1,48 @@
+#include "service/access/gauges.h"
+
+namespace kvod::access {
+
+sharing::AccessLimits limits_of(const Config& config, const Directory& directory) {
+  return {.streams = config.streams,
+          .synch_buffer = config.synch_buffer,
+          .access_nodes = std::max(1, static_cast<int>(directory.access_nodes.size())),
+          .hub_size = std::max(1, static_cast<int>(directory.hub_of(config.id).size()))};
+}
+
+Gauges::Gauges(const Config& config, const Directory& directory, const Sessions& sessions,
+               Boxes& boxes, transport::Sender& sender, sharing::AccessPolicy& policy,
+               transport::CpuMeter& cpu)
+    : config_(config),
+      directory_(directory),
+      sessions_(sessions),
+      sender_(sender),
+      policy_(policy),
+      cpu_(cpu),
+      link_(config.streams),
+      panel_(sessions, sender, boxes, link_, config.seed),
+      limits_(limits_of(config, directory)) {}
+
+void Gauges::set_budget(double streams) {
+  config_.streams = streams;
+  sender_.set_budget(streams);
+  link_.set_budget(streams);
+}
+
+void Gauges::review(Time now, Duration lag) {
+  panel_.recruit();
+  const transport::LinkMeter::Orders orders =
+      link_.advance(now, sender_.link_use(), panel_.witnesses());
+  sender_.follow(orders);
+  cpu_.note_lag(lag);
+  if (cpu_.is_late()) {
+    cpu_.lower({limits_.streams, policy_.figures(now).free_for_controls, sessions_.size(),
+                limits_.hub_size > 1});
+  }
+  sharing::AccessLimits limits = limits_of(config_, directory_);
+  limits.streams = std::min(orders.capacity, cpu_.capacity());
+  if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
+}
+
+Troubles Gauges::troubles() const { return joined({link_.troubles(), cpu_.troubles()}); }
+
+}  // namespace kvod::access

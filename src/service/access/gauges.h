@@ -1,0 +1,39 @@
+#pragma once
+
+#include "protocol/transport/measure/cpu_meter.h"
+#include "service/access/echo_panel.h"
+
+namespace kvod::access {
+
+sharing::AccessLimits limits_of(const Config& config, const Directory& directory);
+
+// What an access node can really send, in streams: the least of its budget, its link and its
+// processor. It keeps the sender and policy within that.
+class Gauges {
+ public:
+  Gauges(const Config& config, const Directory& directory, const Sessions& sessions, Boxes& boxes,
+         transport::Sender& sender, sharing::AccessPolicy& policy, transport::CpuMeter& cpu);
+
+  void set_budget(double streams);
+  // Every 50 ms or so. `lag`: how long after its time this call has come.
+  void review(Time now, Duration lag);
+  EchoPanel& panel() { return panel_; }
+  const EchoPanel& panel() const { return panel_; }
+
+  double budget() const { return config_.streams; }
+  double capacity() const { return limits_.streams; }
+  Troubles troubles() const;
+
+ private:
+  Config config_;
+  const Directory& directory_;
+  const Sessions& sessions_;
+  transport::Sender& sender_;
+  sharing::AccessPolicy& policy_;
+  transport::CpuMeter& cpu_;
+  transport::LinkMeter link_;
+  EchoPanel panel_;
+  sharing::AccessLimits limits_;  // that policy was last given
+};
+
+}  // namespace kvod::access
