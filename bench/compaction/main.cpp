@@ -24,29 +24,30 @@ void start_with(RealStore& store, std::uint64_t positions) {
   fmt::print("{} positions; the store started in {:.0f} s\n", positions, since(start));
 }
 
-// Returns whether the first member kept up.
+// One line for each compaction of the first member, and one for the time before it. Returns whether
+// that member kept up.
 bool measure(RealStore& store, Savers& savers, std::uint64_t rounds) {
-  fmt::print("{:>12} {:>7} {:>7} {:>16} {:>5} {:>6}\n", "compaction s", "waiting", "saves/s",
-             "save p50 p99 max", "cores", "db MB");
+  fmt::print("{:10} {:>7} {:>7} {:>16} {:>5} {:>6}\n", "", "seconds", "saves/s", "save p50 p99 max",
+             "cores", "db MB");
   Compactions compactions;
   bool kept_up = true;
-  for (std::uint64_t round = 0; round < rounds; ++round) {
+  for (std::uint64_t phase = 0; phase < 2 * rounds; ++phase) {
     std::fflush(stdout);
+    const bool compacting = phase % 2 == 1;
     const Time start = io::Loop::now();
     const Seconds cpu_before = store.cpu_time();
-    std::uint64_t waiting = 0;
-    while (compactions.finished() <= round) {
+    while (compactions.finished() <= phase / 2 && (compacting || !compactions.is_under_way())) {
       std::this_thread::sleep_for(1s);
       Connection etcd(store.config(), store.config().members[0]);
-      compactions.observe(etcd.get("/metrics", kPatience));
-      waiting = std::max(waiting, compactions.waiting());
+      compactions.observe(io::Loop::now(), etcd.get("/metrics", kPatience));
+      kept_up &= compactions.waiting() == 0;
     }
     const Savers::Tally tally = savers.take_tally();
-    fmt::print("{:12.1f} {:7} {:7.0f} {:>16} {:5.2f} {:6}\n", compactions.last_took(), waiting,
-               static_cast<double>(tally.save_waits.size()) / since(start),
+    fmt::print("{:10} {:7.0f} {:7.0f} {:>16} {:5.2f} {:6}\n", compacting ? "compacting" : "between",
+               since(start), static_cast<double>(tally.save_waits.size()) / since(start),
                summarize(tally.save_waits), (store.cpu_time() - cpu_before) / since(start),
                probe_members(store.config())[0].database_bytes / 1'000'000);
-    kept_up &= waiting == 0 && tally.lost == 0;
+    kept_up &= tally.lost == 0;
   }
   return kept_up;
 }
@@ -55,12 +56,12 @@ int run(int argc, char** argv) {
   Savers::Size size{.boxes = 70'000, .nodes = 16, .save_every = 10s, .reboot_every = 100};
   std::uint64_t positions = 25'000'000;
   std::size_t members = 1;
-  std::uint64_t rounds = 3;
+  std::uint64_t rounds = 2;
   CLI::App app("Measures the compaction of a large store under Friday's saves");
   app.add_option("--positions", positions)->check(CLI::PositiveNumber);
   app.add_option("--boxes", size.boxes)->check(CLI::PositiveNumber);
   app.add_option("--members", members)->check(CLI::IsMember({1, 3}));
-  app.add_option("--rounds", rounds, "Compactions to wait for; one is ordered every two minutes");
+  app.add_option("--rounds", rounds, "Compactions to wait for");
   CLI11_PARSE(app, argc, argv);
   RealStore store(members);
   start_with(store, positions);

@@ -260,6 +260,25 @@ TEST(Member, HasNoQuotaThatWouldKeepOthersFromRejoining) {
               testing::HasSubstr("etcd_server_quota_backend_bytes -1"));
 }
 
+TEST(Member, ForgetsOldValuesAfterTwoMinutes) {
+  RealStore store(1);
+  Client client(store.start_all().config(), kPatience);
+  const std::int64_t old = client.commit({put("key", "old")}).revision;
+  client.commit({put("key", "new")});
+  const auto is_kept = [&] {
+    try {
+      return client.scan("key", old, [](const Entry&) {}) == old;
+    } catch (const Compacted&) {
+      return false;
+    }
+  };
+  store.kill(0);  // so that the first revision that its guard sees is past the old one
+  store.start_all();
+  std::this_thread::sleep_for(110s);
+  EXPECT_TRUE(is_kept());
+  await([&] { return !is_kept(); });
+}
+
 TEST(Member, AnswersOnlyThoseWhoHaveTheSecret) {
   RealStore store(1);
   const Address member = store.start_all().config().members[0];

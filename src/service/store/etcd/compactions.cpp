@@ -20,10 +20,14 @@ double metric_in(std::string_view metrics, std::string_view name) {
 
 }  // namespace
 
-void Compactions::observe(std::string_view metrics) {
-  const double revision = metric_in(metrics, "compact_revision");
-  const double before = std::exchange(revision_, revision);
-  if (before != 0 && revision != before) ++unfinished_;
+void Compactions::observe(Time now, std::string_view metrics) {
+  const auto compacted = static_cast<std::int64_t>(metric_in(metrics, "compact_revision"));
+  if (revisions_.empty() || compacted != ordered_.revision) {
+    if (!revisions_.empty()) ++unfinished_;
+    ordered_ = {now, compacted};
+  }
+  revisions_.push_back({now, static_cast<std::int64_t>(metric_in(metrics, "current_revision"))});
+  while (revisions_.size() > 1 && revisions_[1].at <= now - kOldValuesKept) revisions_.pop_front();
 
   const auto finished = static_cast<std::uint64_t>(
       metric_in(metrics, "db_compaction_total_duration_milliseconds_count"));
@@ -34,6 +38,17 @@ void Compactions::observe(std::string_view metrics) {
                         1e3;
   last_took_ = (spent - std::exchange(spent_, spent)) / static_cast<double>(ended);
   unfinished_ -= std::min(unfinished_, ended);
+}
+
+std::optional<std::int64_t> Compactions::due(Time now) const {
+  const Duration period = std::max(kOldValuesKept, kPeriodInCompactions * to_duration(last_took_));
+  if (revisions_.empty() || unfinished_ > 0 || now < ordered_.at + period) return std::nullopt;
+  const std::int64_t revision = revisions_.front().revision;
+  return revision > ordered_.revision ? std::optional(revision) : std::nullopt;
+}
+
+Seconds Compactions::length(Time now) const {
+  return std::max(last_took_, unfinished_ > 0 ? to_seconds(now - ordered_.at) : 0);
 }
 
 }  // namespace kvod::store

@@ -1,26 +1,42 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
+#include <optional>
 #include <string_view>
 
 #include "base/core/time.h"
 
 namespace kvod::store {
 
-// Follows one etcd's compactions through its metrics, which tell when one is ordered and when one
-// ends, but not how many wait.
+// Follows one etcd's compactions through its metrics, and says when the next is due. A compaction
+// walks every key and slows saves meanwhile, so no fixed period suits both a small store and a
+// large one: see journal/store-compaction.md.
 class Compactions {
  public:
-  // Call more often than compactions are ordered.
-  void observe(std::string_view metrics);
+  static constexpr Duration kOldValuesKept = std::chrono::minutes(2);  // at least
+  static constexpr int kPeriodInCompactions = 4;
+
+  // Call every few seconds.
+  void observe(Time now, std::string_view metrics);
+  // The revision to compact up to, if it is time.
+  std::optional<std::int64_t> due(Time now) const;
 
   std::uint64_t finished() const { return finished_; }
-  Seconds last_took() const { return last_took_; }
-  // Those that were ordered before the one under way has ended. Their old values pile up.
+  bool is_under_way() const { return unfinished_ > 0; }
+  // The last one's time, or that of the one under way once it has taken longer.
+  Seconds length(Time now) const;
+  // Those that the leader has ordered before this member has ended the one under way.
   std::uint64_t waiting() const { return unfinished_ > 0 ? unfinished_ - 1 : 0; }
 
  private:
-  double revision_ = 0;  // up to which the last was ordered; 0 before the first look
+  struct Sample {
+    Time at;
+    std::int64_t revision = 0;
+  };
+
+  std::deque<Sample> revisions_;  // back to the newest that is older than kOldValuesKept
+  Sample ordered_;                // the last compaction, or the first look
   std::uint64_t unfinished_ = 0;
   std::uint64_t finished_ = 0;
   Seconds spent_ = 0;

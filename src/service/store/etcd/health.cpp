@@ -13,6 +13,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// At this, half an hour of old values is kept: on a Friday, 2 GB.
+constexpr Seconds kLongestCompaction = 400;
+
 MemberHealth probe_etcd(const StoreConfig& config, Address member) {
   try {
     const Json status =
@@ -96,11 +99,13 @@ Troubles troubles_of(const std::vector<MemberHealth>& members, std::size_t index
   const MemberHealth& member = members[index];
   if (!member.guard) return {{"member_down", advice_for_the_absent(members)}};
   if (!member.serves()) return {{"member_not_serving", why_not_serving(member, *member.guard)}};
-  if (member.guard->compactions_waiting == 0) return {};
-  return {{"compaction_behind",
-           fmt::format("compaction does not keep up ({} waiting), so old values pile up: give the "
-                       "member a faster disk or more CPU",
-                       member.guard->compactions_waiting)}};
+  const GuardReport& guard = *member.guard;
+  if (guard.compactions_waiting == 0 && guard.compaction_s < kLongestCompaction) return {};
+  return {
+      {"compaction_behind",
+       fmt::format("compaction does not keep up: it takes {:.0f} s, with {} waiting, so old values "
+                   "pile up. Give the member more CPU or a faster disk",
+                   guard.compaction_s, guard.compactions_waiting)}};
 }
 
 }  // namespace kvod::store

@@ -59,6 +59,12 @@ Json last_changed(Json range, std::int64_t revision) {
   return range;
 }
 
+Json exists(std::string_view key) {
+  Json condition = last_changed(one_key(key), 0);
+  condition["result"] = "GREATER";
+  return condition;
+}
+
 Json has_value(std::string_view key, std::string_view value) {
   if (value.empty()) return last_changed(one_key(key), 0);
   Json condition = one_key(key);

@@ -35,6 +35,7 @@ Json when(std::vector<Json> conditions, std::vector<Json> then, std::vector<Json
 
 // Holds if every key of the range last changed at `revision`; for 0, if there is no such key.
 Json last_changed(Json range, std::int64_t revision);
+Json exists(std::string_view key);
 // Holds if the key has this value; for an empty one, if there is no such key.
 Json has_value(std::string_view key, std::string_view value);
 

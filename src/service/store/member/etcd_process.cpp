@@ -49,9 +49,8 @@ std::vector<std::string> command_line(const StoreConfig& config, std::size_t ind
       "--pre-vote",
       "--backend-batch-limit=1000",
       fmt::format("--max-txn-ops={}", kMaxOperations),
-      "--auto-compaction-retention=2m",  // old values are kept for two to four minutes
-      // A compaction walks every key, and rests for 10 ms after each batch.
-      "--experimental-compaction-batch-limit=10000",
+      // The guards order compactions. Each walks every key, and rests for 10 ms after each batch.
+      "--experimental-compaction-batch-limit=20000",
       // A quota does not count nested puts, so it would not slow the growth. It would only keep
       // members from rejoining and nodes from enrolling.
       "--quota-backend-bytes=-1",

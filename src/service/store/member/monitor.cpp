@@ -47,12 +47,16 @@ void Monitor::run(const StoreConfig& config, std::size_t self, const std::stop_t
       const Json status = parse_answer(etcd.post("/v3/maintenance/status", "{}", kRest));
       between_audits = to_duration(kBetweenAuditsForEachByte * pace *
                                    static_cast<double>(number_in(status, "dbSize")));
-      compactions.observe(etcd.get("/metrics", kRest));
-      report.compaction_s = compactions.last_took();
+      compactions.observe(Clock::now(), etcd.get("/metrics", kRest));
+      report.compaction_s = compactions.length(Clock::now());
       report.compactions_waiting = compactions.waiting();
       announce_(report);
+      const bool leads = number_in(status, "leader") == number_in(status.at("header"), "member_id");
+      if (const std::optional<std::int64_t> due = compactions.due(Clock::now()); due && leads) {
+        etcd.post("/v3/kv/compaction", Json{{"revision", *due}}.dump(), kRest);
+      }
     } catch (const Error& error) {
-      spdlog::debug("store: no metrics: {}", error.what());
+      spdlog::debug("store: cannot look after compaction: {}", error.what());
     }
   } while (report.data != Data::kDamaged &&
            rest(stop, report.data == Data::kSound ? kRest : kRestWhileUnchecked));

@@ -9,7 +9,7 @@
 namespace kvod::store {
 
 // Watches one run of a member's etcd, from a thread of its own: audits its database at the start
-// and from time to time, and follows its compactions.
+// and from time to time, follows its compactions, and orders them while it leads.
 class Monitor {
  public:
   using Announce = std::function<void(const GuardReport&)>;
