@@ -11,7 +11,7 @@ from pathlib import Path
 
 from harness import ROOT, Cluster, settings
 
-from . import durability, history, promises
+from . import history, promises
 from .live import FIRST_SUBSCRIBER
 from .record import Finding, Findings, Record
 from .vandal import Vandal
@@ -40,8 +40,8 @@ def read_crowd(cluster: Cluster, out: Path) -> Record:
 
 @dataclass
 class Encore:
-    """The same subscribers, with the same seed, play twice. They reboot only the second time, and
-    save less often, so an old save would win if the two nights' sessions were taken for one."""
+    """The same crowd, with the same seed, plays twice. It reboots only the second time, and saves
+    less often, so an old save would show if the second night found anything of the first."""
 
     seed: int = 1
 
@@ -58,12 +58,11 @@ class Encore:
                                     f"controls_per_hour={per_hour}", f"controls=[{controls}]"),
                              expect=None)
                 records.append(read_crowd(cluster, night))
-        # A second night's resume may rightly find the first night's saves.
-        others = [check for check in promises.CHECKS if check is not durability.check_resumes]
-        findings = [found for record in records for check in others for found in check(record)]
+        findings = [found for record in records for check in promises.CHECKS
+                    for found in check(record)]
         both, second = records
         both.sessions += second.sessions
-        return both, [*findings, *durability.check_resumes(both)]
+        return both, findings
 
 
 @dataclass

@@ -24,6 +24,15 @@ std::string text_of(const fs::path& file) {
   return {std::istreambuf_iterator<char>(in), {}};
 }
 
+// Every entry, with titles as this version writes them.
+Entries contents_of(const fs::path& file) {
+  Entries entries;
+  read_archive(file, [&](const std::string& key, const std::string& value) {
+    entries[key] = key.starts_with(keys::kTitles) ? encode(decode_title(value)) : value;
+  });
+  return entries;
+}
+
 // Returns all that the command printed.
 std::string kvod(const RealStore& store, std::vector<std::string> arguments, int exit_code = 0) {
   arguments.insert(arguments.begin(), KVOD_PROGRAM);
@@ -67,7 +76,10 @@ TEST_F(Backup, RestoresWholeIntoAnEmptyStoreAndNoOther) {
   EXPECT_EQ(fs::status(file_).permissions(), fs::perms::owner_read | fs::perms::owner_write);
 
   RealStore fresh;
-  EXPECT_EQ(Json::parse(kvod(fresh.start_all(), {"restore", file_, "--json"})), saved);
+  Json restored = Json::parse(kvod(fresh.start_all(), {"restore", file_, "--json"}));
+  EXPECT_EQ(restored["unheard"], Json({"server:0", "access:0"}));
+  restored.erase("unheard");
+  EXPECT_EQ(restored, saved);
   EXPECT_EQ(dump(fresh), dump(store_));
   EXPECT_THAT(kvod(fresh, {"restore", file_}, 1), HasSubstr("not empty"));
 }
@@ -129,7 +141,7 @@ TEST_F(Backup, AnInterruptedRestoreIsFinishedOnlyByItsOwnFile) {
   EXPECT_THAT(kvod(store_, {"restore", file_}, 1), HasSubstr("part of another backup"));
   kvod(store_, {"restore", kSample});
   back_up(store_.config(), file_);
-  EXPECT_EQ(text_of(file_), text_of(kSample));
+  EXPECT_EQ(contents_of(file_), contents_of(kSample));
 }
 
 TEST_F(Backup, TitlesAreListedRetiredAndPurged) {

@@ -64,7 +64,8 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   io::Loop loop;
   Directory directory;
   const store::Follower follower(cluster::store_config(cluster), directory, loop.poster(),
-                                 [&](Time) { library.replace(directory); });
+                                 [&](Time) { library.replace(directory); },
+                                 {{node.name.to_string(), node.folder}});
   const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
   io::Timer logger(loop, [&](Time now) {
     incidents.log_news();

@@ -20,8 +20,6 @@ struct Visit {
   std::uint64_t viewer = 0;  // unique in the run: seat + seats * (earlier visits to the seat)
   std::uint32_t title = 0;   // an index into the catalog: its rank less one
   int home = 0;              // access node
-
-  SubscriberId subscriber() const { return SubscriberId{viewer + 1}; }
 };
 
 struct Action {

@@ -52,6 +52,7 @@ class Host {
                .films = films_,
                .history = history_,
                .token_key = cluster::load_keys(cluster).billing,
+               .first_subscriber = options.first_subscriber,
                .origin = origin_of(options.start_unix_s),
                .entropy = os::fresh_seed()},
         end_(stage_.origin + to_duration(audience.scenario().duration)),

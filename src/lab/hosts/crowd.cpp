@@ -13,6 +13,7 @@
 #include "operate/cluster/generated.h"
 #include "operate/upkeep/survey.h"
 #include "service/store/catalog/catalog.h"
+#include "service/store/catalog/crowd_visit.h"
 
 namespace kvod::lab {
 namespace {
@@ -114,6 +115,8 @@ bool play_crowd(const std::filesystem::path& scenario_file, std::vector<std::str
   scenario.cluster.synch_buffer = budgets.synch_buffer_s;
   scenario.cluster.box_buffer = budgets.box_buffer_s;
 
+  const store::CrowdVisit visit(cluster::store_config(cluster));
+  say("The viewers are the subscribers from {} up.", raw(visit.first_subscriber()));
   history::Facts facts = facts_of_run(scenario, cluster, films);
   facts.has_other_viewers = true;
   history::begin_run(out, facts);
@@ -122,7 +125,10 @@ bool play_crowd(const std::filesystem::path& scenario_file, std::vector<std::str
     surveyor.ask(t - 1);
     show_progress(t, surveyor.server_streams(), progress);
   };
-  return host_boxes({.start_unix_s = start_in(1), .out = out, .each_second = each_second},
+  return host_boxes({.start_unix_s = start_in(1),
+                     .first_subscriber = visit.first_subscriber(),
+                     .out = out,
+                     .each_second = each_second},
                     Audience(scenario, films), cluster);
 }
 

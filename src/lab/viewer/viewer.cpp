@@ -158,9 +158,10 @@ class Viewer::State {
   box::Options next_box_options() {
     const Scenario& scenario = stage_.audience.scenario();
     const Visit& visit = seat_.visit();
+    const SubscriberId subscriber{raw(stage_.first_subscriber) + visit.viewer};
     const auth::Keys keys{.billing = stage_.token_key};
     box::Options options{
-        .token = auth::Token::issue(keys, {visit.subscriber(), kTokenExpiry}).to_string(),
+        .token = auth::Token::issue(keys, {subscriber, kTokenExpiry}).to_string(),
         .access_nodes = hub_from(visit.home),
         .seed = Random(mix(scenario.seed ^ stage_.entropy) + visit.viewer, ++boots_).next(),
         .buffer = scenario.box_buffer_of(spec_),

@@ -20,6 +20,7 @@ struct Stage {
   history::Writer& history;
   std::vector<Address> access_nodes;  // "access:N" is the N-th, and has AccessId N
   Key token_key{};                    // signs the viewers' tokens, as billing would
+  SubscriberId first_subscriber{1};   // viewer 0's; the others follow
   Time origin;                        // when the run began, on the clock that viewers are given
   std::uint64_t entropy = 0;          // differs between runs that may meet the same cluster
   Progress progress;

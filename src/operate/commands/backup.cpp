@@ -1,26 +1,55 @@
 #include "service/store/backup/backup.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
 #include "operate/cluster/credentials.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
+#include "operate/upkeep/restore.h"
 
 namespace kvod::commands {
 namespace {
 
-void print(std::string_view done, const store::BackupContents& contents, bool json) {
+using Names = std::vector<std::string>;
+
+// What the operator must know besides the counts. One with no names is left out.
+struct Remark {
+  const char* key;
+  const char* heading;
+  Names names;
+};
+
+void print(std::string_view done, const store::BackupContents& contents, bool json,
+           std::vector<Remark> remarks = {}) {
+  std::erase_if(remarks, [](const Remark& remark) { return remark.names.empty(); });
   if (json) {
-    const nlohmann::ordered_json counts = {{"titles", contents.titles},
-                                           {"positions", contents.positions},
-                                           {"bookmarks", contents.bookmarks}};
-    fmt::print("{}\n", counts.dump(2));
-  } else {
-    fmt::print("{} {} titles, {} positions and {} bookmarks\n", done, contents.titles,
-               contents.positions, contents.bookmarks);
+    nlohmann::ordered_json out = {{"titles", contents.titles},
+                                  {"positions", contents.positions},
+                                  {"bookmarks", contents.bookmarks}};
+    for (const Remark& remark : remarks) out[remark.key] = remark.names;
+    return fmt::print("{}\n", out.dump(2));
   }
+  fmt::print("{} {} titles, {} positions and {} bookmarks\n", done, contents.titles,
+             contents.positions, contents.bookmarks);
+  for (const Remark& remark : remarks) {
+    fmt::print("{}:\n  {}\n", remark.heading, fmt::join(remark.names, "\n  "));
+  }
+}
+
+void print(const upkeep::Restoration& done, bool json) {
+  const store::CatalogChanges& changes = done.restored.changes;
+  print(
+      "Restored", done.restored.contents, json,
+      {{"ingested_since", "Ingested since, and kept as the nodes remember them", changes.added},
+       {"retired_since", "Retired since, and left so", changes.retired},
+       {"purged_since", "Purged since, and left out", changes.purged},
+       {"without_copies", "On no server; ingest these again, or retire them", done.without_copies},
+       {"without_keys", "On servers, but their keys are lost; ingest these again",
+        done.without_keys},
+       {"unheard", "Not asked what they remember; once they run, use `kvod restore --from-nodes`",
+        done.restored.unheard}});
 }
 
 }  // namespace
@@ -40,16 +69,18 @@ void add_backup(CLI::App& app) {
 void add_restore(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("restore", "Load a backup into an empty store");
   const auto load_cluster = add_cluster_option(command);
-  const CLI::Option* file = command.add_option("file", "A file that `kvod backup` wrote")
-                                ->required()
-                                ->check(CLI::ExistingFile);
+  CLI::App& source = *command.add_option_group("From where")->require_option(1);
+  CLI::Option* file =
+      source.add_option("file", "A file that `kvod backup` wrote")->check(CLI::ExistingFile);
+  source.add_flag("--from-nodes")
+      ->description("Only the titles that nodes remember and the store lacks");
   const CLI::Option* dry_run =
-      command.add_flag("--dry-run")->description("Only check the file; no cluster");
+      command.add_flag("--dry-run")->description("Only check the file; no cluster")->needs(file);
   const CLI::Option* json = command.add_flag("--json")->description("Print JSON");
   command.callback([=] {
-    const auto path = file->as<std::string>();
-    if (*dry_run) return print("Sound, with", store::verify_backup(path), !json->empty());
-    print("Restored", store::restore(cluster::store_config(load_cluster()), path), !json->empty());
+    const auto path = *file ? std::optional(file->as<std::string>()) : std::nullopt;
+    if (*dry_run) return print("Sound, with", store::verify_backup(path.value()), !json->empty());
+    print(upkeep::restore(load_cluster(), path), !json->empty());
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/core/crowd_subscribers.h"
+#include "base/core/error.h"
 #include "base/core/time.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/at_least.h"
@@ -28,6 +30,10 @@ void add_token(CLI::App& app) {
       ->excludes(subscriber);
 
   command->callback([arguments, load = add_cluster_option(*command)] {
+    if (crowd_of(SubscriberId{arguments->subscriber})) {
+      throw UsageError("subscriber {} is one of the numbers that are kept for `kvod crowd`",
+                       arguments->subscriber);
+    }
     const auth::Keys keys = cluster::load_keys(load());
     const auto life =
         std::chrono::floor<std::chrono::seconds>(to_duration(arguments->hours * 3600));

@@ -1,9 +1,11 @@
+#include "base/core/crowd_subscribers.h"
 #include "base/io/block_pool.h"
 #include "film/media/asset_folder.h"
 #include "operate/daemon/daemon.h"
 #include "operate/daemon/shell.h"
 #include "service/access/access_node.h"
 #include "service/store/catalog/enrolment.h"
+#include "service/store/format/keys.h"
 #include "service/store/sessions/etcd_session_store.h"
 
 namespace kvod::sharing {
@@ -51,11 +53,23 @@ Json trouble_of(const access::Status& status) {
 
 Json json_of(std::optional<ServerId> server) { return server ? Json(*server) : Json(); }
 
+// A viewing is created only while the store has what it belongs to. So a resume during a restore
+// waits for its place, rather than start afresh over it, and a crowd's last saves leave nothing.
+std::string anchor_of(const Shell& shell, store::Viewing viewing) {
+  namespace keys = store::keys;
+  if (const std::optional<int> crowd = crowd_of(viewing.subscriber)) {
+    return keys::crowd_present(*crowd);
+  }
+  if (shell.generated().find(viewing.title) != nullptr) return "";
+  return shell.directory().purged.contains(viewing.title) ? keys::purged(viewing.title)
+                                                          : keys::of(viewing.title);
+}
+
 class AccessService final : public Service {
  public:
   explicit AccessService(Shell& shell)
       : shell_(shell),
-        store_(shell.store, shell.loop().poster()),
+        store_(shell.store, shell.loop().poster(), std::bind_front(anchor_of, std::cref(shell))),
         node_(config_of(shell), shell.directory(), shell.network(), store_),
         enrolment_(shell.store, AccessId{shell.node.name.id},
                    {shell.node.address, shell.cluster.beacon(shell.node.name), shell.node.hub},

@@ -35,16 +35,18 @@ LiveDirectory::LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster)
   for (const Title& title : generated_.titles()) directory_.put(title);
 }
 
-void LiveDirectory::follow(const store::StoreConfig& store, std::function<void()> changed) {
+void LiveDirectory::follow(const store::StoreConfig& store, std::function<void()> changed,
+                           const std::optional<store::Follower::Node>& node) {
   changed_ = std::move(changed);
-  follower_.emplace(store, stored_, loop_.poster(), [this](Time now) {
+  const auto on_change = [this](Time now) {
     bool expecting = !std::exchange(has_read_store_, true);
     expecting |= expect_the_absent(directory_.servers, stored_.servers, expected_.servers);
     expecting |=
         expect_the_absent(directory_.access_nodes, stored_.access_nodes, expected_.access_nodes);
     if (expecting) stop_expecting_.set(now + kTimeToEnrol);
     merge();
-  });
+  };
+  follower_.emplace(store, stored_, loop_.poster(), on_change, node);
 }
 
 void LiveDirectory::merge() {

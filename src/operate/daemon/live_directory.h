@@ -17,8 +17,11 @@ class LiveDirectory {
  public:
   LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster);
 
-  // `changed` is called after the store's first answer, and after each change.
-  void follow(const store::StoreConfig& store, std::function<void()> changed);
+  // `changed` is called after the store's first answer or, failing that, once the node's own copy
+  // has been read, and after each change.
+  void follow(const store::StoreConfig& store, std::function<void()> changed,
+              const std::optional<store::Follower::Node>& node = {});
+  Troubles troubles() const { return follower_ ? follower_->troubles() : Troubles(); }
 
   const Directory& get() const { return directory_; }
   const media::GeneratedCatalog& generated() const { return generated_; }

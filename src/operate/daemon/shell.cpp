@@ -69,12 +69,13 @@ Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name, const Make
 
 void Shell::run(Service& service) {
   // Until it has read the catalog the node is silent, rather than deny that titles exist.
-  directory_.follow(store, [&] {
+  const auto directory_changed = [&] {
     const auto servers = std::views::values(directory().servers);
     udp_.expect_film_from({servers.begin(), servers.end()});
     port_.drive(service.endpoint());
     service.directory_changed();
-  });
+  };
+  directory_.follow(store, directory_changed, {{node.name.to_string(), node.folder}});
   io::Timer tick(loop_, [&](Time now) {
     if (harness_) harness_->sample(service.buffered());
     close_seconds(service, now);
@@ -121,6 +122,7 @@ Troubles Shell::troubles(const Service& service, Time now) const {
   Troubles all = service.troubles(now);
   std::ranges::move(network_troubles_.troubles(), std::back_inserter(all));
   std::ranges::move(store_reachability_.troubles(), std::back_inserter(all));
+  std::ranges::move(directory_.troubles(), std::back_inserter(all));
   return all;
 }
 

@@ -1,1 +1,1 @@
-kvod_library(upkeep USES kvod_cluster kvod_media kvod_store_catalog)
+kvod_library(upkeep USES kvod_cluster kvod_store_catalog kvod_media kvod_store_catalog)

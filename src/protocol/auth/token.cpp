@@ -2,12 +2,14 @@
 
 #include <boost/endian/arithmetic.hpp>
 
+#include "base/core/crowd_subscribers.h"
 #include "protocol/auth/primitives.h"
 
 namespace kvod::auth {
 namespace {
 
 constexpr std::uint8_t kFormat = 1;
+constexpr std::uint8_t kSignedForACrowd = 0xFF;  // in place of the format, which billing would sign
 constexpr int kBase64 = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 
 struct ClaimLayout {
@@ -30,7 +32,8 @@ ClaimLayout lay_out(const Claim& claim) {
 Token Token::issue(const Keys& keys, Claim claim) {
   start_sodium();
   Token token{claim};
-  const ClaimLayout layout = lay_out(claim);
+  ClaimLayout layout = lay_out(claim);
+  if (crowd_of(claim.subscriber)) layout.format = kSignedForACrowd;
   crypto_auth_hmacsha256(token.signature.data(), layout_bytes(layout).data(), sizeof layout,
                          keys.billing.data());
   return token;

@@ -1,10 +1,13 @@
 #include "protocol/auth/token.h"
 
 #include <gmock/gmock.h>
+#include <sodium.h>
 #include <unistd.h>
 
+#include <boost/endian/conversion.hpp>
 #include <fstream>
 
+#include "base/core/crowd_subscribers.h"
 #include "base/core/error.h"
 #include "base/core/random.h"
 
@@ -34,6 +37,21 @@ TEST(Token, NoMutationIsGenuine) {
     const auto token = Token::parse(text);
     ASSERT_FALSE(token && token->is_genuine(kKeys)) << text;
   }
+}
+
+TEST(Token, ThatBillingMakesForACrowdsSubscriberIsNotGenuine) {
+  const Keys keys = Keys::generate();
+  const auto as_billing_would = [&](SubscriberId subscriber) {
+    std::array<std::uint8_t, 17> claim{1};
+    boost::endian::store_big_u64(&claim[1], raw(subscriber));
+    Token token{{subscriber}};
+    crypto_auth_hmacsha256(token.signature.data(), claim.data(), claim.size(), keys.billing.data());
+    return token;
+  };
+  EXPECT_TRUE(as_billing_would(SubscriberId{kFirstCrowdSubscriber - 1}).is_genuine(keys));
+  EXPECT_FALSE(as_billing_would(first_of_crowd(0)).is_genuine(keys));
+  EXPECT_FALSE(as_billing_would(first_of_crowd(kCrowds - 1)).is_genuine(keys));
+  EXPECT_TRUE(as_billing_would(first_of_crowd(kCrowds)).is_genuine(keys));
 }
 
 TEST(Claim, StopsAdmittingAtExpiryButLetsASessionGoOn) {

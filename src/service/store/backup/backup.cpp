@@ -1,6 +1,7 @@
 #include "service/store/backup/backup.h"
 
 #include "service/store/backup/archive.h"
+#include "service/store/backup/offers.h"
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
@@ -13,15 +14,15 @@ namespace fs = std::filesystem;
 constexpr Duration kPatience = std::chrono::seconds(15);
 constexpr std::size_t kEntriesAtOnce = 400;
 
-void count(std::string_view key, std::string_view value, BackupContents& contents) {
+void count(const std::string& key, const std::string& value, BackupContents& contents) {
   if (key.starts_with(keys::kViewings)) {
     const ViewingRecord record = decode_viewing(value);
     contents.positions += record.frame ? 1 : 0;
     contents.bookmarks += record.bookmarks.size();
-  } else if (key == keys::of(decode_title(value).id)) {
-    ++contents.titles;
   } else {
-    throw Error("a title lies under another's key");
+    CatalogState one;
+    one.add(key, value);
+    contents.titles += one.titles.size();
   }
 }
 
@@ -45,12 +46,84 @@ Json put_if_absent(const std::string& key, const std::string& value) {
   return when({last_changed(one_key(key), 0)}, {put(key, value)});
 }
 
-void add_restoration(const std::string& key, const std::string& value, std::vector<Json>& out) {
-  out.push_back(put_if_absent(key, value));
-  if (!key.starts_with(keys::kTitles)) return;
-  if (const Title title = decode_title(value); !title.retired) {
-    out.push_back(put_if_absent(keys::of_name(title.name), encode(title.id)));
+// Sends operations a few hundred at a time.
+class Batches {
+ public:
+  explicit Batches(Client& client) : client_(client) {}
+
+  void add(Json operation) {
+    operations_.push_back(std::move(operation));
+    if (operations_.size() >= kEntriesAtOnce) flush();
   }
+  void flush() {
+    if (!operations_.empty()) client_.commit(std::exchange(operations_, {}));
+  }
+
+ private:
+  Client& client_;
+  std::vector<Json> operations_;
+};
+
+CatalogState read_catalog(Client& client) {
+  CatalogState catalog;
+  for (const std::string_view prefix : {keys::kTitles, keys::kPurged}) {
+    client.scan(prefix, 0, [&](const Entry& entry) { catalog.add(entry.key, entry.value); });
+  }
+  return catalog;
+}
+
+CatalogState read_offers(Client& client) {
+  CatalogState offered;
+  visit_offers(client, [&](const auto& key, const auto& value) { offered.add(key, value); });
+  return offered;
+}
+
+// Makes the store's catalog, which is `stored`, into `wanted`.
+void write_catalog(Client& client, const CatalogState& stored, const CatalogState& wanted) {
+  // Before any title, so that names are free for those that have taken them over.
+  for (const auto& [id, title] : stored.titles) {
+    const auto kept = wanted.titles.find(id);
+    if (kept != wanted.titles.end() && kept->second.retired == title.retired) continue;
+    const std::string name = keys::of_name(title.name);
+    const std::optional<Entry> named = client.read(name);
+    std::vector<Json> operations;
+    if (named && decode_name(named->value) == id) {
+      operations.push_back(
+          when({last_changed(one_key(name), named->revision)}, {erase(one_key(name))}));
+    }
+    if (kept == wanted.titles.end()) {
+      operations.insert(operations.end(),
+                        {erase(one_key(keys::of(id))), put(keys::purged(id), encode(id))});
+    } else {
+      operations.push_back(put(keys::of(id), encode(kept->second)));
+    }
+    client.commit(std::move(operations));
+  }
+  Batches batches(client);
+  for (const TitleId id : wanted.purged) {
+    if (!stored.purged.contains(id)) batches.add(put(keys::purged(id), encode(id)));
+  }
+  for (const auto& [id, title] : wanted.titles) {
+    if (stored.titles.contains(id)) continue;
+    const Json absent = last_changed(one_key(keys::of(id)), 0);
+    std::vector<Json> puts{put(keys::of(id), encode(title))};
+    if (!title.retired) puts.push_back(put_if_absent(keys::of_name(title.name), encode(id)));
+    batches.add(when({absent}, std::move(puts)));
+  }
+  batches.flush();
+}
+
+// Ends a restore. `catalog` is the backup's, and what the store lists already is the newest word.
+Restored restore_catalog(Client& client, CatalogState catalog,
+                         const std::vector<std::string>& nodes) {
+  Restored restored{.unheard = await_offers(client, nodes)};
+  const CatalogState stored = read_catalog(client);
+  CatalogState newer = read_offers(client);
+  merge(newer, stored);
+  restored.changes = merge(catalog, newer);
+  write_catalog(client, stored, catalog);
+  client.commit({erase(keys_under(keys::kOffers)), erase(one_key(keys::kRestoring))});
+  return restored;
 }
 
 // Marks an empty store as taking this backup, unless it is so marked already.
@@ -71,6 +144,10 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   ArchiveWriter archive(file);
   const Client::Committed start = client.commit({get(one_key(keys::kRestoring))});
   if (found(start.results.at(0))) throw Error("the store is being restored; finish that first");
+  if (read_catalog(client).titles.empty() && !read_offers(client).titles.empty()) {
+    throw Error(
+        "the store has lost its catalog, and a backup of that is no use; `kvod restore` first");
+  }
 
   BackupContents contents;
   std::int64_t revision = start.revision;
@@ -81,8 +158,8 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
     }
   };
   for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys::slice(slice));
-  // Last, so that during a restore nobody can open a film before their place in it is back.
   add_all(keys::kTitles);
+  add_all(keys::kPurged);
   archive.finish();
   return contents;
 }
@@ -94,19 +171,33 @@ BackupContents verify_backup(const fs::path& file) {
   return contents;
 }
 
-BackupContents restore(const StoreConfig& config, const fs::path& file) {
+// The catalog comes last, so that nobody can open a film before their place in it is back.
+Restored restore(const StoreConfig& config, const fs::path& file,
+                 const std::vector<std::string>& nodes) {
   const BackupContents contents = verify_backup(file);
   Client client(config, kPatience);
   claim(client, read_archive(file, [](const auto&, const auto&) {}));
 
-  std::vector<Json> operations;
+  Batches viewings(client);
+  CatalogState catalog;
   read_archive(file, [&](const std::string& key, const std::string& value) {
-    add_restoration(key, value, operations);
-    if (operations.size() >= kEntriesAtOnce) client.commit(std::exchange(operations, {}));
+    key.starts_with(keys::kViewings) ? viewings.add(put_if_absent(key, value))
+                                     : catalog.add(key, value);
   });
-  operations.push_back(erase(one_key(keys::kRestoring)));
-  client.commit(std::move(operations));
-  return contents;
+  viewings.flush();
+  Restored restored = restore_catalog(client, std::move(catalog), nodes);
+  restored.contents = contents;
+  return restored;
+}
+
+Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::string>& nodes) {
+  Client client(config, kPatience);
+  if (client.read(keys::kRestoring)) {
+    throw Error("the store holds part of a backup; finish that first");
+  }
+  Restored restored = restore_catalog(client, read_catalog(client), nodes);
+  restored.contents.titles = restored.changes.added.size();
+  return restored;
 }
 
 }  // namespace kvod::store

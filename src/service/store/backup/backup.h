@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "service/store/backup/catalog_merge.h"
 #include "service/store/store_config.h"
 
 namespace kvod::store {
@@ -23,8 +24,19 @@ BackupContents back_up(const StoreConfig& config, const std::filesystem::path& f
 // Reads the whole file, and throws Error unless every byte and value is sound.
 BackupContents verify_backup(const std::filesystem::path& file);
 
-// Writes nothing unless the file is sound and the store has no titles or viewings. A restore that
-// was interrupted may be run again, with the same file.
-BackupContents restore(const StoreConfig& config, const std::filesystem::path& file);
+struct Restored {
+  BackupContents contents;
+  CatalogChanges changes;
+  std::vector<std::string> unheard;  // nodes that may remember more
+};
+
+// Writes nothing unless the file is sound and the store has no titles or viewings. The catalog is
+// the file's, brought up to date with what `nodes` remember. A restore that was interrupted may be
+// run again, with the same file.
+Restored restore(const StoreConfig& config, const std::filesystem::path& file,
+                 const std::vector<std::string>& nodes = {});
+
+// Adds to any store the titles and purges that nodes remember and it lacks.
+Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::string>& nodes);
 
 }  // namespace kvod::store

@@ -31,7 +31,9 @@ void erase_from(Directory& directory, std::string_view key) {
 
 void put_into(Directory& directory, std::string_view key, std::string_view value) {
   const std::uint64_t id = keys::id_in(key);
-  if (key.starts_with(keys::kTitles)) directory.put(decode_title(value));
+  if (key.starts_with(keys::kTitles) && !directory.purged.contains(TitleId{id})) {
+    directory.put(decode_title(value));
+  }
   if (key.starts_with(keys::kPurged)) {
     const TitleId title = decode_name(value);
     directory.purged.insert(title);

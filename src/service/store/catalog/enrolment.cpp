@@ -89,4 +89,8 @@ std::string Enrolment::await_change(const std::stop_token& stop, const std::stri
   return value_;
 }
 
+Enrolment::Enrolment(const StoreConfig& config, const std::string& key, Duration gone_after)
+    : value_("present"),
+      thread_(std::bind_front(&Enrolment::stay_enrolled, this), config, key, gone_after) {}
+
 }  // namespace kvod::store

@@ -17,6 +17,8 @@ class Enrolment {
   Enrolment(const StoreConfig& config, ServerId id, const ServerEntry& entry, Duration gone_after);
   Enrolment(const StoreConfig& config, AccessId id, const Directory::AccessEntry& entry,
             Duration gone_after);
+  // Keeps any key there, as a mark that somebody is present.
+  Enrolment(const StoreConfig& config, const std::string& key, Duration gone_after);
 
   // The store gets the newest entry as soon as it can be reached. It does not block.
   void amend(const ServerEntry& entry);

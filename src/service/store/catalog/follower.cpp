@@ -2,11 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <map>
+#include <atomic>
 #include <thread>
 
+#include "service/store/backup/offers.h"
 #include "service/store/catalog/directory_entries.h"
-#include "service/store/etcd/client.h"
+#include "service/store/catalog/directory_file.h"
 #include "service/store/format/keys.h"
 
 namespace kvod::store {
@@ -18,48 +19,95 @@ using namespace std::chrono_literals;
 class Follower::Reader {
  public:
   Reader(const StoreConfig& config, Directory& directory, Post post,
-         std::function<void(Time)> changed)
+         std::function<void(Time)> changed, const std::optional<Node>& node)
       : directory_(directory),
         post_(std::move(post)),
         changed_(std::make_shared<std::function<void(Time)>>(std::move(changed))),
+        name_(node ? node->name : ""),
+        file_(node ? std::make_unique<DirectoryFile>(node->folder / "catalog") : nullptr),
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
+
+  std::size_t unlisted_titles() const { return unlisted_titles_; }
 
  private:
   void run(const StoreConfig& config, const std::stop_token& stop) {
-    Client client(config, 3s, stop);
+    Client client(config, 2s, stop);
     bool warned = false;
     do {
+      // Again at each try, as a disk may be mounted late.
+      const bool remembers = !has_told_ && recall();
       try {
         const std::int64_t revision = read_all(client);
+        if (file_) make_offer(client, name_, unlisted_);
         warned = false;
         client.watch(keys::kDirectory, revision,
                      [this](std::vector<Entry> changes) { pass_on(std::move(changes)); });
       } catch (const std::exception& error) {
-        if (stop.stop_requested() || std::exchange(warned, true)) continue;
+        if (stop.stop_requested()) return;
+        if (remembers && !has_told_) pass_on({});
+        if (std::exchange(warned, true)) continue;
         spdlog::warn("store: keeping the last directory: {}", error.what());
       }
     } while (rest(stop, 100ms));
   }
 
+  bool recall() {
+    std::optional<Entries> entries = file_ ? file_->read() : std::nullopt;
+    if (entries) known_ = std::move(*entries);
+    return entries.has_value();
+  }
+
   std::int64_t read_all(Client& client) {
-    std::vector<Entry> changes;
-    std::map<std::string, std::string> unseen = known_;
+    Entries stored;
     const std::int64_t revision = client.scan(keys::kDirectory, 0, [&](Entry entry) {
-      const auto before = unseen.extract(entry.key);
-      if (!before || before.mapped() != entry.value) changes.push_back(std::move(entry));
+      stored.emplace(std::move(entry.key), std::move(entry.value));
     });
-    for (const auto& [key, value] : unseen) changes.push_back({.key = key});
-    if (!std::exchange(has_read_, true) || !changes.empty()) pass_on(std::move(changes));
+    std::vector<Entry> changes;
+    unlisted_.clear();
+    for (const auto& [key, value] : known_) {
+      if (stored.contains(key)) continue;
+      if (key.starts_with(keys::kPurged) ||
+          (key.starts_with(keys::kTitles) &&
+           !stored.contains(keys::purged(TitleId{keys::id_in(key)})))) {
+        unlisted_.emplace(key, value);
+      } else {
+        changes.push_back({.key = key});
+      }
+    }
+    for (const auto& [key, value] : stored) {
+      const auto before = known_.find(key);
+      if (before == known_.end() || before->second != value) changes.push_back({key, value});
+    }
+    count_unlisted();
+    if (!has_told_ || !changes.empty()) pass_on(std::move(changes));
     return revision;
   }
 
+  void learn(const Entry& change) {
+    unlisted_.erase(change.key);
+    if (change.value.empty()) {
+      known_.erase(change.key);
+    } else if (is_intact(change.value)) {
+      known_[change.key] = change.value;
+    }
+    if (!change.key.starts_with(keys::kPurged)) return;
+    const std::string title = keys::of(TitleId{keys::id_in(change.key)});
+    known_.erase(title);
+    unlisted_.erase(title);
+  }
+
+  void count_unlisted() {
+    unlisted_titles_ = std::ranges::count_if(
+        unlisted_, [](const auto& entry) { return entry.first.starts_with(keys::kTitles); });
+  }
+
   void pass_on(std::vector<Entry> changes) {
-    for (const Entry& change : changes) {
-      if (change.value.empty()) {
-        known_.erase(change.key);
-      } else {
-        known_[change.key] = change.value;
-      }
+    for (const Entry& change : changes) learn(change);
+    count_unlisted();
+    if (file_) file_->write_soon(known_);
+    if (!std::exchange(has_told_, true)) {
+      changes.clear();
+      for (const auto& [key, value] : known_) changes.push_back({key, value});
     }
     post_([&directory = directory_, weak = std::weak_ptr(changed_),
            changes = std::move(changes)](Time now) {
@@ -73,15 +121,31 @@ class Follower::Reader {
   Directory& directory_;
   Post post_;
   std::shared_ptr<std::function<void(Time)>> changed_;  // tasks hold it weakly
-  std::map<std::string, std::string> known_;
-  bool has_read_ = false;
-  std::jthread thread_;  // last, so that it ends before the rest is destroyed
+  std::string name_;
+  std::unique_ptr<DirectoryFile> file_;
+  Entries known_;
+  Entries unlisted_;  // those of them that the store has lost
+  std::atomic<std::size_t> unlisted_titles_ = 0;
+  bool has_told_ = false;  // the daemon has had a whole directory
+  std::jthread thread_;    // last, so that it ends before the rest is destroyed
 };
 
 Follower::Follower(const StoreConfig& config, Directory& directory, Post post,
-                   std::function<void(Time)> changed)
-    : reader_(std::make_unique<Reader>(config, directory, std::move(post), std::move(changed))) {}
+                   std::function<void(Time)> changed, const std::optional<Node>& node)
+    : reader_(
+          std::make_unique<Reader>(config, directory, std::move(post), std::move(changed), node)) {}
 
 Follower::~Follower() = default;
+
+Troubles Follower::troubles() const {
+  const std::size_t unlisted = reader_->unlisted_titles();
+  if (unlisted == 0) return {};
+  return {{"catalog_lost",
+           fmt::format(
+               "remembers {} titles that the store has lost; they play on, but saves and resumes "
+               "wait for `kvod restore FILE`, or `kvod restore --from-nodes`",
+               unlisted),
+           Trouble::Grade::kNotice}};
+}
 
 }  // namespace kvod::store

@@ -19,6 +19,8 @@ inline constexpr std::string_view kAccessNodes = "directory/access/";
 inline constexpr std::string_view kNames = "name/";         // of the titles that are not retired
 inline constexpr std::string_view kArriving = "arriving/";  // titles whose copies are being placed
 inline constexpr std::string_view kViewings = "viewing/";
+inline constexpr std::string_view kOffers = "offer/";  // titles that nodes know and the store lacks
+inline constexpr std::string_view kHeard = "heard/";   // nodes that have made their offers
 inline constexpr std::string_view kBarrier = "barrier";
 inline constexpr std::string_view kAudit = "audit";
 inline constexpr std::string_view kRestoring = "restoring";
@@ -37,6 +39,11 @@ std::string of(AccessId id);
 std::string of_name(std::string_view name);
 std::string purged(TitleId id);
 std::string arriving(TitleId id);
+
+// A crowd's viewings lie apart, under a prefix that is erased when it leaves and is never backed
+// up.
+std::string crowd(int number);
+std::string crowd_present(int number);  // on a lease, while it plays
 
 // The id that ends a key under kDirectory.
 std::uint64_t id_in(std::string_view key);

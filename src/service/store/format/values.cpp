@@ -48,6 +48,23 @@ bool is_intact(std::string_view value) {
          value == with_checksum(std::string(value.substr(0, value.size() - sizeof(Checksum))));
 }
 
+std::string encode(const Entries& offer) {
+  stored::Offer out;
+  for (const auto& [key, value] : offer) {
+    stored::Offer::Entry& entry = *out.add_entries();
+    entry.set_key(key);
+    entry.set_value(value);
+  }
+  return versioned(out);
+}
+
+Entries decode_offer(std::string_view value) {
+  const auto in = parse<stored::Offer>(value);
+  Entries offer;
+  for (const stored::Offer::Entry& entry : in.entries()) offer[entry.key()] = entry.value();
+  return offer;
+}
+
 std::string encode(const ViewingRecord& record) {
   stored::Viewing out;
   out.set_epoch(record.epoch);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,9 @@ struct ServerEntry {
   Inventory inventory;
 };
 
+using Entries = std::map<std::string, std::string>;  // keys and their values
+
+std::string encode(const Entries& offer);
 std::string encode(const ViewingRecord& record);
 std::string encode(const Title& title);
 std::string encode(TitleId named);  // under a name, and as the mark of a purge
@@ -27,6 +31,7 @@ std::string encode(const ServerEntry& server);
 bool is_intact(std::string_view value);
 
 // These throw Error for a value of another version, or a damaged one.
+Entries decode_offer(std::string_view value);
 ViewingRecord decode_viewing(std::string_view value);
 Title decode_title(std::string_view value);
 TitleId decode_name(std::string_view value);

@@ -29,14 +29,16 @@ static_assert(kBatchViewings < kMaxOperations);
 
 class EtcdSessionStore::Batcher {
  public:
-  Batcher(const StoreConfig& config, Post post)
+  Batcher(const StoreConfig& config, Post post, AnchorOf anchor_of)
       : post_(std::move(post)),
+        anchor_of_(std::move(anchor_of)),
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
   void submit(Viewing viewing, RecordWriter::Change change) {
+    std::string anchor = anchor_of_ ? anchor_of_(viewing) : "";
     const std::scoped_lock lock(mutex_);
     if (waiting_.size() >= kMaxWaiting) drop_oldest();
-    waiting_.push_back({viewing, std::move(change), Clock::now()});
+    waiting_.push_back({viewing, std::move(anchor), std::move(change), Clock::now()});
     if (waiting_.size() == 1) arrived_.notify_one();
   }
 
@@ -48,6 +50,7 @@ class EtcdSessionStore::Batcher {
  private:
   struct Request {
     Viewing viewing;
+    std::string anchor;
     RecordWriter::Change change;
     Time arrived;
   };
@@ -81,7 +84,8 @@ class EtcdSessionStore::Batcher {
     std::unique_lock lock(mutex_);
     arrived_.wait(lock, stop, [&] { return !batch.empty() || !waiting_.empty(); });
     for (; !waiting_.empty() && batch.size() < kBatchViewings; waiting_.pop_back()) {
-      std::vector<RecordWriter::Change>& changes = batch[waiting_.back().viewing];
+      auto& [anchor, changes] = batch[waiting_.back().viewing];
+      anchor = std::move(waiting_.back().anchor);
       changes.insert(changes.begin(), std::move(waiting_.back().change));
     }
     const Time stale = Clock::now() - kBoxAsksAgain;
@@ -107,11 +111,12 @@ class EtcdSessionStore::Batcher {
   void abandon(RecordWriter::Batch& batch) {
     const std::scoped_lock lock(mutex_);
     ++counters_.failed_batches;
-    for (const auto& [viewing, changes] : batch) counters_.dropped += changes.size();
+    for (const auto& [viewing, requests] : batch) counters_.dropped += requests.changes.size();
     batch.clear();
   }
 
   Post post_;
+  AnchorOf anchor_of_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::mutex mutex_;
   std::condition_variable_any arrived_;
@@ -120,8 +125,8 @@ class EtcdSessionStore::Batcher {
   std::jthread thread_;  // last, so that it ends before the rest is destroyed
 };
 
-EtcdSessionStore::EtcdSessionStore(const StoreConfig& config, Post post)
-    : batcher_(std::make_unique<Batcher>(config, std::move(post))) {}
+EtcdSessionStore::EtcdSessionStore(const StoreConfig& config, Post post, AnchorOf anchor_of)
+    : batcher_(std::make_unique<Batcher>(config, std::move(post), std::move(anchor_of))) {}
 
 EtcdSessionStore::~EtcdSessionStore() = default;
 

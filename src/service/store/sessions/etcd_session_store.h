@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 
 #include "service/store/session_store.h"
 #include "service/store/store_config.h"
@@ -19,7 +20,11 @@ class EtcdSessionStore final : public SessionStore {
     std::uint64_t dropped = 0;  // never answered: the queue was full, or they waited too long
   };
 
-  EtcdSessionStore(const StoreConfig& config, Post post);
+  // Names the key that must be in the store for a viewing to be created, or none. Until it is, the
+  // viewing's requests go unanswered. It is called on the caller's thread.
+  using AnchorOf = std::function<std::string(Viewing)>;
+
+  EtcdSessionStore(const StoreConfig& config, Post post, AnchorOf anchor_of = {});
   ~EtcdSessionStore() override;
 
   void recall(Viewing viewing, std::uint64_t session,

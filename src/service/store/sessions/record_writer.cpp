@@ -28,15 +28,19 @@ struct Attempt {
 std::vector<RecordWriter::Answer> RecordWriter::commit(Batch& batch) {
   std::vector<Attempt> attempts;
   std::vector<Json> operations;
-  for (const auto& [viewing, changes] : batch) {
+  for (const auto& [viewing, requests] : batch) {
     const Seen seen = guess(viewing);
-    const Attempt& attempt = attempts.emplace_back(seen.record, changes);
+    const Attempt& attempt = attempts.emplace_back(seen.record, requests.changes);
     const std::string key = keys::of(viewing);
+    std::vector<Json> conditions{has_value(key, seen.value)};
+    if (seen.value.empty() && !requests.anchor.empty()) {
+      conditions.push_back(exists(requests.anchor));
+    }
     // An answer that changes nothing rests on the guess too, so the record is read all the same.
-    operations.push_back(attempt.writes
-                             ? when({has_value(key, seen.value)}, {put(key, encode(attempt.after))},
-                                    {get(one_key(key))})
-                             : get(one_key(key)));
+    operations.push_back(
+        attempt.writes
+            ? when(std::move(conditions), {put(key, encode(attempt.after))}, {get(one_key(key))})
+            : get(one_key(key)));
   }
 
   const Client::Committed committed = client_.commit(std::move(operations));
@@ -50,11 +54,12 @@ std::vector<RecordWriter::Answer> RecordWriter::commit(Batch& batch) {
     if (attempt.writes && held(result)) {
       remember(request.key(), {attempt.after, encode(attempt.after)});
     } else {
-      if (!learn(request.key(), found(attempt.writes ? inner_results(result).at(0) : result))) {
-        continue;
-      }
+      const std::optional<Entry> stored =
+          found(attempt.writes ? inner_results(result).at(0) : result);
+      const bool lacks_anchor = attempt.writes && !stored && guess(request.key()).value.empty();
+      if (lacks_anchor || !learn(request.key(), stored)) continue;
       // After an outage most requests are repeats, and this answers them with no second trip.
-      attempt = Attempt(guess(request.key()).record, request.mapped());
+      attempt = Attempt(guess(request.key()).record, request.mapped().changes);
       if (attempt.writes) {
         unfinished.insert(std::move(request));
         continue;

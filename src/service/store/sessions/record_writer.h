@@ -17,11 +17,16 @@ class RecordWriter {
   using Answer = std::function<void(Time)>;
   // Applies one request to a record. It is run again if the record turns out to be stale.
   using Change = std::function<Answer(ViewingRecord&)>;
-  using Batch = std::map<Viewing, std::vector<Change>>;
+  struct Requests {
+    std::string anchor;  // unless empty, a key without which the viewing is not created
+    std::vector<Change> changes;
+  };
+  using Batch = std::map<Viewing, Requests>;
 
   explicit RecordWriter(Client& client) : client_(client) {}
 
   // One round trip. Leaves in `batch` the viewings whose records were stale, to be tried again.
+  // Those that lack their anchor are dropped.
   std::vector<Answer> commit(Batch& batch);
 
  private:

@@ -1,0 +1,70 @@
+#include "operate/upkeep/restore.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/core/inventory.h"
+#include "film/media/asset_folder.h"
+#include "operate/cluster/credentials.h"
+#include "operate/upkeep/survey.h"
+#include "service/store/catalog/catalog.h"
+
+namespace kvod::upkeep {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::Node;
+using cluster::Role;
+
+constexpr Duration kTimeToEnrol = 7s;
+
+std::optional<Directory> read_with_every_server(const cluster::Cluster& cluster) {
+  store::Catalog catalog(cluster::store_config(cluster));
+  const Time give_up = std::chrono::steady_clock::now() + kTimeToEnrol;
+  while (catalog.read_servers().servers.size() < cluster.all(Role::kServer).size()) {
+    if (std::chrono::steady_clock::now() > give_up) return std::nullopt;
+    std::this_thread::sleep_for(200ms);
+  }
+  return catalog.read();
+}
+
+void hold_against_disks(const Directory& directory, Restoration& out) {
+  for (const Title& title : directory.on_offer()) {
+    if (directory.copies_of(title.id).empty()) out.without_copies.push_back(title.name);
+  }
+  std::set<TitleId> unknown;
+  for (const auto& [server, inventory] : directory.inventories) {
+    for (const TitleId film : inventory->films) {
+      if (directory.find(film) == nullptr && !directory.purged.contains(film)) unknown.insert(film);
+    }
+  }
+  for (const TitleId film : unknown) out.without_keys.push_back(media::to_hex(film));
+}
+
+}  // namespace
+
+Restoration restore(const cluster::Cluster& cluster,
+                    const std::optional<std::filesystem::path>& file) {
+  std::vector<std::string> running;
+  std::vector<std::string> off;
+  bool every_server_runs = true;
+  const Json statuses = survey(cluster).at("nodes");
+  for (const Node& node : cluster.streaming_nodes()) {
+    const std::string name = node.name.to_string();
+    const bool runs = std::ranges::any_of(statuses, [&](const Json& status) {
+      return status.at("node") == name && status.contains("role");
+    });
+    (runs ? running : off).push_back(name);
+    every_server_runs &= runs || node.name.role != Role::kServer;
+  }
+
+  const store::StoreConfig config = cluster::store_config(cluster);
+  Restoration done{file ? store::restore(config, *file, running)
+                        : store::restore_from_nodes(config, running)};
+  std::ranges::copy(off, std::back_inserter(done.restored.unheard));
+  if (!every_server_runs) return done;
+  if (const auto directory = read_with_every_server(cluster)) hold_against_disks(*directory, done);
+  return done;
+}
+
+}  // namespace kvod::upkeep

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "service/store/format/values.h"
+
+namespace kvod::store {
+
+// A node's copy of the directory on its own disk, laid out as a backup is. It is written by a
+// thread of its own, so that a disk that fails or hangs holds up nothing.
+class DirectoryFile {
+ public:
+  explicit DirectoryFile(std::filesystem::path path);
+
+  std::optional<Entries> read() const;  // nothing if it is missing or damaged
+  void write_soon(Entries entries);
+
+ private:
+  void run(const std::stop_token& stop);
+  std::uintmax_t write(const Entries& entries) const;
+
+  std::filesystem::path path_;
+  std::mutex mutex_;
+  std::condition_variable_any arrived_;
+  std::optional<Entries> unwritten_;
+  std::jthread thread_;  // last, so that it ends before the rest is destroyed
+};
+
+}  // namespace kvod::store

@@ -1,0 +1,205 @@
+"""The store is lost, or will not start, while viewers watch: docs/operating.md's procedures."""
+
+import base64
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+
+from film_checks import make_film
+from harness import SMALL, Cluster, history, wait_until
+from viewing import TITLE, Watcher
+
+MEMBERS = ["store:0", "store:1", "store:2"]
+STREAMING = ["server:0", "server:1", "server:2", "access:0", "access:1"]
+
+
+class Machines(Cluster):
+    """A cluster whose nodes are started one by one, and stay off when they are killed."""
+
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.stop()
+        self.running = {}
+        self.switch_on(*MEMBERS, *STREAMING, "gateway:0")
+        self.wait_until_healthy()
+
+    def switch_on(self, *nodes):
+        for node in nodes:
+            role, number = node.split(":")
+            self.running[node] = self.spawn(role, "--id", number, start_new_session=True)
+
+    def switch_off(self, *nodes):
+        for node in nodes:
+            os.killpg(self.running[node].pid, signal.SIGKILL)
+        for node in nodes:
+            self.running.pop(node).wait()
+
+    def empty_the_store(self):
+        self.switch_off(*MEMBERS)
+        for member in MEMBERS:
+            shutil.rmtree(self.folder / member.replace(":", "-"))
+        self.switch_on(*MEMBERS)
+        self.wait_until_healthy()
+
+    def add_film(self, name, seconds=2):
+        film = self.folder / f"{len(list(self.folder.glob('*.mp4')))}.mp4"
+        picture = f"s=160x90:r=25:d={seconds}"
+        self.kvod("ingest", make_film(film, "-metadata", f"title={film}", picture=picture),
+                  "--name", name)
+
+    def on_view(self):
+        return sorted(one["name"] for one in self.json("titles")["titles"] if not one["retired"])
+
+    def await_copies_of_the_catalog(self, name):
+        files = [self.folder / node.replace(":", "-") / "catalog" for node in STREAMING]
+        wait_until(lambda: all(file.exists() and name.encode() in file.read_bytes()
+                               for file in files))
+
+    def stored_keys(self):
+        files = self.folder / "store-0"
+        certificate = files / "certificate.pem"
+        asked = ["curl", "-sf", "--http1.1", "--noproxy", "*", "--cacert", certificate, "--cert",
+                 certificate, "--key", files / "key.pem", "-d", '{"key":"AA==","range_end":"AA=="}',
+                 f"https://{self.status('store:0')['address']}/v3/kv/range"]
+        pairs = json.loads(subprocess.run(asked, capture_output=True, check=True).stdout)["kvs"]
+        return {base64.b64decode(pair["key"]): pair.get("value") for pair in pairs}
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with Machines(tmp_path / "state") as running:
+        running.add_film(TITLE, seconds=180)
+        yield running
+
+
+def await_more_film(output):
+    """Some seconds' worth, which is more than a box has in hand."""
+    for _ in range(5):
+        size = output.stat().st_size
+        time.sleep(1)
+        wait_until(lambda: output.stat().st_size > size)
+
+
+def events(watcher):
+    return {notice["event"] for notice in watcher.notices}
+
+
+def test_a_cold_start_with_one_member_off(machines, tmp_path):
+    viewer = Watcher(machines, 1, tmp_path / "1.ts")
+    mark = viewer.press("bookmark", "bookmarked")
+    machines.await_copies_of_the_catalog(TITLE)
+    machines.switch_off(*machines.running)
+
+    machines.switch_on("store:0", "store:1", *STREAMING, "gateway:0")
+    wait_until(lambda: all(machines.status(node).get("role") for node in STREAMING))
+    wait_until(lambda: machines.json("sessions", 1, expect=None)["sessions"])
+    await_more_film(tmp_path / "1.ts")
+    Watcher(machines, 2, tmp_path / "2.ts", "--start", 100)
+    await_more_film(tmp_path / "2.ts")
+    said = machines.kvod("status", expect=1).stdout
+    assert said.count("waits with a sound log") == 2
+    assert "start it at the same address with an empty folder" in said
+
+    since = len(viewer.notices)
+    shutil.rmtree(machines.folder / "store-2")
+    machines.switch_on("store:2")
+    machines.wait_until_healthy()
+    viewer.await_notice("saved", since)
+    last = viewer.quit()
+    again = Watcher(machines, 1, tmp_path / "1.ts").admission
+    assert (again["frame"], again["bookmarks"]) == (last, [mark])
+
+
+def test_a_restore_blanks_nobody_and_keeps_what_happened_since(machines, tmp_path):
+    for name in "purged", "retired":
+        machines.add_film(name)
+    playing, resuming = (Watcher(machines, n, tmp_path / f"{n}.ts") for n in (1, 2))
+    mark = playing.press("bookmark", "bookmarked")
+    resuming.press("jump 2000", "playing")
+    place = resuming.quit()
+    machines.kvod("backup", tmp_path / "backup")
+
+    machines.kvod("titles", "retire", "purged")
+    machines.kvod("titles", "purge", "purged")
+    machines.kvod("titles", "retire", "retired")
+    machines.add_film("ingested")
+    machines.await_copies_of_the_catalog("ingested")
+    machines.empty_the_store()
+    machines.switch_off("server:0")  # which must remember through a restart too
+    machines.switch_on("server:0")
+
+    wait_until(lambda: machines.kvod("status", expect=None).stdout.count("kvod restore FILE") == 5)
+    assert "lost its catalog" in machines.kvod("backup", tmp_path / "backup", expect=1).stderr
+    early = machines.spawn("watch", TITLE, "--subscriber", 2, "--json", "--output", os.devnull,
+                           stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+    playing.press("jump 1000", "playing")
+    await_more_film(tmp_path / "1.ts")
+
+    assert machines.json("restore", tmp_path / "backup") == {
+        "titles": 3, "positions": 2, "bookmarks": 1,
+        "ingested_since": ["ingested"], "retired_since": ["retired"], "purged_since": ["purged"]}
+    assert machines.on_view() == [TITLE, "ingested"]
+    assert machines.kvod("export", "ingested", "--output", tmp_path / "ingested.ts")
+    admitted = next(n for n in map(json.loads, early.stderr) if n["event"] == "admitted")
+    assert admitted["frame"] == place
+    last = playing.quit()
+    assert last > 1000 and not events(playing) & {"gap", "stall"}
+    again = Watcher(machines, 1, tmp_path / "1.ts").admission
+    assert (again["frame"], again["bookmarks"]) == (last, [mark])
+    wait_until(lambda: "kvod restore" not in machines.kvod("status").stdout)
+
+
+def test_with_no_backup_the_catalog_comes_back_from_the_nodes(machines):
+    before = machines.json("titles")
+    machines.await_copies_of_the_catalog(TITLE)
+    machines.empty_the_store()
+    assert machines.json("restore", "--from-nodes")["ingested_since"] == [TITLE]
+    assert machines.json("titles")["titles"][0]["id"] == before["titles"][0]["id"]
+    assert machines.on_view() == [TITLE]
+
+
+def test_a_restore_names_what_no_node_remembers(machines, tmp_path):
+    machines.add_film("purged")
+    machines.kvod("backup", tmp_path / "backup")
+    machines.kvod("titles", "retire", "purged")
+    machines.kvod("titles", "purge", "purged")
+    wait_until(lambda: len(list(machines.folder.glob("server-*/*.asset"))) == 3)
+    machines.add_film("ingested")
+    ingested = machines.json("titles")["titles"][1]["id"]
+    machines.switch_off(*STREAMING, "gateway:0", *MEMBERS)
+    for file in machines.folder.glob("*/catalog"):
+        file.write_text("damaged")
+    for member in machines.folder.glob("store-*"):
+        shutil.rmtree(member)
+    machines.switch_on(*MEMBERS, *STREAMING, "gateway:0")
+    machines.wait_until_healthy()
+
+    restored = machines.json("restore", tmp_path / "backup")
+    assert (restored["without_copies"], restored["without_keys"]) == (["purged"], [ingested])
+    machines.await_copies_of_the_catalog(TITLE)
+
+
+def test_a_crowd_touches_no_customer_and_leaves_nothing(machines, tmp_path):
+    for subscriber in 1, 2:
+        customer = Watcher(machines, subscriber, tmp_path / "seen.ts")
+        customer.press("bookmark", "bookmarked")
+        customer.quit()
+
+    def viewings():
+        stored = machines.stored_keys().items()
+        return {key: value for key, value in stored if key.startswith((b"viewing/", b"crowd/"))}
+
+    before = viewings()
+    machines.kvod("crowd", SMALL, "--out", tmp_path / "crowd", "--set=measure_from_s=2",
+                  "--set=duration_s=5", "--set=audience.0.save_every_s=0.5",
+                  "--set=audience.0.titles.ranks=1", "--set=audience.0.viewers=10")
+    assert len(history(tmp_path / "crowd", "saved")) > 20
+    assert len(before) == 2 and viewings() == before
+
+    reserved = 0xC0DEC0DE00000005
+    assert "kept for `kvod crowd`" in machines.kvod("token", reserved, expect=2).stderr
