@@ -52,7 +52,7 @@ def test_each_plays_with_every_track_in_step(cluster, films, tmp_path):
     for film, start, track, output, _ in viewings:
         print(film["title"], "track", track)
         asset = tmp_path / "asset.ts"
-        cluster.kvod("export", "--output", asset, "--", film["title"])
+        cluster.kvod("export", "--force", "--output", asset, "--", film["title"])
         pictures = picture_checksums(asset)
         assert len(pictures) == film["frames"]
         assert picture_checksums(output) == pictures[start:]
