@@ -6,11 +6,13 @@ extern "C" const char* __tsan_default_suppressions() {
       // expressions go unseen.
       "called_from_lib:libcpp-httplib.so\n"
       "race:Matcher<std::__cxx11::regex_traits\n"
-      // Nor are FFmpeg and x264, whose threads hand pictures to one another by atomic counts.
+      // Nor are FFmpeg and its helpers, whose threads hand over pictures by atomic counts.
       "called_from_lib:libavcodec.so\n"
       "called_from_lib:libavfilter.so\n"
       "called_from_lib:libavutil.so\n"
+      "called_from_lib:libswscale.so\n"
       "called_from_lib:libx264.so\n"
+      "called_from_lib:libzimg.so\n"
       // Threads that compile a regular expression write the same byte to std::ctype's cache.
       "race:std::__detail::_Scanner\n"
       // Asio orders this reference count with a fence, which the sanitizer does not model.
