@@ -143,7 +143,7 @@ TEST_F(Following, SeesNodesJoinAndLeave) {
 TEST_F(Following, SeesAServersRackAndInventory) {
   Enrolment server(store_.config(), ServerId{3}, {kSomewhere, "west"}, 600s);
   follow_until([&] { return directory_.servers.contains(ServerId{3}); });
-  const Inventory stock{{TitleId{1}, TitleId{2}}, {{TitleId{1}, 500}}, {{TitleId{2}, 7}}};
+  const Inventory stock{{TitleId{1}, TitleId{2}}, {{TitleId{1}, 500}}, {{TitleId{2}, 7}}, false};
   server.amend({kSomewhere, "west", stock});
   follow_until([&] { return *directory_.inventories.at(ServerId{3}) == stock; });
   EXPECT_EQ(directory_.racks.at(ServerId{3}), "west");

@@ -59,7 +59,8 @@ std::vector<Title> Directory::on_offer() const {
 
 std::vector<ServerId> Directory::holders(TitleId id) const {
   std::vector<ServerId> stocked = copies_of(id);
-  return stocked.empty() ? keepers(id) : best_of(id, std::move(stocked), copies_wanted(id));
+  const std::size_t wanted = copies_wanted(id);
+  return stocked.empty() ? rank_servers(id, wanted) : best_of(id, std::move(stocked), wanted);
 }
 
 std::vector<ServerId> Directory::rank_servers(TitleId id, std::size_t most) const {
@@ -70,7 +71,17 @@ std::vector<ServerId> Directory::rank_servers(TitleId id, std::size_t most) cons
 }
 
 std::vector<ServerId> Directory::keepers(TitleId id) const {
-  return rank_servers(id, copies_wanted(id));
+  std::vector<ServerId> ranked = rank_servers(id);
+  auto next = ranked.begin();
+  for (std::size_t wanted = copies_wanted(id); wanted > 0 && next != ranked.end(); ++next) {
+    const auto told = inventories.find(*next);
+    if (told == inventories.end() || told->second->takes_films ||
+        told->second->films.contains(id)) {
+      --wanted;
+    }
+  }
+  ranked.erase(next, ranked.end());
+  return ranked;
 }
 
 std::vector<ServerId> Directory::copies_of(TitleId id) const {

@@ -42,7 +42,8 @@ class Directory {
   // Every server, best first: by rendezvous hashing, but with no rack twice before all have had
   // their turn. So one more copy, or one more server, moves as little as can be.
   std::vector<ServerId> rank_servers(TitleId id, std::size_t most = SIZE_MAX) const;
-  // The first of them, on which the title belongs: as many as the operator or demand asks for.
+  // The first of them, on which the title belongs: as many as the operator or demand asks for,
+  // and a stand-in for each that cannot take it now.
   std::vector<ServerId> keepers(TitleId id) const;
   // The servers that say that they have it whole, in order of id.
   std::vector<ServerId> copies_of(TitleId id) const;

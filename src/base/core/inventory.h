@@ -15,8 +15,9 @@ struct Inventory {
   static constexpr std::uint32_t kWholeServer = 10'000;
 
   absl::flat_hash_set<TitleId> films;  // the whole ones, whether or not the catalog lists them
-  Numbers load;          // the part of its budget that each title takes, out of kWholeServer
-  Numbers copies_asked;  // for the titles that it has lately seen outgrow three servers
+  Numbers load;             // the part of its budget that each title takes, out of kWholeServer
+  Numbers copies_asked;     // for the titles that it has lately seen outgrow three servers
+  bool takes_films = true;  // not while its disk is full, read-only or missing
 
   static std::uint32_t number_for(TitleId title, const Numbers& numbers) {
     const auto found = numbers.find(title);

@@ -66,7 +66,9 @@ class Replication : public ::testing::Test {
       server.assets.scan();
       const std::vector<TitleId> films = server.assets.whole_films();
       directory.inventories[id] = std::make_shared<Inventory>(
-          Inventory{.films = {films.begin(), films.end()}, .load = load});
+          Inventory{.films = {films.begin(), films.end()},
+                    .load = load,
+                    .takes_films = server.assets.condition().trouble.empty()});
     }
   }
 
@@ -124,7 +126,8 @@ TEST_F(Replication, AFilmDeletedUnderARunningServerIsRefilled) {
   EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
   std::filesystem::remove_all(server(1).assets.whole_path(kFilm).parent_path());
   pass(1s);
-  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+  EXPECT_EQ(directory.holders(kFilm), directory.rank_servers(kFilm, 3));
+  EXPECT_THAT(ranks_holding(), ::testing::IsSupersetOf({0, 1, 2}));
   EXPECT_EQ(server(1).keeper.counters().refilled, 1);
 }
 
@@ -167,6 +170,18 @@ TEST_F(Replication, AStandInKeepsItsCopyUntilTheRightfulHolderHasOne) {
   pass(1s);
   EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2, 3})) << "its streams need time to move";
   pass(Keeper::kSurplusGrace);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+}
+
+TEST_F(Replication, AnotherServerStandsInForOneWhoseDiskIsDead) {
+  publish();
+  const std::filesystem::path disk = server(0).assets.whole_path(kFilm).parent_path();
+  std::filesystem::remove_all(disk);
+  write_asset(disk, kFilm, 1, 10);  // a file in its place takes no films
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{1, 2, 3}));
+  std::filesystem::remove(disk);
+  for (int round = 0; round < 3; ++round) pass(Keeper::kSurplusGrace);
   EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
 }
 

@@ -44,7 +44,7 @@ void FilmLibrary::review(Time now) {
 
 Inventory FilmLibrary::take_stock(Time now) const {
   const double load_of_a_stream = Inventory::kWholeServer / shell_.cluster.budgets.server_streams;
-  Inventory stock;
+  Inventory stock{.takes_films = assets_.condition().trouble.empty()};
   for (const TitleId film : assets_.whole_films()) {
     stock.films.insert(film);
     if (const std::size_t streams = server_.streams_of(film, now).size(); streams > 0) {

@@ -152,7 +152,8 @@ std::string encode(const ServerEntry& server) {
   out.set_ip(server.address.ip);
   out.set_port(server.address.port);
   out.set_rack(server.rack);
-  const auto& [films, load, copies_asked] = server.inventory;
+  const auto& [films, load, copies_asked, takes_films] = server.inventory;
+  out.set_takes_no_films(!takes_films);
   for (const TitleId film : films) out.add_films(raw(film));
   for (const auto& [film, share] : load) (*out.mutable_load())[raw(film)] = share;
   for (const auto& [film, count] : copies_asked) (*out.mutable_copies_asked())[raw(film)] = count;
@@ -162,7 +163,8 @@ std::string encode(const ServerEntry& server) {
 ServerEntry decode_server(std::string_view value) {
   const auto in = parse<stored::Node>(value);
   ServerEntry server{{in.ip(), static_cast<std::uint16_t>(in.port())}, in.rack()};
-  auto& [films, load, copies_asked] = server.inventory;
+  auto& [films, load, copies_asked, takes_films] = server.inventory;
+  takes_films = !in.takes_no_films();
   for (const std::uint64_t film : in.films()) films.insert(TitleId{film});
   for (const auto& [film, share] : in.load()) load[TitleId{film}] = share;
   for (const auto& [film, count] : in.copies_asked()) copies_asked[TitleId{film}] = count;
