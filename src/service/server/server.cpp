@@ -1,5 +1,7 @@
 #include "service/server/server.h"
 
+#include <fmt/core.h>
+
 #include <set>
 
 #include "protocol/transport/link/links.h"

@@ -48,6 +48,23 @@ bool is_intact(std::string_view value) {
          value == with_checksum(std::string(value.substr(0, value.size() - sizeof(Checksum))));
 }
 
+std::string encode(const Entries& offer) {
+  stored::Offer out;
+  for (const auto& [key, value] : offer) {
+    stored::Offer::Entry& entry = *out.add_entries();
+    entry.set_key(key);
+    entry.set_value(value);
+  }
+  return versioned(out);
+}
+
+Entries decode_offer(std::string_view value) {
+  const auto in = parse<stored::Offer>(value);
+  Entries offer;
+  for (const stored::Offer::Entry& entry : in.entries()) offer[entry.key()] = entry.value();
+  return offer;
+}
+
 std::string encode(const ViewingRecord& record) {
   stored::Viewing out;
   out.set_epoch(record.epoch);
@@ -135,7 +152,8 @@ std::string encode(const ServerEntry& server) {
   out.set_ip(server.address.ip);
   out.set_port(server.address.port);
   out.set_rack(server.rack);
-  const auto& [films, load, copies_asked] = server.inventory;
+  const auto& [films, load, copies_asked, takes_films] = server.inventory;
+  out.set_takes_no_films(!takes_films);
   for (const TitleId film : films) out.add_films(raw(film));
   for (const auto& [film, share] : load) (*out.mutable_load())[raw(film)] = share;
   for (const auto& [film, count] : copies_asked) (*out.mutable_copies_asked())[raw(film)] = count;
@@ -145,7 +163,8 @@ std::string encode(const ServerEntry& server) {
 ServerEntry decode_server(std::string_view value) {
   const auto in = parse<stored::Node>(value);
   ServerEntry server{{in.ip(), static_cast<std::uint16_t>(in.port())}, in.rack()};
-  auto& [films, load, copies_asked] = server.inventory;
+  auto& [films, load, copies_asked, takes_films] = server.inventory;
+  takes_films = !in.takes_no_films();
   for (const std::uint64_t film : in.films()) films.insert(TitleId{film});
   for (const auto& [film, share] : in.load()) load[TitleId{film}] = share;
   for (const auto& [film, count] : in.copies_asked()) copies_asked[TitleId{film}] = count;
