@@ -122,7 +122,7 @@ def test_says_why_it_cannot_play(cluster):
     assert "malformed" in complaint(TITLE, "--token", "nonsense", expect=2)
     assert "expired" in complaint(TITLE, "--token", token(cluster, 50, "--hours", 0))
     genuine = token(cluster, 51)
-    assert "does not answer" in complaint(TITLE, "--token", genuine[:8] + "Z" + genuine[9:])
+    assert "billing key" in complaint(TITLE, "--token", genuine[:8] + "Z" + genuine[9:])
 
 
 def test_a_session_outlives_its_token_even_through_a_failover(cluster, tmp_path):

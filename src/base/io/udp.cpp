@@ -82,10 +82,21 @@ void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
   port.deliver_due(now);
 }
 
+// A port that is bound to no address joins wherever the route to the source leads just now.
+int Udp::State::interface_for(Channel channel, const Group& group) {
+  if (group.own_ip != 0 || !options.join_interface.empty()) {
+    return interfaces_.index_of(options.join_interface, group.own_ip);
+  }
+  try {
+    return interfaces_.index_of("", local_ip_toward({channel.source, channel.group.port}));
+  } catch (const Error&) {
+    return Interfaces::kNone;
+  }
+}
+
 // Null if there is no socket to be had.
 std::shared_ptr<Socket> Udp::State::open_member(Channel channel, Group& group) {
-  group.interface = std::make_shared<std::atomic<int>>(
-      interfaces_.index_of(options.join_interface, group.own_ip));
+  group.interface = std::make_shared<std::atomic<int>>(interface_for(channel, group));
   const auto refused = [this, channel, interface = group.interface] {
     join_failures.add({channel.group, errno});
     *interface = Interfaces::kNone;
@@ -130,7 +141,7 @@ void Udp::State::mend_memberships(Time now) {
   if (overlay_ || groups_.empty()) return;
   for (auto& [channel, group] : groups_) {
     const int joined = *group.interface;
-    const int wanted = interfaces_.index_of(options.join_interface, group.own_ip);
+    const int wanted = interface_for(channel, group);
     if (joined == Interfaces::kNone || joined != wanted) listen(channel, group);
   }
   mend_timer_.set(now + kRejoinEvery);

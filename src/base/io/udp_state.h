@@ -56,6 +56,7 @@ class Udp::State {
   };
 
   std::optional<relay::Detour> route(SendSockets& sockets, Address to);
+  int interface_for(Channel channel, const Group& group);
   std::shared_ptr<Socket> open_member(Channel channel, Group& group);
   void listen(Channel channel, Group& group);
   void mend_memberships(Time now);

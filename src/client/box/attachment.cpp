@@ -31,16 +31,22 @@ constexpr int kDeafAfter = 16;
 constexpr Duration kSilenceAfterAlarm = 3 * kSilence;
 constexpr Duration kAlarmRemembered = 10s;
 
+// A node that talks for so long with no beacon is alive, and its multicast does not come here.
+constexpr Duration kNoBeacon = 450ms;
+constexpr int kBeaconsToTrust = 20;
+
 }  // namespace
 
-Attachment::Attachment(Time now, Node node, std::uint32_t command, Uplink& uplink)
+Attachment::Attachment(Time now, Node node, std::uint32_t command, Uplink& uplink,
+                       bool hears_multicast)
     : node_(node),
       uplink_(uplink),
       groups_(uplink.network()),
       command_(command),
       demanded_(now),
       sent_(now),
-      heard_(now) {}
+      heard_(now),
+      beacons_owed_(hears_multicast ? 0 : 1) {}
 
 void Attachment::demand(Time now, std::uint32_t command) {
   command_ = command;
@@ -63,6 +69,8 @@ Time Attachment::want_due() const {
 void Attachment::send(Time now, wire::Want want) {
   wire::FromBox message;
   want.set_groups_seen(groups_version_);
+  if (want.has_harm()) harm_told_ = want.harm();
+  want.set_no_multicast(!hears_multicast());
   *message.mutable_want() = std::move(want);
   for (int copies = std::max(std::exchange(copies_owed_, 0), 1); copies > 0; --copies) {
     uplink_.send(node_.address, message);
@@ -87,13 +95,29 @@ void Attachment::heard(Time now) {
   heard_ = now;
 }
 
+void Attachment::heard_talking(Time now) {
+  // A box that was frozen finds its messages waiting, and its beacons perhaps behind them.
+  if (talks_since_ == kNever || now > heard_ + 2 * kSilenceAfterAlarm) talks_since_ = now;
+  heard(now);
+  if (now < talks_since_ + kNoBeacon) return;
+  if (hears_multicast()) copies_owed_ = 2;
+  beacons_owed_ = kBeaconsToTrust;
+}
+
+void Attachment::receive(Time now, const wire::PacketHeader& header) {
+  heard_talking(now);
+  reception_.count(now, header);
+}
+
 Time Attachment::silent_at() const {
   if (busy_ || heard_ < wary_until_) return heard_ + kSilenceAfterAlarm;
   return heard_ + (pressed_ ? kSilence : kPatientSilence);
 }
 
 void Attachment::receive(Time now, const wire::Status& status) {
-  heard(now);
+  heard_talking(now);
+  answered_at_ = std::min(answered_at_, now);
+  if (status.has_standby()) standby_ = AccessId{status.standby()};
   // A node speaks unasked only until it hears that its groups are joined, and holds film back.
   const bool prompted = unanswered_ == 0 && now >= sent_ + kRepeat;
   if (prompted || groups_version_ != status.groups_version()) {
@@ -110,6 +134,9 @@ void Attachment::receive(Time now, const wire::Status& status) {
 void Attachment::receive(Time now, const wire::Beacon& beacon) {
   serving_ = beacon.serving();
   busy_ = beacon.busy();
+  talks_since_ = kNever;
+  if (beacons_owed_ == 1) copies_owed_ = 2;
+  beacons_owed_ = std::max(0, beacons_owed_ - 1);
   heard(now);
 }
 

@@ -2,31 +2,37 @@
 
 #include "base/core/time.h"
 #include "client/box/memberships.h"
+#include "client/box/reception.h"
 #include "client/box/uplink.h"
 
 namespace kvod::box {
 
 // A session's dealings with one access node: when to repeat its Want, the groups that the node
-// has told it to join, and whether the node is alive.
+// has told it to join, whether the node is alive, and how its film arrives.
 class Attachment {
  public:
-  Attachment(Time now, Node node, std::uint32_t command, Uplink& uplink);
+  // Until its beacon has come or stayed away, it is as `hears_multicast` expects.
+  Attachment(Time now, Node node, std::uint32_t command, Uplink& uplink,
+             bool hears_multicast = true);
 
   // There is a new command, to be sent now and repeated until it is granted.
   void demand(Time now, std::uint32_t command);
+  void ask_now() { copies_owed_ = 2; }
   // A box that is not pressed for film gives the node longer to answer.
   void set_pressed(bool pressed) { pressed_ = pressed; }
   Time want_due() const;
   void send(Time now, wire::Want want);
   void say_goodbye(std::uint64_t session);
 
-  void heard(Time now);
+  void receive(Time now, const wire::PacketHeader& header);
   void receive(Time now, const wire::Status& status);
   void receive(Time now, const wire::Beacon& beacon);
 
   const Node& node() const { return node_; }
+  const Reception& reception() const { return reception_; }
   bool granted() const { return granted_ >= command_; }
   Time demanded() const { return demanded_; }
+  Time answered_at() const { return answered_at_; }  // for the first time
   // It is silent, deaf, or says that it cannot serve.
   bool failed() const;
   bool sends_away() const { return sends_away_; }
@@ -34,8 +40,14 @@ class Attachment {
   bool full() const { return full_; }
   // It says that it is catching up, and that commands wait their turn.
   bool busy() const { return busy_; }
+  bool hears_multicast() const { return beacons_owed_ == 0; }
+  const wire::Harm& harm_told() const { return harm_told_; }
+  // The peer that it would have this box try first.
+  std::optional<AccessId> standby() const { return standby_; }
 
  private:
+  void heard(Time now);
+  void heard_talking(Time now);
   Time silent_at() const;
   void follow(const wire::Status& status);
 
@@ -43,6 +55,8 @@ class Attachment {
   Uplink& uplink_;
   Memberships groups_;
   std::uint32_t groups_version_ = 0;
+  std::optional<AccessId> standby_;
+  wire::Harm harm_told_;
 
   std::uint32_t command_;
   std::uint32_t granted_ = 0;
@@ -51,6 +65,7 @@ class Attachment {
   int copies_owed_ = 2;  // to be sent at once
 
   Time heard_;
+  Time answered_at_ = kNever;
   Time wary_until_ = Time::min();
   int probes_ = 0;      // Wants sent since it fell silent
   int unanswered_ = 0;  // Wants sent since its last Status
@@ -59,6 +74,10 @@ class Attachment {
   bool full_ = false;
   bool sends_away_ = false;
   bool busy_ = false;
+
+  Time talks_since_ = kNever;  // with no beacon
+  int beacons_owed_;           // before its multicast is trusted again
+  Reception reception_;
 };
 
 }  // namespace kvod::box

@@ -2,17 +2,12 @@
 
 #include "base/core/error.h"
 #include "client/box/session.h"
-#include "protocol/wire/location.h"
 
 namespace kvod::box {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kRepeat = 40ms;
-constexpr Duration kSlowRepeat = 500ms;
-constexpr int kTriesForEachNode = 6;
 constexpr std::size_t kMaxTitleBytes = 512;
+constexpr Seconds kLargestDecoder = 3600;
 
 auth::Token parse_token(const std::string& text) {
   const auto token = auth::Token::parse(text);
@@ -20,29 +15,23 @@ auth::Token parse_token(const std::string& text) {
   return *token;
 }
 
-Timeline timeline_of(const wire::Description& description) {
-  return {description.frames(), description.frames_per_block(), description.rate_num(),
-          description.rate_den()};
-}
-
-bool is_playable(const wire::Description& description) {
-  return timeline_of(description).is_sound() && !description.access_nodes().empty();
-}
-
-Session::Setup setup_of(const wire::Description& description, Address from) {
-  Session::Setup setup;
-  setup.title.id = TitleId{description.id()};
-  setup.title.name = description.title();
-  setup.title.timeline = timeline_of(description);
-  setup.title.audio_tracks.assign(description.audio_tracks().begin(),
-                                  description.audio_tracks().end());
-  for (const wire::AccessEntry& entry : description.access_nodes()) {
-    const AccessId id{entry.id()};
-    if (std::ranges::count(setup.nodes, id, &Node::id) > 0) continue;
-    setup.nodes.push_back({id, address_of(entry.address()), address_of(entry.beacon())});
+Options checked(Options options) {
+  if (options.access_nodes.empty()) throw Error("a box needs the address of an access node");
+  const auto [delay, capacity] = options.decoder.value_or(Decoder{});
+  const bool sound = delay >= 0 && delay < capacity && capacity <= kLargestDecoder;
+  if (!sound) {
+    throw Error("a decoder's delay must be from 0 to under its capacity, an hour at most");
   }
-  setup.nodes.front().address = from;
-  return setup;
+  if (std::isnan(options.patience)) throw Error("a box's patience must be a number of seconds");
+  return options;
+}
+
+Title title_of(const wire::Description& description) {
+  return {.id = TitleId{description.id()},
+          .name = description.title(),
+          .timeline = {description.frames(), description.frames_per_block(), description.rate_num(),
+                       description.rate_den()},
+          .audio_tracks = {description.audio_tracks().begin(), description.audio_tracks().end()}};
 }
 
 }  // namespace
@@ -51,23 +40,19 @@ Session::Setup setup_of(const wire::Description& description, Address from) {
 class Box::Impl {
  public:
   Impl(Options options, wire::Network& network, Observer& observer)
-      : options_(std::move(options)),
+      : options_(checked(std::move(options))),
         observer_(observer),
         uplink_(parse_token(options_.token), options_.seed, network),
-        random_(options_.seed) {
-    if (options_.access_nodes.empty()) throw Error("a box needs the address of an access node");
-    const Decoder decoder = options_.decoder.value_or(Decoder{});
-    if (!(decoder.delay >= 0 && decoder.delay < decoder.capacity && decoder.capacity <= 3600)) {
-      throw Error("a decoder's delay must be from 0 to under its capacity, an hour at most");
-    }
-  }
+        hub_(options_.access_nodes),
+        random_(options_.seed) {}
 
   void open(Time now, std::string title, std::optional<FrameIndex> frame) {
     if (session_) past_ = counters();
     session_.reset();
     inquiry_.reset();
-    if (title.size() > kMaxTitleBytes) return observer_.refused(now, "no such title");
-    inquiry_ = {std::move(title), frame, now, now};
+    if (title.size() > kMaxTitleBytes) return refuse(now, Refusal::kNoSuchTitle, "no such title");
+    give_up_at_ = to_time(to_seconds(now) + options_.patience);
+    inquiry_.emplace(now, std::move(title), frame, hub_.addresses(), give_up_at_);
     advance(now);
   }
 
@@ -93,7 +78,9 @@ class Box::Impl {
     if (kind == wire::Kind::kMedia) {
       if (session_) session_->receive_media(now, from, datagram);
     } else if (kind == wire::Kind::kBeacon) {
-      receive_beacon(now, datagram);
+      receive_beacon(now, from, datagram);
+    } else if (const auto rejection = wire::Rejection::read(datagram)) {
+      if (inquiry_ && uplink_.is_ours(*rejection)) inquiry_->receive(now, from, *rejection);
     } else if (const auto message = uplink_.receive(from, datagram)) {
       if (message->has_description()) receive(now, from, message->description());
       if (!session_) return;
@@ -104,64 +91,65 @@ class Box::Impl {
 
   void advance(Time now) {
     if (session_) return session_->advance(now);
-    if (!inquiry_ || now < inquiry_->next) return;
-    wire::FromBox message;
-    message.mutable_describe()->set_title(inquiry_->title);
-    const auto& nodes = options_.access_nodes;
-    uplink_.send(nodes[inquiry_->tries++ / kTriesForEachNode % nodes.size()], message);
-    inquiry_->next = now + std::clamp((now - inquiry_->began) / 16, kRepeat, kSlowRepeat);
+    if (!inquiry_) return;
+    if (const auto failure = inquiry_->advance(now, uplink_)) {
+      refuse(now, failure->code, failure->reason);
+    }
   }
 
   Time deadline() const {
     if (session_) return session_->deadline();
-    return inquiry_ ? inquiry_->next : kNever;
+    return inquiry_ ? inquiry_->deadline() : kNever;
   }
 
   Counters counters() const {
     const Counters present = session_ ? session_->counters() : Counters{};
-    return {past_.malformed + present.malformed, past_.fetches + present.fetches,
-            past_.mended + present.mended, past_.fenced + present.fenced,
-            std::max(past_.buffer_peak, present.buffer_peak)};
+    return {past_.malformed + present.malformed, past_.strays + present.strays,
+            past_.fetches + present.fetches,     past_.mended + present.mended,
+            past_.fenced + present.fenced,       std::max(past_.buffer_peak, present.buffer_peak)};
   }
 
   std::uint64_t rejected() const { return uplink_.rejected(); }
+  const Hub& hub() const { return hub_; }
   bool inquiring() const { return inquiry_.has_value(); }
   std::optional<Session>& session() { return session_; }
 
  private:
-  struct Inquiry {
-    std::string title;
-    std::optional<FrameIndex> frame;
-    Time began;
-    Time next;
-    std::size_t tries = 0;
-  };
-
-  void receive(Time now, Address from, const wire::Description& description) {
-    if (!inquiry_ || description.title() != inquiry_->title) return;
-    const Inquiry inquiry = *std::exchange(inquiry_, std::nullopt);
-    if (description.id() == 0 || !is_playable(description)) {
-      return observer_.refused(now, "no such title");
-    }
-    Session::Setup setup = setup_of(description, from);
-    setup.id = random_.next() | 1;
-    setup.frame = inquiry.frame;
-    session_.emplace(now, std::move(setup), options_, uplink_, observer_);
+  void refuse(Time now, Refusal code, std::string_view reason) {
+    inquiry_.reset();
+    observer_.refused_with(now, code, reason);
   }
 
-  void receive_beacon(Time now, ByteView datagram) {
+  void receive(Time now, Address from, const wire::Description& description) {
+    if (!inquiry_ || description.title() != inquiry_->title()) return;
+    if (!description.refusal().empty()) {
+      return refuse(now, refusal_of(description.refusal_code()), description.refusal());
+    }
+    Title title = title_of(description);
+    if (!title.timeline.is_sound()) return refuse(now, Refusal::kNoSuchTitle, "no such title");
+    // A node that has only just started may not know its hub yet, and another is then asked.
+    if (description.hub().nodes().empty()) return;
+    hub_.learn(description.hub(), from);
+    Session::Setup setup{random_.next() | 1, std::move(title), inquiry_->frame(), give_up_at_};
+    inquiry_.reset();
+    session_.emplace(now, std::move(setup), options_, hub_, uplink_, observer_);
+  }
+
+  void receive_beacon(Time now, Address from, ByteView datagram) {
     wire::Beacon beacon;
     if (!wire::parse_framed(datagram, beacon)) {
       ++past_.malformed;
     } else if (session_) {
-      session_->receive(now, beacon);
+      session_->receive(now, from, beacon);
     }
   }
 
   Options options_;
   Observer& observer_;
   Uplink uplink_;
+  Hub hub_;
   Random random_;
+  Time give_up_at_;  // on the opening
   std::optional<Inquiry> inquiry_;
   std::optional<Session> session_;
   Counters past_;
@@ -215,6 +203,8 @@ const Title* Box::title() const { return impl_->session() ? &impl_->session()->t
 FrameIndex Box::position(Time now) const {
   return impl_->session() ? impl_->session()->position(now) : 0;
 }
+
+std::vector<Address> Box::access_nodes() const { return impl_->hub().addresses(); }
 
 Counters Box::counters() const {
   Counters counters = impl_->counters();

@@ -20,6 +20,7 @@ struct Options {
   std::uint64_t seed = 0;             // names its sessions, so it must differ after a reboot
   Seconds buffer = 44;                // all the film that it may hold
   Seconds save_every = 10;
+  Seconds patience = 15;     // for an opening, which is then refused
   bool keep_bytes = true;    // otherwise a block's bytes are dropped once they have been inspected
   bool every_frame = false;  // wake for each frame and report it as it is presented
   std::optional<Decoder> decoder;  // if there is one, the owner must call `showing`
@@ -40,6 +41,7 @@ enum class State : std::uint8_t {
 
 struct Counters {
   std::uint64_t malformed = 0;  // datagrams, and blocks that would not open
+  std::uint64_t strays = 0;     // media packets from senders outside the hub
   std::uint64_t fetches = 0;    // datagrams that asked for repair or for a missing block
   std::uint64_t mended = 0;     // packets rebuilt from parity
   std::uint64_t fenced = 0;     // saves
@@ -83,6 +85,8 @@ class Box final : public wire::Endpoint {
   const Title* title() const;           // null until it is described
   FrameIndex position(Time now) const;  // the frame on the screen
   Counters counters() const;
+  // Home first, as the nodes last told it: worth storing, as Options::access_nodes after a reboot.
+  std::vector<Address> access_nodes() const;
 
   void receive(Time now, Address from, ByteView datagram) override;
   void advance(Time now) override;

@@ -10,6 +10,7 @@
 #include "client/box/saver.h"
 #include "client/box/session.h"
 #include "protocol/auth/gate.h"
+#include "protocol/wire/location.h"
 #include "protocol/wire/session.pb.h"
 
 namespace kvod::box {
@@ -35,6 +36,19 @@ struct Outbox : wire::Network {
   std::vector<std::pair<Address, Bytes>> sent;
   std::set<Address> groups;
 };
+
+// Of so many nodes, from kHome on.
+Hub hub_of(std::uint32_t count) {
+  wire::Hub listed;
+  for (std::uint32_t id = 0; id < count; ++id) {
+    wire::AccessEntry& entry = *listed.add_nodes();
+    entry.set_id(id);
+    wire::put_location({kHome.ip + id, 1}, *entry.mutable_address());
+  }
+  Hub hub({kHome});
+  hub.learn(listed, kHome);
+  return hub;
+}
 
 // Plays the part of the second access node. Home never answers.
 class BoxTest : public testing::Test, public Observer {
@@ -75,7 +89,7 @@ class BoxTest : public testing::Test, public Observer {
     description.set_frames_per_block(12);
     description.set_rate_num(25);
     description.set_rate_den(1);
-    wire::Location& beacon = *description.add_access_nodes()->mutable_beacon();
+    wire::Location& beacon = *description.mutable_hub()->add_nodes()->mutable_beacon();
     beacon.set_ip(kBeacon.ip);
     beacon.set_port(kBeacon.port);
     answer(message);
@@ -121,7 +135,7 @@ TEST_F(BoxTest, AResumeWaitsForTheStoreRatherThanGuess) {
   box->open(now, "film", std::nullopt);
   describe(100);
   wire::ToBox message;
-  while (now < Time(60s)) {
+  while (now < Time(12s)) {
     message.mutable_recalled()->set_session(
         next_message(wire::FromBox::kRecall).recall().session());
   }
@@ -132,14 +146,12 @@ TEST_F(BoxTest, AResumeWaitsForTheStoreRatherThanGuess) {
 
 // With no ticket, only the node that it was on knows a rebooted box.
 TEST_F(BoxTest, ARefusedResumeAsksEveryNodeEvenIfOneIsDead) {
-  std::vector<Node> nodes;
-  nodes.reserve(5);
-  for (std::uint32_t id = 0; id < 5; ++id) nodes.push_back({AccessId{id}, {kHome.ip + id, 1}});
+  Hub hub = hub_of(5);
+  const std::vector<Node> nodes = hub.nodes();
   const Options all = options();
   for (std::uint64_t id = 1; id <= 50; ++id) {
     Uplink uplink(auth::Token::issue(keys, {}), 1, line);
-    Session session(now, {.id = id, .title = {.timeline = {100}}, .nodes = nodes}, all, uplink,
-                    *this);
+    Session session(now, {.id = id, .title = {.timeline = {100}}}, all, hub, uplink, *this);
     wire::ToBox message;
     message.mutable_recalled()->set_session(id);
     session.receive(now, kHome, message);
@@ -161,8 +173,8 @@ TEST_F(BoxTest, ARefusedResumeAsksEveryNodeEvenIfOneIsDead) {
 
 TEST_F(BoxTest, KeepsCourtingUntilItsOwnNodeHasGrantedTheCommand) {
   Uplink uplink(auth::Token::issue(keys, {}), 1, line);
-  Roaming roaming(now, {{AccessId{0}, kHome}, {AccessId{1}, kOther}}, kHome, 1, uplink,
-                  [] { return wire::Want(); });
+  const Hub hub = hub_of(2);
+  Roaming roaming(now, hub, *hub.home(), 1, uplink, [] { return wire::Want(); });
   roaming.advance(now, {.starving = true});
   roaming.advance(now += 10ms, {.starving = false});
   wire::Status status;
@@ -173,8 +185,8 @@ TEST_F(BoxTest, KeepsCourtingUntilItsOwnNodeHasGrantedTheCommand) {
 
 TEST_F(BoxTest, LooksPastFullNodesForOneWithRoom) {
   Uplink uplink(auth::Token::issue(keys, {}), 1, line);
-  Roaming roaming(now, {{AccessId{0}, kHome}, {AccessId{1}, kOther}}, kHome, 1, uplink,
-                  [] { return wire::Want(); });
+  const Hub hub = hub_of(2);
+  Roaming roaming(now, hub, *hub.home(), 1, uplink, [] { return wire::Want(); });
   wire::Status full;
   full.set_full(true);
   for (int round = 0; round < 8; ++round) {
@@ -198,10 +210,10 @@ TEST_F(BoxTest, InsistsOnABlockThatItsStreamHasPassedOver) {
     holdings.reserve({wire::Track::kPlay, 1}, {})->whole = passed_over;
     intake.expect({}, {{{wire::Track::kPlay, 0}, now + 1s}});
     intake.restart(now);
-    EXPECT_EQ(intake.take_asks(now).fetch.holes_size(), passed_over ? 1 : 0);
+    EXPECT_EQ(intake.take_asks(now, {}).fetch.holes_size(), passed_over ? 1 : 0);
     int datagrams = 0;
     for (const Time due = now + 1s; now < due; now += 10ms) {
-      const Intake::Asks asks = intake.take_asks(now);
+      const Intake::Asks asks = intake.take_asks(now, {});
       datagrams += asks.fetch.holes().empty() ? 0 : asks.copies;
     }
     EXPECT_EQ(datagrams, passed_over ? 19 : 5);
@@ -239,7 +251,7 @@ TEST_F(BoxTest, SavesAgainInAStoreThatWasRestoredToAnEarlierEpoch) {
   saver.receive(now, fenced);
   recalled.set_epoch(3);
   saver.receive(now, recalled);
-  saver.advance(now, std::array{Node{.address = kOther}});
+  saver.advance(now, kOther, std::array{Node{.address = kOther}});
 
   gate.receive(now, kBox, line.sent.back().second);
   uplink.receive(kOther, node.sent.back().second);  // the challenge

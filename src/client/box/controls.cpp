@@ -98,6 +98,7 @@ void Session::issue(Time now, const Command& command) {
 
 Command Session::announce(Time now, Command command) {
   command.id = ++commands_;
+  breaker_.end_rest();
   playout_.name_gap(now);
   observer_.commanded(now, command);
   return command;
@@ -139,15 +140,37 @@ void Session::catch_up(Time now) {
   if (playout_.phase() == before) return;
   if (playout_.phase() == Phase::kHeld && waiting_.empty()) current_number_ = demand(now);
   if (playout_.phase() == Phase::kInterrupted) {
-    const Command resume{0, CommandKind::kPlay, playout_.next(), 1, true};
     current_number_ = demand(now);
+    const Command resume{.frame = playout_.next(), .automatic = true};
     start_over(now, waiting_.empty() ? resume : waiting_.newest()->command);
   }
 }
 
+bool Session::can_start(Time now) const {
+  const auto* granted = waiting_.granted();
+  return granted != nullptr && admitted() &&
+         playout_.ready(now, granted->command, roaming_->current().reception());
+}
+
+// While the line rests the node is told of a pause, and to the viewer it is as any other outage.
+void Session::mind_line(Time now) {
+  if (breaker_.resting() && now >= breaker_.rests_until()) {
+    breaker_.end_rest();
+    current_number_ = demand(now);
+    if (!waiting_.empty()) start_over(now, waiting_.newest()->command);
+  }
+  const Reception& reception = roaming_->current().reception();
+  const bool suffering = playout_.in_gap() || playout_.stalled() || waiting_.granted() != nullptr ||
+                         (breaker_.on_trial() && intake_.lacking());
+  if (!breaker_.update(now, suffering, reception)) return;
+  current_number_ = demand(now);
+  waiting_.grant(now, current_number_);
+  observer_.line_failed(now, reception.loss(), breaker_.rests_until() - now);
+}
+
 void Session::follow_playout(Time now) {
   if (const auto* granted = waiting_.granted()) {
-    if (playout_.ready(granted->command)) {
+    if (can_start(now)) {
       take_effect(now, waiting_.take_granted());
     } else if (granted == waiting_.newest() && now >= waiting_.granted_at() + kRenewal) {
       start_over(now, granted->command);
@@ -176,6 +199,7 @@ void Session::follow_playout(Time now) {
 // that has passed as a gap, or count a long stretch as sent that the box must fetch block by block.
 bool Session::node_is_astray(Time now) const {
   const Attachment& node = roaming_->current();
+  if (breaker_.resting()) return false;
   if (!node.granted()) return !node.busy() && now >= node.demanded() + kStale;
   if (playout_.in_gap()) return now >= node.demanded() + kRenewal;
   if (!intake_.living_on_repairs()) return false;

@@ -54,7 +54,14 @@ class Controls : public testing::Test, Observer, wire::Network {
   Title title_{.id = TitleId{7}, .timeline = {10'000}};
   Options options_{.access_nodes = {kNode}};
   Uplink uplink_{auth::Token::issue(auth::Keys::from_seed(1), {}), 1, *this};
-  Session session_{now_, {1, title_, {{AccessId{0}, kNode}}, 1200}, options_, uplink_, *this};
+  Hub hub_ = [] {
+    wire::Hub listed;
+    listed.add_nodes();
+    Hub hub({kNode});
+    hub.learn(listed, kNode);
+    return hub;
+  }();
+  Session session_{now_, {1, title_, 1200}, options_, hub_, uplink_, *this};
 };
 
 TEST_F(Controls, AScanThatHasBrokenOffShowsNoMoreOnceAnotherIsPressed) {

@@ -9,7 +9,12 @@ constexpr Duration kPlayNotice = 1200ms;  // well inside the lead, so streams co
 constexpr Duration kScanNotice = 600ms;
 constexpr Duration kPatience = 130ms;  // a full line carries a block at least every 100 ms
 constexpr Duration kSlowestRetry = 400ms;
-constexpr Duration kStarvation = 650ms;
+
+// A box flees once it is short by a block and this much. It is taken to have been short for a while
+// when it first lacks a block, since that should have come well before.
+constexpr Duration kStarvation = 320ms;
+constexpr Duration kShortAlready = 350ms;
+constexpr double kBlockCredit = 1.2;  // blocks differ in size, and so in how long they take
 
 // Asks are few and far apart, so one burst of loss on the way up could swallow a second of them.
 constexpr int kPlainAsks = 2;
@@ -43,7 +48,7 @@ void Intake::expect(const Outlook& outlook, Needs needs) {
 }
 
 void Intake::restart(Time now) {
-  progress_ = now;
+  progress_ = fed_until_ = now;
   count_afresh();
   missing_.clear();
   suspects_.clear();
@@ -72,6 +77,8 @@ void Intake::assembled(Time now, wire::BlockRef block) {
   const Piece piece = piece_of(block->name());
   if (needed(piece)) {
     progress_ = now;
+    const Duration credit = to_duration(kBlockCredit * title_.timeline.block_length());
+    fed_until_ = std::min(now, std::min(now, short_since()) + credit);
     const auto missing = std::ranges::find(missing_, piece, &Missing::piece);
     const bool fetched = missing != missing_.end() && missing->asks > 0;
     fetched_in_a_row_ = fetched ? fetched_in_a_row_ + 1 : 0;
@@ -94,13 +101,13 @@ void Intake::suspect_holes_before(Time now, BlockIndex block) {
   }
 }
 
-Intake::Asks Intake::take_asks(Time now) {
+Intake::Asks Intake::take_asks(Time now, const Reception& reception) {
   Asks asks;
   auto& [fetch, copies] = asks;
   next_ask_ = kNever;
-  ask_for_needs(now, asks);
+  ask_for_needs(now, reception, asks);
   lacking_since_ = lacking() ? std::min(lacking_since_, now) : kNever;
-  ask_for_suspects(now, fetch);
+  ask_for_suspects(now, reception, fetch);
   for (const transport::Hole& hole : reassembler_.take_holes(now)) {
     if (fetch.ByteSizeLong() > kFetchBytes) break;  // the rest come round again
     if (hole.asked >= kPlainAsks && !hole.packets.empty()) copies = kInsistentCopies;
@@ -111,7 +118,7 @@ Intake::Asks Intake::take_asks(Time now) {
   return asks;
 }
 
-void Intake::ask_for_needs(Time now, Asks& asks) {
+void Intake::ask_for_needs(Time now, const Reception& reception, Asks& asks) {
   for (const auto& [piece, due] : needs_) {
     if (holdings_.whole(piece) != nullptr) continue;
     const bool pulled = piece.track == wire::Track::kScan;
@@ -128,6 +135,10 @@ void Intake::ask_for_needs(Time now, Asks& asks) {
     if (!pulled && !passed_over) {
       missing->ask_after = std::max(missing->ask_after, progress_ + kPatience);
     }
+    if (!pulled && missing->asks == 0) {
+      missing->ask_after =
+          std::max(missing->ask_after, reception.last_before(piece.index) + kPatience);
+    }
     if (now >= missing->ask_after) {
       if (asks.fetch.ByteSizeLong() <= kFetchBytes) add_hole(asks.fetch, piece);
       const bool unheard = passed_over && now < due && missing->asks >= kPlainAsks;
@@ -140,12 +151,13 @@ void Intake::ask_for_needs(Time now, Asks& asks) {
   }
 }
 
-void Intake::ask_for_suspects(Time now, wire::Fetch& fetch) {
+void Intake::ask_for_suspects(Time now, const Reception& reception, wire::Fetch& fetch) {
   std::erase_if(suspects_, [&](const Need& suspect) {
     const Piece piece = suspect.piece;
     if (holdings_.reserved(piece) || needed(piece) || piece.index < outlook_.picture) return true;
-    if (now < suspect.due) {
-      next_ask_ = std::min(next_ask_, suspect.due);
+    const Time due = std::max(suspect.due, reception.last_before(piece.index) + kPatience);
+    if (now < due) {
+      next_ask_ = std::min(next_ask_, due);
       return false;
     }
     add_hole(fetch, piece);
@@ -153,8 +165,18 @@ void Intake::ask_for_suspects(Time now, wire::Fetch& fetch) {
   });
 }
 
-bool Intake::starving(Time now) const {
-  return now - kStarvation > std::max(progress_, lacking_since_);
+std::optional<Piece> Intake::first_lacking() const {
+  if (missing_.empty()) return std::nullopt;
+  return std::ranges::min(missing_, {}, &Missing::piece).piece;
+}
+
+Time Intake::short_since() const {
+  return lacking_since_ == kNever ? kNever : std::max(fed_until_, lacking_since_ - kShortAlready);
+}
+
+Time Intake::starves_at() const {
+  if (lacking_since_ == kNever) return kNever;
+  return short_since() + to_duration(title_.timeline.block_length()) + kStarvation;
 }
 
 bool Intake::needed(Piece piece) const {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "client/box/course.h"
+#include "client/box/reception.h"
 #include "protocol/transport/reassembly.h"
 #include "protocol/wire/session.pb.h"
 
@@ -31,12 +32,16 @@ class Intake final : private transport::Reassembler::Owner {
     wire::Fetch fetch;
     int copies = 1;
   };
-  Asks take_asks(Time now);
+  // Nothing is asked for that may only be waiting behind the film that `reception` has seen.
+  Asks take_asks(Time now, const Reception& reception);
   Time deadline() const { return std::min(next_ask_, reassembler_.deadline()); }
 
   bool lacking() const { return !missing_.empty(); }
-  // Film is needed soon, and none of it has come for longer than a server's failover takes.
-  bool starving(Time now) const;
+  std::optional<Piece> first_lacking() const;
+  // Film is needed soon, and what has come falls short of normal speed by more than a server's
+  // failover explains.
+  bool starving(Time now) const { return now >= starves_at(); }
+  Time starves_at() const;
 
   // Block after block has had to be asked for, so no stream is bringing this stretch of the film.
   bool living_on_repairs() const { return fetched_in_a_row_ >= 2; }
@@ -57,8 +62,9 @@ class Intake final : private transport::Reassembler::Owner {
   void assembled(Time now, wire::BlockRef block) override;
 
   void suspect_holes_before(Time now, BlockIndex block);
-  void ask_for_needs(Time now, Asks& asks);
-  void ask_for_suspects(Time now, wire::Fetch& fetch);
+  void ask_for_needs(Time now, const Reception& reception, Asks& asks);
+  void ask_for_suspects(Time now, const Reception& reception, wire::Fetch& fetch);
+  Time short_since() const;
   bool needed(Piece piece) const;
   bool under_way(Piece piece) const;
 
@@ -72,6 +78,7 @@ class Intake final : private transport::Reassembler::Owner {
   std::vector<Missing> missing_;
   std::vector<Need> suspects_;  // passed over by their stream; each is asked for once, when due
   Time progress_;               // when a needed block last began or became whole
+  Time fed_until_;              // each needed block that comes moves it on by its length
   int fetched_in_a_row_ = 0;
   Time lacking_since_ = kNever;
   Time next_ask_ = kNever;

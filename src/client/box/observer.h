@@ -41,6 +41,18 @@ struct Place {
 enum class SaveKind : std::uint8_t { kPosition, kBookmark };
 enum class CloseReason : std::uint8_t { kEnd, kQuit };
 
+// Why an opening failed, as far as firmware needs to know.
+enum class Refusal : std::uint8_t {
+  kNoSuchTitle,    // or it has been retired
+  kNoRoom,         // try again later
+  kTokenExpired,   // get a new one
+  kTokenRejected,  // it was not signed with this cluster's billing key; get a new one
+  kNotAllowed,     // the subscriber may not watch this
+  kWrongVersion,   // the nodes speak another version of the wire; update the firmware
+  kNoAnswer,       // from any node that could serve it
+  kStoreDown,      // the saved place cannot be read; an opening at a given frame may work
+};
+
 // What the viewer gets, in the order in which it happens. Unless Options::every_frame is set,
 // frames are reported up to one block's time after they were presented, but always before any
 // later event. No call may re-enter the box.
@@ -54,6 +66,10 @@ class Observer {
   // Play begins at `frame`, with no command or effect. Bookmarks are the store's, on a resume.
   virtual void admitted(Time /*now*/, const Title& /*title*/, FrameIndex /*frame*/,
                         std::span<const FrameIndex> /*bookmarks*/, AccessId /*node*/) {}
+  // Override this for the code, or `refused` for the words alone.
+  virtual void refused_with(Time now, Refusal /*code*/, std::string_view reason) {
+    refused(now, reason);
+  }
   virtual void refused(Time /*now*/, std::string_view /*reason*/) {}
   virtual void moved(Time /*now*/, AccessId /*node*/) {}
   virtual void closed(Time /*now*/, CloseReason /*reason*/) {}
@@ -67,6 +83,8 @@ class Observer {
   // Comes when the stall ends: `frame` was due `held` ago.
   virtual void stalled(Time /*now*/, FrameIndex /*frame*/, Duration /*held*/) {}
   virtual void interrupted(Time /*now*/) {}
+  // The line loses this share of its packets, too many for a picture. The box rests it for a while.
+  virtual void line_failed(Time /*now*/, double /*loss*/, Duration /*rest*/) {}
 
   virtual void saving(Time /*now*/, std::uint64_t /*id*/, FrameIndex /*frame*/, SaveKind /*kind*/) {
   }

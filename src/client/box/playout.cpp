@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Seconds kGapNotice = 0.5;
+constexpr Duration kStartMargin = 20ms;
 
 // The promises say 2 s in any 10 s, and 2 s of silence. The margins are for a late timer.
 constexpr Duration kStallBudget = 1800ms;
@@ -33,15 +34,21 @@ void Playout::cue(FrameIndex frame) {
   if (screen_) screen_->place_at(frame);
 }
 
-bool Playout::ready(const Command& command) const {
+bool Playout::ready(Time now, const Command& command, const Reception& reception) const {
   const Timeline& timeline = course_.timeline;
   const BlockIndex first = timeline.block_of(command.frame);
   if (command.kind == CommandKind::kScan) {
     return holdings_.whole({wire::Track::kScan, first}) != nullptr;
   }
-  const FrameIndex last =
-      std::min(command.frame + timeline.frame_at(kCushion), timeline.frames - 1);
-  return holdings_.runs_from(first).first.until > timeline.block_of(last);
+  const BlockIndex next = holdings_.runs_from(first).first.until;
+  if (next == first || next == timeline.blocks()) return next > first;
+  const Duration in_hand = to_duration(timeline.start_of(next) - timeline.time_of(command.frame));
+  const bool cushioned = in_hand > to_duration(kCushion);
+  if (cushioned && next > first + 1) return true;
+  const std::optional<Duration> wait = reception.forecast(now, next);
+  if (!wait) return cushioned;
+  // Until a block has begun to come, only the node knows whether it has it.
+  return *wait + kStartMargin <= in_hand && (cushioned || reception.has_begun(next));
 }
 
 void Playout::stop(Time now) {

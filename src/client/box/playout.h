@@ -5,6 +5,7 @@
 
 #include "client/box/course.h"
 #include "client/box/observer.h"
+#include "client/box/reception.h"
 #include "client/box/screen_tracker.h"
 
 namespace kvod::box {
@@ -28,15 +29,14 @@ class Playout {
           std::optional<Decoder> decoder = {});
 
   void cue(FrameIndex frame);
-  // Whether enough is held for the command to take effect.
-  bool ready(const Command& command) const;
+  // Whether enough is held for the command to take effect: its first block, and the next either
+  // whole or forecast to be so in time.
+  bool ready(Time now, const Command& command, const Reception& reception) const;
   // Ends whatever governs the picture; `begin` then hands it to the command.
   void stop(Time now);
   void begin(Time now, const Command& command);
   // Goes on from kHeld, with all that the decoder has.
   void go_on(Time now);
-  // Ends whatever governs the picture, until the session plays on by itself.
-  void interrupt(Time now);
   void showing(Time now, FrameIndex frame);
   // Keeps a scan's picture on the screen for a while, so that play can go on from it. A scan
   // that has broken off already shows no more.
@@ -50,6 +50,7 @@ class Playout {
 
   Phase phase() const { return phase_; }
   bool in_gap() const { return gap_since_.has_value(); }
+  bool stalled() const { return stall_until_.has_value(); }
   bool awaits_decoder() const { return full_since_.has_value(); }
   // The film has ended, and the screen has come as far as it will.
   bool over() const;
@@ -71,6 +72,7 @@ class Playout {
     Duration length;
   };
 
+  void interrupt(Time now);
   void play(Time now);
   void scan(Time now);
   void present(const Holdings::Slot& slot, FrameIndex first, FrameIndex last, Time first_at,

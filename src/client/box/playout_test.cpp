@@ -43,9 +43,9 @@ class PlayoutTest : public testing::Test, public Observer {
 TEST_F(PlayoutTest, StartsAtTheExactFrameAndWakesOnceABlock) {
   hold(wire::Track::kPlay, {0});
   const Command seek{1, CommandKind::kSeek, 10};
-  EXPECT_FALSE(playout.ready(seek));
+  EXPECT_FALSE(playout.ready(now, seek, {}));
   hold(wire::Track::kPlay, {1, 2});
-  ASSERT_TRUE(playout.ready(seek));
+  ASSERT_TRUE(playout.ready(now, seek, {}));
   playout.begin(now, seek);
   run_until(1020ms);
   EXPECT_THAT(log, ElementsAre("10-10 at 0", "11-11 at 40", "12-23 at 80", "24-35 at 560"));

@@ -2,170 +2,292 @@
 
 #include <algorithm>
 
-#include "client/box/timing.h"
-
 namespace kvod::box {
 namespace {
 
 using namespace std::chrono_literals;
 
 // When no node can help, as with every copy of a film down, boxes must not chase round them.
-constexpr Duration kFirstRetry = 50ms;
+constexpr Duration kAfterRound = 50ms;
 constexpr int kMaxDoublings = 5;
-constexpr Duration kRetryWhenUnfed = 400ms;  // room may come at any moment, at any node
-constexpr Duration kCalm = 20s;              // with no move for so long, the past is forgiven
-constexpr Duration kCourtship = 2s;
-// If film does not come through a second node either, the servers are at fault, and every further
-// move would cost them another start.
-constexpr Duration kStayAfterFleeing = 8s;
+constexpr Duration kRetryWhenFull = 400ms;  // room may come at any moment, at any node
+constexpr Duration kCalm = 10s;             // with no trouble for so long, the past is forgiven
+// Each flight costs a server another start, which does not help if the servers are at fault.
+constexpr Duration kAfterFlight = 500ms;
 
-constexpr Duration kUnsteady = 500ms;  // between two of home's beacons
+constexpr Duration kTimeToGrant = 2s;
+// A peer that cannot book a starving box soon is short of servers too. A place in its queue would
+// only have two nodes ask them for the same film.
+constexpr Duration kTimeToRescue = 400ms;
+constexpr Duration kTimeForFilm = 1200ms;
+constexpr Duration kSampleEvery = 250ms;
+constexpr Duration kPromptAnswer = 100ms;
+constexpr Duration kTimeToBeHeard = 70ms;  // a beacon, or the answer to a Want
+constexpr Duration kTimeToResume = 600ms;  // for a stream's next block
+
+constexpr double kProof = 0.8;       // of a block
+constexpr double kSoundLoss = 0.15;  // over all that lines are promised
+constexpr double kSameLoss = 0.05;   // the noise in a measure of loss
+
+// Enough film to judge a node by, and not just the first packets of blocks.
+bool is_proof(const Reception& film) { return film.blocks() >= kProof && film.best_share() > 0.5; }
 
 Duration doubled(Duration wait, int times) { return wait * (1 << std::min(times, kMaxDoublings)); }
 
 }  // namespace
 
-Roaming::Roaming(Time now, std::vector<Node> nodes, Address home, std::uint64_t session,
-                 Uplink& uplink, std::function<wire::Want()> make_want)
-    : nodes_(std::move(nodes)),
+Roaming::Roaming(Time now, const Hub& hub, Node first, std::uint64_t session, Uplink& uplink,
+                 std::function<wire::Want()> make_want)
+    : hub_(hub),
       session_(session),
       uplink_(uplink),
       make_want_(std::move(make_want)),
-      random_(session),
-      current_(std::make_unique<Attachment>(now, nodes_.front(), command_, uplink)),
-      beacons_(uplink.network()) {
-  if (const auto node = std::ranges::find(nodes_, home, &Node::address); node != nodes_.end()) {
-    home_ = *node;
-  }
-  std::ranges::sort(nodes_, {}, [&](const Node& node) { return mix(session + raw(node.id)); });
-  courted_ = next_try_ = home_heard_ = home_steady_since_ = now;
-  draw_homecoming();
+      current_(std::make_unique<Attachment>(now, first, command_, uplink)),
+      beacons_(uplink.network()),
+      home_(now, session) {
   listen_to_beacons();
 }
 
 void Roaming::demand(Time now, std::uint32_t command) {
   command_ = command;
   current_->demand(now, command);
-  if (suitor_) suitor_->demand(now, command);
+  if (trial_) trial_->candidate->demand(now, command);
 }
 
 void Roaming::say_goodbye() {
   current_->say_goodbye(session_);
-  if (suitor_) drop_suitor();
+  if (trial_) trial_->candidate->say_goodbye(session_);
+}
+
+bool Roaming::receive(Time now, Address from, const wire::PacketHeader& header) {
+  Attachment* sender = attachment_at(from);
+  if (sender == nullptr) return false;
+  sender->receive(now, header);
+  if (sender == current_.get() || !is_proof(sender->reception())) return false;
+  if (trial_->proven_at == kNever) {
+    trial_->proven_at = now;
+    trial_->own_blocks = current_->reception().blocks();
+  }
+  return judge(now) != Verdict::kWait;
+}
+
+bool Roaming::receive(Time now, Address from, const wire::Beacon& beacon) {
+  const AccessId id{beacon.node()};
+  const bool away = !is_home(current_->node());
+  if (away && from == hub_.home()->address && id == hub_.home()->id) {
+    has_heard_beacon_ = true;
+    home_.receive(now, beacon);
+  }
+  Attachment* sender = attachment_at(from);
+  if (sender == nullptr || id != sender->node().id) return false;
+  has_heard_beacon_ = true;
+  sender->receive(now, beacon);
+  return !beacon.serving() || trial_ || (away && home_.due(now, true));
 }
 
 bool Roaming::receive(Time now, Address from, const wire::Status& status) {
-  if (from == current_->node().address) {
-    current_->receive(now, status);
-    if (status.full()) next_try_ = std::min(next_try_, courted_ + kRetryWhenUnfed);
+  Attachment* sender = attachment_at(from);
+  if (sender == nullptr) return false;
+  sender->receive(now, status);
+  if (sender == current_.get()) {
+    if (status.full()) next_try_ = std::min(next_try_, tried_at_ + kRetryWhenFull);
     return true;
   }
-  if (!suitor_ || from != suitor_->node().address) return false;
-  suitor_->receive(now, status);
-  // Only a newcomer is refused outside a homecoming, and that answer is final.
-  const bool refused = !status.refusal().empty();
-  if (status.go_elsewhere() || (status.full() && !current_->failed()) ||
-      (refused && !make_want_().ticket().empty())) {
-    drop_suitor();
-    return false;
+  if (sender->answered_at() == now && current_->failed()) current_->ask_now();
+  if (sender->granted() && trial_->granted_at == kNever) {
+    trial_->granted_at = now;
+    trial_->sample_at = now + kSampleEvery;
   }
-  // A slow node is better than a place in a full one's queue.
-  if (!refused && !suitor_->granted() && !current_->failed()) return false;
-  if (condition_.starving) {
-    may_flee_at_ = now + doubled(kStayAfterFleeing, flights_++);
+  Verdict verdict = judge(now);
+  if (!status.refusal().empty()) {
+    // Only a newcomer is refused outside a homecoming, and that answer is final.
+    verdict = make_want_().ticket().empty() ? Verdict::kMove : Verdict::kStay;
   }
-  std::swap(current_, suitor_);
-  drop_suitor();
-  return true;
-}
-
-bool Roaming::receive(Time now, const wire::Beacon& beacon) {
-  const AccessId id{beacon.node()};
-  if (home_ && id == home_->id) {
-    if (!beacon.serving() || beacon.busy() || now > home_heard_ + kUnsteady) {
-      home_steady_since_ = now;
-    }
-    home_heard_ = now;
-  }
-  if (suitor_ && id == suitor_->node().id) suitor_->receive(now, beacon);
-  if (id == current_->node().id) current_->receive(now, beacon);
-  return !beacon.serving() || !at_home();
-}
-
-Roaming::Urge Roaming::urge(Time now) const {
-  if (nodes_.size() == 1) return Urge::kNone;
-  if (current_->failed() || (condition_.starving && now >= may_flee_at_)) {
-    return Urge::kFailure;
-  }
-  if (current_->sends_away() || current_->full()) return Urge::kSentAway;
-  const bool home_is_well =
-      now < home_heard_ + kUnsteady && home_heard_ >= home_steady_since_ + home_wait_;
-  return !at_home() && home_is_well && condition_.settled ? Urge::kHome : Urge::kNone;
+  conclude(now, verdict);
+  return verdict == Verdict::kMove;
 }
 
 void Roaming::advance(Time now, Condition condition) {
   condition_ = condition;
   current_->set_pressed(condition.pressed);
-  const Urge why = urge(now);
-  // A few blocks may end a box's hunger just as its suitor grants what its own node has not.
-  const bool cured = why == Urge::kNone && (!fleeing_ || current_->granted());
-  if (suitor_ && (cured || suitor_->failed() || now >= courted_ + kCourtship)) {
-    drop_suitor();
-  }
-  if (!suitor_ && why != Urge::kNone && now >= next_try_) court(now, why);
+  if (condition.starving && std::exchange(starved_at_, now) + kCalm < now) flights_ = 0;
+  if (!current_->failed()) peer_was_silent_ = false;
+  if (hub_.digest() != hub_heeded_) listen_to_beacons();
 
-  for (Attachment* attachment : {current_.get(), suitor_.get()}) {
-    if (attachment == nullptr || now < attachment->want_due()) continue;
-    wire::Want want = make_want_();
-    want.set_homecoming(attachment == suitor_.get() && why == Urge::kHome);
-    attachment->send(now, std::move(want));
+  if (trial_) conclude(now, judge(now));
+  if (const Cause why = cause(now); !trial_ && why != Cause::kNone && now >= next_try_) {
+    begin_trial(now, why);
   }
-}
-
-void Roaming::court(Time now, Urge urge) {
-  if (now > courted_ + kCalm) {
-    recent_tries_ = flights_ = 0;
-    if (at_home()) homecomings_ = 0;
-  }
-  courted_ = now;
-  fleeing_ = urge == Urge::kFailure;
-  Node node;
-  if (urge == Urge::kHome) {
-    node = *home_;
-    ++homecomings_;
-  } else {
-    next_try_ = now + doubled(kFirstRetry, recent_tries_++);
-    do {
-      node = nodes_[next_node_++ % nodes_.size()];
-    } while (node.id == current_->node().id);
-  }
-  suitor_ = std::make_unique<Attachment>(now, node, command_, uplink_);
-  listen_to_beacons();
-}
-
-void Roaming::drop_suitor() {
-  if (home_ && suitor_->node().id == home_->id) {
-    home_steady_since_ = home_heard_;
-    draw_homecoming();
-  }
-  suitor_->say_goodbye(session_);
-  suitor_.reset();
-  listen_to_beacons();
-}
-
-void Roaming::draw_homecoming() {
-  home_wait_ = doubled(to_duration(random_.between(kSoonestHome, kLatestHome)), homecomings_);
-}
-
-void Roaming::listen_to_beacons() {
-  Memberships::Sources beacons{{current_->node().beacon, current_->node().address}};
-  if (suitor_) beacons.emplace(suitor_->node().beacon, suitor_->node().address);
-  if (home_) beacons.emplace(home_->beacon, home_->address);
-  beacons_.change_to(std::move(beacons));
+  send_want(now, *current_);
+  if (!trial_) return;
+  send_want(now, *trial_->candidate);
+  if (now >= trial_->sample_at) ask_for_sample(now);
 }
 
 Time Roaming::deadline() const {
-  return std::min(current_->want_due(), suitor_ ? suitor_->want_due() : kNever);
+  if (!trial_) return current_->want_due();
+  return std::min({current_->want_due(), trial_->candidate->want_due(), trial_->sample_at});
+}
+
+const Attachment& Roaming::source() const {
+  const bool fleeing = trial_ && trial_->cause != Cause::kHome && trial_->proven_at != kNever;
+  return fleeing ? *trial_->candidate : *current_;
+}
+
+Roaming::Cause Roaming::cause(Time now) const {
+  const std::vector<Node>& nodes = hub_.nodes();
+  if (nodes.size() == 1 && nodes.front().address == current_->node().address) return Cause::kNone;
+  if (current_->failed()) return Cause::kFailure;
+  if (current_->sends_away() || current_->full()) return Cause::kSentAway;
+  if (condition_.starving && now >= may_flee_at_) return Cause::kStarved;
+  const bool homesick = !is_home(current_->node()) && condition_.settled;
+  return homesick && home_.due(now, current_->hears_multicast()) ? Cause::kHome : Cause::kNone;
+}
+
+void Roaming::begin_trial(Time now, Cause cause) {
+  const Node node = cause == Cause::kHome ? *hub_.home() : next_peer(now);
+  const bool hears_multicast = has_heard_beacon_ || current_->hears_multicast();
+  trial_ = {std::make_unique<Attachment>(now, node, command_, uplink_, hears_multicast), cause,
+            now};
+  listen_to_beacons();
+}
+
+// Every peer is tried without a pause, and only whole rounds are spaced out. The first is the one
+// that the node has named; the order of the rest is the session's own, so that boxes spread out.
+Node Roaming::next_peer(Time now) {
+  if (std::exchange(tried_at_, now) + kCalm < now) {
+    tried_.clear();
+    rounds_ = 0;
+  }
+  std::vector<Node> peers = hub_.nodes();
+  std::erase_if(peers, [&](const Node& peer) { return peer.address == current_->node().address; });
+  const auto was_tried = [&](const Node& peer) { return std::ranges::count(tried_, peer.id) > 0; };
+  const Node next = std::ranges::min(peers, {}, [&](const Node& peer) {
+    const bool silent_home = hub_.home() != nullptr && is_home(peer) && !home_.heard(now);
+    return std::tuple(was_tried(peer), silent_home, peer.id != current_->standby(),
+                      mix(session_ + raw(peer.id)));
+  });
+  tried_.push_back(next.id);
+  if (std::ranges::all_of(peers, was_tried)) {
+    tried_.clear();
+    next_try_ = now + doubled(kAfterRound, rounds_++);
+  }
+  return next;
+}
+
+Roaming::Verdict Roaming::judge(Time now) const {
+  const Attachment& candidate = *trial_->candidate;
+  if (candidate.failed() || candidate.sends_away()) return Verdict::kStay;
+  const Cause why = cause(now);
+  if (trial_->cause == Cause::kHome) {
+    // Home may turn a homecoming down, so a box in need asks again as one who has to be taken.
+    if (!condition_.settled || why > Cause::kHome || candidate.full()) return Verdict::kStay;
+  } else if (why == Cause::kFailure && now >= line_proven_at()) {
+    // A place in a full node's queue is better than a dead node, though not than a slow one.
+    return Verdict::kMove;
+  } else if (candidate.full() && why != Cause::kFailure) {
+    return Verdict::kStay;
+  }
+  if (!candidate.granted()) {
+    const bool cured = trial_->cause != Cause::kHome && why <= Cause::kHome && current_->granted();
+    const bool no_rescue = trial_->cause == Cause::kStarved && current_->granted() &&
+                           now - kTimeToRescue >= candidate.answered_at();
+    const bool over = cured || no_rescue || now >= trial_->began + kTimeToGrant;
+    return over ? Verdict::kStay : Verdict::kWait;
+  }
+  if (now < line_proven_at() && why != Cause::kSentAway) return Verdict::kWait;
+  if (why == Cause::kSentAway || !current_->granted()) return Verdict::kMove;
+  return judge_film(now);
+}
+
+Roaming::Verdict Roaming::judge_film(Time now) const {
+  const Reception& theirs = trial_->candidate->reception();
+  const Reception& ours = current_->reception();
+  if (trial_->proven_at != kNever) {
+    const bool sound = theirs.loses_under(kSoundLoss);
+    if (trial_->cause == Cause::kHome) {
+      if (sound || theirs.loss() <= ours.loss() + kSameLoss) return Verdict::kMove;
+    } else if (sound && ours.loss() > theirs.loss() + kSoundLoss) {
+      return Verdict::kMove;
+    } else {
+      // The line or a server may only just have come back. The candidate feeds the box meanwhile.
+      const double own_blocks = ours.blocks() - trial_->own_blocks;
+      if (own_blocks >= kProof && !condition_.starving) return Verdict::kStay;
+      if (now < trial_->proven_at + kTimeToResume) return Verdict::kWait;
+      const bool better = own_blocks == 0 || (sound && own_blocks < kProof);
+      return better ? Verdict::kMove : Verdict::kStay;
+    }
+  }
+  return now - kTimeForFilm >= trial_->granted_at ? Verdict::kStay : Verdict::kWait;
+}
+
+// If nobody could be heard for a while, the first answer may only mean that the line is back.
+Time Roaming::line_proven_at() const {
+  const Time answered = trial_->candidate->answered_at();
+  if (answered == kNever) return kNever;
+  const bool in_doubt = peer_was_silent_ || answered > trial_->began + kPromptAnswer;
+  return in_doubt ? answered + kTimeToBeHeard : answered;
+}
+
+void Roaming::conclude(Time now, Verdict verdict) {
+  if (verdict == Verdict::kWait) return;
+  Trial trial = *std::exchange(trial_, std::nullopt);
+  if (trial.cause == Cause::kStarved && trial.candidate->answered_at() != kNever &&
+      !trial.candidate->full() && !trial.candidate->sends_away()) {
+    may_flee_at_ = now + doubled(kAfterFlight, ++flights_) - kAfterFlight;
+  }
+  if (verdict == Verdict::kMove) {
+    if (is_home(current_->node())) home_.left(now);
+    if (is_home(trial.candidate->node())) home_.returned(now);
+    std::swap(current_, trial.candidate);
+  } else if (trial.cause == Cause::kHome) {
+    home_.not_taken_back(now);
+  }
+  peer_was_silent_ = verdict == Verdict::kStay && current_->failed() &&
+                     (peer_was_silent_ || trial.candidate->answered_at() == kNever);
+  trial.candidate->say_goodbye(session_);
+  listen_to_beacons();
+}
+
+void Roaming::ask_for_sample(Time now) {
+  trial_->sample_at = now + kSampleEvery;
+  if (now < trial_->candidate->reception().last_at() + kSampleEvery) return;
+  wire::FromBox message;
+  message.mutable_fetch()->set_session(session_);
+  wire::Hole& hole = *message.mutable_fetch()->add_holes();
+  hole.set_scan(condition_.sample.track == wire::Track::kScan);
+  hole.set_block(condition_.sample.index);
+  uplink_.send(trial_->candidate->node().address, message);
+}
+
+void Roaming::send_want(Time now, Attachment& attachment) {
+  if (now < attachment.want_due()) return;
+  wire::Want want = make_want_();
+  want.set_homecoming(&attachment != current_.get() && trial_->cause == Cause::kHome);
+  want.set_away(!is_home(attachment.node()));
+  want.set_hub_seen(hub_.digest());
+  if (&attachment != current_.get()) want.clear_harm();  // or two nodes would count it
+  attachment.send(now, std::move(want));
+}
+
+Attachment* Roaming::attachment_at(Address node) const {
+  if (node == current_->node().address) return current_.get();
+  return trial_ && node == trial_->candidate->node().address ? trial_->candidate.get() : nullptr;
+}
+
+bool Roaming::is_home(const Node& node) const {
+  const Node* home = hub_.home();
+  return home == nullptr || node.address == home->address;
+}
+
+void Roaming::listen_to_beacons() {
+  hub_heeded_ = hub_.digest();
+  Memberships::Sources beacons;
+  const auto listen = [&](const Node& node) { beacons.emplace(node.beacon, node.address); };
+  listen(current_->node());
+  if (trial_) listen(trial_->candidate->node());
+  if (hub_.home() != nullptr) listen(*hub_.home());
+  beacons_.change_to(std::move(beacons));
 }
 
 }  // namespace kvod::box

@@ -5,13 +5,15 @@
 #include <optional>
 #include <vector>
 
-#include "base/core/random.h"
 #include "client/box/attachment.h"
+#include "client/box/home_watch.h"
 
 namespace kvod::box {
 
-// Which access node serves the session. Every move is made the same way: the box courts a second
-// node while it stays with the first, and changes over when the second has taken it.
+// Which access node serves the session. Every move is made the same way: the box tries a candidate
+// while it stays with its node, and changes over when the candidate has taken it. It leaves a node
+// that is willing to serve it only once the candidate's film has arrived, and is the better. So a
+// fault of the box's own line, or of the servers, moves it nowhere.
 class Roaming {
  public:
   // What the session feels, as far as it bears on moving.
@@ -19,63 +21,82 @@ class Roaming {
     bool starving = false;
     bool pressed = false;  // it lacks film that it needs soon, or a command waits
     bool settled = false;  // admitted, with no command waiting
+    Piece sample;          // to ask of a candidate that has no cause to send anything
   };
 
-  // It starts at nodes[0]. `make_want` gives the session's state whenever that is to be sent.
-  Roaming(Time now, std::vector<Node> nodes, Address home, std::uint64_t session, Uplink& uplink,
+  // It keeps `hub`. `make_want` gives the session's state whenever that is to be sent.
+  Roaming(Time now, const Hub& hub, Node first, std::uint64_t session, Uplink& uplink,
           std::function<wire::Want()> make_want);
 
   void demand(Time now, std::uint32_t command);
   void say_goodbye();
 
-  void heard(Time now, Address from) {
-    if (from == current_->node().address) current_->heard(now);
-  }
+  bool deals_with(Address node) const { return attachment_at(node) != nullptr; }
+  // These two are true if they call for `advance`, which most packets and beacons do not.
+  bool receive(Time now, Address from, const wire::PacketHeader& header);
+  bool receive(Time now, Address from, const wire::Beacon& beacon);
   // False if the status is not from the node that, after it, serves the session.
   bool receive(Time now, Address from, const wire::Status& status);
-  // True if it calls for `advance`, which most do not.
-  bool receive(Time now, const wire::Beacon& beacon);
 
   void advance(Time now, Condition condition);
   Time deadline() const;
 
   const Attachment& current() const { return *current_; }
+  // Whom to ask for what is missing: in a flight, the candidate as soon as its film comes.
+  const Attachment& source() const;
 
  private:
-  enum class Urge : std::uint8_t { kNone, kHome, kSentAway, kFailure };
+  // The more pressing, the later.
+  enum class Cause : std::uint8_t { kNone, kHome, kStarved, kSentAway, kFailure };
+  enum class Verdict : std::uint8_t { kWait, kMove, kStay };
 
-  Urge urge(Time now) const;
-  void court(Time now, Urge urge);
-  void drop_suitor();
-  bool at_home() const { return !home_ || current_->node().id == home_->id; }
-  void draw_homecoming();
+  struct Trial {
+    std::unique_ptr<Attachment> candidate;
+    Cause cause = Cause::kNone;
+    Time began;
+    Time granted_at = kNever;
+    Time sample_at = kNever;
+    Time proven_at = kNever;  // when enough of its film had come
+    double own_blocks = 0;    // that the box's node had sent by then
+  };
+
+  Cause cause(Time now) const;
+  void begin_trial(Time now, Cause cause);
+  Node next_peer(Time now);
+  Verdict judge(Time now) const;
+  Verdict judge_film(Time now) const;
+  Time line_proven_at() const;
+  void conclude(Time now, Verdict verdict);
+  void ask_for_sample(Time now);
+  void send_want(Time now, Attachment& attachment);
+
+  Attachment* attachment_at(Address node) const;
+  bool is_home(const Node& node) const;
   void listen_to_beacons();
 
-  std::vector<Node> nodes_;  // shuffled, so that a dead node's boxes spread over the rest
-  std::optional<Node> home_;
+  const Hub& hub_;
   std::uint64_t session_;
   Uplink& uplink_;
   std::function<wire::Want()> make_want_;
-  Random random_;
 
   std::uint32_t command_ = 1;
   Condition condition_;
   std::unique_ptr<Attachment> current_;
-  std::unique_ptr<Attachment> suitor_;
-  bool fleeing_ = false;  // why it was courted
+  std::optional<Trial> trial_;
   Memberships beacons_;
+  std::uint32_t hub_heeded_ = 0;
+  bool has_heard_beacon_ = false;
+  HomeWatch home_;
 
-  std::size_t next_node_ = 0;
-  int recent_tries_ = 0;
-  Time courted_{};
+  std::vector<AccessId> tried_;  // in this round of the peers
+  int rounds_ = 0;
+  Time tried_at_{};
   Time next_try_{};
-  int flights_ = 0;  // moves made for want of film
-  Time may_flee_at_{};
+  bool peer_was_silent_ = false;  // and so is its own node
 
-  Time home_heard_{};
-  Time home_steady_since_{};
-  Duration home_wait_{};
-  int homecomings_ = 0;
+  int flights_ = 0;  // trials for want of film, since it was last fed for long
+  Time starved_at_{};
+  Time may_flee_at_{};
 };
 
 }  // namespace kvod::box

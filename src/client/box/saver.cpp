@@ -16,10 +16,11 @@ constexpr std::size_t kMaxPending = 64;
 }  // namespace
 
 // An outage of the store is not made worse by repeats: they thin out as it goes on.
-Address Saver::attempt(Time now, Attempts& attempts, std::span<const Node> nodes) const {
+Address Saver::attempt(Time now, Attempts& attempts, Address first,
+                       std::span<const Node> nodes) const {
   const Duration waited = now - attempts.began;
   attempts.next = now + std::clamp(waited / 6, kRepeat, kSlowRepeat);
-  if (waited < kNextNode) return nodes.front().address;
+  if (waited < kNextNode) return first;
   // Starting at the session's own place spreads a node's boxes over the others.
   return nodes[(session_ / 2 + attempts.detours++) % nodes.size()].address;
 }
@@ -93,17 +94,17 @@ void Saver::receive(Time now, const wire::Saved& saved) {
   }
 }
 
-void Saver::advance(Time now, std::span<const Node> nodes) {
+void Saver::advance(Time now, Address first, std::span<const Node> nodes) {
   if (now >= give_up_at_) return give_up(now, "the store did not answer");
   if (recalling_) {
     if (now < recalling_->next) return;
     wire::FromBox message;
     message.mutable_recall()->set_session(session_);
     message.mutable_recall()->set_title(raw(title_));
-    return uplink_.send(attempt(now, *recalling_, nodes), message);
+    return uplink_.send(attempt(now, *recalling_, first, nodes), message);
   }
   for (Pending& save : saves_) {
-    if (now >= save.attempts.next) send(save, attempt(now, save.attempts, nodes));
+    if (now >= save.attempts.next) send(save, attempt(now, save.attempts, first, nodes));
   }
 }
 

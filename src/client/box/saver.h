@@ -25,8 +25,8 @@ class Saver {
 
   void receive(Time now, const wire::Recalled& recalled);
   void receive(Time now, const wire::Saved& saved);
-  // Each request goes through the first of `nodes`, and then through the others.
-  void advance(Time now, std::span<const Node> nodes);
+  // Each request goes through `first`, and then through all of `nodes`.
+  void advance(Time now, Address first, std::span<const Node> nodes);
   Time deadline() const;
 
   bool idle() const { return saves_.empty(); }
@@ -45,7 +45,7 @@ class Saver {
     Attempts attempts;
   };
 
-  Address attempt(Time now, Attempts& attempts, std::span<const Node> nodes) const;
+  Address attempt(Time now, Attempts& attempts, Address first, std::span<const Node> nodes) const;
   void send(const Pending& save, Address node);
   void give_up(Time now, std::string_view reason);
 

@@ -1,7 +1,5 @@
 #include "client/box/session.h"
 
-#include <ranges>
-
 #include "film/media/seal.h"
 
 namespace kvod::box {
@@ -23,17 +21,20 @@ wire::Mode mode_of(Phase phase) {
 
 }  // namespace
 
-Session::Session(Time now, Setup setup, const Options& options, Uplink& uplink, Observer& observer)
+Session::Session(Time now, Setup setup, const Options& options, Hub& hub, Uplink& uplink,
+                 Observer& observer)
     : options_(options),
+      hub_(hub),
       uplink_(uplink),
       observer_(observer),
       id_(setup.id),
       title_(std::move(setup.title)),
-      nodes_(std::move(setup.nodes)),
+      node_(hub.nodes().front()),
       holdings_(title_.timeline, options.buffer),
       intake_(title_, holdings_),
       playout_(title_.timeline, holdings_, observer, options.every_frame, options.decoder),
-      saver_(id_, title_.id, uplink, observer) {
+      saver_(id_, title_.id, uplink, observer),
+      give_up_at_(setup.give_up_at) {
   if (options.owner_names_place) reached({.keeps_later = true});
   if (setup.frame) {
     ask_admission(now, *setup.frame);
@@ -46,8 +47,7 @@ void Session::ask_admission(Time now, FrameIndex frame) {
   stage_ = Stage::kAsking;
   playout_.cue(clamp(frame));
   waiting_.add({.frame = playout_.next()}, numbers_);
-  roaming_.emplace(now, nodes_, options_.access_nodes.front(), id_, uplink_,
-                   [this] { return make_want(); });
+  roaming_.emplace(now, hub_, node_, id_, uplink_, [this] { return make_want(); });
 }
 
 void Session::receive(Time now, Address from, const wire::ToBox& message) {
@@ -68,28 +68,24 @@ void Session::receive(Time now, const wire::Recalled& recalled) {
   saver_.receive(now, recalled);
   if (stage_ != Stage::kRecalling) return;
   ticket_ = recalled.ticket();
-  for (const Node& node : nodes_ | std::views::drop(1)) unasked_.push_back(node.id);
+  unasked_ = hub_.nodes();
   bookmarks_.assign(recalled.bookmarks().begin(), recalled.bookmarks().end());
   ask_admission(now, recalled.frame());
 }
 
 void Session::receive(Time now, Address from, const wire::Status& status) {
-  if (!roaming_) return;
-  const AccessId before = roaming_->current().node().id;
+  if (!roaming_ || !roaming_->deals_with(from)) return;
+  hub_.learn(status.hub(), from);
   if (!roaming_->receive(now, from, status)) return;
-  const Attachment& attachment = roaming_->current();
-  if (attachment.node().id != before) {
-    std::iter_swap(nodes_.begin(), std::ranges::find(nodes_, attachment.node().id, &Node::id));
-    intake_.restart(now);
-    if (admitted()) observer_.moved(now, attachment.node().id);
-  }
+  const wire::Harm& told = roaming_->current().harm_told();
+  if (told.ByteSizeLong() > 0) harm_counted_ = told;
+  follow_roaming(now);
   if (stage_ == Stage::kAsking && !status.refusal().empty() && !status.go_elsewhere()) {
-    std::erase(unasked_, attachment.node().id);
-    if (!unasked_.empty()) return ask_next_node(now);
-    end();
-    return observer_.refused(now, status.refusal());
+    if (!refusal_) refusal_ = {refusal_of(status.refusal_code()), status.refusal()};
+    if (!ask_next_node(now)) refuse(now, *refusal_);
+    return;
   }
-  if (waiting_.grant(now, status.granted())) intake_.restart(now);
+  if (!breaker_.resting() && waiting_.grant(now, status.granted())) intake_.restart(now);
   // A ticket is the node's word. A rebooted box has one already, and waits only for the key.
   const bool taken = !status.ticket().empty() || !ticket_.empty();
   if (stage_ == Stage::kAsking && taken && status.key().size() == title_.key.size()) {
@@ -97,18 +93,36 @@ void Session::receive(Time now, Address from, const wire::Status& status) {
   }
 }
 
+void Session::follow_roaming(Time now) {
+  const Node& node = roaming_->current().node();
+  if (node.address == node_.address) return;
+  node_ = node;
+  intake_.restart(now);
+  if (admitted()) observer_.moved(now, node.id);
+}
+
 // A box that rebooted before its first save has no ticket. If the servers that could vouch for it
 // are down, only its old node knows it.
-void Session::ask_next_node(Time now) {
+bool Session::ask_next_node(Time now) {
+  std::erase_if(unasked_, [&](const Node& node) { return node.id == node_.id; });
+  if (unasked_.empty()) return false;
   roaming_->say_goodbye();
-  std::iter_swap(nodes_.begin(), std::ranges::find(nodes_, unasked_.back(), &Node::id));
+  node_ = unasked_.back();
   unasked_.pop_back();
   waiting_.clear();
   ask_admission(now, playout_.next());
+  return true;
+}
+
+void Session::refuse(Time now, const Inquiry::Failure& failure) {
+  end();
+  observer_.refused_with(now, failure.code, failure.reason);
 }
 
 void Session::admit(Time now, const wire::Status& status) {
   stage_ = Stage::kAdmitted;
+  give_up_at_ = kNever;
+  refusal_.reset();
   if (!status.ticket().empty()) ticket_ = status.ticket();
   std::ranges::copy(status.key(), title_.key.begin());
   observer_.admitted(now, title_, playout_.next(), bookmarks_, roaming_->current().node().id);
@@ -122,20 +136,27 @@ void Session::end() {
   roaming_.reset();
   waiting_.clear();
   stage_ = Stage::kOver;
+  give_up_at_ = kNever;
 }
 
-void Session::receive(Time now, const wire::Beacon& beacon) {
-  if (roaming_ && roaming_->receive(now, beacon)) advance(now);
+void Session::receive(Time now, Address from, const wire::Beacon& beacon) {
+  if (roaming_ && roaming_->receive(now, from, beacon)) advance(now);
 }
 
+// Packets carry no proof, and one stray would spoil its whole block. So only the hub's are taken.
 void Session::receive_media(Time now, Address from, ByteView datagram) {
   if (now >= deadline_) advance(now);
   if (!roaming_) return;
-  roaming_->heard(now, from);
-  if (const wire::BlockRef block = intake_.receive(now, from, datagram)) {
-    keep(now, block);
-    advance(now);
+  const std::optional<wire::PacketHeader> header = wire::read_header(datagram);
+  if (!header || (!roaming_->deals_with(from) && hub_.find(from) == nullptr)) {
+    ++(header ? counters_.strays : counters_.malformed);
+    return;
   }
+  const bool decides_move =
+      header->block.title == title_.id && roaming_->receive(now, from, *header);
+  const wire::BlockRef block = intake_.receive(now, from, datagram);
+  if (block) keep(now, block);
+  if (block || decides_move || can_start(now)) advance(now);
 }
 
 void Session::keep(Time now, const wire::BlockRef& block) {
@@ -161,28 +182,49 @@ void Session::keep(Time now, const wire::BlockRef& block) {
 
 void Session::advance(Time now) {
   catch_up(now);
+  if (now >= give_up_at_) {
+    using Failure = Inquiry::Failure;
+    refuse(now,
+           stage_ == Stage::kRecalling
+               ? Failure{Refusal::kStoreDown, "the store, which has your place, does not answer"}
+               : refusal_.value_or(Failure{Refusal::kNoAnswer, "the cluster does not answer"}));
+  }
   if (admitted()) follow_playout(now);
+  if (admitted()) mind_line(now);
   if (roaming_) {
     fetch(now);
     roaming_->advance(now, {.starving = starving(now),
                             .pressed = intake_.lacking() || !waiting_.empty(),
-                            .settled = admitted() && waiting_.empty()});
+                            .settled = admitted() && waiting_.empty() && !breaker_.resting(),
+                            .sample = sample()});
+    follow_roaming(now);
   }
   if (finished()) {
     deadline_ = kNever;
     return;
   }
-  saver_.advance(now, nodes_);
+  saver_.advance(now, node_.address, hub_.nodes());
 
-  deadline_ = saver_.deadline();
-  if (roaming_) deadline_ = std::min(deadline_, playout_.deadline());
+  deadline_ = std::min(saver_.deadline(), give_up_at_);
+  if (!roaming_) return;
+  deadline_ = std::min({deadline_, playout_.deadline(), breaker_.rests_until(),
+                        intake_.starving(now) ? kNever : intake_.starves_at()});
 }
 
 // A rebooted box that is kept waiting has no picture to lose, so it too may try another node.
 bool Session::starving(Time now) const {
+  if (breaker_.on_trial()) return false;  // no peer did better before it tripped
   const Attachment& node = roaming_->current();
   const bool blank = admitted() && playout_.phase() == Phase::kWaiting && !node.granted();
   return intake_.starving(now) || (blank && now >= node.demanded() + kBlankPatience);
+}
+
+// Something that any node may be asked for, in the mode that the session is in.
+Piece Session::sample() const {
+  const wire::Track track =
+      mode_of(playout_.phase()) == wire::SCAN ? wire::Track::kScan : wire::Track::kPlay;
+  return intake_.first_lacking().value_or(
+      Piece{track, title_.timeline.block_of(clamp(playout_.next() - 1))});
 }
 
 Time Session::deadline() const {
@@ -204,14 +246,14 @@ void Session::fetch(Time now) {
     // The old feed has been given up, and the picture lives on what is left of it.
     const Course course{timeline, granted->command.frame, now, granted->command.speed};
     course.add_needs(course.speed == 1 ? course.frame : 0, now + Intake::kHorizon, needs);
-  } else {
+  } else if (!breaker_.resting()) {
     playout_.add_needs(now, Intake::kHorizon, needs);
   }
   intake_.expect(outlook, std::move(needs));
   if (now < may_fetch_at_) return;
 
-  auto [asks, copies] = intake_.take_asks(now);
-  if (asks.holes().empty()) return;
+  auto [asks, copies] = intake_.take_asks(now, roaming_->source().reception());
+  if (asks.holes().empty() || breaker_.resting()) return;
   if (roaming_->current().busy()) {
     const bool unfed = playout_.in_gap() && !roaming_->current().granted();
     may_fetch_at_ = now + (unfed ? kQueuedFetch : kBusyFetch);
@@ -221,7 +263,7 @@ void Session::fetch(Time now) {
   wire::FromBox message;
   *message.mutable_fetch() = std::move(asks);
   counters_.fetches += copies;
-  while (copies-- > 0) uplink_.send(roaming_->current().node().address, message);
+  while (copies-- > 0) uplink_.send(roaming_->source().node().address, message);
 }
 
 wire::Want Session::make_want() const {
@@ -229,6 +271,18 @@ wire::Want Session::make_want() const {
   want.set_session(id_);
   want.set_title(raw(title_.id));
   want.set_ticket(ticket_);
+  want.set_refused_elsewhere(refusal_.has_value());
+  want.set_memory_s(static_cast<float>(options_.buffer));
+  if (playout_.stalls() + playout_.gap_frames() + breaker_.trips() > 0) {
+    want.mutable_harm()->set_stalls(playout_.stalls());
+    want.mutable_harm()->set_gap_frames(playout_.gap_frames());
+    want.mutable_harm()->set_line_failures(breaker_.trips());
+    *want.mutable_harm_counted() = harm_counted_;
+  }
+  if (breaker_.resting()) {
+    describe(*want.mutable_current(), numbers_, wire::PAUSE, playout_.next(), playout_.next());
+    return want;
+  }
   if (playout_.phase() != Phase::kWaiting) {
     describe(*want.mutable_current(), current_number_, mode_of(playout_.phase()), playout_.next(),
              playout_.wanted_from());

@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "client/box/box.h"
+#include "client/box/circuit_breaker.h"
+#include "client/box/inquiry.h"
 #include "client/box/intake.h"
 #include "client/box/playout.h"
 #include "client/box/roaming.h"
@@ -18,12 +20,14 @@ class Session {
  public:
   struct Setup {
     std::uint64_t id = 0;
-    Title title;              // with no key yet
-    std::vector<Node> nodes;  // the one that answered first
+    Title title;  // with no key yet
     std::optional<FrameIndex> frame;
+    Time give_up_at = kNever;  // unless it is admitted
   };
 
-  Session(Time now, Setup setup, const Options& options, Uplink& uplink, Observer& observer);
+  // It begins at the first node of `hub`.
+  Session(Time now, Setup setup, const Options& options, Hub& hub, Uplink& uplink,
+          Observer& observer);
 
   void play(Time now);
   void pause(Time now);
@@ -38,7 +42,7 @@ class Session {
 
   void receive_media(Time now, Address from, ByteView datagram);
   void receive(Time now, Address from, const wire::ToBox& message);
-  void receive(Time now, const wire::Beacon& beacon);
+  void receive(Time now, Address from, const wire::Beacon& beacon);
   // Presents what is due. It must come before a control, and `advance` after.
   void catch_up(Time now);
   void advance(Time now);
@@ -57,7 +61,9 @@ class Session {
   void ask_admission(Time now, FrameIndex frame);
   void receive(Time now, const wire::Recalled& recalled);
   void receive(Time now, Address from, const wire::Status& status);
-  void ask_next_node(Time now);
+  void follow_roaming(Time now);
+  bool ask_next_node(Time now);
+  void refuse(Time now, const Inquiry::Failure& failure);
   void admit(Time now, const wire::Status& status);
   void end();
   void keep(Time now, const wire::BlockRef& block);
@@ -69,8 +75,11 @@ class Session {
   void take_effect(Time now, WaitingCommands::Entry entry);
   std::uint32_t demand(Time now);
   void follow_playout(Time now);
+  bool can_start(Time now) const;
+  void mind_line(Time now);
   bool node_is_astray(Time now) const;
   bool starving(Time now) const;
+  Piece sample() const;
   void fetch(Time now);
   FrameIndex clamp(FrameIndex frame) const;
 
@@ -79,21 +88,25 @@ class Session {
                 FrameIndex wanted_from) const;
 
   const Options& options_;
+  Hub& hub_;
   Uplink& uplink_;
   Observer& observer_;
   std::uint64_t id_;
   Title title_;
-  std::vector<Node> nodes_;  // the one that serves it first
+  Node node_;  // that serves it
 
   Holdings holdings_;
   Intake intake_;
   Playout playout_;
   Saver saver_;
   std::optional<Roaming> roaming_;
+  CircuitBreaker breaker_;
 
   Stage stage_ = Stage::kRecalling;
   std::string ticket_;
-  std::vector<AccessId> unasked_;  // a resume counts as refused once every node has had its turn
+  Time give_up_at_;
+  std::vector<Node> unasked_;  // a resume counts as refused once every node has had its turn
+  std::optional<Inquiry::Failure> refusal_;  // the first
   std::vector<FrameIndex> bookmarks_;
   std::vector<wire::BlockRef> sealed_;  // came before the key
 
@@ -101,6 +114,8 @@ class Session {
   std::uint32_t numbers_ = 1;   // as the node does: the opening is 1, and a command may be renewed
   std::uint32_t current_number_ = 0;
   WaitingCommands waiting_;
+
+  wire::Harm harm_counted_;  // a node has answered since it was told
 
   Time may_fetch_at_{};
   Time next_save_ = kNever;

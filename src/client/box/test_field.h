@@ -68,6 +68,7 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
     endpoint = this;
   }
 
+  int moves() const { return static_cast<int>(nodes.size()) - 1; }
   bool unharmed() const { return stalls == 0 && lost_frames == 0 && !frames.empty(); }
 
   Box box;
@@ -81,6 +82,8 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
   int stalls = 0;
   FrameIndex lost_frames = 0;
   int interruptions = 0;
+  int line_failures = 0;
+  std::optional<Refusal> refusal;
   std::optional<CloseReason> ending;
 
  private:
@@ -95,6 +98,10 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
                 std::span<const FrameIndex> /*bookmarks*/, AccessId node) override {
     nodes.push_back(node);
   }
+  void refused_with(Time /*now*/, Refusal code, std::string_view /*reason*/) override {
+    refusal = code;
+  }
+  void line_failed(Time /*now*/, double /*loss*/, Duration /*rest*/) override { ++line_failures; }
   void moved(Time /*now*/, AccessId node) override { nodes.push_back(node); }
   void closed(Time /*now*/, CloseReason reason) override { ending = reason; }
   void took_effect(Time /*now*/, const Command& command) override { effects.push_back(command); }
@@ -127,6 +134,12 @@ class Field : public testing::Test, public Cluster {
     return nodes.emplace_back(*this, nodes.size(), store_, hub, streams);
   }
 
+  // It falls silent, and the cluster forgets it.
+  void remove_node(std::uint32_t id) {
+    nodes[id].stopped = true;
+    directory.access_nodes.erase(AccessId{id});
+  }
+
   // A new subscriber's, whose box knows only its home.
   Options options(std::size_t home = 0) {
     const auth::Claim claim{SubscriberId{++subscribers_}, auth::WallTime(24h)};
@@ -145,6 +158,7 @@ class Field : public testing::Test, public Cluster {
 
  private:
   void after(Duration delay, std::function<void(Time)> task) {
+    if (!store_answers) return;
     next_tick.emplace_back([this, delay, task = std::move(task)] {
       delay <= 1ms ? task(now) : after(delay - 1ms, task);
     });
@@ -154,6 +168,7 @@ class Field : public testing::Test, public Cluster {
   std::uint64_t subscribers_ = 0;
 
  protected:
+  bool store_answers = true;
   std::deque<Node> nodes;
   std::deque<Home> homes;
 };

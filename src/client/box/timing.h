@@ -5,7 +5,8 @@
 // The habits of a box that the planner, which runs no boxes, must charge for.
 namespace kvod::box {
 
-// Film in hand before play starts: time for the next block to come and be repaired.
+// Film in hand before play starts, if the next block has not begun to come: time for it to come
+// and be repaired.
 inline constexpr Seconds kCushion = 0.25;
 
 // A neighborhood goes home spread over this time, and later each time that it goes wrong.

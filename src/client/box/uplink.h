@@ -1,18 +1,15 @@
 #pragma once
 
+#include <boost/endian/conversion.hpp>
 #include <optional>
 
+#include "client/box/hub.h"
 #include "protocol/auth/channel.h"
 #include "protocol/wire/message.h"
+#include "protocol/wire/rejection.h"
 #include "protocol/wire/session.pb.h"
 
 namespace kvod::box {
-
-struct Node {
-  AccessId id{};
-  Address address;
-  Address beacon;
-};
 
 // The box's messages to and from access nodes, inside their envelope.
 class Uplink {
@@ -29,6 +26,11 @@ class Uplink {
     wire::ToBox message;
     if (!bytes || !wire::parse(*bytes, message)) return std::nullopt;
     return message;
+  }
+
+  // Whether it answers a message that this box has sent.
+  bool is_ours(const wire::Rejection& rejection) const {
+    return boost::endian::load_big_u64(rejection.echo.data()) == channel_.id();
   }
 
   wire::Network& network() { return network_; }

@@ -31,8 +31,8 @@ void Narrator::admitted(Time, const Title& title, FrameIndex frame,
                 .bookmarks = {bookmarks.begin(), bookmarks.end()}});
 }
 
-void Narrator::refused(Time, std::string_view reason) {
-  screen_.tell({Kind::kRefused, std::string(reason)});
+void Narrator::refused_with(Time, box::Refusal code, std::string_view reason) {
+  screen_.tell({.kind = Kind::kRefused, .text = std::string(reason), .refusal = code});
 }
 
 void Narrator::moved(Time, AccessId node) {
@@ -40,7 +40,10 @@ void Narrator::moved(Time, AccessId node) {
 }
 
 void Narrator::closed(Time, box::CloseReason reason) {
-  screen_.tell({Kind::kClosed, reason == box::CloseReason::kEnd ? "The end" : "Stopped", shown_});
+  screen_.tell({.kind = Kind::kClosed,
+                .text = reason == box::CloseReason::kEnd ? "The end" : "Stopped",
+                .frame = shown_,
+                .close_reason = reason});
 }
 
 void Narrator::took_effect(Time, const box::Command& command) {
@@ -77,6 +80,14 @@ void Narrator::stalled(Time, FrameIndex frame, Duration held) {
 
 void Narrator::interrupted(Time) {
   screen_.tell({Kind::kInterrupted, "No service; play goes on when it is back", shown_});
+}
+
+void Narrator::line_failed(Time, double loss, Duration rest) {
+  screen_.tell({Kind::kInterrupted,
+                fmt::format("Your line loses {:.0f}% of the film, which is too much for a picture. "
+                            "Trying again in {:.0f} s; if this goes on, have the line checked",
+                            100 * loss, to_seconds(rest)),
+                shown_});
 }
 
 void Narrator::saving(Time, std::uint64_t id, FrameIndex frame, box::SaveKind kind) {

@@ -17,13 +17,14 @@ class Narrator final : public box::Observer {
   bool inspect(const wire::BlockName& name, ByteView plaintext) override;
   void admitted(Time now, const Title& title, FrameIndex frame,
                 std::span<const FrameIndex> bookmarks, AccessId node) override;
-  void refused(Time now, std::string_view reason) override;
+  void refused_with(Time now, box::Refusal code, std::string_view reason) override;
   void moved(Time now, AccessId node) override;
   void closed(Time now, box::CloseReason reason) override;
   void took_effect(Time now, const box::Command& command) override;
   void presented(const box::FrameRun& run) override;
   void gap(Time now, FrameIndex first, FrameIndex count, std::string_view reason) override;
   void stalled(Time now, FrameIndex frame, Duration held) override;
+  void line_failed(Time now, double loss, Duration rest) override;
   void interrupted(Time now) override;
   void saving(Time now, std::uint64_t id, FrameIndex frame, box::SaveKind kind) override;
   void saved(Time now, std::uint64_t id) override;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,8 @@ struct Notice {
   FrameIndex count = 0;               // of a gap
   int speed = 1;                      // of a scan
   std::vector<FrameIndex> bookmarks;  // on admission
+  std::optional<box::Refusal> refusal;
+  std::optional<box::CloseReason> close_reason;
 
   std::string to_json() const;
 };

@@ -14,16 +14,24 @@ namespace {
 
 using Button = Press::Button;
 
+// The home node, and then the rest of its hub.
+std::vector<Address> access_nodes(const cluster::Cluster& cluster, const SetTop::Options& options) {
+  const std::vector<cluster::Node> all = cluster.all(cluster::Role::kAccess);
+  if (all.empty()) throw UsageError("{} lists no access node", cluster.file.string());
+  const cluster::Node& home = options.home
+                                  ? cluster.node({cluster::Role::kAccess, *options.home})
+                                  : all[mix(raw(options.token.claim.subscriber)) % all.size()];
+  std::vector<Address> hub;
+  for (const cluster::Node& node : all) {
+    if (node.hub == home.hub) hub.push_back(node.address);
+  }
+  std::ranges::rotate(hub, std::ranges::find(hub, home.address));
+  return hub;
+}
+
 box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options& options) {
-  std::vector<Address> nodes;
-  for (const auto& node : cluster.all(cluster::Role::kAccess)) nodes.push_back(node.address);
-  if (nodes.empty()) throw UsageError("{} lists no access node", cluster.file.string());
-  const Address home = options.home
-                           ? cluster.node({cluster::Role::kAccess, *options.home}).address
-                           : nodes[mix(raw(options.token.claim.subscriber)) % nodes.size()];
-  std::ranges::rotate(nodes, std::ranges::find(nodes, home));
   return {.token = options.token.to_string(),
-          .access_nodes = std::move(nodes),
+          .access_nodes = access_nodes(cluster, options),
           .seed = os::fresh_seed(),
           .buffer = cluster.budgets.box_buffer_s,
           .keep_bytes = !options.block_sink,
@@ -58,15 +66,13 @@ io::UdpOptions udp_options(const cluster::Cluster& cluster) {
           .own_ip = relays.empty() ? 0 : io::local_ip_toward(relays.front())};
 }
 
+// The port is bound to no address, so the box follows the machine's addresses and routes.
 SetTop::SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& options,
                Screen& screen)
-    : SetTop(udp, box_options(cluster, options), options, screen) {}
-
-SetTop::SetTop(io::Udp& udp, box::Options box, const Options& options, Screen& screen)
     : narrator_(screen, options.block_sink),
-      port_(udp, {io::local_ip_toward(box.access_nodes.front()), 0}),
+      port_(udp, Address{}),
       line_(emulate(options.line, udp.loop(), port_)),
-      box_(std::move(box), line_ ? *line_ : port_, narrator_) {
+      box_(box_options(cluster, options), line_ ? *line_ : port_, narrator_) {
   port_.drive_among_many(box_);
 }
 

@@ -41,8 +41,6 @@ class SetTop {
   const box::Box& box() const { return box_; }
 
  private:
-  SetTop(io::Udp& udp, box::Options box, const Options& options, Screen& screen);
-
   Narrator narrator_;
   io::Port port_;
   std::unique_ptr<wire::Network> line_;  // only if one is emulated

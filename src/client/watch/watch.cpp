@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 using settop::Notice;
 using Button = settop::Press::Button;
 
-constexpr Duration kPatience = 15s;
 constexpr Duration kLastSaveCheck = 20ms;
 
 class Viewing final : public settop::Screen {
@@ -29,7 +28,6 @@ class Viewing final : public settop::Screen {
     {
       const io::StopSignals signals(loop_, [this](Time now) { quit(now); });
       set_top_.open(io::Loop::now(), options_.title, options_.start);
-      patience_.set(io::Loop::now() + kPatience);
       loop_.run();
     }
     keyboard_.reset();
@@ -39,7 +37,6 @@ class Viewing final : public settop::Screen {
 
   void tune(const Title& title) override {
     title_ = title;
-    patience_.set(kNever);
     try {
       projector_.emplace(title, audio_track_, outlet_, projector_signals());
       outlet_.begin();
@@ -83,13 +80,6 @@ class Viewing final : public settop::Screen {
   void end(const std::exception_ptr& failure) {
     if (failure) std::call_once(failed_, [&] { failure_ = failure; });
     loop_.post([this](Time now) { quit(now); });
-  }
-
-  // Nodes ignore a forged token, so silence may mean that too.
-  void give_up() {
-    end(
-        std::make_exception_ptr(Error("the cluster does not answer: see whether it is running, and "
-                                      "whether the token is its own")));
   }
 
   void quit(Time now) {
@@ -139,7 +129,6 @@ class Viewing final : public settop::Screen {
   io::Udp udp_;
   settop::SetTop set_top_;
   io::Timer finish_{loop_, [this](Time now) { stop_once_saved(now); }};
-  io::Timer patience_{loop_, [this](Time) { give_up(); }};
   Title title_;
   std::size_t audio_track_;
   int scan_speed_ = 0;

@@ -166,6 +166,8 @@ class Viewer::State {
         .seed = Random(mix(scenario.seed ^ stage_.entropy) + visit.viewer, ++boots_).next(),
         .buffer = scenario.box_buffer_of(spec_),
         .save_every = spec_.save_every,
+        // The checker times every outage, so these viewers sit through it.
+        .patience = std::numeric_limits<Seconds>::infinity(),
         .keep_bytes = false};
     return options;
   }

@@ -65,6 +65,17 @@ std::string anchor_of(const Shell& shell, store::Viewing viewing) {
                                                           : keys::of(viewing.title);
 }
 
+Json json_of(const access::BoxFigures& boxes) {
+  Json by_version = Json::object();
+  for (const auto& [version, count] : boxes.by_version) by_version[std::to_string(version)] = count;
+  return {{"stalls", boxes.harm.stalls},
+          {"gap_frames", boxes.harm.gap_frames},
+          {"line_failures", boxes.harm.line_failures},
+          {"guests", boxes.guests},
+          {"without_multicast", boxes.without_multicast},
+          {"by_version", by_version}};
+}
+
 class AccessService final : public Service {
  public:
   explicit AccessService(Shell& shell)
@@ -94,6 +105,7 @@ class AccessService final : public Service {
             {"servers_up", status.servers_up},
             {"sessions", status.sessions},
             {"sessions_refused", status.sessions_refused},
+            {"boxes", json_of(status.boxes)},
             {"policy", status.policy},
             {"streams", status.streams},
             {"shared_streams", status.shared_streams},

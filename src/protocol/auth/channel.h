@@ -19,6 +19,7 @@ class Channel {
   // Empty for a challenge, and for whatever is forged, replayed or meant for another box.
   std::optional<Bytes> receive(Address node, ByteView datagram);
 
+  std::uint64_t id() const { return id_; }
   std::uint64_t rejected() const { return rejected_; }
 
  private:

@@ -64,7 +64,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       fetcher_.receive(now, from, datagram);
     } else if (kind == wire::Kind::kLink) {
       links_.receive(now, from, datagram);
-    } else if (kind != wire::Kind::kSession) {
+    } else if (!wire::Rejection::may_answer(datagram)) {
       ++counters_["datagram_malformed"];
     } else if (const auto received = boxes_.receive(now, from, datagram)) {
       answer(now, received->caller, received->message);
@@ -120,6 +120,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                   .sent = sender_.sent(),
                   .feedback_datagrams = feedback_datagrams_,
                   .sessions_refused = sessions_.refusals(),
+                  .boxes = sessions_.figures(),
                   .events = counters_};
     const auth::Gate::Counters& gate = boxes_.refusals();
     const transport::ReassemblyCounters& media = fetcher_.reassembly();

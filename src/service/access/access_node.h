@@ -7,6 +7,7 @@
 #include "base/core/directory.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/network.h"
+#include "service/access/box_figures.h"
 #include "service/sharing/access_policy.h"
 #include "service/store/session_store.h"
 
@@ -43,6 +44,7 @@ struct Status {
   transport::Traffic sent;
   std::uint64_t feedback_datagrams = 0;  // asking for repair
   std::uint64_t sessions_refused = 0;
+  BoxFigures boxes;
   transport::Counters events;
 };
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "protocol/auth/gate.h"
 #include "protocol/wire/location.h"
+#include "protocol/wire/rejection.h"
 #include "protocol/wire/session.pb.h"
 #include "service/access/access_node.h"
 
@@ -19,18 +21,27 @@ class Boxes {
 
   Boxes(const Config& config, wire::Network& network, transport::Counters& counters);
 
+  // Takes a session datagram of any version, and tells a box that it cannot understand why not.
   std::optional<Received> receive(Time now, Address from, ByteView datagram);
   void send(const auth::Caller& caller, const wire::ToBox& message);
 
   auth::WallTime wall_time(Time now) const;
   const auth::Tickets& tickets() const { return tickets_; }
   const auth::Gate::Counters& refusals() const { return gate_.counters(); }
+  // The boxes of each other version that have been heard in the last minute or two.
+  std::map<int, std::size_t> count_rejected_versions() const;
 
  private:
+  void reject(Address from, ByteView datagram, wire::Rejection::Cause cause);
+
+  wire::Network& network_;
   auth::Gate gate_;
   auth::Tickets tickets_;
   Seconds unix_at_zero_;
   transport::Counters& counters_;
+  // Each one's version, in this minute and in the one before.
+  std::array<std::map<Address, int>, 2> rejected_;
+  Time next_minute_{};
 };
 
 }  // namespace kvod::access

@@ -1,5 +1,7 @@
 #include "service/access/desk.h"
 
+#include "service/access/hub.h"
+
 namespace kvod::access {
 namespace {
 
@@ -7,7 +9,6 @@ namespace {
 constexpr double kRequestsPerSecond = 50;
 constexpr double kRequestBurst = 100;
 constexpr Duration kTidyEvery = std::chrono::seconds(10);
-constexpr int kListedNodes = 24;
 // A box that was unplugged for longer is a newcomer again. The servers forget it as soon.
 constexpr std::chrono::hours kOpenFor{6};
 
@@ -22,35 +23,28 @@ wire::Saved::Outcome to_wire(store::SaveOutcome outcome) {
   }
 }
 
-// This node first, and then those that follow it, so that a large cluster's boxes spread out.
-void list_nodes(const Directory& directory, AccessId first, wire::Description& out) {
-  const auto& nodes = directory.access_nodes;
-  auto next = nodes.lower_bound(first);
-  for (int left = std::min(static_cast<int>(nodes.size()), kListedNodes); left > 0; --left) {
-    if (next == nodes.end()) next = nodes.begin();
-    const auto& [id, node] = *next++;
-    wire::AccessEntry& entry = *out.add_access_nodes();
-    entry.set_id(raw(id));
-    put_location(node.address, *entry.mutable_address());
-    put_location(node.beacon, *entry.mutable_beacon());
-  }
-}
-
 }  // namespace
 
 void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& request) {
-  if (!attends(now, caller)) return;
+  if (!within_allowance(now, caller)) return;
   wire::ToBox answer;
   wire::Description& description = *answer.mutable_description();
   description.set_title(request.title());
-  if (const Title* title = directory_.find(request.title())) {
+  if (!caller.claim.continues(boxes_.wall_time(now))) {
+    ++counters_["token_expired"];
+    description.set_refusal_code(wire::TOKEN_EXPIRED);
+    description.set_refusal("the token has expired");
+  } else if (const Title* title = directory_.find(request.title())) {
     description.set_id(raw(title->id));
     description.set_frames(title->timeline.frames);
     description.set_frames_per_block(title->timeline.frames_per_block);
     description.set_rate_num(title->timeline.rate_num);
     description.set_rate_den(title->timeline.rate_den);
     for (const std::string& track : title->audio_tracks) description.add_audio_tracks(track);
-    list_nodes(directory_, node_, description);
+    *description.mutable_hub() = describe_hub(directory_, node_);
+  } else {
+    description.set_refusal_code(wire::NO_SUCH_TITLE);
+    description.set_refusal("no such title");
   }
   boxes_.send(caller, answer);
 }
@@ -117,6 +111,10 @@ bool Desk::attends(Time now, const auth::Caller& caller) {
     ++counters_["token_expired"];
     return false;
   }
+  return within_allowance(now, caller);
+}
+
+bool Desk::within_allowance(Time now, const auth::Caller& caller) {
   if (now >= tidy_at_) {
     tidy_at_ = now + kTidyEvery;
     absl::erase_if(allowances_,

@@ -26,6 +26,7 @@ class Desk {
 
  private:
   bool attends(Time now, const auth::Caller& caller);
+  bool within_allowance(Time now, const auth::Caller& caller);
   const Title* find_title(std::uint64_t id);
 
   AccessId node_;

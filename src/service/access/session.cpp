@@ -9,6 +9,10 @@ namespace {
 constexpr Seconds kBehind = 4;
 // After a rewind a box keeps the film that it had ahead, up to this many buffers away.
 constexpr double kKeptReach = 3;
+constexpr Seconds kLeastMemory = 1;
+constexpr Seconds kMostMemory = 100'000;
+// In one Want: ten seconds of lost frames, so that one wild figure cannot drown the honest ones.
+constexpr std::uint64_t kMostHarm = 600;
 
 bool is_valid(const wire::Motion& motion, const Timeline& timeline) {
   return motion.command() > 0 && wire::Mode_IsValid(motion.mode()) && motion.frame() >= 0 &&
@@ -16,6 +20,60 @@ bool is_valid(const wire::Motion& motion, const Timeline& timeline) {
 }
 
 }  // namespace
+
+Stage next_stage(Stage stage, Event event) {
+  if (event == Event::kRefused) return Stage::kRefused;
+  switch (stage) {
+    case Stage::kApplying:
+      return event == Event::kGranted ? Stage::kRegistering : stage;
+    case Stage::kRegistering:
+      if (event == Event::kUnheard) return Stage::kRefused;
+      return event == Event::kRegistered ? Stage::kAdmitted : stage;
+    case Stage::kReturning:
+      return event == Event::kGranted ? Stage::kAdmitted : stage;
+    case Stage::kTakingOver:
+      return event == Event::kGranted ? stage : Stage::kAdmitted;
+    default:
+      return stage;
+  }
+}
+
+BoxTraits traits_of(const wire::Want& want, Seconds usual) {
+  const bool possible = want.memory_s() >= kLeastMemory && want.memory_s() <= kMostMemory;
+  return {.memory = possible ? want.memory_s() : usual,
+          .at_home = !want.away(),
+          .hears_multicast = !want.no_multicast()};
+}
+
+bool note_request(Session& session, const wire::Want& want) {
+  using Kind = Request::Kind;
+  std::optional<Request>& request = session.request;
+  const std::uint32_t command = latest_of(want).command();
+  if (request ? command < latest_of(request->want).command() : command <= session.command) {
+    return false;
+  }
+  if (request && request->kind == Kind::kArrival) {
+    request->want = want;
+    return false;
+  }
+  session.command = command;
+  const Kind kind = want.has_next() ? Kind::kControl : Kind::kRenewal;
+  const bool deserves_better = request && request->kind == Kind::kRenewal && kind == Kind::kControl;
+  request = {kind, want, request && request->in_line && !deserves_better};
+  return true;
+}
+
+void count_harm(Session& session, const wire::Want& want, Harm& total) {
+  const auto count = [&](std::uint64_t Harm::* kind, std::uint32_t (wire::Harm::*told)() const) {
+    const std::uint64_t counted =
+        std::max<std::uint64_t>(session.harm.*kind, (want.harm_counted().*told)());
+    session.harm.*kind = std::max<std::uint64_t>(counted, (want.harm().*told)());
+    total.*kind += std::min(session.harm.*kind - counted, kMostHarm);
+  };
+  count(&Harm::stalls, &wire::Harm::stalls);
+  count(&Harm::gap_frames, &wire::Harm::gap_frames);
+  count(&Harm::line_failures, &wire::Harm::line_failures);
+}
 
 const wire::Motion& latest_of(const wire::Want& want) {
   return want.next().command() > want.current().command() ? want.next() : want.current();

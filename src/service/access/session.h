@@ -7,6 +7,7 @@
 #include "protocol/transport/agenda.h"
 #include "protocol/transport/meters.h"
 #include "protocol/wire/session.pb.h"
+#include "service/access/box_figures.h"
 #include "service/sharing/access_policy.h"
 
 namespace kvod::access {
@@ -24,27 +25,70 @@ struct Request {
   bool in_line = false;  // for its turn to start; otherwise it waits only for the box's allowance
 };
 
+// A session's life at one node. It ends from any stage, when the box leaves or falls silent.
+//
+//   a newcomer:              kApplying --granted--> kRegistering --registered--> kAdmitted
+//                                                   kRegistering --unheard-----> kRefused
+//   a homecoming:            kReturning --granted------------------------------> kAdmitted
+//   a box that takes over:   kTakingOver --registered or unheard---------------> kAdmitted
+//   a box with proof:                                                            kAdmitted
+//   any of them:             --refused-----------------------------------------> kRefused
+//
+// Only in kAdmitted does the box hear of a grant or get its ticket and key, so another machine
+// knows of an admission before the box does.
+enum class Stage : std::uint8_t {
+  kApplying,     // policy has yet to find room
+  kRegistering,  // there is room, and a server is being told
+  kReturning,    // it is served elsewhere, and policy has yet to find room
+  kTakingOver,   // admitted as the subscriber's earlier session was, and a server is being told
+  kAdmitted,
+  kRefused,  // it ends once the box is told
+};
+
+enum class Event : std::uint8_t { kGranted, kRegistered, kUnheard, kRefused };
+
+Stage next_stage(Stage stage, Event event);
+
+struct Refusal {
+  wire::RefusalCode code = wire::NO_ROOM;
+  std::string text;
+};
+
+// What a box says of itself, in every Want.
+struct BoxTraits {
+  Seconds memory = 0;
+  bool at_home = true;
+  bool hears_multicast = true;
+
+  bool operator==(const BoxTraits&) const = default;
+};
+
 // What a node keeps for one box. All of it can be rebuilt from that box's next Want.
 struct Session : transport::Appointment {
+  bool admitted() const { return stage == Stage::kTakingOver || stage == Stage::kAdmitted; }
+
   ViewerId viewer{};
   std::uint64_t id = 0;  // the box's own name for it
   auth::Caller caller;
   TitleId title{};
   Timeline timeline;
+  BoxTraits traits;
   Time heard;
 
+  Stage stage = Stage::kApplying;
   sharing::Standing standing{};  // on which it came
-  bool admitted = false;
-  bool witnessed = false;    // until another machine knows of its admission, the box is not told
-  bool handed_over = false;  // another session may be feeding the box until it hears our grant
+  Refusal refusal;               // in kRefused
   bool lacks_credentials = true;
   bool sent_away = false;
-  std::string refusal;  // set by policy; the session ends once the box is told
 
   std::uint32_t command = 0;  // the newest seen
   std::uint32_t granted = 0;
   std::optional<Request> request;
   Time status_at = kNever;
+
+  std::uint32_t hub_seen = 0;
+  std::optional<AccessId> standby;
+  Harm harm;  // as far as it has been counted
 
   // Faster than any thumb, but one box cannot keep policy and the servers busy.
   static transport::TokenBucket allowance() { return {5, 10}; }
@@ -52,6 +96,15 @@ struct Session : transport::Appointment {
   // Seconds of film that it makes the node fetch: one stream, and a lead.
   transport::TokenBucket misses{1, sharing::kLead};
 };
+
+// A box that names no memory, or an impossible one, is taken to have the `usual`.
+BoxTraits traits_of(const wire::Want& want, Seconds usual);
+
+// Makes what is new in the Want the session's request. True if that is a further command.
+bool note_request(Session& session, const wire::Want& want);
+
+// Adds to `total` what the Want tells of, and no node has counted yet.
+void count_harm(Session& session, const wire::Want& want, Harm& total);
 
 const wire::Motion& latest_of(const wire::Want& want);
 bool is_valid(const wire::Want& want, const Timeline& timeline);

@@ -5,15 +5,12 @@ namespace {
 
 using namespace std::chrono_literals;
 using sharing::Standing;
+using Door = AdmissionControl::Door;
 
 constexpr Duration kSilence = 4s;           // a box speaks every 2 s, and faster when unanswered
 constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not hear
-constexpr Duration kLinger = 60s;
-constexpr Duration kLingerForSearch = 10s;
 constexpr Duration kStatusRepeat = 40ms;
-constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be back
-constexpr Duration kIgnoreReplaced = 2500ms;
-constexpr std::uint64_t kVersionBases = 1 << 30;
+constexpr Duration kTidyEvery = 1s;
 
 }  // namespace
 
@@ -22,65 +19,257 @@ Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxe
                    Strain& strain, transport::Counters& counters)
     : directory_(directory),
       boxes_(boxes),
-      witnesses_(witnesses),
-      policy_(policy),
-      sender_(sender),
-      strain_(strain),
       counters_(counters),
-      box_buffer_(config.box_buffer),
-      random_(mix(config.seed)) {}
+      usual_memory_(config.box_buffer),
+      admission_(boxes, witnesses, counters),
+      starts_(strain, counters),
+      streams_(policy, sender, config.box_buffer, config.seed),
+      standbys_(directory, config.id) {}
 
 void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting) {
   Session* session = visit(now, caller, want.session());
   const Title* title = directory_.find(session != nullptr ? session->title : TitleId{want.title()});
-  const auto past = past_.find(caller.claim.subscriber);
   if (title == nullptr) {
     ++counters_["title_unknown"];
   } else if (!is_valid(want, title->timeline) || title->id != TitleId{want.title()}) {
     ++counters_["box_message_malformed"];
   } else if (session != nullptr) {
     follow(now, *session, want);
-  } else if (past != past_.end() && past->second.id == want.session() &&
-             now < past->second.ignored_until) {
-    ++counters_["want_stale"];
-  } else if (!accepting) {
-    turn_away(caller, want.session(), {});
-  } else if (past != past_.end() && now < past->second.sessions.open_at()) {
-    ++counters_["sessions_throttled"];
-  } else if (!want.ticket().empty() || !is_in_doubt(caller.claim.subscriber)) {
-    admit(now, caller, want, *title);
+  } else {
+    begin(now, caller, want, *title, !accepting ? Door::kShut : busy() ? Door::kBusy : Door::kOpen);
   }
 }
 
-Session& Sessions::open(Time now, const auth::Caller& caller, std::uint64_t id, const Title& title,
-                        Standing standing) {
+void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& want,
+                     const Title& title, Door door) {
+  const AdmissionControl::Decision decision =
+      admission_.decide(now, caller, want, title, find(caller.claim.subscriber), door);
+  if (std::holds_alternative<AdmissionControl::SendElsewhere>(decision)) {
+    turn_away(caller, want.session(), std::nullopt);
+  } else if (const auto* refusal = std::get_if<Refusal>(&decision)) {
+    if (!want.homecoming()) ++refusals_;
+    turn_away(caller, want.session(), *refusal);
+  } else if (const auto* accept = std::get_if<AdmissionControl::Accept>(&decision)) {
+    Session& session = open(now, caller, want, title, *accept);
+    // One that has proof does not wait for this, but its close must find it on record.
+    if (session.standing == Standing::kRebooted || session.stage == Stage::kTakingOver) {
+      admission_.register_session(now, session);
+    }
+    // One who may be refused has been already, if the node is late.
+    if (!session.admitted() || starts_.take_turn(now, session)) return tell_policy(now, session);
+    follow(now, session, want);
+  }
+}
+
+Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want,
+                        const Title& title, AdmissionControl::Accept accept) {
   const SubscriberId subscriber = caller.claim.subscriber;
   const ViewerId viewer{++viewers_numbered_};
   Session& session = sessions_[viewer];
   if (const auto replaced = by_subscriber_.find(subscriber); replaced != by_subscriber_.end()) {
     session.controls = replaced->second->controls;
-    close(now, *replaced->second, kIgnoreReplaced, {});
+    close(now, *replaced->second, Ending::kReplaced);
   }
   by_subscriber_[subscriber] = &session;
   session.viewer = viewer;
-  session.id = id;
+  session.id = want.session();
   session.caller = caller;
   session.title = title.id;
   session.timeline = title.timeline;
+  session.traits = traits_of(want, usual_memory_);
   session.heard = now;
-  session.standing = standing;
-  session.admitted = sharing::is_admitted(standing);
-  session.handed_over = standing != Standing::kNewcomer;
-  sender_.add_receiver(raw(viewer), caller.address, 1 + random_.below(kVersionBases));
+  session.stage = accept.stage;
+  session.standing = accept.standing;
+  session.request = {Request::Kind::kArrival, want};
+  session.standby = standbys_.deal();
+  streams_.add(session);
   return session;
 }
 
+void Sessions::step(Time now, Session& session, Event event) {
+  const Stage before = std::exchange(session.stage, next_stage(session.stage, event));
+  if (session.stage != before && session.stage == Stage::kRegistering) {
+    admission_.register_session(now, session);
+  }
+  report_soon(now, session);
+}
+
+void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
+  Session& session = sessions_.at(viewer);
+  const bool first = std::exchange(session.granted, command) == 0;
+  if (first && session.standing != Standing::kNewcomer) streams_.await_handover(session);
+  step(now, session, Event::kGranted);
+}
+
+void Sessions::refused(Time now, ViewerId viewer, std::string_view reason) {
+  Session& session = sessions_.at(viewer);
+  session.refusal = {wire::NO_ROOM, std::string(reason)};
+  step(now, session, Event::kRefused);
+}
+
+void Sessions::regrouped(Time now, ViewerId viewer) { report_soon(now, sessions_.at(viewer)); }
+
 void Sessions::leave(Time now, const auth::Caller& caller, std::uint64_t id) {
-  Session* session = visit(now, caller, id);
-  if (session == nullptr) return;
-  // A rebooted box that is trying one node after another may be known to this one alone.
-  const bool searching = session->standing == Standing::kRebooted && session->lacks_credentials;
-  close(now, *session, kIgnoreLeft, searching ? kLingerForSearch : Duration{});
+  if (Session* session = visit(now, caller, id)) close(now, *session, Ending::kLeft);
+}
+
+bool Sessions::send_away(Time now, std::size_t count) {
+  for (auto& [viewer, session] : sessions_) {
+    if (session.sent_away) continue;
+    if (count-- == 0) return true;
+    session.sent_away = true;
+    report_soon(now, session);
+  }
+  return false;
+}
+
+void Sessions::forget_all(Time now) {
+  while (!sessions_.empty()) close(now, sessions_.begin()->second, Ending::kForgotten);
+}
+
+void Sessions::close(Time now, Session& session, Ending ending) {
+  admission_.remember(now, session, ending);
+  streams_.remove(now, session);
+  standbys_.take_back(session.standby);
+  by_subscriber_.erase(session.caller.claim.subscriber);
+  sessions_.erase(ViewerId{session.viewer});
+}
+
+// What is new in a Want becomes the session's request. That waits for the box's allowance, and for
+// its turn while the node is late. Then policy is told, and grants it.
+void Sessions::follow(Time now, Session& session, const wire::Want& want) {
+  report_soon(now, session);
+  if (session.stage == Stage::kRefused) return;
+  // A rebooted box has a ticket from the store, but no key until it has shown a frame.
+  session.lacks_credentials = want.ticket().empty() || !want.has_current();
+  session.traits = traits_of(want, usual_memory_);
+  session.hub_seen = want.hub_seen();
+  count_harm(session, want, harm_);
+  if (note_request(session, want) && session.controls.open_at() > now) {
+    ++counters_["controls_throttled"];
+  }
+  streams_.follow(now, session, want);
+}
+
+void Sessions::pursue(Time now, Session& session) {
+  if (!session.request || session.request->kind == Request::Kind::kArrival) return;
+  if (now < session.controls.open_at()) return;
+  const bool starts_nothing = latest_of(session.request->want).mode() == wire::PAUSE;
+  if (starts_nothing || starts_.take_turn(now, session)) tell_policy(now, session);
+}
+
+void Sessions::tell_policy(Time now, Session& session) {
+  const Request request = *std::exchange(session.request, std::nullopt);
+  const wire::Want& want = request.want;
+  if (request.kind != Request::Kind::kArrival) {
+    session.controls.spend(now, 1);
+    return streams_.control(now, session, latest_of(want));
+  }
+  const Title* title = directory_.find(session.title);
+  if (title == nullptr) {
+    session.refusal = {wire::NO_SUCH_TITLE, "the title is retired"};
+    return step(now, session, Event::kRefused);
+  }
+  // The picture that is going on comes first, and a command that waits is then a request too.
+  const wire::Motion& first = want.has_current() ? want.current() : want.next();
+  session.command = first.command();
+  streams_.open(now, session, *title, first);
+  follow(now, session, want);
+}
+
+void Sessions::advance(Time now) {
+  if (now >= tidy_at_) tidy(now);
+  take_answers(now);
+  while (Session* session = starts_.call_next(now, [this](ViewerId id) { return find(id); })) {
+    tell_policy(now, *session);
+  }
+  while (Session* session = agenda_.take(now)) attend(now, *session);
+}
+
+void Sessions::tidy(Time now) {
+  tidy_at_ = now + kTidyEvery;
+  admission_.tidy(now);
+  if (!standbys_.refresh()) return;
+  for (auto& [viewer, session] : sessions_) session.standby = standbys_.deal();
+}
+
+void Sessions::take_answers(Time now) {
+  const auto [registrations, refusals] = admission_.take_answers();
+  for (const auto& [viewer, heard] : registrations) {
+    Session* session = find(viewer);
+    if (session == nullptr || session->stage == Stage::kAdmitted) continue;
+    if (!heard) ++counters_["admissions_unwitnessed"];
+    if (!heard) session->refusal = {wire::NO_ROOM, "no server can start this title now"};
+    step(now, *session, heard ? Event::kRegistered : Event::kUnheard);
+  }
+  for (const auto& [caller, id, refusal] : refusals) {
+    const Session* live = find(caller.claim.subscriber);
+    if (live != nullptr && live->id == id) continue;
+    ++refusals_;
+    turn_away(caller, id, refusal);
+  }
+}
+
+void Sessions::attend(Time now, Session& session) {
+  if (session.stage == Stage::kRefused) {
+    if (session.standing == Standing::kNewcomer) {
+      admission_.refuse_if_new(now, session.title, {session.caller, session.id, session.refusal});
+    } else {
+      if (session.lacks_credentials) ++refusals_;  // otherwise a homecoming was only put off
+      turn_away(session.caller, session.id, session.refusal);
+    }
+    return close(now, session, Ending::kRefused);
+  }
+  const Time expires = session.heard + (busy() ? kSilenceWhenBusy : kSilence);
+  if (now >= expires) {
+    ++counters_["sessions_expired"];
+    return close(now, session, Ending::kForgotten);
+  }
+  pursue(now, session);
+  if (now >= session.status_at) send_status(now, session);
+  const bool throttled = session.request && !session.request->in_line;
+  agenda_.put(session, std::min({session.stage == Stage::kRefused ? now : session.status_at,
+                                 expires, throttled ? session.controls.open_at() : kNever}));
+}
+
+void Sessions::report_soon(Time now, Session& session) {
+  session.status_at = now;
+  agenda_.put_no_later(session, now);
+}
+
+void Sessions::send_status(Time now, Session& session) {
+  const bool admitted = session.stage == Stage::kAdmitted;
+  wire::ToBox message;
+  wire::Status& status = *message.mutable_status();
+  status.set_session(session.id);
+  status.set_granted(admitted ? session.granted : 0);
+  status.set_go_elsewhere(session.sent_away || (cut_off_ && status.granted() < session.command));
+  if (session.standby) status.set_standby(raw(*session.standby));
+  if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();
+  const bool owed = admitted && session.lacks_credentials;
+  if (const Title* title = owed ? directory_.find(session.title) : nullptr) {
+    status.set_ticket(
+        boxes_.tickets().issue(session.caller.claim.subscriber, session.title, session.id));
+    status.set_key(title->key.data(), title->key.size());
+  }
+  session.status_at = streams_.describe(session, status) ? kNever : now + kStatusRepeat;
+  boxes_.send(session.caller, message);
+}
+
+// With no refusal, the box is only told to try another node, and which there are.
+void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id,
+                         const std::optional<Refusal>& why) {
+  wire::ToBox message;
+  wire::Status& status = *message.mutable_status();
+  status.set_session(id);
+  if (why) {
+    status.set_refusal_code(why->code);
+    status.set_refusal(why->text);
+  } else {
+    status.set_go_elsewhere(true);
+    *status.mutable_hub() = standbys_.hub();
+  }
+  boxes_.send(caller, message);
 }
 
 Session* Sessions::visit(Time now, const auth::Caller& caller, std::uint64_t id) {
@@ -98,120 +287,25 @@ const Session* Sessions::find(SubscriberId subscriber) const {
   return found == by_subscriber_.end() ? nullptr : found->second;
 }
 
+Session* Sessions::find(ViewerId viewer) {
+  const auto found = sessions_.find(viewer);
+  return found == sessions_.end() ? nullptr : &found->second;
+}
+
 std::map<TitleId, std::size_t> Sessions::count_by_title() const {
   std::map<TitleId, std::size_t> counts;
   for (const auto& [viewer, session] : sessions_) ++counts[session.title];
   return counts;
 }
 
-void Sessions::refused(Time now, ViewerId viewer, std::string_view reason) {
-  Session& session = sessions_.at(viewer);
-  session.refusal = reason;
-  report_soon(now, session);
-}
-
-void Sessions::regrouped(Time now, ViewerId viewer) { report_soon(now, sessions_.at(viewer)); }
-
-void Sessions::report_soon(Time now, Session& session) {
-  session.status_at = now;
-  agenda_.put_no_later(session, now);
-}
-
-bool Sessions::send_away(Time now, std::size_t count) {
-  for (auto& [viewer, session] : sessions_) {
-    if (session.sent_away) continue;
-    if (count-- == 0) return true;
-    session.sent_away = true;
-    report_soon(now, session);
+BoxFigures Sessions::figures() const {
+  BoxFigures figures{.harm = harm_, .by_version = boxes_.count_rejected_versions()};
+  figures.by_version[wire::kVersion] = sessions_.size();
+  for (const auto& [viewer, session] : sessions_) {
+    if (!session.traits.at_home) ++figures.guests;
+    if (!session.traits.hears_multicast) ++figures.without_multicast;
   }
-  return false;
-}
-
-void Sessions::forget_all(Time now) {
-  while (!sessions_.empty()) close(now, sessions_.begin()->second, {}, kLinger);
-}
-
-Time Sessions::deadline() const {
-  return std::min(agenda_.next(), starts_.empty() ? kNever : strain_.next_start());
-}
-
-void Sessions::advance(Time now) {
-  call_next_in_line(now);
-  while (Session* session = agenda_.take(now)) attend(now, *session);
-  if (now < tidy_at_) return;
-  tidy_at_ = now + kSilence;
-  absl::erase_if(past_, [now](const auto& entry) {
-    const Past& past = entry.second;
-    return now >= std::max({past.ignored_until, past.admitted_until, past.sessions.open_at()});
-  });
-  absl::erase_if(doubts_, [now](const auto& entry) { return now >= entry.second.until; });
-}
-
-void Sessions::attend(Time now, Session& session) {
-  if (!session.refusal.empty()) {
-    if (session.standing == Standing::kNewcomer) {
-      refuse_if_new(now, session.caller, session.id, session.title, session.refusal);
-    } else {
-      if (session.lacks_credentials) ++refusals_;  // otherwise a homecoming was only put off
-      turn_away(session.caller, session.id, session.refusal);
-    }
-    close(now, session, {}, {});
-    return;
-  }
-  const Time expires = session.heard + (busy() ? kSilenceWhenBusy : kSilence);
-  if (now >= expires) {
-    ++counters_["sessions_expired"];
-    close(now, session, {}, kLinger);
-    return;
-  }
-  pursue(now, session);
-  if (now >= session.status_at) send_status(now, session);
-  const bool throttled = session.request && !session.request->in_line;
-  agenda_.put(session, std::min({session.refusal.empty() ? session.status_at : now, expires,
-                                 throttled ? session.controls.open_at() : kNever}));
-}
-
-void Sessions::send_status(Time now, Session& session) {
-  const transport::Receiver& receiver = sender_.receiver(raw(session.viewer));
-  wire::ToBox message;
-  wire::Status& status = *message.mutable_status();
-  status.set_session(session.id);
-  status.set_granted(session.witnessed ? session.granted : 0);
-  status.set_go_elsewhere(session.sent_away || (cut_off_ && status.granted() < session.command));
-  status.set_full(policy_.crowded_out(session.viewer));
-  status.set_groups_version(receiver.version());
-  for (const Address group : receiver.groups()) put_location(group, *status.add_groups());
-  const bool owed = session.admitted && session.witnessed && session.lacks_credentials;
-  if (const Title* title = owed ? directory_.find(session.title) : nullptr) {
-    status.set_ticket(
-        boxes_.tickets().issue(session.caller.claim.subscriber, session.title, session.id));
-    status.set_key(title->key.data(), title->key.size());
-  }
-  boxes_.send(session.caller, message);
-  session.status_at = receiver.has_seen(receiver.version()) ? kNever : now + kStatusRepeat;
-}
-
-// With no refusal, the box is only told to try another node.
-void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id, std::string_view refusal) {
-  wire::ToBox message;
-  wire::Status& status = *message.mutable_status();
-  status.set_session(id);
-  status.set_refusal(std::string(refusal));
-  status.set_go_elsewhere(refusal.empty());
-  boxes_.send(caller, message);
-}
-
-void Sessions::close(Time now, Session& session, Duration ignore_for, Duration linger_for) {
-  const ViewerId viewer = session.viewer;
-  const SubscriberId subscriber = session.caller.claim.subscriber;
-  Past& past = past_[subscriber];
-  past = {session.id, now + ignore_for, session.admitted ? now + linger_for : now,
-          session.witnessed ? session.title : TitleId{}, past.sessions};
-  past.sessions.spend(now, 1);
-  policy_.close(to_seconds(now), viewer);
-  sender_.remove_receiver(now, raw(viewer));
-  by_subscriber_.erase(subscriber);
-  sessions_.erase(viewer);
+  return figures;
 }
 
 }  // namespace kvod::access

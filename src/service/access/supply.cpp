@@ -37,7 +37,7 @@ void Supply::overdue(Time now, const wire::BlockName& name) {
 
 void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
   const auto viewer = policy_.view(session.viewer, to_seconds(now));
-  if (!viewer || !session.admitted) return;
+  if (!viewer || !session.admitted()) return;
   for (const wire::Hole& hole : fetch.holes() | std::views::take(kMaxHoles)) {
     const wire::BlockName name{session.title, hole.scan() ? wire::Track::kScan : wire::Track::kPlay,
                                hole.block()};

@@ -1,0 +1,46 @@
+#include "client/box/home_watch.h"
+
+#include <algorithm>
+
+#include "client/box/timing.h"
+
+namespace kvod::box {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kUnsteady = 190ms;  // between two beacons: three in a row were lost
+constexpr Duration kLasting = 30s;     // a return that lasts so long has succeeded
+constexpr int kMostDoublings = 3;
+
+}  // namespace
+
+HomeWatch::HomeWatch(Time now, std::uint64_t seed) : random_(seed) { wait(now, 0); }
+
+void HomeWatch::receive(Time now, const wire::Beacon& beacon) {
+  if (!beacon.serving() || beacon.busy() || !heard(now)) steady_since_ = now;
+  heard_at_ = now;
+}
+
+bool HomeWatch::heard(Time now) const { return now <= heard_at_ + kUnsteady; }
+
+bool HomeWatch::due(Time now, bool hears_beacons) const {
+  if (now < not_before_) return false;
+  return heard(now) ? heard_at_ >= steady_since_ + steady_for_ : !hears_beacons;
+}
+
+void HomeWatch::left(Time now) {
+  relapses_ = now < returned_at_ + kLasting ? relapses_ + 1 : 0;
+  wait(now, 2 * relapses_);
+}
+
+// Asking costs home a block or two and the viewer nothing, so the wait does not go on growing.
+void HomeWatch::not_taken_back(Time now) { wait(now, std::max(1, relapses_)); }
+
+void HomeWatch::wait(Time now, int doublings) {
+  steady_since_ = now;
+  steady_for_ = to_duration(random_.between(kSoonestHome, kLatestHome));
+  not_before_ = now + steady_for_ * (1 << std::min(doublings, kMostDoublings));
+}
+
+}  // namespace kvod::box

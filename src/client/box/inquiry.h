@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+
+#include "client/box/observer.h"
+#include "client/box/uplink.h"
+
+namespace kvod::box {
+
+// An opening until its title is described: asks one node after another, and knows when to give up.
+class Inquiry {
+ public:
+  struct Failure {
+    Refusal code{};
+    std::string reason;
+  };
+
+  Inquiry(Time now, std::string title, std::optional<FrameIndex> frame, std::vector<Address> nodes,
+          Time give_up_at);
+
+  // One node may have the wrong key, or be of another release, so the others are still asked.
+  void receive(Time now, Address from, const wire::Rejection& rejection);
+  // Why the opening has failed, if it has.
+  std::optional<Failure> advance(Time now, Uplink& uplink);
+  Time deadline() const { return std::min(next_, give_up_at_); }
+
+  const std::string& title() const { return title_; }
+  std::optional<FrameIndex> frame() const { return frame_; }
+
+ private:
+  std::string title_;
+  std::optional<FrameIndex> frame_;
+  std::vector<Address> nodes_;  // that have not rejected the box
+  Time began_;
+  Time next_;
+  Time give_up_at_;
+  std::size_t tries_ = 0;
+  Failure failure_{Refusal::kNoAnswer, "the cluster does not answer"};
+};
+
+Refusal refusal_of(wire::RefusalCode code);
+
+}  // namespace kvod::box

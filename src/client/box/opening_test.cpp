@@ -1,0 +1,93 @@
+// Every opening ends in an admission, or in a code that firmware can act on.
+#include "client/box/test_field.h"
+#include "protocol/wire/rejection.h"
+
+namespace kvod::box::test {
+namespace {
+
+std::string token(const auth::Keys& keys, Duration expires) {
+  const auth::WallTime when(std::chrono::duration_cast<std::chrono::seconds>(expires));
+  return auth::Token::issue(keys, {SubscriberId{99}, when}).to_string();
+}
+
+TEST_F(Field, ATokenThatIsNoGoodIsRefusedAtOnce) {
+  const auto outcome = [&](std::string token) {
+    Options with_token = options();
+    with_token.token = std::move(token);
+    Home& home = watch(with_token);
+    run(100ms);
+    EXPECT_TRUE(home.box.finished());
+    return home.refusal;
+  };
+  EXPECT_EQ(outcome(token(keys, -1h)), Refusal::kTokenExpired);
+  EXPECT_EQ(outcome(token(keys, -100h)), Refusal::kTokenExpired);
+  EXPECT_EQ(outcome(token(auth::Keys::from_seed(2), 1h)), Refusal::kTokenRejected);
+  EXPECT_EQ(nodes[0].status().events["token_expired"], 1);
+  EXPECT_EQ(nodes[0].status().events["rejected_key"], 1);
+}
+
+TEST_F(Field, ABoxOfAnotherVersionIsToldSoAndCounted) {
+  Home& home = homes.emplace_back(*this, options());
+  home.rewrite = [](Bytes& datagram) { datagram[0] = 7; };
+  home.box.open(now, "film", 0);
+  watch(options());
+  run(200ms);
+  EXPECT_EQ(home.refusal, Refusal::kWrongVersion);
+  EXPECT_EQ(nodes[0].status().boxes.by_version, (std::map<int, std::size_t>{{2, 1}, {7, 1}}));
+}
+
+TEST(Rejection, KeepsItsLayoutForGood) {
+  const Bytes asked{9, 3, 0, 0, 0, 0, 0, 0, 0, 0, 11, 12, 13, 14, 15, 16, 17, 18};
+  ASSERT_TRUE(wire::Rejection::may_answer(asked));
+  const auto answer = wire::Rejection::of(asked, wire::Rejection::Cause::kVersion).bytes();
+  EXPECT_THAT(answer,
+              testing::ElementsAre(0, 3, 1, wire::kVersion, 11, 12, 13, 14, 15, 16, 17, 18));
+  EXPECT_FALSE(wire::Rejection::may_answer(answer));
+}
+
+TEST_F(Field, OneNodesRejectionOrAMadeUpOneRefusesNobody) {
+  Options both = options();
+  both.access_nodes.push_back(nodes[1].address);
+  Home& home = homes.emplace_back(*this, both);
+  bool first = true;
+  home.rewrite = [&](Bytes& datagram) { datagram[0] += std::exchange(first, false) ? 1 : 0; };
+  home.box.open(now, "film", 0);
+  home.box.receive(now, nodes[1].address, wire::Rejection{wire::Rejection::Cause::kKey}.bytes());
+  run(1s);
+  EXPECT_EQ(home.refusal, std::nullopt);
+  EXPECT_TRUE(home.unharmed());
+}
+
+TEST_F(Field, AnOpeningThatNobodyAnswersIsGivenUp) {
+  Home& unheard = watch(options());
+  unheard.line_loss = loses_all;
+  Home& missing = homes.emplace_back(*this, options());
+  missing.box.open(now, "no such film", 0);
+  run(14s);
+  EXPECT_EQ(missing.refusal, Refusal::kNoSuchTitle);
+  EXPECT_EQ(unheard.refusal, std::nullopt);
+  run(2s);
+  EXPECT_EQ(unheard.refusal, Refusal::kNoAnswer);
+}
+
+TEST_F(Field, WithNoStoreAResumeIsGivenUpButAnOpeningAtAFramePlays) {
+  store_answers = false;
+  Home& resuming = watch(options(), std::nullopt);
+  Home& starting = watch(options());
+  run(16s);
+  EXPECT_EQ(resuming.refusal, Refusal::kStoreDown);
+  EXPECT_TRUE(starting.unharmed());
+}
+
+TEST_F(Field, AResumeThatItsHomeRefusesDoesNotEnterByAnotherNode) {
+  add_node("", 3);
+  run(2s);
+  watch(options(3), 9000);
+  run(1s);
+  Home& late = watch(options(3), std::nullopt);
+  run(2s);
+  EXPECT_EQ(late.refusal, Refusal::kNoRoom);
+}
+
+}  // namespace
+}  // namespace kvod::box::test

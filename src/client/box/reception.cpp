@@ -1,0 +1,81 @@
+#include "client/box/reception.h"
+
+namespace kvod::box {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kOneTrain = 1ms;
+constexpr Duration kOneFlow = 150ms;  // blocks with a longer pause between them say nothing of pace
+constexpr Duration kSentAgain = 1s;   // after so long a pause, a block is being sent afresh
+constexpr double kRemembered = 0.875;  // of the counts of loss, at each new block
+constexpr double kMostGrowth = 1.5;    // ingest's largest block, over the mean
+
+}  // namespace
+
+void Reception::count(Time now, const wire::PacketHeader& header) {
+  Arrival& arrival = arrival_of(now, header);
+  if (const int step = header.index - arrival.highest; step > 0) {
+    expected_ += step;
+    lost_ += step - 1;
+    arrival.highest = header.index;
+    ++arrival.in_order;
+  }
+  ++arrival.count;
+  if (now <= arrival.first_at + kOneTrain) ++arrival.in_first_train;
+  const double share = 1.0 / arrival.packets;
+  blocks_ += share;
+  best_share_ = std::max(best_share_, share * arrival.in_order);
+  last_at_ = arrival.last_at = now;
+}
+
+Reception::Arrival& Reception::arrival_of(Time now, const wire::PacketHeader& header) {
+  const Piece piece{header.block.track, header.block.index};
+  const auto matches = [&](const Arrival& arrival) {
+    return arrival.piece == piece && now < arrival.last_at + kSentAgain;
+  };
+  if (matches(recent_[latest_])) [[likely]] {
+    return recent_[latest_];
+  }
+  auto* found = std::ranges::find_if(recent_, matches);
+  if (found == recent_.end()) {
+    found = std::ranges::find(recent_, piece, &Arrival::piece);
+    if (found == recent_.end()) found = std::ranges::min_element(recent_, {}, &Arrival::last_at);
+    *found = {piece, now, now, static_cast<int>(header.shape.packets()), 0, 0, header.index};
+    expected_ *= kRemembered;
+    lost_ *= kRemembered;
+  }
+  latest_ = found - recent_.begin();
+  return *found;
+}
+
+const Reception::Arrival* Reception::find(BlockIndex block) const {
+  const auto* found = std::ranges::find(recent_, Piece{wire::Track::kPlay, block}, &Arrival::piece);
+  return found == recent_.end() ? nullptr : found;
+}
+
+Time Reception::last_before(BlockIndex block) const {
+  Time last = Time::min();
+  for (const Arrival& arrival : recent_) {
+    if (arrival.piece < Piece{wire::Track::kPlay, block}) last = std::max(last, arrival.last_at);
+  }
+  return last;
+}
+
+// A train arrives all at once, so the first one has taken no time and does not count.
+std::optional<Duration> Reception::forecast(Time now, BlockIndex block) const {
+  const Arrival* own = find(block);
+  const Arrival* before = find(block - 1);
+  if (before != nullptr && before->last_at + kOneFlow < (own != nullptr ? own->first_at : now)) {
+    before = nullptr;
+  }
+  const Arrival* first = before != nullptr ? before : own;
+  if (first == nullptr) return std::nullopt;
+  const int come = (before != nullptr ? before->count : 0) + (own != nullptr ? own->count : 0);
+  if (come == first->in_first_train) return std::nullopt;
+  const Seconds each = to_seconds(now - first->first_at) / (come - first->in_first_train);
+  if (own == nullptr) return to_duration(each * kMostGrowth * first->packets);
+  return to_duration(each * std::max(1, own->packets - own->count));
+}
+
+}  // namespace kvod::box

@@ -1,0 +1,225 @@
+// Which node serves a box, as nodes come, go, and serve badly.
+#include "client/box/test_field.h"
+
+namespace kvod::box::test {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr AccessId kFirst{0};
+
+TEST_F(Field, ViewersPlayOnWhileEveryNodeIsReplaced) {
+  Home& playing = watch(options());
+  Home& paused = watch(options(1), 5000);
+  run(3s);
+  paused.box.pause(now);
+  for (std::uint32_t old = 0; old < 3; ++old) {
+    add_node();
+    run(1s);
+    nodes[old].logic->drain(now);
+    run(5s);
+    ASSERT_EQ(nodes[old].status().sessions, 0);
+    remove_node(old);
+  }
+  paused.box.play(now);
+  run(5s);
+  EXPECT_TRUE(playing.unharmed());
+  EXPECT_TRUE(paused.unharmed());
+  for (const Node& node : nodes) EXPECT_EQ(node.status().boxes.guests, 0) << "their homes are gone";
+
+  playing.box.close(now);
+  playing.frames.clear();
+  playing.box.open(now, "film", 0);
+  run(300ms);
+  EXPECT_TRUE(playing.unharmed()) << "it remembers the nodes between films";
+  EXPECT_GE(playing.box.access_nodes().front(), nodes[3].address);
+}
+
+TEST_F(Field, ABoxKnowsOnlyItsOwnHub) {
+  add_node("east");
+  add_node("east");
+  run(2s);
+  Home& home = watch(options(3));
+  run(3s);
+  EXPECT_THAT(home.box.access_nodes(), ElementsAre(nodes[3].address, nodes[4].address));
+  nodes[3].stopped = true;
+  run(3s);
+  nodes[4].stopped = true;
+  run(3s);
+  EXPECT_THAT(home.nodes, ElementsAre(AccessId{3}, AccessId{4}));
+}
+
+TEST_F(Field, ADeadNodesBoxesLandEvenly) {
+  for (FrameIndex count = 0; count < 30; ++count) watch(options(), 1000 * count);
+  run(4s);
+  nodes[0].stopped = true;
+  run(3s);
+  EXPECT_EQ(nodes[1].status().boxes.guests, 15);
+  EXPECT_EQ(nodes[2].status().boxes.guests, 15);
+  for (const Home& home : homes) EXPECT_TRUE(home.unharmed());
+}
+
+TEST_F(Field, ABoxThatIsSentAwayTriesOnePeerAfterAnotherWithoutAPause) {
+  for (int count = 0; count < 6; ++count) add_node();
+  run(2s);
+  Home& home = watch(options());
+  run(3s);
+  for (std::size_t id = 0; id < 8; ++id) nodes[id].logic->drain(now);
+  run(150ms);
+  EXPECT_THAT(home.nodes, ElementsAre(kFirst, AccessId{8}));
+}
+
+struct GreyFault {
+  const char* name;
+  std::function<Loss(const Time& now)> make;
+};
+
+class GreyNode : public Field, public testing::WithParamInterface<GreyFault> {};
+
+TEST_P(GreyNode, ItsBoxesLeaveOnceAndComeBackOnlyWhenItIsWell) {
+  Home& home = watch(options());
+  run(5s);
+  nodes[0].plant_loss = GetParam().make(now);
+  run(2500ms);
+  EXPECT_EQ(home.moves(), 1);
+  run(60s);
+  EXPECT_EQ(home.moves(), 1);
+  nodes[0].plant_loss = {};
+  run(20s);
+  EXPECT_EQ(home.moves(), 2);
+  EXPECT_EQ(home.nodes.back(), kFirst);
+  EXPECT_TRUE(home.unharmed());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Fault, GreyNode,
+    testing::Values(GreyFault{"LosesLargePackets", [](const Time&) { return Loss(loses_film); }},
+                    GreyFault{"CarriesHalfAStream",
+                              [](const Time& now) {
+                                return [&now, next = now](Address, ByteView datagram) mutable {
+                                  if (!is_film(datagram)) return false;
+                                  if (now < next) return true;
+                                  next = now + 200ms;
+                                  return false;
+                                };
+                              }}),
+    [](const auto& info) { return info.param.name; });
+
+TEST_F(Field, APausedBoxGoesHomeOnlyOnceFilmHasComeFromThere) {
+  Home& home = watch(options());
+  run(3s);
+  nodes[0].plant_loss = loses_film;
+  run(3s);
+  home.box.pause(now);
+  run(30s);
+  EXPECT_EQ(home.moves(), 1);
+  nodes[0].plant_loss = {};
+  run(20s);
+  EXPECT_EQ(home.moves(), 2);
+}
+
+TEST_F(Field, ABoxWhoseOwnLineFailsStaysWhereItIs) {
+  for (const Loss& loss : {Loss(loses_film), Loss(loses_all)}) {
+    Home& home = watch(options());
+    run(3s);
+    for (const Duration outage : {710ms, 1230ms, 2370ms, 3110ms}) {
+      home.line_loss = loss;
+      run(outage);
+      home.line_loss = {};
+      run(5s);
+    }
+    EXPECT_EQ(home.moves(), 0);
+  }
+}
+
+TEST_F(Field, AHopelessLineIsRestedUntilItIsMended) {
+  Home& home = watch(options());
+  run(3s);
+  home.line_loss = [loss = loses(0.75)](Address from, ByteView datagram) {
+    return is_film(datagram) && loss(from, datagram);
+  };
+  run(30s);
+  const std::uint64_t before = home.film_packets;
+  run(120s);
+  const double one_stream = 120 / kTimeline.block_length() * 5;
+  EXPECT_LT(home.film_packets - before, one_stream / 2);
+  EXPECT_GT(home.line_failures, 2);
+  EXPECT_LE(home.moves(), 1);
+
+  home.line_loss = {};
+  run(30s);
+  EXPECT_EQ(home.box.state(), State::kPlaying);
+  std::uint64_t counted = 0;
+  for (const Node& node : nodes) counted += node.status().boxes.harm.line_failures;
+  EXPECT_EQ(counted, home.line_failures);
+}
+
+TEST_F(Field, ABoxThatHearsNoMulticastSaysSoAndStays) {
+  Home& home = watch(options());
+  home.line_loss = [](Address, ByteView datagram) {
+    return wire::kind_of(datagram) == wire::Kind::kBeacon;
+  };
+  run(30s);
+  EXPECT_EQ(nodes[0].status().boxes.without_multicast, 1);
+  EXPECT_EQ(home.moves(), 0);
+
+  nodes[0].stopped = true;
+  run(3s);
+  nodes[0].stopped = false;
+  run(20s);
+  EXPECT_EQ(home.moves(), 2) << "it finds its way home with no beacon";
+  home.line_loss = {};
+  run(2s);
+  EXPECT_EQ(nodes[0].status().boxes.without_multicast, 0);
+  EXPECT_TRUE(home.unharmed());
+}
+
+TEST_F(Field, StrayPacketsAndBeaconsChangeNothing) {
+  Home& home = watch(options());
+  run(3s);
+  wire::Beacon failing;  // of node 0, which says that it does not serve
+  for (BlockIndex block = 0; block < 200; ++block) {
+    const Address stranger{0x0A090909, 1};
+    const wire::BlockName name{access::test::kFilm, wire::Track::kPlay, 11 + block / 5};
+    home.box.receive(now, stranger, media::seal({}, name, Bytes(5984))->datagram(0));
+    home.box.receive(now, stranger, wire::framed(wire::Kind::kBeacon, failing));
+    run(100ms);
+  }
+  EXPECT_EQ(home.box.counters().strays, 200);
+  EXPECT_EQ(home.box.counters().fetches, 0);
+  EXPECT_EQ(home.moves(), 0);
+  EXPECT_TRUE(home.unharmed());
+}
+
+TEST_F(Field, ABoxThatGetsANewAddressPlaysOn) {
+  Home& home = watch(options());
+  run(3s);
+  home.address.ip += 1000;
+  run(10s);
+  EXPECT_TRUE(home.unharmed());
+  EXPECT_EQ(home.moves(), 0);
+}
+
+TEST_F(Field, StallsAndGapsAreCountedOnceWhicheverNodeHearsOfThem) {
+  Home& home = watch(options());
+  for (Node& node : nodes) {
+    run(12s);
+    home.line_loss = loses_film;
+    run(6s);
+    home.line_loss = {};
+    run(4s);
+    if (&node != &nodes.back()) node.logic->drain(now);
+  }
+  access::Harm total;
+  for (const Node& node : nodes) {
+    total.stalls += node.status().boxes.harm.stalls;
+    total.gap_frames += node.status().boxes.harm.gap_frames;
+  }
+  EXPECT_GE(home.stalls, 3);
+  EXPECT_GE(home.moves(), 1);
+  EXPECT_EQ(total.stalls, home.stalls);
+  EXPECT_EQ(total.gap_frames, home.lost_frames);
+}
+
+}  // namespace
+}  // namespace kvod::box::test

@@ -1,0 +1,146 @@
+#include "service/access/admission_control.h"
+
+namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+using sharing::Standing;
+using Verdict = Witnesses::Verdict;
+
+constexpr Duration kVouchedFor = 10s;  // the box repeats itself well within it
+constexpr Duration kLinger = 60s;
+constexpr Duration kLingerForSearch = 10s;
+constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be back
+constexpr Duration kIgnoreReplaced = 2500ms;
+
+TitleId registered_title(const Session& session) {
+  return session.stage == Stage::kAdmitted ? session.title : TitleId{};
+}
+
+}  // namespace
+
+AdmissionControl::Decision AdmissionControl::decide(Time now, const auth::Caller& caller,
+                                                    const wire::Want& want, const Title& title,
+                                                    const Session* live, Door door) {
+  const auto found = past_.find(caller.claim.subscriber);
+  const Past past = found == past_.end() ? Past{} : found->second;
+  if (past.id == want.session() && now < past.ignored_until) {
+    ++counters_["want_stale"];
+    return Ignore{};
+  }
+  if (door == Door::kShut) return SendElsewhere{};
+  if (now < past.sessions.open_at()) {
+    ++counters_["sessions_throttled"];
+    return Ignore{};
+  }
+  if (want.ticket().empty() && awaits_answer(caller.claim.subscriber)) return Ignore{};
+  return judge(now, caller, want, title, live, door == Door::kBusy);
+}
+
+AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller& caller,
+                                                   const wire::Want& want, const Title& title,
+                                                   const Session* live, bool busy) {
+  const bool proven = is_proven(now, caller, want);
+  const bool known = proven || takes_over(now, caller, live);
+  const auto refuse = [&](wire::RefusalCode code, const char* text) -> Decision {
+    if (proven) return Refusal{code, text};
+    refuse_if_new(now, title.id, {caller, want.session(), {code, text}});
+    return Ignore{};
+  };
+  // Only a ticket outlasts the token: taking over must not be a way to go on starting films.
+  if ((!proven || want.ticket().empty()) && !caller.claim.admits(boxes_.wall_time(now))) {
+    return Refusal{wire::TOKEN_EXPIRED, "the token has expired"};
+  }
+  if (!proven && title.retired) return refuse(wire::NO_SUCH_TITLE, "the title is retired");
+  if (!known && want.refused_elsewhere()) return refuse(wire::NO_ROOM, "no earlier session here");
+
+  const bool homecoming = proven && want.homecoming();
+  if (busy && (!known || homecoming)) {
+    ++counters_["refused_when_busy"];
+    return refuse(wire::NO_ROOM, "the service is busy");
+  }
+  if (!known) return Accept{Standing::kNewcomer, Stage::kApplying};
+  if (homecoming) return Accept{Standing::kHomecoming, Stage::kReturning};
+  // What the servers know of the session that this one takes over holds good, and the box must not
+  // wait for them while they are down: it would go and be refused.
+  const bool registered = proven || was_registered(caller.claim.subscriber, title.id, live);
+  return Accept{want.has_current() ? Standing::kAdmitted : Standing::kRebooted,
+                registered ? Stage::kAdmitted : Stage::kTakingOver};
+}
+
+// Whether others than this node know of its admission: it has a ticket, or a server's word.
+bool AdmissionControl::is_proven(Time now, const auth::Caller& caller, const wire::Want& want) {
+  if (!caller.claim.continues(boxes_.wall_time(now))) return false;
+  const store::Viewing viewing{caller.claim.subscriber, TitleId{want.title()}};
+  if (boxes_.tickets().verify(want.ticket(), viewing.subscriber, viewing.title, want.session())) {
+    ++counters_[want.homecoming() ? "homecomings" : "adoptions"];
+    return true;
+  }
+  if (!want.ticket().empty()) ++counters_["ticket_rejected"];
+  const auto query = queries_.find(viewing.subscriber);
+  if (query == queries_.end() || !query->second.vouched) return false;
+  return queries_.extract(query).mapped().title == viewing.title;
+}
+
+bool AdmissionControl::takes_over(Time now, const auth::Caller& caller, const Session* live) {
+  if (!caller.claim.continues(boxes_.wall_time(now))) return false;
+  const auto past = past_.find(caller.claim.subscriber);
+  const bool known = (live != nullptr && live->admitted()) ||
+                     (past != past_.end() && now < past->second.admitted_until);
+  if (known) ++counters_["takeovers"];
+  return known;
+}
+
+bool AdmissionControl::was_registered(SubscriberId subscriber, TitleId title,
+                                      const Session* live) const {
+  return (live != nullptr ? registered_title(*live) : past_.at(subscriber).registered) == title;
+}
+
+bool AdmissionControl::awaits_answer(SubscriberId subscriber) const {
+  const auto found = queries_.find(subscriber);
+  return found != queries_.end() && !found->second.vouched;
+}
+
+void AdmissionControl::register_session(Time now, const Session& session) {
+  const auto done = [this, viewer = session.viewer](Time, Verdict verdict) {
+    answers_.registrations.push_back({viewer, verdict == Verdict::kAdmitted});
+  };
+  witnesses_.tell_admitted(now, {session.caller.claim.subscriber, session.title}, session.id, done);
+}
+
+void AdmissionControl::refuse_if_new(Time now, TitleId title, FinalRefusal refusal) {
+  const SubscriberId subscriber = refusal.caller.claim.subscriber;
+  if (awaits_answer(subscriber)) return;
+  queries_[subscriber] = {title};
+  const auto done = [=, this, refusal = std::move(refusal)](Time then, Verdict verdict) {
+    queries_.erase(subscriber);
+    if (verdict == Verdict::kStranger) answers_.refusals.push_back(refusal);
+    if (verdict != Verdict::kAdmitted) return;
+    ++counters_["vouched_for"];
+    queries_[subscriber] = {title, true, then + kVouchedFor};
+  };
+  witnesses_.ask(now, {subscriber, title}, done);
+}
+
+void AdmissionControl::remember(Time now, const Session& session, Ending ending) {
+  Past& past = past_[session.caller.claim.subscriber];
+  past = {session.id, now, now, registered_title(session), past.sessions};
+  past.sessions.spend(now, 1);
+  if (ending == Ending::kLeft) past.ignored_until += kIgnoreLeft;
+  if (ending == Ending::kReplaced) past.ignored_until += kIgnoreReplaced;
+  if (!session.admitted()) return;
+  // A rebooted box that is trying one node after another may be known to this one alone.
+  const bool searching = session.standing == Standing::kRebooted && session.lacks_credentials;
+  if (ending == Ending::kLeft && searching) past.admitted_until += kLingerForSearch;
+  if (ending == Ending::kForgotten) past.admitted_until += kLinger;
+}
+
+void AdmissionControl::tidy(Time now) {
+  absl::erase_if(past_, [now](const auto& entry) {
+    const Past& past = entry.second;
+    return now >= std::max({past.ignored_until, past.admitted_until, past.sessions.open_at()});
+  });
+  absl::erase_if(queries_, [now](const auto& entry) { return now >= entry.second.until; });
+}
+
+}  // namespace kvod::access

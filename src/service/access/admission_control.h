@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <variant>
+
+#include "service/access/boxes.h"
+#include "service/access/session.h"
+#include "service/access/witnesses.h"
+
+namespace kvod::access {
+
+// Decides on what standing a box may begin a session, and sees to it that only newcomers are
+// refused. It changes no session: it returns what should be done.
+class AdmissionControl {
+ public:
+  struct Ignore {};
+  struct SendElsewhere {};
+  struct Accept {
+    sharing::Standing standing{};
+    Stage stage{};
+  };
+  using Decision = std::variant<Ignore, SendElsewhere, Refusal, Accept>;
+
+  enum class Door : std::uint8_t { kOpen, kBusy, kShut };
+
+  enum class Ending : std::uint8_t {
+    kLeft,
+    kReplaced,  // by the subscriber's next session
+    kRefused,
+    kForgotten,  // the box fell silent, or the node was paused
+  };
+
+  // What the servers have answered.
+  struct Registration {
+    ViewerId viewer{};
+    bool heard = false;
+  };
+  struct FinalRefusal {
+    auth::Caller caller;
+    std::uint64_t session = 0;
+    Refusal refusal;
+  };
+  struct Answers {
+    std::vector<Registration> registrations;
+    std::vector<FinalRefusal> refusals;
+  };
+
+  AdmissionControl(const Boxes& boxes, Witnesses& witnesses, transport::Counters& counters)
+      : boxes_(boxes), witnesses_(witnesses), counters_(counters) {}
+
+  // For a Want that no session here answers to. `live` is the subscriber's other session, if any.
+  Decision decide(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
+                  const Session* live, Door door);
+  // Tells the title's servers that the session is admitted.
+  void register_session(Time now, const Session& session);
+  // The box may have rebooted before the store heard of it, so the servers are asked first. Unless
+  // the refusal becomes final the box hears nothing, and its next Want is judged afresh.
+  void refuse_if_new(Time now, TitleId title, FinalRefusal refusal);
+  Answers take_answers() { return std::exchange(answers_, {}); }
+
+  void remember(Time now, const Session& session, Ending ending);
+  void tidy(Time now);
+
+ private:
+  // A subscriber's last session here, remembered for a while.
+  struct Past {
+    std::uint64_t id = 0;
+    Time ignored_until{};   // its Wants may still be on their way
+    Time admitted_until{};  // it fell silent, so the next may be the same box rebooted
+    TitleId registered{};   // to which title the servers know it to be admitted, if any
+    // Each session is a start, so beginning them must be no way round the allowance for controls.
+    transport::TokenBucket sessions = Session::allowance();
+  };
+
+  // One who would be refused as a newcomer, and what the servers have said.
+  struct Query {
+    TitleId title{};
+    bool vouched = false;  // otherwise they have yet to answer
+    Time until = kNever;
+  };
+
+  Decision judge(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
+                 const Session* live, bool busy);
+  bool is_proven(Time now, const auth::Caller& caller, const wire::Want& want);
+  bool takes_over(Time now, const auth::Caller& caller, const Session* live);
+  bool was_registered(SubscriberId subscriber, TitleId title, const Session* live) const;
+  bool awaits_answer(SubscriberId subscriber) const;
+
+  const Boxes& boxes_;
+  Witnesses& witnesses_;
+  transport::Counters& counters_;
+  absl::flat_hash_map<SubscriberId, Past> past_;
+  absl::flat_hash_map<SubscriberId, Query> queries_;
+  Answers answers_;
+};
+
+}  // namespace kvod::access

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/core/directory.h"
+#include "protocol/wire/session.pb.h"
+
+namespace kvod::access {
+
+// The hub of `node` as its boxes are told of it.
+wire::Hub describe_hub(const Directory& directory, AccessId node);
+
+// Deals this node's boxes out among its peers ahead of need, so that they land evenly if it fails.
+class Standbys {
+ public:
+  Standbys(const Directory& directory, AccessId node) : directory_(directory), node_(node) {}
+
+  // Reads the directory. True if the hub has changed, which voids all that was dealt.
+  bool refresh();
+  const wire::Hub& hub() const { return hub_; }
+
+  // The peer with the fewest boxes so far, if there is a peer.
+  std::optional<AccessId> deal();
+  void take_back(std::optional<AccessId> peer);
+
+ private:
+  const Directory& directory_;
+  AccessId node_;
+  wire::Hub hub_;
+  std::map<AccessId, std::size_t> dealt_;
+};
+
+}  // namespace kvod::access

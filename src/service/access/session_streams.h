@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/core/random.h"
+#include "protocol/transport/send/sender.h"
+#include "service/access/session.h"
+
+namespace kvod::access {
+
+// All that sessions ask of policy and of the sender, put into their terms.
+class SessionStreams {
+ public:
+  SessionStreams(sharing::AccessPolicy& policy, transport::Sender& sender, Seconds box_buffer,
+                 std::uint64_t seed)
+      : policy_(policy), sender_(sender), box_buffer_(box_buffer), random_(mix(seed)) {}
+
+  // `add` comes first and `remove` last. Policy knows the session from `open` on.
+  void add(const Session& session);
+  void open(Time now, const Session& session, const Title& title, const wire::Motion& motion);
+  void control(Time now, const Session& session, const wire::Motion& motion);
+  // Passes on which groups the box has joined, and where its picture is.
+  void follow(Time now, const Session& session, const wire::Want& want);
+  // Another node may be feeding the box until it hears of this one's first grant.
+  void await_handover(const Session& session);
+  void remove(Time now, const Session& session);
+
+  // Fills in the groups, and whether the node is full. True if the box has confirmed these groups.
+  bool describe(const Session& session, wire::Status& status) const;
+
+ private:
+  bool places_picture(Time now, const Session& session, const wire::Motion& current) const;
+
+  sharing::AccessPolicy& policy_;
+  transport::Sender& sender_;
+  Seconds box_buffer_;
+  Random random_;
+};
+
+}  // namespace kvod::access
