@@ -5,8 +5,10 @@
 #include <vector>
 
 #include "base/core/directory.h"
+#include "base/core/trouble.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/network.h"
+#include "service/access/box_figures.h"
 #include "service/sharing/access_policy.h"
 #include "service/store/session_store.h"
 
@@ -32,6 +34,8 @@ struct Status {
   bool draining = false;
   bool busy = false;  // it has been running late, and takes no newcomer
   Seconds lag = 0;    // how late its timers have been of late
+  double budget = 0;
+  double capacity = 0;  // as much of that as it has found that it can send
   std::size_t servers_up = 0;
   std::size_t sessions = 0;
   sharing::AccessFigures policy;
@@ -43,6 +47,7 @@ struct Status {
   transport::Traffic sent;
   std::uint64_t feedback_datagrams = 0;  // asking for repair
   std::uint64_t sessions_refused = 0;
+  BoxFigures boxes;
   transport::Counters events;
 };
 
@@ -75,8 +80,10 @@ class AccessNode final : public wire::Endpoint {
 
   // Sends the boxes elsewhere, a few at a time. It is drained once no session is left.
   void drain(Time now);
+  void set_budget(double streams);
 
   Status status(Time now) const;
+  Troubles troubles() const;
   Seconds buffered() const;  // as in Status, but cheap enough for every turn
   std::optional<SessionView> session_of(SubscriberId subscriber, Time now) const;
   TitleView view_of(TitleId title, Time now) const;

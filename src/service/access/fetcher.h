@@ -8,9 +8,9 @@
 
 #include "base/core/directory.h"
 #include "protocol/transport/link/links.h"
+#include "protocol/transport/measure/cpu_meter.h"
 #include "protocol/transport/meters.h"
 #include "protocol/transport/reassembly.h"
-#include "service/access/strain.h"
 #include "service/access/synch_buffer.h"
 
 namespace kvod::access {
@@ -22,7 +22,7 @@ class Fetcher final : transport::Reassembler::Owner {
   using Arrived = std::function<void(Time, const wire::BlockName&)>;
 
   Fetcher(const Directory& directory, double stream_bytes, SynchBuffer& buffer,
-          transport::Links& links, const Strain& strain, transport::Counters& counters,
+          transport::Links& links, const transport::CpuMeter& cpu, transport::Counters& counters,
           Arrived arrived);
 
   // Film is taken only from servers that have been introduced.
@@ -60,7 +60,7 @@ class Fetcher final : transport::Reassembler::Owner {
   double stream_bytes_;
   SynchBuffer& buffer_;
   transport::Links& links_;
-  const Strain& strain_;
+  const transport::CpuMeter& cpu_;
   transport::Counters& counters_;
   Arrived arrived_;
   transport::Reassembler reassembler_;
