@@ -38,3 +38,5 @@ Holders are the first servers in the title's rendezvous order, so a higher numbe
 numbers, those in use and those under way. With one, nodes would have asked the emptiest servers first, which are just those that lack the
 film, and been turned away. Both are zero for a title with three copies, so its bytes in the store are as they were, and an
 older program reads any title as having three.
+
+Both the second number and the refusal to follow demand were later given up: see [servers-say-what-they-have.md](servers-say-what-they-have.md).
