@@ -1,9 +1,11 @@
+#include "base/core/crowd_subscribers.h"
 #include "base/io/block_pool.h"
 #include "film/media/asset_folder.h"
 #include "operate/daemon/daemon.h"
 #include "operate/daemon/shell.h"
 #include "service/access/access_node.h"
 #include "service/store/catalog/enrolment.h"
+#include "service/store/format/keys.h"
 #include "service/store/sessions/etcd_session_store.h"
 
 namespace kvod::sharing {
@@ -51,11 +53,34 @@ Json trouble_of(const access::Status& status) {
 
 Json json_of(std::optional<ServerId> server) { return server ? Json(*server) : Json(); }
 
+// A viewing is created only while the store has what it belongs to. So a resume during a restore
+// waits for its place, rather than start afresh over it, and a crowd's last saves leave nothing.
+std::string anchor_of(const Shell& shell, store::Viewing viewing) {
+  namespace keys = store::keys;
+  if (const std::optional<int> crowd = crowd_of(viewing.subscriber)) {
+    return keys::crowd_present(*crowd);
+  }
+  if (shell.generated().find(viewing.title) != nullptr) return "";
+  return shell.directory().purged.contains(viewing.title) ? keys::purged(viewing.title)
+                                                          : keys::of(viewing.title);
+}
+
+Json json_of(const access::BoxFigures& boxes) {
+  Json by_version = Json::object();
+  for (const auto& [version, count] : boxes.by_version) by_version[std::to_string(version)] = count;
+  return {{"stalls", boxes.harm.stalls},
+          {"gap_frames", boxes.harm.gap_frames},
+          {"line_failures", boxes.harm.line_failures},
+          {"guests", boxes.guests},
+          {"without_multicast", boxes.without_multicast},
+          {"by_version", by_version}};
+}
+
 class AccessService final : public Service {
  public:
   explicit AccessService(Shell& shell)
       : shell_(shell),
-        store_(shell.store, shell.loop().poster()),
+        store_(shell.store, shell.loop().poster(), std::bind_front(anchor_of, std::cref(shell))),
         node_(config_of(shell), shell.directory(), shell.network(), store_),
         enrolment_(shell.store, AccessId{shell.node.name.id},
                    {shell.node.address, shell.cluster.beacon(shell.node.name), shell.node.hub},
@@ -63,6 +88,7 @@ class AccessService final : public Service {
 
   wire::Endpoint& endpoint() override { return node_; }
   void drain(Time now) override { node_.drain(now); }
+  void set_budget(double streams) override { node_.set_budget(streams); }
   Seconds buffered() const override { return node_.buffered(); }
   std::vector<Seconds> take_merge_times() override { return node_.take_merge_times(); }
 
@@ -76,10 +102,12 @@ class AccessService final : public Service {
             {"busy", status.busy},
             {"lag_s", status.lag},
             {"drained", status.draining && status.sessions == 0},
-            {"budget", {{"streams", budgets.access_streams}, {"buffer_s", budgets.synch_buffer_s}}},
+            {"budget", {{"streams", status.budget}, {"buffer_s", budgets.synch_buffer_s}}},
+            {"capacity", status.capacity},
             {"servers_up", status.servers_up},
             {"sessions", status.sessions},
             {"sessions_refused", status.sessions_refused},
+            {"boxes", json_of(status.boxes)},
             {"policy", status.policy},
             {"streams", status.streams},
             {"shared_streams", status.shared_streams},
@@ -95,6 +123,8 @@ class AccessService final : public Service {
               {"failed_batches", saves.failed_batches},
               {"dropped", saves.dropped}}}};
   }
+
+  Troubles troubles(Time) const override { return node_.troubles(); }
 
   Json title(const Title& title, Time now) const override {
     const access::TitleView view = node_.view_of(title.id, now);
@@ -119,6 +149,11 @@ class AccessService final : public Service {
  private:
   Json describe(const access::SessionView& session) const {
     const sharing::ViewerView& viewer = session.viewer;
+    const Timeline& timeline = session.timeline;
+    const auto start_of = [&](BlockIndex block) { return timeline.start_of(block); };
+    const BlockIndex hole =
+        viewer.sent.first_absent(timeline.block_of(timeline.frame_at(viewer.position)));
+    const BlockRange ahead = (viewer.sent & BlockRange{hole, kLastBlock}).hull();
     return {{"subscriber", session.subscriber},
             {"box", session.box.to_string()},
             {"title", name_of(viewer.title)},
@@ -126,8 +161,8 @@ class AccessService final : public Service {
             {"film_lost", is_lost(viewer.title)},
             {"mode", viewer.mode},
             {"position", viewer.position},
-            {"sent_until", viewer.sent_until},
-            {"sent_ahead", {{"from", viewer.sent_ahead.from}, {"until", viewer.sent_ahead.until}}},
+            {"sent_until", start_of(hole)},
+            {"sent_ahead", {{"from", start_of(ahead.from)}, {"until", start_of(ahead.until)}}},
             {"waiting", viewer.waiting},
             {"merging", viewer.merging},
             {"fellow_riders", viewer.fellow_riders},
@@ -167,7 +202,9 @@ void run_access_node(const cluster::Cluster& cluster, std::uint32_t id,
   if (cluster.reserve_buffer || cluster.budgets.synch_buffer_bytes() > kMostOnTheHeap) {
     pool.emplace(pool_bytes(cluster.budgets), cluster.reserve_buffer);
   }
-  Shell shell(cluster, {cluster::Role::kAccess, id}, harness);
+  const cluster::NodeName name{cluster::Role::kAccess, id};
+  const cluster::Cluster own = cluster.as_run_by(name);
+  Shell shell(own, name, harness);
   AccessService service(shell);
   shell.run(service);
 }

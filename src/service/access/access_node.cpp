@@ -2,6 +2,7 @@
 
 #include "service/access/beacon.h"
 #include "service/access/desk.h"
+#include "service/access/gauges.h"
 #include "service/access/sessions.h"
 #include "service/access/supply.h"
 #include "service/access/upstream.h"
@@ -17,13 +18,6 @@ constexpr Duration kDrainGrace = 3s;  // for the last box to move before the bea
 
 transport::Hop plant_of(const Config& config) {
   return {transport::Hop::Kind::kPlant, config.streams, config.bitrate_kbps, config.groups};
-}
-
-sharing::AccessLimits limits_of(const Config& config, const Directory& directory) {
-  return {.streams = config.streams,
-          .synch_buffer = config.synch_buffer,
-          .access_nodes = static_cast<int>(directory.access_nodes.size()),
-          .hub_size = std::max(1, static_cast<int>(directory.hub_of(config.id).size()))};
 }
 
 bool asks_for_repair(const wire::Fetch& fetch) {
@@ -45,14 +39,15 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, upstream_,
                counters_),
         buffer_(config.synch_buffer, std::bind_front(&Supply::pins, &supply_), counters_),
-        fetcher_(directory, plant_of(config).stream_bytes(), buffer_, links_, strain_, counters_,
+        fetcher_(directory, plant_of(config).stream_bytes(), buffer_, links_, cpu_, counters_,
                  std::bind_front(&transport::Sender::arrived, &sender_)),
         supply_(directory, policy_, sender_, buffer_, fetcher_, counters_),
         sender_(plant_of(config), directory, network, supply_, *this, counters_),
         policy_(limits_of(config, directory), sender_, *this),
         boxes_(config, network, counters_),
         desk_(config.id, directory, store, witnesses_, boxes_, counters_),
-        sessions_(config, directory, boxes_, witnesses_, policy_, sender_, strain_, counters_),
+        sessions_(config, directory, boxes_, witnesses_, policy_, sender_, counters_),
+        gauges_(config, directory, sessions_, boxes_, sender_, policy_, cpu_),
         beacon_(config.id, directory, network, config.restarted ? transport::Outlet::kWindow : 0s) {
   }
 
@@ -63,7 +58,9 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       fetcher_.receive(now, from, datagram);
     } else if (kind == wire::Kind::kLink) {
       links_.receive(now, from, datagram);
-    } else if (kind != wire::Kind::kSession) {
+    } else if (kind == wire::Kind::kBeacon) {
+      upstream_.hear_beacon(from);
+    } else if (!wire::Rejection::may_answer(datagram)) {
       ++counters_["datagram_malformed"];
     } else if (const auto received = boxes_.receive(now, from, datagram)) {
       answer(now, received->caller, received->message);
@@ -77,7 +74,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
 
   void overwhelmed() {
     ++counters_["box_backlog_skipped"];
-    strain_.note_backlog();
+    cpu_.note_backlog();
   }
 
   // Sessions come before the sender, so that a box hears of a grant before its film.
@@ -87,6 +84,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     if (now >= policy_.deadline()) policy_.advance(now);
     witnesses_.advance(now);
     sessions_.advance(now);
+    gauges_.panel().advance(now);
     sender_.advance(now);
     fetcher_.advance(now);
     links_.advance(now);
@@ -94,7 +92,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
 
   Time deadline() const {
     return std::min({beat_at_, policy_.deadline(), witnesses_.deadline(), sessions_.deadline(),
-                     sender_.deadline(), fetcher_.deadline(), links_.deadline()});
+                     gauges_.panel().deadline(), sender_.deadline(), fetcher_.deadline(),
+                     links_.deadline()});
   }
 
   void drain() {
@@ -106,7 +105,9 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     Status status{.serving = beacon_.serving(),
                   .draining = draining(),
                   .busy = sessions_.busy(),
-                  .lag = to_seconds(strain_.lag()),
+                  .lag = to_seconds(cpu_.lag()),
+                  .budget = gauges_.budget(),
+                  .capacity = gauges_.capacity(),
                   .servers_up = links_.count_up(),
                   .sessions = sessions_.size(),
                   .policy = policy_.figures(now),
@@ -118,6 +119,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                   .sent = sender_.sent(),
                   .feedback_datagrams = feedback_datagrams_,
                   .sessions_refused = sessions_.refusals(),
+                  .boxes = sessions_.figures(),
                   .events = counters_};
     const auth::Gate::Counters& gate = boxes_.refusals();
     const transport::ReassemblyCounters& media = fetcher_.reassembly();
@@ -136,9 +138,13 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     if (session == nullptr) return std::nullopt;
     const auto viewer = policy_.view(session->viewer, now);
     if (!viewer) return std::nullopt;
-    return SessionView{session->caller.claim.subscriber, session->caller.address, *viewer};
+    return SessionView{session->caller.claim.subscriber, session->caller.address, session->timeline,
+                       *viewer};
   }
 
+  Troubles troubles() const { return joined({gauges_.troubles(), upstream_.troubles()}); }
+
+  Gauges& gauges() { return gauges_; }
   const SynchBuffer& buffer() const { return buffer_; }
   const Sessions& sessions() const { return sessions_; }
   sharing::AccessPolicy& policy() { return policy_; }
@@ -155,8 +161,9 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   }
 
   void beat(Time now) {
-    strain_.note_lag(now - beat_at_, sessions_.size());
-    beat_at_ = now + Beacon::kPeriod;
+    gauges_.review(now, now - std::exchange(beat_at_, now + Beacon::kPeriod));
+    sessions_.set_busy(cpu_.is_limited());
+    upstream_.review_beacons(now);
     for (const auto& [server, address] : directory_.servers) {
       links_.call(now, raw(server), address);
       fetcher_.introduce(server, address);
@@ -183,8 +190,16 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         return sessions_.leave(now, caller, message.leave().session());
       case wire::FromBox::kFetch:
         return serve(now, caller, message.fetch());
+      case wire::FromBox::kEcho:
+        return hear_echo(now, caller, message.echo());
       default:
         ++counters_["box_message_malformed"];
+    }
+  }
+
+  void hear_echo(Time now, const auth::Caller& caller, const wire::Echo& echo) {
+    if (const Session* session = sessions_.visit(now, caller, echo.session())) {
+      gauges_.panel().hear(now, session->viewer, echo);
     }
   }
 
@@ -214,7 +229,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
 
   const Directory& directory_;
   transport::Counters counters_;
-  Strain strain_;
+  transport::CpuMeter cpu_;
   Witnesses witnesses_;
   Upstream upstream_;
   transport::Links links_;
@@ -226,6 +241,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   Boxes boxes_;
   Desk desk_;
   Sessions sessions_;
+  Gauges gauges_;
   Beacon beacon_;
 
   Time now_ = kNever;
@@ -251,6 +267,8 @@ void AccessNode::overwhelmed(Time /*now*/) { state_->overwhelmed(); }
 void AccessNode::advance(Time now) { state_->advance(now); }
 Time AccessNode::deadline() const { return state_->deadline(); }
 void AccessNode::drain(Time /*now*/) { state_->drain(); }
+void AccessNode::set_budget(double streams) { state_->gauges().set_budget(streams); }
+Troubles AccessNode::troubles() const { return state_->troubles(); }
 Status AccessNode::status(Time now) const { return state_->status(now); }
 Seconds AccessNode::buffered() const { return state_->buffer().held(); }
 std::vector<Seconds> AccessNode::take_merge_times() { return state_->policy().take_merge_times(); }

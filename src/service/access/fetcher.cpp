@@ -39,13 +39,13 @@ wire::link::Ask ask_for(const wire::BlockName& name, const transport::PacketList
 }  // namespace
 
 Fetcher::Fetcher(const Directory& directory, double stream_bytes, SynchBuffer& buffer,
-                 transport::Links& links, const Strain& strain, transport::Counters& counters,
-                 Arrived arrived)
+                 transport::Links& links, const transport::CpuMeter& cpu,
+                 transport::Counters& counters, Arrived arrived)
     : directory_(directory),
       stream_bytes_(stream_bytes),
       buffer_(buffer),
       links_(links),
-      strain_(strain),
+      cpu_(cpu),
       counters_(counters),
       arrived_(std::move(arrived)),
       reassembler_(kCoreLimits, *this) {}
@@ -133,7 +133,7 @@ void Fetcher::advance(Time now) {
 // With no `packets`, for the whole block.
 bool Fetcher::may_ask(Time now, const wire::BlockName& name, std::size_t packets) {
   const Seconds allowance =
-      kAskFloor + (strain_.late() ? kAskShareWhenLate : kAskShare) * taken_in_.sum(now);
+      kAskFloor + (cpu_.is_late() ? kAskShareWhenLate : kAskShare) * taken_in_.sum(now);
   if (asked_for_.sum(now) >=
       (packets == 0 || packets > kFewPackets ? kBlocksPart : 1) * allowance) {
     ++counters_["asks_held_back"];

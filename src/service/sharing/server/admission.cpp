@@ -109,7 +109,8 @@ void Admission::review(Time now) {
     const double old = node.repair.rate();
     const double free = std::min(budget_.free_for(Priority::kFailover),
                                  budget_.streams() - budget_.reserved() - budget_.starting());
-    const double wanted = node.repair_share * (census[id].riding + node.scans + 1);
+    const double feeds = census[id].riding + node.scans;
+    const double wanted = feeds > 0 ? node.repair_share * (feeds + 1) : 0;
     node.repair = budget_.book({std::min(wanted, old + std::max(0.0, free - 0.001))});
     if (node.repair.rate() != old) count_scan(now, id, 0);
   }

@@ -1,0 +1,67 @@
+#include "service/access/session_streams.h"
+
+#include "protocol/wire/location.h"
+
+namespace kvod::access {
+namespace {
+
+constexpr std::uint64_t kVersionBases = 1 << 30;
+
+}  // namespace
+
+void SessionStreams::add(const Session& session, const transport::LossRecord& losses) {
+  const auto version = static_cast<transport::Receiver::Version>(1 + random_.below(kVersionBases));
+  sender_.add_receiver(raw(session.viewer), session.caller.address, version).losses = losses;
+}
+
+void SessionStreams::open(Time now, const Session& session, const Title& title,
+                          const wire::Motion& motion) {
+  policy_.open(now, session.viewer, title, session.standing, box_of(session),
+               to_control(motion, session.timeline, session.traits.memory));
+}
+
+void SessionStreams::control(Time now, const Session& session, const wire::Motion& motion) {
+  policy_.control(now, session.viewer, to_control(motion, session.timeline, session.traits.memory));
+}
+
+void SessionStreams::follow(Time now, const Session& session, const wire::Want& want) {
+  transport::Receiver& receiver = sender_.receiver(raw(session.viewer));
+  receiver.confirm(want.groups_seen());
+  receiver.hears_groups = session.traits.hears_multicast;
+  policy_.describe(now, session.viewer, box_of(session));
+  // Only then does `current` say where the picture is under the command that policy is feeding.
+  if (!session.request && want.current().command() == session.command &&
+      session.granted == session.command) {
+    policy_.correct(now, session.viewer, want.current().frame());
+  }
+}
+
+void SessionStreams::share_line(Time now, const Session& session) {
+  sender_.receiver(raw(session.viewer)).line.share(now);
+}
+
+void SessionStreams::remove(Time now, const Session& session) {
+  policy_.close(now, session.viewer);
+  sender_.remove_receiver(now, raw(session.viewer));
+}
+
+bool SessionStreams::describe(const Session& session, wire::Status& status) const {
+  const transport::Receiver& receiver = sender_.receiver(raw(session.viewer));
+  status.set_full(policy_.crowded_out(session.viewer));
+  status.set_groups_version(receiver.version());
+  for (const Address group : receiver.groups()) put_location(group, *status.add_groups());
+  return receiver.has_seen(receiver.version());
+}
+
+const transport::LossRecord& SessionStreams::losses_of(const Session& session) const {
+  return sender_.receiver(raw(session.viewer)).losses;
+}
+
+sharing::Box SessionStreams::box_of(const Session& session) const {
+  return {.buffer = session.traits.memory,
+          .hears_groups = session.traits.hears_multicast,
+          .at_home = session.traits.at_home,
+          .repair_share = losses_of(session).repair_share()};
+}
+
+}  // namespace kvod::access
