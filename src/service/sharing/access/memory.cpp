@@ -68,11 +68,14 @@ Seconds MemoryCalendar::held(Time now) const {
 }
 
 // Titles are booked at least once a minute, so all have been booked nearly as far as this looks.
-Seconds MemoryCalendar::forecast() const {
-  constexpr std::int64_t kLooksAhead = kSeconds - 128;
+Seconds MemoryCalendar::forecast() const { return most_within(kSeconds - 128); }
+
+Seconds MemoryCalendar::imminent() const { return most_within(4); }
+
+Seconds MemoryCalendar::most_within(std::int64_t seconds) const {
   Line line = past_;
   std::int64_t most = 0;
-  for (std::int64_t second = second_; second < second_ + kLooksAhead; ++second) {
+  for (std::int64_t second = second_; second < second_ + seconds; ++second) {
     line = through(second, line);
     most = std::max(most, line.level + line.slope * (second + 1) * kMs);
   }

@@ -42,7 +42,9 @@ class MemoryCalendar {
   void advance(Time now);
 
   Seconds held(Time now) const;
-  Seconds forecast() const;  // the most that it will hold
+  // The most that it will hold: ever, or before a merge that is undone now would free its film.
+  Seconds forecast() const;
+  Seconds imminent() const;
 
  private:
   static constexpr std::int64_t kSeconds = 1024;  // merges are seldom longer, and are booked again
@@ -54,6 +56,7 @@ class MemoryCalendar {
   };
 
   void enter(const Entry& entry, int sign);
+  Seconds most_within(std::int64_t seconds) const;
   Line through(std::int64_t second, Line line) const;
 
   std::int64_t second_ = 0;  // what bends before it began is in `past_`

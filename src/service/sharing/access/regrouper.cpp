@@ -189,7 +189,8 @@ void Regrouper::supply_players(Pass& pass) {
       bool orders = pass.may_order;
       if (!pass.sources.is_granted(meanwhile)) {
         pass.priority = Priority::kFailover;
-      } else if (viewer->leads != true && pass.sources.opens_a_stream(supply)) {
+      } else if (viewer->leads != true && pass.now >= film.shed_until &&
+                 pass.sources.opens_a_stream(supply)) {
         viewer->orphaned_at = viewer->orphaned_at.value_or(pass.now);
         orders = orders && !pass.waits_until(*viewer->orphaned_at + kSuccessorWithin);
       }

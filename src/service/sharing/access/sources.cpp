@@ -52,8 +52,8 @@ Sources::Sources(const Film& film, Seconds affordable, Time now)
 int Sources::add(Phase phase, ServerId server, StreamId stream) {
   const auto index = static_cast<int>(sources_.size());
   sources_.push_back({phase, server, stream});
-  const auto phase_of = [this](int source) { return sources_[source].phase; };
-  by_phase_.insert(std::ranges::upper_bound(by_phase_, phase, {}, phase_of), index);
+  const auto place = phases_.insert(std::ranges::upper_bound(phases_, phase), phase);
+  by_phase_.insert(by_phase_.begin() + (place - phases_.begin()), index);
   return index;
 }
 
@@ -73,9 +73,9 @@ const Source* Sources::of(const Feed& feed) const {
 }
 
 std::span<const int> Sources::between(Phase least, Phase most) const {
-  const auto phase_of = [this](int source) { return sources_[source].phase; };
-  const auto* first = std::ranges::lower_bound(by_phase_, least, {}, phase_of);
-  return {first, std::ranges::upper_bound(first, by_phase_.end(), most, {}, phase_of)};
+  const auto first = std::ranges::lower_bound(phases_, least);
+  const auto last = std::upper_bound(first, phases_.end(), most);
+  return std::span(by_phase_).subspan(first - phases_.begin(), last - first);
 }
 
 void Sources::take(int source, const BlockSet& blocks, bool leads, BlockSet& rest,

@@ -93,7 +93,8 @@ class Sources {
   BlockIndex shortest_link_;
   BlockSet held_;
   std::vector<Source> sources_;
-  absl::InlinedVector<int, 16> by_phase_;
+  absl::InlinedVector<int, 32> by_phase_;
+  absl::InlinedVector<Phase, 32> phases_;  // of those, to search
 };
 
 }  // namespace kvod::sharing

@@ -130,6 +130,13 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     const bool starts = backlog > 0 && wish.priority != Priority::kFailover;
     if (const auto obstacle = trial.book(Mode::kPlay, picture, starts, terms)) return *obstacle;
     rise = trial.rise();
+    // Until the title is next regrouped, this keeps the film that it counts on.
+    for (const Draw& draw : passenger.supply) {
+      const BlockSet sure = draw.source == Draw::kHeld ? draw.blocks
+                            : draw.source >= 0 ? draw.blocks & sources.all()[draw.source].granted
+                                               : BlockSet{};
+      for (const BlockRange run : sure) film.holds.push_back({run, draw.phase, picture - kLead});
+    }
 
     if (sources.is_granted(passenger.supply)) {
       trial.keep();
@@ -143,10 +150,6 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
         const Seconds owed = backlog * film.timeline.block_length();
         const auto start = plant_.budget().start(now, owed, kLineStreams - 1);
         transport.lease_start(now, rider, start.rate, start.until);
-      }
-      for (const Draw& draw : passenger.supply) {
-        for (const BlockRange run : draw.blocks)
-          film.holds.push_back({run, draw.phase, picture - kLead});
       }
       const bool lands = wish.control.in_hand.empty() && wish.priority != Priority::kFailover &&
                          (!viewer.admitted || viewer.plays());

@@ -1,10 +1,12 @@
 #include "service/sharing/access/state.h"
 
-#include "base/core/error.h"
+#include <map>  //DBG
+
 #include "service/sharing/tune.h"
 
 namespace kvod::sharing {
 namespace {
+thread_local std::map<int, long> dbg_cause;  // DBG
 thread_local long dbg_regroups, dbg_visits;  // DBG
 
 using namespace std::chrono_literals;
@@ -303,7 +305,8 @@ void AccessPolicy::State::on(Time /*now*/, ServerId server, const Load& load) {
   servers_.note(server, load);
 }
 
-void AccessPolicy::State::changed(Film& film, Time now) {
+void AccessPolicy::State::changed(Film& film, Time now, int line) {
+  if (film.regroup_at > now + 1s) ++dbg_cause[line];  // DBG
   const auto viewers = static_cast<std::int64_t>(film.viewers.size());
   regroup_by(film,
              now + std::min(kRegroupAfter + viewers * kRegroupAfterPerViewer, kRegroupAfterAtMost));
@@ -334,7 +337,7 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
 // Undoes the merges that cost most, and gives up what their titles keep.
 void AccessPolicy::State::shed(Time now) {
   constexpr Duration kShedFor = 20s;
-  Seconds excess = memory_.held(now) - price_.limit();
+  Seconds excess = memory_.imminent() - price_.limit();
   if (excess <= 0) return;
   std::vector<Film*> dearest = films();
   std::ranges::stable_sort(dearest, std::greater{}, &Film::longest_hold);
@@ -356,6 +359,11 @@ void AccessPolicy::State::begin(Time now) {
   servers_.tell(
       {limits_.hub_size > 1 ? std::max(0.0, regrouper_.exposure()) : 0, price_.stream_worth()});
   shed(now);
+  if (static const double t = tune("CAUSE", 1e9); to_seconds(now) > t) {
+    for (auto [l, n] : dbg_cause) fprintf(stderr, "%d:%ld ", l, n);
+    fprintf(stderr, "all %ld\n", dbg_regroups);
+    std::_Exit(0);
+  }  // DBG
   static const double trace = tune("TRACE", 0);
   static State* first = this;  // DBG
   if (trace > 0 && first == this && std::fmod(to_seconds(now), trace) < 0.5)
