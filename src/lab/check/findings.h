@@ -21,6 +21,11 @@ inline constexpr double kHopelessLoss = 0.1;
 // What a recorded time may be off by: under one frame of most films.
 inline constexpr Seconds kSlack = 0.025;
 
+// Whether the viewer can be promised film in time: its line is not hopeless, and its box is honest.
+inline bool can_be_served(const history::Open& open) {
+  return open.line_loss <= kHopelessLoss + 1e-9 && !open.lies;
+}
+
 // Where the checkers of one session put what they find.
 class Findings {
  public:
@@ -31,10 +36,9 @@ class Findings {
     evidence_.verdict.add({promise, t, session_.viewer, frame, std::move(what)});
   }
 
-  // A hopeless line excuses whatever a failure could.
   void suspect(Suspicion::Test test, Promise promise, Seconds from, Seconds until,
                std::optional<FrameIndex> frame, std::string what) {
-    if (session_.open.line_loss > kHopelessLoss + 1e-9) return;
+    if (!can_be_served(session_.open)) return;
     const auto next =
         std::ranges::upper_bound(session_.stretches, from, {}, &history::Stretch::from);
     evidence_.suspicions.push_back(

@@ -55,6 +55,7 @@ void check_picture_goes_on(const Session& session, const Stretch& stretch, Findi
 }  // namespace
 
 void check_refusal(const Session& session, std::span<const Session> earlier, Findings& findings) {
+  if (session.open.lies) return;
   if (session.refused && (session.admitted || rebooted(session, earlier))) {
     findings.broken(Promise::kRefusal, session.ended_at, {},
                     "an admitted viewer was refused: " + session.refused->reason);

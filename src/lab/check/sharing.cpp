@@ -36,7 +36,7 @@ Stint& split(std::vector<Stint>& stints, Seconds t) {
 void add_stretch(const Session& session, const Stretch& stretch, std::vector<Stint>& stints) {
   const bool paused = stretch.mode == Stretch::Mode::kPause;
   split(stints, stretch.from).kind = paused ? Stint::Kind::kPause : Stint::Kind::kUnsteady;
-  if (stretch.mode != Stretch::Mode::kPlay || session.open.line_loss > kHopelessLoss) return;
+  if (stretch.mode != Stretch::Mode::kPlay || !can_be_served(session.open)) return;
   for (const Line& line : stretch.picture) {
     const auto* run = std::get_if<Frames>(&line.event);
     if (run == nullptr) {

@@ -67,6 +67,14 @@ struct ControlSpec {
   Draw every;
 };
 
+// What an audience's boxes do wrong, from some time on.
+struct Misconduct {
+  enum class Kind : std::uint8_t { kVanish, kFalsePositions, kUnconfirmedGroups, kGreedyFetch };
+
+  Kind kind = Kind::kVanish;
+  Seconds from = 0;
+};
+
 struct AudienceSpec {
   enum class Start : std::uint8_t { kSpread, kAt, kTogether };
 
@@ -87,6 +95,9 @@ struct AudienceSpec {
   Seconds save_every = 10;
   double controls_per_hour = 0;
   std::vector<ControlSpec> controls;
+  std::optional<Misconduct> misconduct;
+
+  bool lies() const { return misconduct && misconduct->kind != Misconduct::Kind::kVanish; }
 };
 
 struct EventSpec {

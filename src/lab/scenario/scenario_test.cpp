@@ -141,6 +141,7 @@ TEST(Scenario, NamesTheKeyOfEachMistake) {
       {"fault=[{at_s=1, kind='kill', target='access:0', flap_s=[1, 1]}]", "fault.0.flap_s:"},
       {"fault=[{at_s=1, kind='slow-disk', target='store:0', read_ms=9}]", "fault.0.target:"},
       {"fault=[{at_s=1, kind='flash', target='access:0'}]", "fault.0.target:"},
+      {"audience.0.misconduct={kind='sulk'}", "audience.0.misconduct.kind:"},
       {"cluster.hub_size=0", "cluster.hub_size:"},
       {"cluster.flash_s=-1", "cluster.flash_s:"},
       {"history.new_titles=2", "history.new_titles:"},

@@ -18,6 +18,8 @@ constexpr std::array<std::string_view, 6> kControlKinds = {"pause", "scan",     
 constexpr std::array<std::string_view, 11> kFaultKinds = {
     "kill",  "pause", "cut",          "wipe",      "rollback", "narrow",
     "lossy", "mtu",   "no-multicast", "slow-disk", "flash"};
+constexpr std::array<std::string_view, 4> kMisconductKinds = {"vanish", "false-positions",
+                                                              "unconfirmed-groups", "greedy-fetch"};
 constexpr Seconds kShortestFlap = 0.01;
 constexpr int kLeastMtu = 68;  // of IPv4
 constexpr double kMostControlsPerHour = 360'000;
@@ -113,6 +115,14 @@ void read_controls(Table& table, AudienceSpec& audience) {
       std::ranges::none_of(audience.controls, [](const auto& one) { return one.weight > 0; })) {
     table.reject("controls", "needs one with a weight, unless controls_per_hour is 0");
   }
+}
+
+Misconduct read_misconduct(Table table) {
+  const Misconduct misconduct{
+      static_cast<Misconduct::Kind>(read_choice(table, "kind", kMisconductKinds)),
+      table.number("from_s", 0, kLongestRun, 0)};
+  table.finish();
+  return misconduct;
 }
 
 void read_target(Table& table, const ClusterSpec& cluster, FaultSpec& fault) {
@@ -249,6 +259,7 @@ AudienceSpec read_audience(Table table, const Scenario& scenario) {
   }
   audience.save_every = table.number("save_every_s", 0.1, kLongestRun, audience.save_every);
   read_controls(table, audience);
+  if (table.has("misconduct")) audience.misconduct = read_misconduct(table.table("misconduct"));
   table.finish();
   return audience;
 }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "lab/check/findings.h"
 #include "lab/history/json_file.h"
 #include "lab/simulate/simulate.h"
 
@@ -12,6 +13,7 @@ namespace kvod::lab::simulate {
 namespace {
 
 constexpr Seconds kSettledFor = 5;
+constexpr Seconds kTimeToSettle = 25;
 constexpr double kStreamsEach = 1.5;
 
 bool has_wrong_answer(const Verdict& verdict) {
@@ -28,6 +30,18 @@ bool is_undersized(const Scenario& scenario) {
   for (const AudienceSpec& audience : scenario.audiences) wanted += kStreamsEach * audience.viewers;
   return left_of(holders) * cluster.server_streams < wanted ||
          left_of(cluster.access_nodes) * cluster.access_streams < wanted;
+}
+
+// Whether the last fault is long over by the end, and every box is one that can be served.
+bool ends_well(const Scenario& scenario) {
+  const auto is_over = [&](const FaultSpec& fault) {
+    return fault.at + fault.lasts <= scenario.duration - kTimeToSettle + kSlack;
+  };
+  const auto is_sound = [](const AudienceSpec& audience) {
+    return !audience.misconduct && audience.plant.loss < kHopelessLoss;
+  };
+  return std::ranges::all_of(scenario.faults, is_over) &&
+         std::ranges::all_of(scenario.audiences, is_sound);
 }
 
 }  // namespace
@@ -52,7 +66,7 @@ Trial try_scenario(const std::string& text, const std::filesystem::path& dir) {
     trial.failure = fmt::format("this did not hold: {}\n", mistake.what());
     trial.wrong = true;
   }
-  if (trial.failure.empty() &&
+  if (trial.failure.empty() && ends_well(scenario) &&
       (last.gap_frames > before.gap_frames || last.frames == before.frames)) {
     trial.failure = "play had not settled by the end\n";
   }
@@ -63,15 +77,15 @@ Trial try_scenario(const std::string& text, const std::filesystem::path& dir) {
   return trial;
 }
 
-void swarm(std::uint64_t first_seed, std::uint64_t count, const std::filesystem::path& dir,
-           const std::function<void(const Trial&)>& done) {
+void swarm(Drawer draw, std::uint64_t first_seed, std::uint64_t count,
+           const std::filesystem::path& dir, const std::function<void(const Trial&)>& done) {
   create_directories(dir);
   std::atomic<std::uint64_t> taken = 0;
   std::mutex reporting;
   const auto work = [&] {
     for (std::uint64_t index = taken++; index < count; index = taken++) {
       const std::filesystem::path folder = dir / fmt::format("seed-{}", first_seed + index);
-      const Trial trial = try_scenario(draw_scenario(first_seed + index), folder);
+      const Trial trial = try_scenario(draw(first_seed + index), folder);
       if (trial.failure.empty()) remove_all(folder);
       const std::scoped_lock lock(reporting);
       done(trial);

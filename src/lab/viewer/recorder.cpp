@@ -38,19 +38,21 @@ Seconds round_trip_of(const line::Impairment& line) {
 
 }  // namespace
 
-Recorder::Recorder(Stage& stage, const Visit& visit, const line::Impairment& plant)
+Recorder::Recorder(Stage& stage, const Visit& visit, const AudienceSpec& audience)
     : stage_(stage),
       viewer_(visit.viewer),
       title_(stage.audience.catalog()[visit.title]),
-      plant_(plant),
+      audience_(audience),
       generated_(stage.films.find(title_.id) != nullptr) {}
 
 void Recorder::open(Time now, std::optional<FrameIndex> frame) {
   const line::Impairment& core = stage_.audience.scenario().network.core;
+  const line::Impairment& plant = audience_.plant;
   open_ = true;
-  note(now, history::Open{
-                title_.name, frame, title_.timeline, std::max(loss_of(plant_), loss_of(core)),
-                round_trip_of(plant_) + round_trip_of(core), plant_.multicast, raw(title_.id)});
+  note(now,
+       history::Open{title_.name, frame, title_.timeline, std::max(loss_of(plant), loss_of(core)),
+                     round_trip_of(plant) + round_trip_of(core), plant.multicast, raw(title_.id),
+                     audience_.lies()});
 }
 
 void Recorder::note(Time now, const history::Event& event) {

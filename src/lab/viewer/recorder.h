@@ -17,7 +17,7 @@ class Recorder final : public box::Observer {
   // What the script needs to hear of.
   enum class News : std::uint8_t { kNone, kAdmitted, kRefused, kEnded };
 
-  Recorder(Stage& stage, const Visit& visit, const line::Impairment& plant);
+  Recorder(Stage& stage, const Visit& visit, const AudienceSpec& audience);
 
   void open(Time now, std::optional<FrameIndex> frame);
   void note(Time now, const history::Event& event);
@@ -54,7 +54,7 @@ class Recorder final : public box::Observer {
   Stage& stage_;
   history::ViewerNumber viewer_;
   const Title& title_;
-  const line::Impairment& plant_;
+  const AudienceSpec& audience_;
   bool generated_;
   bool open_ = false;
   bool watching_ = false;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/box/box.h"
+#include "lab/viewer/liar.h"
 #include "lab/viewer/recorder.h"
 #include "protocol/auth/token.h"
 
@@ -11,6 +12,8 @@ namespace kvod::lab {
 namespace {
 
 using Reason = history::Close::Reason;
+
+constexpr Duration kPesterEvery = std::chrono::milliseconds(20);
 
 // Tokens outlive every run, on a real clock or a simulated one.
 constexpr auth::WallTime kTokenExpiry = std::chrono::sys_days(std::chrono::year(2100) / 1 / 1);
@@ -21,9 +24,15 @@ class Plug final : public wire::Network {
   explicit Plug(wire::Network& network) : network_(network) {}
 
   void pull() { pulled_ = true; }
+  bool is_corrupt() const { return liar_.has_value(); }
+  void corrupt(Liar liar) { liar_ = std::move(liar); }
+  void pester() {
+    if (liar_) liar_->pester(network_);
+  }
   std::size_t joins() const { return joins_; }
   void send(Address to, ByteView datagram) override {
-    if (!pulled_) network_.send(to, datagram);
+    if (pulled_) return;
+    liar_ ? liar_->send(network_, to, datagram) : network_.send(to, datagram);
   }
   void send(Address to, wire::Train train) override {
     if (!pulled_) network_.send(to, std::move(train));
@@ -36,20 +45,23 @@ class Plug final : public wire::Network {
 
  private:
   wire::Network& network_;
+  std::optional<Liar> liar_;
   bool pulled_ = false;
   std::size_t joins_ = 0;
 };
 
 // One box from power-on to power-off, with the instruments that watch it.
 struct Rig {
-  Rig(Stage& stage, const Visit& visit, const line::Impairment& plant, box::Options options,
+  Rig(Stage& stage, const Visit& visit, const AudienceSpec& spec, box::Options options,
       wire::Network& network)
       : viewer(visit.viewer),
-        recorder(stage, visit, plant),
+        token(auth::Token::parse(options.token).value()),
+        recorder(stage, visit, spec),
         plug(network),
         box(std::move(options), plug, recorder) {}
 
   history::ViewerNumber viewer;
+  auth::Token token;
   Recorder recorder;
   Plug plug;
   history::BoxUsage usage;
@@ -75,6 +87,7 @@ class Viewer::State {
   }
 
   void advance(Time now) {
+    if (now >= next_misdeed()) misbehave(now);
     if (rig_) {
       rig_->box.advance(now);
       settle(now);
@@ -85,7 +98,9 @@ class Viewer::State {
     }
   }
 
-  Time deadline() const { return std::min(next_action(), rig_ ? rig_->box.deadline() : kNever); }
+  Time deadline() const {
+    return std::min({next_action(), next_misdeed(), rig_ ? rig_->box.deadline() : kNever});
+  }
 
   void finish(Time now) {
     if (rig_) power_off(now, Reason::kRunOver);
@@ -102,6 +117,26 @@ class Viewer::State {
     const Seconds due = seat_.due();
     if (finished_ || due == Seat::kNotDue || last_viewer_lingers()) return kNever;
     return stage_.origin + to_duration(due);
+  }
+
+  Time next_misdeed() const {
+    if (!spec_.misconduct || !rig_) return kNever;
+    return std::max(stage_.origin + to_duration(spec_.misconduct->from),
+                    misbehaved_at_ + kPesterEvery);
+  }
+
+  // A box that vanishes says no goodbye, and its seat stays empty.
+  void misbehave(Time now) {
+    misbehaved_at_ = now;
+    if (!spec_.lies()) {
+      power_off(now, Reason::kQuit);
+      finished_ = true;
+    } else if (rig_->plug.is_corrupt()) {
+      rig_->plug.pester();
+    } else {
+      rig_->plug.corrupt(
+          {spec_.misconduct->kind, rig_->token.signature, title().timeline, Random(rig_->viewer)});
+    }
   }
 
   // Tells the script what the box has reported, which could not be done from within the box's call.
@@ -150,7 +185,7 @@ class Viewer::State {
   }
 
   void open(Time now, std::optional<FrameIndex> frame) {
-    if (!rig_) rig_.emplace(stage_, seat_.visit(), spec_.plant, next_box_options(), network_);
+    if (!rig_) rig_.emplace(stage_, seat_.visit(), spec_, next_box_options(), network_);
     rig_->recorder.open(now, frame);
     rig_->box.open(now, title().name, frame);
   }
@@ -204,6 +239,7 @@ class Viewer::State {
   wire::Network& network_;
   line::Line& line_;
   std::optional<Rig> rig_;
+  Time misbehaved_at_;
   std::uint64_t boots_ = 0;
   bool finished_ = false;
 };

@@ -16,6 +16,7 @@ struct Options {
   ScenarioOptions scenario;
   std::uint64_t swarm = 0;
   std::uint64_t first_seed = 1;
+  bool turmoil = false;
 };
 
 void simulate_one(const ScenarioOptions& options) {
@@ -36,7 +37,8 @@ void simulate_swarm(const Options& options) {
   std::uint64_t wrong = 0;
   std::uint64_t undersized = 0;
   std::map<std::string, std::uint64_t> reached;
-  lab::simulate::swarm(options.first_seed, options.swarm, out, [&](const auto& trial) {
+  const auto draw = options.turmoil ? lab::simulate::draw_turmoil : lab::simulate::draw_evening;
+  lab::simulate::swarm(draw, options.first_seed, options.swarm, out, [&](const auto& trial) {
     for (const auto& [path, count] : trial.counters) reached[path] += count > 0 ? 1 : 0;
     if (trial.failure.empty()) return;
     ++failed;
@@ -62,13 +64,15 @@ void add_simulate(CLI::App& app) {
   options->scenario.add_to(command);
   CLI::Option* file = command.get_option("SCENARIO")->required(false);
   CLI::Option* swarm =
-      command.add_option("--swarm", options->swarm, "Instead, draw and check N small scenarios")
+      command.add_option("--swarm", options->swarm, "Instead, draw and check N scenarios")
           ->type_name("N")
           ->check(at_least(1))
           ->excludes(file, "--set", "--targets");
   command.add_option("--first-seed", options->first_seed, "The swarm's first seed")
       ->capture_default_str()
       ->check(CLI::Range(0LL, 1LL << 62))
+      ->needs(swarm);
+  command.add_flag("--turmoil", options->turmoil, "Draw small scenarios whose failures overlap")
       ->needs(swarm);
   command.callback([options] {
     if (options->swarm > 0) return simulate_swarm(*options);
