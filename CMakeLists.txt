@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(kvod VERSION 1.0.0 LANGUAGES CXX)
 
 option(BUILD_TESTING "Build the tests and the benchmarks too" ON)
+option(KVOD_BOX_ONLY "Only the box library and the nodes that its tests play against" OFF)
 set(KVOD_SANITIZE "" CACHE STRING "address (with undefined behavior) or thread; needs Clang")
 
 set(CMAKE_CXX_STANDARD 20)
@@ -10,7 +11,9 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 
 # Assertions stay on in every build.
 add_compile_options(-O2 -g1 -Wall -Wextra -Werror -Wno-missing-field-initializers)
-add_link_options(-fuse-ld=mold)
+if(NOT CMAKE_CROSSCOMPILING)
+  add_link_options(-fuse-ld=mold)
+endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/library.cmake)
@@ -31,6 +34,12 @@ if(BUILD_TESTING)
 endif()
 
 file(GLOB_RECURSE parts CONFIGURE_DEPENDS ${patterns})
+if(KVOD_BOX_ONLY)
+  set(folders base/core base/os protocol/[a-z]+ film/media client/box
+      "service/(access|capacity|server|sharing|store)")
+  list(JOIN folders "|" folders)
+  list(FILTER parts INCLUDE REGEX "/src/(${folders})/CMakeLists.txt$")
+endif()
 foreach(part IN LISTS parts)
   cmake_path(GET part PARENT_PATH folder)
   add_subdirectory(${folder})

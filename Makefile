@@ -3,7 +3,7 @@ FUZZ_SECONDS ?= 300
 SANITIZED := build-address build-thread
 
 .PHONY: build build-tests $(SANITIZED) test audit fuzz lint format bench demo bundle deb clean
-.PHONY: packages test-packages quick fresh-machine
+.PHONY: packages test-packages quick fresh-machine box-on-arm
 # Nothing may compile while tests run in real time.
 .NOTPARALLEL:
 
@@ -31,6 +31,10 @@ quick: build-tests
 fresh-machine:
 	@echo debootstrap | scripts/install-packages -
 	scripts/fresh-machine
+
+box-on-arm: packages
+	@printf '%s\n' g++-arm-linux-gnueabihf g++-aarch64-linux-gnu qemu-user | scripts/install-packages -
+	JOBS=$(JOBS) scripts/box-on-arm armhf arm64
 
 audit: build
 	PYTHONPATH=tests /usr/bin/python3 -B -m audit
