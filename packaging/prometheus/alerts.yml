@@ -48,6 +48,16 @@ groups:
 
   - name: kvod-nodes
     rules:
+      - alert: KvodViewersSuffering
+        # The constants keep one bad line on a quiet node from paging anybody.
+        expr: >-
+          60 * rate(kvod_viewer_stalls_total[2m]) > 0.01 * kvod_sessions + 10
+          or 60 * rate(kvod_viewer_gap_frames_total[2m]) > 0.25 * kvod_sessions + 1500
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The viewers of {{ $labels.node }} have stalls or gaps"
+
       - alert: KvodNodeDown
         expr: up{job="kvod"} == 0 or (kvod_healthy == 0 and kvod_draining == 0)
         for: 1m

@@ -29,3 +29,18 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 50m
         exp_samples: [{labels: '{alertname="KvodSharingDecay"}', value: 1}]
+
+  - name: many viewers stall on one node, and one line is bad on another
+    interval: 1m
+    input_series:
+      - {series: 'kvod_sessions{node="access:0"}', values: 4000x10}
+      - {series: 'kvod_sessions{node="access:1"}', values: 40x10}
+      - {series: 'kvod_viewer_stalls_total{node="access:0"}', values: 0+200x10}
+      - {series: 'kvod_viewer_stalls_total{node="access:1"}', values: 0+6x10}
+      - {series: 'kvod_viewer_gap_frames_total{node="access:1"}', values: 0+1000x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: KvodViewersSuffering
+        exp_alerts:
+          - exp_labels: {severity: page, node: "access:0"}
+            exp_annotations: {summary: "The viewers of access:0 have stalls or gaps"}
