@@ -112,14 +112,15 @@ def scan_drifts(record: Record, session: Session, stretch: Stretch) -> Iterator[
 
 def check_isolation(record: Record) -> Findings:
     for session, stretch in plays(record):
-        # Before a start has a lead, it may wait a little for what its own line has lost.
-        patience = 0.25 + 4 * session.round_trip if session.loss else 0
+        # Before a start has a lead, its own line's loss or its viewer's next press may hold it up.
+        patience = 0.25 + 4 * session.round_trip
         for item, due in schedule(session, stretch):
             if isinstance(item, Shown):
                 continue
             if isinstance(item, Stall) and due < clock_start(stretch) + SETTLING_S:
                 patience -= item.seconds
-                if patience >= 0:
+                pressed = any(stretch.command.t < command.t <= due for command in session.commands)
+                if patience >= 0 and (session.loss or pressed):
                     continue
             if not excused(record, session, due):
                 what = (f"a stall of {item.seconds:.3f} s at frame {item.frame}"

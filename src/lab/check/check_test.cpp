@@ -182,6 +182,14 @@ TEST_F(Check, IsolationCatchesAStallOrAGapOnceTheViewerHasSettled) {
 
 TEST_F(Check, AViewersOwnControlExcusesOnlyWhatItsOwnLineExplains) {
   viewer.open(0).play(1.6).stall(0.1).play(4).seek(500).play(1).stall(0.2).play(1).close();
+  Story(recording, 11)
+      .open(0, 0, 0)
+      .play(0.4)
+      .command(Kind::kSeek, 500)
+      .stall(0.1)
+      .effect()
+      .play(1)
+      .close();
   EXPECT_EQ(broken(), "");
   Story(recording, 8).open(0).play(4).seek(500).play(1).gap(0.4).play(1).close();
   Story(recording, 9)

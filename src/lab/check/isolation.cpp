@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "lab/check/checkers.h"
 #include "lab/check/schedule.h"
 
@@ -6,17 +8,24 @@ namespace {
 
 using namespace history;
 
-// A start has no lead yet to hide the repair of what its own line loses. That explains a few round
-// trips of stall, and nothing longer; on a line that loses nothing it explains none.
-Seconds own_lines_due(const Open& open) {
+// A start has no lead yet to hide the repair of what its own line loses, nor the change of feed if
+// the viewer presses again. Either explains a few round trips of stall, and nothing longer.
+Seconds own_share_of_stalls(const Open& open) {
   constexpr Seconds kToNoticeAndAsk = 0.25;
   constexpr int kRoundTrips = 4;
-  return open.line_loss > 0 ? kToNoticeAndAsk + kRoundTrips * open.round_trip : 0;
+  return kToNoticeAndAsk + kRoundTrips * open.round_trip;
+}
+
+bool may_be_own_doing(const Session& session, Seconds t) {
+  return session.open.line_loss > 0 ||
+         std::ranges::any_of(session.requests, [t](const Request& request) {
+           return request.t <= t && t < request.settled_at;
+         });
 }
 
 void check_play(const Session& session, const Stretch& stretch, Findings& findings) {
   const std::vector<Beat> beats = schedule_of(session, stretch);
-  Seconds explained = own_lines_due(session.open);
+  Seconds explained = own_share_of_stalls(session.open);
   for (const Beat& beat : beats) {
     const auto disturbed = [&](Seconds until, std::string what) {
       findings.suspect(Suspicion::Test::kUnlessExcused, Promise::kIsolation, beat.due, until,
@@ -27,7 +36,8 @@ void check_play(const Session& session, const Stretch& stretch, Findings& findin
                 fmt::format("a gap of {} frames in normal play", beat.count));
     } else if (beat.stalled > 0) {
       explained -= beat.stalled;
-      if (explained >= 0 && beat.due < beats.front().due + kSettling) continue;
+      const bool starting = beat.due < beats.front().due + kSettling;
+      if (starting && explained >= 0 && may_be_own_doing(session, beat.due)) continue;
       disturbed(beat.due, fmt::format("a stall of {:.0f} ms in normal play", beat.stalled * 1000));
     } else if (beat.setback > kSlack && !beat.after_gap) {
       disturbed(beat.due, fmt::format("the picture was held for {:.0f} ms", beat.setback * 1000));
