@@ -142,6 +142,7 @@ PLANTED = [
     ("isolation: .* gap of 25", {"lost": line(54, "gap", first=3000, count=25),
                                  "after seek": frames(55, 3025, 25)}),
     ("isolation", stall(0.2) | server_failure(sending=2)),
+    ("isolation: .* interrupted", {"interrupted": line(19, "interrupted")}),
     ("resume", GAP | starving(1, 9)),
     ("resume", GAP | {"fault": fault(9, "access:0")}),
     ("resume", GAP | {"fault": fault(9, "server:2")}),

@@ -111,6 +111,10 @@ def scan_drifts(record: Record, session: Session, stretch: Stretch) -> Iterator[
 
 
 def check_isolation(record: Record) -> Findings:
+    for session, stretch in record.stretches():
+        if stretch.interrupted is not None and not excused(record, session, stretch.end):
+            what = f"interrupted for {stretch.end - stretch.interrupted:.2f} s"
+            yield Finding("isolation", stretch.interrupted, session, what, timed=True)
     for session, stretch in plays(record):
         # Before a start has a lead, its own line's loss or its viewer's next press may hold it up.
         patience = 0.25 + 4 * session.round_trip

@@ -218,6 +218,15 @@ TEST_F(Check, AServersFailureExcusesOnlyThoseWhoseFilmItWasSending) {
   }
 }
 
+TEST_F(Check, AnInterruptionIsExcusedNoLongerThanThereIsNoPath) {
+  fail("access:0", 9, 30);
+  fail("access:1", 9, 30);
+  viewer.open(0).play(10).gap(10).note(Interrupted{}).wait(14).resume().play(4).close();
+  EXPECT_EQ(broken(), "");
+  Story(recording, 8).open(0).play(10).gap(10).note(Interrupted{}).wait(16).close();
+  EXPECT_THAT(verdict().to_string(), HasSubstr("viewer 8: the box stayed interrupted"));
+}
+
 TEST_F(Check, ABoxHasNoPathOnceItsOwnHubIsOut) {
   viewer.open(0).play(10).gap(9.6).play(10).close();
   fail("access:0", 9, 18);

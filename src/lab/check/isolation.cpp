@@ -50,6 +50,10 @@ void check_play(const Session& session, const Stretch& stretch, Findings& findin
 void check_isolation(const Session& session, Findings& findings) {
   for (const Stretch& stretch : session.stretches) {
     check_play(session, stretch, findings);
+    if (stretch.mode != Stretch::Mode::kInterrupted) continue;
+    findings.suspect(
+        Suspicion::Test::kUnlessExcused, Promise::kIsolation, stretch.from, stretch.until, {},
+        fmt::format("the box stayed interrupted for {:.3f} s", stretch.until - stretch.from));
   }
 }
 
