@@ -65,7 +65,8 @@ class ServerNode final : public Node {
   void collect() override {
     const server::Status status = server_->status();
     *usage_.feedback += static_cast<double>(growth("feedback", status.feedback_datagrams));
-    usage_.reserved = static_cast<double>(status.load.reserved);
+    usage_.reserved = status.load.reserved;
+    usage_.room = status.load.for_newcomers;
     usage_.groups = static_cast<double>(status.shared_streams);
     for (const auto& [event, total] : status.events) count(event, total);
   }
@@ -108,6 +109,7 @@ class AccessNode final : public Node, private store::SessionStore {
     *usage_.feedback += static_cast<double>(growth("feedback", status.feedback_datagrams));
     const sharing::AccessFigures& figures = status.policy;
     usage_.groups = static_cast<double>(status.shared_streams);
+    usage_.room = figures.free_for_controls;
     usage_.joins = static_cast<double>(port_.take_joins());
     usage_.merges += count("merges", figures.merges);
     usage_.merges_failed += count("merges_failed", figures.merges_failed);

@@ -11,7 +11,7 @@
 namespace kvod::sharing {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AccessFigures, viewers, waiting_controls, reserved_streams,
                                    feeds, buffered, stream_worth, merges, merges_failed,
-                                   delayed_controls)
+                                   delayed_controls, free_for_controls)
 NLOHMANN_JSON_SERIALIZE_ENUM(Mode, {{Mode::kPlay, "play"},
                                     {Mode::kPause, "pause"},
                                     {Mode::kScan, "scan"}})
