@@ -45,7 +45,7 @@ void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t view
   const double excess = std::max(forecast - optimism_, fill) - (1 - swing);
   const double change = -excess / kSteersIn * (1 + std::abs(excess) / (5 * swing));
   // Undoing merges keeps the fill down, and would hide that the price is too high.
-  static const double push = tune("PUSH", 0.01);
+  static const double push = tune("PUSH", 0.005);
   const double overflow = memory.imminent() > limit() ? push : 0;
   worth_ *= std::exp(elapsed * std::clamp(change - overflow, -kFastestChange, kFastestChange));
   worth_ = std::clamp(worth_, kLeastWorth, std::min(kLongestHold, limit() / 2));

@@ -157,8 +157,9 @@ struct Film {
   Seconds longest_hold = 0;
   Seconds most_hold = 0;  // until `shed_until`, as the buffer has overflowed
   Time shed_until{};
-  double exposure = 0;  // on the servers
-  double guests = 0;    // the streams that viewers from other nodes take
+  std::array<double, 16> dbg{};  // DBG
+  double exposure = 0;           // on the servers
+  double guests = 0;             // the streams that viewers from other nodes take
 
   BlockRange all() const { return {0, timeline.blocks()}; }
   BlockIndex block_at(Seconds position) const {

@@ -24,7 +24,9 @@ struct Pin {
   int source;
   Phase leaves;
   BlockRange blocks;
+  int tag = 0;  // DBG
 };
+thread_local int dbg_tag;  // DBG
 
 Phase phase_of(const Sources& sources, int source) {
   return source == Draw::kHeld ? Phase::already() : sources.all()[source].phase;
@@ -56,7 +58,7 @@ struct Regrouper::Pass {
     return now < time;
   }
   void pin(const Draw& draw, Phase leaves, const BlockSet& blocks) {
-    for (const BlockRange run : blocks) pins.push_back({draw.source, leaves, run});
+    for (const BlockRange run : blocks) pins.push_back({draw.source, leaves, run, dbg_tag});
   }
 };
 
@@ -81,21 +83,21 @@ Seconds Regrouper::furthest(const Film& film) const {
 
 Reader Regrouper::reader_of(const Viewer& viewer, Phase picture, BlockSet lacking, Time now) const {
   const Film& film = *viewer.film;
-  static const double patch = tune("REACH", 0.7), local = tune("LOCAL", 1.0);
-  Reader reader{
-      .need = picture + kLead,
-      .room = picture + viewer.room(),
-      .lacking = std::move(lacking),
-      .reach = patch * price_.reach(film),
-      .lasting_reach = viewer.leads == false ? furthest(film) : local * price_.reach(film),
-      .leads = viewer.leads,
-      .joins = !feeds_.is_unicast()};
-  if (viewer.leads == false) reader.reach = reader.lasting_reach;
-  if (viewer.leads == true) reader.lasting_reach = reader.reach;
+  static const double patch = tune("REACH", 0.4), held = tune("HELD", 1.0), fp = tune("FP", 1.0),
+                      lh = tune("LH", 1.0);
+  Reader reader{.need = picture + kLead,
+                .room = picture + viewer.room(),
+                .lacking = std::move(lacking),
+                .reach = viewer.leads == false ? fp * furthest(film) : patch * price_.reach(film),
+                .lasting_reach = viewer.leads == false ? furthest(film) : price_.reach(film),
+                .held_reach = (viewer.leads == true ? lh : held) * furthest(film),
+                .leads = viewer.leads,
+                .joins = !feeds_.is_unicast()};
   if (now < film.shed_until) {
     const Seconds most = film.most_hold - (reader.room - reader.need);
     reader.reach = std::min(reader.reach, most);
     reader.lasting_reach = std::min(reader.lasting_reach, most);
+    reader.held_reach = std::min(reader.held_reach, most);
   }
   return reader;
 }
@@ -181,7 +183,7 @@ void Regrouper::supply_players(Pass& pass) {
     Reader reader = reader_of(*viewer, viewer->picture, viewer->lacking, pass.now);
     const bool settled =
         !viewer->split_at || viewer->leads || !pass.waits_until(*viewer->split_at + kAdviceWithin);
-    reader.joins = reader.joins && settled;
+    if (!settled) reader.join_nothing();
     Supply supply = pass.sources.choose(reader);
     if (!pass.sources.opens_a_stream(supply)) viewer->orphaned_at.reset();
     if (!pass.sources.is_granted(supply)) {
@@ -267,14 +269,14 @@ void Regrouper::keep_routes(Pass& pass) {
 // Those who have stopped keep what passes, for as long as resuming would be a merge. Those who are
 // about to start keep what they have asked for.
 void Regrouper::supply_others(Pass& pass) {
+  dbg_tag = 2;  // DBG
   const Film& film = pass.film;
   for (Viewer* viewer : film.viewers) {
     const auto& wish = viewer->wish;
     if (wish && wish->state == Wish::State::kAsking && wish->control.mode == Mode::kPlay) {
       auto [picture, lacking] = start_of(*viewer, pass.now);
       Reader reader = reader_of(*viewer, picture, std::move(lacking), pass.now);
-      reader.leads.reset();
-      reader.joins = false;
+      reader.join_nothing();
       Supply supply = pass.sources.choose(reader);
       if (pass.sources.is_subscribed(supply)) {
         pass.sources.adopt(supply, viewer->id, false);
@@ -282,10 +284,10 @@ void Regrouper::supply_others(Pass& pass) {
       }
     }
     if (viewer->plays() || !viewer->admitted || film.is_resident(Track::kPlay)) continue;
-    static const double part = tune("PAUSED", 1.0);
+    static const double part = tune("PAUSED", 1.0), fade = tune("PFADE", 0.5);
     const Seconds position = viewer->position(pass.now);
     const Reader reader = reader_of(*viewer, Phase::passing(position, pass.now), {}, pass.now);
-    const Seconds reach = part * reader.reach - to_seconds(pass.now - viewer->since) / 2;
+    const Seconds reach = part * reader.held_reach - to_seconds(pass.now - viewer->since) * fade;
     const BlockRange window{0, due_until(film.timeline, reader.room + reach, pass.now)};
     const bool joins = pass.may_order && reader.joins && price_.affordable() > reach;
     Supply supply = pass.sources.glean(viewer->lacking & window, reader.need, joins);
@@ -299,8 +301,10 @@ void Regrouper::hold(Pass& pass) {
   Film& film = pass.film;
   film.holds.clear();
   film.longest_hold = 0;
+  film.dbg = {};  // DBG
   std::int64_t last_second = 0;
   for (const Passenger& passenger : pass.passengers) {
+    dbg_tag = passenger.viewer->leads == true;  // DBG
     const Phase picture = passenger.viewer->picture;
     const auto second = static_cast<std::int64_t>(std::floor(picture.offset()));
     const bool first =
@@ -341,6 +345,22 @@ void Regrouper::hold(Pass& pass) {
     }
   }
   const BlockSet kept = film.kept - unkept;
+  film.dbg[3] = (kept & pass.sources.held()).size() * 0.48;  // DBG
+  for (auto& p : pass.passengers) {
+    film.dbg[5]++;
+    film.dbg[6] += p.viewer->leads == true;
+    for (auto& d : p.supply)
+      if (d.leads) {
+        bool lasts = d.blocks.hull().until == film.timeline.blocks();
+        bool runs = d.blocks.contains(film.coming(d.phase, pass.now).from);
+        film.dbg[7 + (p.viewer->leads == true ? 0 : lasts ? 1 : 2)] += runs;
+        if (lasts && p.viewer->leads != true) film.dbg[10]++;
+      }
+  }  // DBG
+  for (auto& s : pass.sources.all()) {
+    auto b = film.coming(s.phase, pass.now).from;
+    if (s.wanted.contains(b) && !s.offered.contains(b)) film.dbg[11]++;
+  }  // DBG
 
   std::ranges::sort(pass.pins, {}, [](const Pin& pin) {
     return std::tuple{pin.source, pin.leaves, pin.blocks.from, pin.blocks.until};
@@ -350,6 +370,20 @@ void Regrouper::hold(Pass& pass) {
     const Pin& pin = pass.pins[at];
     if (at == 0 || pin.source != pass.pins[at - 1].source) covered = kept;
     for (const BlockRange run : BlockSet(pin.blocks) - covered) {
+      if (pin.source == Draw::kHeld) {
+        film.dbg[pin.tag] += run.size() * 0.48;
+        if (pin.leaves > Phase::never())
+          for (auto& p : pass.passengers)
+            if (std::ranges::count(p.route, pin.leaves, &Ride::phase) &&
+                p.lacking.contains(run.from)) {
+              film.dbg[4] +=
+                  (run & BlockRange{0, due_until(film.timeline,
+                                                 p.viewer->picture + p.viewer->room(), pass.now)})
+                      .size() *
+                  0.48;
+              break;
+            }
+      }  // DBG
       film.holds.push_back({run, phase_of(pass.sources, pin.source), pin.leaves});
     }
     covered.insert(pin.blocks);

@@ -10,9 +10,9 @@ namespace {
 // A subscription must reach the server before its stream passes the first block.
 constexpr Duration kJoinMargin = std::chrono::milliseconds(150);
 // Undoing a merge wastes what it has gathered, so it takes a clearly better bargain.
-const double kOverReach = tune("OVER", 1.3);
+const double kOverReach = tune("OVER", 1.1);
 // Each piece of a leader's stream becomes one of all its followers' feeds, so short ones multiply.
-const Seconds kShortestHole = tune("HOLE", 30);
+const Seconds kShortestHole = tune("HOLE", 15);
 const Seconds kShortestLink = tune("LINK", 4);
 
 Seconds over(Seconds reach) { return std::max(reach, kOverReach * reach); }
@@ -129,7 +129,8 @@ Sources::Links Sources::links_of(const Reader& reader, BlockRange within) const 
   Links links;
   // A hole far ahead in a lasting stream would echo through all the groups behind it.
   const BlockIndex near = due_until(film_.timeline, reader.room + over(reader.reach), now_);
-  BlockSet held = held_ & within & BlockRange{0, near};
+  BlockSet held = held_ & within &
+                  BlockRange{0, due_until(film_.timeline, reader.room + reader.held_reach, now_)};
   // Others count on a leader's stream, so it does not give that up for film that happens to be
   // here.
   if (reader.leads == true && !held.empty()) held.erase(own_blocks(reader));

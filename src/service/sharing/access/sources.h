@@ -12,10 +12,18 @@ struct Reader {
   Phase need;
   Phase room;  // following a source beyond this costs the node the film between
   BlockSet lacking;
-  Seconds reach = 0;          // for film that is held, or comes on a stream that will end
+  Seconds reach = 0;          // for a stream that will end
   Seconds lasting_reach = 0;  // for a stream that runs to the end of the film
+  Seconds held_reach = 0;     // for film that the node has now
   std::optional<bool> leads;  // as advised
   bool joins = true;          // otherwise it follows only what the node has subscribed to
+
+  // For a viewer who is only starting. It keeps all that the node has for it, and adds nothing.
+  void join_nothing() {
+    leads.reset();
+    joins = false;
+    reach = lasting_reach = held_reach;
+  }
 };
 
 // A stream that the node could take film from, or has yet to have opened.

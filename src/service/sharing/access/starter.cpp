@@ -104,11 +104,9 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   auto [picture, lacking] = start_of(viewer, now);
   Sources sources(film, price_.affordable(), now);
   Reader reader = regrouper_.reader_of(viewer, picture, std::move(lacking), now);
-  reader.leads.reset();
-  reader.joins = false;
   // Memory that would be dear is still better than waiting for a server.
-  if (wish.delayed)
-    reader.reach = reader.lasting_reach = std::max(reader.reach, price_.affordable() / 4);
+  if (wish.delayed) reader.held_reach = std::max(reader.held_reach, price_.affordable() / 4);
+  reader.join_nothing();
   // It starts just in time, and is regrouped with the rest in a moment.
   const BlockRange in_reach = film.coming(reader.room, now);
   const bool keeps_more = wish.control.in_hand.intersects(in_reach);

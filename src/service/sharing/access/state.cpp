@@ -1,6 +1,7 @@
 #include "service/sharing/access/state.h"
 
-#include <map>  //DBG
+#include <map>    //DBG
+#include <mutex>  //DBG
 
 #include "service/sharing/tune.h"
 
@@ -359,6 +360,27 @@ void AccessPolicy::State::begin(Time now) {
   servers_.tell(
       {limits_.hub_size > 1 ? std::max(0.0, regrouper_.exposure()) : 0, price_.stream_worth()});
   shed(now);
+  if (static const double t = tune("ACC", 1e9);
+      to_seconds(now) > t && std::fmod(to_seconds(now), 100) < 0.5) {
+    static std::mutex m;
+    static std::array<double, 16> sum{};
+    static int n;
+    std::lock_guard l(m);
+    for (auto& [id, f] : films_)
+      for (int i = 0; i < 13; ++i) sum[i] += f.dbg[i];
+    sum[13] += memory_.held(now);
+    sum[14] += price_.stream_worth() / 16;
+    if (++n == 160) {
+      const char* names[] = {"follow",   "leader",        "paused",
+                             "kept",     "inroom",        "playing",
+                             "leaders",  "runlead",       "runfollowlasting",
+                             "runpatch", "followlasting", "orphan",
+                             "",         "held",          "W"};
+      for (int i = 0; i < 15; ++i) fprintf(stderr, "%s %.0f ", names[i], sum[i] / 10);
+      fprintf(stderr, "\n");
+      std::_Exit(0);
+    }
+  }  // DBG
   if (static const double t = tune("CAUSE", 1e9); to_seconds(now) > t) {
     for (auto [l, n] : dbg_cause) fprintf(stderr, "%d:%ld ", l, n);
     fprintf(stderr, "all %ld\n", dbg_regroups);
