@@ -25,4 +25,5 @@ guard hashes one peer, itself, then the other peer: if the outer two agree, no c
 **A wrong guess.** The rest between audits was first 200 times the last audit's length. The first audit of a new store spends a second waiting for
 the third member, so a flip in a running leader went unnoticed for 122 s, and the test failed. The rest now follows the database's size, and that test takes 8 s.
 
-All of this was run, in `tests/store/damage_test.cpp`, on small stores. The time of a hash at 25 million positions was not measured.
+The faults were run in `tests/store/damage_test.cpp`, on small stores. With three members of 2 million positions on a busy machine a hash took 4 s, so
+each member spends about 1% of its time being hashed. At 25 million it would be about 50 s; that was not measured.

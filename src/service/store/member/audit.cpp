@@ -13,7 +13,7 @@ using Data = GuardReport::Data;
 
 constexpr Duration kTimeToWrite = 1s;
 constexpr Duration kPatience = 5s;
-constexpr Duration kTimeToHashAByte = 50ns;  // several times what it takes
+constexpr Duration kTimeToHashAByte = 250ns;  // a busy machine took 17
 
 // Of every key and value that a member holds up to one revision.
 struct Fingerprint {

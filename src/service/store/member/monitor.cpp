@@ -20,7 +20,7 @@ constexpr Duration kRestWhileUnchecked = 50ms;
 constexpr Duration kRest = 5s;
 // A member applies no writes while it hashes its database. So audits are rare in a large store, and
 // each member has its own pace, lest all three hash at once.
-constexpr Seconds kBetweenAuditsForEachByte = 1e-6;
+constexpr Seconds kBetweenAuditsForEachByte = 5e-6;
 
 }  // namespace
 
