@@ -1,0 +1,115 @@
+// What a box makes of film that arrives in paced trains.
+#include <gmock/gmock.h>
+
+#include "client/box/session.h"
+#include "film/media/seal.h"
+
+namespace kvod::box {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Plays the part of a node that grants the opening, and then sends at the pace that it is told.
+class Paced : public testing::Test, Observer, wire::Network {
+ protected:
+  static constexpr std::size_t kPackets = 240;
+  static constexpr std::size_t kTrain = 24;
+
+  void open(FrameIndex frame) {
+    wire::Hub listed;
+    listed.add_nodes();
+    hub_.learn(listed, kNode);
+    session.emplace(now_, Session::Setup{1, title_, frame}, options_, hub_, uplink_,
+                    static_cast<Observer&>(*this));
+    wire::ToBox message;
+    wire::Status& status = *message.mutable_status();
+    status.set_session(1);
+    status.set_granted(1);
+    status.set_ticket("ticket");
+    status.set_key(title_.key.data(), title_.key.size());
+    session->receive(now_, kNode, message);
+    session->advance(now_);
+  }
+
+  void send_blocks(BlockIndex count, Duration each) {
+    for (BlockIndex index = 0; index < count; ++index) {
+      const wire::BlockRef block =
+          media::seal(title_.key, {title_.id, wire::Track::kPlay, index},
+                      Bytes(kPackets * wire::kMaxPayload - wire::kTagBytes));
+      for (std::size_t slot = 0; slot < kPackets; ++slot) {
+        if (slot % kTrain == 0) wait(each * kTrain / kPackets);
+        session->receive_media(now_, kNode, block->datagram(slot));
+      }
+    }
+  }
+
+  std::optional<Session> session;
+  std::optional<Duration> started_after;
+  int stalls = 0;
+  int whole_blocks_asked = 0;
+
+ private:
+  static constexpr Address kNode{1, 1};
+  static constexpr Time kStart{1s};
+
+  void wait(Duration length) {
+    const Time until = now_ + length;
+    while (session->deadline() < until)
+      session->advance(now_ = std::max(now_, session->deadline()));
+    now_ = until;
+  }
+
+  void presented(const FrameRun& run) override {
+    if (!started_after) started_after = run.first_at - kStart;
+  }
+  void stalled(Time /*now*/, FrameIndex /*frame*/, Duration /*held*/) override { ++stalls; }
+  void send(Address /*to*/, ByteView datagram) override {
+    const Bytes bytes = auth::Envelope::read(datagram)->open(token_.signature, datagram).value();
+    wire::FromBox message;
+    wire::parse(bytes, message);
+    for (const wire::Hole& hole : message.fetch().holes()) {
+      if (hole.packets().empty() && hole.block() > arriving_) ++whole_blocks_asked;
+    }
+  }
+  bool inspect(const wire::BlockName& name, ByteView /*plaintext*/) override {
+    arriving_ = name.index + 1;
+    return true;
+  }
+  void send(Address /*to*/, wire::Train /*train*/) override {}
+  void join(Address /*group*/, Address /*source*/) override {}
+  void leave(Address /*group*/) override {}
+
+  Time now_ = kStart;
+  BlockIndex arriving_ = 0;
+  Title title_{.id = TitleId{7}, .timeline = {10'000}};
+  Options options_{.access_nodes = {kNode}};
+  auth::Token token_ = auth::Token::issue(auth::Keys::from_seed(1), {});
+  Uplink uplink_{token_, 1, *this};
+  Hub hub_{{kNode}};
+};
+
+TEST_F(Paced, AQuickStartDoesNotWaitForItsSecondBlock) {
+  open(9);  // 120 ms from the end of its block
+  send_blocks(4, 60ms);
+  EXPECT_LE(started_after, 67ms);
+  EXPECT_EQ(stalls, 0);
+}
+
+TEST_F(Paced, AStartAtTheEndOfABlockWaitsUntilTheNextWillBeInTime) {
+  open(11);
+  send_blocks(4, 60ms);
+  EXPECT_GE(started_after, 100ms);
+  EXPECT_LT(started_after, 120ms);
+  EXPECT_EQ(stalls, 0);
+}
+
+TEST_F(Paced, ASlowStartWaitsLongerAndAsksForNothingThatIsOnItsWay) {
+  open(5);  // 280 ms from the end of its block
+  send_blocks(8, 400ms);
+  EXPECT_GT(started_after, 500ms);
+  EXPECT_EQ(stalls, 0);
+  EXPECT_EQ(whole_blocks_asked, 0);
+}
+
+}  // namespace
+}  // namespace kvod::box
