@@ -58,7 +58,6 @@ class ServerPolicy::State {
     if (stream == nullptr) return;
     Subscriber& subscriber = stream->subscriber(rider);
     TR(stream->title, now, "n{} amend f{} {:.1f} {} L{}", raw(node), raw(amend.feed),
-       stream->phase.offset(), str(amend.blocks), str(amend.leading));  // DBG
     subscriber.blocks = subscriber.blocks & amend.blocks;
     subscriber.leading = subscriber.blocks & amend.leading;
     transport_.ride(now, stream->id, rider, subscriber.blocks & stream->coming(now));
@@ -80,224 +79,223 @@ class ServerPolicy::State {
     if (position.to_planner) {
       TR(position.title, now, "n{} POS v{} {:.1f} {} reach {:.0f}", raw(node), raw(position.viewer),
          position.need.offset(), position.playing, position.reach);
-    }  // DBG
-  }
-
-  void on(Time /*now*/, AccessId node, const Outlook& outlook) {
-    admission_.note(node, outlook);
-    planner_.note(node, outlook);
-  }
-
-  // The newest feeds go first, and with each its whole stream.
-  void set_limits(Time now, const ServerLimits& limits) {
-    budget().advance(now);
-    admission_.set_limits(limits);
-    if (budget().free_for(Priority::kFailover) >= 0) return;
-    std::vector<std::pair<StreamId, RiderId>> order;
-    for (const auto& [rider, feed] : feeds_) order.emplace_back(feed.stream, rider);
-    std::ranges::sort(order, std::greater{});
-    StreamId revoking{};
-    for (const auto& [stream, rider] : order) {
-      const bool begun = stream != StreamId{} && stream == std::exchange(revoking, stream);
-      if (!begun && budget().free_for(Priority::kFailover) >= 0) break;
-      transport_.drop(now, rider);
-      remove(now, rider);
-      effects_.send(node_of(rider),
-                    Denied{static_cast<FeedId>(raw(rider)), Denied::Reason::kRevoked});
-    }
-  }
-
-  void advance(Time now) {
-    budget().advance(now);
-    planner_.advance(now);
-    announcer_.advance(now);
-    if (now >= admission_.deadline()) admission_.review(now);
-  }
-
- private:
-  friend class ServerPolicy;
-
-  // A place on a stream, or else only a lease.
-  struct Feed {
-    StreamId stream{};
-    bool scan = false;
-    capacity::Lease lease;
-  };
-
-  capacity::Budget& budget() { return admission_.budget(); }
-
-  Stream* stream_of(RiderId rider) {
-    const auto found = feeds_.find(rider);
-    return found == feeds_.end() ? nullptr : schedule_.find(found->second.stream);
-  }
-
-  // What was reserved before the ask, counting the lease that its node is about to give up.
-  double allowance_for(AccessId node, const Subscribe& ask) {
-    const RiderId old = rider_of(node, ask.replaces);
-    const auto feed = feeds_.find(old);
-    const Stream* stream = stream_of(old);
-    const bool frees_one =
-        feed != feeds_.end() &&
-        (stream != nullptr ? stream->subscribers.size() == 1 : feed->second.scan);
-    return budget().reserved() + (frees_one ? 1 : 0);
-  }
-
-  std::optional<Denied::Reason> reserve(Time now, AccessId node, const Subscribe& ask) {
-    const bool scan = ask.use == Use::kScan;
-    const double before = allowance_for(node, ask);
-    capacity::Lease lease = scan ? budget().book({1}) : budget().stand_by(now);
-    if (scan) {
-      if (auto denial = admission_.objection(now, node, ask.priority, before, false)) return denial;
-      admission_.count_scan(now, node, 1);
-    }
-    feeds_[rider_of(node, ask.feed)] = {{}, scan, std::move(lease)};
-    effects_.send(node, Granted{ask.feed});
-    return std::nullopt;
-  }
-
-  std::optional<Denied::Reason> seat(Time now, AccessId node, const Subscribe& ask,
-                                     const Title& title) {
-    const bool fills = ask.use == Use::kFill;
-    BlockSet blocks = ask.blocks & BlockRange{0, title.timeline.blocks()};
-    Stream* stream = find_stream(now, ask);
-    if (stream == nullptr && ask.stream != StreamId{}) return Denied::Reason::kStreamGone;
-    const bool opens = stream == nullptr;
-    if (opens) {
-      const Seconds first = title.timeline.start_of(blocks.hull().from);
-      stream = &schedule_.open(title, ask.track,
-                               fills ? Phase::passing(first - kFillWaits, now) : ask.phase);
-      stream->fills = fills;
-      stream->unicast = ask.unicast;
-    }
-    if (fills) blocks = blocks & stream->coming(now);
-
-    const double before = allowance_for(node, ask);
-    Subscriber& subscriber = stream->subscribers.emplace_back(
-        Subscriber{node, ask.feed, blocks, ask.use == Use::kLead ? blocks : BlockSet{}});
-    book(now, *stream);
-    // A viewer who is failing over must not wait for a start, and builds its lead from the spare.
-    const Seconds backlog = (blocks - stream->coming(now)).size() * title.timeline.block_length();
-    const bool starts = backlog > 0 && ask.use == Use::kLead && ask.priority != Priority::kFailover;
-    if (const auto denial = admission_.objection(now, node, ask.priority, before, starts)) {
-      stream->subscribers.pop_back();
-      opens ? schedule_.close(*stream) : book(now, *stream);
-      return denial;
     }
 
-    feeds_[subscriber.rider()] = {stream->id};
-    if (opens) transport_.open(now, stream->id, title.id, stream->track, stream->phase);
-    transport_.ride(now, stream->id, subscriber.rider(), blocks);
-    if (starts) {
-      const auto start = budget().start(now, std::min(backlog, kLongestStart), kLineStreams - 1);
-      transport_.lease_start(now, subscriber.rider(), start.rate, start.until);
+    void on(Time /*now*/, AccessId node, const Outlook& outlook) {
+      admission_.note(node, outlook);
+      planner_.note(node, outlook);
     }
+
+    // The newest feeds go first, and with each its whole stream.
+    void set_limits(Time now, const ServerLimits& limits) {
+      budget().advance(now);
+      admission_.set_limits(limits);
+      if (budget().free_for(Priority::kFailover) >= 0) return;
+      std::vector<std::pair<StreamId, RiderId>> order;
+      for (const auto& [rider, feed] : feeds_) order.emplace_back(feed.stream, rider);
+      std::ranges::sort(order, std::greater{});
+      StreamId revoking{};
+      for (const auto& [stream, rider] : order) {
+        const bool begun = stream != StreamId{} && stream == std::exchange(revoking, stream);
+        if (!begun && budget().free_for(Priority::kFailover) >= 0) break;
+        transport_.drop(now, rider);
+        remove(now, rider);
+        effects_.send(node_of(rider),
+                      Denied{static_cast<FeedId>(raw(rider)), Denied::Reason::kRevoked});
+      }
+    }
+
+    void advance(Time now) {
+      budget().advance(now);
+      planner_.advance(now);
+      announcer_.advance(now);
+      if (now >= admission_.deadline()) admission_.review(now);
+    }
+
+   private:
+    friend class ServerPolicy;
+
+    // A place on a stream, or else only a lease.
+    struct Feed {
+      StreamId stream{};
+      bool scan = false;
+      capacity::Lease lease;
+    };
+
+    capacity::Budget& budget() { return admission_.budget(); }
+
+    Stream* stream_of(RiderId rider) {
+      const auto found = feeds_.find(rider);
+      return found == feeds_.end() ? nullptr : schedule_.find(found->second.stream);
+    }
+
+    // What was reserved before the ask, counting the lease that its node is about to give up.
+    double allowance_for(AccessId node, const Subscribe& ask) {
+      const RiderId old = rider_of(node, ask.replaces);
+      const auto feed = feeds_.find(old);
+      const Stream* stream = stream_of(old);
+      const bool frees_one =
+          feed != feeds_.end() &&
+          (stream != nullptr ? stream->subscribers.size() == 1 : feed->second.scan);
+      return budget().reserved() + (frees_one ? 1 : 0);
+    }
+
+    std::optional<Denied::Reason> reserve(Time now, AccessId node, const Subscribe& ask) {
+      const bool scan = ask.use == Use::kScan;
+      const double before = allowance_for(node, ask);
+      capacity::Lease lease = scan ? budget().book({1}) : budget().stand_by(now);
+      if (scan) {
+        if (auto denial = admission_.objection(now, node, ask.priority, before, false))
+          return denial;
+        admission_.count_scan(now, node, 1);
+      }
+      feeds_[rider_of(node, ask.feed)] = {{}, scan, std::move(lease)};
+      effects_.send(node, Granted{ask.feed});
+      return std::nullopt;
+    }
+
+    std::optional<Denied::Reason> seat(Time now, AccessId node, const Subscribe& ask,
+                                       const Title& title) {
+      const bool fills = ask.use == Use::kFill;
+      BlockSet blocks = ask.blocks & BlockRange{0, title.timeline.blocks()};
+      Stream* stream = find_stream(now, ask);
+      if (stream == nullptr && ask.stream != StreamId{}) return Denied::Reason::kStreamGone;
+      const bool opens = stream == nullptr;
+      if (opens) {
+        const Seconds first = title.timeline.start_of(blocks.hull().from);
+        stream = &schedule_.open(title, ask.track,
+                                 fills ? Phase::passing(first - kFillWaits, now) : ask.phase);
+        stream->fills = fills;
+        stream->unicast = ask.unicast;
+      }
+      if (fills) blocks = blocks & stream->coming(now);
+
+      const double before = allowance_for(node, ask);
+      Subscriber& subscriber = stream->subscribers.emplace_back(
+          Subscriber{node, ask.feed, blocks, ask.use == Use::kLead ? blocks : BlockSet{}});
+      book(now, *stream);
+      // A viewer who is failing over must not wait for a start, and builds its lead from the spare.
+      const Seconds backlog = (blocks - stream->coming(now)).size() * title.timeline.block_length();
+      const bool starts =
+          backlog > 0 && ask.use == Use::kLead && ask.priority != Priority::kFailover;
+      if (const auto denial = admission_.objection(now, node, ask.priority, before, starts)) {
+        stream->subscribers.pop_back();
+        opens ? schedule_.close(*stream) : book(now, *stream);
+        return denial;
+      }
+
+      feeds_[subscriber.rider()] = {stream->id};
+      if (opens) transport_.open(now, stream->id, title.id, stream->track, stream->phase);
+      transport_.ride(now, stream->id, subscriber.rider(), blocks);
+      if (starts) {
+        const auto start = budget().start(now, std::min(backlog, kLongestStart), kLineStreams - 1);
+        transport_.lease_start(now, subscriber.rider(), start.rate, start.until);
+      }
     TR(title.id, now, "n{} sub f{} {:.1f} use{} p{} {}", raw(node), raw(ask.feed),
-       stream->phase.offset(), raw(ask.use), raw(ask.priority), str(blocks));  // DBG
     if (ask.use == Use::kLead) announcer_.changed(now, *stream);
     effects_.send(node, Granted{ask.feed, stream->id, stream->phase});
     return std::nullopt;
-  }
-
-  // The stream that is named, or one that the subscription can share.
-  Stream* find_stream(Time now, const Subscribe& ask) {
-    if (ask.unicast) return nullptr;
-    const bool fills = ask.use == Use::kFill;
-    Stream* found = nullptr;
-    const auto consider = [&](Stream& stream) {
-      if (stream.title != ask.title || stream.track != ask.track || stream.unicast) return;
-      const bool helps =
-          !fills || !(ask.blocks & stream.lease.blocks() & stream.coming(now)).empty();
-      if (found == nullptr && stream.fills == fills && helps) found = &stream;
-    };
-    if (ask.stream != StreamId{}) {
-      if (Stream* named = schedule_.find(ask.stream)) consider(*named);
-    } else if (fills) {
-      schedule_.for_each(ask.title, Phase::never(), Phase::already(), consider);
-    } else {
-      schedule_.for_each(ask.title, ask.phase - kLater, ask.phase + kEarlier, consider);
     }
-    return found;
-  }
 
-  void book(Time now, Stream& stream) {
-    BlockSet blocks;
-    for (const Subscriber& subscriber : stream.subscribers) blocks.insert(subscriber.blocks);
-    stream.lease.book(budget(), stream.timeline, stream.phase, blocks, now);
-  }
+    // The stream that is named, or one that the subscription can share.
+    Stream* find_stream(Time now, const Subscribe& ask) {
+      if (ask.unicast) return nullptr;
+      const bool fills = ask.use == Use::kFill;
+      Stream* found = nullptr;
+      const auto consider = [&](Stream& stream) {
+        if (stream.title != ask.title || stream.track != ask.track || stream.unicast) return;
+        const bool helps =
+            !fills || !(ask.blocks & stream.lease.blocks() & stream.coming(now)).empty();
+        if (found == nullptr && stream.fills == fills && helps) found = &stream;
+      };
+      if (ask.stream != StreamId{}) {
+        if (Stream* named = schedule_.find(ask.stream)) consider(*named);
+      } else if (fills) {
+        schedule_.for_each(ask.title, Phase::never(), Phase::already(), consider);
+      } else {
+        schedule_.for_each(ask.title, ask.phase - kLater, ask.phase + kEarlier, consider);
+      }
+      return found;
+    }
 
-  void remove(Time now, RiderId rider) {
-    Stream* stream = stream_of(rider);
-    if (feeds_.extract(rider).mapped().scan) admission_.count_scan(now, node_of(rider), -1);
-    if (stream == nullptr) return;
+    void book(Time now, Stream & stream) {
+      BlockSet blocks;
+      for (const Subscriber& subscriber : stream.subscribers) blocks.insert(subscriber.blocks);
+      stream.lease.book(budget(), stream.timeline, stream.phase, blocks, now);
+    }
+
+    void remove(Time now, RiderId rider) {
+      Stream* stream = stream_of(rider);
+      if (feeds_.extract(rider).mapped().scan) admission_.count_scan(now, node_of(rider), -1);
+      if (stream == nullptr) return;
     TR(stream->title, now, "n{} unsub f{} {:.1f}", raw(node_of(rider)), uint32_t(raw(rider)),
-       stream->phase.offset());  // DBG
     transport_.ride(now, stream->id, rider, {});
     const Subscriber& subscriber = stream->subscriber(rider);
     const bool led = !subscriber.leading.empty();
     stream->subscribers.erase(&subscriber);
     if (stream->subscribers.empty()) {
-      announcer_.closing(*stream);
-      transport_.close(now, stream->id);
-      return schedule_.close(*stream);
+        announcer_.closing(*stream);
+        transport_.close(now, stream->id);
+        return schedule_.close(*stream);
     }
     book(now, *stream);
     if (led) announcer_.changed(now, *stream);
+    }
+
+    Streams & transport_;
+    ServerEffects & effects_;
+    Schedule schedule_;
+    Admission admission_;
+    absl::btree_map<RiderId, Feed> feeds_;
+    Planner planner_;
+    Announcer announcer_;
+  };
+
+  ServerPolicy::ServerPolicy(ServerLimits limits, Streams& streams, ServerEffects& effects)
+      : state_(std::make_unique<State>(limits, streams, effects)) {}
+  ServerPolicy::~ServerPolicy() = default;
+
+  void ServerPolicy::node_up(Time /*now*/, AccessId node) { state_->admission_.node_up(node); }
+  void ServerPolicy::node_down(Time now, AccessId node) { state_->node_down(now, node); }
+
+  void ServerPolicy::receive(Time now, AccessId node, const ToServer& message) {
+    if (!state_->admission_.is_up(node)) return;
+    state_->budget().advance(now);
+    std::visit([&](const auto& body) { state_->on(now, node, body); }, message);
   }
 
-  Streams& transport_;
-  ServerEffects& effects_;
-  Schedule schedule_;
-  Admission admission_;
-  absl::btree_map<RiderId, Feed> feeds_;
-  Planner planner_;
-  Announcer announcer_;
-};
+  void ServerPolicy::set_limits(Time now, const ServerLimits& limits) {
+    state_->set_limits(now, limits);
+  }
 
-ServerPolicy::ServerPolicy(ServerLimits limits, Streams& streams, ServerEffects& effects)
-    : state_(std::make_unique<State>(limits, streams, effects)) {}
-ServerPolicy::~ServerPolicy() = default;
+  void ServerPolicy::set_repair_share(Time /*now*/, AccessId node, double share) {
+    if (state_->admission_.is_up(node)) state_->admission_.set_repair_share(node, share);
+  }
 
-void ServerPolicy::node_up(Time /*now*/, AccessId node) { state_->admission_.node_up(node); }
-void ServerPolicy::node_down(Time now, AccessId node) { state_->node_down(now, node); }
+  void ServerPolicy::advance(Time now) { state_->advance(now); }
 
-void ServerPolicy::receive(Time now, AccessId node, const ToServer& message) {
-  if (!state_->admission_.is_up(node)) return;
-  state_->budget().advance(now);
-  std::visit([&](const auto& body) { state_->on(now, node, body); }, message);
-}
+  Time ServerPolicy::deadline() const {
+    return std::min({state_->planner_.deadline(), state_->announcer_.deadline(),
+                     state_->admission_.deadline()});
+  }
 
-void ServerPolicy::set_limits(Time now, const ServerLimits& limits) {
-  state_->set_limits(now, limits);
-}
+  Load ServerPolicy::load() const { return state_->admission_.load(); }
 
-void ServerPolicy::set_repair_share(Time /*now*/, AccessId node, double share) {
-  if (state_->admission_.is_up(node)) state_->admission_.set_repair_share(node, share);
-}
+  std::size_t ServerPolicy::bookkeeping() const {
+    return state_->schedule_.all().size() * sizeof(Stream) +
+           state_->feeds_.size() * sizeof(Subscriber) +
+           state_->planner_.viewers() * sizeof(Audience::Member);
+  }
 
-void ServerPolicy::advance(Time now) { state_->advance(now); }
-
-Time ServerPolicy::deadline() const {
-  return std::min(
-      {state_->planner_.deadline(), state_->announcer_.deadline(), state_->admission_.deadline()});
-}
-
-Load ServerPolicy::load() const { return state_->admission_.load(); }
-
-std::size_t ServerPolicy::bookkeeping() const {
-  return state_->schedule_.all().size() * sizeof(Stream) +
-         state_->feeds_.size() * sizeof(Subscriber) +
-         state_->planner_.viewers() * sizeof(Audience::Member);
-}
-
-std::vector<StreamView> ServerPolicy::streams_of(TitleId title, Time now) const {
-  std::vector<StreamView> views;
-  state_->schedule_.for_each(title, Phase::never(), Phase::already(), [&](const Stream& stream) {
-    const BlockRange blocks = (stream.lease.blocks() & stream.coming(now)).hull();
-    if (stream.track == Track::kPlay && !blocks.empty()) {
-      views.push_back({stream.id, stream.phase, blocks, stream.subscribers.size()});
-    }
-  });
-  return views;
-}
+  std::vector<StreamView> ServerPolicy::streams_of(TitleId title, Time now) const {
+    std::vector<StreamView> views;
+    state_->schedule_.for_each(title, Phase::never(), Phase::already(), [&](const Stream& stream) {
+      const BlockRange blocks = (stream.lease.blocks() & stream.coming(now)).hull();
+      if (stream.track == Track::kPlay && !blocks.empty()) {
+        views.push_back({stream.id, stream.phase, blocks, stream.subscribers.size()});
+      }
+    });
+    return views;
+  }
 
 }  // namespace kvod::sharing

@@ -98,6 +98,7 @@ void LinkMeter::smooth(Time now, const Use& use) {
   blend(load_, sent, elapsed, 0.5);
   blend(asked_, (use.asked - earlier.asked) / elapsed, elapsed, 0.2);
   if (now >= congested_until_ && sending_ > 0) {
+    calm_load_ = load_;
     blend(usual_loss_, std::min(asked_ / sending_, 1.0), elapsed, to_seconds(kUsualOver));
   }
 }
@@ -150,8 +151,10 @@ void LinkMeter::rest(Time now) {
   enter(now, Stage::kWatching);
 }
 
+// By now repair has swollen what is sent, but what is asked for has not been carried.
 void LinkMeter::cut(Time now) {
-  proved_ = capacity_ = std::min(budget_, std::max(1.0, kCut * std::min(capacity_, sending_)));
+  const double carried = std::min({capacity_, sending_, std::max(calm_load_, sending_ - asked_)});
+  proved_ = capacity_ = std::min(budget_, std::max(1.0, kCut * carried));
   step_ = kLeastStep;
   strikes_ = 0;
   try_at_ = now + kTryAgain;

@@ -84,6 +84,7 @@ class LinkMeter {
   double sending_ = 0;  // these are rates: the first two just now, and the others for a while
   double asked_ = 0;
   double load_ = 0;
+  double calm_load_ = 0;  // when the link was last not congested
   double usual_loss_ = 0;
 };
 

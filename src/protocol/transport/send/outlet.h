@@ -10,7 +10,8 @@ namespace kvod::transport {
 // Rates are in bytes a second.
 class Outlet {
  public:
-  static constexpr Duration kWindow = std::chrono::seconds(1);
+  // A second by any other clock too.
+  static constexpr Duration kWindow = std::chrono::milliseconds(1001);
 
   Outlet(double budget, wire::Network& network)
       : budget_(budget), rate_(budget), network_(network) {}

@@ -119,7 +119,6 @@ Time Regrouper::regroup(Film& film, Time now) {
   hold(pass);
   count(pass);
 
-  // DBG
   static const double dump_at = tune("DUMP", -1), dump_n = tune("DUMPN", 0);
   static Film* traced = nullptr;
   static int left = tune("DUMPS", 1);

@@ -5,7 +5,6 @@
 
 namespace kvod::sharing {
 namespace {
-thread_local long dbg_regroups, dbg_visits;  // DBG
 
 using namespace std::chrono_literals;
 
@@ -318,7 +317,6 @@ void AccessPolicy::State::regroup_by(Film& film, Time at) {
 void AccessPolicy::State::regroup(Film& film, Time now) {
   film.regroup_at = kNever;
   ++dbg_regroups;
-  dbg_visits += film.viewers.size();  // DBG
   const Time next = regrouper_.regroup(film, now);
   // A wish whose feed has been given up meanwhile must ask again.
   wishes_.answered(film, nullptr, now);
@@ -357,7 +355,6 @@ void AccessPolicy::State::begin(Time now) {
       {limits_.hub_size > 1 ? std::max(0.0, regrouper_.exposure()) : 0, price_.stream_worth()});
   shed(now);
   static const double trace = tune("TRACE", 0);
-  static State* first = this;  // DBG
   if (trace > 0 && first == this && std::fmod(to_seconds(now), trace) < 0.5)
     fprintf(stderr,
             "t %.0f W %.0f fill %.3f forecast %.3f aff %.0f res %.0f newc %.0f feeds %zu regroups "
@@ -365,7 +362,6 @@ void AccessPolicy::State::begin(Time now) {
             to_seconds(now), price_.stream_worth(), memory_.held(now) / price_.limit(),
             memory_.forecast() / price_.limit(), price_.affordable(), plant_.budget().reserved(),
             plant_.budget().free_for(Priority::kNewcomer), feeds_.count(),
-            std::exchange(dbg_regroups, 0), std::exchange(dbg_visits, 0));  // DBG
 }
 
 void AccessPolicy::State::finish(Time now) {

@@ -104,7 +104,6 @@ bool Planner::plan(Audience& audience) {
     Audience::Member& member = *seats[at].member;
     if (std::exchange(member.advised, leads[at]) != leads[at]) {
       TR(member.position.title, Time{}, "n{} ADVICE {:.1f} {}", raw(seats[at].node),
-         member.position.need.offset(), bool(leads[at]));  // DBG
       effects_.send(seats[at].node, Advice{member.position.viewer, leads[at]});
     }
   }
