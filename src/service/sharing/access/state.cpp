@@ -1,10 +1,13 @@
 #include "service/sharing/access/state.h"
 
-#include "base/core/error.h"
+#include <map>  //DBG
+
 #include "service/sharing/tune.h"
 
 namespace kvod::sharing {
 namespace {
+thread_local std::map<int, long> dbg_cause;  // DBG
+thread_local long dbg_regroups, dbg_visits;  // DBG
 
 using namespace std::chrono_literals;
 
@@ -302,7 +305,8 @@ void AccessPolicy::State::on(Time /*now*/, ServerId server, const Load& load) {
   servers_.note(server, load);
 }
 
-void AccessPolicy::State::changed(Film& film, Time now) {
+void AccessPolicy::State::changed(Film& film, Time now, int line) {
+  if (film.regroup_at > now + 1s) ++dbg_cause[line];  // DBG
   const auto viewers = static_cast<std::int64_t>(film.viewers.size());
   regroup_by(film,
              now + std::min(kRegroupAfter + viewers * kRegroupAfterPerViewer, kRegroupAfterAtMost));
@@ -317,6 +321,7 @@ void AccessPolicy::State::regroup_by(Film& film, Time at) {
 void AccessPolicy::State::regroup(Film& film, Time now) {
   film.regroup_at = kNever;
   ++dbg_regroups;
+  dbg_visits += film.viewers.size();  // DBG
   const Time next = regrouper_.regroup(film, now);
   // A wish whose feed has been given up meanwhile must ask again.
   wishes_.answered(film, nullptr, now);
@@ -332,7 +337,7 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
 // Undoes the merges that cost most, and gives up what their titles keep.
 void AccessPolicy::State::shed(Time now) {
   constexpr Duration kShedFor = 20s;
-  Seconds excess = memory_.held(now) - price_.limit();
+  Seconds excess = memory_.imminent() - price_.limit();
   if (excess <= 0) return;
   std::vector<Film*> dearest = films();
   std::ranges::stable_sort(dearest, std::greater{}, &Film::longest_hold);
@@ -354,7 +359,13 @@ void AccessPolicy::State::begin(Time now) {
   servers_.tell(
       {limits_.hub_size > 1 ? std::max(0.0, regrouper_.exposure()) : 0, price_.stream_worth()});
   shed(now);
+  if (static const double t = tune("CAUSE", 1e9); to_seconds(now) > t) {
+    for (auto [l, n] : dbg_cause) fprintf(stderr, "%d:%ld ", l, n);
+    fprintf(stderr, "all %ld\n", dbg_regroups);
+    std::_Exit(0);
+  }  // DBG
   static const double trace = tune("TRACE", 0);
+  static State* first = this;  // DBG
   if (trace > 0 && first == this && std::fmod(to_seconds(now), trace) < 0.5)
     fprintf(stderr,
             "t %.0f W %.0f fill %.3f forecast %.3f aff %.0f res %.0f newc %.0f feeds %zu regroups "
@@ -362,6 +373,7 @@ void AccessPolicy::State::begin(Time now) {
             to_seconds(now), price_.stream_worth(), memory_.held(now) / price_.limit(),
             memory_.forecast() / price_.limit(), price_.affordable(), plant_.budget().reserved(),
             plant_.budget().free_for(Priority::kNewcomer), feeds_.count(),
+            std::exchange(dbg_regroups, 0), std::exchange(dbg_visits, 0));  // DBG
 }
 
 void AccessPolicy::State::finish(Time now) {
