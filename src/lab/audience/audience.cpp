@@ -38,6 +38,13 @@ int Audience::home_of(SeatIndex seat) const {
   return nodes[(seat - first_seats_[group]) % nodes.size()];
 }
 
+double Audience::share(std::size_t group, std::uint32_t title) const {
+  const std::vector<double>& sums = popularity_[group];
+  const auto place = static_cast<int>(title) + 1 - scenario_.audiences[group].first_rank;
+  if (place < 0 || place >= std::ssize(sums)) return 0;
+  return (sums[place] - (place > 0 ? sums[place - 1] : 0)) / sums.back();
+}
+
 std::size_t Audience::group_of(SeatIndex seat) const {
   return std::ranges::upper_bound(first_seats_, seat) - first_seats_.begin() - 1;
 }

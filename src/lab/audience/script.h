@@ -51,6 +51,8 @@ class Audience {
   SeatIndex seats() const { return first_seats_.back(); }
   const AudienceSpec& spec_of(SeatIndex seat) const { return scenario_.audiences[group_of(seat)]; }
   int home_of(SeatIndex seat) const;
+  // The chance that a viewer of that audience picks the title.
+  double share(std::size_t group, std::uint32_t title) const;
 
  private:
   friend class Seat;
@@ -85,6 +87,7 @@ class Seat {
   Seat(const Audience& audience, SeatIndex index);
 
   const Visit& visit() const { return visit_; }
+  std::size_t group() const { return group_; }
   const AudienceSpec& spec() const { return audience_->scenario_.audiences[group_]; }
   Seconds due() const;
   Action take(Seconds now);

@@ -64,7 +64,10 @@ Sampled sample_instants(const Audience& audience, const Demand& demand, int thre
   return sampled;
 }
 
-Series run_caches(const Audience& audience, const Demand& demand, int thread) {
+Seconds cache_size(const ClusterSpec& cluster) { return cluster.synch_buffer + cluster.flash; }
+
+// Where kvod's flash knows the past, the caches too have been through the evening before.
+Series run_caches(const Audience& audience, const Demand& demand, const Demand& yesterday, int thread) {
   const Scenario& scenario = audience.scenario();
   // Short against the time that a piece stays in the cache, unless that would be too much work.
   const Seconds affordable = audience.seats() * scenario.duration / kMostCacheUses;
@@ -72,20 +75,20 @@ Series run_caches(const Audience& audience, const Demand& demand, int thread) {
       std::clamp(std::max(memory_per_viewer(audience) / 10, affordable), 0.5, 4.0);
   Series misses;
   for (int node = thread; node < scenario.cluster.access_nodes; node += kThreadsEach) {
-    const auto plays =
-        std::ranges::equal_range(demand.plays, static_cast<std::uint32_t>(node), {}, &Play::node);
-    misses.merge(lru_cache(plays, scenario.cluster.synch_buffer, piece, scenario.duration));
+    const auto plays = [node](const Demand& all) {
+      return std::ranges::equal_range(all.plays, static_cast<std::uint32_t>(node), {}, &Play::node);
+    };
+    misses.merge(lru_cache(plays(demand), cache_size(scenario.cluster), piece, scenario.duration, plays(yesterday)));
   }
   return misses;
 }
 
-template <typename Result>
-Result on_threads(Result (*work)(const Audience&, const Demand&, int), const Audience& audience,
-                  const Demand& demand) {
+template <typename Work>
+auto on_threads(const Work& work) {
+  using Result = decltype(work(0));
   std::array<std::future<Result>, kThreadsEach> parts;
   for (int thread = 0; thread < kThreadsEach; ++thread) {
-    parts[thread] =
-        std::async(std::launch::async, work, std::cref(audience), std::cref(demand), thread);
+    parts[thread] = std::async(std::launch::async, work, thread);
   }
   Result whole;
   for (std::future<Result>& part : parts) whole.merge(part.get());
@@ -97,9 +100,14 @@ Result on_threads(Result (*work)(const Audience&, const Demand&, int), const Aud
 std::vector<Baseline> compute_baselines(const Audience& audience) {
   const Scenario& scenario = audience.scenario();
   const Demand demand = demand_of(audience);
-  auto caches =
-      std::async(std::launch::async, [&] { return on_threads(run_caches, audience, demand); });
-  const Sampled sampled = on_threads(sample_instants, audience, demand);
+  auto caches = std::async(std::launch::async, [&] {
+    const bool warm = scenario.cluster.flash > 0 && scenario.past && scenario.past->evenings > 0;
+    const Demand yesterday = warm ? earlier_demand(audience, 1) : Demand{};
+    return on_threads([&](int thread) { return run_caches(audience, demand, yesterday, thread); });
+  });
+  const Sampled sampled = on_threads([&](int thread) { return sample_instants(audience, demand, thread); });
+  Series scans;
+  for (const Play& scan : demand.scans) scans.add_level(scan.from, scan.until);
   Series unshared;
   for (const Play& play : demand.plays) unshared.add_level(play.from, play.until);
 
@@ -112,13 +120,14 @@ std::vector<Baseline> compute_baselines(const Audience& audience) {
   std::vector<Baseline> baselines = {
       {"one_stream_a_viewer", "One stream a viewer", unshared},
       {"lru_cache", "LRU edge cache", caches.get()},
+      {"fixed_cache", "Best fixed edge cache", fixed_cache(audience, demand, cache_size(scenario.cluster))},
       {"interval_caching", "Interval caching at each node, filled for free",
        sampled.interval_caching},
       {"textbook", fmt::format("Textbook Split-and-Merge, batched every {:.3g} s", interval),
        *best},
       {"ideal_grouping", "Ideal grouping of one instant", sampled.ideal},
       {"ideal_grouping_with_boxes", "Ideal grouping, with box memory", sampled.ideal_with_boxes}};
-  for (Baseline& baseline : baselines) baseline.server_streams.merge(demand.scans);
+  for (Baseline& baseline : baselines) baseline.server_streams.merge(scans);
   return baselines;
 }
 

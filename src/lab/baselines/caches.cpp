@@ -47,11 +47,8 @@ class SteppedCache {
   absl::flat_hash_map<std::uint64_t, std::uint32_t> steps_;  // each piece's last, evicted or not
 };
 
-}  // namespace
-
-Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Seconds duration) {
+Series misses_of(SteppedCache& cache, std::span<const Play> plays, Seconds piece, Seconds duration) {
   Series misses;
-  SteppedCache cache(memory / piece);
   std::vector<Play> playing;
   for (int step = 0; step * piece < duration; ++step) {
     const Seconds now = (step + 0.5) * piece;
@@ -69,6 +66,14 @@ Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Sec
     misses.add_level(step * piece, (step + 1) * piece, missed);
   }
   return misses;
+}
+
+}  // namespace
+
+Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Seconds duration, std::span<const Play> earlier) {
+  SteppedCache cache(memory / piece);
+  if (!earlier.empty()) misses_of(cache, earlier, piece, duration);
+  return misses_of(cache, plays, piece, duration);
 }
 
 double interval_caching(std::span<const Play> playing, const ClusterSpec& cluster) {

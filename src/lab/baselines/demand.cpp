@@ -40,11 +40,10 @@ class Walk {
 
   void move_to(Seconds t) {
     const Visit& visit = seat_.visit();
-    if (speed_ == 1 && t > now_) {
-      demand_.plays.push_back(
-          {now_, t, position_ - now_, visit.title, static_cast<std::uint32_t>(visit.home)});
-    } else if (speed_ != 0) {
-      demand_.scans.add_level(now_, t);
+    if (speed_ != 0 && t > now_) {
+      (speed_ == 1 ? demand_.plays : demand_.scans)
+          .push_back({now_, t, position_ - now_, visit.title, static_cast<std::uint32_t>(visit.home),
+                      static_cast<std::uint32_t>(seat_.group())});
     }
     position_ = std::clamp(position_ + speed_ * (t - now_), 0.0, length());
     now_ = t;
@@ -104,6 +103,30 @@ Demand demand_of(const Audience& audience) {
   }
   std::ranges::sort(demand.plays, {},
                     [](const Play& play) { return std::pair(play.node, play.from); });
+  return demand;
+}
+
+Demand earlier_demand(const Audience& audience, int ago) {
+  constexpr std::uint64_t kPastSalt = 0x9A57;  // keeps these draws apart from all others
+  Scenario then = audience.scenario();
+  const std::uint64_t seed = then.seed ^ mix(kPastSalt);
+  const std::size_t titles = audience.catalog().size();
+  std::vector<bool> is_new(titles);
+  Random random(seed);
+  for (auto left = std::lround(then.past->new_titles * titles); left > 0;) {
+    const std::size_t title = random.below(titles);
+    if (!is_new[title]) --left;
+    is_new[title] = true;
+  }
+
+  then.seed = Random(seed, ago).next();
+  Demand demand = demand_of(Audience(then, audience.catalog()));
+  const auto did_not_happen = [&](const Play& play) {
+    const AudienceSpec& spec = then.audiences[play.audience];
+    return is_new[play.title] || spec.first_rank == spec.last_rank;
+  };
+  std::erase_if(demand.plays, did_not_happen);
+  std::erase_if(demand.scans, did_not_happen);
   return demand;
 }
 

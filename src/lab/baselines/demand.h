@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "lab/audience/script.h"
-#include "lab/report/series.h"
 
 namespace kvod::lab {
 
@@ -15,17 +14,21 @@ struct Play {
   Seconds phase = 0;  // the position in the film, less the clock
   std::uint32_t title = 0;
   std::uint32_t node = 0;
+  std::uint32_t audience = 0;
 };
 
 // What an audience asks for if every wish is met at once.
 struct Demand {
   std::vector<Play> plays;  // by node, then in order of their start
-  Series scans;             // every design spends a stream on each
+  std::vector<Play> scans;  // every design spends a stream on each
 
   // Those under way at `t`: by title, and within a title the foremost first.
   std::vector<Play> playing_at(Seconds t) const;
 };
 
 Demand demand_of(const Audience& audience);
+// Of an evening of the scenario's [history], so many days ago. It leaves out the titles that were
+// not there then, and the audiences that have come for one title.
+Demand earlier_demand(const Audience& audience, int ago);
 
 }  // namespace kvod::lab

@@ -3,13 +3,19 @@
 #include <span>
 
 #include "lab/baselines/demand.h"
+#include "lab/report/series.h"
 
 // The server streams that each design needs for normal play. `playing` is Demand::playing_at.
 namespace kvod::lab {
 
 // One node's misses, if it keeps the `memory` seconds of film that were last asked for, in pieces
-// `piece` seconds long. `plays` are that node's, in order of their start.
-Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Seconds duration);
+// `piece` seconds long. `plays` are that node's, in order of their start, and it has been through
+// those of an `earlier` run already.
+Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Seconds duration, std::span<const Play> earlier = {});
+
+// The misses of all nodes, if each holds the `memory` seconds of film that are likeliest to be
+// played there, and was told beforehand which those are.
+Series fixed_cache(const Audience& audience, const Demand& demand, Seconds memory);
 
 // Each node keeps the film between two of its own viewers, the closest pairs first. The
 // streams that it would take to fill those intervals are not counted.

@@ -152,7 +152,7 @@ void Crowd::end_wait(Viewer& viewer, Seconds until) {
 
 void Crowd::end_scan(Nodes& nodes, Viewer& viewer, Seconds now) {
   if (const auto since = std::exchange(viewer.scan_since, std::nullopt)) {
-    nodes.add_scan(viewer.node, viewer.scan_server, *since, now + kScanPrefetch);
+    nodes.add_scan(viewer.node, title_of(viewer).id, viewer.scan_server, *since, now + kScanPrefetch);
   }
 }
 

@@ -34,7 +34,7 @@ std::vector<double> Flow::by_second() const {
 void Meter::open(Time now, StreamId id, TitleId title, Track track, Phase phase) {
   const Timeline& timeline = directory_.find(title)->timeline;
   const double rate = track == Track::kScan ? overhead_.scan_streams() / 2 : 1;
-  streams_.insert_or_assign(id, Stream{&timeline, rate, phase, due_until(timeline, phase, now)});
+  streams_.insert_or_assign(id, Stream{title, &timeline, rate, phase, due_until(timeline, phase, now)});
 }
 
 void Meter::ride(Time now, StreamId id, RiderId rider, const BlockSet& blocks) {
@@ -45,6 +45,7 @@ void Meter::ride(Time now, StreamId id, RiderId rider, const BlockSet& blocks) {
   if (burst > 0) {
     bursts.add_at_once(to_seconds(now), burst);
     interaction.add_at_once(to_seconds(now), burst);
+    if (is_on_flash(stream.title, Track::kPlay)) from_flash.add_at_once(to_seconds(now), burst);
     repair.add_at_once(to_seconds(now), burst * overhead_.share(1));
   }
 
@@ -72,10 +73,11 @@ void Meter::drop(Time now, RiderId rider) {
   while (rides_.contains(rider)) ride(now, rides_.at(rider).back(), rider, {});
 }
 
-void Meter::add_scan(Seconds from, Seconds until) {
+void Meter::add_scan(TitleId title, Seconds from, Seconds until) {
   const double streams = overhead_.scan_streams();
   paced.add(from, until, streams);
   interaction.add(from, until, streams);
+  if (is_on_flash(title, Track::kScan)) from_flash.add(from, until, streams);
   repair.add(from, until, streams * overhead_.share(1));
 }
 
@@ -126,6 +128,7 @@ void Meter::charge(const Stream& stream, BlockRange blocks, std::size_t riders, 
   const Seconds until = from + blocks.size() * stream.timeline->block_length();
   paced.add(from, until, stream.rate);
   repair.add(from, until, stream.rate * overhead_.share(riders));
+  if (is_on_flash(stream.title, Track::kPlay)) from_flash.add(from, until, stream.rate);
   if (!lasts) interaction.add(from, until, stream.rate);
   if (riders > 1) groups.add(from, until, 1);
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <vector>
 
 #include "base/core/directory.h"
@@ -35,6 +36,7 @@ class Meter : public sharing::Streams {
         interaction(duration),
         repair(duration),
         groups(duration),
+        from_flash(duration),
         directory_(directory),
         overhead_(std::move(overhead)) {}
 
@@ -47,7 +49,7 @@ class Meter : public sharing::Streams {
   void lease_asks(Time /*now*/, sharing::RiderId /*rider*/, double /*rate*/) override {}
   void show(sharing::RiderId /*viewer*/, Phase /*picture*/) override {}
 
-  void add_scan(Seconds from, Seconds until);
+  void add_scan(TitleId title, Seconds from, Seconds until);
   // Counts everything up to `now`, and returns how many streams are sending.
   std::size_t settle_all(Time now);
   void stop_all(Time now);
@@ -57,6 +59,8 @@ class Meter : public sharing::Streams {
   Flow interaction;  // the private part of the two above
   Flow repair;
   Flow groups;
+  Flow from_flash;
+  std::function<bool(TitleId, Track)> is_on_flash = [](TitleId, Track) { return false; };
 
  private:
   struct Ride {
@@ -64,6 +68,7 @@ class Meter : public sharing::Streams {
     BlockSet unsent;
   };
   struct Stream {
+    TitleId title;
     const Timeline* timeline;
     double rate;  // of the track
     Phase phase;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/plan/flash.h"
 #include "lab/plan/nodes.h"
 
 // One planned node: its policy, its meter, and the letters that it has for its peers.
@@ -70,6 +71,9 @@ struct Nodes::Access : Node, sharing::AccessEffects {
   void run_until(Seconds until);
 
   std::optional<sharing::AccessPolicy> policy;
+  std::optional<Flash> flash;
+  Flash::Contents on_drive;  // as it starts
+  bool drive_is_dead = false;
   Mail<sharing::ToAccess> inbox;
   Mail<sharing::ToServer> outbox;
   std::vector<std::pair<Seconds, std::function<void(sharing::AccessPolicy&, Time)>>> calls;

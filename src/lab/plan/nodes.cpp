@@ -8,8 +8,12 @@
 
 namespace kvod::lab::plan {
 
-Nodes::Nodes(const Scenario& scenario, const Directory& directory)
-    : scenario_(scenario), directory_(directory) {
+Nodes::Nodes(const Scenario& scenario, const Directory& directory, flash::Popularity popularity)
+    : scenario_(scenario), directory_(directory), popularity_(std::move(popularity)), ranking_(popularity_.rank(directory)) {
+  Flash::Contents contents;
+  for (const flash::TrackId id : flash::best_contents(ranking_, scenario.cluster.flash, directory)) {
+    contents[id] = flash::usual_size(directory.find(id.title)->timeline, id.track);
+  }
   for (const auto& [id, title] : directory.titles()) holders_[id] = directory.holders(id);
   for (int index = 0; index < scenario.cluster.servers; ++index) {
     servers_.push_back(std::make_unique<Server>(*this, index, scenario.network.core));
@@ -17,6 +21,10 @@ Nodes::Nodes(const Scenario& scenario, const Directory& directory)
   }
   for (int index = 0; index < scenario.cluster.access_nodes; ++index) {
     access_.push_back(std::make_unique<Access>(*this, index, scenario.network.plant));
+    access_.back()->on_drive = contents;
+    access_.back()->meter.is_on_flash = [&node = *access_.back()](TitleId title, Track track) {
+      return node.flash && node.flash->stock.holds({title, track});
+    };
     start({Role::kAccess, index}, 0);
   }
 }
@@ -44,9 +52,9 @@ bool Nodes::share_a_server(TitleId one, TitleId other) const {
   return std::ranges::find_first_of(holders_.at(one), holders_.at(other)) != holders_.at(one).end();
 }
 
-void Nodes::add_scan(int node, std::optional<ServerId> server, Seconds from, Seconds until) {
-  access_[node]->meter.add_scan(from, until);
-  if (server) servers_[raw(*server)]->meter.add_scan(from, until);
+void Nodes::add_scan(int node, TitleId title, std::optional<ServerId> server, Seconds from, Seconds until) {
+  access_[node]->meter.add_scan(title, from, until);
+  if (server) servers_[raw(*server)]->meter.add_scan(title, from, until);
 }
 
 Seconds Nodes::queue_burst(NodeName name, Seconds film, Seconds now) {
@@ -65,6 +73,10 @@ void Nodes::stop(NodeName name, Seconds now) {
   Node& node = node_of(name);
   node.up = false;
   node.meter.stop_all(to_time(now));
+  if (name.role != Role::kAccess) return;
+  Access& access = *access_[name.index];
+  if (access.flash) access.on_drive = access.flash->stock.held();
+  access.flash.reset();
 }
 
 void Nodes::notice_stopped(NodeName name, Seconds now) {
@@ -95,6 +107,7 @@ void Nodes::start(NodeName name, Seconds now) {
       sharing::AccessLimits{cluster.access_streams, cluster.synch_buffer, cluster.access_nodes,
                             static_cast<int>(hub_of(name.index).size())},
       node.meter, node);
+  mount_flash(name.index, now);
   for (const auto& server : servers_) connect(server->index, name.index, now);
 }
 

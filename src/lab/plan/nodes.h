@@ -6,6 +6,7 @@
 #include "base/core/directory.h"
 #include "lab/plan/meter.h"
 #include "lab/report/report.h"
+#include "service/flash/popularity.h"
 #include "service/sharing/access_policy.h"
 #include "service/sharing/server_policy.h"
 
@@ -30,7 +31,7 @@ class Nodes {
  public:
   static constexpr Seconds kTurn = 0.125;
 
-  Nodes(const Scenario& scenario, const Directory& directory);
+  Nodes(const Scenario& scenario, const Directory& directory, flash::Popularity popularity);
   ~Nodes();
 
   // Has `call` made on the node's policy at time `at`, in the coming turn.
@@ -42,7 +43,7 @@ class Nodes {
   std::vector<int> hub_of(int node) const;  // the access nodes that its boxes reach
   bool share_a_server(TitleId one, TitleId other) const;
   // A scan with no server lives on pictures that the node fetches for others.
-  void add_scan(int node, std::optional<ServerId> server, Seconds from, Seconds until);
+  void add_scan(int node, TitleId title, std::optional<ServerId> server, Seconds from, Seconds until);
   // Queues a burst behind those that the node is still sending, and returns how long it waits.
   Seconds queue_burst(NodeName node, Seconds film, Seconds now);
 
@@ -50,6 +51,8 @@ class Nodes {
   void stop(NodeName node, Seconds now);
   void notice_stopped(NodeName node, Seconds now);
   void start(NodeName node, Seconds now);
+  void lose_drive(int node, Seconds now);
+  void replace_drive(int node, Seconds now);  // with an empty one
   int busiest(Role role, Seconds now);
 
   void sample(Seconds now);  // once a second
@@ -62,10 +65,15 @@ class Nodes {
 
   Node& node_of(NodeName name) const;
   void connect(int server, int access, Seconds now);
+  void mount_flash(int node, Seconds now);
+  void tend_flash(Seconds now);
   void report_usage(Node& node, NodeName name, double budget, Report& report);
 
   const Scenario& scenario_;
   const Directory& directory_;
+  flash::Popularity popularity_;
+  flash::Ranking ranking_;
+  Seconds pooled_at_ = 0;
 
   absl::flat_hash_map<TitleId, std::vector<ServerId>> holders_;
   std::vector<std::unique_ptr<Server>> servers_;

@@ -37,6 +37,7 @@ void Nodes::sample(Seconds now) {
         figures.buffered / access_.size() / (scenario_.duration - scenario_.measure_from);  // DBG
     node->most_feeds = std::max(node->most_feeds, figures.feeds);
   }
+  tend_flash(now);
 }
 
 void Nodes::report(Report& report) {
@@ -70,10 +71,12 @@ void Nodes::report_usage(Node& node, NodeName name, double budget, Report& repor
   const std::vector<double> interaction = node.meter.interaction.by_second();
   const std::vector<double> repair = node.meter.repair.by_second();
   const std::vector<double> groups = node.meter.groups.by_second();
+  const std::vector<double> from_flash = node.meter.from_flash.by_second();
   double backlog = 0;  // bursts wait for spare capacity
   for (std::size_t second = 0; static_cast<Seconds>(second) < scenario_.duration; ++second) {
     history::Usage usage = std::move(node.usage.at(second));
     usage.groups = groups[second];
+    usage.flash_read_streams = from_flash[second];
     const double steady = paced[second] + repair[second];
     backlog += bursts[second];
     const double burst = std::clamp(budget - steady, 0.0, std::max(backlog, 0.0));

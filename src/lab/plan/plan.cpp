@@ -8,6 +8,7 @@
 #include <map>
 
 #include "lab/baselines/baselines.h"
+#include "lab/past/past.h"
 #include "lab/plan/crowd.h"
 
 namespace kvod::lab::plan {
@@ -49,12 +50,22 @@ class Faults {
     if (!nodes_.is_up(target)) return;
     const std::string kind(name_of(fault.kind));
     report_.faults.push_back({now, false, kind, target, fault.from});
+    const Seconds over = now + std::max(fault.lasts, 2 * kNoticeAfter);
+    if (fault.kind == FaultKind::kFlash || (fault.kind == FaultKind::kWipe && target.role == Role::kAccess)) {
+      nodes_.lose_drive(target.index, now);
+      agenda_.emplace(over, [this, target](Seconds at) { nodes_.replace_drive(target.index, at); });
+    }
+    // With no peer to go to, the viewers of a dead drive stay, on the servers' streams.
+    if (fault.kind == FaultKind::kFlash && nodes_.hub_of(target.index).size() == 1) {
+      agenda_.emplace(over, [this, target, kind](Seconds at) { report_.faults.push_back({at, true, kind, target}); });
+      return;
+    }
     nodes_.stop(target, now);
     agenda_.emplace(now + kNoticeAfter, [this, target](Seconds at) {
       nodes_.notice_stopped(target, at);
       if (target.role == Role::kAccess) crowd_.evacuate(nodes_, target.index, at);
     });
-    agenda_.emplace(now + std::max(fault.lasts, 2 * kNoticeAfter),
+    agenda_.emplace(over,
                     [this, target, kind](Seconds at) {
                       report_.faults.push_back({at, true, kind, target});
                       nodes_.start(target, at);
@@ -104,7 +115,7 @@ Report plan(const Scenario& scenario, int threads) {
   report.verdict.mark_checked(Promise::kRefusal);
   report.verdict.mark_checked(Promise::kBudget);
 
-  Nodes nodes(scenario, directory);
+  Nodes nodes(scenario, directory, learn_the_past(audience));
   Crowd crowd(audience, report);
   Faults faults(scenario, nodes, crowd, report);
   for (std::int64_t turn = 0; turn * Nodes::kTurn < scenario.duration; ++turn) {

@@ -22,7 +22,6 @@ void ScenarioOptions::add_to(CLI::App& command) {
 
 lab::Scenario ScenarioOptions::load() const {
   lab::Scenario scenario = lab::load_scenario(file, settings);
-  lab::refuse_flash(scenario);
   if (!targets.empty()) lab::require_targets(targets, scenario.name);
   create_directories(out);
   if (::access(out.c_str(), W_OK) != 0) os::cannot_write(out.string());

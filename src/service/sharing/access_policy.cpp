@@ -146,6 +146,17 @@ std::vector<ViewerId> AccessPolicy::viewers_of(TitleId title) const {
   return ids;
 }
 
+void AccessPolicy::for_each_viewer(const std::function<void(TitleId, Mode)>& visit) const {
+  for (const auto& [id, film] : state_->films_) {
+    for (const Viewer* viewer : film.viewers) visit(id, viewer->mode);
+  }
+}
+
+BlockSet AccessPolicy::unfilled(TitleId title, Track track) const {
+  const Film* film = state_->find(title);
+  return film == nullptr ? BlockSet{} : film->unfilled[raw(track)];
+}
+
 AccessFigures AccessPolicy::figures(Time now) const {
   const capacity::Budget& budget = state_->plant_.budget();
   return {.viewers = state_->viewers_.size(),

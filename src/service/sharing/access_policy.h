@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -137,6 +138,9 @@ class AccessPolicy {
   std::optional<ViewerView> view(ViewerId viewer, Time now) const;
   bool crowded_out(ViewerId viewer) const;
   std::vector<ViewerId> viewers_of(TitleId title) const;
+  void for_each_viewer(const std::function<void(TitleId, Mode)>& visit) const;  // in any order
+  // The blocks of a fill that have not yet fallen due.
+  BlockSet unfilled(TitleId title, Track track) const;
   AccessFigures figures(Time now) const;
   // Roughly the bytes that its records take. It walks them all.
   std::size_t bookkeeping() const;

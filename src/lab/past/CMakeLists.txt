@@ -1,0 +1,1 @@
+kvod_library(past USES kvod_baselines kvod_flash)

@@ -1,0 +1,1 @@
+kvod_library(flash USES kvod_sharing)

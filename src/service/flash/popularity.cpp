@@ -1,0 +1,95 @@
+#include "service/flash/popularity.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace kvod::flash {
+namespace {
+
+constexpr Seconds kHour = 3600;
+constexpr Seconds kLastingHalfLife = 7 * 24 * kHour;
+constexpr Seconds kRecentHalfLife = 6 * kHour;
+constexpr double kRevisedBy = 1.15;
+constexpr double kPicturesPerBlock = 2;  // that a scan shows in a block's time
+
+// The least that a count of chance events can be taken to stand for. Its root varies by a half.
+double surely(double count) {
+  constexpr double kDeviations = 2.5;
+  return std::pow(std::max(0.0, std::sqrt(count) - kDeviations / 2), 2);
+}
+
+void forget_the_least(std::map<TrackId, Popularity::Counts>& tracks) {
+  if (tracks.size() <= Popularity::kMostTracks) return;
+  std::vector<std::pair<double, TrackId>> order;
+  order.reserve(tracks.size());
+  for (const auto& [id, counts] : tracks) order.emplace_back(counts.lasting, id);
+  const auto kept = order.end() - Popularity::kMostTracks;
+  std::ranges::nth_element(order, kept);
+  std::for_each(order.begin(), kept, [&](const auto& least) { tracks.erase(least.second); });
+}
+
+}  // namespace
+
+void count(Viewings& viewings, const Title& title, Track track, Seconds time) {
+  const double speed = track == Track::kScan ? kPicturesPerBlock : 1;
+  viewings[{title.viewings_id(), track}] += speed * time / title.timeline.length();
+}
+
+void Popularity::add(Seconds today, const Viewings& viewings) {
+  // A node whose clock is wrong may fade the counts too much, but all alike, and not to nothing.
+  const Seconds age = std::clamp(today - std::exchange(date, today), 0.0, kLastingHalfLife);
+  const double lasts = std::exp2(-age / kLastingHalfLife);
+  const double stays_recent = std::exp2(-age / kRecentHalfLife);
+  for (auto& [id, counts] : tracks) {
+    counts.lasting *= lasts;
+    counts.recent *= stays_recent;
+  }
+  for (const auto& [id, times] : viewings) {
+    if (times <= 0) continue;
+    tracks[id].lasting += times;
+    tracks[id].recent += times;
+  }
+  forget_the_least(tracks);
+
+  Counts all;
+  for (const auto& [id, counts] : tracks) {
+    all.lasting += counts.lasting;
+    all.recent += counts.recent;
+  }
+  if (all.recent <= 0) return;
+  for (auto& [id, counts] : tracks) {
+    // A title that is new, or suddenly wanted, need not wait weeks for its count to catch up.
+    counts.lasting = std::max(counts.lasting, surely(counts.recent) / all.recent * all.lasting);
+    const double share = counts.lasting / all.lasting;
+    if (share > counts.standing * kRevisedBy || share < counts.standing / kRevisedBy) {
+      counts.standing = share;
+    }
+  }
+}
+
+Ranking Popularity::rank(const Directory& directory) const {
+  std::vector<std::pair<double, TrackId>> order;
+  for (const auto& [id, title] : directory.titles()) {
+    if (title.retired) continue;
+    for (const Track track : {Track::kPlay, Track::kScan}) {
+      const auto found = tracks.find({title.viewings_id(), track});
+      // No share is over 1, so pinned titles come first, and their scan tracks next.
+      const double pin = !pinned.contains(title.viewings_id()) ? 0 : track == Track::kPlay ? 4 : 2;
+      const double merit = pin + (found == tracks.end() ? 0 : found->second.standing);
+      if (merit > 0) order.emplace_back(-merit, TrackId{id, track});
+    }
+  }
+  std::ranges::sort(order);
+  Ranking ranking(order.size());
+  std::ranges::transform(order, ranking.begin(), &std::pair<double, TrackId>::second);
+  return ranking;
+}
+
+Seconds Popularity::period() const {
+  constexpr double kTracksPerSecond = 40;
+  constexpr Seconds kShortest = 10;
+  return std::max(kShortest, static_cast<double>(tracks.size()) / kTracksPerSecond);
+}
+
+}  // namespace kvod::flash

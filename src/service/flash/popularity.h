@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/core/directory.h"
+#include "service/flash/track_id.h"
+
+namespace kvod::flash {
+
+// How many times over each track has been read, which is what a second of flash spent on it would
+// have saved. A title counts under its viewings_id(), so a corrected master inherits its audience.
+using Viewings = std::map<TrackId, double>;
+
+// Counts one viewer who has played or scanned for that long.
+void count(Viewings& viewings, const Title& title, Track track, Seconds time);
+
+// The tracks that are worth keeping, best first.
+using Ranking = std::vector<TrackId>;
+
+// The whole cluster's viewing, fading with age, and the operator's pins. There is one, which every
+// access node adds to and ranks alike.
+struct Popularity {
+  struct Counts {
+    double lasting = 0;  // fades over weeks
+    double recent = 0;   // fades over hours
+    // Its share of all viewing, as last revised. Revising it only for a real change keeps titles
+    // that are about as popular from taking turns on the drives.
+    double standing = 0;
+
+    bool operator==(const Counts&) const = default;
+  };
+
+  static constexpr std::size_t kMostTracks = 30'000;
+
+  // `today` is a date, in seconds.
+  void add(Seconds today, const Viewings& viewings);
+  // Only of the titles on offer.
+  Ranking rank(const Directory& directory) const;
+  // How often a node should add its viewings. Each time, all of this is read and written.
+  Seconds period() const;
+
+  bool operator==(const Popularity&) const = default;
+
+  Seconds date = 0;  // to which the counts have faded
+  std::map<TrackId, Counts> tracks;
+  std::set<TitleId> pinned;  // by viewings_id()
+};
+
+}  // namespace kvod::flash

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+
+#include "service/flash/popularity.h"
+#include "service/flash/write_allowance.h"
+#include "service/sharing/access_policy.h"
+
+namespace kvod::flash {
+
+using Sizes = absl::flat_hash_map<TrackId, Seconds>;
+
+// As much of the top of the ranking as fits a drive, given the sizes that have been measured.
+Ranking best_contents(const Ranking& ranking, Seconds capacity, const Directory& directory,
+                      const Sizes& measured = {});
+
+// What one access node has on its flash, and what it is taking in. It makes room, has policy order
+// the film, and tells policy what needs no server. Its owner moves the bytes.
+class Stock {
+ public:
+  // Nodes should follow the ranking at the same instants, so that their fills share streams.
+  static constexpr Seconds kFollowEvery = 10;
+
+  struct Fill {
+    Title title;
+    BlockSet missing;
+    Time progressed;
+  };
+  // The track, or the part of it that was written, is to go from the drive.
+  using Erase = std::function<void(TrackId)>;
+
+  Stock(Seconds capacity, const Directory& directory, sharing::AccessPolicy& policy, Erase erase);
+
+  // The track is whole on the drive: it was found there, or its fill is complete.
+  void add(Time now, TrackId id, Seconds size);
+  // Gives a track up, whole or not, and does not try it again for `rest`.
+  void drop(Time now, TrackId id, Duration rest = {});
+  void drop_all(Time now);
+  // Starts the fills that the ranking calls for, and drops what has left the catalog.
+  void follow(Time now, const Ranking& ranking);
+  // These blocks of a track that is being filled need not be sent again.
+  void received(Time now, TrackId id, const BlockSet& blocks);
+  // Adds who is watching to the viewings, for the time since the last call.
+  void count_viewers(Time now);
+  Viewings take_viewings() { return std::exchange(viewings_, {}); }
+
+  bool holds(TrackId id) const { return held_.contains(id); }
+  const std::map<TrackId, Seconds>& held() const { return held_; }
+  const std::map<TrackId, Fill>& fills() const { return fills_; }
+  Seconds capacity() const { return capacity_; }
+  Seconds used() const;  // with the room that is kept for the fills
+  WriteAllowance& allowance() { return allowance_; }
+  const WriteAllowance& allowance() const { return allowance_; }
+
+ private:
+  void drop_withdrawn(Time now);
+  bool make_room(Time now, Seconds size, const Ranking& ranking);
+
+  Seconds capacity_;
+  const Directory& directory_;
+  sharing::AccessPolicy& policy_;
+  Erase erase_;
+  WriteAllowance allowance_;
+  std::map<TrackId, Seconds> held_;
+  std::map<TrackId, Fill> fills_;
+  Sizes measured_;
+  std::map<TrackId, Time> resting_until_;
+  Viewings viewings_;
+  Time counted_at_ = kNever;
+};
+
+}  // namespace kvod::flash

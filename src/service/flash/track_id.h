@@ -1,0 +1,29 @@
+#pragma once
+
+#include <compare>
+
+#include "base/core/title.h"
+
+namespace kvod::flash {
+
+// What a drive keeps whole or not at all. Its size is in seconds of film at the cluster's bit rate.
+struct TrackId {
+  TitleId title{};
+  Track track = Track::kPlay;
+
+  auto operator<=>(const TrackId&) const = default;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const TrackId& id) {
+    return Hash::combine(std::move(hash), id.title, id.track);
+  }
+};
+
+// What a track is taken to need until it has been measured. A key frame weighs about five others.
+inline Seconds usual_size(const Timeline& timeline, Track track) {
+  constexpr double kKeyFrameWeight = 5;
+  const double share = kKeyFrameWeight / (kKeyFrameWeight + timeline.frames_per_block - 1);
+  return timeline.length() * (track == Track::kScan ? share : 1);
+}
+
+}  // namespace kvod::flash

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/core/time.h"
+
+namespace kvod::flash {
+
+// Keeps a drive's writes within 0.3 of its size in any day, for which the cheapest are rated. A
+// third of that may go at once, as for a premiere, and the rest comes back evenly.
+class WriteAllowance {
+ public:
+  static constexpr double kAtOnce = 0.1;
+  static constexpr double kEachDay = 0.2;
+
+  explicit WriteAllowance(Seconds drive) : drive_(drive) {}
+
+  // A track that is larger than all that may go at once waits for all of it.
+  bool allows(Time now, Seconds size) const {
+    return owed(now) <= std::max(0.0, kAtOnce * drive_ - size);
+  }
+  // Gives back if `size` is negative.
+  void spend(Time now, Seconds size) {
+    owed_ = std::max(0.0, owed(now) + size);
+    since_ = now;
+  }
+  // What has been spent and has not yet come back.
+  Seconds owed(Time now) const {
+    constexpr Seconds kDay = 86'400;
+    return std::max(0.0, owed_ - kEachDay * drive_ * to_seconds(now - since_) / kDay);
+  }
+
+ private:
+  Seconds drive_;
+  Seconds owed_ = 0;
+  Time since_;
+};
+
+}  // namespace kvod::flash
