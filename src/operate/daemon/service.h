@@ -9,7 +9,7 @@
 #include "protocol/wire/network.h"
 
 namespace kvod::transport {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, service, interaction, parity, repair)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, service, interaction, parity, repair, padding)
 }
 
 namespace kvod::daemon {

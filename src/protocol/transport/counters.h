@@ -15,8 +15,9 @@ struct Traffic {
   double interaction = 0;
   double parity = 0;
   double repair = 0;
+  double padding = 0;  // which tries the link, and reaches nobody
 
-  double total() const { return service + interaction + parity + repair; }
+  double total() const { return service + interaction + parity + repair + padding; }
 };
 
 }  // namespace kvod::transport

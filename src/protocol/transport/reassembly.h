@@ -89,7 +89,8 @@ class Reassembler {
   std::size_t bytes_ = 0;
   Duration round_trip_;
   Duration spread_{};  // how late a packet has come of late, after one that was sent behind it
-  Duration pause_{};   // the longest recent pause between the trains of one block
+  // The longest recent pause between the trains of one block: at first, that of the thinnest line.
+  Duration pause_ = std::chrono::milliseconds(35);
   Time parity_at_ = Time::min();
   Time deadline_ = kNever;
   ReassemblyCounters counters_;

@@ -154,8 +154,8 @@ TEST(Reassembly, WaitsLongerWhileMoreOfABlockMayCome) {
   EXPECT_LT(wait_for(false, 100, false), 100ms);
   EXPECT_GT(wait_for(false, 45, false), 200ms);
   EXPECT_GT(wait_for(false, 100, true), 200ms);
-  EXPECT_LT(wait_for(true, 100, true), 10ms);
-  EXPECT_LT(wait_for(true, 98, false), 10ms);
+  EXPECT_LT(wait_for(true, 100, false), 10ms);
+  EXPECT_LT(wait_for(true, 98, false), 60ms);
 }
 
 TEST(Reassembly, AsksForNothingThatIsStillOnItsWayInAPacedBlock) {

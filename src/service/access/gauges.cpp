@@ -30,16 +30,16 @@ void Gauges::set_budget(double streams) {
 
 void Gauges::review(Time now, Duration lag) {
   panel_.recruit();
-  const transport::LinkMeter::Orders orders =
-      link_.advance(now, sender_.link_use(), panel_.witnesses());
-  sender_.follow(orders);
+  transport::LinkMeter::Orders orders = link_.advance(now, sender_.link_use(), panel_.witnesses());
   cpu_.note_lag(lag);
   if (cpu_.is_late()) {
     cpu_.lower({limits_.streams, policy_.figures(now).free_for_controls, sessions_.size(),
                 limits_.hub_size > 1});
   }
+  orders.capacity = std::min(orders.capacity, cpu_.capacity());
+  sender_.follow(orders);
   sharing::AccessLimits limits = limits_of(config_, directory_);
-  limits.streams = std::min(orders.capacity, cpu_.capacity());
+  limits.streams = orders.capacity;
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

@@ -24,9 +24,7 @@ void Gauges::echoed(Time now, transport::Links::PeerId node, const transport::Li
 }
 
 void Gauges::advance(Time now, Duration lag) {
-  const transport::LinkMeter::Orders orders =
-      link_.advance(now, sender_.link_use(), delays_.size());
-  sender_.follow(orders);
+  transport::LinkMeter::Orders orders = link_.advance(now, sender_.link_use(), delays_.size());
   disk_.advance(now);
   cpu_.note_lag(lag);
   if (cpu_.is_late()) {
@@ -34,9 +32,10 @@ void Gauges::advance(Time now, Duration lag) {
     cpu_.lower({load.capacity, load.for_newcomers, static_cast<std::size_t>(load.reserved),
                 directory_.servers.size() > 1});
   }
-  const sharing::ServerLimits limits{
-      std::min({orders.capacity, disk_.capacity() / stream_bytes_, cpu_.capacity()}),
-      static_cast<int>(directory_.servers.size())};
+  orders.capacity = std::min(orders.capacity, cpu_.capacity());
+  sender_.follow(orders);
+  const sharing::ServerLimits limits{std::min(orders.capacity, disk_.capacity() / stream_bytes_),
+                                     static_cast<int>(directory_.servers.size())};
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

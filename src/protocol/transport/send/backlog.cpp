@@ -6,7 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr BlockIndex kLookAhead = 2;
-constexpr Duration kOverdue = 120ms;
+// A server's stream may run a tenth of a second behind the one that reads it, and clocks drift.
+constexpr Duration kOverdue = 180ms;
 // By then the box has shown the block as a gap, and wants the ones after it.
 constexpr Duration kPatience = 4s;
 constexpr Duration kInFlight = 40ms;  // an ask this soon after a block may have crossed it
@@ -34,12 +35,16 @@ Shipment* Backlog::front(Time now, Depot& depot, FlowId flow, Time& again) {
     missing_since_ = std::min(missing_since_, now);
     if (now < missing_since_ + kPatience) {
       const bool overdue = now >= missing_since_ + kOverdue;
-      if (overdue) depot.source.overdue(now, name);
+      for (BlockIndex each = name.index; overdue && each <= name.index + kLookAhead; ++each) {
+        if (blocks_.contains(each)) depot.source.overdue(now, course_.name_of(each));
+      }
       again = std::min(again, overdue ? now + Depot::kLookAgain : missing_since_ + kOverdue);
       return nullptr;
     }
     ++depot.counters["block_given_up"];
+    const Time since = missing_since_;
     skip_to(name.index + 1);
+    if (!empty()) missing_since_ = since + to_duration(course_.timeline.block_length());
   }
   return shipment_ ? &*shipment_ : nullptr;
 }

@@ -24,6 +24,11 @@ struct Course {
     if (phase == Phase::already()) return kNever;
     return kvod::due_at(timeline, picture.value_or(phase - sharing::kLead), block);
   }
+  // No picture stalls for so long, so it has gone on in a gap.
+  bool is_too_late(Time now, BlockIndex block, std::optional<Phase> picture) const {
+    constexpr Duration kLongestStall = std::chrono::milliseconds(2500);
+    return picture && shown_at(block, picture) < now - kLongestStall;
+  }
 };
 
 // The blocks of one stream that have fallen due for one flow. They leave in order.

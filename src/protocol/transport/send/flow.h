@@ -39,6 +39,13 @@ struct Bid {
 // Packets that leave back to back: some of a block's own, some of its parity, or both.
 using Trains = absl::InlinedVector<wire::Train, 2>;
 
+// A flow's turn to send.
+struct Turn {
+  Time now;
+  Time meant_for;        // earlier, if the node is running late
+  std::size_t most = 0;  // packets
+};
+
 // All the film that goes to one group, one box, or one feed of an access node. It paces itself and
 // knows its leases, and leaves it to the Scheduler to say when its turn has come.
 class Flow : public Timer {
@@ -56,8 +63,8 @@ class Flow : public Timer {
 
   Address to() const { return to_; }
   virtual Bid bid(Time now) = 0;
-  // Hands over what it has just bid, of at most so many packets.
-  virtual Trains take(Time now, std::size_t most) = 0;
+  // Hands over what it has just bid.
+  virtual Trains take(const Turn& turn) = 0;
 
   Place place;
 

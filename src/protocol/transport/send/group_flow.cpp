@@ -6,7 +6,10 @@ namespace {
 // Times normal speed. A group that has been held up must win back its riders' lead.
 constexpr double kUsualSpeed = 1.1;
 constexpr double kCatchUpSpeed = 1.7;
+constexpr int kTrainsMadeUp = 2;
 constexpr Duration kBehind = std::chrono::milliseconds(20);
+// No block that came from its source in time is still going out so long after the next fell due.
+constexpr Duration kArrears = std::chrono::milliseconds(400);
 
 }  // namespace
 
@@ -30,6 +33,8 @@ void GroupFlow::add(BlockIndex block, Time leased_until) {
 Bid GroupFlow::bid(Time now) {
   Bid bid;
   const StreamId stream = backlog_.course().stream;
+  while (is_in_arrears(now) && !is_of_use(now, backlog_.first()))
+    backlog_.skip_to(backlog_.first() + 1);
   film_ = backlog_.front(now, depot_, stream, bid.again);
   // Parity that nobody has paid for must not hold up the next block.
   if (film_ != nullptr && film_->only_parity_left() && parity_lease_.credit_at() > now &&
@@ -45,14 +50,28 @@ Bid GroupFlow::bid(Time now) {
   return bid;
 }
 
-Trains GroupFlow::take(Time now, std::size_t most) {
+bool GroupFlow::is_in_arrears(Time now) const {
+  return !backlog_.empty() && now > backlog_.course().due_at(backlog_.first() + 1) + kArrears;
+}
+
+bool GroupFlow::is_of_use(Time now, BlockIndex block) {
+  if (block == checked_ && now < checked_at_ + kArrears) return true;
+  checked_ = block;
+  checked_at_ = now;
+  return std::ranges::any_of(hearers_(block), [&](const Receiver* hearer) {
+    return !backlog_.course().is_too_late(now, block, hearer->picture);
+  });
+}
+
+Trains GroupFlow::take(const Turn& turn) {
+  auto [now, meant_for, most] = turn;
   if (film_->sent() == 0) begin_block(now);
   most = std::min(most, longest_train(hop_));
   if (hop_.to_boxes()) most = std::min(most, GroupLoad::kTrain);
   // Film and parity have different payers, so they go in different trains.
   if (!film_->only_parity_left()) most = std::min(most, film_->block().count() - film_->sent());
   Trains trains = film_->cut(most);
-  if (hop_.to_boxes()) pace(now, bytes_of(trains));
+  if (hop_.to_boxes()) pace(turn, bytes_of(trains));
   if (film_->left() == 0) backlog_.pop(now);
   return trains;
 }
@@ -72,11 +91,13 @@ void GroupFlow::begin_block(Time now) {
   scheduled_at_ = std::max(scheduled_at_, backlog_.course().due_at(block));
 }
 
-void GroupFlow::pace(Time now, double bytes) {
-  const bool behind = now > scheduled_at_ + kBehind;
+// With one short train a turn, a node whose turns are long would never catch up.
+void GroupFlow::pace(const Turn& turn, double bytes) {
+  const bool behind = turn.now > scheduled_at_ + kBehind;
   load_->bytes_per_s = (behind ? kCatchUpSpeed : kUsualSpeed) * normal_bytes_per_s_;
   scheduled_at_ += to_duration(bytes / (kUsualSpeed * normal_bytes_per_s_));
-  pace_at_ = std::max(pace_at_, now) + to_duration(bytes / load_->bytes_per_s);
+  const Duration train = to_duration(bytes / load_->bytes_per_s);
+  pace_at_ = std::max({pace_at_, turn.meant_for, turn.now - kTrainsMadeUp * train}) + train;
 }
 
 // Each hearer whose own lease has credit pays its part of the parity into the group's.

@@ -25,15 +25,18 @@ class GroupFlow final : public Flow {
   void add(BlockIndex block, Time leased_until);
 
   Bid bid(Time now) override;
-  Trains take(Time now, std::size_t most) override;
+  Trains take(const Turn& turn) override;
 
+  // Its source has held it up, and a block that is added now would be late too.
+  bool is_in_arrears(Time now) const;
   const Backlog& backlog() const { return backlog_; }
   std::shared_ptr<const GroupLoad> load() const { return load_; }
   ParityLevel& parity() { return parity_; }
 
  private:
+  bool is_of_use(Time now, BlockIndex block);
   void begin_block(Time now);
-  void pace(Time now, double bytes);
+  void pace(const Turn& turn, double bytes);
   void share_out(Time now, const std::vector<Receiver*>& hearers, std::size_t parity);
 
   const Hop& hop_;
@@ -43,6 +46,8 @@ class GroupFlow final : public Flow {
   std::shared_ptr<GroupLoad> load_;
   Backlog backlog_;
   Shipment* film_ = nullptr;  // that it has bid
+  BlockIndex checked_ = -1;   // and found to be of use to some hearer
+  Time checked_at_;
   ParityLevel parity_;
   PlayLease play_;
   LeaseClock parity_lease_;

@@ -6,7 +6,10 @@
 namespace kvod::transport {
 namespace {
 
-// A link has at least 10 ms of queue. A burst and a train take up to seven of them.
+// A link has 10 ms of queue or 256 KB, whichever is more. A burst and a train take seven of those
+// milliseconds, and a late node makes up for the rest.
+constexpr Seconds kRestOfQueue = 0.003;
+constexpr double kRestOfQueueBytes = 160'000;
 constexpr Duration kBurst = std::chrono::milliseconds(4);
 constexpr Seconds kLongestTrain = 0.003;
 constexpr std::size_t kPaddingPackets = 43;
@@ -39,9 +42,7 @@ void Outlet::pad(Time now) {
   while (pad_at() <= now) {
     const std::size_t packets = std::min(room(now), kPaddingPackets);
     if (packets == 0) return;
-    wire::Train train = run_of(padding_, wire::Purpose::kParity, 0, packets);
-    padded_ += train.payload_bytes();
-    send(now, nobody_, std::move(train));
+    send(now, nobody_, run_of(padding_, wire::Purpose::kParity, 0, packets));
   }
 }
 
@@ -49,6 +50,10 @@ Time Outlet::pad_at() const {
   return padding_rate_ > 0
              ? std::chrono::ceil<std::chrono::milliseconds>(std::max(padded_until_, open_at_))
              : kNever;
+}
+
+void Outlet::make_up(Duration late) {
+  made_up_ = std::min(late, to_duration(std::max(kRestOfQueue, kRestOfQueueBytes / rate_)));
 }
 
 std::size_t Outlet::room(Time now) {
@@ -67,11 +72,12 @@ void Outlet::send(Time now, Address to, wire::Train train) {
   const double bytes = train.payload_bytes();
   ensure(window_.sum(now) + bytes <= budget_ + 1, "a node keeps within its budget");
   window_.add(now, bytes);
-  pace_at_ = std::max(pace_at_, now) + to_duration(bytes / rate_);
+  pace_at_ = std::max(pace_at_, now - made_up_) + to_duration(bytes / rate_);
   if (padding_rate_ > 0) {
     padded_until_ = std::max(padded_until_, now - kBurst) + to_duration(bytes / padding_rate_);
   }
-  (train.purpose == wire::Purpose::kService       ? sent_.service
+  (train.block == padding_                        ? sent_.padding
+   : train.purpose == wire::Purpose::kService     ? sent_.service
    : train.purpose == wire::Purpose::kInteraction ? sent_.interaction
    : train.purpose == wire::Purpose::kParity      ? sent_.parity
                                                   : sent_.repair) += bytes;

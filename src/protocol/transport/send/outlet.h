@@ -22,6 +22,9 @@ class Outlet {
   // Makes up what it sends to `rate`, with packets for a group that has no members. Zero ends that.
   void set_padding(double rate, Address nobody);
 
+  // The node has come so late to this turn. It may send what it has missed, as far as that fits
+  // a link's queue. Otherwise a node with long turns would send less, and be asked for more.
+  void make_up(Duration late);
   // The most packets that may go now.
   std::size_t room(Time now);
   // When there may be some, once there has been none.
@@ -32,14 +35,13 @@ class Outlet {
   Time pad_at() const;
 
   const Traffic& sent() const { return sent_; }
-  // What it has sent of that, which counts as parity.
-  double padded() const { return padded_; }
 
  private:
   double budget_;
   double rate_;
   wire::Network& network_;
   Time pace_at_;
+  Duration made_up_{};
   Time open_at_;
   SlidingWindow window_{kWindow};
   Traffic sent_;
@@ -48,7 +50,6 @@ class Outlet {
   Address nobody_;
   wire::BlockRef padding_;
   Time padded_until_;
-  double padded_ = 0;
 };
 
 }  // namespace kvod::transport

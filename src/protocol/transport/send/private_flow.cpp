@@ -10,14 +10,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kStartingBlocks = 2;  // the most that a box needs before it shows a frame
-// No picture stalls for so long, so it has gone on in a gap.
-constexpr Duration kTooLate = 2500ms;
 // A box with less film in hand is sent more at its line's full speed.
 constexpr Duration kThinLead = 1s;
 
 // Until its own line has shown otherwise, a box is taken to lose 1%.
 constexpr double kUsualLoss = 0.01;
-constexpr double kUsualLossWeight = 100;  // packets
+constexpr double kUsualLossWeight = 500;  // packets
 
 // Three standard deviations more than the expected loss, so that a start seldom needs a repair.
 std::size_t starting_parity(wire::Shape shape, const LossRecord& losses) {
@@ -79,7 +77,7 @@ void PrivateFlow::choose_film(Time now, Bid& bid) {
   for (Backlog* backlog : backlogs_) {
     if (backlog->empty()) continue;
     const Course& course = backlog->course();
-    if (picture && starting_ == 0 && course.shown_at(backlog->first(), picture) < now - kTooLate) {
+    if (starting_ == 0 && course.is_too_late(now, backlog->first(), picture)) {
       backlog->skip_to(due_until(course.timeline, *picture, now));
     }
     Shipment* shipment = backlog->front(now, depot_, rider_, bid.again);
@@ -91,7 +89,8 @@ void PrivateFlow::choose_film(Time now, Bid& bid) {
   }
 }
 
-Trains PrivateFlow::take(Time now, std::size_t most) {
+Trains PrivateFlow::take(const Turn& turn) {
+  auto [now, meant_for, most] = turn;
   most = std::min(most, hop_.to_boxes() ? receiver_.line.train(now) : longest_train(hop_));
   Trains trains = request_ != nullptr ? requests_.cut(now, *request_, most) : cut_film(now, most);
   if (hop_.to_boxes()) receiver_.line.carry(now, bytes_of(trains));

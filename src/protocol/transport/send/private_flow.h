@@ -27,7 +27,7 @@ class PrivateFlow final : public Flow {
   void arrived(Time now, const wire::BlockName& name) { requests_.arrived(now, name); }
 
   Bid bid(Time now) override;
-  Trains take(Time now, std::size_t most) override;
+  Trains take(const Turn& turn) override;
 
   Receiver& receiver() const { return receiver_; }
 

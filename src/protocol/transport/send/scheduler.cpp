@@ -9,7 +9,8 @@ constexpr Duration kFurthestShowing = std::chrono::hours(1);
 
 }  // namespace
 
-void Scheduler::advance(Time now) {
+void Scheduler::advance(Time now, Time meant_for) {
+  outlet_.make_up(now - meant_for);
   while (Flow* flow = timers_.take(now)) line_up(now, *flow, flow->bid(now));
   while (any_waits()) {
     const std::size_t room = outlet_.room(now);
@@ -18,7 +19,7 @@ void Scheduler::advance(Time now) {
     Bid bid = flow.bid(now);
     // A lease may have ended while its flow waited.
     if (bid.ready && bid.tier <= flow.place.tier) {
-      send(now, flow, bid, room);
+      send({now, meant_for, room}, flow, bid);
       bid = flow.bid(now);
     }
     line_up(now, flow, bid);
@@ -48,11 +49,12 @@ Flow* Scheduler::next_in_line() {
   return nullptr;
 }
 
-void Scheduler::send(Time now, Flow& flow, const Bid& bid, std::size_t most) {
+void Scheduler::send(const Turn& turn, Flow& flow, const Bid& bid) {
+  const Time now = turn.now;
   ensure(bid.lease != nullptr ? bid.lease->credit_at() <= now
                               : !waits(Tier::kStart) && !waits(Tier::kLeased),
          "every byte is charged to a lease with credit, or is spare");
-  for (wire::Train& train : flow.take(now, most)) {
+  for (wire::Train& train : flow.take(turn)) {
     if (bid.lease != nullptr) bid.lease->charge(now, train.payload_bytes());
     outlet_.send(now, flow.to(), std::move(train));
   }

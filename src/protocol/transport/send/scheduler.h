@@ -17,13 +17,14 @@ class Scheduler {
   // The flow may have something new to send, or a new lease.
   void wake(Flow& flow) { timers_.fire_soon(flow); }
 
-  void advance(Time now);
+  // `meant_for`: when this call was due.
+  void advance(Time now, Time meant_for);
   Time deadline() const;
 
  private:
   void line_up(Time now, Flow& flow, const Bid& bid);
   Flow* next_in_line();
-  void send(Time now, Flow& flow, const Bid& bid, std::size_t most);
+  void send(const Turn& turn, Flow& flow, const Bid& bid);
   bool waits(Tier tier) const { return queues_[raw(tier)].next() != kNever; }
   bool any_waits() const {
     return waits(Tier::kStart) || waits(Tier::kLeased) || waits(Tier::kSpare);

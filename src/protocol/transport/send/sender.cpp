@@ -103,7 +103,7 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
 }
 
 LinkMeter::Use Sender::link_use() const {
-  return {(outlet_.sent().total() - outlet_.padded()) / hop_.stream_bytes(), asked_};
+  return {(outlet_.sent().total() - outlet_.sent().padding) / hop_.stream_bytes(), asked_};
 }
 
 void Sender::follow(const LinkMeter::Orders& orders) {
@@ -134,8 +134,10 @@ Flow* Sender::find_flow(Time now, FlowId id, const wire::BlockName& arrived) {
 }
 
 void Sender::advance(Time now) {
+  const Time meant_for = std::min(now, std::max(deadline(), advanced_at_));
+  advanced_at_ = now;
   while (Stream* stream = ticks_.take(now)) tick(now, *stream);
-  scheduler_.advance(now);
+  scheduler_.advance(now, meant_for);
 }
 
 void Sender::tick(Time now, Stream& stream) {

@@ -91,6 +91,7 @@ class Sender final : public sharing::Streams {
   Scheduler scheduler_{outlet_};
   Stream::Surroundings surroundings_;
   std::optional<Address> nobody_;  // where padding goes
+  Time advanced_at_;
   Seconds asked_ = 0;
   bool congested_ = false;
   TimerWheel<Stream> ticks_;

@@ -120,8 +120,9 @@ TEST(Sender, WaitsForAMissingBlockThenAsksThenGoesOnWithoutIt) {
   plant.ride(1, 1, 0, 4);
   plant.run(550ms);
   EXPECT_THAT(plant.overdue_blocks, IsEmpty());
-  plant.run(500ms);
+  plant.run(300ms);
   EXPECT_THAT(plant.overdue_blocks, ElementsAre(1));
+  plant.run(200ms);
   EXPECT_FALSE(plant.ask(1, 1)) << "it is on its way";
 
   plant.absent.erase(1);

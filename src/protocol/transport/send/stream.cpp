@@ -135,8 +135,10 @@ void Stream::release_due(Time now) {
 // Without a group, the lease goes to a rider who has done as it was told, or else stays where it
 // was. So a box that never confirms its groups cannot take it from another.
 void Stream::release(Time now, BlockIndex block) {
+  // Those who were not in the group when it was held up do not wait for it.
+  const bool late = group_ && group_->is_in_arrears(now);
   const auto hears = [&](const Ride& ride) {
-    return ride.wanted.contains(block) && ride.hears_group(now);
+    return ride.wanted.contains(block) && ride.hears_group(now) && (!late || awaits_group(ride));
   };
   const bool shared =
       std::ranges::distance(values(rides_) | std::views::filter(hears) | std::views::take(2)) == 2;
