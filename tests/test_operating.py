@@ -1,5 +1,6 @@
 import json
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -50,10 +51,12 @@ def cluster(tmp_path_factory):
 def start_evening(cluster, folder, duration_s):
     scenario = folder / "evening.toml"
     scenario.write_text(EVENING)
+    start = int(time.time()) + 2
     boxes = cluster.spawn(
         "boxes", scenario, "--out", folder, "--digest", folder / "digest", "--ip", "127.0.0.1",
-        "--start", int(time.time()) + 2, "--set", f"duration_s={duration_s}",
+        "--start", start, "--set", f"duration_s={duration_s}",
     )
+    wait_until(lambda: time.time() > start + 4)  # or an earlier evening's sessions would count
     wait_until(lambda: cluster.json("status")["viewers"] == VIEWERS)
     return boxes
 
@@ -115,6 +118,29 @@ def test_administration_needs_the_credentials(cluster, authorization):
         for path in "/drain", "/stop":
             assert cluster.http(node, path, headers=headers, method="POST")[0] == 401
         assert cluster.http(node, "/health")[0] == 200
+
+
+def test_the_password_only_reads_and_no_command_sends_it(cluster, tmp_path):
+    password = cluster.kvod("token", "--admin").stdout.strip()
+    headers = {"Authorization": f"Bearer {password}"}
+    assert cluster.http("access:0", "/status", headers=headers)[0] == 200
+    for path in "/drain", "/stop":
+        status, body = cluster.http("access:0", path, headers=headers, method="POST")
+        assert status == 401 and "only reads" in body
+    host, port = cluster.nodes["server:0"]["address"].split(":")
+    with socket.create_connection((host, int(port) + 2)) as films:
+        films.sendall(f"GET /room/1 HTTP/1.1\r\nAuthorization: Bearer {password}\r\n\r\n".encode())
+        assert b" 401 " in films.recv(100)
+
+    with socket.create_server(("127.0.0.1", 0)) as impostor:
+        address = f"127.0.0.1:{impostor.getsockname()[1] - 1}"
+        listed = cluster.file.read_text().replace(cluster.nodes["access:0"]["address"], address)
+        (tmp_path / "cluster.toml").write_text(listed)
+        shutil.copy(cluster.folder / "keys.toml", tmp_path)
+        cluster.kvod("sessions", 1, "--cluster", tmp_path, expect=1)
+        with impostor.accept()[0] as connection:
+            heard = connection.recv(65536)
+    assert heard.startswith(b"\x16\x03") and password.encode() not in heard
 
 
 @pytest.mark.parametrize("endless", [b"a line ", b"A: header\r\n"])

@@ -139,7 +139,7 @@ bool mangled_relay_traffic(Dice& dice) {
   Wires wires;
   Wires::Host& relay_host = wires.add_host();
   Wires::Host& member_host = wires.add_host();
-  relay::Relay relay(relay_host, keys.cluster);
+  relay::Relay relay(relay_host, keys.cluster.current);
   Address heard;
   relay::Overlay member(member_host, {relay_host.address}, 1,
                         [&heard](Time /*now*/, const relay::Cargo& cargo) { heard = cargo.group; });

@@ -295,7 +295,7 @@ TEST(Member, AnswersOnlyThoseWhoHaveTheSecret) {
     return cluster::Process(curl, store.scratch("curl.log")).wait(kPatience).value();
   };
   StoreConfig stranger = store.config();
-  stranger.secret[0] ^= 1;
+  stranger.secret.current[0] ^= 1;
   const MemberFolder theirs(store.scratch("stranger"), stranger, 0);
 
   for (const Address address : {member, peer_address(member), guard_address(member)}) {

@@ -1,1 +1,1 @@
-kvod_library(http USES kvod_core PkgConfig::httplib)
+kvod_library(http USES kvod_tls PkgConfig::httplib)

@@ -1,50 +1,28 @@
 #include "base/http/server.h"
 
 #include "base/core/error.h"
-#include "base/core/time.h"
+#include "base/http/streams.h"
+#include "base/tls/credentials.h"
 
 namespace kvod::http {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
-constexpr std::size_t kMaxHeadBytes = 8 << 10;
 constexpr Duration kTimeForHead = std::chrono::seconds(5);
 
-// Fails once the head of its request is too long, or overdue.
-class BoundedStream final : public httplib::Stream {
- public:
-  explicit BoundedStream(Stream& inner) : inner_(inner) {}
-
-  void end_head() { in_head_ = false; }
-
-  ssize_t read(char* bytes, std::size_t size) override {
-    asked_ += size;
-    if (in_head_ && (asked_ > kMaxHeadBytes || Clock::now() > give_up_)) return -1;
-    return inner_.read(bytes, size);
-  }
-
-  ssize_t write(const char* bytes, std::size_t size) override { return inner_.write(bytes, size); }
-  bool is_readable() const override { return inner_.is_readable(); }
-  bool is_writable() const override { return inner_.is_writable(); }
-  socket_t socket() const override { return inner_.socket(); }
-  void get_remote_ip_and_port(std::string& ip, int& port) const override {
-    inner_.get_remote_ip_and_port(ip, port);
-  }
-  void get_local_ip_and_port(std::string& ip, int& port) const override {
-    inner_.get_local_ip_and_port(ip, port);
-  }
-
- private:
-  Stream& inner_;
-  bool in_head_ = true;
-  std::size_t asked_ = 0;  // the library reads a head a byte at a time
-  Time give_up_ = Clock::now() + kTimeForHead;
-};
+// No request begins with the byte that a TLS handshake does.
+bool begins_with_tls(const httplib::Stream& connection) {
+  std::uint8_t first = 0;
+  return ::recv(connection.socket(), &first, 1, MSG_PEEK | MSG_DONTWAIT) == 1 &&
+         first == SSL3_RT_HANDSHAKE;
+}
 
 }  // namespace
 
-Server::Server(std::size_t threads) {
+Server::Server(std::size_t threads, const KeyRing& secret)
+    : tls_(SSL_CTX_new(TLS_server_method()), SSL_CTX_free) {
+  tls::use_credentials(tls_.get(), tls::derive_credentials(secret));
+  SSL_CTX_set_min_proto_version(tls_.get(), TLS1_3_VERSION);
+  SSL_CTX_set_num_tickets(tls_.get(), 0);
   new_task_queue = [threads] { return new httplib::ThreadPool(threads); };
   set_tcp_nodelay(true);
   // The library's default, SO_REUSEPORT, would let a second copy of a node listen here too.
@@ -68,22 +46,32 @@ void Server::start(Address address) {
 }
 
 bool Server::process_and_close_socket(socket_t socket) {
-  const auto serve = [this](httplib::Stream& connection) {
-    BoundedStream stream(connection);
-    bool closed = false;
-    return process_request(stream, true, closed, [&](httplib::Request& request) {
-      stream.end_head();
-      request.ranges.clear();  // each would draw another copy of the answer
-    });
-  };
   const bool stopping = svr_sock_ == INVALID_SOCKET;
   // Despite its name, this only makes a stream of a socket.
-  const bool served = !stopping && httplib::detail::process_client_socket(
-                                       socket, read_timeout_sec_, read_timeout_usec_,
-                                       write_timeout_sec_, write_timeout_usec_, serve);
+  const bool served =
+      !stopping &&
+      httplib::detail::process_client_socket(
+          socket, read_timeout_sec_, read_timeout_usec_, write_timeout_sec_, write_timeout_usec_,
+          [this](httplib::Stream& connection) { return serve(connection); });
   ::shutdown(socket, SHUT_RDWR);
   ::close(socket);
   return served;
+}
+
+bool Server::serve(httplib::Stream& connection) {
+  const Time give_up = std::chrono::steady_clock::now() + kTimeForHead;
+  if (!connection.is_readable()) return false;
+  std::optional<TlsStream> tls;
+  if (begins_with_tls(connection) && !tls.emplace(&connection, tls_.get()).accept(give_up)) {
+    return false;
+  }
+  BoundedStream stream(tls ? &*tls : &connection, give_up);
+  bool closed = false;
+  return process_request(stream, true, closed, [&](httplib::Request& request) {
+    stream.end_head();
+    request.ranges.clear();  // each would draw another copy of the answer
+    request.ssl = tls ? tls->session() : nullptr;
+  });
 }
 
 }  // namespace kvod::http

@@ -87,8 +87,8 @@ void Session::receive(Time now, Address from, const wire::Status& status) {
   }
   if (!breaker_.resting() && waiting_.grant(now, status.granted())) intake_.restart(now);
   // A ticket is the node's word. A rebooted box has one already, and waits only for the key.
-  const bool taken = !status.ticket().empty() || !ticket_.empty();
-  if (stage_ == Stage::kAsking && taken && status.key().size() == title_.key.size()) {
+  if (!status.ticket().empty()) ticket_ = status.ticket();
+  if (stage_ == Stage::kAsking && !ticket_.empty() && status.key().size() == title_.key.size()) {
     admit(now, status);
   }
 }
@@ -123,7 +123,6 @@ void Session::admit(Time now, const wire::Status& status) {
   stage_ = Stage::kAdmitted;
   give_up_at_ = kNever;
   refusal_.reset();
-  if (!status.ticket().empty()) ticket_ = status.ticket();
   std::ranges::copy(status.key(), title_.key.begin());
   observer_.admitted(now, title_, playout_.next(), bookmarks_, roaming_->current().node().id);
   // This save marks the session as open, so that the box is no newcomer if it reboots.

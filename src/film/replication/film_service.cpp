@@ -89,10 +89,9 @@ void take(media::AssetFolder& assets, const Request& request, Response& response
   }
 }
 
-void add_routes(httplib::Server& http, const auth::Keys& keys, media::AssetFolder& assets,
-                Throttle& lending) {
-  http.set_pre_routing_handler([keys](const Request& request, Response& response) {
-    if (auth::is_admin(keys, request.get_header_value("Authorization"))) {
+void add_routes(httplib::Server& http, media::AssetFolder& assets, Throttle& lending) {
+  http.set_pre_routing_handler([](const Request& request, Response& response) {
+    if (http::Server::holds_secret(request)) {
       return httplib::Server::HandlerResponse::Unhandled;
     }
     refuse(response, 401, "these are not the cluster's credentials");
@@ -112,8 +111,8 @@ void add_routes(httplib::Server& http, const auth::Keys& keys, media::AssetFolde
 }  // namespace
 
 FilmService::FilmService(Address server, const auth::Keys& keys, media::AssetFolder& assets)
-    : http_(std::make_unique<http::Server>(kThreads)) {
-  add_routes(*http_, keys, assets, lending_);
+    : http_(std::make_unique<http::Server>(kThreads, auth::admin_secret(keys))) {
+  add_routes(*http_, assets, lending_);
   http_->start(film_address(server));
 }
 

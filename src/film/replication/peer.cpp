@@ -1,8 +1,7 @@
 #include "film/replication/peer.h"
 
-#include <httplib.h>
-
 #include "base/core/error.h"
+#include "base/http/client.h"
 #include "film/replication/film_service.h"
 
 namespace kvod::replication {
@@ -20,11 +19,9 @@ std::string path_of(TitleId title) { return "/films/" + media::to_hex(title); }
 
 Peer::Peer(Address server, const auth::Keys& keys)
     : name_(film_address(server).to_string()),
-      http_(std::make_unique<httplib::Client>("http://" + name_)) {
-  http_->set_bearer_token_auth(auth::admin_password(keys));
+      http_(http::make_client(film_address(server), auth::admin_secret(keys))) {
   http_->set_connection_timeout(kPatience);
   http_->set_write_timeout(1min);
-  http_->set_tcp_nodelay(true);
 }
 
 Peer::~Peer() = default;
@@ -54,15 +51,15 @@ void Peer::upload(TitleId title, const std::filesystem::path& asset) {
 }
 
 httplib::Result Peer::get(const std::string& path) {
-  if (silent_) return {nullptr, httplib::Error::Connection};
+  if (silence_) return {nullptr, httplib::Error::Connection};
   http_->set_read_timeout(kPatience);
   httplib::Result result = http_->Get(path);
-  silent_ = !result;
+  if (!result) silence_ = http::why_no_answer();
   return result;
 }
 
 void Peer::require(const httplib::Result& result, int status) const {
-  if (!result) throw Error("server {} does not answer", name_);
+  if (!result) throw Error("server {} {}", name_, silence_.value_or("does not answer"));
   if (result->status != status) throw Error("server {} refused: {}", name_, result->body);
 }
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "base/core/directory.h"
 #include "protocol/auth/keys.h"
@@ -32,7 +33,7 @@ class Peer {
 
   std::string name_;
   std::unique_ptr<httplib::Client> http_;
-  bool silent_ = false;
+  std::optional<std::string_view> silence_;  // why it gave no answer, once it has not
 };
 
 // A Peer for each server in a directory, for one round of work.

@@ -5,6 +5,7 @@
 
 #include "base/core/address.h"
 #include "base/core/bytes.h"
+#include "base/core/key_ring.h"
 #include "film/media/generated.h"
 #include "lab/audience/script.h"
 #include "lab/history/writer.h"
@@ -19,7 +20,7 @@ struct Stage {
   const media::GeneratedCatalog& films;
   history::Writer& history;
   std::vector<Address> access_nodes;  // "access:N" is the N-th, and has AccessId N
-  Key token_key{};                    // signs the viewers' tokens, as billing would
+  KeyRing token_key;                  // signs the viewers' tokens, as billing would
   SubscriberId first_subscriber{1};   // viewer 0's; the others follow
   Time origin;                        // when the run began, on the clock that viewers are given
   std::uint64_t entropy = 0;          // differs between runs that may meet the same cluster

@@ -15,13 +15,13 @@ class AdminClient {
  public:
   using Query = std::multimap<std::string, std::string>;
 
-  explicit AdminClient(const auth::Keys& keys) : password_(auth::admin_password(keys)) {}
+  explicit AdminClient(const auth::Keys& keys) : secret_(auth::admin_secret(keys)) {}
 
   nlohmann::json get(const Node& node, const std::string& path, const Query& query = {}) const;
   nlohmann::json post(const Node& node, const std::string& path) const;
 
  private:
-  std::string password_;
+  KeyRing secret_;
 };
 
 // Whether a server, access node or gateway says that it is fit to serve.

@@ -8,6 +8,8 @@ namespace kvod::cluster {
 
 // Writes new keys unless the cluster has some. True if it did.
 bool make_keys(const Cluster& cluster);
+// Puts these in the file at one stroke, durably. It keeps its owner, its mode and its comments.
+void replace_keys(const Cluster& cluster, const auth::Keys& keys);
 // Throws Error if there are none, or this user may not read them.
 auth::Keys load_keys(const Cluster& cluster);
 store::StoreConfig store_config(const Cluster& cluster);

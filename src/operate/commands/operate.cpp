@@ -110,14 +110,50 @@ void add_doctor(CLI::App& app) {
   });
 }
 
+struct KeyChange {
+  bool rotate = false;
+  bool drop_previous = false;
+  bool billing = false;
+};
+
+// Returns what the operator is to do next.
+std::string_view change_key(const cluster::Cluster& cluster, const KeyChange& change) {
+  auth::Keys keys = cluster::load_keys(cluster);
+  KeyRing& ring = change.billing ? keys.billing : keys.cluster;
+  if (change.drop_previous && !ring.previous) {
+    throw Error("{} has no previous {} key", cluster.keys.string(),
+                change.billing ? "billing" : "cluster");
+  }
+  change.rotate ? auth::rotate(ring) : ring.previous.reset();
+  cluster::replace_keys(cluster, keys);
+  if (change.drop_previous) return "The old key works until the last of them has restarted.";
+  return change.billing ? "Then give billing the new key. The old one works until --drop-previous."
+                        : "The old key works until --drop-previous and a second such round.";
+}
+
 void add_keys(CLI::App& app) {
-  const Command command(app, "keys", "Make a new cluster's keys; never replaces any");
+  const Command command(app, "keys", "Make a new cluster's keys, or change one");
+  const auto change = std::make_shared<KeyChange>();
+  CLI::Option* rotate = command.app->add_flag(
+      "--rotate", change->rotate, "Draw a new cluster key, and keep the old one as the previous");
+  command.app->add_flag("--drop-previous", change->drop_previous, "Forget the previous cluster key")
+      ->excludes(rotate);
+  command.app->add_flag("--billing", change->billing, "Do either to the billing key instead");
   command.app->callback([=] {
     const cluster::Cluster cluster = command.load_cluster();
-    if (!cluster::make_keys(cluster)) throw Error("{} exists already", cluster.keys.string());
-    command.conclude(
-        {{"keys", cluster.keys}},
-        fmt::format("Wrote {}. Copy it to every node's machine.\n", cluster.keys.string()));
+    std::string text =
+        fmt::format("Wrote {}. Copy it to every node's machine", cluster.keys.string());
+    if (change->rotate || change->drop_previous) {
+      text += fmt::format(", and restart every node, one at a time.\n{}\n",
+                          change_key(cluster, *change));
+    } else if (change->billing) {
+      throw UsageError("--billing needs --rotate or --drop-previous");
+    } else if (cluster::make_keys(cluster)) {
+      text += ".\n";
+    } else {
+      throw Error("{} exists already", cluster.keys.string());
+    }
+    command.conclude({{"keys", cluster.keys}}, text);
   });
 }
 

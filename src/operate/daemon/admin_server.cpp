@@ -42,17 +42,20 @@ void limit(httplib::Server& http) {
 }  // namespace
 
 AdminServer::AdminServer(Address address, const auth::Keys& keys, Subject subject)
-    : subject_(std::move(subject)), http_(std::make_unique<http::Server>(kThreads)) {
+    : subject_(std::move(subject)),
+      http_(std::make_unique<http::Server>(kThreads, auth::admin_secret(keys))) {
   limit(*http_);
   http_->set_pre_routing_handler([keys](const Request& request, Response& response) {
     using Outcome = httplib::Server::HandlerResponse;
     const bool open = request.path == "/health" || request.path == "/metrics";
-    if ((open && request.method == "GET") ||
-        auth::is_admin(keys, request.get_header_value("Authorization"))) {
+    const bool password = auth::is_admin(keys, request.get_header_value("Authorization"));
+    if (http::Server::holds_secret(request) || (request.method == "GET" && (open || password))) {
       return Outcome::Unhandled;
     }
     response.set_header("WWW-Authenticate", "Bearer");
-    refuse(response, 401, "this needs the cluster's credentials");
+    refuse(response, 401,
+           password ? "the password only reads; kvod's own commands change a node"
+                    : "this needs the cluster's credentials");
     return Outcome::Handled;
   });
   add_open_routes();

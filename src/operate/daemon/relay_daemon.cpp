@@ -16,7 +16,7 @@ void run_relay(const cluster::Cluster& cluster, std::uint32_t id) {
   io::Udp udp(loop, {.dscp = cluster.plant.dscp, .gro = cluster.gro, .sends_to_many = true});
   io::Port port(udp, cluster.node(name).address);
   // The same after a restart, so that senders' cookies stay good.
-  relay::Relay relay(port, cluster::load_keys(cluster).derive(name.to_string()));
+  relay::Relay relay(port, cluster::load_keys(cluster).derive(name.to_string()).current);
   port.drive(relay);
 
   io::Timer report(loop, [&](Time now) {

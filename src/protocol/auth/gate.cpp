@@ -22,7 +22,7 @@ constexpr std::size_t kMaxChannels = 256;
 
 Gate::Gate(const Keys& keys, std::uint64_t incarnation, wire::Network& network)
     : keys_(keys),
-      cookie_key_(keys.derive(fmt::format("cookie {}", incarnation))),
+      cookie_key_(keys.derive(fmt::format("cookie {}", incarnation)).current),
       network_(&network) {}
 
 std::optional<Gate::Received> Gate::receive(Time now, Address from, ByteView datagram) {
@@ -36,8 +36,12 @@ std::optional<Gate::Received> Gate::receive(Time now, Address from, ByteView dat
   if (!envelope || envelope->type != Envelope::Type::kFromBox) return refuse(counters_.malformed);
   const Caller caller{envelope->claim(), envelope->channel, from};
   Peer* peer = find(caller);
-  const Key key = peer != nullptr ? peer->key : Token::issue(keys_, caller.claim).signature;
+  Key key = peer != nullptr ? peer->key : Token::issue(keys_, caller.claim).signature;
   auto message = envelope->open(key, datagram);
+  if (!message && peer == nullptr && keys_.billing.previous) {
+    key = Token::issue(*keys_.billing.previous, caller.claim).signature;
+    message = envelope->open(key, datagram);
+  }
   if (!message) return refuse(counters_.forged);
 
   const Time issued{Duration(envelope->cookie.issued_ns.value())};

@@ -72,6 +72,18 @@ TEST_F(GateTest, CarriesMessagesBothWaysAndHidesThem) {
   EXPECT_TRUE(std::ranges::search(answered, kHello).empty());
 }
 
+TEST_F(GateTest, TakesATokenOfThePreviousBillingKeyUntilThatIsDropped) {
+  rotate(keys.billing);
+  Gate both(keys, 2, down);
+  connect(both);
+  EXPECT_EQ(channel.receive(kNode, node_says(both, kHello)), kHello);
+
+  keys.billing.previous.reset();
+  Gate newer(keys, 3, down);
+  EXPECT_FALSE(newer.receive(now, kBox, box_says(kHello)));
+  EXPECT_EQ(newer.counters().forged, 1);
+}
+
 TEST_F(GateTest, AChallengeCostsOneRoundTripForAllThatWasSaid) {
   for (std::uint8_t n = 0; n < 3; ++n) EXPECT_FALSE(gate.receive(now += 1ms, kBox, box_says({n})));
   while (!down.sent.empty()) channel.receive(kNode, down.take());

@@ -6,14 +6,14 @@
 #include <string>
 #include <string_view>
 
-#include "base/core/bytes.h"
+#include "base/core/key_ring.h"
 
 namespace kvod::auth {
 
 // A cluster's two secrets. Boxes hold neither.
 struct Keys {
-  Key billing{};  // shared with the billing system, which signs tokens with it
-  Key cluster{};  // never leaves the cluster; every other key is derived from it
+  KeyRing billing;  // shared with the billing system, which signs tokens with it
+  KeyRing cluster;  // never leaves the cluster; every other key is derived from it
 
   static Keys generate();
   static Keys from_seed(std::uint64_t seed);  // guessable: for simulations and tests
@@ -21,14 +21,20 @@ struct Keys {
   // Throws Error. `save` makes a file that only its owner can read, and never replaces one.
   static Keys load(const std::filesystem::path& file);
   void save(const std::filesystem::path& file) const;
+  // The keys as a file holds them, followed by whatever else an `earlier` file said.
+  std::string to_text(const std::string& earlier = "") const;
 
-  Key derive(std::string_view purpose) const;
-  std::string password(std::string_view purpose) const;  // 32 hexadecimal digits
+  KeyRing derive(std::string_view purpose) const;
 
   bool operator==(const Keys&) const = default;
 };
 
-// Administration over HTTP carries "Authorization: Bearer <admin_password>".
+// Draws a new key, and keeps the present one as the previous.
+void rotate(KeyRing& ring);
+
+// For the TLS of the administration and film ports, which alone can change anything.
+inline KeyRing admin_secret(const Keys& keys) { return keys.derive("admin"); }
+// A person may look, by "Authorization: Bearer <admin_password>". No kvod program sends it.
 std::string admin_password(const Keys& keys);
 bool is_admin(const Keys& keys, std::string_view authorization_header);
 
@@ -36,15 +42,15 @@ bool is_admin(const Keys& keys, std::string_view authorization_header);
 // own sequence numbers must deal with repeats.
 class LinkSigner {
  public:
-  static constexpr std::size_t kBytes = 16;
+  static constexpr std::size_t kBytes = 17;  // and 16 more while there is a previous key
 
-  explicit LinkSigner(const Keys& keys) : key_(keys.derive("link")) {}
+  explicit LinkSigner(const Keys& keys) : keys_(keys.derive("link")) {}
 
-  void sign(Bytes& datagram) const;                         // appends kBytes
+  void sign(Bytes& datagram) const;  // appends a MAC for each key, and their number
   std::optional<ByteView> verify(ByteView datagram) const;  // the datagram without them
 
  private:
-  Key key_;
+  KeyRing keys_;
 };
 
 }  // namespace kvod::auth

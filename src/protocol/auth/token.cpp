@@ -23,19 +23,21 @@ struct TokenLayout {
   Key signature;
 };
 
+using Admission = std::array<boost::endian::big_uint64_t, 3>;
+
 ClaimLayout lay_out(const Claim& claim) {
   return {kFormat, raw(claim.subscriber), claim.expires.time_since_epoch().count()};
 }
 
 }  // namespace
 
-Token Token::issue(const Keys& keys, Claim claim) {
+Token Token::issue(const Key& billing, Claim claim) {
   start_sodium();
   Token token{claim};
   ClaimLayout layout = lay_out(claim);
   if (crowd_of(claim.subscriber)) layout.format = kSignedForACrowd;
   crypto_auth_hmacsha256(token.signature.data(), layout_bytes(layout).data(), sizeof layout,
-                         keys.billing.data());
+                         billing.data());
   return token;
 }
 
@@ -62,18 +64,21 @@ std::string Token::to_string() const {
 }
 
 bool Token::is_genuine(const Keys& keys) const {
-  return secrets_equal(signature, issue(keys, claim).signature);
+  return std::ranges::any_of(keys.billing.all(), [&](const Key& billing) {
+    return secrets_equal(signature, issue(billing, claim).signature);
+  });
 }
 
 std::string Tickets::issue(SubscriberId subscriber, TitleId title, std::uint64_t session) const {
-  const std::array<boost::endian::big_uint64_t, 3> admitted{raw(subscriber), raw(title), session};
-  const auto mac = keyed_hash<16>(key_, layout_bytes(admitted));
-  return {mac.begin(), mac.end()};
+  const Admission admitted{raw(subscriber), raw(title), session};
+  const Macs macs = macs_of(keys_, layout_bytes(admitted));
+  return {macs.begin(), macs.end()};
 }
 
 bool Tickets::verify(std::string_view ticket, SubscriberId subscriber, TitleId title,
                      std::uint64_t session) const {
-  return secrets_equal(bytes_of(ticket), bytes_of(issue(subscriber, title, session)));
+  const Admission admitted{raw(subscriber), raw(title), session};
+  return any_mac_holds(keys_, layout_bytes(admitted), bytes_of(ticket));
 }
 
 }  // namespace kvod::auth

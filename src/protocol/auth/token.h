@@ -39,23 +39,29 @@ struct Token {
   Claim claim;
   Key signature{};
 
-  static Token issue(const Keys& keys, Claim claim);
+  static Token issue(const Keys& keys, Claim claim) { return issue(keys.billing.current, claim); }
+  static Token issue(const Key& billing, Claim claim);
   static std::optional<Token> parse(std::string_view text);
   std::string to_string() const;
   bool is_genuine(const Keys& keys) const;
 };
 
-// A ticket shows any access node that a session was admitted.
+// A ticket shows any access node that a session was admitted, if it shares a key with the issuer.
 class Tickets {
  public:
-  explicit Tickets(const Keys& keys) : key_(keys.derive("ticket")) {}
+  explicit Tickets(const Keys& keys) : keys_(keys.derive("ticket")) {}
 
   std::string issue(SubscriberId subscriber, TitleId title, std::uint64_t session) const;
   bool verify(std::string_view ticket, SubscriberId subscriber, TitleId title,
               std::uint64_t session) const;
+  // While a key is being changed, a ticket must be renewed to outlast the previous one.
+  bool is_due_for_renewal(std::string_view ticket, SubscriberId subscriber, TitleId title,
+                          std::uint64_t session) const {
+    return keys_.previous && ticket != issue(subscriber, title, session);
+  }
 
  private:
-  Key key_;
+  KeyRing keys_;
 };
 
 }  // namespace kvod::auth

@@ -45,7 +45,8 @@ TEST(Token, ThatBillingMakesForACrowdsSubscriberIsNotGenuine) {
     std::array<std::uint8_t, 17> claim{1};
     boost::endian::store_big_u64(&claim[1], raw(subscriber));
     Token token{{subscriber}};
-    crypto_auth_hmacsha256(token.signature.data(), claim.data(), claim.size(), keys.billing.data());
+    crypto_auth_hmacsha256(token.signature.data(), claim.data(), claim.size(),
+                           keys.billing.current.data());
     return token;
   };
   EXPECT_TRUE(as_billing_would(SubscriberId{kFirstCrowdSubscriber - 1}).is_genuine(keys));
@@ -86,6 +87,44 @@ TEST(LinkSigner, RefusesAnyChangeAndAnyOtherCluster) {
   }
 }
 
+// The stages of changing both keys, and then changing them again. Neighbors in it must agree.
+std::vector<Keys> stages_of_rotation() {
+  std::vector<Keys> stages{kKeys};
+  for (int round = 0; round < 2; ++round) {
+    Keys keys = stages.back();
+    rotate(keys.cluster);
+    rotate(keys.billing);
+    stages.push_back(keys);
+    stages.push_back({{keys.billing.current}, {keys.cluster.current}});
+  }
+  return stages;
+}
+
+TEST(Rotation, NodesTrustEachOtherExactlyWhileTheyShareAKey) {
+  const std::vector<Keys> stages = stages_of_rotation();
+  for (const Keys& ours : stages) {
+    for (const Keys& theirs : stages) {
+      const bool shared = std::ranges::any_of(ours.cluster.all(), [&](const Key& key) {
+        return std::ranges::count(theirs.cluster.all(), key) > 0;
+      });
+      Bytes datagram{1, 2, 3};
+      LinkSigner(theirs).sign(datagram);
+      EXPECT_EQ(LinkSigner(ours).verify(datagram).value_or(ByteView()).size(), shared ? 3 : 0);
+      const std::string ticket = Tickets(theirs).issue(kClaim.subscriber, TitleId{1}, 2);
+      EXPECT_EQ(Tickets(ours).verify(ticket, kClaim.subscriber, TitleId{1}, 2), shared);
+    }
+  }
+}
+
+TEST(Rotation, OldTokensAndTheOldPasswordWorkUntilTheirKeyIsDropped) {
+  const std::vector<Keys> stages = stages_of_rotation();
+  const Token token = Token::issue(stages[0], kClaim);
+  const std::string header = "Bearer " + admin_password(stages[0]);
+  EXPECT_TRUE(token.is_genuine(stages[1]) && is_admin(stages[1], header));
+  EXPECT_FALSE(token.is_genuine(stages[2]) || is_admin(stages[2], header));
+  EXPECT_TRUE(Token::issue(stages[1], kClaim).is_genuine(stages[2]));
+}
+
 TEST(Admin, NeedsThisClustersPassword) {
   EXPECT_TRUE(is_admin(kKeys, "Bearer " + admin_password(kKeys)));
   EXPECT_FALSE(is_admin(kKeys, "Bearer " + admin_password(Keys::from_seed(2))));
@@ -109,11 +148,22 @@ TEST_F(KeyFile, IsPrivateAndNeverReplaced) {
   EXPECT_EQ(Keys::load(file), keys);
 }
 
+TEST_F(KeyFile, KeepsPreviousKeysAndOtherLines) {
+  const Keys keys = stages_of_rotation()[1];
+  const std::string text = keys.to_text("# ask Ann\n" + stages_of_rotation()[3].to_text());
+  EXPECT_EQ(text, keys.to_text() + "# ask Ann\n");
+  std::ofstream(file) << text;
+  EXPECT_EQ(Keys::load(file), keys);
+
+  std::ofstream(file) << kKeys.to_text("") << "previous_cluster = \"abc\"\n";
+  EXPECT_THROW(Keys::load(file), Error);
+}
+
 TEST_F(KeyFile, MayComeFromWindows) {
   const std::string digits(64, 'A');
   std::ofstream(file) << "\xEF\xBB\xBF" << "billing=\"" << digits << "\"\r\ncluster = \"" << digits
                       << "\"\r\n";
-  EXPECT_EQ(Keys::load(file).cluster[31], 0xAA);
+  EXPECT_EQ(Keys::load(file).cluster.current[31], 0xAA);
 }
 
 TEST_F(KeyFile, AnOldKeyKeptBesideTheNewOneIsNotUsed) {
@@ -121,8 +171,8 @@ TEST_F(KeyFile, AnOldKeyKeptBesideTheNewOneIsNotUsed) {
   const std::string is = '"' + std::string(64, '2') + "\"  # since May\n";
   std::ofstream(file) << "# billing = " << was << "billing = " << is << "old_cluster = " << was
                       << "  cluster = " << is;
-  EXPECT_EQ(Keys::load(file).billing[0], 0x22);
-  EXPECT_EQ(Keys::load(file).cluster[0], 0x22);
+  EXPECT_EQ(Keys::load(file).billing.current[0], 0x22);
+  EXPECT_EQ(Keys::load(file).cluster.current[0], 0x22);
 }
 
 TEST_F(KeyFile, NamesTheKeyThatIsBroken) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/core/directory.h"
+#include "base/core/key_ring.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/network.h"
 #include "service/access/box_figures.h"
@@ -20,8 +21,8 @@ struct Config {
   Seconds box_buffer = 0;
   double bitrate_kbps = 0;  // of one stream
   GroupRange groups;        // one for each virtual stream that several boxes share
-  Key cluster_key{};
-  Key token_key{};           // checks the subscribers' tokens
+  KeyRing cluster_key;
+  KeyRing token_key;         // checks the subscribers' tokens
   Seconds unix_at_zero = 0;  // the calendar time at which the node's clock read 0; tokens expire
   std::uint64_t seed = 0;    // must differ at each start
   // An earlier process may have spent the budget of the last second, so this one waits that out.

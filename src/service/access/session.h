@@ -79,6 +79,7 @@ struct Session : transport::Appointment {
   sharing::Standing standing{};  // on which it came
   Refusal refusal;               // in kRefused
   bool lacks_credentials = true;
+  bool ticket_outdated = false;
   bool sent_away = false;
 
   std::uint32_t command = 0;  // the newest seen

@@ -76,6 +76,8 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.caller = caller;
   session.title = title.id;
   session.timeline = title.timeline;
+  session.ticket_outdated = boxes_.tickets().is_due_for_renewal(
+      want.ticket(), session.caller.claim.subscriber, session.title, session.id);
   session.traits = traits_of(want, usual_memory_);
   session.heard = now;
   session.stage = accept.stage;
@@ -142,6 +144,8 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   if (session.stage == Stage::kRefused) return;
   // A rebooted box has a ticket from the store, but no key until it has shown a frame.
   session.lacks_credentials = want.ticket().empty() || !want.has_current();
+  session.ticket_outdated = boxes_.tickets().is_due_for_renewal(
+      want.ticket(), session.caller.claim.subscriber, session.title, session.id);
   session.traits = traits_of(want, usual_memory_);
   session.hub_seen = want.hub_seen();
   count_harm(session, want, harm_);
@@ -246,7 +250,7 @@ void Sessions::send_status(Time now, Session& session) {
   status.set_go_elsewhere(session.sent_away || (cut_off_ && status.granted() < session.command));
   if (session.standby) status.set_standby(raw(*session.standby));
   if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();
-  const bool owed = admitted && session.lacks_credentials;
+  const bool owed = admitted && (session.lacks_credentials || session.ticket_outdated);
   if (const Title* title = owed ? directory_.find(session.title) : nullptr) {
     status.set_ticket(
         boxes_.tickets().issue(session.caller.claim.subscriber, session.title, session.id));

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/core/directory.h"
+#include "base/core/key_ring.h"
 #include "film/media/shelf.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/network.h"
@@ -16,7 +17,7 @@ struct Config {
   double streams = 0;       // the most that it may send over any second
   double bitrate_kbps = 0;  // of one stream
   GroupRange groups;        // one for each stream that several nodes share
-  Key cluster_key{};
+  KeyRing cluster_key;
   std::uint64_t seed = 0;  // must differ at each start
   // An earlier process may have spent the budget of the last second, so this one waits that out.
   bool restarted = false;

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/core/address.h"
-#include "base/core/bytes.h"
+#include "base/core/key_ring.h"
 #include "base/core/time.h"
 
 namespace kvod::store {
@@ -22,7 +22,7 @@ constexpr Address guard_address(Address member) {
 // All that a member or a client needs to know of the store.
 struct StoreConfig {
   std::vector<Address> members;  // three, or one; in the same order on every machine
-  Key secret{};                  // the certificates for mutual TLS are derived from it
+  KeyRing secret;                // the certificates for mutual TLS are derived from it
   std::uint32_t source_ip = 0;   // where connections come from; 0 leaves it to the kernel
 };
 

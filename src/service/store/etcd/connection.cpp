@@ -9,7 +9,7 @@
 #include <mutex>
 #include <optional>
 
-#include "service/store/etcd/credentials.h"
+#include "base/tls/credentials.h"
 #include "service/store/etcd/requests.h"
 
 namespace kvod::store {
@@ -23,13 +23,11 @@ using Parser = http::response_parser<http::string_body>;
 
 constexpr std::uint64_t kMaxBodyBytes = 256 << 20;
 
-asio::ssl::context make_tls(const Credentials& credentials) {
-  asio::ssl::context tls(asio::ssl::context::tls_client);
-  tls.use_certificate(asio::buffer(credentials.certificate_pem), asio::ssl::context::pem);
-  tls.use_private_key(asio::buffer(credentials.key_pem), asio::ssl::context::pem);
-  tls.add_certificate_authority(asio::buffer(credentials.certificate_pem));
-  tls.set_verify_mode(asio::ssl::verify_peer);
-  return tls;
+asio::ssl::context make_tls(const StoreConfig& config) {
+  asio::ssl::context context(asio::ssl::context::tls_client);
+  tls::use_credentials(context.native_handle(),
+                       tls::derive_credentials(config.secret, config.members));
+  return context;
 }
 
 }  // namespace
@@ -40,7 +38,7 @@ class Connection::Channel {
   Channel(const StoreConfig& config, Address address, std::stop_token stop)
       : address_(address),
         source_ip_(config.source_ip),
-        tls_(make_tls(derive_credentials(config))),
+        tls_(make_tls(config)),
         stop_(std::move(stop)) {}
 
   void send(http::verb verb, std::string_view path, std::string body, Time deadline) {

@@ -7,7 +7,7 @@
 #include "base/core/error.h"
 #include "base/os/durable.h"
 #include "base/os/replace_file.h"
-#include "service/store/etcd/credentials.h"
+#include "base/tls/credentials.h"
 
 namespace kvod::store {
 namespace {
@@ -44,7 +44,7 @@ MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t
     os::sync_with_name(root_ / "identity");
   }
 
-  const Credentials credentials = derive_credentials(config);
+  const tls::Credentials credentials = tls::derive_credentials(config.secret, config.members);
   os::replace_file(certificate(), credentials.certificate_pem);
   os::replace_file(key(), credentials.key_pem);
 }

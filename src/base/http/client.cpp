@@ -1,0 +1,38 @@
+#include "base/http/client.h"
+
+#include <csignal>
+#include <utility>
+
+#include "base/tls/credentials.h"
+
+namespace kvod::http {
+namespace {
+
+// The library reports every failed handshake alike, a timeout too.
+thread_local bool met_a_stranger = false;
+
+int note_verdict(int verified, X509_STORE_CTX* /*chain*/) {
+  met_a_stranger = verified == 0;
+  return verified;
+}
+
+}  // namespace
+
+std::unique_ptr<httplib::Client> make_client(Address server, const KeyRing& secret) {
+  std::signal(SIGPIPE, SIG_IGN);
+  auto client = std::make_unique<httplib::Client>("https://" + server.to_string());
+  // The library's own check wants a host's name and the system's authorities. Without it, the
+  // context's check holds.
+  client->enable_server_certificate_verification(false);
+  tls::use_credentials(client->ssl_context(), tls::derive_credentials(secret));
+  SSL_CTX_set_verify(client->ssl_context(), SSL_VERIFY_PEER, note_verdict);
+  client->set_tcp_nodelay(true);
+  return client;
+}
+
+std::string_view why_no_answer() {
+  return std::exchange(met_a_stranger, false) ? "does not take these credentials"
+                                              : "does not answer";
+}
+
+}  // namespace kvod::http

@@ -1,0 +1,1 @@
+kvod_library(tls USES kvod_core OpenSSL::SSL)
