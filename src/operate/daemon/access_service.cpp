@@ -26,18 +26,18 @@ constexpr std::size_t kMostOnTheHeap = std::size_t{1536} << 20;
 
 access::Config config_of(const Shell& shell) {
   const cluster::Budgets& budgets = shell.cluster.budgets;
-  const Seconds unix_now = to_seconds(std::chrono::system_clock::now().time_since_epoch());
-  return {.id = AccessId{shell.node.name.id},
-          .streams = budgets.access_streams,
-          .synch_buffer = budgets.synch_buffer_s,
-          .box_buffer = budgets.box_buffer_s,
-          .bitrate_kbps = budgets.bitrate_kbps,
-          .groups = shell.cluster.groups(shell.node.name),
-          .cluster_key = shell.keys.cluster,
-          .token_key = shell.keys.billing,
-          .unix_at_zero = unix_now - to_seconds(io::Loop::now()),
-          .seed = shell.incarnation,
-          .restarted = true};
+  return {
+      .id = AccessId{shell.node.name.id},
+      .streams = budgets.access_streams,
+      .synch_buffer = budgets.synch_buffer_s,
+      .box_buffer = budgets.box_buffer_s,
+      .bitrate_kbps = budgets.bitrate_kbps,
+      .groups = shell.cluster.groups(shell.node.name),
+      .cluster_key = shell.keys.cluster,
+      .token_key = shell.keys.billing,
+      .date = [](Time) { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); },
+      .seed = shell.incarnation,
+      .restarted = true};
 }
 
 // Beside the film: its headers, the blocks on their way in and out, and the gaps between them.
@@ -121,6 +121,8 @@ class AccessService final : public Service {
               {"failed_batches", saves.failed_batches},
               {"dropped", saves.dropped}}}};
   }
+
+  Troubles troubles(Time now) const override { return node_.status(now).troubles; }
 
   Json title(const Title& title, Time now) const override {
     const access::TitleView view = node_.view_of(title.id, now);

@@ -119,7 +119,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                   .buffered_peak = buffer_.peak(),
                   .sent = sender_.sent(),
                   .feedback_datagrams = feedback_datagrams_,
-                  .sessions_refused = sessions_.refusals(),
+                  .sessions_refused = sessions_.refusals().total(),
+                  .troubles = sessions_.refusals().troubles(now, directory_),
                   .boxes = sessions_.figures(),
                   .events = counters_};
     const auth::Gate::Counters& gate = boxes_.refusals();

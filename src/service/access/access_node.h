@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/core/directory.h"
 #include "base/core/key_ring.h"
+#include "base/core/trouble.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/network.h"
 #include "service/access/box_figures.h"
@@ -22,9 +24,10 @@ struct Config {
   double bitrate_kbps = 0;  // of one stream
   GroupRange groups;        // one for each virtual stream that several boxes share
   KeyRing cluster_key;
-  KeyRing token_key;         // checks the subscribers' tokens
-  Seconds unix_at_zero = 0;  // the calendar time at which the node's clock read 0; tokens expire
-  std::uint64_t seed = 0;    // must differ at each start
+  KeyRing token_key;  // checks the subscribers' tokens
+  // Seconds since 1970, by which tokens expire. Asked each time, since the date may be corrected.
+  std::function<Seconds(Time now)> date = [](Time now) { return to_seconds(now); };
+  std::uint64_t seed = 0;  // must differ at each start
   // An earlier process may have spent the budget of the last second, so this one waits that out.
   bool restarted = false;
 };
@@ -45,6 +48,7 @@ struct Status {
   transport::Traffic sent;
   std::uint64_t feedback_datagrams = 0;  // asking for repair
   std::uint64_t sessions_refused = 0;
+  Troubles troubles;
   BoxFigures boxes;
   transport::Counters events;
 };

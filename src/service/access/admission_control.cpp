@@ -44,7 +44,7 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
   const bool known = proven || takes_over(now, caller, live);
   const auto refuse = [&](wire::RefusalCode code, const char* text) -> Decision {
     if (proven) return Refusal{code, text};
-    refuse_if_new(now, title.id, {caller, want.session(), {code, text}});
+    refuse_if_new(now, {caller, want.session(), title.id, {code, text}});
     return Ignore{};
   };
   // Only a ticket outlasts the token: taking over must not be a way to go on starting films.
@@ -108,7 +108,8 @@ void AdmissionControl::register_session(Time now, const Session& session) {
   witnesses_.tell_admitted(now, {session.caller.claim.subscriber, session.title}, session.id, done);
 }
 
-void AdmissionControl::refuse_if_new(Time now, TitleId title, FinalRefusal refusal) {
+void AdmissionControl::refuse_if_new(Time now, FinalRefusal refusal) {
+  const TitleId title = refusal.title;
   const SubscriberId subscriber = refusal.caller.claim.subscriber;
   if (awaits_answer(subscriber)) return;
   queries_[subscriber] = {title};

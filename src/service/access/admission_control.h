@@ -39,6 +39,7 @@ class AdmissionControl {
   struct FinalRefusal {
     auth::Caller caller;
     std::uint64_t session = 0;
+    TitleId title{};
     Refusal refusal;
   };
   struct Answers {
@@ -56,7 +57,7 @@ class AdmissionControl {
   void register_session(Time now, const Session& session);
   // The box may have rebooted before the store heard of it, so the servers are asked first. Unless
   // the refusal becomes final the box hears nothing, and its next Want is judged afresh.
-  void refuse_if_new(Time now, TitleId title, FinalRefusal refusal);
+  void refuse_if_new(Time now, FinalRefusal refusal);
   Answers take_answers() { return std::exchange(answers_, {}); }
 
   void remember(Time now, const Session& session, Ending ending);

@@ -24,6 +24,26 @@ TEST_F(FullNode, RefusesANewcomerAndAForgedTicketButAdoptsARealOne) {
   EXPECT_EQ(status().sessions_refused, 2);
 }
 
+TEST_F(FullNode, TellsOfItsRefusalsByTitleForAMinute) {
+  viewer(1, 100);
+  viewer(2, 900);
+  viewer(3, 1900);
+  ASSERT_EQ(status().troubles.size(), 1);
+  EXPECT_THAT(status().troubles[0].sentence,
+              testing::MatchesRegex(R"(refused 2 viewers of "film" in the last 1 s: .*full.*)"));
+  run(61s);
+  EXPECT_THAT(status().troubles, IsEmpty());
+}
+
+TEST_F(FullNode, JudgesATokenByTheDateAsItIsNow) {
+  clock_error = 1e10;
+  start_node();
+  run(1s);
+  EXPECT_THAT(viewer(1, 100).status.refusal(), testing::HasSubstr("expired"));
+  clock_error = 0;
+  EXPECT_THAT(viewer(2, 100, 1s).blocks, testing::Not(IsEmpty()));
+}
+
 TEST_F(FullNode, ARebootedBoxTakesOverItsSessionEvenAfterItHasExpired) {
   viewer(1, 100).stopped = true;
   run(6s);

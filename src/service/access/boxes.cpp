@@ -18,7 +18,7 @@ Boxes::Boxes(const Config& config, wire::Network& network, transport::Counters& 
     : network_(network),
       gate_(keys_of(config), Random(config.seed, raw(config.id)).next(), network),
       tickets_(keys_of(config)),
-      unix_at_zero_(config.unix_at_zero),
+      date_(config.date),
       counters_(counters) {}
 
 std::optional<Boxes::Received> Boxes::receive(Time now, Address from, ByteView datagram) {
@@ -67,8 +67,7 @@ void Boxes::send(const auth::Caller& caller, const wire::ToBox& message) {
 }
 
 auth::WallTime Boxes::wall_time(Time now) const {
-  return auth::WallTime(
-      std::chrono::seconds(static_cast<std::int64_t>(unix_at_zero_ + to_seconds(now))));
+  return auth::WallTime(std::chrono::seconds(static_cast<std::int64_t>(date_(now))));
 }
 
 }  // namespace kvod::access

@@ -37,7 +37,7 @@ class Boxes {
   wire::Network& network_;
   auth::Gate gate_;
   auth::Tickets tickets_;
-  Seconds unix_at_zero_;
+  std::function<Seconds(Time)> date_;
   transport::Counters& counters_;
   // Each one's version, in this minute and in the one before.
   std::array<std::map<Address, int>, 2> rejected_;

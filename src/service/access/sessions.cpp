@@ -47,7 +47,7 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
   if (std::holds_alternative<AdmissionControl::SendElsewhere>(decision)) {
     turn_away(caller, want.session(), std::nullopt);
   } else if (const auto* refusal = std::get_if<Refusal>(&decision)) {
-    if (!want.homecoming()) ++refusals_;
+    if (!want.homecoming()) refusals_.add(now, title.id, refusal->text);
     turn_away(caller, want.session(), *refusal);
   } else if (const auto* accept = std::get_if<AdmissionControl::Accept>(&decision)) {
     Session& session = open(now, caller, want, title, *accept);
@@ -206,10 +206,10 @@ void Sessions::take_answers(Time now) {
     if (!heard) session->refusal = {wire::NO_ROOM, "no server can start this title now"};
     step(now, *session, heard ? Event::kRegistered : Event::kUnheard);
   }
-  for (const auto& [caller, id, refusal] : refusals) {
+  for (const auto& [caller, id, title, refusal] : refusals) {
     const Session* live = find(caller.claim.subscriber);
     if (live != nullptr && live->id == id) continue;
-    ++refusals_;
+    refusals_.add(now, title, refusal.text);
     turn_away(caller, id, refusal);
   }
 }
@@ -217,9 +217,10 @@ void Sessions::take_answers(Time now) {
 void Sessions::attend(Time now, Session& session) {
   if (session.stage == Stage::kRefused) {
     if (session.standing == Standing::kNewcomer) {
-      admission_.refuse_if_new(now, session.title, {session.caller, session.id, session.refusal});
+      admission_.refuse_if_new(now, {session.caller, session.id, session.title, session.refusal});
     } else {
-      if (session.lacks_credentials) ++refusals_;  // otherwise a homecoming was only put off
+      // Otherwise a homecoming was only put off.
+      if (session.lacks_credentials) refusals_.add(now, session.title, session.refusal.text);
       turn_away(session.caller, session.id, session.refusal);
     }
     return close(now, session, Ending::kRefused);

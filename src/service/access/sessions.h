@@ -6,6 +6,7 @@
 
 #include "service/access/admission_control.h"
 #include "service/access/hub.h"
+#include "service/access/refusal_log.h"
 #include "service/access/session_streams.h"
 #include "service/access/start_queue.h"
 
@@ -47,7 +48,7 @@ class Sessions {
   const Session& at(ViewerId viewer) const { return sessions_.at(viewer); }
   std::map<TitleId, std::size_t> count_by_title() const;
   std::size_t size() const { return sessions_.size(); }
-  std::uint64_t refusals() const { return refusals_; }
+  const RefusalLog& refusals() const { return refusals_; }
   BoxFigures figures() const;
 
  private:
@@ -85,7 +86,7 @@ class Sessions {
   std::map<ViewerId, Session> sessions_;
   absl::flat_hash_map<SubscriberId, Session*> by_subscriber_;
   std::uint32_t viewers_numbered_ = 0;
-  std::uint64_t refusals_ = 0;
+  RefusalLog refusals_;
   Harm harm_;
   bool cut_off_ = false;
   Time tidy_at_{};

@@ -154,6 +154,7 @@ class Cluster : store::SessionStore {
                         .groups = {{0xEF020000, 1}, 100},
                         .cluster_key = keys.cluster,
                         .token_key = keys.billing,
+                        .date = [this](Time at) { return to_seconds(at) + clock_error; },
                         .seed = starts++,
                         .restarted = restarted},
                  directory, node_host, static_cast<store::SessionStore&>(*this));
@@ -185,6 +186,7 @@ class Cluster : store::SessionStore {
   double node_streams;
   bool restarted;
   std::uint64_t starts = 0;
+  Seconds clock_error = 0;  // of the node's date
   Time now{std::chrono::seconds(1)};
   auth::Keys keys = auth::Keys::from_seed(1);
   Directory directory;
