@@ -18,7 +18,8 @@ class Viewer:
     def __init__(self, cluster, subscriber, *options):
         self.process = cluster.spawn(
             "watch", "film", "--subscriber", subscriber, "--start", 500 * subscriber, "--json",
-            "--output", os.devnull, *options, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+            "--output", os.devnull, *options,
+            stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         self.lines = []
         threading.Thread(target=lambda: self.lines.extend(self.process.stderr), daemon=True).start()
 
@@ -79,7 +80,8 @@ def test_both_keys_change_with_nobody_thrown_out(tmp_path):
 
 def test_rotating_needs_no_node_and_keeps_the_file_as_it_was_set_up(tmp_path):
     (tmp_path / "cluster.toml").write_text("".join(
-        f'{role} = [{{id = 0, address = "127.0.0.1"}}]\n' for role in ("store", "server", "access")))
+        f'{role} = [{{id = 0, address = "127.0.0.1"}}]\n'
+        for role in ("store", "server", "access")))
     file = tmp_path / "keys.toml"
 
     def keys(*options, expect=0):

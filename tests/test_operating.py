@@ -129,7 +129,8 @@ def test_the_password_only_reads_and_no_command_sends_it(cluster, tmp_path):
         assert status == 401 and "only reads" in body
     host, port = cluster.nodes["server:0"]["address"].split(":")
     with socket.create_connection((host, int(port) + 2)) as films:
-        films.sendall(f"GET /room/1 HTTP/1.1\r\nAuthorization: Bearer {password}\r\n\r\n".encode())
+        request = f"GET /room/1 HTTP/1.1\r\nAuthorization: Bearer {password}\r\n\r\n"
+        films.sendall(request.encode())
         assert b" 401 " in films.recv(100)
 
     with socket.create_server(("127.0.0.1", 0)) as impostor:

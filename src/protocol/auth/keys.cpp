@@ -39,8 +39,9 @@ KeyRing read_ring(const std::string& text, const std::string& name,
                   const std::filesystem::path& file) {
   KeyRing ring{read_key(text, name, file)};
   const std::string previous = "previous_" + name;
-  if (std::regex_search(text, line_of(previous, "")))
+  if (std::regex_search(text, line_of(previous, ""))) {
     ring.previous = read_key(text, previous, file);
+  }
   return ring;
 }
 
