@@ -42,6 +42,10 @@ class Attachment {
   bool busy() const { return busy_; }
   bool hears_multicast() const { return beacons_owed_ == 0; }
   const wire::Harm& harm_told() const { return harm_told_; }
+  bool misses_beacon() const;  // and none has come since
+  bool has_heard_beacon() const { return beacon_at_ != Time::min(); }
+  // Its beacon has broken off and come back more than once of late.
+  bool flaps(Time now) const;
   // The peer that it would have this box try first.
   std::optional<AccessId> standby() const { return standby_; }
 
@@ -75,8 +79,10 @@ class Attachment {
   bool sends_away_ = false;
   bool busy_ = false;
 
-  Time talks_since_ = kNever;  // with no beacon
-  int beacons_owed_;           // before its multicast is trusted again
+  Time beacon_at_ = Time::min();
+  std::array<Time, 2> breaks_{Time::min(), Time::min()};  // when the last two ended, newest first
+  Time talks_since_ = kNever;                             // with no beacon
+  int beacons_owed_;                                      // before its multicast is trusted again
   Reception reception_;
 };
 

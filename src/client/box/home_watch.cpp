@@ -9,8 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kUnsteady = 190ms;  // between two beacons: three in a row were lost
-constexpr Duration kLasting = 30s;     // a return that lasts so long has succeeded
+constexpr Duration kLasting = 30s;  // a return that lasts so long has succeeded
 constexpr int kMostDoublings = 3;
 
 }  // namespace
@@ -22,7 +21,7 @@ void HomeWatch::receive(Time now, const wire::Beacon& beacon) {
   heard_at_ = now;
 }
 
-bool HomeWatch::heard(Time now) const { return now <= heard_at_ + kUnsteady; }
+bool HomeWatch::heard(Time now) const { return now <= heard_at_ + kBeaconBreak; }
 
 bool HomeWatch::due(Time now, bool hears_beacons) const {
   if (now < not_before_) return false;

@@ -77,8 +77,11 @@ void Intake::assembled(Time now, wire::BlockRef block) {
   const Piece piece = piece_of(block->name());
   if (needed(piece)) {
     progress_ = now;
-    const Duration credit = to_duration(kBlockCredit * title_.timeline.block_length());
-    fed_until_ = std::min(now, std::min(now, short_since()) + credit);
+    // Film beyond a hole does not put off the stall, though a scan's pictures may skip one.
+    if (piece.track == wire::Track::kScan || piece <= first_lacking().value_or(piece)) {
+      const Duration credit = to_duration(kBlockCredit * title_.timeline.block_length());
+      fed_until_ = std::min(now, std::min(now, short_since()) + credit);
+    }
     const auto missing = std::ranges::find(missing_, piece, &Missing::piece);
     const bool fetched = missing != missing_.end() && missing->asks > 0;
     fetched_in_a_row_ = fetched ? fetched_in_a_row_ + 1 : 0;

@@ -31,15 +31,16 @@ class Paced : public testing::Test, Observer, wire::Network {
     session->advance(now_);
   }
 
-  void send_blocks(BlockIndex count, Duration each) {
+  void send_blocks(BlockIndex count, Duration each, bool lossy = false) {
     for (BlockIndex index = 0; index < count; ++index) {
       const wire::BlockRef block =
           media::seal(title_.key, {title_.id, wire::Track::kPlay, index},
                       Bytes(kPackets * wire::kMaxPayload - wire::kTagBytes));
       for (std::size_t slot = 0; slot < kPackets; ++slot) {
         if (slot % kTrain == 0) wait(each * kTrain / kPackets);
-        session->receive_media(now_, kNode, block->datagram(slot));
+        if (!lossy || slot != 1) session->receive_media(now_, kNode, block->datagram(slot));
       }
+      session->receive_media(now_, kNode, block->datagram(1));
     }
   }
 
@@ -54,8 +55,9 @@ class Paced : public testing::Test, Observer, wire::Network {
 
   void wait(Duration length) {
     const Time until = now_ + length;
-    while (session->deadline() < until)
+    while (session->deadline() < until) {
       session->advance(now_ = std::max(now_, session->deadline()));
+    }
     now_ = until;
   }
 
@@ -101,6 +103,12 @@ TEST_F(Paced, AStartAtTheEndOfABlockWaitsUntilTheNextWillBeInTime) {
   EXPECT_GE(started_after, 100ms);
   EXPECT_LT(started_after, 120ms);
   EXPECT_EQ(stalls, 0);
+}
+
+TEST_F(Paced, OnALineThatLosesPacketsAStartLeavesTimeForARepair) {
+  open(9);
+  send_blocks(4, 60ms, true);
+  EXPECT_GE(started_after, 96ms);
 }
 
 TEST_F(Paced, ASlowStartWaitsLongerAndAsksForNothingThatIsOnItsWay) {

@@ -8,6 +8,8 @@ using namespace std::chrono_literals;
 constexpr Duration kOneTrain = 1ms;
 constexpr Duration kOneFlow = 150ms;  // blocks with a longer pause between them say nothing of pace
 constexpr Duration kSentAgain = 1s;   // after so long a pause, a block is being sent afresh
+constexpr Duration kRepair = 70ms;    // to notice a loss, ask, and be answered
+constexpr double kNoLoss = 0.001;     // what is left of one lost packet after 50 blocks
 constexpr double kRemembered = 0.875;  // of the counts of loss, at each new block
 constexpr double kMostGrowth = 1.5;    // ingest's largest block, over the mean
 
@@ -26,6 +28,7 @@ void Reception::count(Time now, const wire::PacketHeader& header) {
   const double share = 1.0 / arrival.packets;
   blocks_ += share;
   best_share_ = std::max(best_share_, share * arrival.in_order);
+  arrival.longest_pause = std::max(arrival.longest_pause, now - arrival.last_at);
   last_at_ = arrival.last_at = now;
 }
 
@@ -41,7 +44,7 @@ Reception::Arrival& Reception::arrival_of(Time now, const wire::PacketHeader& he
   if (found == recent_.end()) {
     found = std::ranges::find(recent_, piece, &Arrival::piece);
     if (found == recent_.end()) found = std::ranges::min_element(recent_, {}, &Arrival::last_at);
-    *found = {piece, now, now, static_cast<int>(header.shape.packets()), 0, 0, header.index};
+    *found = {piece, now, now, {}, static_cast<int>(header.shape.packets()), 0, 0, header.index};
     expected_ *= kRemembered;
     lost_ *= kRemembered;
   }
@@ -75,7 +78,9 @@ std::optional<Duration> Reception::forecast(Time now, BlockIndex block) const {
   if (come == first->in_first_train) return std::nullopt;
   const Seconds each = to_seconds(now - first->first_at) / (come - first->in_first_train);
   if (own == nullptr) return to_duration(each * kMostGrowth * first->packets);
-  return to_duration(each * std::max(1, own->packets - own->count));
+  // The last train may wait as long as any has, and on a line that loses packets need repair too.
+  return to_duration(each * std::max(1, own->packets - own->count)) +
+         std::max(first->longest_pause, own->longest_pause) + (lost_ > kNoLoss ? kRepair : 0ms);
 }
 
 }  // namespace kvod::box

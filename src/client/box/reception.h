@@ -31,6 +31,7 @@ class Reception {
     Piece piece{.index = -1};
     Time first_at = Time::min();
     Time last_at = Time::min();
+    Duration longest_pause{};
     int packets = 0;  // that the block has
     int count = 0;
     int in_first_train = 0;

@@ -110,7 +110,8 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
 void Roaming::advance(Time now, Condition condition) {
   condition_ = condition;
   current_->set_pressed(condition.pressed);
-  if (condition.starving && std::exchange(starved_at_, now) + kCalm < now) flights_ = 0;
+  const bool troubled = condition.starving || has_lost_multicast();
+  if (troubled && std::exchange(troubled_at_, now) + kCalm < now) flights_ = 0;
   if (!current_->failed()) peer_was_silent_ = false;
   if (hub_.digest() != hub_heeded_) listen_to_beacons();
 
@@ -130,7 +131,7 @@ Time Roaming::deadline() const {
 }
 
 const Attachment& Roaming::source() const {
-  const bool fleeing = trial_ && trial_->cause != Cause::kHome && trial_->proven_at != kNever;
+  const bool fleeing = trial_ && !is_by_choice(trial_->cause) && trial_->proven_at != kNever;
   return fleeing ? *trial_->candidate : *current_;
 }
 
@@ -140,8 +141,10 @@ Roaming::Cause Roaming::cause(Time now) const {
   if (current_->failed()) return Cause::kFailure;
   if (current_->sends_away() || current_->full()) return Cause::kSentAway;
   if (condition_.starving && now >= may_flee_at_) return Cause::kStarved;
-  const bool homesick = !is_home(current_->node()) && condition_.settled;
-  return homesick && home_.due(now, current_->hears_multicast()) ? Cause::kHome : Cause::kNone;
+  if (!condition_.settled) return Cause::kNone;
+  if (has_lost_multicast() && now >= may_flee_at_) return Cause::kNoMulticast;
+  const bool homesick = !is_home(current_->node()) && home_.due(now, current_->hears_multicast());
+  return homesick ? Cause::kHome : Cause::kNone;
 }
 
 void Roaming::begin_trial(Time now, Cause cause) {
@@ -179,9 +182,9 @@ Roaming::Verdict Roaming::judge(Time now) const {
   const Attachment& candidate = *trial_->candidate;
   if (candidate.failed() || candidate.sends_away()) return Verdict::kStay;
   const Cause why = cause(now);
-  if (trial_->cause == Cause::kHome) {
-    // Home may turn a homecoming down, so a box in need asks again as one who has to be taken.
-    if (!condition_.settled || why > Cause::kHome || candidate.full()) return Verdict::kStay;
+  if (is_by_choice(trial_->cause)) {
+    // A box that comes to be in need asks again, as one who has to be taken.
+    if (!condition_.settled || !is_by_choice(why) || candidate.full()) return Verdict::kStay;
   } else if (why == Cause::kFailure && now >= line_proven_at()) {
     // A place in a full node's queue is better than a dead node, though not than a slow one.
     return Verdict::kMove;
@@ -189,7 +192,7 @@ Roaming::Verdict Roaming::judge(Time now) const {
     return Verdict::kStay;
   }
   if (!candidate.granted()) {
-    const bool cured = trial_->cause != Cause::kHome && why <= Cause::kHome && current_->granted();
+    const bool cured = !is_by_choice(trial_->cause) && is_by_choice(why) && current_->granted();
     const bool no_rescue = trial_->cause == Cause::kStarved && current_->granted() &&
                            now - kTimeToRescue >= candidate.answered_at();
     const bool over = cured || no_rescue || now >= trial_->began + kTimeToGrant;
@@ -205,16 +208,19 @@ Roaming::Verdict Roaming::judge_film(Time now) const {
   const Reception& ours = current_->reception();
   if (trial_->proven_at != kNever) {
     const bool sound = theirs.loses_under(kSoundLoss);
-    if (trial_->cause == Cause::kHome) {
-      if (sound || theirs.loss() <= ours.loss() + kSameLoss) return Verdict::kMove;
+    if (is_by_choice(trial_->cause)) {
+      const bool gains = trial_->cause == Cause::kHome ||
+                         (trial_->candidate->has_heard_beacon() && has_lost_multicast());
+      if (gains && (sound || theirs.loss() <= ours.loss() + kSameLoss)) return Verdict::kMove;
     } else if (sound && ours.loss() > theirs.loss() + kSoundLoss) {
       return Verdict::kMove;
     } else {
       // The line or a server may only just have come back. The candidate feeds the box meanwhile.
       const double own_blocks = ours.blocks() - trial_->own_blocks;
-      if (own_blocks >= kProof && !condition_.starving) return Verdict::kStay;
+      const bool resumed = own_blocks >= kProof && !current_->flaps(now);
+      if (resumed && !condition_.starving) return Verdict::kStay;
       if (now < trial_->proven_at + kTimeToResume) return Verdict::kWait;
-      const bool better = own_blocks == 0 || (sound && own_blocks < kProof);
+      const bool better = own_blocks == 0 || (sound && !resumed && !trial_->candidate->flaps(now));
       return better ? Verdict::kMove : Verdict::kStay;
     }
   }
@@ -235,6 +241,11 @@ void Roaming::conclude(Time now, Verdict verdict) {
   if (trial.cause == Cause::kStarved && trial.candidate->answered_at() != kNever &&
       !trial.candidate->full() && !trial.candidate->sends_away()) {
     may_flee_at_ = now + doubled(kAfterFlight, ++flights_) - kAfterFlight;
+  }
+  if (trial.cause == Cause::kNoMulticast) {
+    may_flee_at_ = now + doubled(kAfterFlight, ++flights_);
+    // If a second node's film comes and its beacon does not, it is the box that hears none.
+    if (trial.proven_at != kNever) has_heard_beacon_ = trial.candidate->has_heard_beacon();
   }
   if (verdict == Verdict::kMove) {
     if (is_home(current_->node())) home_.left(now);
@@ -263,7 +274,7 @@ void Roaming::ask_for_sample(Time now) {
 void Roaming::send_want(Time now, Attachment& attachment) {
   if (now < attachment.want_due()) return;
   wire::Want want = make_want_();
-  want.set_homecoming(&attachment != current_.get() && trial_->cause == Cause::kHome);
+  want.set_homecoming(&attachment != current_.get() && is_by_choice(trial_->cause));
   want.set_away(!is_home(attachment.node()));
   want.set_hub_seen(hub_.digest());
   if (&attachment != current_.get()) want.clear_harm();  // or two nodes would count it

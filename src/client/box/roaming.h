@@ -47,7 +47,7 @@ class Roaming {
 
  private:
   // The more pressing, the later.
-  enum class Cause : std::uint8_t { kNone, kHome, kStarved, kSentAway, kFailure };
+  enum class Cause : std::uint8_t { kNone, kHome, kNoMulticast, kStarved, kSentAway, kFailure };
   enum class Verdict : std::uint8_t { kWait, kMove, kStay };
 
   struct Trial {
@@ -60,7 +60,11 @@ class Roaming {
     double own_blocks = 0;    // that the box's node had sent by then
   };
 
+  // The box is still served, so the candidate may turn it down.
+  static bool is_by_choice(Cause cause) { return cause <= Cause::kNoMulticast; }
+
   Cause cause(Time now) const;
+  bool has_lost_multicast() const { return has_heard_beacon_ && current_->misses_beacon(); }
   void begin_trial(Time now, Cause cause);
   Node next_peer(Time now);
   Verdict judge(Time now) const;
@@ -94,8 +98,8 @@ class Roaming {
   Time next_try_{};
   bool peer_was_silent_ = false;  // and so is its own node
 
-  int flights_ = 0;  // trials for want of film, since it was last fed for long
-  Time starved_at_{};
+  int flights_ = 0;  // trials for want of film or multicast, since it last had both for long
+  Time troubled_at_{};
   Time may_flee_at_{};
 };
 

@@ -94,6 +94,10 @@ TEST_P(GreyNode, ItsBoxesLeaveOnceAndComeBackOnlyWhenItIsWell) {
 INSTANTIATE_TEST_SUITE_P(
     Fault, GreyNode,
     testing::Values(GreyFault{"LosesLargePackets", [](const Time&) { return Loss(loses_film); }},
+                    GreyFault{"LosesMulticast",
+                              [](const Time&) {
+                                return [](Address to, ByteView) { return to.is_multicast(); };
+                              }},
                     GreyFault{"CarriesHalfAStream",
                               [](const Time& now) {
                                 return [&now, next = now](Address, ByteView datagram) mutable {
@@ -104,6 +108,16 @@ INSTANTIATE_TEST_SUITE_P(
                                 };
                               }}),
     [](const auto& info) { return info.param.name; });
+
+TEST_F(Field, ABoxDoesNotGoHomeToANodeThatFlaps) {
+  Home& home = watch(options());
+  run(3s);
+  nodes[0].plant_loss = loses_all;
+  run(2s);
+  nodes[0].plant_loss = [&](Address, ByteView) { return now.time_since_epoch() % 300ms < 200ms; };
+  run(60s);
+  EXPECT_EQ(home.moves(), 1);
+}
 
 TEST_F(Field, APausedBoxGoesHomeOnlyOnceFilmHasComeFromThere) {
   Home& home = watch(options());
@@ -116,6 +130,15 @@ TEST_F(Field, APausedBoxGoesHomeOnlyOnceFilmHasComeFromThere) {
   nodes[0].plant_loss = {};
   run(20s);
   EXPECT_EQ(home.moves(), 2);
+}
+
+TEST_F(Field, ABlockThatItsNodeNeverBringsComesFromAnotherInTime) {
+  Home& home = watch(options());
+  nodes[0].plant_loss = [](Address, ByteView datagram) {
+    return is_film(datagram) && wire::read_header(datagram)->block.index == 20;
+  };
+  run(15s);
+  EXPECT_TRUE(home.unharmed());
 }
 
 TEST_F(Field, ABoxWhoseOwnLineFailsStaysWhereItIs) {
@@ -168,15 +191,22 @@ TEST_F(Field, ABoxThatHearsNoMulticastSaysSoAndStays) {
   nodes[0].stopped = false;
   run(20s);
   EXPECT_EQ(home.moves(), 2) << "it finds its way home with no beacon";
-  home.line_loss = {};
+  const Loss no_multicast = std::exchange(home.line_loss, {});
   run(2s);
   EXPECT_EQ(nodes[0].status().boxes.without_multicast, 0);
+
+  home.line_loss = no_multicast;
+  run(60s);
+  EXPECT_EQ(home.moves(), 2);
+  EXPECT_EQ(nodes[1].status().events["homecomings"] + nodes[2].status().events["homecomings"], 1)
+      << "one trial shows that the fault is its own";
   EXPECT_TRUE(home.unharmed());
 }
 
 TEST_F(Field, StrayPacketsAndBeaconsChangeNothing) {
   Home& home = watch(options());
   run(3s);
+  const std::uint64_t fetches = home.box.counters().fetches;
   wire::Beacon failing;  // of node 0, which says that it does not serve
   for (BlockIndex block = 0; block < 200; ++block) {
     const Address stranger{0x0A090909, 1};
@@ -186,7 +216,7 @@ TEST_F(Field, StrayPacketsAndBeaconsChangeNothing) {
     run(100ms);
   }
   EXPECT_EQ(home.box.counters().strays, 200);
-  EXPECT_EQ(home.box.counters().fetches, 0);
+  EXPECT_EQ(home.box.counters().fetches, fetches);
   EXPECT_EQ(home.moves(), 0);
   EXPECT_TRUE(home.unharmed());
 }
