@@ -16,3 +16,5 @@ whole host of boxes would move at once.
 We had guessed that the small stalls after failovers were a lack of capacity, and tried to cure them in policy. The lost
 confirmation was the larger cause: the commit that fixed it and two smaller faults of the box, together with fixes to the
 sender that arrived in the same pull, took failures in 1,000 seeds from 29 to 14.
+
+The rules for fleeing have since been replaced: see [leaving only for better film](leaving-only-for-better-film.md).

@@ -84,6 +84,15 @@ TEST_F(ClusterTest, NoNodeIsGivenAGroupThatSwitchesFlood) {
   }
 }
 
+TEST_F(ClusterTest, AccessNodesThatNameOneHubAreOneAnothersPeers) {
+  save(read(fmt::format("{}{}{}", kStore, kServer, R"(access = [
+      { id = 0, address = "10.0.2.1", hub = "east" }, { id = 1, address = "10.0.2.2" },
+      { id = 2, address = "10.0.2.3", hub = "east" }])")));
+  const Directory directory = load(folder).directory();
+  EXPECT_THAT(directory.hub_of(AccessId{2}), testing::ElementsAre(AccessId{0}, AccessId{2}));
+  EXPECT_THAT(directory.hub_of(AccessId{1}), testing::ElementsAre(AccessId{1}));
+}
+
 TEST_F(ClusterTest, NamesTheKeyAndTheRule) {
   const std::pair<std::string_view, std::string_view> cases[] = {
       {"[budgets]\nserver_stream = 5", "budgets.server_stream: unknown key"},

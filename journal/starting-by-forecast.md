@@ -1,0 +1,24 @@
+# Starting the picture by forecast
+
+A box used to start with 0.25 s of film in hand. Once blocks are paced, that is too much at the line's speed, where half of all jumps wait for a
+whole second block, and too little on a full node, where that block may take 0.4 s. A model of the sender suggested starting when the second block
+is forecast to be whole 20 ms before it is needed, and found no stall in 8,000 jumps.
+
+The model had the grant carry the speed and the block's size. We take both from the packets instead: each names its block's size, and their
+pace includes whatever the line and the groups take away. So the box needs to trust nothing, and the node need not know a block before it has it.
+
+Simulated, on the leased sender, with jumps only. Each cell is the p99 in ms, and then the stalls.
+
+| Rule | 6 Mbit/s, 1% loss; 1,076 jumps | 300 kbit/s; 2,726 | 1.5 Mbit/s, 9% loss; 1,836 | Bursts of 5, jitter; 1,837 |
+|---|---|---|---|---|
+| The mean pace, and 20 ms | 140; 3 | 147; 7 | 156; 8 | 164; 14 |
+| ... and the longest pause between trains; 40 ms more above 4% loss | 146; 2 | 156; 0 | 177; 1 | 164; 12 |
+| ... the pause, and 70 ms if the loss so far might outrun the parity | 147; 1 | 159; 1 | 175; 2 | 178; 0 |
+| **... the pause, and 70 ms if the line has lost anything** | 158; 0 | 161; 0 | 177; 1 | 178; 0 |
+| Once the second block has begun, wait for all of it | 160; 0 | 165; 0 | 193; 0 | 223; 0 |
+
+We had expected the model's result. The stalls that it lacked come from the second block needing a repair, which no pace foretells. They are short,
+5 to 67 ms, but the scenarios allow five stalls in thousands of controls, and one in 230 is far over that.
+
+Guessing from the parity gains 11 ms at 6 Mbit/s, and gives a stall in 1,900 jumps. It is the next thing to try if controls must be quicker. We chose the
+simple rule. On a lossless line it is the model's, plus one pause.
