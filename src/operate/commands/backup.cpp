@@ -21,8 +21,8 @@ struct Remark {
   Names names;
 };
 
-void print(std::string_view done, const store::BackupContents& contents, bool json,
-           std::vector<Remark> remarks = {}) {
+void print_outcome(std::string_view done, const store::BackupContents& contents, bool json,
+                   std::vector<Remark> remarks = {}) {
   std::erase_if(remarks, [](const Remark& remark) { return remark.names.empty(); });
   if (json) {
     nlohmann::ordered_json out = {{"titles", contents.titles},
@@ -38,9 +38,9 @@ void print(std::string_view done, const store::BackupContents& contents, bool js
   }
 }
 
-void print(const upkeep::Restoration& done, bool json) {
+void print_outcome(const upkeep::Restoration& done, bool json) {
   const store::CatalogChanges& changes = done.restored.changes;
-  print(
+  print_outcome(
       "Restored", done.restored.contents, json,
       {{"ingested_since", "Ingested since, and kept as the nodes remember them", changes.added},
        {"retired_since", "Retired since, and left so", changes.retired},
@@ -62,7 +62,7 @@ void add_backup(CLI::App& app) {
   const CLI::Option* json = command.add_flag("--json")->description("Print JSON");
   command.callback([=] {
     const store::StoreConfig config = cluster::store_config(load_cluster());
-    print("Saved", store::back_up(config, file->as<std::string>()), !json->empty());
+    print_outcome("Saved", store::back_up(config, file->as<std::string>()), !json->empty());
   });
 }
 
@@ -79,8 +79,10 @@ void add_restore(CLI::App& app) {
   const CLI::Option* json = command.add_flag("--json")->description("Print JSON");
   command.callback([=] {
     const auto path = *file ? std::optional(file->as<std::string>()) : std::nullopt;
-    if (*dry_run) return print("Sound, with", store::verify_backup(path.value()), !json->empty());
-    print(upkeep::restore(load_cluster(), path), !json->empty());
+    if (*dry_run) {
+      return print_outcome("Sound, with", store::verify_backup(path.value()), !json->empty());
+    }
+    print_outcome(upkeep::restore(load_cluster(), path), !json->empty());
   });
 }
 

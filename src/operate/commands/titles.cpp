@@ -44,7 +44,7 @@ struct Copies {
   bool lost = false;
 };
 
-void print_json(const std::vector<Title>& titles, const Directory& directory) {
+void print_titles_json(const std::vector<Title>& titles, const Directory& directory) {
   OrderedJson list = OrderedJson::array();
   for (const Title& title : titles) {
     const Copies copies(directory, title);
@@ -132,7 +132,8 @@ void add_titles(CLI::App& app) {
       refusals = std::move(done.refusals);
     }
     const Directory directory = catalog.read();
-    (*json ? print_json : print_table)(changed ? *changed : list_by_name(directory), directory);
+    (*json ? print_titles_json : print_table)(changed ? *changed : list_by_name(directory),
+                                              directory);
     for (const std::string& refusal : refusals) fmt::print(stderr, "kvod: {}\n", refusal);
     if (!refusals.empty()) throw CLI::RuntimeError(1);
   });

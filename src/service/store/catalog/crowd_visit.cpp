@@ -12,7 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPatience = 10s;
+constexpr Duration kCrowdsPatience = 10s;
 constexpr Duration kGoneAfter = 20s;
 
 // Returns the numbers that no crowd has.
@@ -34,7 +34,7 @@ std::vector<int> erase_the_departed(Client& client) {
 
 // The number is drawn at random because nodes remember the last crowd's viewers as admitted.
 CrowdVisit::CrowdVisit(const StoreConfig& config) : config_(config) {
-  Client client(config, kPatience);
+  Client client(config, kCrowdsPatience);
   const std::vector<int> free = erase_the_departed(client);
   if (free.empty()) throw Error("{} crowds are playing already", kCrowds);
   number_ = free[os::fresh_seed() % free.size()];
@@ -45,7 +45,7 @@ CrowdVisit::CrowdVisit(const StoreConfig& config) : config_(config) {
 CrowdVisit::~CrowdVisit() {
   presence_.reset();
   try {
-    Client(config_, kPatience).commit({erase(keys_under(keys::crowd(number_)))});
+    Client(config_, kCrowdsPatience).commit({erase(keys_under(keys::crowd(number_)))});
   } catch (const std::exception& error) {
     spdlog::warn("the crowd's positions stay in the store until the next crowd: {}", error.what());
   }
