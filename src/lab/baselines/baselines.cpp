@@ -15,6 +15,7 @@ namespace {
 constexpr int kThreadsEach = 4;  // for the caches, and for the instants
 constexpr double kMostInstants = 300;
 constexpr double kMostCacheUses = 6e8;
+constexpr double kMostFixedCacheUses = 3e7;
 constexpr Seconds kLeastBoxBuffer = 4;  // what a box needs for its lead
 // The batching intervals tried, in units of the synch buffer that there is for each viewer.
 constexpr std::array<double, 10> kIntervals = {0.25, 0.5, 1, 1.4, 2, 2.5, 3, 4, 6, 10};
@@ -40,6 +41,8 @@ Seconds memory_per_viewer(const Audience& audience) {
   const ClusterSpec& cluster = audience.scenario().cluster;
   return cluster.synch_buffer * cluster.access_nodes / std::max<SeatIndex>(1, audience.seats());
 }
+
+Seconds cache_size(const ClusterSpec& cluster) { return cluster.synch_buffer + cluster.flash; }
 
 Sampled sample_instants(const Audience& audience, const Demand& demand, int thread) {
   const Scenario& scenario = audience.scenario();
@@ -74,9 +77,15 @@ Series run_caches(const Audience& audience, const Demand& demand, int thread) {
   for (int node = thread; node < scenario.cluster.access_nodes; node += kThreadsEach) {
     const auto plays =
         std::ranges::equal_range(demand.plays, static_cast<std::uint32_t>(node), {}, &Play::node);
-    misses.merge(lru_cache(plays, scenario.cluster.synch_buffer, piece, scenario.duration));
+    misses.merge(lru_cache(plays, cache_size(scenario.cluster), piece, scenario.duration));
   }
   return misses;
+}
+
+Series run_fixed_cache(const Audience& audience, const Demand& demand) {
+  const Scenario& scenario = audience.scenario();
+  const Seconds piece = std::max(1.0, audience.seats() * scenario.duration / kMostFixedCacheUses);
+  return fixed_cache(demand.plays, cache_size(scenario.cluster), piece);
 }
 
 template <typename Result>
@@ -99,6 +108,7 @@ std::vector<Baseline> compute_baselines(const Audience& audience) {
   const Demand demand = demand_of(audience);
   auto caches =
       std::async(std::launch::async, [&] { return on_threads(run_caches, audience, demand); });
+  auto fixed = std::async(std::launch::async, [&] { return run_fixed_cache(audience, demand); });
   const Sampled sampled = on_threads(sample_instants, audience, demand);
   Series unshared;
   for (const Play& play : demand.plays) unshared.add_level(play.from, play.until);
@@ -112,6 +122,7 @@ std::vector<Baseline> compute_baselines(const Audience& audience) {
   std::vector<Baseline> baselines = {
       {"one_stream_a_viewer", "One stream a viewer", unshared},
       {"lru_cache", "LRU edge cache", caches.get()},
+      {"fixed_cache", "Edge cache with the best fixed contents", fixed.get()},
       {"interval_caching", "Interval caching at each node, filled for free",
        sampled.interval_caching},
       {"textbook", fmt::format("Textbook Split-and-Merge, batched every {:.3g} s", interval),

@@ -33,6 +33,15 @@ double fewest_by_trying_all(const std::vector<Play>& viewers, Seconds memory, Se
   return fewest;
 }
 
+TEST(Baselines, AFixedCacheKeepsTheMostWatchedFilmAtEveryNode) {
+  const std::vector<Play> plays = {{.from = 0, .until = 20, .phase = 0},
+                                   {.from = 5, .until = 15, .phase = 5, .node = 1},
+                                   {.from = 0, .until = 5, .title = 1}};
+  const Series misses = fixed_cache(plays, 10, 1);
+  EXPECT_EQ(std::tuple(misses.mean(0, 5), misses.mean(5, 10), misses.mean(10, 20)),
+            std::tuple(2, 1, 0));
+}
+
 TEST(Baselines, TheIdealIsABoundWithinAStreamOrTwoOfTheTrueLeast) {
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     Random random(seed);

@@ -1,4 +1,5 @@
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <cmath>
@@ -47,7 +48,42 @@ class SteppedCache {
   absl::flat_hash_map<std::uint64_t, std::uint32_t> steps_;  // each piece's last, evicted or not
 };
 
+// Calls visit(piece, from, until) for each piece of film in a play, with the time that it is shown.
+template <typename Visit>
+void each_piece(const Play& play, Seconds piece, Visit visit) {
+  auto index = static_cast<std::uint32_t>(std::max(0.0, play.phase + play.from) / piece);
+  for (Seconds from = play.from; from < play.until; ++index) {
+    const Seconds until = std::clamp((index + 1) * piece - play.phase, from, play.until);
+    visit(std::uint64_t{play.title} << 32 | index, from, until);
+    from = until;
+  }
+}
+
 }  // namespace
+
+Series fixed_cache(std::span<const Play> plays, Seconds memory, Seconds piece) {
+  absl::flat_hash_map<std::uint64_t, Seconds> watched;
+  for (const Play& play : plays) {
+    each_piece(play, piece, [&](std::uint64_t name, Seconds from, Seconds until) {
+      watched[name] += until - from;
+    });
+  }
+  std::vector<std::pair<Seconds, std::uint64_t>> ranked;
+  ranked.reserve(watched.size());
+  for (const auto& [name, seconds] : watched) ranked.emplace_back(seconds, name);
+  std::ranges::sort(ranked, std::greater());
+  ranked.resize(std::min(ranked.size(), static_cast<std::size_t>(memory / piece)));
+  absl::flat_hash_set<std::uint64_t> held;
+  for (const auto& [seconds, name] : ranked) held.insert(name);
+
+  Series misses{{0}};
+  for (const Play& play : plays) {
+    each_piece(play, piece, [&](std::uint64_t name, Seconds from, Seconds until) {
+      if (!held.contains(name)) misses.add_level(from, until);
+    });
+  }
+  return misses;
+}
 
 Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Seconds duration) {
   Series misses;

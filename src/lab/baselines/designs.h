@@ -11,6 +11,10 @@ namespace kvod::lab {
 // `piece` seconds long. `plays` are that node's, in order of their start.
 Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Seconds duration);
 
+// All the misses, if each node keeps for good the `memory` seconds of film that turn out to be the
+// most watched in the region, in pieces `piece` seconds long.
+Series fixed_cache(std::span<const Play> plays, Seconds memory, Seconds piece);
+
 // Each node keeps the film between two of its own viewers, the closest pairs first. The
 // streams that it would take to fill those intervals are not counted.
 double interval_caching(std::span<const Play> playing, const ClusterSpec& cluster);
