@@ -10,7 +10,7 @@ In `simulate`, with the earlier policy and sender, grey-failures (690 viewers, s
 
 | Box | Stalls | Frames in gaps | Moves |
 |---|---|---|---|
-| As released | 1,173 | 18,830 | 3,198 |
+| The earlier rules | 1,173 | 18,830 | 3,198 |
 | First version of the rule below | 177 | 264 | 1,515 |
 
 ## The rule
@@ -38,8 +38,8 @@ All figures are simulated. The one-fault runs are grey-failures cut to 65 s, on 
 ## The circuit breaker
 
 At first it paused the picture when it tripped. The checker objected, rightly: the promise is that a box pauses itself only after 10 s of gap. So
-it only tells the node to stop, and the viewer gets what any outage gives. With 75% loss it still let 1.2 streams through, because each trial started
-a picture and so counted as a success, and each set off a flight. A trial now fails while film is lacking at all, and under half a stream goes through.
+it only tells the node to stop, and the viewer gets what any outage gives. With 75% loss it still let 1.2 streams through. We changed two things together: a trial fails
+while film is lacking at all, even if a picture starts, and it sets off no flight. Under half a stream now goes through.
 
 ## Not solved
 

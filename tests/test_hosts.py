@@ -12,7 +12,7 @@ from harness import KVOD, ROOT, Cluster, kvod, wait_until
 CASES = [
     "core-multicast-blocked", "firewall-refuses-sends", "relays-down", "relay-log-closed",
     "doctor-behind-firewall", "box-log-blocked", "clock-set-after-start", "stop-with-log-blocked",
-    "doctor-on-two-cards", "own-name-is-loopback",
+    "doctor-on-two-cards", "own-name-is-loopback", "box-gets-new-address", "no-route-to-home-node",
 ]
 
 

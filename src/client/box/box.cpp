@@ -1,7 +1,7 @@
 #include "client/box/box.h"
 
 #include "base/core/error.h"
-#include "client/box/session.h"
+#include "client/box/playback.h"
 
 namespace kvod::box {
 namespace {
@@ -47,8 +47,8 @@ class Box::Impl {
         random_(options_.seed) {}
 
   void open(Time now, std::string title, std::optional<FrameIndex> frame) {
-    if (session_) past_ = counters();
-    session_.reset();
+    if (playback_) past_ = counters();
+    playback_.reset();
     inquiry_.reset();
     if (title.size() > kMaxTitleBytes) return refuse(now, Refusal::kNoSuchTitle, "no such title");
     give_up_at_ = to_time(to_seconds(now) + options_.patience);
@@ -59,38 +59,38 @@ class Box::Impl {
   void close(Time now) {
     if (inquiry_) observer_.closed(now, CloseReason::kQuit);
     inquiry_.reset();
-    if (!session_) return;
-    session_->catch_up(now);
-    session_->close(now, CloseReason::kQuit);
-    session_->advance(now);
+    if (!playback_) return;
+    playback_->catch_up(now);
+    playback_->close(now, CloseReason::kQuit);
+    playback_->advance(now);
   }
 
   template <typename... Args>
-  void control(void (Session::*press)(Time, Args...), Time now, Args... args) {
-    if (!session_) return;
-    session_->catch_up(now);
-    if (session_->admitted()) (*session_.*press)(now, args...);
-    session_->advance(now);
+  void control(void (Playback::*press)(Time, Args...), Time now, Args... args) {
+    if (!playback_) return;
+    playback_->catch_up(now);
+    if (playback_->admitted()) (*playback_.*press)(now, args...);
+    playback_->advance(now);
   }
 
   void receive(Time now, Address from, ByteView datagram) {
     const auto kind = wire::kind_of(datagram);
     if (kind == wire::Kind::kMedia) {
-      if (session_) session_->receive_media(now, from, datagram);
+      if (playback_) playback_->receive_media(now, from, datagram);
     } else if (kind == wire::Kind::kBeacon) {
       receive_beacon(now, from, datagram);
     } else if (const auto rejection = wire::Rejection::read(datagram)) {
       if (inquiry_ && uplink_.is_ours(*rejection)) inquiry_->receive(now, from, *rejection);
     } else if (const auto message = uplink_.receive(from, datagram)) {
       if (message->has_description()) receive(now, from, message->description());
-      if (!session_) return;
-      session_->receive(now, from, *message);
-      session_->advance(now);
+      if (!playback_) return;
+      playback_->receive(now, from, *message);
+      playback_->advance(now);
     }
   }
 
   void advance(Time now) {
-    if (session_) return session_->advance(now);
+    if (playback_) return playback_->advance(now);
     if (!inquiry_) return;
     if (const auto failure = inquiry_->advance(now, uplink_)) {
       refuse(now, failure->code, failure->reason);
@@ -98,12 +98,12 @@ class Box::Impl {
   }
 
   Time deadline() const {
-    if (session_) return session_->deadline();
+    if (playback_) return playback_->deadline();
     return inquiry_ ? inquiry_->deadline() : kNever;
   }
 
   Counters counters() const {
-    const Counters present = session_ ? session_->counters() : Counters{};
+    const Counters present = playback_ ? playback_->counters() : Counters{};
     return {past_.malformed + present.malformed, past_.strays + present.strays,
             past_.fetches + present.fetches,     past_.mended + present.mended,
             past_.fenced + present.fenced,       std::max(past_.buffer_peak, present.buffer_peak)};
@@ -112,7 +112,7 @@ class Box::Impl {
   std::uint64_t rejected() const { return uplink_.rejected(); }
   const Hub& hub() const { return hub_; }
   bool inquiring() const { return inquiry_.has_value(); }
-  std::optional<Session>& session() { return session_; }
+  std::optional<Playback>& playback() { return playback_; }
 
  private:
   void refuse(Time now, Refusal code, std::string_view reason) {
@@ -130,17 +130,17 @@ class Box::Impl {
     // A node that has only just started may not know its hub yet, and another is then asked.
     if (description.hub().nodes().empty()) return;
     hub_.learn(description.hub(), from);
-    Session::Setup setup{random_.next() | 1, std::move(title), inquiry_->frame(), give_up_at_};
+    Playback::Setup setup{random_.next() | 1, std::move(title), inquiry_->frame(), give_up_at_};
     inquiry_.reset();
-    session_.emplace(now, std::move(setup), options_, hub_, uplink_, observer_);
+    playback_.emplace(now, std::move(setup), options_, hub_, uplink_, observer_);
   }
 
   void receive_beacon(Time now, Address from, ByteView datagram) {
     wire::Beacon beacon;
     if (!wire::parse_framed(datagram, beacon)) {
       ++past_.malformed;
-    } else if (session_) {
-      session_->receive(now, from, beacon);
+    } else if (playback_) {
+      playback_->receive(now, from, beacon);
     }
   }
 
@@ -151,7 +151,7 @@ class Box::Impl {
   Random random_;
   Time give_up_at_;  // on the opening
   std::optional<Inquiry> inquiry_;
-  std::optional<Session> session_;
+  std::optional<Playback> playback_;
   Counters past_;
 };
 
@@ -164,20 +164,20 @@ void Box::open(Time now, std::string title, std::optional<FrameIndex> frame) {
   impl_->open(now, std::move(title), frame);
 }
 
-void Box::play(Time now) { impl_->control(&Session::play, now); }
-void Box::pause(Time now) { impl_->control(&Session::pause, now); }
+void Box::play(Time now) { impl_->control(&Playback::play, now); }
+void Box::pause(Time now) { impl_->control(&Playback::pause, now); }
 void Box::skip(Time now, Seconds by) {
   if (std::isnan(by)) throw Error("a skip needs a number of seconds");
-  impl_->control(&Session::skip, now, by);
+  impl_->control(&Playback::skip, now, by);
 }
-void Box::jump(Time now, FrameIndex to) { impl_->control(&Session::jump, now, to); }
-void Box::bookmark(Time now) { impl_->control(&Session::bookmark, now); }
-void Box::showing(Time now, FrameIndex frame) { impl_->control(&Session::showing, now, frame); }
+void Box::jump(Time now, FrameIndex to) { impl_->control(&Playback::jump, now, to); }
+void Box::bookmark(Time now) { impl_->control(&Playback::bookmark, now); }
+void Box::showing(Time now, FrameIndex frame) { impl_->control(&Playback::showing, now, frame); }
 void Box::reached(Place place) {
-  if (impl_->session()) impl_->session()->reached(place);
+  if (impl_->playback()) impl_->playback()->reached(place);
 }
 void Box::discard_film() {
-  if (impl_->session()) impl_->session()->discard_film();
+  if (impl_->playback()) impl_->playback()->discard_film();
 }
 void Box::close(Time now) { impl_->close(now); }
 
@@ -186,22 +186,24 @@ void Box::scan(Time now, int speed) {
     throw Error("a scan's speed is {} to {}, either way, not {}", kMinScanSpeed, kMaxScanSpeed,
                 speed);
   }
-  impl_->control(&Session::scan, now, speed);
+  impl_->control(&Playback::scan, now, speed);
 }
 
 State Box::state() const {
-  if (impl_->session()) return impl_->session()->state();
+  if (impl_->playback()) return impl_->playback()->state();
   return impl_->inquiring() ? State::kOpening : State::kIdle;
 }
 
 bool Box::finished() const {
-  return impl_->session() ? impl_->session()->finished() : !impl_->inquiring();
+  return impl_->playback() ? impl_->playback()->finished() : !impl_->inquiring();
 }
 
-const Title* Box::title() const { return impl_->session() ? &impl_->session()->title() : nullptr; }
+const Title* Box::title() const {
+  return impl_->playback() ? &impl_->playback()->title() : nullptr;
+}
 
 FrameIndex Box::position(Time now) const {
-  return impl_->session() ? impl_->session()->position(now) : 0;
+  return impl_->playback() ? impl_->playback()->position(now) : 0;
 }
 
 std::vector<Address> Box::access_nodes() const { return impl_->hub().addresses(); }

@@ -7,8 +7,8 @@
 #include "base/core/error.h"
 #include "base/core/random.h"
 #include "client/box/attachment.h"
+#include "client/box/playback.h"
 #include "client/box/saver.h"
-#include "client/box/session.h"
 #include "protocol/auth/gate.h"
 #include "protocol/wire/location.h"
 #include "protocol/wire/session.pb.h"
@@ -151,7 +151,7 @@ TEST_F(BoxTest, ARefusedResumeAsksEveryNodeEvenIfOneIsDead) {
   const Options all = options();
   for (std::uint64_t id = 1; id <= 50; ++id) {
     Uplink uplink(auth::Token::issue(keys, {}), 1, line);
-    Session session(now, {.id = id, .title = {.timeline = {100}}}, all, hub, uplink, *this);
+    Playback session(now, {.id = id, .title = {.timeline = {100}}}, all, hub, uplink, *this);
     wire::ToBox message;
     message.mutable_recalled()->set_session(id);
     session.receive(now, kHome, message);
@@ -205,9 +205,9 @@ TEST_F(BoxTest, LooksPastFullNodesForOneWithRoom) {
 TEST_F(BoxTest, InsistsOnABlockThatItsStreamHasPassedOver) {
   const Title title{.id = TitleId{7}, .timeline = {1000}};
   for (const bool passed_over : {false, true}) {
-    Holdings holdings(title.timeline, 4);
-    Intake intake(title, holdings);
-    holdings.reserve({wire::Track::kPlay, 1}, {})->whole = passed_over;
+    ClientBuffer buffer(title.timeline, 4);
+    Intake intake(title, buffer);
+    buffer.reserve({wire::Track::kPlay, 1}, {})->whole = passed_over;
     intake.expect({}, {{{wire::Track::kPlay, 0}, now + 1s}});
     intake.restart(now);
     EXPECT_EQ(intake.take_asks(now, {}).fetch.holes_size(), passed_over ? 1 : 0);

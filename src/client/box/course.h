@@ -2,7 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "client/box/holdings.h"
+#include "client/box/client_buffer.h"
 
 namespace kvod::box {
 

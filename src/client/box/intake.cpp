@@ -35,15 +35,15 @@ wire::Hole& add_hole(wire::Fetch& fetch, Piece piece) {
 
 }  // namespace
 
-Intake::Intake(const Title& title, Holdings& holdings)
-    : title_(title), holdings_(holdings), reassembler_({}, *this) {}
+Intake::Intake(const Title& title, ClientBuffer& buffer)
+    : title_(title), buffer_(buffer), reassembler_({}, *this) {}
 
 void Intake::expect(const Outlook& outlook, Needs needs) {
   outlook_ = outlook;
   needs_ = std::move(needs);
-  holdings_.drop_pictures_if([&](Piece picture) { return !needed(picture); });
+  buffer_.drop_pictures_if([&](Piece picture) { return !needed(picture); });
   std::erase_if(missing_, [&](const Missing& missing) {
-    return !needed(missing.piece) || holdings_.whole(missing.piece) != nullptr;
+    return !needed(missing.piece) || buffer_.whole(missing.piece) != nullptr;
   });
 }
 
@@ -57,15 +57,15 @@ void Intake::restart(Time now) {
 bool Intake::wants(Time now, const wire::BlockName& name) {
   const Piece piece = piece_of(name);
   if (name.title != title_.id || name.index >= title_.timeline.blocks() ||
-      holdings_.whole(piece) != nullptr) {
+      buffer_.whole(piece) != nullptr) {
     return false;
   }
   if (needed(piece)) {
-    if (!holdings_.reserved(piece)) progress_ = now;
+    if (!buffer_.reserved(piece)) progress_ = now;
   } else if (piece.track == wire::Track::kScan) {
     return false;
   }
-  return holdings_.reserve(piece, outlook_) != nullptr;
+  return buffer_.reserve(piece, outlook_) != nullptr;
 }
 
 bool Intake::urgent(Time now, const wire::BlockName& name) {
@@ -94,7 +94,7 @@ void Intake::assembled(Time now, wire::BlockRef block) {
 // so each block gets the time that a patch would take to reach it.
 void Intake::suspect_holes_before(Time now, BlockIndex block) {
   BlockIndex first = block;
-  while (!holdings_.reserved({wire::Track::kPlay, first - 1})) {
+  while (!buffer_.reserved({wire::Track::kPlay, first - 1})) {
     if (block - --first > kLongestSuspectHole) return;
   }
   Time due = now + kPatience;
@@ -123,7 +123,7 @@ Intake::Asks Intake::take_asks(Time now, const Reception& reception) {
 
 void Intake::ask_for_needs(Time now, const Reception& reception, Asks& asks) {
   for (const auto& [piece, due] : needs_) {
-    if (holdings_.whole(piece) != nullptr) continue;
+    if (buffer_.whole(piece) != nullptr) continue;
     const bool pulled = piece.track == wire::Track::kScan;
     if (const Time notice = due - (pulled ? kScanNotice : kPlayNotice); now < notice) {
       next_ask_ = std::min(next_ask_, notice);
@@ -134,7 +134,7 @@ void Intake::ask_for_needs(Time now, const Reception& reception, Asks& asks) {
     if (under_way(piece)) continue;
 
     // If the film after it has come, the node is at work, and the block or the asks were lost.
-    const bool passed_over = !pulled && holdings_.whole({piece.track, piece.index + 1}) != nullptr;
+    const bool passed_over = !pulled && buffer_.whole({piece.track, piece.index + 1}) != nullptr;
     if (!pulled && !passed_over) {
       missing->ask_after = std::max(missing->ask_after, progress_ + kPatience);
     }
@@ -157,7 +157,7 @@ void Intake::ask_for_needs(Time now, const Reception& reception, Asks& asks) {
 void Intake::ask_for_suspects(Time now, const Reception& reception, wire::Fetch& fetch) {
   std::erase_if(suspects_, [&](const Need& suspect) {
     const Piece piece = suspect.piece;
-    if (holdings_.reserved(piece) || needed(piece) || piece.index < outlook_.picture) return true;
+    if (buffer_.reserved(piece) || needed(piece) || piece.index < outlook_.playhead) return true;
     const Time due = std::max(suspect.due, reception.last_before(piece.index) + kPatience);
     if (now < due) {
       next_ask_ = std::min(next_ask_, due);

@@ -16,7 +16,7 @@ class Intake final : private transport::Reassembler::Owner {
   // Needs that are further off than this are of no interest yet.
   static constexpr Duration kHorizon = std::chrono::milliseconds(1800);
 
-  Intake(const Title& title, Holdings& holdings);
+  Intake(const Title& title, ClientBuffer& buffer);
 
   // The block that this packet has made whole, if any.
   wire::BlockRef receive(Time now, Address from, ByteView datagram) {
@@ -69,7 +69,7 @@ class Intake final : private transport::Reassembler::Owner {
   bool under_way(Piece piece) const;
 
   const Title& title_;
-  Holdings& holdings_;
+  ClientBuffer& buffer_;
   transport::Reassembler reassembler_;
   wire::BlockRef assembled_;
 

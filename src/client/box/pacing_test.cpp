@@ -1,7 +1,7 @@
 // What a box makes of film that arrives in paced trains.
 #include <gmock/gmock.h>
 
-#include "client/box/session.h"
+#include "client/box/playback.h"
 #include "film/media/seal.h"
 
 namespace kvod::box {
@@ -19,16 +19,16 @@ class Paced : public testing::Test, Observer, wire::Network {
     wire::Hub listed;
     listed.add_nodes();
     hub_.learn(listed, kNode);
-    session.emplace(now_, Session::Setup{1, title_, frame}, options_, hub_, uplink_,
-                    static_cast<Observer&>(*this));
+    playback.emplace(now_, Playback::Setup{1, title_, frame}, options_, hub_, uplink_,
+                     static_cast<Observer&>(*this));
     wire::ToBox message;
     wire::Status& status = *message.mutable_status();
     status.set_session(1);
     status.set_granted(1);
     status.set_ticket("ticket");
     status.set_key(title_.key.data(), title_.key.size());
-    session->receive(now_, kNode, message);
-    session->advance(now_);
+    playback->receive(now_, kNode, message);
+    playback->advance(now_);
   }
 
   void send_blocks(BlockIndex count, Duration each, bool lossy = false) {
@@ -38,13 +38,13 @@ class Paced : public testing::Test, Observer, wire::Network {
                       Bytes(kPackets * wire::kMaxPayload - wire::kTagBytes));
       for (std::size_t slot = 0; slot < kPackets; ++slot) {
         if (slot % kTrain == 0) wait(each * kTrain / kPackets);
-        if (!lossy || slot != 1) session->receive_media(now_, kNode, block->datagram(slot));
+        if (!lossy || slot != 1) playback->receive_media(now_, kNode, block->datagram(slot));
       }
-      session->receive_media(now_, kNode, block->datagram(1));
+      playback->receive_media(now_, kNode, block->datagram(1));
     }
   }
 
-  std::optional<Session> session;
+  std::optional<Playback> playback;
   std::optional<Duration> started_after;
   int stalls = 0;
   int whole_blocks_asked = 0;
@@ -55,8 +55,8 @@ class Paced : public testing::Test, Observer, wire::Network {
 
   void wait(Duration length) {
     const Time until = now_ + length;
-    while (session->deadline() < until) {
-      session->advance(now_ = std::max(now_, session->deadline()));
+    while (playback->deadline() < until) {
+      playback->advance(now_ = std::max(now_, playback->deadline()));
     }
     now_ = until;
   }

@@ -23,9 +23,9 @@ constexpr Seconds kLastMoment = 0.5;  // a player may never name the very last f
 
 }  // namespace
 
-Playout::Playout(const Timeline& timeline, const Holdings& holdings, Observer& observer,
+Playout::Playout(const Timeline& timeline, const ClientBuffer& buffer, Observer& observer,
                  bool every_frame, std::optional<Decoder> decoder)
-    : holdings_(holdings), observer_(observer), every_frame_(every_frame), course_{timeline} {
+    : buffer_(buffer), observer_(observer), every_frame_(every_frame), course_{timeline} {
   if (decoder) screen_.emplace(timeline, *decoder);
 }
 
@@ -38,9 +38,9 @@ bool Playout::ready(Time now, const Command& command, const Reception& reception
   const Timeline& timeline = course_.timeline;
   const BlockIndex first = timeline.block_of(command.frame);
   if (command.kind == CommandKind::kScan) {
-    return holdings_.whole({wire::Track::kScan, first}) != nullptr;
+    return buffer_.whole({wire::Track::kScan, first}) != nullptr;
   }
-  const BlockIndex next = holdings_.runs_from(first).first.until;
+  const BlockIndex next = buffer_.runs_from(first).first.until;
   if (next == first || next == timeline.blocks()) return next > first;
   const Duration in_hand = to_duration(timeline.start_of(next) - timeline.time_of(command.frame));
   const bool cushioned = in_hand > to_duration(kCushion);
@@ -116,7 +116,7 @@ void Playout::play(Time now) {
       full_since_ = now;
       return;
     }
-    const Holdings::Slot* slot = block_with(next_);
+    const ClientBuffer::Slot* slot = block_with(next_);
     const bool breaks_off = slot == nullptr && !gap_since_;
     if (breaks_off) {
       const Time due = course_.due(next_);
@@ -152,7 +152,7 @@ void Playout::scan(Time now) {
   };
   const bool called_off = gap_since_ && held_until_ != Time{};
   for (int number = due; number >= next_picture_ && !called_off; --number) {
-    if (const Holdings::Slot* slot = holdings_.whole(course_.picture(number))) {
+    if (const ClientBuffer::Slot* slot = buffer_.whole(course_.picture(number))) {
       next_ = frame_of(number);
       present(*slot, next_, next_, now, now);
       next_picture_ = number + 1;
@@ -173,8 +173,8 @@ void Playout::scan(Time now) {
   }
 }
 
-void Playout::present(const Holdings::Slot& slot, FrameIndex first, FrameIndex last, Time first_at,
-                      Time last_at) {
+void Playout::present(const ClientBuffer::Slot& slot, FrameIndex first, FrameIndex last,
+                      Time first_at, Time last_at) {
   gap_since_.reset();
   shown_ = last;
   observer_.presented(
@@ -195,7 +195,7 @@ void Playout::report_gap(Time now, FrameIndex first, FrameIndex count, Piece pie
 }
 
 std::string_view Playout::why_lost(Piece piece) const {
-  return holdings_.reserved(piece) ? "not repaired in time" : "not received";
+  return buffer_.reserved(piece) ? "not repaired in time" : "not received";
 }
 
 Duration Playout::stall_allowance(Time now) {
@@ -268,8 +268,8 @@ void Playout::add_needs(Time now, Duration horizon, Needs& needs) const {
   }
 }
 
-const Holdings::Slot* Playout::block_with(FrameIndex frame) const {
-  return holdings_.whole({wire::Track::kPlay, course_.timeline.block_of(frame)});
+const ClientBuffer::Slot* Playout::block_with(FrameIndex frame) const {
+  return buffer_.whole({wire::Track::kPlay, course_.timeline.block_of(frame)});
 }
 
 FrameIndex Playout::last_in_block(FrameIndex frame) const {

@@ -11,7 +11,7 @@
 namespace kvod::box {
 
 // The picture: presents what is held when it is due, and stalls or names a gap when it is not.
-// It works in arrears, so it must be advanced before the holdings gain a block.
+// It works in arrears, so it must be advanced before the buffer gains a block.
 class Playout {
  public:
   enum class Phase : std::uint8_t {
@@ -25,8 +25,8 @@ class Playout {
     kEnded,
   };
 
-  Playout(const Timeline& timeline, const Holdings& holdings, Observer& observer, bool every_frame,
-          std::optional<Decoder> decoder = {});
+  Playout(const Timeline& timeline, const ClientBuffer& buffer, Observer& observer,
+          bool every_frame, std::optional<Decoder> decoder = {});
 
   void cue(FrameIndex frame);
   // Whether enough is held for the command to take effect: its first block, and the next either
@@ -75,16 +75,16 @@ class Playout {
   void interrupt(Time now);
   void play(Time now);
   void scan(Time now);
-  void present(const Holdings::Slot& slot, FrameIndex first, FrameIndex last, Time first_at,
+  void present(const ClientBuffer::Slot& slot, FrameIndex first, FrameIndex last, Time first_at,
                Time last_at);
   void report_gap(Time now, FrameIndex first, FrameIndex count, Piece piece);
   std::string_view why_lost(Piece piece) const;
   Duration stall_allowance(Time now);
   void end_stall(Time now);
-  const Holdings::Slot* block_with(FrameIndex frame) const;
+  const ClientBuffer::Slot* block_with(FrameIndex frame) const;
   FrameIndex last_in_block(FrameIndex frame) const;
 
-  const Holdings& holdings_;
+  const ClientBuffer& buffer_;
   Observer& observer_;
   bool every_frame_;
   std::optional<ScreenTracker> screen_;

@@ -14,7 +14,7 @@ class PlayoutTest : public testing::Test, public Observer {
  protected:
   void hold(wire::Track track, std::initializer_list<BlockIndex> blocks) {
     playout.advance(now);
-    for (const BlockIndex block : blocks) holdings.reserve({track, block}, {block})->whole = true;
+    for (const BlockIndex block : blocks) buffer.reserve({track, block}, {block})->whole = true;
     playout.advance(now);
   }
   void run_until(Duration time) {
@@ -34,8 +34,8 @@ class PlayoutTest : public testing::Test, public Observer {
   static std::int64_t ms(Duration duration) { return duration / 1ms; }
 
   static constexpr Timeline kFilm{.frames = 1'200};
-  Holdings holdings{kFilm, 44};
-  Playout playout{kFilm, holdings, *this, false};
+  ClientBuffer buffer{kFilm, 44};
+  Playout playout{kFilm, buffer, *this, false};
   Time now;
   std::vector<std::string> log;
 };

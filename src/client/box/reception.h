@@ -3,7 +3,7 @@
 #include <array>
 #include <optional>
 
-#include "client/box/holdings.h"
+#include "client/box/client_buffer.h"
 
 namespace kvod::box {
 

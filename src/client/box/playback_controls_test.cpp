@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "client/box/session.h"
+#include "client/box/playback.h"
 #include "film/media/seal.h"
 
 namespace kvod::box {
@@ -19,22 +19,22 @@ class Controls : public testing::Test, Observer, wire::Network {
     status.set_granted(command);
     status.set_ticket("ticket");
     status.set_key(title_.key.data(), title_.key.size());
-    session_.receive(now_, kNode, message);
-    session_.advance(now_);
+    playback_.receive(now_, kNode, message);
+    playback_.advance(now_);
   }
   void send_picture(BlockIndex index) {
     const wire::BlockRef block =
         media::seal(title_.key, {title_.id, wire::Track::kScan, index}, Bytes(100));
-    session_.receive_media(now_, kNode, block->datagram(0));
+    playback_.receive_media(now_, kNode, block->datagram(0));
   }
   void scan(int speed) {
-    session_.scan(now_, speed);
-    session_.advance(now_);
+    playback_.scan(now_, speed);
+    playback_.advance(now_);
   }
   // Every picture that the box has a use for comes meanwhile, or none.
   void run(Duration length, bool fed) {
     for (const Time until = now_ + length; now_ < until;) {
-      session_.advance(now_ += 10ms);
+      playback_.advance(now_ += 10ms);
       for (BlockIndex index = 101; fed && index < 200; ++index) send_picture(index);
     }
   }
@@ -61,7 +61,7 @@ class Controls : public testing::Test, Observer, wire::Network {
     hub.learn(listed, kNode);
     return hub;
   }();
-  Session session_{now_, {1, title_, 1200}, options_, hub_, uplink_, *this};
+  Playback playback_{now_, {1, title_, 1200}, options_, hub_, uplink_, *this};
 };
 
 TEST_F(Controls, AScanThatHasBrokenOffShowsNoMoreOnceAnotherIsPressed) {

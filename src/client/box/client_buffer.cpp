@@ -1,4 +1,4 @@
-#include "client/box/holdings.h"
+#include "client/box/client_buffer.h"
 
 #include <algorithm>
 
@@ -8,7 +8,7 @@ namespace kvod::box {
 namespace {
 
 // While a command waits, the picture must be able to go on and the new one to start.
-constexpr BlockIndex kPictureBlocks = 3;
+constexpr BlockIndex kPlayheadBlocks = 3;
 constexpr BlockIndex kTargetBlocks = 2;
 
 constexpr BlockIndex kWindowsKept = 3;  // film that is further ahead would idle for too long
@@ -18,16 +18,16 @@ constexpr double kPictureShare = 0.5;
 
 }  // namespace
 
-Holdings::Holdings(const Timeline& timeline, Seconds budget)
+ClientBuffer::ClientBuffer(const Timeline& timeline, Seconds budget)
     : block_length_(timeline.block_length()),
       budget_(budget),
       window_(static_cast<BlockIndex>(budget / block_length_)),
-      lead_(timeline.block_from(sharing::kLead) + kPictureBlocks) {}
+      lead_(timeline.block_from(sharing::kLead) + kPlayheadBlocks) {}
 
-Holdings::Slot* Holdings::reserve(Piece piece, const Outlook& outlook) {
+ClientBuffer::Slot* ClientBuffer::reserve(Piece piece, const Outlook& outlook) {
   const auto place = [&] { return slots_.begin() + (lower_bound(piece) - slots_.cbegin()); };
   if (reserved(piece)) return &*place();
-  if (piece.track == wire::Track::kPlay && !within_window(piece.index, outlook.picture) &&
+  if (piece.track == wire::Track::kPlay && !within_window(piece.index, outlook.playhead) &&
       !(outlook.target && within_window(piece.index, *outlook.target))) {
     return nullptr;
   }
@@ -46,33 +46,33 @@ Holdings::Slot* Holdings::reserve(Piece piece, const Outlook& outlook) {
 }
 
 // The highest goes first.
-BlockIndex Holdings::rank(Piece piece, const Outlook& outlook) const {
-  if (piece.track == wire::Track::kScan) return kPictureBlocks;
+BlockIndex ClientBuffer::rank(Piece piece, const Outlook& outlook) const {
+  if (piece.track == wire::Track::kScan) return kPlayheadBlocks;
   const BlockIndex block = piece.index;
-  const BlockIndex picture = outlook.picture;
-  const BlockIndex target = outlook.target.value_or(picture);
-  if (block >= picture && block - picture < kPictureBlocks) return block - picture;
+  const BlockIndex playhead = outlook.playhead;
+  const BlockIndex target = outlook.target.value_or(playhead);
+  if (block >= playhead && block - playhead < kPlayheadBlocks) return block - playhead;
   if (block >= target && block - target < kTargetBlocks) return block - target;
 
   const auto [fed, other] =
-      outlook.target_granted ? std::pair(target, picture) : std::pair(picture, target);
+      outlook.target_granted ? std::pair(target, playhead) : std::pair(playhead, target);
   if (block >= std::max(kept_.from, fed + lead_) && block < kept_.until) return lead_;
   if (within_window(block, fed)) return block - fed;
   if (within_window(block, other)) return window_ + block - other;
   return 2 * window_ + std::abs(block - fed);
 }
 
-const Holdings::Slot* Holdings::whole(Piece piece) const {
+const ClientBuffer::Slot* ClientBuffer::whole(Piece piece) const {
   const auto slot = lower_bound(piece);
   return slot != slots_.end() && slot->piece == piece && slot->whole ? &*slot : nullptr;
 }
 
-bool Holdings::reserved(Piece piece) const {
+bool ClientBuffer::reserved(Piece piece) const {
   const auto slot = lower_bound(piece);
   return slot != slots_.end() && slot->piece == piece;
 }
 
-std::pair<Holdings::Run, Holdings::Run> Holdings::runs_from(BlockIndex from) const {
+std::pair<ClientBuffer::Run, ClientBuffer::Run> ClientBuffer::runs_from(BlockIndex from) const {
   Run first{from, from};
   Run next;
   for (auto slot = lower_bound({wire::Track::kPlay, from}); slot != slots_.end(); ++slot) {
@@ -90,7 +90,7 @@ std::pair<Holdings::Run, Holdings::Run> Holdings::runs_from(BlockIndex from) con
   return {first, kept_.from > first.until && kept_.length() > 0 ? kept_ : next};
 }
 
-void Holdings::keep_ahead_of(BlockIndex from) {
+void ClientBuffer::keep_ahead_of(BlockIndex from) {
   Run longest;
   Run run;
   for (auto slot = lower_bound({wire::Track::kPlay, from}); slot != slots_.end(); ++slot) {
@@ -106,7 +106,7 @@ void Holdings::keep_ahead_of(BlockIndex from) {
 }
 
 // Film is mostly one unbroken run with no pictures, so two guesses spare a search's cache misses.
-std::vector<Holdings::Slot>::const_iterator Holdings::lower_bound(Piece piece) const {
+std::vector<ClientBuffer::Slot>::const_iterator ClientBuffer::lower_bound(Piece piece) const {
   if (slots_.empty() || slots_.back().piece < piece) return slots_.end();
   const std::int64_t back = std::int64_t{slots_.back().piece.index} - piece.index;
   if (back >= 0 && back < std::ssize(slots_) && slots_.end()[-1 - back].piece == piece) {
@@ -115,12 +115,12 @@ std::vector<Holdings::Slot>::const_iterator Holdings::lower_bound(Piece piece) c
   return std::ranges::lower_bound(slots_, piece, {}, &Slot::piece);
 }
 
-Seconds Holdings::held() const {
+Seconds ClientBuffer::held() const {
   const auto discount = static_cast<double>(pictures()) * (1 - kPictureShare);
   return (static_cast<double>(slots_.size()) - discount) * block_length_;
 }
 
-bool Holdings::within_window(BlockIndex block, BlockIndex from) const {
+bool ClientBuffer::within_window(BlockIndex block, BlockIndex from) const {
   return block >= from && block - from < window_;
 }
 

@@ -1,4 +1,4 @@
-#include "client/box/session.h"
+#include "client/box/playback.h"
 
 #include "film/media/seal.h"
 
@@ -21,8 +21,8 @@ wire::Mode mode_of(Phase phase) {
 
 }  // namespace
 
-Session::Session(Time now, Setup setup, const Options& options, Hub& hub, Uplink& uplink,
-                 Observer& observer)
+Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Uplink& uplink,
+                   Observer& observer)
     : options_(options),
       hub_(hub),
       uplink_(uplink),
@@ -30,9 +30,9 @@ Session::Session(Time now, Setup setup, const Options& options, Hub& hub, Uplink
       id_(setup.id),
       title_(std::move(setup.title)),
       node_(hub.nodes().front()),
-      holdings_(title_.timeline, options.buffer),
-      intake_(title_, holdings_),
-      playout_(title_.timeline, holdings_, observer, options.every_frame, options.decoder),
+      buffer_(title_.timeline, options.buffer),
+      intake_(title_, buffer_),
+      playout_(title_.timeline, buffer_, observer, options.every_frame, options.decoder),
       saver_(id_, title_.id, uplink, observer),
       give_up_at_(setup.give_up_at) {
   if (options.owner_names_place) reached({.keeps_later = true});
@@ -43,14 +43,14 @@ Session::Session(Time now, Setup setup, const Options& options, Hub& hub, Uplink
   }
 }
 
-void Session::ask_admission(Time now, FrameIndex frame) {
+void Playback::ask_admission(Time now, FrameIndex frame) {
   stage_ = Stage::kAsking;
   playout_.cue(clamp(frame));
   waiting_.add({.frame = playout_.next()}, numbers_);
   roaming_.emplace(now, hub_, node_, id_, uplink_, [this] { return make_want(); });
 }
 
-void Session::receive(Time now, Address from, const wire::ToBox& message) {
+void Playback::receive(Time now, Address from, const wire::ToBox& message) {
   if (message.status().ticket().size() + message.recalled().ticket().size() > kMaxTicketBytes) {
     ++counters_.malformed;
     return;
@@ -64,7 +64,7 @@ void Session::receive(Time now, Address from, const wire::ToBox& message) {
   }
 }
 
-void Session::receive(Time now, const wire::Recalled& recalled) {
+void Playback::receive(Time now, const wire::Recalled& recalled) {
   saver_.receive(now, recalled);
   if (stage_ != Stage::kRecalling) return;
   ticket_ = recalled.ticket();
@@ -73,7 +73,7 @@ void Session::receive(Time now, const wire::Recalled& recalled) {
   ask_admission(now, recalled.frame());
 }
 
-void Session::receive(Time now, Address from, const wire::Status& status) {
+void Playback::receive(Time now, Address from, const wire::Status& status) {
   if (!roaming_ || !roaming_->deals_with(from)) return;
   hub_.learn(status.hub(), from);
   if (!roaming_->receive(now, from, status)) return;
@@ -93,7 +93,7 @@ void Session::receive(Time now, Address from, const wire::Status& status) {
   }
 }
 
-void Session::follow_roaming(Time now) {
+void Playback::follow_roaming(Time now) {
   const Node& node = roaming_->current().node();
   if (node.address == node_.address) return;
   node_ = node;
@@ -103,7 +103,7 @@ void Session::follow_roaming(Time now) {
 
 // A box that rebooted before its first save has no ticket. If the servers that could vouch for it
 // are down, only its old node knows it.
-bool Session::ask_next_node(Time now) {
+bool Playback::ask_next_node(Time now) {
   std::erase_if(unasked_, [&](const Node& node) { return node.id == node_.id; });
   if (unasked_.empty()) return false;
   roaming_->say_goodbye();
@@ -114,12 +114,12 @@ bool Session::ask_next_node(Time now) {
   return true;
 }
 
-void Session::refuse(Time now, const Inquiry::Failure& failure) {
+void Playback::refuse(Time now, const Inquiry::Failure& failure) {
   end();
   observer_.refused_with(now, failure.code, failure.reason);
 }
 
-void Session::admit(Time now, const wire::Status& status) {
+void Playback::admit(Time now, const wire::Status& status) {
   stage_ = Stage::kAdmitted;
   give_up_at_ = kNever;
   refusal_.reset();
@@ -130,7 +130,7 @@ void Session::admit(Time now, const wire::Status& status) {
   for (const wire::BlockRef& block : std::exchange(sealed_, {})) keep(now, block);
 }
 
-void Session::end() {
+void Playback::end() {
   if (roaming_) roaming_->say_goodbye();
   roaming_.reset();
   waiting_.clear();
@@ -138,12 +138,12 @@ void Session::end() {
   give_up_at_ = kNever;
 }
 
-void Session::receive(Time now, Address from, const wire::Beacon& beacon) {
+void Playback::receive(Time now, Address from, const wire::Beacon& beacon) {
   if (roaming_ && roaming_->receive(now, from, beacon)) advance(now);
 }
 
 // Packets carry no proof, and one stray would spoil its whole block. So only the hub's are taken.
-void Session::receive_media(Time now, Address from, ByteView datagram) {
+void Playback::receive_media(Time now, Address from, ByteView datagram) {
   if (now >= deadline_) advance(now);
   if (!roaming_) return;
   const std::optional<wire::PacketHeader> header = wire::read_header(datagram);
@@ -158,7 +158,7 @@ void Session::receive_media(Time now, Address from, ByteView datagram) {
   if (block || decides_move || can_start(now)) advance(now);
 }
 
-void Session::keep(Time now, const wire::BlockRef& block) {
+void Playback::keep(Time now, const wire::BlockRef& block) {
   if (!admitted()) {
     if (sealed_.size() < kMaxSealed) sealed_.push_back(block);
     return;
@@ -172,14 +172,14 @@ void Session::keep(Time now, const wire::BlockRef& block) {
     return;
   }
   const wire::BlockName& name = block->name();
-  Holdings::Slot* slot = holdings_.reserve({name.track, name.index}, intake_.outlook());
+  ClientBuffer::Slot* slot = buffer_.reserve({name.track, name.index}, intake_.outlook());
   if (slot == nullptr) return;
   slot->whole = true;
   slot->intact = observer_.inspect(name, plaintext);
   if (options_.keep_bytes) slot->plaintext = std::make_shared<const Bytes>(plaintext);
 }
 
-void Session::advance(Time now) {
+void Playback::advance(Time now) {
   catch_up(now);
   if (now >= give_up_at_) {
     using Failure = Inquiry::Failure;
@@ -211,7 +211,7 @@ void Session::advance(Time now) {
 }
 
 // A rebooted box that is kept waiting has no picture to lose, so it too may try another node.
-bool Session::starving(Time now) const {
+bool Playback::starving(Time now) const {
   if (breaker_.on_trial()) return false;  // no peer did better before it tripped
   const Attachment& node = roaming_->current();
   const bool blank = admitted() && playout_.phase() == Phase::kWaiting && !node.granted();
@@ -219,19 +219,19 @@ bool Session::starving(Time now) const {
 }
 
 // Something that any node may be asked for, in the mode that the session is in.
-Piece Session::sample() const {
+Piece Playback::sample() const {
   const wire::Track track =
       mode_of(playout_.phase()) == wire::SCAN ? wire::Track::kScan : wire::Track::kPlay;
   return intake_.first_lacking().value_or(
       Piece{track, title_.timeline.block_of(clamp(playout_.next() - 1))});
 }
 
-Time Session::deadline() const {
+Time Playback::deadline() const {
   if (!roaming_) return deadline_;
   return std::min({deadline_, std::max(intake_.deadline(), may_fetch_at_), roaming_->deadline()});
 }
 
-void Session::fetch(Time now) {
+void Playback::fetch(Time now) {
   const Timeline& timeline = title_.timeline;
   Outlook outlook{timeline.block_of(playout_.next())};
   Needs needs;
@@ -265,7 +265,7 @@ void Session::fetch(Time now) {
   while (copies-- > 0) uplink_.send(roaming_->source().node().address, message);
 }
 
-wire::Want Session::make_want() const {
+wire::Want Playback::make_want() const {
   wire::Want want;
   want.set_session(id_);
   want.set_title(raw(title_.id));
@@ -295,12 +295,12 @@ wire::Want Session::make_want() const {
   return want;
 }
 
-void Session::describe(wire::Motion& motion, std::uint32_t number, wire::Mode mode,
-                       FrameIndex frame, FrameIndex wanted_from) const {
+void Playback::describe(wire::Motion& motion, std::uint32_t number, wire::Mode mode,
+                        FrameIndex frame, FrameIndex wanted_from) const {
   motion.set_command(number);
   motion.set_mode(mode);
   motion.set_frame(frame);
-  const auto [in_hand, kept] = holdings_.runs_from(title_.timeline.block_of(wanted_from));
+  const auto [in_hand, kept] = buffer_.runs_from(title_.timeline.block_of(wanted_from));
   motion.set_in_hand_until(in_hand.until);
   if (kept.length() > 0) {
     motion.mutable_kept()->set_from(kept.from);
@@ -308,7 +308,7 @@ void Session::describe(wire::Motion& motion, std::uint32_t number, wire::Mode mo
   }
 }
 
-State Session::state() const {
+State Playback::state() const {
   if (stage_ == Stage::kOver) return State::kIdle;
   if (!admitted()) return State::kOpening;
   switch (playout_.phase()) {
@@ -326,12 +326,12 @@ State Session::state() const {
   }
 }
 
-Counters Session::counters() const {
+Counters Playback::counters() const {
   Counters counters = counters_;
   counters.malformed += intake_.counters().malformed;
   counters.mended = intake_.counters().mended;
   counters.fenced = saver_.fenced();
-  counters.buffer_peak = holdings_.peak();
+  counters.buffer_peak = buffer_.peak();
   return counters;
 }
 

@@ -1,5 +1,5 @@
-// The part of a Session that turns controls into commands, and commands into pictures.
-#include "client/box/session.h"
+// The part of a Playback that turns controls into commands, and commands into pictures.
+#include "client/box/playback.h"
 
 namespace kvod::box {
 namespace {
@@ -19,7 +19,7 @@ bool is_unannounced(const Command& command) { return command.automatic && comman
 
 }  // namespace
 
-void Session::play(Time now) {
+void Playback::play(Time now) {
   const auto* newest = waiting_.newest();
   const bool plays_anyway =
       newest != nullptr ? newest->command.kind != CommandKind::kScan : state() == State::kPlaying;
@@ -32,17 +32,17 @@ void Session::play(Time now) {
   if (playout_.phase() == Phase::kScanning) playout_.hold();
 }
 
-void Session::pause(Time now) {
+void Playback::pause(Time now) {
   if (playout_.phase() != Phase::kPaused || !waiting_.empty()) obey(now, CommandKind::kPause);
 }
 
-void Session::obey(Time now, CommandKind kind) {
+void Playback::obey(Time now, CommandKind kind) {
   const Command command = announce(now, {.kind = kind, .frame = playout_.place()});
   waiting_.clear();
   take_effect(now, {command, demand(now)});
 }
 
-void Session::scan(Time now, int speed) {
+void Playback::scan(Time now, int speed) {
   const Timeline& timeline = title_.timeline;
   const FrameIndex nearest = clamp(playout_.place() + (timeline.frames_per_block - 1) / 2);
   const FrameIndex key_frame = timeline.first_frame(timeline.block_of(nearest));
@@ -53,7 +53,7 @@ void Session::scan(Time now, int speed) {
   if (playout_.in_gap() && playout_.phase() == Phase::kScanning) playout_.hold();
 }
 
-void Session::skip(Time now, Seconds by) {
+void Playback::skip(Time now, Seconds by) {
   const Timeline& timeline = title_.timeline;
   const auto* newest = waiting_.newest();
   const bool seeking = newest != nullptr && newest->command.kind == CommandKind::kSeek;
@@ -61,15 +61,15 @@ void Session::skip(Time now, Seconds by) {
   jump(now, from + timeline.frame_at(std::clamp(by, -timeline.length(), timeline.length())));
 }
 
-void Session::jump(Time now, FrameIndex to) {
+void Playback::jump(Time now, FrameIndex to) {
   issue(now, {.kind = CommandKind::kSeek, .frame = clamp(to)});
 }
 
-void Session::bookmark(Time now) { saver_.save(now, position(now), SaveKind::kBookmark); }
+void Playback::bookmark(Time now) { saver_.save(now, position(now), SaveKind::kBookmark); }
 
-void Session::showing(Time now, FrameIndex frame) { playout_.showing(now, frame); }
+void Playback::showing(Time now, FrameIndex frame) { playout_.showing(now, frame); }
 
-void Session::close(Time now, CloseReason reason) {
+void Playback::close(Time now, CloseReason reason) {
   if (stage_ == Stage::kOver) return;
   if (admitted()) {
     // A film that was seen to its end starts over next time.
@@ -86,17 +86,17 @@ void Session::close(Time now, CloseReason reason) {
   observer_.closed(now, reason);
 }
 
-void Session::issue(Time now, const Command& command) {
+void Playback::issue(Time now, const Command& command) {
   if (!waiting_.empty() && is_unannounced(waiting_.newest()->command)) waiting_.clear();
   if (command.kind != CommandKind::kScan) {
-    holdings_.keep_ahead_of(title_.timeline.block_of(command.frame));
+    buffer_.keep_ahead_of(title_.timeline.block_of(command.frame));
   }
   // A play that waits may still take effect, at the picture that is held for it.
   if (waiting_.empty()) playout_.release();
   waiting_.add(announce(now, command), demand(now));
 }
 
-Command Session::announce(Time now, Command command) {
+Command Playback::announce(Time now, Command command) {
   command.id = ++commands_;
   breaker_.end_rest();
   playout_.name_gap(now);
@@ -104,18 +104,18 @@ Command Session::announce(Time now, Command command) {
   return command;
 }
 
-void Session::start_over(Time now, Command command) {
+void Playback::start_over(Time now, Command command) {
   waiting_.clear();
   waiting_.add(command, demand(now));
 }
 
-std::uint32_t Session::demand(Time now) {
+std::uint32_t Playback::demand(Time now) {
   roaming_->demand(now, ++numbers_);
   return numbers_;
 }
 
 // A position is saved only once the picture is there, so a failure never resumes short of it.
-void Session::take_effect(Time now, WaitingCommands::Entry entry) {
+void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
   auto& [command, number] = entry;
   current_number_ = number;
   if (command.id == 0 && playout_.phase() == Phase::kHeld) return playout_.go_on(now);
@@ -132,7 +132,7 @@ void Session::take_effect(Time now, WaitingCommands::Entry entry) {
   playout_.begin(now, command);
 }
 
-void Session::catch_up(Time now) {
+void Playback::catch_up(Time now) {
   if (!admitted()) return;
   const Phase before = playout_.phase();
   playout_.advance(now);
@@ -146,14 +146,14 @@ void Session::catch_up(Time now) {
   }
 }
 
-bool Session::can_start(Time now) const {
+bool Playback::can_start(Time now) const {
   const auto* granted = waiting_.granted();
   return granted != nullptr && admitted() &&
          playout_.ready(now, granted->command, roaming_->current().reception());
 }
 
 // While the line rests the node is told of a pause, and to the viewer it is as any other outage.
-void Session::mind_line(Time now) {
+void Playback::mind_line(Time now) {
   if (breaker_.resting() && now >= breaker_.rests_until()) {
     breaker_.end_rest();
     current_number_ = demand(now);
@@ -168,7 +168,7 @@ void Session::mind_line(Time now) {
   observer_.line_failed(now, reception.loss(), breaker_.rests_until() - now);
 }
 
-void Session::follow_playout(Time now) {
+void Playback::follow_playout(Time now) {
   if (const auto* granted = waiting_.granted()) {
     if (can_start(now)) {
       take_effect(now, waiting_.take_granted());
@@ -197,17 +197,17 @@ void Session::follow_playout(Time now) {
 
 // After an outage a node may queue a position that the picture has since left behind, send film
 // that has passed as a gap, or count a long stretch as sent that the box must fetch block by block.
-bool Session::node_is_astray(Time now) const {
+bool Playback::node_is_astray(Time now) const {
   const Attachment& node = roaming_->current();
   if (breaker_.resting()) return false;
   if (!node.granted()) return !node.busy() && now >= node.demanded() + kStale;
   if (playout_.in_gap()) return now >= node.demanded() + kRenewal;
   if (!intake_.living_on_repairs()) return false;
-  const auto [in_hand, kept] = holdings_.runs_from(title_.timeline.block_of(playout_.next()));
+  const auto [in_hand, kept] = buffer_.runs_from(title_.timeline.block_of(playout_.next()));
   return kept.from - in_hand.until >= kWorthAPatch;
 }
 
-FrameIndex Session::clamp(FrameIndex frame) const {
+FrameIndex Playback::clamp(FrameIndex frame) const {
   return std::clamp<FrameIndex>(frame, 0, title_.timeline.frames - 1);
 }
 

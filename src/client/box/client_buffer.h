@@ -20,14 +20,14 @@ struct Piece {
 
 // Where play is and where it is about to go, which decides what is worth keeping.
 struct Outlook {
-  BlockIndex picture = 0;
+  BlockIndex playhead = 0;
   std::optional<BlockIndex> target;
   bool target_granted = false;
 };
 
 // The film in the box, never more than its budget. A block takes its room with its first packet.
 // Film ahead comes first, and film behind stays in whatever room is left.
-class Holdings {
+class ClientBuffer {
  public:
   struct Slot {
     Piece piece;
@@ -42,7 +42,7 @@ class Holdings {
     BlockIndex length() const { return until - from; }
   };
 
-  Holdings(const Timeline& timeline, Seconds budget);
+  ClientBuffer(const Timeline& timeline, Seconds budget);
 
   // Null if the piece is outside the window, or worth less than all that would have to go.
   Slot* reserve(Piece piece, const Outlook& outlook);

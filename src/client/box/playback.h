@@ -16,7 +16,7 @@ namespace kvod::box {
 
 // One viewing of one described title, from its opening to its last save. It turns the viewer's
 // controls into commands, and hands the picture to each when it is granted and its film is here.
-class Session {
+class Playback {
  public:
   struct Setup {
     std::uint64_t id = 0;
@@ -26,8 +26,8 @@ class Session {
   };
 
   // It begins at the first node of `hub`.
-  Session(Time now, Setup setup, const Options& options, Hub& hub, Uplink& uplink,
-          Observer& observer);
+  Playback(Time now, Setup setup, const Options& options, Hub& hub, Uplink& uplink,
+           Observer& observer);
 
   void play(Time now);
   void pause(Time now);
@@ -37,7 +37,7 @@ class Session {
   void bookmark(Time now);
   void showing(Time now, FrameIndex frame);
   void reached(Place place) { saver_.pin({clamp(place.frame), place.keeps_later}); }
-  void discard_film() { holdings_.clear(); }
+  void discard_film() { buffer_.clear(); }
   void close(Time now, CloseReason reason);
 
   void receive_media(Time now, Address from, ByteView datagram);
@@ -95,7 +95,7 @@ class Session {
   Title title_;
   Node node_;  // that serves it
 
-  Holdings holdings_;
+  ClientBuffer buffer_;
   Intake intake_;
   Playout playout_;
   Saver saver_;
