@@ -137,8 +137,7 @@ void Shell::close_seconds(Service& service, Time now) {
 
   const Json current = status(service, now);
   log_changes(current);
-  network_troubles_.add({udp_.counters(), udp_.silent_relays(),
-                         current.value("/events/blocks_fetched"_json_pointer, std::uint64_t{0})});
+  network_troubles_.add({udp_.counters(), udp_.silent_relays()});
   trouble_log_.note(now, troubles(service, now));
   if (harness_) harness_->record(current, merge_times);
 }

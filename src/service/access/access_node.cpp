@@ -118,7 +118,9 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                   .buffered_peak = buffer_.peak(),
                   .sent = sender_.sent(),
                   .feedback_datagrams = feedback_datagrams_,
-                  .sessions_refused = sessions_.refusals(),
+                  .sessions_refused = sessions_.refusals().total(),
+                  .troubles = joined({gauges_.troubles(), upstream_.troubles(),
+                                      sessions_.refusals().troubles(now, directory_)}),
                   .boxes = sessions_.figures(),
                   .events = counters_};
     const auth::Gate::Counters& gate = boxes_.refusals();
@@ -141,8 +143,6 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     return SessionView{session->caller.claim.subscriber, session->caller.address, session->timeline,
                        *viewer};
   }
-
-  Troubles troubles() const { return joined({gauges_.troubles(), upstream_.troubles()}); }
 
   Gauges& gauges() { return gauges_; }
   const SynchBuffer& buffer() const { return buffer_; }
@@ -268,7 +268,6 @@ void AccessNode::advance(Time now) { state_->advance(now); }
 Time AccessNode::deadline() const { return state_->deadline(); }
 void AccessNode::drain(Time /*now*/) { state_->drain(); }
 void AccessNode::set_budget(double streams) { state_->gauges().set_budget(streams); }
-Troubles AccessNode::troubles() const { return state_->troubles(); }
 Status AccessNode::status(Time now) const { return state_->status(now); }
 Seconds AccessNode::buffered() const { return state_->buffer().held(); }
 std::vector<Seconds> AccessNode::take_merge_times() { return state_->policy().take_merge_times(); }
