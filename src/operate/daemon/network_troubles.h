@@ -13,7 +13,6 @@ class NetworkTroubles {
   struct Sample {
     io::UdpCounters udp;
     std::vector<Address> silent_relays;
-    std::uint64_t blocks_fetched = 0;  // asked for by unicast, having never come by themselves
   };
 
   // Once a second.
@@ -31,7 +30,6 @@ class NetworkTroubles {
 
   void add_refused_sends(Troubles& troubles) const;
   void add_overflows(Troubles& troubles) const;
-  void add_lost_multicast(Troubles& troubles) const;
 
   std::deque<Sample> samples_{1};
 };

@@ -54,12 +54,5 @@ TEST_F(NetworkTroublesTest, AFewForbiddenMulticastsAreAFaultWithItsReason) {
               HasSubstr("239.128.1.0:7431: Operation not permitted"));
 }
 
-TEST_F(NetworkTroublesTest, SilentGroupsAreAFaultOnlyWhileFilmHasToBeFetched) {
-  sample.udp.groups = 2;
-  EXPECT_THAT(run(20), IsEmpty());
-  EXPECT_THAT(run(6, [&] { ++sample.blocks_fetched; }), ElementsAre("multicast_lost"));
-  EXPECT_THAT(run(1, [&] { ++sample.udp.group_reads; }), IsEmpty());
-}
-
 }  // namespace
 }  // namespace kvod::daemon

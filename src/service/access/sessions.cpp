@@ -46,7 +46,7 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
   if (std::holds_alternative<AdmissionControl::SendElsewhere>(decision)) {
     turn_away(caller, want.session(), std::nullopt);
   } else if (const auto* refusal = std::get_if<Refusal>(&decision)) {
-    if (!want.homecoming()) ++refusals_;
+    if (!want.homecoming()) refusals_.add(now, title.id, refusal->text);
     turn_away(caller, want.session(), *refusal);
   } else if (const auto* accept = std::get_if<AdmissionControl::Accept>(&decision)) {
     Session& session = open(now, caller, want, title, *accept);
@@ -77,6 +77,8 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.caller = caller;
   session.title = title.id;
   session.timeline = title.timeline;
+  session.ticket_outdated = boxes_.tickets().is_due_for_renewal(
+      want.ticket(), session.caller.claim.subscriber, session.title, session.id);
   session.traits = traits_of(want, usual_memory_);
   session.heard = now;
   session.stage = accept.stage;
@@ -143,6 +145,8 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   if (session.stage == Stage::kRefused) return;
   // A rebooted box has a ticket from the store, but no key until it has shown a frame.
   session.lacks_credentials = want.ticket().empty() || !want.has_current();
+  session.ticket_outdated = boxes_.tickets().is_due_for_renewal(
+      want.ticket(), session.caller.claim.subscriber, session.title, session.id);
   session.traits = traits_of(want, usual_memory_);
   session.hub_seen = want.hub_seen();
   count_harm(session, want, harm_);
@@ -198,10 +202,10 @@ void Sessions::take_answers(Time now) {
     if (!heard) session->refusal = {wire::NO_ROOM, "no server can start this title now"};
     step(now, *session, heard ? Event::kRegistered : Event::kUnheard);
   }
-  for (const auto& [caller, id, refusal] : refusals) {
+  for (const auto& [caller, id, title, refusal] : refusals) {
     const Session* live = find(caller.claim.subscriber);
     if (live != nullptr && live->id == id) continue;
-    ++refusals_;
+    refusals_.add(now, title, refusal.text);
     turn_away(caller, id, refusal);
   }
 }
@@ -209,9 +213,10 @@ void Sessions::take_answers(Time now) {
 void Sessions::attend(Time now, Session& session) {
   if (session.stage == Stage::kRefused) {
     if (session.standing == Standing::kNewcomer) {
-      admission_.refuse_if_new(now, session.title, {session.caller, session.id, session.refusal});
+      admission_.refuse_if_new(now, {session.caller, session.id, session.title, session.refusal});
     } else {
-      if (session.lacks_credentials) ++refusals_;  // otherwise a homecoming was only put off
+      // Otherwise a homecoming was only put off.
+      if (session.lacks_credentials) refusals_.add(now, session.title, session.refusal.text);
       turn_away(session.caller, session.id, session.refusal);
     }
     return close(now, session, Ending::kRefused);
@@ -241,7 +246,7 @@ void Sessions::send_status(Time now, Session& session) {
   status.set_go_elsewhere(session.sent_away || (cut_off_ && status.granted() < session.command));
   if (session.standby) status.set_standby(raw(*session.standby));
   if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();
-  const bool owed = admitted && session.lacks_credentials;
+  const bool owed = admitted && (session.lacks_credentials || session.ticket_outdated);
   if (const Title* title = owed ? directory_.find(session.title) : nullptr) {
     status.set_ticket(
         boxes_.tickets().issue(session.caller.claim.subscriber, session.title, session.id));

@@ -56,7 +56,7 @@ void Upstream::hear_beacon(Address from) {
 void Upstream::review_beacons(Time now) {
   std::size_t unheard = 0;
   for (auto& [id, server] : servers_) {
-    server.beacons_missed = std::min(server.beacons_missed + 1, kDeafAfter + 1);
+    if (!server.joins.empty() && server.beacons_missed <= kDeafAfter) ++server.beacons_missed;
     const bool heard = server.beacons_missed <= kDeafAfter;
     if (!heard) ++unheard;
     if (std::exchange(server.heard, heard) == heard) continue;
@@ -75,7 +75,7 @@ Troubles Upstream::troubles() const {
   }
   if (unheard.empty()) return {};
   return {
-      {"core_multicast_lost",
+      {"multicast_lost",
        fmt::format("it hears no multicast from server {}, so their film comes by unicast and is "
                    "not shared; look at its firewall and at the core's IGMP",
                    fmt::join(unheard, ", "))}};
