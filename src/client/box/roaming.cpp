@@ -265,6 +265,7 @@ void Roaming::send_want(Time now, Attachment& attachment) {
   wire::Want want = make_want_();
   want.set_homecoming(&attachment != current_.get() && trial_->cause == Cause::kHome);
   want.set_away(!is_home(attachment.node()));
+  if (want.away() && hub_.home() != nullptr) want.set_home(raw(hub_.home()->id));
   want.set_hub_seen(hub_.digest());
   if (&attachment != current_.get()) want.clear_harm();  // or two nodes would count it
   attachment.send(now, std::move(want));

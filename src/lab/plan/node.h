@@ -42,7 +42,11 @@ struct Nodes::Server : Node, sharing::ServerEffects {
     outbox.push_back({now, index, static_cast<int>(raw(node)), message});
   }
   const Title* held(TitleId title) const override { return all.directory_.find(title); }
-  std::size_t copies_of(TitleId title) const override { return all.holders_.at(title).size(); }
+  std::vector<ServerId> other_holders(TitleId title) const override {
+    std::vector<ServerId> others = all.holders_.at(title);
+    std::erase(others, ServerId(index));
+    return others;
+  }
   void run_turn(Seconds until);
 
   std::optional<sharing::ServerPolicy> policy;

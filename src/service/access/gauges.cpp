@@ -40,6 +40,7 @@ void Gauges::review(Time now, Duration lag) {
   }
   sharing::AccessLimits limits = limits_of(config_, directory_);
   limits.streams = std::min(orders.capacity, cpu_.capacity());
+  limits.impaired = limits.streams < config_.streams;
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

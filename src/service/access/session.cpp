@@ -41,7 +41,7 @@ Stage next_stage(Stage stage, Event event) {
 BoxTraits traits_of(const wire::Want& want, Seconds usual) {
   const bool possible = want.memory_s() >= kLeastMemory && want.memory_s() <= kMostMemory;
   return {.memory = possible ? want.memory_s() : usual,
-          .at_home = !want.away(),
+          .home = want.away() ? std::optional(AccessId{want.home()}) : std::nullopt,
           .hears_multicast = !want.no_multicast()};
 }
 

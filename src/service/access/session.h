@@ -50,7 +50,7 @@ struct Refusal {
 // What a box says of itself, in every Want.
 struct BoxTraits {
   Seconds memory = 0;
-  bool at_home = true;
+  std::optional<AccessId> home;  // if that is another node
   bool hears_multicast = true;
 
   bool operator==(const BoxTraits&) const = default;

@@ -60,7 +60,7 @@ const transport::LossRecord& SessionStreams::losses_of(const Session& session) c
 sharing::Box SessionStreams::box_of(const Session& session) const {
   return {.buffer = session.traits.memory,
           .hears_groups = session.traits.hears_multicast,
-          .at_home = session.traits.at_home,
+          .home = session.traits.home,
           .repair_share = losses_of(session).repair_share()};
 }
 

@@ -308,7 +308,7 @@ BoxFigures Sessions::figures() const {
   BoxFigures figures{.harm = harm_, .by_version = boxes_.count_rejected_versions()};
   figures.by_version[wire::kVersion] = sessions_.size();
   for (const auto& [viewer, session] : sessions_) {
-    if (!session.traits.at_home) ++figures.guests;
+    if (session.traits.home) ++figures.guests;
     if (!session.traits.hears_multicast) ++figures.without_multicast;
   }
   return figures;

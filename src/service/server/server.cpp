@@ -32,7 +32,8 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
  public:
   State(const Config& config, const Directory& directory, wire::Network& network,
         media::Shelf& shelf)
-      : directory_(directory),
+      : id_(config.id),
+        directory_(directory),
         shelf_(shelf),
         network_(network),
         disk_(config.streams * core_of(config).stream_bytes()),
@@ -181,8 +182,10 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     return !draining_ && shelf_.holds(title) ? directory_.find(title) : nullptr;
   }
 
-  std::size_t copies_of(TitleId id) const override {
-    return std::max<std::size_t>(directory_.holders(id).size(), 1);
+  std::vector<ServerId> other_holders(TitleId title) const override {
+    std::vector<ServerId> others = directory_.holders(title);
+    std::erase(others, id_);
+    return others;
   }
 
   void beat(Time now) {
@@ -214,6 +217,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     }
   }
 
+  ServerId id_;
   const Directory& directory_;
   media::Shelf& shelf_;
   wire::Network& network_;

@@ -13,8 +13,9 @@ namespace kvod::sharing {
 struct AccessLimits {
   double streams = 0;
   Seconds synch_buffer = 0;
-  int access_nodes = 1;  // in the cluster
-  int hub_size = 1;      // those that can take over each other's boxes, this one included
+  int access_nodes = 1;   // in the cluster
+  int hub_size = 1;       // those that can take over each other's boxes, this one included
+  bool impaired = false;  // it carries less than its budget, so a peer may do better
 
   bool operator==(const AccessLimits&) const = default;
 };
@@ -22,8 +23,8 @@ struct AccessLimits {
 // What the node knows of a viewer's box and its line.
 struct Box {
   Seconds buffer = 0;
-  bool hears_groups = true;  // otherwise it shares no stream on the plant
-  bool at_home = true;       // otherwise it uses the room that is kept for a failure
+  bool hears_groups = true;      // otherwise it shares no stream on the plant
+  std::optional<AccessId> home;  // if that is another node, it uses the room for a failure
   double repair_share = capacity::kMostRepairShare;
 
   bool operator==(const Box&) const = default;

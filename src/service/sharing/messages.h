@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <variant>
 
 #include "service/capacity/priority.h"
@@ -57,10 +58,14 @@ struct Position {
   bool to_planner = false;  // the receiver is to advise it
 };
 
+// The streams that a node's guests take, by the node that is their home.
+using Guests = std::map<AccessId, double>;
+
 // What a node tells every server of itself.
 struct Outlook {
-  double exposure = 0;       // the server streams more that its viewers would take if it failed
+  double exposure = 0;       // the streams that its viewers would take of this server if it failed
   Seconds stream_worth = 0;  // the seconds of buffer that it would spend to save one
+  Guests guests;
 };
 
 using ToServer = std::variant<Subscribe, Amend, Unsubscribe, Position, Outlook>;
@@ -104,6 +109,8 @@ struct Load {
   double capacity = 0;
   double for_newcomers = 0;  // still free
   bool waiting = false;      // an admitted viewer waits for it, so its films take no newcomers
+  double away = 0;           // what the receiver's own viewers take at other nodes
+  double filling = 0;        // sent for nodes to keep, and for no viewer yet; not told to them
 };
 
 using ToAccess = std::variant<Granted, Denied, StreamNews, Advice, Load>;

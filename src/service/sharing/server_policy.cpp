@@ -31,6 +31,7 @@ class ServerPolicy::State {
 
   void node_down(Time now, AccessId node) {
     budget().advance(now);
+    if (!admission_.is_up(node)) return;
     announcer_.forget(node);
     planner_.forget(now, node);
     const auto of_node = [&] { return feeds_.lower_bound(rider_of(node)); };

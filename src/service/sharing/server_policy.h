@@ -22,8 +22,8 @@ class ServerEffects {
  public:
   virtual ~ServerEffects() = default;
   virtual void send(AccessId node, const ToAccess& message) = 0;
-  virtual const Title* held(TitleId title) const = 0;      // null unless it can send the title
-  virtual std::size_t copies_of(TitleId title) const = 0;  // in the cluster
+  virtual const Title* held(TitleId title) const = 0;  // null unless it can send the title
+  virtual std::vector<ServerId> other_holders(TitleId title) const = 0;
 };
 
 struct StreamView {

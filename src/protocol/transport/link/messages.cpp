@@ -75,6 +75,13 @@ struct Encoder {
     auto& out = *message.mutable_outlook();
     out.set_exposure(static_cast<float>(in.exposure));
     out.set_stream_worth(static_cast<float>(in.stream_worth));
+    constexpr std::size_t kMostHomes = 64;  // so that it fits a datagram
+    for (const auto& [home, streams] : in.guests) {
+      if (out.guests_size() == kMostHomes) break;
+      auto& guests = *out.add_guests();
+      guests.set_home(raw(home));
+      guests.set_streams(static_cast<float>(streams));
+    }
   }
   void operator()(const sharing::Granted& in) const {
     auto& out = *message.mutable_granted();
@@ -105,6 +112,7 @@ struct Encoder {
     out.set_capacity(static_cast<float>(in.capacity));
     out.set_for_newcomers(static_cast<float>(in.for_newcomers));
     out.set_waiting(in.waiting);
+    out.set_away(static_cast<float>(in.away));
   }
 };
 
@@ -159,7 +167,11 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
     case Message::kOutlook: {
       const auto& in = message.outlook();
       if (!is_amount(in.exposure()) || !is_amount(in.stream_worth())) break;
-      return sharing::Outlook{in.exposure(), in.stream_worth()};
+      sharing::Outlook outlook{in.exposure(), in.stream_worth()};
+      for (const auto& guests : in.guests()) {
+        if (is_amount(guests.streams())) outlook.guests[AccessId{guests.home()}] = guests.streams();
+      }
+      return outlook;
     }
     default:
       break;
@@ -192,8 +204,9 @@ std::optional<sharing::ToAccess> decode_to_access(const Message& message, Second
     case Message::kLoad: {
       const auto& in = message.load();
       if (!is_amount(in.reserved()) || !is_amount(in.capacity())) break;
-      if (!is_amount(in.for_newcomers())) break;
-      return sharing::Load{in.reserved(), in.capacity(), in.for_newcomers(), in.waiting()};
+      if (!is_amount(in.for_newcomers()) || !is_amount(in.away())) break;
+      return sharing::Load{in.reserved(), in.capacity(), in.for_newcomers(), in.waiting(),
+                           in.away()};
     }
     default:
       break;

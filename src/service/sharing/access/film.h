@@ -159,7 +159,7 @@ struct Film {
   Time shed_until{};
   std::array<double, 16> dbg{};  // DBG
   double exposure = 0;           // on the servers
-  double guests = 0;             // the streams that viewers from other nodes take
+  Guests guests;
 
   BlockRange all() const { return {0, timeline.blocks()}; }
   BlockIndex block_at(Seconds position) const {

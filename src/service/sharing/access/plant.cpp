@@ -28,9 +28,19 @@ double Plant::room_for_guests() const {
   return budget_.ceiling(Priority::kFailover) * swell / (peers + swell);
 }
 
-void Plant::count_guests(Film& film, double streams) {
-  guests_ += streams - std::exchange(film.guests, streams);
+void Plant::count_guests(Film& film, Guests guests) {
+  if (guests == film.guests) return;
+  for (const auto& [home, streams] : film.guests) by_home_[home] -= streams;
+  film.guests = std::move(guests);
+  for (const auto& [home, streams] : film.guests) by_home_[home] += streams;
+  std::erase_if(by_home_, [](const auto& home) { return home.second < 1e-6; });
+  guests_ = 0;
+  for (const auto& [home, streams] : by_home_) guests_ += streams;
   set_limits();
+}
+
+bool Plant::leaves_room_to_come_home() const {
+  return away_ == 0 || budget_.free_for(Priority::kNewcomer) >= away_;
 }
 
 // A crowd lands on each peer as one stream.
@@ -41,15 +51,17 @@ void Plant::expose(const Viewer& viewer, int change) {
     const auto second = static_cast<std::int64_t>(std::floor(viewer.picture.offset()));
     const int others = (clusters[second] += change) - std::max(change, 0);
     if (clusters[second] == 0) clusters.erase(second);
-    streams = others < limits_.hub_size - 1 ? 1 : 0;
+    streams = others < std::max(1, limits_.hub_size - 1) ? 1 : 0;
   }
   if (!viewer.box.hears_groups && viewer.plays()) streams += 1;
-  exposure_ += change * (streams + capacity::kMostRepairShare);
+  const double repair = limits_.hub_size > 1 ? capacity::kMostRepairShare : viewer.box.repair_share;
+  exposure_ += change * (streams + repair);
 }
 
 // There is no room for a second failure while the first lasts, so guests do not count.
 double Plant::most_exposure() const {
-  if (limits_.hub_size < 2) return std::numeric_limits<double>::infinity();
+  // A node with no peer must be able to take its own viewers back after a restart.
+  if (limits_.hub_size < 2) return budget_.ceiling(Priority::kFailover);
   return (limits_.hub_size - 1) * room_for_guests() + guests_ * (1 + kLostSharing);
 }
 

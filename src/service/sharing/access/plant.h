@@ -35,7 +35,11 @@ class Plant {
   bool could_fail_over(Priority priority, double before) const;
   double free_for_controls() const;
   double exposure() const { return exposure_; }
-  void count_guests(Film& film, double streams);
+  void count_guests(Film& film, Guests guests);
+  const Guests& guests() const { return by_home_; }
+  // Newcomers must leave room for the node's own viewers who are at other nodes to come home.
+  void expect_home(double streams) { away_ = streams; }
+  bool leaves_room_to_come_home() const;
 
  private:
   double room_for_guests() const;
@@ -46,7 +50,9 @@ class Plant {
   capacity::Budget budget_;
   StreamId last_id_{};
   double exposure_ = 0;
+  Guests by_home_;
   double guests_ = 0;
+  double away_ = 0;
 };
 
 }  // namespace kvod::sharing

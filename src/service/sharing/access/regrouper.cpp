@@ -395,17 +395,17 @@ void Regrouper::hold(Pass& pass) {
 void Regrouper::count(Pass& pass) {
   Film& film = pass.film;
   const bool safe = film.whole || film.is_resident(Track::kPlay);
-  const double exposure = safe ? 0 : static_cast<double>(film.clusters.size());
-  exposure_ += exposure - std::exchange(film.exposure, exposure);
+  servers_.expose(film, safe ? 0 : static_cast<double>(film.clusters.size()));
 
-  double guests = 0;
+  Guests guests;
   for (const Viewer* viewer : film.viewers) {
-    if (viewer->box.at_home) continue;
-    guests += viewer->asks.rate();
+    if (!viewer->box.home) continue;
+    double& streams = guests[*viewer->box.home];
+    streams += viewer->asks.rate();
     if (viewer->route.empty()) continue;
-    guests += 1.0 / film.streams[film.stream_index(viewer->route.front().phase, *viewer)].riders;
+    streams += 1.0 / film.streams[film.stream_index(viewer->route.front().phase, *viewer)].riders;
   }
-  plant_.count_guests(film, guests);
+  plant_.count_guests(film, std::move(guests));
 
   for (const Passenger& passenger : pass.passengers) {
     Viewer& viewer = *passenger.viewer;

@@ -27,7 +27,6 @@ class Regrouper {
   // How far beyond its box's room a viewer of this film may be asked to follow.
   Seconds furthest(const Film& film) const;
 
-  double exposure() const { return exposure_; }
   std::uint64_t merges() const { return merges_; }
   std::uint64_t merges_failed() const { return merges_failed_; }
   std::vector<Seconds> take_merge_times() { return std::exchange(merge_times_, {}); }
@@ -48,7 +47,6 @@ class Regrouper {
   Keeper& keeper_;
   BufferPrice& price_;
   MemoryCalendar& memory_;
-  double exposure_ = 0;
   std::uint64_t merges_ = 0;
   std::uint64_t merges_failed_ = 0;
   std::vector<Seconds> merge_times_;

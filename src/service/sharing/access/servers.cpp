@@ -6,7 +6,7 @@ namespace kvod::sharing {
 
 void Servers::up(ServerId server) {
   loads_[server] = {};
-  effects_.send(server, told_);
+  told_.erase(server);
 }
 
 void Servers::note(ServerId server, const Load& load) {
@@ -50,6 +50,12 @@ double Servers::spare(const Film& film) const {
   return streams;
 }
 
+double Servers::away() const {
+  double streams = 0;
+  for (const auto& [server, load] : loads_) streams = std::max(streams, load.away);
+  return streams;
+}
+
 double Servers::largest() const {
   double streams = 0;
   for (const auto& [server, load] : loads_) streams = std::max(streams, load.capacity);
@@ -66,7 +72,7 @@ void Servers::inform(Film& film, Seconds reach, Time now) {
   std::vector<ServerId> holders = effects_.holders(film.id);
   std::erase_if(holders, [this](ServerId server) { return !is_up(server); });
   if (holders != film.informed) {
-    for (Viewer* viewer : film.viewers) withdraw(*viewer);
+    inform_afresh(film);
     film.informed = std::move(holders);
   }
   for (Viewer* viewer : film.viewers) {
@@ -76,6 +82,12 @@ void Servers::inform(Film& film, Seconds reach, Time now) {
       report(*viewer, reach, now);
     }
   }
+}
+
+void Servers::inform_afresh(Film& film) {
+  for (Viewer* viewer : film.viewers) withdraw(*viewer);
+  expose(film, 0);
+  film.informed.clear();
 }
 
 void Servers::report(Viewer& viewer, Seconds reach, Time now) {
@@ -108,16 +120,30 @@ void Servers::send(const Film& film, ServerId server, Position position) {
   if (is_up(server)) effects_.send(server, position);
 }
 
-void Servers::tell(const Outlook& outlook) {
+void Servers::expose(Film& film, double streams) {
+  const double change = streams - std::exchange(film.exposure, streams);
+  if (change == 0) return;
+  for (const ServerId server : film.informed) {
+    exposure_[server] += change / static_cast<double>(film.informed.size());
+  }
+}
+
+void Servers::tell(Seconds stream_worth, const Guests& guests) {
   const auto differs = [](double told, double now, double by) {
     return std::abs(now - told) > by * std::max(told, now) + 0.5;
   };
-  if (!differs(told_.exposure, outlook.exposure, 0.03) &&
-      !differs(told_.stream_worth, outlook.stream_worth, 0.04)) {
-    return;
+  const auto alike = [&](const auto& told, const auto& now) {
+    return told.first == now.first && !differs(told.second, now.second, 0.03);
+  };
+  for (const auto& [server, load] : loads_) {
+    Outlook& told = told_[server];
+    const double exposure = std::max(0.0, exposure_[server]);
+    if (std::ranges::equal(told.guests, guests, alike) && !differs(told.exposure, exposure, 0.05) &&
+        !differs(told.stream_worth, stream_worth, 0.04)) {
+      continue;
+    }
+    effects_.send(server, told = {exposure, stream_worth, guests});
   }
-  told_ = outlook;
-  for (const auto& [server, load] : loads_) effects_.send(server, outlook);
 }
 
 }  // namespace kvod::sharing

@@ -27,21 +27,28 @@ class Servers {
   double spare() const;
   double spare(const Film& film) const;
   double largest() const;
+  // What this node's own viewers take at other nodes.
+  double away() const;
   // Whether an admitted viewer, at any node, waits for one of the film's holders.
   bool is_awaited(const Film& film) const;
 
   // Sees that the film's holders know where its viewers are.
   void inform(Film& film, Seconds reach, Time now);
+  // The holders forget its viewers, and are told again at the next `inform`.
+  void inform_afresh(Film& film);
   void report(Viewer& viewer, Seconds reach, Time now);
   void withdraw(Viewer& viewer);
-  void tell(const Outlook& outlook);
+  // If the node failed, each of its viewers would need a stream of the film's holders for a while.
+  void expose(Film& film, double streams);
+  void tell(Seconds stream_worth, const Guests& guests);
 
  private:
   void send(const Film& film, ServerId server, Position position);
 
   AccessEffects& effects_;
   absl::btree_map<ServerId, Load> loads_;
-  Outlook told_;
+  absl::flat_hash_map<ServerId, double> exposure_;
+  absl::flat_hash_map<ServerId, Outlook> told_;
 };
 
 }  // namespace kvod::sharing

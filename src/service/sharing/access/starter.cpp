@@ -51,8 +51,13 @@ class Starter::Trial {
     viewer_.asks = budget.book({Plant::asks_of(viewer_, mode)});
     rise_ = budget.reserved() - before_;
     const Priority priority = viewer_.wish->priority;
-    if (!budget.admits(priority, before_) || !could_fail_over(mode, picture))
+    // A box that comes home has been admitted already, so it may have the pool.
+    const bool is_new = priority == Priority::kNewcomer && viewer_.standing == Standing::kNewcomer;
+    const Priority ceiling = is_new ? priority : std::min(priority, Priority::kControl);
+    if (!budget.admits(ceiling, before_) || !could_fail_over(mode, picture, ceiling) ||
+        (is_new && !plant_.leaves_room_to_come_home())) {
       return Outcome::kNoRoom;
+    }
     const bool takes = rise_ > 0 || starts;
     if ((takes && !terms.may_take) || (rise_ > 0 && budget.is_overdrawn()) ||
         (starts && !budget.can_start())) {
@@ -64,15 +69,14 @@ class Starter::Trial {
   void keep() { kept_ = true; }
 
  private:
-  bool could_fail_over(Mode mode, Phase picture) {
+  bool could_fail_over(Mode mode, Phase picture, Priority priority) {
     const Viewer changed{
         .film = viewer_.film, .box = viewer_.box, .mode = mode, .picture = picture};
     const double before = plant_.exposure();
     if (viewer_.admitted) plant_.expose(viewer_, -1);
     plant_.expose(changed, 1);
-    const bool could = mode == Mode::kPause && viewer_.admitted
-                           ? true
-                           : plant_.could_fail_over(viewer_.wish->priority, before);
+    const bool could =
+        mode == Mode::kPause && viewer_.admitted ? true : plant_.could_fail_over(priority, before);
     plant_.expose(changed, -1);
     if (viewer_.admitted) plant_.expose(viewer_, 1);
     return could;

@@ -38,7 +38,7 @@ AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects&
       keeper_(limits_, price_, servers_, feeds_),
       regrouper_(plant_, servers_, feeds_, keeper_, price_, memory_),
       starter_(plant_, servers_, feeds_, keeper_, price_, regrouper_),
-      wishes_(starter_, servers_) {}
+      wishes_(limits_, starter_, servers_) {}
 
 Viewer* AccessPolicy::State::find(ViewerId id) {
   const auto found = viewers_.find(id);
@@ -122,11 +122,11 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
     if (viewer.admitted) displace(viewer, now);
     viewer.box.hears_groups = box.hears_groups;
   }
-  if (box.buffer != viewer.box.buffer || box.at_home != viewer.box.at_home) {
+  if (box.buffer != viewer.box.buffer || box.home != viewer.box.home) {
     changed(*viewer.film, now);
   }
   viewer.box.buffer = box.buffer;
-  viewer.box.at_home = box.at_home;
+  viewer.box.home = box.home;
 
   // A lease for repair may rise into the room for a failure, as far as that is free.
   constexpr double kWorthChanging = 0.002;
@@ -138,7 +138,9 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
         std::clamp(std::min(budget.free_for(Priority::kFailover), unleased) - 0.001, 0.0, change);
   }
   if (!viewer.admitted || std::abs(change) < kWorthChanging) return;
+  plant_.expose(viewer, -1);
   viewer.box.repair_share += change;
+  plant_.expose(viewer, 1);
   viewer.asks = budget.book({Plant::asks_of(viewer, viewer.mode)});
   plant_.transport().lease_asks(now, rider_of(viewer.id), viewer.asks.rate());
 }
@@ -196,7 +198,7 @@ void AccessPolicy::State::set_limits(Time now, const AccessLimits& limits) {
     const bool alone = std::ranges::any_of(viewer.route, [&](const Ride& ride) {
       return film.streams[film.stream_index(ride.phase, viewer)].riders == 1;
     });
-    order.emplace_back(alone || viewer.mode == Mode::kScan, !viewer.box.at_home, id);
+    order.emplace_back(alone || viewer.mode == Mode::kScan, viewer.box.home.has_value(), id);
   }
   std::ranges::sort(order, std::greater{});
   for (auto next = order.begin(); next != order.end() && !fits(); ++next) {
@@ -244,7 +246,7 @@ void AccessPolicy::State::server_up(Time now, ServerId server) {
   servers_.up(server);
   for (Film* film : films()) {
     // It may have been down too briefly for the title to notice, and has forgotten its viewers.
-    if (std::ranges::count(film->informed, server) > 0) film->informed.push_back(server);
+    if (std::ranges::count(film->informed, server) > 0) servers_.inform_afresh(*film);
     if (std::ranges::count(effects_.holders(film->id), server) > 0) changed(*film, now);
   }
 }
@@ -304,6 +306,7 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Advice& advice
 
 void AccessPolicy::State::on(Time /*now*/, ServerId server, const Load& load) {
   servers_.note(server, load);
+  plant_.expect_home(servers_.away());
 }
 
 void AccessPolicy::State::changed(Film& film, Time now, int line) {
@@ -356,9 +359,7 @@ void AccessPolicy::State::begin(Time now) {
   if (now < price_.deadline()) return;
   memory_.advance(now);
   price_.steer(now, memory_, viewers_.size(), servers_.spare() / limits_.access_nodes);
-  // With no peer, a node's viewers have nowhere to fail over to.
-  servers_.tell(
-      {limits_.hub_size > 1 ? std::max(0.0, regrouper_.exposure()) : 0, price_.stream_worth()});
+  servers_.tell(price_.stream_worth(), plant_.guests());
   shed(now);
   if (static const double t = tune("ACC", 1e9);
       to_seconds(now) > t && std::fmod(to_seconds(now), 100) < 0.5) {

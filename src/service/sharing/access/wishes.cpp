@@ -1,5 +1,6 @@
 #include "service/sharing/access/wishes.h"
 
+#include "service/sharing/tune.h"
 namespace kvod::sharing {
 namespace {
 
@@ -52,7 +53,8 @@ void Wishes::answered(Film& film, const Feed* denied, Time now) {
 // Whether the servers have no room for one more viewer, though this one may need no stream yet.
 bool Wishes::is_barred(const Viewer& newcomer) const {
   const Film& film = *newcomer.film;
-  return !film.is_resident(Track::kPlay) && servers_.is_awaited(film);
+  const bool full = servers_.largest() > 0 && servers_.spare() < 1;
+  return !film.is_resident(Track::kPlay) && (full || servers_.is_awaited(film));
 }
 
 // Returns whether it got anywhere.
@@ -67,6 +69,15 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
       .may_order = !turned_away};
   const bool barred = wish.priority == Priority::kNewcomer && is_barred(viewer);
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
+  if (static const double v = tune("V", 0);
+      v != 0 &&
+      (v < 0 ? outcome > Outcome::kAsking && (wish.priority != Priority::kNewcomer || v < -1) &&
+                   std::fmod(to_seconds(now), 1) < 0.06
+             : v == raw(viewer.id)))
+    fmt::print(stderr, "{:.2f} node{:x} v{} prio{} mode{} out{} waited {:.1f} take{} order{} {}\n",
+               to_seconds(now), (std::size_t)this >> 12 & 0xfff, raw(viewer.id), raw(wish.priority),
+               raw(wish.control.mode), raw(outcome), to_seconds(now - wish.since), terms.may_take,
+               terms.may_order, starter_.dbg());  // DBG
   queue_.erase(key);
   if (queue_.empty()) first_for_plant_.reset();
   if (outcome == Outcome::kGranted) {
@@ -86,9 +97,9 @@ void Wishes::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time now) 
   Wish& wish = *viewer.wish;
   wish.state = State::kWaiting;
   if (wish.priority == Priority::kNewcomer) {
-    const bool full = outcome == Outcome::kNoRoom || servers_full;
+    const bool full = outcome == Outcome::kNoRoom || servers_full || is_barred(viewer);
     if (full || now > wish.turn + kNewcomerPatience) {
-      const bool unreachable = outcome == Outcome::kNoServer && !full && !is_barred(viewer);
+      const bool unreachable = outcome == Outcome::kNoServer && !full;
       viewer.wish.reset();
       return results_.push_back(
           {viewer.id, unreachable ? Result::Kind::kNoServer : Result::Kind::kFull});
@@ -97,8 +108,12 @@ void Wishes::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time now) 
   const Key key = key_of(viewer);
   if (outcome != Outcome::kNoServer)
     first_for_plant_ = std::min(first_for_plant_.value_or(key), key);
-  if (outcome == Outcome::kNoRoom && wish.priority == Priority::kFailover &&
-      now >= wish.since + kCrowdedOutAfter && !std::exchange(wish.crowded_out, true)) {
+  // Otherwise all nodes are alike, and a control that moved would spend a peer's room for a
+  // failure.
+  const bool may_move = wish.priority == Priority::kFailover ||
+                        (wish.priority == Priority::kControl && limits_.impaired);
+  if (outcome == Outcome::kNoRoom && may_move && now >= wish.since + kCrowdedOutAfter &&
+      !std::exchange(wish.crowded_out, true)) {
     results_.push_back({viewer.id, Result::Kind::kCrowdedOut});
   }
   if (!std::exchange(wish.delayed, true)) ++delayed_;

@@ -17,7 +17,8 @@ class Wishes {
     Kind kind;
   };
 
-  Wishes(Starter& starter, const Servers& servers) : starter_(starter), servers_(servers) {}
+  Wishes(const AccessLimits& limits, Starter& starter, const Servers& servers)
+      : limits_(limits), starter_(starter), servers_(servers) {}
 
   // A wish that overtakes another keeps its place, so pressing again neither gains nor loses.
   void add(Viewer& viewer, Wish wish, Time now);
@@ -42,6 +43,7 @@ class Wishes {
   bool is_barred(const Viewer& newcomer) const;
   void wait(Viewer& viewer, Starter::Outcome outcome, bool servers_full, Time now);
 
+  const AccessLimits& limits_;
   Starter& starter_;
   const Servers& servers_;
   absl::btree_map<Key, Viewer*> queue_;

@@ -2,13 +2,15 @@
 
 #include <ranges>
 
+#include "service/sharing/tune.h"
 namespace kvod::sharing {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr double kPoolShare = 0.03;
-constexpr Duration kReviewEvery = 1s;
+constexpr Duration kReviewEvery = 500ms;
+constexpr Duration kReviewPerStream = 3ms;
 constexpr Duration kAsksAgainWithin = 400ms;
 
 }  // namespace
@@ -33,13 +35,45 @@ Admission::Admission(ServerLimits limits, const Schedule& schedule, Streams& tra
 void Admission::set_limits(const ServerLimits& limits) {
   limits_ = limits;
   budget_.set_streams(limits.streams);
-  budget_.keep_for_failure(room_for_a_server());
+  for_a_server_ = room_for_a_server({});
+  budget_.keep_for_failure(for_a_server_);
   review_at_ = {};
 }
 
 void Admission::node_up(AccessId node) {
   nodes_[node] = {};
-  effects_.send(node, load());
+  tell(node, load());
+}
+
+void Admission::node_down(AccessId node) {
+  note(node, {});
+  nodes_.erase(node);
+}
+
+void Admission::note(AccessId id, const Outlook& outlook) {
+  Node& node = nodes_.at(id);
+  node.exposure = outlook.exposure;
+  Guests homes = std::exchange(node.guests, outlook.guests);
+  homes.insert(outlook.guests.begin(), outlook.guests.end());
+  for (const auto& [home, streams] : homes) {
+    const auto other = nodes_.find(home);
+    if (other != nodes_.end() && other->second.told_away != away_from(home))
+      other->second.owed_load = true;
+  }
+}
+
+double Admission::away_from(AccessId home) const {
+  double streams = 0;
+  for (const auto& [id, node] : nodes_) {
+    if (const auto found = node.guests.find(home); found != node.guests.end())
+      streams += found->second;
+  }
+  return streams;
+}
+
+void Admission::tell(AccessId id, Load load) {
+  load.away = nodes_.at(id).told_away = away_from(id);
+  effects_.send(id, load);
 }
 
 void Admission::count_scan(Time now, AccessId id, int change) {
@@ -61,28 +95,39 @@ std::optional<Denied::Reason> Admission::objection(Time now, AccessId node, Prio
              (outranked && (takes_more || starts))) {
     reason = Denied::Reason::kBusy;
   }
+  if (static const double v = tune("S", 0);
+      v && reason && priority != Priority::kNewcomer && std::fmod(to_seconds(now), 1) < 0.06)
+    fmt::print(stderr, "{:.2f} srv{:x} deny{} prio{} res {} ceil {} top {} starting {} outr {}\n",
+               to_seconds(now), (std::size_t)this >> 12 & 0xfff, raw(*reason), raw(priority),
+               budget_.reserved(), budget_.ceiling(priority), budget_.streams(), budget_.starting(),
+               outranked);  // DBG
   if (reason && priority != Priority::kNewcomer) {
     kept_until_[raw(priority)] = now + kAsksAgainWithin;
   }
   return reason;
 }
 
-// A dead server's load spreads over all the others, but a title's spreads over its other holders
-// alone, and each of them runs about as many of its streams as this one.
-double Admission::room_for_a_server() const {
+// A dead server's streams go to the other holders of their titles. This one runs about as many of
+// each title as the dead one did.
+double Admission::room_for_a_server(const absl::flat_hash_map<TitleId, int>& sending) const {
   if (limits_.servers < 2) return 0;
-  double room = budget_.ceiling(Priority::kFailover) / limits_.servers;
-  for (const auto& [title, streams] : schedule_.by_title()) {
-    const auto count = static_cast<double>(streams.size());
-    if (count <= room) continue;
-    const std::size_t copies = effects_.copies_of(title);
-    if (copies > 1) room = std::max(room, count / static_cast<double>(copies - 1));
+  // Whole numbers, so that the order of a hash map cannot change the sums.
+  constexpr int kParts = 840;
+  absl::flat_hash_map<ServerId, int> shares;
+  int most = 0;
+  for (const auto& [title, streams] : sending) {
+    const std::vector<ServerId> others = effects_.other_holders(title);
+    for (const ServerId other : others) {
+      most = std::max(most, shares[other] += kParts * streams / static_cast<int>(others.size()));
+    }
   }
-  return std::min(room, budget_.ceiling(Priority::kFailover) / 2);
+  return std::max(budget_.ceiling(Priority::kFailover) / limits_.servers, 1.0 * most / kParts);
 }
 
-absl::flat_hash_map<AccessId, Admission::Census> Admission::take_census(Time now) const {
+absl::flat_hash_map<AccessId, Admission::Census> Admission::take_census(Time now) {
   absl::flat_hash_map<AccessId, Census> census;
+  absl::flat_hash_map<TitleId, int> by_title;
+  filling_ = 0;
   for (const auto& [id, stream] : schedule_.all()) {
     const BlockIndex next = stream.coming(now).from;
     const AccessId first = stream.subscribers.front().node;
@@ -94,18 +139,23 @@ absl::flat_hash_map<AccessId, Admission::Census> Admission::take_census(Time now
       sending = true;
       ++census[subscriber.node].riding;
     }
+    if (sending && stream.fills) ++filling_;
+    if (sending && !stream.fills) ++by_title[stream.title];
     if (sending && alone) ++census[first].alone;
   }
+  for_a_server_ = room_for_a_server(by_title);
   return census;
 }
 
 void Admission::review(Time now) {
-  review_at_ = now + kReviewEvery;
+  // A large server's load changes slowly beside its pool, and takes longer to count.
+  review_at_ =
+      now + kReviewEvery + static_cast<std::int64_t>(schedule_.all().size()) * kReviewPerStream;
   absl::flat_hash_map<AccessId, Census> census = take_census(now);
-  double room = room_for_a_server();
+  double room = for_a_server_;
   for (auto& [id, node] : nodes_) {
     // When a node dies its buffer is lost, and each of its viewers needs a stream for a while.
-    room = std::max(room, node.exposure / limits_.servers - census[id].alone);
+    room = std::max(room, node.exposure - census[id].alone);
     const double old = node.repair.rate();
     const double free = std::min(budget_.free_for(Priority::kFailover),
                                  budget_.streams() - budget_.reserved() - budget_.starting());
@@ -120,8 +170,12 @@ void Admission::review(Time now) {
 }
 
 Load Admission::load() const {
-  return {budget_.reserved() + budget_.starting(), budget_.streams(),
-          std::max(0.0, budget_.free_for(Priority::kNewcomer)), waiting_};
+  return {budget_.reserved() + budget_.starting(),
+          budget_.streams(),
+          std::max(0.0, budget_.free_for(Priority::kNewcomer)),
+          waiting_,
+          0,
+          filling_};
 }
 
 void Admission::tell_load() {
@@ -133,7 +187,7 @@ void Admission::tell_load() {
       std::abs(load.for_newcomers - told_.for_newcomers) > kSmallChange * load.capacity;
   if (news) told_ = load;
   for (auto& [id, node] : nodes_) {
-    if (std::exchange(node.owed_load, false) || news) effects_.send(id, load);
+    if (std::exchange(node.owed_load, false) || news) tell(id, load);
   }
 }
 

@@ -22,9 +22,9 @@ class Admission {
   void set_limits(const ServerLimits& limits);
 
   void node_up(AccessId node);
-  void node_down(AccessId node) { nodes_.erase(node); }
+  void node_down(AccessId node);
   bool is_up(AccessId node) const { return nodes_.contains(node); }
-  void note(AccessId node, const Outlook& outlook) { nodes_.at(node).exposure = outlook.exposure; }
+  void note(AccessId node, const Outlook& outlook);
   void set_repair_share(AccessId node, double share) { nodes_.at(node).repair_share = share; }
   void count_scan(Time now, AccessId node, int change);
 
@@ -40,6 +40,8 @@ class Admission {
  private:
   struct Node {
     double exposure = 0;
+    Guests guests;
+    double told_away = 0;
     double repair_share = capacity::kMostRepairShare;
     int scans = 0;
     capacity::Lease repair;
@@ -50,9 +52,11 @@ class Admission {
     double alone = 0;
   };
 
-  absl::flat_hash_map<AccessId, Census> take_census(Time now) const;
-  double room_for_a_server() const;
+  absl::flat_hash_map<AccessId, Census> take_census(Time now);
+  double room_for_a_server(const absl::flat_hash_map<TitleId, int>& sending) const;
   void tell_load();
+  void tell(AccessId id, Load load);
+  double away_from(AccessId home) const;
 
   ServerLimits limits_;
   const Schedule& schedule_;
@@ -63,6 +67,8 @@ class Admission {
   // Nodes repeat what was denied, and until they have, what comes free is kept from lower ranks.
   std::array<Time, raw(Priority::kNewcomer)> kept_until_;
   bool waiting_ = false;
+  double for_a_server_ = 0;
+  double filling_ = 0;
   Load told_;
   Time review_at_{};
 };

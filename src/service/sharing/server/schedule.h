@@ -72,7 +72,6 @@ class Schedule {
 
   // Nothing may depend on their order.
   const auto& all() const { return streams_; }
-  const auto& by_title() const { return titles_; }
 
  private:
   absl::node_hash_map<StreamId, Stream> streams_;
