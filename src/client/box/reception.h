@@ -3,7 +3,7 @@
 #include <array>
 #include <optional>
 
-#include "client/box/holdings.h"
+#include "client/box/client_buffer.h"
 
 namespace kvod::box {
 
@@ -31,6 +31,7 @@ class Reception {
     Piece piece{.index = -1};
     Time first_at = Time::min();
     Time last_at = Time::min();
+    Duration longest_pause{};
     int packets = 0;  // that the block has
     int count = 0;
     int in_first_train = 0;

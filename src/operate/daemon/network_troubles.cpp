@@ -16,7 +16,6 @@ constexpr std::size_t kSecondsKept = kTroubleLingers / std::chrono::seconds(1);
 // less.
 constexpr int kLastingSeconds = 3;
 constexpr double kHarmfulShare = 0.01;
-constexpr std::size_t kDeafSeconds = 5;
 
 std::string reason_of(const io::Refusal& refusal) {
   const auto likely_cause = [&]() -> std::string_view {
@@ -49,7 +48,6 @@ Troubles NetworkTroubles::troubles() const {
   Troubles troubles;
   add_refused_sends(troubles);
   add_overflows(troubles);
-  add_lost_multicast(troubles);
   if (const Rise joins = rise_of(&UdpCounters::join_failures); joins.total > 0) {
     troubles.push_back({"joins_refused",
                         "multicast groups could not be joined, the latest being " +
@@ -104,21 +102,6 @@ void NetworkTroubles::add_overflows(Troubles& troubles) const {
        fmt::format("{} reads were lost to a full socket buffer in {} s; see `kvod doctor`",
                    lost.total, kSecondsKept),
        harmful && lost.seconds >= kLastingSeconds ? Grade::kFault : Grade::kNotice});
-}
-
-// Groups are silent while their streams wait, but then nothing has to be fetched.
-void NetworkTroubles::add_lost_multicast(Troubles& troubles) const {
-  if (samples_.size() <= kDeafSeconds) return;
-  const bool member = std::all_of(samples_.end() - kDeafSeconds - 1, samples_.end(),
-                                  [](const Sample& sample) { return sample.udp.groups > 0; });
-  const Rise heard =
-      rise_of([](const Sample& sample) { return sample.udp.group_reads; }, kDeafSeconds);
-  const Rise fetched =
-      rise_of([](const Sample& sample) { return sample.blocks_fetched; }, kDeafSeconds);
-  if (!member || heard.total > 0 || fetched.seconds < kLastingSeconds) return;
-  troubles.push_back({"multicast_lost",
-                      "no multicast comes from the servers, so shared film is fetched by unicast; "
-                      "see the firewall, IGMP and core.ttl"});
 }
 
 }  // namespace kvod::daemon

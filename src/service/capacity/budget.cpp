@@ -28,9 +28,15 @@ bool Budget::is_overdrawn() const { return unleased() < -kRounding; }
 
 bool Budget::can_start() const { return unleased() >= kSlowestStart; }
 
+Lease Budget::hold_start(double most_rate) { return starts_.book({start_rate(most_rate)}); }
+
+double Budget::start_rate(double most) const {
+  return std::floor(std::clamp(unleased(), 0.0, most) * 100) / 100;
+}
+
 Start Budget::start(Time now, Seconds film, double most_rate) {
   ensure(can_start(), "a start is leased only from what is free");
-  const double rate = std::floor(std::min(most_rate, unleased()) * 100) / 100;
+  const double rate = start_rate(most_rate);
   const Time until = now + to_duration(film / rate);
   starts_.book({rate, now, until}).let_run();
   return {rate, until};

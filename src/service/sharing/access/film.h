@@ -41,7 +41,9 @@ struct Wish {
   bool delayed = false;
   bool crowded_out = false;
   enum class State : std::uint8_t { kNew, kAsking, kWaiting } state = State::kNew;
-  capacity::Lease plant;  // kept for it while it asks a server
+  // Kept for it while it asks a server, or the server's start could be wasted.
+  capacity::Lease plant;
+  capacity::Lease start;
 };
 
 struct Viewer {

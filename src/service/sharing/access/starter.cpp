@@ -2,6 +2,7 @@
 
 #include "service/sharing/access/scans.h"
 
+#include "service/sharing/tune.h"
 namespace kvod::sharing {
 namespace {
 
@@ -97,6 +98,7 @@ class Starter::Trial {
 
 Outcome Starter::attempt(Viewer& viewer, Terms terms, Time now) {
   viewer.wish->plant = {};
+  viewer.wish->start = {};
   viewer.settle(now);
   return viewer.wish->control.mode == Mode::kPlay ? play(viewer, terms, now)
                                                   : stand(viewer, terms, now);
@@ -117,7 +119,9 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   Passenger passenger{&viewer, reader.need, keeps_more ? reader.need : reader.room, reader.lacking,
                       sources.choose(reader)};
 
+  if (static const double v = tune("V", 0); v == raw(viewer.id)) { fmt::print(stderr, "{:.3f} need {:.2f} lack {} held {} :", to_seconds(now), reader.need.offset(), str(reader.lacking), str(sources.held())); for (auto& d : passenger.supply) fmt::print(stderr, " s{} {:.2f}{}", d.source, d.phase.offset(), str(d.blocks)); for (auto& f : film.feeds) fmt::print(stderr, " | f{} st{} {:.2f}{}", raw(f.id), raw(f.state), f.phase.offset(), str(f.blocks)); fmt::print(stderr, "\n"); } //DBG
   double rise = 0;
+  bool starts = false;
   {
     Trial trial(plant_, viewer, now);
     Route old = std::exchange(viewer.route, {});
@@ -129,7 +133,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       backlog += (ride.blocks - film.coming(ride.phase, now)).size();
     }
     // A viewer who is failing over must not wait for a start, and builds its lead from the spare.
-    const bool starts = backlog > 0 && wish.priority != Priority::kFailover;
+    starts = backlog > 0 && wish.priority != Priority::kFailover;
     if (const auto obstacle = trial.book(Mode::kPlay, picture, starts, terms)) return *obstacle;
     rise = trial.rise();
     // Until the title is next regrouped, this keeps the film that it counts on.
@@ -171,6 +175,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     }
   }
   wish.plant = plant_.budget().book({rise});
+  if (starts) wish.start = plant_.budget().hold_start(kLineStreams - 1);
   return Outcome::kAsking;
 }
 
