@@ -41,6 +41,8 @@ class Budget {
   // At `most_rate`, or at what is free. It needs `can_start`, and cannot be given back.
   Start start(Time now, Seconds film, double most_rate);
   bool can_start() const;
+  // Keeps what a start would take, for one that is about to be made.
+  [[nodiscard]] Lease hold_start(double most_rate);
   [[nodiscard]] Lease stand_by(Time now) { return standby_.book({1, now, now + kStandby}); }
 
   double streams() const { return streams_; }
@@ -51,6 +53,7 @@ class Budget {
   double pool() const;
 
  private:
+  double start_rate(double most) const;
   double unleased() const { return streams_ - reserved() - starting(); }
 
   double streams_;
