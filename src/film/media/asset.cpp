@@ -40,7 +40,6 @@ struct Row {
 };
 static_assert(sizeof(Row) == 12);
 
-std::uint64_t checksum_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 std::uint64_t checksum_of(const Header& header) {
   return XXH3_64bits(&header, offsetof(Header, checksum));
 }
@@ -95,6 +94,15 @@ wire::BlockRef read_first_version(const File& file, const AssetIndex::Entry& ent
 }
 
 }  // namespace
+
+std::uint64_t checksum_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+wire::BlockRef AssetIndex::Entry::read(const File& file) const {
+  auto block = std::make_shared<wire::Block>(wire::Block::InSectors{File::kSectorBytes, offset},
+                                             name, shape);
+  file.read_sectors(offset, block->datagrams());
+  return matches(block->datagrams()) ? block : nullptr;
+}
 
 bool AssetIndex::Entry::matches(ByteView datagrams) const {
   return datagrams.size() == size() && checksum_of(datagrams) == checksum;
@@ -183,11 +191,7 @@ std::size_t AssetIndex::entry_of(wire::BlockName name) {
 
 wire::BlockRef AssetIndex::read_block(const File& file, std::size_t entry) const {
   const Entry wanted = (*this)[entry];
-  if (version_ == kFirstVersion) return read_first_version(file, wanted);
-  const wire::Block::InSectors place{File::kSectorBytes, wanted.offset};
-  auto block = std::make_shared<wire::Block>(place, wanted.name, wanted.shape);
-  file.read_sectors(wanted.offset, block->datagrams());
-  return wanted.matches(block->datagrams()) ? block : nullptr;
+  return version_ == kFirstVersion ? read_first_version(file, wanted) : wanted.read(file);
 }
 
 void AssetIndex::append(wire::Shape shape, std::uint64_t checksum) {

@@ -10,6 +10,8 @@
 // wire, then an index. Every byte is under a checksum. docs/ingest.md has the layout.
 namespace kvod::media {
 
+std::uint64_t checksum_of(ByteView bytes);
+
 // What an asset says of itself.
 class AssetIndex {
  public:
@@ -23,6 +25,8 @@ class AssetIndex {
     std::size_t payload() const { return (shape.bytes + packets - 1) / packets; }
     std::size_t size() const { return packets * (wire::kHeaderBytes + payload()); }
     bool matches(ByteView datagrams) const;
+    // Of an entry that is cut as on the wire. Null if the bytes in the file are not that block.
+    wire::BlockRef read(const File& file) const;
   };
   // Returns exactly that part of a file, or throws Error.
   using Source = std::function<Bytes(std::uint64_t offset, std::size_t bytes)>;

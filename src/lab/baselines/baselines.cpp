@@ -67,7 +67,8 @@ Sampled sample_instants(const Audience& audience, const Demand& demand, int thre
 Seconds cache_size(const ClusterSpec& cluster) { return cluster.synch_buffer + cluster.flash; }
 
 // Where kvod's flash knows the past, the caches too have been through the evening before.
-Series run_caches(const Audience& audience, const Demand& demand, const Demand& yesterday, int thread) {
+Series run_caches(const Audience& audience, const Demand& demand, const Demand& yesterday,
+                  int thread) {
   const Scenario& scenario = audience.scenario();
   // Short against the time that a piece stays in the cache, unless that would be too much work.
   const Seconds affordable = audience.seats() * scenario.duration / kMostCacheUses;
@@ -78,7 +79,8 @@ Series run_caches(const Audience& audience, const Demand& demand, const Demand& 
     const auto plays = [node](const Demand& all) {
       return std::ranges::equal_range(all.plays, static_cast<std::uint32_t>(node), {}, &Play::node);
     };
-    misses.merge(lru_cache(plays(demand), cache_size(scenario.cluster), piece, scenario.duration, plays(yesterday)));
+    misses.merge(lru_cache(plays(demand), cache_size(scenario.cluster), piece, scenario.duration,
+                           plays(yesterday)));
   }
   return misses;
 }
@@ -105,7 +107,8 @@ std::vector<Baseline> compute_baselines(const Audience& audience) {
     const Demand yesterday = warm ? earlier_demand(audience, 1) : Demand{};
     return on_threads([&](int thread) { return run_caches(audience, demand, yesterday, thread); });
   });
-  const Sampled sampled = on_threads([&](int thread) { return sample_instants(audience, demand, thread); });
+  const Sampled sampled =
+      on_threads([&](int thread) { return sample_instants(audience, demand, thread); });
   Series scans;
   for (const Play& scan : demand.scans) scans.add_level(scan.from, scan.until);
   Series unshared;
@@ -120,7 +123,8 @@ std::vector<Baseline> compute_baselines(const Audience& audience) {
   std::vector<Baseline> baselines = {
       {"one_stream_a_viewer", "One stream a viewer", unshared},
       {"lru_cache", "LRU edge cache", caches.get()},
-      {"fixed_cache", "Best fixed edge cache", fixed_cache(audience, demand, cache_size(scenario.cluster))},
+      {"fixed_cache", "Best fixed edge cache",
+       fixed_cache(audience, demand, cache_size(scenario.cluster))},
       {"interval_caching", "Interval caching at each node, filled for free",
        sampled.interval_caching},
       {"textbook", fmt::format("Textbook Split-and-Merge, batched every {:.3g} s", interval),

@@ -47,7 +47,8 @@ class SteppedCache {
   absl::flat_hash_map<std::uint64_t, std::uint32_t> steps_;  // each piece's last, evicted or not
 };
 
-Series misses_of(SteppedCache& cache, std::span<const Play> plays, Seconds piece, Seconds duration) {
+Series misses_of(SteppedCache& cache, std::span<const Play> plays, Seconds piece,
+                 Seconds duration) {
   Series misses;
   std::vector<Play> playing;
   for (int step = 0; step * piece < duration; ++step) {
@@ -70,7 +71,8 @@ Series misses_of(SteppedCache& cache, std::span<const Play> plays, Seconds piece
 
 }  // namespace
 
-Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Seconds duration, std::span<const Play> earlier) {
+Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Seconds duration,
+                 std::span<const Play> earlier) {
   SteppedCache cache(memory / piece);
   if (!earlier.empty()) misses_of(cache, earlier, piece, duration);
   return misses_of(cache, plays, piece, duration);

@@ -42,7 +42,8 @@ class Walk {
     const Visit& visit = seat_.visit();
     if (speed_ != 0 && t > now_) {
       (speed_ == 1 ? demand_.plays : demand_.scans)
-          .push_back({now_, t, position_ - now_, visit.title, static_cast<std::uint32_t>(visit.home),
+          .push_back({now_, t, position_ - now_, visit.title,
+                      static_cast<std::uint32_t>(visit.home),
                       static_cast<std::uint32_t>(seat_.group())});
     }
     position_ = std::clamp(position_ + speed_ * (t - now_), 0.0, length());

@@ -11,7 +11,8 @@ namespace kvod::lab {
 // One node's misses, if it keeps the `memory` seconds of film that were last asked for, in pieces
 // `piece` seconds long. `plays` are that node's, in order of their start, and it has been through
 // those of an `earlier` run already.
-Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Seconds duration, std::span<const Play> earlier = {});
+Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Seconds duration,
+                 std::span<const Play> earlier = {});
 
 // The misses of all nodes, if each holds the `memory` seconds of film that are likeliest to be
 // played there, and was told beforehand which those are.

@@ -107,7 +107,7 @@ bool play_crowd(const std::filesystem::path& scenario_file, std::vector<std::str
        fmt::format("cluster.servers={}", cluster.all(cluster::Role::kServer).size()),
        fmt::format("cluster.access_nodes={}", cluster.all(cluster::Role::kAccess).size())});
   Scenario scenario = load_scenario(scenario_file, settings);
-  refuse_flash(scenario);
+  refuse_history(scenario);
   if (!scenario.faults.empty()) throw UsageError("fault: only `kvod run` can make faults");
   scenario.catalog = generated;
   scenario.cluster.server_streams = budgets.server_streams;

@@ -6,6 +6,7 @@
 
 #include "base/config/table.h"
 #include "base/io/socket.h"
+#include "service/flash/folder/track_folder.h"
 
 namespace kvod::lab {
 namespace {
@@ -92,6 +93,10 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
       cluster.nodes.push_back({name, {ip, port}, root / "disks" / name.file_name()});
       if (role == cluster::Role::kAccess && spec.hub_size > 0) {
         cluster.nodes.back().hub = std::to_string(spec.hub_of(static_cast<int>(id)));
+      }
+      if (role == cluster::Role::kAccess && spec.flash > 0) {
+        const double bytes = spec.flash * flash::stored_bytes_per_s(scenario.stream_bytes_per_s());
+        cluster.nodes.back().flash = {cluster.nodes.back().folder / "flash", bytes / 1e9};
       }
       port += cluster::facts_of(role).ports;
     }

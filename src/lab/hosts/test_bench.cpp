@@ -109,7 +109,10 @@ class TestBench final : public daemon::Harness {
   void append(const io::Usage& usage, const Json& status) {
     const auto since_last = [&]<typename Number>(const char* where, Number none) {
       const Json::json_pointer pointer(where);
-      return status.value(pointer, none) - last_status_.value(pointer, none);
+      const auto total = [&](const Json& at) {
+        return at.contains(pointer) ? at[pointer].get<Number>() : none;
+      };
+      return total(status) - total(last_status_);
     };
     const auto [service, interaction, parity, repair] = usage.payload_bytes;
     const std::uint64_t count = 0;
@@ -123,6 +126,8 @@ class TestBench final : public daemon::Harness {
                     {"merges", since_last("/policy/merges", count)},
                     {"merges_failed", since_last("/policy/merges_failed", count)},
                     {"cpu_s", since_last("/cpu_s", 0.0)},
+                    {"flash_read_s", since_last("/flash/read_s", 0.0)},
+                    {"flash_written_s", since_last("/flash/written_s", 0.0)},
                     {"merge_s", std::exchange(merge_times_, {})},
                     {"joins", link_.take_joins()},
                     {"titles", link_.take_titles()},

@@ -27,6 +27,8 @@ std::vector<history::Usage> UsageFeed::take() {
                          .merges = line.value("merges", std::uint64_t{0}),
                          .merges_failed = line.value("merges_failed", std::uint64_t{0}),
                          .merge_times = line.value("merge_s", std::vector<Seconds>())};
+    usage.flash_read_streams = line.value("flash_read_s", 0.0);
+    usage.flash_written = line.value("flash_written_s", 0.0);
     usage.joins = line.value("joins", 0.0);
     if (node_.role == Role::kServer && history::is_near_a_servers_fault(t, faults_)) {
       line.at("titles").get_to(usage.titles);

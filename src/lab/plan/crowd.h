@@ -23,6 +23,7 @@ class Crowd {
   void finish(Nodes& nodes, Seconds now);
 
   void evacuate(Nodes& nodes, int node, Seconds now);
+  void leave_drive(const Nodes& nodes, int node, Seconds now);
   void call_home(int node, Seconds now);
 
   void hear(const Answer& answer);
@@ -87,6 +88,7 @@ class Crowd {
   void plan_return(const Viewer& viewer, Seconds now);
   void on_granted(Nodes& nodes, Viewer& viewer, const Event& event);
   void on_crowded_out(Nodes& nodes, Viewer& viewer, const Event& event);
+  void leave_if_shunned(const Nodes& nodes, const Viewer& viewer, Seconds now);
   void keep_alive(Nodes& nodes, Viewer& viewer, const Event& event);
   sharing::Box box_of(const Viewer& viewer, int node, Seconds now) const;
   Seconds memory_of(const Viewer& viewer) const;

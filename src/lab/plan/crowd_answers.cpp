@@ -48,6 +48,7 @@ void Crowd::on_granted(Nodes& nodes, Viewer& viewer, const Event& event) {
     viewer.scan_server = view->server;
     viewer.scan_since = now;
   }
+  leave_if_shunned(nodes, viewer, now);
   if (viewer.admitted) return;
 
   viewer.admitted = true;
@@ -152,7 +153,8 @@ void Crowd::end_wait(Viewer& viewer, Seconds until) {
 
 void Crowd::end_scan(Nodes& nodes, Viewer& viewer, Seconds now) {
   if (const auto since = std::exchange(viewer.scan_since, std::nullopt)) {
-    nodes.add_scan(viewer.node, title_of(viewer).id, viewer.scan_server, *since, now + kScanPrefetch);
+    nodes.add_scan(viewer.node, title_of(viewer).id, viewer.scan_server, *since,
+                   now + kScanPrefetch);
   }
 }
 
@@ -177,6 +179,18 @@ void Crowd::move(Nodes& nodes, Viewer& viewer, int node, Standing standing, Seco
   tell_open(nodes, viewer, node, standing, motion, now);
 }
 
+void Crowd::leave_drive(const Nodes& nodes, int node, Seconds now) {
+  for (const Viewer& viewer : viewers_) {
+    if (viewer.node == node && viewer.admitted) leave_if_shunned(nodes, viewer, now);
+  }
+}
+
+void Crowd::leave_if_shunned(const Nodes& nodes, const Viewer& viewer, Seconds now) {
+  if (viewer.node == viewer.seat.visit().home && nodes.shuns(viewer.node, title_of(viewer).id)) {
+    hear({now, viewer.node, id_of(viewer), Answer::Kind::kCrowdedOut});
+  }
+}
+
 void Crowd::call_home(int node, Seconds now) {
   for (const Viewer& viewer : viewers_) {
     if (viewer.node >= 0 && viewer.seat.visit().home == node) plan_return(viewer, now);
@@ -199,7 +213,7 @@ void Crowd::go_home(Nodes& nodes, Viewer& viewer, Seconds now) {
     return;
   }
   if (viewer.wanted || viewer.motion.mode == Mode::kScan ||
-      !nodes.is_up({Role::kAccess, viewer.node})) {
+      nodes.shuns(home, title_of(viewer).id) || !nodes.is_up({Role::kAccess, viewer.node})) {
     return plan_return(viewer, now);
   }
   take_stock(nodes, viewer, now);

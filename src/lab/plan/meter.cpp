@@ -34,7 +34,8 @@ std::vector<double> Flow::by_second() const {
 void Meter::open(Time now, StreamId id, TitleId title, Track track, Phase phase) {
   const Timeline& timeline = directory_.find(title)->timeline;
   const double rate = track == Track::kScan ? overhead_.scan_streams() / 2 : 1;
-  streams_.insert_or_assign(id, Stream{title, &timeline, rate, phase, due_until(timeline, phase, now)});
+  streams_.insert_or_assign(id,
+                            Stream{title, &timeline, rate, phase, due_until(timeline, phase, now)});
 }
 
 void Meter::ride(Time now, StreamId id, RiderId rider, const BlockSet& blocks) {

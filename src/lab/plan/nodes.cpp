@@ -9,9 +9,13 @@
 namespace kvod::lab::plan {
 
 Nodes::Nodes(const Scenario& scenario, const Directory& directory, flash::Popularity popularity)
-    : scenario_(scenario), directory_(directory), popularity_(std::move(popularity)), ranking_(popularity_.rank(directory)) {
+    : scenario_(scenario),
+      directory_(directory),
+      popularity_(std::move(popularity)),
+      ranking_(popularity_.rank(directory)) {
   Flash::Contents contents;
-  for (const flash::TrackId id : flash::best_contents(ranking_, scenario.cluster.flash, directory)) {
+  for (const flash::TrackId id :
+       flash::best_contents(ranking_, scenario.cluster.flash, directory)) {
     contents[id] = flash::usual_size(directory.find(id.title)->timeline, id.track);
   }
   for (const auto& [id, title] : directory.titles()) holders_[id] = directory.holders(id);
@@ -52,7 +56,8 @@ bool Nodes::share_a_server(TitleId one, TitleId other) const {
   return std::ranges::find_first_of(holders_.at(one), holders_.at(other)) != holders_.at(one).end();
 }
 
-void Nodes::add_scan(int node, TitleId title, std::optional<ServerId> server, Seconds from, Seconds until) {
+void Nodes::add_scan(int node, TitleId title, std::optional<ServerId> server, Seconds from,
+                     Seconds until) {
   access_[node]->meter.add_scan(title, from, until);
   if (server) servers_[raw(*server)]->meter.add_scan(title, from, until);
 }

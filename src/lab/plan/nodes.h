@@ -43,7 +43,8 @@ class Nodes {
   std::vector<int> hub_of(int node) const;  // the access nodes that its boxes reach
   bool share_a_server(TitleId one, TitleId other) const;
   // A scan with no server lives on pictures that the node fetches for others.
-  void add_scan(int node, TitleId title, std::optional<ServerId> server, Seconds from, Seconds until);
+  void add_scan(int node, TitleId title, std::optional<ServerId> server, Seconds from,
+                Seconds until);
   // Queues a burst behind those that the node is still sending, and returns how long it waits.
   Seconds queue_burst(NodeName node, Seconds film, Seconds now);
 
@@ -53,6 +54,7 @@ class Nodes {
   void start(NodeName node, Seconds now);
   void lose_drive(int node, Seconds now);
   void replace_drive(int node, Seconds now);  // with an empty one
+  bool shuns(int node, TitleId title) const;  // which was on its dead drive
   int busiest(Role role, Seconds now);
 
   void sample(Seconds now);  // once a second

@@ -16,15 +16,25 @@ void Nodes::mount_flash(int index, Seconds now) {
 
 void Nodes::lose_drive(int index, Seconds now) {
   Access& node = *access_[index];
-  if (node.flash) node.flash->stock.drop_all(to_time(now));
+  if (node.flash) {
+    node.on_drive = node.flash->stock.held();
+    node.flash->stock.serve_at_most(to_time(now), 0);
+    node.flash->stock.restart(to_time(now), 0, 0);
+  }
   node.flash.reset();
-  node.on_drive.clear();
   node.drive_is_dead = true;
 }
 
 void Nodes::replace_drive(int index, Seconds now) {
   Access& node = *access_[index];
-  if (std::exchange(node.drive_is_dead, false) && node.up) mount_flash(index, now);
+  if (!std::exchange(node.drive_is_dead, false)) return;
+  node.on_drive.clear();
+  if (node.up) mount_flash(index, now);
+}
+
+bool Nodes::shuns(int index, TitleId title) const {
+  const Access& node = *access_[index];
+  return node.drive_is_dead && node.on_drive.contains({title, Track::kPlay});
 }
 
 void Nodes::tend_flash(Seconds now) {

@@ -29,7 +29,7 @@ Directory directory_of(const Audience& audience) {
   return directory;
 }
 
-// Policy sees every fault of a server or an access node alike: the node is gone, and comes back
+// But for a dead drive, policy sees every fault of a node alike: it is gone, and comes back
 // knowing nothing. The store is off the playing path, so its faults change nothing here.
 class Faults {
  public:
@@ -51,13 +51,16 @@ class Faults {
     const std::string kind(name_of(fault.kind));
     report_.faults.push_back({now, false, kind, target, fault.from});
     const Seconds over = now + std::max(fault.lasts, 2 * kNoticeAfter);
-    if (fault.kind == FaultKind::kFlash || (fault.kind == FaultKind::kWipe && target.role == Role::kAccess)) {
+    if (fault.kind == FaultKind::kFlash ||
+        (fault.kind == FaultKind::kWipe && target.role == Role::kAccess)) {
       nodes_.lose_drive(target.index, now);
       agenda_.emplace(over, [this, target](Seconds at) { nodes_.replace_drive(target.index, at); });
     }
-    // With no peer to go to, the viewers of a dead drive stay, on the servers' streams.
-    if (fault.kind == FaultKind::kFlash && nodes_.hub_of(target.index).size() == 1) {
-      agenda_.emplace(over, [this, target, kind](Seconds at) { report_.faults.push_back({at, true, kind, target}); });
+    if (fault.kind == FaultKind::kFlash) {
+      crowd_.leave_drive(nodes_, target.index, now);
+      agenda_.emplace(over, [this, target, kind](Seconds at) {
+        report_.faults.push_back({at, true, kind, target});
+      });
       return;
     }
     nodes_.stop(target, now);
@@ -65,12 +68,11 @@ class Faults {
       nodes_.notice_stopped(target, at);
       if (target.role == Role::kAccess) crowd_.evacuate(nodes_, target.index, at);
     });
-    agenda_.emplace(over,
-                    [this, target, kind](Seconds at) {
-                      report_.faults.push_back({at, true, kind, target});
-                      nodes_.start(target, at);
-                      if (target.role == Role::kAccess) crowd_.call_home(target.index, at);
-                    });
+    agenda_.emplace(over, [this, target, kind](Seconds at) {
+      report_.faults.push_back({at, true, kind, target});
+      nodes_.start(target, at);
+      if (target.role == Role::kAccess) crowd_.call_home(target.index, at);
+    });
   }
 
   Nodes& nodes_;

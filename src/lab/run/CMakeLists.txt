@@ -1,1 +1,1 @@
-kvod_library(run USES kvod_hosts)
+kvod_library(run USES kvod_past TBB::tbb kvod_hosts)

@@ -5,6 +5,7 @@
 
 #include "base/io/loop.h"
 #include "lab/hosts/layout.h"
+#include "lab/run/flash.h"
 #include "operate/cluster/credentials.h"
 #include "service/store/etcd/health.h"
 
@@ -64,6 +65,10 @@ std::optional<history::Fault> Faults::step(const std::function<Seconds()>& clock
     if (heals ? firewalled_.contains(step.fault) : Firewall::has_a_part_in(fault)) {
       flip_firewall(step.fault, began);
     }
+  } else if (fault.kind == FaultKind::kFlash) {
+    const cluster::Node& node = nodes_.cluster().node(cluster_name(target));
+    if (!heals && dead_drives_[node.name]++ == 0) break_drive(node);
+    if (heals && --dead_drives_[node.name] == 0) replace_drive(node);
   } else if (heals) {
     heal(step.fault, cluster_name(target));
   } else {

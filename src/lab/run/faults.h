@@ -51,6 +51,7 @@ class Faults {
   std::multimap<Seconds, Step> steps_;
   std::map<std::size_t, NodeName> targets_;
   std::map<cluster::NodeName, int> kills_;  // in force
+  std::map<cluster::NodeName, int> dead_drives_;
   std::map<cluster::NodeName, int> pauses_;
   std::size_t last_leader_ = 0;
 };

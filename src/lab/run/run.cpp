@@ -9,6 +9,7 @@
 #include "lab/hosts/tool.h"
 #include "lab/run/box_processes.h"
 #include "lab/run/faults.h"
+#include "lab/run/flash.h"
 #include "lab/run/meters.h"
 #include "lab/run/private_network.h"
 
@@ -113,8 +114,9 @@ bool run_on(const cluster::Cluster& cluster, const PrivateNetwork& network,
   nodes.wait_until_healthy(kTimeToGetHealthy);
   if (!scenario.films.empty()) say("Ingesting {} films", scenario.films.size());
   ingest_films(scenario, cluster);
-  history::begin_run(options.out,
-                     facts_of_run(scenario, cluster, ranked_catalog(scenario, cluster)));
+  const Audience audience(scenario, ranked_catalog(scenario, cluster));
+  preload_flash(audience, cluster);
+  history::begin_run(options.out, facts_of_run(scenario, cluster, audience.catalog()));
   return Run(scenario, options, nodes).play();
 }
 

@@ -126,10 +126,9 @@ Scenario parse_scenario(std::string_view text, const std::vector<std::string>& s
   return read_scenario(config::parse(text, "scenario"), settings, "scenario");
 }
 
-void refuse_flash(const Scenario& scenario) {
-  constexpr std::string_view kWhy = "access nodes have no flash in this version";
-  if (scenario.cluster.flash > 0) throw UsageError("cluster.flash_s: {}", kWhy);
-  if (scenario.past) throw UsageError("history: it fills the flash, and {}", kWhy);
+void refuse_history(const Scenario& scenario) {
+  if (scenario.cluster.flash == 0 || !scenario.past || scenario.past->evenings == 0) return;
+  throw UsageError("history.evenings: only plan, simulate and run can fill the flash beforehand");
 }
 
 }  // namespace kvod::lab

@@ -172,7 +172,7 @@ Scenario load_scenario(const std::filesystem::path& file,
                        const std::vector<std::string>& settings = {});
 Scenario parse_scenario(std::string_view text, const std::vector<std::string>& settings = {});
 
-// Access nodes have no flash yet. Throws UsageError, naming the key, if the scenario needs one.
-void refuse_flash(const Scenario& scenario);
+// For a cluster whose flash cannot be filled beforehand. Throws UsageError if the scenario has one.
+void refuse_history(const Scenario& scenario);
 
 }  // namespace kvod::lab

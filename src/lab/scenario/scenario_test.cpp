@@ -68,14 +68,12 @@ TEST(Scenario, ReadsHubsAndEachAudiencesBoxes) {
   EXPECT_EQ(scenario.box_buffer_of(scenario.audiences[1]), 300);
 }
 
-TEST(Scenario, FlashIsReadButRefusedByName) {
+TEST(Scenario, HistoryIsRefusedByNameWhereFlashCannotBeFilled) {
   const Scenario friday = load_scenario(kScenarios / "friday-flash.toml");
   EXPECT_EQ(std::tuple(friday.cluster.flash, friday.past->evenings, friday.past->new_titles),
             std::tuple(10'666'000, 7, 0.02));
-  EXPECT_THAT([&] { refuse_flash(friday); },
-              testing::ThrowsMessage<UsageError>(testing::StartsWith("cluster.flash_s:")));
-  EXPECT_THAT([&] { refuse_flash(parse_scenario(kLeast, {"history.evenings=1"})); },
-              testing::ThrowsMessage<UsageError>(testing::StartsWith("history:")));
+  EXPECT_THAT([&] { refuse_history(friday); },
+              testing::ThrowsMessage<UsageError>(testing::StartsWith("history.evenings:")));
 }
 
 TEST(Scenario, SettingsReachIntoTablesAndListsAndMakeThem) {

@@ -10,9 +10,18 @@ constexpr Duration kRefill = std::chrono::seconds(3);
 
 }  // namespace
 
+void ReadTimer::after_a_read(std::function<void()> task) {
+  const Seconds usual = kFastestRead + random_.exponential(kMeanQueue);
+  scheduler_.after(to_duration(slow_reads.empty() ? usual : *slow_reads.rbegin()), std::move(task));
+}
+
+void ReadTimer::in_turn(std::function<void()> task) {
+  scheduler_.after(to_duration(kMeanQueue), std::move(task));
+}
+
 Disk::Disk(ServerId server, const Directory& directory, const media::GeneratedCatalog& films,
-           Scheduler& scheduler, Host& host, Random random)
-    : films_(films), scheduler_(scheduler), host_(host), random_(random) {
+           Scheduler& scheduler, Host& host, ReadTimer& timer)
+    : films_(films), scheduler_(scheduler), host_(host), timer_(timer) {
   for (const auto& [id, title] : directory.titles()) {
     if (std::ranges::count(directory.holders(id), server) > 0) whole_at_[id] = Time{};
   }
@@ -29,11 +38,9 @@ bool Disk::holds(TitleId title) const {
 }
 
 void Disk::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
-  const Seconds usual = kFastestRead + random_.exponential(kMeanQueue);
-  scheduler_.after(to_duration(slow_reads.empty() ? usual : *slow_reads.rbegin()),
-                   [this, name, answer = host_.completion(std::move(done))] {
-                     answer(holds(name.title) ? films_.make_block(name) : nullptr);
-                   });
+  timer_.after_a_read([this, name, answer = host_.completion(std::move(done))] {
+    answer(holds(name.title) ? films_.make_block(name) : nullptr);
+  });
 }
 
 }  // namespace kvod::lab::simulate

@@ -10,16 +10,30 @@
 
 namespace kvod::lab::simulate {
 
-// A server's disk. Reads take their time and overtake one another.
+// How long a disk takes to answer.
+class ReadTimer {
+ public:
+  ReadTimer(Scheduler& scheduler, Random random) : scheduler_(scheduler), random_(random) {}
+
+  void after_a_read(std::function<void()> task);  // reads overtake one another
+  void in_turn(std::function<void()> task);
+
+  // While any are given, each read takes the longest of these times.
+  std::multiset<Seconds> slow_reads;
+
+ private:
+  Scheduler& scheduler_;
+  Random random_;
+};
+
+// A server's disk.
 class Disk final : public media::Shelf {
  public:
   Disk(ServerId server, const Directory& directory, const media::GeneratedCatalog& films,
-       Scheduler& scheduler, Host& host, Random random);
+       Scheduler& scheduler, Host& host, ReadTimer& timer);
 
   // Empties it. From now on its films come back one by one, as if copied from their other holders.
   void wipe();
-  // While any are given, each read takes the longest of these times.
-  std::multiset<Seconds> slow_reads;
 
   bool holds(TitleId title) const override;
   void read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) override;
@@ -28,7 +42,7 @@ class Disk final : public media::Shelf {
   const media::GeneratedCatalog& films_;
   Scheduler& scheduler_;
   Host& host_;
-  Random random_;
+  ReadTimer& timer_;
   std::map<TitleId, Time> whole_at_;
 };
 

@@ -61,15 +61,19 @@ int Faults::pick_target(const FaultSpec& fault) {
   return static_cast<int>(std::ranges::max_element(nodes, {}, &Node::last_streams) - nodes.begin());
 }
 
-// Films never change and an access node keeps nothing on disk, so a rollback is a kill.
+// Films never change, and flash changes little in a run, so a rollback is a kill.
 Faults::Undo Faults::strike_node(const FaultSpec& fault, Node& node) {
   if (fault.kind == FaultKind::kPause) {
     node.host().pause();
     return [&node] { node.host().wake(); };
   }
   if (fault.kind == FaultKind::kSlowDisk) {
-    std::multiset<Seconds>& reads = node.disk()->slow_reads;
+    std::multiset<Seconds>& reads = node.disk().slow_reads;
     return [&reads, slow = reads.insert(fault.read_time)] { reads.erase(slow); };
+  }
+  if (fault.kind == FaultKind::kFlash) {
+    node.flash()->die();
+    return [&node] { node.flash()->replace(); };
   }
   if (is_of_network(fault.kind)) return strike_link(fault, node);
   node.kill();

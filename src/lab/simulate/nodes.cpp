@@ -40,10 +40,11 @@ class ServerNode final : public Node {
  public:
   ServerNode(World& world, int index)
       : Node(world, {Role::kServer, index}),
-        disk_(id(), world.directory, world.films, world.scheduler, host_, Random(random_.next())) {}
+        timer_(world.scheduler, Random(random_.next())),
+        disk_(id(), world.directory, world.films, world.scheduler, host_, timer_) {}
 
   void wipe() override { disk_.wipe(); }
-  Disk* disk() override { return &disk_; }
+  ReadTimer& disk() override { return timer_; }
 
  private:
   ServerId id() const { return static_cast<ServerId>(name_.index); }
@@ -71,14 +72,32 @@ class ServerNode final : public Node {
     for (const auto& [event, total] : status.events) count(event, total);
   }
 
+  ReadTimer timer_;
   Disk disk_;
   std::optional<server::Server> server_;
 };
 
 class AccessNode final : public Node, private store::SessionStore {
  public:
-  AccessNode(World& world, int index) : Node(world, {Role::kAccess, index}), client_(world.store) {
+  AccessNode(World& world, int index)
+      : Node(world, {Role::kAccess, index}),
+        client_(world.store),
+        timer_(world.scheduler, Random(world.scenario.seed, index)),
+        drive_(world.films, host_, timer_) {
     host_.after_each_turn = [this] { usage_.buffer = std::max(usage_.buffer, node_->buffered()); };
+  }
+
+  void wipe() override { drive_.wipe(); }
+  ReadTimer& disk() override { return timer_; }
+  FlashDrive* flash() override { return &drive_; }
+
+  void pool_viewings() override {
+    if (!host_.running() || !client_.reachable || !world_.store.available) return;
+    world_.popularity.add(world_.scheduler.seconds(), node_->take_viewings());
+  }
+
+  void follow(const flash::Ranking& ranking) override {
+    if (host_.running()) host_.run([&](Time now) { node_->follow(now, ranking); });
   }
 
   void reach_store(bool reachable) override {
@@ -89,16 +108,20 @@ class AccessNode final : public Node, private store::SessionStore {
  private:
   void boot(std::uint64_t seed, bool restarted) override {
     const Scenario& scenario = world_.scenario;
-    const access::Config config{.id = static_cast<AccessId>(name_.index),
-                                .streams = scenario.cluster.access_streams,
-                                .synch_buffer = scenario.cluster.synch_buffer,
-                                .box_buffer = scenario.cluster.box_buffer,
-                                .bitrate_kbps = static_cast<double>(scenario.catalog.bitrate_kbps),
-                                .groups = stream_groups(name_),
-                                .cluster_key = world_.keys.cluster,
-                                .token_key = world_.keys.billing,
-                                .seed = seed,
-                                .restarted = restarted};
+    const access::Config config{
+        .id = static_cast<AccessId>(name_.index),
+        .streams = scenario.cluster.access_streams,
+        .synch_buffer = scenario.cluster.synch_buffer,
+        .box_buffer = scenario.cluster.box_buffer,
+        .bitrate_kbps = static_cast<double>(scenario.catalog.bitrate_kbps),
+        .groups = stream_groups(name_),
+        .cluster_key = world_.keys.cluster,
+        .token_key = world_.keys.billing,
+        .seed = seed,
+        .restarted = restarted,
+        .flash = {scenario.cluster.flash > 0 ? &drive_ : nullptr, &drive_, scenario.cluster.flash}};
+    drive_.remount();
+    counted_ = {};
     host_.start(node_.emplace(config, world_.directory, port_, static_cast<SessionStore&>(*this)));
   }
 
@@ -113,6 +136,11 @@ class AccessNode final : public Node, private store::SessionStore {
     usage_.joins = static_cast<double>(port_.take_joins());
     usage_.merges += count("merges", figures.merges);
     usage_.merges_failed += count("merges_failed", figures.merges_failed);
+    if (status.flash) {
+      const flash::Status before = std::exchange(counted_, *status.flash);
+      usage_.flash_read_streams += counted_.read - before.read;
+      usage_.flash_written += counted_.written - before.written;
+    }
     count("delayed_controls", figures.delayed_controls);
     for (const auto& [event, total] : status.events) count(event, total);
     std::ranges::copy(node_->take_merge_times(), std::back_inserter(usage_.merge_times));
@@ -135,6 +163,9 @@ class AccessNode final : public Node, private store::SessionStore {
 
   store::MemoryStore::Client client_;
   int cuts_from_store_ = 0;
+  ReadTimer timer_;
+  FlashDrive drive_;
+  flash::Status counted_;
   std::optional<access::AccessNode> node_;
 };
 

@@ -8,6 +8,7 @@
 #include "lab/scenario/scenario.h"
 #include "lab/simulate/disk.h"
 #include "lab/simulate/fabric.h"
+#include "lab/simulate/flash_drive.h"
 #include "protocol/auth/keys.h"
 #include "service/access/access_node.h"
 #include "service/server/server.h"
@@ -28,6 +29,7 @@ struct World {
   Scheduler scheduler;
   Fabric fabric;
   store::MemoryStore store;
+  flash::Popularity popularity;
   Counters counters;  // of rare paths, by "role.event"
 };
 
@@ -41,7 +43,11 @@ class Node {
   void kill();
   void restart();
   virtual void wipe() {}
-  virtual Disk* disk() { return nullptr; }
+  virtual ReadTimer& disk() = 0;
+  virtual FlashDrive* flash() { return nullptr; }
+  // Adds its viewings to the world's, or follows the ranking that comes of them.
+  virtual void pool_viewings() {}
+  virtual void follow(const flash::Ranking& /*ranking*/) {}
   virtual void reach_store(bool /*reachable*/) {}
 
   // What it has done in that second, which is the time since the last call.

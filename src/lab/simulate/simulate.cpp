@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/core/error.h"
+#include "lab/past/past.h"
 #include "lab/report/assess.h"
 #include "lab/simulate/faults.h"
 #include "lab/viewer/viewer.h"
@@ -42,6 +43,7 @@ class Simulation {
       nodes_.access.emplace_back(make_access_node(world_, index))->restart();
       stage_.access_nodes.push_back(address_of({Role::kAccess, index}));
     }
+    preload_flash();
     for (SeatIndex seat = 0; seat < audience_.seats(); ++seat) {
       seats_.emplace_back(world_, stage_, seat);
     }
@@ -53,6 +55,7 @@ class Simulation {
     for (Time second{}; second < end; second += 1s) {
       world_.scheduler.run_until(std::min(second + 1s, end));
       record_usage(to_seconds(second));
+      tend_flash(to_seconds(second) + 1);
       if (watcher) watcher(world_.scheduler.seconds(), stage_.progress);
     }
     for (SeatHost& seat : seats_) seat.viewer.finish(end);
@@ -65,6 +68,26 @@ class Simulation {
   history::Writer begin_history(const std::filesystem::path& dir) const {
     history::begin_run(dir, history::facts_of(world_.scenario, "simulate", world_.directory));
     return {dir, "all"};
+  }
+
+  void preload_flash() {
+    world_.popularity = learn_the_past(audience_);
+    const Directory& directory = world_.directory;
+    for (const flash::TrackId id : flash::best_contents(world_.popularity.rank(directory),
+                                                        world_.scenario.cluster.flash, directory)) {
+      for (const auto& node : nodes_.access) node->flash()->preload(id);
+    }
+  }
+
+  void tend_flash(Seconds now) {
+    if (world_.scenario.cluster.flash == 0 || std::fmod(now, flash::Stock::kFollowEvery) != 0)
+      return;
+    if (now >= pooled_at_ + world_.popularity.period()) {
+      pooled_at_ = now;
+      for (const auto& node : nodes_.access) node->pool_viewings();
+    }
+    const flash::Ranking ranking = world_.popularity.rank(world_.directory);
+    for (const auto& node : nodes_.access) node->follow(ranking);
   }
 
   void record_usage(Seconds second) {
@@ -82,6 +105,7 @@ class Simulation {
   Nodes nodes_;
   Faults faults_;
   std::deque<SeatHost> seats_;
+  Seconds pooled_at_ = 0;
 };
 
 }  // namespace

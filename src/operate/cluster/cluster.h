@@ -39,6 +39,14 @@ struct NodeName {
   auto operator<=>(const NodeName&) const = default;
 };
 
+// Where an access node keeps the most watched titles.
+struct Flash {
+  std::filesystem::path folder;  // absolute
+  double size_gb = 0;
+
+  double bytes() const { return size_gb * 1e9; }
+};
+
 struct Node {
   NodeName name;
   // Servers and access nodes: UDP. Store members: TCP for
@@ -53,6 +61,7 @@ struct Node {
   std::string hub;                // of an access node: its boxes reach only the nodes with the same
   std::string rack;               // of a server; may be empty
   std::optional<double> streams;  // its own budget, in place of its role's
+  std::optional<Flash> flash;
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).

@@ -78,6 +78,13 @@ void read_hops(Table& root, Cluster& cluster) {
   }
 }
 
+Flash read_flash(Table table, const Node& node) {
+  const Flash flash{read_path(table, "folder", node.folder, "flash"),
+                    table.number("size_gb", 1e-9, 1e9)};
+  table.finish();
+  return flash;
+}
+
 Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   const NodeName name{facts.role, static_cast<std::uint32_t>(table.integer("id", 0, kMaxId))};
   const std::optional<Address> address = parse_address(table.text("address"), facts.default_port);
@@ -90,6 +97,9 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   }
   Node node{name, *address, read_path(table, "folder", state, name.file_name())};
   if (facts.role == Role::kAccess) node.hub = table.text("hub", "");
+  if (facts.role == Role::kAccess && table.has("flash")) {
+    node.flash = read_flash(table.table("flash"), node);
+  }
   if (facts.role == Role::kServer) node.rack = table.text("rack", "");
   if ((facts.role == Role::kServer || facts.role == Role::kAccess) && table.has("streams")) {
     node.streams = table.number("streams", Budgets::kFewestStreams, Budgets::kMostStreams);

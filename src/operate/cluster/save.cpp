@@ -83,6 +83,13 @@ toml::table to_toml(const Cluster& cluster) {
     if (!node.hub.empty()) entry.insert("hub", node.hub);
     if (!node.rack.empty()) entry.insert("rack", node.rack);
     if (node.streams) entry.insert("streams", *node.streams);
+    if (const auto& flash = node.flash) {
+      const fs::path within = flash->folder.lexically_relative(node.folder);
+      entry.insert(
+          "flash",
+          toml::table{{"folder", (*within.begin() == ".." ? flash->folder : within).string()},
+                      {"size_gb", flash->size_gb}});
+    }
     list.as_array()->push_back(std::move(entry));
   }
   return root;

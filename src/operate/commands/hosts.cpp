@@ -38,8 +38,10 @@ void add_lay_out(CLI::App& app) {
   command.add_option("--machines", options->machines, "Lists of store, servers, access and relays")
       ->required();
   command.callback([options] {
-    const cluster::Cluster cluster = lab::lay_out(
-        options->scenario.load(), lab::read_machines(options->machines), options->scenario.out);
+    const lab::Scenario scenario = options->scenario.load();
+    lab::refuse_history(scenario);
+    const cluster::Cluster cluster =
+        lab::lay_out(scenario, lab::read_machines(options->machines), options->scenario.out);
     if (exists(cluster.file) && !cluster::load(cluster.file).emulation) {
       throw UsageError("{} describes a real cluster: use another --out", cluster.file.string());
     }

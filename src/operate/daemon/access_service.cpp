@@ -2,6 +2,7 @@
 #include "base/io/block_pool.h"
 #include "film/media/asset_folder.h"
 #include "operate/daemon/daemon.h"
+#include "operate/daemon/node_flash.h"
 #include "operate/daemon/shell.h"
 #include "service/access/access_node.h"
 #include "service/store/catalog/enrolment.h"
@@ -24,7 +25,7 @@ constexpr std::size_t kTopTitles = 10;
 // The heap rounds real films' blocks up by a fifth, which only a small buffer can afford.
 constexpr std::size_t kMostOnTheHeap = std::size_t{1536} << 20;
 
-access::Config config_of(const Shell& shell) {
+access::Config config_of(const Shell& shell, NodeFlash* flash) {
   const cluster::Budgets& budgets = shell.cluster.budgets;
   return {
       .id = AccessId{shell.node.name.id},
@@ -37,11 +38,14 @@ access::Config config_of(const Shell& shell) {
       .token_key = shell.keys.billing,
       .date = [](Time) { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); },
       .seed = shell.incarnation,
-      .restarted = true};
+      .restarted = true,
+      .flash = flash != nullptr ? flash->config() : flash::Config{}};
 }
 
 // Beside the film: its headers, the blocks on their way in and out, and the gaps between them.
-std::size_t pool_bytes(const cluster::Budgets& budgets) {
+std::size_t pool_bytes(cluster::Budgets budgets, bool has_flash) {
+  constexpr Seconds kReadAhead = 2;  // for each stream
+  if (has_flash) budgets.synch_buffer_s += kReadAhead * budgets.access_streams;
   const std::size_t film = budgets.synch_buffer_bytes();
   return film + film / 25 + (std::size_t{64} << 20);
 }
@@ -81,10 +85,13 @@ class AccessService final : public Service {
   explicit AccessService(Shell& shell)
       : shell_(shell),
         store_(shell.store, shell.loop().poster(), std::bind_front(anchor_of, std::cref(shell))),
-        node_(config_of(shell), shell.directory(), shell.network(), store_),
+        flash_(shell.node.flash ? std::make_unique<NodeFlash>(shell) : nullptr),
+        node_(config_of(shell, flash_.get()), shell.directory(), shell.network(), store_),
         enrolment_(shell.store, AccessId{shell.node.name.id},
                    {shell.node.address, shell.cluster.beacon(shell.node.name), shell.node.hub},
-                   to_duration(shell.cluster.gone_after_s)) {}
+                   to_duration(shell.cluster.gone_after_s)) {
+    if (flash_) flash_->steer(node_);
+  }
 
   wire::Endpoint& endpoint() override { return node_; }
   void drain(Time now) override { node_.drain(now); }
@@ -108,6 +115,7 @@ class AccessService final : public Service {
             {"sessions", status.sessions},
             {"sessions_refused", status.sessions_refused},
             {"boxes", json_of(status.boxes)},
+            {"flash", flash_ ? flash_->describe(*status.flash) : Json()},
             {"policy", status.policy},
             {"streams", status.streams},
             {"shared_streams", status.shared_streams},
@@ -138,7 +146,10 @@ class AccessService final : public Service {
     }
     Json sessions = Json::array();
     for (const access::SessionView& session : view.sessions) sessions.push_back(describe(session));
-    return {{"length_s", title.timeline.length()}, {"rings", rings}, {"sessions", sessions}};
+    return {{"length_s", title.timeline.length()},
+            {"on_flash", node_.has_on_flash(title.id)},
+            {"rings", rings},
+            {"sessions", sessions}};
   }
 
   Json session(SubscriberId subscriber, Time now) const override {
@@ -189,6 +200,7 @@ class AccessService final : public Service {
 
   Shell& shell_;
   store::EtcdSessionStore store_;
+  std::unique_ptr<NodeFlash> flash_;
   access::AccessNode node_;
   store::Enrolment enrolment_;
 };
@@ -198,11 +210,12 @@ class AccessService final : public Service {
 void run_access_node(const cluster::Cluster& cluster, std::uint32_t id,
                      const MakeHarness& harness) {
   io::raise_file_limit();
+  const cluster::NodeName name{cluster::Role::kAccess, id};
   std::optional<io::BlockPool> pool;
   if (cluster.reserve_buffer || cluster.budgets.synch_buffer_bytes() > kMostOnTheHeap) {
-    pool.emplace(pool_bytes(cluster.budgets), cluster.reserve_buffer);
+    pool.emplace(pool_bytes(cluster.budgets, cluster.node(name).flash.has_value()),
+                 cluster.reserve_buffer);
   }
-  const cluster::NodeName name{cluster::Role::kAccess, id};
   const cluster::Cluster own = cluster.as_run_by(name);
   Shell shell(own, name, harness);
   AccessService service(shell);

@@ -40,8 +40,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                counters_),
         buffer_(config.synch_buffer, std::bind_front(&Supply::pins, &supply_), counters_),
         fetcher_(directory, plant_of(config).stream_bytes(), buffer_, links_, cpu_, counters_,
-                 std::bind_front(&transport::Sender::arrived, &sender_)),
-        supply_(directory, policy_, sender_, buffer_, fetcher_, counters_),
+                 std::bind_front(&State::fetched, this)),
+        supply_(directory, policy_, sender_, buffer_, flash_, fetcher_, counters_),
         sender_(plant_of(config), directory, network, supply_, *this, counters_),
         policy_(limits_of(config, directory), sender_, *this),
         boxes_(config, network, counters_),
@@ -49,6 +49,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         sessions_(config, directory, boxes_, witnesses_, policy_, sender_, counters_),
         gauges_(config, directory, sessions_, boxes_, sender_, policy_, cpu_),
         beacon_(config.id, directory, network, config.restarted ? transport::Outlet::kWindow : 0s) {
+    if (config.flash.drive != nullptr) mount_flash(config);
   }
 
   void receive(Time now, Address from, ByteView datagram) {
@@ -120,9 +121,11 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                   .feedback_datagrams = feedback_datagrams_,
                   .sessions_refused = sessions_.refusals().total(),
                   .troubles = joined({gauges_.troubles(), upstream_.troubles(),
+                                      flash_ ? flash_->troubles(now) : Troubles{},
                                       sessions_.refusals().troubles(now, directory_)}),
                   .boxes = sessions_.figures(),
                   .events = counters_};
+    if (flash_) status.flash = flash_->status();
     const auth::Gate::Counters& gate = boxes_.refusals();
     const transport::ReassemblyCounters& media = fetcher_.reassembly();
     status.events.insert({{"envelope_malformed", gate.malformed},
@@ -144,12 +147,33 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                        *viewer};
   }
 
+  void follow(Time now, const flash::Ranking& ranking) {
+    wake(now);
+    flash_->follow(now, ranking);
+  }
+
+  std::optional<flash::Tier>& flash() { return flash_; }
   Gauges& gauges() { return gauges_; }
   const SynchBuffer& buffer() const { return buffer_; }
   const Sessions& sessions() const { return sessions_; }
   sharing::AccessPolicy& policy() { return policy_; }
 
  private:
+  void mount_flash(const Config& config) {
+    flash_.emplace(
+        config.flash, plant_of(config).stream_bytes(), config.streams, directory_, policy_,
+        counters_,
+        flash::Tier::Owner{.buffered = std::bind_front(&SynchBuffer::use, &buffer_),
+                           .arrived = std::bind_front(&transport::Sender::arrived, &sender_),
+                           .failed = std::bind_front(&Sessions::report_shunned, &sessions_)});
+    sessions_.shun(std::bind_front(&flash::Tier::has_failed, &*flash_));
+  }
+
+  void fetched(Time now, const wire::BlockName& name) {
+    sender_.arrived(now, name);
+    if (flash_) flash_->offer(now, name);
+  }
+
   void wake(Time now) {
     if (now == now_) return;
     now_ = now;
@@ -173,6 +197,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     }
     sessions_.set_cut_off(links_.count_up() == 0);
     beacon_.announce(now, links_.count_up(), now >= retire_at_, sessions_.busy());
+    if (flash_) flash_->review(now);
     buffer_.tidy(now);
   }
 
@@ -234,6 +259,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   Upstream upstream_;
   transport::Links links_;
   SynchBuffer buffer_;
+  std::optional<flash::Tier> flash_;
   Fetcher fetcher_;
   Supply supply_;
   transport::Sender sender_;
@@ -268,6 +294,11 @@ void AccessNode::advance(Time now) { state_->advance(now); }
 Time AccessNode::deadline() const { return state_->deadline(); }
 void AccessNode::drain(Time /*now*/) { state_->drain(); }
 void AccessNode::set_budget(double streams) { state_->gauges().set_budget(streams); }
+void AccessNode::follow(Time now, const flash::Ranking& ranking) { state_->follow(now, ranking); }
+flash::Viewings AccessNode::take_viewings() { return state_->flash()->stock().take_viewings(); }
+bool AccessNode::has_on_flash(TitleId title) const {
+  return state_->flash() && state_->flash()->stock().serves({title, Track::kPlay});
+}
 Status AccessNode::status(Time now) const { return state_->status(now); }
 Seconds AccessNode::buffered() const { return state_->buffer().held(); }
 std::vector<Seconds> AccessNode::take_merge_times() { return state_->policy().take_merge_times(); }

@@ -11,6 +11,7 @@
 #include "protocol/transport/counters.h"
 #include "protocol/wire/network.h"
 #include "service/access/box_figures.h"
+#include "service/flash/tier.h"
 #include "service/sharing/access_policy.h"
 #include "service/store/session_store.h"
 
@@ -30,6 +31,7 @@ struct Config {
   std::uint64_t seed = 0;  // must differ at each start
   // An earlier process may have spent the budget of the last second, so this one waits that out.
   bool restarted = false;
+  flash::Config flash;
 };
 
 struct Status {
@@ -52,6 +54,7 @@ struct Status {
   std::uint64_t sessions_refused = 0;
   Troubles troubles;
   BoxFigures boxes;
+  std::optional<flash::Status> flash;
   transport::Counters events;
 };
 
@@ -85,6 +88,10 @@ class AccessNode final : public wire::Endpoint {
   // Sends the boxes elsewhere, a few at a time. It is drained once no session is left.
   void drain(Time now);
   void set_budget(double streams);
+  // For a node with flash: what the cluster watches most, and what this node has to add to that.
+  void follow(Time now, const flash::Ranking& ranking);
+  flash::Viewings take_viewings();
+  bool has_on_flash(TitleId title) const;
 
   Status status(Time now) const;
   Seconds buffered() const;  // as in Status, but cheap enough for every turn

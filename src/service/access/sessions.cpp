@@ -35,7 +35,8 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
   } else if (session != nullptr) {
     follow(now, *session, want);
   } else {
-    begin(now, caller, want, *title, !accepting ? Door::kShut : busy() ? Door::kBusy : Door::kOpen);
+    const bool shut = !accepting || (want.homecoming() && shuns_(title->id));
+    begin(now, caller, want, *title, shut ? Door::kShut : busy() ? Door::kBusy : Door::kOpen);
   }
 }
 
@@ -124,6 +125,17 @@ bool Sessions::send_away(Time now, std::size_t count) {
     report_soon(now, session);
   }
   return false;
+}
+
+void Sessions::report_shunned(Time now) {
+  for (auto& [viewer, session] : sessions_) {
+    if (is_shunned(session)) report_soon(now, session);
+  }
+}
+
+// It needs its ticket first, or the peer would take it for a newcomer.
+bool Sessions::is_shunned(const Session& session) const {
+  return !session.traits.home && !session.lacks_credentials && shuns_(session.title);
 }
 
 void Sessions::forget_all(Time now) {
@@ -243,7 +255,8 @@ void Sessions::send_status(Time now, Session& session) {
   wire::Status& status = *message.mutable_status();
   status.set_session(session.id);
   status.set_granted(admitted ? session.granted : 0);
-  status.set_go_elsewhere(session.sent_away || (cut_off_ && status.granted() < session.command));
+  status.set_go_elsewhere(session.sent_away || is_shunned(session) ||
+                          (cut_off_ && status.granted() < session.command));
   if (session.standby) status.set_standby(raw(*session.standby));
   if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();
   const bool owed = admitted && (session.lacks_credentials || session.ticket_outdated);

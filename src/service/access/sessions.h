@@ -31,6 +31,10 @@ class Sessions {
 
   // Asks up to `count` more boxes to move. False once all have been asked.
   bool send_away(Time now, std::size_t count);
+  // While `shuns` says so of its title, a box whose home this is is asked to try a peer, and is
+  // served here until one takes it. Guests stay, so that no box is sent to and fro.
+  void shun(std::function<bool(TitleId)> shuns) { shuns_ = std::move(shuns); }
+  void report_shunned(Time now);  // when it has begun to say so
   // While the node reaches no server, a box that waits for a grant is told to try elsewhere too.
   void set_cut_off(bool cut_off) { cut_off_ = cut_off; }
   // The boxes keep their standing, and may come back at once.
@@ -70,6 +74,7 @@ class Sessions {
   void take_answers(Time now);
   void tidy(Time now);
   void attend(Time now, Session& session);
+  bool is_shunned(const Session& session) const;
   void report_soon(Time now, Session& session);
   void send_status(Time now, Session& session);
   void turn_away(const auth::Caller& caller, std::uint64_t id, const std::optional<Refusal>& why);
@@ -91,6 +96,7 @@ class Sessions {
   Harm harm_;
   bool busy_ = false;
   bool cut_off_ = false;
+  std::function<bool(TitleId)> shuns_ = [](TitleId) { return false; };
   Time tidy_at_{};
 };
 

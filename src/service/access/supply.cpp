@@ -13,15 +13,16 @@ constexpr double kPictureShare = 0.45;
 }  // namespace
 
 wire::BlockRef Supply::find(Time now, const wire::BlockName& name) {
-  return buffer_.use(now, name);
+  wire::BlockRef block = buffer_.use(now, name);
+  return block || !is_on_flash(name) ? block : flash_->blocks().find(now, name);
 }
 
 // A ring fills in order, so a block is lost, and not just late, if the ring has a later one. Holes
 // are mended only as a rider nears them, which spreads the work and spares what nobody will read.
 void Supply::expect(Time now, const wire::BlockName& name) {
-  if (buffer_.holds(name) || !buffer_.holds_any(name, name.index + kLongestHole)) {
-    return;
-  }
+  if (buffer_.holds(name)) return;
+  if (is_on_flash(name)) return flash_->blocks().expect(now, name);
+  if (!buffer_.holds_any(name, name.index + kLongestHole)) return;
   const std::optional<sharing::RingView> ring = ring_with(now, name);
   if (ring && buffer_.holds_any(name, ring->held.until)) {
     if (fetcher_.fetch(now, name, ring->server)) ++counters_["ring_holes"];
@@ -47,7 +48,7 @@ void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
     if (!allowed || !sender_.repair(now, raw(session.viewer), name,
                                     {hole.packets().begin(), hole.packets().end()})) {
       ++counters_["asks_ignored"];
-    } else if (may_miss(now, session, viewer->position, hole) &&
+    } else if (!is_on_flash(name) && may_miss(now, session, viewer->position, hole) &&
                fetcher_.fetch(now, name, viewer->server)) {
       if (!hole.scan()) ++counters_["repairs_missed"];
       session.misses.spend(now,

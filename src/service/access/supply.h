@@ -3,19 +3,22 @@
 #include "protocol/transport/send/sender.h"
 #include "service/access/fetcher.h"
 #include "service/access/session.h"
+#include "service/flash/tier.h"
 
 namespace kvod::access {
 
-// Gives the viewers' streams and repairs their film out of the synch buffer. It is the safety net
-// too: whatever should be there and is not, it has fetched.
+// Gives the viewers' streams and repairs their film out of the synch buffer, or the flash under
+// it. It is the safety net too: whatever should be there and is not, or is late, it has fetched.
 class Supply final : public transport::BlockSource {
  public:
   Supply(const Directory& directory, const sharing::AccessPolicy& policy, transport::Sender& sender,
-         SynchBuffer& buffer, Fetcher& fetcher, transport::Counters& counters)
+         SynchBuffer& buffer, std::optional<flash::Tier>& flash, Fetcher& fetcher,
+         transport::Counters& counters)
       : directory_(directory),
         policy_(policy),
         sender_(sender),
         buffer_(buffer),
+        flash_(flash),
         fetcher_(fetcher),
         counters_(counters) {}
 
@@ -27,12 +30,14 @@ class Supply final : public transport::BlockSource {
   std::vector<BlockRange> pins(Time now, TitleId title, Track track) const;
 
  private:
+  bool is_on_flash(const wire::BlockName& name) const { return flash_ && flash_->serves(name); }
   std::optional<sharing::RingView> ring_with(Time now, const wire::BlockName& name) const;
 
   const Directory& directory_;
   const sharing::AccessPolicy& policy_;
   transport::Sender& sender_;
   SynchBuffer& buffer_;
+  std::optional<flash::Tier>& flash_;
   Fetcher& fetcher_;
   transport::Counters& counters_;
 };

@@ -7,6 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr double kAsUsual = 0.01;
 constexpr std::size_t kMostFills = 2;  // policy gives each up to 32 streams
 // A title that no server can send must not keep the others waiting.
 constexpr Duration kPatience = 5min;
@@ -53,11 +54,45 @@ Stock::Stock(Seconds capacity, const Directory& directory, sharing::AccessPolicy
       allowance_(capacity) {}
 
 void Stock::add(Time now, TrackId id, Seconds size) {
+  // Nodes that have measured a track must agree with those that have not on what else fits.
+  if (const Title* title = directory_.find(id.title)) {
+    const Seconds usual = usual_size(title->timeline, id.track);
+    if (std::abs(size - usual) < kAsUsual * usual) size = usual;
+  }
   if (const auto fill = fills_.extract(id)) {
     allowance_.spend(now, size - size_of(fill.mapped().title, id.track, measured_));
   }
   held_[id] = measured_[id] = size;
-  policy_.set_resident(now, id.title, id.track, true);
+  serve(now, id, true);
+}
+
+void Stock::serve(Time now, TrackId id, bool served) {
+  const bool changed = served ? served_.insert(id).second : served_.erase(id) > 0;
+  if (changed) policy_.set_resident(now, id.title, id.track, served);
+}
+
+void Stock::serve_at_most(Time now, double viewers) {
+  std::vector<std::pair<double, TrackId>> order;
+  double excess = -viewers;
+  for (const auto& [id, size] : held_) {
+    const auto found = watching_.find(id);
+    const double watching = found == watching_.end() ? 0 : static_cast<double>(found->second);
+    excess += watching;
+    // Those that the servers have already stay there, rather than change places with their like.
+    order.emplace_back(watching * (serves(id) ? 1 : 2), id);
+  }
+  if (excess > 0) std::ranges::sort(order, std::greater{});
+  for (const auto& [weight, id] : order) {
+    const bool served = excess <= 0 && viewers > 0;
+    if (!served) excess -= weight / (serves(id) ? 1 : 2);
+    serve(now, id, served);
+  }
+}
+
+std::size_t Stock::viewers() const {
+  std::size_t viewers = 0;
+  for (const auto& [id, watching] : watching_) viewers += serves(id) ? watching : 0;
+  return viewers;
 }
 
 void Stock::drop(Time now, TrackId id, Duration rest) {
@@ -67,7 +102,7 @@ void Stock::drop(Time now, TrackId id, Duration rest) {
     allowance_.spend(now, -unwritten * size_of(fill.title, id.track, measured_));
     policy_.fill(now, fill.title, id.track, {});
   } else if (held_.erase(id) > 0) {
-    policy_.set_resident(now, id.title, id.track, false);
+    serve(now, id, false);
   } else {
     return;
   }
@@ -75,9 +110,10 @@ void Stock::drop(Time now, TrackId id, Duration rest) {
   erase_(id);
 }
 
-void Stock::drop_all(Time now) {
+void Stock::restart(Time now, Seconds owed, Seconds ago) {
   while (!fills_.empty()) drop(now, fills_.begin()->first);
-  while (!held_.empty()) drop(now, held_.begin()->first);
+  resting_until_.clear();
+  allowance_.reset(now - to_duration(ago), owed);
 }
 
 void Stock::follow(Time now, const Ranking& ranking) {
@@ -142,12 +178,13 @@ void Stock::received(Time now, TrackId id, const BlockSet& blocks) {
 
 void Stock::count_viewers(Time now) {
   const Time since = std::exchange(counted_at_, now);
-  if (since >= now) return;
+  watching_.clear();
   policy_.for_each_viewer([&](TitleId id, sharing::Mode mode) {
     const Title* title = directory_.find(id);
     if (title == nullptr || mode == sharing::Mode::kPause) return;
-    count(viewings_, *title, mode == sharing::Mode::kScan ? Track::kScan : Track::kPlay,
-          to_seconds(now - since));
+    const Track track = mode == sharing::Mode::kScan ? Track::kScan : Track::kPlay;
+    ++watching_[{id, track}];
+    if (since < now) count(viewings_, *title, track, to_seconds(now - since));
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <functional>
 
@@ -37,7 +38,12 @@ class Stock {
   void add(Time now, TrackId id, Seconds size);
   // Gives a track up, whole or not, and does not try it again for `rest`.
   void drop(Time now, TrackId id, Duration rest = {});
-  void drop_all(Time now);
+  // Another drive is in place, which owed that much to its allowance so long ago.
+  void restart(Time now, Seconds owed, Seconds ago);
+  void set_capacity(Seconds capacity) { capacity_ = capacity; }
+  // Leaves tracks to the servers until the viewers of the rest are no more than this. The most
+  // watched go first, as they share best.
+  void serve_at_most(Time now, double viewers);
   // Starts the fills that the ranking calls for, and drops what has left the catalog.
   void follow(Time now, const Ranking& ranking);
   // These blocks of a track that is being filled need not be sent again.
@@ -47,14 +53,16 @@ class Stock {
   Viewings take_viewings() { return std::exchange(viewings_, {}); }
 
   bool holds(TrackId id) const { return held_.contains(id); }
+  bool serves(TrackId id) const { return served_.contains(id); }
+  std::size_t viewers() const;  // of the tracks that it serves, as last counted
   const std::map<TrackId, Seconds>& held() const { return held_; }
   const std::map<TrackId, Fill>& fills() const { return fills_; }
   Seconds capacity() const { return capacity_; }
   Seconds used() const;  // with the room that is kept for the fills
-  WriteAllowance& allowance() { return allowance_; }
   const WriteAllowance& allowance() const { return allowance_; }
 
  private:
+  void serve(Time now, TrackId id, bool served);
   void drop_withdrawn(Time now);
   bool make_room(Time now, Seconds size, const Ranking& ranking);
 
@@ -64,9 +72,11 @@ class Stock {
   Erase erase_;
   WriteAllowance allowance_;
   std::map<TrackId, Seconds> held_;
+  absl::flat_hash_set<TrackId> served_;
   std::map<TrackId, Fill> fills_;
   Sizes measured_;
   std::map<TrackId, Time> resting_until_;
+  absl::flat_hash_map<TrackId, std::size_t> watching_;
   Viewings viewings_;
   Time counted_at_ = kNever;
 };

@@ -20,9 +20,10 @@ class WriteAllowance {
     return owed(now) <= std::max(0.0, kAtOnce * drive_ - size);
   }
   // Gives back if `size` is negative.
-  void spend(Time now, Seconds size) {
-    owed_ = std::max(0.0, owed(now) + size);
-    since_ = now;
+  void spend(Time now, Seconds size) { reset(now, std::max(0.0, owed(now) + size)); }
+  void reset(Time then, Seconds owed) {
+    owed_ = owed;
+    since_ = then;
   }
   // What has been spent and has not yet come back.
   Seconds owed(Time now) const {

@@ -6,7 +6,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kKeepExpected = 2500ms;
-constexpr Duration kKeepForRepair = 150ms;
 constexpr std::size_t kMaxReading = 4096;  // a disk that has hung must not take the memory too
 
 }  // namespace
@@ -35,6 +34,8 @@ ReadAhead::Entry* ReadAhead::touch(Time now, const wire::BlockName& name) {
     disk_.began(now);
     shelf_.read(name, [this, name, now](Time at, wire::BlockRef block) {
       disk_.finished(now, block ? block->shape().bytes : 0);
+      ++reads_;
+      time_reading_ += at - now;
       finish(at, name, std::move(block));
     });
   }
@@ -61,10 +62,10 @@ void ReadAhead::exercise(Time now) {
 }
 
 void ReadAhead::drop_stale(Time now) {
-  absl::erase_if(entries_, [now](const auto& named) {
+  absl::erase_if(entries_, [this, now](const auto& named) {
     const Entry& entry = named.second;
     const bool expected = entry.block && entry.expected > 0;
-    return !entry.reading && now > entry.touched + (expected ? kKeepExpected : kKeepForRepair);
+    return !entry.reading && now > entry.touched + (expected ? kKeepExpected : keep_for_repair_);
   });
 }
 

@@ -17,8 +17,13 @@ class ReadAhead final : public transport::BlockSource {
  public:
   using Arrived = std::function<void(Time, const wire::BlockName&)>;
 
-  ReadAhead(media::Shelf& shelf, DiskMeter& disk, transport::Counters& counters, Arrived arrived)
-      : shelf_(shelf), disk_(disk), counters_(counters), arrived_(std::move(arrived)) {}
+  ReadAhead(media::Shelf& shelf, DiskMeter& disk, transport::Counters& counters, Arrived arrived,
+            Duration keep_for_repair = std::chrono::milliseconds(150))
+      : shelf_(shelf),
+        disk_(disk),
+        counters_(counters),
+        arrived_(std::move(arrived)),
+        keep_for_repair_(keep_for_repair) {}
 
   wire::BlockRef find(Time now, const wire::BlockName& name) override;
   void expect(Time now, const wire::BlockName& name) override;
@@ -26,6 +31,9 @@ class ReadAhead final : public transport::BlockSource {
   void drop_stale(Time now);
   // Keeps an idle disk reading, so that it can show that it is well again.
   void exercise(Time now);
+
+  std::uint64_t reads() const { return reads_; }
+  Duration time_reading() const { return time_reading_; }  // summed over them
 
  private:
   struct Entry {
@@ -42,8 +50,11 @@ class ReadAhead final : public transport::BlockSource {
   DiskMeter& disk_;
   transport::Counters& counters_;
   Arrived arrived_;
+  Duration keep_for_repair_;
   absl::flat_hash_map<wire::BlockName, Entry> entries_;
   std::size_t reading_ = 0;
+  std::uint64_t reads_ = 0;
+  Duration time_reading_{};
   wire::BlockName latest_;  // to be read
 };
 

@@ -21,6 +21,7 @@ inline constexpr std::string_view kArriving = "arriving/";  // titles whose copi
 inline constexpr std::string_view kViewings = "viewing/";
 inline constexpr std::string_view kOffers = "offer/";  // titles that nodes know and the store lacks
 inline constexpr std::string_view kHeard = "heard/";   // nodes that have made their offers
+inline constexpr std::string_view kPopularity = "popularity";  // what belongs on flash
 inline constexpr std::string_view kBarrier = "barrier";
 inline constexpr std::string_view kAudit = "audit";
 inline constexpr std::string_view kRestoring = "restoring";

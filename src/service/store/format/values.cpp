@@ -21,26 +21,30 @@ std::string with_checksum(std::string bytes) {
   return bytes.append(reinterpret_cast<const char*>(checksum.data()), sizeof checksum);
 }
 
+template <typename Message>
+Message parse(std::string_view value) {
+  Message message;
+  parse_into(message, value);
+  return message;
+}
+
+}  // namespace
+
 std::string versioned(const google::protobuf::MessageLite& message) {
   return with_checksum(kFormatVersion + message.SerializeAsString());
 }
 
-template <typename Message>
-Message parse(std::string_view value) {
+void parse_into(google::protobuf::MessageLite& message, std::string_view value) {
   if (!value.empty() && value.front() != kFormatVersion && value.front() != kWithoutChecksum) {
     throw Error("a stored value has format version {}, and this program reads up to version {}",
                 int{value.front()}, int{kFormatVersion});
   }
   if (!is_intact(value)) throw Error("a stored value is damaged");
   if (value.front() == kFormatVersion) value.remove_suffix(sizeof(Checksum));
-  Message message;
   if (!message.ParseFromArray(value.data() + 1, static_cast<int>(value.size() - 1))) {
     throw Error("a stored value is damaged");
   }
-  return message;
 }
-
-}  // namespace
 
 bool is_intact(std::string_view value) {
   if (value.starts_with(kWithoutChecksum)) return true;

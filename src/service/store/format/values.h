@@ -8,6 +8,10 @@
 #include "base/core/inventory.h"
 #include "service/store/viewing_record.h"
 
+namespace google::protobuf {
+class MessageLite;
+}
+
 namespace kvod::store {
 
 inline constexpr char kFormatVersion = 2;  // version 1 had no checksum, and is still read
@@ -20,6 +24,7 @@ struct ServerEntry {
 
 using Entries = std::map<std::string, std::string>;  // keys and their values
 
+std::string versioned(const google::protobuf::MessageLite& message);  // any value is stored so
 std::string encode(const Entries& offer);
 std::string encode(const ViewingRecord& record);
 std::string encode(const Title& title);
@@ -31,6 +36,7 @@ std::string encode(const ServerEntry& server);
 bool is_intact(std::string_view value);
 
 // These throw Error for a value of another version, or a damaged one.
+void parse_into(google::protobuf::MessageLite& message, std::string_view value);
 Entries decode_offer(std::string_view value);
 ViewingRecord decode_viewing(std::string_view value);
 Title decode_title(std::string_view value);

@@ -1,0 +1,1 @@
+kvod_library(flash_pool USES kvod_flash kvod_store_etcd kvod_store_format)

@@ -1,0 +1,197 @@
+#include "service/flash/tier.h"
+
+#include <fmt/core.h>
+
+namespace kvod::flash {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSurveyEvery = 2s;
+constexpr Duration kTendEvery = 1s;
+// A block takes up to its own length to send, and nearly every box asks for some of it again.
+constexpr Duration kKeepForRepair = 800ms;
+constexpr std::size_t kMostWriting = 256;
+constexpr Duration kRestAfterFailing = 1min;
+
+}  // namespace
+
+Tier::Tier(const Config& config, double stream_bytes, double streams, const Directory& directory,
+           sharing::AccessPolicy& policy, transport::Counters& counters, Owner owner)
+    : config_(config),
+      stream_bytes_(stream_bytes),
+      counters_(counters),
+      owner_(std::move(owner)),
+      stock_(config.capacity, directory, policy, [this](TrackId id) { config_.drive->erase(id); }),
+      meter_(streams * stream_bytes),
+      blocks_(*this, meter_, counters, owner_.arrived, kKeepForRepair) {}
+
+void Tier::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
+  config_.shelf->read(name, [this, name, done = std::move(done)](Time now, wire::BlockRef block) {
+    if (block) {
+      totals_.read += film_in(*block);
+    } else if (serves(name)) {
+      survey(now);
+    }
+    done(now, std::move(block));
+  });
+}
+
+void Tier::review(Time now) {
+  if (now >= survey_at_) survey(now);
+  blocks_.drop_stale(now);
+  const double measured = meter_.capacity();
+  meter_.advance(now);
+  if (meter_.is_limited()) blocks_.exercise(now);
+  if (meter_.capacity() < measured) limit_viewers(now);
+  if (now < tend_at_) return;
+  tend_at_ = now + kTendEvery;
+  stock_.count_viewers(now);
+  limit_viewers(now);
+  glean(now);
+}
+
+void Tier::survey(Time now) {
+  if (std::exchange(surveying_, true)) return;
+  survey_at_ = now + kSurveyEvery;
+  config_.drive->survey(std::bind_front(&Tier::on_survey, this));
+}
+
+void Tier::on_survey(Time now, const Drive::Survey& survey) {
+  surveying_ = false;
+  unreadable_ = survey.trouble;
+  if (unreadable_.empty()) {
+    mounted_ = true;
+    for (const TrackId id : survey.lost) stock_.drop(now, id);
+    if (survey.wear) {
+      stock_.restart(now, survey.wear->owed, survey.wear->age);
+      totals_.written_in_life = recorded_ = survey.wear->written;
+      unwritable_.clear();
+    } else if (!survey.lost.empty()) {
+      counters_["flash_tracks_lost"] += survey.lost.size();
+      damaged_until_ = now + kTroubleLingers;
+    }
+    for (const Drive::Copy& copy : survey.found) stock_.add(now, copy.id, copy.size);
+    stock_.set_capacity(std::min(config_.capacity, survey.room));
+  }
+  limit_viewers(now);
+}
+
+void Tier::limit_viewers(Time now) {
+  limit_.review(now, meter_.capacity() / stream_bytes_, static_cast<double>(stock_.viewers()));
+  const double most = unreadable_.empty() ? limit_.viewers() : 0;
+  stock_.serve_at_most(now, most);
+  if (!std::exchange(failing_, most == 0) && failing_) {
+    ++counters_["flash_failures"];
+    owner_.failed(now);
+  }
+}
+
+void Tier::follow(Time now, const Ranking& ranking) {
+  if (!mounted_ || failing_) return;
+  stock_.follow(now, ranking);
+  if (std::exchange(recorded_, totals_.written_in_life) != recorded_) {
+    config_.drive->record({recorded_, stock_.allowance().owed(now)});
+  }
+}
+
+// What the synch buffer had before the fill began will not come again.
+void Tier::glean(Time now) {
+  for (const auto& [id, fill] : stock_.fills()) {
+    for (const BlockRange run : fill.missing) {
+      for (BlockIndex block = run.from; block < run.until; ++block) {
+        offer(now, {id.title, id.track, block});
+      }
+    }
+  }
+}
+
+void Tier::offer(Time now, const wire::BlockName& name) {
+  const auto fill = stock_.fills().find({name.title, name.track});
+  if (fill == stock_.fills().end() || !fill->second.missing.contains(name.index)) return;
+  if (writing_.size() == kMostWriting || writing_.contains(name)) return;
+  wire::BlockRef block = owner_.buffered(now, name);
+  if (!block) return;
+  writing_.insert(name);
+  const auto done = [this, name, film = film_in(*block)](Time then, bool written,
+                                                         const std::string& trouble) {
+    writing_.erase(name);
+    if (!trouble.empty()) return give_up(then, {name.title, name.track}, trouble);
+    if (!written) return;
+    totals_.written += film;
+    totals_.written_in_life += film;
+    on_written(then, name);
+  };
+  config_.drive->write(std::move(block), fill->second.title.key, done);
+}
+
+void Tier::on_written(Time now, const wire::BlockName& name) {
+  const TrackId id{name.title, name.track};
+  const auto fill = stock_.fills().find(id);
+  if (fill == stock_.fills().end() || !fill->second.missing.contains(name.index)) return;
+  stock_.received(now, id, BlockRange{name.index, name.index + 1});
+  if (!fill->second.missing.empty()) return;
+  const auto done = [this, id](Time then, Seconds size, const std::string& trouble) {
+    if (!trouble.empty()) return give_up(then, id, trouble);
+    unwritable_.clear();
+    if (stock_.fills().contains(id)) stock_.add(then, id, size);
+  };
+  config_.drive->finish(id, fill->second.title.timeline.blocks(), done);
+}
+
+void Tier::give_up(Time now, TrackId id, const std::string& trouble) {
+  if (!stock_.fills().contains(id)) return;
+  ++counters_["flash_writes_failed"];
+  unwritable_ = trouble;
+  stock_.drop(now, id, kRestAfterFailing);
+}
+
+Seconds Tier::film_in(const wire::Block& block) const {
+  return block.shape().bytes / stream_bytes_;
+}
+
+Status Tier::status() const {
+  Status status = totals_;
+  status.failing = failing_;
+  status.capacity = stock_.capacity();
+  status.used = stock_.used();
+  for (const auto& [id, size] : stock_.held()) {
+    ++(id.track == Track::kPlay ? status.titles : status.scan_tracks);
+  }
+  status.filling = stock_.fills().size();
+  status.viewers = stock_.viewers();
+  if (limit_.viewers() != SpeedLimit::kNone) status.speed_limit = limit_.viewers();
+  status.reads = blocks_.reads();
+  status.reading = to_seconds(blocks_.time_reading());
+  return status;
+}
+
+Troubles Tier::troubles(Time now) const {
+  if (!unreadable_.empty()) return {{"flash_dead", "its flash is out of use: " + unreadable_}};
+  Troubles troubles;
+  if (limit_.viewers() == 0) {
+    troubles.push_back({"flash_slow", "its flash is out of use, as reads take over a second"});
+  } else if (limit_.viewers() != SpeedLimit::kNone) {
+    troubles.push_back(
+        {"flash_slow", fmt::format("its flash has been slow, so it serves at most {:.0f} viewers",
+                                   limit_.viewers())});
+  }
+  if (!unwritable_.empty()) {
+    troubles.push_back({"flash_unwritable", "its flash takes no new titles: " + unwritable_});
+  }
+  if (stock_.capacity() < config_.capacity) {
+    troubles.push_back({"flash_full",
+                        fmt::format("its flash has room for only {:.0f}% of size_gb",
+                                    std::floor(100 * stock_.capacity() / config_.capacity)),
+                        Trouble::Grade::kNotice});
+  }
+  if (now < damaged_until_) {
+    troubles.push_back({"flash_damaged",
+                        "a title on its flash was damaged or gone, and is played from the servers "
+                        "until it is written again",
+                        Trouble::Grade::kNotice});
+  }
+  return troubles;
+}
+
+}  // namespace kvod::flash
