@@ -67,18 +67,23 @@ void BlockSet::erase(const BlockSet& other) {
   }
 }
 
-BlockSet operator&(const BlockSet& set, BlockRange range) {
-  BlockSet both;
+void BlockSet::append(const BlockSet& set, BlockRange range) {
+  if (range.empty()) return;
   for (auto run = set.first_ending_after(range.from); run != set.end() && run->from < range.until;
        ++run) {
-    both.insert(*run & range);
+    runs_.push_back(*run & range);
   }
+}
+
+BlockSet operator&(const BlockSet& set, BlockRange range) {
+  BlockSet both;
+  both.append(set, range);
   return both;
 }
 
 BlockSet operator&(const BlockSet& a, const BlockSet& b) {
   BlockSet both;
-  for (const BlockRange run : a) both.insert(b & run);
+  for (const BlockRange run : a) both.append(b, run);
   return both;
 }
 

@@ -71,6 +71,9 @@ class BlockSet {
     return std::ranges::upper_bound(runs_, block, {}, &BlockRange::until);
   }
 
+  // What the two have in common, which must lie beyond every run so far.
+  void append(const BlockSet& set, BlockRange range);
+
   Runs runs_;  // none is empty, or touches another
 };
 

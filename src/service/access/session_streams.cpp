@@ -20,8 +20,10 @@ void SessionStreams::open(Time now, const Session& session, const Title& title,
                to_control(motion, session.timeline, session.traits.memory));
 }
 
-void SessionStreams::control(Time now, const Session& session, const wire::Motion& motion) {
-  policy_.control(now, session.viewer, to_control(motion, session.timeline, session.traits.memory));
+void SessionStreams::control(Time now, const Session& session, const wire::Want& want) {
+  sharing::Control control = to_control(latest_of(want), session.timeline, session.traits.memory);
+  control.renews = !want.has_next();
+  policy_.control(now, session.viewer, control);
 }
 
 void SessionStreams::follow(Time now, const Session& session, const wire::Want& want) {

@@ -166,7 +166,7 @@ void Sessions::tell_policy(Time now, Session& session) {
   const wire::Want& want = request.want;
   if (!request.is_arrival) {
     session.controls.spend(now, 1);
-    return streams_.control(now, session, latest_of(want));
+    return streams_.control(now, session, want);
   }
   const Title* title = directory_.find(session.title);
   if (title == nullptr) {

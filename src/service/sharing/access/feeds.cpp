@@ -159,12 +159,17 @@ std::optional<Feed> Feeds::denied(Film& film, const Denied& denied, Time now) {
 
 bool Feeds::note(Film& film, ServerId server, const StreamNews& news, Time now) {
   BlockSet old;
-  std::erase_if(film.offers, [&](const Offer& offer) {
-    const bool same = offer.stream == news.stream && offer.server == server;
-    if (same) old = offer.blocks & film.coming(offer.phase, now);
-    return same;
+  const auto known = std::ranges::find_if(film.offers, [&](const Offer& offer) {
+    return offer.stream == news.stream && offer.server == server;
   });
-  if (!news.blocks.empty()) film.offers.push_back({server, news.stream, news.phase, news.blocks});
+  if (known != film.offers.end()) {
+    old = known->blocks & film.coming(known->phase, now);
+    film.offers.erase(known);
+  }
+  if (!news.blocks.empty()) {
+    film.offers.insert(std::ranges::upper_bound(film.offers, news.phase, {}, &Offer::phase),
+                       {server, news.stream, news.phase, news.blocks});
+  }
   const BlockSet added = news.blocks - old;
   const BlockSet withdrawn = old - news.blocks;
   return added.hull().until == film.timeline.blocks() ||

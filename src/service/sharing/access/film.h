@@ -142,7 +142,7 @@ struct Film {
 
   std::vector<VirtualStream> streams;  // foremost first
   std::vector<Feed> feeds;
-  std::vector<Offer> offers;
+  std::vector<Offer> offers;  // hindmost first
   std::vector<Hold> holds;
   MemoryCalendar::Entry memory;
 
@@ -159,8 +159,7 @@ struct Film {
   Seconds longest_hold = 0;
   Seconds most_hold = 0;  // until `shed_until`, as the buffer has overflowed
   Time shed_until{};
-  std::array<double, 16> dbg{};  // DBG
-  double exposure = 0;           // on the servers
+  double exposure = 0;  // on the servers
   Guests guests;
 
   BlockRange all() const { return {0, timeline.blocks()}; }

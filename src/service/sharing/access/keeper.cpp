@@ -69,7 +69,7 @@ bool Keeper::wants_whole(const Film& film) const {
          others + whole_size(film) <= price_.limit() / 3;
 }
 
-void Keeper::review(Film& film, const BlockSet& held, Time now) {
+void Keeper::review(Film& film, Time now) {
   const bool keeps = !film.is_resident(Track::kPlay) && now >= film.shed_until;
   const bool whole = !film.is_resident(Track::kPlay) && wants_whole(film);
   if (whole != film.whole) {
@@ -80,7 +80,7 @@ void Keeper::review(Film& film, const BlockSet& held, Time now) {
         whole && !film.is_resident(Track::kScan) ? film.all() : BlockRange{};
   }
   film.kept = whole ? film.all() : keeps ? landing_places(film, now) : BlockSet{};
-  if (whole) film.unfilled[raw(Track::kPlay)] = film.kept - held;
+  if (whole) film.unfilled[raw(Track::kPlay)] = film.kept - film.held(now);
   fill(film, now);
 }
 

@@ -1,7 +1,5 @@
 #include "service/sharing/access/regrouper.h"
 
-#include <fmt/core.h>  //DBG
-
 #include "service/sharing/access/scans.h"
 #include "service/sharing/tune.h"
 
@@ -24,9 +22,7 @@ struct Pin {
   int source;
   Phase leaves;
   BlockRange blocks;
-  int tag = 0;  // DBG
 };
-thread_local int dbg_tag;  // DBG
 
 Phase phase_of(const Sources& sources, int source) {
   return source == Draw::kHeld ? Phase::already() : sources.all()[source].phase;
@@ -58,7 +54,7 @@ struct Regrouper::Pass {
     return now < time;
   }
   void pin(const Draw& draw, Phase leaves, const BlockSet& blocks) {
-    for (const BlockRange run : blocks) pins.push_back({draw.source, leaves, run, dbg_tag});
+    for (const BlockRange run : blocks) pins.push_back({draw.source, leaves, run});
   }
 };
 
@@ -77,14 +73,14 @@ std::pair<Phase, BlockSet> start_of(const Viewer& viewer, Time now) {
 }
 
 Seconds Regrouper::furthest(const Film& film) const {
-  static const double most = tune("FAR", 1.1), times = tune("FARX", 2.5);
+  static const double most = tune("FAR", 0.9), times = tune("FARX", 2.0);
   return std::min(most * price_.stream_worth(), times * price_.reach(film));
 }
 
 Reader Regrouper::reader_of(const Viewer& viewer, Phase picture, BlockSet lacking, Time now) const {
   const Film& film = *viewer.film;
-  static const double patch = tune("REACH", 0.4), held = tune("HELD", 1.0), fp = tune("FP", 1.0),
-                      lh = tune("LH", 1.0);
+  static const double patch = tune("REACH", 0.4), held = tune("HELD", 0.7), fp = tune("FP", 1.0),
+                      lh = tune("LH", 0.4);
   Reader reader{.need = picture + kLead,
                 .room = picture + viewer.room(),
                 .lacking = std::move(lacking),
@@ -104,7 +100,7 @@ Reader Regrouper::reader_of(const Viewer& viewer, Phase picture, BlockSet lackin
 
 Time Regrouper::regroup(Film& film, Time now) {
   servers_.inform(film, furthest(film), now);
-  keeper_.review(film, film.held(now), now);
+  keeper_.review(film, now);
   // Prices drift, so every title is looked at again now and then.
   static const double longest = tune("REVIEW", 30);
   Pass pass{.film = film,
@@ -121,40 +117,6 @@ Time Regrouper::regroup(Film& film, Time now) {
   hold(pass);
   count(pass);
 
-  // DBG
-  static const double dump_at = tune("DUMP", -1), dump_n = tune("DUMPN", 0);
-  static Film* traced = nullptr;
-  static int left = tune("DUMPS", 1);
-  if (dump_at >= 0 && to_seconds(now) > dump_at && film.viewers.size() == dump_n && !traced)
-    traced = &film;
-  if (traced == &film) {
-    const auto str = [](const BlockSet& s) {
-      std::string t;
-      for (auto r : s) t += fmt::format("[{},{})", r.from, r.until);
-      return t;
-    };
-    fmt::print(stderr,
-               "aff {} shed {} t {} W {} reach {} viewers {} feeds {} offers {} streams {} holds "
-               "{} kept {} held {}\n",
-               price_.affordable(), now < film.shed_until, to_seconds(now), price_.stream_worth(),
-               price_.reach(film), film.viewers.size(), film.feeds.size(), film.offers.size(),
-               film.streams.size(), film.holds.size(), str(film.kept), str(pass.sources.held()));
-    for (auto& s : pass.sources.all())
-      fmt::print(stderr, " src {:.1f} {}:{} off {} gr {} want {} lead {}\n", s.phase.offset(),
-                 raw(s.server), raw(s.stream), str(s.offered), str(s.granted), str(s.wanted),
-                 str(s.leading));
-    for (auto& p : pass.passengers) {
-      fmt::print(stderr, " v need {:.1f} leads {}:", p.need.offset(),
-                 p.viewer->leads ? int(*p.viewer->leads) : -1);
-      for (auto& d : p.supply)
-        fmt::print(stderr, " {:.1f}{}{}", d.phase.offset(), d.leads ? "L" : "", str(d.blocks));
-      fmt::print(stderr, " ||");
-      for (auto& d : p.route) fmt::print(stderr, " {:.1f}{}", d.phase.offset(), str(d.blocks));
-      fmt::print(stderr, "\n");
-    }
-    if (--left == 0) std::_Exit(3);
-  }
-  // GBD
   feeds_.trim(film, pass.sources, now);
   if (pass.may_order) feeds_.order(film, pass.sources, pass.priority, {}, now);
   std::size_t scans = scan_leases_needed(film);
@@ -269,7 +231,6 @@ void Regrouper::keep_routes(Pass& pass) {
 // Those who have stopped keep what passes, for as long as resuming would be a merge. Those who are
 // about to start keep what they have asked for.
 void Regrouper::supply_others(Pass& pass) {
-  dbg_tag = 2;  // DBG
   const Film& film = pass.film;
   for (Viewer* viewer : film.viewers) {
     const auto& wish = viewer->wish;
@@ -301,10 +262,8 @@ void Regrouper::hold(Pass& pass) {
   Film& film = pass.film;
   film.holds.clear();
   film.longest_hold = 0;
-  film.dbg = {};  // DBG
   std::int64_t last_second = 0;
   for (const Passenger& passenger : pass.passengers) {
-    dbg_tag = passenger.viewer->leads == true;  // DBG
     const Phase picture = passenger.viewer->picture;
     const auto second = static_cast<std::int64_t>(std::floor(picture.offset()));
     const bool first =
@@ -316,7 +275,7 @@ void Regrouper::hold(Pass& pass) {
         pass.pin(draw, ride.phase, draw.blocks & ride.blocks);
       const Phase last = Phase::passing(film.timeline.start_of(draw.blocks.hull().until), pass.now);
       const Seconds hold = std::min(draw.phase, last) - passenger.need;
-      if (!(draw.blocks - film.kept).empty()) film.longest_hold = std::max(film.longest_hold, hold);
+      if (hold > film.longest_hold && !(draw.blocks - film.kept).empty()) film.longest_hold = hold;
       if (history > 0 && draw.phase <= passenger.room)
         pass.pin(draw, picture - history, draw.blocks);
     }
@@ -345,22 +304,6 @@ void Regrouper::hold(Pass& pass) {
     }
   }
   const BlockSet kept = film.kept - unkept;
-  film.dbg[3] = (kept & pass.sources.held()).size() * 0.48;  // DBG
-  for (auto& p : pass.passengers) {
-    film.dbg[5]++;
-    film.dbg[6] += p.viewer->leads == true;
-    for (auto& d : p.supply)
-      if (d.leads) {
-        bool lasts = d.blocks.hull().until == film.timeline.blocks();
-        bool runs = d.blocks.contains(film.coming(d.phase, pass.now).from);
-        film.dbg[7 + (p.viewer->leads == true ? 0 : lasts ? 1 : 2)] += runs;
-        if (lasts && p.viewer->leads != true) film.dbg[10]++;
-      }
-  }  // DBG
-  for (auto& s : pass.sources.all()) {
-    auto b = film.coming(s.phase, pass.now).from;
-    if (s.wanted.contains(b) && !s.offered.contains(b)) film.dbg[11]++;
-  }  // DBG
 
   std::ranges::sort(pass.pins, {}, [](const Pin& pin) {
     return std::tuple{pin.source, pin.leaves, pin.blocks.from, pin.blocks.until};
@@ -370,20 +313,6 @@ void Regrouper::hold(Pass& pass) {
     const Pin& pin = pass.pins[at];
     if (at == 0 || pin.source != pass.pins[at - 1].source) covered = kept;
     for (const BlockRange run : BlockSet(pin.blocks) - covered) {
-      if (pin.source == Draw::kHeld) {
-        film.dbg[pin.tag] += run.size() * 0.48;
-        if (pin.leaves > Phase::never())
-          for (auto& p : pass.passengers)
-            if (std::ranges::count(p.route, pin.leaves, &Ride::phase) &&
-                p.lacking.contains(run.from)) {
-              film.dbg[4] +=
-                  (run & BlockRange{0, due_until(film.timeline,
-                                                 p.viewer->picture + p.viewer->room(), pass.now)})
-                      .size() *
-                  0.48;
-              break;
-            }
-      }  // DBG
       film.holds.push_back({run, phase_of(pass.sources, pin.source), pin.leaves});
     }
     covered.insert(pin.blocks);

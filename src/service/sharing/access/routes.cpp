@@ -16,7 +16,7 @@ std::pair<Phase, ViewerId> key_of(const Slot& slot) { return {slot.phase, slot.o
 
 // Moving a stream forward takes a second one for a while, so it must free this much.
 Seconds least_gain(const Passenger& passenger) {
-  static const double part = tune("GAIN", 20);
+  static const double part = tune("GAIN", 40);
   return std::max(1.0, (passenger.room - passenger.need) / part);
 }
 

@@ -1,5 +1,6 @@
 #include "service/sharing/access/sources.h"
 
+#include <numeric>
 #include <ranges>
 
 #include "service/sharing/tune.h"
@@ -25,8 +26,12 @@ Sources::Sources(const Film& film, Seconds affordable, Time now)
       now_(now),
       shortest_hole_(film.timeline.block_from(kShortestHole)),
       shortest_link_(film.timeline.block_from(kShortestLink)),
-      held_(film.held(now)) {
-  sources_.reserve(film.feeds.size() + film.offers.size() + 1);
+      held_(film.held(now)),
+      kept_(film.kept & held_) {
+  const std::size_t most = film.feeds.size() + film.offers.size() + 1;
+  sources_.reserve(most);
+  by_phase_.reserve(most);
+  phases_.reserve(most);
   for (const Feed& feed : film.feeds) {
     if (!feed.carries_play() || (feed.use == Use::kFill && !feed.is_sure())) continue;
     int index = find(feed.server, feed.stream, feed.phase);
@@ -40,13 +45,22 @@ Sources::Sources(const Film& film, Seconds affordable, Time now)
     source.subscribed.insert(coming);
     source.granted.insert(coming);
   }
+  const auto subscribed = static_cast<std::ptrdiff_t>(by_phase_.size());
   for (const Offer& offer : film.offers) {
-    int index = find(offer.server, offer.stream, offer.phase);
-    if (index < 0) index = add(offer.phase, offer.server, offer.stream);
-    Source& source = sources_[index];
+    const int index = find(offer.server, offer.stream, offer.phase);
+    Source& source = index >= 0
+                         ? sources_[index]
+                         : sources_.emplace_back(Source{offer.phase, offer.server, offer.stream});
     source.offered = offer.blocks & film.coming(source.phase, now + kJoinMargin);
-    source.offered.insert(offer.blocks & source.subscribed);
+    if (index >= 0) source.offered.insert(offer.blocks & source.subscribed);
   }
+  // Offers come in order of phase.
+  by_phase_.resize(sources_.size());
+  std::iota(by_phase_.begin() + subscribed, by_phase_.end(), subscribed);
+  std::ranges::inplace_merge(by_phase_, by_phase_.begin() + subscribed, {},
+                             [this](int index) { return sources_[index].phase; });
+  phases_.clear();
+  for (const int index : by_phase_) phases_.push_back(sources_[index].phase);
 }
 
 int Sources::add(Phase phase, ServerId server, StreamId stream) {
@@ -80,6 +94,7 @@ std::span<const int> Sources::between(Phase least, Phase most) const {
 
 void Sources::take(int source, const BlockSet& blocks, bool leads, BlockSet& rest,
                    Supply& supply) const {
+  if (blocks.empty()) return;
   BlockSet taken = rest & blocks;
   if (taken.empty()) return;
   rest.erase(taken);
@@ -91,7 +106,7 @@ Supply Sources::choose(const Reader& reader) const {
   Supply supply;
   BlockSet rest = reader.lacking;
   if (film_.is_resident(Track::kPlay)) take(Draw::kHeld, held_, false, rest, supply);
-  if (!film_.kept.empty()) take(Draw::kHeld, film_.kept & held_, false, rest, supply);
+  take(Draw::kHeld, kept_, false, rest, supply);
   if (reader.leads != true) follow_to_the_end(reader, rest, supply);
   if (rest.empty()) return supply;
   chain(links_of(reader, rest.hull()), rest, supply);
@@ -129,8 +144,9 @@ Sources::Links Sources::links_of(const Reader& reader, BlockRange within) const 
   Links links;
   // A hole far ahead in a lasting stream would echo through all the groups behind it.
   const BlockIndex near = due_until(film_.timeline, reader.room + over(reader.reach), now_);
-  BlockSet held = held_ & within &
-                  BlockRange{0, due_until(film_.timeline, reader.room + reader.held_reach, now_)};
+  BlockSet held =
+      held_ &
+      (within & BlockRange{0, due_until(film_.timeline, reader.room + reader.held_reach, now_)});
   // Others count on a leader's stream, so it does not give that up for film that happens to be
   // here.
   if (reader.leads == true && !held.empty()) held.erase(own_blocks(reader));
@@ -197,12 +213,17 @@ void Sources::lead(const Reader& reader, BlockSet& rest, Supply& supply) const {
   for (const int index : level) {
     const Source& source = sources_[index];
     BlockSet blocks = source.subscribed;
-    if (reader.joins || source.granted.empty()) blocks.insert(source.offered);
+    if (reader.joins) blocks.insert(source.offered);
     take(index, blocks, true, rest, supply);
   }
   if (rest.empty()) return;
-  if (level.empty()) return supply.push_back({Draw::kNew, reader.need, std::move(rest), true});
-  take(level.front(), BlockSet(rest), true, rest, supply);
+  // A server may grant a phase that is a little later than was asked.
+  const auto* const usable = std::ranges::find_if(level, [&](int index) {
+    return sources_[index].phase >= reader.need - kLeadSlack + 1.5 * kJitter;
+  });
+  if (usable == level.end())
+    return supply.push_back({Draw::kNew, reader.need, std::move(rest), true});
+  take(*usable, BlockSet(rest), true, rest, supply);
 }
 
 Supply Sources::make_do(const Reader& reader) const {
@@ -225,6 +246,7 @@ Supply Sources::make_do(const Reader& reader) const {
 Supply Sources::glean(BlockSet blocks, Phase need, bool joins) const {
   constexpr Seconds kSoon = 60;
   Supply supply;
+  if (blocks.empty()) return supply;
   take(Draw::kHeld, held_, false, blocks, supply);
   const Phase most = Phase::passing(film_.timeline.start_of(blocks.hull().until), now_);
   for (const int index : between(need - kSoon, most) | std::views::reverse) {

@@ -100,9 +100,10 @@ class Sources {
   BlockIndex shortest_hole_;
   BlockIndex shortest_link_;
   BlockSet held_;
+  BlockSet kept_;  // those of them that stay in any case
   std::vector<Source> sources_;
-  absl::InlinedVector<int, 32> by_phase_;
-  absl::InlinedVector<Phase, 32> phases_;  // of those, to search
+  std::vector<int> by_phase_;
+  std::vector<Phase> phases_;  // of those, to search
 };
 
 }  // namespace kvod::sharing

@@ -1,7 +1,6 @@
 #include "service/sharing/access/starter.h"
 
 #include "service/sharing/access/scans.h"
-
 #include "service/sharing/tune.h"
 namespace kvod::sharing {
 namespace {
@@ -19,6 +18,19 @@ FeedId own_feed(const Viewer& viewer, Time now) {
   }
   return {};
 }
+
+// Whether the first film that the viewer lacks is on a stream that goes on, for it alone.
+bool begins_alone(const Passenger& passenger, const Timetable& timetable, Time now) {
+  const Film& film = *passenger.viewer->film;
+  return std::ranges::any_of(passenger.route, [&](const Ride& ride) {
+    const BlockIndex first = passenger.lacking.hull().from;
+    const auto slots = timetable.between(ride.phase, ride.phase);
+    return ride.blocks.first_absent(first) > film.coming(ride.phase + kLead, now).from &&
+           std::ranges::all_of(slots, [](const Slot& slot) { return slot.riders == 1; });
+  });
+}
+
+double start_rate(bool hurried) { return hurried ? 1 : kLineStreams - 1; }
 
 }  // namespace
 
@@ -119,9 +131,19 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   Passenger passenger{&viewer, reader.need, keeps_more ? reader.need : reader.room, reader.lacking,
                       sources.choose(reader)};
 
-  if (static const double v = tune("V", 0); v == raw(viewer.id)) { fmt::print(stderr, "{:.3f} need {:.2f} lack {} held {} :", to_seconds(now), reader.need.offset(), str(reader.lacking), str(sources.held())); for (auto& d : passenger.supply) fmt::print(stderr, " s{} {:.2f}{}", d.source, d.phase.offset(), str(d.blocks)); for (auto& f : film.feeds) fmt::print(stderr, " | f{} st{} {:.2f}{}", raw(f.id), raw(f.state), f.phase.offset(), str(f.blocks)); fmt::print(stderr, "\n"); } //DBG
+  if (static const double v = tune("V", 0); v == raw(viewer.id)) {
+    fmt::print(stderr, "{:.3f} need {:.2f} lack {} held {} :", to_seconds(now),
+               reader.need.offset(), str(reader.lacking), str(sources.held()));
+    for (auto& d : passenger.supply)
+      fmt::print(stderr, " s{} {:.2f}{}", d.source, d.phase.offset(), str(d.blocks));
+    for (auto& f : film.feeds)
+      fmt::print(stderr, " | f{} st{} {:.2f}{}", raw(f.id), raw(f.state), f.phase.offset(),
+                 str(f.blocks));
+    fmt::print(stderr, "\n");
+  }  // DBG
   double rise = 0;
   bool starts = false;
+  bool hurried = false;
   {
     Trial trial(plant_, viewer, now);
     Route old = std::exchange(viewer.route, {});
@@ -132,8 +154,10 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     for (const Ride& ride : passenger.route) {
       backlog += (ride.blocks - film.coming(ride.phase, now)).size();
     }
-    // A viewer who is failing over must not wait for a start, and builds its lead from the spare.
-    starts = backlog > 0 && wish.priority != Priority::kFailover;
+    // A picture that is moving must not wait for a start. A stream of its own brings its film in
+    // order, and its lead comes from the spare. Otherwise it leases no more than that stream.
+    hurried = wish.priority == Priority::kFailover || wish.control.renews;
+    starts = backlog > 0 && !(hurried && begins_alone(passenger, trial.timetable, now));
     if (const auto obstacle = trial.book(Mode::kPlay, picture, starts, terms)) return *obstacle;
     rise = trial.rise();
     // Until the title is next regrouped, this keeps the film that it counts on.
@@ -154,7 +178,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       plant_.board(viewer, passenger.route, now);
       if (starts) {
         const Seconds owed = backlog * film.timeline.block_length();
-        const auto start = plant_.budget().start(now, owed, kLineStreams - 1);
+        const auto start = plant_.budget().start(now, owed, start_rate(hurried));
         transport.lease_start(now, rider, start.rate, start.until);
       }
       const bool lands = wish.control.in_hand.empty() && wish.priority != Priority::kFailover &&
@@ -175,7 +199,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     }
   }
   wish.plant = plant_.budget().book({rise});
-  if (starts) wish.start = plant_.budget().hold_start(kLineStreams - 1);
+  if (starts) wish.start = plant_.budget().hold_start(start_rate(hurried));
   return Outcome::kAsking;
 }
 

@@ -1,14 +1,9 @@
 #include "service/sharing/access/state.h"
 
-#include <map>    //DBG
-#include <mutex>  //DBG
-
 #include "service/sharing/tune.h"
 
 namespace kvod::sharing {
 namespace {
-thread_local std::map<int, long> dbg_cause;  // DBG
-thread_local long dbg_regroups, dbg_visits;  // DBG
 
 using namespace std::chrono_literals;
 
@@ -98,7 +93,12 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
 }
 
 void AccessPolicy::State::control(Time now, Viewer& viewer, const Control& control) {
-  wishes_.add(viewer, {.control = control, .since = now, .turn = now}, now);
+  wishes_.add(viewer,
+              {.control = control,
+               .since = now,
+               .turn = now,
+               .plays_on = control.renews && control.mode == Mode::kPlay},
+              now);
 }
 
 // A picture can fall behind by stalling, but can gain only as clocks drift. A box that says
@@ -309,8 +309,7 @@ void AccessPolicy::State::on(Time /*now*/, ServerId server, const Load& load) {
   plant_.expect_home(servers_.away());
 }
 
-void AccessPolicy::State::changed(Film& film, Time now, int line) {
-  if (film.regroup_at > now + 1s) ++dbg_cause[line];  // DBG
+void AccessPolicy::State::changed(Film& film, Time now) {
   const auto viewers = static_cast<std::int64_t>(film.viewers.size());
   regroup_by(film,
              now + std::min(kRegroupAfter + viewers * kRegroupAfterPerViewer, kRegroupAfterAtMost));
@@ -324,8 +323,6 @@ void AccessPolicy::State::regroup_by(Film& film, Time at) {
 
 void AccessPolicy::State::regroup(Film& film, Time now) {
   film.regroup_at = kNever;
-  ++dbg_regroups;
-  dbg_visits += film.viewers.size();  // DBG
   const Time next = regrouper_.regroup(film, now);
   // A wish whose feed has been given up meanwhile must ask again.
   wishes_.answered(film, nullptr, now);
@@ -361,42 +358,6 @@ void AccessPolicy::State::begin(Time now) {
   price_.steer(now, memory_, viewers_.size(), servers_.spare() / limits_.access_nodes);
   servers_.tell(price_.stream_worth(), plant_.guests());
   shed(now);
-  if (static const double t = tune("ACC", 1e9);
-      to_seconds(now) > t && std::fmod(to_seconds(now), 100) < 0.5) {
-    static std::mutex m;
-    static std::array<double, 16> sum{};
-    static int n;
-    std::lock_guard l(m);
-    for (auto& [id, f] : films_)
-      for (int i = 0; i < 13; ++i) sum[i] += f.dbg[i];
-    sum[13] += memory_.held(now);
-    sum[14] += price_.stream_worth() / 16;
-    if (++n == 160) {
-      const char* names[] = {"follow",   "leader",        "paused",
-                             "kept",     "inroom",        "playing",
-                             "leaders",  "runlead",       "runfollowlasting",
-                             "runpatch", "followlasting", "orphan",
-                             "",         "held",          "W"};
-      for (int i = 0; i < 15; ++i) fprintf(stderr, "%s %.0f ", names[i], sum[i] / 10);
-      fprintf(stderr, "\n");
-      std::_Exit(0);
-    }
-  }  // DBG
-  if (static const double t = tune("CAUSE", 1e9); to_seconds(now) > t) {
-    for (auto [l, n] : dbg_cause) fprintf(stderr, "%d:%ld ", l, n);
-    fprintf(stderr, "all %ld\n", dbg_regroups);
-    std::_Exit(0);
-  }  // DBG
-  static const double trace = tune("TRACE", 0);
-  static State* first = this;  // DBG
-  if (trace > 0 && first == this && std::fmod(to_seconds(now), trace) < 0.5)
-    fprintf(stderr,
-            "t %.0f W %.0f fill %.3f forecast %.3f aff %.0f res %.0f newc %.0f feeds %zu regroups "
-            "%ld visits %ld\n",
-            to_seconds(now), price_.stream_worth(), memory_.held(now) / price_.limit(),
-            memory_.forecast() / price_.limit(), price_.affordable(), plant_.budget().reserved(),
-            plant_.budget().free_for(Priority::kNewcomer), feeds_.count(),
-            std::exchange(dbg_regroups, 0), std::exchange(dbg_visits, 0));  // DBG
 }
 
 void AccessPolicy::State::finish(Time now) {

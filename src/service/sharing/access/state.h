@@ -45,7 +45,7 @@ class AccessPolicy::State {
   Film* find(TitleId id);
   Film& film_of(const Title& title);
   std::vector<Film*> films();  // in an order that replays
-  void changed(Film& film, Time now, int line = __builtin_LINE());
+  void changed(Film& film, Time now);
   void regroup_by(Film& film, Time at);
   void regroup(Film& film, Time now);
   void lose(Film& film, const Feed& feed, Time now);
