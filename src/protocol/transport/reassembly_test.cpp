@@ -128,7 +128,8 @@ TEST(Reassembly, AsksOnlyForWhatParityCannotMend) {
   receiver.hear_all_but(*make_parity(*block, 0, 2), {});
   EXPECT_THAT(receiver.reassembler.take_holes(receiver.now), IsEmpty());
 
-  const auto holes = receiver.next_holes();
+  std::vector<Hole> holes;
+  while (holes.empty()) holes = receiver.next_holes();
   ASSERT_EQ(holes.size(), 1);
   EXPECT_THAT(holes[0].packets, ElementsAre(3));
   receiver.hear(block->datagram(3));

@@ -67,8 +67,12 @@ bool Backlog::trim(Time now, BlockIndex block, PacketList& packets) const {
   if (!blocks_.contains(block)) {
     return !packets.empty() || block != sent_last_ || now >= sent_at_ + kInFlight;
   }
-  const std::size_t sent = shipment_ && block == first() ? shipment_->sent() : 0;
-  packets.erase(std::ranges::lower_bound(packets, sent), packets.end());
+  std::size_t until = shipment_ && block == first() ? shipment_->sent() : 0;
+  if (!packets.empty() && packets.back() >= until) {
+    // It was made in a pause between trains, so those just before may have crossed it.
+    while (until > 0 && std::ranges::binary_search(packets, until - 1)) --until;
+  }
+  packets.erase(std::ranges::lower_bound(packets, until), packets.end());
   return !packets.empty();
 }
 
