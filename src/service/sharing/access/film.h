@@ -41,7 +41,9 @@ struct Wish {
   bool delayed = false;
   bool crowded_out = false;
   enum class State : std::uint8_t { kNew, kAsking, kWaiting } state = State::kNew;
-  capacity::Lease plant;  // kept for it while it asks a server
+  // Kept for it while it asks a server, or the server's start could be wasted.
+  capacity::Lease plant;
+  capacity::Lease start;
 };
 
 struct Viewer {
@@ -159,7 +161,7 @@ struct Film {
   Time shed_until{};
   std::array<double, 16> dbg{};  // DBG
   double exposure = 0;           // on the servers
-  double guests = 0;             // the streams that viewers from other nodes take
+  Guests guests;
 
   BlockRange all() const { return {0, timeline.blocks()}; }
   BlockIndex block_at(Seconds position) const {

@@ -2,6 +2,7 @@
 
 #include "service/sharing/access/scans.h"
 
+#include "service/sharing/tune.h"
 namespace kvod::sharing {
 namespace {
 
@@ -51,8 +52,13 @@ class Starter::Trial {
     viewer_.asks = budget.book({Plant::asks_of(viewer_, mode)});
     rise_ = budget.reserved() - before_;
     const Priority priority = viewer_.wish->priority;
-    if (!budget.admits(priority, before_) || !could_fail_over(mode, picture))
+    // A box that comes home has been admitted already, so it may have the pool.
+    const bool is_new = priority == Priority::kNewcomer && viewer_.standing == Standing::kNewcomer;
+    const Priority ceiling = is_new ? priority : std::min(priority, Priority::kControl);
+    if (!budget.admits(ceiling, before_) || !could_fail_over(mode, picture, ceiling) ||
+        (is_new && !plant_.leaves_room_to_come_home())) {
       return Outcome::kNoRoom;
+    }
     const bool takes = rise_ > 0 || starts;
     if ((takes && !terms.may_take) || (rise_ > 0 && budget.is_overdrawn()) ||
         (starts && !budget.can_start())) {
@@ -64,15 +70,14 @@ class Starter::Trial {
   void keep() { kept_ = true; }
 
  private:
-  bool could_fail_over(Mode mode, Phase picture) {
+  bool could_fail_over(Mode mode, Phase picture, Priority priority) {
     const Viewer changed{
         .film = viewer_.film, .box = viewer_.box, .mode = mode, .picture = picture};
     const double before = plant_.exposure();
     if (viewer_.admitted) plant_.expose(viewer_, -1);
     plant_.expose(changed, 1);
-    const bool could = mode == Mode::kPause && viewer_.admitted
-                           ? true
-                           : plant_.could_fail_over(viewer_.wish->priority, before);
+    const bool could =
+        mode == Mode::kPause && viewer_.admitted ? true : plant_.could_fail_over(priority, before);
     plant_.expose(changed, -1);
     if (viewer_.admitted) plant_.expose(viewer_, 1);
     return could;
@@ -93,6 +98,7 @@ class Starter::Trial {
 
 Outcome Starter::attempt(Viewer& viewer, Terms terms, Time now) {
   viewer.wish->plant = {};
+  viewer.wish->start = {};
   viewer.settle(now);
   return viewer.wish->control.mode == Mode::kPlay ? play(viewer, terms, now)
                                                   : stand(viewer, terms, now);
@@ -113,7 +119,9 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   Passenger passenger{&viewer, reader.need, keeps_more ? reader.need : reader.room, reader.lacking,
                       sources.choose(reader)};
 
+  if (static const double v = tune("V", 0); v == raw(viewer.id)) { fmt::print(stderr, "{:.3f} need {:.2f} lack {} held {} :", to_seconds(now), reader.need.offset(), str(reader.lacking), str(sources.held())); for (auto& d : passenger.supply) fmt::print(stderr, " s{} {:.2f}{}", d.source, d.phase.offset(), str(d.blocks)); for (auto& f : film.feeds) fmt::print(stderr, " | f{} st{} {:.2f}{}", raw(f.id), raw(f.state), f.phase.offset(), str(f.blocks)); fmt::print(stderr, "\n"); } //DBG
   double rise = 0;
+  bool starts = false;
   {
     Trial trial(plant_, viewer, now);
     Route old = std::exchange(viewer.route, {});
@@ -125,7 +133,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       backlog += (ride.blocks - film.coming(ride.phase, now)).size();
     }
     // A viewer who is failing over must not wait for a start, and builds its lead from the spare.
-    const bool starts = backlog > 0 && wish.priority != Priority::kFailover;
+    starts = backlog > 0 && wish.priority != Priority::kFailover;
     if (const auto obstacle = trial.book(Mode::kPlay, picture, starts, terms)) return *obstacle;
     rise = trial.rise();
     // Until the title is next regrouped, this keeps the film that it counts on.
@@ -167,6 +175,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     }
   }
   wish.plant = plant_.budget().book({rise});
+  if (starts) wish.start = plant_.budget().hold_start(kLineStreams - 1);
   return Outcome::kAsking;
 }
 
