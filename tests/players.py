@@ -2,12 +2,32 @@
 
 import json
 import os
+import shutil
 import socket
 import time
 import urllib.parse
 from pathlib import Path
 
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
 from viewing import TITLE, Watcher, decode_numbers, token
+
+
+def chromium(*flags):
+    options = webdriver.ChromeOptions()
+    for flag in ("--headless", "--disable-gpu", "--disable-background-networking",
+                 "--disable-component-update", "--no-proxy-server", "--window-size=1320,1000",
+                 *flags):
+        options.add_argument(flag)
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")
+    return webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
+
+
+def hls_url(cluster, subscriber, scheme="http"):
+    site = f"{scheme}://{cluster.nodes['gateway:0']['second_address']}"
+    return f"{site}/hls/{urllib.parse.quote(TITLE)}/index.m3u8?token={token(cluster, subscriber)}"
 
 
 def rtsp_url(cluster, subscriber):

@@ -1,6 +1,5 @@
 import contextlib
 import os
-import shutil
 import signal
 import socket
 import threading
@@ -9,13 +8,11 @@ from pathlib import Path
 
 import pytest
 from pytest import approx
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from film_checks import ffmpeg
 from harness import wait_until
-from players import connect, saved_place
+from players import chromium, connect, saved_place
 from viewing import BITS, FPS, FRAMES, TITLE, TONES_HZ, Watcher, ingest_counter_film, token
 
 # The number in the picture and the frame that the page believes it shows, read in one step.
@@ -106,13 +103,7 @@ class Page:
 @pytest.fixture(scope="module")
 def page(cluster):
     ingest_counter_film(cluster)
-    options = webdriver.ChromeOptions()
-    for flag in ("--headless", "--disable-gpu", "--disable-background-networking",
-                 "--disable-component-update", "--no-proxy-server", "--window-size=1320,1000"):
-        options.add_argument(flag)
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    with chromium() as driver:
         yield Page(driver, f"http://{cluster.nodes['gateway:0']['second_address']}", cluster.folder)
 
 

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/core/error.h"
+#include "client/gateway/hls/package.h"
 #include "client/gateway/rtsp/message.h"
 #include "client/gateway/url.h"
 #include "client/playout/playout.h"
@@ -127,6 +128,9 @@ bool transport_stream(Dice& dice) {
   }
   if (dice.one_in(8)) mutate_bytes(dice, block);
 
+  if (const auto package = gateway::hls::Package::of(0, block)) {
+    ensure(package->key_frame_bytes <= package->renditions.at(0).size(), "a key frame is within");
+  }
   playout::Playout playout(kTitle, {});
   const box::FrameRun run{.first = static_cast<FrameIndex>(dice.below(2)),
                           .last = 1,

@@ -5,6 +5,7 @@
 
 #include "base/core/error.h"
 #include "base/os/descriptor.h"
+#include "client/gateway/hls/sessions.h"
 #include "client/gateway/listener.h"
 #include "client/gateway/rack.h"
 #include "client/gateway/rtsp/connection.h"
@@ -43,14 +44,25 @@ std::string perhaps_mangled(Dice& dice, std::string text) {
 // All that the gateway answers to a peer that sends `input` and no more.
 std::string converse(gateway::Protocol serve, const std::string& input) {
   static const cluster::Cluster cluster;
+  static const cluster::Node node;
   static const auth::Keys keys{};
   gateway::Incidents incidents;
   gateway::Library library;
   gateway::Lobby lobby(1);
   gateway::Rack rack(cluster, 0, incidents);
+  gateway::hls::Cache cache(0);
+  gateway::hls::Sessions sessions(cache);
   asio::io_context context;
-  const gateway::Services services{
-      cluster, keys, library, rack, lobby, incidents, context.get_executor()};
+  const gateway::Services services{cluster,
+                                   node,
+                                   keys,
+                                   library,
+                                   rack,
+                                   sessions,
+                                   lobby,
+                                   incidents,
+                                   context.get_executor(),
+                                   context.get_executor()};
 
   std::array<int, 2> ends{};
   os::checked(::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), "make a connection");
@@ -92,7 +104,9 @@ bool web_stranger(Dice& dice) {
                               "/hls/a%20b/index.m3u8?token=", "/hls/a/"};
   std::string input =
       fmt::format("GET {} HTTP/1.1\r\nHost: kvod\r\nAuthorization: Bearer {}\r\n\r\n",
-                  perhaps_mangled(dice, dice.pick(kPaths) + kForgedToken), kForgedToken);
+                  perhaps_mangled(dice, dice.pick(kPaths) + kForgedToken +
+                                            ".1/0-1.ts"s.substr(0, 9 * dice.below(2))),
+                  kForgedToken);
   if (dice.one_in(2)) {
     const std::string opening =
         perhaps_mangled(dice, R"({"token":")" + kForgedToken + R"(","title":"a","frame":1})");

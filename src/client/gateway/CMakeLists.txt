@@ -8,6 +8,6 @@ foreach(file IN LISTS site)
 endforeach()
 file(CONFIGURE OUTPUT site.inc CONTENT "@entries@" @ONLY)
 
-kvod_library(gateway FOLDERS rtsp web USES kvod_settop kvod_playout kvod_daemon kvod_upkeep
-  PkgConfig::uriparser)
+kvod_library(gateway FOLDERS hls rtsp web USES kvod_settop kvod_playout kvod_daemon kvod_upkeep
+  OpenSSL::SSL PkgConfig::uriparser)
 target_include_directories(kvod_gateway PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -62,7 +62,9 @@ void Bay::open(Time now, Slot& slot, std::string title, std::optional<FrameIndex
     if (!slot.set_top) install_box(slot);
   } catch (const Error& error) {
     rack_.incidents_.count(Incident::kRefused);
-    return slot.tell({settop::Notice::Kind::kRefused, error.what()});
+    return slot.tell({.kind = settop::Notice::Kind::kRefused,
+                      .text = error.what(),
+                      .refusal = box::Refusal::kNoRoom});
   }
   // An access node holds one session for each subscriber, which two boxes would fight over.
   for (auto [rival, end] = slots_.equal_range(slot.subscriber()); rival != end; ++rival) {
@@ -75,9 +77,13 @@ void Bay::install_box(Slot& slot) {
   std::size_t older = 0;
   for (auto own = slots_.lower_bound(slot.subscriber()); own->second.get() != &slot; ++own) ++older;
   if (older >= Rack::kMaxPlayersPerSubscriber) throw Error("you have too many players open");
-  if (!rack_.has_room()) throw Error("the gateway is full");
+  const Rack::Load load = rack_.load();
+  if (!(slot.keeps_film() ? load.has_private_room() : load.has_room())) {
+    throw Error("the gateway is full");
+  }
   slot.set_top.emplace(udp_, rack_.cluster_, slot.options, slot);
   ++rack_.boxes_;
+  if (slot.keeps_film()) ++rack_.private_boxes_;
 }
 
 void Bay::abandon(Time now, Slot& slot) {
@@ -90,6 +96,7 @@ void Bay::sweep(Time now) {
   for (const auto& [subscriber, slot] : slots_) {
     if (!slot->set_top || !slot->set_top->box().finished()) continue;
     slot->set_top.reset();
+    if (slot->keeps_film()) --rack_.private_boxes_;
     --rack_.boxes_;
   }
   std::erase_if(slots_,

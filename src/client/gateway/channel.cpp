@@ -1,6 +1,9 @@
 #include "client/gateway/channel.h"
 
+#include <poll.h>
+
 #include <boost/asio/post.hpp>
+#include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
 namespace kvod::gateway {
@@ -19,13 +22,24 @@ Channel::Channel(Socket socket, Lobby::Host host, Lobby& lobby, Incidents& incid
       host_(host),
       lobby_(lobby),
       incidents_(incidents),
-      deadline_(socket_.get_executor()) {}
+      deadline_(socket_.get_executor()),
+      nap_(socket_.get_executor()) {}
 
 std::shared_ptr<Channel> Channel::open(Socket socket, Lobby::Host host, Lobby& lobby,
                                        Incidents& incidents) {
   std::shared_ptr<Channel> channel(new Channel(std::move(socket), host, lobby, incidents));
   channel->set_watching(false);
   return channel;
+}
+
+asio::awaitable<void> Channel::offer_tls(asio::ssl::context& context) {
+  constexpr char kHandshakeRecord = 22;  // RFC 8446, 5.1
+  char first = 0;
+  co_await socket_.async_receive(asio::buffer(&first, 1), Socket::message_peek,
+                                 asio::use_awaitable);
+  if (first != kHandshakeRecord) co_return;
+  tls_.emplace(socket_, context);
+  co_await tls_->async_handshake(asio::ssl::stream_base::server, asio::use_awaitable);
 }
 
 void Channel::set_watching(bool watching) {
@@ -58,8 +72,25 @@ asio::awaitable<void> Channel::take_turn() {
   next_turn_ = std::max(next_turn_, now - kTurnsAtOnce * kTurn) + kTurn;
   if (next_turn_ <= now) co_return;
   incidents_.count(Incident::kThrottled);
-  asio::steady_timer turn(get_executor(), next_turn_);
-  co_await turn.async_wait(asio::use_awaitable);
+  nap_.expires_at(next_turn_);
+  co_await nap_.async_wait(asio::use_awaitable);
+}
+
+asio::awaitable<void> Channel::sleep_until_woken() {
+  boost::system::error_code woken;
+  co_await socket_.async_wait(Socket::wait_read, asio::redirect_error(asio::use_awaitable, woken));
+  if (woken == asio::error::operation_aborted) co_return;
+  pollfd peer{socket_.native_handle(), POLLRDHUP};
+  if (woken || ::poll(&peer, 1, 0) != 0) throw boost::system::system_error(asio::error::eof);
+  // It has sent something more, which keeps the socket readable.
+  nap_.expires_after(std::chrono::milliseconds(50));
+  co_await nap_.async_wait(asio::redirect_error(asio::use_awaitable, woken));
+}
+
+void Channel::wake() {
+  boost::system::error_code closed;
+  std::ignore = socket_.cancel(closed);
+  nap_.cancel();
 }
 
 }  // namespace kvod::gateway

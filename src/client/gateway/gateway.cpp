@@ -1,14 +1,19 @@
 #include "client/gateway/gateway.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <boost/asio/ssl/context.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <csignal>
 
 #include "base/io/udp.h"
+#include "client/gateway/hls/sessions.h"
 #include "client/gateway/listener.h"
+#include "client/gateway/pressure.h"
 #include "client/gateway/rack.h"
 #include "client/gateway/rtsp/connection.h"
 #include "client/gateway/web/site.h"
@@ -19,7 +24,9 @@ namespace kvod::gateway {
 namespace {
 
 constexpr Duration kLogEvery = std::chrono::seconds(2);
-constexpr std::size_t kThreads = 4;  // for boxes, and as many for connections
+constexpr Duration kSampleEvery = std::chrono::milliseconds(250);
+// Film that no viewer is waiting for, kept in case one skips back or comes close behind.
+constexpr std::size_t kSpareCacheBytes = std::size_t{256} << 20;
 
 // Connections post to the rack as they die, and the rack's tasks hold their strands. So a pool is
 // ended while the rack lives, and destroyed only after it.
@@ -41,6 +48,31 @@ std::size_t lobby_room() {
   return std::min(files.rlim_cur / 6, kMost);
 }
 
+// For boxes, and as many again for connections.
+std::size_t thread_count() {
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof cores, &cores);
+  return std::clamp(CPU_COUNT(&cores) / 2, 1, 16);
+}
+
+std::size_t most_cache_bytes() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE) / 2; }
+
+std::unique_ptr<boost::asio::ssl::context> load_certificate(const cluster::Node& node) try {
+  using boost::asio::ssl::context;
+  if (node.certificate.empty()) return nullptr;
+  auto tls = std::make_unique<context>(context::tls_server);
+  tls->set_options(context::no_tlsv1 | context::no_tlsv1_1);
+  tls->use_private_key_file(node.private_key, context::pem);
+  tls->use_certificate_chain_file(node.certificate);
+  if (SSL_CTX_check_private_key(tls->native_handle()) != 1) {
+    throw Error("{} is not the key of {}", node.private_key.string(), node.certificate.string());
+  }
+  return tls;
+} catch (const boost::system::system_error& error) {
+  throw Error("cannot serve HTTPS with {} and {}: {}", node.certificate.string(),
+              node.private_key.string(), error.what());
+}
+
 }  // namespace
 
 void run(const cluster::Cluster& cluster, std::uint32_t id) {
@@ -52,10 +84,23 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   Incidents incidents;
   Lobby lobby(lobby_room());
   Library library;
-  Pool connections(kThreads);
+  hls::Cache cache(kSpareCacheBytes);
+  hls::Sessions sessions(cache);
+  const auto tls = load_certificate(node);
+  Pool connections(thread_count());
   Pool errands(1);
-  Rack rack(cluster, kThreads, incidents);
-  const Services services{cluster, keys, library, rack, lobby, incidents, errands.get_executor()};
+  Rack rack(cluster, thread_count(), incidents);
+  const Services services{cluster,
+                          node,
+                          keys,
+                          library,
+                          rack,
+                          sessions,
+                          lobby,
+                          incidents,
+                          connections.get_executor(),
+                          errands.get_executor(),
+                          tls.get()};
   const absl::Cleanup end_connections = [&] {
     for (Pool* pool : {&connections, &errands}) pool->halt();
     for (Pool* pool : {&errands, &connections}) pool->shutdown();
@@ -72,9 +117,16 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
     logger.set(now + kLogEvery);
   });
   logger.set(io::Loop::now());
+  Pressure pressure;
+  io::Timer sampler(loop, [&](Time now) {
+    rack.note_strain(pressure.sample(now, Pressure::read_threads()),
+                     cache.counters().bytes > most_cache_bytes());
+    sampler.set(now + kSampleEvery);
+  });
+  sampler.set(io::Loop::now());
 
-  listen(connections.get_executor(), node.address, rtsp::serve, services);
-  listen(connections.get_executor(), node.second_address(), web::serve, services);
+  listen(node.address, rtsp::serve, services);
+  listen(node.second_address(), web::serve, services);
   spdlog::info("RTSP at {}, web site at {}", node.address.to_string(),
                node.second_address().to_string());
   loop.run();
@@ -85,10 +137,12 @@ Links links(const cluster::Node& gateway, const auth::Keys& keys) {
   const std::string token =
       auth::Token::issue(keys, {SubscriberId{0}, auth::wall_now() + std::chrono::days(30)})
           .to_string();
-  const std::string site = gateway.second_address().to_string();
-  return {fmt::format("http://{}/#token={}", site, token),
-          fmt::format("http://{}/console#admin={}", site, auth::admin_password(keys)),
-          fmt::format("rtsp://{}/TITLE?token={}", gateway.address.to_string(), token)};
+  const std::string site = fmt::format("{}://{}", gateway.certificate.empty() ? "http" : "https",
+                                       gateway.second_address().to_string());
+  return {fmt::format("{}/#token={}", site, token),
+          fmt::format("{}/console#admin={}", site, auth::admin_password(keys)),
+          fmt::format("rtsp://{}/TITLE?token={}", gateway.address.to_string(), token),
+          fmt::format("{}/hls/TITLE/index.m3u8?token={}", site, token)};
 }
 
 }  // namespace kvod::gateway

@@ -12,7 +12,8 @@ void run(const cluster::Cluster& cluster, std::uint32_t id);
 struct Links {
   std::string player;
   std::string console;
-  std::string rtsp;  // with TITLE where the title's name goes
+  std::string rtsp;  // these two have TITLE where the title's name goes
+  std::string hls;
 };
 Links links(const cluster::Node& gateway, const auth::Keys& keys);
 

@@ -63,11 +63,10 @@ asio::awaitable<void> accept(tcp::acceptor acceptor, Protocol serve, const Servi
 
 }  // namespace
 
-void listen(const asio::any_io_executor& threads, Address address, Protocol serve,
-            const Services& services) try {
-  tcp::acceptor acceptor(threads, {asio::ip::address_v4(address.ip), address.port});
+void listen(Address address, Protocol serve, const Services& services) try {
+  tcp::acceptor acceptor(services.threads, {asio::ip::address_v4(address.ip), address.port});
   tune(acceptor);
-  asio::co_spawn(threads, accept(std::move(acceptor), serve, services), asio::detached);
+  asio::co_spawn(services.threads, accept(std::move(acceptor), serve, services), asio::detached);
 } catch (const boost::system::system_error& error) {
   throw Error("cannot listen at {}: {}", address.to_string(), error.code().message());
 }

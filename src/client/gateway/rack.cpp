@@ -19,6 +19,9 @@ void Rack::shut_down() {
 
 Bay& Rack::bay_of(SubscriberId subscriber) { return *bays_[mix(raw(subscriber)) % bays_.size()]; }
 
-bool Rack::has_room() const { return boxes_ < kMaxBoxes; }
+void Rack::note_strain(double pressure, bool short_of_memory) {
+  pressure_ = pressure;
+  short_of_memory_ = short_of_memory;
+}
 
 }  // namespace kvod::gateway

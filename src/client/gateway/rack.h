@@ -15,11 +15,24 @@ class Bay;
 // threads never wait for a player, so no player can disturb another's box.
 class Rack {
  public:
-  static constexpr std::size_t kMaxBoxes = 500;
   static constexpr std::size_t kMaxPlayersPerSubscriber = 8;
+
+  struct Load {
+    std::size_t boxes = 0;
+    std::size_t private_boxes = 0;  // those that keep film of their own, up to 33 MB each
+    double pressure = 0;            // see Pressure
+    bool short_of_memory = false;
+
+    // The rest of a thread's time is for the bursts that those who are watching may need.
+    bool has_room() const { return pressure < 0.8 && !short_of_memory; }
+    bool has_private_room() const { return has_room() && private_boxes < 500; }
+  };
 
   Rack(const cluster::Cluster& cluster, std::size_t threads, Incidents& incidents);
   ~Rack();
+
+  Load load() const { return {boxes_, private_boxes_, pressure_, short_of_memory_}; }
+  void note_strain(double pressure, bool short_of_memory);
 
   // Closes every box, and returns once their last saves are in.
   void shut_down();
@@ -29,11 +42,13 @@ class Rack {
   friend class Tuner;
 
   Bay& bay_of(SubscriberId subscriber);
-  bool has_room() const;
 
   const cluster::Cluster& cluster_;
   Incidents& incidents_;
   std::atomic<std::size_t> boxes_ = 0;
+  std::atomic<std::size_t> private_boxes_ = 0;
+  std::atomic<double> pressure_ = 0;
+  std::atomic<bool> short_of_memory_ = false;
   std::vector<std::unique_ptr<Bay>> bays_;
 };
 

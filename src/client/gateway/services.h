@@ -8,19 +8,30 @@
 #include "operate/cluster/cluster.h"
 #include "protocol/auth/token.h"
 
+namespace boost::asio::ssl {
+class context;  // NOLINT(readability-identifier-naming)
+}
+
 namespace kvod::gateway {
 
 class Rack;
+namespace hls {
+class Sessions;
+}
 
 // What every connection shares.
 struct Services {
   const cluster::Cluster& cluster;
+  const cluster::Node& node;
   const auth::Keys& keys;
   const Library& library;
   Rack& rack;
+  hls::Sessions& hls;
   Lobby& lobby;
   Incidents& incidents;
-  boost::asio::any_io_executor errands;  // for work that blocks, on a thread of its own
+  boost::asio::any_io_executor threads;
+  boost::asio::any_io_executor errands;      // for work that blocks, on a thread of its own
+  boost::asio::ssl::context* tls = nullptr;  // of the web port, if it has a certificate
 
   // Empty unless `text` is a genuine token that has not expired.
   std::optional<auth::Token> check_token(std::string_view text) const {

@@ -52,6 +52,9 @@ struct Node {
   std::filesystem::path folder;  // absolute; all that the node keeps on disk
   std::string hub;               // of an access node: its boxes reach only the nodes with the same
   std::string rack;              // of a server; may be empty
+  // Of a gateway that serves HTTPS: absolute, in PEM. Otherwise empty.
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).

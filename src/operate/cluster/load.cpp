@@ -89,6 +89,10 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   Node node{name, *address, read_path(table, "folder", state, name.file_name())};
   if (facts.role == Role::kAccess) node.hub = table.text("hub", "");
   if (facts.role == Role::kServer) node.rack = table.text("rack", "");
+  if (facts.role == Role::kGateway && !table.text("certificate", "").empty()) {
+    node.certificate = read_path(table, "certificate", state, "");
+    node.private_key = read_path(table, "private_key", state, node.certificate);
+  }
   table.finish();
   return node;
 }

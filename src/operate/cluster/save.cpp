@@ -82,6 +82,10 @@ toml::table to_toml(const Cluster& cluster) {
                       {"folder", path_text(cluster, node.folder)}};
     if (!node.hub.empty()) entry.insert("hub", node.hub);
     if (!node.rack.empty()) entry.insert("rack", node.rack);
+    if (!node.certificate.empty()) {
+      entry.insert("certificate", path_text(cluster, node.certificate));
+      entry.insert("private_key", path_text(cluster, node.private_key));
+    }
     list.as_array()->push_back(std::move(entry));
   }
   return root;

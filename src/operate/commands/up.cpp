@@ -33,8 +33,8 @@ void print_text(const cluster::Cluster& cluster) {
   }
   for (const cluster::Node& node : cluster.all(cluster::Role::kGateway)) {
     const gateway::Links links = gateway::links(node, cluster::load_keys(cluster));
-    fmt::print("\nWatch       {}\nConsole     {}\nRTSP        {}\n", links.player, links.console,
-               links.rtsp);
+    fmt::print("\nWatch       {}\nConsole     {}\nRTSP        {}\nHLS         {}\n", links.player,
+               links.console, links.rtsp, links.hls);
   }
   fmt::print("\nThe cluster is up, as {} describes it. Ctrl-C stops it.\n", cluster.file.string());
   fmt::print("Next: kvod ingest FILM, kvod watch TITLE, kvod status\n");

@@ -64,6 +64,13 @@ constexpr Metric kMetrics[] = {
     {"/store/failed_batches", "store_failed_batches_total", "Batches that the store did not take."},
     {"/store/dropped", "store_dropped_requests_total", "Saves and recalls left unanswered."},
 
+    {"/gateway/players", "gateway_players", "Players with a film open.", "protocol"},
+    {"/gateway/idle_connections", "gateway_idle_connections", "Connections with no film open."},
+    {"/gateway/pressure", "gateway_pressure", "Share of the time that the busiest thread needs."},
+    {"/gateway/full", "gateway_full", "1 while the gateway refuses every newcomer."},
+    {"/gateway/cache_bytes", "gateway_cache_bytes", "Film that is held for HLS."},
+    {"/gateway/blocks", "gateway_blocks_total", "Blocks that came for HLS.", "outcome"},
+
     {"/udp/datagrams_sent", "udp_sent_datagrams_total", "Datagrams sent."},
     {"/udp/bytes_sent", "udp_sent_bytes_total", "Bytes sent, without IP and UDP headers."},
     {"/udp/datagrams_received", "udp_received_datagrams_total", "Datagrams received."},

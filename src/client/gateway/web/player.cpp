@@ -14,6 +14,16 @@
 #include "client/gateway/tuner.h"
 #include "client/gateway/web/feed.h"
 
+namespace kvod::gateway {
+
+// Beast finds this by the type of the stream.
+template <typename Handler>
+void async_teardown(boost::beast::role_type role, Channel& channel, Handler&& handler) {
+  boost::beast::websocket::async_teardown(role, channel.socket(), std::forward<Handler>(handler));
+}
+
+}  // namespace kvod::gateway
+
 namespace kvod::gateway::web {
 namespace {
 
@@ -45,7 +55,7 @@ std::optional<Opening> parse_opening(const std::string& text) {
 class Player final : public Outbox, public settop::Screen {
  public:
   Player(std::shared_ptr<Channel> channel, const Services& services)
-      : channel_(std::move(channel)), socket_(channel_->socket()), services_(services) {}
+      : channel_(std::move(channel)), socket_(*channel_), services_(services) {}
 
   asio::awaitable<void> run(Request upgrade) {
     const absl::Cleanup close_box = [this] {
@@ -142,7 +152,7 @@ class Player final : public Outbox, public settop::Screen {
   void hang_up() override { channel_->close(); }
 
   std::shared_ptr<Channel> channel_;
-  beast::websocket::stream<Channel::Socket&, false> socket_;
+  beast::websocket::stream<Channel&, false> socket_;
   const Services& services_;
   std::optional<Tuner> tuner_;
   std::optional<Feed> feed_;

@@ -1,14 +1,9 @@
 #pragma once
 
-#include <boost/beast/http/empty_body.hpp>
-#include <boost/beast/http/message.hpp>
-
-#include "client/gateway/channel.h"
 #include "client/gateway/services.h"
+#include "client/gateway/web/response.h"
 
 namespace kvod::gateway::web {
-
-using Request = boost::beast::http::request<boost::beast::http::empty_body>;
 
 // The page's WebSocket. The page sends {"token", "title", "frame"}. Each later message is the frame
 // on its screen, or -1, perhaps followed by a line for the remote control: "250 skip -10". It gets

@@ -13,6 +13,8 @@
 #include "base/core/error.h"
 #include "client/gateway/url.h"
 #include "client/gateway/web/console.h"
+#include "client/gateway/web/hls_route.h"
+#include "client/gateway/web/metrics.h"
 #include "client/gateway/web/player.h"
 
 namespace kvod::gateway::web {
@@ -21,9 +23,11 @@ namespace {
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using namespace std::chrono_literals;
-using Response = http::response<http::string_body>;
 
 constexpr std::size_t kTitlesPerPage = 60;
+constexpr Duration kTimeToAsk = 30s;
+constexpr Duration kTimeToAskInAPause = 10min;
+constexpr Duration kTimeToAnswer = 2min;
 
 const std::map<std::string_view, std::string_view> kFiles{
 #include "site.inc"
@@ -31,33 +35,20 @@ const std::map<std::string_view, std::string_view> kFiles{
 const std::map<std::string_view, std::string_view> kPages{{"/", "/index.html"},
                                                           {"/console", "/console.html"}};
 const std::map<std::string_view, std::string_view> kTypes{
-    {".html", "text/html"}, {".css", "text/css"}, {".js", "text/javascript"}};
-
-Response respond(http::status status, std::string_view type, std::string body) {
-  Response response(status, 11, std::move(body));
-  response.set(http::field::content_type, fmt::format("{}; charset=utf-8", type));
-  response.set(http::field::cache_control, "no-store");
-  response.set("Content-Security-Policy",
-               "default-src 'self'; img-src data:; frame-ancestors 'none'");
-  response.set("X-Content-Type-Options", "nosniff");
-  if (status == http::status::unauthorized) response.set(http::field::www_authenticate, "Bearer");
-  return response;
-}
-
-Response say(http::status status, std::string words) {
-  return respond(status, "text/plain", std::move(words));
-}
+    {".html", "text/html; charset=utf-8"},
+    {".css", "text/css; charset=utf-8"},
+    {".js", "text/javascript; charset=utf-8"}};
+constexpr auto say = Response::say;
 
 Response respond(const nlohmann::json& json) {
-  return respond(http::status::ok, "application/json",
-                 json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  return {.type = "application/json; charset=utf-8",
+          .text = json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
 }
 
 Response file_at(std::string_view path) {
   if (kPages.contains(path)) path = kPages.at(path);
   if (!kFiles.contains(path)) return say(http::status::not_found, "no such page");
-  return respond(http::status::ok, kTypes.at(path.substr(path.rfind('.'))),
-                 std::string(kFiles.at(path)));
+  return {.type = kTypes.at(path.substr(path.rfind('.'))), .text = std::string(kFiles.at(path))};
 }
 
 Response list_titles(const Url& url, std::string_view authorization, const Services& services) {
@@ -82,25 +73,48 @@ Response list_titles(const Url& url, std::string_view authorization, const Servi
   return respond({{"total", matches.total}, {"titles", titles}});
 }
 
-asio::awaitable<Response> route(const Request& request, const Services& services) {
+asio::awaitable<Response> console(const Url& url, std::string_view authorization,
+                                  const Services& services) {
+  if (!auth::is_admin(services.keys, authorization)) {
+    services.incidents.count(Incident::kBadToken);
+    co_return say(http::status::unauthorized, "This needs the cluster's admin password.");
+  }
+  const std::string title = url.parameter("title");
+  const auto look = [&]() -> asio::awaitable<Response> {
+    co_return respond(console_figures(services.cluster, title));
+  };
+  co_return co_await asio::co_spawn(services.errands, look, asio::use_awaitable);
+}
+
+bool lacks_tls(const Channel& channel, const Services& services) {
+  return services.tls != nullptr && !channel.is_encrypted();
+}
+
+asio::awaitable<Response> route(const Request& request, Channel& channel,
+                                const Services& services) {
   const auto url = Url::parse(request.target());
   const std::string_view authorization = request[http::field::authorization];
   if (!url) co_return say(http::status::bad_request, "malformed URL");
+  const bool is_hls = url->path.starts_with(kHlsPrefix);
+  if (is_hls && request.method() == http::verb::options) {
+    co_return Response{.type = "text/plain", .for_any_site = true};
+  }
   if (request.method() != http::verb::get) co_return say(http::status::not_implemented, "only GET");
   if (url->path == "/health") {
     if (services.library.is_loaded()) co_return say(http::status::ok, "ok");
     co_return say(http::status::service_unavailable, "waiting for the store");
   }
-  if (url->path == "/api/titles") co_return list_titles(*url, authorization, services);
-  if (url->path != "/api/console") co_return file_at(url->path);
-  if (!auth::is_admin(services.keys, authorization)) {
-    co_return say(http::status::unauthorized, "This needs the cluster's admin password.");
+  if (url->path == "/metrics") co_return say(http::status::ok, metrics(services));
+  if (lacks_tls(channel, services)) co_return say(http::status::forbidden, "Use https:// here.");
+
+  if (is_hls) {
+    Response response = co_await serve_hls(*url, request, channel, services);
+    response.for_any_site = true;
+    co_return response;
   }
-  const std::string title = url->parameter("title");
-  const auto look = [&]() -> asio::awaitable<Response> {
-    co_return respond(console_figures(services.cluster, title));
-  };
-  co_return co_await asio::co_spawn(services.errands, look, asio::use_awaitable);
+  if (url->path == "/api/titles") co_return list_titles(*url, authorization, services);
+  if (url->path == "/api/console") co_return co_await console(*url, authorization, services);
+  co_return file_at(url->path);
 }
 
 bool is_malformed(const boost::system::error_code& failure) {
@@ -108,33 +122,30 @@ bool is_malformed(const boost::system::error_code& failure) {
          failure.category() == make_error_code(http::error::end_of_stream).category();
 }
 
-asio::awaitable<void> reply(Channel& channel, Response response, bool keep_alive) {
-  if (response.result() == http::status::bad_request) channel.count(Incident::kMalformed);
-  response.keep_alive(keep_alive);
-  response.prepare_payload();
-  co_await http::async_write(channel.socket(), response, asio::use_awaitable);
-}
-
 }  // namespace
 
 asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& services) {
+  channel->close_after(kTimeToAsk);
+  if (services.tls != nullptr) co_await channel->offer_tls(*services.tls);
   boost::beast::flat_buffer input;
   for (bool keep_alive = true; keep_alive;) {
     Request request;
     boost::system::error_code failure;
-    channel->close_after(30s);
-    co_await http::async_read(channel->socket(), input, request,
+    co_await http::async_read(*channel, input, request,
                               asio::redirect_error(asio::use_awaitable, failure));
     if (is_malformed(failure)) {
-      co_await reply(*channel, say(http::status::bad_request, failure.message()), false);
+      co_await send(*channel, say(http::status::bad_request, failure.message()), false);
     }
     if (failure) co_return;
+    channel->close_after(kTimeToAnswer);
     co_await channel->take_turn();
-    if (boost::beast::websocket::is_upgrade(request) && request.target() == "/api/play") {
+    if (boost::beast::websocket::is_upgrade(request) && request.target() == "/api/play" &&
+        !lacks_tls(*channel, services)) {
       co_return co_await serve_player(channel, std::move(request), services);
     }
     keep_alive = request.keep_alive();
-    co_await reply(*channel, co_await route(request, services), keep_alive);
+    co_await send(*channel, co_await route(request, *channel, services), keep_alive);
+    channel->close_after(channel->is_watching() ? kTimeToAskInAPause : kTimeToAsk);
   }
 }
 

@@ -5,7 +5,7 @@
 
 namespace kvod::gateway::web {
 
-// Serves one browser connection: the pages, the catalog, the console's figures, and the player.
+// Serves one browser connection: the pages, the catalog, the console's figures, the player and HLS.
 boost::asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& services);
 
 }  // namespace kvod::gateway::web

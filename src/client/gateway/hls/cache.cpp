@@ -1,0 +1,71 @@
+#include "client/gateway/hls/cache.h"
+
+namespace kvod::gateway::hls {
+namespace {
+
+constexpr Duration kGapBelieved = std::chrono::minutes(5);
+
+}  // namespace
+
+Cache::Ref Cache::put(TitleId title, BlockIndex block, ByteView plaintext) {
+  if (Ref known = find(title, block)) {
+    const std::scoped_lock lock(mutex_);
+    ++counters_.reused;
+    return known;
+  }
+  std::optional<Package> made = Package::of(block, plaintext);
+  if (!made) return nullptr;
+  const Name name{title, block};
+  Ref package(new Package(std::move(*made)), [this, name](const Package* unused) {
+    forget(name, unused);
+    delete unused;
+  });
+
+  std::vector<Ref> aged;  // they are released after the lock, which `forget` takes
+  const std::scoped_lock lock(mutex_);
+  ++counters_.packaged;
+  counters_.bytes += package->bytes();
+  if (Ref rival = packages_[name].lock()) return rival;
+  packages_[name] = package;
+  gaps_.erase(name);
+  newest_bytes_ += newest_.emplace_back(package)->bytes();
+  for (; newest_bytes_ > most_newest_bytes_; newest_.pop_front()) {
+    newest_bytes_ -= aged.emplace_back(std::move(newest_.front()))->bytes();
+  }
+  return package;
+}
+
+Cache::Ref Cache::find(TitleId title, BlockIndex block) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = packages_.find({title, block});
+  return found == packages_.end() ? nullptr : found->second.lock();
+}
+
+void Cache::forget(Name name, const Package* package) {
+  const std::scoped_lock lock(mutex_);
+  counters_.bytes -= package->bytes();
+  const auto found = packages_.find(name);
+  if (found != packages_.end() && found->second.expired()) packages_.erase(found);
+}
+
+void Cache::mark_gap(Time now, TitleId title, BlockIndex block) {
+  const std::scoped_lock lock(mutex_);
+  gaps_[{title, block}] = now;
+}
+
+std::set<BlockIndex> Cache::gaps(Time now, TitleId title) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(gaps_, [&](const auto& gap) { return gap.second + kGapBelieved < now; });
+  std::set<BlockIndex> blocks;
+  for (const auto& [name, since] : gaps_) {
+    if (name.first == title) blocks.insert(name.second);
+  }
+  return blocks;
+}
+
+Cache::Counters Cache::counters() const {
+  const std::scoped_lock lock(mutex_);
+  return counters_;
+}
+
+}  // namespace kvod::gateway::hls

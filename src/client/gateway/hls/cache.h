@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+
+#include "base/core/time.h"
+#include "client/gateway/hls/package.h"
+
+namespace kvod::gateway::hls {
+
+// The gateway's one copy of each block that an HLS viewer needs. A package lives while any viewer
+// holds it, or while it is among the newest. Safe to use from any thread; it outlives its packages.
+class Cache {
+ public:
+  using Ref = std::shared_ptr<const Package>;
+  struct Counters {
+    std::size_t bytes = 0;
+    std::uint64_t packaged = 0;
+    std::uint64_t reused = 0;  // a box brought a block that was here already
+  };
+
+  explicit Cache(std::size_t newest_bytes) : most_newest_bytes_(newest_bytes) {}
+  ~Cache() { newest_.clear(); }
+
+  // Null if the block is not real video.
+  Ref put(TitleId title, BlockIndex block, ByteView plaintext);
+  Ref find(TitleId title, BlockIndex block) const;
+
+  // The cluster could not bring this block. That is believed for a while, or until it comes.
+  void mark_gap(Time now, TitleId title, BlockIndex block);
+  std::set<BlockIndex> gaps(Time now, TitleId title);
+
+  Counters counters() const;
+
+ private:
+  using Name = std::pair<TitleId, BlockIndex>;
+
+  void forget(Name name, const Package* package);
+
+  const std::size_t most_newest_bytes_;
+  mutable std::mutex mutex_;
+  std::map<Name, std::weak_ptr<const Package>> packages_;
+  std::map<Name, Time> gaps_;
+  std::deque<Ref> newest_;
+  std::size_t newest_bytes_ = 0;
+  Counters counters_;
+};
+
+}  // namespace kvod::gateway::hls

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "client/gateway/hls/cache.h"
+#include "client/gateway/hls/playlist.h"
+
+namespace kvod::gateway::hls {
+
+struct Answer {
+  enum class Outcome : std::uint8_t { kOk, kForbidden, kNotFound, kDisplaced, kUnavailable };
+
+  Outcome outcome = Outcome::kOk;
+  std::string text;  // a playlist, or why not
+  std::vector<ByteView> film;
+  std::vector<Cache::Ref> packages;  // which `film` points into
+};
+
+struct Request {
+  using Reply = std::function<void(Answer)>;
+
+  Resource resource;
+  std::optional<Seconds> start;
+  bool trim = false;
+  std::optional<Seconds> buffered;  // by the player's own account
+  std::weak_ptr<Reply> reply;       // it expires if the player hangs up
+};
+
+}  // namespace kvod::gateway::hls

@@ -1,0 +1,136 @@
+#include "client/gateway/hls/package.h"
+
+#include <algorithm>
+#include <boost/crc.hpp>
+#include <boost/endian/conversion.hpp>
+
+#include "film/media/frames.h"
+
+// The tables are those of ISO/IEC 13818-1, 2.4.4. Remuxing with FFmpeg would copy each byte three
+// times and restart the continuity counters.
+namespace kvod::gateway::hls {
+namespace {
+
+using Pid = std::uint16_t;
+using Crc = boost::crc_optimal<32, 0x04C11DB7, 0xFFFFFFFF, 0, false, false>;
+
+constexpr std::size_t kPacketBytes = 188;
+constexpr std::size_t kHeaderBytes = 4;
+constexpr std::size_t kCrcBytes = 4;
+constexpr std::uint8_t kSyncByte = 0x47;
+constexpr Pid kAssociationPid = 0;
+constexpr std::size_t kAssociationBytes = 12;  // with one programme
+constexpr std::size_t kMapHeaderBytes = 12;
+constexpr std::size_t kStreamHeaderBytes = 5;
+
+Pid pid_at(const std::uint8_t* bytes) { return boost::endian::load_big_u16(bytes) & 0x1FFF; }
+std::size_t length_at(const std::uint8_t* bytes) {
+  return boost::endian::load_big_u16(bytes) & 0xFFF;
+}
+
+// The first section on `pid`, without its CRC. Empty if there is none.
+Bytes read_section(ByteView packets, Pid pid) {
+  Bytes payloads;
+  for (; !packets.empty(); packets = packets.subspan(kPacketBytes)) {
+    if (pid_at(&packets[1]) != pid) continue;
+    const std::size_t adaptation = (packets[3] & 0x20) != 0 ? 1 + packets[kHeaderBytes] : 0;
+    const ByteView packet = packets.first(kPacketBytes);
+    payloads.insert(payloads.end(),
+                    packet.begin() + std::min(kHeaderBytes + adaptation, kPacketBytes),
+                    packet.end());
+    if (payloads.empty()) continue;
+    const std::size_t start = 1 + payloads[0];  // after the pointer field
+    if (payloads.size() < start + 3) continue;
+    const std::size_t end = start + 3 + length_at(&payloads[start + 1]);
+    if (end > payloads.size() || end < start + kCrcBytes) continue;
+    return {payloads.begin() + start, payloads.begin() + (end - kCrcBytes)};
+  }
+  return {};
+}
+
+// Each block has each table once, so the block's number serves as the continuity counter.
+bool write_section(Bytes& out, Pid pid, BlockIndex block, Bytes section) {
+  if (kHeaderBytes + 1 + section.size() + kCrcBytes > kPacketBytes) return false;
+  boost::endian::store_big_u16(&section[1], 0xB000 | (section.size() - 3 + kCrcBytes));
+  Crc crc;
+  crc.process_bytes(section.data(), section.size());
+
+  const std::size_t start = out.size();
+  out.resize(start + kPacketBytes, 0xFF);
+  std::uint8_t* packet = &out[start];
+  packet[0] = kSyncByte;
+  boost::endian::store_big_u16(packet + 1, 0x4000 | pid);
+  packet[3] = 0x10 | block % 16;
+  packet[kHeaderBytes] = 0;
+  boost::endian::store_big_u32(std::ranges::copy(section, packet + kHeaderBytes + 1).out,
+                               crc.checksum());
+  return true;
+}
+
+// A programme map, divided among the renditions.
+struct Division {
+  std::vector<Pid> streams;  // the picture's first
+  std::vector<Bytes> maps;
+};
+
+std::size_t rendition_of(std::size_t stream) { return std::max<std::size_t>(stream, 1) - 1; }
+
+Division divide(ByteView map) {
+  Division division;
+  if (map.size() < kMapHeaderBytes) return {};
+  const std::size_t first = kMapHeaderBytes + length_at(&map[kMapHeaderBytes - 2]);
+  for (std::size_t at = first; at + kStreamHeaderBytes <= map.size();) {
+    const std::size_t end = at + kStreamHeaderBytes + length_at(&map[at + 3]);
+    if (end > map.size()) return {};
+    if (rendition_of(division.streams.size()) == division.maps.size()) {
+      Bytes& own = division.maps.emplace_back(map.begin(), map.begin() + first);
+      // The clock reference travels with the picture, so the others have none.
+      if (division.maps.size() > 1) boost::endian::store_big_u16(&own[8], 0xFFFF);
+    }
+    division.maps.back().insert(division.maps.back().end(), map.begin() + at, map.begin() + end);
+    division.streams.push_back(pid_at(&map[at + 1]));
+    at = end;
+  }
+  return division;
+}
+
+}  // namespace
+
+std::optional<Package> Package::of(BlockIndex block, ByteView plaintext) {
+  const auto frames = media::Frames::parse(plaintext);
+  if (!frames) return std::nullopt;
+  const ByteView packets = plaintext.subspan(media::Frames::table_bytes(frames->size()));
+  if (packets.empty() || packets.size() % kPacketBytes != 0 || packets[0] != kSyncByte) return {};
+
+  const Bytes association = read_section(packets, kAssociationPid);
+  if (association.size() != kAssociationBytes) return std::nullopt;
+  const Pid map_pid = pid_at(&association[kAssociationBytes - 2]);
+  const auto [streams, maps] = divide(read_section(packets, map_pid));
+  if (maps.empty()) return std::nullopt;
+
+  Package package{std::vector<Bytes>(maps.size())};
+  package.renditions[0].reserve(packets.size());
+  for (std::size_t rendition = 0; rendition < maps.size(); ++rendition) {
+    Bytes& out = package.renditions[rendition];
+    write_section(out, kAssociationPid, block, association);
+    if (!write_section(out, map_pid, block, maps[rendition])) return std::nullopt;
+  }
+  const std::size_t first_frame_bytes = (*frames)[0].size();
+  for (std::size_t at = 0; at < packets.size(); at += kPacketBytes) {
+    const std::size_t stream =
+        std::ranges::find(streams, pid_at(&packets[at + 1])) - streams.begin();
+    if (stream == streams.size()) continue;
+    Bytes& out = package.renditions[rendition_of(stream)];
+    out.insert(out.end(), &packets[at], &packets[at] + kPacketBytes);
+    if (stream == 0 && at < first_frame_bytes) package.key_frame_bytes = out.size();
+  }
+  return package;
+}
+
+std::size_t Package::bytes() const {
+  std::size_t total = 0;
+  for (const Bytes& rendition : renditions) total += rendition.capacity();
+  return total;
+}
+
+}  // namespace kvod::gateway::hls

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/core/title.h"
+
+// The playlists of HLS (RFC 8216), and the names that they give to things.
+namespace kvod::gateway::hls {
+
+using SegmentIndex = std::int32_t;
+using Rendition = std::int32_t;  // an index into Package::renditions, or kKeyFrames
+inline constexpr Rendition kMainRendition = 0;
+inline constexpr Rendition kKeyFrames = -1;  // the first picture of each segment, for trick play
+
+// A segment is about a second of whole blocks. A box has only 2 s in hand, so with longer ones a
+// player would have nothing in reserve.
+class Segments {
+ public:
+  explicit Segments(const Timeline& timeline);
+
+  SegmentIndex count() const { return of_block(timeline_.blocks() - 1) + 1; }
+  SegmentIndex of_block(BlockIndex block) const { return block / blocks_each_; }
+  SegmentIndex at(Seconds position) const;
+  Seconds usual_length() const { return timeline_.start_of(blocks_each_); }
+
+  // For `count()`, these give the film's end.
+  BlockIndex first_block(SegmentIndex segment) const;
+  Seconds start_of(SegmentIndex segment) const;
+
+ private:
+  Timeline timeline_;
+  BlockIndex blocks_each_;
+};
+
+struct Resource {
+  enum class Kind : std::uint8_t { kMaster, kPlaylist, kSegment };
+
+  Kind kind = Kind::kMaster;
+  Rendition rendition = kMainRendition;
+  SegmentIndex segment = 0;
+
+  // From "index.m3u8", "0.m3u8", "key.m3u8", "0-17.ts" and the like.
+  static std::optional<Resource> parse(std::string_view file_name);
+  bool exists_in(const Title& title) const;
+  bool operator==(const Resource&) const = default;
+};
+
+// Where a player is to begin.
+struct Start {
+  Seconds position = 0;
+  bool trim = false;  // leaves out the segments before it, for a player that ignores EXT-X-START
+};
+
+// `folder` leads from the master playlist to the viewing's other resources.
+std::string master_playlist(const Title& title, double kbps, std::string_view folder, Start start);
+std::string media_playlist(const Title& title, Rendition rendition, Start start,
+                           const std::set<BlockIndex>& gaps);
+
+}  // namespace kvod::gateway::hls

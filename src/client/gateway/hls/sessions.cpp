@@ -1,0 +1,165 @@
+#include "client/gateway/hls/sessions.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/strand.hpp>
+
+#include "client/gateway/channel.h"
+#include "client/gateway/hls/viewing.h"
+#include "client/gateway/services.h"
+#include "client/gateway/tuner.h"
+
+namespace kvod::gateway::hls {
+namespace {
+
+namespace asio = boost::asio;
+using namespace std::chrono_literals;
+
+// A player never says that it has left. One that is paused keeps its connections open.
+constexpr Duration kGoneAfter = 10s;
+constexpr Duration kLongestPause = 10min;
+constexpr std::size_t kMostChannels = 8;
+
+void set_watching(const std::shared_ptr<Channel>& channel, bool watching) {
+  asio::post(channel->get_executor(), [channel, watching] { channel->set_watching(watching); });
+}
+
+}  // namespace
+
+// Gives a Viewing its box, its clock and its connections. It lives for as long as its timer runs.
+class Sessions::Session final : public settop::Screen,
+                                Remote,
+                                public std::enable_shared_from_this<Session> {
+ public:
+  Session(Sessions& all, Name name, const auth::Token& token, const Services& services)
+      : all_(all),
+        name_(std::move(name)),
+        token_(token),
+        rack_(services.rack),
+        strand_(asio::make_strand(services.threads)),
+        timer_(strand_),
+        viewing_({name_.folder, services.cluster.budgets.bitrate_kbps}, *this, all.cache_) {}
+
+  void ask(Request request, const std::shared_ptr<Channel>& channel) {
+    asio::post(strand_, [self = shared_from_this(), request = std::move(request), channel] {
+      self->attach(channel);
+      self->viewing_.ask(io::Loop::now(), request);
+      if (!std::exchange(self->ticking_, true)) self->keep_ticking();
+    });
+  }
+
+  void tune(const Title& title) override { viewing_.tune(title); }
+  void show(const box::FrameRun& run) override { viewing_.presented(io::Loop::now(), run.last); }
+  void tell(const settop::Notice& notice) override {
+    viewing_.tell(io::Loop::now(), notice);
+    follow_admission();
+  }
+
+ private:
+  void open(std::optional<FrameIndex> frame) override {
+    const auto sink = [&cache = all_.cache_, strand = strand_, weak = weak_from_this()](
+                          const wire::BlockName& name, ByteView plaintext) {
+      asio::post(strand, [weak, name, package = cache.put(name.title, name.index, plaintext)] {
+        if (const auto self = weak.lock()) {
+          self->viewing_.arrived(io::Loop::now(), name.title, name.index, package);
+        }
+      });
+    };
+    if (!tuner_) {
+      tuner_.emplace(
+          rack_,
+          settop::SetTop::Options{.token = token_, .owner_names_place = true, .block_sink = sink},
+          weak_from_this(), strand_);
+    }
+    tuner_->open(name_.title, frame);
+  }
+  void press(settop::Press press) override { tuner_->press(press); }
+  void discard_film() override {
+    tuner_->run([](Time, settop::SetTop& set_top) { set_top.discard_film(); });
+  }
+  void reached(const Timeline& timeline, FrameIndex frame, bool chosen) override {
+    tuner_->reached(timeline, frame, chosen);
+  }
+
+  void attach(const std::shared_ptr<Channel>& channel) {
+    count_channels();
+    const auto is_it = [&](const auto& known) { return known.lock() == channel; };
+    if (channels_.size() == kMostChannels || std::ranges::any_of(channels_, is_it)) return;
+    channels_.push_back(channel);
+    if (admitted_) set_watching(channel, true);
+  }
+
+  std::size_t count_channels() {
+    if (std::erase_if(channels_, [](const auto& channel) { return channel.expired(); }) > 0) {
+      viewing_.hung_up();
+    }
+    return channels_.size();
+  }
+
+  void follow_admission() {
+    if (!viewing_.needs_its_box()) tuner_.reset();
+    set_admitted(viewing_.is_admitted());
+  }
+
+  void set_admitted(bool admitted) {
+    if (std::exchange(admitted_, admitted) == admitted) return;
+    for (const auto& weak : channels_) {
+      if (const auto channel = weak.lock()) set_watching(channel, admitted);
+    }
+  }
+
+  void keep_ticking() {
+    timer_.expires_after(1s);
+    timer_.async_wait(
+        [self = shared_from_this()](const boost::system::error_code&) { self->tick(); });
+  }
+
+  void tick() {
+    const Time now = io::Loop::now();
+    const bool may_be_paused = count_channels() > 0;
+    viewing_.advance(now);
+    follow_admission();
+    if (viewing_.quiet_for(now) < (may_be_paused ? kLongestPause : kGoneAfter) || !leave()) {
+      keep_ticking();
+    }
+  }
+
+  // False if a request is on its way, for it holds a reference beside the timer's.
+  bool leave() {
+    const std::scoped_lock lock(all_.mutex_);
+    if (weak_from_this().use_count() > 1) return false;
+    all_.sessions_.erase(name_);
+    set_admitted(false);
+    return true;
+  }
+
+  Sessions& all_;
+  Name name_;
+  auth::Token token_;
+  Rack& rack_;
+  asio::any_io_executor strand_;
+  asio::steady_timer timer_;
+  std::optional<Tuner> tuner_;
+  Viewing viewing_;
+  std::vector<std::weak_ptr<Channel>> channels_;
+  bool admitted_ = false;
+  bool ticking_ = false;
+};
+
+bool Sessions::contains(const Name& name) const {
+  const std::scoped_lock lock(mutex_);
+  return sessions_.contains(name);
+}
+
+void Sessions::ask(const Name& name, const auth::Token& token, Request request,
+                   const std::shared_ptr<Channel>& channel, const Services& services) {
+  std::shared_ptr<Session> session;
+  {
+    const std::scoped_lock lock(mutex_);
+    std::weak_ptr<Session>& known = sessions_[name];
+    session = known.lock();
+    if (!session) known = session = std::make_shared<Session>(*this, name, token, services);
+  }
+  session->ask(std::move(request), channel);
+}
+
+}  // namespace kvod::gateway::hls

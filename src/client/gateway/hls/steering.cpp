@@ -1,0 +1,95 @@
+#include "client/gateway/hls/steering.h"
+
+namespace kvod::gateway::hls {
+namespace {
+
+using Button = settop::Press::Button;
+
+constexpr Duration kRepairTime = std::chrono::seconds(2);
+constexpr Seconds kFirstBurst = 4;  // of film, which follows a jump at once
+
+// Each pause costs a split and a merge, so a player that fetches in fits is allowed for.
+constexpr Seconds kPauseAhead = 10;
+constexpr Seconds kPlayAhead = 5;
+constexpr Seconds kMostHeld = 60;
+
+}  // namespace
+
+Steering::Steering(const Title& title, FrameIndex frame, Remote& remote, Cache& cache)
+    : title_(title.id),
+      timeline_(title.timeline),
+      remote_(remote),
+      cache_(cache),
+      clock_(frame),
+      received_(timeline_.blocks()) {}
+
+void Steering::arrived(Time now, BlockIndex block, Cache::Ref package) {
+  received_.at(block) = true;
+  held_[block] = std::move(package);
+  const BlockIndex target = timeline_.block_of(clock_);
+  const bool follows = block > target && timeline_.start_of(block - 1 - target) < kFirstBurst;
+  if (jumping_ && follows && !passed_over_at_) passed_over_at_ = now;
+}
+
+void Steering::presented(FrameIndex frame) {
+  if (!jumping_) clock_ = frame;
+}
+
+void Steering::started_at(FrameIndex frame) {
+  if (frame == clock_) jumping_ = false;
+}
+
+Cache::Ref Steering::find(BlockIndex block) const {
+  const auto held = held_.find(block);
+  return held != held_.end() ? held->second : cache_.find(title_, block);
+}
+
+void Steering::jump(BlockIndex block) {
+  clock_ = timeline_.first_frame(block);
+  jumping_ = true;
+  paused_ = false;
+  passed_over_at_.reset();
+  remote_.press({Button::kJump, static_cast<double>(clock_)});
+}
+
+void Steering::bring(BlockIndex block, Seconds reach) {
+  // The cache has dropped it since the box had it, or the box has gone by without it.
+  if (!find(block) && (received_[block] || block < timeline_.block_of(clock_))) {
+    set_paused(true);
+    remote_.discard_film();
+    received_.assign(received_.size(), false);
+    jump(block);
+  } else if (timeline_.start_of(block) > clock() + reach || is_stuck_before(block)) {
+    jump(block);
+  } else {
+    set_paused(false);
+  }
+}
+
+bool Steering::is_gap(Time now, BlockIndex block) const {
+  return jumping_ && block == timeline_.block_of(clock_) && passed_over_at_ &&
+         now >= *passed_over_at_ + kRepairTime && !find(block);
+}
+
+// A box cannot start at a gap, so it would never play on to the block.
+bool Steering::is_stuck_before(BlockIndex block) const {
+  const BlockIndex target = timeline_.block_of(clock_);
+  return jumping_ && passed_over_at_ && target < block && !received_[target];
+}
+
+void Steering::idle(Seconds asked_until) {
+  if (!jumping_) set_paused(clock() > asked_until + (paused_ ? kPlayAhead : kPauseAhead));
+}
+
+void Steering::release_before(BlockIndex block) {
+  held_.erase(held_.begin(), held_.lower_bound(block));
+  held_.erase(held_.upper_bound(block + timeline_.block_from(kMostHeld)), held_.end());
+}
+
+void Steering::set_paused(bool paused) {
+  if (std::exchange(paused_, paused) != paused) {
+    remote_.press({paused ? Button::kPause : Button::kPlay});
+  }
+}
+
+}  // namespace kvod::gateway::hls

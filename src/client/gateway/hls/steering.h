@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "client/gateway/hls/cache.h"
+#include "client/settop/remote.h"
+#include "client/settop/screen.h"
+
+namespace kvod::gateway::hls {
+
+// A viewing's box, which is on another thread.
+class Remote {
+ public:
+  virtual ~Remote() = default;
+  virtual void open(std::optional<FrameIndex> frame) = 0;
+  virtual void press(settop::Press press) = 0;
+  virtual void discard_film() = 0;
+  virtual void reached(const Timeline& timeline, FrameIndex frame, bool chosen) = 0;
+};
+
+// Makes an open box bring the blocks that a player asks for. As long as the player asks for them in
+// order the box simply plays, and so shares streams like any other.
+class Steering {
+ public:
+  Steering(const Title& title, FrameIndex frame, Remote& remote, Cache& cache);
+
+  // From the box.
+  void arrived(Time now, BlockIndex block, Cache::Ref package);
+  void presented(FrameIndex frame);
+  void started_at(FrameIndex frame);
+
+  Seconds clock() const { return timeline_.time_of(clock_); }
+  Cache::Ref find(BlockIndex block) const;
+
+  void jump(BlockIndex block);
+  // Sees to it that the block comes within `reach` seconds of play.
+  void bring(BlockIndex block, Seconds reach);
+  // Whether the box has gone to the block, and for 2 s has had only the film after it.
+  bool is_gap(Time now, BlockIndex block) const;
+  // With nothing to bring: plays on unless the box is far past what the player has asked for.
+  void idle(Seconds asked_until);
+  void release_before(BlockIndex block);
+
+ private:
+  bool is_stuck_before(BlockIndex block) const;
+  void set_paused(bool paused);
+
+  TitleId title_;
+  Timeline timeline_;
+  Remote& remote_;
+  Cache& cache_;
+
+  FrameIndex clock_;  // where the box is, or is about to be
+  bool jumping_ = false;
+  bool paused_ = false;
+  std::optional<Time> passed_over_at_;     // the target of the jump
+  std::vector<bool> received_;             // the box may believe that it still has these
+  std::map<BlockIndex, Cache::Ref> held_;  // until the player has taken them
+};
+
+}  // namespace kvod::gateway::hls

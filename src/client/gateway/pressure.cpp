@@ -1,0 +1,35 @@
+#include "client/gateway/pressure.h"
+
+#include <filesystem>
+#include <fstream>
+
+namespace kvod::gateway {
+
+// The file is described in the kernel's Documentation/scheduler/sched-stats.rst.
+Pressure::Demand Pressure::read_threads() {
+  Demand demand;
+  std::error_code out_of_descriptors;
+  for (const auto& thread :
+       std::filesystem::directory_iterator("/proc/self/task", out_of_descriptors)) {
+    std::int64_t running = 0;
+    std::int64_t waiting = 0;
+    if (std::ifstream(thread.path() / "schedstat") >> running >> waiting) {
+      demand[thread.path().filename()] = std::chrono::nanoseconds(running + waiting);
+    }
+  }
+  return demand;
+}
+
+double Pressure::sample(Time now, Demand demand) {
+  constexpr double kWeight = 0.3;
+  Duration most{};
+  for (const auto& [thread, total] : demand) {
+    if (last_.contains(thread)) most = std::max(most, total - last_[thread]);
+  }
+  share_ += kWeight * (std::min(1.0, to_seconds(most) / to_seconds(now - sampled_at_)) - share_);
+  sampled_at_ = now;
+  last_ = std::move(demand);
+  return share_;
+}
+
+}  // namespace kvod::gateway

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/core/time.h"
+
+namespace kvod::gateway {
+
+// The share of the time that the process's busiest thread runs or waits for a CPU. Unlike lateness,
+// it rises before anybody suffers, and unlike CPU time it allows for a machine that is shared.
+class Pressure {
+ public:
+  using Demand = std::map<std::string, Duration>;  // each thread's, so far
+
+  static Demand read_threads();
+
+  // Returns the share, averaged over the last few samples.
+  double sample(Time now, Demand demand);
+
+ private:
+  Time sampled_at_;
+  Demand last_;
+  double share_ = 0;
+};
+
+}  // namespace kvod::gateway

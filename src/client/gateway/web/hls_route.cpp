@@ -1,0 +1,107 @@
+#include "client/gateway/web/hls_route.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <boost/asio/post.hpp>
+
+#include "base/os/entropy.h"
+#include "client/gateway/hls/sessions.h"
+#include "client/settop/remote.h"
+
+namespace kvod::gateway::web {
+namespace {
+
+namespace asio = boost::asio;
+using Outcome = hls::Answer::Outcome;
+
+// A title may have slashes in it, so a path is taken apart from its end.
+std::string take_last(std::string& path) {
+  const std::size_t slash = path.rfind('/');
+  std::string last = path.substr(slash + 1);
+  path.resize(slash == std::string::npos ? 0 : slash);
+  return last;
+}
+
+// The key "bl" of CMCD (CTA-5004), in milliseconds.
+std::optional<Seconds> buffer_length(const Url& url, const Request& request) {
+  const std::string keys = url.parameter("CMCD") + ',' + std::string(request["CMCD-Request"]);
+  for (const auto key : absl::StrSplit(keys, ',')) {
+    std::uint32_t length = 0;
+    if (key.substr(0, 3) == "bl=" && absl::SimpleAtoi(key.substr(3), &length)) {
+      return length / 1000.0;
+    }
+  }
+  return std::nullopt;
+}
+
+HttpStatus status_of(Outcome outcome) {
+  switch (outcome) {
+    case Outcome::kOk:
+      return HttpStatus::ok;
+    case Outcome::kForbidden:
+      return HttpStatus::forbidden;
+    case Outcome::kNotFound:
+      return HttpStatus::not_found;
+    case Outcome::kDisplaced:
+      return HttpStatus::conflict;
+    default:
+      return HttpStatus::service_unavailable;
+  }
+}
+
+Response to_response(hls::Answer answer) {
+  if (answer.outcome != Outcome::kOk) return Response::say(status_of(answer.outcome), answer.text);
+  return {.type = answer.film.empty() ? "application/vnd.apple.mpegurl" : "video/mp2t",
+          .text = std::move(answer.text),
+          .film = std::move(answer.film),
+          .owner = std::make_shared<std::vector<hls::Cache::Ref>>(std::move(answer.packages))};
+}
+
+// A player that seeks hangs up on its last request, which must then stop steering the box.
+asio::awaitable<Response> await_answer(hls::Sessions::Name name, auth::Token token,
+                                       hls::Request request, Channel& channel,
+                                       const Services& services) {
+  const auto answer = std::make_shared<std::optional<hls::Answer>>();
+  const auto reply = std::make_shared<hls::Request::Reply>(
+      [answer, channel = channel.shared_from_this()](hls::Answer given) {
+        asio::post(channel->get_executor(), [answer, channel, given = std::move(given)]() mutable {
+          *answer = std::move(given);
+          channel->wake();
+        });
+      });
+  request.reply = reply;
+  services.hls.ask(name, token, std::move(request), channel.shared_from_this(), services);
+  while (!*answer) co_await channel.sleep_until_woken();
+  co_return to_response(std::move(**answer));
+}
+
+}  // namespace
+
+asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Channel& channel,
+                                    const Services& services) {
+  hls::Sessions::Name name{url.path.substr(kHlsPrefix.size())};
+  const auto resource = hls::Resource::parse(take_last(name.title));
+  if (!resource) co_return Response::say(HttpStatus::not_found, "no such playlist or segment");
+  name.folder = resource->kind == hls::Resource::Kind::kMaster
+                    ? fmt::format("{}.{:016x}", url.parameter("token"), os::fresh_seed())
+                    : take_last(name.title);
+
+  // A viewing goes on after its token has expired, or its title has been retired.
+  const std::string secret = name.folder.substr(0, name.folder.rfind('.'));
+  const bool under_way = services.hls.contains(name);
+  const auto token = under_way ? auth::Token::parse(secret) : services.check_token(secret);
+  if (!token) {
+    co_return Response::say(HttpStatus::forbidden, "the URL needs ?token= with a current token");
+  }
+  const auto start = settop::parse_clock(url.parameter("start"));
+  if (url.query.contains("start") && !start) {
+    co_return Response::say(HttpStatus::bad_request, "start takes a time, such as 90 or 1:30");
+  }
+  const hls::Request asked{*resource, start, url.parameter("trim") == "1",
+                           buffer_length(url, request)};
+  co_return co_await await_answer(name, *token, asked, channel, services);
+}
+
+}  // namespace kvod::gateway::web

@@ -1,0 +1,46 @@
+#include "client/gateway/web/response.h"
+
+#include <fmt/core.h>
+
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+
+namespace kvod::gateway::web {
+namespace {
+
+namespace asio = boost::asio;
+
+std::string head_of(const Response& response, bool keep_alive) {
+  std::size_t length = response.text.size();
+  for (const ByteView piece : response.film) length += piece.size();
+  std::string head = fmt::format(
+      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n"
+      "Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n",
+      static_cast<int>(response.status),
+      std::string_view(boost::beast::http::obsolete_reason(response.status)), response.type, length,
+      keep_alive ? "keep-alive" : "close");
+  head += response.for_any_site
+              ? "Access-Control-Allow-Origin: *\r\nAccess-Control-Allow-Headers: *\r\n"
+              : "Content-Security-Policy: default-src 'self'; img-src data:; frame-ancestors "
+                "'none'\r\n";
+  if (response.status == HttpStatus::unauthorized) head += "WWW-Authenticate: Bearer\r\n";
+  if (response.status == HttpStatus::service_unavailable) head += "Retry-After: 5\r\n";
+  return head + "\r\n";
+}
+
+// By default Asio would write 64 KB at a time.
+std::size_t all_at_once(const boost::system::error_code& failure, std::size_t /*written*/) {
+  return failure ? 0 : SIZE_MAX;
+}
+
+}  // namespace
+
+asio::awaitable<void> send(Channel& channel, Response response, bool keep_alive) {
+  if (response.status == HttpStatus::bad_request) channel.count(Incident::kMalformed);
+  const std::string text = head_of(response, keep_alive) + response.text;
+  std::vector<asio::const_buffer> pieces(1, asio::buffer(text));
+  for (const ByteView piece : response.film) pieces.emplace_back(piece.data(), piece.size());
+  co_await asio::async_write(channel, pieces, all_at_once, asio::use_awaitable);
+}
+
+}  // namespace kvod::gateway::web

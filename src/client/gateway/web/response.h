@@ -1,0 +1,30 @@
+#pragma once
+
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/message.hpp>
+
+#include "base/core/bytes.h"
+#include "client/gateway/channel.h"
+
+namespace kvod::gateway::web {
+
+using Request = boost::beast::http::request<boost::beast::http::empty_body>;
+using HttpStatus = boost::beast::http::status;
+
+struct Response {
+  HttpStatus status = HttpStatus::ok;
+  std::string_view type;
+  std::string text;
+  // The body goes on with these, which are sent from where they lie and kept there by `owner`.
+  std::vector<ByteView> film;
+  std::shared_ptr<const void> owner;
+  bool for_any_site = false;  // pages of other origins may read it
+
+  static Response say(HttpStatus status, std::string words) {
+    return {status, "text/plain; charset=utf-8", std::move(words)};
+  }
+};
+
+boost::asio::awaitable<void> send(Channel& channel, Response response, bool keep_alive);
+
+}  // namespace kvod::gateway::web

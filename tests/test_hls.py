@@ -1,0 +1,281 @@
+import contextlib
+import http.client
+import json
+import os
+import re
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+import urllib.parse
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import ROOT, wait_until
+from players import chromium, hls_url, save_place, saved_place
+from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, TONES_HZ, Watcher, decode_numbers,
+                     ingest_counter_film, numbers_in, runs_of, sessions, share_a_stream, token)
+
+SEGMENT_FRAMES = 24
+
+
+@pytest.fixture(scope="module", autouse=True)
+def film(cluster):
+    ingest_counter_film(cluster)
+
+
+def sessions_of(cluster, subscriber):
+    return [session for session in sessions(cluster) if session["subscriber"] == subscriber]
+
+
+@contextlib.contextmanager
+def its_access_node_killed(cluster, subscriber):
+    cluster.signal(wait_until(lambda: sessions_of(cluster, subscriber))[0]["node"])
+    yield
+    cluster.wait_until_healthy()
+
+
+def metric(cluster, pattern):
+    return float(re.search(pattern + r".* (\S+)\n", cluster.http("gateway:0", "/metrics")[1])[1])
+
+
+class Fetcher:
+    """A player that only fetches, over one connection."""
+
+    def __init__(self, url):
+        self.url = urllib.parse.urlsplit(url)
+        self.connection = http.client.HTTPConnection(self.url.netloc, timeout=60)
+        self.status, master = self.get(f"index.m3u8?{self.url.query}")
+        self.master = master.decode()
+        self.folder = "".join(re.findall(r"^(\S+)/0\.m3u8", self.master, re.MULTILINE))
+
+    def get(self, name):
+        self.connection.request("GET", self.url.path.replace("index.m3u8", name))
+        response = self.connection.getresponse()
+        return response.status, response.read()
+
+    def read(self, *names):
+        answers = [self.get(f"{self.folder}/{name}") for name in names]
+        assert {status for status, _ in answers} == {200}, answers[-1][1][:100]
+        return b"".join(body for _, body in answers)
+
+
+def test_ffmpeg_seeks_shares_a_stream_outlives_its_node_and_resumes(cluster):
+    url = hls_url(cluster, 1)
+    neighbor = Watcher(cluster, 2, Path(os.devnull), "--start", 50 * FPS, "--node", 1)
+    other = Watcher(cluster, 3, Path(os.devnull), "--start", 50 * FPS, "--node", 0)
+    command = ["ffmpeg", "-nostdin", "-v", "error", "-ss", "40", "-i", url, "-vf", COUNTER_FILTER,
+               "-flush_packets", "1", "-f", "rawvideo", "-"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as player:
+        try:
+            seen = numbers_in(player.stdout.read(4 * FPS * BITS))
+            wait_until(lambda: share_a_stream(cluster, 1, 2) or share_a_stream(cluster, 1, 3))
+            with its_access_node_killed(cluster, 1):
+                seen += numbers_in(player.stdout.read(12 * FPS * BITS))
+        finally:
+            player.kill()
+    assert seen == list(range(40 * FPS, 56 * FPS))
+    neighbor.quit()
+    other.quit()
+    wait_until(lambda: not sessions_of(cluster, 1))
+    place = saved_place(cluster, 1)
+    assert 50 * FPS < place < 80 * FPS
+    assert place - SEGMENT_FRAMES < decode_numbers("-i", f"{url}&trim=1", "-t", 1)[0] <= place + FPS
+
+
+def frames_from_vlc(url, seconds, *options):
+    nobody = {"user": 65534, "group": 65534} if os.geteuid() == 0 else {}  # it refuses root
+    command = ["vlc", "-I", "dummy", "--no-plugins-cache", "--ignore-config", *options, url,
+               "--sout", "#std{access=file,mux=ts,dst=-}"]
+    decode = ["ffmpeg", "-v", "error", "-i", "-", "-vf", COUNTER_FILTER, "-fps_mode", "passthrough",
+              "-frames", str(seconds * FPS), "-f", "rawvideo", "-"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, **nobody) as vlc:
+        try:
+            return numbers_in(subprocess.check_output(decode, stdin=vlc.stdout, timeout=90))
+        finally:
+            vlc.kill()
+
+
+def test_vlc_resumes_seeks_and_outlives_its_node(cluster):
+    url = hls_url(cluster, 4)
+    place = save_place(cluster, 4, 1507)
+    [resumed] = runs_of(frames_from_vlc(f"{url}&trim=1", 2))
+    assert abs(resumed.start - place) <= SEGMENT_FRAMES
+
+    with ThreadPoolExecutor() as pool:
+        watching = pool.submit(frames_from_vlc, f"{url}&start=0", 12, "--start-time", "24")
+        time.sleep(5)
+        with its_access_node_killed(cluster, 4):
+            [seen] = runs_of(watching.result())
+    assert abs(seen.start - 24 * FPS) <= SEGMENT_FRAMES
+
+
+# Notes the number in each picture that reaches the screen, and the frame that its time says it is.
+PLAY_WITH_HLS_JS = f"""
+  const video = document.body.appendChild(document.createElement('video'));
+  video.controls = true;
+  const hls = new Hls(arguments[1]);
+  Object.assign(window, {{video, hls, seen: [], failures: []}});
+  hls.on(Hls.Events.ERROR, (_, error) => error.fatal && failures.push(error.details));
+  const row = new OffscreenCanvas({BITS}, 1).getContext('2d', {{willReadFrequently: true}});
+  video.requestVideoFrameCallback(function note(_, {{mediaTime}}) {{
+    const picture = new VideoFrame(video);
+    row.drawImage(picture, 0, 340, 640, 4, 0, 0, {BITS}, 1);
+    const cells = row.getImageData(0, 0, {BITS}, 1).data.filter((_, n) => n % 4 === 0);
+    seen.push([[...cells].reduce((sum, cell, bit) => sum | (cell > 127) << bit, 0),
+               Math.round(picture.timestamp / 1e6 * {FPS})]);
+    picture.close();
+    video.requestVideoFrameCallback(note);
+  }});
+  hls.loadSource(arguments[0]);
+  hls.attachMedia(video);
+  video.play();
+"""
+READ_PITCH = """
+  if (!window.analyser) {
+    const sound = new AudioContext({sampleRate: 48000});
+    window.analyser = sound.createMediaElementSource(video).connect(sound.createAnalyser());
+    analyser.connect(sound.destination);
+  }
+  const levels = new Float32Array(analyser.frequencyBinCount);
+  analyser.getFloatFrequencyData(levels);
+  return levels.indexOf(Math.max(...levels)) * 48000 / analyser.fftSize;
+"""
+
+
+class HlsJs:
+    def __init__(self, driver, library, site):
+        self.driver, self.library, self.site = driver, library, site
+        self.run = driver.execute_script
+
+    def play(self, url, **settings):
+        self.driver.get(self.site)
+        self.run(self.library)
+        self.run(PLAY_WITH_HLS_JS, url, settings)
+
+    def watch_past(self, frame):
+        """The frames that were seen since the last call, each of them at its own time."""
+        wait_until(lambda: self.run(f"return failures.length || seen.at(-1)?.[0] > {frame}"))
+        assert not self.run("return failures")
+        seen = self.run("return seen.splice(0)")
+        assert all(abs(number - by_time) <= 1 for number, by_time in seen)
+        return [number for number, _ in seen]
+
+
+@pytest.fixture(scope="module")
+def hls_js(tmp_path_factory):
+    folder = shutil.copytree(ROOT / "tests" / "hls-player", tmp_path_factory.mktemp("npm") / "it")
+    if subprocess.run("npm ci --ignore-scripts --no-audit", shell=True, cwd=folder).returncode != 0:
+        pytest.skip("Debian has no hls.js, and npm could not fetch it")
+    (folder / "page.html").write_text("<!doctype html><body>")
+    with chromium("--autoplay-policy=no-user-gesture-required") as driver:
+        yield HlsJs(driver, (folder / "node_modules/hls.js/dist/hls.min.js").read_text(),
+                    (folder / "page.html").as_uri())
+
+
+def test_hls_js_resumes_seeks_and_outlives_its_node_and_the_gateway(cluster, hls_js):
+    place = save_place(cluster, 5, 1507)
+    hls_js.play(hls_url(cluster, 5))
+    assert place - 1 <= hls_js.watch_past(place + FPS)[0] <= place + 5
+
+    hls_js.run("video.currentTime = 20")
+    wait_until(lambda: hls_js.run("return seen.at(-1)?.[0] < 1000"))
+    assert 20 * FPS - 1 <= min(hls_js.watch_past(21 * FPS)) <= 20 * FPS + 5
+    hls_js.driver.save_screenshot(str(cluster.folder / "hls.js.png"))
+    with its_access_node_killed(cluster, 5):
+        seen = hls_js.watch_past(30 * FPS)
+    cluster.signal("gateway:0", signal.SIGKILL)
+    seen += hls_js.watch_past(seen[-1] + 10 * FPS)
+    assert seen == sorted(seen) and hls_js.run("return video.played.length") == 2
+
+    for track, tone in reversed(list(enumerate(TONES_HZ))):
+        hls_js.run(f"hls.audioTrack = {track}")
+        wait_until(lambda: abs(hls_js.run(READ_PITCH) - tone) < 50)
+
+
+def test_a_paused_player_that_reports_its_buffer_is_saved_where_it_stopped(cluster, hls_js):
+    hls_js.play(hls_url(cluster, 6) + "&start=40", cmcd={}, maxMaxBufferLength=12)
+    hls_js.watch_past(43 * FPS)
+    paused_at = hls_js.run("video.pause(); return video.currentTime") * FPS
+    wait_until(lambda: [session["mode"] for session in sessions_of(cluster, 6)] == ["pause"])
+    hls_js.driver.get("about:blank")
+    cluster.signal("gateway:0", signal.SIGTERM)
+    wait_until(lambda: not sessions_of(cluster, 6))
+    assert paused_at - FPS <= saved_place(cluster, 6) <= paused_at + 3
+    cluster.wait_until_healthy()
+
+
+def test_segments_join_without_a_seam_and_key_frames_stand_alone(cluster, tmp_path):
+    player = Fetcher(hls_url(cluster, 7))
+    assert player.read("0.m3u8").count(b"#EXTINF") == FRAMES // SEGMENT_FRAMES
+    assert b"#EXT-X-I-FRAMES-ONLY" in player.read("key.m3u8")
+    file = tmp_path / "film.ts"
+    for rendition, streams in (0, ["h264", "aac"]), (1, ["aac"]):
+        film = player.read(*(f"{rendition}-{n}.ts" for n in range(122, 125)))
+        probe = subprocess.run(["ffprobe", "-v", "debug", "-of", "json", "-show_streams",
+                                "-count_frames", "-"], input=film, capture_output=True)
+        assert [stream["codec_name"] for stream in json.loads(probe.stdout)["streams"]] == streams
+        assert b"Continuity check failed" not in probe.stderr and b"corrupt" not in probe.stderr
+    for segment in 100, 10, 11, 60:
+        file.write_bytes(player.read(f"key-{segment}.ts"))
+        assert decode_numbers("-f", "mpegts", "-i", file) == [segment * SEGMENT_FRAMES]
+    player.connection.close()
+
+
+def test_each_block_is_packaged_once(cluster):
+    first = Fetcher(hls_url(cluster, 8) + "&start=96")
+    segments = [f"0-{n}.ts" for n in range(100, 103)]
+    film = first.read(*segments)
+    first.connection.close()
+    wait_until(lambda: not sessions(cluster))
+    packaged, reused = (metric(cluster, f'outcome="{kind}"') for kind in ("packaged", "reused"))
+    assert Fetcher(hls_url(cluster, 9) + "&start=96").read(*segments) == film
+    wait_until(lambda: metric(cluster, 'outcome="reused"') > reused)
+    assert metric(cluster, 'outcome="packaged"') == packaged
+
+
+def test_each_refusal_says_why(cluster):
+    url = hls_url(cluster, 10)
+    bare = url.split("?")[0]
+    for target, status, words in [
+            (bare, 403, "token"),
+            (f"{bare}?token={token(cluster, 10, '--hours', 0)}", 403, "token"),
+            (url.replace("Count", "Duke"), 404, "no such title"), (f"{url}&start=x", 400, "start")]:
+        refused = Fetcher(target)
+        assert refused.status == status and words in refused.master
+    older = Fetcher(url)
+    for name, status in ("0-125.ts", 404), ("2.m3u8", 404), ("0.mp4", 404):
+        assert older.get(f"{older.folder}/{name}")[0] == status
+    assert older.get(f"B{older.folder[1:]}/0-0.ts")[0] == 403
+    newer = Fetcher(url)
+    assert older.get(f"{older.folder}/0-0.ts")[0] == 409
+    assert newer.read("0-0.ts")
+
+
+def test_with_a_certificate_all_but_health_and_metrics_needs_https(cluster):
+    host = cluster.nodes["gateway:0"]["address"].split(":")[0]
+    certificate = cluster.folder / "site.pem"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=kvod",
+                    "-addext", f"subjectAltName=IP:{host}", "-keyout", cluster.folder / "site.key",
+                    "-out", certificate], check=True, capture_output=True)
+    cluster.file.write_text(cluster.file.read_text().replace(
+        "[[gateway]]", '[[gateway]]\ncertificate = "site.pem"\nprivate_key = "site.key"'))
+    former = cluster.pid("gateway:0")
+    cluster.signal("gateway:0", signal.SIGTERM)
+    wait_until(lambda: cluster.pid("gateway:0") != former)
+    cluster.wait_until_healthy()
+
+    assert metric(cluster, "kvod_gateway_full{") == 0
+    assert Fetcher(hls_url(cluster, 11)).master == "Use https:// here."
+    url = hls_url(cluster, 11, "https")
+    with urllib.request.urlopen(url, context=ssl.create_default_context(cafile=certificate)) as got:
+        assert got.read().startswith(b"#EXTM3U")
+    assert decode_numbers("-i", url, "-t", 2) == list(range(2 * FPS))
+    with chromium("--ignore-certificate-errors") as browser:
+        browser.get(f"{url.split('/hls')[0]}/#token={token(cluster, 11)}")
+        wait_until(lambda: browser.find_elements("css selector", ".start"))[0].click()
+        wait_until(lambda: browser.execute_script("return picture.dataset.frame > 25"))
