@@ -5,7 +5,7 @@ import json
 import subprocess
 import tomllib
 
-from . import kvod, nginx, norm, real_files, rtsp
+from . import gateway, kvod, nginx, norm, real_files, rtsp
 from .kvod import ROOT
 
 NEIGHBORHOOD = ROOT / "scenarios" / "one-neighborhood.toml"
@@ -42,6 +42,18 @@ def compare_cost(viewers: int) -> None:
     show("bare send loop", json.loads(subprocess.check_output(race))["sent_a_core"], "only sends")
 
 
+def compare_hls(viewers: int) -> None:
+    print(f"HLS viewers a core at 6 Mbit/s: {viewers} viewers of one film")
+    for name, spread_s in ("within a minute", 60), ("over 18 minutes", 1080):
+        result = gateway.measure(viewers, spread_s)
+        own_mb = (result.memory_bytes - result.cache_bytes) / viewers / 1e6
+        show(f"kvod gateway, {name}", result.viewers_a_core,
+             f"{own_mb:.1f} MB each and {result.cache_bytes / 1e6:.0f} MB shared; "
+             f"{result.refused} refused, {result.stalled} stalled")
+    warm = nginx.measure(viewers, 60, 1, 1, 0, length_s=10)
+    show("nginx edge cache, all hits", warm.viewers_a_core, "no admission, and nothing upstream")
+
+
 def read_real_files() -> None:
     print("Streams a core from real films on disk, with a cold page cache")
     result = real_files.measure()
@@ -64,10 +76,12 @@ def compare_repair() -> None:
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--viewers", type=int, default=2000, help="of kvod and of nginx")
-parser.add_argument("--only", choices=["cost", "files", "repair"], help="one of the three tables")
+parser.add_argument("--only", choices=["cost", "files", "hls", "repair"], help="one of the tables")
 arguments = parser.parse_args()
 if arguments.only in (None, "cost"):
     compare_cost(arguments.viewers)
+if arguments.only in (None, "hls"):
+    compare_hls(arguments.viewers)
 if arguments.only in (None, "files"):
     read_real_files()
 if arguments.only in (None, "repair"):

@@ -34,11 +34,16 @@ def _drop_from_page_cache(path: Path) -> None:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def make_film(folder: str) -> str:
+    clip, film = f"{folder}/clip.mp4", f"{folder}/film.mp4"
+    subprocess.run([*MAKE_CLIP.split(), clip], check=True)
+    subprocess.run([*REPEAT_CLIP.split(), clip, "-c", "copy", film], check=True)
+    return film
+
+
 def measure() -> Result:
     with tempfile.TemporaryDirectory() as folder:
-        clip, film = f"{folder}/clip.mp4", f"{folder}/film.mp4"
-        subprocess.run([*MAKE_CLIP.split(), clip], check=True)
-        subprocess.run([*REPEAT_CLIP.split(), clip, "-c", "copy", film], check=True)
+        film = make_film(folder)
         with kvod.running(SCENARIO, {"catalog.files": [film] * TITLES}) as run:
             run.wait_for("The run starts")
             for asset in run.out.rglob("*.asset"):
