@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/box/timing.h"
 #include "protocol/wire/location.h"
 
 namespace kvod::box {
@@ -35,7 +34,6 @@ constexpr Duration kAlarmRemembered = 10s;
 // A node that talks for so long with no beacon is alive, and its multicast does not come here.
 constexpr Duration kNoBeacon = 450ms;
 constexpr int kBeaconsToTrust = 20;
-constexpr Duration kFlapsWithin = 2s;
 
 }  // namespace
 
@@ -136,8 +134,7 @@ void Attachment::receive(Time now, const wire::Status& status) {
 void Attachment::receive(Time now, const wire::Beacon& beacon) {
   serving_ = beacon.serving();
   busy_ = beacon.busy();
-  if (has_heard_beacon() && now > beacon_at_ + kBeaconBreak) breaks_ = {now, breaks_[0]};
-  beacon_at_ = now;
+  beacons_.heard(now);
   talks_since_ = kNever;
   if (beacons_owed_ == 1) copies_owed_ = 2;
   beacons_owed_ = std::max(0, beacons_owed_ - 1);
@@ -152,8 +149,6 @@ void Attachment::follow(const wire::Status& status) {
 }
 
 bool Attachment::misses_beacon() const { return beacons_owed_ == kBeaconsToTrust; }
-
-bool Attachment::flaps(Time now) const { return now < breaks_[1] + kFlapsWithin; }
 
 bool Attachment::failed() const {
   return !serving_ || probes_ > (pressed_ ? kProbes : kPatientProbes) || unanswered_ > kDeafAfter;

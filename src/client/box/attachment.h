@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/core/time.h"
+#include "client/box/beacon_record.h"
 #include "client/box/memberships.h"
 #include "client/box/reception.h"
 #include "client/box/uplink.h"
@@ -43,9 +44,7 @@ class Attachment {
   bool hears_multicast() const { return beacons_owed_ == 0; }
   const wire::Harm& harm_told() const { return harm_told_; }
   bool misses_beacon() const;  // and none has come since
-  bool has_heard_beacon() const { return beacon_at_ != Time::min(); }
-  // Its beacon has broken off and come back more than once of late.
-  bool flaps(Time now) const;
+  const BeaconRecord& beacons() const { return beacons_; }
   // The peer that it would have this box try first.
   std::optional<AccessId> standby() const { return standby_; }
 
@@ -79,10 +78,9 @@ class Attachment {
   bool sends_away_ = false;
   bool busy_ = false;
 
-  Time beacon_at_ = Time::min();
-  std::array<Time, 2> breaks_{Time::min(), Time::min()};  // when the last two ended, newest first
-  Time talks_since_ = kNever;                             // with no beacon
-  int beacons_owed_;                                      // before its multicast is trusted again
+  BeaconRecord beacons_;
+  Time talks_since_ = kNever;  // with no beacon
+  int beacons_owed_;           // before its multicast is trusted again
   Reception reception_;
 };
 

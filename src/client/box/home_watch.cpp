@@ -18,14 +18,12 @@ HomeWatch::HomeWatch(Time now, std::uint64_t seed) : random_(seed) { wait(now, 0
 
 void HomeWatch::receive(Time now, const wire::Beacon& beacon) {
   if (!beacon.serving() || beacon.busy() || !heard(now)) steady_since_ = now;
-  heard_at_ = now;
+  beacons_.heard(now);
 }
-
-bool HomeWatch::heard(Time now) const { return now <= heard_at_ + kBeaconBreak; }
 
 bool HomeWatch::due(Time now, bool hears_beacons) const {
   if (now < not_before_) return false;
-  return heard(now) ? heard_at_ >= steady_since_ + steady_for_ : !hears_beacons;
+  return heard(now) ? now >= steady_since_ + steady_for_ : !hears_beacons;
 }
 
 void HomeWatch::left(Time now) {

@@ -2,6 +2,7 @@
 
 #include "base/core/random.h"
 #include "base/core/time.h"
+#include "client/box/beacon_record.h"
 #include "protocol/wire/session.pb.h"
 
 namespace kvod::box {
@@ -12,7 +13,7 @@ class HomeWatch {
   HomeWatch(Time now, std::uint64_t seed);
 
   void receive(Time now, const wire::Beacon& beacon);
-  bool heard(Time now) const;
+  bool heard(Time now) const { return beacons_.is_heard(now); }
   // A box that hears no beacon anywhere can only wait, and then try.
   bool due(Time now, bool hears_beacons) const;
 
@@ -24,7 +25,7 @@ class HomeWatch {
   void wait(Time now, int doublings);
 
   Random random_;
-  Time heard_at_ = Time::min();
+  BeaconRecord beacons_;
   Time steady_since_;
   Duration steady_for_{};  // that is asked of its beacon
   Time not_before_;

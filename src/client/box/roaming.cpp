@@ -25,6 +25,10 @@ constexpr Duration kPromptAnswer = 100ms;
 constexpr Duration kTimeToBeHeard = 70ms;  // a beacon, or the answer to a Want
 constexpr Duration kTimeToResume = 600ms;  // for a stream's next block
 
+constexpr Duration kSteadyBeacon = 700ms;
+constexpr Duration kRelapse = 3s;
+constexpr int kFlapping = 4;  // breaks in a beacon, which no burst of loss explains
+
 constexpr double kProof = 0.8;       // of a block
 constexpr double kSoundLoss = 0.15;  // over all that lines are promised
 constexpr double kSameLoss = 0.05;   // the noise in a measure of loss
@@ -82,7 +86,7 @@ bool Roaming::receive(Time now, Address from, const wire::Beacon& beacon) {
   if (sender == nullptr || id != sender->node().id) return false;
   has_heard_beacon_ = true;
   sender->receive(now, beacon);
-  return !beacon.serving() || trial_ || (away && home_.due(now, true));
+  return !beacon.serving() || trial_ || beacon_is_poor(now) || (away && home_.due(now, true));
 }
 
 bool Roaming::receive(Time now, Address from, const wire::Status& status) {
@@ -110,8 +114,8 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
 void Roaming::advance(Time now, Condition condition) {
   condition_ = condition;
   current_->set_pressed(condition.pressed);
-  const bool troubled = condition.starving || has_lost_multicast();
-  if (troubled && std::exchange(troubled_at_, now) + kCalm < now) flights_ = 0;
+  const bool troubled = condition.starving || beacon_is_poor(now);
+  if (troubled && std::exchange(troubled_at_, now) + kCalm < now) flights_ = choices_ = 0;
   if (!current_->failed()) peer_was_silent_ = false;
   if (hub_.digest() != hub_heeded_) listen_to_beacons();
 
@@ -142,9 +146,15 @@ Roaming::Cause Roaming::cause(Time now) const {
   if (current_->sends_away() || current_->full()) return Cause::kSentAway;
   if (condition_.starving && now >= may_flee_at_) return Cause::kStarved;
   if (!condition_.settled) return Cause::kNone;
-  if (has_lost_multicast() && now >= may_flee_at_) return Cause::kNoMulticast;
+  if (beacon_is_poor(now) && now >= may_choose_at_) return Cause::kPoorBeacon;
   const bool homesick = !is_home(current_->node()) && home_.due(now, current_->hears_multicast());
   return homesick ? Cause::kHome : Cause::kNone;
+}
+
+// Its node's multicast has stopped, or its link flaps. Film may still come, but will not for long.
+bool Roaming::beacon_is_poor(Time now) const {
+  return (has_heard_beacon_ && current_->misses_beacon()) ||
+         current_->beacons().breaks(now) >= kFlapping;
 }
 
 void Roaming::begin_trial(Time now, Cause cause) {
@@ -194,7 +204,7 @@ Roaming::Verdict Roaming::judge(Time now) const {
   if (!candidate.granted()) {
     const bool cured = !is_by_choice(trial_->cause) && is_by_choice(why) && current_->granted();
     const bool no_rescue = trial_->cause == Cause::kStarved && current_->granted() &&
-                           now - kTimeToRescue >= candidate.answered_at();
+                           !beacon_is_poor(now) && now - kTimeToRescue >= candidate.answered_at();
     const bool over = cured || no_rescue || now >= trial_->began + kTimeToGrant;
     return over ? Verdict::kStay : Verdict::kWait;
   }
@@ -207,20 +217,23 @@ Roaming::Verdict Roaming::judge_film(Time now) const {
   const Reception& theirs = trial_->candidate->reception();
   const Reception& ours = current_->reception();
   if (trial_->proven_at != kNever) {
+    const Duration steady = trial_->candidate->beacons().steady_for(now);
     const bool sound = theirs.loses_under(kSoundLoss);
     if (is_by_choice(trial_->cause)) {
-      const bool gains = trial_->cause == Cause::kHome ||
-                         (trial_->candidate->has_heard_beacon() && has_lost_multicast());
+      const bool gains =
+          trial_->cause == Cause::kHome || (steady >= kSteadyBeacon && beacon_is_poor(now));
       if (gains && (sound || theirs.loss() <= ours.loss() + kSameLoss)) return Verdict::kMove;
     } else if (sound && ours.loss() > theirs.loss() + kSoundLoss) {
       return Verdict::kMove;
     } else {
       // The line or a server may only just have come back. The candidate feeds the box meanwhile.
       const double own_blocks = ours.blocks() - trial_->own_blocks;
-      const bool resumed = own_blocks >= kProof && !current_->flaps(now);
+      const bool resumed = own_blocks >= kProof && current_->beacons().breaks(now) < 2 &&
+                           trial_->began > rescued_at_ + kRelapse;
       if (resumed && !condition_.starving) return Verdict::kStay;
       if (now < trial_->proven_at + kTimeToResume) return Verdict::kWait;
-      const bool better = own_blocks == 0 || (sound && !resumed && !trial_->candidate->flaps(now));
+      const bool better =
+          own_blocks == 0 || (sound && !resumed && trial_->candidate->beacons().breaks(now) <= 2);
       return better ? Verdict::kMove : Verdict::kStay;
     }
   }
@@ -238,14 +251,11 @@ Time Roaming::line_proven_at() const {
 void Roaming::conclude(Time now, Verdict verdict) {
   if (verdict == Verdict::kWait) return;
   Trial trial = *std::exchange(trial_, std::nullopt);
-  if (trial.cause == Cause::kStarved && trial.candidate->answered_at() != kNever &&
-      !trial.candidate->full() && !trial.candidate->sends_away()) {
-    may_flee_at_ = now + doubled(kAfterFlight, ++flights_) - kAfterFlight;
-  }
-  if (trial.cause == Cause::kNoMulticast) {
-    may_flee_at_ = now + doubled(kAfterFlight, ++flights_);
+  if (trial.cause == Cause::kStarved) space_flights(now, trial, verdict);
+  if (trial.cause == Cause::kPoorBeacon) {
+    may_choose_at_ = now + doubled(kAfterFlight, ++choices_);
     // If a second node's film comes and its beacon does not, it is the box that hears none.
-    if (trial.proven_at != kNever) has_heard_beacon_ = trial.candidate->has_heard_beacon();
+    if (trial.proven_at != kNever) has_heard_beacon_ = trial.candidate->beacons().ever_heard();
   }
   if (verdict == Verdict::kMove) {
     if (is_home(current_->node())) home_.left(now);
@@ -258,6 +268,19 @@ void Roaming::conclude(Time now, Verdict verdict) {
                      (peer_was_silent_ || trial.candidate->answered_at() == kNever);
   trial.candidate->say_goodbye(session_);
   listen_to_beacons();
+}
+
+// A flight that cost the servers nothing, or that fed the box well, is no reason to wait longer.
+void Roaming::space_flights(Time now, const Trial& trial, Verdict verdict) {
+  const Attachment& candidate = *trial.candidate;
+  if (candidate.answered_at() == kNever || candidate.full() || candidate.sends_away()) return;
+  const bool fed = trial.proven_at != kNever && candidate.reception().loses_under(kSoundLoss);
+  if (fed && verdict == Verdict::kStay) {
+    rescued_at_ = now;
+    may_flee_at_ = now + kAfterFlight;
+  } else {
+    may_flee_at_ = now + doubled(kAfterFlight, ++flights_) - kAfterFlight;
+  }
 }
 
 void Roaming::ask_for_sample(Time now) {

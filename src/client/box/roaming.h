@@ -47,7 +47,7 @@ class Roaming {
 
  private:
   // The more pressing, the later.
-  enum class Cause : std::uint8_t { kNone, kHome, kNoMulticast, kStarved, kSentAway, kFailure };
+  enum class Cause : std::uint8_t { kNone, kHome, kPoorBeacon, kStarved, kSentAway, kFailure };
   enum class Verdict : std::uint8_t { kWait, kMove, kStay };
 
   struct Trial {
@@ -61,16 +61,17 @@ class Roaming {
   };
 
   // The box is still served, so the candidate may turn it down.
-  static bool is_by_choice(Cause cause) { return cause <= Cause::kNoMulticast; }
+  static bool is_by_choice(Cause cause) { return cause <= Cause::kPoorBeacon; }
 
   Cause cause(Time now) const;
-  bool has_lost_multicast() const { return has_heard_beacon_ && current_->misses_beacon(); }
+  bool beacon_is_poor(Time now) const;
   void begin_trial(Time now, Cause cause);
   Node next_peer(Time now);
   Verdict judge(Time now) const;
   Verdict judge_film(Time now) const;
   Time line_proven_at() const;
   void conclude(Time now, Verdict verdict);
+  void space_flights(Time now, const Trial& trial, Verdict verdict);
   void ask_for_sample(Time now);
   void send_want(Time now, Attachment& attachment);
 
@@ -98,9 +99,13 @@ class Roaming {
   Time next_try_{};
   bool peer_was_silent_ = false;  // and so is its own node
 
-  int flights_ = 0;  // trials for want of film or multicast, since it last had both for long
+  // Trials for want of film, and for a poor beacon, since the box was last long without trouble.
+  int flights_ = 0;
+  int choices_ = 0;
   Time troubled_at_{};
   Time may_flee_at_{};
+  Time may_choose_at_{};           // for a poor beacon
+  Time rescued_at_ = Time::min();  // by a candidate, though the box then stayed
 };
 
 }  // namespace kvod::box

@@ -98,6 +98,12 @@ INSTANTIATE_TEST_SUITE_P(
                               [](const Time&) {
                                 return [](Address to, ByteView) { return to.is_multicast(); };
                               }},
+                    GreyFault{"Flaps",
+                              [](const Time& now) {
+                                return [&now](Address, ByteView) {
+                                  return now.time_since_epoch() % 300ms < 200ms;
+                                };
+                              }},
                     GreyFault{"CarriesHalfAStream",
                               [](const Time& now) {
                                 return [&now, next = now](Address, ByteView datagram) mutable {
@@ -108,16 +114,6 @@ INSTANTIATE_TEST_SUITE_P(
                                 };
                               }}),
     [](const auto& info) { return info.param.name; });
-
-TEST_F(Field, ABoxDoesNotGoHomeToANodeThatFlaps) {
-  Home& home = watch(options());
-  run(3s);
-  nodes[0].plant_loss = loses_all;
-  run(2s);
-  nodes[0].plant_loss = [&](Address, ByteView) { return now.time_since_epoch() % 300ms < 200ms; };
-  run(60s);
-  EXPECT_EQ(home.moves(), 1);
-}
 
 TEST_F(Field, APausedBoxGoesHomeOnlyOnceFilmHasComeFromThere) {
   Home& home = watch(options());
@@ -153,6 +149,16 @@ TEST_F(Field, ABoxWhoseOwnLineFailsStaysWhereItIs) {
     }
     EXPECT_EQ(home.moves(), 0);
   }
+}
+
+TEST_F(Field, ABoxWhoseOwnLineFlapsStaysWhereItIs) {
+  Home& home = watch(options());
+  run(3s);
+  home.line_loss = [&](Address, ByteView datagram) {
+    return !is_film(datagram) && now.time_since_epoch() % 300ms < 200ms;
+  };
+  run(60s);
+  EXPECT_EQ(home.moves(), 0);
 }
 
 TEST_F(Field, AHopelessLineIsRestedUntilItIsMended) {

@@ -13,7 +13,4 @@ inline constexpr Seconds kCushion = 0.25;
 inline constexpr Seconds kSoonestHome = 2;
 inline constexpr Seconds kLatestHome = 8;
 
-// A longer time between two beacons means that three in a row were lost.
-inline constexpr Duration kBeaconBreak = std::chrono::milliseconds(190);
-
 }  // namespace kvod::box
