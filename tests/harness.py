@@ -53,6 +53,12 @@ def history(out: Path, *events: str) -> list[dict[str, Any]]:
     return [line for line in map(json.loads, lines) if line["event"] in events]
 
 
+def write_cluster_file(folder: Path, host: object) -> None:
+    """The least cluster: a store member, a server and an access node, all on `host`."""
+    (folder / "cluster.toml").write_text("".join(
+        f'{role} = [{{id = 0, address = "{host}"}}]\n' for role in ("store", "server", "access")))
+
+
 class Cluster:
     """A `kvod up` with its own state folder, and so its own addresses and groups."""
 

@@ -1,5 +1,7 @@
 """Faults of the machine under a node. `network-faults` has the cases, and more that take longer."""
 
+import fcntl
+import ipaddress
 import os
 import signal
 import subprocess
@@ -7,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import KVOD, ROOT, Cluster, kvod, wait_until
+from harness import KVOD, ROOT, Cluster, kvod, wait_until, write_cluster_file
 
 CASES = [
     "core-multicast-blocked", "firewall-refuses-sends", "relays-down", "relay-log-closed",
@@ -53,10 +55,26 @@ def test_a_node_says_that_it_cannot_reach_the_store_until_it_can(tmp_path):
         cluster.wait_until_healthy()
 
 
+def test_a_store_member_starts_and_stops_though_nobody_reads_its_log(tmp_path):
+    host = ipaddress.ip_address("127.254.0.0") + os.getpid() % 60_000
+    write_cluster_file(tmp_path, host)
+    kvod("keys", "--cluster", tmp_path)
+    reader, log = os.pipe()
+    os.write(log, bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
+    member = subprocess.Popen([KVOD, "store", "--id", "0", "--cluster", tmp_path],
+                              stdout=log, stderr=log)
+    try:
+        wait_until(lambda: kvod("titles", "--cluster", tmp_path, expect=None).returncode == 0)
+        member.terminate()
+        assert member.wait(30) == 0
+    finally:
+        member.kill()
+        os.close(reader)
+        os.close(log)
+
+
 def test_the_doctor_wants_no_keys_on_a_machine_with_no_node(tmp_path):
-    (tmp_path / "cluster.toml").write_text("".join(
-        f'{role} = [{{id = 0, address = "10.0.0.1"}}]\n'
-        for role in ("store", "server", "access")))
+    write_cluster_file(tmp_path, "10.0.0.1")
     doctor = kvod("-rn", KVOD, "doctor", "--cluster", tmp_path, program="unshare")
     assert "beacon" in doctor.stdout and "keys" not in doctor.stdout.split()
 

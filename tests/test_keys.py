@@ -9,7 +9,7 @@ import threading
 import tomllib
 from pathlib import Path
 
-from harness import Cluster, kvod, wait_until
+from harness import Cluster, kvod, wait_until, write_cluster_file
 
 VIEWERS = 4
 
@@ -79,9 +79,7 @@ def test_both_keys_change_with_nobody_thrown_out(tmp_path):
 
 
 def test_rotating_needs_no_node_and_keeps_the_file_as_it_was_set_up(tmp_path):
-    (tmp_path / "cluster.toml").write_text("".join(
-        f'{role} = [{{id = 0, address = "127.0.0.1"}}]\n'
-        for role in ("store", "server", "access")))
+    write_cluster_file(tmp_path, "127.0.0.1")
     file = tmp_path / "keys.toml"
 
     def keys(*options, expect=0):
