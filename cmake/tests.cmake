@@ -11,7 +11,7 @@ set(address_end_to_end "^(demo|up)$")
 set(thread_suites "^(history|io|media|real_store|replication)$")
 set(thread_end_to_end "^(demo|up)$")
 # Both leave out the store's fault tests, which spend their time in etcd, and over half the swarm.
-string(JOIN ":" sanitized_filter -UnderLoad.* Member.* Disks/* SwarmDraws.* Hard/* Evenings/*
+string(JOIN ":" sanitized_filter -UnderLoad.* Member.* Disks/* SwarmDraws.* Hard/*
        Shard/*/3 Shard/*/4 Shard/*/5 Shard/*/6 Shard/*/7)
 
 # A test that runs in real time claims this many cores, so ctest runs it alone on a small machine.

@@ -85,6 +85,26 @@ def test_cuts_and_lost_disks_bite_and_break_no_promise(tmp_path):
     assert faults[1]["target"] != faults[3]["target"], "the leader that was cut off was replaced"
 
 
+def test_grey_faults_bite_and_boxes_stay_in_their_hub(tmp_path):
+    """Whether the promises survive them is for the simulations to say."""
+    scenario = scenario_with(
+        tmp_path,
+        dict(at_s=6, for_s=5, kind="cut", target="access:0", flap_s=[1.5, 0.1]),
+        dict(at_s=6, for_s=5, kind="lossy", target="store:0", loss=0.5),
+        dict(at_s=12, for_s=7, kind="slow-disk", target="server:busiest", read_ms=60000),
+    )
+    changes = settings("duration_s=20", "cluster.hub_size=2")
+    kvod("run", scenario, "--out", tmp_path, *changes, expect=None)
+
+    moves = history(tmp_path, "moved")
+    assert len([move for move in moves if 6 < move["t"] < 11 and move["node"] == "access:1"]) >= 8
+    alone = {line["viewer"]: line["node"] == "access:2" for line in history(tmp_path, "admitted")}
+    assert all(alone[move["viewer"]] == (move["node"] == "access:2") for move in moves)
+    slow = history(tmp_path, "fault")[2]["target"]
+    sent = {line["t"]: line for line in history(tmp_path, "usage") if line["node"] == slow}
+    assert sent[11]["titles"] and sent[18]["streams"] < sent[11]["streams"] / 4
+
+
 def test_the_kernel_saw_the_server_streams_that_the_report_gives(tmp_path):
     packets = captured_run(tmp_path)
     streams = sum(packet["payload"] for packet in packets) / 8 / (200_000 / 8)
