@@ -34,6 +34,8 @@ All figures are simulated. The one-fault runs are grey-failures cut to 65 s, on 
 | Every needed block that comes puts off the flight | On a narrow link one block of a group stayed broken while later ones came, so boxes fled 0.14 s before the stall: 14 stalls | Only the first block that is lacking counts: 0 stalls |
 | A node that brings a block in the 0.6 s has recovered | A flapping one often does: 4 stalls, up to 1.0 s | Not if its beacon has broken off twice in 2 s: 1 stall, of a newcomer |
 | A box that loses its node's multicast just takes unicast | It works, but the node fills, and controls there waited 24 s | It tries a peer, which may refuse. The longest control took 0.14 s, for 322 moves |
+| Flee a flapping node once starving, give the peer 0.4 s, and back off | The whole scenario on three seeds: 12 to 43 stalls, and 36 to 142 frames in gaps | Four breaks in the beacon are cause enough, and a rescue that worked does not lengthen the wait. 1 to 4 stalls, no gap, and 1,276 to 1,407 moves |
+| The same clock for a box with no lead | Two newcomers opened within one good moment of a flapping node, and stalled for 0.5 s after their first block | With under 0.5 s in hand, one silence is cause enough |
 
 ## The circuit breaker
 

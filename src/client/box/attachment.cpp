@@ -150,6 +150,10 @@ void Attachment::follow(const wire::Status& status) {
 
 bool Attachment::misses_beacon() const { return beacons_owed_ == kBeaconsToTrust; }
 
+bool Attachment::falters(Time now) const {
+  return probes_ > 0 || now + kAlarmRemembered < wary_until_ + 1s;
+}
+
 bool Attachment::failed() const {
   return !serving_ || probes_ > (pressed_ ? kProbes : kPatientProbes) || unanswered_ > kDeafAfter;
 }

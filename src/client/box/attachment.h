@@ -36,6 +36,8 @@ class Attachment {
   Time answered_at() const { return answered_at_; }  // for the first time
   // It is silent, deaf, or says that it cannot serve.
   bool failed() const;
+  // It has had to be asked whether it is alive, within the last second.
+  bool falters(Time now) const;
   bool sends_away() const { return sends_away_; }
   // It keeps the session in a queue, with no stream.
   bool full() const { return full_; }

@@ -173,6 +173,12 @@ std::optional<Piece> Intake::first_lacking() const {
   return std::ranges::min(missing_, {}, &Missing::piece).piece;
 }
 
+bool Intake::lacks_before(Time time) const {
+  return std::ranges::any_of(needs_, [&](const Need& need) {
+    return need.due < time && buffer_.whole(need.piece) == nullptr;
+  });
+}
+
 Time Intake::short_since() const {
   return lacking_since_ == kNever ? kNever : std::max(fed_until_, lacking_since_ - kShortAlready);
 }

@@ -37,6 +37,7 @@ class Intake final : private transport::Reassembler::Owner {
   Time deadline() const { return std::min(next_ask_, reassembler_.deadline()); }
 
   bool lacking() const { return !missing_.empty(); }
+  bool lacks_before(Time time) const;  // a piece that is due by then
   std::optional<Piece> first_lacking() const;
   // Film is needed soon, and what has come falls short of normal speed by more than a server's
   // failover explains.

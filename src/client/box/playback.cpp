@@ -12,6 +12,7 @@ constexpr std::size_t kMaxTicketBytes = 256;  // it must fit in every Want
 // Between asks of a busy node, and of one that has yet to start the film that they are for.
 constexpr Duration kBusyFetch = std::chrono::milliseconds(250);
 constexpr Duration kQueuedFetch = std::chrono::seconds(1);
+constexpr Duration kNearlyDry = std::chrono::milliseconds(500);
 constexpr Duration kBlankPatience = std::chrono::seconds(1);
 
 wire::Mode mode_of(Phase phase) {
@@ -194,6 +195,7 @@ void Playback::advance(Time now) {
     fetch(now);
     roaming_->advance(now, {.starving = starving(now),
                             .pressed = intake_.lacking() || !waiting_.empty(),
+                            .nearly_dry = nearly_dry(now),
                             .settled = admitted() && waiting_.empty() && !breaker_.resting(),
                             .sample = sample()});
     follow_roaming(now);
@@ -216,6 +218,11 @@ bool Playback::starving(Time now) const {
   const Attachment& node = roaming_->current();
   const bool blank = admitted() && playout_.phase() == Phase::kWaiting && !node.granted();
   return intake_.starving(now) || (blank && now >= node.demanded() + kBlankPatience);
+}
+
+bool Playback::nearly_dry(Time now) const {
+  return playout_.phase() == Phase::kPlaying && waiting_.empty() && !breaker_.on_trial() &&
+         intake_.lacks_before(now + kNearlyDry);
 }
 
 // Something that any node may be asked for, in the mode that the session is in.

@@ -79,6 +79,7 @@ class Playback {
   void mind_line(Time now);
   bool node_is_astray(Time now) const;
   bool starving(Time now) const;
+  bool nearly_dry(Time now) const;
   Piece sample() const;
   void fetch(Time now);
   FrameIndex clamp(FrameIndex frame) const;

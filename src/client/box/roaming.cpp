@@ -114,7 +114,7 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
 void Roaming::advance(Time now, Condition condition) {
   condition_ = condition;
   current_->set_pressed(condition.pressed);
-  const bool troubled = condition.starving || beacon_is_poor(now);
+  const bool troubled = condition.starving || condition.nearly_dry || beacon_is_poor(now);
   if (troubled && std::exchange(troubled_at_, now) + kCalm < now) flights_ = choices_ = 0;
   if (!current_->failed()) peer_was_silent_ = false;
   if (hub_.digest() != hub_heeded_) listen_to_beacons();
@@ -144,7 +144,9 @@ Roaming::Cause Roaming::cause(Time now) const {
   if (nodes.size() == 1 && nodes.front().address == current_->node().address) return Cause::kNone;
   if (current_->failed()) return Cause::kFailure;
   if (current_->sends_away() || current_->full()) return Cause::kSentAway;
-  if (condition_.starving && now >= may_flee_at_) return Cause::kStarved;
+  // A box that has only just started has no time to find out whether its node will recover.
+  const bool at_risk = condition_.nearly_dry && current_->falters(now);
+  if ((condition_.starving || at_risk) && now >= may_flee_at_) return Cause::kStarved;
   if (!condition_.settled) return Cause::kNone;
   if (beacon_is_poor(now) && now >= may_choose_at_) return Cause::kPoorBeacon;
   const bool homesick = !is_home(current_->node()) && home_.due(now, current_->hears_multicast());
@@ -203,8 +205,9 @@ Roaming::Verdict Roaming::judge(Time now) const {
   }
   if (!candidate.granted()) {
     const bool cured = !is_by_choice(trial_->cause) && is_by_choice(why) && current_->granted();
+    const bool link_at_fault = beacon_is_poor(now) || current_->reception().loss() > kSoundLoss;
     const bool no_rescue = trial_->cause == Cause::kStarved && current_->granted() &&
-                           !beacon_is_poor(now) && now - kTimeToRescue >= candidate.answered_at();
+                           !link_at_fault && now - kTimeToRescue >= candidate.answered_at();
     const bool over = cured || no_rescue || now >= trial_->began + kTimeToGrant;
     return over ? Verdict::kStay : Verdict::kWait;
   }

@@ -115,6 +115,18 @@ INSTANTIATE_TEST_SUITE_P(
                               }}),
     [](const auto& info) { return info.param.name; });
 
+TEST_F(Field, ANewcomerWhoseNodeBeginsToFlapIsRescuedBeforeItsFirstBlockEnds) {
+  Home& home = watch(options());
+  std::optional<Time> since;
+  nodes[0].plant_loss = [&](Address, ByteView datagram) {
+    const auto header = wire::read_header(datagram);
+    if (!since && header && header->block.index > 0) since = now;
+    return since && (header || (now - *since) % 300ms < 200ms);
+  };
+  run(3s);
+  EXPECT_TRUE(home.unharmed());
+}
+
 TEST_F(Field, APausedBoxGoesHomeOnlyOnceFilmHasComeFromThere) {
   Home& home = watch(options());
   run(3s);
