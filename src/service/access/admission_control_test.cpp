@@ -48,7 +48,7 @@ TEST_F(FullNode, ARebootedBoxTakesOverItsSessionEvenAfterItHasExpired) {
   viewer(1, 100).stopped = true;
   run(6s);
   EXPECT_EQ(status().sessions, 0);
-  viewer(2, 900);
+  viewer(2, 900, 2s);  // until its start no longer holds what is free
   EXPECT_EQ(viewer(1, 110).status.granted(), 1);
 }
 

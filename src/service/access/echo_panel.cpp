@@ -6,11 +6,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMembers = 16;
-constexpr std::size_t kFewestMembers = 4;
 constexpr int kMostOwed = 4;
 // They are asked one at a time, so that no one train of a group can delay them all.
-constexpr Duration kAskEvery = 25ms;
-constexpr Duration kAskEveryWhenAlert = 3ms;
+constexpr Duration kAskEachEvery = 400ms;
+constexpr int kFasterWhenAlert = 8;
 
 }  // namespace
 
@@ -18,7 +17,7 @@ constexpr Duration kAskEveryWhenAlert = 3ms;
 void EchoPanel::recruit() {
   std::erase_if(members_,
                 [&](const Member& each) { return sessions_.find(each.viewer) == nullptr; });
-  if (members_.size() >= (meter_.is_alert() ? kFewestMembers : kMembers)) return;
+  if (members_.size() >= (meter_.is_alert() ? kQuorum : kMembers)) return;
   for (std::size_t draws = kMembers - members_.size(); draws > 0; --draws) {
     const Session* session = sessions_.draw(random_);
     if (session == nullptr) return;
@@ -53,12 +52,9 @@ void EchoPanel::advance(Time now) {
 }
 
 Time EchoPanel::deadline() const {
-  if (witnesses() == 0) return kNever;
-  return asked_at_ + (meter_.is_alert() ? kAskEveryWhenAlert : kAskEvery);
-}
-
-std::size_t EchoPanel::witnesses() const {
-  return members_.size() < kFewestMembers ? 0 : members_.size();
+  if (members_.empty()) return kNever;
+  const Duration each = kAskEachEvery / static_cast<int>(members_.size());
+  return asked_at_ + (meter_.is_alert() ? each / kFasterWhenAlert : each);
 }
 
 }  // namespace kvod::access

@@ -12,6 +12,9 @@ namespace kvod::access {
 // so a box that lies is outvoted.
 class EchoPanel {
  public:
+  // Fewer cannot tell the node's link from their own lines.
+  static constexpr std::size_t kQuorum = 4;
+
   EchoPanel(const Sessions& sessions, const transport::Sender& sender, Boxes& boxes,
             transport::LinkMeter& meter, std::uint64_t seed)
       : sessions_(sessions), sender_(sender), boxes_(boxes), meter_(meter), random_(seed) {}
@@ -22,8 +25,7 @@ class EchoPanel {
   void advance(Time now);
   Time deadline() const;
 
-  // None, if they are too few to tell the node's link from their own lines.
-  std::size_t witnesses() const;
+  std::size_t witnesses() const { return members_.size(); }
 
  private:
   struct Member {

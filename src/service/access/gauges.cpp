@@ -18,7 +18,7 @@ Gauges::Gauges(const Config& config, const Directory& directory, const Sessions&
       sender_(sender),
       policy_(policy),
       cpu_(cpu),
-      link_(config.streams),
+      link_(config.streams, EchoPanel::kQuorum),
       panel_(sessions, sender, boxes, link_, config.seed),
       limits_(limits_of(config, directory)) {}
 

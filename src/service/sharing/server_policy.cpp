@@ -60,7 +60,10 @@ class ServerPolicy::State {
     Subscriber& subscriber = stream->subscriber(rider);
     TR(stream->title, now, "n{} amend f{} {:.1f} {} L{}", raw(node), raw(amend.feed),
        stream->phase.offset(), str(amend.blocks), str(amend.leading));  // DBG
-    subscriber.blocks = subscriber.blocks & amend.blocks;
+    // The node may take a block for sent a moment before it is, since their clocks differ.
+    BlockSet kept = amend.blocks;
+    kept.insert({0, due_until(stream->timeline, stream->phase + kLater, now)});
+    subscriber.blocks = subscriber.blocks & kept;
     subscriber.leading = subscriber.blocks & amend.leading;
     transport_.ride(now, stream->id, rider, subscriber.blocks & stream->coming(now));
     book(now, *stream);

@@ -75,12 +75,12 @@ LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witne
   if (2 * score_ >= alarm_) congested_until_ = now + kCongestionLingers;
   if (stage_ == Stage::kPadding) {
     pad(now);
-  } else if (is_alarmed() && is_losing()) {
+  } else if (is_alarmed() && is_losing() && (is_narrow() || witnesses >= quorum_)) {
     cut(now);
   } else if (stage_ == Stage::kResting) {
     rest(now);
   } else {
-    watch(now, witnesses > 0);
+    watch(now, witnesses);
   }
   return {.capacity = capacity_,
           .padding = stage_ == Stage::kPadding ? trial_ : 0,
@@ -106,16 +106,17 @@ void LinkMeter::smooth(Time now, const Use& use) {
 // Receivers that run late together, as on one busy machine, delay echoes but lose nothing.
 bool LinkMeter::is_losing() const { return asked_ > (1.5 * usual_loss_ + 0.02) * sending_; }
 
-void LinkMeter::watch(Time now, bool measurable) {
-  if (now < try_at_ || score_ >= kAlertScore) return;
-  if (!measurable) {
-    // Whoever comes will be a witness, and the link will then be tried ahead of them.
-    capacity_ = std::min(budget_, 2 * capacity_);
-    try_at_ = now + kLongestStage;
+void LinkMeter::watch(Time now, std::size_t witnesses) {
+  if (witnesses == 0) {
+    // Enough to admit somebody, who will be a witness.
+    capacity_ = std::max(capacity_, std::min(budget_, kTinyLoad));
+  } else if (now < try_at_ || score_ >= kAlertScore) {
+    return;
   } else if (is_narrow()) {
     trial_ = std::min(budget_, (1 + step_) * std::max(proved_, capacity_));
     enter(now, Stage::kPadding);
-  } else if (load_ > kTinyLoad && proved_ < std::min(budget_, kNear * load_)) {
+  } else if (witnesses >= quorum_ && load_ > kTinyLoad &&
+             proved_ < std::min(budget_, kNear * load_)) {
     trial_ = std::min(budget_, kAhead * load_);
     enter(now, Stage::kPadding);
   }

@@ -39,11 +39,13 @@ class LinkMeter {
     bool congested = false;  // losses are the link's fault, and say nothing of the lines
   };
 
-  explicit LinkMeter(double budget) : budget_(budget), capacity_(budget) {}
+  // It takes the echoes of a `quorum` to find the link narrow, for fewer may have narrow lines.
+  LinkMeter(double budget, std::size_t quorum)
+      : budget_(budget), quorum_(quorum), capacity_(budget) {}
 
   void set_budget(double streams);
   void hear_echo(Time sent_at, Duration excess);
-  // Every 50 ms or so. With no `witnesses` to send echoes, nothing can be measured.
+  // Every 50 ms or so. `witnesses`: how many receivers send echoes.
   Orders advance(Time now, const Use& use, std::size_t witnesses);
 
   // Echoes are wanted as fast as they can be had.
@@ -54,7 +56,7 @@ class LinkMeter {
   enum class Stage : std::uint8_t { kWatching, kPadding, kResting };
 
   void smooth(Time now, const Use& use);
-  void watch(Time now, bool measurable);
+  void watch(Time now, std::size_t witnesses);
   void pad(Time now);
   void rest(Time now);
   void cut(Time now);
@@ -64,6 +66,7 @@ class LinkMeter {
   bool is_losing() const;
 
   double budget_;
+  std::size_t quorum_;
   double capacity_;
   double proved_ = 0;  // that the link carries
   double trial_ = 0;   // the rate that padding makes up

@@ -43,7 +43,7 @@ struct Link {
 
   Time now{1s};
   Random random{1};
-  LinkMeter meter{kBudget};
+  LinkMeter meter{kBudget, 4};
   LinkMeter::Use use;
   LinkMeter::Orders orders{.capacity = kBudget};
   double least = kBudget;

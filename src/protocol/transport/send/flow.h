@@ -42,8 +42,9 @@ using Trains = absl::InlinedVector<wire::Train, 2>;
 // A flow's turn to send.
 struct Turn {
   Time now;
-  Time meant_for;        // earlier, if the node is running late
-  std::size_t most = 0;  // packets
+  Time meant_for;          // earlier, if the node is running late
+  std::size_t most = 0;    // packets
+  bool contended = false;  // there has been little to spare of late
 };
 
 // All the film that goes to one group, one box, or one feed of an access node. It paces itself and

@@ -64,7 +64,8 @@ bool GroupFlow::is_of_use(Time now, BlockIndex block) {
 }
 
 Trains GroupFlow::take(const Turn& turn) {
-  auto [now, meant_for, most] = turn;
+  const Time now = turn.now;
+  std::size_t most = turn.most;
   if (film_->sent() == 0) begin_block(now);
   most = std::min(most, longest_train(hop_));
   if (hop_.to_boxes()) most = std::min(most, GroupLoad::kTrain);

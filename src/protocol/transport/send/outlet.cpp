@@ -12,6 +12,7 @@ constexpr Seconds kRestOfQueue = 0.003;
 constexpr double kRestOfQueueBytes = 160'000;
 constexpr Duration kBurst = std::chrono::milliseconds(4);
 constexpr Seconds kLongestTrain = 0.003;
+constexpr Duration kBusyFor = std::chrono::milliseconds(50);
 constexpr std::size_t kPaddingPackets = 43;
 
 }  // namespace
@@ -56,7 +57,10 @@ void Outlet::make_up(Duration late) {
   made_up_ = std::min(late, to_duration(std::max(kRestOfQueue, kRestOfQueueBytes / rate_)));
 }
 
+bool Outlet::is_nearly_full(Time now) const { return now > idle_at_ + kBusyFor; }
+
 std::size_t Outlet::room(Time now) {
+  if (pace_at_ + kTick < now) idle_at_ = now;
   const double left = budget_ - window_.sum(now);
   const Time open_at =
       std::max(pace_at_ - kBurst, left < wire::kMaxPayload ? window_.next_fall() : now);

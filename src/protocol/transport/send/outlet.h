@@ -27,6 +27,7 @@ class Outlet {
   void make_up(Duration late);
   // The most packets that may go now.
   std::size_t room(Time now);
+  bool is_nearly_full(Time now) const;
   // When there may be some, once there has been none.
   Time open_at() const { return open_at_; }
   void send(Time now, Address to, wire::Train train);
@@ -42,6 +43,7 @@ class Outlet {
   wire::Network& network_;
   Time pace_at_;
   Duration made_up_{};
+  Time idle_at_;  // when it last had sent all that it was given
   Time open_at_;
   SlidingWindow window_{kWindow};
   Traffic sent_;

@@ -90,8 +90,13 @@ void PrivateFlow::choose_film(Time now, Bid& bid) {
 }
 
 Trains PrivateFlow::take(const Turn& turn) {
-  auto [now, meant_for, most] = turn;
+  const Time now = turn.now;
+  std::size_t most = turn.most;
   most = std::min(most, hop_.to_boxes() ? receiver_.line.train(now) : longest_train(hop_));
+  // It saves a round trip, but no lease allows for it.
+  if (request_ == nullptr && film_->sent() == 0 && starting_ > 0 && !turn.contended) {
+    film_->add_parity(starting_parity(film_->block().shape(), receiver_.losses));
+  }
   Trains trains = request_ != nullptr ? requests_.cut(now, *request_, most) : cut_film(now, most);
   if (hop_.to_boxes()) receiver_.line.carry(now, bytes_of(trains));
   return trains;
@@ -99,9 +104,6 @@ Trains PrivateFlow::take(const Turn& turn) {
 
 Trains PrivateFlow::cut_film(Time now, std::size_t most) {
   const wire::Shape shape = film_->block().shape();
-  if (film_->sent() == 0 && starting_ > 0) {
-    film_->add_parity(starting_parity(shape, receiver_.losses));
-  }
   Trains trains = film_->cut(most);
   if (film_->left() == 0) {
     receiver_.losses.film += static_cast<double>(shape.packets());

@@ -19,7 +19,7 @@ void Scheduler::advance(Time now, Time meant_for) {
     Bid bid = flow.bid(now);
     // A lease may have ended while its flow waited.
     if (bid.ready && bid.tier <= flow.place.tier) {
-      send({now, meant_for, room}, flow, bid);
+      send({now, meant_for, room, outlet_.is_nearly_full(now)}, flow, bid);
       bid = flow.bid(now);
     }
     line_up(now, flow, bid);

@@ -13,10 +13,11 @@ using std::views::values;
 constexpr Seconds kNotice = 0.9;
 // From telling a receiver to join until the network can be relied on to bring it the group.
 constexpr Duration kJoinTime = 80ms;
+constexpr Duration kLatestJoin = 250ms;
 // A block waits this long for a crowd that is joining, rather than go to each of them.
 constexpr Duration kCrowdWait = 150ms;
 constexpr std::ptrdiff_t kCrowd = 4;
-constexpr Duration kCrowdPoll = 20ms;
+constexpr Duration kLookAgain = 20ms;
 constexpr Duration kDrainPoll = 250ms;
 
 }  // namespace
@@ -73,12 +74,11 @@ void Stream::close(Time now) {
 }
 
 Stream::Outcome Stream::advance(Time now) {
-  if (awaits_crowd(now)) return {now + kCrowdPoll};
+  if (awaits_crowd(now)) return {now + kLookAgain};
   release_due(now);
-  regroup(now);
+  Outcome outcome{regroup(now)};
   look_ahead(now);
 
-  Outcome outcome;
   bool reaches_end = false;
   bool draining = group_ != nullptr;
   for (const auto& [rider, ride] : rides_) {
@@ -95,9 +95,10 @@ Stream::Outcome Stream::advance(Time now) {
   if (next != kLastBlock) {
     course_.purpose = reaches_end ? wire::Purpose::kService : wire::Purpose::kInteraction;
     const BlockIndex unnoticed = coming(now).until;
-    outcome.again = std::min(course_.due_at(next), unnoticed < course_.timeline.blocks()
-                                                       ? notice_at(std::max(next, unnoticed))
-                                                       : kNever);
+    outcome.again = std::min(outcome.again, course_.due_at(next));
+    if (unnoticed < course_.timeline.blocks()) {
+      outcome.again = std::min(outcome.again, notice_at(std::max(next, unnoticed)));
+    }
   }
   if (draining && !running_) outcome.again = std::min(outcome.again, now + kDrainPoll);
   return outcome;
@@ -185,15 +186,23 @@ void Stream::look_ahead(Time now) {
 }
 
 // Only those who are about to want a block are in the group, and only if there are several.
-void Stream::regroup(Time now) {
+// Returns when to look again at those who have been put off.
+Time Stream::regroup(Time now) {
+  Time again = kNever;
   const BlockRange soon = coming(now);
   const auto nears = [soon](const Ride& ride) { return ride.wanted.intersects(soon); };
   const bool shared = std::ranges::count_if(values(rides_), nears) >= 2 && form_group();
-  if (!group_) return;
-  // A group would slow down a box's first pictures, and its line has room for only so many.
+  if (!group_) return again;
+  // A group would slow down a box's first pictures, so it joins no sooner than it must. Its line
+  // has room for only so many.
   const auto may_join = [&](const Ride& ride) {
-    return !around_.hop.to_boxes() ||
-           (!ride.flow.is_starting(now) && ride.flow.receiver().line.has_room_for_group(now));
+    if (!around_.hop.to_boxes()) return true;
+    const Time needed_at = course_.due_at(ride.wanted.first_present(head_));
+    if (ride.flow.is_starting(now) && needed_at > now + kLatestJoin) {
+      again = now + kLookAgain;
+      return false;
+    }
+    return ride.flow.receiver().line.has_room_for_group(now);
   };
   bool needed = shared;
   for (Ride& ride : values(rides_)) {
@@ -202,6 +211,7 @@ void Stream::regroup(Time now) {
     seat(now, ride, stays || (shared && nears(ride) && (ride.joined_in != 0 || may_join(ride))));
   }
   if (!needed) dissolve_group();
+  return again;
 }
 
 bool Stream::form_group() {

@@ -14,7 +14,7 @@ class GroupListener {
  public:
   virtual ~GroupListener() = default;
   // The receiver must be told, and must confirm its new version. May not re-enter the sender.
-  virtual void regrouped(const Receiver& receiver, Address group, bool member) = 0;
+  virtual Time regrouped(const Receiver& receiver, Address group, bool member) = 0;
 };
 
 // Hands each block of one stream, as it falls due, to the flows that are to carry it: the group
