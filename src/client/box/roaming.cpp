@@ -26,7 +26,9 @@ constexpr Duration kTimeToBeHeard = 70ms;  // a beacon, or the answer to a Want
 constexpr Duration kTimeToResume = 600ms;  // for a stream's next block
 
 constexpr Duration kSteadyBeacon = 700ms;
+// A node that keeps leaving the box to be rescued has not recovered, whatever it sends.
 constexpr Duration kRelapse = 3s;
+constexpr int kMostRescues = 2;
 constexpr int kFlapping = 4;  // breaks in a beacon, which no burst of loss explains
 
 constexpr double kProof = 0.8;       // of a block
@@ -231,8 +233,8 @@ Roaming::Verdict Roaming::judge_film(Time now) const {
     } else {
       // The line or a server may only just have come back. The candidate feeds the box meanwhile.
       const double own_blocks = ours.blocks() - trial_->own_blocks;
-      const bool resumed = own_blocks >= kProof && current_->beacons().breaks(now) < 2 &&
-                           trial_->began > rescued_at_ + kRelapse;
+      const bool relapses = rescues_ >= kMostRescues && trial_->began < rescued_at_ + kRelapse;
+      const bool resumed = own_blocks >= kProof && current_->beacons().breaks(now) < 2 && !relapses;
       if (resumed && !condition_.starving) return Verdict::kStay;
       if (now < trial_->proven_at + kTimeToResume) return Verdict::kWait;
       const bool better =
@@ -279,6 +281,7 @@ void Roaming::space_flights(Time now, const Trial& trial, Verdict verdict) {
   if (candidate.answered_at() == kNever || candidate.full() || candidate.sends_away()) return;
   const bool fed = trial.proven_at != kNever && candidate.reception().loses_under(kSoundLoss);
   if (fed && verdict == Verdict::kStay) {
+    rescues_ = trial.began < rescued_at_ + kRelapse ? rescues_ + 1 : 1;
     rescued_at_ = now;
     may_flee_at_ = now + kAfterFlight;
   } else {

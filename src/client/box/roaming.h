@@ -106,6 +106,7 @@ class Roaming {
   Time troubled_at_{};
   Time may_flee_at_{};
   Time may_choose_at_{};           // for a poor beacon
+  int rescues_ = 0;                // in a row
   Time rescued_at_ = Time::min();  // by a candidate, though the box then stayed
 };
 
