@@ -14,7 +14,7 @@ class GroupListener {
  public:
   virtual ~GroupListener() = default;
   // The receiver must be told, and must confirm its new version. May not re-enter the sender.
-  virtual Time regrouped(const Receiver& receiver, Address group, bool member) = 0;
+  virtual void regrouped(const Receiver& receiver, Address group, bool member) = 0;
 };
 
 // Hands each block of one stream, as it falls due, to the flows that are to carry it: the group
@@ -83,7 +83,7 @@ class Stream : public Timer {
   bool awaits_crowd(Time now) const;
   void look_ahead(Time now);
 
-  void regroup(Time now);
+  Time regroup(Time now);
   bool form_group();
   void dissolve_group();
   bool awaits_group(const Ride& ride) const;
