@@ -207,7 +207,7 @@ Roaming::Verdict Roaming::judge(Time now) const {
   }
   if (!candidate.granted()) {
     const bool cured = !is_by_choice(trial_->cause) && is_by_choice(why) && current_->granted();
-    const bool link_at_fault = beacon_is_poor(now) || current_->reception().loss() > kSoundLoss;
+    const bool link_at_fault = beacon_is_poor(now) || current_->reception().loss() > 2 * kSameLoss;
     const bool no_rescue = trial_->cause == Cause::kStarved && current_->granted() &&
                            !link_at_fault && now - kTimeToRescue >= candidate.answered_at();
     const bool over = cured || no_rescue || now >= trial_->began + kTimeToGrant;
@@ -228,7 +228,7 @@ Roaming::Verdict Roaming::judge_film(Time now) const {
       const bool gains =
           trial_->cause == Cause::kHome || (steady >= kSteadyBeacon && beacon_is_poor(now));
       if (gains && (sound || theirs.loss() <= ours.loss() + kSameLoss)) return Verdict::kMove;
-    } else if (sound && ours.loss() > theirs.loss() + kSoundLoss) {
+    } else if (sound && ours.loss() > theirs.loss() + 2 * kSameLoss) {
       return Verdict::kMove;
     } else {
       // The line or a server may only just have come back. The candidate feeds the box meanwhile.
