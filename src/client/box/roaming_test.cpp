@@ -98,6 +98,12 @@ INSTANTIATE_TEST_SUITE_P(
                               [](const Time&) {
                                 return [](Address to, ByteView) { return to.is_multicast(); };
                               }},
+                    GreyFault{"Flaps",
+                              [](const Time& now) {
+                                return [&now](Address, ByteView) {
+                                  return now.time_since_epoch() % 300ms < 200ms;
+                                };
+                              }},
                     GreyFault{"CarriesHalfAStream",
                               [](const Time& now) {
                                 return [&now, next = now](Address, ByteView datagram) mutable {
@@ -109,14 +115,16 @@ INSTANTIATE_TEST_SUITE_P(
                               }}),
     [](const auto& info) { return info.param.name; });
 
-TEST_F(Field, ABoxDoesNotGoHomeToANodeThatFlaps) {
+TEST_F(Field, ANewcomerWhoseNodeBeginsToFlapIsRescuedBeforeItsFirstBlockEnds) {
   Home& home = watch(options());
+  std::optional<Time> since;
+  nodes[0].plant_loss = [&](Address, ByteView datagram) {
+    const auto header = wire::read_header(datagram);
+    if (!since && header && header->block.index > 0) since = now;
+    return since && (header || (now - *since) % 300ms < 200ms);
+  };
   run(3s);
-  nodes[0].plant_loss = loses_all;
-  run(2s);
-  nodes[0].plant_loss = [&](Address, ByteView) { return now.time_since_epoch() % 300ms < 200ms; };
-  run(60s);
-  EXPECT_EQ(home.moves(), 1);
+  EXPECT_TRUE(home.unharmed());
 }
 
 TEST_F(Field, APausedBoxGoesHomeOnlyOnceFilmHasComeFromThere) {
@@ -153,6 +161,16 @@ TEST_F(Field, ABoxWhoseOwnLineFailsStaysWhereItIs) {
     }
     EXPECT_EQ(home.moves(), 0);
   }
+}
+
+TEST_F(Field, ABoxWhoseOwnLineFlapsStaysWhereItIs) {
+  Home& home = watch(options());
+  run(3s);
+  home.line_loss = [&](Address, ByteView datagram) {
+    return !is_film(datagram) && now.time_since_epoch() % 300ms < 200ms;
+  };
+  run(60s);
+  EXPECT_EQ(home.moves(), 0);
 }
 
 TEST_F(Field, AHopelessLineIsRestedUntilItIsMended) {

@@ -104,6 +104,10 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   if ((facts.role == Role::kServer || facts.role == Role::kAccess) && table.has("streams")) {
     node.streams = table.number("streams", Budgets::kFewestStreams, Budgets::kMostStreams);
   }
+  if (facts.role == Role::kGateway && !table.text("certificate", "").empty()) {
+    node.certificate = read_path(table, "certificate", state, "");
+    node.private_key = read_path(table, "private_key", state, node.certificate);
+  }
   table.finish();
   return node;
 }

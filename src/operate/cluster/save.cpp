@@ -90,6 +90,10 @@ toml::table to_toml(const Cluster& cluster) {
           toml::table{{"folder", (*within.begin() == ".." ? flash->folder : within).string()},
                       {"size_gb", flash->size_gb}});
     }
+    if (!node.certificate.empty()) {
+      entry.insert("certificate", path_text(cluster, node.certificate));
+      entry.insert("private_key", path_text(cluster, node.private_key));
+    }
     list.as_array()->push_back(std::move(entry));
   }
   return root;

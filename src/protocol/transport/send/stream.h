@@ -83,7 +83,7 @@ class Stream : public Timer {
   bool awaits_crowd(Time now) const;
   void look_ahead(Time now);
 
-  void regroup(Time now);
+  Time regroup(Time now);
   bool form_group();
   void dissolve_group();
   bool awaits_group(const Ride& ride) const;
