@@ -45,13 +45,13 @@ void blend(double& mean, double value, Seconds elapsed, Seconds over) {
 
 }  // namespace
 
-Duration UsualDelay::excess(Time now, Duration round_trip) {
+std::optional<Duration> UsualDelay::excess(Time now, Duration round_trip) {
   const Duration excess = round_trip - mean_;
   const Duration elapsed = std::min(now - std::exchange(sampled_at_, now), kUsualOver / 10);
   samples_ = std::min(samples_ + 1, 1000);
   const double weight = std::max(1.0 / samples_, to_seconds(elapsed) / to_seconds(kUsualOver));
   mean_ += std::chrono::duration_cast<Duration>(excess * weight);
-  return samples_ > kFewestSamples ? excess : Duration{};
+  return samples_ > kFewestSamples ? std::optional(excess) : std::nullopt;
 }
 
 void LinkMeter::set_budget(double streams) {
@@ -60,11 +60,11 @@ void LinkMeter::set_budget(double streams) {
   trial_ = std::min(trial_, streams);
 }
 
-void LinkMeter::hear_echo(Time sent_at, Duration excess) {
-  if (sent_at < since_) return;
+void LinkMeter::hear_echo(Time sent_at, std::optional<Duration> excess) {
+  if (!excess || sent_at < since_) return;
   ++echoes_;
   score_ = std::clamp(score_ + (excess > kLate ? 1 : -2), 0, 2 * alarm_);
-  if (excess > kLate) queue_ += (excess - queue_) / 8;
+  if (excess > kLate) queue_ += (*excess - queue_) / 8;
 }
 
 bool LinkMeter::is_alert() const { return stage_ != Stage::kWatching || score_ >= kAlertScore; }
@@ -123,7 +123,8 @@ void LinkMeter::watch(Time now, std::size_t witnesses) {
 }
 
 void LinkMeter::pad(Time now) {
-  if (is_alarmed()) return enter(now, Stage::kResting);
+  // A queue that is too short to delay anything only drops.
+  if (is_alarmed() || (is_narrow() && is_losing())) return enter(now, Stage::kResting);
   const bool clear = now >= since_ + kTrial && echoes_ >= alarm_ && 4 * score_ <= alarm_;
   if (clear) {
     proved_ = trial_;

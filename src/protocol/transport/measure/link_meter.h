@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "base/core/trouble.h"
 
@@ -9,8 +10,8 @@ namespace kvod::transport {
 // One receiver's usual round trip, against which a queue on the way to it shows.
 class UsualDelay {
  public:
-  // How much longer this one took. Zero until the usual is known.
-  Duration excess(Time now, Duration round_trip);
+  // How much longer this one took. Nothing until the usual is known.
+  std::optional<Duration> excess(Time now, Duration round_trip);
 
  private:
   Duration mean_{};
@@ -44,7 +45,7 @@ class LinkMeter {
       : budget_(budget), quorum_(quorum), capacity_(budget) {}
 
   void set_budget(double streams);
-  void hear_echo(Time sent_at, Duration excess);
+  void hear_echo(Time sent_at, std::optional<Duration> excess);
   // Every 50 ms or so. `witnesses`: how many receivers send echoes.
   Orders advance(Time now, const Use& use, std::size_t witnesses);
 

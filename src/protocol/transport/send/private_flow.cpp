@@ -10,6 +10,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kStartingBlocks = 2;  // the most that a box needs before it shows a frame
+constexpr double kBriskStart = 3;   // streams
+// A start that its source or its line has held up goes on at normal speed with what it has not
+// spent.
+constexpr Duration kStartLingers = 2s;
 // A box with less film in hand is sent more at its line's full speed.
 constexpr Duration kThinLead = 1s;
 
@@ -40,7 +44,10 @@ PrivateFlow::PrivateFlow(const Hop& hop, Depot& depot, sharing::RiderId rider, R
       start_(hop) {}
 
 void PrivateFlow::lease_start(Time now, double rate, Time until) {
+  start_ = LeaseClock(hop_);
   start_.set_rate(now, rate);
+  start_film_ = rate * to_seconds(until - now);
+  starts_slowly_ = rate < kBriskStart;
   start_until_ = until;
   starting_ = hop_.to_boxes() && until > now ? kStartingBlocks : 0;
 }
@@ -51,12 +58,12 @@ bool PrivateFlow::ask(Time now, const wire::BlockName& name, PacketList packets,
 
 Bid PrivateFlow::bid(Time now) {
   Bid bid;
+  choose_film(now, bid);
   request_ = requests_.front(now, depot_, rider_, bid.again);
-  if (request_ != nullptr) {
-    bid.shown_at = request_->shown_at;
-  } else if (choose_film(now, bid); film_ == nullptr) {
-    return bid;
-  }
+  if (request_ != nullptr && film_ != nullptr && bid.shown_at < request_->shown_at)
+    request_ = nullptr;
+  if (request_ != nullptr) bid.shown_at = request_->shown_at;
+  if (request_ == nullptr && film_ == nullptr) return bid;
 
   if (hop_.to_boxes()) {
     const bool hurry = request_ != nullptr || bid.shown_at < now + kThinLead;
@@ -65,10 +72,21 @@ Bid PrivateFlow::bid(Time now) {
     }
   }
   bid.ready = true;
-  if (now < start_until_) bid.offer(now, start_, Tier::kStart);
-  if (request_ != nullptr) bid.offer(now, receiver_.asks);
-  bid.offer(now, play_.clock(now));
+  offer_leases(now, bid);
   return bid;
+}
+
+void PrivateFlow::offer_leases(Time now, Bid& bid) {
+  const Tier tier = now < start_until_ ? Tier::kStart : Tier::kLeased;
+  if (request_ != nullptr) bid.offer(now, receiver_.asks, tier);
+  if (tier == Tier::kStart) bid.offer(now, start_, tier);
+  LeaseClock& play = play_.clock(now);
+  bid.offer(now, play, tier);
+  const bool lingers = tier != Tier::kStart && now < start_until_ + kStartLingers;
+  if (lingers && play.credit_at() == kNever && start_.spent() < start_film_) {
+    start_.set_rate(now, 1);
+    bid.offer(now, start_);
+  }
 }
 
 void PrivateFlow::choose_film(Time now, Bid& bid) {
@@ -94,7 +112,8 @@ Trains PrivateFlow::take(const Turn& turn) {
   std::size_t most = turn.most;
   most = std::min(most, hop_.to_boxes() ? receiver_.line.train(now) : longest_train(hop_));
   // It saves a round trip, but no lease allows for it.
-  if (request_ == nullptr && film_->sent() == 0 && starting_ > 0 && !turn.contended) {
+  if (request_ == nullptr && film_->sent() == 0 && starting_ > 0 && !starts_slowly_ &&
+      !turn.contended) {
     film_->add_parity(starting_parity(film_->block().shape(), receiver_.losses));
   }
   Trains trains = request_ != nullptr ? requests_.cut(now, *request_, most) : cut_film(now, most);

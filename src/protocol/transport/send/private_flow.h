@@ -8,8 +8,9 @@
 
 namespace kvod::transport {
 
-// All that goes to one rider by unicast: first what it has asked for, and then the film that will
-// be shown soonest. Its leases for film pay for either, since a block with a hole is of no use.
+// All that goes to one rider by unicast: its film and what it has asked for, in the order in
+// which they will be shown. Its leases for film pay for either, since a block with a hole is of no
+// use.
 class PrivateFlow final : public Flow {
  public:
   PrivateFlow(const Hop& hop, Depot& depot, sharing::RiderId rider, Receiver& receiver);
@@ -32,6 +33,7 @@ class PrivateFlow final : public Flow {
   Receiver& receiver() const { return receiver_; }
 
  private:
+  void offer_leases(Time now, Bid& bid);
   void choose_film(Time now, Bid& bid);
   Trains cut_film(Time now, std::size_t most);
 
@@ -45,6 +47,8 @@ class PrivateFlow final : public Flow {
   PlayLease play_;
   LeaseClock start_;
   Time start_until_;
+  Seconds start_film_ = 0;  // that its start has leased
+  bool starts_slowly_ = false;
   int starting_ = 0;  // blocks
 
   // What it has bid: a request, or else a backlog's first block.

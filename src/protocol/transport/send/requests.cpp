@@ -26,7 +26,11 @@ bool Requests::add(Time now, Depot& depot, FlowId flow, Request request) {
       ++depot.counters["repair_queue_full"];
       return false;
     }
-    place = waiting_.emplace(is_whole(request) ? place : std::ranges::find_if(waiting_, is_whole));
+    const auto rank = [now](const Request& each) {
+      return std::pair(std::max(each.shown_at, now), is_whole(each));
+    };
+    place = waiting_.emplace(std::ranges::find_if(
+        waiting_, [&](const Request& other) { return rank(other) > rank(request); }));
   } else if (is_whole(*place) && has_begun(*place)) {
     place->expires = now + kLifetime;
     return false;

@@ -35,7 +35,9 @@ class Requests {
  private:
   static void load(Time now, Depot& depot, FlowId flow, Request& request);
 
-  std::vector<Request> waiting_;  // lost packets first, since a few of them save a whole block
+  // By when they will be shown. Among those that are due, lost packets go first, since a few of
+  // them save a whole block.
+  std::vector<Request> waiting_;
   std::size_t most_waiting_;
   // A line that needs more than this is past helping, and must not take the spare from the others.
   std::optional<TokenBucket> allowance_;

@@ -85,21 +85,25 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
   std::ranges::sort(packets);
   packets.erase(std::unique(packets.begin(), packets.end()), packets.end());
   Client& client = clients_.at(id);
-  Time shown_at = now;
   for (const auto& [rider, stream] : client.seats) {
-    const Course& course = stream->course();
-    if (course.name_of(name.index) != name) continue;
+    if (stream->course().name_of(name.index) != name) continue;
     if (!stream->trim_ask(now, rider, name.index, packets)) return false;
     if (!congested_) stream->note_loss(rider, name.index, packets.size());
-    if (client.receiver.picture) shown_at = course.shown_at(name.index, client.receiver.picture);
   }
   PrivateFlow& flow = flow_of(client, hop_.first_rider_of(id));
   const auto lost = static_cast<double>(packets.size());
-  if (!flow.ask(now, name, std::move(packets), shown_at)) return false;
+  if (!flow.ask(now, name, std::move(packets), shown_at(now, client.receiver, name))) return false;
   scheduler_.wake(flow);
   asked_ += lost * wire::kMaxPayload / hop_.stream_bytes();
   if (!congested_) client.receiver.losses.asked += lost;
   return true;
+}
+
+// What a node asks for, or a scan, is wanted at once.
+Time Sender::shown_at(Time now, const Receiver& receiver, const wire::BlockName& name) const {
+  const Title* title = directory_.find(name.title);
+  if (!receiver.picture || name.track != Track::kPlay || title == nullptr) return now;
+  return due_at(title->timeline, *receiver.picture, name.index);
 }
 
 LinkMeter::Use Sender::link_use() const {

@@ -80,6 +80,7 @@ class Sender final : public sharing::Streams {
   Client* client_of(sharing::RiderId rider);
   PrivateFlow& flow_of(Client& client, sharing::RiderId rider);
   Flow* find_flow(Time now, FlowId id, const wire::BlockName& arrived);
+  Time shown_at(Time now, const Receiver& receiver, const wire::BlockName& name) const;
   void unseat(Time now, Client& client, Seat seat);
   void retire_flow(Client& client, sharing::RiderId rider) const;
   void tick(Time now, Stream& stream);
