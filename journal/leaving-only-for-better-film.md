@@ -36,6 +36,10 @@ All figures are simulated. The one-fault runs are grey-failures cut to 65 s, on 
 | A box that loses its node's multicast just takes unicast | It works, but the node fills, and controls there waited 24 s | It tries a peer, which may refuse. The longest control took 0.14 s, for 322 moves |
 | Flee a flapping node once starving, give the peer 0.4 s, and back off | The whole scenario on three seeds: 12 to 43 stalls, and 36 to 142 frames in gaps | Four breaks in the beacon are cause enough, and a rescue that worked does not lengthen the wait. 1 to 4 stalls, no gap, and 1,276 to 1,407 moves |
 | The same clock for a box with no lead | Two newcomers opened within one good moment of a flapping node, and stalled for 0.5 s after their first block | With under 0.5 s in hand, one silence is cause enough |
+| A node is plainly lossier at 15 points more | The measure lags by seconds: 3 s into a loss of 30% it read 16%, and boxes that had been rescued went back | 10 points |
+
+With all of these, and the leased policy of the same hour, the whole scenario kept every promise on four seeds: 0 to 3 stalls, no gap, 1,281 to 1,497 moves, and
+no control over 1.1 s. Two of the fixes that this took were the policy's, so the last row's own gain was not measured.
 
 ## The circuit breaker
 
