@@ -2,6 +2,8 @@
 
 #include <boost/asio/post.hpp>
 
+#include "client/gateway/workers.h"
+
 namespace kvod::gateway {
 namespace {
 
@@ -32,6 +34,7 @@ void Slot::tell(const settop::Notice& notice) {
 
 Bay::Bay(Rack& rack)
     : rack_(rack),
+      loop_(kNap),
       udp_(loop_, settop::udp_options(rack.cluster_)),
       sweeper_(loop_, [this](Time now) { sweep(now); }) {
   sweeper_.set(io::Loop::now());

@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include <boost/asio/ssl/context.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <csignal>
 
 #include "base/io/udp.h"
@@ -17,6 +16,7 @@
 #include "client/gateway/rack.h"
 #include "client/gateway/rtsp/connection.h"
 #include "client/gateway/web/site.h"
+#include "client/gateway/workers.h"
 #include "operate/cluster/credentials.h"
 #include "service/store/catalog/follower.h"
 
@@ -28,18 +28,6 @@ constexpr Duration kSampleEvery = std::chrono::milliseconds(250);
 // Film that no viewer is waiting for, kept in case one skips back or comes close behind.
 constexpr std::size_t kSpareCacheBytes = std::size_t{256} << 20;
 
-// Connections post to the rack as they die, and the rack's tasks hold their strands. So a pool is
-// ended while the rack lives, and destroyed only after it.
-struct Pool : boost::asio::thread_pool {
-  using thread_pool::thread_pool;
-
-  void halt() {
-    stop();
-    join();
-  }
-  using thread_pool::shutdown;
-};
-
 // An RTSP connection may have three descriptors, and half of them all are for viewers.
 std::size_t lobby_room() {
   constexpr rlim_t kMost = 4096;
@@ -48,11 +36,12 @@ std::size_t lobby_room() {
   return std::min(files.rlim_cur / 6, kMost);
 }
 
-// For boxes, and as many again for connections.
+// For boxes, and as many again for connections. Four of each fill a 40 Gbit/s link, and more would
+// only be woken more often.
 std::size_t thread_count() {
   cpu_set_t cores{};
   ::sched_getaffinity(0, sizeof cores, &cores);
-  return std::clamp(CPU_COUNT(&cores) / 2, 1, 16);
+  return std::clamp(CPU_COUNT(&cores) / 2, 1, 4);
 }
 
 std::size_t most_cache_bytes() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE) / 2; }
@@ -87,8 +76,10 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   hls::Cache cache(kSpareCacheBytes);
   hls::Sessions sessions(cache);
   const auto tls = load_certificate(node);
-  Pool connections(thread_count());
-  Pool errands(1);
+  // Connections post to the rack as they die, and the rack's tasks hold their strands. So the workers
+  // are ended while the rack lives, and destroyed only after it.
+  Workers connections(thread_count());
+  Workers errands(1);
   Rack rack(cluster, thread_count(), incidents);
   const Services services{cluster,
                           node,
@@ -102,8 +93,8 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
                           errands.get_executor(),
                           tls.get()};
   const absl::Cleanup end_connections = [&] {
-    for (Pool* pool : {&connections, &errands}) pool->halt();
-    for (Pool* pool : {&errands, &connections}) pool->shutdown();
+    for (Workers* workers : {&connections, &errands}) workers->halt();
+    for (Workers* workers : {&errands, &connections}) workers->shutdown();
   };
 
   io::Loop loop;
