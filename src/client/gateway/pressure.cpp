@@ -14,7 +14,8 @@ Pressure::Demand Pressure::read_threads() {
     std::int64_t running = 0;
     std::int64_t waiting = 0;
     if (std::ifstream(thread.path() / "schedstat") >> running >> waiting) {
-      demand[thread.path().filename()] = std::chrono::nanoseconds(running + waiting);
+      demand[thread.path().filename()] = {std::chrono::nanoseconds(running),
+                                          std::chrono::nanoseconds(waiting)};
     }
   }
   return demand;
@@ -24,7 +25,11 @@ double Pressure::sample(Time now, Demand demand) {
   constexpr double kWeight = 0.3;
   Duration most{};
   for (const auto& [thread, total] : demand) {
-    if (last_.contains(thread)) most = std::max(most, total - last_[thread]);
+    if (!last_.contains(thread)) continue;
+    const Duration running = total.running - last_[thread].running;
+    const Duration waiting = total.waiting - last_[thread].waiting;
+    // A thread that hardly runs would wait as long with fewer viewers.
+    most = std::max(most, running + std::min(waiting, 3 * running));
   }
   share_ += kWeight * (std::min(1.0, to_seconds(most) / to_seconds(now - sampled_at_)) - share_);
   sampled_at_ = now;

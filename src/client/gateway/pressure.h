@@ -11,7 +11,11 @@ namespace kvod::gateway {
 // it rises before anybody suffers, and unlike CPU time it allows for a machine that is shared.
 class Pressure {
  public:
-  using Demand = std::map<std::string, Duration>;  // each thread's, so far
+  struct Times {
+    Duration running;
+    Duration waiting{};
+  };
+  using Demand = std::map<std::string, Times>;  // each thread's, so far
 
   static Demand read_threads();
 

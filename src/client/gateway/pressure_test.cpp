@@ -7,15 +7,26 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(Pressure, FollowsTheBusiestThreadButNotOneSpike) {
+double after_a_while(Pressure::Times each_second) {
   Pressure pressure;
-  pressure.sample(Time(1s), {{"a", 50s}, {"b", 0s}});
-  EXPECT_LT(pressure.sample(Time(2s), {{"a", 51s}, {"b", 0s}}), 0.5);
   double share = 0;
   for (int n = 1; n <= 20; ++n) {
-    share = pressure.sample(Time(2s + n * 1s), {{"a", 51s + n * 100ms}, {"b", n * 900ms}});
+    share = pressure.sample(
+        Time(n * 1s),
+        {{"light", {n * 10ms}}, {"heavy", {n * each_second.running, n * each_second.waiting}}});
   }
-  EXPECT_NEAR(share, 0.9, 0.01);
+  return share;
+}
+
+TEST(Pressure, FollowsTheBusiestThreadAndItsWaitsIfItRunsMuch) {
+  EXPECT_NEAR(after_a_while({500ms, 400ms}), 0.9, 0.01);
+  EXPECT_NEAR(after_a_while({50ms, 850ms}), 0.2, 0.01);
+}
+
+TEST(Pressure, OneSpikeIsNotMuch) {
+  Pressure pressure;
+  pressure.sample(Time(1s), {{"only", {50s}}});
+  EXPECT_LT(pressure.sample(Time(2s), {{"only", {51s}}}), 0.5);
 }
 
 TEST(Pressure, ReadsThisProcess) { EXPECT_FALSE(Pressure::read_threads().empty()); }

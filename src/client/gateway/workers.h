@@ -26,6 +26,8 @@ class Workers : boost::asio::io_context {
   using io_context::shutdown;
 
  private:
+  void work();
+
   boost::asio::executor_work_guard<executor_type> until_halted_{get_executor()};
   std::vector<std::jthread> threads_;
 };

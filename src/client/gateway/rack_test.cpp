@@ -1,0 +1,40 @@
+#include "client/gateway/rack.h"
+
+#include <gtest/gtest.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+
+#include "client/gateway/tuner.h"
+
+namespace kvod::gateway {
+namespace {
+
+struct Player final : settop::Screen {
+  void tune(const Title& /*title*/) override {}
+  void show(const box::FrameRun& /*run*/) override {}
+  void tell(const settop::Notice& notice) override { told = notice; }
+
+  settop::Notice told;
+};
+
+TEST(Rack, RefusesANewcomerUnderPressureOrShortOfMemory) {
+  boost::asio::io_context strand;
+  const auto keep_waiting = boost::asio::make_work_guard(strand);
+  const cluster::Cluster cluster;
+  Incidents incidents;
+  Rack rack(cluster, 1, incidents);
+  for (const auto& [pressure, short_of_memory] : {std::pair{0.9, false}, {0.1, true}}) {
+    rack.note_strain(pressure, short_of_memory);
+    const auto player = std::make_shared<Player>();
+    Tuner tuner(rack, {}, player, strand.get_executor());
+    tuner.open("film", 0);
+    strand.run_one();
+    EXPECT_EQ(player->told.refusal, box::Refusal::kNoRoom);
+    EXPECT_EQ(player->told.text, "the gateway is full");
+  }
+  EXPECT_EQ(incidents.totals()["refused"], 2);
+}
+
+}  // namespace
+}  // namespace kvod::gateway
