@@ -105,6 +105,7 @@ class CableBox:
         self.input = self.socket.makefile("rb")
         self.headers = {}
         self.film = bytearray()
+        self.reports = []
         self.ended = False
 
     def __enter__(self):
@@ -121,19 +122,22 @@ class CableBox:
         if channel == 0:
             self.film += packet[12:]
         else:
-            self.ended = True
+            self.reports.append(packet)
+            self.ended = packet[-8:-6] == b"\x81\xcb"  # BYE
 
     def watch(self, seconds):
         until = time.monotonic() + seconds
         while time.monotonic() < until:
             self.read_packet()
 
-    def ask(self, method, **headers):
+    def ask(self, method, body="", **headers):
+        if body:
+            headers["Content-Length"] = len(body)
         headers.setdefault("CSeq", 1)
         if "Session" in self.headers:
             headers["Session"] = self.headers["Session"]
         lines = [f"{method} {self.url} RTSP/1.0", *(f"{k}: {v}" for k, v in headers.items())]
-        return self.say("\r\n".join([*lines, "", ""]))
+        return self.say("\r\n".join([*lines, "", body]))
 
     def say(self, request):
         self.socket.sendall(request.encode())
@@ -141,7 +145,7 @@ class CableBox:
             self.read_packet()
         status, *lines = iter(lambda: self.input.readline().decode().strip(), "")
         self.headers = dict(line.split(": ", 1) for line in lines)
-        self.input.read(int(self.headers.get("Content-Length", 0)))
+        self.body = self.input.read(int(self.headers.get("Content-Length", 0)))
         return int(status.split()[1])
 
     def frames_to_the_end(self, file):

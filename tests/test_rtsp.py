@@ -250,7 +250,7 @@ def test_a_player_that_opens_at_0_unasked_leaves_the_saved_place_for_a_while(clu
 
 
 @contextlib.contextmanager
-def playing_over_udp(url):
+def playing_over_udp(url, kind="RTP/AVP"):
     """As from behind a NAT: its datagrams come from another port than the one that it names."""
     box = CableBox(url)
     host = box.socket.getsockname()[0]
@@ -259,7 +259,7 @@ def playing_over_udp(url):
             end.bind((host, 0))
             end.settimeout(10)
         port = named.getsockname()[1]
-        assert box.ask("SETUP", Transport=f"RTP/AVP;unicast;client_port={port}-{port}") == 200
+        assert box.ask("SETUP", Transport=f"{kind};unicast;client_port={port}-{port}") == 200
         server_port = int(box.headers["Transport"].split("server_port=")[1].split("-")[0])
         seen.sendto(bytes(12), (box.socket.getpeername()[0], server_port))
         assert box.ask("PLAY", Range="npt=24-") == 200
@@ -270,6 +270,29 @@ def playing_over_udp(url):
 def test_udp_goes_to_the_port_that_a_nat_gave_the_player(url):
     with playing_over_udp(url) as (_, film):
         assert film.recv(2000)[12] == 0x47
+
+
+def test_a_cable_box_gets_bare_mpeg_ts_and_can_ask_where_it_is(url, tmp_path):
+    with playing_over_udp(url, "MP2T/H2221/UDP") as (box, film):
+        (tmp_path / "raw.ts").write_bytes(b"".join(film.recv(2000) for _ in range(200)))
+        assert box.ask("PAUSE") == 200
+        assert box.ask("GET_PARAMETER", "position\r\nscale\r\n") == 200
+    _, position, _, scale = box.body.split()
+    seen = decode_numbers("-threads", 1, "-i", tmp_path / "raw.ts", "-frames", 10)
+    assert seen == list(range(600, 610))
+    assert 610 <= float(position) * FPS < 900
+    assert scale == b"0"
+
+
+def test_sender_reports_count_what_was_sent(url):
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=24-") == 200
+        while not box.reports:
+            box.read_packet()
+    kind, ntp_s, timestamp, sent = struct.unpack(">xB6xI4xI4xI", box.reports[0][:28])
+    assert (kind, sent) == (200, len(box.film)) and 24 < timestamp / 90_000 < 30
+    assert ntp_s - 2_208_988_800 == pytest.approx(time.time(), abs=10)
+    assert box.reports[0][29] == 202 and len(box.reports[0]) == 28 + 4 * (box.reports[0][31] + 1)
 
 
 def test_an_unplugged_player_is_neither_played_to_nor_saved_further(cluster, url):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/playout/conditioner.h"
 #include "client/playout/reencoder.h"
 #include "client/playout/soundtrack.h"
 
@@ -29,11 +30,18 @@ std::span<const std::string> chosen_language(const Title& title, std::size_t tra
 class Playout::Impl {
  public:
   Impl(const Title& title, Options options)
-      : title_(title),
-        options_(options),
-        clock_(options.start),
-        muxer_(chosen_language(title, options.audio_track)) {
-    if (!title.audio_tracks.empty()) soundtrack_.emplace(muxer_, clock_);
+      : title_(title), options_(options), clock_(options.start) {
+    restart(options.start);
+  }
+
+  void restart(Seconds start) {
+    clock_ = start;
+    soundtrack_.reset();
+    muxer_.emplace(chosen_language(title_, options_.audio_track));
+    if (!title_.audio_tracks.empty()) soundtrack_.emplace(*muxer_, clock_);
+    conditioner_.break_clock();
+    follows_.reset();
+    last_scan_picture_.reset();
   }
 
   Bytes present(const box::FrameRun& run) {
@@ -44,12 +52,17 @@ class Playout::Impl {
     } else {
       for (FrameIndex frame = run.first; frame <= run.last; ++frame) play(frame);
     }
-    return muxer_.take();
+    return take();
   }
 
   Bytes hold(Duration duration) {
     advance(to_seconds(duration));
-    return muxer_.take();
+    return take();
+  }
+
+  Bytes keep_time(Time now) {
+    catch_up_with_scan(now);
+    return take();
   }
 
   void select_audio(std::size_t track) {
@@ -81,8 +94,8 @@ class Playout::Impl {
         reencoder_->skip(frames_[unseen].picture);
       }
     }
-    muxer_.write_picture(ts::to_ticks(clock_),
-                         reencoder_ ? reencoder_->convert(frame.picture) : frame.picture);
+    muxer_->write_picture(ts::to_ticks(clock_),
+                          reencoder_ ? reencoder_->convert(frame.picture) : frame.picture);
     for (const ts::Sound& sound : frame.sounds) {
       if (!soundtrack_ || sound.track != options_.audio_track) continue;
       // Only a damaged film has sound far from its picture, and silence would fill the distance.
@@ -96,35 +109,55 @@ class Playout::Impl {
     last_scan_picture_.reset();
   }
 
-  // How long a scan picture stays is known only when the next one comes.
+  // How long a scan picture stays is known only as the time passes.
+  void catch_up_with_scan(Time now) {
+    if (!last_scan_picture_) return;
+    const Seconds shown =
+        std::min(to_seconds(now - last_scan_picture_->shown_at), kLongestScanPicture);
+    advance(std::max(0.0, last_scan_picture_->clock + shown - clock_));
+  }
+
   void show_scan_picture(Time now) {
-    const Seconds frame_time = title_.timeline.time_of(1);
-    if (last_scan_picture_) {
-      const Seconds shown = std::min(to_seconds(now - *last_scan_picture_), kLongestScanPicture);
-      advance(std::max(0.0, shown - frame_time));
-    }
-    muxer_.write_picture(ts::to_ticks(clock_), frames_.front().picture);
-    advance(frame_time);
+    catch_up_with_scan(now);
+    last_scan_picture_ = {now, clock_};
+    muxer_->write_picture(ts::to_ticks(clock_), frames_.front().picture);
+    advance(title_.timeline.time_of(1));
     follows_.reset();
-    last_scan_picture_ = now;
   }
 
   void advance(Seconds time) {
-    clock_ += time;
-    if (soundtrack_) soundtrack_->fill_with_silence(clock_);
+    const Seconds start = clock_;
+    const int steps = static_cast<int>(std::ceil(time / Conditioner::kLongestStep - 1e-6));
+    for (int step = 1; step <= steps; ++step) {
+      conditioner_.add(muxer_->take());
+      conditioner_.mark(clock_);
+      clock_ = start + time * step / steps;
+      if (soundtrack_) soundtrack_->fill_with_silence(clock_);
+    }
   }
+
+  Bytes take() {
+    conditioner_.add(muxer_->take());
+    return conditioner_.take();
+  }
+
+  struct ScanPicture {
+    Time shown_at;
+    Seconds clock = 0;
+  };
 
   Title title_;
   Options options_;
   Seconds clock_;
-  ts::Muxer muxer_;
+  std::optional<ts::Muxer> muxer_;
+  Conditioner conditioner_;
   std::optional<Soundtrack> soundtrack_;
 
   std::shared_ptr<const Bytes> block_;
   std::vector<ts::Frame> frames_;      // of that block
   std::optional<FrameIndex> follows_;  // the frame that the player's decoder can take next
   std::optional<Reencoder> reencoder_;
-  std::optional<Time> last_scan_picture_;
+  std::optional<ScanPicture> last_scan_picture_;
 };
 
 Playout::Playout(const Title& title, Options options)
@@ -133,6 +166,8 @@ Playout::~Playout() = default;
 
 Bytes Playout::present(const box::FrameRun& run) { return impl_->present(run); }
 Bytes Playout::hold(Duration duration) { return impl_->hold(duration); }
+Bytes Playout::keep_time(Time now) { return impl_->keep_time(now); }
+void Playout::restart(Seconds start) { impl_->restart(start); }
 void Playout::select_audio(std::size_t track) { impl_->select_audio(track); }
 Seconds Playout::clock() const { return impl_->clock(); }
 

@@ -20,7 +20,7 @@ struct Options {
 };
 
 // Joins what a box presents into one MPEG-TS of H.264 and AAC, for a player that cannot splice.
-// Its clock never jumps: a pause or a seek takes no time, and scans are silent.
+// Its clock does not jump: a pause or a seek takes no time, and scans are silent.
 // Needs box::Options::keep_bytes. A lossless splice takes tens of milliseconds.
 class Playout {
  public:
@@ -33,6 +33,10 @@ class Playout {
   // Lets the clock run on in silence, through a gap or a stall, for a player that keeps to real
   // time.
   Bytes hold(Duration duration);
+  // Lets the clock run on between the pictures of a scan, for a player that locks to it.
+  Bytes keep_time(Time now);
+  // Sets the clock, for a player that has been told of a seek. The stream marks the break.
+  void restart(Seconds start);
 
   void select_audio(std::size_t track);
 

@@ -11,6 +11,7 @@
 #include "film/media/asset.h"
 #include "film/media/generated.h"
 #include "film/media/seal.h"
+#include "film/media/test_support.h"
 
 namespace kvod::playout {
 namespace {
@@ -153,6 +154,54 @@ TEST_F(PlayoutTest, CanHoldThePictureUntilAKeyFrameInsteadOfSplicing) {
   expected.insert(expected.end(), film.begin() + 36, film.begin() + 40);
   EXPECT_EQ(picture_checksums(folder / "out.ts"), expected);
   EXPECT_NEAR(playout.clock(), 15 * 0.04, 1e-6);
+}
+
+// The indicators of ETSI TR 101 290, 5.2.1 and 5.2.2, that depend on how the stream is put
+// together.
+void expect_broadcast_quality(ByteView stream, int breaks) {
+  std::map<int, int> counters;
+  std::map<int, std::int64_t> tables_at;
+  std::optional<std::int64_t> clock;
+  for (; !stream.empty(); stream = stream.subspan(188)) {
+    ASSERT_EQ(stream[0], 0x47);
+    const int pid = (stream[1] & 0x1F) << 8 | stream[2];
+    const int counter = stream[3] & 0xF;
+    if (counters.contains(pid)) {
+      ASSERT_EQ(counter, (counters[pid] + (stream[3] >> 4 & 1)) % 16) << "PID " << pid;
+    }
+    counters[pid] = counter;
+    if (clock && (pid == 0 || pid == 0x1000)) tables_at[pid] = *clock;
+    if ((stream[3] & 0x20) == 0 || stream[4] == 0 || (stream[5] & 0x10) == 0) continue;
+    std::int64_t pcr = 0;
+    for (int at = 6; at < 11; ++at) pcr = pcr << 8 | stream[at];
+    pcr >>= 7;
+    if (!clock || (stream[5] & 0x80) != 0) {
+      breaks -= clock ? 1 : 0;
+      tables_at = {{0, pcr}, {0x1000, pcr}};
+    } else {
+      ASSERT_THAT(pcr - *clock, ::testing::AllOf(::testing::Gt(0), ::testing::Le(40 * 90)));
+    }
+    clock = pcr;
+    for (const auto& [table, at] : tables_at) ASSERT_LE(pcr - at, 500 * 90) << "PID " << table;
+  }
+  EXPECT_EQ(breaks, 0);
+}
+
+TEST_F(PlayoutTest, KeepsItsClockTablesAndCountersGoingThroughScansGapsAndSeeks) {
+  Playout playout(title, {.splice = Splice::kHold});
+  const auto write = [&](const Bytes& bytes) {
+    output.write(std::exchange(written, written + bytes.size()), bytes);
+  };
+  watch_restlessly(playout);
+  write(playout.hold(2s));
+  playout.restart(1);
+  for (const FrameIndex frame : {24, 48, 72}) {
+    present(playout, wire::Track::kScan, frame);
+    for (int n = 0; n < 25; ++n) write(playout.keep_time(now += 30ms));
+  }
+  EXPECT_NEAR(playout.clock(), 1 + 3 * 0.75, 1e-6);
+  play(playout, 72, 100);
+  expect_broadcast_quality(media::testing::contents_of(folder / "out.ts"), 1);
 }
 
 TEST_F(PlayoutTest, HoldingMovesTheClockOnInSilence) {

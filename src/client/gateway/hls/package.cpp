@@ -5,25 +5,21 @@
 #include <boost/endian/conversion.hpp>
 
 #include "film/media/frames.h"
+#include "film/media/ts/packet.h"
 
 // The tables are those of ISO/IEC 13818-1, 2.4.4. Remuxing with FFmpeg would copy each byte three
 // times and restart the continuity counters.
 namespace kvod::gateway::hls {
 namespace {
 
-using Pid = std::uint16_t;
+using namespace media::ts;
 using Crc = boost::crc_optimal<32, 0x04C11DB7, 0xFFFFFFFF, 0, false, false>;
 
-constexpr std::size_t kPacketBytes = 188;
-constexpr std::size_t kHeaderBytes = 4;
 constexpr std::size_t kCrcBytes = 4;
-constexpr std::uint8_t kSyncByte = 0x47;
-constexpr Pid kAssociationPid = 0;
 constexpr std::size_t kAssociationBytes = 12;  // with one programme
 constexpr std::size_t kMapHeaderBytes = 12;
 constexpr std::size_t kStreamHeaderBytes = 5;
 
-Pid pid_at(const std::uint8_t* bytes) { return boost::endian::load_big_u16(bytes) & 0x1FFF; }
 std::size_t length_at(const std::uint8_t* bytes) {
   return boost::endian::load_big_u16(bytes) & 0xFFF;
 }
@@ -32,12 +28,12 @@ std::size_t length_at(const std::uint8_t* bytes) {
 Bytes read_section(ByteView packets, Pid pid) {
   Bytes payloads;
   for (; !packets.empty(); packets = packets.subspan(kPacketBytes)) {
-    if (pid_at(&packets[1]) != pid) continue;
-    const std::size_t adaptation = (packets[3] & 0x20) != 0 ? 1 + packets[kHeaderBytes] : 0;
+    if (pid_of(packets) != pid) continue;
     const ByteView packet = packets.first(kPacketBytes);
-    payloads.insert(payloads.end(),
-                    packet.begin() + std::min(kHeaderBytes + adaptation, kPacketBytes),
-                    packet.end());
+    payloads.insert(
+        payloads.end(),
+        packet.begin() + std::min(kHeaderBytes + adaptation_bytes(packet), kPacketBytes),
+        packet.end());
     if (payloads.empty()) continue;
     const std::size_t start = 1 + payloads[0];  // after the pointer field
     if (payloads.size() < start + 3) continue;
@@ -58,9 +54,7 @@ bool write_section(Bytes& out, Pid pid, BlockIndex block, Bytes section) {
   const std::size_t start = out.size();
   out.resize(start + kPacketBytes, 0xFF);
   std::uint8_t* packet = &out[start];
-  packet[0] = kSyncByte;
-  boost::endian::store_big_u16(packet + 1, 0x4000 | pid);
-  packet[3] = 0x10 | block % 16;
+  write_header(packet, kUnitStart | pid, kHasPayload | block % 16);
   packet[kHeaderBytes] = 0;
   boost::endian::store_big_u32(std::ranges::copy(section, packet + kHeaderBytes + 1).out,
                                crc.checksum());

@@ -6,6 +6,7 @@
 
 #include "base/core/error.h"
 #include "base/os/descriptor.h"
+#include "client/gateway/rtsp/rtp.h"
 
 namespace kvod::gateway::rtsp {
 namespace {
@@ -46,7 +47,7 @@ std::vector<std::string> Carrier::UdpPath::receive() {
   return packets;
 }
 
-void Carrier::UdpPath::send(const std::string& packet) {
+void Carrier::UdpPath::send(std::string_view packet) {
   boost::system::error_code lost;  // like any other datagram on the way
   socket.send_to(asio::buffer(packet), player, 0, lost);
 }
@@ -84,6 +85,10 @@ std::string Carrier::describe() const {
   if (transport_.interleaved) {
     return fmt::format("RTP/AVP/TCP;unicast;interleaved={}-{}", transport_.rtp, transport_.rtcp);
   }
+  if (!transport_.raw.empty()) {
+    return fmt::format("{};unicast;client_port={};server_port={}", transport_.raw, transport_.rtp,
+                       rtp_.socket.local_endpoint().port());
+  }
   return fmt::format("RTP/AVP;unicast;client_port={}-{};server_port={}-{}", transport_.rtp,
                      transport_.rtcp, rtp_.socket.local_endpoint().port(),
                      rtcp_.socket.local_endpoint().port());
@@ -96,13 +101,14 @@ void Carrier::send_rtp(const std::vector<std::string>& packets) {
     if (!together.empty()) outbox_.send(std::move(together));
   } else {
     rtp_.receive();
-    for (const std::string& packet : packets) rtp_.send(packet);
+    const std::size_t header = transport_.raw.empty() ? 0 : RtpStream::kHeaderBytes;
+    for (const std::string_view packet : packets) rtp_.send(packet.substr(header));
   }
 }
 
 void Carrier::send_rtcp(const std::string& packet) {
   if (transport_.interleaved) return outbox_.send(interleave(transport_.rtcp, packet));
-  rtcp_.send(packet);
+  if (transport_.raw.empty()) rtcp_.send(packet);
 }
 
 std::vector<std::string> Carrier::receive_rtcp() {

@@ -9,6 +9,7 @@
 namespace kvod::gateway::rtsp {
 
 // Takes RTP and RTCP to a player, over UDP or between the answers on its control connection.
+// A raw transport gets only the payloads of RTP.
 // Datagrams go only to the host that made the connection.
 class Carrier {
  public:
@@ -36,7 +37,7 @@ class Carrier {
   // where ours must go (latching, RFC 7362). Players send one for this purpose before PLAY.
   struct UdpPath {
     std::vector<std::string> receive();
-    void send(const std::string& packet);
+    void send(std::string_view packet);
 
     boost::asio::ip::udp::socket socket;
     boost::asio::ip::udp::endpoint player;

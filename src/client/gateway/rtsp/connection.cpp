@@ -21,7 +21,7 @@ using asio::awaitable;
 using asio::use_awaitable;
 
 constexpr Duration kTimeToSetUp = 30s;
-constexpr Duration kTimeToStart = 15s;
+constexpr Duration kTimeToStart = 20s;  // longer than a box waits for the store
 
 class Connection final : public Outbox, public Session::Player {
  public:
@@ -90,9 +90,10 @@ class Connection final : public Outbox, public Session::Player {
       answer({kOk,
               {{"Public",
                 "OPTIONS, DESCRIBE, SETUP, PLAY, PAUSE, TEARDOWN, GET_PARAMETER, SET_PARAMETER"}}});
-    } else if (method == "GET_PARAMETER" || method == "SET_PARAMETER") {
-      const bool sets_one = method == "SET_PARAMETER" && request.body_bytes > 0;
-      answer({sets_one ? kParameterNotUnderstood : kOk});
+    } else if (method == "GET_PARAMETER") {
+      get_parameters(request);
+    } else if (method == "SET_PARAMETER") {
+      answer({request.body.empty() ? kOk : kParameterNotUnderstood});
     } else if (method == "DESCRIBE") {
       describe(request);
     } else if (method == "SETUP") {
@@ -107,6 +108,12 @@ class Connection final : public Outbox, public Session::Player {
       method == "PAUSE" ? session_->pause() : end_session();
       answer({});
     }
+  }
+
+  void get_parameters(const Request& request) {
+    Response response{.body = session_ ? session_->parameters(request.body) : ""};
+    if (!response.body.empty()) response.headers.emplace_back("Content-Type", "text/parameters");
+    answer(std::move(response));
   }
 
   // Answers with the refusal if it returns nothing.

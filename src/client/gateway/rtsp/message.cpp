@@ -54,7 +54,10 @@ std::optional<Transport> parse_offer(const std::string& offer) {
   if (parts[0] == "RTP/AVP" || parts[0] == "RTP/AVP/UDP") {
     return with_pair(false, options["client_port"]);
   }
-  return std::nullopt;
+  if (parts[0] != "MP2T/H2221/UDP" && parts[0] != "RAW/RAW/UDP") return std::nullopt;
+  auto transport = with_pair(false, options["client_port"]);
+  if (transport) transport->raw = parts[0];
+  return transport;
 }
 
 }  // namespace

@@ -61,6 +61,7 @@ struct Transport {
   bool interleaved = false;  // on the control connection; otherwise UDP
   std::uint16_t rtp = 0;     // the player's port, or the channel
   std::uint16_t rtcp = 0;
+  std::string raw;  // if it wants bare MPEG-TS over UDP, its name for that
 
   // The first unicast one that the player offers.
   static std::optional<Transport> parse(std::string_view header);

@@ -1,5 +1,7 @@
 #include "client/gateway/rtsp/rtp.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <boost/endian/arithmetic.hpp>
 #include <cmath>
@@ -13,7 +15,9 @@ using boost::endian::big_uint32_t;
 
 constexpr std::size_t kPayloadBytes = 7 * 188;
 constexpr std::uint8_t kVersion = 0x80;
+constexpr std::uint8_t kSenderReport = 200;
 constexpr std::uint8_t kReceiverReport = 201;
+constexpr std::uint8_t kSourceDescription = 202;
 constexpr std::uint8_t kBye = 203;
 
 struct RtpHeader {
@@ -29,6 +33,15 @@ struct RtcpHeader {
   std::uint8_t type;
   big_uint16_t words_after;
   big_uint32_t source;
+};
+
+struct SenderReport {
+  RtcpHeader header;
+  big_uint32_t ntp_seconds;
+  big_uint32_t ntp_fraction;
+  big_uint32_t timestamp;
+  big_uint32_t packets;
+  big_uint32_t payload_bytes;
 };
 
 // As far as we read it (RFC 3550, 6.4.2).
@@ -60,15 +73,31 @@ std::vector<std::string> RtpStream::pack(ByteView transport_stream, Seconds cloc
     packets.push_back(
         text_of(RtpHeader{kVersion, kPayloadType, next_sequence(), timestamp(clock), source_}));
     ++packets_;
+    payload_bytes_ += payload.size();
     packets.back().append(reinterpret_cast<const char*>(payload.data()), payload.size());
   }
   return packets;
 }
 
+// Every compound packet has a report and a canonical name (RFC 3550, 6.1).
+std::string RtpStream::report(std::chrono::system_clock::time_point now, Seconds clock) const {
+  constexpr std::uint32_t kFrom1900To1970 = 2'208'988'800;
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(now);
+  const SenderReport report{
+      {kVersion, kSenderReport, sizeof(SenderReport) / 4 - 1, source_},
+      static_cast<std::uint32_t>(seconds.time_since_epoch().count() + kFrom1900To1970),
+      static_cast<std::uint32_t>(std::ldexp(to_seconds(now - seconds), 32)),
+      timestamp(clock),
+      static_cast<std::uint32_t>(packets_),
+      payload_bytes_};
+  const std::string name_item = fmt::format("\x01\015kvod-{:08x}", source_) + '\0';
+  const auto words = static_cast<std::uint16_t>(1 + name_item.size() / 4);
+  return text_of(report) + text_of(RtcpHeader{kVersion | 1, kSourceDescription, words, source_}) +
+         name_item;
+}
+
 std::string RtpStream::goodbye() const {
-  // A compound packet must begin with a report, even an empty one (RFC 3550, 6.1).
-  return text_of(RtcpHeader{kVersion, kReceiverReport, 1, source_}) +
-         text_of(RtcpHeader{kVersion | 1, kBye, 1, source_});
+  return text_of(RtcpHeader{kVersion | 1, kBye, 1, source_});
 }
 
 std::optional<std::uint64_t> RtpStream::packets_reported(std::string_view rtcp) const {

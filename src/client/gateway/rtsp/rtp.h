@@ -13,6 +13,7 @@ namespace kvod::gateway::rtsp {
 class RtpStream {
  public:
   static constexpr int kPayloadType = 33;
+  static constexpr std::size_t kHeaderBytes = 12;
 
   explicit RtpStream(std::uint32_t source) : source_(source) {}
 
@@ -21,7 +22,9 @@ class RtpStream {
   std::uint16_t next_sequence() const { return static_cast<std::uint16_t>(packets_); }
 
   std::vector<std::string> pack(ByteView transport_stream, Seconds clock);
-  // The RTCP packet by which players know that the film has ended.
+  // RTCP: what has been sent, and which moment `clock` is.
+  std::string report(std::chrono::system_clock::time_point now, Seconds clock) const;
+  // Follows a report, to tell the player that the film has ended.
   std::string goodbye() const;
   // How many packets had been sent when the newest left that a player's RTCP says it has had.
   std::optional<std::uint64_t> packets_reported(std::string_view rtcp) const;
@@ -29,6 +32,7 @@ class RtpStream {
  private:
   std::uint32_t source_;
   std::uint64_t packets_ = 0;
+  std::uint32_t payload_bytes_ = 0;
 };
 
 }  // namespace kvod::gateway::rtsp

@@ -1,5 +1,8 @@
 #include "client/gateway/rtsp/session.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <random>
 
@@ -12,8 +15,24 @@ using Button = settop::Press::Button;
 using Kind = settop::Notice::Kind;
 
 constexpr Duration kCheckEvery = 250ms;
+constexpr Duration kCheckEveryInAScan = 30ms;  // which keeps the clock reference coming
+constexpr Duration kReportEvery = 5s;
 // A host is asked after every second, so this allows for two answers that are lost.
 constexpr Duration kMostUnacknowledged = 4s;
+
+Status status_of(box::Refusal refusal) {
+  switch (refusal) {
+    case box::Refusal::kNoSuchTitle:
+      return kNotFound;
+    case box::Refusal::kNoRoom:
+      return kNotEnoughBandwidth;
+    case box::Refusal::kNoAnswer:
+    case box::Refusal::kWrongVersion:
+      return kUnavailable;
+    default:
+      return kForbidden;
+  }
+}
 
 }  // namespace
 
@@ -40,7 +59,7 @@ void Session::play(Range range, int scale) {
   }
   const bool same_course = open_ && !range.from && scale == scale_;
   if (same_course && !paused_) return confirm(shown_);
-  if (!same_course) playout_.reset();
+  if (!same_course) flowing_ = false;
 
   wanted_ = Wanted{.scale = scale};
   // Players expect the key frame before, and skip to the exact time themselves.
@@ -69,6 +88,18 @@ void Session::pause() {
   tuner_->press({Button::kPause});
 }
 
+std::string Session::parameters(const std::string& names) const {
+  std::string answer;
+  for (const auto name : absl::StrSplit(names, absl::ByAnyChar(": \r\n"))) {
+    if (absl::EqualsIgnoreCase(name, "position")) {
+      answer += fmt::format("position: {:.3f}\r\n", order_.title.timeline.time_of(shown_));
+    } else if (absl::EqualsIgnoreCase(name, "scale")) {
+      answer += fmt::format("scale: {}\r\n", paused_ || !open_ ? 0 : scale_);
+    }
+  }
+  return answer;
+}
+
 void Session::request() {
   const auto [frame, scale] = *wanted_;
   Tuner& tuner = *tuner_;
@@ -90,15 +121,21 @@ void Session::started(FrameIndex frame, int scale) {
     wanted_->frame.reset();  // the position is right; now for the speed
     return request();
   }
-  if (!playout_) {
+  if (!flowing_) {
     // A saved place lies inside a block, which only an encoder could start at.
     if (frame != key_frame_before(frame)) {
       wanted_->frame = key_frame_before(frame);
       return request();
     }
     const Seconds start = clock_from_zero_ ? 0 : order_.title.timeline.time_of(frame);
-    playout_.emplace(order_.title,
-                     playout::Options{playout::Splice::kHold, order_.audio_track, start});
+    if (playout_) {
+      playout_->restart(start);
+    } else {
+      playout_.emplace(order_.title,
+                       playout::Options{playout::Splice::kHold, order_.audio_track, start});
+    }
+    flowing_ = true;
+    shown_ = frame;
   }
   wanted_.reset();
   paused_ = false;
@@ -118,7 +155,7 @@ void Session::confirm(FrameIndex frame) {
 
 template <typename Make>
 void Session::emit(Make make) {
-  if (!playout_) return;
+  if (!flowing_) return;
   try {
     const Seconds clock = playout_->clock();
     carrier_.send_rtp(rtp_.pack(make(*playout_), clock));
@@ -129,7 +166,7 @@ void Session::emit(Make make) {
 
 void Session::show(const box::FrameRun& run) {
   shown_ = run.last;
-  if (!playout_) return;
+  if (!flowing_) return;
   const Time now = io::Loop::now();
   emit([&](playout::Playout& playout) { return playout.present(run); });
   receipts_.sent(run.last, {now, carrier_.control_bytes(), rtp_.packets()});
@@ -142,14 +179,18 @@ void Session::tell(const settop::Notice& notice) {
   if (notice.kind == Kind::kAdmitted || notice.kind == Kind::kPlaying ||
       notice.kind == Kind::kScanning) {
     started(notice.frame, notice.speed);
-  } else if (notice.kind == Kind::kRefused && wanted_) {
+  } else if (notice.refusal == box::Refusal::kStoreDown && wanted_) {
+    place_chosen_ = false;
+    wanted_->frame = 0;
+    request();
+  } else if (notice.refusal && wanted_) {
     wanted_.reset();
-    player_.answer(Response::refusal(kNotEnoughBandwidth, notice.text));
+    player_.answer(Response::refusal(status_of(*notice.refusal), notice.text));
   } else if (notice.kind == Kind::kGap) {
     const Duration length = to_duration(order_.title.timeline.time_of(notice.count));
     emit([&](playout::Playout& playout) { return playout.hold(length); });
   } else if (notice.kind == Kind::kClosed) {
-    if (!wanted_) return carrier_.send_rtcp(rtp_.goodbye());
+    if (!wanted_) return carrier_.send_rtcp(report() + rtp_.goodbye());
     wanted_->frame = wanted_->frame.value_or(shown_);  // the film ended under a PLAY
     request();
   }
@@ -165,11 +206,25 @@ void Session::heard_rtcp(std::string_view packet) {
   if (const auto packets = rtp_.packets_reported(packet)) receipts_.player_reported(*packets);
 }
 
+std::string Session::report() const {
+  return rtp_.report(std::chrono::system_clock::now(), playout_ ? playout_->clock() : 0);
+}
+
+void Session::keep_time() {
+  if (!open_ || !flowing_ || paused_ || holding_) return;
+  const Time now = io::Loop::now();
+  if (scale_ != 1) emit([&](playout::Playout& playout) { return playout.keep_time(now); });
+  if (now < next_report_) return;
+  next_report_ = now + kReportEvery;
+  carrier_.send_rtcp(report());
+}
+
 void Session::keep_checking() {
-  next_check_.expires_after(kCheckEvery);
+  next_check_.expires_after(scale_ == 1 || paused_ ? kCheckEvery : kCheckEveryInAScan);
   next_check_.async_wait([weak = weak_from_this()](const boost::system::error_code&) {
     const auto self = weak.lock();
     if (!self) return;
+    self->keep_time();
     self->read_receipts();
     self->follow_receipts();
     self->keep_checking();

@@ -36,6 +36,8 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   // Answered once the picture has started, so that the answer can say exactly where.
   void play(Range range, int scale);
   void pause();
+  // Answers a GET_PARAMETER that has these names, one a line.
+  std::string parameters(const std::string& names) const;
 
   // Anything that the player sends on the control connection tells how far it has got.
   void heard_request();
@@ -59,6 +61,8 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   template <typename Make>
   void emit(Make make);
 
+  std::string report() const;
+  void keep_time();
   void keep_checking();
   void read_receipts();
   void follow_receipts();
@@ -70,8 +74,10 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   std::optional<Tuner> tuner_;
   RtpStream rtp_;
   Receipts receipts_;
-  std::optional<playout::Playout> playout_;  // absent while a new start is awaited
+  std::optional<playout::Playout> playout_;
+  Time next_report_;
   std::optional<Wanted> wanted_;
+  bool flowing_ = false;  // not while a new start is awaited
   bool has_played_ = false;
   bool place_chosen_ = true;
   bool clock_from_zero_ = false;

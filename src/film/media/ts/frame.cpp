@@ -4,12 +4,11 @@
 
 #include "film/media/frames.h"
 #include "film/media/ts/demuxer.h"
+#include "film/media/ts/packet.h"
 
 namespace kvod::media::ts {
 
 std::vector<Frame> unwrap_block(ByteView plaintext) {
-  constexpr std::uint8_t kSyncByte = 0x47;
-  constexpr std::size_t kPacketBytes = 188;
   const std::optional<Frames> table = Frames::parse(plaintext);
   if (!table) return {};
   ByteView rest = plaintext.subspan(Frames::table_bytes(table->size()));
