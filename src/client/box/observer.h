@@ -62,6 +62,9 @@ class Observer {
 
   // Sees each block once, when it has been opened and long before it is presented.
   virtual bool inspect(const wire::BlockName& /*name*/, ByteView /*plaintext*/) { return true; }
+  // For an owner that keeps the film of many boxes itself: whether it has this block already. The
+  // box then counts it as held, and spares itself putting it together and opening it.
+  virtual bool has(const wire::BlockName& /*name*/) { return false; }
 
   // Play begins at `frame`, with no command or effect. Bookmarks are the store's, on a resume.
   virtual void admitted(Time /*now*/, const Title& /*title*/, FrameIndex /*frame*/,

@@ -152,6 +152,22 @@ TEST_F(Field, FilmThatWasDiscardedComesAgain) {
   EXPECT_TRUE(home.unharmed());
 }
 
+TEST_F(Field, FilmThatTheOwnerHasNeedsOnlyItsFirstPacket) {
+  Options sharing = options();
+  sharing.keep_bytes = false;
+  Home& home = watch(sharing);
+  home.has_all_film = true;
+  run(2s);
+  home.line_loss = [](Address, ByteView datagram) {
+    return is_film(datagram) && wire::read_header(datagram)->index == 1;
+  };
+  const Counters before = home.box.counters();
+  run(5s);
+  EXPECT_TRUE(home.unharmed());
+  EXPECT_EQ(home.box.counters().fetches + home.box.counters().mended,
+            before.fetches + before.mended);
+}
+
 TEST_F(Field, AFrozenBoxPlaysOnFromWhereItWas) {
   Home& home = watch(options(), kTimeline.frames - 500);
   run(3s);

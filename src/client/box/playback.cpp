@@ -154,9 +154,22 @@ void Playback::receive_media(Time now, Address from, ByteView datagram) {
   }
   const bool decides_move =
       header->block.title == title_.id && roaming_->receive(now, from, *header);
+  const bool borrowed = header->index == 0 && borrow(now, header->block);
   const wire::BlockRef block = intake_.receive(now, from, datagram);
-  if (block) keep(now, block);
-  if (block || decides_move || can_start(now)) advance(now);
+  if (block && !borrow(now, block->name())) keep(now, block);
+  if (borrowed || block || decides_move || can_start(now)) advance(now);
+}
+
+bool Playback::borrow(Time now, const wire::BlockName& name) {
+  const Piece piece{name.track, name.index};
+  if (options_.keep_bytes || !admitted() || name.title != title_.id || !observer_.has(name)) {
+    return false;
+  }
+  catch_up(now);
+  if (ClientBuffer::Slot* slot = buffer_.reserve(piece, intake_.outlook())) {
+    slot->whole = slot->intact = true;
+  }
+  return true;
 }
 
 void Playback::keep(Time now, const wire::BlockRef& block) {

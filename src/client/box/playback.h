@@ -66,6 +66,7 @@ class Playback {
   void refuse(Time now, const Inquiry::Failure& failure);
   void admit(Time now, const wire::Status& status);
   void end();
+  bool borrow(Time now, const wire::BlockName& name);
   void keep(Time now, const wire::BlockRef& block);
 
   void obey(Time now, CommandKind kind);  // at once

@@ -73,6 +73,7 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
 
   Box box;
   Loss line_loss;
+  bool has_all_film = false;
   std::uint64_t film_packets = 0;  // that entered its line
 
   std::deque<std::pair<Time, FrameIndex>> frames;
@@ -102,6 +103,7 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
     refusal = code;
   }
   void line_failed(Time /*now*/, double /*loss*/, Duration /*rest*/) override { ++line_failures; }
+  bool has(const wire::BlockName& /*name*/) override { return has_all_film; }
   void moved(Time /*now*/, AccessId node) override { nodes.push_back(node); }
   void closed(Time /*now*/, CloseReason reason) override { ending = reason; }
   void took_effect(Time /*now*/, const Command& command) override { effects.push_back(command); }

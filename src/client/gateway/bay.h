@@ -21,7 +21,7 @@ struct Slot final : settop::Screen {
   void tell(const settop::Notice& notice) override;
 
   SubscriberId subscriber() const { return options.token.claim.subscriber; }
-  bool keeps_film() const { return !options.block_sink; }
+  bool keeps_film() const { return !options.block_store; }
 
   settop::SetTop::Options options;
   std::weak_ptr<Screen> player;

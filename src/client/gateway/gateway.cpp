@@ -76,8 +76,8 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   hls::Cache cache(kSpareCacheBytes);
   hls::Sessions sessions(cache);
   const auto tls = load_certificate(node);
-  // Connections post to the rack as they die, and the rack's tasks hold their strands. So the workers
-  // are ended while the rack lives, and destroyed only after it.
+  // Connections post to the rack as they die, and the rack's tasks hold their strands. So the
+  // workers are ended while the rack lives, and destroyed only after it.
   Workers connections(thread_count());
   Workers errands(1);
   Rack rack(cluster, thread_count(), incidents);

@@ -14,8 +14,12 @@ constexpr std::size_t kMaxUnansweredSaves = 1024;
 
 }  // namespace
 
+bool Narrator::has(const wire::BlockName& name) {
+  return store_ && name.track == wire::Track::kPlay && store_->has(name);
+}
+
 bool Narrator::inspect(const wire::BlockName& name, ByteView plaintext) {
-  if (sink_ && name.track == wire::Track::kPlay) sink_(name, plaintext);
+  if (store_ && name.track == wire::Track::kPlay) store_->take(name, plaintext);
   return true;
 }
 

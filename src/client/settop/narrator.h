@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 
 #include "client/settop/screen.h"
@@ -10,10 +9,10 @@ namespace kvod::settop {
 // Puts what a box reports into words, for a Screen.
 class Narrator final : public box::Observer {
  public:
-  using BlockSink = std::function<void(const wire::BlockName& name, ByteView plaintext)>;
+  Narrator(Screen& screen, std::shared_ptr<BlockStore> store)
+      : screen_(screen), store_(std::move(store)) {}
 
-  Narrator(Screen& screen, BlockSink sink) : screen_(screen), sink_(std::move(sink)) {}
-
+  bool has(const wire::BlockName& name) override;
   bool inspect(const wire::BlockName& name, ByteView plaintext) override;
   void admitted(Time now, const Title& title, FrameIndex frame,
                 std::span<const FrameIndex> bookmarks, AccessId node) override;
@@ -34,7 +33,7 @@ class Narrator final : public box::Observer {
   std::string clock(FrameIndex frame) const;
 
   Screen& screen_;
-  BlockSink sink_;
+  std::shared_ptr<BlockStore> store_;  // may be null
   Timeline timeline_;
   FrameIndex shown_ = 0;
   std::map<std::uint64_t, Notice> saves_;  // what to say of each once it is acknowledged

@@ -38,6 +38,14 @@ struct Notice {
   std::string to_json() const;
 };
 
+// Keeps the film of boxes that keep none themselves. It is called on their thread.
+class BlockStore {
+ public:
+  virtual ~BlockStore() = default;
+  virtual bool has(const wire::BlockName& name) = 0;
+  virtual void take(const wire::BlockName& name, ByteView plaintext) = 0;
+};
+
 // Where a set-top box's output goes. No call may re-enter the box.
 class Screen {
  public:

@@ -34,8 +34,8 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
           .access_nodes = access_nodes(cluster, options),
           .seed = os::fresh_seed(),
           .buffer = cluster.budgets.box_buffer_s,
-          .keep_bytes = !options.block_sink,
-          .every_frame = !options.block_sink,
+          .keep_bytes = !options.block_store,
+          .every_frame = !options.block_store,
           .decoder = options.decoder,
           .owner_names_place = options.owner_names_place};
 }
@@ -69,7 +69,7 @@ io::UdpOptions udp_options(const cluster::Cluster& cluster) {
 // The port is bound to no address, so the box follows the machine's addresses and routes.
 SetTop::SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& options,
                Screen& screen)
-    : narrator_(screen, options.block_sink),
+    : narrator_(screen, options.block_store),
       port_(udp, Address{}),
       line_(emulate(options.line, udp.loop(), port_)),
       box_(box_options(cluster, options), line_ ? *line_ : port_, narrator_) {

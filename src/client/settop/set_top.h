@@ -22,7 +22,7 @@ class SetTop {
     bool owner_names_place = false;
     // If set, it takes each block of play as it arrives, and the screen is shown runs with no
     // bytes.
-    Narrator::BlockSink block_sink;
+    std::shared_ptr<BlockStore> block_store;
   };
 
   SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& options, Screen& screen);

@@ -8,11 +8,7 @@ constexpr Duration kGapBelieved = std::chrono::minutes(5);
 }  // namespace
 
 Cache::Ref Cache::put(TitleId title, BlockIndex block, ByteView plaintext) {
-  if (Ref known = find(title, block)) {
-    const std::scoped_lock lock(mutex_);
-    ++counters_.reused;
-    return known;
-  }
+  if (Ref known = reuse(title, block)) return known;
   std::optional<Package> made = Package::of(block, plaintext);
   if (!made) return nullptr;
   const Name name{title, block};
@@ -39,6 +35,13 @@ Cache::Ref Cache::find(TitleId title, BlockIndex block) const {
   const std::scoped_lock lock(mutex_);
   const auto found = packages_.find({title, block});
   return found == packages_.end() ? nullptr : found->second.lock();
+}
+
+Cache::Ref Cache::reuse(TitleId title, BlockIndex block) {
+  Ref known = find(title, block);
+  const std::scoped_lock lock(mutex_);
+  if (known) ++counters_.reused;
+  return known;
 }
 
 void Cache::forget(Name name, const Package* package) {

@@ -28,6 +28,7 @@ class Cache {
   // Null if the block is not real video.
   Ref put(TitleId title, BlockIndex block, ByteView plaintext);
   Ref find(TitleId title, BlockIndex block) const;
+  Ref reuse(TitleId title, BlockIndex block);  // the same, for a box that is being sent the block
 
   // The cluster could not bring this block. That is believed for a while, or until it comes.
   void mark_gap(Time now, TitleId title, BlockIndex block);

@@ -55,20 +55,43 @@ class Sessions::Session final : public settop::Screen,
   }
 
  private:
-  void open(std::optional<FrameIndex> frame) override {
-    const auto sink = [&cache = all_.cache_, strand = strand_, weak = weak_from_this()](
-                          const wire::BlockName& name, ByteView plaintext) {
-      asio::post(strand, [weak, name, package = cache.put(name.title, name.index, plaintext)] {
-        if (const auto self = weak.lock()) {
-          self->viewing_.arrived(io::Loop::now(), name.title, name.index, package);
+  // Passes each block that the box has, by way of the cache, to the viewing.
+  class Store final : public settop::BlockStore {
+   public:
+    explicit Store(Session& session)
+        : cache_(session.all_.cache_),
+          strand_(session.strand_),
+          session_(session.weak_from_this()) {}
+
+    bool has(const wire::BlockName& name) override {
+      Cache::Ref package = cache_.reuse(name.title, name.index);
+      if (package) pass_on(name, package);
+      return package != nullptr;
+    }
+    void take(const wire::BlockName& name, ByteView plaintext) override {
+      pass_on(name, cache_.put(name.title, name.index, plaintext));
+    }
+
+   private:
+    void pass_on(const wire::BlockName& name, Cache::Ref package) {
+      asio::post(strand_, [weak = session_, name, package = std::move(package)] {
+        if (const auto session = weak.lock()) {
+          session->viewing_.arrived(io::Loop::now(), name.title, name.index, package);
         }
       });
-    };
+    }
+
+    Cache& cache_;
+    asio::any_io_executor strand_;
+    std::weak_ptr<Session> session_;
+  };
+
+  void open(std::optional<FrameIndex> frame) override {
     if (!tuner_) {
-      tuner_.emplace(
-          rack_,
-          settop::SetTop::Options{.token = token_, .owner_names_place = true, .block_sink = sink},
-          weak_from_this(), strand_);
+      const settop::SetTop::Options options{.token = token_,
+                                            .owner_names_place = true,
+                                            .block_store = std::make_shared<Store>(*this)};
+      tuner_.emplace(rack_, options, weak_from_this(), strand_);
     }
     tuner_->open(name_.title, frame);
   }

@@ -25,12 +25,12 @@ Outcome outcome_of(box::Refusal refusal) {
   switch (refusal) {
     case box::Refusal::kNoSuchTitle:
       return Outcome::kNotFound;
-    case box::Refusal::kTokenExpired:
-    case box::Refusal::kTokenRejected:
-    case box::Refusal::kNotAllowed:
-      return Outcome::kForbidden;
-    default:
+    case box::Refusal::kNoRoom:
+    case box::Refusal::kNoAnswer:
+    case box::Refusal::kWrongVersion:
       return Outcome::kUnavailable;
+    default:
+      return Outcome::kForbidden;
   }
 }
 
@@ -76,7 +76,7 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
 void Viewing::presented(Time now, FrameIndex frame) {
   if (stage_ != Stage::kOpen) return;
   steering_->presented(frame);
-  advance(now);
+  if (std::exchange(awaits_clock_, false)) advance(now);
 }
 
 void Viewing::arrived(Time now, TitleId title, BlockIndex block, Cache::Ref package) {
@@ -195,7 +195,10 @@ std::optional<Answer> Viewing::segment(Time now, const Resource& resource) {
     return Answer{Outcome::kNotFound, fmt::format("the film has a gap at {:.2f} s", from)};
   }
   const bool key_frame = resource.rendition == kKeyFrames;
-  if (!key_frame && from > steering_->clock() + kMostAhead) return std::nullopt;
+  if (!key_frame && from > steering_->clock() + kMostAhead) {
+    awaits_clock_ = true;
+    return std::nullopt;
+  }
 
   Answer answer;
   for (auto [block, end] = blocks_of(resource); block < end; ++block) {

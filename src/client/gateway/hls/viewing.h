@@ -85,6 +85,7 @@ class Viewing {
 
   PlaceEstimate estimate_;
   std::optional<FrameIndex> reported_;
+  bool awaits_clock_ = false;  // nothing else holds back some request
   bool saw_master_ = false;
   bool chose_place_ = false;
   bool hung_up_ = false;
