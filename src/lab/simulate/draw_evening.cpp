@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 
 #include "lab/simulate/drawing.h"
 #include "lab/simulate/swarm.h"
@@ -12,7 +13,7 @@ constexpr int kCrowdsPlace = 600;  // in the top title, in seconds
 
 class Evening : public Drawing {
  public:
-  explicit Evening(std::uint64_t seed) : Drawing(seed, 'e') {
+  explicit Evening(std::uint64_t seed) : Drawing(seed, 'e'), of_flash_(seed, 'f') {
     duration_ = one_of({70, 70, 70, 100, 100, 150, 300});
     put("duration_s", duration_);
     catalog();
@@ -57,6 +58,16 @@ class Evening : public Drawing {
     put("synch_buffer_s", std::max(30, viewers * one_of({1, 4, 20, 400}) / access_nodes_));
     put("box_buffer_s", one_of({4, 8, 12, 44, 44}));
     if (access_nodes_ >= 4 && chance(0.3)) put("hub_size", access_nodes_ / 2);
+    if (of_flash_.chance(0.3)) flash();
+  }
+
+  // From a title or two up to hundreds.
+  void flash() {
+    has_flash_ = true;
+    put("flash_s", std::lround(8000 * std::pow(300, of_flash_.unit())));
+    section("[history]");
+    put("evenings", of_flash_.chance(0.8) ? 7 : 0);
+    put("new_titles", of_flash_.chance(0.5) ? 0.2 : 0);
   }
 
   void network() {
@@ -171,9 +182,11 @@ class Evening : public Drawing {
       return lasts;
     }
     const bool server = role == "server";
-    const std::string_view kind =
-        one_of({"kill", "kill", "pause", "cut", "cut", "narrow", "narrow", "lossy", "mtu",
-                "no-multicast", server ? "slow-disk" : "kill"});
+    std::string_view kind = one_of({"kill", "kill", "pause", "cut", "cut", "narrow", "narrow",
+                                    "lossy", "mtu", "no-multicast", server ? "slow-disk" : "kill"});
+    if (!server && has_flash_ && of_flash_.chance(0.6)) {
+      kind = of_flash_.chance(0.5) ? "flash" : "slow-disk";
+    }
     const std::string index =
         chance(0.5) ? "busiest"
                     : std::to_string(between(0, (server ? servers_ : access_nodes_) - 1));
@@ -183,12 +196,14 @@ class Evening : public Drawing {
     if (kind == "lossy") put("loss", one_of({0.05, 0.3, 0.8}));
     if (kind == "mtu") put("bytes", one_of({576, 1000, 1400}));
     if (kind == "cut" && chance(0.3)) put("one_way", "true");
-    if (kind == "kill" || kind == "pause" || kind == "slow-disk") return lasts;
+    if (kind == "kill" || kind == "pause" || kind == "slow-disk" || kind == "flash") return lasts;
     if (!server && chance(0.5)) put_text("from", one_of({"servers", "boxes"}));
     if (chance(0.25)) put("flap_s", one_of({"[0.2, 0.1]", "[1, 1]", "[3, 6]"}));
     return lasts;
   }
 
+  Random of_flash_;
+  bool has_flash_ = false;
   int duration_ = 0;
   int titles_ = 0;
   int browsers_ = 0;

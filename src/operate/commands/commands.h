@@ -12,6 +12,7 @@ void add_nodes(CLI::App& app);
 void add_operating(CLI::App& app);
 void add_ingest(CLI::App& app);
 void add_titles(CLI::App& app);
+void add_flash(CLI::App& app);
 void add_backup(CLI::App& app);
 void add_restore(CLI::App& app);
 void add_token(CLI::App& app);

@@ -20,6 +20,7 @@ int run(int argc, char** argv) {
   kvod::commands::add_operating(app);
   kvod::commands::add_ingest(app);
   kvod::commands::add_titles(app);
+  kvod::commands::add_flash(app);
   kvod::commands::add_backup(app);
   kvod::commands::add_restore(app);
   kvod::commands::add_token(app);

@@ -5,6 +5,7 @@
 #include "operate/daemon/node_flash.h"
 #include "operate/daemon/shell.h"
 #include "service/access/access_node.h"
+#include "service/flash/folder/track_file.h"
 #include "service/store/catalog/enrolment.h"
 #include "service/store/format/keys.h"
 #include "service/store/sessions/etcd_session_store.h"
@@ -147,9 +148,15 @@ class AccessService final : public Service {
     Json sessions = Json::array();
     for (const access::SessionView& session : view.sessions) sessions.push_back(describe(session));
     return {{"length_s", title.timeline.length()},
-            {"on_flash", node_.has_on_flash(title.id)},
+
             {"rings", rings},
             {"sessions", sessions}};
+  }
+
+  Json flash() const override {
+    Json files = Json::array();
+    for (const flash::TrackId id : node_.flash_contents()) files.push_back(file_name(id));
+    return {{"tracks", files}};
   }
 
   Json session(SubscriberId subscriber, Time now) const override {
@@ -170,6 +177,7 @@ class AccessService final : public Service {
             {"title", name_of(viewer.title)},
             {"title_id", media::to_hex(viewer.title)},
             {"film_lost", is_lost(viewer.title)},
+            {"on_flash", node_.has_on_flash(viewer.title)},
             {"mode", viewer.mode},
             {"position", viewer.position},
             {"sent_until", start_of(hole)},

@@ -94,6 +94,9 @@ void AdminServer::add_guarded_routes() {
         [this, name = request.get_param_value("name")](Time now) { return view_of(name, now); });
     view.is_null() ? refuse(response, 404, "no title has that name") : reply(response, 200, view);
   });
+  http_->Get("/flash", [this](const Request&, Response& response) {
+    reply(response, 200, ask([this](Time) { return subject_.service.flash(); }));
+  });
   http_->Get("/session", [this](const Request& request, Response& response) {
     const auto number = parse<std::uint64_t>(request.get_param_value("subscriber"));
     if (!number) {

@@ -32,6 +32,7 @@ class Service {
   // All that is wrong now, whether or not the node can still serve. Asked about once a second.
   virtual Troubles troubles(Time) const { return {}; }
   virtual Json title(const Title& title, Time now) const = 0;
+  virtual Json flash() const { return Json::object(); }
   virtual Json session(SubscriberId, Time) const { return nullptr; }
 
   virtual Seconds buffered() const { return 0; }

@@ -1,1 +1,1 @@
-kvod_library(upkeep USES kvod_cluster kvod_store_catalog kvod_media kvod_store_catalog)
+kvod_library(upkeep USES kvod_flash_folder kvod_flash_pool kvod_cluster kvod_store_catalog kvod_media)

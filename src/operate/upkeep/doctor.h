@@ -27,6 +27,7 @@ std::vector<Finding> diagnose(const cluster::Cluster& cluster);
 // The parts of `diagnose`.
 std::vector<Finding> check_machine(const cluster::Cluster& cluster,
                                    const std::vector<cluster::Node>& local);
+Finding check_flash(const cluster::Cluster& cluster, const cluster::Node& node);
 std::vector<Finding> check_network(const cluster::Cluster& cluster,
                                    const std::vector<cluster::Node>& local);
 

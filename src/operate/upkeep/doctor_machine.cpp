@@ -122,6 +122,7 @@ std::vector<Finding> check_machine(const Cluster& cluster, const std::vector<Nod
   for (const Node& node : local) {
     const Role role = node.name.role;
     if (role == Role::kStore || role == Role::kServer) findings.push_back(check_disk(node));
+    if (node.flash) findings.push_back(check_flash(cluster, node));
   }
   return findings;
 }

@@ -43,9 +43,15 @@ std::string node_text(const Json& node) {
     return fmt::format("{}, holds {} films, lacks {}", sending, number("/films/held"),
                        number("/films/missing"));
   }
-  return fmt::format("{}, {} viewers, buffer {:.0f}% full, {} controls waiting", sending,
+  const std::string flash = node.value("flash", Json()).is_null()
+                                ? ""
+                                : fmt::format(", flash {:.0f}% full with {} titles, for {} viewers",
+                                              100 * number("/flash/used_bytes") /
+                                                  std::max(1.0, number("/flash/size_bytes")),
+                                              number("/flash/titles"), number("/flash/viewers"));
+  return fmt::format("{}, {} viewers, buffer {:.0f}% full, {} controls waiting{}", sending,
                      number("/sessions"), 100 * number("/buffered") / number("/budget/buffer_s"),
-                     number("/policy/waiting_controls"));
+                     number("/policy/waiting_controls"), flash);
 }
 
 // A node that can still serve is not healthy while it has a fault.
@@ -76,8 +82,9 @@ std::string source_of(const Json& session) {
   if (session["mode"] == "pause") return "paused, keeping its reservation";
   if (session["mode"] == "scan") return "scanning on a private interaction stream";
   const std::string feed =
-      server.empty() ? "from the synch buffer alone"
-                     : fmt::format("fed by stream {} of {}", session["stream"].dump(), server);
+      session["on_flash"] ? "from the node's flash"
+      : server.empty()    ? "from the synch buffer alone"
+                          : fmt::format("fed by stream {} of {}", session["stream"].dump(), server);
   if (session["merging"]) return fmt::format("merging: on a private patch, then {}", feed);
   return fmt::format("on a virtual stream with {} others, {}", session["fellow_riders"].dump(),
                      feed);

@@ -1,5 +1,7 @@
 #include "service/access/access_node.h"
 
+#include <ranges>
+
 #include "service/access/beacon.h"
 #include "service/access/desk.h"
 #include "service/access/gauges.h"
@@ -298,6 +300,11 @@ void AccessNode::follow(Time now, const flash::Ranking& ranking) { state_->follo
 flash::Viewings AccessNode::take_viewings() { return state_->flash()->stock().take_viewings(); }
 bool AccessNode::has_on_flash(TitleId title) const {
   return state_->flash() && state_->flash()->stock().serves({title, Track::kPlay});
+}
+std::vector<flash::TrackId> AccessNode::flash_contents() const {
+  if (!state_->flash()) return {};
+  const auto tracks = std::views::keys(state_->flash()->stock().held());
+  return {tracks.begin(), tracks.end()};
 }
 Status AccessNode::status(Time now) const { return state_->status(now); }
 Seconds AccessNode::buffered() const { return state_->buffer().held(); }

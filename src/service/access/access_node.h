@@ -92,6 +92,7 @@ class AccessNode final : public wire::Endpoint {
   void follow(Time now, const flash::Ranking& ranking);
   flash::Viewings take_viewings();
   bool has_on_flash(TitleId title) const;
+  std::vector<flash::TrackId> flash_contents() const;
 
   Status status(Time now) const;
   Seconds buffered() const;  // as in Status, but cheap enough for every turn

@@ -1,1 +1,1 @@
-kvod_library(flash USES kvod_server kvod_sharing TEST_USES rapidcheck)
+kvod_library(flash USES kvod_server kvod_sharing)

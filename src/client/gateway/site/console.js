@@ -40,6 +40,14 @@ function repairShare(nodes) {
   return percent(rate(nodes, mending), rate(nodes, (node) => node.sent.service + node.sent.interaction));
 }
 
+function flashTile(nodes, now) {
+  const most = (name) => Math.max(...nodes.map((node) => node.flash[name]));
+  const reads = rate(nodes, (node) => node.flash.reads);
+  const readMs = reads ? 1000 * rate(nodes, (node) => node.flash.reading_s) / reads : 0;
+  return ['Viewers on flash', percent(sum(nodes, (node) => node.flash.viewers), now.viewers),
+    `${number(most('titles'))} titles, ${number(readMs)} ms a read, ${number(most('drive_writes'))} drive writes`];
+}
+
 function drawTiles(servers, access, now) {
   const total = (name) => number(sum(access, (node) => node.policy[name]));
   const free = sum(servers, (node) => node.load.capacity - node.load.reserved);
@@ -55,6 +63,8 @@ function drawTiles(servers, access, now) {
       `${number(sum(access, (node) => node.buffered) / 60)} minutes of film`],
     ['Loss repair to boxes', repairShare(access), `${number(asks)} requests/s; core ${repairShare(servers)}`],
   ];
+  const flashed = access.filter((node) => node.flash);
+  if (flashed.length) tiles.push(flashTile(flashed, now));
   byId('tiles').replaceChildren(...tiles.map(([name, value, note]) =>
     html('div', { class: 'card' }, html('h2', {}, name), html('strong', {}, value), html('span', {}, note))));
 }

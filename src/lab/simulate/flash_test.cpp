@@ -1,0 +1,91 @@
+// Whole clusters whose access nodes have flash.
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "lab/simulate/simulate.h"
+#include "lab/simulate/test_support.h"
+
+namespace kvod::lab::simulate {
+namespace {
+
+// Every title and scan track fits the flash.
+constexpr std::string_view kEvening = R"(
+duration_s = 45
+cluster = { servers = 3, access_nodes = 2, server_streams = 200, access_streams = 200, synch_buffer_s = 4000, box_buffer_s = 8, flash_s = 100000 }
+history = { evenings = 7 }
+catalog = { titles = 20, length_s = 1200, bitrate_kbps = 60 }
+
+[[audience]]
+name = "evening"
+viewers = 60
+arrive_s = [0, 5]
+titles = { ranks = [1, 20], zipf = 0.5 }
+start = "spread"
+replace = true
+controls_per_hour = 200
+controls = [{ kind = "jump" }, { kind = "pause", for_s = 2 }, { kind = "scan", speed = 8, for_s = 2 }]
+)";
+
+Report evening_with(const std::vector<std::string>& settings) {
+  const Scratch scratch;
+  Report report = simulate(parse_scenario(kEvening, settings), scratch.path());
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+  EXPECT_EQ(report.tally.gap_frames, 0);
+  return report;
+}
+
+std::string fault(std::string_view kind, int node, Seconds lasts, std::string_view more = "") {
+  return fmt::format("{{at_s=15, for_s={}, kind='{}', target='access:{}'{}}}", lasts, kind, node,
+                     more);
+}
+
+TEST(Flash, TitlesOnItNeedNoServerEvenAfterARestart) {
+  const Report report = evening_with({"fault=[" + fault("kill", 0, 2) + "]"});
+  EXPECT_LT(report.tally.server_streams.peak(0, 45), 3);
+  EXPECT_NEAR(report.tally.flash_read_streams.mean(8, 14), report.tally.plant_streams.mean(8, 14),
+              10);
+  EXPECT_EQ(report.tally.flash_written, 0);
+}
+
+TEST(Flash, ADeadOrHungDrivesViewersMoveToAPeerAndStayThere) {
+  for (const std::string& failure :
+       {fault("flash", 0, 60), fault("slow-disk", 0, 60, ", read_ms=60000")}) {
+    SCOPED_TRACE(failure);
+    const Report report = evening_with({"fault=[" + failure + "]"});
+    EXPECT_NEAR(report.tally.moves, 31, 2);
+    EXPECT_LT(report.tally.server_streams.mean(25, 45), 3);
+  }
+}
+
+TEST(Flash, WithNoSoundPeerTheServersTakeOver) {
+  const Report alone =
+      evening_with({"cluster.hub_size=1", "fault=[" + fault("flash", 0, 60) + "]"});
+  EXPECT_EQ(std::tuple(alone.tally.moves, alone.tally.stall_ms.count), std::tuple(0, 0));
+  EXPECT_GT(alone.tally.server_streams.mean(25, 45), 20);
+
+  const Report both =
+      evening_with({fmt::format("fault=[{}, {}]", fault("flash", 0, 60), fault("flash", 1, 60))});
+  EXPECT_LE(both.tally.moves, 64);
+}
+
+TEST(Flash, ADriveThatWasSlowIsUsedAgainWithNothingRewritten) {
+  const Report report =
+      evening_with({"cluster.hub_size=1", "duration_s=60",
+                    "fault=[" + fault("slow-disk", 0, 5, ", read_ms=1500") + "]"});
+  EXPECT_GT(report.tally.server_streams.mean(19, 25), 15);
+  EXPECT_LT(report.tally.server_streams.mean(50, 60), 3);
+  EXPECT_EQ(report.tally.flash_written, 0);
+}
+
+TEST(Flash, WithNoHistoryItLearnsAndOneMulticastFillsEveryNode) {
+  const Report report = evening_with(
+      {"history.evenings=0", "cluster.access_nodes=4", "duration_s=170", "catalog.length_s=600",
+       "audience.0.titles.ranks=[1,2]", "audience.0.viewers=8", "audience.0.controls_per_hour=0"});
+  EXPECT_NEAR(report.tally.flash_written, 4 * 2 * 600, 50);
+  EXPECT_LT(report.tally.server_streams.mean(20, 100), 8 + 2 * 5 + 1);
+  EXPECT_LT(report.tally.server_streams.mean(160, 170), 0.5);
+}
+
+}  // namespace
+}  // namespace kvod::lab::simulate

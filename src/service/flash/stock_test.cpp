@@ -1,0 +1,143 @@
+#include "service/flash/stock.h"
+
+#include <gmock/gmock.h>
+
+namespace kvod::flash {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Key;
+
+constexpr Seconds kLength = 120;
+
+TrackId play(int title) { return {TitleId(title), Track::kPlay}; }
+
+// A node with no server, so that a viewer is granted only what is on its flash.
+class StockTest : public testing::Test, sharing::Streams, sharing::AccessEffects {
+ protected:
+  StockTest() {
+    for (int id = 1; id <= 200; ++id) {
+      directory.put({.id = TitleId(id), .name = std::to_string(id), .timeline = {.frames = 3000}});
+    }
+  }
+
+  static Ranking titles(int from, int until) {
+    Ranking ranking;
+    for (int id = from; id < until; ++id) ranking.push_back(play(id));
+    return ranking;
+  }
+
+  void hold(const Ranking& tracks) {
+    for (const TrackId id : tracks) stock.add(now, id, kLength);
+  }
+
+  // Returns how many it has written.
+  int follow_for(Duration time, const Ranking& ranking) {
+    int written = 0;
+    for (const Time end = now + time; now < end; now += 1min) {
+      stock.follow(now, ranking);
+      EXPECT_LE(stock.used(), stock.capacity());
+      for (; !stock.fills().empty(); ++written)
+        stock.add(now, stock.fills().begin()->first, kLength);
+    }
+    return written;
+  }
+
+  void watch(int title) {
+    policy.open(now, ViewerId{++viewers}, *directory.find(TitleId(title)),
+                sharing::Standing::kAdmitted, {.buffer = 8}, {.command = 1});
+  }
+
+  Time now{1h};
+  Directory directory;
+  sharing::AccessPolicy policy{{.streams = 1000, .synch_buffer = 100}, *this, *this};
+  std::vector<TrackId> erased;
+  Stock stock{100 * kLength, directory, policy, [this](TrackId id) { erased.push_back(id); }};
+  std::uint32_t viewers = 0;
+  int grants = 0;
+
+ private:
+  void open(Time, StreamId, TitleId, Track, Phase) override {}
+  void ride(Time, StreamId, sharing::RiderId, const BlockSet&) override {}
+  void close(Time, StreamId) override {}
+  void drop(Time, sharing::RiderId) override {}
+  void lease_start(Time, sharing::RiderId, double, Time) override {}
+  void lease_asks(Time, sharing::RiderId, double) override {}
+  void show(sharing::RiderId, Phase) override {}
+  void send(ServerId, const sharing::ToServer&) override {}
+  std::vector<ServerId> holders(TitleId) const override { return {}; }
+  void granted(Time, ViewerId, std::uint32_t) override { ++grants; }
+  void refused(Time, ViewerId, std::string_view) override {}
+  void crowded_out(Time, ViewerId) override {}
+};
+
+TEST_F(StockTest, ATitleOnFlashNeedsNoServer) {
+  hold(titles(1, 2));
+  watch(2);
+  EXPECT_EQ(grants, 0);
+  watch(1);
+  EXPECT_EQ(grants, 1);
+}
+
+TEST_F(StockTest, NoDayWritesMoreThanThreeTenthsOfTheDrive) {
+  EXPECT_EQ(follow_for(10min, titles(1, 101)), 10);
+  EXPECT_EQ(follow_for(24h - 10min, titles(1, 101)), 19);
+  EXPECT_EQ(follow_for(24h, titles(101, 201)), 20);
+}
+
+TEST_F(StockTest, TheLeastWatchedMakesRoomAndOnlyWhenItIsNeeded) {
+  hold(titles(1, 101));
+  follow_for(1h, {});
+  EXPECT_THAT(erased, IsEmpty());
+  Ranking ranking = titles(1, 101);
+  ranking.insert(ranking.begin(), play(150));
+  EXPECT_EQ(follow_for(1h, ranking), 1);
+  EXPECT_THAT(erased, ElementsAre(play(100)));
+}
+
+TEST_F(StockTest, ASmallerDriveKeepsTheBest) {
+  hold(titles(1, 5));
+  stock.set_capacity(2.5 * kLength);
+  follow_for(1min, titles(1, 5));
+  EXPECT_THAT(stock.held(), ElementsAre(Key(play(1)), Key(play(2))));
+}
+
+TEST_F(StockTest, ARetiredTitleGoesWithItsLastViewerAndAPurgedOneAtOnce) {
+  hold(titles(1, 4));
+  watch(1);
+  watch(2);
+  Title retired = *directory.find(TitleId{1});
+  retired.retired = true;
+  directory.put(retired);
+  directory.erase(TitleId{2});
+  directory.purged.insert(TitleId{2});
+  directory.erase(TitleId{3});  // as when the store has been emptied
+  follow_for(1min, titles(1, 4));
+  EXPECT_THAT(erased, ElementsAre(play(2)));
+  policy.close(now, ViewerId{1});
+  follow_for(1min, titles(1, 4));
+  EXPECT_THAT(stock.held(), ElementsAre(Key(play(3))));
+}
+
+TEST_F(StockTest, TitlesThatNoServerSendsDoNotHoldUpTheRest) {
+  stock.follow(now, titles(1, 5));
+  stock.follow(now + 6min, titles(1, 5));
+  EXPECT_THAT(stock.fills(), ElementsAre(Key(play(3)), Key(play(4))));
+  EXPECT_NEAR(stock.allowance().owed(now + 6min), 2 * kLength, 1);
+}
+
+TEST_F(StockTest, ASlowDriveLeavesItsMostWatchedTitlesToTheServers) {
+  hold(titles(1, 4));
+  for (const int title : {1, 1, 1, 2, 2, 3}) watch(title);
+  stock.count_viewers(now);
+  stock.serve_at_most(now, 4);
+  EXPECT_EQ(std::tuple(stock.serves(play(1)), stock.viewers()), std::tuple(false, 3));
+  stock.serve_at_most(now, 6);
+  EXPECT_TRUE(stock.serves(play(1)));
+  EXPECT_THAT(erased, IsEmpty());
+}
+
+}  // namespace
+}  // namespace kvod::flash
