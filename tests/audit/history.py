@@ -30,7 +30,7 @@ def to_record(lines: Iterable[Line], scenario: dict[str, Any],
         t, event = line["t"], line["event"]
         if event == "usage":
             record.usage.append(Usage(t, line["node"], line["streams"], line["buffer_s"],
-                                      line.get("titles")))
+                                      line.get("titles"), line.get("room")))
         elif event == "box_usage":
             record.usage.append(Usage(t, f"box:{line['viewer']}", 0, line["buffer_s"],
                                       memory_s=line.get("memory_s")))

@@ -167,6 +167,7 @@ class Usage:
     streams: float
     buffer_s: float
     titles: list[int] | None = None  # that a server sent any of, if it is known
+    room: float | None = None  # the streams that a control could book, if it is known
     memory_s: float | None = None  # of a box that does not have the usual
 
 

@@ -13,6 +13,7 @@ FAILOVER_S = 10
 # From a node's decision to the box's note of it, with a retry or two.
 ADMISSION_S = 0.5
 NEARLY_FULL = 0.8
+STREAMS_TO_START = 3
 
 
 def waits(record: Record) -> Iterator[tuple[Session, Command, float]]:
@@ -79,7 +80,8 @@ def check_queue_jumping(record: Record) -> Findings:
 def same_capacity(record: Record, waiter: Session, newcomer: Session, t: float) -> bool:
     nodes = waiter.nodes_between(t, t)
     if any(usage.node in nodes and usage.t <= t < usage.t + 1
-           and usage.streams >= NEARLY_FULL * record.budgets["access_streams"]
+           and (usage.streams >= NEARLY_FULL * record.budgets["access_streams"]
+                if usage.room is None else usage.room < STREAMS_TO_START)
            for usage in record.usage):
         return nodes == newcomer.nodes_between(t, t)
     return set(record.holders[waiter.film.name]) == set(record.holders[newcomer.film.name])

@@ -306,6 +306,15 @@ TEST_F(Check, RefusalCatchesANewcomerAdmittedToTheFullNodeThatACommandWaitsFor) 
   EXPECT_EQ(broken(), "refusal");
 }
 
+TEST_F(Check, ANodeThatSendsLittleMayStillBeWhatACommandWaitsFor) {
+  viewer.open(0).play(1).command(Kind::kSeek, 500).play(8).effect().play(1).close();
+  Story(recording, 9).wait(7).open(0, 1).play(1).close();
+  recording.usage.push_back({.t = 7, .node = {Role::kAccess, 0}, .streams = 2000, .room = 0});
+  EXPECT_EQ(broken(), "");
+  Story(recording, 10, "film-2").wait(7).open(0).play(1).close();
+  EXPECT_EQ(broken(), "refusal");
+}
+
 TEST_F(Check, RefusalCatchesACommandThatWaitsThoughThereIsRoomAtBothHops) {
   viewer.open(0).play(1).command(Kind::kSeek, 500).play(4.4).effect().play(1).close();
   for (const auto& [at_node, server, at_server, expected] : {std::tuple{9.0, 1, 9.0, "refusal"},

@@ -10,6 +10,8 @@ namespace {
 
 using history::Outage;
 
+constexpr double kStreamsToStart = 3;
+
 bool contains(const std::vector<int>& numbers, int number) {
   return std::ranges::find(numbers, number) != numbers.end();
 }
@@ -157,9 +159,16 @@ class Judge {
     return blame(suspicion, from - kFailoverLimit, last_chance);
   }
 
+  // A node that does not say how much room it has is judged by how much it was sending.
+  bool was_full(int node, int second) const {
+    const Reading* reading = evidence_.reading({Role::kAccess, node}, second);
+    if (reading != nullptr && reading->room) return reading->room < kStreamsToStart;
+    return evidence_.nearly_full.contains({node, second});
+  }
+
   // A history does not say what a command waited for. It is taken to be its access node if that
-  // was nearly full, and otherwise its film's servers, which only a film that has no others must
-  // also need. A wait during an outage is not for capacity.
+  // was full, and otherwise its film's servers, which only a film that has no others must also
+  // need. A wait during an outage is not for capacity.
   std::optional<std::string> queue_jumper(const Suspicion& suspicion) const {
     const Seconds from = suspicion.violation.t;
     const int node = suspicion.nodes.back();
@@ -172,8 +181,8 @@ class Judge {
         continue;
       }
       const std::vector<int>* theirs = holders_of(newcomer->title);
-      const bool for_node = holders == nullptr || theirs == nullptr ||
-                            evidence_.nearly_full.contains({node, static_cast<int>(newcomer->t)});
+      const bool for_node =
+          holders == nullptr || theirs == nullptr || was_full(node, static_cast<int>(newcomer->t));
       if (for_node ? newcomer->node == node : std::ranges::is_permutation(*holders, *theirs)) {
         return fmt::format(", yet viewer {} was admitted at {:.3f} s", newcomer->viewer,
                            newcomer->t);
@@ -185,7 +194,6 @@ class Judge {
   // Whether, as that second ended, the viewer's node and a holder of the film could each have
   // booked a play, its repair and its start. Nothing is known to be free at a node that is failing.
   bool had_room(const Suspicion& suspicion, int second) const {
-    constexpr double kStreamsToStart = 3;
     const auto has_room = [&](NodeName node) {
       const Reading* reading = evidence_.reading(node, second);
       return reading != nullptr && reading->room >= kStreamsToStart &&
