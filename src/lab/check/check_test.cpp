@@ -360,6 +360,13 @@ TEST_F(Sharing, CatchesViewersWhoSitTogetherAndStayApartAtEitherHop) {
   }
 }
 
+TEST_F(Sharing, LeavesOutFilmThatNodesTakeToKeep) {
+  seat(1);
+  ASSERT_EQ(broken_by({Role::kServer, 0}, 30), "sharing");
+  for (Usage& usage : recording.usage) usage.filling = 28;
+  EXPECT_EQ(broken(), "");
+}
+
 TEST_F(Sharing, IsNotAskedOfBoxesThatHearNoMulticast) {
   seat(1);
   for (auto& [number, lines] : recording.viewers) std::get<Open>(lines[0].event).multicast = false;

@@ -94,7 +94,8 @@ Evidence examine(const Recording& recording, const std::optional<Facts>& facts,
     evidence.nodes.insert(usage.node);
     if (usage.node.role == Role::kServer || usage.node.role == Role::kAccess) {
       evidence.readings[usage.node][static_cast<int>(std::lround(usage.t))] = {
-          usage.streams - usage.repair_streams, usage.room, usage.titles};
+          std::max(0.0, usage.streams - usage.repair_streams - usage.filling), usage.room,
+          usage.titles};
     }
     if (!facts) continue;
     check_budget(usage, *facts, evidence.verdict);

@@ -46,7 +46,7 @@ struct Admission {
 
 // What a node did in one second.
 struct Reading {
-  double film = 0;  // in streams, without parity and repair
+  double film = 0;  // in streams, for viewers: no parity, repair or filling
   std::optional<double> room;
   std::optional<std::vector<std::uint64_t>> titles;
 };

@@ -141,6 +141,7 @@ struct Usage {
   Seconds flash_written = 0;
   // The streams that a control could still book as the second ended; at a server, at least so many.
   std::optional<double> room;
+  double filling = 0;  // the streams that a server was sending for nodes to keep, not for viewers
   // The ids of the titles that a server sent any of. They are kept only around a server's fault.
   std::optional<std::vector<std::uint64_t>> titles;
 };

@@ -156,6 +156,7 @@ Usage read_usage(Seconds t, const Fields& line) {
           .flash_read_streams = line.find<double>("flash_read_streams").value_or(0),
           .flash_written = line.find<double>("flash_written_s").value_or(0),
           .room = line.find<double>("room"),
+          .filling = line.find<double>("filling").value_or(0),
           .titles = line.has("titles") ? std::optional(line.list<std::uint64_t>("titles"))
                                        : std::nullopt};
 }

@@ -44,6 +44,7 @@ nlohmann::json levels_in(const nlohmann::json& status) {
   };
   return {
       {"reserved", at("/load/reserved")},
+      {"filling", status.value("/load/filling"_json_pointer, 0.0)},
       {"groups", at("/shared_streams")},
       {"room", at(status.contains("load") ? "/load/for_newcomers" : "/policy/free_for_controls")}};
 }
@@ -52,6 +53,7 @@ void note_levels(history::Usage& usage, const nlohmann::json& levels) {
   levels.at("reserved").get_to(usage.reserved);
   levels.at("groups").get_to(usage.groups);
   levels.at("room").get_to(usage.room);
+  levels.at("filling").get_to(usage.filling);
 }
 
 void count_streams(history::Usage& usage, const nlohmann::json& payload_bytes,

@@ -66,6 +66,7 @@ class ServerNode final : public Node {
     const server::Status status = server_->status();
     *usage_.feedback += static_cast<double>(growth("feedback", status.feedback_datagrams));
     usage_.reserved = status.load.reserved;
+    usage_.filling = status.load.filling;
     usage_.room = status.load.for_newcomers;
     usage_.groups = static_cast<double>(status.shared_streams);
     for (const auto& [event, total] : status.events) count(event, total);

@@ -41,6 +41,7 @@ class ServerService final : public Service {
             {"load",
              {{"reserved", status.load.reserved},
               {"capacity", status.load.capacity},
+              {"filling", status.load.filling},
               {"for_newcomers", status.load.for_newcomers}}},
             {"streams", status.streams},
             {"shared_streams", status.shared_streams},
