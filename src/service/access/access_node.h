@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/core/directory.h"
+#include "base/core/key_ring.h"
 #include "base/core/trouble.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/network.h"
@@ -21,10 +23,11 @@ struct Config {
   Seconds box_buffer = 0;
   double bitrate_kbps = 0;  // of one stream
   GroupRange groups;        // one for each virtual stream that several boxes share
-  Key cluster_key{};
-  Key token_key{};           // checks the subscribers' tokens
-  Seconds unix_at_zero = 0;  // the calendar time at which the node's clock read 0; tokens expire
-  std::uint64_t seed = 0;    // must differ at each start
+  KeyRing cluster_key;
+  KeyRing token_key;  // checks the subscribers' tokens
+  // Seconds since 1970, by which tokens expire. Asked each time, since the date may be corrected.
+  std::function<Seconds(Time now)> date = [](Time now) { return to_seconds(now); };
+  std::uint64_t seed = 0;  // must differ at each start
   // An earlier process may have spent the budget of the last second, so this one waits that out.
   bool restarted = false;
 };
@@ -47,6 +50,7 @@ struct Status {
   transport::Traffic sent;
   std::uint64_t feedback_datagrams = 0;  // asking for repair
   std::uint64_t sessions_refused = 0;
+  Troubles troubles;
   BoxFigures boxes;
   transport::Counters events;
 };
@@ -83,7 +87,6 @@ class AccessNode final : public wire::Endpoint {
   void set_budget(double streams);
 
   Status status(Time now) const;
-  Troubles troubles() const;
   Seconds buffered() const;  // as in Status, but cheap enough for every turn
   std::optional<SessionView> session_of(SubscriberId subscriber, Time now) const;
   TitleView view_of(TitleId title, Time now) const;
