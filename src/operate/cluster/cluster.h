@@ -53,6 +53,9 @@ struct Node {
   std::string hub;                // of an access node: its boxes reach only the nodes with the same
   std::string rack;               // of a server; may be empty
   std::optional<double> streams;  // its own budget, in place of its role's
+  // Of a gateway that serves HTTPS: absolute, in PEM. Otherwise empty.
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).
