@@ -38,6 +38,7 @@ struct Wish {
   Time since;
   Time turn;              // its place among those of its priority
   bool plays_on = false;  // the picture is moving through the film in hand
+  int asks = 0;           // since it last waited
   bool delayed = false;
   bool crowded_out = false;
   enum class State : std::uint8_t { kNew, kAsking, kWaiting } state = State::kNew;

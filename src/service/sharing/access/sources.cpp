@@ -107,6 +107,9 @@ Supply Sources::choose(const Reader& reader) const {
   BlockSet rest = reader.lacking;
   if (film_.is_resident(Track::kPlay)) take(Draw::kHeld, held_, false, rest, supply);
   take(Draw::kHeld, kept_, false, rest, supply);
+  // No stream will bring these in time.
+  const BlockRange overdue{rest.hull().from, due_until(film_.timeline, reader.need + kLevel, now_)};
+  take(Draw::kHeld, held_ & overdue, false, rest, supply);
   if (reader.leads != true) follow_to_the_end(reader, rest, supply);
   if (rest.empty()) return supply;
   chain(links_of(reader, rest.hull()), rest, supply);

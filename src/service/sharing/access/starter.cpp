@@ -193,6 +193,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
 
   if (!sources.is_subscribed(passenger.supply)) {
     sources.adopt(passenger.supply, viewer.id);
+    ++wish.asks;
     if (!terms.may_order ||
         !feeds_.order(film, sources, wish.priority, own_feed(viewer, now), now)) {
       return Outcome::kNoServer;

@@ -12,6 +12,8 @@ constexpr Duration kRetryEvery = 50ms;
 // Each round tries the head of the queue until so many have failed, and as many of the rest in
 // turn.
 constexpr int kFailuresInARound = 24;
+// One that keeps finding its feeds of no use goes back to the queue, so that it cannot spin.
+constexpr int kMostAsks = 3;
 // A box whose node has lost the servers moves on well before this.
 constexpr Duration kNewcomerPatience = 3s;
 // A crowd that lands together finds the plant full only until its first stream has been granted.
@@ -66,7 +68,7 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
       denied != nullptr && denied->stream == StreamId{} && denied->priority <= wish.priority;
   const Starter::Terms terms{
       .may_take = wish.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_,
-      .may_order = !turned_away};
+      .may_order = !turned_away && wish.asks < kMostAsks};
   const bool barred = wish.priority == Priority::kNewcomer && is_barred(viewer);
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
   if (static const double v = tune("V", 0);
@@ -96,6 +98,7 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
 void Wishes::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time now) {
   Wish& wish = *viewer.wish;
   wish.state = State::kWaiting;
+  wish.asks = 0;
   if (wish.priority == Priority::kNewcomer) {
     const bool full = outcome == Outcome::kNoRoom || servers_full || is_barred(viewer);
     if (full || now > wish.turn + kNewcomerPatience) {
