@@ -5,17 +5,19 @@
 
 #include "base/core/error.h"
 #include "lab/audience/script.h"
+#include "lab/scenario/replay.h"
 
 namespace kvod::lab {
 namespace {
 
 constexpr std::uint64_t kEventSalt = 0xE7E27;  // keeps these draws apart from all others
 
-std::vector<double> running_weights(const AudienceSpec& spec) {
+std::vector<double> running_weights(const AudienceSpec& spec, const Replay* replay) {
   std::vector<double> sums;
   double sum = 0;
   for (int rank = spec.first_rank; rank <= spec.last_rank; ++rank) {
-    sums.push_back(sum += std::pow(rank, -spec.zipf));
+    sums.push_back(sum += replay != nullptr ? replay->films[rank - 1].watched + 1
+                                            : std::pow(rank, -spec.zipf));
   }
   return sums;
 }
@@ -27,12 +29,13 @@ Audience::Audience(Scenario scenario, std::vector<Title> catalog)
   for (const AudienceSpec& spec : scenario_.audiences) {
     ensure(std::cmp_less_equal(spec.last_rank, catalog_.size()), "every rank has a title");
     first_seats_.push_back(first_seats_.back() + spec.viewers);
-    popularity_.push_back(running_weights(spec));
+    popularity_.push_back(running_weights(spec, scenario_.replay.get()));
   }
   deal_cues();
 }
 
 int Audience::home_of(SeatIndex seat) const {
+  if (scenario_.replay) return scenario_.replay->seats[seat].home;
   const std::size_t group = group_of(seat);
   const std::vector<int>& nodes = scenario_.audiences[group].nodes;
   return nodes[(seat - first_seats_[group]) % nodes.size()];

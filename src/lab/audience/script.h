@@ -104,6 +104,7 @@ class Seat {
   Seconds clamp_to_film(Seconds position) const;
   Seconds next_cue_at() const;
   void begin_visit(std::uint64_t viewer);
+  void follow_replay(Seconds now);
   void watch(Seconds now);
   Action open(Seconds now);
   Action begin_control(Seconds now, const ControlSpec& control);

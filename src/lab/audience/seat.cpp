@@ -3,6 +3,7 @@
 
 #include "base/core/error.h"
 #include "lab/audience/script.h"
+#include "lab/scenario/replay.h"
 
 namespace kvod::lab {
 namespace {
@@ -30,6 +31,7 @@ Seat::Seat(const Audience& audience, SeatIndex index)
   next_at_ = spec().arrive(random_);
   start_ = spec().start == AudienceSpec::Start::kSpread ? random_.between(0, film_length())
                                                         : spec().start_at(random_);
+  follow_replay(0);
 }
 
 Seconds Seat::due() const {
@@ -81,6 +83,22 @@ void Seat::ended(Seconds now) {
   if (!spec().replace) state_ = State::kEmpty;
   next_at_ = now;
   start_ = 0;
+  follow_replay(now);
+}
+
+// A real session takes the place of what was drawn for the visit, but for its controls.
+void Seat::follow_replay(Seconds now) {
+  const Replay* replay = audience_->scenario_.replay.get();
+  if (replay == nullptr) return;
+  const auto& sessions = replay->seats[visit_.viewer % audience_->seats()].sessions;
+  const std::size_t earlier = visit_.viewer / audience_->seats();
+  state_ = earlier < sessions.size() ? State::kArriving : State::kEmpty;
+  if (state_ == State::kEmpty) return;
+  const Replay::Session& session = sessions[earlier];
+  visit_.title = session.title;
+  next_at_ = std::max(now, session.began);
+  start_ = session.position;
+  quit_after_ = session.lasted;
 }
 
 // A cue that came up while the viewer was busy or not yet admitted is acted on as soon as they

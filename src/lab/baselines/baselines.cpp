@@ -97,20 +97,36 @@ auto on_threads(const Work& work) {
   return whole;
 }
 
+std::vector<Baseline> caches_for(const Audience& audience, const Demand& demand) {
+  const Scenario& scenario = audience.scenario();
+  const bool warm = scenario.cluster.flash > 0 && scenario.past && scenario.past->evenings > 0;
+  const Demand yesterday = warm ? earlier_demand(audience, 1) : Demand{};
+  return {{"lru_cache", "LRU edge cache",
+           on_threads([&](int thread) { return run_caches(audience, demand, yesterday, thread); })},
+          {"fixed_cache", "Edge cache with the best fixed contents",
+           fixed_cache(audience, demand, cache_size(scenario.cluster))}};
+}
+
+std::vector<Baseline> with_scans(std::vector<Baseline> baselines, const Demand& demand) {
+  Series scans;
+  for (const Play& scan : demand.scans) scans.add_level(scan.from, scan.until);
+  for (Baseline& baseline : baselines) baseline.server_streams.merge(scans);
+  return baselines;
+}
+
 }  // namespace
+
+std::vector<Baseline> compute_caches(const Audience& audience) {
+  const Demand demand = demand_of(audience);
+  return with_scans(caches_for(audience, demand), demand);
+}
 
 std::vector<Baseline> compute_baselines(const Audience& audience) {
   const Scenario& scenario = audience.scenario();
   const Demand demand = demand_of(audience);
-  auto caches = std::async(std::launch::async, [&] {
-    const bool warm = scenario.cluster.flash > 0 && scenario.past && scenario.past->evenings > 0;
-    const Demand yesterday = warm ? earlier_demand(audience, 1) : Demand{};
-    return on_threads([&](int thread) { return run_caches(audience, demand, yesterday, thread); });
-  });
+  auto caches = std::async(std::launch::async, [&] { return caches_for(audience, demand); });
   const Sampled sampled =
       on_threads([&](int thread) { return sample_instants(audience, demand, thread); });
-  Series scans;
-  for (const Play& scan : demand.scans) scans.add_level(scan.from, scan.until);
   Series unshared;
   for (const Play& play : demand.plays) unshared.add_level(play.from, play.until);
 
@@ -122,17 +138,14 @@ std::vector<Baseline> compute_baselines(const Audience& audience) {
       kIntervals[best - sampled.textbook.begin()] * memory_per_viewer(audience);
   std::vector<Baseline> baselines = {
       {"one_stream_a_viewer", "One stream a viewer", unshared},
-      {"lru_cache", "LRU edge cache", caches.get()},
-      {"fixed_cache", "Best fixed edge cache",
-       fixed_cache(audience, demand, cache_size(scenario.cluster))},
       {"interval_caching", "Interval caching at each node, filled for free",
        sampled.interval_caching},
       {"textbook", fmt::format("Textbook Split-and-Merge, batched every {:.3g} s", interval),
        *best},
       {"ideal_grouping", "Ideal grouping of one instant", sampled.ideal},
       {"ideal_grouping_with_boxes", "Ideal grouping, with box memory", sampled.ideal_with_boxes}};
-  for (Baseline& baseline : baselines) baseline.server_streams.merge(scans);
-  return baselines;
+  std::ranges::move(caches.get(), std::inserter(baselines, baselines.begin() + 1));
+  return with_scans(std::move(baselines), demand);
 }
 
 }  // namespace kvod::lab

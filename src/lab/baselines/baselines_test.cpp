@@ -73,6 +73,14 @@ TEST(Baselines, TheTextbookPaysForPatchesAndForRingsThatDoNotFit) {
   EXPECT_EQ(textbook_split_and_merge(playing, 60, 30, audience), 3);
 }
 
+TEST(Baselines, AFixedCacheKeepsWhatIsLikeliestAndNotWhatHappensToBePlayed) {
+  const Audience audience = make_audience({"measure_from_s=0"});
+  const auto last = static_cast<std::uint32_t>(audience.catalog().size() - 1);
+  const Demand demand{{{0, 10, 0}, {0, 10, 0, last}, {0, 10, 0, last}}};
+  EXPECT_EQ(fixed_cache(audience, demand, 10).mean(0, 10), 2);
+  EXPECT_EQ(fixed_cache(audience, demand, 10.0 * (last + 1)).mean(0, 10), 0);
+}
+
 TEST(Baselines, RankAsTheyShouldOnAWholeAudience) {
   std::map<std::string, double> mean;
   for (const Baseline& baseline : compute_baselines(make_audience({}))) {
@@ -81,6 +89,7 @@ TEST(Baselines, RankAsTheyShouldOnAWholeAudience) {
   // 30 controls an hour, 35% of them pauses of 12 s, leave 3.4% of 2,000 viewers paused.
   EXPECT_NEAR(mean["one_stream_a_viewer"], 1932, 12);
   EXPECT_LT(mean["lru_cache"], mean["one_stream_a_viewer"]);
+  EXPECT_LT(mean["fixed_cache"], mean["lru_cache"]);
   EXPECT_LT(mean["textbook"], mean["lru_cache"]);
   EXPECT_LT(mean["ideal_grouping"], std::min(mean["textbook"], mean["interval_caching"]));
   EXPECT_LT(mean["ideal_grouping_with_boxes"], mean["ideal_grouping"]);

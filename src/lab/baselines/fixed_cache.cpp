@@ -101,7 +101,7 @@ Series fixed_cache(const Audience& audience, const Demand& demand, Seconds memor
   }
 
   const Chooser chooser(audience, demand);
-  Series misses;
+  Series misses{{0}};  // none is a figure too
   for (const auto& [groups, nodes] : nodes_by_audiences) {
     const std::vector<BlockSet> held = chooser.choose(groups, memory);
     for (const std::uint32_t node : nodes) {

@@ -1,6 +1,5 @@
 #include "lab/plan/plan.h"
 
-#include <fmt/core.h>
 #include <tbb/global_control.h>
 
 #include <algorithm>
@@ -10,15 +9,12 @@
 #include "lab/baselines/baselines.h"
 #include "lab/past/past.h"
 #include "lab/plan/crowd.h"
+#include "lab/scenario/replay.h"
 
 namespace kvod::lab::plan {
 namespace {
 
 constexpr Seconds kNoticeAfter = 0.25;
-
-Audience audience_of(const Scenario& scenario) {
-  return {scenario, media::GeneratedCatalog(scenario.catalog).titles()};
-}
 
 Directory directory_of(const Audience& audience) {
   Directory directory;
@@ -81,31 +77,16 @@ class Faults {
   std::multimap<Seconds, std::function<void(Seconds)>> agenda_;
 };
 
-std::optional<SizingPoint> size_for(Scenario scenario, Seconds synch_buffer, int threads) {
-  // With budgets too wide to refuse anyone, the plan shows what the audience would take.
-  constexpr double kAmple = 100;
-  const double server_streams = scenario.cluster.server_streams;
-  scenario.cluster.synch_buffer = synch_buffer;
-  scenario.cluster.server_streams *= kAmple;
-  scenario.faults.clear();
-  const Report report = plan(scenario, threads);
-  if (report.tally.sessions_refused > 0) {
-    fmt::print(stderr,
-               "synch_buffer_s = {} is left out of the sweep: the access nodes refuse viewers, "
-               "however many servers there are. Give them more buffer or more access_streams.\n",
-               synch_buffer);
-    return std::nullopt;
-  }
-  const double reserved = report.counters.at("server_reserved_total_max");
-  const auto admits = [&](int servers) {
-    return sharing::server_ceiling({server_streams, servers}) * servers;
-  };
-  int servers = 2;
-  while (admits(servers) < reserved) ++servers;
-  return SizingPoint{synch_buffer, report.busiest_minute(report.tally.server_streams), servers};
-}
-
 }  // namespace
+
+Audience audience_of(const Scenario& scenario) {
+  std::vector<Title> catalog = media::GeneratedCatalog(scenario.catalog).titles();
+  for (std::size_t rank = 0; scenario.replay && rank < catalog.size(); ++rank) {
+    Timeline& timeline = catalog[rank].timeline;
+    timeline.frames = timeline.frame_at(scenario.replay->films[rank].length);
+  }
+  return {scenario, std::move(catalog)};
+}
 
 Report plan(const Scenario& scenario, int threads) {
   const tbb::global_control limit(tbb::global_control::max_allowed_parallelism, threads);
@@ -137,16 +118,6 @@ Report plan(const Scenario& scenario, int threads) {
 
 std::vector<Baseline> plan_baselines(const Scenario& scenario) {
   return compute_baselines(audience_of(scenario));
-}
-
-std::vector<SizingPoint> sweep(const Scenario& scenario, const std::vector<Seconds>& synch_buffers,
-                               int threads) {
-  std::vector<SizingPoint> points;
-  points.reserve(synch_buffers.size());
-  for (const Seconds size : synch_buffers) {
-    if (const auto point = size_for(scenario, size, threads)) points.push_back(*point);
-  }
-  return points;
 }
 
 }  // namespace kvod::lab::plan

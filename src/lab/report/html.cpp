@@ -95,13 +95,19 @@ std::string plant_chart(const Report& report) {
 
 std::string sizing_chart(const Report& report) {
   const double gib_per_second = bytes_per_s(report.facts.bitrate_kbps) / (1 << 30);
-  Chart chart{"Server streams by size of synch buffer", "GiB for each access node", true};
-  Chart::Curve& curve = chart.curves.emplace_back("Busiest minute, and servers to buy");
+  Chart chart{"Server streams by size of synch buffer and flash", "GiB for each access node", true};
   for (const SizingPoint& point : report.sizing) {
-    curve.points.push_back({point.synch_buffer * gib_per_second, point.server_streams,
-                            fmt::format("{} servers", point.servers)});
+    std::size_t curve = 0;
+    const auto add = [&](const std::string& label, const Purchase& purchase) {
+      if (curve == chart.curves.size()) chart.curves.push_back({label});
+      chart.curves[curve++].points.push_back({(point.synch_buffer + point.flash) * gib_per_second,
+                                              purchase.server_streams,
+                                              fmt::format("{} servers", purchase.servers)});
+    };
+    add("Busiest minute, and servers to buy", point.purchase);
+    for (const SizingPoint::Cache& cache : point.caches) add(cache.label, cache.purchase);
   }
-  std::ranges::sort(curve.points, {}, &Chart::Point::x);
+  for (Chart::Curve& curve : chart.curves) std::ranges::sort(curve.points, {}, &Chart::Point::x);
   return chart.html();
 }
 

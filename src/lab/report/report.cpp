@@ -37,11 +37,17 @@ std::string summarize(const Report& report) {
     text += fmt::format("  {:>27}  {}\n", readable(report.busiest_minute(baseline.server_streams)),
                         baseline.label);
   }
-  if (!report.sizing.empty()) text += "Servers to buy, with one down, for each synch buffer:\n";
+  if (!report.sizing.empty())
+    text += "Servers to buy, with one down, for each synch buffer and flash:\n";
   for (const SizingPoint& point : report.sizing) {
-    text +=
-        fmt::format("  {:>27}  with {} s, for {} streams in the busiest minute\n", point.servers,
-                    readable(point.synch_buffer), readable(point.server_streams));
+    const auto add = [&](const Purchase& purchase, const std::string& with) {
+      text += fmt::format("  {:>27}  {}, for {} streams in the busiest minute; costs {}\n",
+                          purchase.servers, with, readable(purchase.server_streams),
+                          readable(purchase.cost));
+    };
+    add(point.purchase,
+        fmt::format("with {} s and {} s", readable(point.synch_buffer), readable(point.flash)));
+    for (const SizingPoint::Cache& cache : point.caches) add(cache.purchase, "  " + cache.label);
   }
   return text + report.verdict.to_string();
 }

@@ -19,11 +19,24 @@ struct Baseline {
   Series server_streams;
 };
 
-// What one size of synch buffer needs.
-struct SizingPoint {
-  Seconds synch_buffer = 0;
+struct Purchase {
   double server_streams = 0;  // in the busiest minute
   int servers = 0;            // to buy, with one down
+  double cost = 0;            // of those, and of the access nodes' memory and flash
+};
+
+// What one size of synch buffer and of flash needs.
+struct SizingPoint {
+  struct Cache {
+    std::string key;
+    std::string label;
+    Purchase purchase;
+  };
+
+  Seconds synch_buffer = 0;
+  Seconds flash = 0;
+  Purchase purchase;
+  std::vector<Cache> caches;  // on the same hardware
 };
 
 // All that report.json and report.html are made from. A figure with nothing behind it is written

@@ -101,6 +101,12 @@ void add_playback(const Report& report, Json& json) {
   json["save_ms"] = from_boxes(quantiles(tally.save_ms));
 }
 
+Json json_of(const Purchase& purchase) {
+  return {{"server_streams", rounded(purchase.server_streams)},
+          {"servers", purchase.servers},
+          {"cost", std::round(purchase.cost)}};
+}
+
 void add_verdict(const Verdict& verdict, Json& json) {
   json["passed"] = verdict.passed();
   for (std::size_t promise = 0; promise < kPromiseNames.size(); ++promise) {
@@ -133,9 +139,10 @@ Json report_json(const Report& report) {
         {"server_streams_busiest_minute", figures.busiest_minute(baseline.server_streams)}};
   }
   for (const SizingPoint& point : report.sizing) {
-    json["sizing"].push_back({{"synch_buffer_s", point.synch_buffer},
-                              {"server_streams", rounded(point.server_streams)},
-                              {"servers", point.servers}});
+    Json& entry = json["sizing"].emplace_back(
+        Json{{"synch_buffer_s", point.synch_buffer}, {"flash_s", point.flash}});
+    entry.update(json_of(point.purchase));
+    for (const SizingPoint::Cache& cache : point.caches) entry[cache.key] = json_of(cache.purchase);
   }
   json["counters"] = report.counters;
   json["server_streams_by_minute"] = figures.by_minute(report.tally.server_streams);

@@ -1,1 +1,1 @@
-kvod_library(scenario USES kvod_config kvod_line kvod_media absl::strings)
+kvod_library(scenario USES absl::strings absl::time csv PkgConfig::icu kvod_config kvod_line kvod_media absl::strings)

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -142,6 +143,8 @@ struct FaultSpec {
   line::LinkFault on_link(Time since) const;
 };
 
+struct Replay;
+
 struct Scenario {
   std::string name;
   std::uint64_t seed = 1;
@@ -155,6 +158,7 @@ struct Scenario {
   std::vector<AudienceSpec> audiences;
   std::vector<EventSpec> events;
   std::vector<FaultSpec> faults;
+  std::shared_ptr<const Replay> replay;  // real sessions, which the one audience then plays
 
   double stream_bytes_per_s() const { return bytes_per_s(catalog.bitrate_kbps); }
   Seconds box_buffer_of(const AudienceSpec& audience) const {

@@ -14,7 +14,9 @@ bool Feeds::order(Film& film, Feed feed, Time now) {
     if (!servers_.is_up(feed.server)) return false;
     ask(film, feed);
   } else {
-    feed.untried = servers_.rank(film, now);
+    // Nodes share a fill only if they ask the same server for it, whatever they know of its load.
+    const BlockIndex part = feed.blocks.hull().from / film.timeline.block_from(kFillStream);
+    feed.untried = servers_.rank(film, now, StreamId(feed.use == Use::kFill ? part + 1 : 0));
     if (std::exchange(feed.stream, {}) != StreamId{}) {
       std::ranges::stable_partition(feed.untried,
                                     [&](ServerId other) { return other != feed.server; });

@@ -5,6 +5,9 @@
 
 namespace kvod::sharing {
 
+// A fill is cut into streams of this length, which run side by side.
+inline constexpr Seconds kFillStream = 120;
+
 // An access node's subscriptions: asking for them, cutting them down, and moving them off a server
 // that has failed.
 class Feeds {

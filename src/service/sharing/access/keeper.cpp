@@ -14,8 +14,6 @@ constexpr std::size_t kMostLandings = 64;
 // About how far a viewer who lands must be patched before some stream can take over.
 const Seconds kUsualPatch = tune("PATCH", 48);
 
-// A fill is cut into streams of this length, which run side by side.
-constexpr Seconds kFillStream = 120;
 constexpr double kMostFillStreams = 32;
 
 double count_at(const Landing& landing, Time now) {
