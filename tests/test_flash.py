@@ -89,7 +89,8 @@ def test_a_pinned_title_is_written_kept_over_a_restart_and_replaced_when_damaged
         return cluster.status("access:0").get("flash") or {}
 
     def watch():
-        cluster.kvod("watch", "film-1", "--node", 0, "--start", 0, "--output", "none")
+        cluster.kvod("watch", "film-1", "--node", 0, "--start", 0, "--output", tmp_path / "out.ts",
+                     input="")
 
     with cluster:
         assert "no title" in cluster.kvod("flash", "pin", "film-3", expect=1).stderr
