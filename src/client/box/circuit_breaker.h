@@ -35,7 +35,7 @@ class CircuitBreaker {
  private:
   static constexpr double kHopelessLoss = 0.25;
   static constexpr Duration kTripsAt = std::chrono::seconds(5);
-  static constexpr Duration kTrial = std::chrono::milliseconds(1500);
+  static constexpr Duration kTrial = std::chrono::seconds(1);
   static constexpr Duration kFirstRest = std::chrono::seconds(3);
   static constexpr int kMostDoublings = 3;
   static constexpr Duration kLongestStep = std::chrono::seconds(1);

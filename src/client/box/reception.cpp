@@ -24,6 +24,7 @@ void Reception::count(Time now, const wire::PacketHeader& header) {
     ++arrival.in_order;
   }
   ++arrival.count;
+  arrival.overtaken = false;
   if (now <= arrival.first_at + kOneTrain) ++arrival.in_first_train;
   const double share = 1.0 / arrival.packets;
   blocks_ += share;
@@ -40,6 +41,7 @@ Reception::Arrival& Reception::arrival_of(Time now, const wire::PacketHeader& he
   if (matches(recent_[latest_])) [[likely]] {
     return recent_[latest_];
   }
+  count_lost_ends(now);
   auto* found = std::ranges::find_if(recent_, matches);
   if (found == recent_.end()) {
     found = std::ranges::find(recent_, piece, &Arrival::piece);
@@ -50,6 +52,20 @@ Reception::Arrival& Reception::arrival_of(Time now, const wire::PacketHeader& he
   }
   latest_ = found - recent_.begin();
   return *found;
+}
+
+// The end of a block leaves no gap in the numbers. It was lost if it stays away while other film
+// comes. If nothing came at all, that was an outage, and says nothing of the loss in between.
+void Reception::count_lost_ends(Time now) {
+  for (Arrival& arrival : recent_) {
+    const int end = arrival.packets - 1 - arrival.highest;
+    if (end <= 0) continue;
+    if (now < arrival.last_at + kSentAgain / 2) arrival.overtaken = true;
+    if (!arrival.overtaken || now < arrival.last_at + kSentAgain) continue;
+    expected_ += end;
+    lost_ += end;
+    arrival.highest += end;
+  }
 }
 
 const Reception::Arrival* Reception::find(BlockIndex block) const {

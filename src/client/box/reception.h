@@ -37,9 +37,11 @@ class Reception {
     int in_first_train = 0;
     int highest = 0;
     int in_order = 1;
+    bool overtaken = false;  // other film has come since its last packet, soon after
   };
 
   Arrival& arrival_of(Time now, const wire::PacketHeader& header);
+  void count_lost_ends(Time now);
   const Arrival* find(BlockIndex block) const;
 
   std::array<Arrival, 8> recent_;  // enough for three streams and their repairs
