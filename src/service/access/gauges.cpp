@@ -6,7 +6,8 @@ sharing::AccessLimits limits_of(const Config& config, const Directory& directory
   return {.streams = config.streams,
           .synch_buffer = config.synch_buffer,
           .access_nodes = std::max(1, static_cast<int>(directory.access_nodes.size())),
-          .hub_size = std::max(1, static_cast<int>(directory.hub_of(config.id).size()))};
+          .hub_size = std::max(1, static_cast<int>(directory.hub_of(config.id).size())),
+          .restarted = config.restarted};
 }
 
 Gauges::Gauges(const Config& config, const Directory& directory, const Sessions& sessions,

@@ -13,9 +13,10 @@ namespace kvod::sharing {
 struct AccessLimits {
   double streams = 0;
   Seconds synch_buffer = 0;
-  int access_nodes = 1;   // in the cluster
-  int hub_size = 1;       // those that can take over each other's boxes, this one included
-  bool impaired = false;  // it carries less than its budget, so a peer may do better
+  int access_nodes = 1;    // in the cluster
+  int hub_size = 1;        // those that can take over each other's boxes, this one included
+  bool restarted = false;  // so viewers may be about to come back
+  bool impaired = false;   // it carries less than its budget, so a peer may do better
 
   bool operator==(const AccessLimits&) const = default;
 };

@@ -244,6 +244,7 @@ void AccessPolicy::State::fill(Time now, const Title& title, Track track, const 
 
 void AccessPolicy::State::server_up(Time now, ServerId server) {
   servers_.up(server);
+  wishes_.start(now);
   for (Film* film : films()) {
     // It may have been down too briefly for the title to notice, and has forgotten its viewers.
     if (std::ranges::count(film->informed, server) > 0) servers_.inform_afresh(*film);

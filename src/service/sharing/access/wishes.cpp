@@ -16,6 +16,7 @@ constexpr int kFailuresInARound = 24;
 constexpr int kMostAsks = 3;
 // A box whose node has lost the servers moves on well before this.
 constexpr Duration kNewcomerPatience = 3s;
+constexpr Duration kTimeToComeBack = 3500ms;  // of which the node spends a second warming up
 // A crowd that lands together finds the plant full only until its first stream has been granted.
 constexpr Duration kCrowdedOutAfter = 150ms;
 
@@ -59,6 +60,15 @@ bool Wishes::is_barred(const Viewer& newcomer) const {
   return !film.is_resident(Track::kPlay) && (full || servers_.is_awaited(film));
 }
 
+// A node that has restarted does not know how many viewers it had. Until they have had time to come
+// back, it lets no more newcomers try than its pool could absorb.
+bool Wishes::must_yield(const Viewer& newcomer, Time now) {
+  if (!limits_.restarted || now - kTimeToComeBack >= started_at_) return false;
+  if (newcomer.standing != Standing::kNewcomer || newcomer.wish->state == State::kAsking)
+    return false;
+  return ++newcomers_ > starter_.pool();
+}
+
 // Returns whether it got anywhere.
 bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
   Wish& wish = *viewer.wish;
@@ -69,7 +79,8 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
   const Starter::Terms terms{
       .may_take = wish.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_,
       .may_order = !turned_away && wish.asks < kMostAsks};
-  const bool barred = wish.priority == Priority::kNewcomer && is_barred(viewer);
+  const bool barred =
+      wish.priority == Priority::kNewcomer && (is_barred(viewer) || must_yield(viewer, now));
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
   if (static const double v = tune("V", 0);
       v != 0 &&

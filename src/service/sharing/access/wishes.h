@@ -28,6 +28,8 @@ class Wishes {
   // A server has granted one of the film's feeds; or none would grant `denied`.
   void answered(Film& film, const Feed* denied, Time now);
 
+  // The node has reached a server.
+  void start(Time now) { started_at_ = std::min(started_at_, now); }
   void advance(Time now);
   Time deadline() const { return queue_.empty() ? kNever : retry_at_; }
 
@@ -40,6 +42,7 @@ class Wishes {
   static Key key_of(const Viewer& viewer);
 
   bool attempt(Viewer& viewer, const Feed* denied, Time now);
+  bool must_yield(const Viewer& newcomer, Time now);
   bool is_barred(const Viewer& newcomer) const;
   void wait(Viewer& viewer, Starter::Outcome outcome, bool servers_full, Time now);
 
@@ -50,6 +53,8 @@ class Wishes {
   std::optional<Key> first_for_plant_;
   Key resume_from_{};
   Time retry_at_{};
+  Time started_at_ = kNever;
+  int newcomers_ = 0;  // who have tried since then
   std::vector<Result> results_;
   std::uint64_t delayed_ = 0;
 };
