@@ -112,7 +112,7 @@ Supply Sources::choose(const Reader& reader) const {
   take(Draw::kHeld, held_ & overdue, false, rest, supply);
   if (reader.leads != true) follow_to_the_end(reader, rest, supply);
   if (rest.empty()) return supply;
-  chain(links_of(reader, rest.hull()), rest, supply);
+  chain(links_of(reader, rest.hull()), reader.joins, rest, supply);
   // A few blocks that have lost their leader are not worth a stream of their own.
   for (const BlockRange run : BlockSet(rest)) {
     if (run.size() >= shortest_hole_) continue;
@@ -169,7 +169,7 @@ Sources::Links Sources::links_of(const Reader& reader, BlockRange within) const 
 
 // Works back from the last block that the reader lacks. A new link must save enough to be worth its
 // messages, and much more if it would cut the reader's own stream in two.
-void Sources::chain(const Links& links, BlockSet& rest, Supply& supply) const {
+void Sources::chain(const Links& links, bool joins, BlockSet& rest, Supply& supply) const {
   for (BlockIndex until = rest.hull().until; !rest.empty();) {
     until = (rest & BlockRange{0, until}).hull().until;
     const auto gap_after = [until](const Link& link) {
@@ -188,8 +188,9 @@ void Sources::chain(const Links& links, BlockSet& rest, Supply& supply) const {
       if (gain >= least && (best == nullptr || rank(link) < rank(*best))) best = &link;
     }
     if (best == nullptr) return;
-    // A short gap is closed by staying on the stream, which costs the same as a patch.
-    const bool bridges = best->source != Draw::kHeld && gap_after(*best) < shortest_hole_;
+    // A short gap is closed by staying on the stream, which costs the same as a patch. That
+    // is a new subscription, which only a reader who joins may count on.
+    const bool bridges = joins && best->source != Draw::kHeld && gap_after(*best) < shortest_hole_;
     take(best->source,
          BlockRange{best->blocks.from, bridges ? until : std::min(until, best->blocks.until)},
          false, rest, supply);

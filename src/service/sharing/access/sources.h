@@ -89,7 +89,7 @@ class Sources {
   bool is_in_reach(const Source& source, const Reader& reader, Seconds reach) const;
   void follow_to_the_end(const Reader& reader, BlockSet& rest, Supply& supply) const;
   Links links_of(const Reader& reader, BlockRange within) const;
-  void chain(const Links& links, BlockSet& rest, Supply& supply) const;
+  void chain(const Links& links, bool joins, BlockSet& rest, Supply& supply) const;
   void lead(const Reader& reader, BlockSet& rest, Supply& supply) const;
   BlockSet own_blocks(const Reader& reader) const;
   void take(int source, const BlockSet& blocks, bool leads, BlockSet& rest, Supply& supply) const;
