@@ -6,18 +6,18 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMembers = 16;
-constexpr int kMostOwed = 4;
+constexpr int kMostOwed = 6;
+constexpr int kAfterHush = transport::UsualDelay::kFewestSamples + 1;
 // They are asked one at a time, so that no one train of a group can delay them all.
 constexpr Duration kAskEachEvery = 400ms;
+constexpr Duration kBeforeFilm = 5ms;  // goes on after a hush
 constexpr int kFasterWhenAlert = 8;
 
 }  // namespace
 
-// One who joined while the link was full would take that delay for the usual one.
 void EchoPanel::recruit() {
   std::erase_if(members_,
                 [&](const Member& each) { return sessions_.find(each.viewer) == nullptr; });
-  if (members_.size() >= (meter_.is_alert() ? kQuorum : kMembers)) return;
   for (std::size_t draws = kMembers - members_.size(); draws > 0; --draws) {
     const Session* session = sessions_.draw(random_);
     if (session == nullptr) return;
@@ -32,27 +32,45 @@ void EchoPanel::hear(Time now, ViewerId viewer, const wire::Echo& echo) {
   const Time sent_at{Duration(echo.sent_ns())};
   if (member == members_.end() || member->owed == 0 || sent_at > now || sent_at < now - 1s) return;
   --member->owed;
-  meter_.hear_echo(sent_at, member->delay.excess(now, now - sent_at));
+  if (sent_at != all_asked_at_) return meter_.hear_echo(now, sent_at, now - sent_at, member->delay);
+  member->hushed.learn(now, now - sent_at);
+  if (member->hushed.excess({})) member->delay = member->hushed;
 }
 
 // A box whose own line is busy would be late for that reason, so it is passed over.
 void EchoPanel::advance(Time now) {
   if (now < deadline()) return;
   asked_at_ = now;
+  if (awaits_hush()) {
+    all_asked_at_ = now;
+    for (Member& member : members_) {
+      member.hushed = {};
+      for (int each = 0; each < kAfterHush; ++each) ask(now, member);
+    }
+    return;
+  }
   for (std::size_t tries = 0; tries < members_.size(); ++tries) {
     Member& member = members_[turn_++ % members_.size()];
-    const Session* session = sessions_.find(member.viewer);
-    if (session == nullptr || !sender_.receiver(raw(member.viewer)).line.is_idle(now)) continue;
-    member.owed = std::min(member.owed + 1, kMostOwed);
-    wire::ToBox message;
-    message.mutable_echo()->set_session(session->id);
-    message.mutable_echo()->set_sent_ns(now.time_since_epoch().count());
-    return boxes_.send(session->caller, message);
+    if (sessions_.find(member.viewer) == nullptr) continue;
+    if (sender_.receiver(raw(member.viewer)).line.is_idle(now)) return ask(now, member);
   }
 }
 
+void EchoPanel::ask(Time now, Member& member) {
+  const Session* session = sessions_.find(member.viewer);
+  if (session == nullptr) return;
+  member.owed = std::min(member.owed + 1, kMostOwed);
+  wire::ToBox message;
+  message.mutable_echo()->set_session(session->id);
+  message.mutable_echo()->set_sent_ns(now.time_since_epoch().count());
+  boxes_.send(session->caller, message);
+}
+
+bool EchoPanel::awaits_hush() const { return all_asked_at_ < meter_.hushed_until() - kBeforeFilm; }
+
 Time EchoPanel::deadline() const {
   if (members_.empty()) return kNever;
+  if (awaits_hush()) return meter_.hushed_until() - kBeforeFilm;
   const Duration each = kAskEachEvery / static_cast<int>(members_.size());
   return asked_at_ + (meter_.is_alert() ? each / kFasterWhenAlert : each);
 }

@@ -17,7 +17,9 @@ class EchoPanel {
 
   EchoPanel(const Sessions& sessions, const transport::Sender& sender, Boxes& boxes,
             transport::LinkMeter& meter, std::uint64_t seed)
-      : sessions_(sessions), sender_(sender), boxes_(boxes), meter_(meter), random_(seed) {}
+      : sessions_(sessions), sender_(sender), boxes_(boxes), meter_(meter), random_(seed) {
+    meter.allow_hushing();
+  }
 
   // Replaces some of those who have gone.
   void recruit();
@@ -31,8 +33,12 @@ class EchoPanel {
   struct Member {
     ViewerId viewer{};
     transport::UsualDelay delay;
-    int owed = 0;  // answers
+    int owed = 0;                  // answers
+    transport::UsualDelay hushed;  // by the answers after the latest hush
   };
+
+  bool awaits_hush() const;
+  void ask(Time now, Member& member);
 
   const Sessions& sessions_;
   const transport::Sender& sender_;
@@ -42,6 +48,7 @@ class EchoPanel {
   std::vector<Member> members_;
   std::size_t turn_ = 0;
   Time asked_at_;
+  Time all_asked_at_;
 };
 
 }  // namespace kvod::access

@@ -20,7 +20,7 @@ void Gauges::set_budget(double streams) {
 }
 
 void Gauges::echoed(Time now, transport::Links::PeerId node, const transport::Link::Echo& echo) {
-  link_.hear_echo(echo.sent_at, delays_[node].excess(now, echo.round_trip));
+  link_.hear_echo(now, echo.sent_at, echo.round_trip, delays_[node]);
 }
 
 void Gauges::advance(Time now, Duration lag) {

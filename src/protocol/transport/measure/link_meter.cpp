@@ -12,18 +12,22 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kUsualOver = 10s;
-constexpr int kFewestSamples = 3;
 
 // A late echo scores one and any other minus two, so an alarm needs over two thirds to be late.
-constexpr Duration kLate = 4ms;
+constexpr Duration kLate = 3ms;
 constexpr int kAlarmPerWitness = 3;
 constexpr int kLeastAlarm = 6;
 constexpr int kMostAlarm = 24;
 constexpr int kAlertScore = 3;
 
+constexpr double kWorstUsualLoss = 0.12;
 constexpr double kCut = 0.85;
 constexpr Duration kLongestSilence = 100ms;
 constexpr Duration kCongestionLingers = 1s;
+
+constexpr Duration kHush = 25ms;
+constexpr Duration kHushAgain = 400ms;
+constexpr Duration kPuzzledAfter = 150ms;  // of loss with no alarm
 
 constexpr Duration kTrial = 250ms;
 constexpr Duration kRest = 100ms;
@@ -45,13 +49,15 @@ void blend(double& mean, double value, Seconds elapsed, Seconds over) {
 
 }  // namespace
 
-std::optional<Duration> UsualDelay::excess(Time now, Duration round_trip) {
-  const Duration excess = round_trip - mean_;
+void UsualDelay::learn(Time now, Duration round_trip) {
   const Duration elapsed = std::min(now - std::exchange(sampled_at_, now), kUsualOver / 10);
   samples_ = std::min(samples_ + 1, 1000);
   const double weight = std::max(1.0 / samples_, to_seconds(elapsed) / to_seconds(kUsualOver));
-  mean_ += std::chrono::duration_cast<Duration>(excess * weight);
-  return samples_ > kFewestSamples ? std::optional(excess) : std::nullopt;
+  mean_ += std::chrono::duration_cast<Duration>((round_trip - mean_) * weight);
+}
+
+std::optional<Duration> UsualDelay::excess(Duration round_trip) const {
+  return samples_ >= kFewestSamples ? std::optional(round_trip - mean_) : std::nullopt;
 }
 
 void LinkMeter::set_budget(double streams) {
@@ -60,14 +66,19 @@ void LinkMeter::set_budget(double streams) {
   trial_ = std::min(trial_, streams);
 }
 
-void LinkMeter::hear_echo(Time sent_at, std::optional<Duration> excess) {
+// A queue that padding or a load has made must not come to be taken for usual.
+void LinkMeter::hear_echo(Time now, Time sent_at, Duration round_trip, UsualDelay& usual) {
+  const std::optional<Duration> excess = usual.excess(round_trip);
+  if (stage_ == Stage::kWatching && !is_losing()) usual.learn(now, round_trip);
   if (!excess || sent_at < since_) return;
   ++echoes_;
   score_ = std::clamp(score_ + (excess > kLate ? 1 : -2), 0, 2 * alarm_);
   if (excess > kLate) queue_ += (*excess - queue_) / 8;
 }
 
-bool LinkMeter::is_alert() const { return stage_ != Stage::kWatching || score_ >= kAlertScore; }
+bool LinkMeter::is_alert() const {
+  return stage_ != Stage::kWatching || score_ >= kAlertScore || read_at_ < hushed_until_ + kTrial;
+}
 
 LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witnesses) {
   smooth(now, use);
@@ -97,9 +108,11 @@ void LinkMeter::smooth(Time now, const Use& use) {
   blend(sending_, sent, elapsed, 0.1);
   blend(load_, sent, elapsed, 0.5);
   blend(asked_, (use.asked - earlier.asked) / elapsed, elapsed, 0.2);
+  losing_since_ = is_losing() ? std::min(losing_since_, now) : kNever;
   if (now >= congested_until_ && sending_ > 0) {
-    calm_load_ = load_;
-    blend(usual_loss_, std::min(asked_ / sending_, 1.0), elapsed, to_seconds(kUsualOver));
+    if (!is_losing()) calm_load_ = load_;
+    blend(usual_loss_, std::min(asked_ / sending_, kWorstUsualLoss), elapsed,
+          to_seconds(kUsualOver));
   }
 }
 
@@ -110,16 +123,23 @@ void LinkMeter::watch(Time now, std::size_t witnesses) {
   if (witnesses == 0) {
     // Enough to admit somebody, who will be a witness.
     capacity_ = std::max(capacity_, std::min(budget_, kTinyLoad));
-  } else if (now < try_at_ || score_ >= kAlertScore) {
     return;
-  } else if (is_narrow()) {
-    trial_ = std::min(budget_, (1 + step_) * std::max(proved_, capacity_));
-    enter(now, Stage::kPadding);
-  } else if (witnesses >= quorum_ && load_ > kTinyLoad &&
-             proved_ < std::min(budget_, kNear * load_)) {
-    trial_ = std::min(budget_, kAhead * load_);
-    enter(now, Stage::kPadding);
   }
+  if (std::max(losing_since_, since_) <= now - kPuzzledAfter) hush(now);
+  if (now < std::max(try_at_, since_) || score_ >= kAlertScore || is_losing()) return;
+  const bool nears =
+      witnesses >= quorum_ && load_ > kTinyLoad && proved_ < std::min(budget_, kNear * load_);
+  if (!is_narrow() && !nears) return;
+  if (now > hushed_until_ + kTryAgain && hush(now)) return;
+  trial_ =
+      std::min(budget_, is_narrow() ? (1 + step_) * std::max(proved_, capacity_) : kAhead * load_);
+  enter(now, Stage::kPadding);
+}
+
+bool LinkMeter::hush(Time now) {
+  if (!may_hush_ || now < hushed_until_ + kHushAgain) return false;
+  enter(hushed_until_ = now + kHush, Stage::kWatching);
+  return true;
 }
 
 void LinkMeter::pad(Time now) {
@@ -142,7 +162,7 @@ void LinkMeter::pad(Time now) {
 // The padding is to blame only if the delay comes and goes with it, several times.
 void LinkMeter::rest(Time now) {
   const bool gone = now >= since_ + kRest && 2 * echoes_ >= alarm_ && score_ < kAlertScore;
-  if (!gone && now < since_ + kLongestStage) return;
+  if (!gone && now < since_ + (is_losing() ? kTrial : kLongestStage)) return;
   strikes_ = gone ? strikes_ + 1 : 0;
   if (gone && !is_narrow() && strikes_ < kStrikes) return enter(now, Stage::kPadding);
   if (gone && !is_narrow())

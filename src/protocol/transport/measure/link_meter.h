@@ -10,8 +10,11 @@ namespace kvod::transport {
 // One receiver's usual round trip, against which a queue on the way to it shows.
 class UsualDelay {
  public:
-  // How much longer this one took. Nothing until the usual is known.
-  std::optional<Duration> excess(Time now, Duration round_trip);
+  static constexpr int kFewestSamples = 3;
+
+  void learn(Time now, Duration round_trip);
+  // Nothing until the usual is known.
+  std::optional<Duration> excess(Duration round_trip) const;
 
  private:
   Duration mean_{};
@@ -45,7 +48,12 @@ class LinkMeter {
       : budget_(budget), quorum_(quorum), capacity_(budget) {}
 
   void set_budget(double streams);
-  void hear_echo(Time sent_at, std::optional<Duration> excess);
+  // Receivers who came while the link was full know no round trip but a long one. So a node that
+  // can ask for echoes falls silent for a moment when it is in doubt. This is when that ends, and
+  // echoes that are sent then show the usual delay.
+  Time hushed_until() const { return hushed_until_; }
+  void allow_hushing() { may_hush_ = true; }
+  void hear_echo(Time now, Time sent_at, Duration round_trip, UsualDelay& usual);
   // Every 50 ms or so. `witnesses`: how many receivers send echoes.
   Orders advance(Time now, const Use& use, std::size_t witnesses);
 
@@ -61,6 +69,7 @@ class LinkMeter {
   void pad(Time now);
   void rest(Time now);
   void cut(Time now);
+  bool hush(Time now);
   void enter(Time now, Stage stage);
   bool is_narrow() const { return capacity_ < budget_; }
   bool is_alarmed() const { return score_ >= alarm_; }
@@ -78,6 +87,9 @@ class LinkMeter {
   Time since_;  // older echoes say nothing of this stage
   Time try_at_;
   Time congested_until_;
+  Time losing_since_ = kNever;
+  Time hushed_until_;
+  bool may_hush_ = false;
   int alarm_ = 1;
   int score_ = 0;
   int echoes_ = 0;

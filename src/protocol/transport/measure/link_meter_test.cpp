@@ -25,7 +25,7 @@ struct Link {
       const double excess = std::max(0.0, 1 - carries / std::max(sent, orders.padding));
       for (std::size_t echo = 0; echo < (meter.is_alert() ? kWitnesses : 2); ++echo) {
         const bool late = excess > 0 || random.chance(late_share);
-        meter.hear_echo(now, late ? 10ms : 0ms);
+        meter.hear_echo(now, now, late ? 26ms : 16ms, delays[random.below(kWitnesses)]);
       }
       now += kBeat;
       use.sent += sent * to_seconds(kBeat);
@@ -44,6 +44,7 @@ struct Link {
   Time now{1s};
   Random random{1};
   LinkMeter meter{kBudget, 4};
+  std::array<UsualDelay, kWitnesses> delays;
   LinkMeter::Use use;
   LinkMeter::Orders orders{.capacity = kBudget};
   double least = kBudget;
