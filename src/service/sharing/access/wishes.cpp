@@ -12,8 +12,11 @@ constexpr Duration kRetryEvery = 50ms;
 // Each round tries the head of the queue until so many have failed, and as many of the rest in
 // turn.
 constexpr int kFailuresInARound = 24;
+// One that keeps finding its feeds of no use goes back to the queue, so that it cannot spin.
+constexpr int kMostAsks = 3;
 // A box whose node has lost the servers moves on well before this.
 constexpr Duration kNewcomerPatience = 3s;
+constexpr Duration kTimeToComeBack = 3500ms;  // of which the node spends a second warming up
 // A crowd that lands together finds the plant full only until its first stream has been granted.
 constexpr Duration kCrowdedOutAfter = 150ms;
 
@@ -57,6 +60,15 @@ bool Wishes::is_barred(const Viewer& newcomer) const {
   return !film.is_resident(Track::kPlay) && (full || servers_.is_awaited(film));
 }
 
+// A node that has restarted does not know how many viewers it had. Until they have had time to come
+// back, it lets no more newcomers try than its pool could absorb.
+bool Wishes::must_yield(const Viewer& newcomer, Time now) {
+  if (!limits_.restarted || now - kTimeToComeBack >= started_at_) return false;
+  if (newcomer.standing != Standing::kNewcomer || newcomer.wish->state == State::kAsking)
+    return false;
+  return ++newcomers_ > starter_.pool();
+}
+
 // Returns whether it got anywhere.
 bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
   Wish& wish = *viewer.wish;
@@ -66,8 +78,9 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
       denied != nullptr && denied->stream == StreamId{} && denied->priority <= wish.priority;
   const Starter::Terms terms{
       .may_take = wish.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_,
-      .may_order = !turned_away};
-  const bool barred = wish.priority == Priority::kNewcomer && is_barred(viewer);
+      .may_order = !turned_away && wish.asks < kMostAsks};
+  const bool barred =
+      wish.priority == Priority::kNewcomer && (is_barred(viewer) || must_yield(viewer, now));
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
   if (static const double v = tune("V", 0);
       v != 0 &&
@@ -96,6 +109,7 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
 void Wishes::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time now) {
   Wish& wish = *viewer.wish;
   wish.state = State::kWaiting;
+  wish.asks = 0;
   if (wish.priority == Priority::kNewcomer) {
     const bool full = outcome == Outcome::kNoRoom || servers_full || is_barred(viewer);
     if (full || now > wish.turn + kNewcomerPatience) {
