@@ -148,7 +148,7 @@ TYPED_TEST(Contract, OnlyAChangeOfSessionRaisesTheEpoch) {
   EXPECT_EQ(this->save(1, position(3, 1, 10)), SaveOutcome::kCommitted);
 }
 
-TYPED_TEST(Contract, BookmarksAreOnlyAddedAndStayWithinTheirBound) {
+TYPED_TEST(Contract, BookmarksStayWithinTheirBound) {
   this->recall(0, 100);
   std::vector<Save> saves;
   for (FrameIndex frame = kMaxBookmarks + 10; frame > 0; --frame) {
@@ -163,6 +163,31 @@ TYPED_TEST(Contract, BookmarksAreOnlyAddedAndStayWithinTheirBound) {
   EXPECT_TRUE(std::ranges::is_sorted(recalled.bookmarks));
   EXPECT_EQ(recalled.frame, std::nullopt);
   EXPECT_EQ(this->save(0, bookmark(2, recalled.bookmarks[3])), SaveOutcome::kCommitted);
+}
+
+TYPED_TEST(Contract, ListsASubscribersPositionsAndNobodyElses) {
+  for (const Viewing viewing : {kViewing, {SubscriberId{0x70}, TitleId{9}}}) {
+    this->recall(0, 100, viewing);
+    this->save(0, {viewing, 1, 1, 55});
+  }
+  std::optional<std::vector<Position>> listed;
+  this->backend_.node(1).list(kViewing.subscriber, [&](Time, const auto& all) { listed = all; });
+  this->backend_.finish([&] { return listed.has_value(); });
+  ASSERT_THAT(listed.value(), SizeIs(1));
+  EXPECT_EQ(listed->at(0).frame, 55);
+}
+
+TYPED_TEST(Contract, EveryNodeHearsWhoIsDisplaced) {
+  const SessionName older{kViewing.subscriber, 1, Date(1s)};
+  const SessionName newer{kViewing.subscriber, 2, Date(2s)};
+  this->backend_.node(0).report({.name = older}, [](Time) {});
+  this->backend_.node(1).report({.name = newer, .screen = 1}, [](Time) {});
+  for (const int node : {0, 1}) {
+    const StopList& list = this->backend_.node(node).stop_list();
+    this->backend_.finish([&] { return list.displaces(older); });
+    EXPECT_TRUE(list.displaces(older));
+    EXPECT_FALSE(list.displaces(newer));
+  }
 }
 
 }  // namespace

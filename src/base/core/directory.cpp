@@ -8,7 +8,14 @@
 
 namespace kvod {
 
+const Title* Directory::find_by_viewings(TitleId viewings_id) const {
+  const auto successor = by_viewings_id_.find(viewings_id);
+  return successor == by_viewings_id_.end() ? nullptr : find(successor->second);
+}
+
 void Directory::put(Title title) {
+  const bool is_latest = !title.retired || !by_viewings_id_.contains(title.viewings_id());
+  if (is_latest) by_viewings_id_[title.viewings_id()] = title.id;
   Title& entry = titles_[title.id];  // in place: sessions point at it
   unname(entry);
   entry = std::move(title);

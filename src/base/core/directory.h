@@ -32,6 +32,8 @@ class Directory {
   // Names are found in any Unicode normal form.
   const Title* find(std::string_view name) const;                    // never a retired one
   std::vector<const Title*> all_named(std::string_view name) const;  // the retired ones last
+  // The title that now has the positions under this id: the one that replaced it, or else itself.
+  const Title* find_by_viewings(TitleId viewings_id) const;
   const std::unordered_map<TitleId, Title>& titles() const { return titles_; }
   std::vector<Title> on_offer() const;  // those that are not retired, in order of name
 
@@ -68,6 +70,7 @@ class Directory {
   std::vector<ServerId> best_of(TitleId id, std::vector<ServerId> some, std::size_t most) const;
 
   std::unordered_map<TitleId, Title> titles_;
+  std::map<TitleId, TitleId> by_viewings_id_;
   std::map<std::string, TitleId, std::less<>> by_name_;
   std::multimap<std::string, TitleId> by_canonical_name_;  // the retired ones too
 };

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <type_traits>
+#include <utility>
 
 namespace kvod {
 
@@ -13,6 +14,9 @@ enum class AccessId : std::uint32_t {};
 enum class StreamId : std::uint32_t {};  // unique within the node that sends it
 enum class FeedId : std::uint32_t {};    // an access node's subscription; unique within that node
 enum class ViewerId : std::uint32_t {};  // a session; unique within its access node
+
+// One of a household's screens. It has one session at a time.
+using ScreenId = std::pair<SubscriberId, std::uint8_t>;
 
 using FrameIndex = std::int64_t;  // from 0, in display order
 using BlockIndex = std::int32_t;

@@ -75,6 +75,7 @@ struct Title {
   bool retired = false;                   // takes no new sessions
   std::size_t copies = kUsualCopies;      // at least; demand may ask for more
   TitleId first_id{};                     // of the first title in this place, if it replaces one
+  std::vector<std::string> labels;        // by which a token may name it
 
   // Positions and bookmarks are stored under this, so that they outlive the asset.
   TitleId viewings_id() const { return first_id == TitleId{} ? id : first_id; }

@@ -1,6 +1,7 @@
 #include "client/box/box.h"
 
 #include "base/core/error.h"
+#include "client/box/listing.h"
 #include "client/box/playback.h"
 
 namespace kvod::box {
@@ -44,6 +45,7 @@ class Box::Impl {
         observer_(observer),
         uplink_(parse_token(options_.token), options_.seed, network),
         hub_(options_.access_nodes),
+        listing_(hub_, uplink_, observer),
         random_(options_.seed) {}
 
   void open(Time now, std::string title, std::optional<FrameIndex> frame) {
@@ -65,6 +67,18 @@ class Box::Impl {
     playback_->advance(now);
   }
 
+  void list_unfinished(Time now) {
+    listing_.begin(now, to_time(to_seconds(now) + options_.patience));
+  }
+
+  void renew_token(const std::string& text) {
+    const auth::Token token = parse_token(text);
+    if (token.claim.screen_id() != uplink_.claim().screen_id()) {
+      throw Error("a box's new token must be for the same subscriber and screen");
+    }
+    if (token.claim != uplink_.claim()) uplink_.renew(token);
+  }
+
   template <typename... Args>
   void control(void (Playback::*press)(Time, Args...), Time now, Args... args) {
     if (!playback_) return;
@@ -80,9 +94,12 @@ class Box::Impl {
     } else if (kind == wire::Kind::kBeacon) {
       receive_beacon(now, from, datagram);
     } else if (const auto rejection = wire::Rejection::read(datagram)) {
-      if (inquiry_ && uplink_.is_ours(*rejection)) inquiry_->receive(now, from, *rejection);
+      if (!uplink_.is_ours(*rejection)) return;
+      if (uplink_.undo_renewal()) return observer_.token_rejected(now);
+      if (inquiry_) inquiry_->receive(now, from, *rejection);
     } else if (const auto message = uplink_.receive(from, datagram)) {
       if (message->has_description()) receive(now, from, message->description());
+      if (message->has_unfinished()) listing_.receive(now, message->unfinished());
       if (!playback_) return;
       playback_->receive(now, from, *message);
       playback_->advance(now);
@@ -90,6 +107,7 @@ class Box::Impl {
   }
 
   void advance(Time now) {
+    listing_.advance(now);
     if (playback_) return playback_->advance(now);
     if (!inquiry_) return;
     if (const auto failure = inquiry_->advance(now, uplink_)) {
@@ -98,8 +116,8 @@ class Box::Impl {
   }
 
   Time deadline() const {
-    if (playback_) return playback_->deadline();
-    return inquiry_ ? inquiry_->deadline() : kNever;
+    if (playback_) return std::min(listing_.deadline(), playback_->deadline());
+    return std::min(listing_.deadline(), inquiry_ ? inquiry_->deadline() : kNever);
   }
 
   Counters counters() const {
@@ -130,7 +148,8 @@ class Box::Impl {
     // A node that has only just started may not know its hub yet, and another is then asked.
     if (description.hub().nodes().empty()) return;
     hub_.learn(description.hub(), from);
-    Playback::Setup setup{random_.next() | 1, std::move(title), inquiry_->frame(), give_up_at_};
+    Playback::Setup setup{random_.next() | 1, std::move(title), inquiry_->frame(), give_up_at_,
+                          description.date_ms()};
     inquiry_.reset();
     playback_.emplace(now, std::move(setup), options_, hub_, uplink_, observer_);
   }
@@ -148,6 +167,7 @@ class Box::Impl {
   Observer& observer_;
   Uplink uplink_;
   Hub hub_;
+  Listing listing_;
   Random random_;
   Time give_up_at_;  // on the opening
   std::optional<Inquiry> inquiry_;
@@ -172,6 +192,11 @@ void Box::skip(Time now, Seconds by) {
 }
 void Box::jump(Time now, FrameIndex to) { impl_->control(&Playback::jump, now, to); }
 void Box::bookmark(Time now) { impl_->control(&Playback::bookmark, now); }
+void Box::remove_bookmark(Time now, FrameIndex frame) {
+  impl_->control(&Playback::remove_bookmark, now, frame);
+}
+void Box::list_unfinished(Time now) { impl_->list_unfinished(now); }
+void Box::renew_token(const std::string& token) { impl_->renew_token(token); }
 void Box::showing(Time now, FrameIndex frame) { impl_->control(&Playback::showing, now, frame); }
 void Box::reached(Place place) {
   if (impl_->playback()) impl_->playback()->reached(place);

@@ -68,7 +68,14 @@ class Box final : public wire::Endpoint {
   void skip(Time now, Seconds by);     // from the target of a waiting seek, or else the picture
   void jump(Time now, FrameIndex to);  // a skip or jump plays on, even from a pause
   void bookmark(Time now);
+  void remove_bookmark(Time now, FrameIndex frame);
   void close(Time now);
+
+  // Asks for the "continue watching" list, in any state. Answered by `listed`.
+  void list_unfinished(Time now);
+  // Goes on under a new token, in any state, with no break. Throws Error if it is malformed, or is
+  // for another subscriber or screen.
+  void renew_token(const std::string& token);
 
   // With Options::decoder: this frame is on the screen now. Controls and saves act on the last one
   // named, and its clock paces the library's. One not presented since the last effect is ignored.

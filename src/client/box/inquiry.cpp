@@ -57,6 +57,8 @@ Refusal refusal_of(wire::RefusalCode code) {
       return Refusal::kTokenExpired;
     case wire::NOT_ALLOWED:
       return Refusal::kNotAllowed;
+    case wire::BLOCKED:
+      return Refusal::kBlocked;
     default:
       return Refusal::kNoRoom;
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -38,8 +39,24 @@ struct Place {
   bool keeps_later = false;  // if the position that the session found in the store is later
 };
 
-enum class SaveKind : std::uint8_t { kPosition, kBookmark };
-enum class CloseReason : std::uint8_t { kEnd, kQuit };
+enum class SaveKind : std::uint8_t { kPosition, kBookmark, kBookmarkRemoval };
+
+enum class CloseReason : std::uint8_t {
+  kEnd,
+  kQuit,
+  kDisplaced,   // by a newer session on this screen, or on one more than the household may have
+  kBlocked,     // the operator has blocked the subscriber
+  kNotAllowed,  // the token no longer opens the title
+};
+
+// A film that the household has begun, on any of its screens.
+struct Unfinished {
+  std::string title;
+  FrameIndex frame = 0;
+  Seconds position = 0;
+  Seconds length = 0;
+  std::chrono::sys_seconds saved_at{};
+};
 
 // Why an opening failed, as far as firmware needs to know.
 enum class Refusal : std::uint8_t {
@@ -51,6 +68,7 @@ enum class Refusal : std::uint8_t {
   kWrongVersion,   // the nodes speak another version of the wire; update the firmware
   kNoAnswer,       // from any node that could serve it
   kStoreDown,      // the saved place cannot be read; an opening at a given frame may work
+  kBlocked,        // the operator has blocked the subscriber
 };
 
 // What the viewer gets, in the order in which it happens. Unless Options::every_frame is set,
@@ -93,6 +111,11 @@ class Observer {
   }
   virtual void saved(Time /*now*/, std::uint64_t /*id*/) {}
   virtual void not_saved(Time /*now*/, std::uint64_t /*id*/, std::string_view /*reason*/) {}
+
+  // The latest first; or nothing, if the store has not answered within Options::patience.
+  virtual void listed(Time /*now*/, const std::optional<std::vector<Unfinished>>& /*films*/) {}
+  // A token that was given to `renew_token` is not genuine. The box goes on with the one before.
+  virtual void token_rejected(Time /*now*/) {}
 };
 
 }  // namespace kvod::box

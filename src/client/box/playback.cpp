@@ -15,6 +15,11 @@ constexpr Duration kQueuedFetch = std::chrono::seconds(1);
 constexpr Duration kNearlyDry = std::chrono::milliseconds(500);
 constexpr Duration kBlankPatience = std::chrono::seconds(1);
 
+constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 3> kStops{
+    {{wire::DISPLACED, CloseReason::kDisplaced},
+     {wire::BLOCKED, CloseReason::kBlocked},
+     {wire::NOT_ALLOWED, CloseReason::kNotAllowed}}};
+
 wire::Mode mode_of(Phase phase) {
   if (phase == Phase::kPlaying) return wire::PLAY;
   return phase == Phase::kScanning || phase == Phase::kRewound ? wire::SCAN : wire::PAUSE;
@@ -35,7 +40,8 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       intake_(title_, buffer_),
       playout_(title_.timeline, buffer_, observer, options.every_frame, options.decoder),
       saver_(id_, title_.id, uplink, observer),
-      give_up_at_(setup.give_up_at) {
+      give_up_at_(setup.give_up_at),
+      began_ms_(setup.began_ms) {
   if (options.owner_names_place) reached({.keeps_later = true});
   if (setup.frame) {
     ask_admission(now, *setup.frame);
@@ -76,6 +82,12 @@ void Playback::receive(Time now, const wire::Recalled& recalled) {
 
 void Playback::receive(Time now, Address from, const wire::Status& status) {
   if (!roaming_ || !roaming_->deals_with(from)) return;
+  for (const auto& [code, reason] : kStops) {
+    if (status.refusal_code() != code) continue;
+    if (!admitted()) return refuse(now, {refusal_of(code), status.refusal()});
+    catch_up(now);
+    return close(now, reason);
+  }
   hub_.learn(status.hub(), from);
   if (!roaming_->receive(now, from, status)) return;
   const wire::Harm& told = roaming_->current().harm_told();
@@ -98,6 +110,7 @@ void Playback::follow_roaming(Time now) {
   const Node& node = roaming_->current().node();
   if (node.address == node_.address) return;
   node_ = node;
+  ++moves_;
   intake_.restart(now);
   if (admitted()) observer_.moved(now, node.id);
 }
@@ -281,8 +294,40 @@ void Playback::fetch(Time now) {
   asks.set_session(id_);
   wire::FromBox message;
   *message.mutable_fetch() = std::move(asks);
+  // A token with many rights leaves less room. The holes that are left out come round again.
+  while (message.ByteSizeLong() > uplink_.room()) {
+    message.mutable_fetch()->mutable_holes()->RemoveLast();
+  }
   counters_.fetches += copies;
   while (copies-- > 0) uplink_.send(roaming_->source().node().address, message);
+}
+
+wire::Tally Playback::tally() const {
+  wire::Tally tally;
+  tally.set_began_ms(began_ms_);
+  tally.set_moves(moves_);
+  tally.set_frames_played(playout_.frames_played());
+  return tally;
+}
+
+wire::Harm Playback::harm() const {
+  wire::Harm harm;
+  harm.set_stalls(playout_.stalls());
+  harm.set_gap_frames(playout_.gap_frames());
+  harm.set_line_failures(breaker_.trips());
+  return harm;
+}
+
+wire::Ending Playback::ending(CloseReason reason) const {
+  wire::Ending ending;
+  ending.set_ticket(ticket_);
+  *ending.mutable_tally() = tally();
+  *ending.mutable_harm() = harm();
+  ending.set_reached_end(reason == CloseReason::kEnd);
+  for (const auto& [code, its_reason] : kStops) {
+    if (reason == its_reason) ending.set_stopped_by(code);
+  }
+  return ending;
 }
 
 wire::Want Playback::make_want() const {
@@ -290,12 +335,11 @@ wire::Want Playback::make_want() const {
   want.set_session(id_);
   want.set_title(raw(title_.id));
   want.set_ticket(ticket_);
+  *want.mutable_tally() = tally();
   want.set_refused_elsewhere(refusal_.has_value());
   want.set_memory_s(static_cast<float>(options_.buffer));
   if (playout_.stalls() + playout_.gap_frames() + breaker_.trips() > 0) {
-    want.mutable_harm()->set_stalls(playout_.stalls());
-    want.mutable_harm()->set_gap_frames(playout_.gap_frames());
-    want.mutable_harm()->set_line_failures(breaker_.trips());
+    *want.mutable_harm() = harm();
     *want.mutable_harm_counted() = harm_counted_;
   }
   if (breaker_.resting()) {

@@ -23,6 +23,7 @@ class Playback {
     Title title;  // with no key yet
     std::optional<FrameIndex> frame;
     Time give_up_at = kNever;  // unless it is admitted
+    std::int64_t began_ms = 0;
   };
 
   // It begins at the first node of `hub`.
@@ -35,6 +36,7 @@ class Playback {
   void skip(Time now, Seconds by);
   void jump(Time now, FrameIndex to);
   void bookmark(Time now);
+  void remove_bookmark(Time now, FrameIndex frame);
   void showing(Time now, FrameIndex frame);
   void reached(Place place) { saver_.pin({clamp(place.frame), place.keeps_later}); }
   void discard_film() { buffer_.clear(); }
@@ -85,6 +87,9 @@ class Playback {
   void fetch(Time now);
   FrameIndex clamp(FrameIndex frame) const;
 
+  wire::Tally tally() const;
+  wire::Harm harm() const;
+  wire::Ending ending(CloseReason reason) const;
   wire::Want make_want() const;
   void describe(wire::Motion& motion, std::uint32_t number, wire::Mode mode, FrameIndex frame,
                 FrameIndex wanted_from) const;
@@ -117,6 +122,8 @@ class Playback {
   std::uint32_t current_number_ = 0;
   WaitingCommands waiting_;
 
+  std::int64_t began_ms_;
+  std::uint32_t moves_ = 0;
   wire::Harm harm_counted_;  // a node has answered since it was told
 
   Time may_fetch_at_{};

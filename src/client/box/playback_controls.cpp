@@ -67,6 +67,10 @@ void Playback::jump(Time now, FrameIndex to) {
 
 void Playback::bookmark(Time now) { saver_.save(now, position(now), SaveKind::kBookmark); }
 
+void Playback::remove_bookmark(Time now, FrameIndex frame) {
+  if (frame == clamp(frame)) saver_.save(now, frame, SaveKind::kBookmarkRemoval);
+}
+
 void Playback::showing(Time now, FrameIndex frame) { playout_.showing(now, frame); }
 
 void Playback::close(Time now, CloseReason reason) {
@@ -80,7 +84,7 @@ void Playback::close(Time now, CloseReason reason) {
       saver_.pin({});
     }
     playout_.stop(now);
-    saver_.close(now, frame);
+    saver_.close(now, frame, ending(reason));
   }
   end();
   observer_.closed(now, reason);

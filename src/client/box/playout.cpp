@@ -177,6 +177,7 @@ void Playout::present(const ClientBuffer::Slot& slot, FrameIndex first, FrameInd
                       Time first_at, Time last_at) {
   gap_since_.reset();
   shown_ = last;
+  if (slot.piece.track == wire::Track::kPlay) frames_played_ += last - first + 1;
   observer_.presented(
       {first, last, first_at, last_at, slot.piece.track, slot.intact, slot.plaintext});
 }

@@ -64,6 +64,7 @@ class Playout {
   void add_needs(Time now, Duration horizon, Needs& needs) const;
 
   std::uint32_t stalls() const { return stalls_in_all_; }
+  std::uint32_t frames_played() const { return frames_played_; }
   std::uint32_t gap_frames() const { return gap_frames_; }
 
  private:
@@ -105,6 +106,7 @@ class Playout {
   Time held_until_;
 
   std::uint32_t stalls_in_all_ = 0;
+  std::uint32_t frames_played_ = 0;
   std::uint32_t gap_frames_ = 0;
 };
 

@@ -304,6 +304,7 @@ void Roaming::send_want(Time now, Attachment& attachment) {
   if (now < attachment.want_due()) return;
   wire::Want want = make_want_();
   want.set_homecoming(&attachment != current_.get() && is_by_choice(trial_->cause));
+  want.set_on_trial(&attachment != current_.get());
   want.set_away(!is_home(attachment.node()));
   want.set_hub_seen(hub_.digest());
   if (&attachment != current_.get()) want.clear_harm();  // or two nodes would count it

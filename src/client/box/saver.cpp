@@ -49,7 +49,8 @@ void Saver::save(Time now, FrameIndex frame, SaveKind kind) {
   observer_.saving(now, sequence_, place.frame, kind);
 }
 
-void Saver::close(Time now, FrameIndex frame) {
+void Saver::close(Time now, FrameIndex frame, wire::Ending ending) {
+  ending_ = std::move(ending);
   save(now, frame, SaveKind::kPosition);
   closing_sequence_ = sequence_;
   give_up_at_ = now + kLinger;
@@ -116,8 +117,10 @@ void Saver::send(const Pending& save, Address node) {
   body.set_epoch(epoch_);
   body.set_sequence(numbered_from_ + save.sequence);
   body.set_frame(std::max(save.place.frame, save.place.keeps_later ? found_ : 0));
-  body.set_bookmark(save.kind == SaveKind::kBookmark);
+  body.set_bookmark(save.kind != SaveKind::kPosition);
+  body.set_removes(save.kind == SaveKind::kBookmarkRemoval);
   body.set_closing(save.sequence == closing_sequence_);
+  if (body.closing()) *body.mutable_ending() = ending_;
   uplink_.send(node, message);
 }
 

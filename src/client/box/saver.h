@@ -21,7 +21,7 @@ class Saver {
   const std::optional<Place>& pinned() const { return pinned_; }
   void save(Time now, FrameIndex frame, SaveKind kind);
   // The last save. From now on a newer session is left in peace, and in the end it gives up.
-  void close(Time now, FrameIndex frame);
+  void close(Time now, FrameIndex frame, wire::Ending ending);
 
   void receive(Time now, const wire::Recalled& recalled);
   void receive(Time now, const wire::Saved& saved);
@@ -62,6 +62,7 @@ class Saver {
   std::uint64_t numbered_from_ = 0;  // added to every sequence that the store sees
   std::vector<Pending> saves_;       // oldest first
   std::uint64_t closing_sequence_ = 0;
+  wire::Ending ending_;
   Time give_up_at_ = kNever;
   std::uint64_t fenced_ = 0;
 };

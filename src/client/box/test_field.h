@@ -86,6 +86,9 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
   int line_failures = 0;
   std::optional<Refusal> refusal;
   std::optional<CloseReason> ending;
+  std::vector<FrameIndex> bookmarks;  // on admission
+  std::vector<std::optional<std::vector<Unfinished>>> lists;
+  int tokens_rejected = 0;
 
  private:
   void receive(Time now, Address from, ByteView datagram) override {
@@ -96,12 +99,17 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
   Time deadline() const override { return box.deadline(); }
 
   void admitted(Time /*now*/, const Title& /*title*/, FrameIndex /*frame*/,
-                std::span<const FrameIndex> /*bookmarks*/, AccessId node) override {
+                std::span<const FrameIndex> marks, AccessId node) override {
+    bookmarks.assign(marks.begin(), marks.end());
     nodes.push_back(node);
   }
   void refused_with(Time /*now*/, Refusal code, std::string_view /*reason*/) override {
     refusal = code;
   }
+  void listed(Time /*now*/, const std::optional<std::vector<Unfinished>>& films) override {
+    lists.push_back(films);
+  }
+  void token_rejected(Time /*now*/) override { ++tokens_rejected; }
   void line_failed(Time /*now*/, double /*loss*/, Duration /*rest*/) override { ++line_failures; }
   bool has(const wire::BlockName& /*name*/) override { return has_all_film; }
   void moved(Time /*now*/, AccessId node) override { nodes.push_back(node); }
@@ -151,6 +159,8 @@ class Field : public testing::Test, public Cluster {
             .buffer = 8,
             .every_frame = true};
   }
+
+  store::MemoryStore& memory() { return store_; }
 
   Home& watch(Options options, std::optional<FrameIndex> frame = 0) {
     Home& home = homes.emplace_back(*this, std::move(options));

@@ -25,7 +25,23 @@ class Uplink {
     const std::optional<Bytes> bytes = channel_.receive(node, datagram);
     wire::ToBox message;
     if (!bytes || !wire::parse(*bytes, message)) return std::nullopt;
+    proven_token_.reset();
     return message;
+  }
+
+  const auth::Claim& claim() const { return channel_.token().claim; }
+  std::size_t room() const {
+    return claim().terms ? auth::kMaxMessageWithTerms : auth::kMaxMessage;
+  }
+  // The present token is kept until a node has answered to the new one.
+  void renew(const auth::Token& token) {
+    if (!proven_token_) proven_token_ = channel_.token();
+    channel_.renew(token);
+  }
+  // Goes back to that token. False if there is none.
+  bool undo_renewal() {
+    if (proven_token_) channel_.renew(*proven_token_);
+    return std::exchange(proven_token_, std::nullopt).has_value();
   }
 
   // Whether it answers a message that this box has sent.
@@ -39,6 +55,7 @@ class Uplink {
  private:
   wire::Network& network_;
   auth::Channel channel_;
+  std::optional<auth::Token> proven_token_;
 };
 
 }  // namespace kvod::box

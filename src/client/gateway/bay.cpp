@@ -69,9 +69,12 @@ void Bay::open(Time now, Slot& slot, std::string title, std::optional<FrameIndex
                       .text = error.what(),
                       .refusal = box::Refusal::kNoRoom});
   }
-  // An access node holds one session for each subscriber, which two boxes would fight over.
+  // A screen has one session at a time. The cluster would stop the older too, but later.
   for (auto [rival, end] = slots_.equal_range(slot.subscriber()); rival != end; ++rival) {
-    if (rival->second.get() != &slot) stop_box(now, *rival->second);
+    Slot& other = *rival->second;
+    const bool same_screen =
+        other.options.token.claim.screen() == slot.options.token.claim.screen();
+    if (same_screen && &other != &slot) stop_box(now, other);
   }
   slot.set_top->open(now, std::move(title), frame);
 }

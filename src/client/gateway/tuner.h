@@ -19,7 +19,7 @@ class Tuner {
   Tuner(const Tuner&) = delete;
   ~Tuner();
 
-  // Stops the subscriber's other players. If the rack is full, it is answered by a refusal.
+  // Stops the screen's other players. If the rack is full, it is answered by a refusal.
   void open(std::string title, std::optional<FrameIndex> frame);
 
   // These do nothing unless a film is open.

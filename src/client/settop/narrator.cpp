@@ -12,6 +12,21 @@ using Kind = Notice::Kind;
 // While the store is down no save is answered.
 constexpr std::size_t kMaxUnansweredSaves = 1024;
 
+const char* words_for(box::CloseReason reason) {
+  switch (reason) {
+    case box::CloseReason::kEnd:
+      return "The end";
+    case box::CloseReason::kDisplaced:
+      return "Stopped: displaced by another screen of your household";
+    case box::CloseReason::kBlocked:
+      return "Stopped: the account is blocked";
+    case box::CloseReason::kNotAllowed:
+      return "Stopped: the token does not allow this title";
+    default:
+      return "Stopped";
+  }
+}
+
 }  // namespace
 
 bool Narrator::has(const wire::BlockName& name) {
@@ -43,11 +58,18 @@ void Narrator::moved(Time, AccessId node) {
   screen_.tell({Kind::kMoved, fmt::format("Moved to access node {}", raw(node)), shown_});
 }
 
+void Narrator::listed(Time, const std::optional<std::vector<box::Unfinished>>& films) {
+  screen_.list(films);
+}
+
+void Narrator::token_rejected(Time) {
+  screen_.tell(
+      {Kind::kTokenRejected, "The new token was rejected; going on with the old one", shown_});
+}
+
 void Narrator::closed(Time, box::CloseReason reason) {
-  screen_.tell({.kind = Kind::kClosed,
-                .text = reason == box::CloseReason::kEnd ? "The end" : "Stopped",
-                .frame = shown_,
-                .close_reason = reason});
+  screen_.tell(
+      {.kind = Kind::kClosed, .text = words_for(reason), .frame = shown_, .close_reason = reason});
 }
 
 void Narrator::took_effect(Time, const box::Command& command) {
@@ -96,9 +118,13 @@ void Narrator::line_failed(Time, double loss, Duration rest) {
 
 void Narrator::saving(Time, std::uint64_t id, FrameIndex frame, box::SaveKind kind) {
   if (saves_.size() == kMaxUnansweredSaves) saves_.erase(saves_.begin());
-  saves_[id] = kind == box::SaveKind::kBookmark
-                   ? Notice{Kind::kBookmarked, "Saved a bookmark at " + clock(frame), frame}
-                   : Notice{Kind::kSaved, "Saved your place at " + clock(frame), frame};
+  if (kind == box::SaveKind::kBookmark) {
+    saves_[id] = {Kind::kBookmarked, "Saved a bookmark at " + clock(frame), frame};
+  } else if (kind == box::SaveKind::kBookmarkRemoval) {
+    saves_[id] = {Kind::kBookmarkRemoved, "Removed the bookmark at " + clock(frame), frame};
+  } else {
+    saves_[id] = {Kind::kSaved, "Saved your place at " + clock(frame), frame};
+  }
 }
 
 void Narrator::saved(Time, std::uint64_t id) {

@@ -18,6 +18,8 @@ class Narrator final : public box::Observer {
                 std::span<const FrameIndex> bookmarks, AccessId node) override;
   void refused_with(Time now, box::Refusal code, std::string_view reason) override;
   void moved(Time now, AccessId node) override;
+  void listed(Time now, const std::optional<std::vector<box::Unfinished>>& films) override;
+  void token_rejected(Time now) override;
   void closed(Time now, box::CloseReason reason) override;
   void took_effect(Time now, const box::Command& command) override;
   void presented(const box::FrameRun& run) override;

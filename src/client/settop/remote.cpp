@@ -45,13 +45,17 @@ Press parse_with_amount(const std::string& name, const std::string& amount) {
     if (number && is_whole(*number)) return {Button::kJump, *number};
     throw UsageError("jump takes the number of a frame");
   }
+  if (name == "unbookmark") {
+    if (number && is_whole(*number)) return {Button::kUnbookmark, *number};
+    throw UsageError("unbookmark takes the number of a bookmark's frame");
+  }
   if (name == "goto") {
     if (const auto position = parse_clock(amount)) return {Button::kGoto, *position};
     throw UsageError("goto takes a time, such as 1:02:30");
   }
   throw UsageError(
       "the remote has: play, pause, scan SPEED, skip SECONDS, jump FRAME, goto TIME, bookmark, "
-      "quit");
+      "unbookmark FRAME, quit");
 }
 
 }  // namespace

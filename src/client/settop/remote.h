@@ -19,6 +19,7 @@ struct Press {
     kGoto,  // seconds from the start
     kBookmark,
     kQuit,
+    kUnbookmark,  // a frame
   };
 
   Button button = Button::kPlay;

@@ -16,7 +16,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Notice::Kind, {{Notice::Kind::kAdmitted, "admitted"
                                             {Notice::Kind::kSaved, "saved"},
                                             {Notice::Kind::kBookmarked, "bookmarked"},
                                             {Notice::Kind::kNotSaved, "not_saved"},
-                                            {Notice::Kind::kClosed, "closed"}})
+                                            {Notice::Kind::kClosed, "closed"},
+                                            {Notice::Kind::kBookmarkRemoved, "bookmark_removed"},
+                                            {Notice::Kind::kTokenRejected, "token_rejected"}})
 
 std::string Notice::to_json() const {
   nlohmann::ordered_json json{{"event", kind}, {"frame", frame}, {"text", text}};

@@ -83,7 +83,7 @@ void SetTop::open(Time now, std::string title, std::optional<FrameIndex> frame) 
 }
 
 void SetTop::press(Time now, Press press) {
-  if (press.button != Button::kBookmark) held_.reset();
+  if (press.button != Button::kBookmark && press.button != Button::kUnbookmark) held_.reset();
   switch (press.button) {
     case Button::kPlay:
       box_.play(now);
@@ -107,10 +107,18 @@ void SetTop::press(Time now, Press press) {
     case Button::kBookmark:
       box_.bookmark(now);
       break;
+    case Button::kUnbookmark:
+      box_.remove_bookmark(now, static_cast<FrameIndex>(press.amount));
+      break;
     case Button::kQuit:
       box_.close(now);
       break;
   }
+  port_.refresh();
+}
+
+void SetTop::list_unfinished(Time now) {
+  box_.list_unfinished(now);
   port_.refresh();
 }
 

@@ -31,6 +31,8 @@ class SetTop {
   void press(Time now, Press press);
   void showing(Time now, FrameIndex frame);  // needs Options::decoder
   void reached(box::Place place) { box_.reached(place); }
+  void list_unfinished(Time now);
+  void renew_token(const std::string& token) { box_.renew_token(token); }
   void discard_film() { box_.discard_film(); }
 
   // Pauses for a screen that has fallen behind, so that it misses nothing. `release` goes on as

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 using settop::Notice;
 using Button = settop::Press::Button;
 
+constexpr std::string_view kNewToken = "token ";
 constexpr Duration kLastSaveCheck = 20ms;
 
 class Viewing final : public settop::Screen {
@@ -64,6 +65,9 @@ class Viewing final : public settop::Screen {
     os::log(fmt::format("{}\n", options_.json ? notice.to_json() : notice.text));
     if (notice.kind == Notice::Kind::kScanning) scan_speed_ = notice.speed;
     if (notice.kind == Notice::Kind::kClosed) finish_.set(io::Loop::now());
+    if (notice.close_reason > box::CloseReason::kQuit) {
+      end(std::make_exception_ptr(Error("cannot go on with \"{}\"", options_.title)));
+    }
     if (notice.kind == Notice::Kind::kGap && projector_) {
       const Duration length = to_duration(title_.timeline.time_of(notice.count));
       projector_->add([length](playout::Playout& playout) { return playout.hold(length); });
@@ -99,8 +103,11 @@ class Viewing final : public settop::Screen {
       press = press_for(input, state, speed, title_.timeline.length());
     } else if (!words.empty()) {
       try {
+        if (words.starts_with(kNewToken)) {
+          return set_top_.renew_token(words.substr(kNewToken.size()));
+        }
         press = settop::Press::parse(words);
-      } catch (const UsageError& error) {
+      } catch (const std::runtime_error& error) {
         os::log(fmt::format("kvod: {}\n", error.what()));
       }
     }

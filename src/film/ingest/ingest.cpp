@@ -61,15 +61,20 @@ Outcome ingest(const Request& request, const std::function<void(double)>& progre
   const Source source = probe(request.file);
   const std::string name = canonical(request.name);
   store::Catalog::check_name(name);
+  const std::vector<std::string> labels = store::Catalog::tidy_labels(request.labels);
   const TitleId id = draw_id(source.path);
   std::optional<store::Catalog> catalog;
   const std::optional<Title> known =
       request.destination ? catalog.emplace(request.destination->store).find(name) : std::nullopt;
-  if (known && fingerprint_of(known->id) != fingerprint_of(id)) {
-    throw Error("another film is called \"{}\": retire it, or give this one a --name", name);
+  const bool same = known && fingerprint_of(known->id) == fingerprint_of(id);
+  if (known && !same && !request.replace) {
+    throw Error("another film is called \"{}\": retire it, --replace it, or give this one a --name",
+                name);
   }
-  if (known && is_on_the_air(known->id, catalog->read_servers(), request.destination->keys)) {
-    return {*known, Work::kAlreadyThere};
+  if (same && is_on_the_air(known->id, catalog->read_servers(), request.destination->keys)) {
+    if (labels.empty()) return {*known, Work::kAlreadyThere};
+    return {catalog->amend(name, [&](Title& title) { title.labels = labels; }),
+            Work::kAlreadyThere};
   }
 
   const ScratchFile asset;
@@ -77,6 +82,7 @@ Outcome ingest(const Request& request, const std::function<void(double)>& progre
     if (source.estimated_length) progress(std::min(1.0, done / *source.estimated_length));
   });
   made.title.name = name;
+  made.title.labels = known && labels.empty() ? known->labels : labels;
   if (catalog) {
     made.title = publish(made.title, asset.path(), known, *catalog, *request.destination);
   }

@@ -17,6 +17,8 @@ struct Request {
   std::string name;
   double stream_kbps = 0;
   std::optional<Destination> destination;  // without one, the asset is made and discarded
+  std::vector<std::string> labels;         // if there are none, a title keeps those that it has
+  bool replace = false;                    // another film of that name
 };
 
 enum class Work { kCopied, kTranscoded, kAlreadyThere };
@@ -30,6 +32,7 @@ struct Outcome {
 // Makes the asset, has three servers put it on disk, and only then publishes the title, so that
 // an interruption at any point publishes nothing. If this very file is already published under
 // that name it does nothing, unless every copy is lost: then it brings the title back.
+// A title that is replaced is retired, and hands on its viewers' positions.
 // `progress` is told the share of the film that is done. Throws Error.
 Outcome ingest(const Request& request, const std::function<void(double)>& progress);
 

@@ -38,16 +38,16 @@ void place(TitleId title, const std::filesystem::path& asset, store::Catalog& ca
                 [&](const Directory& now) { return now.copies_of(title).size() >= needed; });
 }
 
-Title in_place_of(const Title& lost, Title title) {
-  if (title.timeline.frame_at(3600) != lost.timeline.frame_at(3600)) {
+Title in_place_of(const Title& old, Title title) {
+  if (title.timeline.frame_at(3600) != old.timeline.frame_at(3600)) {
     throw Error(
-        "\"{}\" is lost, and now comes out at another frame rate, so its positions cannot be "
+        "\"{}\" now comes out at another frame rate, so its positions cannot be "
         "kept: retire it first",
-        lost.name);
+        old.name);
   }
-  title.name = lost.name;
-  title.copies = lost.copies;
-  title.first_id = lost.viewings_id();
+  title.name = old.name;
+  title.copies = old.copies;
+  title.first_id = old.viewings_id();
   return title;
 }
 
@@ -60,13 +60,13 @@ bool is_on_the_air(TitleId title, const Directory& directory, const auth::Keys& 
   return std::ranges::any_of(peers[servers], [&](auto* peer) { return peer->confirms(title); });
 }
 
-Title publish(Title title, const std::filesystem::path& asset, const std::optional<Title>& lost,
+Title publish(Title title, const std::filesystem::path& asset, const std::optional<Title>& old,
               store::Catalog& catalog, const Destination& cluster) {
-  if (lost) title = in_place_of(*lost, title);
+  if (old) title = in_place_of(*old, title);
   catalog.announce(title);
   try {
     place(title.id, asset, catalog, cluster);
-    lost ? catalog.replace(*lost, title) : catalog.publish(title);
+    old ? catalog.replace(*old, title) : catalog.publish(title);
   } catch (const Error& failure) {
     try {
       catalog.abandon(title.id);
@@ -77,7 +77,7 @@ Title publish(Title title, const std::filesystem::path& asset, const std::option
   }
   catalog.abandon_rivals_of(title);
   // A server that is only out of our reach may still be playing the old one to somebody.
-  if (lost && catalog.read_servers().copies_of(lost->id).empty()) catalog.purge(lost->id);
+  if (old && catalog.read_servers().copies_of(old->id).empty()) catalog.purge(old->id);
   return title;
 }
 

@@ -130,6 +130,15 @@ class AccessNode final : public Node, private store::SessionStore {
   void save(const store::Save& save, std::function<void(Time, store::SaveOutcome)> done) override {
     client_.save(save, on_host(std::move(done)));
   }
+  void list(SubscriberId subscriber,
+            std::function<void(Time, const std::vector<store::Position>&)> done) override {
+    client_.list(subscriber, on_host(std::move(done)));
+  }
+  void report(const store::SessionReport& report, std::function<void(Time)> done) override {
+    const auto answer = on_host<bool>([done = std::move(done)](Time now, bool) { done(now); });
+    client_.report(report, [answer](Time true_time) { answer(true_time, true); });
+  }
+  const store::StopList& stop_list() const override { return client_.stop_list(); }
 
   store::MemoryStore::Client client_;
   int cuts_from_store_ = 0;

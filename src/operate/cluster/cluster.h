@@ -9,6 +9,7 @@
 #include "base/core/address.h"
 #include "base/core/directory.h"
 #include "lab/line/impairment.h"
+#include "service/store/store_config.h"
 
 // What the cluster file says. Every node and every operator's command reads the same one.
 namespace kvod::cluster {
@@ -117,6 +118,7 @@ struct Cluster {
   bool gro = true;
   Seconds gone_after_s = 600;  // a node that is silent for this long gives up its films
   std::vector<Node> nodes;     // ordered by name
+  store::Retention keep;
   GeneratedCatalog generated;
   std::optional<Emulation> emulation;
 

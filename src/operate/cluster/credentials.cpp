@@ -46,7 +46,7 @@ auth::Keys load_keys(const Cluster& cluster) {
 }
 
 store::StoreConfig store_config(const Cluster& cluster) {
-  store::StoreConfig config{.secret = load_keys(cluster).derive("store")};
+  store::StoreConfig config{.secret = load_keys(cluster).derive("store"), .keep = cluster.keep};
   for (const Node& member : cluster.all(Role::kStore)) config.members.push_back(member.address);
   return config;
 }

@@ -40,6 +40,14 @@ Budgets read_budgets(Table table) {
   return budgets;
 }
 
+store::Retention read_retention(Table table) {
+  store::Retention keep;
+  keep.records_days = table.number("records_days", 1e-5, 3660, keep.records_days);
+  keep.positions_days = table.number("positions_days", 0, 36'600, keep.positions_days);
+  table.finish();
+  return keep;
+}
+
 // One past the last group that `senders` use.
 std::uint64_t end_of_groups(const Hop& hop, const std::vector<Node>& senders) {
   return hop.first_group.ip + std::uint64_t{hop.groups_per_node} * (senders.back().name.id + 1);
@@ -157,6 +165,7 @@ Cluster read_cluster(Table root, const fs::path& file) {
   cluster.reserve_buffer = root.boolean("reserve_buffer", cluster.reserve_buffer);
   cluster.gone_after_s = root.number("gone_after_s", 5, 1e6, cluster.gone_after_s);
   cluster.budgets = read_budgets(root.table("budgets"));
+  cluster.keep = read_retention(root.table("keep"));
   cluster.generated = read_generated(root.table("generated"));
   const Emulation emulation = read_emulation(root.table("emulation"));
   if (root.has("emulation")) cluster.emulation = emulation;

@@ -69,6 +69,10 @@ toml::table to_toml(const Cluster& cluster) {
                    {"budgets", to_toml(cluster.budgets)},
                    {"core", to_toml(cluster.core)},
                    {"plant", to_toml(cluster.plant)}};
+  if (cluster.keep != store::Retention{}) {
+    root.insert("keep", toml::table{{"records_days", cluster.keep.records_days},
+                                    {"positions_days", cluster.keep.positions_days}});
+  }
   if (cluster.generated.titles > 0) root.insert("generated", to_toml(cluster.generated));
   if (const auto& emulation = cluster.emulation) {
     root.insert("emulation", toml::table{{"seed", static_cast<std::int64_t>(emulation->seed)},

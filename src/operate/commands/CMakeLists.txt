@@ -12,6 +12,8 @@ kvod_library(commands USES
   kvod_simulate
   kvod_store_backup
   kvod_store_catalog
+  kvod_store_subscribers
+  absl::time
   spdlog::spdlog
 )
 target_compile_definitions(kvod_commands PUBLIC KVOD_VERSION="${PROJECT_VERSION}")

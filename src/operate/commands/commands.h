@@ -15,6 +15,8 @@ void add_titles(CLI::App& app);
 void add_backup(CLI::App& app);
 void add_restore(CLI::App& app);
 void add_token(CLI::App& app);
+void add_subscriber(CLI::App& app);
+void add_records(CLI::App& app);
 
 // Viewers
 void add_watch(CLI::App& app);

@@ -27,6 +27,8 @@ using FilesByName = std::map<std::string, std::vector<std::filesystem::path>>;
 struct IngestOptions {
   std::vector<std::filesystem::path> paths;
   std::string name;
+  std::vector<std::string> labels;
+  bool replace = false;
   bool dry_run = false;
   bool json = false;
   double bitrate_kbps = cluster::Budgets().bitrate_kbps;
@@ -106,6 +108,8 @@ void ingest_all(const IngestOptions& options, const ingest::Request& common) {
   const auto work = [&] {
     for (std::size_t i = next++; i < files.size(); i = next++) {
       ingest::Request request = common;
+      request.labels = options.labels;
+      request.replace = options.replace;
       request.file = files[i];
       request.name = name_for(files[i]);
       if (!ingest_one(request, by_name, options.json)) failed = true;
@@ -153,6 +157,11 @@ void add_ingest(CLI::App& app) {
   auto options = std::make_shared<IngestOptions>();
   command.add_option("files", options->paths, "Film files, or folders of them")->required();
   command.add_option("--name", options->name, "The title's name (default: the file's stem)");
+  command
+      .add_option("--label", options->labels,
+                  "A label by which tokens may name it; repeat for more")
+      ->allow_extra_args(false);
+  command.add_flag("--replace", options->replace, "Take the place of another film of that name");
   command.add_flag("--json", options->json, "Print one JSON object for each file");
   command.add_option("--jobs", options->jobs, "Films to work on at once")
       ->check(CLI::Range(1, 256))

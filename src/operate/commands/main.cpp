@@ -23,6 +23,8 @@ int run(int argc, char** argv) {
   kvod::commands::add_backup(app);
   kvod::commands::add_restore(app);
   kvod::commands::add_token(app);
+  kvod::commands::add_subscriber(app);
+  kvod::commands::add_records(app);
   kvod::commands::add_watch(app);
   kvod::commands::add_plan(app);
   kvod::commands::add_simulate(app);

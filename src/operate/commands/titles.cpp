@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/core/timecode.h"
+#include "base/core/unicode.h"
 #include "film/ingest/copies.h"
 #include "film/media/asset_folder.h"
 #include "operate/cluster/credentials.h"
@@ -54,6 +55,7 @@ void print_titles_json(const std::vector<Title>& titles, const Directory& direct
                     {"frames", title.timeline.frames},
                     {"fps", fps_of(title)},
                     {"audio_tracks", title.audio_tracks},
+                    {"labels", title.labels},
                     {"copies", copies.serving.size()},
                     {"copies_under_way", copies.under_way},
                     {"least_copies", title.copies},
@@ -94,11 +96,33 @@ Title set_copies(const cluster::Cluster& cluster, const std::string& name, std::
   });
 }
 
+Title set_labels(store::Catalog& catalog, const std::string& name,
+                 const std::vector<std::string>& labels) {
+  const std::vector<std::string> tidy = store::Catalog::tidy_labels(labels);
+  return catalog.amend(name, [&](Title& title) { title.labels = tidy; });
+}
+
+// Several retired titles may have one name, and then it takes the id.
+Title unretire(store::Catalog& catalog, const std::string& name_or_id) {
+  const Directory directory = catalog.read();
+  std::vector<std::string> ids;
+  TitleId chosen{};
+  for (const auto& [id, title] : directory.titles()) {
+    const bool named =
+        canonical(title.name) == canonical(name_or_id) || media::to_hex(id) == name_or_id;
+    if (!title.retired || !named) continue;
+    ids.push_back(media::to_hex(id));
+    chosen = id;
+  }
+  if (ids.empty()) throw Error("no retired title is named '{}'", name_or_id);
+  if (ids.size() > 1) throw Error("give the id of one of them: {}", fmt::join(ids, ", "));
+  return catalog.unretire(chosen);
+}
+
 }  // namespace
 
 void add_titles(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("titles", "List the catalog, retire a title, or set its copies");
+  CLI::App& command = *app.add_subcommand("titles", "List the catalog, or change a title");
   const auto load_cluster = add_cluster_option(command);
   const CLI::Option* json = command.add_flag("--json")->description("Print JSON");
   command.require_subcommand(0, 1)->fallthrough();
@@ -106,6 +130,16 @@ void add_titles(CLI::App& app) {
   CLI::App* retire =
       command.add_subcommand("retire", "Take no new sessions; those watching may finish");
   const CLI::Option* name = retire->add_option("name", "The title's name")->required();
+  CLI::App* back = command.add_subcommand("unretire", "Put a retired title back on view");
+  const CLI::Option* retired = back->add_option("name", "The title's name or id")->required();
+  CLI::App* rename = command.add_subcommand("rename", "Give a title another name");
+  const CLI::Option* old_name = rename->add_option("name", "The title's name")->required();
+  const CLI::Option* new_name = rename->add_option("new-name", "Its new one")->required();
+  CLI::App* label =
+      command.add_subcommand("label", "Set the labels by which tokens may name a title");
+  const CLI::Option* labelled = label->add_option("name", "The title's name")->required();
+  const auto labels = std::make_shared<std::vector<std::string>>();
+  label->add_option("labels", *labels, "All of them; give none to take them away");
   CLI::App* copies =
       command.add_subcommand("copies", "Set the least number of servers that have a title");
   const CLI::Option* copied = copies->add_option("name", "The title's name")->required();
@@ -124,6 +158,12 @@ void add_titles(CLI::App& app) {
     std::vector<std::string> refusals;
     if (*retire) {
       changed = {catalog.retire(name->as<std::string>())};
+    } else if (*back) {
+      changed = {unretire(catalog, retired->as<std::string>())};
+    } else if (*rename) {
+      changed = {catalog.rename(old_name->as<std::string>(), new_name->as<std::string>())};
+    } else if (*label) {
+      changed = {set_labels(catalog, labelled->as<std::string>(), *labels)};
     } else if (*copies) {
       changed = {set_copies(cluster, copied->as<std::string>(), count->as<std::size_t>())};
     } else if (*purge) {

@@ -5,17 +5,39 @@
 #include "base/core/crowd_subscribers.h"
 #include "base/core/error.h"
 #include "base/core/time.h"
+#include "base/core/unicode.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/at_least.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 
 namespace kvod::commands {
+namespace {
+
+std::optional<auth::Terms> terms_of(int screen, int screens,
+                                    const std::vector<std::string>& allowed) {
+  auth::Terms terms{static_cast<std::uint8_t>(screen), static_cast<std::uint8_t>(screens)};
+  if (allowed.size() > auth::Terms::kMostRights) {
+    throw UsageError("--allow takes at most {} names; give the titles a label",
+                     auth::Terms::kMostRights);
+  }
+  for (const std::string& name : allowed) {
+    if (name.empty()) throw UsageError("--allow needs a title's name or a label");
+    terms.rights.push_back(auth::Terms::right_to(canonical(name)));
+  }
+  if (terms == auth::Terms{}) return std::nullopt;
+  return terms;
+}
+
+}  // namespace
 
 void add_token(CLI::App& app) {
   struct Arguments {
     std::uint64_t subscriber = 0;
     double hours = 24;
+    int screen = 0;
+    int screens = 1;
+    std::vector<std::string> allowed;
     bool admin = false;
   };
   const auto arguments = std::make_shared<Arguments>();
@@ -26,6 +48,13 @@ void add_token(CLI::App& app) {
   command->add_option("--hours", arguments->hours, "How long it admits new sessions")
       ->check(CLI::Range(0.0, 24.0 * 366 * 10))
       ->capture_default_str();
+  command->add_option("--screen", arguments->screen, "Which of the household's screens it is for")
+      ->check(CLI::Range(0, UINT8_MAX))
+      ->capture_default_str();
+  command->add_option("--screens", arguments->screens, "How many of them may play at once")
+      ->check(CLI::Range(1, auth::Terms::kMostScreens))
+      ->capture_default_str();
+  command->add_option("--allow", arguments->allowed, "Open only titles with these labels or names");
   command->add_flag("--admin", arguments->admin, "Print the admin password instead")
       ->excludes(subscriber);
 
@@ -37,7 +66,8 @@ void add_token(CLI::App& app) {
     const auth::Keys keys = cluster::load_keys(load());
     const auto life =
         std::chrono::floor<std::chrono::seconds>(to_duration(arguments->hours * 3600));
-    const auth::Claim claim{SubscriberId{arguments->subscriber}, auth::wall_now() + life};
+    const auth::Claim claim{SubscriberId{arguments->subscriber}, auth::wall_now() + life,
+                            terms_of(arguments->screen, arguments->screens, arguments->allowed)};
     fmt::print("{}\n", arguments->admin ? auth::admin_password(keys)
                                         : auth::Token::issue(keys, claim).to_string());
   });

@@ -1,9 +1,14 @@
 #include "client/watch/watch.h"
 
+#include <nlohmann/json.hpp>
+
+#include "base/core/timecode.h"
+#include "client/watch/unfinished.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/at_least.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
+#include "operate/commands/subscriber_options.h"
 
 namespace kvod::commands {
 namespace {
@@ -26,6 +31,18 @@ auth::Token token_for(const Arguments& arguments, const cluster::Cluster& cluste
   return *token;
 }
 
+void print_unfinished(const box::Unfinished& film, bool json) {
+  if (!json) {
+    return fmt::print("{} of {}  {}\n", timecode(film.position), timecode(film.length), film.title);
+  }
+  const nlohmann::ordered_json line{{"title", film.title},
+                                    {"frame", film.frame},
+                                    {"position_s", film.position},
+                                    {"duration_s", film.length},
+                                    {"saved_at", iso_date(film.saved_at)}};
+  fmt::print("{}\n", line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
 }  // namespace
 
 void add_watch(CLI::App& app) {
@@ -33,10 +50,16 @@ void add_watch(CLI::App& app) {
       app.add_subcommand("watch", "Watch a film on one real box, with a remote control");
   command->footer(
       "On a terminal the keys are the remote. Otherwise standard input takes one command a line:\n"
-      "play, pause, scan SPEED, skip SECONDS, jump FRAME, goto TIME, bookmark, audio, quit.");
+      "play, pause, scan SPEED, skip SECONDS, jump FRAME, goto TIME, bookmark,\n"
+      "unbookmark FRAME, audio, token TOKEN, quit.");
   const auto arguments = std::make_shared<Arguments>();
   watch::Options& options = arguments->options;
-  command->add_option("title", options.title, "The film's name in the catalog")->required();
+  CLI::Option* title =
+      command->add_option("title", options.title, "The film's name in the catalog");
+  const CLI::Option* unfinished =
+      command->add_flag("--unfinished")
+          ->description("List the films that the household has begun, instead of playing one")
+          ->excludes(title);
   command->add_option(
       "--output", options.output,
       "Write MPEG-TS to this file, or - for standard output (default: mpv or ffplay)");
@@ -56,11 +79,15 @@ void add_watch(CLI::App& app) {
   command->add_option("--delay-ms", arguments->line.delay_ms, "Emulate this delay each way")
       ->check(CLI::Range(0.0, 1000.0));
 
-  command->callback([arguments, load = add_cluster_option(*command)] {
+  command->callback([=, load = add_cluster_option(*command)] {
+    if (!*title && !*unfinished) throw CLI::RequiredError("title");
     const cluster::Cluster cluster = load();
     arguments->options.box.token = token_for(*arguments, cluster);
     if (arguments->line != line::Impairment{}) arguments->options.box.line = arguments->line;
-    watch::watch(cluster, arguments->options);
+    if (!*unfinished) return watch::watch(cluster, arguments->options);
+    for (const box::Unfinished& film : watch::list_unfinished(cluster, arguments->options.box)) {
+      print_unfinished(film, arguments->options.json);
+    }
   });
 }
 

@@ -138,15 +138,19 @@ class AccessService final : public Service {
     return {{"length_s", title.timeline.length()}, {"rings", rings}, {"sessions", sessions}};
   }
 
-  Json session(SubscriberId subscriber, Time now) const override {
-    const std::optional<access::SessionView> session = node_.session_of(subscriber, now);
-    return session ? describe(*session) : Json();
+  Json sessions(SubscriberId subscriber, Time now) const override {
+    Json sessions = Json::array();
+    for (const auto& session : node_.sessions_of(subscriber, now)) {
+      sessions.push_back(describe(session));
+    }
+    return sessions;
   }
 
  private:
   Json describe(const access::SessionView& session) const {
     const sharing::ViewerView& viewer = session.viewer;
     return {{"subscriber", session.subscriber},
+            {"screen", session.screen},
             {"box", session.box.to_string()},
             {"title", name_of(viewer.title)},
             {"title_id", media::to_hex(viewer.title)},

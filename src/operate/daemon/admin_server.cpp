@@ -92,10 +92,9 @@ void AdminServer::add_guarded_routes() {
     if (failure != std::errc() || end != text.data() + text.size()) {
       return refuse(response, 400, "subscriber must be a whole number");
     }
-    const Json session = ask(
-        [this, number](Time now) { return subject_.service.session(SubscriberId{number}, now); });
-    reply(response, 200,
-          {{"sessions", session.is_null() ? Json::array() : Json::array({session})}});
+    const Json sessions = ask(
+        [this, number](Time now) { return subject_.service.sessions(SubscriberId{number}, now); });
+    reply(response, 200, {{"sessions", sessions}});
   });
   http_->Post("/drain", [this](const Request& request, Response& response) {
     spdlog::info("draining, as {} asked", request.remote_addr);

@@ -31,7 +31,7 @@ class Service {
   // All that is wrong now, whether or not the node can still serve. Asked about once a second.
   virtual Troubles troubles(Time) const { return {}; }
   virtual Json title(const Title& title, Time now) const = 0;
-  virtual Json session(SubscriberId, Time) const { return nullptr; }
+  virtual Json sessions(SubscriberId, Time) const { return Json::array(); }
 
   virtual Seconds buffered() const { return 0; }
   virtual std::vector<Seconds> take_merge_times() { return {}; }

@@ -5,6 +5,7 @@
 #include "operate/cluster/credentials.h"
 #include "operate/daemon/daemon.h"
 #include "service/store/member/member.h"
+#include "service/store/subscribers/expiry.h"
 
 namespace kvod::daemon {
 
@@ -21,6 +22,8 @@ void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
     member();
     loop.post([&](Time) { loop.stop(); });
   });
+  const std::jthread expiry(
+      [&](const std::stop_token& ended) { store::run_expiry(config, id, ended); });
   loop.run();
   outcome.get();
 }

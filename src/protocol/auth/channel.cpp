@@ -27,6 +27,11 @@ void Channel::send(Address address, ByteView message) {
   node->recent.push_back({counter, Bytes(message.begin(), message.end())});
 }
 
+void Channel::renew(const Token& token) {
+  token_ = token;
+  nodes_.clear();
+}
+
 std::optional<Bytes> Channel::receive(Address address, ByteView datagram) {
   Node* node = find(address);
   const auto envelope = Envelope::read(datagram);

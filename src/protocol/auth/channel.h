@@ -14,7 +14,11 @@ class Channel {
   // No two channels of one token may have the same `seed`: a real box draws it at random.
   Channel(const Token& token, std::uint64_t seed, wire::Network& network);
 
-  void send(Address node, ByteView message);  // at most kMaxMessage bytes
+  // At most kMaxMessageWithTerms bytes, or kMaxMessage for a token with none.
+  void send(Address node, ByteView message);
+  // Goes on under another token. Each node challenges it afresh.
+  void renew(const Token& token);
+  const Token& token() const { return token_; }
 
   // Empty for a challenge, and for whatever is forged, replayed or meant for another box.
   std::optional<Bytes> receive(Address node, ByteView datagram);

@@ -17,8 +17,7 @@ struct Cookie {
   bool operator==(const Cookie&) const = default;
 };
 
-// Sent in the clear but authenticated, and followed by the sealed message and its tag.
-struct Envelope {
+struct EnvelopeHeader {
   enum class Type : std::uint8_t { kFromBox = 1, kToBox = 2, kChallenge = 3 };
 
   std::uint8_t version = wire::kVersion;
@@ -29,6 +28,12 @@ struct Envelope {
   boost::endian::big_uint64_t subscriber{0};
   boost::endian::big_int64_t expires{0};
   Cookie cookie;
+  boost::endian::big_uint16_t terms_bytes{0};
+};
+
+// Sent in the clear but authenticated, and followed by the sealed message and its tag.
+struct Envelope : EnvelopeHeader {
+  std::optional<Terms> terms;  // only from a box, for the node to work out the key
 
   static Envelope of(Type type, const Claim& claim, std::uint64_t channel, std::uint64_t counter,
                      const Cookie& cookie);
@@ -39,8 +44,9 @@ struct Envelope {
   std::optional<Bytes> open(const Key& key, ByteView datagram) const;
 };
 
-inline constexpr std::size_t kEnvelopeBytes = sizeof(Envelope) + 16;
+inline constexpr std::size_t kEnvelopeBytes = sizeof(EnvelopeHeader) + 16;
 inline constexpr std::size_t kMaxMessage = wire::kMaxDatagram - kEnvelopeBytes;
+inline constexpr std::size_t kMaxMessageWithTerms = kMaxMessage - Terms::kMostBytes;
 
 // Accepts each counter once, in any order within the newest 64.
 class ReplayWindow {

@@ -210,5 +210,21 @@ TEST_F(GateTest, NoMutationGetsThroughOrDrawsAnAnswer) {
   EXPECT_TRUE(channel.receive(kNode, answered));
 }
 
+TEST_F(GateTest, ReadsATokensTermsAndOpensNothingWhoseTermsWereChanged) {
+  const Terms terms{1, 2, {Terms::right_to("kids")}};
+  Token token = Token::issue(keys, {SubscriberId{7}, WallTime(1'800'000'000s), terms});
+  channel.renew(Token::parse(token.to_string()).value());
+  connect(gate);
+  EXPECT_EQ(caller.claim.terms, terms);
+
+  for (const std::optional<Terms>& other :
+       {std::optional(Terms{1, 9, terms.rights}), {Terms{1, 2}}, {}}) {
+    token.claim.terms = other;
+    channel.renew(token);
+    EXPECT_FALSE(gate.receive(now, kBox, box_says(kHello)));
+  }
+  EXPECT_EQ(gate.counters().forged, 3);
+}
+
 }  // namespace
 }  // namespace kvod::auth

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/core/ids.h"
 #include "protocol/auth/keys.h"
@@ -17,6 +18,26 @@ inline WallTime wall_now() {
   return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
 }
 
+// What a token of format 2 adds: which screen it is for, and what it opens.
+struct Terms {
+  using Right = std::array<std::uint8_t, 8>;
+  static constexpr std::size_t kMostRights = 32;  // they travel in each of a box's datagrams
+  static constexpr int kMostScreens = 32;
+  static constexpr std::size_t kMostBytes = 2 + kMostRights * sizeof(Right);
+
+  std::uint8_t screen = 0;
+  std::uint8_t screens = 1;   // of the household, that may play at once
+  std::vector<Right> rights;  // with none, it opens every title
+
+  // To a title or a label, named in its canonical form.
+  static Right right_to(std::string_view name);
+
+  static std::optional<Terms> parse(ByteView bytes);
+  Bytes to_bytes() const;
+
+  bool operator==(const Terms&) const = default;
+};
+
 // What the billing system vouches for.
 struct Claim {
   // Longer than any film with its pauses, and than the error of a clock in the wrong time zone.
@@ -24,6 +45,11 @@ struct Claim {
 
   SubscriberId subscriber{};
   WallTime expires{};
+  std::optional<Terms> terms;  // a token of format 1 has none
+
+  std::uint8_t screen() const { return terms ? terms->screen : 0; }
+  std::uint8_t screens() const { return terms ? terms->screens : 1; }
+  ScreenId screen_id() const { return {subscriber, screen()}; }
 
   // Whether a newcomer may be admitted.
   bool admits(WallTime now) const { return now < expires; }
@@ -39,8 +65,10 @@ struct Token {
   Claim claim;
   Key signature{};
 
-  static Token issue(const Keys& keys, Claim claim) { return issue(keys.billing.current, claim); }
-  static Token issue(const Key& billing, Claim claim);
+  static Token issue(const Keys& keys, const Claim& claim) {
+    return issue(keys.billing.current, claim);
+  }
+  static Token issue(const Key& billing, const Claim& claim);
   static std::optional<Token> parse(std::string_view text);
   std::string to_string() const;
   bool is_genuine(const Keys& keys) const;

@@ -52,8 +52,10 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         sender_(plant_of(config), directory, network, supply_, *this, counters_),
         policy_(limits_of(config, directory), sender_, *this),
         boxes_(config, network, counters_),
-        desk_(config.id, directory, store, witnesses_, boxes_, counters_),
-        sessions_(config, directory, boxes_, witnesses_, policy_, sender_, strain_, counters_),
+        reporter_(store, boxes_, counters_),
+        desk_(config.id, directory, store, reporter_, witnesses_, boxes_, counters_),
+        sessions_(config, directory, boxes_, reporter_, store, witnesses_, policy_, sender_,
+                  strain_, counters_),
         beacon_(config.id, directory, network, config.restarted ? transport::Outlet::kWindow : 0s) {
   }
 
@@ -88,6 +90,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     transport::catch_up(policy_, now);
     witnesses_.advance(now);
     sessions_.advance(now);
+    reporter_.advance(now);
     sender_.advance(now);
     fetcher_.advance(now);
     links_.advance(now);
@@ -140,7 +143,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     if (session == nullptr) return std::nullopt;
     const auto viewer = policy_.view(session->viewer, to_seconds(now));
     if (!viewer) return std::nullopt;
-    return SessionView{session->caller.claim.subscriber, session->caller.address, *viewer};
+    return SessionView{session->caller.claim.subscriber, session->caller.address, *viewer,
+                       session->caller.claim.screen()};
   }
 
   const SynchBuffer& buffer() const { return buffer_; }
@@ -177,6 +181,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     switch (message.body_case()) {
       case wire::FromBox::kDescribe:
         return desk_.describe(now, caller, message.describe());
+      case wire::FromBox::kListUnfinished:
+        return desk_.list_unfinished(now, caller);
       case wire::FromBox::kRecall:
         return desk_.recall(now, caller, message.recall());
       case wire::FromBox::kSave:
@@ -227,6 +233,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   transport::Sender sender_;
   sharing::AccessPolicy policy_;
   Boxes boxes_;
+  Reporter reporter_;
   Desk desk_;
   Sessions sessions_;
   Beacon beacon_;
@@ -258,8 +265,12 @@ Status AccessNode::status(Time now) const { return state_->status(now); }
 Seconds AccessNode::buffered() const { return state_->buffer().held(); }
 std::vector<Seconds> AccessNode::take_merge_times() { return state_->policy().take_merge_times(); }
 
-std::optional<SessionView> AccessNode::session_of(SubscriberId subscriber, Time now) const {
-  return state_->view_of(state_->sessions().find(subscriber), now);
+std::vector<SessionView> AccessNode::sessions_of(SubscriberId subscriber, Time now) const {
+  std::vector<SessionView> views;
+  for (const Session* session : state_->sessions().all_of(subscriber)) {
+    if (const auto view = state_->view_of(session, now)) views.push_back(*view);
+  }
+  return views;
 }
 
 std::vector<std::pair<TitleId, std::size_t>> AccessNode::top_titles(std::size_t count) const {

@@ -53,11 +53,12 @@ struct Status {
   transport::Counters events;
 };
 
-// What one subscriber is getting.
+// What one screen is getting.
 struct SessionView {
   SubscriberId subscriber{};
   Address box;
   sharing::ViewerView viewer;
+  std::uint8_t screen = 0;
 };
 
 struct TitleView {
@@ -84,7 +85,7 @@ class AccessNode final : public wire::Endpoint {
 
   Status status(Time now) const;
   Seconds buffered() const;  // as in Status, but cheap enough for every turn
-  std::optional<SessionView> session_of(SubscriberId subscriber, Time now) const;
+  std::vector<SessionView> sessions_of(SubscriberId subscriber, Time now) const;
   TitleView view_of(TitleId title, Time now) const;
   // The most watched titles, with their viewers, most first.
   std::vector<std::pair<TitleId, std::size_t>> top_titles(std::size_t count) const;

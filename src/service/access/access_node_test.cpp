@@ -19,7 +19,7 @@ TEST_F(Node, AdmitsAViewerAndSendsALeadAndThenNormalPlay) {
   EXPECT_THAT(box.blocks, runs_from(100, 24));
   EXPECT_LE(box.blocks.size(), 28);
   EXPECT_EQ(events("blocks_fetched"), 0);
-  EXPECT_EQ(node->session_of(SubscriberId{1}, now)->box, box.address);
+  EXPECT_EQ(node->sessions_of(SubscriberId{1}, now).at(0).box, box.address);
 }
 
 TEST_F(Node, NeighborsComeToShareOneMulticast) {

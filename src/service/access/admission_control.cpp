@@ -22,7 +22,7 @@ TitleId registered_title(const Session& session) {
 AdmissionControl::Decision AdmissionControl::decide(Time now, const auth::Caller& caller,
                                                     const wire::Want& want, const Title& title,
                                                     const Session* live, Door door) {
-  const auto found = past_.find(caller.claim.subscriber);
+  const auto found = past_.find(caller.claim.screen_id());
   const Past past = found == past_.end() ? Past{} : found->second;
   if (past.id == want.session() && now < past.ignored_until) {
     ++counters_["want_stale"];
@@ -33,7 +33,7 @@ AdmissionControl::Decision AdmissionControl::decide(Time now, const auth::Caller
     ++counters_["sessions_throttled"];
     return Ignore{};
   }
-  if (want.ticket().empty() && awaits_answer(caller.claim.subscriber)) return Ignore{};
+  if (want.ticket().empty() && awaits_answer(caller.claim.screen_id())) return Ignore{};
   return judge(now, caller, want, title, live, door == Door::kBusy);
 }
 
@@ -63,7 +63,7 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
   if (homecoming) return Accept{Standing::kHomecoming, Stage::kReturning};
   // What the servers know of the session that this one takes over holds good, and the box must not
   // wait for them while they are down: it would go and be refused.
-  const bool registered = proven || was_registered(caller.claim.subscriber, title.id, live);
+  const bool registered = proven || was_registered(caller.claim.screen_id(), title.id, live);
   return Accept{want.has_current() ? Standing::kAdmitted : Standing::kRebooted,
                 registered ? Stage::kAdmitted : Stage::kTakingOver};
 }
@@ -71,33 +71,32 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
 // Whether others than this node know of its admission: it has a ticket, or a server's word.
 bool AdmissionControl::is_proven(Time now, const auth::Caller& caller, const wire::Want& want) {
   if (!caller.claim.continues(boxes_.wall_time(now))) return false;
-  const store::Viewing viewing{caller.claim.subscriber, TitleId{want.title()}};
-  if (boxes_.tickets().verify(want.ticket(), viewing.subscriber, viewing.title, want.session())) {
+  const TitleId title{want.title()};
+  if (boxes_.tickets().verify(want.ticket(), caller.claim.subscriber, title, want.session())) {
     ++counters_[want.homecoming() ? "homecomings" : "adoptions"];
     return true;
   }
   if (!want.ticket().empty()) ++counters_["ticket_rejected"];
-  const auto query = queries_.find(viewing.subscriber);
+  const auto query = queries_.find(caller.claim.screen_id());
   if (query == queries_.end() || !query->second.vouched) return false;
-  return queries_.extract(query).mapped().title == viewing.title;
+  return queries_.extract(query).mapped().title == title;
 }
 
 bool AdmissionControl::takes_over(Time now, const auth::Caller& caller, const Session* live) {
   if (!caller.claim.continues(boxes_.wall_time(now))) return false;
-  const auto past = past_.find(caller.claim.subscriber);
+  const auto past = past_.find(caller.claim.screen_id());
   const bool known = (live != nullptr && live->admitted()) ||
                      (past != past_.end() && now < past->second.admitted_until);
   if (known) ++counters_["takeovers"];
   return known;
 }
 
-bool AdmissionControl::was_registered(SubscriberId subscriber, TitleId title,
-                                      const Session* live) const {
-  return (live != nullptr ? registered_title(*live) : past_.at(subscriber).registered) == title;
+bool AdmissionControl::was_registered(ScreenId screen, TitleId title, const Session* live) const {
+  return (live != nullptr ? registered_title(*live) : past_.at(screen).registered) == title;
 }
 
-bool AdmissionControl::awaits_answer(SubscriberId subscriber) const {
-  const auto found = queries_.find(subscriber);
+bool AdmissionControl::awaits_answer(ScreenId screen) const {
+  const auto found = queries_.find(screen);
   return found != queries_.end() && !found->second.vouched;
 }
 
@@ -105,26 +104,26 @@ void AdmissionControl::register_session(Time now, const Session& session) {
   const auto done = [this, viewer = session.viewer](Time, Verdict verdict) {
     answers_.registrations.push_back({viewer, verdict == Verdict::kAdmitted});
   };
-  witnesses_.tell_admitted(now, {session.caller.claim.subscriber, session.title}, session.id, done);
+  witnesses_.tell_admitted(now, session.caller.claim.screen_id(), session.title, session.id, done);
 }
 
 void AdmissionControl::refuse_if_new(Time now, FinalRefusal refusal) {
   const TitleId title = refusal.title;
-  const SubscriberId subscriber = refusal.caller.claim.subscriber;
-  if (awaits_answer(subscriber)) return;
-  queries_[subscriber] = {title};
+  const ScreenId screen = refusal.caller.claim.screen_id();
+  if (awaits_answer(screen)) return;
+  queries_[screen] = {title};
   const auto done = [=, this, refusal = std::move(refusal)](Time then, Verdict verdict) {
-    queries_.erase(subscriber);
+    queries_.erase(screen);
     if (verdict == Verdict::kStranger) answers_.refusals.push_back(refusal);
     if (verdict != Verdict::kAdmitted) return;
     ++counters_["vouched_for"];
-    queries_[subscriber] = {title, true, then + kVouchedFor};
+    queries_[screen] = {title, true, then + kVouchedFor};
   };
-  witnesses_.ask(now, {subscriber, title}, done);
+  witnesses_.ask(now, screen, title, done);
 }
 
 void AdmissionControl::remember(Time now, const Session& session, Ending ending) {
-  Past& past = past_[session.caller.claim.subscriber];
+  Past& past = past_[session.caller.claim.screen_id()];
   past = {session.id, now, now, registered_title(session), past.sessions};
   past.sessions.spend(now, 1);
   if (ending == Ending::kLeft) past.ignored_until += kIgnoreLeft;

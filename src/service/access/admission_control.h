@@ -26,7 +26,7 @@ class AdmissionControl {
 
   enum class Ending : std::uint8_t {
     kLeft,
-    kReplaced,  // by the subscriber's next session
+    kReplaced,  // by the screen's next session
     kRefused,
     kForgotten,  // the box fell silent, or the node was paused
   };
@@ -50,7 +50,7 @@ class AdmissionControl {
   AdmissionControl(const Boxes& boxes, Witnesses& witnesses, transport::Counters& counters)
       : boxes_(boxes), witnesses_(witnesses), counters_(counters) {}
 
-  // For a Want that no session here answers to. `live` is the subscriber's other session, if any.
+  // For a Want that no session here answers to. `live` is the screen's other session, if any.
   Decision decide(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
                   const Session* live, Door door);
   // Tells the title's servers that the session is admitted.
@@ -64,7 +64,7 @@ class AdmissionControl {
   void tidy(Time now);
 
  private:
-  // A subscriber's last session here, remembered for a while.
+  // A screen's last session here, remembered for a while.
   struct Past {
     std::uint64_t id = 0;
     Time ignored_until{};   // its Wants may still be on their way
@@ -85,14 +85,14 @@ class AdmissionControl {
                  const Session* live, bool busy);
   bool is_proven(Time now, const auth::Caller& caller, const wire::Want& want);
   bool takes_over(Time now, const auth::Caller& caller, const Session* live);
-  bool was_registered(SubscriberId subscriber, TitleId title, const Session* live) const;
-  bool awaits_answer(SubscriberId subscriber) const;
+  bool was_registered(ScreenId screen, TitleId title, const Session* live) const;
+  bool awaits_answer(ScreenId screen) const;
 
   const Boxes& boxes_;
   Witnesses& witnesses_;
   transport::Counters& counters_;
-  absl::flat_hash_map<SubscriberId, Past> past_;
-  absl::flat_hash_map<SubscriberId, Query> queries_;
+  absl::flat_hash_map<ScreenId, Past> past_;
+  absl::flat_hash_map<ScreenId, Query> queries_;
   Answers answers_;
 };
 

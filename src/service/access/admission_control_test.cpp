@@ -58,7 +58,7 @@ TEST_F(Node, TheOldSessionsLastWantsDoNotTakeItBack) {
   old.repeat_want();
   run(10ms);
   EXPECT_EQ(status().sessions, 1);
-  EXPECT_EQ(node->session_of(SubscriberId{1}, now)->box, rebooted.address);
+  EXPECT_EQ(node->sessions_of(SubscriberId{1}, now).at(0).box, rebooted.address);
 }
 
 TEST_F(Node, RefusesAnExpiredTokenAndARetiredTitle) {

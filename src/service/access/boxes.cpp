@@ -66,6 +66,10 @@ void Boxes::send(const auth::Caller& caller, const wire::ToBox& message) {
   gate_.send(caller, bytes);
 }
 
+store::Date Boxes::date(Time now) const {
+  return store::Date(std::chrono::milliseconds(static_cast<std::int64_t>(1000 * date_(now))));
+}
+
 auth::WallTime Boxes::wall_time(Time now) const {
   return auth::WallTime(std::chrono::seconds(static_cast<std::int64_t>(date_(now))));
 }

@@ -26,6 +26,7 @@ class Boxes {
   void send(const auth::Caller& caller, const wire::ToBox& message);
 
   auth::WallTime wall_time(Time now) const;
+  store::Date date(Time now) const;
   const auth::Tickets& tickets() const { return tickets_; }
   const auth::Gate::Counters& refusals() const { return gate_.counters(); }
   // The boxes of each other version that have been heard in the last minute or two.

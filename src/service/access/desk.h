@@ -4,27 +4,32 @@
 
 #include "protocol/transport/meters.h"
 #include "service/access/boxes.h"
+#include "service/access/reporter.h"
 #include "service/access/witnesses.h"
 
 namespace kvod::access {
 
-// Answers what needs no session on this node: the catalog, recalls and saves.
+// Answers what needs no session on this node: the catalog, what is unfinished, recalls and saves.
 class Desk {
  public:
-  Desk(AccessId node, const Directory& directory, store::SessionStore& store, Witnesses& witnesses,
-       Boxes& boxes, transport::Counters& counters)
+  Desk(AccessId node, const Directory& directory, store::SessionStore& store, Reporter& reporter,
+       Witnesses& witnesses, Boxes& boxes, transport::Counters& counters)
       : node_(node),
         directory_(directory),
         store_(store),
+        reporter_(reporter),
         witnesses_(witnesses),
         boxes_(boxes),
         counters_(counters) {}
 
   void describe(Time now, const auth::Caller& caller, const wire::Describe& request);
+  void list_unfinished(Time now, const auth::Caller& caller);
   void recall(Time now, const auth::Caller& caller, const wire::Recall& request);
   void save(Time now, const auth::Caller& caller, const wire::Save& request);
 
  private:
+  std::optional<Refusal> refusal_to_describe(Time now, const auth::Claim& claim,
+                                             const Title* title);
   bool attends(Time now, const auth::Caller& caller);
   bool within_allowance(Time now, const auth::Caller& caller);
   const Title* find_title(std::uint64_t id);
@@ -32,10 +37,11 @@ class Desk {
   AccessId node_;
   const Directory& directory_;
   store::SessionStore& store_;
+  Reporter& reporter_;
   Witnesses& witnesses_;
   Boxes& boxes_;
   transport::Counters& counters_;
-  absl::flat_hash_map<SubscriberId, transport::TokenBucket> allowances_;
+  absl::flat_hash_map<ScreenId, transport::TokenBucket> allowances_;
   Time tidy_at_{};
 };
 

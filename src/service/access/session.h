@@ -9,6 +9,7 @@
 #include "protocol/wire/session.pb.h"
 #include "service/access/box_figures.h"
 #include "service/sharing/access_policy.h"
+#include "service/store/session_report.h"
 
 namespace kvod::access {
 
@@ -40,7 +41,7 @@ enum class Stage : std::uint8_t {
   kApplying,     // policy has yet to find room
   kRegistering,  // there is room, and a server is being told
   kReturning,    // it is served elsewhere, and policy has yet to find room
-  kTakingOver,   // admitted as the subscriber's earlier session was, and a server is being told
+  kTakingOver,   // admitted as the screen's earlier session was, and a server is being told
   kAdmitted,
   kRefused,  // it ends once the box is told
 };
@@ -90,6 +91,11 @@ struct Session : transport::Appointment {
   std::uint32_t hub_seen = 0;
   std::optional<AccessId> standby;
   Harm harm;  // as far as it has been counted
+
+  store::SessionReport report;
+  Time report_at{};
+  bool reported = false;
+  Time on_trial_until = kNever;  // until then another node speaks for it
 
   // Faster than any thumb, but one box cannot keep policy and the servers busy.
   static transport::TokenBucket allowance() { return {5, 10}; }

@@ -1,5 +1,7 @@
 #include "service/access/sessions.h"
 
+#include "service/access/rights.h"
+
 namespace kvod::access {
 namespace {
 
@@ -15,10 +17,13 @@ constexpr Duration kTidyEvery = 1s;
 }  // namespace
 
 Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxes,
-                   Witnesses& witnesses, sharing::AccessPolicy& policy, transport::Sender& sender,
-                   Strain& strain, transport::Counters& counters)
+                   Reporter& reporter, const store::SessionStore& store, Witnesses& witnesses,
+                   sharing::AccessPolicy& policy, transport::Sender& sender, Strain& strain,
+                   transport::Counters& counters)
     : directory_(directory),
       boxes_(boxes),
+      reporter_(reporter),
+      store_(store),
       counters_(counters),
       usual_memory_(config.box_buffer),
       admission_(boxes, witnesses, counters),
@@ -42,8 +47,13 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
 
 void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& want,
                      const Title& title, Door door) {
+  const store::SessionName name =
+      reporter_.begin(now, caller.claim, title, want.session(), want.tally()).name;
+  if (const auto refusal = check_rights(caller.claim, title, name, store_.stop_list())) {
+    return turn_away(caller, want.session(), refusal);
+  }
   const AdmissionControl::Decision decision =
-      admission_.decide(now, caller, want, title, find(caller.claim.subscriber), door);
+      admission_.decide(now, caller, want, title, find(caller.claim.screen_id()), door);
   if (std::holds_alternative<AdmissionControl::SendElsewhere>(decision)) {
     turn_away(caller, want.session(), std::nullopt);
   } else if (const auto* refusal = std::get_if<Refusal>(&decision)) {
@@ -63,14 +73,14 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
 
 Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want,
                         const Title& title, AdmissionControl::Accept accept) {
-  const SubscriberId subscriber = caller.claim.subscriber;
+  const ScreenId screen = caller.claim.screen_id();
   const ViewerId viewer{++viewers_numbered_};
   Session& session = sessions_[viewer];
-  if (const auto replaced = by_subscriber_.find(subscriber); replaced != by_subscriber_.end()) {
+  if (const auto replaced = by_screen_.find(screen); replaced != by_screen_.end()) {
     session.controls = replaced->second->controls;
     close(now, *replaced->second, Ending::kReplaced);
   }
-  by_subscriber_[subscriber] = &session;
+  by_screen_[screen] = &session;
   session.viewer = viewer;
   session.id = want.session();
   session.caller = caller;
@@ -79,6 +89,7 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.ticket_outdated = boxes_.tickets().is_due_for_renewal(
       want.ticket(), session.caller.claim.subscriber, session.title, session.id);
   session.traits = traits_of(want, usual_memory_);
+  session.report = reporter_.begin(now, caller.claim, title, session.id, want.tally());
   session.heard = now;
   session.stage = accept.stage;
   session.standing = accept.standing;
@@ -129,11 +140,13 @@ void Sessions::forget_all(Time now) {
   while (!sessions_.empty()) close(now, sessions_.begin()->second, Ending::kForgotten);
 }
 
-void Sessions::close(Time now, Session& session, Ending ending) {
+void Sessions::close(Time now, Session& session, Ending ending,
+                     std::optional<wire::RefusalCode> stopped_by) {
+  reporter_.finish(now, session, stopped_by);
   admission_.remember(now, session, ending);
   streams_.remove(now, session);
   standbys_.take_back(session.standby);
-  by_subscriber_.erase(session.caller.claim.subscriber);
+  by_screen_.erase(session.caller.claim.screen_id());
   sessions_.erase(ViewerId{session.viewer});
 }
 
@@ -149,6 +162,7 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   session.traits = traits_of(want, usual_memory_);
   session.hub_seen = want.hub_seen();
   count_harm(session, want, harm_);
+  reporter_.follow(now, session, want);
   if (note_request(session, want) && session.controls.open_at() > now) {
     ++counters_["controls_throttled"];
   }
@@ -207,14 +221,27 @@ void Sessions::take_answers(Time now) {
     step(now, *session, heard ? Event::kRegistered : Event::kUnheard);
   }
   for (const auto& [caller, id, title, refusal] : refusals) {
-    const Session* live = find(caller.claim.subscriber);
+    const Session* live = find(caller.claim.screen_id());
     if (live != nullptr && live->id == id) continue;
     refusals_.add(now, title, refusal.text);
     turn_away(caller, id, refusal);
   }
 }
 
+bool Sessions::stop_if_forbidden(Time now, Session& session) {
+  const Title* title = directory_.find(session.title);
+  if (title == nullptr) return false;
+  const std::optional<Refusal> refusal =
+      check_rights(session.caller.claim, *title, session.report.name, store_.stop_list());
+  if (!refusal) return false;
+  ++counters_["sessions_stopped"];
+  turn_away(session.caller, session.id, refusal);
+  close(now, session, Ending::kRefused, refusal->code);
+  return true;
+}
+
 void Sessions::attend(Time now, Session& session) {
+  if (stop_if_forbidden(now, session)) return;
   if (session.stage == Stage::kRefused) {
     if (session.standing == Standing::kNewcomer) {
       admission_.refuse_if_new(now, {session.caller, session.id, session.title, session.refusal});
@@ -230,6 +257,7 @@ void Sessions::attend(Time now, Session& session) {
     ++counters_["sessions_expired"];
     return close(now, session, Ending::kForgotten);
   }
+  reporter_.keep_up(now, session);
   pursue(now, session);
   if (now >= session.status_at) send_status(now, session);
   const bool throttled = session.request && !session.request->in_line;
@@ -278,8 +306,8 @@ void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id,
 }
 
 Session* Sessions::visit(Time now, const auth::Caller& caller, std::uint64_t id) {
-  const auto found = by_subscriber_.find(caller.claim.subscriber);
-  if (found == by_subscriber_.end()) return nullptr;
+  const auto found = by_screen_.find(caller.claim.screen_id());
+  if (found == by_screen_.end()) return nullptr;
   Session& session = *found->second;
   if (session.id != id || session.caller.address != caller.address) return nullptr;
   session.caller = caller;
@@ -287,9 +315,17 @@ Session* Sessions::visit(Time now, const auth::Caller& caller, std::uint64_t id)
   return &session;
 }
 
-const Session* Sessions::find(SubscriberId subscriber) const {
-  const auto found = by_subscriber_.find(subscriber);
-  return found == by_subscriber_.end() ? nullptr : found->second;
+std::vector<const Session*> Sessions::all_of(SubscriberId subscriber) const {
+  std::vector<const Session*> found;
+  for (int screen = 0; screen <= UINT8_MAX; ++screen) {
+    if (const Session* session = find(ScreenId(subscriber, screen))) found.push_back(session);
+  }
+  return found;
+}
+
+const Session* Sessions::find(ScreenId screen) const {
+  const auto found = by_screen_.find(screen);
+  return found == by_screen_.end() ? nullptr : found->second;
 }
 
 Session* Sessions::find(ViewerId viewer) {

@@ -7,18 +7,19 @@
 #include "service/access/admission_control.h"
 #include "service/access/hub.h"
 #include "service/access/refusal_log.h"
+#include "service/access/reporter.h"
 #include "service/access/session_streams.h"
 #include "service/access/start_queue.h"
 
 namespace kvod::access {
 
-// The boxes' sessions, one for each subscriber. It moves each through its Stages, passes on what is
+// The boxes' sessions, one for each screen. It moves each through its Stages, passes on what is
 // new in the state that a box repeats, and reports back what is granted and which groups to join.
 class Sessions {
  public:
-  Sessions(const Config& config, const Directory& directory, Boxes& boxes, Witnesses& witnesses,
-           sharing::AccessPolicy& policy, transport::Sender& sender, Strain& strain,
-           transport::Counters& counters);
+  Sessions(const Config& config, const Directory& directory, Boxes& boxes, Reporter& reporter,
+           const store::SessionStore& store, Witnesses& witnesses, sharing::AccessPolicy& policy,
+           transport::Sender& sender, Strain& strain, transport::Counters& counters);
 
   // A session that is not here yet is sent elsewhere unless `accepting`.
   void want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting);
@@ -44,7 +45,8 @@ class Sessions {
   // It takes no newcomer until it has caught up with the viewers that it has.
   bool busy() const { return starts_.busy(); }
 
-  const Session* find(SubscriberId subscriber) const;
+  const Session* find(ScreenId screen) const;
+  std::vector<const Session*> all_of(SubscriberId subscriber) const;
   const Session& at(ViewerId viewer) const { return sessions_.at(viewer); }
   std::map<TitleId, std::size_t> count_by_title() const;
   std::size_t size() const { return sessions_.size(); }
@@ -59,7 +61,9 @@ class Sessions {
   Session& open(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
                 AdmissionControl::Accept accept);
   void step(Time now, Session& session, Event event);
-  void close(Time now, Session& session, Ending ending);
+  void close(Time now, Session& session, Ending ending,
+             std::optional<wire::RefusalCode> stopped_by = {});
+  bool stop_if_forbidden(Time now, Session& session);
 
   void follow(Time now, Session& session, const wire::Want& want);
   void pursue(Time now, Session& session);
@@ -75,6 +79,8 @@ class Sessions {
 
   const Directory& directory_;
   Boxes& boxes_;
+  Reporter& reporter_;
+  const store::SessionStore& store_;
   transport::Counters& counters_;
   Seconds usual_memory_;
   AdmissionControl admission_;
@@ -84,7 +90,7 @@ class Sessions {
 
   transport::Agenda<Session> agenda_;
   std::map<ViewerId, Session> sessions_;
-  absl::flat_hash_map<SubscriberId, Session*> by_subscriber_;
+  absl::flat_hash_map<ScreenId, Session*> by_screen_;
   std::uint32_t viewers_numbered_ = 0;
   RefusalLog refusals_;
   Harm harm_;

@@ -205,6 +205,13 @@ class Cluster : store::SessionStore {
   }
   void save(const store::Save& /*save*/,
             std::function<void(Time, store::SaveOutcome)> /*done*/) override {}
+  void list(SubscriberId /*subscriber*/,
+            std::function<void(Time, const std::vector<store::Position>&)> /*done*/) override {}
+  void report(const store::SessionReport& /*report*/, std::function<void(Time)> /*done*/) override {
+  }
+  const store::StopList& stop_list() const override { return stop_list_; }
+
+  store::StopList stop_list_;
 };
 
 inline Host::Host(Cluster& cluster, Address address) : cluster(cluster), address(address) {

@@ -8,11 +8,12 @@ using wire::link::Viewing;
 // A link that is up delivers well before this.
 constexpr Duration kPatience = std::chrono::seconds(2);
 
-Viewing viewing_of(Viewing::State state, store::Viewing viewing, std::uint64_t session) {
+Viewing viewing_of(Viewing::State state, ScreenId screen, TitleId title, std::uint64_t session) {
   Viewing message;
   message.set_state(state);
-  message.set_subscriber(raw(viewing.subscriber));
-  message.set_title(raw(viewing.title));
+  message.set_subscriber(raw(screen.first));
+  message.set_screen(screen.second);
+  message.set_title(raw(title));
   message.set_session(session);
   return message;
 }
@@ -24,18 +25,20 @@ bool ends_wait(std::vector<ServerId>& awaited, ServerId server) {
 
 }  // namespace
 
-void Witnesses::tell_admitted(Time now, store::Viewing viewing, std::uint64_t session, Done done) {
-  const auto question = pose(now, viewing_of(Viewing::ADMITTED, viewing, session), std::move(done));
+void Witnesses::tell_admitted(Time now, ScreenId screen, TitleId title, std::uint64_t session,
+                              Done done) {
+  const auto question =
+      pose(now, viewing_of(Viewing::ADMITTED, screen, title, session), std::move(done));
   // Losing them all settles nothing: a node that is cut off sends the box elsewhere meanwhile.
   question->second.awaited.clear();
 }
 
-void Witnesses::tell_closed(store::Viewing viewing, std::uint64_t session) {
-  send(viewing_of(Viewing::CLOSED, viewing, session));
+void Witnesses::tell_closed(ScreenId screen, TitleId title, std::uint64_t session) {
+  send(viewing_of(Viewing::CLOSED, screen, title, session));
 }
 
-void Witnesses::ask(Time now, store::Viewing viewing, Done done) {
-  const auto question = pose(now, viewing_of(Viewing::IN_DOUBT, viewing, 0), std::move(done));
+void Witnesses::ask(Time now, ScreenId screen, TitleId title, Done done) {
+  const auto question = pose(now, viewing_of(Viewing::IN_DOUBT, screen, title, 0), std::move(done));
   if (!question->second.awaited.empty()) return;
   question->second.verdict = Verdict::kStranger;
   settle(question);

@@ -6,7 +6,6 @@
 
 #include "base/core/directory.h"
 #include "protocol/transport/link/links.h"
-#include "service/store/session_store.h"
 
 namespace kvod::access {
 
@@ -25,9 +24,9 @@ class Witnesses {
   Witnesses(const Directory& directory, transport::Links& links)
       : directory_(directory), links_(links) {}
 
-  void tell_admitted(Time now, store::Viewing viewing, std::uint64_t session, Done done);
-  void tell_closed(store::Viewing viewing, std::uint64_t session);
-  void ask(Time now, store::Viewing viewing, Done done);
+  void tell_admitted(Time now, ScreenId screen, TitleId title, std::uint64_t session, Done done);
+  void tell_closed(ScreenId screen, TitleId title, std::uint64_t session);
+  void ask(Time now, ScreenId screen, TitleId title, Done done);
 
   void hear(ServerId server, const wire::link::Testimony& testimony);
   void lose(ServerId server);

@@ -71,7 +71,8 @@ TEST_F(Witnessed, ANewcomerIsNotToldUntilAServerKnows) {
   box.want.mutable_next()->set_mode(wire::PAUSE);
   box.play(100);
   run(50ms);
-  ASSERT_FALSE(node->session_of(SubscriberId{2}, now)->viewer.waiting) << "a pause needs no server";
+  ASSERT_FALSE(node->sessions_of(SubscriberId{2}, now).at(0).viewer.waiting)
+      << "a pause needs no server";
   EXPECT_EQ(box.status.granted(), 0);
   EXPECT_FALSE(is_admitted(box));
   servers[1].stopped = false;

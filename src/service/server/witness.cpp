@@ -11,13 +11,13 @@ constexpr Duration kForgetEvery = std::chrono::minutes(1);
 
 std::optional<wire::link::Testimony> Witness::hear(Time now, const Viewing& viewing) {
   forget_old(now);
-  const SubscriberId subscriber{viewing.subscriber()};
+  const ScreenId screen(SubscriberId{viewing.subscriber()}, viewing.screen());
   const TitleId title{viewing.title()};
   if (viewing.state() == Viewing::ADMITTED &&
-      (admissions_.size() < kMaxViewings || admissions_.contains(subscriber))) {
-    admissions_[subscriber] = {title, viewing.session(), now + kMemory};
+      (admissions_.size() < kMaxViewings || admissions_.contains(screen))) {
+    admissions_[screen] = {title, viewing.session(), now + kMemory};
   }
-  const auto found = admissions_.find(subscriber);
+  const auto found = admissions_.find(screen);
   const bool known = found != admissions_.end() && found->second.title == title;
   if (viewing.state() == Viewing::CLOSED) {
     // An older session's last word may come after a newer one's admission.

@@ -30,7 +30,7 @@ class Witness {
 
   void forget_old(Time now);
 
-  absl::flat_hash_map<SubscriberId, Admission> admissions_;  // a subscriber has one session
+  absl::flat_hash_map<ScreenId, Admission> admissions_;
   Time tidy_at_{};
 };
 

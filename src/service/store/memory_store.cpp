@@ -3,7 +3,7 @@
 namespace kvod::store {
 
 MemoryStore::MemoryStore(Schedule schedule, std::uint64_t seed)
-    : schedule_(std::move(schedule)), random_(seed) {}
+    : schedule_(std::move(schedule)), random_(seed), random_for_reports_(seed, 1) {}
 
 SaveOutcome MemoryStore::save(const Save& save) {
   const SaveOutcome outcome = records_[save.viewing].save(save);
@@ -11,17 +11,37 @@ SaveOutcome MemoryStore::save(const Save& save) {
   return outcome;
 }
 
+std::vector<Position> MemoryStore::list(SubscriberId subscriber) const {
+  std::vector<Position> positions;
+  for (auto next = records_.lower_bound({subscriber});
+       next != records_.end() && next->first.subscriber == subscriber; ++next) {
+    const auto& [viewing, record] = *next;
+    if (record.frame) positions.push_back({viewing.title, *record.frame, record.saved_at});
+  }
+  return positions;
+}
+
+void MemoryStore::report(const SessionReport& report) {
+  const SubscriberId subscriber = report.name.subscriber;
+  reports_[report.name].merge(report);
+  Household& household = households_[subscriber];
+  household.hear(report);
+  Household displaced = household.displaced();
+  stop_list.displaced.erase(subscriber);
+  if (!displaced.seats.empty()) stop_list.displaced[subscriber] = std::move(displaced);
+  if (household.seats.empty()) households_.erase(subscriber);
+}
+
 // Each request draws its own delay, so that they overtake one another as real batches do.
 template <typename Commit, typename Done>
-void MemoryStore::Client::submit(Commit commit, Done done) {
+void MemoryStore::Client::submit(Random& random, const Commit& commit, Done done) {
   if (!reachable) return;
-  const Duration half =
-      to_duration(to_seconds(store_.commit_delay) * store_.random_.between(.5, 1));
-  store_.schedule_(half, [&store = store_, self = std::weak_ptr(self_), half, commit,
+  const Duration half = to_duration(to_seconds(store_.commit_delay) * random.between(.5, 1));
+  store_.schedule_(half, [&store = store_, &random, self = std::weak_ptr(self_), half, commit,
                           done = std::move(done)](Time) {
     if (!store.available) return;
     const auto result = commit(store);
-    if (store.random_.chance(store.answer_loss)) return;
+    if (random.chance(store.answer_loss)) return;
     store.schedule_(half, [self, result, done](Time now) {
       if (const auto client = self.lock(); client && (*client)->reachable) done(now, result);
     });
@@ -30,12 +50,33 @@ void MemoryStore::Client::submit(Commit commit, Done done) {
 
 void MemoryStore::Client::recall(Viewing viewing, std::uint64_t session,
                                  std::function<void(Time, const Recalled&)> done) {
-  submit([=](MemoryStore& store) { return store.records_[viewing].recall(session); },
-         std::move(done));
+  submit(
+      store_.random_, [=](MemoryStore& store) { return store.records_[viewing].recall(session); },
+      std::move(done));
 }
 
 void MemoryStore::Client::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
-  submit([=](MemoryStore& store) { return store.save(save); }, std::move(done));
+  submit(store_.random_, [=](MemoryStore& store) { return store.save(save); }, std::move(done));
+}
+
+void MemoryStore::Client::list(SubscriberId subscriber,
+                               std::function<void(Time, const std::vector<Position>&)> done) {
+  submit(
+      store_.random_, [=](MemoryStore& store) { return store.list(subscriber); }, std::move(done));
+}
+
+void MemoryStore::Client::report(const SessionReport& report, std::function<void(Time)> done) {
+  const auto commit = [=](MemoryStore& store) {
+    store.report(report);
+    return true;
+  };
+  submit(store_.random_for_reports_, commit,
+         [done = std::move(done)](Time now, bool) { done(now); });
+}
+
+const StopList& MemoryStore::Client::stop_list() const {
+  static const StopList kEmpty;
+  return reachable && store_.available ? store_.stop_list : kEmpty;
 }
 
 }  // namespace kvod::store

@@ -29,13 +29,21 @@ class MemoryStore {
   double answer_loss = 0;  // the share of requests that commit and are never answered
 
   std::uint64_t fenced_saves() const { return fenced_saves_; }
+  const std::map<SessionName, SessionReport>& reports() const { return reports_; }
+
+  StopList stop_list;  // a client sees all of it or, while out of reach, none
 
  private:
   SaveOutcome save(const Save& save);
+  std::vector<Position> list(SubscriberId subscriber) const;
+  void report(const SessionReport& report);
 
   Schedule schedule_;
   Random random_;
+  Random random_for_reports_;
   std::map<Viewing, ViewingRecord> records_;
+  std::map<SessionName, SessionReport> reports_;
+  std::map<SubscriberId, Household> households_;
   std::uint64_t fenced_saves_ = 0;
 };
 
@@ -48,12 +56,16 @@ class MemoryStore::Client final : public SessionStore {
   void recall(Viewing viewing, std::uint64_t session,
               std::function<void(Time, const Recalled&)> done) override;
   void save(const Save& save, std::function<void(Time, SaveOutcome)> done) override;
+  void list(SubscriberId subscriber,
+            std::function<void(Time, const std::vector<Position>&)> done) override;
+  void report(const SessionReport& report, std::function<void(Time)> done) override;
+  const StopList& stop_list() const override;
 
   bool reachable = true;  // while false, this node's requests and answers are lost
 
  private:
   template <typename Commit, typename Done>
-  void submit(Commit commit, Done done);
+  void submit(Random& random, const Commit& commit, Done done);
 
   MemoryStore& store_;
   std::shared_ptr<Client*> self_ = std::make_shared<Client*>(this);  // answers hold it weakly

@@ -19,11 +19,20 @@ constexpr Address guard_address(Address member) {
   return {member.ip, static_cast<std::uint16_t>(member.port + 2)};
 }
 
+// How long things are kept.
+struct Retention {
+  double records_days = 35;
+  double positions_days = 0;  // for ever
+
+  bool operator==(const Retention&) const = default;
+};
+
 // All that a member or a client needs to know of the store.
 struct StoreConfig {
   std::vector<Address> members;  // three, or one; in the same order on every machine
   KeyRing secret;                // the certificates for mutual TLS are derived from it
   std::uint32_t source_ip = 0;   // where connections come from; 0 leaves it to the kernel
+  Retention keep;
 };
 
 // Runs a task on the daemon's own thread, with the time there. Called from other threads.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -18,6 +19,9 @@ struct ViewingRecord {
   bool left_open = false;
   std::chrono::sys_seconds saved_at{};  // when the position was
   std::vector<FrameIndex> bookmarks;    // sorted
+  std::uint8_t screen = 0;              // that saved the position
+  // The last save of this epoch to add or remove each bookmark, lest a late one undo it.
+  std::map<FrameIndex, std::uint64_t> edits;
 
   Recalled recall(std::uint64_t by_session);
   SaveOutcome save(const Save& save);

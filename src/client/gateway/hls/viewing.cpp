@@ -64,7 +64,9 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
   } else if (notice.kind == kClosed && notice.close_reason == box::CloseReason::kEnd) {
     stage_ = Stage::kPlayedOut;
   } else if (notice.kind == kClosed) {
-    refuse_all(Stage::kOver, {Outcome::kDisplaced, notice.text});
+    const bool forbidden = notice.close_reason == box::CloseReason::kBlocked ||
+                           notice.close_reason == box::CloseReason::kNotAllowed;
+    refuse_all(Stage::kOver, {forbidden ? Outcome::kForbidden : Outcome::kDisplaced, notice.text});
   } else if (notice.kind == kPlaying) {
     steering_->started_at(notice.frame);
   } else if (notice.kind == kGap) {

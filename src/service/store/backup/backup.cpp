@@ -5,6 +5,7 @@
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
+#include "service/store/subscribers/record_ranges.h"
 
 namespace kvod::store {
 namespace {
@@ -14,12 +15,20 @@ namespace fs = std::filesystem;
 constexpr Duration kPatience = std::chrono::seconds(15);
 constexpr std::size_t kEntriesAtOnce = 400;
 
+// Whatever else a backup holds is the catalog.
+bool is_of_a_subscriber(const std::string& key) {
+  return key.starts_with(keys::kViewings) || key.starts_with(keys::kRecords) ||
+         key.starts_with(keys::kBlocked);
+}
+
 void count(const std::string& key, const std::string& value, BackupContents& contents) {
   if (key.starts_with(keys::kViewings)) {
     const ViewingRecord record = decode_viewing(value);
     contents.positions += record.frame ? 1 : 0;
     contents.bookmarks += record.bookmarks.size();
-  } else {
+  } else if (key.starts_with(keys::kRecords)) {
+    decode_report(value);
+  } else if (!is_of_a_subscriber(key)) {
     CatalogState one;
     one.add(key, value);
     contents.titles += one.titles.size();
@@ -28,12 +37,12 @@ void count(const std::string& key, const std::string& value, BackupContents& con
 
 // A large store takes longer to read than old values are kept. Then `revision` moves on to the
 // present, which is sound because no record depends on another.
-std::vector<Entry> read_as_of(Client& client, std::string_view prefix, std::int64_t& revision) {
+std::vector<Entry> read_as_of(Client& client, const Json& range, std::int64_t& revision) {
   for (;; revision = 0) {
     try {
       std::vector<Entry> entries;
       revision =
-          client.scan(prefix, revision, [&](Entry one) { entries.push_back(std::move(one)); });
+          client.scan_range(range, revision, [&](Entry one) { entries.push_back(std::move(one)); });
       return entries;
     } catch (const Compacted&) {
       if (revision == 0) throw;
@@ -151,15 +160,17 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
 
   BackupContents contents;
   std::int64_t revision = start.revision;
-  const auto add_all = [&](std::string_view prefix) {
-    for (const Entry& entry : read_as_of(client, prefix, revision)) {
+  const auto add_all = [&](const Json& range) {
+    for (const Entry& entry : read_as_of(client, range, revision)) {
       count(entry.key, entry.value, contents);
       archive.add(entry.key, entry.value);
     }
   };
-  for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys::slice(slice));
-  add_all(keys::kTitles);
-  add_all(keys::kPurged);
+  for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys_under(keys::slice(slice)));
+  for (const Json& range : find_record_ranges(client, config.keep)) add_all(range);
+  for (const std::string_view prefix : {keys::kBlocked, keys::kTitles, keys::kPurged}) {
+    add_all(keys_under(prefix));
+  }
   archive.finish();
   return contents;
 }
@@ -181,8 +192,7 @@ Restored restore(const StoreConfig& config, const fs::path& file,
   Batches viewings(client);
   CatalogState catalog;
   read_archive(file, [&](const std::string& key, const std::string& value) {
-    key.starts_with(keys::kViewings) ? viewings.add(put_if_absent(key, value))
-                                     : catalog.add(key, value);
+    is_of_a_subscriber(key) ? viewings.add(put_if_absent(key, value)) : catalog.add(key, value);
   });
   viewings.flush();
   Restored restored = restore_catalog(client, std::move(catalog), nodes);

@@ -25,9 +25,9 @@ struct CatalogChanges {
   std::vector<std::string> purged;
 };
 
-// Brings `older` up to date with `newer`. A title only ever goes from on view to retired to purged,
-// so the furthest state is the latest, whoever tells of it. Of two that claim one name, the newer
-// keeps it and the other is retired.
+// Brings `older` up to date with `newer`. Titles go from on view to retired to purged, and the
+// furthest state holds, whoever tells of it: one that was unretired since can safely be so again.
+// Of two that claim one name, the newer keeps it and the other is retired.
 CatalogChanges merge(CatalogState& older, const CatalogState& newer);
 
 }  // namespace kvod::store

@@ -13,6 +13,21 @@ namespace kvod::store {
 namespace {
 
 constexpr std::size_t kTitlesAtOnce = 200;
+constexpr std::size_t kMostLabels = 32;
+
+void check_text(std::string_view what, const std::string& text) {
+  if (text.empty() || text.size() > Catalog::kMaxNameBytes) {
+    throw Error("{} must have 1 to {} bytes, not {}", what, Catalog::kMaxNameBytes, text.size());
+  }
+  if (std::ranges::any_of(text, [](unsigned char c) { return c < ' ' || c == 0x7F; })) {
+    throw Error("{} may not hold control characters", what);
+  }
+  try {
+    std::ignore = Json(text).dump();
+  } catch (const Json::type_error&) {
+    throw Error("{} must be UTF-8", what);
+  }
+}
 
 void check(std::span<const Title> titles) {
   std::set<std::string_view> names;
@@ -72,6 +87,21 @@ std::pair<Entry, Entry> look_up(Client& client, std::string_view name) {
   return *entries;
 }
 
+// Makes a stored title into `title`, under a name that is free.
+void list_as(Client& client, const Entry& stored, const Title& title, std::vector<Json> besides) {
+  const std::optional<Entry> rival = find_name(client, title.name);
+  if (rival && decode_name(rival->value) != title.id) {
+    throw Error("the catalog already has a title named '{}'", title.name);
+  }
+  const std::string name = keys::of_name(title.name);
+  besides.insert(besides.end(), {put(name, encode(title.id)), put(stored.key, encode(title))});
+  client.commit(
+      {when({has_value(name, ""), has_value(stored.key, stored.value)}, std::move(besides))});
+  if (client.read(stored.key).value_or(Entry{}).value != encode(title)) {
+    throw Error("the catalog was changed meanwhile; try again");
+  }
+}
+
 Directory read_directory(Client& client, std::string_view prefix) {
   Directory directory;
   client.scan(prefix, 0, [&](const Entry& entry) { apply(entry, directory); });
@@ -85,18 +115,15 @@ Catalog::Catalog(const StoreConfig& config, Duration patience)
 
 Catalog::~Catalog() = default;
 
-void Catalog::check_name(const std::string& name) {
-  if (name.empty() || name.size() > kMaxNameBytes) {
-    throw Error("a title's name must have 1 to {} bytes, not {}", kMaxNameBytes, name.size());
+void Catalog::check_name(const std::string& name) { check_text("a title's name", name); }
+
+std::vector<std::string> Catalog::tidy_labels(const std::vector<std::string>& labels) {
+  std::set<std::string> tidy;
+  for (const std::string& label : labels) {
+    check_text("a label", *tidy.insert(canonical(label)).first);
   }
-  if (std::ranges::any_of(name, [](unsigned char c) { return c < ' ' || c == 0x7F; })) {
-    throw Error("a title's name may not hold control characters");
-  }
-  try {
-    std::ignore = Json(name).dump();
-  } catch (const Json::type_error&) {
-    throw Error("a title's name must be UTF-8");
-  }
+  if (tidy.size() > kMostLabels) throw Error("a title may have at most {} labels", kMostLabels);
+  return {tidy.begin(), tidy.end()};
 }
 
 void Catalog::publish(std::span<const Title> titles) {
@@ -165,18 +192,44 @@ Title Catalog::retire(std::string_view name) {
   const auto [named, stored] = look_up(*client_, name);
   Title title = decode_title(stored.value);
   title.retired = true;
-  // The name changes only when its title is retired, so a failed condition leaves nothing to do.
   client_->commit({when({last_changed(one_key(named.key), named.revision)},
                         {erase(one_key(named.key)), put(stored.key, encode(title))})});
+  // The condition fails for a repeat of this request too, so it proves nothing.
+  const std::optional<Entry> after = client_->read(stored.key);
+  if (after && !decode_title(after->value).retired) throw Error("'{}' was renamed meanwhile", name);
   return title;
 }
 
-// Nothing changes a retired title, so it cannot have gone back on view since it was read.
-void Catalog::purge(TitleId id) {
+Title Catalog::rename(std::string_view name, const std::string& new_name) {
+  check_name(new_name);
+  const auto [named, stored] = look_up(*client_, name);
+  Title title = decode_title(stored.value);
+  if (std::exchange(title.name, canonical(new_name)) == canonical(new_name)) return title;
+  list_as(*client_, stored, title, {erase(one_key(named.key))});
+  return title;
+}
+
+Title Catalog::unretire(TitleId id) {
   const std::optional<Entry> stored = client_->read(keys::of(id));
-  if (!stored) return;
-  ensure(decode_title(stored->value).retired, "only a retired title is purged");
-  client_->commit({erase(one_key(stored->key)), mark_purged(id)});
+  if (!stored) throw Error("the title has been purged");
+  Title title = decode_title(stored->value);
+  const Directory directory = read_directory(*client_, keys::kTitles);
+  for (const auto& [other_id, other] : directory.titles()) {
+    if (other.retired || other.viewings_id() != title.viewings_id()) continue;
+    throw Error("'{}' is on view in its place: retire that first", other.name);
+  }
+  title.retired = false;
+  list_as(*client_, *stored, title, {});
+  return title;
+}
+
+void Catalog::purge(TitleId id) {
+  while (const std::optional<Entry> stored = client_->read(keys::of(id))) {
+    const Title title = decode_title(stored->value);
+    if (!title.retired) throw Error("'{}' is on view: retire it first", title.name);
+    client_->commit({when({has_value(stored->key, stored->value)},
+                          {erase(one_key(stored->key)), mark_purged(id)})});
+  }
 }
 
 }  // namespace kvod::store

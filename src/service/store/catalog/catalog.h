@@ -19,6 +19,8 @@ class Catalog {
  public:
   static constexpr std::size_t kMaxNameBytes = 200;
   static void check_name(const std::string& name);  // throws Error unless a title may have it
+  // Canonical, sorted and each once. Throws Error for one that could not be a name, or too many.
+  static std::vector<std::string> tidy_labels(const std::vector<std::string>& labels);
 
   explicit Catalog(const StoreConfig& config, Duration patience = std::chrono::seconds(10));
   ~Catalog();
@@ -47,8 +49,12 @@ class Catalog {
   // Applies `change`, which must be harmless twice and keep the name and id, to the title as it is
   // now. Returns the result. Throws Error if there is none such.
   Title amend(std::string_view name, const std::function<void(Title&)>& change);
+  // Sessions and positions go on as they were. Throws Error if the new name is taken.
+  Title rename(std::string_view name, const std::string& new_name);
   // Takes no new sessions from now on, and frees the name. Throws Error if there is none such.
   Title retire(std::string_view name);
+  // Puts a retired title back on view. Throws Error if another has its name or its positions.
+  Title unretire(TitleId id);
   // Erases a title that is retired, and has the servers delete it.
   void purge(TitleId id);
 

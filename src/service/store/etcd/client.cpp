@@ -102,9 +102,8 @@ std::optional<Entry> Client::read(std::string_view key) {
   return found(commit({get(one_key(key))}).results.at(0));
 }
 
-std::int64_t Client::scan(std::string_view prefix, std::int64_t revision,
-                          const std::function<void(Entry)>& visit) {
-  Json request = keys_under(prefix);
+std::int64_t Client::scan_range(Json request, std::int64_t revision,
+                                const std::function<void(Entry)>& visit) {
   request["limit"] = kPageKeys;
   while (true) {
     request["revision"] = std::to_string(revision);

@@ -32,7 +32,11 @@ class Client {
 
   // Visits every key under `prefix` as it was at `revision` (0 for now), and returns that revision.
   std::int64_t scan(std::string_view prefix, std::int64_t revision,
-                    const std::function<void(Entry)>& visit);
+                    const std::function<void(Entry)>& visit) {
+    return scan_range(keys_under(prefix), revision, visit);
+  }
+  std::int64_t scan_range(Json request, std::int64_t revision,
+                          const std::function<void(Entry)>& visit);
 
   // Passes on each batch of changes under `prefix` after `revision`; an erased key has no value.
   // Throws Error once the member is lost, or `stop` is requested.

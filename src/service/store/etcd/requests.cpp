@@ -32,7 +32,11 @@ Json one_key(std::string_view key) { return {{"key", base64(key)}}; }
 Json keys_under(std::string_view prefix) {
   std::string end(prefix);
   ++end.back();
-  return {{"key", base64(prefix)}, {"range_end", base64(end)}};
+  return keys_between(prefix, end);
+}
+
+Json keys_between(std::string_view from, std::string_view until) {
+  return {{"key", base64(from)}, {"range_end", base64(until)}};
 }
 
 Json get(Json range) { return {{"request_range", std::move(range)}}; }

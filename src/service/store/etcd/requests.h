@@ -26,6 +26,7 @@ struct Entry {
 
 Json one_key(std::string_view key);
 Json keys_under(std::string_view prefix);
+Json keys_between(std::string_view from, std::string_view until);
 
 // The operations of a transaction.
 Json get(Json range);

@@ -2,28 +2,62 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/core/crowd_subscribers.h"
 #include "base/core/random.h"
 
 namespace kvod::store::keys {
+namespace {
+
+std::string apart(SubscriberId subscriber) {
+  const std::optional<int> its_crowd = crowd_of(subscriber);
+  return its_crowd ? crowd(*its_crowd) : "";
+}
+
+}  // namespace
 
 std::string slice(int index) { return fmt::format("{}{:02x}/", kViewings, index); }
 
 std::vector<std::string> all_ranges() {
-  std::vector<std::string> ranges{std::string(kDirectory), std::string(kNames)};
+  std::vector<std::string> ranges{std::string(kDirectory), std::string(kNames),
+                                  std::string(kStopList), std::string(kHouseholds)};
   for (int index = 0; index < kSlices; ++index) ranges.push_back(slice(index));
   return ranges;
 }
 
 std::string of(Viewing viewing) {
-  const std::uint64_t subscriber = raw(viewing.subscriber);
-  const std::optional<int> its_crowd = crowd_of(viewing.subscriber);
-  return fmt::format(
-      "{}{:x}/{:x}",
-      its_crowd ? crowd(*its_crowd) : slice(static_cast<int>(mix(subscriber) % kSlices)),
-      subscriber, raw(viewing.title));
+  return fmt::format("{}{:x}", viewings_of(viewing.subscriber), raw(viewing.title));
+}
+
+std::string viewings_of(SubscriberId subscriber) {
+  const std::optional<int> its_crowd = crowd_of(subscriber);
+  const auto its_slice = static_cast<int>(mix(raw(subscriber)) % kSlices);
+  return under(its_crowd ? crowd(*its_crowd) : slice(its_slice), subscriber) + '/';
+}
+
+std::string household(SubscriberId subscriber) {
+  return apart(subscriber) + under(kHouseholds, subscriber);
+}
+
+std::string under(std::string_view prefix, SubscriberId subscriber) {
+  return fmt::format("{}{:x}", prefix, raw(subscriber));
+}
+
+std::string records_in(Hour hour) {
+  return fmt::format("{}{:06x}/", kRecords,
+                     std::clamp<std::int64_t>(hour.time_since_epoch().count(), 0, 0xFFFFFF));
+}
+
+std::string records_in(Hour hour, SubscriberId subscriber) {
+  return apart(subscriber) + under(records_in(hour), subscriber) + '/';
+}
+
+std::string of(const SessionName& session) {
+  const Hour hour = std::chrono::floor<std::chrono::hours>(session.began);
+  return fmt::format("{}{:06x}-{:x}", records_in(hour, session.subscriber),
+                     (session.began - hour).count(), session.number);
 }
 
 std::string of(TitleId id) { return fmt::format("{}{:x}", kTitles, raw(id)); }

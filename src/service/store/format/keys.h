@@ -19,6 +19,13 @@ inline constexpr std::string_view kAccessNodes = "directory/access/";
 inline constexpr std::string_view kNames = "name/";         // of the titles that are not retired
 inline constexpr std::string_view kArriving = "arriving/";  // titles whose copies are being placed
 inline constexpr std::string_view kViewings = "viewing/";
+inline constexpr std::string_view kHouseholds = "household/";  // that have a session going
+inline constexpr std::string_view kRecords = "record/";
+inline constexpr std::string_view kStopList = "stop/";  // all that access nodes follow besides
+inline constexpr std::string_view kBlocked = "stop/blocked/";
+inline constexpr std::string_view kDisplaced = "stop/displaced/";
+inline constexpr std::string_view kForgetting = "stop/forgetting/";  // on a lease
+inline constexpr std::string_view kClocks = "clock/";                // of the members
 inline constexpr std::string_view kOffers = "offer/";  // titles that nodes know and the store lacks
 inline constexpr std::string_view kHeard = "heard/";   // nodes that have made their offers
 inline constexpr std::string_view kBarrier = "barrier";
@@ -33,6 +40,17 @@ std::string slice(int index);
 std::vector<std::string> all_ranges();
 
 std::string of(Viewing viewing);
+std::string viewings_of(SubscriberId subscriber);
+std::string household(SubscriberId subscriber);
+std::string under(std::string_view prefix, SubscriberId subscriber);
+
+// Records lie by the hour in which their session began, so that the old ones are one range, and
+// then by subscriber.
+using Hour = std::chrono::sys_time<std::chrono::hours>;
+std::string records_in(Hour hour);
+std::string records_in(Hour hour, SubscriberId subscriber);
+std::string of(const SessionName& session);
+
 std::string of(TitleId id);
 std::string of(ServerId id);
 std::string of(AccessId id);
@@ -45,7 +63,7 @@ std::string arriving(TitleId id);
 std::string crowd(int number);
 std::string crowd_present(int number);  // on a lease, while it plays
 
-// The id that ends a key under kDirectory.
+// The id that ends a key.
 std::uint64_t id_in(std::string_view key);
 
 }  // namespace kvod::store::keys

@@ -40,6 +40,18 @@ Message parse(std::string_view value) {
   return message;
 }
 
+using Milliseconds = std::chrono::milliseconds;
+
+void write_name(const SessionName& name, stored::SessionName& out) {
+  out.set_subscriber(raw(name.subscriber));
+  out.set_number(name.number);
+  out.set_began(name.began.time_since_epoch().count());
+}
+
+SessionName read_name(const stored::SessionName& in) {
+  return {SubscriberId{in.subscriber()}, in.number(), Date(Milliseconds(in.began()))};
+}
+
 }  // namespace
 
 bool is_intact(std::string_view value) {
@@ -74,6 +86,12 @@ std::string encode(const ViewingRecord& record) {
   out.set_left_open(record.left_open);
   out.set_saved_at(record.saved_at.time_since_epoch().count());
   out.mutable_bookmarks()->Add(record.bookmarks.begin(), record.bookmarks.end());
+  out.set_screen(record.screen);
+  for (const auto& [bookmark, sequence] : record.edits) {
+    stored::Viewing::Edit& edit = *out.add_edits();
+    edit.set_bookmark(bookmark);
+    edit.set_sequence(sequence);
+  }
   return versioned(out);
 }
 
@@ -83,10 +101,79 @@ ViewingRecord decode_viewing(std::string_view value) {
                        .session = in.session(),
                        .left_open = in.left_open(),
                        .saved_at = std::chrono::sys_seconds(std::chrono::seconds(in.saved_at())),
-                       .bookmarks = {in.bookmarks().begin(), in.bookmarks().end()}};
+                       .bookmarks = {in.bookmarks().begin(), in.bookmarks().end()},
+                       .screen = static_cast<std::uint8_t>(in.screen())};
+  for (const auto& edit : in.edits()) record.edits[edit.bookmark()] = edit.sequence();
   if (in.has_sequence()) record.sequence = in.sequence();
   if (in.has_frame()) record.frame = in.frame();
   return record;
+}
+
+std::string encode(const SessionReport& report) {
+  stored::Report out;
+  write_name(report.name, *out.mutable_name());
+  out.set_screen(report.screen);
+  out.set_screens(report.screens);
+  out.set_title(report.title);
+  out.set_moves(report.moves);
+  out.set_age_ms(report.age.count());
+  out.set_watched_ms(report.watched.count());
+  out.set_stalls(report.stalls);
+  out.set_gap_frames(report.gap_frames);
+  out.set_end(raw(report.end));
+  return versioned(out);
+}
+
+SessionReport decode_report(std::string_view value) {
+  const auto in = parse<stored::Report>(value);
+  return {.name = read_name(in.name()),
+          .screen = static_cast<std::uint8_t>(in.screen()),
+          .screens = static_cast<std::uint8_t>(in.screens()),
+          .title = in.title(),
+          .moves = in.moves(),
+          .age = Milliseconds(in.age_ms()),
+          .watched = Milliseconds(in.watched_ms()),
+          .stalls = in.stalls(),
+          .gap_frames = in.gap_frames(),
+          .end = static_cast<SessionEnd>(in.end())};
+}
+
+std::string encode(const Household& household) {
+  stored::Household out;
+  for (const Household::Seat& seat : household.seats) {
+    stored::Household::Seat& entry = *out.add_seats();
+    write_name(seat.session, *entry.mutable_session());
+    entry.set_screen(seat.screen);
+    entry.set_screens(seat.screens);
+    entry.set_moves(seat.moves);
+    entry.set_until(seat.until.time_since_epoch().count());
+    entry.set_displaced(seat.displaced);
+  }
+  return versioned(out);
+}
+
+Household decode_household(std::string_view value) {
+  const auto in = parse<stored::Household>(value);
+  Household household;
+  for (const stored::Household::Seat& seat : in.seats()) {
+    household.seats.push_back({.session = read_name(seat.session()),
+                               .screen = static_cast<std::uint8_t>(seat.screen()),
+                               .screens = static_cast<std::uint8_t>(seat.screens()),
+                               .moves = seat.moves(),
+                               .until = Date(Milliseconds(seat.until())),
+                               .displaced = seat.displaced()});
+  }
+  return household;
+}
+
+std::string encode(Date date) {
+  stored::Date out;
+  out.set_ms(date.time_since_epoch().count());
+  return versioned(out);
+}
+
+Date decode_date(std::string_view value) {
+  return Date(Milliseconds(parse<stored::Date>(value).ms()));
 }
 
 std::string encode(const Title& title) {
@@ -102,6 +189,7 @@ std::string encode(const Title& title) {
   out.set_retired(title.retired);
   out.set_extra_copies(title.copies - Title::kUsualCopies);
   out.set_first_id(raw(title.first_id));
+  for (const std::string& label : title.labels) out.add_labels(label);
   return versioned(out);
 }
 
@@ -117,7 +205,8 @@ Title decode_title(std::string_view value) {
               .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
               .retired = in.retired(),
               .copies = Title::kUsualCopies + in.extra_copies() + in.copies_under_way(),
-              .first_id = TitleId{in.first_id()}};
+              .first_id = TitleId{in.first_id()},
+              .labels = {in.labels().begin(), in.labels().end()}};
   std::ranges::copy(in.key(), title.key.begin());
   return title;
 }

@@ -22,6 +22,9 @@ using Entries = std::map<std::string, std::string>;  // keys and their values
 
 std::string encode(const Entries& offer);
 std::string encode(const ViewingRecord& record);
+std::string encode(const SessionReport& report);
+std::string encode(const Household& household);
+std::string encode(Date date);
 std::string encode(const Title& title);
 std::string encode(TitleId named);  // under a name, and as the mark of a purge
 std::string encode(const Directory::AccessEntry& node);
@@ -33,6 +36,9 @@ bool is_intact(std::string_view value);
 // These throw Error for a value of another version, or a damaged one.
 Entries decode_offer(std::string_view value);
 ViewingRecord decode_viewing(std::string_view value);
+SessionReport decode_report(std::string_view value);
+Household decode_household(std::string_view value);
+Date decode_date(std::string_view value);
 Title decode_title(std::string_view value);
 TitleId decode_name(std::string_view value);
 Directory::AccessEntry decode_node(std::string_view value);

@@ -7,7 +7,11 @@
 #include <mutex>
 #include <thread>
 
-#include "service/store/sessions/record_writer.h"
+#include "base/core/crowd_subscribers.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
+#include "service/store/sessions/batch_writer.h"
+#include "service/store/sessions/households.h"
 
 namespace kvod::store {
 namespace {
@@ -18,27 +22,59 @@ using Clock = std::chrono::steady_clock;
 // etcd's cost is mostly for each transaction, so a busy node waits this long between batches.
 constexpr Duration kBatchEvery = 50ms;
 // Small, so that even with every node's batch full, each is answered before its boxes ask again.
-constexpr std::size_t kBatchViewings = 128;
+constexpr std::size_t kBatchKeys = 128;
 constexpr std::size_t kMaxWaiting = 20'000;
 constexpr Duration kBoxAsksAgain = 500ms;
 constexpr Duration kPatience = 3s;
 
-static_assert(kBatchViewings < kMaxOperations);
+static_assert(kBatchKeys < kMaxOperations);
+
+std::vector<Json> overwrite(const std::string& key, const std::string& /*before*/,
+                            const std::string& after) {
+  return {put(key, after)};
+}
+
+template <typename Record>
+Record read_or_new(Record (*decode)(std::string_view), const std::string& value) {
+  return value.empty() ? Record{} : decode(value);
+}
+
+constexpr BatchWriter::Kind kViewing{[](std::string_view value) { decode_viewing(value); },
+                                     overwrite};
+constexpr BatchWriter::Kind kRecord{[](std::string_view value) { decode_report(value); },
+                                    overwrite};
+constexpr BatchWriter::Kind kHousehold{
+    [](std::string_view value) { decode_household(value); },
+    [](const std::string& key, const std::string& before, const std::string& after) {
+      return write_household(SubscriberId{keys::id_in(key)}, read_or_new(decode_household, before),
+                             read_or_new(decode_household, after));
+    }};
+
+// Makes a change to a record into a change to its value. A record that holds nothing has none.
+template <typename Record, typename Change>
+BatchWriter::Change edit(Record (*decode)(std::string_view), Change change) {
+  return [decode, change = std::move(change)](std::string& value) {
+    const Record before = read_or_new(decode, value);
+    Record after = before;
+    BatchWriter::Answer answer = change(after);
+    if (after != before) value = after == Record{} ? "" : encode(after);
+    return answer;
+  };
+}
 
 }  // namespace
 
 class EtcdSessionStore::Batcher {
  public:
-  Batcher(const StoreConfig& config, Post post, AnchorOf anchor_of)
+  Batcher(const StoreConfig& config, Post post)
       : post_(std::move(post)),
-        anchor_of_(std::move(anchor_of)),
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
-  void submit(Viewing viewing, RecordWriter::Change change) {
-    std::string anchor = anchor_of_ ? anchor_of_(viewing) : "";
+  void submit(std::string key, BatchWriter::Kind kind, std::string anchor,
+              BatchWriter::Change change) {
     const std::scoped_lock lock(mutex_);
     if (waiting_.size() >= kMaxWaiting) drop_oldest();
-    waiting_.push_back({viewing, std::move(anchor), std::move(change), Clock::now()});
+    waiting_.push_back({std::move(key), kind, std::move(anchor), std::move(change), Clock::now()});
     if (waiting_.size() == 1) arrived_.notify_one();
   }
 
@@ -49,20 +85,21 @@ class EtcdSessionStore::Batcher {
 
  private:
   struct Request {
-    Viewing viewing;
+    std::string key;
+    BatchWriter::Kind kind;
     std::string anchor;
-    RecordWriter::Change change;
+    BatchWriter::Change change;
     Time arrived;
   };
 
   void run(const StoreConfig& config, const std::stop_token& stop) {
     Client client(config, kPatience, stop);
-    RecordWriter writer(client);
-    RecordWriter::Batch batch;
+    BatchWriter writer(client);
+    BatchWriter::Batch batch;
     bool failing = false;
     while (fill(batch, stop)) {
       const Time next = Clock::now() + kBatchEvery;
-      const bool full = batch.size() == kBatchViewings;
+      const bool full = batch.size() == kBatchKeys;
       try {
         deliver(writer.commit(batch));
         // Most stale guesses are of a viewer who is just starting, and is waiting for this.
@@ -80,11 +117,12 @@ class EtcdSessionStore::Batcher {
   // Waits until there is work, and returns false when it is time to stop. The newest go first:
   // after an outage the older ones have been asked again elsewhere, and serving those copies too
   // would keep the store overloaded for good.
-  bool fill(RecordWriter::Batch& batch, const std::stop_token& stop) {
+  bool fill(BatchWriter::Batch& batch, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     arrived_.wait(lock, stop, [&] { return !batch.empty() || !waiting_.empty(); });
-    for (; !waiting_.empty() && batch.size() < kBatchViewings; waiting_.pop_back()) {
-      auto& [anchor, changes] = batch[waiting_.back().viewing];
+    for (; !waiting_.empty() && batch.size() < kBatchKeys; waiting_.pop_back()) {
+      auto& [kind, anchor, changes] = batch[waiting_.back().key];
+      kind = waiting_.back().kind;
       anchor = std::move(waiting_.back().anchor);
       changes.insert(changes.begin(), std::move(waiting_.back().change));
     }
@@ -99,24 +137,23 @@ class EtcdSessionStore::Batcher {
     ++counters_.dropped;
   }
 
-  void deliver(std::vector<RecordWriter::Answer> answers) {
+  void deliver(std::vector<BatchWriter::Answer> answers) {
     if (answers.empty()) return;
     post_([alive = std::weak_ptr(alive_), answers = std::move(answers)](Time now) {
-      for (const RecordWriter::Answer& answer : answers) {
+      for (const BatchWriter::Answer& answer : answers) {
         if (!alive.expired()) answer(now);
       }
     });
   }
 
-  void abandon(RecordWriter::Batch& batch) {
+  void abandon(BatchWriter::Batch& batch) {
     const std::scoped_lock lock(mutex_);
     ++counters_.failed_batches;
-    for (const auto& [viewing, requests] : batch) counters_.dropped += requests.changes.size();
+    for (const auto& [key, requests] : batch) counters_.dropped += requests.changes.size();
     batch.clear();
   }
 
   Post post_;
-  AnchorOf anchor_of_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::mutex mutex_;
   std::condition_variable_any arrived_;
@@ -126,21 +163,47 @@ class EtcdSessionStore::Batcher {
 };
 
 EtcdSessionStore::EtcdSessionStore(const StoreConfig& config, Post post, AnchorOf anchor_of)
-    : batcher_(std::make_unique<Batcher>(config, std::move(post), std::move(anchor_of))) {}
+    : anchor_of_(std::move(anchor_of)),
+      stop_list_(config, post),
+      lister_(config, post),
+      batcher_(std::make_unique<Batcher>(config, std::move(post))) {}
 
 EtcdSessionStore::~EtcdSessionStore() = default;
 
 void EtcdSessionStore::recall(Viewing viewing, std::uint64_t session,
                               std::function<void(Time, const Recalled&)> done) {
-  batcher_->submit(viewing, [session, done = std::move(done)](ViewingRecord& record) {
+  const auto recall = [session, done = std::move(done)](ViewingRecord& record) {
     return [done, recalled = record.recall(session)](Time now) { done(now, recalled); };
-  });
+  };
+  batcher_->submit(keys::of(viewing), kViewing, anchor_of(viewing), edit(decode_viewing, recall));
 }
 
 void EtcdSessionStore::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
-  batcher_->submit(save.viewing, [save, done = std::move(done)](ViewingRecord& record) {
+  const auto apply = [save, done = std::move(done)](ViewingRecord& record) {
     return [done, outcome = record.save(save)](Time now) { done(now, outcome); };
-  });
+  };
+  batcher_->submit(keys::of(save.viewing), kViewing, anchor_of(save.viewing),
+                   edit(decode_viewing, apply));
+}
+
+void EtcdSessionStore::report(const SessionReport& report, std::function<void(Time)> done) {
+  BatchWriter::Answer half_done = [left = std::make_shared<int>(2),
+                                   done = std::move(done)](Time now) {
+    if (--*left == 0) done(now);
+  };
+  const auto merge = [=](SessionReport& record) {
+    record.merge(report);
+    return half_done;
+  };
+  const auto seat = [=](Household& household) {
+    household.hear(report);
+    return half_done;
+  };
+  const SubscriberId subscriber = report.name.subscriber;
+  const std::optional<int> crowd = crowd_of(subscriber);
+  const std::string anchor = crowd ? keys::crowd_present(*crowd) : "";
+  batcher_->submit(keys::of(report.name), kRecord, anchor, edit(decode_report, merge));
+  batcher_->submit(keys::household(subscriber), kHousehold, anchor, edit(decode_household, seat));
 }
 
 EtcdSessionStore::Counters EtcdSessionStore::counters() const { return batcher_->counters(); }

@@ -5,13 +5,15 @@
 #include <string>
 
 #include "service/store/session_store.h"
+#include "service/store/sessions/lister.h"
+#include "service/store/sessions/stop_list_follower.h"
 #include "service/store/store_config.h"
 
 namespace kvod::store {
 
-// Positions and bookmarks in etcd. Requests are queued, batched and sent by threads of its own,
-// so no call blocks. Use and destroy it on the thread that `post` runs tasks on; tasks that are
-// still waiting there when it is destroyed do nothing.
+// Positions, bookmarks and viewing records in etcd. Requests are queued, batched and sent by
+// threads of its own, so no call blocks. Use and destroy it on the thread that `post` runs tasks
+// on; tasks that are still waiting there when it is destroyed do nothing.
 class EtcdSessionStore final : public SessionStore {
  public:
   struct Counters {
@@ -30,11 +32,22 @@ class EtcdSessionStore final : public SessionStore {
   void recall(Viewing viewing, std::uint64_t session,
               std::function<void(Time, const Recalled&)> done) override;
   void save(const Save& save, std::function<void(Time, SaveOutcome)> done) override;
+  void list(SubscriberId subscriber, Lister::Done done) override {
+    lister_.list(subscriber, std::move(done));
+  }
+  void report(const SessionReport& report, std::function<void(Time)> done) override;
+  const StopList& stop_list() const override { return stop_list_.get(); }
 
   Counters counters() const;
 
  private:
   class Batcher;
+
+  std::string anchor_of(Viewing viewing) const { return anchor_of_ ? anchor_of_(viewing) : ""; }
+
+  AnchorOf anchor_of_;
+  StopListFollower stop_list_;
+  Lister lister_;
   std::unique_ptr<Batcher> batcher_;
 };
 

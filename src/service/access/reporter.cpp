@@ -1,0 +1,128 @@
+#include "service/access/reporter.h"
+
+namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+using store::SessionEnd;
+
+// The boxes of a failed node must not take the store from the saves.
+constexpr Duration kBetweenRounds = 40ms;
+constexpr int kReportsInARound = 25;
+constexpr Duration kRepeat = 1s;
+constexpr std::size_t kMostUnanswered = 200'000;  // days of a neighborhood's sessions
+
+// For the box's last word, its next node or its successor to be heard first.
+constexpr Duration kTimeToTurnUp = 2s;
+constexpr Duration kLongestTrial = 5s;
+
+// A date outside these is no node's.
+constexpr std::chrono::days kLongestSession{30};
+constexpr std::chrono::days kWorstClock{1};
+
+SessionEnd end_for(wire::RefusalCode code) {
+  switch (code) {
+    case wire::NOT_ALLOWED:
+      return SessionEnd::kNotAllowed;
+    case wire::BLOCKED:
+      return SessionEnd::kBlocked;
+    case wire::DISPLACED:
+      return SessionEnd::kDisplaced;
+    default:
+      return SessionEnd::kQuit;
+  }
+}
+
+void take_figures(store::SessionReport& report, store::Date date, const Timeline& timeline,
+                  const wire::Tally& tally, const wire::Harm& harm) {
+  store::SessionReport news = report;
+  news.moves = tally.moves();
+  news.age = date - report.name.began;
+  news.watched = std::chrono::round<std::chrono::milliseconds>(
+      std::chrono::duration<Seconds>(timeline.time_of(tally.frames_played())));
+  news.stalls = harm.stalls();
+  news.gap_frames = harm.gap_frames();
+  report.merge(news);
+}
+
+}  // namespace
+
+store::SessionReport Reporter::begin(Time now, const auth::Claim& claim, const Title& title,
+                                     std::uint64_t session, const wire::Tally& tally) const {
+  const store::Date date = boxes_.date(now);
+  const store::Date told{std::chrono::milliseconds(tally.began_ms())};
+  const bool possible = told > date - kLongestSession && told < date + kWorstClock;
+  return {.name = {claim.subscriber, session, possible ? told : date},
+          .screen = claim.screen(),
+          .screens = claim.screens(),
+          .title = title.name};
+}
+
+void Reporter::follow(Time now, Session& session, const wire::Want& want) const {
+  store::SessionReport& report = session.report;
+  if (want.tally().moves() > report.moves || session.caller.claim.screens() != report.screens) {
+    session.report_at = now;
+  }
+  if (!want.on_trial()) session.on_trial_until = {};
+  session.on_trial_until = std::min(session.on_trial_until, now + kLongestTrial);
+  report.screens = session.caller.claim.screens();
+  take_figures(report, boxes_.date(now), session.timeline, want.tally(), want.harm());
+}
+
+void Reporter::keep_up(Time now, Session& session) {
+  if (session.stage != Stage::kAdmitted || now < session.on_trial_until) return;
+  if (now < session.report_at) return;
+  session.report_at = now + store::SessionReport::kEvery;
+  session.reported = true;
+  enqueue(session.report, now);
+}
+
+void Reporter::finish(Time now, const Session& session,
+                      std::optional<wire::RefusalCode> stopped_by) {
+  if (!session.reported) return;
+  store::SessionReport report = session.report;
+  report.end = stopped_by ? end_for(*stopped_by) : SessionEnd::kLost;
+  const bool long_silent = now >= session.heard + 2 * kTimeToTurnUp;
+  enqueue(report, stopped_by || long_silent ? now : now + kTimeToTurnUp);
+}
+
+void Reporter::pass_on(Time now, const auth::Claim& claim, const Title& title,
+                       const wire::Save& closing, std::function<void(Time)> done) {
+  const wire::Ending& ending = closing.ending();
+  store::SessionReport report = begin(now, claim, title, closing.session(), ending.tally());
+  take_figures(report, boxes_.date(now), title.timeline, ending.tally(), ending.harm());
+  report.end = ending.reached_end() ? SessionEnd::kEnd : end_for(ending.stopped_by());
+  // The box gives up in the end, and a node that has had the session does not.
+  if (unanswered_.contains(report.name)) enqueue(report, now + kRepeat);
+  store_.report(report, [this, name = report.name, done = std::move(done)](Time then) {
+    unanswered_.erase(name);
+    done(then);
+  });
+}
+
+void Reporter::enqueue(const store::SessionReport& report, Time due) {
+  if (unanswered_.size() >= kMostUnanswered && !unanswered_.contains(report.name)) {
+    ++counters_["reports_dropped"];
+    return;
+  }
+  Unanswered& entry = unanswered_[report.name];
+  entry.report.merge(report);
+  entry.due = due;
+}
+
+void Reporter::advance(Time now) {
+  if (now < next_round_) return;
+  next_round_ = now + kBetweenRounds;
+  int sent = 0;
+  for (auto& [name, entry] : unanswered_) {
+    if (now < entry.due) continue;
+    entry.due = now + kRepeat;
+    store_.report(entry.report, [this, told = entry.report](Time) {
+      const auto found = unanswered_.find(told.name);
+      if (found != unanswered_.end() && found->second.report == told) unanswered_.erase(found);
+    });
+    if (++sent == kReportsInARound) return;
+  }
+}
+
+}  // namespace kvod::access

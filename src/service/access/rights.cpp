@@ -1,0 +1,34 @@
+#include "service/access/rights.h"
+
+#include <algorithm>
+
+#include "base/core/unicode.h"
+
+namespace kvod::access {
+namespace {
+
+bool opens(const auth::Claim& claim, const Title& title) {
+  if (!claim.terms || claim.terms->rights.empty()) return true;
+  const auto is_named = [&](std::string_view name) {
+    return std::ranges::count(claim.terms->rights, auth::Terms::right_to(name)) > 0;
+  };
+  return std::ranges::any_of(title.labels, is_named) || is_named(canonical(title.name));
+}
+
+}  // namespace
+
+std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
+                                    const store::StopList& stop_list) {
+  if (stop_list.blocks(claim.subscriber)) return Refusal{wire::BLOCKED, "the account is blocked"};
+  if (opens(claim, title)) return std::nullopt;
+  return Refusal{wire::NOT_ALLOWED, "the token does not allow this title"};
+}
+
+std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
+                                    const store::SessionName& session,
+                                    const store::StopList& stop_list) {
+  if (!stop_list.displaces(session)) return check_rights(claim, title, stop_list);
+  return Refusal{wire::DISPLACED, "displaced by another screen of the household"};
+}
+
+}  // namespace kvod::access

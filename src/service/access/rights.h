@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+
+#include "service/access/session.h"
+#include "service/store/stop_list.h"
+
+// Who may watch what. A node asks when a box opens a film and whenever it attends to a session, and
+// waits for nobody to answer.
+namespace kvod::access {
+
+std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
+                                    const store::StopList& stop_list);
+// That, and whether a newer session of the household has taken this one's place.
+std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
+                                    const store::SessionName& session,
+                                    const store::StopList& stop_list);
+
+}  // namespace kvod::access

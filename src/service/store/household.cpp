@@ -1,0 +1,61 @@
+#include "service/store/household.h"
+
+#include <algorithm>
+#include <set>
+
+namespace kvod::store {
+namespace {
+
+using Seat = Household::Seat;
+
+// No report is this late. A session that began so far in its future was dated by a wrong clock.
+constexpr std::chrono::minutes kLatestReport{1};
+constexpr std::size_t kMostSeats = 100;
+
+void displace_the_surplus(std::vector<Seat>& seats) {
+  std::set<std::uint8_t> playing;
+  std::size_t allowed = 0;
+  for (auto seat = seats.rbegin(); seat != seats.rend(); ++seat) {
+    if (seat->displaced) continue;
+    if (playing.empty()) allowed = seat->screens;
+    seat->displaced = playing.size() == allowed || !playing.insert(seat->screen).second;
+  }
+  if (seats.size() > kMostSeats) seats.erase(std::ranges::find(seats, true, &Seat::displaced));
+}
+
+}  // namespace
+
+void Household::hear(const SessionReport& report) {
+  expire(report.date());
+  auto seat = std::ranges::find(seats, report.name, &Seat::session);
+  if (seat != seats.end() && seat->displaced) return;
+  if (seat != seats.end() && report.moves < seat->moves && !report.is_final()) return;
+  if (report.end != SessionEnd::kNotYet) {
+    if (seat != seats.end()) seats.erase(seat);
+    return;
+  }
+  if (seat == seats.end()) {
+    const auto newer = std::ranges::find_if(seats, [&](const Seat& other) {
+      const Date began = other.session.began;
+      return began > report.name.began && began < report.date() + kLatestReport;
+    });
+    seat = seats.insert(newer, {report.name, report.screen});
+  }
+  seat->screens = report.screens;
+  seat->moves = report.moves;
+  // So that most reports change nothing here, and cost the store no write.
+  if (seat->until < report.date() + kLease / 2) seat->until = report.date() + kLease;
+  displace_the_surplus(seats);
+}
+
+void Household::expire(Date now) {
+  std::erase_if(seats, [now](const Seat& seat) { return seat.until <= now; });
+}
+
+Household Household::displaced() const {
+  Household some;
+  std::ranges::copy_if(seats, std::back_inserter(some.seats), &Seat::displaced);
+  return some;
+}
+
+}  // namespace kvod::store

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <vector>
+
+#include "service/store/session_report.h"
+
+namespace kvod::store {
+
+// The sessions that one subscriber has going, and the rule for which of them must stop.
+//
+// The seats that are not displaced have a screen each, and are no more than the newest one's token
+// allows. Who gives way depends on when the sessions began, and not on when their reports arrive.
+struct Household {
+  // For a seat whose box and node have both died.
+  static constexpr std::chrono::minutes kLease{10};
+
+  struct Seat {
+    SessionName session;
+    std::uint8_t screen = 0;
+    std::uint8_t screens = 1;
+    std::uint32_t moves = 0;
+    Date until{};
+    bool displaced = false;  // it stays so until its lease ends, for every node to see
+
+    bool operator==(const Seat&) const = default;
+  };
+
+  std::vector<Seat> seats;  // the oldest session first
+
+  void hear(const SessionReport& report);
+  void expire(Date now);
+  Household displaced() const;
+
+  bool operator==(const Household&) const = default;
+};
+
+}  // namespace kvod::store

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "service/store/etcd/client.h"
+
+namespace kvod::store {
+
+// Changes many keys in one transaction, each by compare-and-swap. It starts from the value that it
+// last saw, which is nearly always still the stored one, so a save takes one round trip.
+class BatchWriter {
+ public:
+  // Gives the outcome to the caller, once the value that it came from is known to be committed.
+  using Answer = std::function<void(Time)>;
+  // Applies one request to a value, which is empty if there is none. It is run again if the value
+  // turns out to be stale.
+  using Change = std::function<Answer(std::string& value)>;
+  struct Kind {
+    void (*check)(std::string_view value) = nullptr;  // throws Error unless it can be read
+    // The operations that replace one value by another.
+    std::vector<Json> (*write)(const std::string& key, const std::string& before,
+                               const std::string& after) = nullptr;
+  };
+  struct Requests {
+    Kind kind;
+    std::string anchor;  // unless empty, a key without which this one is not created
+    std::vector<Change> changes;
+  };
+  using Batch = std::map<std::string, Requests>;
+
+  explicit BatchWriter(Client& client) : client_(client) {}
+
+  // One round trip. Leaves in `batch` the keys whose values were stale, to be tried again. Those
+  // that lack their anchor are dropped.
+  std::vector<Answer> commit(Batch& batch);
+
+ private:
+  std::string guess(const std::string& key) const;
+  void remember(const std::string& key, std::string value);
+  bool learn(const std::string& key, Kind kind, const std::optional<Entry>& stored);
+
+  Client& client_;
+  // Values and not revisions, which a store that is made anew gives out again.
+  std::map<std::string, std::string> recent_;
+  std::map<std::string, std::string> older_;  // what `recent_` held when it was last full
+};
+
+}  // namespace kvod::store

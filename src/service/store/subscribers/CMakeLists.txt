@@ -1,0 +1,1 @@
+kvod_library(store_subscribers USES kvod_store_sessions)

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "service/store/store_config.h"
+#include "service/store/viewing_record.h"
+
+namespace kvod::store {
+
+class Client;
+
+// What is stored of subscribers, for commands. Every call blocks, and throws Error if the store
+// gives no answer.
+class Subscribers {
+ public:
+  struct Account {
+    std::optional<Date> blocked_since;
+    std::vector<Household::Seat> playing;
+    std::map<TitleId, ViewingRecord> viewings;
+  };
+  struct Forgotten {
+    std::size_t viewings = 0;
+    std::size_t records = 0;
+  };
+  struct Filter {
+    // No longer session is looked for, lest every record be read for last night's.
+    static constexpr std::chrono::hours kLongestSession{48};
+
+    std::optional<SubscriberId> subscriber;
+    std::optional<Date> ended_since;
+  };
+
+  explicit Subscribers(const StoreConfig& config);
+  ~Subscribers();
+
+  Account read(SubscriberId subscriber);
+  // Each is harmless twice.
+  void block(SubscriberId subscriber);
+  void unblock(SubscriberId subscriber);
+  // Ends their sessions, and then erases all but a block.
+  Forgotten forget(SubscriberId subscriber);
+
+  // Of the sessions that have finished, in the order in which they began.
+  void visit_records(const Filter& filter, const std::function<void(const SessionReport&)>& visit);
+
+ private:
+  void visit_all(const Filter& filter, const std::function<void(const SessionReport&)>& visit);
+  void await_quiet(SubscriberId subscriber);
+
+  Retention keep_;
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace kvod::store
