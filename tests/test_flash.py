@@ -2,7 +2,7 @@
 
 import json
 import random
-import re
+import subprocess
 from datetime import datetime, timedelta
 
 import pytest
@@ -76,9 +76,13 @@ def test_a_sheet_that_cannot_be_read_is_refused_with_the_cause(tmp_path, text, c
 
 
 def test_a_pinned_title_is_written_kept_over_a_restart_and_replaced_when_damaged(tmp_path):
-    with Cluster(tmp_path, "--generated-titles", 2, "--bitrate-kbps", 200) as cluster:
+    film = tmp_path / "film-1.mp4"
+    subprocess.run(["ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=d=5", "-pix_fmt",
+                    "yuv420p", film], check=True)
+    with Cluster(tmp_path, "--bitrate-kbps", 1000) as cluster:
+        cluster.kvod("ingest", film)
         assert "has flash" in cluster.kvod("flash", "pin", "film-1", expect=1).stderr
-    text = re.sub(r"length_s = .*", "length_s = 6", cluster.file.read_text())
+    text = cluster.file.read_text()
     cluster.file.write_text(text.replace("[[access]]", "[[access]]\nflash = { size_gb = 0.1 }"))
     cluster.start()
 
@@ -89,11 +93,14 @@ def test_a_pinned_title_is_written_kept_over_a_restart_and_replaced_when_damaged
         return cluster.status("access:0").get("flash") or {}
 
     def watch():
-        cluster.kvod("watch", "film-1", "--node", 0, "--start", 0, "--output", tmp_path / "out.ts",
-                     input="")
+        out = tmp_path / "out.ts"
+        command = ["watch", "film-1", "--node", 0, "--start", 0, "--output", out]
+        assert cluster.spawn(*command, stdin=subprocess.PIPE).wait(60) == 0
+        return out.read_bytes()
 
     with cluster:
         assert "no title" in cluster.kvod("flash", "pin", "film-3", expect=1).stderr
+        from_servers = watch()
         cluster.kvod("flash", "pin", "film-1")
         wait_until(lambda: holders() == [["access:0", "access:1"]] and not flash()["filling"])
         assert "full with 1 titles" in cluster.kvod("status").stdout
@@ -104,14 +111,17 @@ def test_a_pinned_title_is_written_kept_over_a_restart_and_replaced_when_damaged
         cluster.signal("access:0")
         wait_until(lambda: flash().get("written_s") == 0 and flash().get("titles") == 1)
         cluster.wait_until_healthy()
-        watch()
-        assert flash()["read_s"] > 5
+        assert watch() == from_servers
+        assert flash()["reads"] >= 10
         wait_until(lambda: cluster.json("flash")["titles"][0]["viewings"] > 0)
 
         [track] = tmp_path.glob("**/access-0/flash/*.play")
         with track.open("r+b") as file:
             file.seek(track.stat().st_size // 2)
             file.write(b"rot")
-        watch()
+        assert watch() == from_servers
         assert cluster.status("access:0")["events"]["flash_tracks_lost"] == 1
-        wait_until(lambda: flash()["written_s"] > 5 and flash()["titles"] == 1)
+        wait_until(lambda: flash()["written_s"] > 0 and flash()["titles"] == 1)
+
+        cluster.kvod("titles", "retire", "film-1")
+        wait_until(lambda: not list(tmp_path.glob("**/flash/*.play")))

@@ -22,7 +22,7 @@ std::vector<std::uint32_t> numbered(const Sheet& sheet, const std::string& colum
   absl::flat_hash_map<std::string, std::uint32_t> numbers;
   std::vector<std::uint32_t> rows;
   for (const std::string& text : sheet.texts(column)) {
-    rows.push_back(numbers.try_emplace(canonical(text), numbers.size()).first->second);
+    rows.push_back(numbers.try_emplace(folded(text), numbers.size()).first->second);
   }
   return rows;
 }
