@@ -131,6 +131,8 @@ Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) 
     const NodeName server{Role::kServer, static_cast<int>(raw(*view->server))};
     queued = std::max(queued, nodes.queue_burst(server, sharing::kLead, now));
   }
+  // However little is spare, a lease brings the first blocks at normal speed.
+  queued = std::min(queued, 2 * block);
   // The picture starts once its block is whole, and the next is forecast to come in time.
   const Seconds on_the_line = block / sharing::kLineStreams;
   const Seconds left = block - std::fmod(viewer.motion.position, block);

@@ -39,10 +39,12 @@ void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t view
   const double swing = std::min(0.25, swing_by / std::sqrt(crowd));
   // The forecast answers a change of price at once, and the fill only as merges complete. So the
   // price follows the forecast, less what that has lately been too high by.
+  static const double nomax = tune("NOMAX", 0);
   static const double slow = tune("SLOW", 1);
   optimism_ += (forecast - fill - optimism_) * elapsed / (slow * std::max(worth_, kSteersIn));
   optimism_ = std::min(optimism_, overbooked * 2 / 3);
-  const double excess = std::max(forecast - optimism_, fill) - (1 - swing);
+  const double excess =
+      (nomax ? forecast - optimism_ : std::max(forecast - optimism_, fill)) - (1 - swing);
   const double change = -excess / kSteersIn * (1 + std::abs(excess) / (5 * swing));
   // Undoing merges keeps the fill down, and would hide that the price is too high.
   static const double push = tune("PUSH", 0.005);

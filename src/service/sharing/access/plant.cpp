@@ -39,10 +39,6 @@ void Plant::count_guests(Film& film, Guests guests) {
   set_limits();
 }
 
-bool Plant::leaves_room_to_come_home() const {
-  return away_ == 0 || budget_.free_for(Priority::kNewcomer) >= away_;
-}
-
 // A crowd lands on each peer as one stream.
 void Plant::expose(const Viewer& viewer, int change) {
   double streams = viewer.mode == Mode::kScan ? 1 : 0;

@@ -37,9 +37,6 @@ class Plant {
   double exposure() const { return exposure_; }
   void count_guests(Film& film, Guests guests);
   const Guests& guests() const { return by_home_; }
-  // Newcomers must leave room for the node's own viewers who are at other nodes to come home.
-  void expect_home(double streams) { away_ = streams; }
-  bool leaves_room_to_come_home() const;
 
  private:
   double room_for_guests() const;
@@ -52,7 +49,6 @@ class Plant {
   double exposure_ = 0;
   Guests by_home_;
   double guests_ = 0;
-  double away_ = 0;
 };
 
 }  // namespace kvod::sharing

@@ -9,6 +9,7 @@ namespace {
 
 // A box must have joined a group before the first block that it is to have from it.
 constexpr Duration kJoinMargin = std::chrono::milliseconds(300);
+constexpr Seconds kShortestDoubling = 5;
 constexpr std::size_t kMostRidesAhead = 6;
 
 ViewerId only_for(const Viewer& viewer) { return viewer.box.hears_groups ? ViewerId{} : viewer.id; }
@@ -30,6 +31,7 @@ class Itinerary {
 
   const BlockSet& rest() const { return rest_; }
   bool lacks_the_end() const { return rest_.hull().until == film_.timeline.blocks(); }
+  bool is_level(Phase phase) const { return phase <= passenger_.need + kLevel; }
   bool suits(Phase phase) const {
     return phase >= passenger_.need - kLeadSlack && phase <= passenger_.room + kLevel;
   }
@@ -63,8 +65,6 @@ class Itinerary {
   }
 
  private:
-  bool is_level(Phase phase) const { return phase <= passenger_.need + kLevel; }
-
   // One of the box's streams is kept for `finish`.
   bool fits(Phase phase, BlockRange blocks) const {
     static_assert(kMostRides == 3);
@@ -216,6 +216,22 @@ void choose_route(std::span<Passenger> passengers, const Timetable& timetable, b
         early = old.phase;
     }
     itinerary.ride(early, draw.blocks - film.kept);
+  }
+  for (const Ride& old : viewer.route) {
+    if (itinerary.suits(old.phase) && !itinerary.is_level(old.phase))
+      itinerary.ride(old.phase, old.blocks);
+  }
+  // Film that is held and that the box has room for now goes on two streams, in half the time.
+  static const bool halve = tune("HALVE", 1);
+  if (hurry && !film.whole && halve && !itinerary.rest().empty()) {
+    const BlockRange first = *itinerary.rest().begin();
+    const Seconds half =
+        std::min(first.size() * film.timeline.block_length(), passenger.room - passenger.need) / 2;
+    for (const Draw& draw : passenger.supply) {
+      if (draw.source != Draw::kHeld || half < kShortestDoubling) continue;
+      const BlockRange in_room{first.from, due_until(film.timeline, passenger.room + kLead, now)};
+      itinerary.ride(passenger.need + half, (draw.blocks & first & in_room) - film.kept);
+    }
   }
   for (const Ride& old : viewer.route) {
     if (itinerary.suits(old.phase)) itinerary.ride(old.phase, old.blocks);

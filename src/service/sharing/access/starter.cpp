@@ -67,8 +67,7 @@ class Starter::Trial {
     // A box that comes home has been admitted already, so it may have the pool.
     const bool is_new = priority == Priority::kNewcomer && viewer_.standing == Standing::kNewcomer;
     const Priority ceiling = is_new ? priority : std::min(priority, Priority::kControl);
-    if (!budget.admits(ceiling, before_) || !could_fail_over(mode, picture, ceiling) ||
-        (is_new && !plant_.leaves_room_to_come_home())) {
+    if (!budget.admits(ceiling, before_) || !could_fail_over(mode, picture, ceiling)) {
       return Outcome::kNoRoom;
     }
     const bool takes = rise_ > 0 || starts;

@@ -35,7 +35,6 @@ class Starter {
            std::to_string(plant_.free_for_controls()) + " exp " +
            std::to_string(plant_.exposure()) + " spare " + std::to_string(servers_.spare());
   }  // DBG
-  double pool() const { return plant_.budget().pool(); }
   // Gives up the viewer's rides and its lease for repair, and keeps its place.
   void stop(Viewer& viewer, Time now);
   // The only way in which a viewer's mode or picture may change.

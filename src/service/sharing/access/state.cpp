@@ -21,6 +21,11 @@ constexpr double kMostDrift = 0.002;
 // Even a stream that is held for nobody needs this much buffer for the blocks that pass through.
 constexpr Seconds kWorkingRoomPerFeed = 0.9;
 
+Duration regroup_after(const Film& film) {
+  const auto viewers = static_cast<std::int64_t>(film.viewers.size());
+  return std::min(kRegroupAfter + viewers * kRegroupAfterPerViewer, kRegroupAfterAtMost);
+}
+
 }  // namespace
 
 AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects& effects)
@@ -33,7 +38,7 @@ AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects&
       keeper_(limits_, price_, servers_, feeds_),
       regrouper_(plant_, servers_, feeds_, keeper_, price_, memory_),
       starter_(plant_, servers_, feeds_, keeper_, price_, regrouper_),
-      wishes_(limits_, starter_, servers_) {}
+      wishes_(limits_, plant_.budget(), starter_, servers_) {}
 
 Viewer* AccessPolicy::State::find(ViewerId id) {
   const auto found = viewers_.find(id);
@@ -295,7 +300,9 @@ void AccessPolicy::State::lose(Film& film, const Feed& feed, Time now) {
 void AccessPolicy::State::on(Time now, ServerId server, const StreamNews& news) {
   Film* film = find(news.title);
   if (film == nullptr || feeds_.is_unicast()) return;
-  if (Feeds::note(*film, server, news, now)) changed(*film, now);
+  // Another node's change matters less than one of this node's own.
+  static const int lazy = tune("LAZY", 1);
+  if (Feeds::note(*film, server, news, now)) regroup_by(*film, now + lazy * regroup_after(*film));
 }
 
 void AccessPolicy::State::on(Time now, ServerId /*server*/, const Advice& advice) {
@@ -307,13 +314,10 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Advice& advice
 
 void AccessPolicy::State::on(Time /*now*/, ServerId server, const Load& load) {
   servers_.note(server, load);
-  plant_.expect_home(servers_.away());
 }
 
 void AccessPolicy::State::changed(Film& film, Time now) {
-  const auto viewers = static_cast<std::int64_t>(film.viewers.size());
-  regroup_by(film,
-             now + std::min(kRegroupAfter + viewers * kRegroupAfterPerViewer, kRegroupAfterAtMost));
+  regroup_by(film, now + regroup_after(film));
 }
 
 void AccessPolicy::State::regroup_by(Film& film, Time at) {

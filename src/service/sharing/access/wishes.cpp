@@ -60,13 +60,17 @@ bool Wishes::is_barred(const Viewer& newcomer) const {
   return !film.is_resident(Track::kPlay) && (full || servers_.is_awaited(film));
 }
 
-// A node that has restarted does not know how many viewers it had. Until they have had time to come
-// back, it lets no more newcomers try than its pool could absorb.
+// A node does not know quite what its own viewers will take when they come back from other nodes,
+// or how many it had before a restart. Until they have, it lets no more newcomers try than its pool
+// could absorb.
 bool Wishes::must_yield(const Viewer& newcomer, Time now) {
-  if (!limits_.restarted || now - kTimeToComeBack >= started_at_) return false;
+  const bool restarting = limits_.restarted && now - kTimeToComeBack < started_at_;
+  const double away = servers_.away();
+  if (!restarting && away == 0) newcomers_ = 0;
   if (newcomer.standing != Standing::kNewcomer || newcomer.wish->state == State::kAsking)
     return false;
-  return ++newcomers_ > starter_.pool();
+  const bool in_doubt = restarting || (away > 0 && away > budget_.free_for(Priority::kNewcomer));
+  return in_doubt && ++newcomers_ > budget_.pool();
 }
 
 // Returns whether it got anywhere.
@@ -85,7 +89,7 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
   if (static const double v = tune("V", 0);
       v != 0 &&
       (v < 0 ? outcome > Outcome::kAsking && (wish.priority != Priority::kNewcomer || v < -1) &&
-                   std::fmod(to_seconds(now), 1) < 0.06
+                   (v < -1 || std::fmod(to_seconds(now), 1) < 0.06)
              : v == raw(viewer.id)))
     fmt::print(stderr, "{:.2f} node{:x} v{} prio{} mode{} out{} waited {:.1f} take{} order{} {}\n",
                to_seconds(now), (std::size_t)this >> 12 & 0xfff, raw(viewer.id), raw(wish.priority),
@@ -113,7 +117,7 @@ void Wishes::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time now) 
   if (wish.priority == Priority::kNewcomer) {
     const bool full = outcome == Outcome::kNoRoom || servers_full || is_barred(viewer);
     if (full || now > wish.turn + kNewcomerPatience) {
-      const bool unreachable = outcome == Outcome::kNoServer && !full;
+      const bool unreachable = outcome == Outcome::kNoServer && !full && newcomers_ == 0;
       viewer.wish.reset();
       return results_.push_back(
           {viewer.id, unreachable ? Result::Kind::kNoServer : Result::Kind::kFull});

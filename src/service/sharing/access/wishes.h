@@ -17,8 +17,9 @@ class Wishes {
     Kind kind;
   };
 
-  Wishes(const AccessLimits& limits, Starter& starter, const Servers& servers)
-      : limits_(limits), starter_(starter), servers_(servers) {}
+  Wishes(const AccessLimits& limits, const capacity::Budget& budget, Starter& starter,
+         const Servers& servers)
+      : limits_(limits), budget_(budget), starter_(starter), servers_(servers) {}
 
   // A wish that overtakes another keeps its place, so pressing again neither gains nor loses.
   void add(Viewer& viewer, Wish wish, Time now);
@@ -47,6 +48,7 @@ class Wishes {
   void wait(Viewer& viewer, Starter::Outcome outcome, bool servers_full, Time now);
 
   const AccessLimits& limits_;
+  const capacity::Budget& budget_;
   Starter& starter_;
   const Servers& servers_;
   absl::btree_map<Key, Viewer*> queue_;
