@@ -79,7 +79,7 @@ Seconds Regrouper::furthest(const Film& film) const {
 
 Reader Regrouper::reader_of(const Viewer& viewer, Phase picture, BlockSet lacking, Time now) const {
   const Film& film = *viewer.film;
-  static const double patch = tune("REACH", 0.4), held = tune("HELD", 0.7), fp = tune("FP", 1.0),
+  static const double patch = tune("REACH", 0.4), held = tune("HELD", 1.0), fp = tune("FP", 1.0),
                       lh = tune("LH", 0.4);
   Reader reader{.need = picture + kLead,
                 .room = picture + viewer.room(),
@@ -245,7 +245,7 @@ void Regrouper::supply_others(Pass& pass) {
       }
     }
     if (viewer->plays() || !viewer->admitted || film.is_resident(Track::kPlay)) continue;
-    static const double part = tune("PAUSED", 1.0), fade = tune("PFADE", 0.5);
+    static const double part = tune("PAUSED", 0.7), fade = tune("PFADE", 0.5);
     const Seconds position = viewer->position(pass.now);
     const Reader reader = reader_of(*viewer, Phase::passing(position, pass.now), {}, pass.now);
     const Seconds reach = part * reader.held_reach - to_seconds(pass.now - viewer->since) * fade;
@@ -271,8 +271,10 @@ void Regrouper::hold(Pass& pass) {
     const Seconds history =
         first && pass.now >= film.shed_until ? keeper_.history(film.clusters.at(second)) : 0;
     for (const Draw& draw : passenger.supply) {
-      for (const Ride& ride : passenger.route)
-        pass.pin(draw, ride.phase, draw.blocks & ride.blocks);
+      for (const Ride& ride : passenger.route) {
+        if (ride.blocks.intersects(draw.blocks.hull()))
+          pass.pin(draw, ride.phase, draw.blocks & ride.blocks);
+      }
       const Phase last = Phase::passing(film.timeline.start_of(draw.blocks.hull().until), pass.now);
       const Seconds hold = std::min(draw.phase, last) - passenger.need;
       if (hold > film.longest_hold && !(draw.blocks - film.kept).empty()) film.longest_hold = hold;

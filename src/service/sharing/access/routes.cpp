@@ -9,7 +9,6 @@ namespace {
 
 // A box must have joined a group before the first block that it is to have from it.
 constexpr Duration kJoinMargin = std::chrono::milliseconds(300);
-constexpr Seconds kShortestDoubling = 5;
 constexpr std::size_t kMostRidesAhead = 6;
 
 ViewerId only_for(const Viewer& viewer) { return viewer.box.hears_groups ? ViewerId{} : viewer.id; }
@@ -216,22 +215,6 @@ void choose_route(std::span<Passenger> passengers, const Timetable& timetable, b
         early = old.phase;
     }
     itinerary.ride(early, draw.blocks - film.kept);
-  }
-  for (const Ride& old : viewer.route) {
-    if (itinerary.suits(old.phase) && !itinerary.is_level(old.phase))
-      itinerary.ride(old.phase, old.blocks);
-  }
-  // Film that is held and that the box has room for now goes on two streams, in half the time.
-  static const bool halve = tune("HALVE", 1);
-  if (hurry && !film.whole && halve && !itinerary.rest().empty()) {
-    const BlockRange first = *itinerary.rest().begin();
-    const Seconds half =
-        std::min(first.size() * film.timeline.block_length(), passenger.room - passenger.need) / 2;
-    for (const Draw& draw : passenger.supply) {
-      if (draw.source != Draw::kHeld || half < kShortestDoubling) continue;
-      const BlockRange in_room{first.from, due_until(film.timeline, passenger.room + kLead, now)};
-      itinerary.ride(passenger.need + half, (draw.blocks & first & in_room) - film.kept);
-    }
   }
   for (const Ride& old : viewer.route) {
     if (itinerary.suits(old.phase)) itinerary.ride(old.phase, old.blocks);

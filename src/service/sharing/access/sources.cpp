@@ -13,14 +13,19 @@ constexpr Duration kJoinMargin = std::chrono::milliseconds(150);
 // Undoing a merge wastes what it has gathered, so it takes a clearly better bargain.
 const double kOverReach = tune("OVER", 1.1);
 // Each piece of a leader's stream becomes one of all its followers' feeds, so short ones multiply.
-const Seconds kShortestHole = tune("HOLE", 15);
-const Seconds kShortestLink = tune("LINK", 4);
+const Seconds kShortestHole = tune("HOLE", 6);
+const Seconds kShortestLink = tune("LINK", 2);
 
 Seconds over(Seconds reach) { return std::max(reach, kOverReach * reach); }
 
+bool covers(const BlockSet& all, const BlockSet& some) {
+  return std::ranges::all_of(
+      some, [&](BlockRange run) { return all.first_absent(run.from) >= run.until; });
+}
+
 }  // namespace
 
-Sources::Sources(const Film& film, Seconds affordable, Time now)
+Sources::Sources(const Film& film, Seconds affordable, Time now, bool joins)
     : film_(film),
       affordable_(affordable),
       now_(now),
@@ -45,6 +50,7 @@ Sources::Sources(const Film& film, Seconds affordable, Time now)
     source.subscribed.insert(coming);
     source.granted.insert(coming);
   }
+  if (!joins) return;
   const auto subscribed = static_cast<std::ptrdiff_t>(by_phase_.size());
   for (const Offer& offer : film.offers) {
     const int index = find(offer.server, offer.stream, offer.phase);
@@ -109,7 +115,7 @@ Supply Sources::choose(const Reader& reader) const {
   take(Draw::kHeld, kept_, false, rest, supply);
   // No stream will bring these in time.
   const BlockRange overdue{rest.hull().from, due_until(film_.timeline, reader.need + kLevel, now_)};
-  take(Draw::kHeld, held_ & overdue, false, rest, supply);
+  if (!overdue.empty()) take(Draw::kHeld, held_ & overdue, false, rest, supply);
   if (reader.leads != true) follow_to_the_end(reader, rest, supply);
   if (rest.empty()) return supply;
   chain(links_of(reader, rest.hull()), reader.joins, rest, supply);
@@ -121,7 +127,7 @@ Supply Sources::choose(const Reader& reader) const {
     }
     take(Draw::kHeld, (held_ & run) - own_blocks(reader), false, rest, supply);
   }
-  lead(reader, rest, supply);
+  if (!rest.empty()) lead(reader, rest, supply);
   return supply;
 }
 
@@ -154,6 +160,8 @@ Sources::Links Sources::links_of(const Reader& reader, BlockRange within) const 
   // here.
   if (reader.leads == true && !held.empty()) held.erase(own_blocks(reader));
   for (const BlockRange run : held) links.push_back({Draw::kHeld, run, run.from == within.from});
+
+  if (covers(held, within)) return links;
 
   for (const int index : between(reader.need + kLevel, reader.room + over(reader.reach))) {
     const Source& source = sources_[index];
@@ -256,6 +264,7 @@ Supply Sources::glean(BlockSet blocks, Phase need, bool joins) const {
   for (const int index : between(need - kSoon, most) | std::views::reverse) {
     if (blocks.empty()) break;
     const Source& source = sources_[index];
+    if (!source.offered.intersects(blocks.hull())) continue;
     take(index, joins ? source.offered : source.offered & source.subscribed, false, blocks, supply);
   }
   return supply;
@@ -264,22 +273,24 @@ Supply Sources::glean(BlockSet blocks, Phase need, bool joins) const {
 bool Sources::is_granted(const Supply& supply) const {
   return std::ranges::all_of(supply, [this](const Draw& draw) {
     return draw.source == Draw::kHeld ||
-           (draw.source >= 0 && (draw.blocks - sources_[draw.source].granted).empty());
+           (draw.source >= 0 && covers(sources_[draw.source].granted, draw.blocks));
   });
 }
 
 bool Sources::opens_a_stream(const Supply& supply) const {
   return std::ranges::any_of(supply, [this](const Draw& draw) {
-    return draw.leads && (draw.source < 0 || !(draw.blocks - sources_[draw.source].subscribed -
-                                               sources_[draw.source].offered)
-                                                  .empty());
+    return draw.leads &&
+           (draw.source < 0 || !covers(sources_[draw.source].subscribed, draw.blocks)) &&
+           (draw.source < 0 ||
+            !(draw.blocks - sources_[draw.source].subscribed - sources_[draw.source].offered)
+                 .empty());
   });
 }
 
 bool Sources::is_subscribed(const Supply& supply) const {
   return std::ranges::all_of(supply, [this](const Draw& draw) {
     return draw.source == Draw::kHeld ||
-           (draw.source >= 0 && (draw.blocks - sources_[draw.source].subscribed).empty());
+           (draw.source >= 0 && covers(sources_[draw.source].subscribed, draw.blocks));
   });
 }
 

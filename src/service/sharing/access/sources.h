@@ -55,7 +55,8 @@ using Supply = absl::InlinedVector<Draw, 3>;
 class Sources {
  public:
   // `affordable` is the most film that the node can hold for a merge that has yet to begin.
-  Sources(const Film& film, Seconds affordable, Time now);
+  // Unless some reader `joins`, the streams that the node has not subscribed to are left out.
+  Sources(const Film& film, Seconds affordable, Time now, bool joins = true);
 
   Supply choose(const Reader& reader) const;
   // Only from what is held or granted, at whatever cost.

@@ -119,7 +119,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   Film& film = *viewer.film;
   Wish& wish = *viewer.wish;
   auto [picture, lacking] = start_of(viewer, now);
-  Sources sources(film, price_.affordable(), now);
+  Sources sources(film, price_.affordable(), now, false);
   Reader reader = regrouper_.reader_of(viewer, picture, std::move(lacking), now);
   // Memory that would be dear is still better than waiting for a server.
   if (wish.delayed) reader.held_reach = std::max(reader.held_reach, price_.affordable() / 4);

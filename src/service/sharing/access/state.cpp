@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 // matters little.
 const Duration kRegroupAfter = to_duration(tune("AFTER", 0.02));
 const Duration kRegroupAfterPerViewer = to_duration(tune("PER", 0.005));
-constexpr Duration kRegroupAfterAtMost = 1s;
+const Duration kRegroupAfterAtMost = to_duration(tune("MOST", 1));
 constexpr Duration kOrderAgainAfter = 2s;
 // A box that has only rebooted goes after guests whose film runs out sooner than this.
 constexpr Duration kRebootsYield = 2s;
@@ -301,7 +301,7 @@ void AccessPolicy::State::on(Time now, ServerId server, const StreamNews& news) 
   Film* film = find(news.title);
   if (film == nullptr || feeds_.is_unicast()) return;
   // Another node's change matters less than one of this node's own.
-  static const int lazy = tune("LAZY", 1);
+  static const int lazy = tune("LAZY", 3);
   if (Feeds::note(*film, server, news, now)) regroup_by(*film, now + lazy * regroup_after(*film));
 }
 

@@ -1,0 +1,119 @@
+#include <gtest/gtest.h>
+
+#include "base/core/random.h"
+#include "service/sharing/test_region.h"
+
+namespace kvod::sharing::test {
+namespace {
+
+constexpr AccessLimits kTwoNodes{.streams = 100, .synch_buffer = 300, .access_nodes = 2};
+
+TEST(Sharing, AViewerBehindTakesAPatchAndThenOneStreamServesBothNodes) {
+  Region region(100, kTwoNodes);
+  region.press(0, 1, Mode::kPlay, 130);
+  region.press(1, 1, Mode::kPlay, 100);
+  region.run(15s);
+  EXPECT_EQ(region.core.sending(region.now), 2);
+  region.run(20s);
+  EXPECT_EQ(region.core.sending(region.now), 1);
+  EXPECT_GT(region.nodes[1].policy.figures(region.now).buffered, 20);
+}
+
+TEST(Sharing, ABoxWithRoomHoldsTheOffsetItself) {
+  Region region(100, kTwoNodes);
+  region.press(0, 1, Mode::kPlay, 130);
+  region.press(0, 2, Mode::kPlay, 100, 44);
+  region.run(40s);
+  EXPECT_EQ(region.core.sending(region.now), 1);
+  EXPECT_EQ(region.nodes[0].plant.sending(region.now), 1);
+  EXPECT_LT(region.nodes[0].policy.figures(region.now).buffered, 4);
+}
+
+TEST(Sharing, AViewerOutOfReachLeadsAStream) {
+  Region region(100, kTwoNodes);
+  region.press(0, 1, Mode::kPlay, 500);
+  region.press(1, 1, Mode::kPlay, 0);
+  region.run(60s);
+  EXPECT_EQ(region.core.sending(region.now), 2);
+  EXPECT_LT(region.nodes[1].policy.figures(region.now).buffered, 4);
+}
+
+TEST(Sharing, WhenItsLeaderLeavesAFollowerLivesOnWhatIsHeld) {
+  Region region(100, kTwoNodes);
+  region.press(0, 1, Mode::kPlay, 130);
+  region.press(1, 1, Mode::kPlay, 100);
+  region.run(40s);
+  region.nodes[0].policy.close(region.now, ViewerId{1});
+  region.run(10s);
+  EXPECT_EQ(region.core.sending(region.now), 0);
+  region.run(30s);
+  EXPECT_EQ(region.core.sending(region.now), 1);
+}
+
+TEST(Admission, NewcomersAreRefusedWhileAControlIsStillGranted) {
+  Region region(100, {.streams = 12, .synch_buffer = 30});
+  int viewers = 0;
+  do {
+    ++viewers;
+    region.press(0, viewers, Mode::kPlay, 60.0 * viewers);
+    region.run(1s);
+  } while (!region.nodes[0].watchers.at(ViewerId(viewers)).refused);
+  EXPECT_GE(viewers, 9);
+  region.press(0, 1, Mode::kPlay, 800);
+  region.run(1s);
+  EXPECT_NEAR(region.nodes[0].watchers.at(ViewerId{1}).picture->position_at(region.now), 801, 0.1);
+}
+
+// Whatever the viewers do, and however short the budgets are: each box has its film a lead ahead,
+// no node sends a block that it does not hold, and no budget is passed.
+class Evening : public testing::TestWithParam<int> {};
+
+TEST_P(Evening, KeepsTheInvariant) {
+  Random random(GetParam());
+  const double server_streams = random.between(15, 60);
+  const AccessLimits limits{random.between(12, 40), random.between(40, 600), 3, 1};
+  Region region(server_streams, limits);
+  std::size_t plays_checked = 0;
+  const auto check = [&] {
+    ASSERT_LE(region.server.load().reserved, server_streams + 1e-6);
+    for (Region::Node& node : region.nodes) {
+      ASSERT_LE(node.policy.figures(region.now).reserved_streams, limits.streams + 1e-6);
+      // The two hops' phases may differ by a moment, in which a block is still on its way.
+      BlockSet rings;
+      for (const RingView& ring : node.policy.rings(kFilm.id, Track::kPlay, region.now)) {
+        rings.insert(ring.held);
+      }
+      node.forwarded.erase(node.buffer);
+      ASSERT_LE(node.forwarded.size(), 8) << "blocks were sent on that the node did not hold";
+      node.buffer = node.buffer & rings;
+      for (const auto& [id, watcher] : node.watchers) {
+        if (!watcher.picture) continue;
+        const Phase least = *watcher.picture + kLead - kLeadSlack - 0.15;
+        const BlockIndex owed = due_until(kFilm.timeline, least, region.now);
+        const BlockIndex showing = due_until(kFilm.timeline, *watcher.picture, region.now);
+        ASSERT_GE(watcher.received.first_absent(showing), owed) << "viewer " << raw(id);
+        ++plays_checked;
+      }
+    }
+  };
+  for (int press = 0; press < 250 && !HasFatalFailure(); ++press) {
+    const auto node = static_cast<int>(random.below(3));
+    const auto viewer = static_cast<int>(1 + random.below(20));
+    auto& watchers = region.nodes[node].watchers;
+    if (const auto old = watchers.find(ViewerId(viewer));
+        old != watchers.end() && old->second.refused) {
+      watchers.erase(old);
+    }
+    const Mode mode = random.chance(0.7)   ? Mode::kPlay
+                      : random.chance(0.5) ? Mode::kPause
+                                           : Mode::kScan;
+    region.press(node, viewer, mode, random.between(0, 400), random.chance(0.5) ? 4 : 44);
+    region.run(to_duration(random.exponential(0.5)), check);
+  }
+  EXPECT_GT(plays_checked, 10'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Drawn, Evening, testing::Range(1, 13));
+
+}  // namespace
+}  // namespace kvod::sharing::test
