@@ -7,9 +7,11 @@
 namespace kvod::sharing {
 namespace {
 
+constexpr double kSwing = 0.25;
+constexpr double kMostSwing = 0.1;
 constexpr Seconds kLeastWorth = 0.5;
 // Viewers leave, so the buffer never becomes as full as its forecast.
-const double kMostOverbooked = tune("OVERBOOK", 0.3);
+const double kMostOverbooked = tune("OVERBOOK", 0.15);
 // Titles take up a new price within half a minute, and steering faster would oscillate.
 const Seconds kSteersIn = tune("TAU", 60);
 constexpr double kFastestChange = 0.1;  // a second
@@ -19,9 +21,8 @@ constexpr double kFastestChange = 0.1;  // a second
 Seconds BufferPrice::limit() const {
   // A start's lead arrives at once, and stays until the box's line has carried it.
   constexpr Seconds kRoomForStarts = 4 * kLead;
-  static const double most = tune("LIMIT", 0.997);
-  return std::max(1.0,
-                  std::min(most * limits_.synch_buffer, limits_.synch_buffer - kRoomForStarts));
+  return std::max(
+      1.0, std::min((1 - swing_) * limits_.synch_buffer, limits_.synch_buffer - kRoomForStarts));
 }
 
 void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t viewers,
@@ -29,14 +30,13 @@ void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t view
   const Seconds elapsed = to_seconds(std::min(now - steered_at_, 2 * kSteerEvery));
   steered_at_ = now;
   const double crowd = static_cast<double>(viewers) + 1;
+  // The fewer the viewers, the more the fill swings, and the more room it needs.
+  swing_ = std::min(kMostSwing, kSwing / std::sqrt(crowd));
   const double fill = memory.held(now) / limit();
   const double forecast = memory.forecast() / limit();
   const double overbooked = std::min(kMostOverbooked, spare_streams * worth_ / 2 / limit());
   affordable_ = fill < 1 ? std::max(0.0, 1 + overbooked - forecast) * limit() : 0;
 
-  // The fewer the viewers, the more the fill swings, and the more room it needs.
-  static const double swing_by = tune("SWING", 0.4);
-  const double swing = std::min(0.25, swing_by / std::sqrt(crowd));
   // The forecast answers a change of price at once, and the fill only as merges complete. So the
   // price follows the forecast, less what that has lately been too high by.
   static const double nomax = tune("NOMAX", 0);
@@ -44,11 +44,13 @@ void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t view
   optimism_ += (forecast - fill - optimism_) * elapsed / (slow * std::max(worth_, kSteersIn));
   optimism_ = std::min(optimism_, overbooked * 2 / 3);
   const double excess =
-      (nomax ? forecast - optimism_ : std::max(forecast - optimism_, fill)) - (1 - swing);
-  const double change = -excess / kSteersIn * (1 + std::abs(excess) / (5 * swing));
+      (nomax ? forecast - optimism_ : std::max(forecast - optimism_, fill)) - (1 - swing_);
+  const double change = -excess / kSteersIn * (1 + std::abs(excess) / (8 * swing_));
   // Undoing merges keeps the fill down, and would hide that the price is too high.
   static const double push = tune("PUSH", 0.005);
-  const double overflow = memory.imminent() > limit() ? push : 0;
+  static const double px = tune("PX", 2);
+  const double over = memory.imminent() / limit() - 1;
+  const double overflow = over > 0 ? push + px * over : 0;
   worth_ *= std::exp(elapsed * std::clamp(change - overflow, -kFastestChange, kFastestChange));
   worth_ = std::clamp(worth_, kLeastWorth, std::min(kLongestHold, limit() / 2));
 }

@@ -34,6 +34,7 @@ class BufferPrice {
 
   const AccessLimits& limits_;
   Time steered_at_{};
+  double swing_ = 0;
   double optimism_ = 0;  // as a part of the buffer
   Seconds worth_ = kLongestHold;
   Seconds affordable_ = 0;

@@ -11,7 +11,7 @@ namespace {
 // A subscription must reach the server before its stream passes the first block.
 constexpr Duration kJoinMargin = std::chrono::milliseconds(150);
 // Undoing a merge wastes what it has gathered, so it takes a clearly better bargain.
-const double kOverReach = tune("OVER", 1.1);
+const double kOverReach = tune("OVER", 1.2);
 // Each piece of a leader's stream becomes one of all its followers' feeds, so short ones multiply.
 const Seconds kShortestHole = tune("HOLE", 6);
 const Seconds kShortestLink = tune("LINK", 2);
@@ -158,7 +158,7 @@ Sources::Links Sources::links_of(const Reader& reader, BlockRange within) const 
       (within & BlockRange{0, due_until(film_.timeline, reader.room + reader.held_reach, now_)});
   // Others count on a leader's stream, so it does not give that up for film that happens to be
   // here.
-  if (reader.leads == true && !held.empty()) held.erase(own_blocks(reader));
+  if (reader.leads != false && reader.joins && !held.empty()) held.erase(own_blocks(reader));
   for (const BlockRange run : held) links.push_back({Draw::kHeld, run, run.from == within.from});
 
   if (covers(held, within)) return links;

@@ -301,7 +301,7 @@ void AccessPolicy::State::on(Time now, ServerId server, const StreamNews& news) 
   Film* film = find(news.title);
   if (film == nullptr || feeds_.is_unicast()) return;
   // Another node's change matters less than one of this node's own.
-  static const int lazy = tune("LAZY", 3);
+  static const int lazy = tune("LAZY", 6);
   if (Feeds::note(*film, server, news, now)) regroup_by(*film, now + lazy * regroup_after(*film));
 }
 
