@@ -22,3 +22,8 @@ We had expected the model's result. The stalls that it lacked come from the seco
 
 Guessing from the parity gains 11 ms at 6 Mbit/s, and gives a stall in 1,900 jumps. It is the next thing to try if controls must be quicker. We chose the
 simple rule. On a lossless line it is the model's, plus one pause.
+
+A box still starts on 0.25 s in hand if the second block has not begun to come, and on full servers that block is sometimes 0.9 s away. We tried waiting for
+its first packet. Over 20 of the swarm's hardest seeds that took the stalls from 390 to 324, and added 9 ms to the median control; also asking for more in hand
+after a slow first block gained nothing (326). But a node that had been starved of CPU then had 3 stalls after the time by which its test wants it well. We did not
+find out why, and left it out.
