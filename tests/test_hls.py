@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 
 from harness import ROOT, wait_until
-from players import chromium, hls_url, save_place, saved_place
+from players import chromium, gateway_log, hls_url, save_place, saved_place
 from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, TONES_HZ, Watcher, decode_numbers,
                      ingest_counter_film, numbers_in, runs_of, sessions, share_a_stream, token)
 
@@ -264,9 +264,9 @@ def test_with_a_certificate_all_but_health_and_metrics_needs_https(cluster):
                     "-out", certificate], check=True, capture_output=True)
     cluster.file.write_text(cluster.file.read_text().replace(
         "[[gateway]]", '[[gateway]]\ncertificate = "site.pem"\nprivate_key = "site.key"'))
-    former = cluster.pid("gateway:0")
+    starts = gateway_log(cluster).count("web site at")
     cluster.signal("gateway:0", signal.SIGTERM)
-    wait_until(lambda: cluster.pid("gateway:0") != former)
+    wait_until(lambda: gateway_log(cluster).count("web site at") > starts)
     cluster.wait_until_healthy()
 
     assert metric(cluster, "kvod_gateway_full{") == 0
