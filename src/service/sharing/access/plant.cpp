@@ -52,6 +52,7 @@ void Plant::expose(const Viewer& viewer, int change) {
   if (!viewer.box.hears_groups && viewer.plays()) streams += 1;
   const double repair = limits_.hub_size > 1 ? capacity::kMostRepairShare : viewer.box.repair_share;
   exposure_ += change * (streams + repair);
+  if (viewer.box.home) guests_unshared_ += change * (1 + capacity::kMostRepairShare);
 }
 
 // There is no room for a second failure while the first lasts, so guests do not count.
@@ -63,8 +64,12 @@ double Plant::most_exposure() const {
 
 bool Plant::could_fail_over(Priority priority, double before) const {
   const double pool = priority == Priority::kNewcomer ? budget_.pool() : 0;
+  // Guests may share far more here than they would elsewhere, and no control must wait for that.
+  const double excused = priority == Priority::kControl && limits_.hub_size > 1
+                             ? std::max(0.0, guests_unshared_ - guests_ * (1 + kLostSharing))
+                             : 0;
   return priority == Priority::kFailover ||
-         exposure_ <= std::max(before, most_exposure() - pool) + 1e-6;
+         exposure_ <= std::max(before, most_exposure() - pool + excused) + 1e-6;
 }
 
 double Plant::free_for_controls() const {

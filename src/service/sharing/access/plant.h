@@ -46,6 +46,7 @@ class Plant {
   Streams& transport_;
   capacity::Budget budget_;
   StreamId last_id_{};
+  double guests_unshared_ = 0;
   double exposure_ = 0;
   Guests by_home_;
   double guests_ = 0;

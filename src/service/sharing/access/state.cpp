@@ -131,7 +131,11 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
     changed(*viewer.film, now);
   }
   viewer.box.buffer = box.buffer;
-  viewer.box.home = box.home;
+  if (box.home != viewer.box.home) {
+    if (viewer.admitted) plant_.expose(viewer, -1);
+    viewer.box.home = box.home;
+    if (viewer.admitted) plant_.expose(viewer, 1);
+  }
 
   // A lease for repair may rise into the room for a failure, as far as that is free.
   constexpr double kWorthChanging = 0.002;
@@ -343,13 +347,16 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
 // Undoes the merges that cost most, and gives up what their titles keep.
 void AccessPolicy::State::shed(Time now) {
   constexpr Duration kShedFor = 20s;
+  constexpr double kRush = 0.01;
   Seconds excess = memory_.imminent() - price_.limit();
   if (excess <= 0) return;
+  // In a rush it is the rings' growth that must stop, and a title gives up only seconds of that.
+  const bool rushed = excess > kRush * price_.limit();
   std::vector<Film*> dearest = films();
   std::ranges::stable_sort(dearest, std::greater{}, &Film::longest_hold);
   for (Film* film : dearest) {
     if (excess <= 0) break;
-    excess -= std::max(film->longest_hold / 2, kLead);
+    excess -= rushed ? kLead : std::max(film->longest_hold / 2, kLead);
     film->most_hold = film->longest_hold / 2;
     film->shed_until = now + kShedFor;
     regroup_by(*film, now);
