@@ -14,9 +14,9 @@ ROOMY = settings("fault=[]", "cluster.synch_buffer_s=20000")
 
 
 def test_a_sweep_prices_each_size_of_flash_beside_both_caches(tmp_path):
-    kvod("plan", NEIGHBORHOOD, "--out", tmp_path, *settings("fault=[]", "cluster.server_streams=100",
-         "cluster.servers=20"), "--sweep-flash", "0,6000,12000", "--server-price", 1000,
-         "--memory-price", 0, "--flash-price", 1e6, expect=None)
+    small_servers = settings("fault=[]", "cluster.server_streams=100", "cluster.servers=20")
+    kvod("plan", NEIGHBORHOOD, "--out", tmp_path, *small_servers, "--sweep-flash", "0,6000,12000",
+         "--server-price", 1000, "--memory-price", 0, "--flash-price", 1e6)
     points = report(tmp_path)["sizing"]
     assert [point["flash_s"] for point in points] == [0, 6000, 12000]
     assert points[0]["servers"] > points[1]["servers"] > points[2]["servers"]

@@ -42,7 +42,8 @@ class Chooser {
     std::ranges::sort(pieces);
     std::vector<BlockSet> held(audience_.catalog().size());
     for (const auto& [worth, title, index] : pieces) {
-      if ((memory -= length_of(title, index)) < 0) break;
+      memory -= length_of(title, index);
+      if (memory < 0) break;
       held[title].insert(index);
     }
     return held;

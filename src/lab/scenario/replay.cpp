@@ -97,8 +97,9 @@ std::vector<Replay::Seat> deal_seats(const Sessions& sessions, const Sheet& shee
   std::size_t dealt = 0;
   for (const std::size_t row : rows) {
     const auto home = static_cast<int>(homes.empty() ? dealt++ % nodes : homes[row]);
-    if (home >= nodes)
+    if (home >= nodes) {
       sheet.reject(row, "node", fmt::format("cluster.access_nodes is only {}", nodes));
+    }
     const Replay::Session& session = sessions[row];
     std::size_t seat = seats.size();
     if (auto& free = vacancies[home]; !free.empty() && free.top().first <= session.began) {

@@ -72,8 +72,9 @@ void each_row(std::string_view text, char separator, std::function<bool(Row&, st
 }
 
 Row as_header(Row row) {
-  for (std::string& cell : row)
+  for (std::string& cell : row) {
     cell = absl::StrReplaceAll(absl::AsciiStrToLower(cell), {{" ", "_"}});
+  }
   return row;
 }
 

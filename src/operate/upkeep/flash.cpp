@@ -56,8 +56,9 @@ Json flash_titles(const cluster::Cluster& cluster) {
   for (const Json& node :
        ask_all(nodes, [&](const cluster::Node& node) { return admin.get(node, "/flash"); })) {
     if (node.contains("trouble")) unanswered.push_back(node["trouble"]);
-    for (const Json& file : node.value("tracks", Json::array()))
+    for (const Json& file : node.value("tracks", Json::array())) {
       holders[file].push_back(node["node"]);
+    }
   }
 
   double largest = 0;

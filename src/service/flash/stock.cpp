@@ -39,7 +39,8 @@ Ranking best_contents(const Ranking& ranking, Seconds capacity, const Directory&
     const Seconds size = size_of(*title, id.track, measured);
     if (size > capacity) continue;
     // Lesser tracks might fit the last gap, but would be rewritten whenever it changed.
-    if ((used += size) > capacity) break;
+    used += size;
+    if (used > capacity) break;
     contents.push_back(id);
   }
   return contents;

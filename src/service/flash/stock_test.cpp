@@ -39,8 +39,9 @@ class StockTest : public testing::Test, sharing::Streams, sharing::AccessEffects
     for (const Time end = now + time; now < end; now += 1min) {
       stock.follow(now, ranking);
       EXPECT_LE(stock.used(), stock.capacity());
-      for (; !stock.fills().empty(); ++written)
+      for (; !stock.fills().empty(); ++written) {
         stock.add(now, stock.fills().begin()->first, kLength);
+      }
     }
     return written;
   }

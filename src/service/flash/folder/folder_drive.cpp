@@ -38,7 +38,7 @@ FolderDrive::FolderDrive(std::filesystem::path folder, double stream_bytes,
 FolderDrive::~FolderDrive() = default;
 
 template <typename Done, typename... Results>
-void FolderDrive::answer(Done done, Results... results) {
+void FolderDrive::answer(const Done& done, const Results&... results) {
   post_([=, alive = std::weak_ptr(alive_)](Time now) {
     if (!alive.expired()) done(now, results...);
   });

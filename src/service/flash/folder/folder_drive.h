@@ -29,7 +29,7 @@ class FolderDrive final : public Drive {
  private:
   struct Workers;
   template <typename Done, typename... Results>
-  void answer(Done done, Results... results);
+  void answer(const Done& done, const Results&... results);
 
   media::DiskShelf::Post post_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();

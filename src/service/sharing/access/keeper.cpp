@@ -96,7 +96,10 @@ void Keeper::fill(Film& film, Time now) {
   if (film.unfilled[0].empty() && film.unfilled[1].empty()) return;
   if (now < film.order_after) return;
 
-  const double most = std::min(kMostFillStreams, running + servers_.spare(film) / 8);
+  // A crowd's film is urgent. What is only for the flash leaves most of the room to newcomers.
+  const double spare = servers_.spare(film);
+  const double most =
+      std::min(kMostFillStreams, film.whole ? running + spare / 8 : (running + spare) / 8);
   const BlockIndex each = film.timeline.block_from(kFillStream);
   for (const Track track : {Track::kPlay, Track::kScan}) {
     const BlockSet missing = film.unfilled[raw(track)] - unordered[raw(track)];
