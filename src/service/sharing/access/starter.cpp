@@ -71,9 +71,8 @@ class Starter::Trial {
         (is_new && !plant_.leaves_room_to_come_home())) {
       return Outcome::kNoRoom;
     }
-    const bool takes = rise_ > 0 || starts;
-    if ((takes && !terms.may_take) || (rise_ > 0 && budget.is_overdrawn()) ||
-        (starts && !budget.can_start())) {
+    if ((rise_ > 0 && (!terms.may_take || budget.is_overdrawn())) ||
+        (starts && (!terms.may_start || !budget.can_start()))) {
       return Outcome::kNoStart;
     }
     return std::nullopt;

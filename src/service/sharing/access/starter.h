@@ -18,6 +18,7 @@ class Starter {
   struct Terms {
     bool may_take = true;  // nobody with a better claim waits for the plant
     bool may_order = true;
+    bool may_start = true;  // or one does, but for lasting room, which a start does not take
   };
 
   Starter(Plant& plant, Servers& servers, Feeds& feeds, Keeper& keeper, const BufferPrice& price,

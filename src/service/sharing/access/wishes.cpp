@@ -76,9 +76,10 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
   // One who outranks the feed that was denied may still ask for itself.
   const bool turned_away =
       denied != nullptr && denied->stream == StreamId{} && denied->priority <= wish.priority;
-  const Starter::Terms terms{
-      .may_take = wish.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_,
-      .may_order = !turned_away && wish.asks < kMostAsks};
+  const bool first = wish.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_;
+  const Starter::Terms terms{.may_take = first,
+                             .may_order = !turned_away && wish.asks < kMostAsks,
+                             .may_start = first || first_lacks_room_};
   const bool barred =
       wish.priority == Priority::kNewcomer && (is_barred(viewer) || must_yield(viewer, now));
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
@@ -120,8 +121,10 @@ void Wishes::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time now) 
     }
   }
   const Key key = key_of(viewer);
-  if (outcome != Outcome::kNoServer)
-    first_for_plant_ = std::min(first_for_plant_.value_or(key), key);
+  if (outcome != Outcome::kNoServer && key <= first_for_plant_.value_or(key)) {
+    first_for_plant_ = key;
+    first_lacks_room_ = outcome == Outcome::kNoRoom;
+  }
   // Otherwise all nodes are alike, and a control that moved would spend a peer's room for a
   // failure.
   const bool may_move = wish.priority == Priority::kFailover ||

@@ -51,6 +51,7 @@ class Wishes {
   const Servers& servers_;
   absl::btree_map<Key, Viewer*> queue_;
   std::optional<Key> first_for_plant_;
+  bool first_lacks_room_ = false;  // and not just a start
   Key resume_from_{};
   Time retry_at_{};
   Time started_at_ = kNever;
