@@ -280,6 +280,8 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Granted& grant
     }
   }
   wishes_.answered(*film, nullptr, now);
+  // Film that is being shed is given up only once its replacement has been granted.
+  if (now < film->shed_until) regroup_by(*film, now + kRegroupAfter);
   changed(*film, now);
 }
 
@@ -349,7 +351,8 @@ void AccessPolicy::State::shed(Time now) {
   std::ranges::stable_sort(dearest, std::greater{}, &Film::longest_hold);
   for (Film* film : dearest) {
     if (excess <= 0) break;
-    excess -= std::max(film->longest_hold / 2, kLead);
+    // One that is shedding already may have nothing more to give.
+    if (now >= film->shed_until) excess -= std::max(film->longest_hold / 2, kLead);
     film->most_hold = film->longest_hold / 2;
     film->shed_until = now + kShedFor;
     regroup_by(*film, now);

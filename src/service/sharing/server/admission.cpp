@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr double kPoolShare = 0.03;
 constexpr Duration kReviewEvery = 500ms;
 constexpr Duration kReviewPerStream = 3ms;
+// A node with a long queue comes round to each wish in it less often.
+constexpr Duration kNewcomersHeldBack = 1s;
 constexpr Duration kAsksAgainWithin = 400ms;
 
 }  // namespace
@@ -165,7 +167,7 @@ void Admission::review(Time now) {
     if (node.repair.rate() != old) count_scan(now, id, 0);
   }
   budget_.keep_for_failure(room);
-  waiting_ = std::ranges::max(kept_until_) > now;
+  waiting_ = std::ranges::max(kept_until_) > now - kNewcomersHeldBack;
   tell_load();
 }
 
