@@ -79,11 +79,11 @@ Bid PrivateFlow::bid(Time now) {
 void PrivateFlow::offer_leases(Time now, Bid& bid) {
   const Tier tier = now < start_until_ ? Tier::kStart : Tier::kLeased;
   if (request_ != nullptr) bid.offer(now, receiver_.asks, tier);
-  if (tier == Tier::kStart) bid.offer(now, start_, tier);
-  LeaseClock& play = play_.clock(now);
-  bid.offer(now, play, tier);
+  if (tier == Tier::kStart && !passes_over_) bid.offer(now, start_, tier);
+  bid.offer(now, play_.clock(now), tier);
   const bool lingers = tier != Tier::kStart && now < start_until_ + kStartLingers;
-  if (lingers && play.credit_at() == kNever && start_.spent() < start_film_) {
+  if (lingers && !passes_over_ && play_.clock(now).credit_at() == kNever &&
+      start_.spent() < start_film_) {
     start_.set_rate(now, 1);
     bid.offer(now, start_);
   }
@@ -91,6 +91,7 @@ void PrivateFlow::offer_leases(Time now, Bid& bid) {
 
 void PrivateFlow::choose_film(Time now, Bid& bid) {
   film_ = nullptr;
+  BlockIndex first_missing = kLastBlock;
   const std::optional<Phase> picture = receiver_.picture;
   for (Backlog* backlog : backlogs_) {
     if (backlog->empty()) continue;
@@ -99,12 +100,15 @@ void PrivateFlow::choose_film(Time now, Bid& bid) {
       backlog->skip_to(due_until(course.timeline, *picture, now));
     }
     Shipment* shipment = backlog->front(now, depot_, rider_, bid.again);
+    if (shipment == nullptr && !backlog->empty())
+      first_missing = std::min(first_missing, backlog->first());
     if (shipment == nullptr || (film_ != nullptr && backlog_->first() <= backlog->first()))
       continue;
     backlog_ = backlog;
     film_ = shipment;
     bid.shown_at = course.shown_at(backlog->first(), picture);
   }
+  passes_over_ = film_ != nullptr && first_missing < backlog_->first();
 }
 
 Trains PrivateFlow::take(const Turn& turn) {

@@ -55,6 +55,7 @@ class PrivateFlow final : public Flow {
   Requests::Request* request_ = nullptr;
   Backlog* backlog_ = nullptr;
   Shipment* film_ = nullptr;
+  bool passes_over_ = false;  // an earlier block that has not come, for which the start is kept
 };
 
 }  // namespace kvod::transport
