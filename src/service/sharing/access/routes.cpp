@@ -30,6 +30,7 @@ class Itinerary {
 
   const BlockSet& rest() const { return rest_; }
   bool lacks_the_end() const { return rest_.hull().until == film_.timeline.blocks(); }
+  bool is_level(Phase phase) const { return phase <= passenger_.need + kLevel; }
   bool suits(Phase phase) const {
     return phase >= passenger_.need - kLeadSlack && phase <= passenger_.room + kLevel;
   }
@@ -63,8 +64,6 @@ class Itinerary {
   }
 
  private:
-  bool is_level(Phase phase) const { return phase <= passenger_.need + kLevel; }
-
   // One of the box's streams is kept for `finish`.
   bool fits(Phase phase, BlockRange blocks) const {
     static_assert(kMostRides == 3);
