@@ -70,9 +70,8 @@ class Starter::Trial {
     if (!budget.admits(ceiling, before_) || !could_fail_over(mode, picture, ceiling)) {
       return Outcome::kNoRoom;
     }
-    const bool takes = rise_ > 0 || starts;
-    if ((takes && !terms.may_take) || (rise_ > 0 && budget.is_overdrawn()) ||
-        (starts && !budget.can_start())) {
+    if ((rise_ > 0 && (!terms.may_take || budget.is_overdrawn())) ||
+        (starts && (!terms.may_start || !budget.can_start()))) {
       return Outcome::kNoStart;
     }
     return std::nullopt;
