@@ -13,6 +13,13 @@ NEIGHBORHOOD = ROOT / "scenarios" / "flash-neighborhood.toml"
 ROOMY = settings("fault=[]", "cluster.synch_buffer_s=20000")
 
 
+def test_a_rush_fits_the_buffer_and_a_dead_drive_keeps_no_control_waiting(tmp_path):
+    kvod("plan", NEIGHBORHOOD, "--out", tmp_path, "--no-baselines")
+    planned = report(tmp_path)
+    assert planned["control_ms"]["max"] < 1000
+    assert 700 < planned["moves"] < 950, "of the node's 1,000 viewers, only the drive's own move"
+
+
 def test_a_sweep_prices_each_size_of_flash_beside_both_caches(tmp_path):
     small_servers = settings("fault=[]", "cluster.server_streams=100", "cluster.servers=20")
     kvod("plan", NEIGHBORHOOD, "--out", tmp_path, *small_servers, "--sweep-flash", "0,6000,12000",

@@ -349,14 +349,19 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
 // Undoes the merges that cost most, and gives up what their titles keep.
 void AccessPolicy::State::shed(Time now) {
   constexpr Duration kShedFor = 20s;
+  constexpr double kRush = 0.01;
   Seconds excess = memory_.imminent() - price_.limit();
   if (excess <= 0) return;
+  // In a rush it is the rings' growth that must stop, and a title gives up only seconds of that.
+  const bool rushed = excess > kRush * price_.limit();
   std::vector<Film*> dearest = films();
   std::ranges::stable_sort(dearest, std::greater{}, &Film::longest_hold);
   for (Film* film : dearest) {
     if (excess <= 0) break;
     // One that is shedding already may have nothing more to give.
-    if (now >= film->shed_until) excess -= std::max(film->longest_hold / 2, kLead);
+    if (now >= film->shed_until) {
+      excess -= rushed ? kLead : std::max(film->longest_hold / 2, kLead);
+    }
     film->most_hold = film->longest_hold / 2;
     film->shed_until = now + kShedFor;
     regroup_by(*film, now);
