@@ -173,6 +173,19 @@ def test_a_frozen_node_is_reported_and_its_peer_is_not_drained(cluster):
     assert "only servers" in cluster.kvod("drain", "store:0", expect=2).stderr
 
 
+def test_one_running_nodes_budget_is_changed(cluster):
+    for node, peer in ("access:0", "access:1"), ("server:0", "server:1"):
+        usual = cluster.status(node)["budget"]["streams"]
+        try:
+            assert "37 streams" in cluster.kvod("budget", node, "37").stdout
+            assert cluster.status(node)["budget"]["streams"] == 37
+            assert cluster.status(peer)["budget"]["streams"] == usual
+        finally:
+            cluster.kvod("budget", node, str(usual))
+    assert "only servers" in cluster.kvod("budget", "store:0", "5", expect=2).stderr
+    cluster.kvod("budget", "access:0", "0", expect=2)
+
+
 def test_logs_are_json(cluster):
     lines = [json.loads(line) for line in Path(cluster.nodes["access:0"]["log"]).open()]
     assert {line["node"] for line in lines} == {"access:0"}

@@ -37,8 +37,12 @@ void SendBatch::add(const Departure& departure, std::size_t first, std::size_t c
   message.payload_bytes = train.payload_bytes() * count / train.packets();
 
   iovec* piece = message.pieces.data();
-  if (train.slots.empty() && !departure.detour) {
-    *piece++ = piece_of(train.block->datagrams().subspan(first * stride, count * stride));
+  std::span slots(train.slots);
+  if (!slots.empty()) slots = slots.subspan(first, count);
+  const auto skips = [](wire::PacketIndex one, wire::PacketIndex next) { return next != one + 1; };
+  if (!departure.detour && std::ranges::adjacent_find(slots, skips) == slots.end()) {
+    const std::size_t from = slots.empty() ? first : slots.front();
+    *piece++ = piece_of(train.block->datagrams().subspan(from * stride, count * stride));
   } else {
     for (std::size_t i = first; i < first + count; ++i) {
       if (departure.detour) *piece++ = piece_of(departure.detour->prefix);

@@ -113,7 +113,8 @@ void AdminServer::add_guarded_routes() {
   http_->Post("/budget", [this](const Request& request, Response& response) {
     using cluster::Budgets;
     const std::optional<double> streams = parse<double>(request.get_param_value("streams"));
-    if (!streams || !(*streams >= Budgets::kFewestStreams && *streams <= Budgets::kMostStreams)) {
+    const bool possible = streams >= Budgets::kFewestStreams && streams <= Budgets::kMostStreams;
+    if (!possible) {
       return refuse(response, 400,
                     fmt::format("streams must be a number from {} to {}", Budgets::kFewestStreams,
                                 Budgets::kMostStreams));

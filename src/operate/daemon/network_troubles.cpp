@@ -61,20 +61,14 @@ Troubles NetworkTroubles::troubles() const {
   return troubles;
 }
 
-template <typename Counter>
-NetworkTroubles::Rise NetworkTroubles::rise_of(Counter counter, std::size_t seconds) const {
+NetworkTroubles::Rise NetworkTroubles::rise_of(std::uint64_t UdpCounters::* counter) const {
   Rise rise;
-  for (std::size_t i = samples_.size() - std::min(seconds, samples_.size() - 1);
-       i < samples_.size(); ++i) {
-    const std::uint64_t step = counter(samples_[i]) - counter(samples_[i - 1]);
+  for (std::size_t i = 1; i < samples_.size(); ++i) {
+    const std::uint64_t step = samples_[i].udp.*counter - samples_[i - 1].udp.*counter;
     rise.total += step;
     if (step > 0) ++rise.seconds;
   }
   return rise;
-}
-
-NetworkTroubles::Rise NetworkTroubles::rise_of(std::uint64_t UdpCounters::* counter) const {
-  return rise_of([counter](const Sample& sample) { return sample.udp.*counter; }, kSecondsKept);
 }
 
 // Once boxes have fallen back on unicast, a node that may not multicast is refused very little.

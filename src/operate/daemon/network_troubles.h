@@ -24,8 +24,6 @@ class NetworkTroubles {
     std::uint64_t total = 0;
     int seconds = 0;  // in which there was any
   };
-  template <typename Counter>
-  Rise rise_of(Counter counter, std::size_t seconds) const;
   Rise rise_of(std::uint64_t io::UdpCounters::* counter) const;
 
   void add_refused_sends(Troubles& troubles) const;

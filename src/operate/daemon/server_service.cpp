@@ -12,8 +12,7 @@ namespace {
 class ServerService final : public Service {
  public:
   explicit ServerService(Shell& shell)
-      : shell_(shell),
-        id_{shell.node.name.id},
+      : id_{shell.node.name.id},
         assets_(shell.node.folder),
         shelf_(id_, shell.directory(), assets_, shell.generated(), shell.loop().poster()),
         server_({.id = id_,
@@ -73,7 +72,6 @@ class ServerService final : public Service {
   }
 
  private:
-  Shell& shell_;
   ServerId id_;
   media::AssetFolder assets_;
   media::DiskShelf shelf_;

@@ -193,8 +193,9 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     blocks_.drop_stale(now);
     if (disk_.is_limited()) blocks_.exercise(now);
     if (now >= review_at_) review_losses(now);
-    if (beacon_ && directory_.access_nodes.size() > 1)
+    if (beacon_ && directory_.access_nodes.size() > 1) {
       network_.send(*beacon_, wire::framed(wire::Kind::kBeacon, wire::Beacon()));
+    }
     withdraw_titles();
   }
 

@@ -165,8 +165,9 @@ void LinkMeter::rest(Time now) {
   if (!gone && now < since_ + (is_losing() ? kTrial : kLongestStage)) return;
   strikes_ = gone ? strikes_ + 1 : 0;
   if (gone && !is_narrow() && strikes_ < kStrikes) return enter(now, Stage::kPadding);
-  if (gone && !is_narrow())
+  if (gone && !is_narrow()) {
     capacity_ = std::min(std::max(proved_, kNear * load_), kMargin * trial_);
+  }
   strikes_ = 0;
   step_ = kLeastStep;
   try_at_ = now + kTryAgain;

@@ -33,8 +33,9 @@ void GroupFlow::add(BlockIndex block, Time leased_until) {
 Bid GroupFlow::bid(Time now) {
   Bid bid;
   const StreamId stream = backlog_.course().stream;
-  while (is_in_arrears(now) && !is_of_use(now, backlog_.first()))
+  while (is_in_arrears(now) && !is_of_use(now, backlog_.first())) {
     backlog_.skip_to(backlog_.first() + 1);
+  }
   film_ = backlog_.front(now, depot_, stream, bid.again);
   // Parity that nobody has paid for must not hold up the next block.
   if (film_ != nullptr && film_->only_parity_left() && parity_lease_.credit_at() > now &&

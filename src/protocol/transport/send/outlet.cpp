@@ -34,8 +34,9 @@ void Outlet::set_padding(double rate, Address nobody) {
   if (rate == 0 || padding_) return;
   const wire::Shape shape{kPaddingPackets * wire::kMaxPayload};
   const auto block = std::make_shared<wire::Block>(wire::BlockName{}, shape);
-  for (std::size_t slot = 0; slot < block->count(); ++slot)
+  for (std::size_t slot = 0; slot < block->count(); ++slot) {
     std::ranges::fill(block->payload(slot), 0);
+  }
   padding_ = block;
 }
 

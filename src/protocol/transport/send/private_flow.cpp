@@ -60,8 +60,9 @@ Bid PrivateFlow::bid(Time now) {
   Bid bid;
   choose_film(now, bid);
   request_ = requests_.front(now, depot_, rider_, bid.again);
-  if (request_ != nullptr && film_ != nullptr && bid.shown_at < request_->shown_at)
+  if (request_ != nullptr && film_ != nullptr && bid.shown_at < request_->shown_at) {
     request_ = nullptr;
+  }
   if (request_ != nullptr) bid.shown_at = request_->shown_at;
   if (request_ == nullptr && film_ == nullptr) return bid;
 
@@ -100,10 +101,12 @@ void PrivateFlow::choose_film(Time now, Bid& bid) {
       backlog->skip_to(due_until(course.timeline, *picture, now));
     }
     Shipment* shipment = backlog->front(now, depot_, rider_, bid.again);
-    if (shipment == nullptr && !backlog->empty())
+    if (shipment == nullptr && !backlog->empty()) {
       first_missing = std::min(first_missing, backlog->first());
-    if (shipment == nullptr || (film_ != nullptr && backlog_->first() <= backlog->first()))
+    }
+    if (shipment == nullptr || (film_ != nullptr && backlog_->first() <= backlog->first())) {
       continue;
+    }
     backlog_ = backlog;
     film_ = shipment;
     bid.shown_at = course.shown_at(backlog->first(), picture);

@@ -84,8 +84,9 @@ Trains Requests::cut(Time now, Request& request, std::size_t most) {
   Trains trains = request.shipment->cut(most);
   request.expires = now + kLifetime;
   if (allowance_) allowance_->spend(now, bytes_of(trains));
-  if (request.shipment->left() == 0)
+  if (request.shipment->left() == 0) {
     waiting_.erase(waiting_.begin() + (&request - waiting_.data()));
+  }
   return trains;
 }
 

@@ -97,7 +97,8 @@ class Plant final : wire::Network, BlockSource, Sender::Listener {
     if (train.purpose == wire::Purpose::kRepair) box.repaired += train.packets();
     if (train.purpose == wire::Purpose::kRepair || train.purpose == wire::Purpose::kParity) return;
     const BlockIndex block = train.block->name().index;
-    if ((box.packets[block] += train.packets()) < shape.packets()) return;
+    box.packets[block] += train.packets();
+    if (box.packets[block] < shape.packets()) return;
     box.packets[block] -= shape.packets();
     box.blocks.push_back(block);
     box.whole_at.try_emplace(block, now);
