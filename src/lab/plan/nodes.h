@@ -70,7 +70,6 @@ class Nodes {
   absl::flat_hash_map<TitleId, std::vector<ServerId>> holders_;
   std::vector<std::unique_ptr<Server>> servers_;
   std::vector<std::unique_ptr<Access>> access_;
-  double report_mean_ = 0;    // DBG
   double most_reserved_ = 0;  // on all servers together
 };
 

@@ -33,8 +33,6 @@ void Nodes::sample(Seconds now) {
       continue;
     }
     node->most_reserved = std::max(node->most_reserved, figures.reserved_streams);
-    report_mean_ +=
-        figures.buffered / access_.size() / (scenario_.duration - scenario_.measure_from);  // DBG
     node->most_feeds = std::max(node->most_feeds, figures.feeds);
   }
 }
@@ -44,7 +42,6 @@ void Nodes::report(Report& report) {
   const auto keep_most = [&](const std::string& key, double value) {
     report.counters[key] = std::max(report.counters[key], value);
   };
-  keep_most("buffer_mean", report_mean_);  // DBG
   keep_most("server_reserved_total_max", most_reserved_);
   for (const auto& server : servers_) {
     report_usage(*server, {Role::kServer, server->index}, scenario_.cluster.server_streams, report);

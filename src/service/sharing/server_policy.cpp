@@ -2,7 +2,6 @@
 
 #include "service/sharing/server/admission.h"
 #include "service/sharing/server/announcer.h"
-#include "service/sharing/tune.h"
 
 namespace kvod::sharing {
 namespace {
@@ -58,8 +57,6 @@ class ServerPolicy::State {
     Stream* stream = stream_of(rider);
     if (stream == nullptr) return;
     Subscriber& subscriber = stream->subscriber(rider);
-    TR(stream->title, now, "n{} amend f{} {:.1f} {} L{}", raw(node), raw(amend.feed),
-       stream->phase.offset(), str(amend.blocks), str(amend.leading));  // DBG
     // The node may take a block for sent a moment before it is, since their clocks differ.
     BlockSet kept = amend.blocks;
     kept.insert({0, due_until(stream->timeline, stream->phase + kLater, now)});
@@ -77,14 +74,6 @@ class ServerPolicy::State {
   void on(Time now, AccessId node, const Position& position) {
     planner_.note(now, node, position);
     announcer_.moved(now, node, position);
-    static const double at = tune("TT", 1e9), n = tune("TN", 10);
-    if (g_traced == TitleId{} && to_seconds(now) > at && planner_.audience_of(position.title) &&
-        planner_.audience_of(position.title)->size() == n)
-      g_traced = position.title;
-    if (position.to_planner) {
-      TR(position.title, now, "n{} POS v{} {:.1f} {} reach {:.0f}", raw(node), raw(position.viewer),
-         position.need.offset(), position.playing, position.reach);
-    }  // DBG
   }
 
   void on(Time /*now*/, AccessId node, const Outlook& outlook) {
@@ -195,8 +184,6 @@ class ServerPolicy::State {
       const auto start = budget().start(now, std::min(backlog, kLongestStart), kLineStreams - 1);
       transport_.lease_start(now, subscriber.rider(), start.rate, start.until);
     }
-    TR(title.id, now, "n{} sub f{} {:.1f} use{} p{} {}", raw(node), raw(ask.feed),
-       stream->phase.offset(), raw(ask.use), raw(ask.priority), str(blocks));  // DBG
     if (ask.use == Use::kLead) announcer_.changed(now, *stream);
     effects_.send(node, Granted{ask.feed, stream->id, stream->phase});
     return std::nullopt;
@@ -233,8 +220,6 @@ class ServerPolicy::State {
     Stream* stream = stream_of(rider);
     if (feeds_.extract(rider).mapped().scan) admission_.count_scan(now, node_of(rider), -1);
     if (stream == nullptr) return;
-    TR(stream->title, now, "n{} unsub f{} {:.1f}", raw(node_of(rider)), uint32_t(raw(rider)),
-       stream->phase.offset());  // DBG
     transport_.ride(now, stream->id, rider, {});
     const Subscriber& subscriber = stream->subscriber(rider);
     const bool led = !subscriber.leading.empty();

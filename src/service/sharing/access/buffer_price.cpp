@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "service/sharing/tune.h"
-
 namespace kvod::sharing {
 namespace {
 
@@ -11,10 +9,13 @@ constexpr double kSwing = 0.25;
 constexpr double kMostSwing = 0.1;
 constexpr Seconds kLeastWorth = 0.5;
 // Viewers leave, so the buffer never becomes as full as its forecast.
-const double kMostOverbooked = tune("OVERBOOK", 0.15);
+constexpr double kMostOverbooked = 0.15;
 // Titles take up a new price within half a minute, and steering faster would oscillate.
-const Seconds kSteersIn = tune("TAU", 60);
+constexpr Seconds kSteersIn = 60;
 constexpr double kFastestChange = 0.1;  // a second
+// How fast the price falls, a second, while the buffer is about to overflow.
+constexpr double kOverflowPush = 0.005;
+constexpr double kOverflowGain = 2;
 
 }  // namespace
 
@@ -39,18 +40,13 @@ void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t view
 
   // The forecast answers a change of price at once, and the fill only as merges complete. So the
   // price follows the forecast, less what that has lately been too high by.
-  static const double nomax = tune("NOMAX", 0);
-  static const double slow = tune("SLOW", 1);
-  optimism_ += (forecast - fill - optimism_) * elapsed / (slow * std::max(worth_, kSteersIn));
+  optimism_ += (forecast - fill - optimism_) * elapsed / std::max(worth_, kSteersIn);
   optimism_ = std::min(optimism_, overbooked * 2 / 3);
-  const double excess =
-      (nomax ? forecast - optimism_ : std::max(forecast - optimism_, fill)) - (1 - swing_);
+  const double excess = std::max(forecast - optimism_, fill) - (1 - swing_);
   const double change = -excess / kSteersIn * (1 + std::abs(excess) / (8 * swing_));
   // Undoing merges keeps the fill down, and would hide that the price is too high.
-  static const double push = tune("PUSH", 0.005);
-  static const double px = tune("PX", 2);
   const double over = memory.imminent() / limit() - 1;
-  const double overflow = over > 0 ? push + px * over : 0;
+  const double overflow = over > 0 ? kOverflowPush + kOverflowGain * over : 0;
   worth_ *= std::exp(elapsed * std::clamp(change - overflow, -kFastestChange, kFastestChange));
   worth_ = std::clamp(worth_, kLeastWorth, std::min(kLongestHold, limit() / 2));
 }
@@ -65,8 +61,8 @@ Seconds BufferPrice::reach(const Film& film) const {
 // A box drops what it holds about once in twenty minutes, so a second of film that is sent early
 // costs a 1,200th of a plant stream. A server stream counts as two of those.
 bool BufferPrice::is_dear() const {
-  static const double dear = tune("DEAR", 2400);
-  return worth_ < dear;
+  constexpr Seconds kWorthOfSendingEarly = 2400;
+  return worth_ < kWorthOfSendingEarly;
 }
 
 }  // namespace kvod::sharing

@@ -1,7 +1,5 @@
 #include "service/sharing/access/keeper.h"
 
-#include "service/sharing/tune.h"
-
 namespace kvod::sharing {
 namespace {
 
@@ -9,10 +7,10 @@ constexpr int kCrowd = 8;
 constexpr double kScanTrackShare = 0.32;
 
 constexpr Seconds kSamePlace = 16;
-const Seconds kLandingsFadeIn = tune("FADE", 1200);
+constexpr Seconds kLandingsFadeIn = 1200;
 constexpr std::size_t kMostLandings = 64;
 // About how far a viewer who lands must be patched before some stream can take over.
-const Seconds kUsualPatch = tune("PATCH", 48);
+constexpr Seconds kUsualPatch = 48;
 
 // A fill is cut into streams of this length, which run side by side.
 constexpr Seconds kFillStream = 120;
@@ -43,13 +41,13 @@ void Keeper::land(Film& film, BlockIndex block, Time now) {
 // A second of film that is kept saves a second of a stream whenever somebody's patch would have
 // reached it. The first landings at a place may well be chance, and count for little.
 BlockSet Keeper::landing_places(Film& film, Time now) const {
-  static const double chance = tune("CHANCE", 2);
+  constexpr double kByChance = 2;
   std::erase_if(film.landings,
                 [now](const Landing& landing) { return count_at(landing, now) < 0.3; });
   BlockSet places;
   for (const Landing& landing : film.landings) {
     const double count = count_at(landing, now);
-    const double rate = std::max(count - chance, count / 50) / kLandingsFadeIn;
+    const double rate = std::max(count - kByChance, count / 50) / kLandingsFadeIn;
     const double gain = rate * price_.stream_worth();
     if (gain <= 1) continue;
     const Seconds length = std::min(kUsualPatch * std::log(gain), price_.limit() / 8);

@@ -1,7 +1,6 @@
 #include "service/sharing/access/regrouper.h"
 
 #include "service/sharing/access/scans.h"
-#include "service/sharing/tune.h"
 
 namespace kvod::sharing {
 namespace {
@@ -13,9 +12,21 @@ constexpr Duration kVerdictAfter = 1500ms;
 // A viewer who has just started follows nobody new until its planner has had time to speak.
 constexpr Duration kAdviceWithin = 400ms;
 // When a leader goes its followers do not all open streams at once, since one will soon be named.
-const Duration kSuccessorWithin = to_duration(tune("SUCC", 1.5));
+constexpr Duration kSuccessorWithin = 1500ms;
 constexpr Duration kRetryMovesAfter = 100ms;
 constexpr std::size_t kMostMergeTimes = 100'000;
+constexpr Seconds kLongestReview = 30;
+
+// A follower may trail its leader by twice the usual spacing, but must still save something.
+constexpr double kFurthestOfReach = 2;
+constexpr double kFurthestOfWorth = 0.9;
+// Whoever has not been told to follow takes from other streams only when they are this near, as a
+// share of the usual reach. Taking more would spend memory that the planner puts to better use.
+constexpr double kPatchReach = 0.4;
+constexpr double kLeadersReach = 0.4;
+// A long pause tends to go on, so what is kept for it shrinks by this much each second.
+constexpr double kPausedReach = 0.7;
+constexpr double kPausedFade = 0.5;
 
 // Some blocks of one source, which must stay in the buffer until this phase has passed them.
 struct Pin {
@@ -73,20 +84,17 @@ std::pair<Phase, BlockSet> start_of(const Viewer& viewer, Time now) {
 }
 
 Seconds Regrouper::furthest(const Film& film) const {
-  static const double most = tune("FAR", 0.9), times = tune("FARX", 2.0);
-  return std::min(most * price_.stream_worth(), times * price_.reach(film));
+  return std::min(kFurthestOfWorth * price_.stream_worth(), kFurthestOfReach * price_.reach(film));
 }
 
 Reader Regrouper::reader_of(const Viewer& viewer, Phase picture, BlockSet lacking, Time now) const {
   const Film& film = *viewer.film;
-  static const double patch = tune("REACH", 0.4), held = tune("HELD", 1.0), fp = tune("FP", 1.0),
-                      lh = tune("LH", 0.4);
   Reader reader{.need = picture + kLead,
                 .room = picture + viewer.room(),
                 .lacking = std::move(lacking),
-                .reach = viewer.leads == false ? fp * furthest(film) : patch * price_.reach(film),
+                .reach = viewer.leads == false ? furthest(film) : kPatchReach * price_.reach(film),
                 .lasting_reach = viewer.leads == false ? furthest(film) : price_.reach(film),
-                .held_reach = (viewer.leads == true ? lh : held) * furthest(film),
+                .held_reach = (viewer.leads == true ? kLeadersReach : 1) * furthest(film),
                 .leads = viewer.leads,
                 .joins = !feeds_.is_unicast()};
   if (now < film.shed_until) {
@@ -102,12 +110,11 @@ Time Regrouper::regroup(Film& film, Time now) {
   servers_.inform(film, furthest(film), now);
   keeper_.review(film, now);
   // Prices drift, so every title is looked at again now and then.
-  static const double longest = tune("REVIEW", 30);
   Pass pass{.film = film,
             .now = now,
             .sources = Sources(film, price_.affordable(), now),
             .may_order = now >= film.order_after,
-            .next = now + to_duration(std::clamp(price_.stream_worth() / 4, 2.0, longest))};
+            .next = now + to_duration(std::clamp(price_.stream_worth() / 4, 2.0, kLongestReview))};
   if (!pass.may_order) pass.next = film.order_after;
 
   supply_players(pass);
@@ -245,10 +252,10 @@ void Regrouper::supply_others(Pass& pass) {
       }
     }
     if (viewer->plays() || !viewer->admitted || film.is_resident(Track::kPlay)) continue;
-    static const double part = tune("PAUSED", 0.7), fade = tune("PFADE", 0.5);
     const Seconds position = viewer->position(pass.now);
     const Reader reader = reader_of(*viewer, Phase::passing(position, pass.now), {}, pass.now);
-    const Seconds reach = part * reader.held_reach - to_seconds(pass.now - viewer->since) * fade;
+    const Seconds reach =
+        kPausedReach * reader.held_reach - to_seconds(pass.now - viewer->since) * kPausedFade;
     const BlockRange window{0, due_until(film.timeline, reader.room + reach, pass.now)};
     const bool joins = pass.may_order && reader.joins && price_.affordable() > reach;
     Supply supply = pass.sources.glean(viewer->lacking & window, reader.need, joins);

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "service/sharing/tune.h"
-
 namespace kvod::sharing {
 namespace {
 
@@ -16,8 +14,8 @@ std::pair<Phase, ViewerId> key_of(const Slot& slot) { return {slot.phase, slot.o
 
 // Moving a stream forward takes a second one for a while, so it must free this much.
 Seconds least_gain(const Passenger& passenger) {
-  static const double part = tune("GAIN", 40);
-  return std::max(1.0, (passenger.room - passenger.need) / part);
+  constexpr double kPartsOfRoom = 40;
+  return std::max(1.0, (passenger.room - passenger.need) / kPartsOfRoom);
 }
 
 // Builds one viewer's route, ride by ride.

@@ -3,18 +3,16 @@
 #include <numeric>
 #include <ranges>
 
-#include "service/sharing/tune.h"
-
 namespace kvod::sharing {
 namespace {
 
 // A subscription must reach the server before its stream passes the first block.
 constexpr Duration kJoinMargin = std::chrono::milliseconds(150);
 // Undoing a merge wastes what it has gathered, so it takes a clearly better bargain.
-const double kOverReach = tune("OVER", 1.2);
+constexpr double kOverReach = 1.2;
 // Each piece of a leader's stream becomes one of all its followers' feeds, so short ones multiply.
-const Seconds kShortestHole = tune("HOLE", 6);
-const Seconds kShortestLink = tune("LINK", 2);
+constexpr Seconds kShortestHole = 6;
+constexpr Seconds kShortestLink = 2;
 
 Seconds over(Seconds reach) { return std::max(reach, kOverReach * reach); }
 

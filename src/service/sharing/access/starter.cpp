@@ -1,7 +1,6 @@
 #include "service/sharing/access/starter.h"
 
 #include "service/sharing/access/scans.h"
-#include "service/sharing/tune.h"
 namespace kvod::sharing {
 namespace {
 
@@ -129,16 +128,6 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   Passenger passenger{&viewer, reader.need, keeps_more ? reader.need : reader.room, reader.lacking,
                       sources.choose(reader)};
 
-  if (static const double v = tune("V", 0); v == raw(viewer.id)) {
-    fmt::print(stderr, "{:.3f} need {:.2f} lack {} held {} :", to_seconds(now),
-               reader.need.offset(), str(reader.lacking), str(sources.held()));
-    for (auto& d : passenger.supply)
-      fmt::print(stderr, " s{} {:.2f}{}", d.source, d.phase.offset(), str(d.blocks));
-    for (auto& f : film.feeds)
-      fmt::print(stderr, " | f{} st{} {:.2f}{}", raw(f.id), raw(f.state), f.phase.offset(),
-                 str(f.blocks));
-    fmt::print(stderr, "\n");
-  }  // DBG
   double rise = 0;
   bool starts = false;
   bool hurried = false;

@@ -31,11 +31,6 @@ class Starter {
         regrouper_(regrouper) {}
 
   Outcome attempt(Viewer& viewer, Terms terms, Time now);
-  std::string dbg() const {
-    return "res " + std::to_string(plant_.budget().reserved()) + " free " +
-           std::to_string(plant_.free_for_controls()) + " exp " +
-           std::to_string(plant_.exposure()) + " spare " + std::to_string(servers_.spare());
-  }  // DBG
   // Gives up the viewer's rides and its lease for repair, and keeps its place.
   void stop(Viewer& viewer, Time now);
   // The only way in which a viewer's mode or picture may change.

@@ -1,7 +1,5 @@
 #include "service/sharing/access/state.h"
 
-#include "service/sharing/tune.h"
-
 namespace kvod::sharing {
 namespace {
 
@@ -9,9 +7,9 @@ using namespace std::chrono_literals;
 
 // Regrouping takes time in proportion to a title's viewers, and each change to a large title
 // matters little.
-const Duration kRegroupAfter = to_duration(tune("AFTER", 0.02));
-const Duration kRegroupAfterPerViewer = to_duration(tune("PER", 0.005));
-const Duration kRegroupAfterAtMost = to_duration(tune("MOST", 1));
+constexpr Duration kRegroupAfter = 20ms;
+constexpr Duration kRegroupAfterPerViewer = 5ms;
+constexpr Duration kRegroupAfterAtMost = 1000ms;
 constexpr Duration kOrderAgainAfter = 2s;
 // A box that has only rebooted goes after guests whose film runs out sooner than this.
 constexpr Duration kRebootsYield = 2s;
@@ -303,8 +301,8 @@ void AccessPolicy::State::on(Time now, ServerId server, const StreamNews& news) 
   Film* film = find(news.title);
   if (film == nullptr || feeds_.is_unicast()) return;
   // Another node's change matters less than one of this node's own.
-  static const int lazy = tune("LAZY", 6);
-  if (Feeds::note(*film, server, news, now)) regroup_by(*film, now + lazy * regroup_after(*film));
+  constexpr int kLater = 6;
+  if (Feeds::note(*film, server, news, now)) regroup_by(*film, now + kLater * regroup_after(*film));
 }
 
 void AccessPolicy::State::on(Time now, ServerId /*server*/, const Advice& advice) {

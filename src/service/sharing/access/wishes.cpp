@@ -1,6 +1,5 @@
 #include "service/sharing/access/wishes.h"
 
-#include "service/sharing/tune.h"
 namespace kvod::sharing {
 namespace {
 
@@ -87,15 +86,6 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
   const bool barred =
       wish.priority == Priority::kNewcomer && (is_barred(viewer) || must_yield(viewer, now));
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
-  if (static const double v = tune("V", 0);
-      v != 0 &&
-      (v < 0 ? outcome > Outcome::kAsking && (wish.priority != Priority::kNewcomer || v < -1) &&
-                   (v < -1 || std::fmod(to_seconds(now), 1) < 0.06)
-             : v == raw(viewer.id)))
-    fmt::print(stderr, "{:.2f} node{:x} v{} prio{} mode{} out{} waited {:.1f} take{} order{} {}\n",
-               to_seconds(now), (std::size_t)this >> 12 & 0xfff, raw(viewer.id), raw(wish.priority),
-               raw(wish.control.mode), raw(outcome), to_seconds(now - wish.since), terms.may_take,
-               terms.may_order, starter_.dbg());  // DBG
   queue_.erase(key);
   if (queue_.empty()) first_for_plant_.reset();
   if (outcome == Outcome::kGranted) {

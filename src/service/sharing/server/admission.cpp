@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "service/sharing/tune.h"
 namespace kvod::sharing {
 namespace {
 
@@ -97,12 +96,6 @@ std::optional<Denied::Reason> Admission::objection(Time now, AccessId node, Prio
              (outranked && (takes_more || starts))) {
     reason = Denied::Reason::kBusy;
   }
-  if (static const double v = tune("S", 0);
-      v && reason && priority != Priority::kNewcomer && std::fmod(to_seconds(now), 1) < 0.06)
-    fmt::print(stderr, "{:.2f} srv{:x} deny{} prio{} res {} ceil {} top {} starting {} outr {}\n",
-               to_seconds(now), (std::size_t)this >> 12 & 0xfff, raw(*reason), raw(priority),
-               budget_.reserved(), budget_.ceiling(priority), budget_.streams(), budget_.starting(),
-               outranked);  // DBG
   if (reason && priority != Priority::kNewcomer) {
     kept_until_[raw(priority)] = now + kAsksAgainWithin;
   }

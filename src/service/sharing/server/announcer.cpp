@@ -1,14 +1,12 @@
 #include "service/sharing/server/announcer.h"
 
-#include "service/sharing/tune.h"
-
 namespace kvod::sharing {
 namespace {
 
 // Most new streams turn out within this time to be patches, and most that lose their leader have a
 // successor by then.
-const Duration kNewsDelay = to_duration(tune("NEWS", 0.5));
-const Seconds kShortestAnnounced = tune("SHORT", 5);
+constexpr Duration kNewsDelay = std::chrono::milliseconds(500);
+constexpr Seconds kShortestAnnounced = 5;
 
 BlockSet led_by_others(const Stream& stream, AccessId node, Time now) {
   BlockSet blocks;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "service/sharing/streams.h"
-#include "service/sharing/tune.h"
 
 namespace kvod::sharing {
 namespace {
@@ -11,9 +10,9 @@ namespace {
 // Viewers so close together can ride one stream at no cost, so they lead or follow as one.
 constexpr Seconds kTogether = kLevel;
 // A change of leaders takes messages, and film that is held for the old groups may be wasted.
-const double kIncumbentsDiscount = tune("INC", 0.08);
+constexpr double kIncumbentsDiscount = 0.08;
 // The chance a second that a follower leaves before reading what is held for it.
-const double kHazard = tune("HAZ", 1.0 / 2000);
+constexpr double kHazard = 1.0 / 2000;
 
 }  // namespace
 

@@ -1,7 +1,6 @@
 #include "service/sharing/server/planner.h"
 
 #include "service/sharing/server/grouping.h"
-#include "service/sharing/tune.h"
 
 namespace kvod::sharing {
 namespace {
@@ -74,8 +73,6 @@ void Planner::advance(Time now) {
 
 // Returns whether there was anybody to advise.
 bool Planner::plan(Audience& audience) {
-  static const bool off = tune("NOPLAN", 0);
-  if (off) return false;
   struct Seat {
     Candidate candidate;
     AccessId node;
@@ -103,8 +100,6 @@ bool Planner::plan(Audience& audience) {
   for (std::size_t at = 0; at < seats.size(); ++at) {
     Audience::Member& member = *seats[at].member;
     if (std::exchange(member.advised, leads[at]) != leads[at]) {
-      TR(member.position.title, Time{}, "n{} ADVICE {:.1f} {}", raw(seats[at].node),
-         member.position.need.offset(), bool(leads[at]));  // DBG
       effects_.send(seats[at].node, Advice{member.position.viewer, leads[at]});
     }
   }
