@@ -1,6 +1,5 @@
 #include "service/sharing/access/wishes.h"
 
-#include "service/sharing/tune.h"
 namespace kvod::sharing {
 namespace {
 
@@ -80,21 +79,13 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
   // One who outranks the feed that was denied may still ask for itself.
   const bool turned_away =
       denied != nullptr && denied->stream == StreamId{} && denied->priority <= wish.priority;
-  const Starter::Terms terms{
-      .may_take = wish.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_,
-      .may_order = !turned_away && wish.asks < kMostAsks};
+  const bool first = wish.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_;
+  const Starter::Terms terms{.may_take = first,
+                             .may_order = !turned_away && wish.asks < kMostAsks,
+                             .may_start = first || first_lacks_room_};
   const bool barred =
       wish.priority == Priority::kNewcomer && (is_barred(viewer) || must_yield(viewer, now));
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
-  if (static const double v = tune("V", 0);
-      v != 0 &&
-      (v < 0 ? outcome > Outcome::kAsking && (wish.priority != Priority::kNewcomer || v < -1) &&
-                   (v < -1 || std::fmod(to_seconds(now), 1) < 0.06)
-             : v == raw(viewer.id)))
-    fmt::print(stderr, "{:.2f} node{:x} v{} prio{} mode{} out{} waited {:.1f} take{} order{} {}\n",
-               to_seconds(now), (std::size_t)this >> 12 & 0xfff, raw(viewer.id), raw(wish.priority),
-               raw(wish.control.mode), raw(outcome), to_seconds(now - wish.since), terms.may_take,
-               terms.may_order, starter_.dbg());  // DBG
   queue_.erase(key);
   if (queue_.empty()) first_for_plant_.reset();
   if (outcome == Outcome::kGranted) {
@@ -124,8 +115,10 @@ void Wishes::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time now) 
     }
   }
   const Key key = key_of(viewer);
-  if (outcome != Outcome::kNoServer)
-    first_for_plant_ = std::min(first_for_plant_.value_or(key), key);
+  if (outcome != Outcome::kNoServer && key <= first_for_plant_.value_or(key)) {
+    first_for_plant_ = key;
+    first_lacks_room_ = outcome == Outcome::kNoRoom;
+  }
   // Otherwise all nodes are alike, and a control that moved would spend a peer's room for a
   // failure.
   const bool may_move = wish.priority == Priority::kFailover ||
