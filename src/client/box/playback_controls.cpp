@@ -149,7 +149,8 @@ void Playback::catch_up(Time now) {
 bool Playback::can_start(Time now) const {
   const auto* granted = waiting_.granted();
   return granted != nullptr && admitted() &&
-         playout_.ready(now, granted->command, roaming_->current().reception());
+         playout_.ready(now, granted->command, roaming_->current().reception(),
+                        granted != waiting_.newest());
 }
 
 // While the line rests the node is told of a pause, and to the viewer it is as any other outage.

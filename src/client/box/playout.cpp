@@ -34,7 +34,8 @@ void Playout::cue(FrameIndex frame) {
   if (screen_) screen_->place_at(frame);
 }
 
-bool Playout::ready(Time now, const Command& command, const Reception& reception) const {
+bool Playout::ready(Time now, const Command& command, const Reception& reception,
+                    bool overtaken) const {
   const Timeline& timeline = course_.timeline;
   const BlockIndex first = timeline.block_of(command.frame);
   if (command.kind == CommandKind::kScan) {
@@ -46,7 +47,7 @@ bool Playout::ready(Time now, const Command& command, const Reception& reception
   const bool cushioned = in_hand > to_duration(kCushion);
   if (cushioned && next > first + 1) return true;
   const std::optional<Duration> wait = reception.forecast(now, next);
-  if (!wait) return cushioned;
+  if (!wait || overtaken) return cushioned;
   // Until a block has begun to come, only the node knows whether it has it.
   return *wait + kStartMargin <= in_hand && (cushioned || reception.has_begun(next));
 }
