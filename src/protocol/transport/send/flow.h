@@ -13,6 +13,7 @@ namespace kvod::transport {
 enum class Tier : std::uint8_t {
   kStart,   // a lease that a viewer is waiting on
   kLeased,  // by how long the lease has had credit
+  kOwed,    // spare, for film whose lease has passed to a group or ended before it could be sent
   kSpare,   // by when the film will be shown
 };
 

@@ -82,10 +82,14 @@ void PrivateFlow::offer_leases(Time now, Bid& bid) {
   if (tier == Tier::kStart) bid.offer(now, start_, tier);
   LeaseClock& play = play_.clock(now);
   bid.offer(now, play, tier);
-  const bool lingers = tier != Tier::kStart && now < start_until_ + kStartLingers;
-  if (lingers && play.credit_at() == kNever && start_.spent() < start_film_) {
+  if (tier == Tier::kStart || play.credit_at() != kNever) return;
+  if (now < start_until_ + kStartLingers && start_.spent() < start_film_) {
     start_.set_rate(now, 1);
     bid.offer(now, start_);
+  } else if (bid.lease == nullptr && film_ != nullptr && receiver_.hears_groups &&
+             receiver_.has_seen(receiver_.version())) {
+    // The others are behind too, perhaps, but are sent a stream's worth meanwhile.
+    bid.tier = Tier::kOwed;
   }
 }
 

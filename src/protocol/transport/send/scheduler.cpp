@@ -33,7 +33,7 @@ Time Scheduler::deadline() const {
 
 // Film that is overdue takes turns, so nobody gains by claiming to be further behind.
 void Scheduler::line_up(Time now, Flow& flow, const Bid& bid) {
-  const bool leased = bid.ready && bid.tier != Tier::kSpare;
+  const bool leased = bid.ready && bid.lease != nullptr;
   timers_.set(flow, leased ? kNever : std::max(bid.again, now + Duration(1)));
   if (!bid.ready) return flow.place.unlink();
   const Time rank =

@@ -27,12 +27,12 @@ class Scheduler {
   void send(const Turn& turn, Flow& flow, const Bid& bid);
   bool waits(Tier tier) const { return queues_[raw(tier)].next() != kNever; }
   bool any_waits() const {
-    return waits(Tier::kStart) || waits(Tier::kLeased) || waits(Tier::kSpare);
+    return waits(Tier::kStart) || waits(Tier::kLeased) || waits(Tier::kOwed) || waits(Tier::kSpare);
   }
 
   Outlet& outlet_;
   TimerWheel<Flow> timers_;
-  std::array<Agenda<Flow::Place>, 3> queues_;  // by tier
+  std::array<Agenda<Flow::Place>, 4> queues_;  // by tier
 };
 
 }  // namespace kvod::transport
