@@ -108,7 +108,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
  private:
   void link_up(Time now, Links::PeerId node) override {
     const transport::Receiver& receiver = sender_.add_receiver(node, links_.address_of(node), 0);
-    if (beacon_ && directory_.access_nodes.size() > 1) regrouped(receiver, *beacon_, true);
+    if (beacon_) regrouped(receiver, *beacon_, true);
     nodes_.insert(node);
     policy_.node_up(now, AccessId{node});
   }
@@ -193,8 +193,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     blocks_.drop_stale(now);
     if (disk_.is_limited()) blocks_.exercise(now);
     if (now >= review_at_) review_losses(now);
-    if (beacon_ && directory_.access_nodes.size() > 1)
-      network_.send(*beacon_, wire::framed(wire::Kind::kBeacon, wire::Beacon()));
+    if (beacon_) network_.send(*beacon_, wire::framed(wire::Kind::kBeacon, wire::Beacon()));
     withdraw_titles();
   }
 
