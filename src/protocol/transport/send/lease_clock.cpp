@@ -16,10 +16,7 @@ void LeaseClock::set_rate(Time now, double streams) {
   if (rate_ > 0) set_balance(now, bytes);
 }
 
-void LeaseClock::charge(Time now, double bytes) {
-  spent_ += bytes;
-  set_balance(now, balance(now) - bytes);
-}
+void LeaseClock::charge(Time now, double bytes) { set_balance(now, balance(now) - bytes); }
 
 double LeaseClock::balance(Time now) const {
   return std::min(to_seconds(now - paid_until_) * rate_, kSavings * stream_bytes_);

@@ -20,8 +20,6 @@ class LeaseClock {
   Time credit_at() const { return rate_ > 0 ? paid_until_ : kNever; }
   Time owed_since(Time now) const { return std::max(paid_until_, now - to_duration(kSavings)); }
   void charge(Time now, double bytes);
-  // Seconds of film that it has paid for.
-  Seconds spent() const { return spent_ / stream_bytes_; }
 
  private:
   static constexpr Seconds kSavings = 0.1;
@@ -32,7 +30,6 @@ class LeaseClock {
   double stream_bytes_;
   double rate_ = 0;  // bytes a second
   Time paid_until_;
-  double spent_ = 0;
 };
 
 // The leases of the streams whose blocks go by one flow. A stream grants its lease for one block's

@@ -11,8 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr int kStartingBlocks = 2;  // the most that a box needs before it shows a frame
 constexpr double kBriskStart = 3;   // streams
-// A start that its source or its line has held up goes on at normal speed with what it has not
-// spent.
+// So long after a start, a box may still be confirming its first groups.
 constexpr Duration kStartLingers = 2s;
 // A box with less film in hand is sent more at its line's full speed.
 constexpr Duration kThinLead = 1s;
@@ -46,7 +45,6 @@ PrivateFlow::PrivateFlow(const Hop& hop, Depot& depot, sharing::RiderId rider, R
 void PrivateFlow::lease_start(Time now, double rate, Time until) {
   start_ = LeaseClock(hop_);
   start_.set_rate(now, rate);
-  start_film_ = rate * to_seconds(until - now);
   starts_slowly_ = rate < kBriskStart;
   start_until_ = until;
   starting_ = hop_.to_boxes() && until > now ? kStartingBlocks : 0;
@@ -82,13 +80,12 @@ void PrivateFlow::offer_leases(Time now, Bid& bid) {
   if (tier == Tier::kStart) bid.offer(now, start_, tier);
   LeaseClock& play = play_.clock(now);
   bid.offer(now, play, tier);
-  if (tier == Tier::kStart || play.credit_at() != kNever) return;
-  if (now < start_until_ + kStartLingers && start_.spent() < start_film_) {
-    start_.set_rate(now, 1);
-    bid.offer(now, start_);
-  } else if (bid.lease == nullptr && film_ != nullptr && receiver_.hears_groups &&
-             receiver_.has_seen(receiver_.version())) {
-    // The others are behind too, perhaps, but are sent a stream's worth meanwhile.
+  // Film can outlast its lease: a start may meet large blocks or losses, and a stream's lease
+  // passes to its group. A box that has not done as it was told is owed nothing.
+  const bool obeys = receiver_.hears_groups && receiver_.has_seen(receiver_.version());
+  const bool unleased = tier != Tier::kStart && play.credit_at() == kNever;
+  if (bid.lease == nullptr && film_ != nullptr && unleased &&
+      (obeys || now < start_until_ + kStartLingers)) {
     bid.tier = Tier::kOwed;
   }
 }

@@ -47,7 +47,6 @@ class PrivateFlow final : public Flow {
   PlayLease play_;
   LeaseClock start_;
   Time start_until_;
-  Seconds start_film_ = 0;  // that its start has leased
   bool starts_slowly_ = false;
   int starting_ = 0;  // blocks
 

@@ -6,6 +6,7 @@ namespace kvod::transport {
 namespace {
 
 constexpr Duration kFurthestShowing = std::chrono::hours(1);
+constexpr Duration kLongWait = std::chrono::milliseconds(150);
 
 }  // namespace
 
@@ -29,6 +30,10 @@ void Scheduler::advance(Time now, Time meant_for) {
 
 Time Scheduler::deadline() const {
   return std::min(timers_.next(), any_waits() ? outlet_.open_at() : outlet_.pad_at());
+}
+
+bool Scheduler::is_behind(Time now) const {
+  return waits(Tier::kOwed) || queues_[raw(Tier::kLeased)].next() < now - kLongWait;
 }
 
 // Film that is overdue takes turns, so nobody gains by claiming to be further behind.

@@ -20,6 +20,8 @@ class Scheduler {
   // `meant_for`: when this call was due.
   void advance(Time now, Time meant_for);
   Time deadline() const;
+  // The link is full, and film that is owed or leased is kept waiting.
+  bool is_behind(Time now) const;
 
  private:
   void line_up(Time now, Flow& flow, const Bid& bid);

@@ -72,7 +72,8 @@ class Starter::Trial {
       return Outcome::kNoRoom;
     }
     const bool takes = rise_ > 0 || starts;
-    if ((takes && !terms.may_take) || (rise_ > 0 && budget.is_overdrawn()) ||
+    const bool yields = priority != Priority::kFailover && plant_.transport().is_behind(now_);
+    if ((takes && !terms.may_take) || (starts && yields) || (rise_ > 0 && budget.is_overdrawn()) ||
         (starts && !budget.can_start())) {
       return Outcome::kNoStart;
     }
