@@ -7,7 +7,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// How far ahead of its picture a box in a gap asks for film. A full node sends no faster than the
+// film is shown, so that is all the lead that the box will have, and it asks for more as gaps go
+// on.
 constexpr Seconds kGapNotice = 0.5;
+constexpr Seconds kLongestGapNotice = 1.5;
+constexpr Seconds kGapsApart = 4;  // any nearer, and they are one spell
 constexpr Duration kStartMargin = 20ms;
 
 // The promises say 2 s in any 10 s, and 2 s of silence. The margins are for a late timer.
@@ -124,6 +129,7 @@ void Playout::play(Time now) {
       if (!stall_until_) stall_until_ = due + stall_allowance(due);
       if (now < *stall_until_) return;
       gap_since_ = stall_until_;
+      if (now > last_gap_at_ + to_duration(kGapsApart)) spell_from_ = next_;
     }
     if (stall_until_) end_stall(std::min(now, *stall_until_));
 
@@ -192,6 +198,7 @@ void Playout::name_gap(Time now) {
 
 void Playout::report_gap(Time now, FrameIndex first, FrameIndex count, Piece piece) {
   gap_frames_ += count;
+  last_gap_at_ = now;
   observer_.gap(now, first, count, why_lost(piece));
 }
 
@@ -254,7 +261,9 @@ FrameIndex Playout::on_screen(Time now) const {
 
 FrameIndex Playout::wanted_from() const {
   if (phase_ != Phase::kPlaying || !gap_since_) return next_;
-  return std::min(last_in_block(next_ + course_.timeline.frame_at(kGapNotice)) + 1,
+  const Seconds spell = course_.timeline.time_of(next_ - spell_from_);
+  const Seconds notice = std::clamp(spell, kGapNotice, kLongestGapNotice);
+  return std::min(last_in_block(next_ + course_.timeline.frame_at(notice)) + 1,
                   course_.timeline.frames - 1);
 }
 

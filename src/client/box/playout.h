@@ -98,6 +98,8 @@ class Playout {
   FrameIndex shown_ = 0;
   std::optional<Time> stall_until_;
   std::optional<Time> gap_since_;
+  Time last_gap_at_ = Time::min();
+  FrameIndex spell_from_ = 0;  // where the present run of gaps began
   FrameIndex unnamed_ = 0;     // frames before the next that were lost, and are yet to be named
   std::vector<Stall> stalls_;  // the recent ones
 
