@@ -60,14 +60,16 @@ void Backlog::look_ahead(Time now, BlockSource& source) {
 void Backlog::pop(Time now) {
   sent_last_ = first();
   sent_at_ = now;
+  sent_packets_ = shipment_ ? shipment_->sent() : 0;
   skip_to(sent_last_ + 1);
 }
 
 bool Backlog::trim(Time now, BlockIndex block, PacketList& packets) const {
-  if (!blocks_.contains(block)) {
-    return !packets.empty() || block != sent_last_ || now >= sent_at_ + kInFlight;
-  }
+  const bool just_sent = block == sent_last_ && now < sent_at_ + kInFlight;
+  if (!blocks_.contains(block) && !just_sent) return true;
   std::size_t until = shipment_ && block == first() ? shipment_->sent() : 0;
+  // Nobody can know so soon that the last packet of all is lost.
+  if (!blocks_.contains(block)) until = std::max<std::size_t>(sent_packets_, 1) - 1;
   if (!packets.empty() && packets.back() >= until) {
     // It was made in a pause between trains, so those just before may have crossed it.
     while (until > 0 && std::ranges::binary_search(packets, until - 1)) --until;

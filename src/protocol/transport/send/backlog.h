@@ -63,6 +63,7 @@ class Backlog {
   BlockIndex expected_until_ = 0;
   Time missing_since_ = kNever;
   BlockIndex sent_last_ = -1;
+  std::size_t sent_packets_ = 0;  // of it, with its parity
   Time sent_at_;
 };
 
