@@ -53,6 +53,8 @@ class Streams {
   virtual void lease_asks(Time now, RiderId rider, double rate) = 0;
   // The phase of a viewer's picture, which says when each of its blocks will be shown.
   virtual void show(RiderId viewer, Phase picture) = 0;
+  // Whether more than the newest block that has fallen due is still to be sent to the rider.
+  virtual bool has_backlog(RiderId /*rider*/) const { return false; }
   // Starts have cost more than they leased, and the link has yet to make that good. Another start
   // would take the spare capacity that does so.
   virtual bool is_behind(Time /*now*/) const { return false; }

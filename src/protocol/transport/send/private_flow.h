@@ -19,6 +19,11 @@ class PrivateFlow final : public Flow {
   void detach(Backlog& backlog) { std::erase(backlogs_, &backlog); }
   bool has_rides() const { return !backlogs_.empty(); }
 
+  bool has_backlog() const {
+    return std::ranges::any_of(backlogs_,
+                               [](const Backlog* each) { return each->blocks().size() > 1; });
+  }
+
   void lease_start(Time now, double rate, Time until);
   PlayLease& play_lease() { return play_; }
   // A viewer is waiting for the next blocks.

@@ -81,6 +81,13 @@ void Sender::show(sharing::RiderId viewer, Phase picture) {
   if (Client* client = client_of(viewer)) client->receiver.picture = picture;
 }
 
+bool Sender::has_backlog(sharing::RiderId rider) const {
+  const auto client = clients_.find(hop_.receiver_of(rider));
+  if (client == clients_.end()) return false;
+  const auto flow = client->second.flows.find(rider);
+  return flow != client->second.flows.end() && flow->second.has_backlog();
+}
+
 bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets) {
   std::ranges::sort(packets);
   packets.erase(std::unique(packets.begin(), packets.end()), packets.end());

@@ -40,6 +40,7 @@ class Sender final : public sharing::Streams {
   void lease_start(Time now, sharing::RiderId rider, double rate, Time until) override;
   void lease_asks(Time now, sharing::RiderId rider, double rate) override;
   void show(sharing::RiderId viewer, Phase picture) override;
+  bool has_backlog(sharing::RiderId rider) const override;
   bool is_behind(Time now) const override { return scheduler_.is_behind(now); }
 
   // With no `packets`, the whole block. False if nothing will be sent for it, as when it is on its

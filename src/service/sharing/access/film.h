@@ -60,6 +60,8 @@ struct Viewer {
 
   BlockSet lacking;  // as of the last time that it was settled
   Route route;
+  // It began without a start, so its backlog is paid for only while it has its stream to itself.
+  bool catches_up = false;
   capacity::Lease asks;  // for repair, and for a scan's pictures
   capacity::Lease standby;
   std::optional<Wish> wish;

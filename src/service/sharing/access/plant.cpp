@@ -119,6 +119,15 @@ void Plant::board(Viewer& viewer, Route route, Time now) {
   viewer.route = std::move(route);
 }
 
+bool Plant::is_catching_up(Film& film) {
+  bool any = false;
+  for (Viewer* viewer : film.viewers) {
+    viewer->catches_up = viewer->catches_up && transport_.has_backlog(rider_of(viewer->id));
+    any = any || viewer->catches_up;
+  }
+  return any && budget_.free_for(Priority::kFailover) < static_cast<double>(film.viewers.size());
+}
+
 void Plant::sweep(Film& film, Time now) {
   std::erase_if(film.streams, [&](const VirtualStream& stream) {
     if (stream.riders == 0 && stream.id != StreamId{}) transport_.close(now, stream.id);

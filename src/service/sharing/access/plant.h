@@ -19,6 +19,9 @@ class Plant {
   // Starts a route that has been booked, and ends the viewer's last.
   void board(Viewer& viewer, Route route, Time now);
   // Closes the streams that have no riders left. It ends each change, whether kept or undone.
+  // Whether one of the title's viewers needs its stream to itself, as its backlog has no other
+  // lease and little is spare. New routes could pass that lease to a group.
+  bool is_catching_up(Film& film);
   void sweep(Film& film, Time now);
   // Lets what is due finish, and gives up the rest of the viewer's route.
   void alight(Viewer& viewer, Time now);

@@ -72,7 +72,8 @@ class Starter::Trial {
       return Outcome::kNoRoom;
     }
     const bool takes = rise_ > 0 || starts;
-    const bool yields = priority != Priority::kFailover && plant_.transport().is_behind(now_);
+    const bool yields = priority != Priority::kFailover && !viewer_.wish->control.renews &&
+                        plant_.transport().is_behind(now_);
     if ((takes && !terms.may_take) || (starts && yields) || (rise_ > 0 && budget.is_overdrawn()) ||
         (starts && !budget.can_start())) {
       return Outcome::kNoStart;
@@ -128,8 +129,10 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   reader.join_nothing();
   // It starts just in time, and is regrouped with the rest in a moment.
   const BlockRange in_reach = film.coming(reader.room, now);
+  const bool hurried = wish.priority == Priority::kFailover || wish.control.renews;
   const bool keeps_more = wish.control.in_hand.intersects(in_reach);
-  Passenger passenger{&viewer, reader.need, keeps_more ? reader.need : reader.room, reader.lacking,
+  const bool stays_level = keeps_more || plant_.is_catching_up(film);
+  Passenger passenger{&viewer, reader.need, stays_level ? reader.need : reader.room, reader.lacking,
                       sources.choose(reader)};
 
   if (static const double v = tune("V", 0); v == raw(viewer.id)) {
@@ -144,7 +147,6 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   }  // DBG
   double rise = 0;
   bool starts = false;
-  bool hurried = false;
   {
     Trial trial(plant_, viewer, now);
     Route old = std::exchange(viewer.route, {});
@@ -157,7 +159,6 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     }
     // A picture that is moving must not wait for a start. A stream of its own brings its film in
     // order, and its lead comes from the spare. Otherwise it leases no more than that stream.
-    hurried = wish.priority == Priority::kFailover || wish.control.renews;
     starts = backlog > 0 && !(hurried && begins_alone(passenger, trial.timetable, now));
     if (const auto obstacle = trial.book(Mode::kPlay, picture, starts, terms)) return *obstacle;
     rise = trial.rise();
@@ -187,6 +188,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       if (lands) keeper_.land(film, reader.lacking.hull().from, now);
       viewer.lacking = std::move(passenger.lacking);
       viewer.split_at = now;
+      viewer.catches_up = hurried && !starts;
       conclude(viewer, Mode::kPlay, picture, now);
       return Outcome::kGranted;
     }
