@@ -7,16 +7,18 @@
 #include "service/access/admission_control.h"
 #include "service/access/hub.h"
 #include "service/access/refusal_log.h"
+#include "service/access/reporter.h"
 #include "service/access/session_streams.h"
 
 namespace kvod::access {
 
-// The boxes' sessions, one for each subscriber. It moves each through its Stages, passes on what is
+// The boxes' sessions, one for each screen. It moves each through its Stages, passes on what is
 // new in the state that a box repeats, and reports back what is granted and which groups to join.
 class Sessions {
  public:
-  Sessions(const Config& config, const Directory& directory, Boxes& boxes, Witnesses& witnesses,
-           sharing::AccessPolicy& policy, transport::Sender& sender, transport::Counters& counters);
+  Sessions(const Config& config, const Directory& directory, Boxes& boxes, Reporter& reporter,
+           const store::SessionStore& store, Witnesses& witnesses, sharing::AccessPolicy& policy,
+           transport::Sender& sender, transport::Counters& counters);
 
   // A session that is not here yet is sent elsewhere unless `accepting`.
   void want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting);
@@ -43,8 +45,9 @@ class Sessions {
   void set_busy(bool busy) { busy_ = busy; }
   bool busy() const { return busy_; }
 
-  const Session* find(SubscriberId subscriber) const;
+  const Session* find(ScreenId screen) const;
   const Session* find(ViewerId viewer) const;
+  std::vector<const Session*> all_of(SubscriberId subscriber) const;
   // Any one, or null if there is none.
   const Session* draw(Random& random) const;
   const Session& at(ViewerId viewer) const { return sessions_.at(viewer); }
@@ -61,7 +64,9 @@ class Sessions {
   Session& open(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
                 AdmissionControl::Accept accept);
   void step(Time now, Session& session, Event event);
-  void close(Time now, Session& session, Ending ending);
+  void close(Time now, Session& session, Ending ending,
+             std::optional<wire::RefusalCode> stopped_by = {});
+  bool stop_if_forbidden(Time now, Session& session);
 
   void follow(Time now, Session& session, const wire::Want& want);
   void pursue(Time now, Session& session);
@@ -77,6 +82,8 @@ class Sessions {
 
   const Directory& directory_;
   Boxes& boxes_;
+  Reporter& reporter_;
+  const store::SessionStore& store_;
   transport::Counters& counters_;
   Seconds usual_memory_;
   AdmissionControl admission_;
@@ -85,7 +92,7 @@ class Sessions {
 
   transport::Agenda<Session> agenda_;
   std::map<ViewerId, Session> sessions_;
-  absl::flat_hash_map<SubscriberId, Session*> by_subscriber_;
+  absl::flat_hash_map<ScreenId, Session*> by_screen_;
   std::uint32_t viewers_numbered_ = 0;
   RefusalLog refusals_;
   Harm harm_;

@@ -30,6 +30,10 @@ bool begins_alone(const Passenger& passenger, const Timetable& timetable, Time n
   });
 }
 
+bool is_hurried(const Wish& wish) {
+  return wish.priority == Priority::kFailover || wish.control.renews;
+}
+
 double start_rate(bool hurried) { return hurried ? 1 : kLineStreams - 1; }
 
 }  // namespace
@@ -67,15 +71,12 @@ class Starter::Trial {
     // A box that comes home has been admitted already, so it may have the pool.
     const bool is_new = priority == Priority::kNewcomer && viewer_.standing == Standing::kNewcomer;
     const Priority ceiling = is_new ? priority : std::min(priority, Priority::kControl);
-    if (!budget.admits(ceiling, before_) || !could_fail_over(mode, picture, ceiling) ||
-        (is_new && !plant_.leaves_room_to_come_home())) {
+    if (!budget.admits(ceiling, before_) || !could_fail_over(mode, picture, ceiling)) {
       return Outcome::kNoRoom;
     }
-    const bool takes = rise_ > 0 || starts;
-    const bool yields = priority != Priority::kFailover && !viewer_.wish->control.renews &&
-                        plant_.transport().is_behind(now_);
-    if ((takes && !terms.may_take) || (starts && yields) || (rise_ > 0 && budget.is_overdrawn()) ||
-        (starts && !budget.can_start())) {
+    const bool yields = !is_hurried(*viewer_.wish) && plant_.transport().is_behind(now_);
+    if ((rise_ > 0 && (!terms.may_take || budget.is_overdrawn())) ||
+        (starts && (!terms.may_start || yields || !budget.can_start()))) {
       return Outcome::kNoStart;
     }
     return std::nullopt;
@@ -122,14 +123,14 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   Film& film = *viewer.film;
   Wish& wish = *viewer.wish;
   auto [picture, lacking] = start_of(viewer, now);
-  Sources sources(film, price_.affordable(), now);
+  Sources sources(film, price_.affordable(), now, false);
   Reader reader = regrouper_.reader_of(viewer, picture, std::move(lacking), now);
   // Memory that would be dear is still better than waiting for a server.
   if (wish.delayed) reader.held_reach = std::max(reader.held_reach, price_.affordable() / 4);
   reader.join_nothing();
   // It starts just in time, and is regrouped with the rest in a moment.
   const BlockRange in_reach = film.coming(reader.room, now);
-  const bool hurried = wish.priority == Priority::kFailover || wish.control.renews;
+  const bool hurried = is_hurried(wish);
   const bool keeps_more = wish.control.in_hand.intersects(in_reach);
   const bool stays_level = keeps_more || plant_.is_catching_up(film);
   Passenger passenger{&viewer, reader.need, stays_level ? reader.need : reader.room, reader.lacking,

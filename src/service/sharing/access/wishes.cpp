@@ -60,13 +60,17 @@ bool Wishes::is_barred(const Viewer& newcomer) const {
   return !film.is_resident(Track::kPlay) && (full || servers_.is_awaited(film));
 }
 
-// A node that has restarted does not know how many viewers it had. Until they have had time to come
-// back, it lets no more newcomers try than its pool could absorb.
+// A node does not know quite what its own viewers will take when they come back from other nodes,
+// or how many it had before a restart. Until they have, it lets no more newcomers try than its pool
+// could absorb.
 bool Wishes::must_yield(const Viewer& newcomer, Time now) {
-  if (!limits_.restarted || now - kTimeToComeBack >= started_at_) return false;
+  const bool restarting = limits_.restarted && now - kTimeToComeBack < started_at_;
+  const double away = servers_.away();
+  if (!restarting && away == 0) newcomers_ = 0;
   if (newcomer.standing != Standing::kNewcomer || newcomer.wish->state == State::kAsking)
     return false;
-  return ++newcomers_ > starter_.pool();
+  const bool in_doubt = restarting || (away > 0 && away > budget_.free_for(Priority::kNewcomer));
+  return in_doubt && ++newcomers_ > budget_.pool();
 }
 
 // Returns whether it got anywhere.
@@ -76,16 +80,17 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
   // One who outranks the feed that was denied may still ask for itself.
   const bool turned_away =
       denied != nullptr && denied->stream == StreamId{} && denied->priority <= wish.priority;
-  const Starter::Terms terms{
-      .may_take = wish.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_,
-      .may_order = !turned_away && wish.asks < kMostAsks};
+  const bool first = wish.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_;
+  const Starter::Terms terms{.may_take = first,
+                             .may_order = !turned_away && wish.asks < kMostAsks,
+                             .may_start = first || first_lacks_room_};
   const bool barred =
       wish.priority == Priority::kNewcomer && (is_barred(viewer) || must_yield(viewer, now));
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
   if (static const double v = tune("V", 0);
       v != 0 &&
       (v < 0 ? outcome > Outcome::kAsking && (wish.priority != Priority::kNewcomer || v < -1) &&
-                   std::fmod(to_seconds(now), 1) < 0.06
+                   (v < -1 || std::fmod(to_seconds(now), 1) < 0.06)
              : v == raw(viewer.id)))
     fmt::print(stderr, "{:.2f} node{:x} v{} prio{} mode{} out{} waited {:.1f} take{} order{} {}\n",
                to_seconds(now), (std::size_t)this >> 12 & 0xfff, raw(viewer.id), raw(wish.priority),
@@ -113,15 +118,17 @@ void Wishes::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time now) 
   if (wish.priority == Priority::kNewcomer) {
     const bool full = outcome == Outcome::kNoRoom || servers_full || is_barred(viewer);
     if (full || now > wish.turn + kNewcomerPatience) {
-      const bool unreachable = outcome == Outcome::kNoServer && !full;
+      const bool unreachable = outcome == Outcome::kNoServer && !full && newcomers_ == 0;
       viewer.wish.reset();
       return results_.push_back(
           {viewer.id, unreachable ? Result::Kind::kNoServer : Result::Kind::kFull});
     }
   }
   const Key key = key_of(viewer);
-  if (outcome != Outcome::kNoServer)
-    first_for_plant_ = std::min(first_for_plant_.value_or(key), key);
+  if (outcome != Outcome::kNoServer && key <= first_for_plant_.value_or(key)) {
+    first_for_plant_ = key;
+    first_lacks_room_ = outcome == Outcome::kNoRoom;
+  }
   // Otherwise all nodes are alike, and a control that moved would spend a peer's room for a
   // failure.
   const bool may_move = wish.priority == Priority::kFailover ||
