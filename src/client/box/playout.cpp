@@ -52,9 +52,10 @@ bool Playout::ready(Time now, const Command& command, const Reception& reception
   const bool cushioned = in_hand > to_duration(kCushion);
   if (cushioned && next > first + 1) return true;
   const std::optional<Duration> wait = reception.forecast(now, next);
-  if (!wait || overtaken) return cushioned;
+  if (!wait) return cushioned;
   // Until a block has begun to come, only the node knows whether it has it.
-  return *wait + kStartMargin <= in_hand && (cushioned || reception.has_begun(next));
+  return *wait + kStartMargin <= in_hand &&
+         (cushioned || (!overtaken && reception.has_begun(next)));
 }
 
 void Playout::stop(Time now) {

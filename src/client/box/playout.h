@@ -30,8 +30,8 @@ class Playout {
 
   void cue(FrameIndex frame);
   // Whether enough is held for the command to take effect: its first block, and the next either
-  // whole or forecast to be so in time. There is no forecast for a command that has been
-  // `overtaken`, since the node may stop its film at any moment.
+  // whole or forecast to be so in time. One that has been `overtaken` needs a cushion as well,
+  // since the node may stop its film at any moment.
   bool ready(Time now, const Command& command, const Reception& reception,
              bool overtaken = false) const;
   // Ends whatever governs the picture; `begin` then hands it to the command.
