@@ -56,4 +56,7 @@ was that of a full queue. Nothing was ever cut: 420 stalls and 13,372 frames in 
 takes the echoes at the end of that for the usual. It settled at 39.3 streams. Six runs of two versions, on a busy machine, had 0, 0, 2, 2, 4 and 6 stalls, and one of them 168 frames in gaps, so
 "nobody who was admitted stalls" is **not yet met**: the search takes up to 4 s when the link is overrun at once.
 
+That version also cut healthy nodes on an overloaded machine, where late boxes both delay echoes and lose packets, and never let go, since no trial could pass there: 165 viewers
+on loopback were left with 3 to 29 streams a node (run). So a cut now needs 15% of loss, echoes do not count while the node itself is late, and a finding lapses in 15 s unless a trial confirms it.
+
 Behind `tbf` at 50 Mbit/s and 64 KB, the worst of six lines dropped 0.035% while its box skipped and merged (run).

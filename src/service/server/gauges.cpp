@@ -24,7 +24,7 @@ void Gauges::echoed(Time now, transport::Links::PeerId node, const transport::Li
 }
 
 void Gauges::advance(Time now, Duration lag) {
-  transport::LinkMeter::Orders orders = link_.advance(now, sender_.link_use(), delays_.size());
+  transport::LinkMeter::Orders orders = link_.advance(now, lag, sender_.link_use(), delays_.size());
   disk_.advance(now);
   cpu_.note_lag(lag);
   if (cpu_.is_late()) {

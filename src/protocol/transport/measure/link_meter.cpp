@@ -21,6 +21,10 @@ constexpr int kMostAlarm = 24;
 constexpr int kAlertScore = 3;
 
 constexpr double kWorstUsualLoss = 0.12;
+constexpr double kOverrunLoss = 0.15;  // repair makes any lasting overrun as bad as this
+constexpr Duration kOwnLag = 4ms;
+constexpr Duration kDistrust = 150ms;
+constexpr Duration kLapse = 15s;
 constexpr double kCut = 0.85;
 constexpr Duration kLongestSilence = 100ms;
 constexpr Duration kCongestionLingers = 1s;
@@ -70,7 +74,7 @@ void LinkMeter::set_budget(double streams) {
 void LinkMeter::hear_echo(Time now, Time sent_at, Duration round_trip, UsualDelay& usual) {
   const std::optional<Duration> excess = usual.excess(round_trip);
   if (stage_ == Stage::kWatching && !is_losing()) usual.learn(now, round_trip);
-  if (!excess || sent_at < since_) return;
+  if (!excess || sent_at < std::max(since_, trusted_from_)) return;
   ++echoes_;
   score_ = std::clamp(score_ + (excess > kLate ? 1 : -2), 0, 2 * alarm_);
   if (excess > kLate) queue_ += (*excess - queue_) / 8;
@@ -80,13 +84,22 @@ bool LinkMeter::is_alert() const {
   return stage_ != Stage::kWatching || score_ >= kAlertScore || read_at_ < hushed_until_ + kTrial;
 }
 
-LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witnesses) {
+LinkMeter::Orders LinkMeter::advance(Time now, Duration lag, const Use& use,
+                                     std::size_t witnesses) {
   smooth(now, use);
+  if (lag > kOwnLag) {
+    trusted_from_ = now + kDistrust;
+    score_ = 0;
+  }
   alarm_ = std::clamp(kAlarmPerWitness * static_cast<int>(witnesses), kLeastAlarm, kMostAlarm);
   if (2 * score_ >= alarm_) congested_until_ = now + kCongestionLingers;
+  if (now < congested_until_ && is_losing() && (stage_ != Stage::kWatching || is_overrun())) {
+    confirmed_at_ = now;
+  }
+  let_lapse(now);
   if (stage_ == Stage::kPadding) {
     pad(now);
-  } else if (is_alarmed() && is_losing() && (is_narrow() || witnesses >= quorum_)) {
+  } else if (is_alarmed() && is_overrun() && (is_narrow() || witnesses >= quorum_)) {
     cut(now);
   } else if (stage_ == Stage::kResting) {
     rest(now);
@@ -119,6 +132,16 @@ void LinkMeter::smooth(Time now, const Use& use) {
 // Receivers that run late together, as on one busy machine, delay echoes but lose nothing.
 bool LinkMeter::is_losing() const { return asked_ > (1.5 * usual_loss_ + 0.02) * sending_; }
 
+bool LinkMeter::is_overrun() const { return is_losing() && asked_ > kOverrunLoss * sending_; }
+
+// A finding may have been wrong, and one that no trial can check must not stand for ever.
+void LinkMeter::let_lapse(Time now) {
+  if (!is_narrow() || now < confirmed_at_ + kLapse) return;
+  capacity_ = budget_;
+  proved_ = 0;
+  enter(now, Stage::kWatching);
+}
+
 void LinkMeter::watch(Time now, std::size_t witnesses) {
   if (witnesses == 0) {
     // Enough to admit somebody, who will be a witness.
@@ -143,8 +166,11 @@ bool LinkMeter::hush(Time now) {
 }
 
 void LinkMeter::pad(Time now) {
-  // A queue that is too short to delay anything only drops.
-  if (is_alarmed() || (is_narrow() && is_losing())) return enter(now, Stage::kResting);
+  // It goes on until loss confirms the delay. A queue that is too short to delay anything only
+  // drops.
+  const bool failed =
+      is_losing() ? is_alarmed() || is_narrow() : is_alarmed() && now >= since_ + kTrial;
+  if (failed) return enter(now, Stage::kResting);
   const bool clear = now >= since_ + kTrial && echoes_ >= alarm_ && 4 * score_ <= alarm_;
   if (clear) {
     proved_ = trial_;
@@ -165,11 +191,12 @@ void LinkMeter::rest(Time now) {
   if (!gone && now < since_ + (is_losing() ? kTrial : kLongestStage)) return;
   strikes_ = gone ? strikes_ + 1 : 0;
   if (gone && !is_narrow() && strikes_ < kStrikes) return enter(now, Stage::kPadding);
-  if (gone && !is_narrow()) {
+  const bool confirmed = now < confirmed_at_ + kLongestStage;
+  if (gone && confirmed && !is_narrow()) {
     capacity_ = std::min(std::max(proved_, kNear * load_), kMargin * trial_);
   }
   strikes_ = 0;
-  step_ = kLeastStep;
+  step_ = confirmed ? kLeastStep : std::clamp(2 * step_, kLeastStep, kMostStep);
   try_at_ = now + kTryAgain;
   enter(now, Stage::kWatching);
 }

@@ -26,7 +26,8 @@ class UsualDelay {
 //
 // A full link delays the echoes of all receivers at once, whereas a slow or lossy line affects one.
 // When it does, and repair has risen too, the capacity is cut until the delay is gone. It is raised
-// only by what padding has proved, which no viewer depends on. Padding also runs ahead of a load
+// by what padding has proved, which no viewer depends on, and the finding lapses unless it is
+// confirmed. Padding also runs ahead of a load
 // that grows, so that a link that was always narrow is found before too many have been admitted.
 class LinkMeter {
  public:
@@ -55,7 +56,8 @@ class LinkMeter {
   void allow_hushing() { may_hush_ = true; }
   void hear_echo(Time now, Time sent_at, Duration round_trip, UsualDelay& usual);
   // Every 50 ms or so. `witnesses`: how many receivers send echoes.
-  Orders advance(Time now, const Use& use, std::size_t witnesses);
+  // `lag`: how long after its time this call has come.
+  Orders advance(Time now, Duration lag, const Use& use, std::size_t witnesses);
 
   // Echoes are wanted as fast as they can be had.
   bool is_alert() const;
@@ -74,6 +76,8 @@ class LinkMeter {
   bool is_narrow() const { return capacity_ < budget_; }
   bool is_alarmed() const { return score_ >= alarm_; }
   bool is_losing() const;
+  bool is_overrun() const;
+  void let_lapse(Time now);
 
   double budget_;
   std::size_t quorum_;
@@ -87,6 +91,8 @@ class LinkMeter {
   Time since_;  // older echoes say nothing of this stage
   Time try_at_;
   Time congested_until_;
+  Time trusted_from_;  // the node itself was late before then
+  Time confirmed_at_;  // when delay and loss last came together
   Time losing_since_ = kNever;
   Time hushed_until_;
   bool may_hush_ = false;

@@ -23,14 +23,15 @@ struct Link {
     for (const Time until = now + length; now < until;) {
       const double sent = std::min(wanted, orders.capacity);
       const double excess = std::max(0.0, 1 - carries / std::max(sent, orders.padding));
-      for (std::size_t echo = 0; echo < (meter.is_alert() ? kWitnesses : 2); ++echo) {
+      for (std::size_t echo = 0;
+           echo < std::min<std::size_t>(witnesses, meter.is_alert() ? kWitnesses : 2); ++echo) {
         const bool late = excess > 0 || random.chance(late_share);
         meter.hear_echo(now, now, late ? 26ms : 16ms, delays[random.below(kWitnesses)]);
       }
       now += kBeat;
       use.sent += sent * to_seconds(kBeat);
       use.asked += sent * to_seconds(kBeat) * (line_loss + excess);
-      orders = meter.advance(now, use, kWitnesses);
+      orders = meter.advance(now, own_lag, use, witnesses);
       least = std::min(least, orders.capacity);
       if (orders.padding > 0) padded += kBeat;
     }
@@ -40,6 +41,8 @@ struct Link {
   double carries = 1150;
   double line_loss = 0.01;
   double late_share = 0;  // for other reasons than the link
+  Duration own_lag{};
+  std::size_t witnesses = kWitnesses;
 
   Time now{1s};
   Random random{1};
@@ -86,6 +89,33 @@ TEST(LinkMeter, BlamesTheLinkNeitherForLossyLinesNorForLateReceivers) {
   link.late_share = 1;
   link.run(1min);
   EXPECT_EQ(link.least, Link::kBudget);
+}
+
+TEST(LinkMeter, DoesNotBlameTheLinkForABusyMachine) {
+  Link link;
+  link.run(10s);
+  link.late_share = 1;
+  link.line_loss = 0.1;
+  link.run(10s);
+  link.own_lag = 10ms;
+  link.line_loss = 0.4;
+  link.run(10s);
+  EXPECT_EQ(link.least, Link::kBudget);
+}
+
+TEST(LinkMeter, AFindingThatCannotBeCheckedLapses) {
+  for (const bool boxes_leave : {false, true}) {
+    Link link;
+    link.run(10s);
+    link.carries = 100;
+    link.run(3s);
+    ASSERT_FALSE(link.meter.troubles().empty());
+    link.carries = 1150;
+    link.late_share = 1;
+    if (boxes_leave) link.witnesses = 0;
+    link.run(16s);
+    EXPECT_THAT(link.meter.troubles(), IsEmpty());
+  }
 }
 
 TEST(LinkMeter, PadsOnlyWhileTheLoadIsNew) {
