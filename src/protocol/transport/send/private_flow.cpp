@@ -100,8 +100,9 @@ void PrivateFlow::choose_film(Time now, Bid& bid) {
       backlog->skip_to(due_until(course.timeline, *picture, now));
     }
     Shipment* shipment = backlog->front(now, depot_, rider_, bid.again);
-    if (shipment == nullptr || (film_ != nullptr && backlog_->first() <= backlog->first()))
+    if (shipment == nullptr || (film_ != nullptr && backlog_->first() <= backlog->first())) {
       continue;
+    }
     backlog_ = backlog;
     film_ = shipment;
     bid.shown_at = course.shown_at(backlog->first(), picture);
