@@ -58,8 +58,9 @@ Bid PrivateFlow::bid(Time now) {
   Bid bid;
   choose_film(now, bid);
   request_ = requests_.front(now, depot_, rider_, bid.again);
-  if (request_ != nullptr && film_ != nullptr && bid.shown_at < request_->shown_at)
+  if (request_ != nullptr && film_ != nullptr && bid.shown_at < request_->shown_at) {
     request_ = nullptr;
+  }
   if (request_ != nullptr) bid.shown_at = request_->shown_at;
   if (request_ == nullptr && film_ == nullptr) return bid;
 
