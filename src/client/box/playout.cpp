@@ -80,8 +80,8 @@ void Playout::go_on(Time now) {
   advance(now);
 }
 
-void Playout::interrupt(Time now) {
-  stop(std::min(now, deadline()));
+void Playout::interrupt(Time now, Time stopped_at) {
+  stop(stopped_at);
   phase_ = Phase::kInterrupted;
   observer_.interrupted(now);
 }
@@ -101,10 +101,12 @@ void Playout::showing(Time now, FrameIndex frame) {
 void Playout::hold() { held_until_ = last_picture_at_ + kScanSilence; }
 
 void Playout::advance(Time now) {
-  if (now - kFrozen > deadline()) return interrupt(now);
+  if (now - kFrozen > deadline()) return interrupt(now, deadline());
   if (phase_ == Phase::kPlaying) play(now);
   if (phase_ == Phase::kScanning) scan(now);
-  if (gap_since_ && now >= *gap_since_ + kInterruption && phase_ != Phase::kEnded) interrupt(now);
+  if (gap_since_ && now >= *gap_since_ + kInterruption && phase_ != Phase::kEnded) {
+    interrupt(now, now);
+  }
   if (full_since_ && now >= *full_since_ + kHeldAfter) phase_ = Phase::kHeld;
 }
 

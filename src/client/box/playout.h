@@ -73,7 +73,7 @@ class Playout {
     Duration length;
   };
 
-  void interrupt(Time now);
+  void interrupt(Time now, Time stopped_at);
   void play(Time now);
   void scan(Time now);
   void present(const ClientBuffer::Slot& slot, FrameIndex first, FrameIndex last, Time first_at,

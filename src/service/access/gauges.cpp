@@ -31,6 +31,7 @@ void Gauges::set_budget(double streams) {
 
 void Gauges::review(Time now, Duration lag) {
   panel_.recruit();
+  link_.note_lag(now, lag);
   transport::LinkMeter::Orders orders = link_.advance(now, sender_.link_use(), panel_.witnesses());
   cpu_.note_lag(lag);
   if (cpu_.is_late()) {

@@ -24,6 +24,7 @@ void Gauges::echoed(Time now, transport::Links::PeerId node, const transport::Li
 }
 
 void Gauges::advance(Time now, Duration lag) {
+  link_.note_lag(now, lag);
   transport::LinkMeter::Orders orders = link_.advance(now, sender_.link_use(), delays_.size());
   disk_.advance(now);
   cpu_.note_lag(lag);

@@ -24,6 +24,8 @@ constexpr double kWorstUsualLoss = 0.12;
 constexpr double kCut = 0.85;
 constexpr Duration kLongestSilence = 100ms;
 constexpr Duration kCongestionLingers = 1s;
+constexpr Duration kDistractedFor = 500ms;
+constexpr Duration kCutLapsesAfter = 5s;
 
 constexpr Duration kHush = 25ms;
 constexpr Duration kHushAgain = 400ms;
@@ -66,14 +68,22 @@ void LinkMeter::set_budget(double streams) {
   trial_ = std::min(trial_, streams);
 }
 
+// A machine that keeps this node waiting delays its echoes too, and makes receivers ask.
+void LinkMeter::note_lag(Time now, Duration lag) {
+  if (lag <= kLate) return;
+  distracted_until_ = now + kDistractedFor;
+  score_ = 0;
+}
+
 // A queue that padding or a load has made must not come to be taken for usual.
 void LinkMeter::hear_echo(Time now, Time sent_at, Duration round_trip, UsualDelay& usual) {
   const std::optional<Duration> excess = usual.excess(round_trip);
   if (stage_ == Stage::kWatching && !is_losing()) usual.learn(now, round_trip);
   if (!excess || sent_at < since_) return;
   ++echoes_;
-  score_ = std::clamp(score_ + (excess > kLate ? 1 : -2), 0, 2 * alarm_);
-  if (excess > kLate) queue_ += (*excess - queue_) / 8;
+  const bool late = excess > kLate && now >= distracted_until_;
+  score_ = std::clamp(score_ + (late ? 1 : -2), 0, 2 * alarm_);
+  if (late) queue_ += (*excess - queue_) / 8;
 }
 
 bool LinkMeter::is_alert() const {
@@ -82,6 +92,7 @@ bool LinkMeter::is_alert() const {
 
 LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witnesses) {
   smooth(now, use);
+  lapse(now);
   alarm_ = std::clamp(kAlarmPerWitness * static_cast<int>(witnesses), kLeastAlarm, kMostAlarm);
   if (2 * score_ >= alarm_) congested_until_ = now + kCongestionLingers;
   if (stage_ == Stage::kPadding) {
@@ -114,6 +125,11 @@ void LinkMeter::smooth(Time now, const Use& use) {
     blend(usual_loss_, std::min(asked_ / sending_, kWorstUsualLoss), elapsed,
           to_seconds(kUsualOver));
   }
+}
+
+void LinkMeter::lapse(Time now) {
+  if (!is_narrow() || 2 * load_ > capacity_) needed_at_ = now;
+  if (now - needed_at_ > kCutLapsesAfter) capacity_ = budget_;
 }
 
 // Receivers that run late together, as on one busy machine, delay echoes but lose nothing.

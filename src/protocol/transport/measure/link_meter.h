@@ -28,6 +28,7 @@ class UsualDelay {
 // When it does, and repair has risen too, the capacity is cut until the delay is gone. It is raised
 // only by what padding has proved, which no viewer depends on. Padding also runs ahead of a load
 // that grows, so that a link that was always narrow is found before too many have been admitted.
+// So a cut can be forgotten once the load is far below it.
 class LinkMeter {
  public:
   // Seconds of film since the node started.
@@ -54,6 +55,8 @@ class LinkMeter {
   Time hushed_until() const { return hushed_until_; }
   void allow_hushing() { may_hush_ = true; }
   void hear_echo(Time now, Time sent_at, Duration round_trip, UsualDelay& usual);
+  // How late the node's own timer has just fired.
+  void note_lag(Time now, Duration lag);
   // Every 50 ms or so. `witnesses`: how many receivers send echoes.
   Orders advance(Time now, const Use& use, std::size_t witnesses);
 
@@ -66,6 +69,7 @@ class LinkMeter {
 
   void smooth(Time now, const Use& use);
   void watch(Time now, std::size_t witnesses);
+  void lapse(Time now);
   void pad(Time now);
   void rest(Time now);
   void cut(Time now);
@@ -89,6 +93,8 @@ class LinkMeter {
   Time congested_until_;
   Time losing_since_ = kNever;
   Time hushed_until_;
+  Time distracted_until_;
+  Time needed_at_;  // when the load was last near a capacity that had been cut
   bool may_hush_ = false;
   int alarm_ = 1;
   int score_ = 0;

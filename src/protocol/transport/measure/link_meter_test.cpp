@@ -30,6 +30,7 @@ struct Link {
       now += kBeat;
       use.sent += sent * to_seconds(kBeat);
       use.asked += sent * to_seconds(kBeat) * (line_loss + excess);
+      meter.note_lag(now, lag);
       orders = meter.advance(now, use, kWitnesses);
       least = std::min(least, orders.capacity);
       if (orders.padding > 0) padded += kBeat;
@@ -40,6 +41,7 @@ struct Link {
   double carries = 1150;
   double line_loss = 0.01;
   double late_share = 0;  // for other reasons than the link
+  Duration lag{};
 
   Time now{1s};
   Random random{1};
@@ -86,6 +88,29 @@ TEST(LinkMeter, BlamesTheLinkNeitherForLossyLinesNorForLateReceivers) {
   link.late_share = 1;
   link.run(1min);
   EXPECT_EQ(link.least, Link::kBudget);
+}
+
+TEST(LinkMeter, DoesNotBlameTheLinkWhileTheNodeItselfRunsLate) {
+  Link link;
+  link.run(10s);
+  link.lag = 8ms;
+  link.run(100ms);
+  link.late_share = 1;
+  link.line_loss = 0.3;
+  link.run(10s);
+  EXPECT_EQ(link.least, Link::kBudget);
+}
+
+TEST(LinkMeter, ForgetsACutThatNoLoadNeedsAndFindsItAgainInTime) {
+  Link link;
+  link.run(10s);
+  link.carries = 300;
+  link.run(5s);
+  link.wanted = 0;
+  link.run(8s);
+  EXPECT_THAT(link.meter.troubles(), IsEmpty());
+  for (link.wanted = 10; link.orders.capacity == Link::kBudget; link.wanted += 2) link.run(100ms);
+  EXPECT_LE(link.wanted, 300);
 }
 
 TEST(LinkMeter, PadsOnlyWhileTheLoadIsNew) {
