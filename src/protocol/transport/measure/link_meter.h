@@ -26,9 +26,9 @@ class UsualDelay {
 //
 // A full link delays the echoes of all receivers at once, whereas a slow or lossy line affects one.
 // When it does, and repair has risen too, the capacity is cut until the delay is gone. It is raised
-// only by what padding has proved, which no viewer depends on. Padding also runs ahead of a load
+// by what padding has proved, which no viewer depends on, and the finding lapses unless it is
+// confirmed. Padding also runs ahead of a load
 // that grows, so that a link that was always narrow is found before too many have been admitted.
-// So a cut can be forgotten once the load is far below it.
 class LinkMeter {
  public:
   // Seconds of film since the node started.
@@ -55,10 +55,9 @@ class LinkMeter {
   Time hushed_until() const { return hushed_until_; }
   void allow_hushing() { may_hush_ = true; }
   void hear_echo(Time now, Time sent_at, Duration round_trip, UsualDelay& usual);
-  // How late the node's own timer has just fired.
-  void note_lag(Time now, Duration lag);
   // Every 50 ms or so. `witnesses`: how many receivers send echoes.
-  Orders advance(Time now, const Use& use, std::size_t witnesses);
+  // `lag`: how long after its time this call has come.
+  Orders advance(Time now, Duration lag, const Use& use, std::size_t witnesses);
 
   // Echoes are wanted as fast as they can be had.
   bool is_alert() const;
@@ -69,7 +68,6 @@ class LinkMeter {
 
   void smooth(Time now, const Use& use);
   void watch(Time now, std::size_t witnesses);
-  void lapse(Time now);
   void pad(Time now);
   void rest(Time now);
   void cut(Time now);
@@ -78,6 +76,8 @@ class LinkMeter {
   bool is_narrow() const { return capacity_ < budget_; }
   bool is_alarmed() const { return score_ >= alarm_; }
   bool is_losing() const;
+  bool is_overrun() const;
+  void let_lapse(Time now);
 
   double budget_;
   std::size_t quorum_;
@@ -91,10 +91,10 @@ class LinkMeter {
   Time since_;  // older echoes say nothing of this stage
   Time try_at_;
   Time congested_until_;
+  Time trusted_from_;  // the node itself was late before then
+  Time confirmed_at_;  // when delay and loss last came together
   Time losing_since_ = kNever;
   Time hushed_until_;
-  Time distracted_until_;
-  Time needed_at_;  // when the load was last near a capacity that had been cut
   bool may_hush_ = false;
   int alarm_ = 1;
   int score_ = 0;
