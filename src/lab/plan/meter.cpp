@@ -115,8 +115,8 @@ void Meter::settle(Stream& stream, Time now) {
   for (std::size_t edge = 0; edge + 1 < edges.size(); ++edge) {
     riders += edges[edge].second;
     const BlockRange blocks{edges[edge].first, edges[edge + 1].first};
-    if (riders > 0 && !blocks.empty())
-      charge(stream, blocks, static_cast<std::size_t>(riders), lasts);
+    if (riders > 0 && !blocks.empty()) {
+      charge(stream, blocks, static_cast<std::size_t>(riders), lasts);}
   }
 }
 

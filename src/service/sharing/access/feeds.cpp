@@ -121,8 +121,8 @@ Film* Feeds::film_of(FeedId feed) const {
 
 Feed& Feeds::granted(Film& film, const Granted& granted, Time now) {
   Feed& feed = find(film, granted.feed);
-  if (const auto old = std::exchange(feed.leaving, std::nullopt))
-    unsubscribe(old->first, old->second);
+  if (const auto old = std::exchange(feed.leaving, std::nullopt)) {
+    unsubscribe(old->first, old->second);}
   if (feed.use == Use::kFill && !feed.is_sure()) {
     feed.blocks = feed.blocks & film.coming(granted.phase, now);
   }

@@ -279,14 +279,14 @@ void Regrouper::hold(Pass& pass) {
         first && pass.now >= film.shed_until ? keeper_.history(film.clusters.at(second)) : 0;
     for (const Draw& draw : passenger.supply) {
       for (const Ride& ride : passenger.route) {
-        if (ride.blocks.intersects(draw.blocks.hull()))
-          pass.pin(draw, ride.phase, draw.blocks & ride.blocks);
+        if (ride.blocks.intersects(draw.blocks.hull())) {
+          pass.pin(draw, ride.phase, draw.blocks & ride.blocks);}
       }
       const Phase last = Phase::passing(film.timeline.start_of(draw.blocks.hull().until), pass.now);
       const Seconds hold = std::min(draw.phase, last) - passenger.need;
       if (hold > film.longest_hold && !(draw.blocks - film.kept).empty()) film.longest_hold = hold;
-      if (history > 0 && draw.phase <= passenger.room)
-        pass.pin(draw, picture - history, draw.blocks);
+      if (history > 0 && draw.phase <= passenger.room) {
+        pass.pin(draw, picture - history, draw.blocks);}
     }
     if (history > 0) {
       const BlockRange behind{due_until(film.timeline, picture - history, pass.now),

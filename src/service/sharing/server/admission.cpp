@@ -18,8 +18,8 @@ constexpr Duration kAsksAgainWithin = 400ms;
 
 double server_ceiling(const ServerLimits& limits) {
   capacity::Budget budget(limits.streams, kPoolShare);
-  if (limits.servers > 1)
-    budget.keep_for_failure(budget.ceiling(Priority::kFailover) / limits.servers);
+  if (limits.servers > 1) {
+    budget.keep_for_failure(budget.ceiling(Priority::kFailover) / limits.servers);}
   return budget.ceiling(Priority::kNewcomer);
 }
 
@@ -58,16 +58,16 @@ void Admission::note(AccessId id, const Outlook& outlook) {
   homes.insert(outlook.guests.begin(), outlook.guests.end());
   for (const auto& [home, streams] : homes) {
     const auto other = nodes_.find(home);
-    if (other != nodes_.end() && other->second.told_away != away_from(home))
-      other->second.owed_load = true;
+    if (other != nodes_.end() && other->second.told_away != away_from(home)) {
+      other->second.owed_load = true;}
   }
 }
 
 double Admission::away_from(AccessId home) const {
   double streams = 0;
   for (const auto& [id, node] : nodes_) {
-    if (const auto found = node.guests.find(home); found != node.guests.end())
-      streams += found->second;
+    if (const auto found = node.guests.find(home); found != node.guests.end()) {
+      streams += found->second;}
   }
   return streams;
 }
