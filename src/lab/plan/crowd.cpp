@@ -210,7 +210,8 @@ void Crowd::tell_open(Nodes& nodes, Viewer& viewer, int node, Standing standing,
                       const Motion& motion, Seconds now) {
   // A box that has rebooted takes over its session, and with it what is known of its line.
   if (std::exchange(viewer.known_at, node) != node || standing == Standing::kNewcomer) {
-    viewer.known_since = now;}
+    viewer.known_since = now;
+  }
   agenda_.push({now + kKeepAliveEvery, raw(id_of(viewer)) - 1, Event::Kind::kKeepAlive, node,
                 ++viewer.stay});
   nodes.tell(node, now,

@@ -116,7 +116,8 @@ void Meter::settle(Stream& stream, Time now) {
     riders += edges[edge].second;
     const BlockRange blocks{edges[edge].first, edges[edge + 1].first};
     if (riders > 0 && !blocks.empty()) {
-      charge(stream, blocks, static_cast<std::size_t>(riders), lasts);}
+      charge(stream, blocks, static_cast<std::size_t>(riders), lasts);
+    }
   }
 }
 

@@ -20,7 +20,8 @@ void Nodes::Server::run_turn(Seconds until) {
 void Nodes::Access::run_turn(Seconds until) {
   if (up) {
     for (const auto& letter : inbox) {
-      policy->receive(to_time(now), ServerId(letter.from), letter.message);}
+      policy->receive(to_time(now), ServerId(letter.from), letter.message);
+    }
     if (until > all.scenario_.measure_from) messages += inbox.size();
     for (const auto& [at, call] : calls) {
       run_until(at);

@@ -92,7 +92,8 @@ std::vector<RingView> AccessPolicy::rings(TitleId title, Track track, Time now) 
     const auto ring = std::ranges::upper_bound(
         views, last, {}, [](const RingView& view) { return view.held.until; });
     if (ring != views.end() && ring->held.contains(last)) {
-      *ring = {ring->held, feed.server, feed.stream};}
+      *ring = {ring->held, feed.server, feed.stream};
+    }
   }
   return views;
 }

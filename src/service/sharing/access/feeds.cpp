@@ -122,7 +122,8 @@ Film* Feeds::film_of(FeedId feed) const {
 Feed& Feeds::granted(Film& film, const Granted& granted, Time now) {
   Feed& feed = find(film, granted.feed);
   if (const auto old = std::exchange(feed.leaving, std::nullopt)) {
-    unsubscribe(old->first, old->second);}
+    unsubscribe(old->first, old->second);
+  }
   if (feed.use == Use::kFill && !feed.is_sure()) {
     feed.blocks = feed.blocks & film.coming(granted.phase, now);
   }
@@ -152,8 +153,9 @@ std::optional<Feed> Feeds::denied(Film& film, const Denied& denied, Time now) {
   feed.in_flight = false;
   if (ask_next(film, feed, now) || feed.state == Feed::State::kMoving) return std::nullopt;
   films_.erase(feed.id);
-  Feed lost = std::move(feed);
-  film.feeds.erase(film.feeds.begin() + (&feed - film.feeds.data()));
+  const auto place = film.feeds.begin() + (&feed - film.feeds.data());
+  Feed lost = std::move(*place);
+  film.feeds.erase(place);
   return lost;
 }
 

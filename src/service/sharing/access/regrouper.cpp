@@ -126,9 +126,10 @@ Time Regrouper::regroup(Film& film, Time now) {
 
   feeds_.trim(film, pass.sources, now);
   if (pass.may_order) feeds_.order(film, pass.sources, pass.priority, {}, now);
-  std::size_t scans = scan_leases_needed(film);
+  const std::size_t needed = scan_leases_needed(film);
+  std::size_t scans = 0;
   feeds_.release_if(film, [&](const Feed& feed) {
-    if (feed.use == Use::kScan) return scans == 0 || (--scans, false);
+    if (feed.use == Use::kScan) return ++scans > needed;
     return feed.use == Use::kStandby && std::ranges::none_of(film.viewers, [&](const Viewer* v) {
              return v->id == feed.sole_reader && v->mode == Mode::kPause &&
                     now < v->since + capacity::Budget::kStandby;
@@ -280,13 +281,15 @@ void Regrouper::hold(Pass& pass) {
     for (const Draw& draw : passenger.supply) {
       for (const Ride& ride : passenger.route) {
         if (ride.blocks.intersects(draw.blocks.hull())) {
-          pass.pin(draw, ride.phase, draw.blocks & ride.blocks);}
+          pass.pin(draw, ride.phase, draw.blocks & ride.blocks);
+        }
       }
       const Phase last = Phase::passing(film.timeline.start_of(draw.blocks.hull().until), pass.now);
       const Seconds hold = std::min(draw.phase, last) - passenger.need;
       if (hold > film.longest_hold && !(draw.blocks - film.kept).empty()) film.longest_hold = hold;
       if (history > 0 && draw.phase <= passenger.room) {
-        pass.pin(draw, picture - history, draw.blocks);}
+        pass.pin(draw, picture - history, draw.blocks);
+      }
     }
     if (history > 0) {
       const BlockRange behind{due_until(film.timeline, picture - history, pass.now),

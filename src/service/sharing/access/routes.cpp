@@ -210,7 +210,8 @@ void choose_route(std::span<Passenger> passengers, const Timetable& timetable, b
     if (!hurry || film.whole || early - passenger.need < 2 * least_gain(passenger)) continue;
     for (const Ride& old : viewer.route) {
       if (old.phase <= early + kJitter && early - old.phase < least_gain(passenger)) {
-        early = old.phase;}
+        early = old.phase;
+      }
     }
     itinerary.ride(early, draw.blocks - film.kept);
   }

@@ -232,7 +232,8 @@ void Sources::lead(const Reader& reader, BlockSet& rest, Supply& supply) const {
     return sources_[index].phase >= reader.need - kLeadSlack + 1.5 * kJitter;
   });
   if (usable == level.end()) {
-    return supply.push_back({Draw::kNew, reader.need, std::move(rest), true});}
+    return supply.push_back({Draw::kNew, reader.need, std::move(rest), true});
+  }
   take(*usable, BlockSet(rest), true, rest, supply);
 }
 

@@ -269,7 +269,8 @@ void Starter::set_course(Viewer& viewer, Mode mode, Phase picture, Time now) {
   viewer.since = now;
   plant_.expose(viewer, 1);
   if (viewer.film->informed.empty()) {
-    servers_.inform(*viewer.film, regrouper_.furthest(*viewer.film), now);}
+    servers_.inform(*viewer.film, regrouper_.furthest(*viewer.film), now);
+  }
   servers_.report(viewer, regrouper_.furthest(*viewer.film), now);
 }
 

@@ -67,7 +67,8 @@ bool Wishes::must_yield(const Viewer& newcomer, Time now) {
   const double away = servers_.away();
   if (!restarting && away == 0) newcomers_ = 0;
   if (newcomer.standing != Standing::kNewcomer || newcomer.wish->state == State::kAsking) {
-    return false;}
+    return false;
+  }
   const bool in_doubt = restarting || (away > 0 && away > budget_.free_for(Priority::kNewcomer));
   return in_doubt && ++newcomers_ > budget_.pool();
 }

@@ -19,7 +19,8 @@ constexpr Duration kAsksAgainWithin = 400ms;
 double server_ceiling(const ServerLimits& limits) {
   capacity::Budget budget(limits.streams, kPoolShare);
   if (limits.servers > 1) {
-    budget.keep_for_failure(budget.ceiling(Priority::kFailover) / limits.servers);}
+    budget.keep_for_failure(budget.ceiling(Priority::kFailover) / limits.servers);
+  }
   return budget.ceiling(Priority::kNewcomer);
 }
 
@@ -59,7 +60,8 @@ void Admission::note(AccessId id, const Outlook& outlook) {
   for (const auto& [home, streams] : homes) {
     const auto other = nodes_.find(home);
     if (other != nodes_.end() && other->second.told_away != away_from(home)) {
-      other->second.owed_load = true;}
+      other->second.owed_load = true;
+    }
   }
 }
 
@@ -67,7 +69,8 @@ double Admission::away_from(AccessId home) const {
   double streams = 0;
   for (const auto& [id, node] : nodes_) {
     if (const auto found = node.guests.find(home); found != node.guests.end()) {
-      streams += found->second;}
+      streams += found->second;
+    }
   }
   return streams;
 }
