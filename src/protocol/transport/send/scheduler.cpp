@@ -6,6 +6,7 @@ namespace kvod::transport {
 namespace {
 
 constexpr Duration kFurthestShowing = std::chrono::hours(1);
+constexpr Duration kLongWait = std::chrono::milliseconds(150);
 
 }  // namespace
 
@@ -31,9 +32,13 @@ Time Scheduler::deadline() const {
   return std::min(timers_.next(), any_waits() ? outlet_.open_at() : outlet_.pad_at());
 }
 
+bool Scheduler::is_behind(Time now) const {
+  return waits(Tier::kOwed) || queues_[raw(Tier::kLeased)].next() < now - kLongWait;
+}
+
 // Film that is overdue takes turns, so nobody gains by claiming to be further behind.
 void Scheduler::line_up(Time now, Flow& flow, const Bid& bid) {
-  const bool leased = bid.ready && bid.tier != Tier::kSpare;
+  const bool leased = bid.ready && bid.lease != nullptr;
   timers_.set(flow, leased ? kNever : std::max(bid.again, now + Duration(1)));
   if (!bid.ready) return flow.place.unlink();
   const Time rank =

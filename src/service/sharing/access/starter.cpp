@@ -29,6 +29,10 @@ bool begins_alone(const Passenger& passenger, const Timetable& timetable, Time n
   });
 }
 
+bool is_hurried(const Wish& wish) {
+  return wish.priority == Priority::kFailover || wish.control.renews;
+}
+
 double start_rate(bool hurried) { return hurried ? 1 : kLineStreams - 1; }
 
 }  // namespace
@@ -69,8 +73,9 @@ class Starter::Trial {
     if (!budget.admits(ceiling, before_) || !could_fail_over(mode, picture, ceiling)) {
       return Outcome::kNoRoom;
     }
+    const bool yields = !is_hurried(*viewer_.wish) && plant_.transport().is_behind(now_);
     if ((rise_ > 0 && (!terms.may_take || budget.is_overdrawn())) ||
-        (starts && (!terms.may_start || !budget.can_start()))) {
+        (starts && (!terms.may_start || yields || !budget.can_start()))) {
       return Outcome::kNoStart;
     }
     return std::nullopt;
@@ -124,13 +129,14 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   reader.join_nothing();
   // It starts just in time, and is regrouped with the rest in a moment.
   const BlockRange in_reach = film.coming(reader.room, now);
+  const bool hurried = is_hurried(wish);
   const bool keeps_more = wish.control.in_hand.intersects(in_reach);
-  Passenger passenger{&viewer, reader.need, keeps_more ? reader.need : reader.room, reader.lacking,
+  const bool stays_level = keeps_more || plant_.is_catching_up(film);
+  Passenger passenger{&viewer, reader.need, stays_level ? reader.need : reader.room, reader.lacking,
                       sources.choose(reader)};
 
   double rise = 0;
   bool starts = false;
-  bool hurried = false;
   {
     Trial trial(plant_, viewer, now);
     Route old = std::exchange(viewer.route, {});
@@ -143,7 +149,6 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     }
     // A picture that is moving must not wait for a start. A stream of its own brings its film in
     // order, and its lead comes from the spare. Otherwise it leases no more than that stream.
-    hurried = wish.priority == Priority::kFailover || wish.control.renews;
     starts = backlog > 0 && !(hurried && begins_alone(passenger, trial.timetable, now));
     if (const auto obstacle = trial.book(Mode::kPlay, picture, starts, terms)) return *obstacle;
     rise = trial.rise();
@@ -173,6 +178,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       if (lands) keeper_.land(film, reader.lacking.hull().from, now);
       viewer.lacking = std::move(passenger.lacking);
       viewer.split_at = now;
+      viewer.catches_up = hurried && !starts;
       conclude(viewer, Mode::kPlay, picture, now);
       return Outcome::kGranted;
     }
@@ -268,8 +274,9 @@ void Starter::set_course(Viewer& viewer, Mode mode, Phase picture, Time now) {
   viewer.picture = picture;
   viewer.since = now;
   plant_.expose(viewer, 1);
-  if (viewer.film->informed.empty())
+  if (viewer.film->informed.empty()) {
     servers_.inform(*viewer.film, regrouper_.furthest(*viewer.film), now);
+  }
   servers_.report(viewer, regrouper_.furthest(*viewer.film), now);
 }
 
