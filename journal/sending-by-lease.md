@@ -42,6 +42,8 @@ waited for its own pace and then for the round. With the line that charges a lea
 
 - **"Save nothing up" sank a late node** (simulated). With turns of 100 ms it sent one burst a turn, 27 trains a second for 460, so boxes asked for more and the turns grew longer. A late node now
   sends what it missed, up to a link's queue.
+- **A late node kept too little free** (simulated). With 0.05 of a stream for each viewer, a node whose processor came back at 28 s was well at 34, 36, 40 and 50 s on four seeds. With 0.2 it was well at 32 or 33 s.
+  Giving capacity back more slowly changed nothing.
 - **Start parity ate the start.** At 24 kbit/s one parity packet is half a block, and a crowd on a full node stalled 2 s in. Parity now goes only when there is room, and a start that was
   held up keeps what it has not spent. Of eleven such drawn evenings, seven pass.
 - **A group 6 s in arrears**, after its server's outage, held up a box that had just joined. It now skips what no hearer can show, and newcomers get copies until it has caught up.

@@ -6,6 +6,7 @@ namespace kvod::access {
 namespace {
 
 constexpr std::uint64_t kVersionBases = 1 << 30;
+constexpr Seconds kMostStalled = 4;  // further off, the box is playing something else
 
 }  // namespace
 
@@ -31,11 +32,19 @@ void SessionStreams::follow(Time now, const Session& session, const wire::Want& 
   receiver.confirm(want.groups_seen());
   receiver.hears_groups = session.traits.hears_multicast;
   policy_.describe(now, session.viewer, box_of(session));
-  // Only then does `current` say where the picture is under the command that policy is feeding.
-  if (!session.request && want.current().command() == session.command &&
-      session.granted == session.command) {
+  if (places_picture(now, session, want.current())) {
     policy_.correct(now, session.viewer, want.current().frame());
   }
+}
+
+// Whether `current` says where the picture is under the command that policy is feeding. That feed
+// goes on while a later command waits, and a stall may have put the picture far behind it.
+bool SessionStreams::places_picture(Time now, const Session& session,
+                                    const wire::Motion& current) const {
+  if (session.granted == 0 || current.command() < session.granted) return false;
+  if (current.command() == session.granted) return true;
+  const auto fed = current.mode() == wire::PLAY ? policy_.view(session.viewer, now) : std::nullopt;
+  return fed && std::abs(session.timeline.time_of(current.frame()) - fed->position) < kMostStalled;
 }
 
 void SessionStreams::share_line(Time now, const Session& session) {

@@ -27,6 +27,7 @@ class SessionStreams {
   const transport::LossRecord& losses_of(const Session& session) const;
 
  private:
+  bool places_picture(Time now, const Session& session, const wire::Motion& current) const;
   sharing::Box box_of(const Session& session) const;
 
   sharing::AccessPolicy& policy_;

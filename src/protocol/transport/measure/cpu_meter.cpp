@@ -16,7 +16,9 @@ constexpr int kSmoothing = 8;
 
 // With fewer, it is not they that hold the node up.
 constexpr std::size_t kCrowd = 100;
-constexpr double kKeptFree = 0.05;  // streams for each of them: about a fifth more work than play
+// Streams for each of them. With a quarter of this, boxes that had starved took turns for so long
+// that they starved again.
+constexpr double kKeptFree = 0.2;
 
 // After a second of this, it sheds a fifth of its load in each further second, for three at most.
 constexpr Duration kSwamped = 50ms;

@@ -27,7 +27,7 @@ TEST(CpuMeter, AHiccupChangesNothing) {
 TEST(CpuMeter, ALateNodeKeepsItsLeasesAndLittleMoreUntilItIsOnTime) {
   CpuMeter meter;
   run(meter, 100, 30ms);
-  EXPECT_EQ(meter.capacity(), kReserved + 50);
+  EXPECT_EQ(meter.capacity(), kReserved + 200);
   run(meter, 70, 0ms);
   EXPECT_FALSE(meter.is_limited());
 }
