@@ -20,6 +20,8 @@ class Scheduler {
   // `meant_for`: when this call was due.
   void advance(Time now, Time meant_for);
   Time deadline() const;
+  // The link is full, and film that is owed or leased is kept waiting.
+  bool is_behind(Time now) const;
 
  private:
   void line_up(Time now, Flow& flow, const Bid& bid);
@@ -27,12 +29,12 @@ class Scheduler {
   void send(const Turn& turn, Flow& flow, const Bid& bid);
   bool waits(Tier tier) const { return queues_[raw(tier)].next() != kNever; }
   bool any_waits() const {
-    return waits(Tier::kStart) || waits(Tier::kLeased) || waits(Tier::kSpare);
+    return waits(Tier::kStart) || waits(Tier::kLeased) || waits(Tier::kOwed) || waits(Tier::kSpare);
   }
 
   Outlet& outlet_;
   TimerWheel<Flow> timers_;
-  std::array<Agenda<Flow::Place>, 3> queues_;  // by tier
+  std::array<Agenda<Flow::Place>, 4> queues_;  // by tier
 };
 
 }  // namespace kvod::transport
