@@ -85,7 +85,9 @@ Time Reception::last_before(BlockIndex block) const {
 std::optional<Duration> Reception::forecast(Time now, BlockIndex block) const {
   const Arrival* own = find(block);
   const Arrival* before = find(block - 1);
-  if (before != nullptr && before->last_at + kOneFlow < (own != nullptr ? own->first_at : now)) {
+  // A slow flow pauses as long between blocks as it does within them.
+  const Time resumed_at = own != nullptr ? own->first_at : now;
+  if (before != nullptr && before->last_at + kOneFlow + before->longest_pause < resumed_at) {
     before = nullptr;
   }
   const Arrival* first = before != nullptr ? before : own;

@@ -29,8 +29,11 @@ bool begins_alone(const Passenger& passenger, const Timetable& timetable, Time n
   });
 }
 
-bool is_hurried(const Wish& wish) {
-  return wish.priority == Priority::kFailover || wish.control.renews;
+// While a play out of a scan waits, the picture stands still.
+bool is_hurried(const Viewer& viewer) {
+  const Wish& wish = *viewer.wish;
+  return wish.priority == Priority::kFailover || wish.control.renews ||
+         (wish.delayed && viewer.mode == Mode::kScan);
 }
 
 double start_rate(bool hurried) { return hurried ? 1 : kLineStreams - 1; }
@@ -73,7 +76,7 @@ class Starter::Trial {
     if (!budget.admits(ceiling, before_) || !could_fail_over(mode, picture, ceiling)) {
       return Outcome::kNoRoom;
     }
-    const bool yields = !is_hurried(*viewer_.wish) && plant_.transport().is_behind(now_);
+    const bool yields = !is_hurried(viewer_) && plant_.transport().is_behind(now_);
     if ((rise_ > 0 && (!terms.may_take || budget.is_overdrawn())) ||
         (starts && (!terms.may_start || yields || !budget.can_start()))) {
       return Outcome::kNoStart;
@@ -129,7 +132,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   reader.join_nothing();
   // It starts just in time, and is regrouped with the rest in a moment.
   const BlockRange in_reach = film.coming(reader.room, now);
-  const bool hurried = is_hurried(wish);
+  const bool hurried = is_hurried(viewer);
   const bool keeps_more = wish.control.in_hand.intersects(in_reach);
   const bool stays_level = keeps_more || plant_.is_catching_up(film);
   Passenger passenger{&viewer, reader.need, stays_level ? reader.need : reader.room, reader.lacking,
