@@ -10,7 +10,8 @@ using namespace std::chrono_literals;
 constexpr double kPoolShare = 0.03;
 constexpr Duration kReviewEvery = 500ms;
 constexpr Duration kReviewPerStream = 3ms;
-// A node with a long queue comes round to each wish in it less often.
+// The longer viewers have been waiting, the longer the queues at their nodes, which then come round
+// to each wish less often. So newcomers are held back for as long again, up to this.
 constexpr Duration kNewcomersHeldBack = 1s;
 constexpr Duration kAsksAgainWithin = 400ms;
 
@@ -101,6 +102,8 @@ std::optional<Denied::Reason> Admission::objection(Time now, AccessId node, Prio
   }
   if (reason && priority != Priority::kNewcomer) {
     kept_until_[raw(priority)] = now + kAsksAgainWithin;
+    if (now >= awaited_until_) awaited_since_ = now;
+    awaited_until_ = now + kAsksAgainWithin + std::min(now - awaited_since_, kNewcomersHeldBack);
   }
   return reason;
 }
@@ -163,7 +166,7 @@ void Admission::review(Time now) {
     if (node.repair.rate() != old) count_scan(now, id, 0);
   }
   budget_.keep_for_failure(room);
-  waiting_ = std::ranges::max(kept_until_) > now - kNewcomersHeldBack;
+  waiting_ = now < awaited_until_;
   tell_load();
 }
 

@@ -66,6 +66,8 @@ class Admission {
   absl::btree_map<AccessId, Node> nodes_;
   // Nodes repeat what was denied, and until they have, what comes free is kept from lower ranks.
   std::array<Time, raw(Priority::kNewcomer)> kept_until_;
+  Time awaited_since_;
+  Time awaited_until_ = Time::min();
   bool waiting_ = false;
   double for_a_server_ = 0;
   double filling_ = 0;
