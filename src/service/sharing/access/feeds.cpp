@@ -4,8 +4,18 @@ namespace kvod::sharing {
 namespace {
 
 constexpr Duration kShunFor = std::chrono::seconds(10);
+// What a shorter break misses is fetched, from spare capacity.
+constexpr Duration kShortBreak = std::chrono::milliseconds(700);
+// A server has been silent for about this long when it is found to be down.
+constexpr Seconds kUnnoticed = 0.5;
 
 Feed& find(Film& film, FeedId id) { return *std::ranges::find(film.feeds, id, &Feed::id); }
+
+void note_break(Film& film, Feed& feed, Time now) {
+  if (feed.broke_at == kNever || !feed.carries_play()) return;
+  feed.missed.insert(feed.blocks - film.coming(feed.phase, now));
+  if (now > feed.broke_at + kShortBreak) film.forget(feed.missed);
+}
 
 }  // namespace
 
@@ -52,7 +62,10 @@ bool Feeds::order(Film& film, const Sources& sources, Priority priority, FeedId 
 
 bool Feeds::ask_next(Film& film, Feed& feed, Time now) {
   std::erase_if(feed.untried, [this](ServerId server) { return !servers_.is_up(server); });
-  if (feed.state == Feed::State::kMoving) feed.blocks = feed.blocks & film.coming(feed.phase, now);
+  if (feed.state == Feed::State::kMoving) {
+    note_break(film, feed, now);
+    feed.blocks = feed.blocks & film.coming(feed.phase, now);
+  }
   if (feed.untried.empty()) return false;
   feed.server = feed.untried.back();
   feed.untried.pop_back();
@@ -128,6 +141,8 @@ Feed& Feeds::granted(Film& film, const Granted& granted, Time now) {
     feed.blocks = feed.blocks & film.coming(granted.phase, now);
   }
   feed.state = Feed::State::kGranted;
+  feed.broke_at = kNever;
+  feed.missed = {};
   feed.in_flight = false;
   feed.untried = {};
   feed.stream = granted.stream;
@@ -209,6 +224,12 @@ std::vector<Feed> Feeds::leave(Film& film, ServerId server, Time now) {
 void Feeds::move(Film& film, Feed& feed, Time now) {
   feed.state = Feed::State::kMoving;
   feed.priority = feed.leaving ? Priority::kControl : Priority::kFailover;
+  if (!feed.leaving && feed.broke_at == kNever) {
+    feed.broke_at = now;
+    const BlockIndex next = film.coming(feed.phase, now).from;
+    const BlockRange unnoticed{film.coming(feed.phase - kUnnoticed, now).from - 1, next};
+    if (feed.blocks.intersects({unnoticed.from, next + 1})) feed.missed = unnoticed & film.all();
+  }
   feed.replaces = {};
   if (feed.use != Use::kScan) feed.use = Use::kFollow;
   feed.untold = !feed.leading.empty();
@@ -216,6 +237,10 @@ void Feeds::move(Film& film, Feed& feed, Time now) {
   if (feed.leaving && !unicast_) std::erase(feed.untried, feed.leaving->first);
   films_.erase(std::exchange(feed.id, {}));
   feed.in_flight = ask_next(film, feed, now);
+}
+
+void Feeds::note_breaks(Film& film, Time now) {
+  for (Feed& feed : film.feeds) note_break(film, feed, now);
 }
 
 bool Feeds::retry_moves(Film& film, Time now) {

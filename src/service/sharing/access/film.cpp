@@ -25,6 +25,15 @@ BlockSet Film::held(Time now) const {
   return blocks;
 }
 
+void Film::forget(const BlockSet& blocks) {
+  if (blocks.empty()) return;
+  for (const Hold& hold : std::exchange(holds, {})) {
+    for (const BlockRange run : BlockSet(hold.blocks) - blocks) {
+      holds.push_back({run, hold.arrives, hold.leaves});
+    }
+  }
+}
+
 std::size_t Film::stream_index(Phase phase, const Viewer& viewer) const {
   const std::pair key{phase, viewer.box.hears_groups ? ViewerId{} : viewer.id};
   const auto key_of = [](const VirtualStream& stream) {

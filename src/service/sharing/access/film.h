@@ -52,6 +52,7 @@ struct Viewer {
   Film* film = nullptr;
   Box box;
   Standing standing{};
+  Time arrived_at;
   bool admitted = false;
   std::uint32_t command = 0;  // the one that was granted last
   Mode mode = Mode::kPause;
@@ -114,6 +115,8 @@ struct Feed {
   bool in_flight = true;          // otherwise a move waits to be tried again
   bool met_full_server = false;
   std::optional<std::pair<ServerId, FeedId>> leaving;  // still sends until the move is granted
+  Time broke_at = kNever;                              // since when no server has sent it
+  BlockSet missed;                                     // in a break too long to mend by fetching
 
   bool is_sure() const { return state != State::kAsking; }
   bool carries_play() const { return track == Track::kPlay && use <= Use::kFill; }
@@ -171,6 +174,8 @@ struct Film {
   bool is_resident(Track track) const { return resident[raw(track)]; }
   // The play blocks that the node has now, or that are on their way from a server.
   BlockSet held(Time now) const;
+  // They never came after all.
+  void forget(const BlockSet& blocks);
   // The stream that this viewer would ride at that phase, or where it would stand in `streams`.
   std::size_t stream_index(Phase phase, const Viewer& viewer) const;
 };
