@@ -13,6 +13,7 @@ constexpr Duration kRegroupAfterAtMost = 1000ms;
 constexpr Duration kOrderAgainAfter = 2s;
 // A box that has only rebooted goes after guests whose film runs out sooner than this.
 constexpr Duration kRebootsYield = 2s;
+constexpr Duration kSameBreath = 500ms;
 
 constexpr Seconds kWorthCorrecting = 0.25;
 constexpr double kMostDrift = 0.002;
@@ -78,7 +79,7 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
   Film& film = film_of(title);
   Viewer& viewer = viewers_[id] = {.id = id, .film = &film, .box = box, .standing = standing};
   viewer.picture = Phase::passing(title.timeline.time_of(control.frame), now);
-  viewer.since = now;
+  viewer.since = viewer.arrived_at = now;
   film.viewers.push_back(&viewer);
   changed(film, now);
 
@@ -96,8 +97,12 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
 }
 
 void AccessPolicy::State::control(Time now, Viewer& viewer, const Control& control) {
+  // A box whose picture a failure has stopped arrives paused, and asks to play in the same breath.
+  const bool fails_over = viewer.standing == Standing::kAdmitted && viewer.mode == Mode::kPause &&
+                          control.mode == Mode::kPlay && now < viewer.arrived_at + kSameBreath;
   wishes_.add(viewer,
               {.control = control,
+               .priority = fails_over ? Priority::kFailover : Priority::kControl,
                .since = now,
                .turn = now,
                .plays_on = control.renews && control.mode == Mode::kPlay},
