@@ -51,6 +51,8 @@ class Streams {
   // Leases `rate`, until further notice, for what a box or a node asks for by name (repair and a
   // scan's pictures), and for its share of its groups' parity.
   virtual void lease_asks(Time now, RiderId rider, double rate) = 0;
+  // Film that will very soon be shown is waiting for spare capacity, which a start would take.
+  virtual bool is_short_of_spare(Time /*now*/) const { return false; }
   // The phase of a viewer's picture, which says when each of its blocks will be shown.
   virtual void show(RiderId viewer, Phase picture) = 0;
 };

@@ -6,6 +6,7 @@ namespace kvod::transport {
 namespace {
 
 constexpr Duration kFurthestShowing = std::chrono::hours(1);
+constexpr Duration kVerySoon = std::chrono::milliseconds(800);
 
 }  // namespace
 
@@ -29,6 +30,10 @@ void Scheduler::advance(Time now, Time meant_for) {
 
 Time Scheduler::deadline() const {
   return std::min(timers_.next(), any_waits() ? outlet_.open_at() : outlet_.pad_at());
+}
+
+bool Scheduler::is_short_of_spare(Time now) const {
+  return outlet_.is_nearly_full(now) && queues_[raw(Tier::kSpare)].next() < now + kVerySoon;
 }
 
 // Film that is overdue takes turns, so nobody gains by claiming to be further behind.

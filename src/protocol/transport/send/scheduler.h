@@ -20,6 +20,7 @@ class Scheduler {
   // `meant_for`: when this call was due.
   void advance(Time now, Time meant_for);
   Time deadline() const;
+  bool is_short_of_spare(Time now) const;
 
  private:
   void line_up(Time now, Flow& flow, const Bid& bid);

@@ -39,6 +39,7 @@ class Sender final : public sharing::Streams {
   void drop(Time now, sharing::RiderId rider) override;
   void lease_start(Time now, sharing::RiderId rider, double rate, Time until) override;
   void lease_asks(Time now, sharing::RiderId rider, double rate) override;
+  bool is_short_of_spare(Time now) const override { return scheduler_.is_short_of_spare(now); }
   void show(sharing::RiderId viewer, Phase picture) override;
 
   // With no `packets`, the whole block. False if nothing will be sent for it, as when it is on its

@@ -95,7 +95,8 @@ std::optional<Denied::Reason> Admission::objection(Time now, AccessId node, Prio
   std::optional<Denied::Reason> reason;
   if (!budget_.admits(priority, before)) {
     reason = Denied::Reason::kFull;
-  } else if (budget_.is_overdrawn() || (starts && !budget_.can_start()) ||
+  } else if (budget_.is_overdrawn() ||
+             (starts && (!budget_.can_start() || transport_.is_short_of_spare(now))) ||
              (outranked && (takes_more || starts))) {
     reason = Denied::Reason::kBusy;
   }
