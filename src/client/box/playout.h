@@ -30,8 +30,10 @@ class Playout {
 
   void cue(FrameIndex frame);
   // Whether enough is held for the command to take effect: its first block, and the next either
-  // whole or forecast to be so in time.
-  bool ready(Time now, const Command& command, const Reception& reception) const;
+  // whole or forecast to be so in time. One that has been `overtaken` needs a cushion as well,
+  // since the node may stop its film at any moment.
+  bool ready(Time now, const Command& command, const Reception& reception,
+             bool overtaken = false) const;
   // Ends whatever governs the picture; `begin` then hands it to the command.
   void stop(Time now);
   void begin(Time now, const Command& command);
@@ -97,6 +99,8 @@ class Playout {
   FrameIndex shown_ = 0;
   std::optional<Time> stall_until_;
   std::optional<Time> gap_since_;
+  Time last_gap_at_ = Time::min();
+  FrameIndex spell_from_ = 0;  // where the present run of gaps began
   FrameIndex unnamed_ = 0;     // frames before the next that were lost, and are yet to be named
   std::vector<Stall> stalls_;  // the recent ones
 

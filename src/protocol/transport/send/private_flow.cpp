@@ -11,8 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr int kStartingBlocks = 2;  // the most that a box needs before it shows a frame
 constexpr double kBriskStart = 3;   // streams
-// A start that its source or its line has held up goes on at normal speed with what it has not
-// spent.
+// So long after a start, a box may still be confirming its first groups.
 constexpr Duration kStartLingers = 2s;
 // A box with less film in hand is sent more at its line's full speed.
 constexpr Duration kThinLead = 1s;
@@ -46,7 +45,6 @@ PrivateFlow::PrivateFlow(const Hop& hop, Depot& depot, sharing::RiderId rider, R
 void PrivateFlow::lease_start(Time now, double rate, Time until) {
   start_ = LeaseClock(hop_);
   start_.set_rate(now, rate);
-  start_film_ = rate * to_seconds(until - now);
   starts_slowly_ = rate < kBriskStart;
   start_until_ = until;
   starting_ = hop_.to_boxes() && until > now ? kStartingBlocks : 0;
@@ -80,19 +78,21 @@ Bid PrivateFlow::bid(Time now) {
 void PrivateFlow::offer_leases(Time now, Bid& bid) {
   const Tier tier = now < start_until_ ? Tier::kStart : Tier::kLeased;
   if (request_ != nullptr) bid.offer(now, receiver_.asks, tier);
-  if (tier == Tier::kStart && !passes_over_) bid.offer(now, start_, tier);
-  bid.offer(now, play_.clock(now), tier);
-  const bool lingers = tier != Tier::kStart && now < start_until_ + kStartLingers;
-  if (lingers && !passes_over_ && play_.clock(now).credit_at() == kNever &&
-      start_.spent() < start_film_) {
-    start_.set_rate(now, 1);
-    bid.offer(now, start_);
+  if (tier == Tier::kStart) bid.offer(now, start_, tier);
+  LeaseClock& play = play_.clock(now);
+  bid.offer(now, play, tier);
+  // Film can outlast its lease: a start may meet large blocks or losses, and a stream's lease
+  // passes to its group. A box that has not done as it was told is owed nothing.
+  const bool obeys = receiver_.hears_groups && receiver_.has_seen(receiver_.version());
+  const bool unleased = tier != Tier::kStart && play.credit_at() == kNever;
+  if (bid.lease == nullptr && film_ != nullptr && unleased &&
+      (obeys || now < start_until_ + kStartLingers)) {
+    bid.tier = Tier::kOwed;
   }
 }
 
 void PrivateFlow::choose_film(Time now, Bid& bid) {
   film_ = nullptr;
-  BlockIndex first_missing = kLastBlock;
   const std::optional<Phase> picture = receiver_.picture;
   for (Backlog* backlog : backlogs_) {
     if (backlog->empty()) continue;
@@ -101,9 +101,6 @@ void PrivateFlow::choose_film(Time now, Bid& bid) {
       backlog->skip_to(due_until(course.timeline, *picture, now));
     }
     Shipment* shipment = backlog->front(now, depot_, rider_, bid.again);
-    if (shipment == nullptr && !backlog->empty()) {
-      first_missing = std::min(first_missing, backlog->first());
-    }
     if (shipment == nullptr || (film_ != nullptr && backlog_->first() <= backlog->first())) {
       continue;
     }
@@ -111,7 +108,6 @@ void PrivateFlow::choose_film(Time now, Bid& bid) {
     film_ = shipment;
     bid.shown_at = course.shown_at(backlog->first(), picture);
   }
-  passes_over_ = film_ != nullptr && first_missing < backlog_->first();
 }
 
 Trains PrivateFlow::take(const Turn& turn) {

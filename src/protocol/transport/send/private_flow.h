@@ -19,6 +19,11 @@ class PrivateFlow final : public Flow {
   void detach(Backlog& backlog) { std::erase(backlogs_, &backlog); }
   bool has_rides() const { return !backlogs_.empty(); }
 
+  bool has_backlog() const {
+    return std::ranges::any_of(backlogs_,
+                               [](const Backlog* each) { return each->blocks().size() > 1; });
+  }
+
   void lease_start(Time now, double rate, Time until);
   PlayLease& play_lease() { return play_; }
   // A viewer is waiting for the next blocks.
@@ -47,7 +52,6 @@ class PrivateFlow final : public Flow {
   PlayLease play_;
   LeaseClock start_;
   Time start_until_;
-  Seconds start_film_ = 0;  // that its start has leased
   bool starts_slowly_ = false;
   int starting_ = 0;  // blocks
 
@@ -55,7 +59,6 @@ class PrivateFlow final : public Flow {
   Requests::Request* request_ = nullptr;
   Backlog* backlog_ = nullptr;
   Shipment* film_ = nullptr;
-  bool passes_over_ = false;  // an earlier block that has not come, for which the start is kept
 };
 
 }  // namespace kvod::transport

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kFurthestShowing = std::chrono::hours(1);
 constexpr Duration kVerySoon = std::chrono::milliseconds(800);
+constexpr Duration kLongWait = std::chrono::milliseconds(150);
 
 }  // namespace
 
@@ -33,12 +34,18 @@ Time Scheduler::deadline() const {
 }
 
 bool Scheduler::is_short_of_spare(Time now) const {
-  return outlet_.is_nearly_full(now) && queues_[raw(Tier::kSpare)].next() < now + kVerySoon;
+  const Time soonest =
+      std::min(queues_[raw(Tier::kOwed)].next(), queues_[raw(Tier::kSpare)].next());
+  return outlet_.is_nearly_full(now) && soonest < now + kVerySoon;
+}
+
+bool Scheduler::is_behind(Time now) const {
+  return waits(Tier::kOwed) || queues_[raw(Tier::kLeased)].next() < now - kLongWait;
 }
 
 // Film that is overdue takes turns, so nobody gains by claiming to be further behind.
 void Scheduler::line_up(Time now, Flow& flow, const Bid& bid) {
-  const bool leased = bid.ready && bid.tier != Tier::kSpare;
+  const bool leased = bid.ready && bid.lease != nullptr;
   timers_.set(flow, leased ? kNever : std::max(bid.again, now + Duration(1)));
   if (!bid.ready) return flow.place.unlink();
   const Time rank =
