@@ -6,6 +6,7 @@ namespace kvod::transport {
 namespace {
 
 constexpr Duration kFurthestShowing = std::chrono::hours(1);
+constexpr Duration kVerySoon = std::chrono::milliseconds(800);
 constexpr Duration kLongWait = std::chrono::milliseconds(150);
 
 }  // namespace
@@ -30,6 +31,12 @@ void Scheduler::advance(Time now, Time meant_for) {
 
 Time Scheduler::deadline() const {
   return std::min(timers_.next(), any_waits() ? outlet_.open_at() : outlet_.pad_at());
+}
+
+bool Scheduler::is_short_of_spare(Time now) const {
+  const Time soonest =
+      std::min(queues_[raw(Tier::kOwed)].next(), queues_[raw(Tier::kSpare)].next());
+  return outlet_.is_nearly_full(now) && soonest < now + kVerySoon;
 }
 
 bool Scheduler::is_behind(Time now) const {

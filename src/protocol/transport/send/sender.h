@@ -39,6 +39,7 @@ class Sender final : public sharing::Streams {
   void drop(Time now, sharing::RiderId rider) override;
   void lease_start(Time now, sharing::RiderId rider, double rate, Time until) override;
   void lease_asks(Time now, sharing::RiderId rider, double rate) override;
+  bool is_short_of_spare(Time now) const override { return scheduler_.is_short_of_spare(now); }
   void show(sharing::RiderId viewer, Phase picture) override;
   bool has_backlog(sharing::RiderId rider) const override;
   bool is_behind(Time now) const override { return scheduler_.is_behind(now); }
