@@ -353,10 +353,12 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
 void AccessPolicy::State::shed(Time now) {
   constexpr Duration kShedFor = 20s;
   constexpr double kRush = 0.01;
+  constexpr Seconds kLeastRush = 90;  // a small buffer swings by nearly that
   Seconds excess = memory_.imminent() - price_.limit();
   if (excess <= 0) return;
   // In a rush it is the rings' growth that must stop, and a title gives up only seconds of that.
-  const bool rushed = excess > kRush * price_.limit();
+  // Without flash this would undo so many merges that their return is the next rush.
+  const bool rushed = !resident_.empty() && excess > std::max(kRush * price_.limit(), kLeastRush);
   std::vector<Film*> dearest = films();
   std::ranges::stable_sort(dearest, std::greater{}, &Film::longest_hold);
   for (Film* film : dearest) {
