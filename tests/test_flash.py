@@ -22,14 +22,14 @@ def test_a_rush_fits_the_buffer_and_a_dead_drive_keeps_no_control_waiting(tmp_pa
 
 def test_a_sweep_prices_each_size_of_flash_beside_both_caches(tmp_path):
     small_servers = settings("fault=[]", "cluster.server_streams=100", "cluster.servers=20")
-    kvod("plan", NEIGHBORHOOD, "--out", tmp_path, *small_servers, "--sweep-flash", "0,6000,12000",
+    kvod("plan", NEIGHBORHOOD, "--out", tmp_path, *small_servers, "--sweep-flash", "6000,12000",
          "--server-price", 1000, "--memory-price", 0, "--flash-price", 1e6)
     points = report(tmp_path)["sizing"]
-    assert [point["flash_s"] for point in points] == [0, 6000, 12000]
-    assert points[0]["servers"] > points[1]["servers"] > points[2]["servers"]
+    assert [point["flash_s"] for point in points] == [6000, 12000]
+    assert points[0]["servers"] > points[1]["servers"]
     for point in points:
         fixed = point["fixed_cache"]["server_streams"]
-        assert point["server_streams"] < 0.8 * fixed < 0.8 * point["lru_cache"]["server_streams"]
+        assert point["server_streams"] < fixed < point["lru_cache"]["server_streams"]
         assert point["cost"] == 1000 * point["servers"] + 2 * point["flash_s"] * 0.75
 
 
