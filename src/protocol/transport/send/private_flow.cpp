@@ -81,6 +81,10 @@ void PrivateFlow::offer_leases(Time now, Bid& bid) {
   if (tier == Tier::kStart) bid.offer(now, start_, tier);
   LeaseClock& play = play_.clock(now);
   bid.offer(now, play, tier);
+  // A box that is short of film, and has a stream of its own, gains on it by what repair leaves.
+  if (hop_.to_boxes() && play.credit_at() != kNever && bid.shown_at < now + kThinLead) {
+    bid.offer(now, receiver_.asks, tier);
+  }
   // Film can outlast its lease: a start may meet large blocks or losses, and a stream's lease
   // passes to its group. A box that has not done as it was told is owed nothing.
   const bool obeys = receiver_.hears_groups && receiver_.has_seen(receiver_.version());
