@@ -33,6 +33,7 @@ struct Subscribe {
   Priority priority = Priority::kControl;
   FeedId replaces{};     // will be given up once this is granted, so its lease can be counted on
   bool unicast = false;  // the node hears no multicast, so it needs a stream of its own
+  bool hurried = false;  // for a picture that cannot wait for a start
 };
 
 // Gives up some of a feed's blocks, or changes between leading and following. It cannot fail.

@@ -168,9 +168,9 @@ class ServerPolicy::State {
     Subscriber& subscriber = stream->subscribers.emplace_back(
         Subscriber{node, ask.feed, blocks, ask.use == Use::kLead ? blocks : BlockSet{}});
     book(now, *stream);
-    // A viewer who is failing over must not wait for a start, and builds its lead from the spare.
+    // A picture that cannot wait for a start builds its lead from the spare.
     const Seconds backlog = (blocks - stream->coming(now)).size() * title.timeline.block_length();
-    const bool starts = backlog > 0 && ask.use == Use::kLead && ask.priority != Priority::kFailover;
+    const bool starts = backlog > 0 && ask.use == Use::kLead && !ask.hurried;
     if (const auto denial = admission_.objection(now, node, ask.priority, before, starts)) {
       stream->subscribers.pop_back();
       opens ? schedule_.close(*stream) : book(now, *stream);

@@ -51,6 +51,7 @@ struct Encoder {
     out.set_priority(raw(in.priority));
     out.set_replaces(raw(in.replaces));
     out.set_unicast(in.unicast);
+    out.set_hurried(in.hurried);
   }
   void operator()(const sharing::Amend& in) const {
     auto& out = *message.mutable_amend();
@@ -145,7 +146,8 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
                                 .phase = Phase(in.phase()),
                                 .priority = static_cast<sharing::Priority>(in.priority()),
                                 .replaces = FeedId{in.replaces()},
-                                .unicast = in.unicast()};
+                                .unicast = in.unicast(),
+                                .hurried = in.hurried()};
     }
     case Message::kAmend: {
       const auto& in = message.amend();

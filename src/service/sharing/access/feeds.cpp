@@ -35,8 +35,8 @@ bool Feeds::order(Film& film, Feed feed, Time now) {
   return true;
 }
 
-bool Feeds::order(Film& film, const Sources& sources, Priority priority, FeedId replaces,
-                  Time now) {
+bool Feeds::order(Film& film, const Sources& sources, Priority priority, bool hurried,
+                  FeedId replaces, Time now) {
   bool all = true;
   for (const Source& source : sources.all()) {
     if (source.wanted.empty()) continue;
@@ -48,6 +48,7 @@ bool Feeds::order(Film& film, const Sources& sources, Priority priority, FeedId 
       all &= order(film,
                    {.use = use,
                     .priority = priority,
+                    .hurried = hurried,
                     .server = source.server,
                     .stream = source.stream,
                     .phase = source.phase,
@@ -92,7 +93,8 @@ void Feeds::ask(Film& film, Feed& feed) {
                                        .phase = feed.phase,
                                        .priority = feed.priority,
                                        .replaces = feed.replaces,
-                                       .unicast = unicast_});
+                                       .unicast = unicast_,
+                                       .hurried = feed.hurried});
 }
 
 void Feeds::trim(Film& film, const Sources& sources, Time now) {

@@ -18,7 +18,8 @@ class Feeds {
   // asks that one alone. False if there is nobody to ask.
   bool order(Film& film, Feed feed, Time now);
   // Orders what the readers want of these sources and the node has yet to ask for.
-  bool order(Film& film, const Sources& sources, Priority priority, FeedId replaces, Time now);
+  bool order(Film& film, const Sources& sources, Priority priority, bool hurried, FeedId replaces,
+             Time now);
   // Gives up what they do not want.
   void trim(Film& film, const Sources& sources, Time now);
   template <typename Unwanted>

@@ -104,6 +104,7 @@ struct Feed {
   Use use = Use::kLead;
   Track track = Track::kPlay;
   Priority priority = Priority::kControl;
+  bool hurried = false;
   State state = State::kAsking;
   ServerId server{};
   StreamId stream{};

@@ -126,7 +126,8 @@ Time Regrouper::regroup(Film& film, Time now) {
   count(pass);
 
   feeds_.trim(film, pass.sources, now);
-  if (pass.may_order) feeds_.order(film, pass.sources, pass.priority, {}, now);
+  const bool hurried = pass.priority == Priority::kFailover;
+  if (pass.may_order) feeds_.order(film, pass.sources, pass.priority, hurried, {}, now);
   const std::size_t needed = scan_leases_needed(film);
   std::size_t scans = 0;
   feeds_.release_if(film, [&](const Feed& feed) {

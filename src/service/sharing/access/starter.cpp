@@ -190,8 +190,10 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   if (!sources.is_subscribed(passenger.supply)) {
     sources.adopt(passenger.supply, viewer.id);
     ++wish.asks;
-    if (!terms.may_order ||
-        !feeds_.order(film, sources, wish.priority, own_feed(viewer, now), now)) {
+    // A box that has rebooted has no picture yet, and no failure to excuse a stall.
+    const bool reboots = !viewer.admitted && viewer.standing == Standing::kRebooted;
+    if (!terms.may_order || !feeds_.order(film, sources, wish.priority, hurried && !reboots,
+                                          own_feed(viewer, now), now)) {
       return Outcome::kNoServer;
     }
   }
