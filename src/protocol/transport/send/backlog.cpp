@@ -64,6 +64,15 @@ void Backlog::pop(Time now) {
   skip_to(sent_last_ + 1);
 }
 
+PacketList Backlog::rest_of_first() const {
+  PacketList rest;
+  if (!shipment_ || shipment_->sent() == 0) return rest;
+  for (std::size_t packet = shipment_->sent(); packet < shipment_->block().count(); ++packet) {
+    rest.push_back(static_cast<wire::PacketIndex>(packet));
+  }
+  return rest;
+}
+
 bool Backlog::trim(Time now, BlockIndex block, PacketList& packets) const {
   const bool just_sent = block == sent_last_ && now < sent_at_ + kInFlight;
   if (!blocks_.contains(block) && !just_sent) return true;

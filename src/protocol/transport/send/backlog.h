@@ -49,6 +49,9 @@ class Backlog {
   // for the whole block. False if nothing is left of it.
   bool trim(Time now, BlockIndex block, PacketList& packets) const;
 
+  // The packets that are left of a block that has begun to leave.
+  PacketList rest_of_first() const;
+
   const Course& course() const { return course_; }
   const BlockSet& blocks() const { return blocks_; }
   bool empty() const { return blocks_.empty(); }

@@ -13,6 +13,7 @@ constexpr int kStartingBlocks = 2;  // the most that a box needs before it shows
 constexpr double kBriskStart = 3;   // streams
 // So long after a start, a box may still be confirming its first groups.
 constexpr Duration kStartLingers = 2s;
+constexpr Duration kPressing = 500ms;
 // A box with less film in hand is sent more at its line's full speed.
 constexpr Duration kThinLead = 1s;
 
@@ -52,6 +53,16 @@ void PrivateFlow::lease_start(Time now, double rate, Time until) {
 
 bool PrivateFlow::ask(Time now, const wire::BlockName& name, PacketList packets, Time shown_at) {
   return requests_.add(now, depot_, rider_, {name, std::move(packets), shown_at});
+}
+
+void PrivateFlow::finish_pressing_block(Time now) {
+  for (const Backlog* backlog : backlogs_) {
+    PacketList rest = backlog->rest_of_first();
+    if (rest.empty() || !receiver_.picture) continue;
+    const Course& course = backlog->course();
+    if (course.shown_at(backlog->first(), receiver_.picture) > now + kPressing) continue;
+    ask(now, course.name_of(backlog->first()), std::move(rest), Time::min());
+  }
 }
 
 Bid PrivateFlow::bid(Time now) {

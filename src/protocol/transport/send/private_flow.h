@@ -17,6 +17,8 @@ class PrivateFlow final : public Flow {
 
   void attach(Backlog& backlog) { backlogs_.push_back(&backlog); }
   void detach(Backlog& backlog) { std::erase(backlogs_, &backlog); }
+  // For when its rides are dropped. The old picture goes on until the new one can start.
+  void finish_pressing_block(Time now);
   bool has_rides() const { return !backlogs_.empty(); }
 
   bool has_backlog() const {

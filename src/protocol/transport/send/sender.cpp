@@ -52,6 +52,9 @@ void Sender::close(Time now, StreamId id) {
 void Sender::drop(Time now, sharing::RiderId rider) {
   Client* client = client_of(rider);
   if (client == nullptr) return;
+  if (const auto flow = client->flows.find(rider); flow != client->flows.end()) {
+    flow->second.finish_pressing_block(now);
+  }
   for (std::size_t i = client->seats.size(); i-- > 0;) {
     if (client->seats[i].rider == rider) unseat(now, *client, client->seats[i]);
   }

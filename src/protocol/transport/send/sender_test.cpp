@@ -101,6 +101,20 @@ TEST(Sender, WhatWasDueStillGoesAfterTheStreamCloses) {
   EXPECT_THAT(plant.boxes[1].blocks, ElementsAre(0, 1, 2, 3, 4));
 }
 
+TEST(Sender, ADroppedRiderStillGetsTheRestOfABlockThatItIsAboutToShow) {
+  for (const Seconds picture : {0.0, -5.0}) {
+    Plant plant(100, 1);
+    plant.open(1, sharing::kLead);
+    plant.show(1, picture);
+    plant.ride(1, 1, 0);
+    plant.run(20ms);
+    plant.sender.drop(plant.now, RiderId{1});
+    plant.run(1s);
+    EXPECT_NEAR(plant.sender.sent().total() / plant.hop.stream_bytes(), picture == 0 ? kBlock : 0.2,
+                picture == 0 ? 1e-6 : 0.1);
+  }
+}
+
 TEST(Sender, ARideThatChangesLosesNothingThatWasDueAndRepeatsNothing) {
   Plant plant(100, 1);
   plant.open(1, 3.5 * kBlock);
