@@ -37,8 +37,9 @@ std::string summarize(const Report& report) {
     text += fmt::format("  {:>27}  {}\n", readable(report.busiest_minute(baseline.server_streams)),
                         baseline.label);
   }
-  if (!report.sizing.empty())
+  if (!report.sizing.empty()) {
     text += "Servers to buy, with one down, for each synch buffer and flash:\n";
+  }
   for (const SizingPoint& point : report.sizing) {
     const auto add = [&](const Purchase& purchase, const std::string& with) {
       text += fmt::format("  {:>27}  {}, for {} streams in the busiest minute; costs {}\n",

@@ -80,8 +80,9 @@ class Simulation {
   }
 
   void tend_flash(Seconds now) {
-    if (world_.scenario.cluster.flash == 0 || std::fmod(now, flash::Stock::kFollowEvery) != 0)
+    if (world_.scenario.cluster.flash == 0 || std::fmod(now, flash::Stock::kFollowEvery) != 0) {
       return;
+    }
     if (now >= pooled_at_ + world_.popularity.period()) {
       pooled_at_ = now;
       for (const auto& node : nodes_.access) node->pool_viewings();
