@@ -21,6 +21,9 @@ measured ratio to that model:
 Learning costs nothing, and prefixes gain 0.5% at most. Scan tracks are the trap: keeping each with its title costs 1,050 streams at 8 TB. So the unit is a track, and its
 merit is how many times over it has been read, which is what a second of flash saves. No rule names a number of scan tracks: on Friday at 8 TB the ranking takes 1,489 titles and 20.
 
+As built and planned at full size, it takes 15,144, 12,811, 9,987 and 7,022, which is 0.65 to 0.72 of the fixed cache. At 8 TB seeds 2 and 3 take 6,857 and 7,056. At most 7,309
+streams are reserved, and 787,000 s written in the hour.
+
 ## Decisions
 
 - **One record in the store, and no hysteresis at the nodes.** If each node favored what it has, a new drive would settle on other titles than its peer's, and a failover would
