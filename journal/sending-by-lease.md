@@ -61,4 +61,10 @@ takes the echoes at the end of that for the usual. It settled at 39.3 streams. S
 That version also cut healthy nodes on an overloaded machine, where late boxes both delay echoes and lose packets, and never let go, since no trial could pass there: 165 viewers
 on loopback were left with 3 to 29 streams a node (run). So a cut now needs 15% of loss, echoes do not count while the node itself is late, and a finding lapses in 15 s unless a trial confirms it.
 
+With that, three runs behind `tbf` had 0, 1 and 1 stalls and no gaps, but the link was found at 32 to 33 streams of its 40. The load average was about 50. At 116, a version in between had
+10 to 16 stalls and up to 130 frames in gaps.
+
+`grey-failures` then met its targets (run, once, seed 8, load 30 to 45): 690 viewers, no gaps, 1 stall of 17 ms, controls within 1.35 s, 1,440 moves. Even so, 3,971 packets overran a box's line, and
+we have not looked into why. Two earlier runs failed. The first had the meter that never let go. The second had 3,068 stalls while `access:3` was being cut off and swarms starved the machine, so that every node was short of CPU.
+
 Behind `tbf` at 50 Mbit/s and 64 KB, the worst of six lines dropped 0.035% while its box skipped and merged (run).
