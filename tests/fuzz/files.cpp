@@ -52,8 +52,13 @@ void check(const Timeline& timeline) {
          "a film's last block holds its last frame");
 }
 
-// In version 1, which holds the same messages and has no checksum to stop at.
+// Mostly in version 1, which holds the same messages and has no checksum to stop at.
 std::string mutated_value(Dice& dice, const std::string& value) {
+  if (dice.one_in(8)) {
+    Bytes whole(value.begin(), value.end());
+    mutate_bytes(dice, whole);
+    return {whole.begin(), whole.end()};
+  }
   Bytes message(value.begin() + 1, value.end() - sizeof(std::uint32_t));
   dice.one_in(4) ? mutate_bytes(dice, message) : mutate_message(dice, message);
   return '\1' + std::string(message.begin(), message.end());

@@ -127,8 +127,12 @@ TEST_F(Replication, AFilmDeletedUnderARunningServerIsRefilled) {
   std::filesystem::remove_all(server(1).assets.whole_path(kFilm).parent_path());
   pass(1s);
   EXPECT_EQ(directory.holders(kFilm), directory.rank_servers(kFilm, 3));
-  EXPECT_THAT(ranks_holding(), ::testing::IsSupersetOf({0, 1, 2}));
+  EXPECT_THAT(ranks_holding(), ::testing::AnyOf(Ranks{0, 1, 2}, Ranks{0, 1, 2, 3}));
   EXPECT_EQ(server(1).keeper.counters().refilled, 1);
+
+  pass(Keeper::kSurplusGrace);
+  pass(Keeper::kSurplusGrace);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2})) << "a stand-in's copy must go again";
 }
 
 TEST_F(Replication, ThreeDamagedCopiesMendOneAnother) {

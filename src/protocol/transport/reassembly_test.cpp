@@ -157,6 +157,7 @@ TEST(Reassembly, WaitsLongerWhileMoreOfABlockMayCome) {
   EXPECT_GT(wait_for(false, 100, true), 200ms);
   EXPECT_LT(wait_for(true, 100, false), 10ms);
   EXPECT_LT(wait_for(true, 98, false), 60ms);
+  EXPECT_LT(wait_for(true, 45, true), 300ms);
 }
 
 TEST(Reassembly, AsksForNothingThatIsStillOnItsWayInAPacedBlock) {

@@ -52,6 +52,16 @@ TEST_F(FullNode, ARebootedBoxTakesOverItsSessionEvenAfterItHasExpired) {
   EXPECT_EQ(viewer(1, 110).status.granted(), 1);
 }
 
+TEST_F(FullNode, ARebootedBoxIsAdmittedAtOnceAndWaitsOnlyForTheStartBeforeIt) {
+  viewer(1, 100).stopped = true;
+  run(6s);
+  viewer(2, 900);
+  const Box& rebooted = viewer(1, 110);
+  EXPECT_THAT(rebooted.status.ticket(), testing::Not(IsEmpty()));
+  run(1100ms);
+  EXPECT_EQ(rebooted.status.granted(), 1);
+}
+
 TEST_F(Node, TheOldSessionsLastWantsDoNotTakeItBack) {
   Box& old = viewer(1, 100);
   const Box& rebooted = viewer(1, 300);
