@@ -15,6 +15,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from .households import Households
 from .live import LONG, Evening
 from .record import Gap, Record, Shown, Stall
 from .returns import RETURNS, Door, Encore
@@ -24,7 +25,7 @@ from .staged import ALL_SCENARIOS, Staging
 STARVED_S = 0.25
 EXAMPLES = 5
 
-Part = Staging | Evening | Shift | Encore | Door
+Part = Staging | Evening | Shift | Encore | Door | Households
 
 
 @dataclasses.dataclass
@@ -92,6 +93,8 @@ def part_named(name: str) -> Part:
     mode, *words, number = name.split("-")
     if mode == "live":
         return dataclasses.replace(LONG, seed=int(number))
+    if mode == "households":
+        return Households(int(number))
     if mode in SHIFTS:
         return Shift(mode, int(number))
     if mode in RETURNS:
@@ -120,7 +123,8 @@ def main() -> int:
     parser = argparse.ArgumentParser("audit", description=__doc__)
     parser.add_argument("parts", nargs="*", type=part_named,
                         help="simulate-SCENARIO-VARIANT, run-SCENARIO-VARIANT, live-SEED, or "
-                        + ", ".join(f"{name}-SEED" for name in [*SHIFTS, *RETURNS]))
+                        + ", ".join(f"{name}-SEED"
+                                    for name in [*SHIFTS, *RETURNS, "households"]))
     parser.add_argument("--out", type=Path, default=Path("out/audit"), help="keeps what failed")
     parser.add_argument("--variants", type=int, default=30, help="of each scenario, simulated")
     parser.add_argument("--first-variant", type=int, default=0)
@@ -134,7 +138,8 @@ def main() -> int:
                               for variant in variants], cores, out)
         shifts = [Shift(name) for name in SHIFTS if name != "upgrade"]
         runs = [Staging("run", file) for file in ALL_SCENARIOS]
-        outcomes += audit_all([LONG, *shifts, Encore(), Door(), *runs], max(1, cores // 4), out)
+        real: list[Part] = [LONG, Households(), *shifts, Encore(), Door(), *runs]
+        outcomes += audit_all(real, max(1, cores // 4), out)
     verdicts = collections.Counter(outcome.verdict for outcome in outcomes)
     print(", ".join(f"{count} {verdict}" for verdict, count in verdicts.items()))
     return 1 if verdicts["BROKEN"] else 3 if verdicts["unproven"] else 0

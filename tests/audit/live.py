@@ -15,7 +15,7 @@ from . import promises
 from .pictures import decode, pictures_on
 from .record import Film, Finding, Findings, Record, Session
 from .transcript import SLACK_S, to_session
-from .vandal import Blow, Vandal
+from .vandal import Blow, Vandal, check_recovery
 from .viewer import Tape, evening
 
 FILM = Film(TITLE, FRAMES, FPS, key_every=12)
@@ -38,8 +38,9 @@ class Evening:
             ingest_counter_film(cluster)
             cluster.kvod("export", TITLE, "--force", "--output", out / "asset.ts")
             tapes, record = self.watch(cluster)
+            troubles = check_recovery(cluster)
         record.sessions = transcribe(tapes, FILM, out)
-        return record, [*promises.check(record), *check_exits(tapes)]
+        return record, [*promises.check(record), *check_exits(tapes), *troubles]
 
     def watch(self, cluster: Cluster) -> tuple[list[Tape], Record]:
         origin = time.monotonic()
@@ -61,7 +62,6 @@ class Evening:
                 vandal.strike(blow)
             assert crowd.poll() is None, "the crowd left early"
             tapes = [tape for finished in evenings for tape in finished.result()]
-        cluster.wait_until_healthy()
         servers, access = ([node for node in cluster.nodes if node.startswith(role)]
                            for role in ("server", "access"))
         return tapes, Record([], vandal.faults, {TITLE: servers}, access, SLACK_S)

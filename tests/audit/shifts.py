@@ -1,5 +1,5 @@
 """Real boxes and a recorded crowd share one real film through an operator's shift: too little CPU,
-a title that needs more copies, or an upgrade from the program in KVOD_OLDER."""
+a title that needs more copies, a new key, a power cut, or an upgrade from KVOD_OLDER."""
 
 import collections
 import copy
@@ -22,7 +22,7 @@ from . import history, promises
 from .live import FIRST_SUBSCRIBER, check_exits, transcribe
 from .record import Fault, Film, Finding, Findings, Record
 from .transcript import SLACK_S
-from .vandal import Vandal
+from .vandal import Vandal, check_recovery
 from .viewer import Tape, evening
 
 CROWD = Path(__file__).parent / "crowd.toml"
@@ -30,6 +30,7 @@ FILM = Film("real-1", FRAMES, FPS, key_every=12)  # the name by which a scenario
 BOXES = 8
 SERVERS = [f"server:{n}" for n in range(5)]
 ACCESS = [f"access:{n}" for n in range(3)]
+STORES = [f"store:{n}" for n in range(3)]
 # A node is busy until it has been on time for about 3 s, and it first has to catch up.
 BUSY_AFTER_S = 10
 
@@ -44,16 +45,25 @@ class Operator(Vandal):
     def holders(self) -> list[str]:
         return [server for server in SERVERS if any(self.disk(server).glob("*.asset"))]
 
+    def restart_in_turn(self) -> None:
+        """As the manual says. Nothing has failed, so nothing is excused."""
+        self.cluster.kvod("drain", "--all", "--restart")
+        for node in STORES:
+            self.restart(node)
+
     def upgrade(self, node: str) -> None:
         """As the manual says: drained, stopped, and started again by its supervisor."""
         if not node.startswith("store"):
             self.cluster.kvod("drain", node)
         install(self.cluster.folder, node, KVOD)
+        self.restart(node)
+        assert os.path.samefile(f"/proc/{self.cluster.pid(node)}/exe", KVOD)
+
+    def restart(self, node: str) -> None:
         old = self.cluster.pid(node)
         self.cluster.signal(node, signal.SIGTERM)
         wait_until(lambda: not Path(f"/proc/{old}").exists())
         self.cluster.wait_until_healthy()
-        assert os.path.samefile(f"/proc/{self.cluster.pid(node)}/exe", KVOD)
 
 
 def install(folder: Path, node: str, program: str) -> None:
@@ -92,6 +102,23 @@ def copies(operator: Operator) -> None:
     operator.strike((4, {first[2]: "kill"}))
 
 
+def rekey(operator: Operator) -> None:
+    operator.at(6)
+    for change in "--rotate", "--drop-previous":
+        operator.cluster.kvod("keys", change)
+        operator.restart_in_turn()
+        operator.restart("gateway:0")
+
+
+def blackout(operator: Operator) -> None:
+    """Two power cuts. After the second, the store comes back with one disk empty."""
+    everything = dict.fromkeys([*SERVERS, *ACCESS, *STORES], "kill")
+    operator.at(20)
+    operator.strike((3, everything))
+    operator.at(59)
+    operator.strike((12, everything | {"store:1": "wipe", "access:2": "wipe"}))
+
+
 def upgrade(operator: Operator) -> None:
     one, two, three = operator.holders()
     operator.at(8)
@@ -109,7 +136,7 @@ def upgrade(operator: Operator) -> None:
 
 
 SHIFTS: dict[str, Callable[[Operator], None]] = {
-    shift.__name__: shift for shift in (starved, copies, upgrade)}
+    shift.__name__: shift for shift in (starved, copies, rekey, blackout, upgrade)}
 
 
 @dataclass
@@ -129,6 +156,7 @@ class Shift:
             newer = copy.copy(cluster)
             newer.program = KVOD
             tapes, faults = self.watch([cluster, newer], scenario["duration_s"])
+            troubles = check_recovery(cluster)
         # Which servers have the film changes, so the failure of any of them is an excuse.
         crowd = history.to_record(history.read_lines(out), scenario, {})
         crowd.faults, crowd.holders = faults, {FILM.name: SERVERS}
@@ -136,7 +164,7 @@ class Shift:
         both = replace(crowd, sessions=crowd.sessions + boxes.sessions)
         served = [tape for tape, session in zip(tapes, boxes.sessions) if not session.refused]
         return both, [*promises.check(crowd), *promises.check(boxes), *check_exits(served),
-                      *check_busy(both)]
+                      *check_busy(both), *troubles]
 
     def watch(self, versions: list[Cluster], length: float) -> tuple[list[Tape], list[Fault]]:
         """Half of the boxes, and half of the crowd, are of each version."""
@@ -159,7 +187,6 @@ class Shift:
             assert clock() < length, "the viewers left before the shift was over"
             tapes = [tape for finished in evenings for tape in finished.result()]
         assert not any(host.wait(60) for host in hosts)
-        operator.cluster.wait_until_healthy()
         return tapes, operator.faults
 
 

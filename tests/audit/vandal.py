@@ -1,5 +1,6 @@
 """Breaks the nodes of a `kvod up`, from outside."""
 
+import math
 import os
 import shutil
 import signal
@@ -9,12 +10,24 @@ from pathlib import Path
 
 from harness import Cluster
 
-from .record import Fault
+from .record import Fault, Finding
 
 # Seconds, and what is done to which nodes for that long.
 Blow = tuple[float, dict[str, str]]
 DYING_S = 0.5
 STOPPED_S, SNATCH_S = 0.09, 0.003
+
+
+def check_recovery(cluster: Cluster) -> list[Finding]:
+    """Once every fault is over and the viewers have gone, `kvod status` must pass again."""
+    try:
+        cluster.wait_until_healthy()
+    except AssertionError:
+        nodes = cluster.json("status", expect=None)["nodes"]
+        return [Finding("recovery", math.inf, node["node"], f"unhealthy: {node.get('troubles')}")
+                for node in nodes if not node["healthy"]] or [
+                    Finding("recovery", math.inf, "the cluster", "unhealthy for a minute")]
+    return []
 
 
 class Vandal:

@@ -99,6 +99,7 @@ class Box:
         self.listen(PATIENCE_S)
         self.tape.exit_code = self.process.wait()
         self.film.close()
+        self.process.communicate()  # closes its pipes
 
 
 def fidget(box: Box, draw: random.Random) -> None:
