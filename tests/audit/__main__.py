@@ -12,6 +12,7 @@ import shutil
 import sys
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -19,13 +20,16 @@ from .households import Households
 from .live import LONG, Evening
 from .record import Gap, Record, Shown, Stall
 from .returns import RETURNS, Door, Encore
+from .segments import Segments
 from .shifts import SHIFTS, Shift
 from .staged import ALL_SCENARIOS, Staging
 
 STARVED_S = 0.25
 EXAMPLES = 5
 
-Part = Staging | Evening | Shift | Encore | Door | Households
+Part = Staging | Evening | Shift | Encore | Door | Households | Segments
+OTHERS: dict[str, Callable[[int], Part]] = {
+    **RETURNS, "households": Households, "segments": Segments}
 
 
 @dataclasses.dataclass
@@ -93,12 +97,10 @@ def part_named(name: str) -> Part:
     mode, *words, number = name.split("-")
     if mode == "live":
         return dataclasses.replace(LONG, seed=int(number))
-    if mode == "households":
-        return Households(int(number))
     if mode in SHIFTS:
         return Shift(mode, int(number))
-    if mode in RETURNS:
-        return RETURNS[mode](int(number))
+    if mode in OTHERS:
+        return OTHERS[mode](int(number))
     files = {file.stem: file for file in ALL_SCENARIOS}
     if mode not in ("run", "simulate") or "-".join(words) not in files:
         raise ValueError(name)
@@ -123,8 +125,7 @@ def main() -> int:
     parser = argparse.ArgumentParser("audit", description=__doc__)
     parser.add_argument("parts", nargs="*", type=part_named,
                         help="simulate-SCENARIO-VARIANT, run-SCENARIO-VARIANT, live-SEED, or "
-                        + ", ".join(f"{name}-SEED"
-                                    for name in [*SHIFTS, *RETURNS, "households"]))
+                        + ", ".join(f"{name}-SEED" for name in [*SHIFTS, *OTHERS]))
     parser.add_argument("--out", type=Path, default=Path("out/audit"), help="keeps what failed")
     parser.add_argument("--variants", type=int, default=30, help="of each scenario, simulated")
     parser.add_argument("--first-variant", type=int, default=0)
@@ -138,7 +139,7 @@ def main() -> int:
                               for variant in variants], cores, out)
         shifts = [Shift(name) for name in SHIFTS if name != "upgrade"]
         runs = [Staging("run", file) for file in ALL_SCENARIOS]
-        real: list[Part] = [LONG, Households(), *shifts, Encore(), Door(), *runs]
+        real: list[Part] = [LONG, Households(), Segments(), *shifts, Encore(), Door(), *runs]
         outcomes += audit_all(real, max(1, cores // 4), out)
     verdicts = collections.Counter(outcome.verdict for outcome in outcomes)
     print(", ".join(f"{count} {verdict}" for verdict, count in verdicts.items()))
