@@ -251,7 +251,7 @@ void Regrouper::supply_others(Pass& pass) {
       Supply supply = pass.sources.choose(reader);
       if (pass.sources.is_subscribed(supply)) {
         pass.sources.adopt(supply, viewer->id, false);
-        for (const Draw& draw : supply) pass.pin(draw, picture - kLead, draw.blocks);
+        for (const Draw& draw : supply) pass.pin(draw, picture - kLead, pass.sources.sure(draw));
       }
     }
     if (viewer->plays() || !viewer->admitted || film.is_resident(Track::kPlay)) continue;

@@ -269,6 +269,11 @@ Supply Sources::glean(BlockSet blocks, Phase need, bool joins) const {
   return supply;
 }
 
+BlockSet Sources::sure(const Draw& draw) const {
+  if (draw.source == Draw::kHeld) return draw.blocks;
+  return draw.source >= 0 ? draw.blocks & sources_[draw.source].granted : BlockSet{};
+}
+
 bool Sources::is_granted(const Supply& supply) const {
   return std::ranges::all_of(supply, [this](const Draw& draw) {
     return draw.source == Draw::kHeld ||

@@ -64,6 +64,8 @@ class Sources {
   // For a viewer who has stopped: whatever is held or passes of these blocks.
   Supply glean(BlockSet blocks, Phase need, bool joins) const;
 
+  // Those of its blocks that are held or granted. An order may yet be denied.
+  BlockSet sure(const Draw& draw) const;
   bool is_granted(const Supply& supply) const;
   bool is_subscribed(const Supply& supply) const;
   bool opens_a_stream(const Supply& supply) const;

@@ -36,6 +36,12 @@ bool is_hurried(const Viewer& viewer) {
          (wish.delayed && viewer.mode == Mode::kScan);
 }
 
+// A picture that has yet to begin, with no failure to excuse a stall, is better off waiting.
+bool skips_servers_start(const Viewer& viewer) {
+  const bool reboots = !viewer.admitted && viewer.standing == Standing::kRebooted;
+  return viewer.wish->control.renews || (viewer.wish->priority == Priority::kFailover && !reboots);
+}
+
 double start_rate(bool hurried) { return hurried ? 1 : kLineStreams - 1; }
 
 }  // namespace
@@ -157,10 +163,8 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     rise = trial.rise();
     // Until the title is next regrouped, this keeps the film that it counts on.
     for (const Draw& draw : passenger.supply) {
-      const BlockSet sure = draw.source == Draw::kHeld ? draw.blocks
-                            : draw.source >= 0 ? draw.blocks & sources.all()[draw.source].granted
-                                               : BlockSet{};
-      for (const BlockRange run : sure) film.holds.push_back({run, draw.phase, picture - kLead});
+      for (const BlockRange run : sources.sure(draw))
+        film.holds.push_back({run, draw.phase, picture - kLead});
     }
 
     if (sources.is_granted(passenger.supply)) {
@@ -190,9 +194,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   if (!sources.is_subscribed(passenger.supply)) {
     sources.adopt(passenger.supply, viewer.id);
     ++wish.asks;
-    // A box that has rebooted has no picture yet, and no failure to excuse a stall.
-    const bool reboots = !viewer.admitted && viewer.standing == Standing::kRebooted;
-    if (!terms.may_order || !feeds_.order(film, sources, wish.priority, hurried && !reboots,
+    if (!terms.may_order || !feeds_.order(film, sources, wish.priority, skips_servers_start(viewer),
                                           own_feed(viewer, now), now)) {
       return Outcome::kNoServer;
     }
