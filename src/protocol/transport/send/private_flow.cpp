@@ -13,6 +13,7 @@ constexpr int kStartingBlocks = 2;  // the most that a box needs before it shows
 constexpr double kBriskStart = 3;   // streams
 // So long after a start, a box may still be confirming its first groups.
 constexpr Duration kStartLingers = 2s;
+constexpr Duration kPressing = 500ms;
 // A box with less film in hand is sent more at its line's full speed.
 constexpr Duration kThinLead = 1s;
 
@@ -54,6 +55,16 @@ bool PrivateFlow::ask(Time now, const wire::BlockName& name, PacketList packets,
   return requests_.add(now, depot_, rider_, {name, std::move(packets), shown_at});
 }
 
+void PrivateFlow::finish_pressing_block(Time now) {
+  for (const Backlog* backlog : backlogs_) {
+    PacketList rest = backlog->rest_of_first();
+    if (rest.empty() || !receiver_.picture) continue;
+    const Course& course = backlog->course();
+    if (course.shown_at(backlog->first(), receiver_.picture) > now + kPressing) continue;
+    ask(now, course.name_of(backlog->first()), std::move(rest), Time::min());
+  }
+}
+
 Bid PrivateFlow::bid(Time now) {
   Bid bid;
   choose_film(now, bid);
@@ -81,6 +92,10 @@ void PrivateFlow::offer_leases(Time now, Bid& bid) {
   if (tier == Tier::kStart) bid.offer(now, start_, tier);
   LeaseClock& play = play_.clock(now);
   bid.offer(now, play, tier);
+  // A box that is short of film, and has a stream of its own, gains on it by what repair leaves.
+  if (hop_.to_boxes() && play.credit_at() != kNever && bid.shown_at < now + kThinLead) {
+    bid.offer(now, receiver_.asks, tier);
+  }
   // Film can outlast its lease: a start may meet large blocks or losses, and a stream's lease
   // passes to its group. A box that has not done as it was told is owed nothing.
   const bool obeys = receiver_.hears_groups && receiver_.has_seen(receiver_.version());

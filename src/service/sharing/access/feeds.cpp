@@ -24,7 +24,9 @@ bool Feeds::order(Film& film, Feed feed, Time now) {
     if (!servers_.is_up(feed.server)) return false;
     ask(film, feed);
   } else {
-    feed.untried = servers_.rank(film, now);
+    // Nodes share a fill only if they ask the same server for it, whatever they know of its load.
+    const BlockIndex part = feed.blocks.hull().from / film.timeline.block_from(kFillStream);
+    feed.untried = servers_.rank(film, now, StreamId(feed.use == Use::kFill ? part + 1 : 0));
     if (std::exchange(feed.stream, {}) != StreamId{}) {
       std::ranges::stable_partition(feed.untried,
                                     [&](ServerId other) { return other != feed.server; });
@@ -35,8 +37,8 @@ bool Feeds::order(Film& film, Feed feed, Time now) {
   return true;
 }
 
-bool Feeds::order(Film& film, const Sources& sources, Priority priority, FeedId replaces,
-                  Time now) {
+bool Feeds::order(Film& film, const Sources& sources, Priority priority, bool hurried,
+                  FeedId replaces, Time now) {
   bool all = true;
   for (const Source& source : sources.all()) {
     if (source.wanted.empty()) continue;
@@ -48,6 +50,7 @@ bool Feeds::order(Film& film, const Sources& sources, Priority priority, FeedId 
       all &= order(film,
                    {.use = use,
                     .priority = priority,
+                    .hurried = hurried,
                     .server = source.server,
                     .stream = source.stream,
                     .phase = source.phase,
@@ -92,7 +95,8 @@ void Feeds::ask(Film& film, Feed& feed) {
                                        .phase = feed.phase,
                                        .priority = feed.priority,
                                        .replaces = feed.replaces,
-                                       .unicast = unicast_});
+                                       .unicast = unicast_,
+                                       .hurried = feed.hurried});
 }
 
 void Feeds::trim(Film& film, const Sources& sources, Time now) {

@@ -126,7 +126,8 @@ Time Regrouper::regroup(Film& film, Time now) {
   count(pass);
 
   feeds_.trim(film, pass.sources, now);
-  if (pass.may_order) feeds_.order(film, pass.sources, pass.priority, {}, now);
+  const bool hurried = pass.priority == Priority::kFailover;
+  if (pass.may_order) feeds_.order(film, pass.sources, pass.priority, hurried, {}, now);
   const std::size_t needed = scan_leases_needed(film);
   std::size_t scans = 0;
   feeds_.release_if(film, [&](const Feed& feed) {
@@ -250,7 +251,7 @@ void Regrouper::supply_others(Pass& pass) {
       Supply supply = pass.sources.choose(reader);
       if (pass.sources.is_subscribed(supply)) {
         pass.sources.adopt(supply, viewer->id, false);
-        for (const Draw& draw : supply) pass.pin(draw, picture - kLead, draw.blocks);
+        for (const Draw& draw : supply) pass.pin(draw, picture - kLead, pass.sources.sure(draw));
       }
     }
     if (viewer->plays() || !viewer->admitted || film.is_resident(Track::kPlay)) continue;

@@ -134,7 +134,11 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
     changed(*viewer.film, now);
   }
   viewer.box.buffer = box.buffer;
-  viewer.box.home = box.home;
+  if (box.home != viewer.box.home) {
+    if (viewer.admitted) plant_.expose(viewer, -1);
+    viewer.box.home = box.home;
+    if (viewer.admitted) plant_.expose(viewer, 1);
+  }
 
   // A lease for repair may rise into the room for a failure, as far as that is free.
   constexpr double kWorthChanging = 0.002;
@@ -348,14 +352,21 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
 // Undoes the merges that cost most, and gives up what their titles keep.
 void AccessPolicy::State::shed(Time now) {
   constexpr Duration kShedFor = 20s;
+  constexpr double kRush = 0.01;
+  constexpr Seconds kLeastRush = 90;  // a small buffer swings by nearly that
   Seconds excess = memory_.imminent() - price_.limit();
   if (excess <= 0) return;
+  // In a rush it is the rings' growth that must stop, and a title gives up only seconds of that.
+  // Without flash this would undo so many merges that their return is the next rush.
+  const bool rushed = !resident_.empty() && excess > std::max(kRush * price_.limit(), kLeastRush);
   std::vector<Film*> dearest = films();
   std::ranges::stable_sort(dearest, std::greater{}, &Film::longest_hold);
   for (Film* film : dearest) {
     if (excess <= 0) break;
     // One that is shedding already may have nothing more to give.
-    if (now >= film->shed_until) excess -= std::max(film->longest_hold / 2, kLead);
+    if (now >= film->shed_until) {
+      excess -= rushed ? kLead : std::max(film->longest_hold / 2, kLead);
+    }
     film->most_hold = film->longest_hold / 2;
     film->shed_until = now + kShedFor;
     regroup_by(*film, now);
