@@ -33,6 +33,8 @@ ACCESS = [f"access:{n}" for n in range(3)]
 STORES = [f"store:{n}" for n in range(3)]
 # A node is busy until it has been on time for about 3 s, and it first has to catch up.
 BUSY_AFTER_S = 10
+# Two rolling restarts, in which a server may first finish two minutes of film that a node keeps.
+REKEY_S = 260
 
 
 class Operator(Vandal):
@@ -150,6 +152,7 @@ class Shift:
     def play(self, out: Path) -> tuple[Record, list[Finding]]:
         older = os.environ["KVOD_OLDER"] if self.name == "upgrade" else KVOD
         scenario = tomllib.loads(CROWD.read_text())
+        scenario |= {"duration_s": REKEY_S} if self.name == "rekey" else {}
         with start_cluster(out, older) as cluster:
             ingest_counter_film(cluster, FILM.name)
             cluster.kvod("export", FILM.name, "--force", "--output", out / "asset.ts")
@@ -178,7 +181,8 @@ class Shift:
         hosts = [cluster.spawn(
             "boxes", CROWD, "--start", start, "--host", host, "--hosts", len(versions),
             "--ip", "127.0.0.1", "--out", cluster.folder, stdout=subprocess.DEVNULL,
-            *settings(f"seed={self.seed}", f"catalog.files=['{cluster.folder}/counter.mkv']"))
+            *settings(f"seed={self.seed}", f"duration_s={length}",
+                      f"catalog.files=['{cluster.folder}/counter.mkv']"))
             for host, cluster in enumerate(versions)]
         with ThreadPoolExecutor(BOXES) as pool:
             evenings = [pool.submit(evening, versions[n % 2], FILM.name, FIRST_SUBSCRIBER + n,
