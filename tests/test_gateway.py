@@ -3,6 +3,7 @@
 import contextlib
 import json
 import resource
+import signal
 import threading
 import time
 
@@ -91,3 +92,14 @@ def test_idle_connections_and_sessions_that_never_play_keep_nobody_out(cluster):
         with CableBox(rtsp_url(cluster, 5)) as box:
             assert box.ask("PLAY") == 200
     wait_until(lambda: "idle connections closed" in gateway_log(cluster))
+
+
+def test_the_list_of_unfinished_films_waits_for_a_slow_store(cluster):
+    place = save_place(cluster, 6, 1507)
+    members = [node for node in cluster.nodes if node.startswith("store")]
+    bearer = {"Authorization": f"Bearer {token(cluster, 6)}"}
+    for member in members:
+        cluster.signal(member, signal.SIGSTOP)
+        threading.Timer(0.5, cluster.signal, [member, signal.SIGCONT]).start()
+    [film] = json.loads(cluster.http("gateway:0", "/api/unfinished", headers=bearer)[1])["titles"]
+    assert (film["name"], round(film["position_s"] * FPS)) == (TITLE, place)

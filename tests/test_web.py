@@ -148,7 +148,7 @@ def test_plays_pauses_scans_jumps_and_resumes(cluster, page):
     page.press("#toggle", "paused")
     left_at = page.still_frame()
     page.one("#bookmark").click()
-    bookmark = page.one("#bookmarks button").text
+    bookmark = page.one("#bookmarks .go").text
     page.one("#notices .saved")
     assert not page.one("#problem").is_displayed()
     page.shoot("player")
@@ -156,7 +156,7 @@ def test_plays_pauses_scans_jumps_and_resumes(cluster, page):
     page.open_film(token(cluster, 2), ".resume")
     wait_until(lambda: page.frame() > left_at + FPS)
     assert next(frame for frame in shown() if frame > 0) in (left_at, left_at + 1)
-    assert page.text("#bookmarks button") == [bookmark]
+    assert page.text("#bookmarks .go") == [bookmark]
 
 
 class Cable:
@@ -207,7 +207,7 @@ def test_after_a_stall_controls_act_on_the_frame_on_the_screen(cluster, page):
     page.press("#rewind", "scanning")
     wait_until(lambda: page.frame() < pressed_at - 2 * FPS)
     assert max(page.shown()) <= pressed_at + 6  # a scan begins at the nearest key frame
-    page.press("#bookmarks button", "playing")
+    page.press("#bookmarks .go", "playing")
     wait_until(lambda: page.frame() > pressed_at + 5)
     assert pressed_at in (seen := page.shown()) and pressed_at - 1 not in seen
 
@@ -240,13 +240,21 @@ def test_a_reload_a_fresh_start_and_the_end_lose_nothing(cluster, page):
     page.seek(1500)
     wait_until(lambda: page.frame() > 1500)
     page.one("#bookmark").click()
-    bookmark = page.one("#bookmarks button").text
+    bookmark = page.one("#bookmarks .go").text
     page.driver.refresh()
     page.one("#player[data-state=playing]")
     assert 1500 < wait_until(page.frame) < 2000
 
-    page.open_film(token(cluster, 7), ".start")
-    assert wait_until(page.frame) < 500 and page.text("#bookmarks button") == [bookmark]
+    page.one("#back").click()
+    wait_until(lambda: page.text("#unfinished h2") == [TITLE])
+    assert page.text("#unfinished span")[0].startswith("0:01:")
+    page.shoot("continue-watching")
+    page.press("#unfinished .start", "playing")
+    wait_until(lambda: 0 < int(page.one("#picture").get_attribute("data-frame")) < 500)
+    assert page.text("#bookmarks .go") == [bookmark]
+    page.shoot("bookmark")
+    page.one("#bookmarks .remove").click()
+    wait_until(lambda: not page.all("#bookmarks .go"))
 
     page.seek(FRAMES - FPS)
     page.says("The end")

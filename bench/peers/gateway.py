@@ -107,7 +107,8 @@ def measure(viewers: int, spread_s: float) -> Result:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     draw = random.Random(1)
     with _running() as gateway, ThreadPoolExecutor(viewers) as pool:
-        tokens = [gateway.kvod("token", subscriber) for subscriber in range(viewers)]
+        with ThreadPoolExecutor(8) as few:
+            tokens = list(few.map(lambda number: gateway.kvod("token", number), range(viewers)))
         end = time.monotonic() + WARM_UP_S + MEASURED_S
         watching = [
             pool.submit(gateway.watch, token, int(draw.uniform(0, spread_s) / SEGMENT_S),

@@ -100,8 +100,12 @@ bool rtsp_stranger(Dice& dice) {
 }
 
 bool web_stranger(Dice& dice) {
-  constexpr std::array kPaths{"/", "/api/titles?q=a&skip=1&token=", "/api/console?title=",
-                              "/hls/a%20b/index.m3u8?token=", "/hls/a/"};
+  constexpr std::array kPaths{"/",
+                              "/api/titles?q=a&skip=1&token=",
+                              "/api/console?title=",
+                              "/api/unfinished?",
+                              "/hls/a%20b/index.m3u8?token=",
+                              "/hls/a/"};
   std::string input =
       fmt::format("GET {} HTTP/1.1\r\nHost: kvod\r\nAuthorization: Bearer {}\r\n\r\n",
                   perhaps_mangled(dice, dice.pick(kPaths) + kForgedToken +

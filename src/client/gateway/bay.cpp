@@ -31,6 +31,10 @@ void Slot::show(const box::FrameRun& run) {
 void Slot::tell(const settop::Notice& notice) {
   forward(*this, [notice](Screen& to) { to.tell(notice); });
 }
+void Slot::list(const std::optional<std::vector<box::Unfinished>>& films) {
+  listing = false;
+  forward(*this, [films](Screen& to) { to.list(films); });
+}
 
 Bay::Bay(Rack& rack)
     : rack_(rack),
@@ -59,16 +63,20 @@ void Bay::add(std::shared_ptr<Slot> slot) {
   if (!shutting_down_) slots_.emplace(subscriber, std::move(slot));
 }
 
+bool Bay::provide_box(Slot& slot) try {
+  if (shutting_down_) throw Error("the gateway is stopping");
+  if (!slot.set_top) install_box(slot);
+  return true;
+} catch (const Error& error) {
+  rack_.incidents_.count(Incident::kRefused);
+  slot.tell({.kind = settop::Notice::Kind::kRefused,
+             .text = error.what(),
+             .refusal = box::Refusal::kNoRoom});
+  return false;
+}
+
 void Bay::open(Time now, Slot& slot, std::string title, std::optional<FrameIndex> frame) {
-  try {
-    if (shutting_down_) throw Error("the gateway is stopping");
-    if (!slot.set_top) install_box(slot);
-  } catch (const Error& error) {
-    rack_.incidents_.count(Incident::kRefused);
-    return slot.tell({.kind = settop::Notice::Kind::kRefused,
-                      .text = error.what(),
-                      .refusal = box::Refusal::kNoRoom});
-  }
+  if (!provide_box(slot)) return;
   // A screen has one session at a time. The cluster would stop the older too, but later.
   for (auto [rival, end] = slots_.equal_range(slot.subscriber()); rival != end; ++rival) {
     Slot& other = *rival->second;
@@ -94,13 +102,14 @@ void Bay::install_box(Slot& slot) {
 
 void Bay::abandon(Time now, Slot& slot) {
   slot.abandoned = true;
+  slot.listing = false;
   slot.player.reset();
   stop_box(now, slot);
 }
 
 void Bay::sweep(Time now) {
   for (const auto& [subscriber, slot] : slots_) {
-    if (!slot->set_top || !slot->set_top->box().finished()) continue;
+    if (!slot->set_top || slot->listing || !slot->set_top->box().finished()) continue;
     slot->set_top.reset();
     if (slot->keeps_film()) --rack_.private_boxes_;
     --rack_.boxes_;

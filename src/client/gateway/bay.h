@@ -19,6 +19,7 @@ struct Slot final : settop::Screen {
   void tune(const Title& title) override;
   void show(const box::FrameRun& run) override;
   void tell(const settop::Notice& notice) override;
+  void list(const std::optional<std::vector<box::Unfinished>>& films) override;
 
   SubscriberId subscriber() const { return options.token.claim.subscriber; }
   bool keeps_film() const { return !options.block_store; }
@@ -27,6 +28,7 @@ struct Slot final : settop::Screen {
   std::weak_ptr<Screen> player;
   boost::asio::any_io_executor strand;
   std::optional<settop::SetTop> set_top;
+  bool listing = false;  // its box has been asked for the list, and so is not idle
   bool abandoned = false;
 };
 
@@ -43,6 +45,7 @@ class Bay {
 
   // On its own thread.
   void add(std::shared_ptr<Slot> slot);
+  bool provide_box(Slot& slot);  // or else tells the player why not
   void open(Time now, Slot& slot, std::string title, std::optional<FrameIndex> frame);
   void abandon(Time now, Slot& slot);
 

@@ -35,7 +35,7 @@ struct Services {
 
   // Empty unless `text` is a genuine token that has not expired.
   std::optional<auth::Token> check_token(std::string_view text) const {
-    const auto token = auth::Token::parse(text);
+    auto token = auth::Token::parse(text);
     if (token && token->is_genuine(keys) && token->claim.admits(auth::wall_now())) return token;
     incidents.count(Incident::kBadToken);
     return std::nullopt;

@@ -21,6 +21,13 @@ void Tuner::open(std::string title, std::optional<FrameIndex> frame) {
   });
 }
 
+void Tuner::list_unfinished() {
+  bay_.post([&bay = bay_, slot = slot_](Time now) {
+    slot->listing = bay.provide_box(*slot);
+    if (slot->listing) slot->set_top->list_unfinished(now);
+  });
+}
+
 void Tuner::press(settop::Press press) {
   run([press](Time now, settop::SetTop& set_top) { set_top.press(now, press); });
 }

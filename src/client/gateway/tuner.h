@@ -21,6 +21,7 @@ class Tuner {
 
   // Stops the screen's other players. If the rack is full, it is answered by a refusal.
   void open(std::string title, std::optional<FrameIndex> frame);
+  void list_unfinished();  // answered by the list, or by a refusal
 
   // These do nothing unless a film is open.
   void press(settop::Press press);

@@ -3,6 +3,8 @@
 import { byId, clock, credential, fetchJson, html, showProblem } from './page.js';
 import { Player } from './player.js';
 
+const MOST_UNFINISHED = 4;
+
 let player = null;
 let newestSearch = 0;
 
@@ -15,7 +17,7 @@ function showPage() {
   document.title = title ? `${title.name} – kvod` : 'kvod';
   player = title ? new Player(credential('token'), title, frame) : null;
   if (title) history.replaceState({ title, frame: null }, '');
-  else search(0);
+  else browse();
 }
 
 function watch(title, frame) {
@@ -37,7 +39,7 @@ function card(title) {
   start.onclick = () => watch(title, 0);
   resume.onclick = () => watch(title, null);
   return html('li', { class: 'card' }, poster,
-    html('div', { class: 'heading' }, html('span', {}, clock(title.length_s)), start, resume));
+    html('div', { class: 'heading' }, html('span', {}, clock(title.position_s || title.length_s)), start, resume));
 }
 
 async function search(skip) {
@@ -58,13 +60,25 @@ async function search(skip) {
   }
 }
 
+// The catalog works without this list, and has its own way to say what is wrong.
+async function showUnfinished() {
+  const { titles } = await fetchJson('/api/unfinished', {}, credential('token')).catch(() => ({ titles: [] }));
+  byId('unfinished').replaceChildren(...titles.slice(0, MOST_UNFINISHED).map(card));
+  byId('begun').hidden = titles.length === 0;
+}
+
+function browse() {
+  search(0);
+  showUnfinished();
+}
+
 byId('search').oninput = () => search(0);
 byId('more').onclick = () => search(byId('films').children.length);
 byId('back').onclick = () => history.back();
 byId('sign-in').onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem('token', byId('token').value.trim().replace(/^.*token=/, ''));
-  search(0);
+  browse();
 };
 window.onpopstate = showPage;
 showPage();

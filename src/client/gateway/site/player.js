@@ -52,7 +52,7 @@ export class Player {
     byId('forward').onclick = () => viewing.scan(1);
     byId('earlier').onclick = () => viewing.skip(-10);
     byId('later').onclick = () => viewing.skip(10);
-    byId('bookmark').onclick = () => viewing.bookmark();
+    byId('bookmark').onclick = () => viewing.save('bookmark');
     byId('full').hidden = !document.fullscreenEnabled;
     byId('full').onclick = () =>
       (document.fullscreenElement ? document.exitFullscreen() : byId('stage').requestFullscreen());
@@ -92,8 +92,9 @@ export class Player {
 
     if (event === 'admitted') this.bookmarks = new Set([...this.bookmarks, ...bookmarks]);
     if (event === 'bookmarked') this.bookmarks.add(frame);
+    if (event === 'bookmark_removed') this.bookmarks.delete(frame);
     if (event === 'gap') this.gaps = [...this.gaps.slice(-MAX_NOTICES), frame];
-    if (['admitted', 'bookmarked', 'gap'].includes(event)) this.showMarks();
+    if (['admitted', 'bookmarked', 'bookmark_removed', 'gap'].includes(event)) this.showMarks();
   }
 
   showState(state, label) {
@@ -118,9 +119,12 @@ export class Player {
     };
     byId('marks').replaceChildren(...bookmarks.map(mark('bookmarked')), ...this.gaps.map(mark('gap')));
     byId('bookmarks').replaceChildren(...bookmarks.map((frame) => {
-      const button = html('button', {}, clock(frame * this.frameSeconds));
+      const button = html('button', { class: 'go' }, clock(frame * this.frameSeconds));
       button.onclick = () => this.viewing.jump(frame);
-      return button;
+      const label = `Remove the bookmark at ${button.textContent}`;
+      const remove = html('button', { class: 'remove', 'aria-label': label }, '×');
+      remove.onclick = () => this.viewing.save(`unbookmark ${frame}`);
+      return html('span', {}, button, remove);
     }));
   }
 }

@@ -81,9 +81,10 @@ export class Viewing {
     else this.control(line);
   }
 
-  bookmark() {
-    if (this.state === 'closed') this.open(this.frameAfter(-2), 'bookmark');
-    else if (this.state !== 'opening') this.link.press('bookmark');
+  // For a line that changes the bookmarks, and not the picture.
+  save(line) {
+    if (this.state === 'closed') this.open(this.frameAfter(-2), line);
+    else if (this.state !== 'opening') this.link.press(line);
   }
 
   frameAfter(seconds) {
@@ -107,7 +108,7 @@ export class Viewing {
     const next = this.next;
     this.next = null;
     if (next === 'pause') this.pause();
-    else if (next === 'bookmark') this.bookmark();
+    else if (next && next.includes('bookmark')) this.save(next);
     else if (next && next !== 'play') this.control(next);
   }
 

@@ -4,6 +4,7 @@
 
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
+#include <nlohmann/json.hpp>
 
 namespace kvod::gateway::web {
 namespace {
@@ -34,6 +35,11 @@ std::size_t all_at_once(const boost::system::error_code& failure, std::size_t /*
 }
 
 }  // namespace
+
+Response Response::of(const nlohmann::json& json) {
+  return {.type = "application/json; charset=utf-8",
+          .text = json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+}
 
 asio::awaitable<void> send(Channel& channel, Response response, bool keep_alive) {
   if (response.status == HttpStatus::bad_request) channel.count(Incident::kMalformed);

@@ -2,6 +2,7 @@
 
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/message.hpp>
+#include <nlohmann/json_fwd.hpp>
 
 #include "base/core/bytes.h"
 #include "client/gateway/channel.h"
@@ -20,6 +21,7 @@ struct Response {
   std::shared_ptr<const void> owner;
   bool for_any_site = false;  // pages of other origins may read it
 
+  static Response of(const nlohmann::json& json);
   static Response say(HttpStatus status, std::string words) {
     return {status, "text/plain; charset=utf-8", std::move(words)};
   }

@@ -1,7 +1,5 @@
 #include "client/gateway/web/site.h"
 
-#include <absl/strings/numbers.h>
-
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -12,6 +10,7 @@
 
 #include "base/core/error.h"
 #include "client/gateway/url.h"
+#include "client/gateway/web/catalog.h"
 #include "client/gateway/web/console.h"
 #include "client/gateway/web/hls_route.h"
 #include "client/gateway/web/metrics.h"
@@ -24,7 +23,6 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using namespace std::chrono_literals;
 
-constexpr std::size_t kTitlesPerPage = 60;
 constexpr Duration kTimeToAsk = 30s;
 constexpr Duration kTimeToAskInAPause = 10min;
 constexpr Duration kTimeToAnswer = 2min;
@@ -40,37 +38,10 @@ const std::map<std::string_view, std::string_view> kTypes{
     {".js", "text/javascript; charset=utf-8"}};
 constexpr auto say = Response::say;
 
-Response respond(const nlohmann::json& json) {
-  return {.type = "application/json; charset=utf-8",
-          .text = json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
-}
-
 Response file_at(std::string_view path) {
   if (kPages.contains(path)) path = kPages.at(path);
   if (!kFiles.contains(path)) return say(http::status::not_found, "no such page");
   return {.type = kTypes.at(path.substr(path.rfind('.'))), .text = std::string(kFiles.at(path))};
-}
-
-Response list_titles(const Url& url, std::string_view authorization, const Services& services) {
-  constexpr std::string_view kBearer = "Bearer ";
-  if (!auth::is_admin(services.keys, authorization) &&
-      !(authorization.starts_with(kBearer) &&
-        services.check_token(authorization.substr(kBearer.size())))) {
-    return say(http::status::unauthorized, "This needs a current token.");
-  }
-  std::size_t skip = 0;
-  if (url.query.contains("skip") && !absl::SimpleAtoi(url.parameter("skip"), &skip)) {
-    return say(http::status::bad_request, "skip must be a number");
-  }
-  const auto matches = services.library.search(url.parameter("q"), skip, kTitlesPerPage);
-  auto titles = nlohmann::json::array();
-  for (const Title& title : matches.page) {
-    titles.push_back({{"name", title.name},
-                      {"frames", title.timeline.frames},
-                      {"length_s", title.timeline.length()},
-                      {"audio_tracks", title.audio_tracks}});
-  }
-  return respond({{"total", matches.total}, {"titles", titles}});
 }
 
 asio::awaitable<Response> console(const Url& url, std::string_view authorization,
@@ -81,7 +52,7 @@ asio::awaitable<Response> console(const Url& url, std::string_view authorization
   }
   const std::string title = url.parameter("title");
   const auto look = [&]() -> asio::awaitable<Response> {
-    co_return respond(console_figures(services.cluster, title));
+    co_return Response::of(console_figures(services.cluster, title));
   };
   co_return co_await asio::co_spawn(services.errands, look, asio::use_awaitable);
 }
@@ -113,6 +84,9 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
     co_return response;
   }
   if (url->path == "/api/titles") co_return list_titles(*url, authorization, services);
+  if (url->path == "/api/unfinished") {
+    co_return co_await list_unfinished(authorization, channel, services);
+  }
   if (url->path == "/api/console") co_return co_await console(*url, authorization, services);
   co_return file_at(url->path);
 }

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "client/gateway/services.h"
+#include "client/gateway/url.h"
+#include "client/gateway/web/response.h"
+
+namespace kvod::gateway::web {
+
+// One page of the titles that match the URL's words. It needs a token, or the admin password.
+Response list_titles(const Url& url, std::string_view authorization, const Services& services);
+
+// The films that the token's household has begun, newest first.
+boost::asio::awaitable<Response> list_unfinished(std::string_view authorization, Channel& channel,
+                                                 const Services& services);
+
+}  // namespace kvod::gateway::web
