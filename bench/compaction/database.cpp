@@ -22,7 +22,6 @@ enum class Kind : std::uint8_t { kBranch = 1, kLeaf = 2, kMeta = 4 };
 constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kFill = kPageBytes * 9 / 10;  // as etcd fills its pages
 constexpr std::size_t kHeadBytes = 16;              // of a page, and of each element
-constexpr std::uint64_t kSubscribers = 220'000;
 constexpr std::uint64_t kSavesInABatch = 20;
 
 template <typename... Numbers>
@@ -109,33 +108,50 @@ std::string varint(std::uint64_t number) {
 }
 
 // The value is etcd's message KeyValue: the key, two revisions, a version and the value.
-Element position(std::uint64_t index) {
+Element leaf(std::uint64_t index, const Entry& entry) {
   using boost::endian::native_to_big;
   const std::uint64_t revision = 2 + index / kSavesInABatch;
-  const std::string key =
-      keys::of(Viewing{SubscriberId{index % kSubscribers}, TitleId{mix(index)}});
-  const std::string value =
-      encode(ViewingRecord{.epoch = 1,
-                           .session = mix(index),
-                           .sequence = 500,
-                           .frame = 90'000,
-                           .saved_at = std::chrono::sys_seconds(std::chrono::years(57))});
+  const std::string& key = entry.key;
+  const std::string& value = entry.value;
   return {.key = packed(native_to_big(revision), '_', native_to_big(index % kSavesInABatch)),
           .value = fmt::format("\x0A{}{}\x10{}\x18{}\x20\x01\x2A{}{}", varint(key.size()), key,
                                varint(revision), varint(revision), varint(value.size()), value)};
 }
 
-}  // namespace
-
-void write_database(const std::filesystem::path& path, std::uint64_t positions) {
+void write_database(const std::filesystem::path& path, std::uint64_t keys,
+                    const std::function<Entry(std::uint64_t)>& entry_at) {
   Pages pages(path);
-  std::vector<Element> level = pack(pages, Kind::kLeaf, positions, position);
+  std::vector<Element> level =
+      pack(pages, Kind::kLeaf, keys, [&](std::uint64_t i) { return leaf(i, entry_at(i)); });
   while (level.size() > 1) {
     level = pack(pages, Kind::kBranch, level.size(), [&](std::size_t i) { return level[i]; });
   }
   const Element bucket{
       .key = "key", .value = packed(level.at(0).child, std::uint64_t{0}), .is_bucket = true};
   pages.finish(pages.add(Kind::kLeaf, {bucket}));
+}
+
+}  // namespace
+
+Entry made_up_position(std::uint64_t index, std::uint64_t subscribers) {
+  return {keys::of(Viewing{SubscriberId{index % subscribers}, TitleId{mix(index)}}),
+          encode(ViewingRecord{.epoch = 1,
+                               .session = mix(index),
+                               .sequence = 500,
+                               .frame = 90'000,
+                               .saved_at = std::chrono::sys_seconds(std::chrono::years(57))})};
+}
+
+void start_with(RealStore& store, std::uint64_t keys,
+                const std::function<Entry(std::uint64_t)>& entry_at) {
+  const std::size_t members = store.start_all().config().members.size();
+  for (std::size_t member = 0; member < members; ++member) store.kill(member);
+  for (std::size_t member = 0; member < members; ++member) {
+    write_database(store.folder(member) / "etcd/member/snap/db", keys, entry_at);
+  }
+  const Time start = io::Loop::now();
+  store.start_all(1h);
+  fmt::print("{} keys; the store started in {:.0f} s\n", keys, to_seconds(io::Loop::now() - start));
 }
 
 }  // namespace kvod::store

@@ -13,17 +13,6 @@ namespace {
 
 Seconds since(Time start) { return to_seconds(io::Loop::now() - start); }
 
-void start_with(RealStore& store, std::uint64_t positions) {
-  const std::size_t members = store.start_all().config().members.size();
-  for (std::size_t member = 0; member < members; ++member) store.kill(member);
-  for (std::size_t member = 0; member < members; ++member) {
-    write_database(store.folder(member) / "etcd/member/snap/db", positions);
-  }
-  const Time start = io::Loop::now();
-  store.start_all(1h);
-  fmt::print("{} positions; the store started in {:.0f} s\n", positions, since(start));
-}
-
 // One line for each compaction of the first member, and one for the time before it. Returns whether
 // that member kept up.
 bool measure(RealStore& store, Savers& savers, std::uint64_t rounds) {
@@ -64,7 +53,8 @@ int run(int argc, char** argv) {
   app.add_option("--rounds", rounds, "Compactions to wait for");
   CLI11_PARSE(app, argc, argv);
   RealStore store(members);
-  start_with(store, positions);
+  start_with(store, positions,
+             [](std::uint64_t index) { return made_up_position(index, 220'000); });
   Savers savers(store.config(), size);
   return measure(store, savers, rounds) ? 0 : 1;
 }

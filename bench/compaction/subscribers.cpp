@@ -1,0 +1,112 @@
+// The commands for subscribers, timed against a store that is full of their records.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "base/core/random.h"
+#include "database.h"
+#include "service/store/catalog/catalog.h"
+#include "service/store/etcd/connection.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
+
+namespace kvod::store {
+namespace {
+
+struct Size {
+  std::uint64_t subscribers = 220'000;
+  std::uint64_t titles = 6000;
+  std::uint64_t positions = 5'000'000;
+  std::uint64_t days = 34;  // of records, at one session every other day for each subscriber
+
+  std::uint64_t records() const { return subscribers * days / 2; }
+};
+
+Entry made_up_record(std::uint64_t index, const Size& size, Date now) {
+  const double days_ago = 2.0 * static_cast<double>(index) / static_cast<double>(size.subscribers);
+  const SessionReport record{
+      .name = {SubscriberId{index % size.subscribers}, mix(index), days_before(now - 1h, days_ago)},
+      .title = fmt::format("The film numbered {}", index % size.titles),
+      .age = 1h,
+      .watched = 55min,
+      .end = SessionEnd::kQuit};
+  return {keys::of(record.name), encode(record)};
+}
+
+double resident_gb(const RealStore& store) {
+  constexpr std::string_view kName = "\nprocess_resident_memory_bytes ";
+  Connection etcd(store.config(), store.config().members[0]);
+  const std::string metrics = etcd.get("/metrics", kPatience);
+  return std::stod(metrics.substr(metrics.find(kName) + kName.size())) / 1e9;
+}
+
+bool time_command(const RealStore& store, std::vector<std::string> arguments) {
+  const std::string command = fmt::to_string(fmt::join(arguments, " "));
+  arguments.insert(arguments.begin(), KVOD_PROGRAM);
+  arguments.insert(arguments.end(), {"--cluster", store.cluster().file});
+  const std::filesystem::path output = store.scratch("output");
+  std::filesystem::remove(output);
+  const Time start = io::Loop::now();
+  cluster::Process process(arguments, output);
+  const bool succeeded = process.wait(1h) == 0;
+  const Seconds took = to_seconds(io::Loop::now() - start);
+  std::ifstream printed(output);
+  fmt::print("{:7.2f} s {:8} lines  {}{}\n", took,
+             std::count(std::istreambuf_iterator<char>(printed), {}, '\n'), command,
+             succeeded ? "" : " FAILED");
+  std::fflush(stdout);
+  return succeeded;
+}
+
+int run(int argc, char** argv) {
+  Size size;
+  CLI::App app("Times the commands for subscribers against a large store");
+  app.add_option("--subscribers", size.subscribers)->check(CLI::PositiveNumber);
+  app.add_option("--titles", size.titles)->check(CLI::Range(2, 1'000'000));
+  app.add_option("--positions", size.positions);
+  app.add_option("--days", size.days, "Of records")->check(CLI::Range(1, 34));
+  CLI11_PARSE(app, argc, argv);
+
+  RealStore store(1);
+  const Date now = date_now();
+  start_with(store, size.records() + size.positions, [&](std::uint64_t index) {
+    return index < size.records() ? made_up_record(index, size, now)
+                                  : made_up_position(index, size.subscribers);
+  });
+  std::vector<Title> titles;
+  for (std::uint64_t id = 1; id <= size.titles; ++id) {
+    titles.push_back(make_title(id, fmt::format("film-{}", id)));
+  }
+  Catalog(store.config(), kPatience).publish(titles);
+  fmt::print("The member holds {:.1f} GB\n", resident_gb(store));
+
+  const auto yesterday = std::chrono::floor<std::chrono::seconds>(now - 24h).time_since_epoch();
+  const std::vector<std::vector<std::string>> commands{
+      {"subscriber", "show", "7"},
+      {"subscriber", "block", "7"},
+      {"subscriber", "unblock", "7"},
+      {"records", "--subscriber", "7"},
+      {"subscriber", "forget", "70000"},
+      {"titles", "label", "film-1", "kids"},
+      {"titles", "rename", "film-1", "another"},
+      {"titles", "retire", "film-2"},
+      {"titles", "unretire", "film-2"},
+      {"records", "--since", std::to_string(yesterday.count())},
+      {"records"}};
+  bool succeeded = true;
+  for (const auto& command : commands) succeeded &= time_command(store, command);
+  return succeeded ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace kvod::store
+
+int main(int argc, char** argv) {
+  try {
+    return kvod::store::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s\n", error.what());
+    return 1;
+  }
+}
