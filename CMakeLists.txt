@@ -44,3 +44,7 @@ foreach(part IN LISTS parts)
   cmake_path(GET part PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+
+if(NOT KVOD_SANITIZE)
+  include(cmake/install_box.cmake)
+endif()
