@@ -65,7 +65,7 @@ lint: build-tests
 	scripts/lint
 
 format:
-	find bench cmake scripts src tests -name '*.cpp' -o -name '*.h' -o -name '*.proto' | xargs clang-format-19 -i
+	find bench cmake packaging scripts src tests -name '*.cpp' -o -name '*.h' -o -name '*.proto' | xargs clang-format-19 -i
 
 packages:
 	@scripts/install-packages packages.txt

@@ -164,8 +164,9 @@ void watch(Address home, const std::string& token, const std::string& title) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  for (const int signal : {SIGINT, SIGTERM, SIGPIPE})
+  for (const int signal : {SIGINT, SIGTERM, SIGPIPE}) {
     std::signal(signal, [](int) { switched_off = 1; });
+  }
   try {
     in_addr ip{};
     if (argc != 5 || ::inet_pton(AF_INET, argv[1], &ip) != 1) {

@@ -116,7 +116,7 @@ Title unretire(store::Catalog& catalog, const std::string& name_or_id) {
   }
   if (ids.empty()) throw Error("no retired title is named '{}'", name_or_id);
   if (ids.size() > 1) throw Error("give the id of one of them: {}", fmt::join(ids, ", "));
-  return catalog.unretire(chosen);
+  return catalog.unretire(chosen, directory);
 }
 
 }  // namespace

@@ -209,11 +209,10 @@ Title Catalog::rename(std::string_view name, const std::string& new_name) {
   return title;
 }
 
-Title Catalog::unretire(TitleId id) {
+Title Catalog::unretire(TitleId id, const Directory& directory) {
   const std::optional<Entry> stored = client_->read(keys::of(id));
   if (!stored) throw Error("the title has been purged");
   Title title = decode_title(stored->value);
-  const Directory directory = read_directory(*client_, keys::kTitles);
   for (const auto& [other_id, other] : directory.titles()) {
     if (other.retired || other.viewings_id() != title.viewings_id()) continue;
     throw Error("'{}' is on view in its place: retire that first", other.name);

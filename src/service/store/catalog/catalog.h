@@ -53,8 +53,9 @@ class Catalog {
   Title rename(std::string_view name, const std::string& new_name);
   // Takes no new sessions from now on, and frees the name. Throws Error if there is none such.
   Title retire(std::string_view name);
-  // Puts a retired title back on view. Throws Error if another has its name or its positions.
-  Title unretire(TitleId id);
+  // Puts a retired title back on view. Throws Error if another has its name or, in `directory`, its
+  // positions.
+  Title unretire(TitleId id, const Directory& directory);
   // Erases a title that is retired, and has the servers delete it.
   void purge(TitleId id);
 

@@ -1,5 +1,7 @@
 #include "service/store/subscribers/subscribers.h"
 
+#include <deque>
+#include <future>
 #include <thread>
 
 #include "service/store/format/keys.h"
@@ -17,11 +19,27 @@ constexpr auto kUnreported = 3 * SessionReport::kEvery;
 constexpr Duration kTimeToStop = 8s;
 constexpr Duration kLastReports = 3s;   // come so long after a session has ended
 constexpr int kForgettingSeconds = 60;  // so that a command that is killed blocks nobody for good
+// Most of a read's time goes on etcd's JSON, on one core.
+constexpr std::size_t kReaders = 3;
+
+std::vector<SessionReport> read_records(Client& client, const Json& range,
+                                        const Subscribers::Filter& filter) {
+  std::vector<SessionReport> records;
+  client.scan_range(range, 0, [&](const Entry& entry) {
+    SessionReport record = decode_report(entry.value);
+    if (filter.subscriber && record.name.subscriber != *filter.subscriber) return;
+    if (record.date() >= filter.ended_since.value_or(Date::min())) {
+      records.push_back(std::move(record));
+    }
+  });
+  std::ranges::stable_sort(records, {}, [](const auto& record) { return record.name.began; });
+  return records;
+}
 
 }  // namespace
 
 Subscribers::Subscribers(const StoreConfig& config)
-    : keep_(config.keep), client_(std::make_unique<Client>(config, kPatience)) {}
+    : config_(config), client_(std::make_unique<Client>(config, kPatience)) {}
 
 Subscribers::~Subscribers() = default;
 
@@ -89,7 +107,7 @@ void Subscribers::visit_records(const Filter& filter,
                                 const std::function<void(const SessionReport&)>& visit) {
   const Date now = date_now();
   visit_all(filter, [&](SessionReport record) {
-    if (record.name.began < days_before(now, keep_.records_days)) return;
+    if (record.name.began < days_before(now, config_.keep.records_days)) return;
     if (record.end == SessionEnd::kNotYet) {
       if (now < record.date() + kUnreported) return;
       record.end = SessionEnd::kLost;
@@ -102,15 +120,17 @@ void Subscribers::visit_all(const Filter& filter,
                             const std::function<void(const SessionReport&)>& visit) {
   const auto& [subscriber, since] = filter;
   const auto from = since ? std::optional<Date>(*since - Filter::kLongestSession) : std::nullopt;
-  for (const Json& range : find_record_ranges(*client_, keep_, from, subscriber)) {
-    std::vector<SessionReport> records;
-    client_->scan_range(range, 0, [&](const Entry& entry) {
-      SessionReport record = decode_report(entry.value);
-      if (subscriber && record.name.subscriber != *subscriber) return;
-      if (!since || record.date() >= *since) records.push_back(std::move(record));
-    });
-    std::ranges::stable_sort(records, {}, [](const auto& record) { return record.name.began; });
-    std::ranges::for_each(records, std::cref(visit));
+  const std::vector<Json> ranges = find_record_ranges(*client_, config_.keep, from, subscriber);
+  std::deque<Client> readers;
+  std::vector<std::future<std::vector<SessionReport>>> reads;
+  for (std::size_t next = 0; next < ranges.size(); ++next) {
+    while (reads.size() < std::min(ranges.size(), next + kReaders)) {
+      if (readers.size() < kReaders) readers.emplace_back(config_, kPatience);
+      reads.push_back(std::async(std::launch::async, read_records,
+                                 std::ref(readers[reads.size() % kReaders]), ranges[reads.size()],
+                                 filter));
+    }
+    std::ranges::for_each(reads[next].get(), std::cref(visit));
   }
 }
 

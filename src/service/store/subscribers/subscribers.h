@@ -49,7 +49,7 @@ class Subscribers {
   void visit_all(const Filter& filter, const std::function<void(const SessionReport&)>& visit);
   void await_quiet(SubscriberId subscriber);
 
-  Retention keep_;
+  StoreConfig config_;
   std::unique_ptr<Client> client_;
 };
 
