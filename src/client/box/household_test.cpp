@@ -157,11 +157,21 @@ TEST_F(Household, WithNoStoreAllPlayAndTheLimitHoldsOnceItIsBack) {
   run(10s);
 
   store_answers = true;
-  run(4s);
+  run(10s);
   EXPECT_EQ(older.ending, CloseReason::kDisplaced);
   EXPECT_TRUE(plays(newer));
   ASSERT_THAT(records(), SizeIs(3));
   EXPECT_NEAR(to_seconds(records()[2].watched), seen_by(brief), 2);
+}
+
+TEST_F(Household, TheLimitHoldsEvenIfTheOlderSessionIsReportedLast) {
+  nodes[0].reach_store(false);
+  const Home& older = switch_on(0);
+  const Home& newer = switch_on(1);
+  nodes[0].reach_store(true);
+  run(7s);
+  EXPECT_EQ(older.ending, CloseReason::kDisplaced);
+  EXPECT_TRUE(plays(newer));
 }
 
 TEST_F(Household, ASessionHasOneRecordThoughTwoNodesDieUnderIt) {

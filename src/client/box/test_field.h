@@ -50,6 +50,7 @@ class Node final : public access::test::Host {
     const bool to_server = wire::kind_of(datagram) == wire::Kind::kLink;
     if (to_server || !plant_loss || !plant_loss(to, datagram)) Host::send(to, datagram);
   }
+  void reach_store(bool reachable) { store_.reachable = reachable; }
   access::Status status() const { return logic->status(cluster.now); }
 
   Loss plant_loss;

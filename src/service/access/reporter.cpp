@@ -14,6 +14,7 @@ constexpr std::size_t kMostUnanswered = 200'000;  // days of a neighborhood's se
 
 // For the box's last word, its next node or its successor to be heard first.
 constexpr Duration kTimeToTurnUp = 2s;
+constexpr Duration kConfirmAfter = 5s;  // by then a box that has died is known to be lost
 constexpr Duration kLongestTrial = 5s;
 
 // A date outside these is no node's.
@@ -73,8 +74,10 @@ void Reporter::keep_up(Time now, Session& session) {
   if (session.stage != Stage::kAdmitted || now < session.on_trial_until) return;
   if (now < session.report_at) return;
   session.report_at = now + store::SessionReport::kEvery;
-  session.reported = true;
   enqueue(session.report, now);
+  if (std::exchange(session.reported, true)) return;
+  const auto entry = unanswered_.find(session.report.name);
+  if (entry != unanswered_.end()) entry->second.needs_confirming = true;
 }
 
 void Reporter::finish(Time now, const Session& session,
@@ -110,6 +113,17 @@ void Reporter::enqueue(const store::SessionReport& report, Time due) {
   entry.due = due;
 }
 
+// An older session's report may be stored after this one, which then displaces it by coming again.
+void Reporter::answered(Time now, const store::SessionReport& told) {
+  const auto found = unanswered_.find(told.name);
+  if (found == unanswered_.end() || found->second.report != told) return;
+  if (found->second.needs_confirming && told.end == SessionEnd::kNotYet) {
+    found->second = {told, now + kConfirmAfter};
+  } else {
+    unanswered_.erase(found);
+  }
+}
+
 void Reporter::advance(Time now) {
   if (now < next_round_) return;
   next_round_ = now + kBetweenRounds;
@@ -117,10 +131,8 @@ void Reporter::advance(Time now) {
   for (auto& [name, entry] : unanswered_) {
     if (now < entry.due) continue;
     entry.due = now + kRepeat;
-    store_.report(entry.report, [this, told = entry.report](Time) {
-      const auto found = unanswered_.find(told.name);
-      if (found != unanswered_.end() && found->second.report == told) unanswered_.erase(found);
-    });
+    if (++entry.tries > 1) entry.needs_confirming = true;
+    store_.report(entry.report, [this, told = entry.report](Time then) { answered(then, told); });
     if (++sent == kReportsInARound) return;
   }
 }

@@ -31,8 +31,11 @@ class Reporter {
   struct Unanswered {
     store::SessionReport report;
     Time due;
+    int tries = 0;
+    bool needs_confirming = false;
   };
 
+  void answered(Time now, const store::SessionReport& told);
   void enqueue(const store::SessionReport& report, Time due);
 
   store::SessionStore& store_;

@@ -9,18 +9,19 @@ namespace {
 using Seat = Household::Seat;
 
 // No report is this late. A session that began so far in its future was dated by a wrong clock.
-constexpr std::chrono::minutes kLatestReport{1};
+constexpr std::chrono::minutes kLatestReport{2};
 constexpr std::size_t kMostSeats = 100;
 
-void displace_the_surplus(std::vector<Seat>& seats) {
+void displace_the_surplus(std::vector<Seat>& seats, std::vector<Seat>::iterator reporter) {
   std::set<std::uint8_t> playing;
   std::size_t allowed = 0;
   for (auto seat = seats.rbegin(); seat != seats.rend(); ++seat) {
     if (seat->displaced) continue;
     if (playing.empty()) allowed = seat->screens;
-    seat->displaced = playing.size() == allowed || !playing.insert(seat->screen).second;
+    const bool surplus = playing.size() == allowed || !playing.insert(seat->screen).second;
+    seat->displaced = surplus && &*seat < &*reporter;
   }
-  if (seats.size() > kMostSeats) seats.erase(std::ranges::find(seats, true, &Seat::displaced));
+  if (seats.size() > kMostSeats) seats.erase(seats.begin());
 }
 
 }  // namespace
@@ -35,6 +36,10 @@ void Household::hear(const SessionReport& report) {
     return;
   }
   if (seat == seats.end()) {
+    // A node whose clock is days out dates a session afresh, and it must not displace itself.
+    std::erase_if(seats, [&](const Seat& other) {
+      return other.session.number == report.name.number && other.screen == report.screen;
+    });
     const auto newer = std::ranges::find_if(seats, [&](const Seat& other) {
       const Date began = other.session.began;
       return began > report.name.began && began < report.date() + kLatestReport;
@@ -45,7 +50,7 @@ void Household::hear(const SessionReport& report) {
   seat->moves = report.moves;
   // So that most reports change nothing here, and cost the store no write.
   if (seat->until < report.date() + kLease / 2) seat->until = report.date() + kLease;
-  displace_the_surplus(seats);
+  displace_the_surplus(seats, seat);
 }
 
 void Household::expire(Date now) {

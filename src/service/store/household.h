@@ -8,8 +8,9 @@ namespace kvod::store {
 
 // The sessions that one subscriber has going, and the rule for which of them must stop.
 //
-// The seats that are not displaced have a screen each, and are no more than the newest one's token
-// allows. Who gives way depends on when the sessions began, and not on when their reports arrive.
+// Each screen has one seat, and the household as many as its newest token allows. Who gives way
+// depends on when the sessions began, and not on when their reports arrive. A report displaces only
+// sessions that are older than its own, so a dead one stops nobody, whatever clock dated it.
 struct Household {
   // For a seat whose box and node have both died.
   static constexpr std::chrono::minutes kLease{10};

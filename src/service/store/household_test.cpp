@@ -62,6 +62,19 @@ TEST(Seats, AreNotKeptByASessionFromTheFutureOrOneLongSilent) {
   EXPECT_THAT(household.seats, IsEmpty());
 }
 
+TEST(Seats, AreNotTakenFromARebootedBoxByItsDeadSessionWhateverTheClocks) {
+  for (const std::chrono::seconds error : {-3600s, -90s, -30s, -1s, 1s, 3600s}) {
+    const SessionReport dead{.name = {SubscriberId{1}, 1, kEvening + error}};
+    const SessionReport rebooted{.name = {SubscriberId{1}, 2, kEvening}};
+    Household household;
+    household.hear(dead);
+    household.hear(rebooted);
+    household.hear(rebooted);
+    for (const Household::Seat& seat : household.displaced().seats)
+      EXPECT_EQ(seat.session, dead.name);
+  }
+}
+
 TEST(Reports, MakeOneRecordInAnyOrderAndHoweverOften) {
   const std::vector<SessionReport> reports{
       {.age = 1s, .watched = 1s},
