@@ -43,3 +43,16 @@ reports when one falls silent, so the minute is lost only if box and node die to
 Keys begin with the hour, because etcd 3.4 walks the whole of a range for each page of it. Expiry is then a range, and one subscriber's
 records are 840 counts, in seven requests. The price is that `--since`, which goes by a session's end, reads two days further back.
 
+## Timing the commands
+
+Run with one member, on a machine with a load of 75 to 115; docs/subscribers.md has the table. Everything about one subscriber takes under a second at
+either size, but for reading the catalog. Listing records is the slow one.
+
+| | One connection | Three |
+|---|---|---|
+| Yesterday's, 220,000 subscribers | 9.3 s | 8.5 s |
+| All 3.7 million | 157 s | 145 s |
+| Yesterday's, ten times that | 114 s | 73 s |
+
+The guess was that etcd's JSON took nearly all the time, and that three readers would nearly triple the speed. They gain 8 to 36%. In a smaller run, at 56,000 records
+a second, the thread that prints was 61% busy and etcd 133%, so both ends count. What is left to try is keying a finished record by its end, which would spare `--since` two thirds of its reading.

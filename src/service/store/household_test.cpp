@@ -70,8 +70,9 @@ TEST(Seats, AreNotTakenFromARebootedBoxByItsDeadSessionWhateverTheClocks) {
     household.hear(dead);
     household.hear(rebooted);
     household.hear(rebooted);
-    for (const Household::Seat& seat : household.displaced().seats)
+    for (const Household::Seat& seat : household.displaced().seats) {
       EXPECT_EQ(seat.session, dead.name);
+    }
   }
 }
 

@@ -19,7 +19,7 @@ constexpr auto kUnreported = 3 * SessionReport::kEvery;
 constexpr Duration kTimeToStop = 8s;
 constexpr Duration kLastReports = 3s;   // come so long after a session has ended
 constexpr int kForgettingSeconds = 60;  // so that a command that is killed blocks nobody for good
-// Most of a read's time goes on etcd's JSON, on one core.
+// One connection would leave etcd idle while its last page is decoded and printed.
 constexpr std::size_t kReaders = 3;
 
 std::vector<SessionReport> read_records(Client& client, const Json& range,
