@@ -5,6 +5,7 @@
 #include "service/store/backup/backup.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
+#include "service/store/sessions/etcd_session_store.h"
 #include "service/store/sessions/households.h"
 #include "service/store/subscribers/expiry.h"
 
@@ -75,6 +76,23 @@ TEST_F(Keeping, ForgetsAllOfOneSubscriberButABlock) {
   EXPECT_THAT(listed(subscribers_, {kAnn}), IsEmpty());
   EXPECT_TRUE(subscribers_.read(kAnn).blocked_since);
   EXPECT_EQ(count(keys::kStopList), 1);
+}
+
+TEST_F(Keeping, ALateReportBringsBackNoRecordThatWasForgotten) {
+  io::Loop loop;
+  EtcdSessionStore node(store_.config(), loop.poster());
+  const auto report = [&](SubscriberId subscriber, std::uint64_t number, Date began) {
+    bool answered = false;
+    node.report({.name = {subscriber, number, began}, .end = SessionEnd::kLost},
+                [&](Time) { answered = true; });
+    run_until(loop, [&] { return answered; });
+  };
+  report(kAnn, 1, now_ - 1h);
+  subscribers_.forget(kAnn);
+  report(kAnn, 1, now_ - 1h);
+  report(kBob, 2, now_ - 1h);
+  report(kAnn, 3, date_now() + 1s);
+  EXPECT_THAT(listed(subscribers_), ElementsAre(2, 3));
 }
 
 TEST_F(Keeping, ABackupHoldsRecordsAndBlocks) {

@@ -60,6 +60,11 @@ std::string of(const SessionName& session) {
                      (session.began - hour).count(), session.number);
 }
 
+std::string forgotten(SubscriberId subscriber, Date date) {
+  return fmt::format("{}/{:016x}", under("forgotten/", subscriber),
+                     std::max(date, Date{}).time_since_epoch().count());
+}
+
 std::string of(TitleId id) { return fmt::format("{}{:x}", kTitles, raw(id)); }
 std::string of(ServerId id) { return fmt::format("{}{:x}", kServers, raw(id)); }
 std::string of(AccessId id) { return fmt::format("{}{:x}", kAccessNodes, raw(id)); }

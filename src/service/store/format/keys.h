@@ -50,6 +50,8 @@ using Hour = std::chrono::sys_time<std::chrono::hours>;
 std::string records_in(Hour hour);
 std::string records_in(Hour hour, SubscriberId subscriber);
 std::string of(const SessionName& session);
+// Says, for a while, that they were forgotten then. One subscriber's sort by date.
+std::string forgotten(SubscriberId subscriber, Date date);
 
 std::string of(TitleId id);
 std::string of(ServerId id);

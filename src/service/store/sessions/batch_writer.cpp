@@ -30,6 +30,9 @@ std::vector<BatchWriter::Answer> BatchWriter::commit(Batch& batch) {
     const Attempt& attempt = attempts.emplace_back(seen, requests.changes);
     std::vector<Json> conditions{has_value(key, seen)};
     if (seen.empty() && !requests.anchor.empty()) conditions.push_back(exists(requests.anchor));
+    if (seen.empty() && !requests.bar.is_null()) {
+      conditions.push_back(last_changed(requests.bar, 0));
+    }
     // An answer that changes nothing rests on the guess too, so the value is read all the same.
     operations.push_back(attempt.writes ? when(std::move(conditions),
                                                requests.kind.write(key, seen, attempt.after),
@@ -50,8 +53,12 @@ std::vector<BatchWriter::Answer> BatchWriter::commit(Batch& batch) {
     } else {
       const std::optional<Entry> stored =
           found(attempt.writes ? inner_results(result).at(0) : result);
-      const bool lacks_anchor = attempt.writes && !stored && guess(request.key()).empty();
-      if (lacks_anchor || !learn(request.key(), request.mapped().kind, stored)) continue;
+      if (attempt.writes && !stored && guess(request.key()).empty()) {
+        const bool barred = request.mapped().anchor.empty();
+        if (barred) std::ranges::move(attempt.answers, std::back_inserter(answers));
+        continue;
+      }
+      if (!learn(request.key(), request.mapped().kind, stored)) continue;
       // After an outage most requests are repeats, and this answers them with no second trip.
       attempt = Attempt(guess(request.key()), request.mapped().changes);
       if (attempt.writes) {

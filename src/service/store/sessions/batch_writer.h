@@ -26,6 +26,7 @@ class BatchWriter {
   struct Requests {
     Kind kind;
     std::string anchor;  // unless empty, a key without which this one is not created
+    Json bar;  // unless null, a range. If it has a key, this one is answered but not created
     std::vector<Change> changes;
   };
   using Batch = std::map<std::string, Requests>;

@@ -71,10 +71,11 @@ class EtcdSessionStore::Batcher {
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
   void submit(std::string key, BatchWriter::Kind kind, std::string anchor,
-              BatchWriter::Change change) {
+              BatchWriter::Change change, Json bar = {}) {
     const std::scoped_lock lock(mutex_);
     if (waiting_.size() >= kMaxWaiting) drop_oldest();
-    waiting_.push_back({std::move(key), kind, std::move(anchor), std::move(change), Clock::now()});
+    waiting_.push_back(
+        {std::move(key), kind, std::move(anchor), std::move(bar), std::move(change), Clock::now()});
     if (waiting_.size() == 1) arrived_.notify_one();
   }
 
@@ -88,6 +89,7 @@ class EtcdSessionStore::Batcher {
     std::string key;
     BatchWriter::Kind kind;
     std::string anchor;
+    Json bar;
     BatchWriter::Change change;
     Time arrived;
   };
@@ -121,8 +123,9 @@ class EtcdSessionStore::Batcher {
     std::unique_lock lock(mutex_);
     arrived_.wait(lock, stop, [&] { return !batch.empty() || !waiting_.empty(); });
     for (; !waiting_.empty() && batch.size() < kBatchKeys; waiting_.pop_back()) {
-      auto& [kind, anchor, changes] = batch[waiting_.back().key];
+      auto& [kind, anchor, bar, changes] = batch[waiting_.back().key];
       kind = waiting_.back().kind;
+      bar = std::move(waiting_.back().bar);
       anchor = std::move(waiting_.back().anchor);
       changes.insert(changes.begin(), std::move(waiting_.back().change));
     }
@@ -202,7 +205,11 @@ void EtcdSessionStore::report(const SessionReport& report, std::function<void(Ti
   const SubscriberId subscriber = report.name.subscriber;
   const std::optional<int> crowd = crowd_of(subscriber);
   const std::string anchor = crowd ? keys::crowd_present(*crowd) : "";
-  batcher_->submit(keys::of(report.name), kRecord, anchor, edit(decode_report, merge));
+  // A node that was paused or cut off must not bring back a record that has been erased since.
+  const Json forgotten_since = keys_between(keys::forgotten(subscriber, report.name.began),
+                                            keys::forgotten(subscriber, Date::max()));
+  batcher_->submit(keys::of(report.name), kRecord, anchor, edit(decode_report, merge),
+                   forgotten_since);
   batcher_->submit(keys::household(subscriber), kHousehold, anchor, edit(decode_household, seat));
 }
 

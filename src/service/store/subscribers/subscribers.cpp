@@ -17,10 +17,16 @@ constexpr Duration kPatience = 10s;
 // A session that nobody has reported for so long has died together with its node.
 constexpr auto kUnreported = 3 * SessionReport::kEvery;
 constexpr Duration kTimeToStop = 8s;
-constexpr Duration kLastReports = 3s;   // come so long after a session has ended
-constexpr int kForgettingSeconds = 60;  // so that a command that is killed blocks nobody for good
+constexpr Duration kLastReports = 3s;    // come so long after a session has ended
+constexpr auto kForgettingAtMost = 60s;  // so that a command that is killed blocks nobody for good
+constexpr std::chrono::days kLateReports{7};
 // One connection would leave etcd idle while its last page is decoded and printed.
 constexpr std::size_t kReaders = 3;
+
+void leave_mark(Client& client, const std::string& key, std::chrono::seconds life) {
+  const auto lease = number_in(client.call("/v3/lease/grant", {{"TTL", life.count()}}), "ID");
+  client.commit({put(key, encode(date_now()), static_cast<std::int64_t>(lease))});
+}
 
 std::vector<SessionReport> read_records(Client& client, const Json& range,
                                         const Subscribers::Filter& filter) {
@@ -83,10 +89,9 @@ void Subscribers::await_quiet(SubscriberId subscriber) {
 
 Subscribers::Forgotten Subscribers::forget(SubscriberId subscriber) {
   const std::string mark = keys::under(keys::kForgetting, subscriber);
-  const auto lease =
-      number_in(client_->call("/v3/lease/grant", {{"TTL", kForgettingSeconds}}), "ID");
-  client_->commit({put(mark, encode(date_now()), static_cast<std::int64_t>(lease))});
+  leave_mark(*client_, mark, kForgettingAtMost);
   await_quiet(subscriber);
+  leave_mark(*client_, keys::forgotten(subscriber, date_now()), kLateReports);
 
   Forgotten forgotten{.viewings = read(subscriber).viewings.size()};
   std::vector<Json> erasures;
