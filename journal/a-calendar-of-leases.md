@@ -31,3 +31,15 @@ is alone on a stream jump on a full node, with no rule for that case.
   peers. Servers now tell each node what its viewers take elsewhere, and a restarted node holds newcomers back until it has heard.
 - **A wish that lacks lasting room must not block the queue.** In strict order, a play out of a scan waited behind a jump storm with a frozen
   picture, though it added nothing.
+
+## How much headroom
+
+We began with 1%, since every use now has a lease. But what is missed in a failure is made up from what is left, and on a server of 20 streams
+that was half a stream. Simulated, 640 seeds with overlapping failures; nobody had looked at the second 320.
+
+| A server's headroom, in √budget | Seeds 1 to 320 that fail | Seeds 321 to 640 | small-servers, viewers |
+|---|---|---|---|
+| None but 1% | 6 | 7 | 296 |
+| 0.5 | 6 | 7 | 289 |
+| 0.7 | 3 | 4 | 284 |
+| 1, which is kept | 2 | 4 | 277 |

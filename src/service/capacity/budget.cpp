@@ -45,11 +45,11 @@ Start Budget::start(Time now, Seconds film, double most_rate) {
 // Demand for controls is Poisson, so a small node needs a larger share for the same odds.
 double Budget::pool() const {
   const double unharmed = std::max(0.0, streams_ - for_failure_);
-  return std::max(unharmed * pool_share_, std::sqrt(unharmed) / 2);
+  return std::max(unharmed * margins_.pool, std::sqrt(unharmed) / 2);
 }
 
 double Budget::ceiling(Priority priority) const {
-  const double usable = streams_ - std::max(kSlowestStart, kHeadroom * streams_);
+  const double usable = streams_ - std::max({kSlowestStart, kHeadroom * streams_, margins_.headroom * std::sqrt(streams_)});
   if (priority == Priority::kFailover) return usable;
   const double unharmed = usable - for_failure_;
   return priority == Priority::kControl ? unharmed : unharmed - pool() - standby_.peak();

@@ -11,9 +11,15 @@ struct Start {
   Time until;
 };
 
+struct Margins {
+  double pool = 0;  // as a share of the budget
+  // In square roots of the budget, since starts and repairs come at random. It is at least 1%.
+  double headroom = 0;
+};
+
 // One node's link, in streams, and who may lease how much of it. From the top down:
 //
-//   headroom    only for starts, so that a full node can still build a lead
+//   headroom    only for starts and catching up, so that a full node can still build a lead
 //   a failure   for the viewers of a peer that dies
 //   the pool    for controls
 //   standby     for viewers who have just paused
@@ -24,7 +30,7 @@ class Budget {
  public:
   static constexpr Duration kStandby = std::chrono::seconds(40);
 
-  Budget(double streams, double pool_share) : streams_(streams), pool_share_(pool_share) {}
+  Budget(double streams, Margins margins) : streams_(streams), margins_(margins) {}
 
   void advance(Time now);
   void set_streams(double streams) { streams_ = streams; }
@@ -57,7 +63,7 @@ class Budget {
   double unleased() const { return streams_ - reserved() - starting(); }
 
   double streams_;
-  double pool_share_;
+  Margins margins_;
   double for_failure_ = 0;
   Ledger lasting_{std::chrono::milliseconds(250)};
   Ledger starts_{std::chrono::milliseconds(20)};

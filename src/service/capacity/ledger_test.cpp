@@ -65,7 +65,7 @@ TEST(Ledger, AgreesWithAddingUpEveryLease) {
 }
 
 TEST(Budget, EachPriorityLeavesTheRoomOfThoseAboveIt) {
-  Budget budget(1000, 0.03);
+  Budget budget(1000, {.pool = 0.03});
   budget.advance(kStart);
   budget.keep_for_failure(100);
   EXPECT_EQ(budget.ceiling(Priority::kFailover), 990);
@@ -80,7 +80,7 @@ TEST(Budget, EachPriorityLeavesTheRoomOfThoseAboveIt) {
 }
 
 TEST(Budget, AStartTakesWhatIsFreeForAsLongAsItsLeadNeeds) {
-  Budget budget(10, 0);
+  Budget budget(10, {});
   budget.advance(kStart);
   const Lease playing = budget.book({6});
   const Start start = budget.start(kStart, 2, 7);

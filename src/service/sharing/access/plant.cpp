@@ -4,7 +4,7 @@ namespace kvod::sharing {
 namespace {
 
 // Most controls reuse the viewer's own stream, so the pool is smaller than a server's.
-constexpr double kPoolShare = 0.015;
+constexpr capacity::Margins kMargins{.pool = 0.015, .headroom = 0.25};
 // Viewers who shared a stream no longer do once they are spread over many peers, and each starts
 // there with the largest repair lease. A node may take on this much more than it sends.
 constexpr double kLostSharing = 0.3;
@@ -12,7 +12,7 @@ constexpr double kLostSharing = 0.3;
 }  // namespace
 
 Plant::Plant(const AccessLimits& limits, Streams& transport)
-    : limits_(limits), transport_(transport), budget_(limits.streams, kPoolShare) {
+    : limits_(limits), transport_(transport), budget_(limits.streams, kMargins) {
   set_limits();
 }
 
@@ -48,6 +48,7 @@ void Plant::expose(const Viewer& viewer, int change) {
     const int others = (clusters[second] += change) - std::max(change, 0);
     if (clusters[second] == 0) clusters.erase(second);
     streams = others < std::max(1, limits_.hub_size - 1) ? 1 : 0;
+    if (streams == 0) in_crowds_ += change;
   }
   if (!viewer.box.hears_groups && viewer.plays()) streams += 1;
   const double repair = limits_.hub_size > 1 ? capacity::kMostRepairShare : viewer.box.repair_share;
@@ -62,7 +63,11 @@ double Plant::most_exposure() const {
 }
 
 bool Plant::could_fail_over(Priority priority, double before) const {
-  const double pool = priority == Priority::kNewcomer ? budget_.pool() : 0;
+  // A crowd may scatter, and its controls would then wait for whoever had taken streams meanwhile.
+  constexpr double kMostForScattering = 40;
+  const bool takes_a_stream = exposure_ - before >= 1;
+  const double scattering = takes_a_stream ? std::min(kMostForScattering, in_crowds_ / 2.0) : 0;
+  const double pool = priority == Priority::kNewcomer ? budget_.pool() + scattering : 0;
   return priority == Priority::kFailover ||
          exposure_ <= std::max(before, most_exposure() - pool) + 1e-6;
 }

@@ -49,6 +49,7 @@ class Plant {
   Streams& transport_;
   capacity::Budget budget_;
   StreamId last_id_{};
+  int in_crowds_ = 0;  // viewers who would need no stream of their own at a peer
   double exposure_ = 0;
   Guests by_home_;
   double guests_ = 0;

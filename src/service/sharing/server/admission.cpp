@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double kPoolShare = 0.03;
+// A server's headroom also makes up what was missed in a failure, for all nodes at once.
+constexpr capacity::Margins kMargins{.pool = 0.03, .headroom = 1};
 constexpr Duration kReviewEvery = 500ms;
 constexpr Duration kReviewPerStream = 3ms;
 // The longer viewers have been waiting, the longer the queues at their nodes, which then come round
@@ -18,7 +19,7 @@ constexpr Duration kAsksAgainWithin = 400ms;
 }  // namespace
 
 double server_ceiling(const ServerLimits& limits) {
-  capacity::Budget budget(limits.streams, kPoolShare);
+  capacity::Budget budget(limits.streams, kMargins);
   if (limits.servers > 1) {
     budget.keep_for_failure(budget.ceiling(Priority::kFailover) / limits.servers);
   }
@@ -30,7 +31,7 @@ Admission::Admission(ServerLimits limits, const Schedule& schedule, Streams& tra
     : schedule_(schedule),
       transport_(transport),
       effects_(effects),
-      budget_(limits.streams, kPoolShare) {
+      budget_(limits.streams, kMargins) {
   kept_until_.fill(Time::min());
   set_limits(limits);
 }
