@@ -12,8 +12,6 @@ constexpr std::size_t kMostLandings = 64;
 // About how far a viewer who lands must be patched before some stream can take over.
 constexpr Seconds kUsualPatch = 48;
 
-// A fill is cut into streams of this length, which run side by side.
-constexpr Seconds kFillStream = 120;
 constexpr double kMostFillStreams = 32;
 
 double count_at(const Landing& landing, Time now) {
@@ -96,7 +94,10 @@ void Keeper::fill(Film& film, Time now) {
   if (film.unfilled[0].empty() && film.unfilled[1].empty()) return;
   if (now < film.order_after) return;
 
-  const double most = std::min(kMostFillStreams, running + servers_.spare(film) / 8);
+  // A crowd's film is urgent. What is only for the flash leaves most of the room to newcomers.
+  const double spare = servers_.spare(film);
+  const double most =
+      std::min(kMostFillStreams, film.whole ? running + spare / 8 : (running + spare) / 8);
   const BlockIndex each = film.timeline.block_from(kFillStream);
   for (const Track track : {Track::kPlay, Track::kScan}) {
     const BlockSet missing = film.unfilled[raw(track)] - unordered[raw(track)];
