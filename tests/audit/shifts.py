@@ -181,8 +181,8 @@ class Shift:
         hosts = [cluster.spawn(
             "boxes", CROWD, "--start", start, "--host", host, "--hosts", len(versions),
             "--ip", "127.0.0.1", "--out", cluster.folder, stdout=subprocess.DEVNULL,
-            *settings(f"seed={self.seed}", f"duration_s={length}",
-                      f"catalog.files=['{cluster.folder}/counter.mkv']"))
+            f"--set=duration_s={length}",
+            *settings(f"seed={self.seed}", f"catalog.files=['{cluster.folder}/counter.mkv']"))
             for host, cluster in enumerate(versions)]
         with ThreadPoolExecutor(BOXES) as pool:
             evenings = [pool.submit(evening, versions[n % 2], FILM.name, FIRST_SUBSCRIBER + n,
