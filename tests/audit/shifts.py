@@ -180,9 +180,9 @@ class Shift:
         operator = Operator(versions[0], clock)
         hosts = [cluster.spawn(
             "boxes", CROWD, "--start", start, "--host", host, "--hosts", len(versions),
-            "--ip", "127.0.0.1", "--out", cluster.folder, stdout=subprocess.DEVNULL,
-            f"--set=duration_s={length}",
-            *settings(f"seed={self.seed}", f"catalog.files=['{cluster.folder}/counter.mkv']"))
+            "--ip", "127.0.0.1", "--out", cluster.folder, f"--set=duration_s={length}",
+            *settings(f"seed={self.seed}", f"catalog.files=['{cluster.folder}/counter.mkv']"),
+            stdout=subprocess.DEVNULL)
             for host, cluster in enumerate(versions)]
         with ThreadPoolExecutor(BOXES) as pool:
             evenings = [pool.submit(evening, versions[n % 2], FILM.name, FIRST_SUBSCRIBER + n,
