@@ -43,3 +43,8 @@ that was half a stream. Simulated, 640 seeds with overlapping failures; nobody h
 | 0.5 | 6 | 7 | 289 |
 | 0.7 | 3 | 4 | 284 |
 | 1, which is kept | 2 | 4 | 277 |
+
+## Room for a crowd to scatter
+
+We dropped the first release's rule that a crowd counts as if it had scattered, since it is not a lease. The audit's narrow plant brought it back:
+20 of a crowd of 33 jumped, and the last waited 27 s beside neighbors who never left. Room for half of a crowd was not enough. It is again all of it, up to 40.

@@ -65,9 +65,8 @@ double Plant::most_exposure() const {
 
 bool Plant::could_fail_over(Priority priority, double before) const {
   // A crowd may scatter, and its controls would then wait for whoever had taken streams meanwhile.
-  constexpr double kMostForScattering = 40;
-  const bool takes_a_stream = exposure_ - before >= 1;
-  const double scattering = takes_a_stream ? std::min(kMostForScattering, in_crowds_ / 2.0) : 0;
+  constexpr int kMostForScattering = 40;
+  const int scattering = std::min(kMostForScattering, in_crowds_);
   const double pool = priority == Priority::kNewcomer ? budget_.pool() + scattering : 0;
   // Guests may share far more here than they would elsewhere, and no control must wait for that.
   const double excused = priority == Priority::kControl && limits_.hub_size > 1
