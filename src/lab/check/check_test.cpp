@@ -227,6 +227,17 @@ TEST_F(Check, AnInterruptionIsExcusedNoLongerThanThereIsNoPath) {
   EXPECT_THAT(verdict().to_string(), HasSubstr("viewer 8: the box stayed interrupted"));
 }
 
+TEST_F(Check, AWipedCopyIsOutUntilThatFilmIsBack) {
+  viewer.open(0).play(10).gap(9.6).play(10).close();
+  facts->holders.begin()->second = {2};
+  for (const auto& [back_at, excused] : {std::pair{15.0, true}, {14.0, false}}) {
+    recording.faults.clear();
+    fail("server:2", 9, 12);
+    recording.faults.back().refilled = {{Story::kTitleId, back_at}, {Story::kTitleId + 1, 30}};
+    EXPECT_EQ(broken().empty(), excused) << back_at;
+  }
+}
+
 TEST_F(Check, ABoxHasNoPathOnceItsOwnHubIsOut) {
   viewer.open(0).play(10).gap(9.6).play(10).close();
   fail("access:0", 9, 18);

@@ -25,6 +25,12 @@ bool stops_film(const Outage& outage) {
              : outage.cut_from == Role::kServer || outage.cut_from == Role::kBoxes;
 }
 
+// A copy that was wiped is out until it has been refilled, though its server is back before.
+Seconds film_back_at(const Outage& outage, const Suspicion& suspicion) {
+  const auto refill = outage.refilled.find(suspicion.title_id.value_or(0));
+  return refill == outage.refilled.end() ? outage.until : refill->second;
+}
+
 class Judge {
  public:
   Judge(const Evidence& evidence, const std::optional<history::Facts>& facts)
@@ -105,7 +111,7 @@ class Judge {
     std::set<int> servers;
     std::set<int> access_nodes;
     for (const Outage& outage : outages_) {
-      if (t < outage.from || t >= outage.until || !stops_film(outage)) continue;
+      if (t < outage.from || t >= film_back_at(outage, suspicion) || !stops_film(outage)) continue;
       const auto [role, index] = outage.target;
       if (role == Role::kAccess && same_hub(index, suspicion.nodes.back())) {
         access_nodes.insert(index);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -118,6 +119,8 @@ struct Fault {
   std::string kind;  // name_of(FaultKind)
   NodeName target;
   std::optional<Role> from;
+  // Of a server that has come back empty: when it has each title again, by the title's id.
+  std::map<std::uint64_t, Seconds> refilled;
 };
 
 // What one node did in the second that starts at `t`. Streams are payload bytes over the bytes of

@@ -29,7 +29,9 @@ std::vector<Outage> outages_of(std::vector<Fault> lines) {
       return open(outage) && outage.cut_from == line.from;
     });
     if (healed == outages.end()) healed = std::ranges::find_if(outages, open);
-    if (healed != outages.end()) healed->until = line.t;
+    if (healed == outages.end()) continue;
+    healed->until = line.t;
+    healed->refilled = line.refilled;
   }
   return outages;
 }

@@ -15,6 +15,7 @@ struct Outage {
   std::string kind;
   NodeName target;
   std::optional<Role> cut_from;
+  std::map<std::uint64_t, Seconds> refilled;
 };
 
 // A server is taken to have been sending a title when it failed if it sent any so near to then.

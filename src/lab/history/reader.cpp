@@ -161,6 +161,17 @@ Usage read_usage(Seconds t, const Fields& line) {
                                        : std::nullopt};
 }
 
+std::map<std::uint64_t, Seconds> read_refills(const Fields& line) {
+  std::map<std::uint64_t, Seconds> refilled;
+  if (!line.has("refilled_at")) return refilled;
+  const auto titles = line.list<std::uint64_t>("titles");
+  const auto times = line.list<double>("refilled_at");
+  for (std::size_t at = 0; at < std::min(titles.size(), times.size()); ++at) {
+    refilled[titles[at]] = times[at];
+  }
+  return refilled;
+}
+
 void add_line(const Fields& line, Recording& recording) {
   const Seconds t = line.time("t");
   const auto name = line.get<std::string_view>("event");
@@ -173,7 +184,7 @@ void add_line(const Fields& line, Recording& recording) {
     recording.usage.push_back(read_usage(t, line));
   } else if (name == "fault" || name == "healed") {
     recording.faults.push_back({t, name == "healed", line.text("kind"), line.node("target"),
-                                parse_role(line.text("from"))});
+                                parse_role(line.text("from")), read_refills(line)});
   }
 }
 

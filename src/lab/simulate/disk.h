@@ -34,6 +34,7 @@ class Disk final : public media::Shelf {
 
   // Empties it. From now on its films come back one by one, as if copied from their other holders.
   void wipe();
+  const std::map<TitleId, Time>& whole_at() const { return whole_at_; }
 
   bool holds(TitleId title) const override;
   void read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) override;

@@ -49,8 +49,13 @@ void Faults::begin(const FaultSpec& fault) {
   world_.scheduler.after(to_duration(fault.lasts), [this, line, undo]() mutable {
     line.t = world_.scheduler.seconds();
     line.healed = true;
-    history_.write(line);
     undo();
+    if (line.target.role == Role::kServer && line.kind == name_of(FaultKind::kWipe)) {
+      for (const auto& [title, at] : nodes_.of(Role::kServer)[line.target.index]->whole_at()) {
+        line.refilled[raw(title)] = to_seconds(at);
+      }
+    }
+    history_.write(line);
   });
 }
 

@@ -44,6 +44,7 @@ class ServerNode final : public Node {
         disk_(id(), world.directory, world.films, world.scheduler, host_, timer_) {}
 
   void wipe() override { disk_.wipe(); }
+  std::map<TitleId, Time> whole_at() const override { return disk_.whole_at(); }
   ReadTimer& disk() override { return timer_; }
 
  private:

@@ -43,6 +43,8 @@ class Node {
   void kill();
   void restart();
   virtual void wipe() {}
+  // When it has each of its films, if it is a server.
+  virtual std::map<TitleId, Time> whole_at() const { return {}; }
   virtual ReadTimer& disk() = 0;
   virtual FlashDrive* flash() { return nullptr; }
   // Adds its viewings to the world's, or follows the ranking that comes of them.
