@@ -18,6 +18,7 @@ constexpr Duration kStartMargin = 20ms;
 // The promises say 2 s in any 10 s, and 2 s of silence. The margins are for a late timer.
 constexpr Duration kStallBudget = 1800ms;
 constexpr Duration kStallWindow = 10200ms;
+constexpr Duration kLongStall = 450ms;
 constexpr Duration kScanSilence = 1500ms;
 constexpr Duration kInterruption = 10s;
 
@@ -134,6 +135,7 @@ void Playout::play(Time now) {
       gap_since_ = stall_until_;
       if (now > last_gap_at_ + to_duration(kGapsApart)) spell_from_ = next_;
     }
+    if (slot != nullptr && rebuffers(now)) return;
     if (stall_until_) end_stall(std::min(now, *stall_until_));
 
     FrameIndex last = std::clamp(course_.frame_due(now), next_, last_in_block(next_));
@@ -149,6 +151,14 @@ void Playout::play(Time now) {
     if (breaks_off || last == last_in_block(last)) name_gap(now);
   }
   if (next_ == course_.timeline.frames) phase_ = Phase::kEnded;
+}
+
+// After a long stall, film may be coming no faster than it is shown. A block in reserve then saves
+// a short stall at each large block that follows.
+bool Playout::rebuffers(Time now) const {
+  if (!stall_until_ || now >= *stall_until_ || now < course_.due(next_) + kLongStall) return false;
+  const FrameIndex after = last_in_block(next_) + 1;
+  return after < course_.timeline.frames && block_with(after) == nullptr;
 }
 
 // A late picture is shown until a later one can be, so the scan keeps its speed.

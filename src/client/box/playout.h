@@ -77,6 +77,7 @@ class Playout {
 
   void interrupt(Time now, Time stopped_at);
   void play(Time now);
+  bool rebuffers(Time now) const;
   void scan(Time now);
   void present(const ClientBuffer::Slot& slot, FrameIndex first, FrameIndex last, Time first_at,
                Time last_at);
