@@ -20,6 +20,7 @@ class Scheduler {
   // `meant_for`: when this call was due.
   void advance(Time now, Time meant_for);
   Time deadline() const;
+  bool is_short_of_spare(Time now) const;
   // The link is full, and film that is owed or leased is kept waiting.
   bool is_behind(Time now) const;
 
