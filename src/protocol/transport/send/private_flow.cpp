@@ -15,6 +15,7 @@ constexpr double kBriskStart = 3;   // streams
 constexpr Duration kStartLingers = 2s;
 // A box with less film in hand is sent more at its line's full speed.
 constexpr Duration kThinLead = 1s;
+constexpr Duration kLongestBlock = 1s;
 
 // Until its own line has shown otherwise, a box is taken to lose 1%.
 constexpr double kUsualLoss = 0.01;
@@ -46,6 +47,7 @@ void PrivateFlow::lease_start(Time now, double rate, Time until) {
   start_ = LeaseClock(hop_);
   start_.set_rate(now, rate);
   starts_slowly_ = rate < kBriskStart;
+  started_at_ = now;
   start_until_ = until;
   starting_ = hop_.to_boxes() && until > now ? kStartingBlocks : 0;
 }
@@ -58,7 +60,7 @@ Bid PrivateFlow::bid(Time now) {
   Bid bid;
   choose_film(now, bid);
   request_ = requests_.front(now, depot_, rider_, bid.again);
-  if (request_ != nullptr && film_ != nullptr && bid.shown_at < request_->shown_at) {
+  if (request_ != nullptr && film_ != nullptr && goes_before(now, bid.shown_at, *request_)) {
     request_ = nullptr;
   }
   if (request_ != nullptr) bid.shown_at = request_->shown_at;
@@ -75,6 +77,12 @@ Bid PrivateFlow::bid(Time now) {
   return bid;
 }
 
+// What was asked for the place that a start has left behind only seems to be overdue.
+bool PrivateFlow::goes_before(Time now, Time shown_at, const Requests::Request& request) const {
+  const bool stale = now < start_until_ && request.shown_at < started_at_ - kLongestBlock;
+  return stale || shown_at < request.shown_at;
+}
+
 void PrivateFlow::offer_leases(Time now, Bid& bid) {
   const Tier tier = now < start_until_ ? Tier::kStart : Tier::kLeased;
   if (request_ != nullptr) bid.offer(now, receiver_.asks, tier);
@@ -85,10 +93,10 @@ void PrivateFlow::offer_leases(Time now, Bid& bid) {
   // passes to its group. A box that has not done as it was told is owed nothing.
   const bool obeys = receiver_.hears_groups && receiver_.has_seen(receiver_.version());
   const bool unleased = tier != Tier::kStart && play.credit_at() == kNever;
-  if (bid.lease == nullptr && film_ != nullptr && unleased &&
-      (obeys || now < start_until_ + kStartLingers)) {
-    bid.tier = Tier::kOwed;
-  }
+  const bool owed = film_ != nullptr && unleased && (obeys || now < start_until_ + kStartLingers);
+  // The few packets that a node has lost hold up all the viewers of their block.
+  const bool mends = !hop_.to_boxes() && request_ != nullptr && !request_->packets.empty();
+  if (bid.lease == nullptr && (owed || mends)) bid.tier = Tier::kOwed;
 }
 
 void PrivateFlow::choose_film(Time now, Bid& bid) {

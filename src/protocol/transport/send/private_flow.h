@@ -38,6 +38,7 @@ class PrivateFlow final : public Flow {
   Receiver& receiver() const { return receiver_; }
 
  private:
+  bool goes_before(Time now, Time shown_at, const Requests::Request& request) const;
   void offer_leases(Time now, Bid& bid);
   void choose_film(Time now, Bid& bid);
   Trains cut_film(Time now, std::size_t most);
@@ -51,6 +52,7 @@ class PrivateFlow final : public Flow {
 
   PlayLease play_;
   LeaseClock start_;
+  Time started_at_;
   Time start_until_;
   bool starts_slowly_ = false;
   int starting_ = 0;  // blocks
