@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -142,6 +143,8 @@ struct FaultSpec {
   line::LinkFault on_link(Time since) const;
 };
 
+struct Replay;
+
 struct Scenario {
   std::string name;
   std::uint64_t seed = 1;
@@ -155,6 +158,7 @@ struct Scenario {
   std::vector<AudienceSpec> audiences;
   std::vector<EventSpec> events;
   std::vector<FaultSpec> faults;
+  std::shared_ptr<const Replay> replay;  // real sessions, which the one audience then plays
 
   double stream_bytes_per_s() const { return bytes_per_s(catalog.bitrate_kbps); }
   Seconds box_buffer_of(const AudienceSpec& audience) const {
@@ -172,7 +176,7 @@ Scenario load_scenario(const std::filesystem::path& file,
                        const std::vector<std::string>& settings = {});
 Scenario parse_scenario(std::string_view text, const std::vector<std::string>& settings = {});
 
-// Access nodes have no flash yet. Throws UsageError, naming the key, if the scenario needs one.
-void refuse_flash(const Scenario& scenario);
+// For a cluster whose flash cannot be filled beforehand. Throws UsageError if the scenario has one.
+void refuse_history(const Scenario& scenario);
 
 }  // namespace kvod::lab

@@ -28,6 +28,7 @@ inline constexpr std::string_view kForgetting = "stop/forgetting/";  // on a lea
 inline constexpr std::string_view kClocks = "clock/";                // of the members
 inline constexpr std::string_view kOffers = "offer/";  // titles that nodes know and the store lacks
 inline constexpr std::string_view kHeard = "heard/";   // nodes that have made their offers
+inline constexpr std::string_view kPopularity = "popularity";  // what belongs on flash
 inline constexpr std::string_view kBarrier = "barrier";
 inline constexpr std::string_view kAudit = "audit";
 inline constexpr std::string_view kRestoring = "restoring";

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+
+#include "service/flash/popularity.h"
+#include "service/flash/write_allowance.h"
+#include "service/sharing/access_policy.h"
+
+namespace kvod::flash {
+
+using Sizes = absl::flat_hash_map<TrackId, Seconds>;
+
+// As much of the top of the ranking as fits a drive, given the sizes that have been measured.
+Ranking best_contents(const Ranking& ranking, Seconds capacity, const Directory& directory,
+                      const Sizes& measured = {});
+
+// What one access node has on its flash, and what it is taking in. It makes room, has policy order
+// the film, and tells policy what needs no server. Its owner moves the bytes.
+class Stock {
+ public:
+  // Nodes should follow the ranking at the same instants, so that their fills share streams.
+  static constexpr Seconds kFollowEvery = 10;
+
+  struct Fill {
+    Title title;
+    BlockSet missing;
+    Time progressed;
+  };
+  // The track, or the part of it that was written, is to go from the drive.
+  using Erase = std::function<void(TrackId)>;
+
+  Stock(Seconds capacity, const Directory& directory, sharing::AccessPolicy& policy, Erase erase);
+
+  // The track is whole on the drive: it was found there, or its fill is complete.
+  void add(Time now, TrackId id, Seconds size);
+  // Gives a track up, whole or not, and does not try it again for `rest`.
+  void drop(Time now, TrackId id, Duration rest = {});
+  // Another drive is in place, which owed that much to its allowance so long ago.
+  void restart(Time now, Seconds owed, Seconds ago);
+  void set_capacity(Seconds capacity) { capacity_ = capacity; }
+  // Leaves tracks to the servers until the viewers of the rest are no more than this. The most
+  // watched go first, as they share best.
+  void serve_at_most(Time now, double viewers);
+  // Starts the fills that the ranking calls for, and drops what has left the catalog.
+  void follow(Time now, const Ranking& ranking);
+  // These blocks of a track that is being filled need not be sent again.
+  void received(Time now, TrackId id, const BlockSet& blocks);
+  // Adds who is watching to the viewings, for the time since the last call.
+  void count_viewers(Time now);
+  Viewings take_viewings() { return std::exchange(viewings_, {}); }
+
+  bool holds(TrackId id) const { return held_.contains(id); }
+  bool serves(TrackId id) const { return served_.contains(id); }
+  std::size_t viewers() const;  // of the tracks that it serves, as last counted
+  const std::map<TrackId, Seconds>& held() const { return held_; }
+  const std::map<TrackId, Fill>& fills() const { return fills_; }
+  Seconds capacity() const { return capacity_; }
+  Seconds used() const;  // with the room that is kept for the fills
+  const WriteAllowance& allowance() const { return allowance_; }
+
+ private:
+  void serve(Time now, TrackId id, bool served);
+  void drop_withdrawn(Time now);
+  bool make_room(Time now, Seconds size, const Ranking& ranking);
+
+  Seconds capacity_;
+  const Directory& directory_;
+  sharing::AccessPolicy& policy_;
+  Erase erase_;
+  WriteAllowance allowance_;
+  std::map<TrackId, Seconds> held_;
+  absl::flat_hash_set<TrackId> served_;
+  std::map<TrackId, Fill> fills_;
+  Sizes measured_;
+  std::map<TrackId, Time> resting_until_;
+  absl::flat_hash_map<TrackId, std::size_t> watching_;
+  Viewings viewings_;
+  Time counted_at_ = kNever;
+};
+
+}  // namespace kvod::flash
