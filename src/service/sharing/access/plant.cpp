@@ -126,7 +126,7 @@ bool Plant::is_catching_up(Film& film) {
     viewer->catches_up = viewer->catches_up && transport_.has_backlog(rider_of(viewer->id));
     any = any || viewer->catches_up;
   }
-  return any && budget_.free_for(Priority::kFailover) < static_cast<double>(film.viewers.size());
+  return any;
 }
 
 void Plant::sweep(Film& film, Time now) {

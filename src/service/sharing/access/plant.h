@@ -20,7 +20,7 @@ class Plant {
   void board(Viewer& viewer, Route route, Time now);
   // Closes the streams that have no riders left. It ends each change, whether kept or undone.
   // Whether one of the title's viewers needs its stream to itself, as its backlog has no other
-  // lease and little is spare. New routes could pass that lease to a group.
+  // lease. New routes could pass that one to a group.
   bool is_catching_up(Film& film);
   void sweep(Film& film, Time now);
   // Lets what is due finish, and gives up the rest of the viewer's route.
