@@ -49,6 +49,7 @@ class Plant {
   Streams& transport_;
   capacity::Budget budget_;
   StreamId last_id_{};
+  int in_crowds_ = 0;  // viewers who would need no stream of their own at a peer
   double guests_unshared_ = 0;
   double exposure_ = 0;
   Guests by_home_;
