@@ -48,7 +48,7 @@ void Line::share(Time now) { shared_until_ = now + kLeaving; }
 
 bool Line::has_room_for_group(Time now) {
   forget_silent(now);
-  return heard_.size() < kMostGroups;
+  return groups(now) < kMostGroups;
 }
 
 void Line::forget_silent(Time now) {
