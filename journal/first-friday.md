@@ -15,6 +15,6 @@ Each figure is one run on the 32-core machine, not an alternating series. The ta
 We did not search for the tag's exact limit on one-neighborhood. Its access node read, reassembled and decided on one thread,
 which saturated between 800 and 1,200 viewers on a busy machine.
 
-The alternating series came later, and is in [the figures](../docs/figures.md#beside-first-friday). It corrected us: on a quiet
+The alternating series came later, and is in `docs/figures.md` at `0885cc2`. It corrected us: on a quiet
 machine the tag's access node takes 0.64 cores for 1,000 viewers, as today's does, and not the 0.92 above. The gain is in how far
 a node goes, and in the servers.

@@ -91,7 +91,7 @@ The store's power cuts were also made on one machine: see [store-rejoin.md](stor
 ## The second climb
 
 Ten requests for machines in a row got none. The next, for three, was granted, and we grew that cluster step by step. Every step ran
-the nodes of `78e294e`, and [figures.md](../docs/figures.md#on-separate-machines) has the results.
+the nodes of `78e294e`, and `docs/figures.md` at `0885cc2` has the results.
 
 ### First, 118 namespaces
 
