@@ -21,7 +21,10 @@ void Budget::advance(Time now) {
 }
 
 bool Budget::admits(Priority priority, double before) const {
-  return reserved() <= std::max(before, ceiling(priority)) + kRounding;
+  // What a failure has missed is leased again beside the streams that go on, for a few seconds.
+  const double catching_up =
+      priority == Priority::kFailover ? margins_.headroom * std::sqrt(streams_) / 2 : 0;
+  return reserved() <= std::max(before, ceiling(priority) + catching_up) + kRounding;
 }
 
 bool Budget::is_overdrawn() const { return unleased() < -kRounding; }
