@@ -194,7 +194,10 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   if (!sources.is_subscribed(passenger.supply)) {
     sources.adopt(passenger.supply, viewer.id);
     ++wish.asks;
-    if (!terms.may_order || !feeds_.order(film, sources, wish.priority, skips_servers_start(viewer),
+    // A picture that stands still after a scan goes first. It gives up the scan's lease in return.
+    const bool frozen = wish.delayed && viewer.mode == Mode::kScan;
+    const Priority priority = frozen ? Priority::kFailover : wish.priority;
+    if (!terms.may_order || !feeds_.order(film, sources, priority, skips_servers_start(viewer),
                                           own_feed(viewer, now), now)) {
       return Outcome::kNoServer;
     }
