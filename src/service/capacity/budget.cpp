@@ -52,7 +52,8 @@ double Budget::pool() const {
 }
 
 double Budget::ceiling(Priority priority) const {
-  const double usable = streams_ - std::max({kSlowestStart, kHeadroom * streams_, margins_.headroom * std::sqrt(streams_)});
+  const double usable = streams_ - std::max({kSlowestStart, kHeadroom * streams_,
+                                             margins_.headroom * std::sqrt(streams_)});
   if (priority == Priority::kFailover) return usable;
   const double unharmed = usable - for_failure_;
   return priority == Priority::kControl ? unharmed : unharmed - pool() - standby_.peak();

@@ -163,8 +163,9 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     rise = trial.rise();
     // Until the title is next regrouped, this keeps the film that it counts on.
     for (const Draw& draw : passenger.supply) {
-      for (const BlockRange run : sources.sure(draw))
+      for (const BlockRange run : sources.sure(draw)) {
         film.holds.push_back({run, draw.phase, picture - kLead});
+      }
     }
 
     if (sources.is_granted(passenger.supply)) {
