@@ -129,7 +129,6 @@ void Udp::State::listen(Channel channel, Group& group) {
   }
   group.loan.emplace(receive_workers, std::move(socket),
                      [this, &group](Time now, const Haul& haul) {
-                       ++group_reads_;
                        for (Port::State* port : group.members) {
                          port->offer(now, haul, group.address);
                        }
@@ -157,7 +156,6 @@ void Udp::State::read_group(Time now, Group& group) {
 }
 
 void Udp::State::offer(Time now, Group& group, std::span<const ParcelRef> parcels) {
-  group_reads_ += parcels.size();
   for (const ParcelRef& parcel : parcels) {
     const ByteView first = parcel->datagram(0);
     const bool beacon = parcel->count() == 1 && wire::kind_of(first) == wire::Kind::kBeacon;
@@ -214,7 +212,6 @@ UdpCounters Udp::State::counters() {
           .send_drops = sender.tally().drops.count(),
           .join_failures = join_failures.count(),
           .groups = groups_.size(),
-          .group_reads = group_reads_,
           .last_send_drop = sender.tally().drops.latest(),
           .last_join_failure = join_failures.latest()};
 }

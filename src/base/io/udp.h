@@ -46,8 +46,7 @@ struct UdpCounters {
   std::uint64_t receive_overflows = 0;  // trains and datagrams that a full socket buffer lost
   std::uint64_t send_drops = 0;         // the kernel refused them, or a queue was full
   std::uint64_t join_failures = 0;
-  std::uint64_t groups = 0;       // joined now
-  std::uint64_t group_reads = 0;  // what has come on them
+  std::uint64_t groups = 0;  // joined now
   Refusal last_send_drop;
   Refusal last_join_failure;
 };

@@ -67,7 +67,6 @@ class Udp::State {
   Timer mend_timer_;
   std::map<Channel, Group> groups_;
   std::vector<ParcelRef> parcels_;
-  std::uint64_t group_reads_ = 0;
   std::optional<relay::Overlay> overlay_;
   std::optional<Port> overlay_port_;
 };

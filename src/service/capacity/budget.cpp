@@ -10,6 +10,8 @@ namespace {
 
 constexpr double kHeadroom = 0.01;
 constexpr double kSlowestStart = 0.5;
+// A square root is most of a tiny budget, so headroom takes only half of what is beyond this.
+constexpr double kLeastUseful = 4;
 constexpr double kRounding = 1e-6;
 
 }  // namespace
@@ -52,8 +54,9 @@ double Budget::pool() const {
 }
 
 double Budget::ceiling(Priority priority) const {
-  const double usable = streams_ - std::max({kSlowestStart, kHeadroom * streams_,
-                                             margins_.headroom * std::sqrt(streams_)});
+  const double for_chance =
+      std::min(margins_.headroom * std::sqrt(streams_), (streams_ - kLeastUseful) / 2);
+  const double usable = streams_ - std::max({kSlowestStart, kHeadroom * streams_, for_chance});
   if (priority == Priority::kFailover) return usable;
   const double unharmed = usable - for_failure_;
   return priority == Priority::kControl ? unharmed : unharmed - pool() - standby_.peak();
