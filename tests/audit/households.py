@@ -197,7 +197,7 @@ class Households:
                     time.sleep(self.calm_s)
             finally:
                 bedtime.set()
-            crowd.terminate()
+            crowd.kill()
             return [life.result() for life in lives]
 
     def read_back(self, cluster: Cluster, diaries: list[Diary]) -> None:

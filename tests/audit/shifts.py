@@ -215,8 +215,12 @@ def check_busy(record: Record) -> Findings:
     refused = [session for session in record.sessions if session.refused]
     late = [fault for fault in record.faults
             if fault.node in record.access_nodes and fault.kind in ("starve", "pause")]
+    # After a power cut every box comes back at once.
+    killed = [f for f in record.faults if f.node in record.access_nodes and f not in late]
+    cuts = [f for f in killed
+            if sum(other.start == f.start for other in killed) == len(record.access_nodes)]
     for session in refused:
-        if not any(f.start < session.closed < f.end + BUSY_AFTER_S for f in late):
+        if not any(f.start < session.closed < f.end + BUSY_AFTER_S for f in late + cuts):
             yield Finding("busy", session.closed, session, "refused, with no node late", True)
     spans = collections.Counter((f.start, f.end) for f in late if f.kind == "starve")
     for (start, end), nodes in spans.items():

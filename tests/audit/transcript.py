@@ -5,7 +5,7 @@ import math
 import re
 
 from .record import Command, Film, Gap, Save, Session, Shown, Stall, Stretch
-from .viewer import EFFECTS, Notice, Tape
+from .viewer import DELAY_MS, EFFECTS, LOSS, Notice, Tape
 
 # Two pipes, a splice and a Python reader lie between the box's clock and ours.
 SLACK_S = 0.5
@@ -16,7 +16,7 @@ UNWRITTEN_FRAMES = 50
 
 def to_session(tape: Tape, film: Film, pictures: list[Shown]) -> Session:
     session = Session(tape.subscriber, film, tape.opened, tape.asked, closed=tape.switched_off,
-                      reason="reboot")
+                      reason="reboot", loss=LOSS, round_trip=2 * DELAY_MS / 1000)
     waiting = [(t, line) for t, line in tape.presses if line != "bookmark"]
     for notice in tape.notices:
         note(session, notice, waiting)

@@ -17,6 +17,7 @@ Notice = dict[str, Any]
 EFFECTS = {"play": "playing", "jump": "playing", "skip": "playing", "pause": "paused",
            "scan": "scanning", "bookmark": "bookmarked"}
 PATIENCE_S = 40
+LOSS, DELAY_MS = 0.01, 8  # of its line, each way
 
 
 @dataclass
@@ -42,7 +43,7 @@ class Box:
         start = [] if tape.asked is None else ["--start", tape.asked]
         self.process = cluster.spawn(
             "watch", title, "--subscriber", tape.subscriber, "--json", "--output", "-", *start,
-            "--loss", 0.01, "--delay-ms", 8,
+            "--loss", LOSS, "--delay-ms", DELAY_MS,
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
         assert self.process.stdin and self.process.stdout and self.process.stderr
         self.remote = self.process.stdin.fileno()
