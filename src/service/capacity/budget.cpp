@@ -21,7 +21,10 @@ void Budget::advance(Time now) {
 }
 
 bool Budget::admits(Priority priority, double before) const {
-  return reserved() <= std::max(before, ceiling(priority)) + kRounding;
+  // What a failure has missed is leased again beside the streams that go on, for a few seconds.
+  const double catching_up =
+      priority == Priority::kFailover ? margins_.headroom * std::sqrt(streams_) / 2 : 0;
+  return reserved() <= std::max(before, ceiling(priority) + catching_up) + kRounding;
 }
 
 bool Budget::is_overdrawn() const { return unleased() < -kRounding; }
@@ -49,7 +52,8 @@ double Budget::pool() const {
 }
 
 double Budget::ceiling(Priority priority) const {
-  const double usable = streams_ - std::max({kSlowestStart, kHeadroom * streams_, margins_.headroom * std::sqrt(streams_)});
+  const double usable = streams_ - std::max({kSlowestStart, kHeadroom * streams_,
+                                             margins_.headroom * std::sqrt(streams_)});
   if (priority == Priority::kFailover) return usable;
   const double unharmed = usable - for_failure_;
   return priority == Priority::kControl ? unharmed : unharmed - pool() - standby_.peak();

@@ -163,8 +163,9 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     rise = trial.rise();
     // Until the title is next regrouped, this keeps the film that it counts on.
     for (const Draw& draw : passenger.supply) {
-      for (const BlockRange run : sources.sure(draw))
+      for (const BlockRange run : sources.sure(draw)) {
         film.holds.push_back({run, draw.phase, picture - kLead});
+      }
     }
 
     if (sources.is_granted(passenger.supply)) {
@@ -194,7 +195,10 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   if (!sources.is_subscribed(passenger.supply)) {
     sources.adopt(passenger.supply, viewer.id);
     ++wish.asks;
-    if (!terms.may_order || !feeds_.order(film, sources, wish.priority, skips_servers_start(viewer),
+    // A picture that stands still after a scan goes first. It gives up the scan's lease in return.
+    const bool frozen = wish.delayed && viewer.mode == Mode::kScan;
+    const Priority priority = frozen ? Priority::kFailover : wish.priority;
+    if (!terms.may_order || !feeds_.order(film, sources, priority, skips_servers_start(viewer),
                                           own_feed(viewer, now), now)) {
       return Outcome::kNoServer;
     }
