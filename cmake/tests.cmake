@@ -55,7 +55,11 @@ function(kvod_end_to_end_test name file)
   set(test ${test_prefix}end_to_end.${name})
   add_test(NAME ${test} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${file}
            --basetemp ${CMAKE_CURRENT_BINARY_DIR}/${name})
-  # A cost makes ctest start these long tests first.
+  # A cost makes ctest start these long tests first, and the longest before the others.
+  set(cost 100)
+  if(name MATCHES "^(bad_night|films|hls|plan|rtsp|run|watch)$")
+    set(cost 200)
+  endif()
   set_tests_properties(${test} PROPERTIES ENVIRONMENT KVOD=$<TARGET_FILE:kvod>
-                       PROCESSORS ${real_time_cores} LABELS real_time COST 100 TIMEOUT 900)
+                       PROCESSORS ${real_time_cores} LABELS real_time COST ${cost} TIMEOUT 900)
 endfunction()

@@ -180,7 +180,10 @@ TYPED_TEST(Contract, ListsASubscribersPositionsAndNobodyElses) {
 TYPED_TEST(Contract, EveryNodeHearsWhoIsDisplaced) {
   const SessionName older{kViewing.subscriber, 1, Date(1s)};
   const SessionName newer{kViewing.subscriber, 2, Date(2s)};
-  this->backend_.node(0).report({.name = older}, [](Time) {});
+  // Only a newer session's report displaces one, so the older must have been heard by then.
+  bool heard = false;
+  this->backend_.node(0).report({.name = older}, [&](Time) { heard = true; });
+  this->backend_.finish([&] { return heard; });
   this->backend_.node(1).report({.name = newer, .screen = 1}, [](Time) {});
   for (const int node : {0, 1}) {
     const StopList& list = this->backend_.node(node).stop_list();

@@ -9,7 +9,8 @@ void Servers::up(ServerId server) {
   told_.erase(server);
 }
 
-void Servers::note(ServerId server, const Load& load) {
+void Servers::note(ServerId server, const Load& load, Time now) {
+  heard_at_[server] = now;
   if (const auto found = loads_.find(server); found != loads_.end()) found->second = load;
 }
 
@@ -62,9 +63,13 @@ double Servers::largest() const {
   return streams;
 }
 
-bool Servers::is_awaited(const Film& film) const {
-  return std::ranges::any_of(effects_.holders(film.id), [this](ServerId server) {
-    return is_up(server) && loads_.at(server).waiting;
+// A server with room keeps viewers waiting only for starts, so old word of that is not believed. A
+// node that is wrong about it would turn newcomers away, and so never ask and find out.
+bool Servers::is_awaited(const Film& film, Time now) const {
+  constexpr Duration kBelievedFor = std::chrono::seconds(2);
+  return std::ranges::any_of(effects_.holders(film.id), [&](ServerId server) {
+    if (!is_up(server) || !loads_.at(server).waiting) return false;
+    return loads_.at(server).for_newcomers < 1 || now < heard_at_.at(server) + kBelievedFor;
   });
 }
 

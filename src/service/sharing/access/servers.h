@@ -14,7 +14,7 @@ class Servers {
   void up(ServerId server);
   void down(ServerId server) { loads_.erase(server); }
   bool is_up(ServerId server) const { return loads_.contains(server); }
-  void note(ServerId server, const Load& load);
+  void note(ServerId server, const Load& load, Time now);
 
   // The film's holders that are up, the best to ask last. The subscribers of a `lost` stream all
   // put them in the same order, and so meet again.
@@ -30,7 +30,7 @@ class Servers {
   // What this node's own viewers take at other nodes.
   double away() const;
   // Whether an admitted viewer, at any node, waits for one of the film's holders.
-  bool is_awaited(const Film& film) const;
+  bool is_awaited(const Film& film, Time now) const;
 
   // Sees that the film's holders know where its viewers are.
   void inform(Film& film, Seconds reach, Time now);
@@ -47,6 +47,7 @@ class Servers {
 
   AccessEffects& effects_;
   absl::btree_map<ServerId, Load> loads_;
+  absl::flat_hash_map<ServerId, Time> heard_at_;
   absl::flat_hash_map<ServerId, double> exposure_;
   absl::flat_hash_map<ServerId, Outlook> told_;
 };

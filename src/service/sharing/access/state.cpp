@@ -321,8 +321,8 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Advice& advice
   changed(*viewer->film, now);
 }
 
-void AccessPolicy::State::on(Time /*now*/, ServerId server, const Load& load) {
-  servers_.note(server, load);
+void AccessPolicy::State::on(Time now, ServerId server, const Load& load) {
+  servers_.note(server, load, now);
 }
 
 void AccessPolicy::State::changed(Film& film, Time now) {

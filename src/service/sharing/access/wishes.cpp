@@ -53,10 +53,10 @@ void Wishes::answered(Film& film, const Feed* denied, Time now) {
 }
 
 // Whether the servers have no room for one more viewer, though this one may need no stream yet.
-bool Wishes::is_barred(const Viewer& newcomer) const {
+bool Wishes::is_barred(const Viewer& newcomer, Time now) const {
   const Film& film = *newcomer.film;
   const bool full = servers_.largest() > 0 && servers_.spare() < 1;
-  return !film.is_resident(Track::kPlay) && (full || servers_.is_awaited(film));
+  return !film.is_resident(Track::kPlay) && (full || servers_.is_awaited(film, now));
 }
 
 // A node does not know quite what its own viewers will take when they come back from other nodes,
@@ -85,7 +85,7 @@ bool Wishes::attempt(Viewer& viewer, const Feed* denied, Time now) {
                              .may_order = !turned_away && wish.asks < kMostAsks,
                              .may_start = first || first_lacks_room_};
   const bool barred =
-      wish.priority == Priority::kNewcomer && (is_barred(viewer) || must_yield(viewer, now));
+      wish.priority == Priority::kNewcomer && (is_barred(viewer, now) || must_yield(viewer, now));
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
   queue_.erase(key);
   if (queue_.empty()) first_for_plant_.reset();
@@ -107,7 +107,7 @@ void Wishes::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time now) 
   wish.state = State::kWaiting;
   wish.asks = 0;
   if (wish.priority == Priority::kNewcomer) {
-    const bool full = outcome == Outcome::kNoRoom || servers_full || is_barred(viewer);
+    const bool full = outcome == Outcome::kNoRoom || servers_full || is_barred(viewer, now);
     if (full || now > wish.turn + kNewcomerPatience) {
       const bool unreachable = outcome == Outcome::kNoServer && !full && newcomers_ == 0;
       viewer.wish.reset();

@@ -44,7 +44,7 @@ class Wishes {
 
   bool attempt(Viewer& viewer, const Feed* denied, Time now);
   bool must_yield(const Viewer& newcomer, Time now);
-  bool is_barred(const Viewer& newcomer) const;
+  bool is_barred(const Viewer& newcomer, Time now) const;
   void wait(Viewer& viewer, Starter::Outcome outcome, bool servers_full, Time now);
 
   const AccessLimits& limits_;
