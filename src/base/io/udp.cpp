@@ -127,12 +127,11 @@ void Udp::State::listen(Channel channel, Group& group) {
                         [this, &group](Time now) { read_group(now, group); });
     return;
   }
-  group.loan.emplace(receive_workers, std::move(socket),
-                     [this, &group](Time now, const Haul& haul) {
-                       for (Port::State* port : group.members) {
-                         port->offer(now, haul, group.address);
-                       }
-                     });
+  group.loan.emplace(receive_workers, std::move(socket), [&group](Time now, const Haul& haul) {
+    for (Port::State* port : group.members) {
+      port->offer(now, haul, group.address);
+    }
+  });
 }
 
 // Until a membership is mended its ports hear nothing there, and fetch what they lack by unicast.
