@@ -3,6 +3,11 @@
 #include "base/core/random.h"
 
 namespace kvod::sharing {
+namespace {
+
+constexpr Duration kBelievedFor = std::chrono::seconds(2);
+
+}  // namespace
 
 void Servers::up(ServerId server) {
   loads_[server] = {};
@@ -51,6 +56,15 @@ double Servers::spare(const Film& film) const {
   return streams;
 }
 
+// Old word that a server with few streams is full is in doubt, so that server must say no itself.
+bool Servers::are_full(Time now) const {
+  const auto in_doubt = [&](const auto& entry) {
+    const auto& [server, load] = entry;
+    return load.reserved < load.capacity / 4 && now >= heard_at_.at(server) + kBelievedFor;
+  };
+  return largest() > 0 && spare() < 1 && std::ranges::none_of(loads_, in_doubt);
+}
+
 double Servers::away() const {
   double streams = 0;
   for (const auto& [server, load] : loads_) streams = std::max(streams, load.away);
@@ -66,7 +80,6 @@ double Servers::largest() const {
 // A server with room keeps viewers waiting only for starts, so old word of that is not believed. A
 // node that is wrong about it would turn newcomers away, and so never ask and find out.
 bool Servers::is_awaited(const Film& film, Time now) const {
-  constexpr Duration kBelievedFor = std::chrono::seconds(2);
   return std::ranges::any_of(effects_.holders(film.id), [&](ServerId server) {
     if (!is_up(server) || !loads_.at(server).waiting) return false;
     return loads_.at(server).for_newcomers < 1 || now < heard_at_.at(server) + kBelievedFor;

@@ -29,6 +29,7 @@ class Servers {
   double largest() const;
   // What this node's own viewers take at other nodes.
   double away() const;
+  bool are_full(Time now) const;
   // Whether an admitted viewer, at any node, waits for one of the film's holders.
   bool is_awaited(const Film& film, Time now) const;
 

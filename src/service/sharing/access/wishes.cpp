@@ -55,8 +55,8 @@ void Wishes::answered(Film& film, const Feed* denied, Time now) {
 // Whether the servers have no room for one more viewer, though this one may need no stream yet.
 bool Wishes::is_barred(const Viewer& newcomer, Time now) const {
   const Film& film = *newcomer.film;
-  const bool full = servers_.largest() > 0 && servers_.spare() < 1;
-  return !film.is_resident(Track::kPlay) && (full || servers_.is_awaited(film, now));
+  return !film.is_resident(Track::kPlay) &&
+         (servers_.are_full(now) || servers_.is_awaited(film, now));
 }
 
 // A node does not know quite what its own viewers will take when they come back from other nodes,
