@@ -62,4 +62,8 @@ function(kvod_end_to_end_test name file)
   endif()
   set_tests_properties(${test} PROPERTIES ENVIRONMENT KVOD=$<TARGET_FILE:kvod>
                        PROCESSORS ${real_time_cores} LABELS real_time COST ${cost} TIMEOUT 900)
+  # The demo must keep time, which a sanitized cluster cannot do on a busy machine.
+  if(KVOD_SANITIZE AND name STREQUAL "demo")
+    set_tests_properties(${test} PROPERTIES RUN_SERIAL ON)
+  endif()
 endfunction()
