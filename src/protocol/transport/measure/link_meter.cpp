@@ -25,6 +25,8 @@ constexpr double kOverrunLoss = 0.15;  // repair makes any lasting overrun as ba
 constexpr Duration kOwnLag = 4ms;
 constexpr Duration kDistrust = 150ms;
 constexpr Duration kLapse = 15s;
+// Trouble at a smaller share of the budget than this is far more likely a busy machine's.
+constexpr double kLeastToBlame = 0.02;
 constexpr double kCut = 0.85;
 constexpr Duration kLongestSilence = 100ms;
 constexpr Duration kCongestionLingers = 1s;
@@ -99,7 +101,8 @@ LinkMeter::Orders LinkMeter::advance(Time now, Duration lag, const Use& use,
   let_lapse(now);
   if (stage_ == Stage::kPadding) {
     pad(now);
-  } else if (is_alarmed() && is_overrun() && (is_narrow() || witnesses >= quorum_)) {
+  } else if (is_alarmed() && is_overrun() && load_ >= kLeastToBlame * budget_ &&
+             (is_narrow() || witnesses >= quorum_)) {
     cut(now);
   } else if (stage_ == Stage::kResting) {
     rest(now);
@@ -192,7 +195,7 @@ void LinkMeter::rest(Time now) {
   strikes_ = gone ? strikes_ + 1 : 0;
   if (gone && !is_narrow() && strikes_ < kStrikes) return enter(now, Stage::kPadding);
   const bool confirmed = now < confirmed_at_ + kLongestStage;
-  if (gone && confirmed && !is_narrow()) {
+  if (gone && confirmed && !is_narrow() && trial_ >= kLeastToBlame * budget_) {
     capacity_ = std::min(std::max(proved_, kNear * load_), kMargin * trial_);
   }
   strikes_ = 0;
