@@ -54,23 +54,26 @@ class Box::Impl {
         listing_(hub_, uplink_, observer),
         random_(options_.seed) {}
 
-  void open(Time now, std::string title, std::optional<FrameIndex> frame) {
+  void open(Time now, std::string title, std::optional<FrameIndex> frame,
+            Reopening reopening = {}) {
     if (playback_) past_ = counters();
     playback_.reset();
     inquiry_.reset();
     if (title.size() > kMaxTitleBytes) return refuse(now, Refusal::kNoSuchTitle, "no such title");
     give_up_at_ = to_time(to_seconds(now) + options_.patience);
     first_frame_ = frame;
-    inquiry_.emplace(now, std::move(title), hub_.addresses(), give_up_at_);
+    reopening_ = std::move(reopening);
+    inquiry_.emplace(now, std::move(title), hub_.addresses(), give_up_at_, reopening_.title);
     advance(now);
   }
 
-  void close(Time now) {
-    if (inquiry_) observer_.closed(now, CloseReason::kQuit);
+  void close(Time now, CloseReason reason) {
+    if (inquiry_) observer_.closed(now, reason);
     inquiry_.reset();
     if (!playback_) return;
     playback_->catch_up(now);
-    playback_->close(now, CloseReason::kQuit);
+    if (reason == CloseReason::kEnd) playback_->reached({});
+    playback_->close(now, reason);
     playback_->advance(now);
   }
 
@@ -150,6 +153,11 @@ class Box::Impl {
   // The viewer asked for a name, which may by now be that of a new master.
   void ask_again_if_missed(Time now) {
     if (!playback_ || !playback_->missed_title()) return;
+    if (reopening_.title != TitleId{}) {
+      past_ = counters();
+      playback_.reset();
+      return refuse(now, Refusal::kNoSuchTitle, "the title is retired");
+    }
     inquiry_.emplace(now, playback_->title().name, hub_.addresses(), give_up_at_);
     past_ = counters();
     playback_.reset();
@@ -167,6 +175,11 @@ class Box::Impl {
     hub_.learn(description.hub(), from);
     Playback::Setup setup{random_.next() | 1, std::move(title), first_frame_, give_up_at_,
                           description.date_ms()};
+    if (reopening_.title != TitleId{}) {
+      if (setup.title.id != reopening_.title) return;
+      setup.id = reopening_.session;
+      setup.ticket = reopening_.ticket;
+    }
     inquiry_.reset();
     playback_.emplace(now, std::move(setup), options_, hub_, uplink_, observer_);
   }
@@ -188,6 +201,7 @@ class Box::Impl {
   Random random_;
   Time give_up_at_;  // on the opening
   std::optional<FrameIndex> first_frame_;
+  Reopening reopening_;  // with no title, if the opening is by name
   std::optional<Inquiry> inquiry_;
   std::optional<Playback> playback_;
   Counters past_;
@@ -200,6 +214,10 @@ Box::~Box() = default;
 
 void Box::open(Time now, std::string title, std::optional<FrameIndex> frame) {
   impl_->open(now, std::move(title), frame);
+}
+
+void Box::reopen(Time now, Reopening reopening, std::optional<FrameIndex> frame) {
+  impl_->open(now, "", frame, std::move(reopening));
 }
 
 void Box::play(Time now) { impl_->control(&Playback::play, now); }
@@ -219,10 +237,13 @@ void Box::showing(Time now, FrameIndex frame) { impl_->control(&Playback::showin
 void Box::reached(Place place) {
   if (impl_->playback()) impl_->playback()->reached(place);
 }
+void Box::delivered(FrameIndex frames) {
+  if (impl_->playback()) impl_->playback()->delivered(frames);
+}
 void Box::discard_film() {
   if (impl_->playback()) impl_->playback()->discard_film();
 }
-void Box::close(Time now) { impl_->close(now); }
+void Box::close(Time now, CloseReason reason) { impl_->close(now, reason); }
 
 void Box::scan(Time now, int speed) {
   if (speed < -kMaxScanSpeed || speed > kMaxScanSpeed || std::abs(speed) < kMinScanSpeed) {

@@ -28,6 +28,16 @@ struct Options {
   // For a player at a distance, with a buffer of unknown depth: the saved position is only ever
   // what the owner has given to `reached`, and until then it stays what it was.
   bool owner_names_place = false;
+  // For a player that may be far behind: the box pauses at the last frame, and its owner closes it.
+  bool waits_at_end = false;
+};
+
+// How a viewer who was admitted to a title goes on with it, after that session has closed. Only an
+// owner with the cluster's key, such as the gateway, can make one.
+struct Reopening {
+  TitleId title{};
+  std::uint64_t session = 0;  // new, and odd
+  std::string ticket;         // for that session; with none, the viewer is a newcomer
 };
 
 enum class State : std::uint8_t {
@@ -60,6 +70,8 @@ class Box final : public wire::Endpoint {
   // With no frame it resumes from the store. Answered by `admitted` or `refused`, and the box is
   // then free to open again. Whatever it was doing is forgotten.
   void open(Time now, std::string title, std::optional<FrameIndex> frame);
+  // The same for one title, whatever it is called now, and even if it has been retired or replaced.
+  void reopen(Time now, Reopening reopening, std::optional<FrameIndex> frame);
 
   // Controls do nothing unless the viewer is admitted. Positions are clamped to the film. A pause
   // takes effect at once; the others when their first frame is ready, unless overtaken.
@@ -70,7 +82,8 @@ class Box final : public wire::Endpoint {
   void jump(Time now, FrameIndex to);  // a skip or jump plays on, even from a pause
   void bookmark(Time now);
   void remove_bookmark(Time now, FrameIndex frame);
-  void close(Time now);
+  // The reason goes on record. kEnd says that the viewer has seen the film, which then starts over.
+  void close(Time now, CloseReason reason = CloseReason::kQuit);
 
   // Asks for the "continue watching" list, in any state. Answered by `listed`.
   void list_unfinished(Time now);
@@ -83,6 +96,8 @@ class Box final : public wire::Endpoint {
   void showing(Time now, FrameIndex frame);
   // With Options::owner_names_place: what the next saves say. It changes nothing else.
   void reached(Place place);
+  // The owner has given its player this much film in all, which the record then counts as watched.
+  void delivered(FrameIndex frames);
   // Forgets the film that it holds, for an owner that took the bytes from `inspect` and has lost
   // them.
   void discard_film();

@@ -14,8 +14,10 @@ constexpr Duration kAfterRejection = 3s;  // for some other node to answer
 
 }  // namespace
 
-Inquiry::Inquiry(Time now, std::string title, std::vector<Address> nodes, Time give_up_at)
+Inquiry::Inquiry(Time now, std::string title, std::vector<Address> nodes, Time give_up_at,
+                 TitleId id)
     : title_(std::move(title)),
+      id_(id),
       nodes_(std::move(nodes)),
       began_(now),
       next_(now),
@@ -41,6 +43,7 @@ std::optional<Inquiry::Failure> Inquiry::advance(Time now, Uplink& uplink) {
   if (now < next_) return std::nullopt;
   wire::FromBox message;
   message.mutable_describe()->set_title(title_);
+  message.mutable_describe()->set_id(raw(id_));
   const std::size_t turn = std::max(++tries_, kTriesForHome) - kTriesForHome;
   uplink.send(nodes_[turn % nodes_.size()], message);
   next_ = now + std::clamp((now - began_) / 16, kRepeat, kSlowRepeat);

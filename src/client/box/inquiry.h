@@ -15,7 +15,9 @@ class Inquiry {
     std::string reason;
   };
 
-  Inquiry(Time now, std::string title, std::vector<Address> nodes, Time give_up_at);
+  // With an id it asks for that title, and the name is only echoed.
+  Inquiry(Time now, std::string title, std::vector<Address> nodes, Time give_up_at,
+          TitleId id = {});
 
   // One node may have the wrong key, or be of another release, so the others are still asked.
   void receive(Time now, Address from, const wire::Rejection& rejection);
@@ -27,6 +29,7 @@ class Inquiry {
 
  private:
   std::string title_;
+  TitleId id_;
   std::vector<Address> nodes_;  // that have not rejected the box
   Time began_;
   Time next_;

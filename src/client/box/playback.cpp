@@ -40,6 +40,7 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       intake_(title_, buffer_),
       playout_(title_.timeline, buffer_, observer, options.every_frame, options.decoder),
       saver_(id_, title_.id, uplink, observer),
+      ticket_(std::move(setup.ticket)),
       give_up_at_(setup.give_up_at),
       began_ms_(setup.began_ms) {
   if (options.owner_names_place) reached({.keeps_later = true});
@@ -80,7 +81,7 @@ void Playback::receive(Time now, Address from, const wire::ToBox& message) {
 void Playback::receive(Time now, const wire::Recalled& recalled) {
   saver_.receive(now, recalled);
   if (stage_ != Stage::kRecalling) return;
-  ticket_ = recalled.ticket();
+  if (!recalled.ticket().empty()) ticket_ = recalled.ticket();
   unasked_ = hub_.nodes();
   bookmarks_.assign(recalled.bookmarks().begin(), recalled.bookmarks().end());
   ask_admission(now, recalled.frame());
@@ -339,7 +340,7 @@ wire::Tally Playback::tally() const {
   wire::Tally tally;
   tally.set_began_ms(began_ms_);
   tally.set_moves(moves_);
-  tally.set_frames_played(playout_.frames_played());
+  tally.set_frames_played(frames_delivered_.value_or(playout_.frames_played()));
   return tally;
 }
 

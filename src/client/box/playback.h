@@ -24,6 +24,7 @@ class Playback {
     std::optional<FrameIndex> frame;
     Time give_up_at = kNever;  // unless it is admitted
     std::int64_t began_ms = 0;
+    std::string ticket;  // if the owner vouches for the viewer
   };
 
   // It begins at the first node of `hub`.
@@ -39,6 +40,7 @@ class Playback {
   void remove_bookmark(Time now, FrameIndex frame);
   void showing(Time now, FrameIndex frame);
   void reached(Place place) { saver_.pin({clamp(place.frame), place.keeps_later}); }
+  void delivered(FrameIndex frames) { frames_delivered_ = frames; }
   void discard_film() { buffer_.clear(); }
   void close(Time now, CloseReason reason);
 
@@ -81,6 +83,7 @@ class Playback {
   void take_effect(Time now, WaitingCommands::Entry entry);
   std::uint32_t demand(Time now);
   void follow_playout(Time now);
+  void reach_end(Time now);
   bool can_start(Time now) const;
   void mind_line(Time now);
   bool node_is_astray(Time now) const;
@@ -128,6 +131,7 @@ class Playback {
 
   std::int64_t began_ms_;
   std::uint32_t moves_ = 0;
+  std::optional<FrameIndex> frames_delivered_;
   wire::LineRecord line_;
   wire::Harm harm_counted_;  // a node has answered since it was told
 

@@ -140,7 +140,7 @@ void Playback::catch_up(Time now) {
   if (!admitted()) return;
   const Phase before = playout_.phase();
   playout_.advance(now);
-  if (playout_.over()) return close(now, CloseReason::kEnd);
+  if (playout_.over()) return reach_end(now);
   if (playout_.phase() == before) return;
   if (playout_.phase() == Phase::kHeld && waiting_.empty()) current_number_ = demand(now);
   if (playout_.phase() == Phase::kInterrupted) {
@@ -148,6 +148,13 @@ void Playback::catch_up(Time now) {
     const Command resume{.frame = playout_.next(), .automatic = true};
     start_over(now, waiting_.empty() ? resume : waiting_.newest()->command);
   }
+}
+
+void Playback::reach_end(Time now) {
+  if (!options_.waits_at_end) return close(now, CloseReason::kEnd);
+  playout_.stop(now);
+  playout_.cue(clamp(playout_.next()));
+  if (waiting_.empty()) current_number_ = demand(now);
 }
 
 bool Playback::can_start(Time now) const {
@@ -182,7 +189,7 @@ void Playback::follow_playout(Time now) {
       start_over(now, granted->command);
     }
   }
-  if (playout_.over()) return close(now, CloseReason::kEnd);
+  if (playout_.over()) return reach_end(now);
   if (playout_.phase() == Phase::kRewound && waiting_.empty()) {
     issue(now, {.kind = CommandKind::kPlay, .frame = 0, .automatic = true});
   }

@@ -16,7 +16,8 @@ using Button = Press::Button;
 
 // The home node, and then the rest of its hub.
 std::vector<Address> access_nodes(const cluster::Cluster& cluster, const SetTop::Options& options) {
-  const std::vector<cluster::Node> all = cluster.all(cluster::Role::kAccess);
+  const std::vector<cluster::Node> all =
+      options.access_nodes.empty() ? cluster.all(cluster::Role::kAccess) : options.access_nodes;
   if (all.empty()) throw UsageError("{} lists no access node", cluster.file.string());
   const cluster::Node& home = options.home
                                   ? cluster.node({cluster::Role::kAccess, *options.home})
@@ -38,7 +39,8 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
           .every_frame = !options.block_store,
           .borrows = options.block_store != nullptr,
           .decoder = options.decoder,
-          .owner_names_place = options.owner_names_place};
+          .owner_names_place = options.owner_names_place,
+          .waits_at_end = options.waits_at_end};
 }
 
 std::unique_ptr<wire::Network> emulate(const std::optional<line::Impairment>& impairment,
@@ -82,6 +84,18 @@ SetTop::SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& opt
 void SetTop::open(Time now, std::string title, std::optional<FrameIndex> frame) {
   held_.reset();
   box_.open(now, std::move(title), frame);
+  port_.refresh();
+}
+
+void SetTop::reopen(Time now, box::Reopening reopening, std::optional<FrameIndex> frame) {
+  held_.reset();
+  box_.reopen(now, std::move(reopening), frame);
+  port_.refresh();
+}
+
+void SetTop::close(Time now, box::CloseReason reason) {
+  held_.reset();
+  box_.close(now, reason);
   port_.refresh();
 }
 

@@ -20,6 +20,9 @@ class SetTop {
     std::optional<line::Impairment> line;  // emulated, in both directions
     std::optional<box::Decoder> decoder;
     bool owner_names_place = false;
+    bool waits_at_end = false;
+    // If there are any, these are the access nodes, and not those of the cluster file.
+    std::vector<cluster::Node> access_nodes;
     // If set, it takes each block of play as it arrives, and the screen is shown runs with no
     // bytes. All such boxes of one Udp must have the same film, for they take turns to receive it.
     std::shared_ptr<BlockStore> block_store;
@@ -28,9 +31,12 @@ class SetTop {
   SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& options, Screen& screen);
 
   void open(Time now, std::string title, std::optional<FrameIndex> frame);
+  void reopen(Time now, box::Reopening reopening, std::optional<FrameIndex> frame);
+  void close(Time now, box::CloseReason reason);
   void press(Time now, Press press);
   void showing(Time now, FrameIndex frame);  // needs Options::decoder
   void reached(box::Place place) { box_.reached(place); }
+  void delivered(FrameIndex frames) { box_.delivered(frames); }
   void list_unfinished(Time now);
   void renew_token(const std::string& token) { box_.renew_token(token); }
   void discard_film() { box_.discard_film(); }

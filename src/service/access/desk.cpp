@@ -32,7 +32,8 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
   wire::ToBox answer;
   wire::Description& description = *answer.mutable_description();
   description.set_title(request.title());
-  const Title* title = directory_.find(request.title());
+  const Title* title =
+      request.id() != 0 ? directory_.find(TitleId{request.id()}) : directory_.find(request.title());
   if (const std::optional<Refusal> refusal = refusal_to_describe(now, caller.claim, title)) {
     description.set_refusal_code(refusal->code);
     description.set_refusal(refusal->text);

@@ -1,0 +1,59 @@
+// What a box does for an owner such as the gateway, whose player is far away and may outlast it.
+#include "client/box/test_field.h"
+
+namespace kvod::box::test {
+namespace {
+
+TEST_F(Field, ABoxThatWaitsAtTheEndKeepsItsSessionUntilItsOwnerClosesIt) {
+  Options waiting = options();
+  waiting.waits_at_end = waiting.owner_names_place = true;
+  Home& home = watch(waiting, kTimeline.frames - 40);
+  run(20s);
+  ASSERT_EQ(home.box.state(), State::kPaused);
+  EXPECT_EQ(home.frames.back().second, kTimeline.frames - 1);
+
+  home.frames.clear();
+  home.box.jump(now, 120);
+  run(2s);
+  ASSERT_TRUE(home.unharmed());
+  EXPECT_EQ(home.frames.front().second, 120);
+  home.box.reached({130});
+  home.box.close(now, CloseReason::kEnd);
+  run(1s);
+  EXPECT_EQ(home.ending, CloseReason::kEnd);
+  EXPECT_EQ(home.saves.back(), 0);
+}
+
+TEST_F(Field, AJumpThatWaitsAsTheFilmEndsTakesEffect) {
+  Options waiting = options();
+  waiting.waits_at_end = true;
+  Home& home = watch(waiting, kTimeline.frames - 40);
+  run(1s);
+  home.line_loss = loses_film;
+  home.box.jump(now, 120);
+  run(1500ms);
+  home.line_loss = nullptr;
+  run(4s);
+  EXPECT_EQ(home.box.state(), State::kPlaying);
+  EXPECT_LT(home.frames.back().second, 300);
+}
+
+TEST_F(Field, ARetiredTitleIsReopenedByItsIdOnlyWithATicket) {
+  Title title = *directory.find("film");
+  title.retired = true;
+  directory.put(title);
+  const Options own = options();
+  Home& home = homes.emplace_back(*this, own);
+  home.box.reopen(now, {title.id, 5}, 120);
+  run(3s);
+  EXPECT_EQ(home.refusal, Refusal::kNoSuchTitle);
+
+  const SubscriberId subscriber = auth::Token::parse(own.token)->claim.subscriber;
+  home.box.reopen(now, {title.id, 7, auth::Tickets(keys).issue(subscriber, title.id, 7)}, 120);
+  run(2s);
+  ASSERT_TRUE(home.unharmed());
+  EXPECT_EQ(home.frames.front().second, 120);
+}
+
+}  // namespace
+}  // namespace kvod::box::test
