@@ -109,6 +109,17 @@ struct LicenceWindow {
   bool operator==(const LicenceWindow&) const = default;
 };
 
+// How a title came to be, by which a repeated ingest leaves alone what the operator has done since.
+struct Provenance {
+  std::uint32_t ingest_revision = 0;        // of the ingest that made its asset; 0 up to 2.0.0
+  std::vector<std::string> other_names;     // that it had before, or was delivered under
+  std::uint64_t sidecar = 0;                // the checksum of the last that ingest applied
+  std::uint64_t labels = 0;                 // the checksum of the last that ingest gave it
+  std::vector<std::string> sidecar_labels;  // those of its labels that go with their sidecar
+
+  bool operator==(const Provenance&) const = default;
+};
+
 // One entry of the catalog.
 struct Title {
   static constexpr std::size_t kUsualCopies = 3;  // and the fewest
@@ -126,6 +137,8 @@ struct Title {
   std::vector<SubtitleTrack> subtitles;
   About about;
   LicenceWindow window;
+  Provenance provenance;
+  std::uint64_t version = 0;  // raised by every change, so that the newer of two copies is known
 
   AudioTraits audio(std::size_t track) const {
     return track < audio_traits.size() ? audio_traits[track] : AudioTraits{};

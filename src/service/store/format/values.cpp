@@ -83,6 +83,22 @@ void read_guide(const stored::Title& in, Title& title) {
   if (in.has_closes()) title.window.closes.emplace(std::chrono::seconds(in.closes()));
 }
 
+void write_provenance(const Provenance& provenance, stored::Title& out) {
+  out.set_ingest_revision(provenance.ingest_revision);
+  for (const std::string& name : provenance.other_names) out.add_other_names(name);
+  out.set_sidecar_checksum(provenance.sidecar);
+  out.set_labels_checksum(provenance.labels);
+  for (const std::string& label : provenance.sidecar_labels) out.add_sidecar_labels(label);
+}
+
+Provenance read_provenance(const stored::Title& in) {
+  return {.ingest_revision = in.ingest_revision(),
+          .other_names = {in.other_names().begin(), in.other_names().end()},
+          .sidecar = in.sidecar_checksum(),
+          .labels = in.labels_checksum(),
+          .sidecar_labels = {in.sidecar_labels().begin(), in.sidecar_labels().end()}};
+}
+
 }  // namespace
 
 std::string versioned(const google::protobuf::MessageLite& message) {
@@ -239,6 +255,8 @@ std::string encode(const Title& title) {
   for (const std::string& label : title.labels) out.add_labels(label);
   write_tracks(title, out);
   write_guide(title, out);
+  write_provenance(title.provenance, out);
+  out.set_version(title.version);
   return versioned(out);
 }
 
@@ -255,7 +273,9 @@ Title decode_title(std::string_view value) {
               .retired = in.retired(),
               .copies = Title::kUsualCopies + in.extra_copies() + in.copies_under_way(),
               .first_id = TitleId{in.first_id()},
-              .labels = {in.labels().begin(), in.labels().end()}};
+              .labels = {in.labels().begin(), in.labels().end()},
+              .provenance = read_provenance(in),
+              .version = in.version()};
   std::ranges::copy(in.key(), title.key.begin());
   read_tracks(in, title);
   read_guide(in, title);
