@@ -104,8 +104,11 @@ Supply Sources::choose(const Reader& reader) const {
   Supply supply;
   BlockSet rest = reader.lacking;
   if (film_.is_resident(Track::kPlay)) take(Draw::kHeld, held_, false, rest, supply);
-  // A title that is being retained is at first held in many pieces, which would riddle its streams.
-  if (!film_.retained || covers(kept_, rest)) take(Draw::kHeld, kept_, false, rest, supply);
+  // A title that is to be kept in full is at first held in many pieces, which would riddle its
+  // streams.
+  if (!(film_.retained || film_.whole) || covers(kept_, rest)) {
+    take(Draw::kHeld, kept_, false, rest, supply);
+  }
   // No stream will bring these in time.
   const BlockRange overdue{rest.hull().from, due_until(film_.timeline, reader.need + kLevel, now_)};
   if (!overdue.empty()) take(Draw::kHeld, held_ & overdue, false, rest, supply);
