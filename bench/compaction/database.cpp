@@ -169,11 +169,16 @@ void make_up_positions(const Contents& contents, Packer& packer, Date now) {
   for (std::uint64_t subscriber = 0; subscriber < contents.subscribers; ++subscriber) {
     for (auto index = subscriber; index < contents.positions; index += contents.subscribers) {
       const bool warm = index < contents.subscribers / 2;
-      const ViewingRecord record{.epoch = 1,
-                                 .session = mix(index),
-                                 .sequence = 500,
-                                 .frame = 90'000,
-                                 .saved_at = today - (warm ? 1h : 1000h)};
+      const auto saved_at = today - (warm ? 1h : 1000h);
+      const ViewingRecord record{.frame = 90'000,
+                                 .saved_at = saved_at,
+                                 .sittings = {{.session = mix(index),
+                                               .began = saved_at,
+                                               .closed = true,
+                                               .heard = saved_at,
+                                               .frame = 90'000,
+                                               .sequence = 500,
+                                               .date = saved_at}}};
       packer.add({keys::of(Viewing{SubscriberId{subscriber}, TitleId{mix(index)}}), encode(record)},
                  !warm && !contents.loose);
     }

@@ -65,7 +65,10 @@ std::string mutated_value(Dice& dice, const std::string& value) {
 }
 
 std::string sample_viewing() {
-  return store::encode(store::ViewingRecord{.epoch = 3, .frame = 500, .bookmarks = {1, 900}});
+  return store::encode(store::ViewingRecord{.frame = 500,
+                                            .bookmarks = {1, 900},
+                                            .sittings = {{.session = 3, .frame = 500}},
+                                            .edits = {{1, {.session = 3}}}});
 }
 
 // Two pictures and a sound, cut from a real film.

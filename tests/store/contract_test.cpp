@@ -51,9 +51,9 @@ constexpr Viewing kViewing{SubscriberId{7}, TitleId{9}};
 template <typename Backend>
 class Contract : public testing::Test {
  protected:
-  Recalled recall(int node, std::uint64_t session, Viewing viewing = kViewing) {
+  Recalled recall(int node, Viewing viewing = kViewing) {
     std::optional<Recalled> answer;
-    backend_.node(node).recall(viewing, session, [&](Time, const Recalled& r) { answer = r; });
+    backend_.node(node).recall(viewing, 0, [&](Time, const Recalled& r) { answer = r; });
     EXPECT_FALSE(answer) << "an answer comes later";
     backend_.finish([&] { return answer.has_value(); });
     return answer.value();
@@ -74,82 +74,75 @@ class Contract : public testing::Test {
   Backend backend_;
 };
 
-Save position(std::uint64_t epoch, std::uint64_t sequence, FrameIndex frame) {
-  return {kViewing, epoch, sequence, frame};
+// Session n does all that it does n milliseconds after 1970.
+Save position(std::uint64_t session, std::uint64_t sequence, FrameIndex frame) {
+  const Date date{std::chrono::milliseconds(session)};
+  return {kViewing, session, date, sequence, Save::Kind::kPosition, frame, date};
 }
-Save bookmark(std::uint64_t epoch, FrameIndex frame) { return {kViewing, epoch, 1, frame, true}; }
+Save bookmark(std::uint64_t session, FrameIndex frame) {
+  Save save = position(session, 1, frame);
+  save.kind = Save::Kind::kBookmark;
+  return save;
+}
 
 using Backends = testing::Types<InMemory, InEtcd>;
 TYPED_TEST_SUITE(Contract, Backends);
 
 TYPED_TEST(Contract, ResumesOnAnotherNodeFromWhatWasSaved) {
-  const Recalled first = this->recall(0, 100);
-  EXPECT_EQ(first.epoch, 1);
+  const Recalled first = this->recall(0);
   EXPECT_EQ(first.frame, std::nullopt);
   EXPECT_FALSE(first.left_open);
   EXPECT_EQ(this->save(0, position(1, 1, 0)), SaveOutcome::kCommitted);
   EXPECT_EQ(this->save(0, bookmark(1, 40)), SaveOutcome::kCommitted);
 
-  const Recalled second = this->recall(1, 200);
-  EXPECT_EQ(second.epoch, 2);
+  const Recalled second = this->recall(1);
   EXPECT_EQ(second.frame, 0);
   EXPECT_THAT(second.bookmarks, ElementsAre(40));
   EXPECT_TRUE(second.left_open);
 
-  const std::chrono::sys_seconds evening(1'800'000'000s);
-  this->save(1, {kViewing, 2, 1, 77, false, /*closing=*/true, evening});
-  EXPECT_FALSE(this->recall(0, 300).left_open);
-  EXPECT_EQ(this->recall(0, 301).saved_at, evening);
+  Save closing = position(2, 1, 77);
+  closing.closing = true;
+  this->save(1, closing);
+  EXPECT_FALSE(this->recall(0).left_open);
 
   for (const Viewing other :
        {Viewing{SubscriberId{8}, TitleId{9}}, {SubscriberId{7}, TitleId{1}}}) {
-    const Recalled unrelated = this->recall(0, 400, other);
+    const Recalled unrelated = this->recall(0, other);
     EXPECT_EQ(unrelated.frame, std::nullopt);
     EXPECT_THAT(unrelated.bookmarks, IsEmpty());
   }
 }
 
 TYPED_TEST(Contract, ALateSaveDoesNotUndoANewerOne) {
-  this->recall(0, 100);
   this->save(1, position(1, 5, 500));
   EXPECT_EQ(this->save(0, position(1, 4, 900)), SaveOutcome::kCommitted);
-  EXPECT_EQ(this->recall(0, 100).frame, 500);
+  EXPECT_EQ(this->recall(0).frame, 500);
 
   std::vector<Save> racing;
   for (int sequence = 60; sequence > 5; --sequence) {
     racing.push_back(position(1, sequence, sequence));
   }
   EXPECT_THAT(this->save_all(0, racing), Each(SaveOutcome::kCommitted));
-  EXPECT_EQ(this->recall(1, 100).frame, 60);
+  EXPECT_EQ(this->recall(1).frame, 60);
 }
 
-TYPED_TEST(Contract, ANewSessionFencesTheOldOneOnEveryNode) {
-  EXPECT_EQ(this->save(0, position(0, 1, 1)), SaveOutcome::kFenced);
-  this->recall(0, 100);
+TYPED_TEST(Contract, WhatWasDoneLaterOvertakesAnOldSessionOnEveryNode) {
   this->save(0, position(1, 8, 80));
-  this->recall(1, 200);
+  EXPECT_EQ(this->save(1, position(2, 1, 10)), SaveOutcome::kCommitted);
   // Node 0 has seen nothing of the new session, and this save alone would change nothing.
-  EXPECT_EQ(this->save(0, position(1, 8, 80)), SaveOutcome::kFenced);
-  EXPECT_EQ(this->save(0, position(1, 9, 90)), SaveOutcome::kFenced);
-  EXPECT_EQ(this->save(0, bookmark(1, 90)), SaveOutcome::kFenced);
-  EXPECT_EQ(this->save(0, position(3, 1, 90)), SaveOutcome::kFenced);
-  EXPECT_EQ(this->recall(1, 200).frame, 80);
-
-  EXPECT_EQ(this->save(0, position(2, 1, 10)), SaveOutcome::kCommitted);
-  EXPECT_EQ(this->recall(1, 200).frame, 10);
+  EXPECT_EQ(this->save(0, position(1, 8, 80)), SaveOutcome::kOvertaken);
+  EXPECT_EQ(this->save(0, position(1, 9, 90)), SaveOutcome::kOvertaken);
+  EXPECT_EQ(this->recall(1).frame, 10);
 }
 
-TYPED_TEST(Contract, OnlyAChangeOfSessionRaisesTheEpoch) {
-  EXPECT_EQ(this->recall(0, 100).epoch, 1);
-  EXPECT_EQ(this->recall(1, 100).epoch, 1);
-  EXPECT_EQ(this->recall(1, 200).epoch, 2);
-  // A dead session's recall may come late, so a session that was fenced can take its place back.
-  EXPECT_EQ(this->recall(0, 100).epoch, 3);
-  EXPECT_EQ(this->save(1, position(3, 1, 10)), SaveOutcome::kCommitted);
+TYPED_TEST(Contract, ARecallTakesNothingFromTheSessionThatPlays) {
+  this->save(0, position(1, 1, 10));
+  this->recall(1);
+  EXPECT_EQ(this->save(0, position(1, 2, 20)), SaveOutcome::kCommitted);
+  EXPECT_EQ(this->recall(1).frame, 20);
 }
 
 TYPED_TEST(Contract, BookmarksStayWithinTheirBound) {
-  this->recall(0, 100);
   std::vector<Save> saves;
   for (FrameIndex frame = kMaxBookmarks + 10; frame > 0; --frame) {
     saves.push_back(bookmark(1, frame));
@@ -158,7 +151,7 @@ TYPED_TEST(Contract, BookmarksStayWithinTheirBound) {
   EXPECT_EQ(std::ranges::count(outcomes, SaveOutcome::kCommitted), kMaxBookmarks);
   EXPECT_EQ(std::ranges::count(outcomes, SaveOutcome::kTooManyBookmarks), 10);
 
-  const Recalled recalled = this->recall(1, 200);
+  const Recalled recalled = this->recall(1);
   ASSERT_THAT(recalled.bookmarks, SizeIs(kMaxBookmarks));
   EXPECT_TRUE(std::ranges::is_sorted(recalled.bookmarks));
   EXPECT_EQ(recalled.frame, std::nullopt);
@@ -167,8 +160,7 @@ TYPED_TEST(Contract, BookmarksStayWithinTheirBound) {
 
 TYPED_TEST(Contract, ListsASubscribersPositionsAndNobodyElses) {
   for (const Viewing viewing : {kViewing, {SubscriberId{0x70}, TitleId{9}}}) {
-    this->recall(0, 100, viewing);
-    this->save(0, {viewing, 1, 1, 55});
+    this->save(0, {.viewing = viewing, .frame = 55});
   }
   std::optional<std::vector<Position>> listed;
   this->backend_.node(1).list(kViewing.subscriber, [&](Time, const auto& all) { listed = all; });
@@ -188,7 +180,7 @@ TYPED_TEST(Contract, EveryNodeHearsWhoIsDisplaced) {
   for (const int node : {0, 1}) {
     const StopList& list = this->backend_.node(node).stop_list();
     this->backend_.finish([&] { return list.displaces(older); });
-    EXPECT_TRUE(list.displaces(older));
+    EXPECT_EQ(list.displaced_at(older), newer.began);
     EXPECT_FALSE(list.displaces(newer));
   }
 }

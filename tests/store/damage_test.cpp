@@ -15,8 +15,7 @@ namespace fs = std::filesystem;
 using testing::ElementsAre;
 
 constexpr Viewing kViewing{SubscriberId{0x4711}, TitleId{0xABC}};
-const ViewingRecord kRecord{
-    .epoch = 1, .session = 0x1122334455667788, .frame = 500, .bookmarks = {7}};
+const ViewingRecord kRecord{.frame = 0x1122334455667788, .bookmarks = {7}};
 
 class Damage : public testing::Test {
  protected:
@@ -90,8 +89,8 @@ class Damage : public testing::Test {
     EtcdSessionStore node(store_.config(), loop.poster());
     bool saved = false;
     io::Timer ask(loop, [&](Time now) {
-      node.recall(kViewing, kRecord.session, [&](Time, const Recalled& recalled) {
-        node.save({kViewing, recalled.epoch, 1, frame, true},
+      node.recall(kViewing, 0, [&](Time, const Recalled&) {
+        node.save({.viewing = kViewing, .kind = Save::Kind::kBookmark, .frame = frame},
                   [&](Time, SaveOutcome outcome) { saved |= outcome == SaveOutcome::kCommitted; });
       });
       ask.set(now + 500ms);

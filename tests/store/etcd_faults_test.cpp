@@ -14,16 +14,17 @@ constexpr Viewing kViewing{SubscriberId{7}, TitleId{9}};
 
 class EtcdFaults : public testing::Test {
  protected:
-  Recalled recall(SessionStore& node, std::uint64_t session) {
+  Recalled recall(SessionStore& node) {
     std::optional<Recalled> answer;
-    node.recall(kViewing, session, [&](Time, const Recalled& recalled) { answer = recalled; });
+    node.recall(kViewing, 0, [&](Time, const Recalled& recalled) { answer = recalled; });
     run_until(loop_, [&] { return answer.has_value(); });
     return *answer;
   }
 
-  void bookmark(SessionStore& node, std::uint64_t epoch, FrameIndex frame) {
+  void bookmark(SessionStore& node, FrameIndex frame) {
     std::optional<SaveOutcome> answer;
-    node.save({kViewing, epoch, 1, frame, true}, [&](Time, SaveOutcome got) { answer = got; });
+    node.save({.viewing = kViewing, .kind = Save::Kind::kBookmark, .frame = frame},
+              [&](Time, SaveOutcome got) { answer = got; });
     run_until(loop_, [&] { return answer.has_value(); });
     EXPECT_EQ(answer, SaveOutcome::kCommitted);
   }
@@ -46,8 +47,8 @@ class EtcdFaults : public testing::Test {
 
 // A leader that was paused can answer any other read from the past.
 TEST_F(EtcdFaults, EveryReadGoesThroughTheLog) {
-  recall(first_, 100);
-  EXPECT_TRUE(goes_through_the_log([&] { recall(first_, 100); }));
+  recall(first_);
+  EXPECT_TRUE(goes_through_the_log([&] { recall(first_); }));
   EXPECT_TRUE(goes_through_the_log([&] { Catalog(store_.config(), kPatience).find("film"); }));
   EXPECT_TRUE(goes_through_the_log([&] { Catalog(store_.config(), kPatience).read(); }));
 }
@@ -75,12 +76,12 @@ TEST_F(EtcdFaults, NodesWhoseLeasesAreRevokedStayInTheDirectoryUntilTheyEnrolAga
 
 // Revisions start again, so the one that a node remembers may now be of another value.
 TEST_F(EtcdFaults, ANodeThatOutlivesAStoreUndoesNothingInTheNext) {
-  bookmark(first_, recall(first_, 100).epoch, 10);
+  bookmark(first_, 10);
   store_.kill(0);
   store_.wipe(0);
   store_.start_all();
-  bookmark(second_, recall(second_, 200).epoch, 20);
-  EXPECT_THAT(recall(first_, 300).bookmarks, testing::ElementsAre(20));
+  bookmark(second_, 20);
+  EXPECT_THAT(recall(first_).bookmarks, testing::ElementsAre(20));
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ class Savers::Box {
 
   void reboot_soon() { session_wanted_ = session_ + 1; }
   bool has_rebooted() const {
-    return session_ > session_wanted_ || (session_ == session_wanted_ && epoch_ != 0);
+    return session_ > session_wanted_ || (session_ == session_wanted_ && recalled_);
   }
 
  private:
@@ -25,12 +25,17 @@ class Savers::Box {
     if (tries_ == 0) asked_ = now;
     SessionStore& node = *all_.nodes_[(home_ + tries_++) % all_.nodes_.size()];
     timer_.set(now + 500ms);
-    if (epoch_ == 0) {
-      return node.recall(viewing_, session_, [this, request = request_](Time at, const auto& got) {
+    if (!recalled_) {
+      return node.recall(viewing_, 0, [this, request = request_](Time at, const auto& got) {
         if (request == request_) recalled(at, got);
       });
     }
-    const Save save{viewing_, epoch_, static_cast<std::uint64_t>(frame_), frame_, bookmarking()};
+    const Save save{.viewing = viewing_,
+                    .session = session_,
+                    .sequence = static_cast<std::uint64_t>(frame_),
+                    .kind = bookmarking() ? Save::Kind::kBookmark : Save::Kind::kPosition,
+                    .frame = frame_,
+                    .date = Date(frame_ * 1ms)};
     node.save(save, [this, request = request_](Time at, SaveOutcome outcome) {
       if (request == request_) saved(at, outcome);
     });
@@ -38,26 +43,13 @@ class Savers::Box {
 
   void recalled(Time now, const Recalled& got) {
     all_.tally_.recall_waits.push_back(to_seconds(now - asked_));
-    // An earlier copy of a save that was fenced may have been committed, unacknowledged.
-    const bool has_fenced_position = fenced_ && !bookmarking() && got.frame == frame_;
-    std::vector<FrameIndex> bookmarks = got.bookmarks;
-    if (fenced_ && bookmarking()) std::erase(bookmarks, frame_);
-    // A fence is right only if another recall came between, and not if this box's own was lost.
-    const bool whole = (got.frame == position_ || has_fenced_position) && bookmarks == bookmarks_ &&
-                       got.epoch >= last_epoch_ + (fenced_ ? 2 : 1);
-    all_.tally_.lost += whole ? 0 : 1;
-    epoch_ = last_epoch_ = got.epoch;
-    if (!std::exchange(fenced_, false)) saves_ = 0;
+    all_.tally_.lost += got.frame == position_ && got.bookmarks == bookmarks_ ? 0 : 1;
+    recalled_ = true;
+    saves_ = 0;
     go_on(now);
   }
 
   void saved(Time now, SaveOutcome outcome) {
-    // By a late recall of an earlier session. The box takes its place back, and saves again.
-    if (outcome == SaveOutcome::kFenced) {
-      fenced_ = true;
-      epoch_ = 0;
-      return go_on(now);
-    }
     all_.tally_.save_waits.push_back(to_seconds(now - asked_));
     all_.tally_.lost += outcome != SaveOutcome::kCommitted ? 1 : 0;
     bookmarking() ? bookmarks_.push_back(frame_) : void(position_ = frame_);
@@ -65,7 +57,7 @@ class Savers::Box {
     ++saves_;
     if ((frame_ + home_) % all_.size_.reboot_every == 0 ||
         (session_ < session_wanted_ && saves_ > 1)) {
-      epoch_ = 0;
+      recalled_ = false;
       ++session_;
     }
     go_on(asked_ + all_.size_.save_every);
@@ -85,11 +77,9 @@ class Savers::Box {
   io::Timer timer_;
   std::uint64_t session_ = 1;
   std::uint64_t session_wanted_ = 0;
-  std::uint64_t epoch_ = 0;  // 0: it has yet to recall
-  std::uint64_t last_epoch_ = 0;
+  bool recalled_ = false;
   std::uint64_t saves_ = 0;
   FrameIndex frame_ = 1;
-  bool fenced_ = false;
   std::uint64_t request_ = 0;
   std::size_t tries_ = 0;
   Time asked_;

@@ -152,18 +152,21 @@ class Packed : public Keeping {
     run_until(loop_, [&] { return answer.has_value(); });
     return *answer;
   }
-  Recalled recall(std::uint64_t title, std::uint64_t session) {
-    return answer_to<Recalled>(
-        [&](auto done) { node_.recall({kAnn, TitleId{title}}, session, done); });
+  Recalled recall(std::uint64_t title) {
+    return answer_to<Recalled>([&](auto done) { node_.recall({kAnn, TitleId{title}}, 0, done); });
   }
-  SaveOutcome save(std::uint64_t title, std::uint64_t epoch, FrameIndex frame) {
-    Save save{{kAnn, TitleId{title}}, epoch, static_cast<std::uint64_t>(frame), frame};
-    save.at = today_;
+  // All that a session does, it does at its beginning.
+  SaveOutcome save(std::uint64_t title, Date began, FrameIndex frame) {
+    const Save save{.viewing = {kAnn, TitleId{title}},
+                    .began = began,
+                    .sequence = static_cast<std::uint64_t>(frame),
+                    .frame = frame,
+                    .date = began};
     return answer_to<SaveOutcome>([&](auto done) { node_.save(save, done); });
   }
 
   std::chrono::sys_seconds today_ = std::chrono::floor<std::chrono::seconds>(now_);
-  ViewingRecord old_{.epoch = 4, .frame = 5, .saved_at = today_ - days(9), .bookmarks = {3}};
+  ViewingRecord old_{.frame = 5, .saved_at = today_ - days(9), .bookmarks = {3}};
   io::Loop loop_;
   EtcdSessionStore node_{store_.config(), loop_.poster()};
 };
@@ -181,22 +184,31 @@ TEST_F(Packed, ColdViewingsTakeOneKeyAndAreReadAsBefore) {
   EXPECT_EQ(subscribers_.read(kAnn).viewings, before);
   EXPECT_EQ(answer_to<std::vector<Position>>([&](auto done) { node_.list(kAnn, done); }).size(),
             451);
-  EXPECT_EQ(recall(7, 1).frame, 5);
-  EXPECT_EQ(recall(7, 1).epoch, 5);
-  EXPECT_EQ(recall(999, 1).epoch, 1);
+  EXPECT_EQ(recall(7).frame, 5);
+  EXPECT_EQ(recall(999).frame, std::nullopt);
+  EXPECT_EQ(count(keys::kViewings), 2);
 }
 
 TEST_F(Packed, ASessionGoesOnAfterItsViewingWasPacked) {
   add_viewing(kAnn, 1, old_);
-  const std::uint64_t epoch = recall(1, 1).epoch;
   for (const FrameIndex frame : {10, 20}) {
     pack({}, days(1));
     ASSERT_FALSE(client_.read(keys::of(Viewing{kAnn, TitleId{1}})));
-    EXPECT_EQ(save(1, epoch, frame), SaveOutcome::kCommitted);
-    EXPECT_EQ(save(1, epoch - 1, 99), SaveOutcome::kFenced);
+    EXPECT_EQ(save(1, now_, frame), SaveOutcome::kCommitted);
+    EXPECT_EQ(save(1, now_ - 1h, 99), SaveOutcome::kOvertaken);
     EXPECT_EQ(subscribers_.read(kAnn).viewings.at(TitleId{1}).frame, frame);
   }
-  EXPECT_THAT(recall(1, 2).bookmarks, ElementsAre(3));
+  EXPECT_THAT(recall(1).bookmarks, ElementsAre(3));
+}
+
+TEST_F(Packed, ASessionFromBeforeAnErasureSavesNothingEvenBesideANewOne) {
+  save(1, now_ - 1h, 10);
+  subscribers_.forget(kAnn);
+  EXPECT_EQ(save(1, now_ - 1h, 20), SaveOutcome::kBarred);
+  EXPECT_EQ(count(keys::kViewings), 0);
+  EXPECT_EQ(save(1, date_now() + 1s, 30), SaveOutcome::kCommitted);
+  EXPECT_EQ(save(1, now_ - 1h, 40), SaveOutcome::kBarred);
+  EXPECT_EQ(recall(1).frame, 30);
 }
 
 TEST_F(Packed, NoSaveIsLostToAPackerThatNeverRests) {
@@ -212,7 +224,7 @@ TEST_F(Packed, AnExpiredPositionDoesNotUncoverAnOlderOne) {
   old_.bookmarks.clear();
   for (const std::uint64_t title : {1, 2}) add_viewing(kAnn, title, old_);
   pack();
-  save(1, old_.epoch, 10);
+  save(1, now_, 10);
   pack({.positions_days = 10}, days(11));
   EXPECT_EQ(count(keys::kViewings), 0);
 }
@@ -253,7 +265,7 @@ TEST_F(Packed, ARestoreKeepsBothItsOwnPacksAndThoseThatTheStoreHasBegun) {
   for (const std::uint64_t title : {1, 2}) add_viewing(kAnn, title, old_);
   add_record(kAnn, 1, days(3));
   pack();
-  save(1, old_.epoch, 10);
+  save(1, now_, 10);
   EXPECT_EQ(back_up(store_.config(), store_.scratch("backup")).positions, 2);
   const auto viewings = subscribers_.read(kAnn).viewings;
 

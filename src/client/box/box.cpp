@@ -54,7 +54,7 @@ class Box::Impl {
         listing_(hub_, uplink_, observer),
         random_(options_.seed) {}
 
-  void open(Time now, std::string title, std::optional<FrameIndex> frame,
+  void open(Time now, std::string title, std::optional<FrameIndex> frame, Opening opening,
             Reopening reopening = {}) {
     if (playback_) past_ = counters();
     playback_.reset();
@@ -62,6 +62,7 @@ class Box::Impl {
     if (title.size() > kMaxTitleBytes) return refuse(now, Refusal::kNoSuchTitle, "no such title");
     give_up_at_ = to_time(to_seconds(now) + options_.patience);
     first_frame_ = frame;
+    opening_ = opening;
     reopening_ = std::move(reopening);
     inquiry_.emplace(now, std::move(title), hub_.addresses(), give_up_at_, reopening_.title);
     advance(now);
@@ -72,7 +73,7 @@ class Box::Impl {
     inquiry_.reset();
     if (!playback_) return;
     playback_->catch_up(now);
-    if (reason == CloseReason::kEnd) playback_->reached({});
+    if (reason == CloseReason::kEnd) playback_->seen_to_the_end(now);
     playback_->close(now, reason);
     playback_->advance(now);
   }
@@ -175,6 +176,7 @@ class Box::Impl {
     hub_.learn(description.hub(), from);
     Playback::Setup setup{random_.next() | 1, std::move(title), first_frame_, give_up_at_,
                           description.date_ms()};
+    setup.opening = opening_;
     if (reopening_.title != TitleId{}) {
       if (setup.title.id != reopening_.title) return;
       setup.id = reopening_.session;
@@ -201,6 +203,7 @@ class Box::Impl {
   Random random_;
   Time give_up_at_;  // on the opening
   std::optional<FrameIndex> first_frame_;
+  Opening opening_{};
   Reopening reopening_;  // with no title, if the opening is by name
   std::optional<Inquiry> inquiry_;
   std::optional<Playback> playback_;
@@ -212,12 +215,12 @@ Box::Box(Options options, wire::Network& network, Observer& observer)
 
 Box::~Box() = default;
 
-void Box::open(Time now, std::string title, std::optional<FrameIndex> frame) {
-  impl_->open(now, std::move(title), frame);
+void Box::open(Time now, std::string title, std::optional<FrameIndex> frame, Opening opening) {
+  impl_->open(now, std::move(title), frame, opening);
 }
 
-void Box::reopen(Time now, Reopening reopening, std::optional<FrameIndex> frame) {
-  impl_->open(now, "", frame, std::move(reopening));
+void Box::reopen(Time now, Reopening reopening, std::optional<FrameIndex> frame, Opening opening) {
+  impl_->open(now, "", frame, opening, std::move(reopening));
 }
 
 void Box::play(Time now) { impl_->control(&Playback::play, now); }

@@ -40,6 +40,13 @@ struct Reopening {
   std::string ticket;         // for that session; with none, the viewer is a newcomer
 };
 
+enum class Opening : std::uint8_t {
+  kChosen,
+  // The owner takes up a session that was lost, and the viewer may be long gone. No place is saved
+  // until a control other than pause takes effect, or the picture has gone on for 2 s.
+  kReconnect,
+};
+
 enum class State : std::uint8_t {
   kIdle,      // never opened, refused or closed
   kOpening,   // not yet admitted
@@ -55,7 +62,7 @@ struct Counters {
   std::uint64_t strays = 0;     // media packets from senders outside the hub
   std::uint64_t fetches = 0;    // datagrams that asked for repair or for a missing block
   std::uint64_t mended = 0;     // packets rebuilt from parity
-  std::uint64_t fenced = 0;     // saves
+  std::uint64_t fenced = 0;     // saves that were overtaken by another session, or barred
   Seconds buffer_peak = 0;
 };
 
@@ -69,9 +76,11 @@ class Box final : public wire::Endpoint {
 
   // With no frame it resumes from the store. Answered by `admitted` or `refused`, and the box is
   // then free to open again. Whatever it was doing is forgotten.
-  void open(Time now, std::string title, std::optional<FrameIndex> frame);
+  void open(Time now, std::string title, std::optional<FrameIndex> frame,
+            Opening opening = Opening::kChosen);
   // The same for one title, whatever it is called now, and even if it has been retired or replaced.
-  void reopen(Time now, Reopening reopening, std::optional<FrameIndex> frame);
+  void reopen(Time now, Reopening reopening, std::optional<FrameIndex> frame,
+              Opening opening = Opening::kChosen);
 
   // Controls do nothing unless the viewer is admitted. Positions are clamped to the film. A pause
   // takes effect at once; the others when their first frame is ready, unless overtaken.

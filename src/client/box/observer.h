@@ -37,6 +37,7 @@ struct FrameRun {
 struct Place {
   FrameIndex frame = 0;
   bool keeps_later = false;  // if the position that the session found in the store is later
+  std::optional<Time> at;    // when the viewer got there, if that was not just now
 };
 
 enum class SaveKind : std::uint8_t { kPosition, kBookmark, kBookmarkRemoval };

@@ -33,7 +33,7 @@ TEST_F(Field, ABoxOfAnotherVersionIsToldSoAndCounted) {
   watch(options());
   run(200ms);
   EXPECT_EQ(home.refusal, Refusal::kWrongVersion);
-  EXPECT_EQ(nodes[0].status().boxes.by_version, (std::map<int, std::size_t>{{2, 1}, {7, 1}}));
+  EXPECT_EQ(nodes[0].status().boxes.by_version, (std::map<int, std::size_t>{{3, 1}, {7, 1}}));
 }
 
 TEST(Rejection, KeepsItsLayoutForGood) {

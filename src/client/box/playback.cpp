@@ -39,11 +39,11 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       buffer_(title_.timeline, options.buffer),
       intake_(title_, buffer_),
       playout_(title_.timeline, buffer_, observer, options.every_frame, options.decoder),
-      saver_(id_, title_.id, uplink, observer),
+      keeper_(title_.timeline, options.owner_names_place, setup.opening),
+      saver_(now, id_, setup.began_ms, title_.id, ticket_, uplink, observer),
       ticket_(std::move(setup.ticket)),
       give_up_at_(setup.give_up_at),
       began_ms_(setup.began_ms) {
-  if (options.owner_names_place) reached({.keeps_later = true});
   if (setup.frame) {
     ask_admission(now, *setup.frame);
   } else {
@@ -54,6 +54,7 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
 void Playback::ask_admission(Time now, FrameIndex frame) {
   stage_ = Stage::kAsking;
   playout_.cue(clamp(frame));
+  keeper_.begin_at(playout_.next());
   waiting_.add({.frame = playout_.next()}, numbers_);
   roaming_.emplace(now, hub_, node_, id_, uplink_, [this] { return make_want(); });
 }
@@ -68,7 +69,7 @@ void Playback::receive(Time now, Address from, const wire::ToBox& message) {
   } else if (message.has_recalled() && message.recalled().session() == id_) {
     receive(now, message.recalled());
   } else if (message.has_saved() && message.saved().session() == id_) {
-    saver_.receive(now, message.saved());
+    saver_.receive(now, from, message.saved());
   } else if (message.has_echo() && message.echo().session() == id_) {
     wire::FromBox answer;
     *answer.mutable_echo() = message.echo();
@@ -79,8 +80,11 @@ void Playback::receive(Time now, Address from, const wire::ToBox& message) {
 }
 
 void Playback::receive(Time now, const wire::Recalled& recalled) {
-  saver_.receive(now, recalled);
   if (stage_ != Stage::kRecalling) return;
+  saver_.end_recall();
+  if (recalled.refusal_code() != wire::NOT_REFUSED) {
+    return refuse(now, {refusal_of(recalled.refusal_code()), recalled.refusal()});
+  }
   if (!recalled.ticket().empty()) ticket_ = recalled.ticket();
   unasked_ = hub_.nodes();
   bookmarks_.assign(recalled.bookmarks().begin(), recalled.bookmarks().end());
@@ -152,8 +156,7 @@ void Playback::admit(Time now, const wire::Status& status) {
   refusal_.reset();
   std::ranges::copy(status.key(), title_.key.begin());
   observer_.admitted(now, title_, playout_.next(), bookmarks_, roaming_->current().node().id);
-  // This save marks the session as open, so that the box is no newcomer if it reboots.
-  saver_.save(now, playout_.next(), SaveKind::kPosition);
+  saver_.note_admission(now);
   for (const wire::BlockRef& block : std::exchange(sealed_, {})) keep(now, block);
 }
 
@@ -354,7 +357,6 @@ wire::Harm Playback::harm() const {
 
 wire::Ending Playback::ending(CloseReason reason) const {
   wire::Ending ending;
-  ending.set_ticket(ticket_);
   *ending.mutable_tally() = tally();
   *ending.mutable_harm() = harm();
   ending.set_reached_end(reason == CloseReason::kEnd);

@@ -7,6 +7,7 @@
 #include "client/box/circuit_breaker.h"
 #include "client/box/inquiry.h"
 #include "client/box/intake.h"
+#include "client/box/place_keeper.h"
 #include "client/box/playout.h"
 #include "client/box/roaming.h"
 #include "client/box/saver.h"
@@ -25,6 +26,7 @@ class Playback {
     Time give_up_at = kNever;  // unless it is admitted
     std::int64_t began_ms = 0;
     std::string ticket;  // if the owner vouches for the viewer
+    Opening opening{};
   };
 
   // It begins at the first node of `hub`.
@@ -39,7 +41,8 @@ class Playback {
   void bookmark(Time now);
   void remove_bookmark(Time now, FrameIndex frame);
   void showing(Time now, FrameIndex frame);
-  void reached(Place place) { saver_.pin({clamp(place.frame), place.keeps_later}); }
+  void reached(Place place) { keeper_.name({clamp(place.frame), place.keeps_later, place.at}); }
+  void seen_to_the_end(Time now) { keeper_.name({.at = now}); }
   void delivered(FrameIndex frames) { frames_delivered_ = frames; }
   void discard_film() { buffer_.clear(); }
   void close(Time now, CloseReason reason);
@@ -83,6 +86,7 @@ class Playback {
   void take_effect(Time now, WaitingCommands::Entry entry);
   std::uint32_t demand(Time now);
   void follow_playout(Time now);
+  void save_place(Time now, Place picture);
   void reach_end(Time now);
   bool can_start(Time now) const;
   void mind_line(Time now);
@@ -111,6 +115,7 @@ class Playback {
   ClientBuffer buffer_;
   Intake intake_;
   Playout playout_;
+  PlaceKeeper keeper_;
   Saver saver_;
   std::optional<Roaming> roaming_;
   CircuitBreaker breaker_;
@@ -136,7 +141,7 @@ class Playback {
   wire::Harm harm_counted_;  // a node has answered since it was told
 
   Time may_fetch_at_{};
-  Time next_save_ = kNever;
+  Time next_save_{};  // the first is due as soon as there is a place
   Time deadline_ = kNever;
   Counters counters_;
 };

@@ -11,8 +11,6 @@ using Phase = Playout::Phase;
 constexpr Duration kRenewal = std::chrono::seconds(2);
 constexpr Duration kStale = std::chrono::milliseconds(500);
 constexpr BlockIndex kWorthAPatch = 4;
-// A distant player tells late where it is, so one that is this near the end has seen the film.
-constexpr Seconds kCredits = 15;
 
 // Nobody is told of the box's own play after an interruption until it can take effect.
 bool is_unannounced(const Command& command) { return command.automatic && command.id == 0; }
@@ -65,10 +63,10 @@ void Playback::jump(Time now, FrameIndex to) {
   issue(now, {.kind = CommandKind::kSeek, .frame = clamp(to)});
 }
 
-void Playback::bookmark(Time now) { saver_.save(now, position(now), SaveKind::kBookmark); }
+void Playback::bookmark(Time now) { saver_.save(now, {position(now)}, SaveKind::kBookmark); }
 
 void Playback::remove_bookmark(Time now, FrameIndex frame) {
-  if (frame == clamp(frame)) saver_.save(now, frame, SaveKind::kBookmarkRemoval);
+  if (frame == clamp(frame)) saver_.save(now, {frame}, SaveKind::kBookmarkRemoval);
 }
 
 void Playback::showing(Time now, FrameIndex frame) { playout_.showing(now, frame); }
@@ -78,13 +76,10 @@ void Playback::close(Time now, CloseReason reason) {
   if (admitted()) {
     // A film that was seen to its end starts over next time.
     const bool seen = reason == CloseReason::kEnd && !playout_.in_gap();
-    const FrameIndex frame = seen ? 0 : position(now);
-    const auto& named = saver_.pinned();
-    if (seen && named && title_.timeline.time_of(playout_.next() - named->frame) <= kCredits) {
-      saver_.pin({});
-    }
+    const Place picture{.frame = seen ? 0 : position(now), .at = playout_.reached_at(now)};
+    if (seen) keeper_.reach_end(now, playout_.next());
     playout_.stop(now);
-    saver_.close(now, frame, ending(reason));
+    saver_.close(now, keeper_.choose(picture), ending(reason));
   }
   end();
   observer_.closed(now, reason);
@@ -127,17 +122,26 @@ void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
   if (is_unannounced(command)) command = announce(now, command);
   if (command.id != 0) {
     observer_.took_effect(now, command);
-    // Behind a decoder there may be nobody watching where the box has gone by itself.
+    // A pause moves nothing, and there may be nobody watching where the box has gone by itself.
+    const bool chosen = !command.automatic && command.kind != CommandKind::kPause;
+    if (chosen) keeper_.viewer_acted();
     if (!command.automatic || !options_.decoder) {
-      saver_.save(now, command.frame, SaveKind::kPosition);
+      save_place(now, {.frame = command.frame, .at = chosen ? now : playout_.reached_at(now)});
     }
   }
-  next_save_ = now + to_duration(options_.save_every);
   playout_.begin(now, command);
+}
+
+void Playback::save_place(Time now, Place picture) {
+  const std::optional<Place> place = keeper_.choose(picture);
+  if (!place) return;
+  saver_.save(now, *place);
+  next_save_ = now + to_duration(options_.save_every);
 }
 
 void Playback::catch_up(Time now) {
   if (!admitted()) return;
+  keeper_.advance(now);
   const Phase before = playout_.phase();
   playout_.advance(now);
   if (playout_.over()) return reach_end(now);
@@ -196,15 +200,14 @@ void Playback::follow_playout(Time now) {
   if (playout_.phase() == Phase::kHeld && !playout_.awaits_decoder() && waiting_.empty()) {
     start_over(now, {.frame = playout_.next(), .automatic = true});
   }
-  if (playout_.phase() != Phase::kPlaying) return;
-  if (waiting_.empty() && node_is_astray(now)) {
+  const bool playing = playout_.phase() == Phase::kPlaying;
+  if (playing && waiting_.empty() && node_is_astray(now)) {
     // Playing afresh, as far as the node can tell, sets it right. The viewer sees nothing of it.
     current_number_ = demand(now);
     intake_.count_afresh();
   }
-  if (now >= next_save_) {
-    next_save_ = now + to_duration(options_.save_every);
-    saver_.save(now, position(now), SaveKind::kPosition);
+  if ((playing || playout_.phase() == Phase::kScanning) && now >= next_save_) {
+    save_place(now, {.frame = position(now), .at = playout_.reached_at(now)});
   }
 }
 

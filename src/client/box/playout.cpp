@@ -90,6 +90,7 @@ void Playout::begin(Time now, const Command& command) {
   if (screen_) {
     screen_->restart(now, command.frame);
     if (!command.automatic) screen_->place_at(command.frame);
+    if (!command.automatic && command.id != 0) reached_at_ = now;
   }
   advance(now);
 }
@@ -108,7 +109,10 @@ void Playout::interrupt(Time now, Time stopped_at) {
 
 void Playout::showing(Time now, FrameIndex frame) {
   const bool stopped = phase_ == Phase::kWaiting || phase_ == Phase::kPaused;
-  if (!screen_ || stopped || !screen_->show(frame, shown_)) return;
+  if (!screen_ || stopped) return;
+  const bool moves = !reached_at_ || frame != screen_->seen();
+  if (!screen_->show(frame, shown_)) return;
+  if (moves) reached_at_ = now;
   if (full_since_) {
     if (!screen_->drained(next_)) return;
     full_since_.reset();
@@ -209,6 +213,7 @@ void Playout::present(const ClientBuffer::Slot& slot, FrameIndex first, FrameInd
                       Time first_at, Time last_at) {
   gap_since_.reset();
   shown_ = last;
+  if (!screen_) reached_at_ = last_at;
   if (slot.piece.track == wire::Track::kPlay) frames_played_ += last - first + 1;
   observer_.presented(
       {first, last, first_at, last_at, slot.piece.track, slot.intact, slot.plaintext});
@@ -283,6 +288,10 @@ FrameIndex Playout::on_screen(Time now) const {
   if (phase_ != Phase::kPlaying || stall_until_ || now < course_.due(next_)) return shown_;
   if (block_with(next_) == nullptr) return shown_;
   return std::min(course_.frame_due(now), last_in_block(next_));
+}
+
+std::optional<Time> Playout::reached_at(Time now) const {
+  return !screen_ && on_screen(now) != shown_ ? now : reached_at_;
 }
 
 FrameIndex Playout::wanted_from() const {

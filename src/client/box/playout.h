@@ -67,6 +67,8 @@ class Playout {
   // next frame would all be too late.
   FrameIndex wanted_from() const;
   FrameIndex on_screen(Time now) const;
+  // When the picture got there, unless there has been none.
+  std::optional<Time> reached_at(Time now) const;
   void add_needs(Time now, Duration horizon, Needs& needs) const;
 
   std::uint32_t stalls() const { return stalls_in_all_; }
@@ -103,6 +105,7 @@ class Playout {
   Course course_;
   FrameIndex next_ = 0;
   FrameIndex shown_ = 0;
+  std::optional<Time> reached_at_;
   std::optional<Time> stall_until_;
   std::optional<Time> gap_since_;
   Time last_gap_at_ = Time::min();

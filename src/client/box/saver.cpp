@@ -10,114 +10,162 @@ using namespace std::chrono_literals;
 constexpr Duration kRepeat = 100ms;
 constexpr Duration kSlowRepeat = 2s;
 constexpr Duration kNextNode = 500ms;
+constexpr Duration kFirstPicture = 1s;
 constexpr Duration kLinger = 5s;
 constexpr std::size_t kMaxPending = 64;
 
+// Empty if it counts as saved.
+std::string_view why_not_saved(wire::Saved::Outcome outcome) {
+  switch (outcome) {
+    case wire::Saved::COMMITTED:
+    case wire::Saved::OVERTAKEN:
+      return "";
+    case wire::Saved::TOO_MANY_BOOKMARKS:
+      return "too many bookmarks";
+    case wire::Saved::NOT_FURTHER:
+      return "a place further on is kept";
+    case wire::Saved::TOO_LATE:
+      return "the bookmarks have changed too much since";
+    default:
+      return "the cluster has ended this session";
+  }
+}
+
 }  // namespace
+
+bool Saver::Pending::speaks_for(const Pending& earlier) const {
+  if (earlier.sequence >= sequence) return false;
+  if (kind != SaveKind::kPosition) {
+    return earlier.kind != SaveKind::kPosition && earlier.place.frame == place.frame;
+  }
+  const bool as_sure = id != 0 && (!place.keeps_later || earlier.place.keeps_later);
+  return earlier.kind == SaveKind::kPosition && (earlier.id == 0 || as_sure);
+}
+
+Saver::Saver(Time now, std::uint64_t session, std::int64_t began_ms, TitleId title,
+             const std::string& ticket, Uplink& uplink, Observer& observer)
+    : session_(session),
+      began_ms_(began_ms),
+      title_(title),
+      ticket_(ticket),
+      uplink_(uplink),
+      observer_(observer),
+      clock_{now, began_ms} {}
+
+// The first picture's save says as much, so the store is mostly spared this one.
+void Saver::note_admission(Time now) {
+  add(now, std::nullopt, SaveKind::kPosition);
+  saves_.back().attempts = {now + kFirstPicture, now + kFirstPicture};
+}
+
+void Saver::save(Time now, Place place, SaveKind kind) { add(now, place, kind); }
+
+void Saver::close(Time now, std::optional<Place> place, wire::Ending ending) {
+  ending_ = std::move(ending);
+  add(now, place, SaveKind::kPosition);
+  closing_sequence_ = sequence_;
+  give_up_at_ = now + kLinger;
+}
+
+void Saver::add(Time now, std::optional<Place> place, SaveKind kind) {
+  Pending save{++sequence_, place ? ++ids_ : 0, place.value_or(Place{}), kind, {now, now}};
+  save.place.at = save.place.at.value_or(now);
+  if (saves_.size() == kMaxPending) {
+    auto oldest = std::ranges::find_if(
+        saves_, [&](const Pending& one) { return save.speaks_for(one) || is_spoken_for(one); });
+    if (oldest == saves_.end()) oldest = saves_.begin();
+    tell(now, *oldest, "too many saves are waiting for the store");
+    saves_.erase(oldest);
+  }
+  saves_.push_back(save);
+  if (place) observer_.saving(now, save.id, place->frame, kind);
+}
+
+bool Saver::is_spoken_for(const Pending& save) const {
+  return std::any_of(saves_.rbegin(), saves_.rend(),
+                     [&](const Pending& later) { return later.speaks_for(save); });
+}
+
+void Saver::receive(Time now, Address from, const wire::Saved& saved) {
+  const auto found = std::ranges::find(saves_, saved.sequence(), &Pending::sequence);
+  if (found == saves_.end()) return;
+  if (saved.outcome() == wire::Saved::OUT_OF_DATE) {
+    // If this answer was late itself, the next save is refused too.
+    clock_ = {now, saved.date_ms()};
+    if (!std::exchange(found->attempts.corrected, true)) send(now, *found, from);
+    return;
+  }
+  if (saved.outcome() == wire::Saved::FENCED || saved.outcome() == wire::Saved::OVERTAKEN) {
+    ++fenced_;
+  }
+  settle(now, *found, why_not_saved(saved.outcome()));
+}
+
+// What a refused save spoke for is sent again.
+void Saver::settle(Time now, Pending answered, std::string_view why_not) {
+  const Time at = answered.place.at.value_or(now);
+  if (why_not.empty() && answered.id != 0 && answered.kind == SaveKind::kPosition) {
+    stored_place_ = {at, date_of(at)};
+  }
+  std::erase_if(saves_, [&](const Pending& save) {
+    const bool covered =
+        save.sequence == answered.sequence || (why_not.empty() && answered.speaks_for(save));
+    if (covered) tell(now, save, why_not);
+    return covered;
+  });
+}
+
+void Saver::tell(Time now, const Pending& save, std::string_view why_not) {
+  if (save.id == 0) return;
+  why_not.empty() ? observer_.saved(now, save.id) : observer_.not_saved(now, save.id, why_not);
+}
+
+std::int64_t Saver::date_of(Time at) const {
+  if (stored_place_ && stored_place_->at == at) return stored_place_->date_ms;
+  return clock_.date_ms + (at - clock_.at) / 1ms;
+}
 
 // An outage of the store is not made worse by repeats: they thin out as it goes on.
 Address Saver::attempt(Time now, Attempts& attempts, Address first,
                        std::span<const Node> nodes) const {
   const Duration waited = now - attempts.began;
   attempts.next = now + std::clamp(waited / 6, kRepeat, kSlowRepeat);
+  attempts.corrected = false;
   if (waited < kNextNode) return first;
   // Starting at the session's own place spreads a node's boxes over the others.
   return nodes[(session_ / 2 + attempts.detours++) % nodes.size()].address;
 }
 
-Saver::Saver(std::uint64_t session, TitleId title, Uplink& uplink, Observer& observer)
-    : session_(session), title_(title), uplink_(uplink), observer_(observer) {}
-
-void Saver::recall(Time now) {
-  if (!recalling_) recalling_ = {now, now};
-}
-
-void Saver::save(Time now, FrameIndex frame, SaveKind kind) {
-  if (epoch_ == 0) recall(now);
-  if (saves_.size() == kMaxPending) {
-    auto oldest = std::ranges::find(saves_, SaveKind::kPosition, &Pending::kind);
-    if (oldest == saves_.end()) oldest = saves_.begin();
-    observer_.not_saved(now, oldest->sequence, "too many saves are waiting for the store");
-    saves_.erase(oldest);
-  }
-  // The newest position speaks for the earlier ones.
-  for (Pending& earlier : saves_) {
-    if (kind == SaveKind::kPosition && earlier.kind == kind) earlier.attempts.next = kNever;
-  }
-  const Place place = kind == SaveKind::kPosition && pinned_ ? *pinned_ : Place{frame};
-  saves_.push_back({++sequence_, place, kind, {now, now}});
-  observer_.saving(now, sequence_, place.frame, kind);
-}
-
-void Saver::close(Time now, FrameIndex frame, wire::Ending ending) {
-  ending_ = std::move(ending);
-  save(now, frame, SaveKind::kPosition);
-  closing_sequence_ = sequence_;
-  give_up_at_ = now + kLinger;
-}
-
-void Saver::receive(Time now, const wire::Recalled& recalled) {
-  if (!recalling_) return;
-  // An earlier boot may have drawn the same session number. Its saves must not outrank ours.
-  if (epoch_ == 0) {
-    numbered_from_ = recalled.last_sequence();
-    found_ = recalled.frame();
-  }
-  // Even a lower one: the store may have been restored, and a stale one is only fenced again.
-  epoch_ = recalled.epoch();
-  recalling_.reset();
-  for (Pending& save : saves_) {
-    if (save.attempts.next != kNever) save.attempts.next = now;
-  }
-}
-
-void Saver::receive(Time now, const wire::Saved& saved) {
-  const auto found =
-      std::ranges::find(saves_, saved.sequence() - numbered_from_, &Pending::sequence);
-  if (found == saves_.end()) return;
-  const Pending answered = *found;
-  if (saved.outcome() == wire::Saved::COMMITTED) {
-    std::erase_if(saves_, [&](const Pending& save) {
-      const bool covered = save.sequence == answered.sequence ||
-                           (save.sequence < answered.sequence && save.kind == answered.kind &&
-                            save.kind == SaveKind::kPosition);
-      if (covered) observer_.saved(now, save.sequence);
-      return covered;
-    });
-  } else if (saved.outcome() == wire::Saved::FENCED) {
-    // A late recall of a dead session can fence a live one, which therefore takes its place back.
-    ++fenced_;
-    if (give_up_at_ == kNever) return recall(now);
-    // The last save ends the viewing record too, so only its own answer may stop it.
-    if (answered.sequence == closing_sequence_) give_up(now, "a newer session has taken over");
-  } else {
-    saves_.erase(found);
-    observer_.not_saved(now, answered.sequence, "too many bookmarks");
-  }
-}
-
 void Saver::advance(Time now, Address first, std::span<const Node> nodes) {
-  if (now >= give_up_at_) return give_up(now, "the store did not answer");
-  if (recalling_) {
-    if (now < recalling_->next) return;
+  if (now >= give_up_at_) {
+    for (const Pending& save : std::exchange(saves_, {})) {
+      tell(now, save, "the store did not answer");
+    }
+  }
+  if (recalling_ && now >= recalling_->next) {
     wire::FromBox message;
     message.mutable_recall()->set_session(session_);
     message.mutable_recall()->set_title(raw(title_));
-    return uplink_.send(attempt(now, *recalling_, first, nodes), message);
+    uplink_.send(attempt(now, *recalling_, first, nodes), message);
   }
   for (Pending& save : saves_) {
-    if (now >= save.attempts.next) send(save, attempt(now, save.attempts, first, nodes));
+    if (now < save.attempts.next || is_spoken_for(save)) continue;
+    send(now, save, attempt(now, save.attempts, first, nodes));
   }
 }
 
-void Saver::send(const Pending& save, Address node) {
+void Saver::send(Time now, const Pending& save, Address node) {
   wire::FromBox message;
   wire::Save& body = *message.mutable_save();
   body.set_session(session_);
+  body.set_began_ms(began_ms_);
   body.set_title(raw(title_));
-  body.set_epoch(epoch_);
-  body.set_sequence(numbered_from_ + save.sequence);
-  body.set_frame(std::max(save.place.frame, save.place.keeps_later ? found_ : 0));
+  body.set_ticket(ticket_);
+  body.set_sequence(save.sequence);
+  if (save.id != 0) body.set_frame(save.place.frame);
+  body.set_keeps_later(save.place.keeps_later);
+  body.set_date_ms(date_of(save.place.at.value_or(now)));
+  body.set_sent_ms(date_of(now));
   body.set_bookmark(save.kind != SaveKind::kPosition);
   body.set_removes(save.kind == SaveKind::kBookmarkRemoval);
   body.set_closing(save.sequence == closing_sequence_);
@@ -125,17 +173,12 @@ void Saver::send(const Pending& save, Address node) {
   uplink_.send(node, message);
 }
 
-void Saver::give_up(Time now, std::string_view reason) {
-  recalling_.reset();
-  for (const Pending& save : std::exchange(saves_, {})) {
-    observer_.not_saved(now, save.sequence, reason);
-  }
-}
-
 Time Saver::deadline() const {
   Time next = saves_.empty() ? kNever : give_up_at_;
-  if (recalling_) return std::min(next, recalling_->next);
-  for (const Pending& save : saves_) next = std::min(next, save.attempts.next);
+  if (recalling_) next = std::min(next, recalling_->next);
+  for (const Pending& save : saves_) {
+    if (save.attempts.next < next && !is_spoken_for(save)) next = save.attempts.next;
+  }
   return next;
 }
 

@@ -9,22 +9,23 @@
 
 namespace kvod::box {
 
-// A session's dealings with the store, through any access node. It recalls, which gives it an
-// epoch, and then repeats each save until that is acknowledged.
+// A session's dealings with the store, through any access node. It repeats each request until that
+// is answered, and dates each save by when the viewer acted, on the store's clock.
 class Saver {
  public:
-  Saver(std::uint64_t session, TitleId title, Uplink& uplink, Observer& observer);
+  // The store's date is `began_ms` now. `ticket` is the session's, as it changes.
+  Saver(Time now, std::uint64_t session, std::int64_t began_ms, TitleId title,
+        const std::string& ticket, Uplink& uplink, Observer& observer);
 
-  void recall(Time now);
-  // From now on a position is saved as this, whatever frame `save` or `close` is given.
-  void pin(Place place) { pinned_ = place; }
-  const std::optional<Place>& pinned() const { return pinned_; }
-  void save(Time now, FrameIndex frame, SaveKind kind);
-  // The last save. From now on a newer session is left in peace, and in the end it gives up.
-  void close(Time now, FrameIndex frame, wire::Ending ending);
+  void recall(Time now) { recalling_ = {now, now}; }
+  void end_recall() { recalling_.reset(); }
+  // Says that the session is open, so that the box is no newcomer if it reboots.
+  void note_admission(Time now);
+  void save(Time now, Place place, SaveKind kind = SaveKind::kPosition);
+  // The last save, which is given up in the end.
+  void close(Time now, std::optional<Place> place, wire::Ending ending);
 
-  void receive(Time now, const wire::Recalled& recalled);
-  void receive(Time now, const wire::Saved& saved);
+  void receive(Time now, Address from, const wire::Saved& saved);
   // Each request goes through `first`, and then through all of `nodes`.
   void advance(Time now, Address first, std::span<const Node> nodes);
   Time deadline() const;
@@ -37,30 +38,45 @@ class Saver {
     Time began;
     Time next;
     std::size_t detours = 0;
+    bool corrected = false;  // since it was last due
   };
   struct Pending {
     std::uint64_t sequence;
+    std::uint64_t id;  // as the observer knows it; 0 if it has no place, and is not told of
     Place place;
     SaveKind kind;
     Attempts attempts;
+
+    // Whether the store needs only this one of the two.
+    bool speaks_for(const Pending& earlier) const;
+  };
+  struct Dated {
+    Time at;
+    std::int64_t date_ms;
   };
 
+  void add(Time now, std::optional<Place> place, SaveKind kind);
+  void settle(Time now, Pending answered, std::string_view why_not);
+  void tell(Time now, const Pending& save, std::string_view why_not);
+  bool is_spoken_for(const Pending& save) const;
+  std::int64_t date_of(Time at) const;
   Address attempt(Time now, Attempts& attempts, Address first, std::span<const Node> nodes) const;
-  void send(const Pending& save, Address node);
-  void give_up(Time now, std::string_view reason);
+  void send(Time now, const Pending& save, Address node);
 
   std::uint64_t session_;
+  std::int64_t began_ms_;
   TitleId title_;
+  const std::string& ticket_;
   Uplink& uplink_;
   Observer& observer_;
 
-  std::optional<Place> pinned_;
-  FrameIndex found_ = 0;  // in the store, at the first recall
-  std::uint64_t epoch_ = 0;
+  Dated clock_;  // the store's, as last told
+  // The last place that was stored keeps its date, since the box's clock may stop while it sleeps.
+  std::optional<Dated> stored_place_;
   std::optional<Attempts> recalling_;
   std::uint64_t sequence_ = 0;
-  std::uint64_t numbered_from_ = 0;  // added to every sequence that the store sees
-  std::vector<Pending> saves_;       // oldest first
+  std::uint64_t ids_ = 0;
+  std::vector<Pending> saves_;  // oldest first
   std::uint64_t closing_sequence_ = 0;
   wire::Ending ending_;
   Time give_up_at_ = kNever;

@@ -81,6 +81,7 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
   std::deque<std::pair<Time, FrameIndex>> frames;
   std::vector<Command> effects;
   std::vector<FrameIndex> saves;
+  std::size_t saves_acknowledged = 0;
   std::vector<AccessId> nodes;  // that have served it, in order
   int stalls = 0;
   FrameIndex lost_frames = 0;
@@ -136,6 +137,7 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
   void saving(Time /*now*/, std::uint64_t /*id*/, FrameIndex frame, SaveKind /*kind*/) override {
     saves.push_back(frame);
   }
+  void saved(Time /*now*/, std::uint64_t /*id*/) override { ++saves_acknowledged; }
 };
 
 // It begins with access nodes 0, 1 and 2, in place of the one that a Cluster has.

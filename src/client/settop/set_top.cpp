@@ -81,15 +81,17 @@ SetTop::SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& opt
   if (options.block_store) port_.share_film();
 }
 
-void SetTop::open(Time now, std::string title, std::optional<FrameIndex> frame) {
+void SetTop::open(Time now, std::string title, std::optional<FrameIndex> frame,
+                  box::Opening opening) {
   held_.reset();
-  box_.open(now, std::move(title), frame);
+  box_.open(now, std::move(title), frame, opening);
   port_.refresh();
 }
 
-void SetTop::reopen(Time now, box::Reopening reopening, std::optional<FrameIndex> frame) {
+void SetTop::reopen(Time now, box::Reopening reopening, std::optional<FrameIndex> frame,
+                    box::Opening opening) {
   held_.reset();
-  box_.reopen(now, std::move(reopening), frame);
+  box_.reopen(now, std::move(reopening), frame, opening);
   port_.refresh();
 }
 

@@ -30,8 +30,10 @@ class SetTop {
 
   SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& options, Screen& screen);
 
-  void open(Time now, std::string title, std::optional<FrameIndex> frame);
-  void reopen(Time now, box::Reopening reopening, std::optional<FrameIndex> frame);
+  void open(Time now, std::string title, std::optional<FrameIndex> frame,
+            box::Opening opening = box::Opening::kChosen);
+  void reopen(Time now, box::Reopening reopening, std::optional<FrameIndex> frame,
+              box::Opening opening = box::Opening::kChosen);
   void close(Time now, box::CloseReason reason);
   void press(Time now, Press press);
   void showing(Time now, FrameIndex frame);  // needs Options::decoder

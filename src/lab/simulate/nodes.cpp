@@ -155,9 +155,12 @@ class AccessNode final : public Node, private store::SessionStore {
       answer(result);
     };
   }
-  void recall(store::Viewing viewing, std::uint64_t session,
+  std::optional<store::Date> agreed_date(Time /*own_time*/) const override {
+    return client_.agreed_date(world_.scheduler.now());
+  }
+  void recall(store::Viewing viewing, std::uint8_t screen,
               std::function<void(Time, const store::Recalled&)> done) override {
-    client_.recall(viewing, session, on_host(std::move(done)));
+    client_.recall(viewing, screen, on_host(std::move(done)));
   }
   void save(const store::Save& save, std::function<void(Time, store::SaveOutcome)> done) override {
     client_.save(save, on_host(std::move(done)));

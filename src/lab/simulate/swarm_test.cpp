@@ -28,7 +28,7 @@ TEST(SwarmDraws, ReachTheRarePaths) {
                                   "boxes.refusals",         "access.merges_failed",
                                   "access.adoptions",       "access.homecomings",
                                   "access.ring_holes",      "access.delayed_controls",
-                                  "access.woke_from_pause", "store.fenced_saves",
+                                  "access.woke_from_pause", "access.save_out_of_date",
                                   "access.flash_failures",  "access.flash_writes_failed"};
   for (std::uint64_t seed = 1; seed <= kShards * kSeedsEach && !unreached.empty(); ++seed) {
     for (const auto& [path, count] : try_scenario(draw_turmoil(seed), scratch.path()).counters) {

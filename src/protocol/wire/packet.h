@@ -12,7 +12,7 @@ namespace kvod::wire {
 
 // Every datagram begins with a version and then its kind. Assets store media packets as they go on
 // the wire, so those have a version of their own, which moves only when their layout does.
-inline constexpr std::uint8_t kVersion = 2;
+inline constexpr std::uint8_t kVersion = 3;
 inline constexpr std::uint8_t kMediaVersion = 1;
 enum class Kind : std::uint8_t { kMedia = 1, kLink = 2, kSession = 3, kBeacon = 4, kRelay = 5 };
 std::optional<Kind> kind_of(ByteView datagram);

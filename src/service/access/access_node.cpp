@@ -51,7 +51,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         supply_(directory, policy_, sender_, buffer_, flash_, fetcher_, counters_),
         sender_(plant_of(config), directory, network, supply_, *this, counters_),
         policy_(limits_of(config, directory), sender_, *this),
-        boxes_(config, network, counters_),
+        boxes_(config, store, network, counters_),
         reporter_(store, boxes_, counters_),
         desk_(config.id, directory, store, reporter_, registry_, boxes_, counters_),
         sessions_(config, directory, boxes_, reporter_, store, registry_, policy_, sender_,

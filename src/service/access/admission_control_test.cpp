@@ -99,7 +99,7 @@ TEST_F(Node, AViewingLeftOpenIsNoWayToStartAFilmOnAnExpiredToken) {
 TEST_F(FullNode, AViewingLeftOpenLongAgoIsNoWayPastAdmission) {
   viewer(1, 100);
   const auto resume = [&](std::uint64_t subscriber, std::chrono::seconds unplugged_for) -> Box& {
-    stored.saved_at = std::chrono::sys_seconds(-unplugged_for);
+    stored.left_open = store::Date(-unplugged_for);
     Box& box = add_box(subscriber);
     box.recall();
     run(50ms);

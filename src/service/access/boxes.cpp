@@ -14,8 +14,10 @@ auth::Keys keys_of(const Config& config) {
 
 }  // namespace
 
-Boxes::Boxes(const Config& config, wire::Network& network, transport::Counters& counters)
-    : network_(network),
+Boxes::Boxes(const Config& config, const store::SessionStore& store, wire::Network& network,
+             transport::Counters& counters)
+    : store_(store),
+      network_(network),
       gate_(keys_of(config), Random(config.seed, raw(config.id)).next(), network),
       tickets_(keys_of(config)),
       date_(config.date),
@@ -67,6 +69,7 @@ void Boxes::send(const auth::Caller& caller, const wire::ToBox& message) {
 }
 
 store::Date Boxes::date(Time now) const {
+  if (const std::optional<store::Date> agreed = store_.agreed_date(now)) return *agreed;
   return store::Date(std::chrono::milliseconds(static_cast<std::int64_t>(1000 * date_(now))));
 }
 

@@ -19,7 +19,8 @@ class Boxes {
     wire::FromBox message;
   };
 
-  Boxes(const Config& config, wire::Network& network, transport::Counters& counters);
+  Boxes(const Config& config, const store::SessionStore& store, wire::Network& network,
+        transport::Counters& counters);
 
   // Takes a session datagram of any version, and tells a box that it cannot understand why not.
   std::optional<Received> receive(Time now, Address from, ByteView datagram);
@@ -28,7 +29,7 @@ class Boxes {
   Time departure(Time now) const { return network_.departure(now); }
 
   auth::WallTime wall_time(Time now) const;
-  store::Date date(Time now) const;
+  store::Date date(Time now) const;  // the store's, or until that is known the node's own
   const auth::Tickets& tickets() const { return tickets_; }
   const auth::Gate::Counters& refusals() const { return gate_.counters(); }
   // The boxes of each other version that have been heard in the last minute or two.
@@ -37,6 +38,7 @@ class Boxes {
  private:
   void reject(Address from, ByteView datagram, wire::Rejection::Cause cause);
 
+  const store::SessionStore& store_;
   wire::Network& network_;
   auth::Gate gate_;
   auth::Tickets tickets_;

@@ -14,15 +14,38 @@ constexpr Duration kTidyEvery = std::chrono::seconds(10);
 constexpr std::chrono::hours kOpenFor{6};
 constexpr int kMostUnfinished = 20;
 
+// How far a save's idea of the date may be behind the store's, or ahead. Together they are less
+// than the 2 s within which two screens' acts may go either way.
+constexpr std::chrono::milliseconds kMostBehind{1250};
+constexpr std::chrono::milliseconds kMostAhead{500};
+
 wire::Saved::Outcome to_wire(store::SaveOutcome outcome) {
   switch (outcome) {
     case store::SaveOutcome::kCommitted:
       return wire::Saved::COMMITTED;
+    case store::SaveOutcome::kOvertaken:
+      return wire::Saved::OVERTAKEN;
+    case store::SaveOutcome::kNotFurther:
+      return wire::Saved::NOT_FURTHER;
     case store::SaveOutcome::kTooManyBookmarks:
       return wire::Saved::TOO_MANY_BOOKMARKS;
+    case store::SaveOutcome::kTooLate:
+      return wire::Saved::TOO_LATE;
     default:
       return wire::Saved::FENCED;
   }
+}
+
+store::Save::Kind kind_of(const wire::Save& save) {
+  using enum store::Save::Kind;
+  if (!save.has_frame()) return kNoPlace;
+  if (save.bookmark()) return save.removes() ? kBookmarkRemoval : kBookmark;
+  return save.keeps_later() ? kPositionIfFurther : kPosition;
+}
+
+// A box can name any date, and none may lie in the future.
+store::Date date_until(std::int64_t ms, store::Date latest) {
+  return std::min(store::Date(std::chrono::milliseconds(std::max<std::int64_t>(ms, 0))), latest);
 }
 
 }  // namespace
@@ -100,22 +123,26 @@ void Desk::list_unfinished(Time now, const auth::Caller& caller) {
 void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& request) {
   const Title* title = find_title(request.title());
   if (title == nullptr || !attends(now, caller)) return;
-  const store::Viewing viewing{caller.claim.subscriber, title->id};
   const std::uint64_t session = request.session();
+  wire::ToBox empty;
+  empty.mutable_recalled()->set_session(session);
+  if (const auto refusal = check_rights(caller.claim, *title, store_.stop_list())) {
+    empty.mutable_recalled()->set_refusal_code(refusal->code);
+    empty.mutable_recalled()->set_refusal(refusal->text);
+    return boxes_.send(caller, empty);
+  }
+  const store::Viewing viewing{caller.claim.subscriber, title->id};
   // A box can leave any viewing open, so a ticket for that must not outlast the token.
   const bool may_start =
       caller.claim.admits(boxes_.wall_time(now)) && !refusal_to_open(now, caller.claim, *title);
   const store::Viewing kept{viewing.subscriber, title->viewings_id()};
-  store_.recall(kept, session, [=, this](Time then, const store::Recalled& stored) {
-    wire::ToBox answer;
+  store_.recall(kept, caller.claim.screen(), [=, this](Time then, const store::Recalled& stored) {
+    wire::ToBox answer = empty;
     wire::Recalled& recalled = *answer.mutable_recalled();
-    recalled.set_session(session);
-    recalled.set_epoch(stored.epoch);
-    recalled.set_last_sequence(stored.last_sequence);
     if (stored.frame) recalled.set_frame(*stored.frame);
     recalled.mutable_bookmarks()->Add(stored.bookmarks.begin(), stored.bookmarks.end());
-    const bool recent = std::chrono::abs(boxes_.wall_time(then) - stored.saved_at) < kOpenFor;
-    if (stored.left_open && stored.screen == caller.claim.screen() && recent && may_start) {
+    if (may_start && stored.left_open &&
+        std::chrono::abs(boxes_.date(then) - *stored.left_open) < kOpenFor) {
       recalled.set_ticket(boxes_.tickets().issue(viewing.subscriber, viewing.title, session));
     }
     boxes_.send(caller, answer);
@@ -129,30 +156,58 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
     ++counters_["box_message_malformed"];
     return;
   }
-  const store::Save save{.viewing = {caller.claim.subscriber, title->viewings_id()},
-                         .epoch = request.epoch(),
-                         .sequence = request.sequence(),
-                         .frame = request.frame(),
-                         .bookmark = request.bookmark(),
-                         .closing = request.closing(),
-                         .at = boxes_.wall_time(now),
-                         .screen = caller.claim.screen(),
-                         .removes = request.removes()};
-  if (save.closing) registry_.tell_closed(caller.claim.screen_id(), title->id, request.session());
+  const auth::Claim& claim = caller.claim;
+  const auto answer = std::make_shared<wire::ToBox>();
+  wire::Saved& saved = *answer->mutable_saved();
+  saved.set_session(request.session());
+  saved.set_sequence(request.sequence());
+
+  // A session that has been stopped still has its ticket, and saves its place by that.
+  const bool admitted =
+      boxes_.tickets().verify(request.ticket(), claim.subscriber, title->id, request.session());
+  if (!admitted && check_rights(claim, *title, store_.stop_list())) {
+    ++counters_["save_fenced"];
+    saved.set_outcome(wire::Saved::FENCED);
+    return boxes_.send(caller, *answer);
+  }
+  if (request.closing()) registry_.tell_closed(claim.screen_id(), title->id, request.session());
+
+  // One that was delayed cannot be told from one of a box whose clock is out. The box sends both
+  // again, by the date that it is told.
+  const std::optional<store::Date> date = store_.agreed_date(now);
+  const store::Date sent{std::chrono::milliseconds(request.sent_ms())};
+  if (date && (sent < *date - kMostBehind || sent > *date + kMostAhead)) {
+    ++counters_["save_out_of_date"];
+    saved.set_outcome(wire::Saved::OUT_OF_DATE);
+    saved.set_date_ms(date->time_since_epoch().count());
+    return boxes_.send(caller, *answer);
+  }
 
   // The last save ends the viewing record too, and the box repeats it until both are stored.
-  const bool ends_record =
-      save.closing && boxes_.tickets().verify(request.ending().ticket(), caller.claim.subscriber,
-                                              title->id, request.session());
-  const auto answer = std::make_shared<wire::ToBox>();
-  answer->mutable_saved()->set_session(request.session());
-  answer->mutable_saved()->set_sequence(request.sequence());
+  const bool ends_record = request.closing() && admitted;
   const auto stored = [=, this, left = std::make_shared<int>(ends_record ? 2 : 1)](Time) {
     if (--*left == 0) boxes_.send(caller, *answer);
   };
-  if (ends_record) reporter_.pass_on(now, caller.claim, *title, request, stored);
+  if (ends_record) reporter_.pass_on(now, claim, *title, request, stored);
+  if (!date) return;
+
+  const store::SessionName session{claim.subscriber, request.session(),
+                                   date_until(request.began_ms(), store::Date::max())};
+  const store::Save save{.viewing = {claim.subscriber, title->viewings_id()},
+                         .session = session.number,
+                         .began = session.began,
+                         .sequence = request.sequence(),
+                         .kind = kind_of(request),
+                         .frame = request.frame(),
+                         .date = date_until(request.date_ms(), *date),
+                         // Only one that was admitted is left open, for a reboot to be let in by.
+                         .closing = request.closing() || !admitted,
+                         .screen = claim.screen(),
+                         .displaced_at = store_.stop_list().displaced_at(session)};
   store_.save(save, [=, this](Time then, store::SaveOutcome outcome) {
-    if (outcome == store::SaveOutcome::kFenced) ++counters_["save_fenced"];
+    if (outcome == store::SaveOutcome::kOvertaken || outcome == store::SaveOutcome::kBarred) {
+      ++counters_["save_fenced"];
+    }
     answer->mutable_saved()->set_outcome(to_wire(outcome));
     stored(then);
   });

@@ -196,10 +196,11 @@ class Cluster : store::SessionStore {
   std::deque<Server> servers;
   std::optional<AccessNode> node;
   std::deque<Box> boxes;
-  store::Recalled stored{.epoch = 1, .left_open = true};  // the answer to every recall
+  store::Recalled stored{.left_open = store::Date{}};  // the answer to every recall
 
  private:
-  void recall(store::Viewing /*viewing*/, std::uint64_t /*session*/,
+  std::optional<store::Date> agreed_date(Time /*now*/) const override { return std::nullopt; }
+  void recall(store::Viewing /*viewing*/, std::uint8_t /*screen*/,
               std::function<void(Time, const store::Recalled&)> done) override {
     next_tick.emplace_back([this, done] { done(now, stored); });
   }

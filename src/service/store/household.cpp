@@ -12,6 +12,13 @@ using Seat = Household::Seat;
 constexpr std::chrono::minutes kLatestReport{2};
 constexpr std::size_t kMostSeats = 100;
 
+// The next session of its own screen, or else the household's newest.
+Date displacer_began(const std::vector<Seat>& seats, const Seat& seat) {
+  const auto next = std::ranges::find_if(
+      seats, [&](const Seat& other) { return &other > &seat && other.screen == seat.screen; });
+  return (next != seats.end() ? *next : seats.back()).session.began;
+}
+
 void displace_the_surplus(std::vector<Seat>& seats, std::vector<Seat>::iterator reporter) {
   std::set<std::uint8_t> playing;
   std::size_t allowed = 0;
@@ -20,6 +27,7 @@ void displace_the_surplus(std::vector<Seat>& seats, std::vector<Seat>::iterator 
     if (playing.empty()) allowed = seat->screens;
     const bool surplus = playing.size() == allowed || !playing.insert(seat->screen).second;
     seat->displaced = surplus && &*seat < &*reporter;
+    if (seat->displaced) seat->displaced_at = displacer_began(seats, *seat);
   }
   if (seats.size() > kMostSeats) seats.erase(seats.begin());
 }

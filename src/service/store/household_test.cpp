@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "service/store/viewing_record.h"
-
 namespace kvod::store {
 namespace {
 
@@ -90,22 +88,6 @@ TEST(Reports, MakeOneRecordInAnyOrderAndHoweverOften) {
     record.merge(reports[order[0]]);
     EXPECT_EQ(record, reports.back());
   } while (std::ranges::next_permutation(order).found);
-}
-
-TEST(Bookmarks, AreNotAddedOrRemovedByALateSave) {
-  ViewingRecord record;
-  record.recall(1);
-  const auto edit = [&](std::uint64_t sequence, bool removes) {
-    record.save(
-        {.epoch = 1, .sequence = sequence, .frame = 7, .bookmark = true, .removes = removes});
-  };
-  edit(2, true);
-  edit(1, false);
-  EXPECT_THAT(record.bookmarks, IsEmpty());
-  edit(3, false);
-  edit(2, true);
-  EXPECT_THAT(record.bookmarks, ElementsAre(7));
-  EXPECT_EQ(record.recall(1).last_sequence, 3);
 }
 
 }  // namespace

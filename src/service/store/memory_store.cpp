@@ -1,13 +1,18 @@
 #include "service/store/memory_store.h"
 
 namespace kvod::store {
+namespace {
+
+Date date_of(Time now) { return Date(std::chrono::floor<Date::duration>(now.time_since_epoch())); }
+
+}  // namespace
 
 MemoryStore::MemoryStore(Schedule schedule, std::uint64_t seed)
     : schedule_(std::move(schedule)), random_(seed), random_for_reports_(seed, 1) {}
 
-SaveOutcome MemoryStore::save(const Save& save) {
-  const SaveOutcome outcome = records_[save.viewing].save(save);
-  if (outcome == SaveOutcome::kFenced) ++fenced_saves_;
+SaveOutcome MemoryStore::save(Time now, const Save& save) {
+  const SaveOutcome outcome = records_[save.viewing].save(save, date_of(now));
+  if (outcome == SaveOutcome::kOvertaken) ++fenced_saves_;
   return outcome;
 }
 
@@ -38,9 +43,9 @@ void MemoryStore::Client::submit(Random& random, const Commit& commit, Done done
   if (!reachable) return;
   const Duration half = to_duration(to_seconds(store_.commit_delay) * random.between(.5, 1));
   store_.schedule_(half, [&store = store_, &random, self = std::weak_ptr(self_), half, commit,
-                          done = std::move(done)](Time) {
+                          done = std::move(done)](Time then) {
     if (!store.available) return;
-    const auto result = commit(store);
+    const auto result = commit(store, then);
     if (random.chance(store.answer_loss)) return;
     store.schedule_(half, [self, result, done](Time now) {
       if (const auto client = self.lock(); client && (*client)->reachable) done(now, result);
@@ -48,25 +53,31 @@ void MemoryStore::Client::submit(Random& random, const Commit& commit, Done done
   });
 }
 
-void MemoryStore::Client::recall(Viewing viewing, std::uint64_t session,
+std::optional<Date> MemoryStore::Client::agreed_date(Time now) const { return date_of(now); }
+
+void MemoryStore::Client::recall(Viewing viewing, std::uint8_t screen,
                                  std::function<void(Time, const Recalled&)> done) {
   submit(
-      store_.random_, [=](MemoryStore& store) { return store.records_[viewing].recall(session); },
+      store_.random_,
+      [=](MemoryStore& store, Time) { return store.records_[viewing].recall(screen); },
       std::move(done));
 }
 
 void MemoryStore::Client::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
-  submit(store_.random_, [=](MemoryStore& store) { return store.save(save); }, std::move(done));
+  submit(
+      store_.random_, [=](MemoryStore& store, Time now) { return store.save(now, save); },
+      std::move(done));
 }
 
 void MemoryStore::Client::list(SubscriberId subscriber,
                                std::function<void(Time, const std::vector<Position>&)> done) {
   submit(
-      store_.random_, [=](MemoryStore& store) { return store.list(subscriber); }, std::move(done));
+      store_.random_, [=](MemoryStore& store, Time) { return store.list(subscriber); },
+      std::move(done));
 }
 
 void MemoryStore::Client::report(const SessionReport& report, std::function<void(Time)> done) {
-  const auto commit = [=](MemoryStore& store) {
+  const auto commit = [=](MemoryStore& store, Time) {
     store.report(report);
     return true;
   };

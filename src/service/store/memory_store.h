@@ -28,13 +28,13 @@ class MemoryStore {
   bool available = true;   // while false, as with no leader, every request is lost
   double answer_loss = 0;  // the share of requests that commit and are never answered
 
-  std::uint64_t fenced_saves() const { return fenced_saves_; }
+  std::uint64_t fenced_saves() const { return fenced_saves_; }  // by what was done later
   const std::map<SessionName, SessionReport>& reports() const { return reports_; }
 
   StopList stop_list;  // a client sees all of it or, while out of reach, none
 
  private:
-  SaveOutcome save(const Save& save);
+  SaveOutcome save(Time now, const Save& save);
   std::vector<Position> list(SubscriberId subscriber) const;
   void report(const SessionReport& report);
 
@@ -53,7 +53,8 @@ class MemoryStore::Client final : public SessionStore {
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
 
-  void recall(Viewing viewing, std::uint64_t session,
+  std::optional<Date> agreed_date(Time now) const override;  // virtual time, from 1970
+  void recall(Viewing viewing, std::uint8_t screen,
               std::function<void(Time, const Recalled&)> done) override;
   void save(const Save& save, std::function<void(Time, SaveOutcome)> done) override;
   void list(SubscriberId subscriber,

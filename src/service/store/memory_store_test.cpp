@@ -12,14 +12,13 @@ class MemoryStoreFaults : public testing::Test {
  protected:
   static constexpr Viewing kViewing{SubscriberId{1}, TitleId{1}};
 
-  MemoryStoreFaults() { stored_frame(); }
-
   void settle() {
     for (; !tasks_.empty(); tasks_.pop()) tasks_.front()(Time{});
   }
 
   void save(SessionStore& client, FrameIndex frame) {
-    client.save({kViewing, 1, 1, frame}, [this](Time, SaveOutcome) { answered_ = true; });
+    client.save({.viewing = kViewing, .frame = frame},
+                [this](Time, SaveOutcome) { answered_ = true; });
   }
 
   std::optional<FrameIndex> stored_frame() {

@@ -23,13 +23,10 @@ struct Viewing {
 };
 
 struct Recalled {
-  std::uint64_t epoch = 0;  // from now on, saves of earlier epochs are fenced
   std::optional<FrameIndex> frame;
   std::vector<FrameIndex> bookmarks;
-  bool left_open = false;               // the newest save was not a closing one
-  std::chrono::sys_seconds saved_at{};  // when that save was made
-  std::uint64_t last_sequence = 0;      // of the saves in this epoch
-  std::uint8_t screen = 0;              // that saved the position
+  // When the asking screen's newest session last saved, unless it has closed.
+  std::optional<Date> left_open;
 };
 
 struct Position {
@@ -38,23 +35,36 @@ struct Position {
   std::chrono::sys_seconds saved_at{};
 };
 
-// The box numbers its saves, so it does not matter which node writes one, how late or how often.
+// It says whose it is and when the viewer acted, so it does not matter which node writes it, how
+// late or how often.
 struct Save {
+  enum class Kind : std::uint8_t {
+    kPosition,
+    kPositionIfFurther,  // unless the session has saved one, it gives way to a further frame
+    kBookmark,
+    kBookmarkRemoval,
+    kNoPlace,  // it says only that the session is open, or has closed
+  };
+
   Viewing viewing;
-  std::uint64_t epoch = 0;
+  std::uint64_t session = 0;
+  Date began{};
   std::uint64_t sequence = 0;
+  Kind kind = Kind::kPosition;
   FrameIndex frame = 0;
-  bool bookmark = false;  // adds a bookmark; otherwise moves the position
+  Date date{};  // when the picture reached the frame, or the bookmark was edited
   bool closing = false;
-  std::chrono::sys_seconds at{};  // by the clock of the node that writes it
   std::uint8_t screen = 0;
-  bool removes = false;  // the bookmark, instead of adding it
+  std::optional<Date> displaced_at;  // what it played from then on was not the viewer's doing
 };
 
 enum class SaveOutcome : std::uint8_t {
-  kCommitted,  // or overtaken by a later position of the same epoch
-  kFenced,
+  kCommitted,  // or a later save of the same session is
+  kOvertaken,  // the store holds what another session did later
+  kNotFurther,
   kTooManyBookmarks,
+  kTooLate,  // the bookmark may have been removed since, and the store no longer knows
+  kBarred,   // the subscriber has been forgotten since the session began
 };
 
 // Positions, bookmarks and viewing records. An answer comes later, on the caller's thread, at most
@@ -63,8 +73,11 @@ class SessionStore {
  public:
   virtual ~SessionStore() = default;
 
-  // Raises the epoch, unless `session` already holds it, and then reads.
-  virtual void recall(Viewing viewing, std::uint64_t session,
+  // The date by the members' clocks, once they have been heard. Saves are dated by it.
+  virtual std::optional<Date> agreed_date(Time now) const = 0;
+
+  // Changes nothing.
+  virtual void recall(Viewing viewing, std::uint8_t screen,
                       std::function<void(Time, const Recalled&)> done) = 0;
   virtual void save(const Save& save, std::function<void(Time, SaveOutcome)> done) = 0;
   // Every position of the subscriber's, in no order.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "service/store/household.h"
@@ -18,10 +19,13 @@ struct StopList {
   bool blocks(SubscriberId subscriber) const {
     return blocked.contains(subscriber) || being_forgotten.contains(subscriber);
   }
-  bool displaces(const SessionName& session) const {
+  bool displaces(const SessionName& session) const { return displaced_at(session).has_value(); }
+  std::optional<Date> displaced_at(const SessionName& session) const {
     const auto found = displaced.find(session.subscriber);
-    return found != displaced.end() &&
-           std::ranges::count(found->second.seats, session, &Household::Seat::session) > 0;
+    if (found == displaced.end()) return std::nullopt;
+    const std::vector<Household::Seat>& seats = found->second.seats;
+    const auto seat = std::ranges::find(seats, session, &Household::Seat::session);
+    return seat == seats.end() ? std::nullopt : std::optional(seat->displaced_at);
   }
 };
 

@@ -1,61 +1,147 @@
 #include "service/store/viewing_record.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace kvod::store {
 namespace {
 
-constexpr std::size_t kEditsRemembered = 64;  // as many saves as a box keeps waiting
+using namespace std::chrono_literals;
+using Sitting = ViewingRecord::Sitting;
+using Edit = ViewingRecord::Edit;
+using Kind = Save::Kind;
 
-SaveOutcome edit_bookmark(ViewingRecord& record, const Save& save) {
-  auto& edits = record.edits;
-  const auto edit = edits.find(save.frame);
-  if (edit != edits.end() && edit->second > save.sequence) return SaveOutcome::kCommitted;
+constexpr std::size_t kRemovalsRemembered = 64;
+constexpr std::size_t kMostSittings = 8;
+constexpr auto kSittingsKeptFor = 6h;  // for which one that was left open admits its box
+// A date this far ahead is from before the members' clocks were put back. It would otherwise win
+// until its time had come.
+constexpr auto kFuture = 5s;
+
+template <typename Earlier>
+bool is_of(const Earlier& earlier, const Save& save) {
+  return earlier.session == save.session && earlier.began == save.began;
+}
+
+void forget_the_oldest_removal(ViewingRecord& record) {
+  std::vector<std::pair<Date, FrameIndex>> removals;
+  for (const auto& [frame, edit] : record.edits) {
+    if (!std::ranges::binary_search(record.bookmarks, frame)) {
+      removals.emplace_back(edit.date, frame);
+    }
+  }
+  if (removals.size() <= kRemovalsRemembered) return;
+  const auto [date, frame] = std::ranges::min(removals);
+  record.removals_forgotten = std::max(record.removals_forgotten, date);
+  record.edits.erase(frame);
+}
+
+SaveOutcome edit_bookmark(ViewingRecord& record, const Save& save, Date now) {
+  Edit edit{save.date, save.session, save.began, save.sequence};
+  const auto last = record.edits.find(save.frame);
+  if (last != record.edits.end() && last->second.date <= now + kFuture) {
+    if (!is_of(last->second, save)) {
+      if (last->second > edit) return SaveOutcome::kOvertaken;
+    } else if (last->second.sequence >= save.sequence) {
+      return SaveOutcome::kCommitted;
+    }
+    edit.date = std::max(edit.date, last->second.date);
+  }
+  if (record.removals_forgotten > now + kFuture) record.removals_forgotten = {};
+
   std::vector<FrameIndex>& bookmarks = record.bookmarks;
-  if (save.removes) {
+  if (save.kind == Kind::kBookmarkRemoval) {
     std::erase(bookmarks, save.frame);
   } else if (!std::ranges::binary_search(bookmarks, save.frame)) {
+    const bool removals_known = record.removals_forgotten == Date{};
+    if (!removals_known && save.date <= record.removals_forgotten) return SaveOutcome::kTooLate;
     if (bookmarks.size() >= kMaxBookmarks) return SaveOutcome::kTooManyBookmarks;
     bookmarks.insert(std::ranges::lower_bound(bookmarks, save.frame), save.frame);
   }
-  edits[save.frame] = save.sequence;
-  if (edits.size() > kEditsRemembered) {
-    edits.erase(std::ranges::min_element(edits, {}, [](const auto& one) { return one.second; }));
-  }
+  record.edits[save.frame] = edit;
+  forget_the_oldest_removal(record);
   return SaveOutcome::kCommitted;
+}
+
+auto rank(const Sitting& sitting) {
+  const Date date =
+      sitting.displaced_at ? std::min(sitting.date, *sitting.displaced_at - 1ms) : sitting.date;
+  return std::tuple(sitting.frame.has_value(), date, sitting.began, sitting.session);
+}
+
+Sitting& sitting_of(ViewingRecord& record, const Save& save) {
+  for (Sitting& sitting : record.sittings) {
+    if (is_of(sitting, save)) return sitting;
+  }
+  return record.sittings.emplace_back(Sitting{save.session, save.began, save.screen});
+}
+
+void move_place(ViewingRecord& record, Sitting& own, const Save& save, Date now) {
+  for (Sitting& sitting : record.sittings) {
+    if (sitting.date > now + kFuture) sitting.date = save.date - 1ms;
+  }
+  own.frame = save.frame;
+  own.sequence = save.sequence;
+  own.date = std::max(own.date, save.date);
+}
+
+// The latest stays, whatever its age.
+void drop_old_sittings(std::vector<Sitting>& sittings, Date now) {
+  const Sitting latest = std::ranges::max(sittings, {}, rank);
+  std::erase_if(sittings, [&](const Sitting& sitting) {
+    return sitting != latest && std::chrono::abs(now - sitting.heard) > kSittingsKeptFor;
+  });
+  if (sittings.size() <= kMostSittings) return;
+  sittings.erase(std::ranges::min_element(sittings, {}, [&](const Sitting& sitting) {
+    return std::pair(sitting == latest, sitting.heard);
+  }));
+}
+
+SaveOutcome note_sitting(ViewingRecord& record, const Save& save, Date now) {
+  Sitting& own = sitting_of(record, save);
+  const Sitting before = own;
+  const bool gives_way =
+      save.kind == Kind::kPositionIfFurther && !own.frame && record.frame > save.frame;
+  const bool has_place = save.kind != Kind::kNoPlace && !gives_way;
+  if (has_place && (!own.frame || save.sequence > own.sequence)) move_place(record, own, save, now);
+  own.closed |= save.closing;
+  own.displaced_at = std::max(own.displaced_at, save.displaced_at);
+  const bool news = own != before || own.heard == Date{};
+  if (news) own.heard = now;
+
+  const Sitting latest = std::ranges::max(record.sittings, {}, rank);
+  if (news && latest.frame) {
+    record.frame = latest.frame;
+    record.saved_at = std::chrono::floor<std::chrono::seconds>(latest.heard);
+  }
+  if (news) drop_old_sittings(record.sittings, now);
+  if (gives_way) return SaveOutcome::kNotFurther;
+  return has_place && !is_of(latest, save) ? SaveOutcome::kOvertaken : SaveOutcome::kCommitted;
 }
 
 }  // namespace
 
-Recalled ViewingRecord::recall(std::uint64_t by_session) {
-  if (epoch == 0 || session != by_session) {
-    ++epoch;
-    session = by_session;
-    sequence.reset();
-    edits.clear();
+Recalled ViewingRecord::recall(std::uint8_t screen) const {
+  Recalled recalled{frame, bookmarks};
+  Date newest = Date::min();
+  for (const Sitting& sitting : sittings) {
+    if (sitting.screen != screen || sitting.began < newest) continue;
+    newest = sitting.began;
+    recalled.left_open = sitting.closed ? std::nullopt : std::optional(sitting.heard);
   }
-  std::uint64_t last_sequence = sequence.value_or(0);
-  for (const auto& [bookmark, edit] : edits) last_sequence = std::max(last_sequence, edit);
-  return {.epoch = epoch,
-          .frame = frame,
-          .bookmarks = bookmarks,
-          .left_open = left_open,
-          .saved_at = saved_at,
-          .last_sequence = last_sequence,
-          .screen = screen};
+  return recalled;
 }
 
-SaveOutcome ViewingRecord::save(const Save& save) {
-  if (epoch == 0 || save.epoch != epoch) return SaveOutcome::kFenced;
-  if (save.bookmark) return edit_bookmark(*this, save);
-  if (!sequence || save.sequence > *sequence) {
-    screen = save.screen;
-    sequence = save.sequence;
-    frame = save.frame;
-    left_open = !save.closing;
-    saved_at = save.at;
-  }
-  return SaveOutcome::kCommitted;
+SaveOutcome ViewingRecord::save(const Save& save, Date now) {
+  const bool bookmark = save.kind == Kind::kBookmark || save.kind == Kind::kBookmarkRemoval;
+  return bookmark ? edit_bookmark(*this, save, now) : note_sitting(*this, save, now);
+}
+
+Date ViewingRecord::last_used() const {
+  Date used = saved_at;
+  for (const Sitting& sitting : sittings) used = std::max(used, sitting.heard);
+  for (const auto& [bookmark, edit] : edits) used = std::max(used, edit.date);
+  return used;
 }
 
 }  // namespace kvod::store

@@ -29,12 +29,7 @@ TEST(Sample, KeysAndValuesOfVersionOneStillOpen) {
   read_archive(kSample, [&](const auto& key, const auto& value) { entries[key] = value; });
 
   EXPECT_EQ(decode_viewing(entries.at(keys::of(Viewing{SubscriberId{4711}, TitleId{0xABC}}))),
-            (ViewingRecord{.epoch = 3,
-                           .session = 33,
-                           .sequence = 9,
-                           .frame = 54321,
-                           .left_open = true,
-                           .bookmarks = {0, 1500, 170000}}));
+            (ViewingRecord{.frame = 54321, .bookmarks = {0, 1500, 170000}, .sittings = {{}}}));
   const Title title = decode_title(entries.at(keys::of(TitleId{0xABC})));
   EXPECT_EQ(title.name, "Amélie");
   EXPECT_EQ(title.timeline, (Timeline{180000, 12, 25, 1}));

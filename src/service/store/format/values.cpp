@@ -41,6 +41,34 @@ SessionName read_name(const stored::SessionName& in) {
   return {SubscriberId{in.subscriber()}, in.number(), Date(Milliseconds(in.began()))};
 }
 
+std::int64_t to_ms(Date date) { return date.time_since_epoch().count(); }
+Date from_ms(std::int64_t ms) { return Date(Milliseconds(ms)); }
+
+void write_sitting(const ViewingRecord::Sitting& sitting, stored::Viewing::Sitting& out) {
+  out.set_session(sitting.session);
+  out.set_began(to_ms(sitting.began));
+  out.set_screen(sitting.screen);
+  out.set_closed(sitting.closed);
+  out.set_heard(to_ms(sitting.heard));
+  if (sitting.frame) out.set_frame(*sitting.frame);
+  out.set_sequence(sitting.sequence);
+  out.set_date(to_ms(sitting.date));
+  if (sitting.displaced_at) out.set_displaced_at(to_ms(*sitting.displaced_at));
+}
+
+ViewingRecord::Sitting read_sitting(const stored::Viewing::Sitting& in) {
+  ViewingRecord::Sitting sitting{.session = in.session(),
+                                 .began = from_ms(in.began()),
+                                 .screen = static_cast<std::uint8_t>(in.screen()),
+                                 .closed = in.closed(),
+                                 .heard = from_ms(in.heard()),
+                                 .sequence = in.sequence(),
+                                 .date = from_ms(in.date())};
+  if (in.has_frame()) sitting.frame = in.frame();
+  if (in.has_displaced_at()) sitting.displaced_at = from_ms(in.displaced_at());
+  return sitting;
+}
+
 void write_tracks(const Title& title, stored::Title& out) {
   for (const AudioTraits& traits : title.audio_traits) {
     stored::Title::Audio& track = *out.add_audio_traits();
@@ -142,33 +170,37 @@ Entries decode_entries(std::string_view value) {
 
 std::string encode(const ViewingRecord& record) {
   stored::Viewing out;
-  out.set_epoch(record.epoch);
-  out.set_session(record.session);
-  if (record.sequence) out.set_sequence(*record.sequence);
   if (record.frame) out.set_frame(*record.frame);
-  out.set_left_open(record.left_open);
   out.set_saved_at(record.saved_at.time_since_epoch().count());
   out.mutable_bookmarks()->Add(record.bookmarks.begin(), record.bookmarks.end());
-  out.set_screen(record.screen);
-  for (const auto& [bookmark, sequence] : record.edits) {
-    stored::Viewing::Edit& edit = *out.add_edits();
-    edit.set_bookmark(bookmark);
-    edit.set_sequence(sequence);
+  for (const auto& sitting : record.sittings) write_sitting(sitting, *out.add_sittings());
+  for (const auto& [bookmark, edit] : record.edits) {
+    stored::Viewing::Edit& entry = *out.add_edits();
+    entry.set_bookmark(bookmark);
+    entry.set_date(to_ms(edit.date));
+    entry.set_session(edit.session);
+    entry.set_began(to_ms(edit.began));
+    entry.set_sequence(edit.sequence);
   }
+  out.set_removals_forgotten(to_ms(record.removals_forgotten));
   return versioned(out);
 }
 
 ViewingRecord decode_viewing(std::string_view value) {
   const auto in = parse<stored::Viewing>(value);
-  ViewingRecord record{.epoch = in.epoch(),
-                       .session = in.session(),
-                       .left_open = in.left_open(),
-                       .saved_at = std::chrono::sys_seconds(std::chrono::seconds(in.saved_at())),
+  ViewingRecord record{.saved_at = std::chrono::sys_seconds(std::chrono::seconds(in.saved_at())),
                        .bookmarks = {in.bookmarks().begin(), in.bookmarks().end()},
-                       .screen = static_cast<std::uint8_t>(in.screen())};
-  for (const auto& edit : in.edits()) record.edits[edit.bookmark()] = edit.sequence();
-  if (in.has_sequence()) record.sequence = in.sequence();
+                       .removals_forgotten = from_ms(in.removals_forgotten())};
   if (in.has_frame()) record.frame = in.frame();
+  if (in.left_open()) {
+    record.sittings.push_back(
+        {.screen = static_cast<std::uint8_t>(in.screen()), .heard = record.saved_at});
+  }
+  for (const auto& sitting : in.sittings()) record.sittings.push_back(read_sitting(sitting));
+  for (const auto& edit : in.edits()) {
+    record.edits[edit.bookmark()] = {from_ms(edit.date()), edit.session(), from_ms(edit.began()),
+                                     edit.sequence()};
+  }
   return record;
 }
 
@@ -211,6 +243,7 @@ std::string encode(const Household& household) {
     entry.set_moves(seat.moves);
     entry.set_until(seat.until.time_since_epoch().count());
     entry.set_displaced(seat.displaced);
+    entry.set_displaced_at(to_ms(seat.displaced_at));
   }
   return versioned(out);
 }
@@ -224,7 +257,8 @@ Household decode_household(std::string_view value) {
                                .screens = static_cast<std::uint8_t>(seat.screens()),
                                .moves = seat.moves(),
                                .until = Date(Milliseconds(seat.until())),
-                               .displaced = seat.displaced()});
+                               .displaced = seat.displaced(),
+                               .displaced_at = from_ms(seat.displaced_at())});
   }
   return household;
 }

@@ -8,11 +8,15 @@ namespace kvod::store {
 namespace {
 
 TEST(Values, EveryFlippedBitIsNoticed) {
-  const ViewingRecord record{.epoch = 3,
-                             .session = 33,
-                             .frame = 54321,
-                             .saved_at = std::chrono::sys_days(std::chrono::days(20'000)),
-                             .bookmarks = {0, 1500}};
+  using namespace std::chrono_literals;
+  const Date date(1'800'000'000s);
+  const ViewingRecord record{
+      .frame = 54321,
+      .saved_at = std::chrono::sys_days(std::chrono::days(20'000)),
+      .bookmarks = {0, 1500},
+      .sittings = {{33, date, 2, true, date + 1s, 54321, 9, date + 2s, date + 3s}, {.session = 34}},
+      .edits = {{1500, {date + 4s, 33, date, 5}}},
+      .removals_forgotten = date + 5s};
   const std::string sound = encode(record);
   EXPECT_EQ(decode_viewing(sound), record);
   for (std::size_t bit = 0; bit < 8 * sound.size(); ++bit) {

@@ -3,6 +3,7 @@
 #include <httplib.h>
 
 #include "base/os/entropy.h"
+#include "service/store/etcd/agreed_clock.h"
 #include "service/store/etcd/requests.h"
 #include "service/store/member/peer_disk.h"
 
@@ -84,6 +85,10 @@ void RollCall::serve() {
     const std::scoped_lock lock(mutex_);
     report_.placement = placement_;
     response.set_content(report_.to_json(), "application/json");
+  });
+  server_->Get(AgreedClock::kPath, [](const Request&, Response& response) {
+    response.set_content(Json{{"ms", date_now().time_since_epoch().count()}}.dump(),
+                         "application/json");
   });
   server_->Post(GuardReport::kPlacementPath, [this](const Request& request, Response&) {
     const std::scoped_lock lock(mutex_);

@@ -10,6 +10,11 @@ namespace {
 
 constexpr std::size_t kValuesRemembered = 40'000;  // several neighborhoods; about 8 MiB
 
+Json get_keys(Json range) {
+  range["keys_only"] = true;
+  return get(std::move(range));
+}
+
 }  // namespace
 
 // What a key's requests make of the value that it is thought to have.
@@ -22,10 +27,14 @@ class BatchWriter::Attempt {
         pack_(loose_.empty() ? keys::pack_of(key) : ""),
         before_(loose_.empty() ? requests.packed.value : loose_),
         after_(before_) {
-    for (const Change& change : requests.changes) answers_.push_back(change(after_));
+    for (const auto& [change, bar] : requests.queue) {
+      answers_.push_back(change(after_));
+      if (bar && (widest_bar_ == nullptr || bar->from < widest_bar_->from)) widest_bar_ = &*bar;
+    }
   }
 
   bool writes() const { return after_ != before_; }
+  bool finds_nothing() const { return before_.empty(); }
   const std::string& after() const { return after_; }
   void answer(std::vector<Answer>& into) { std::ranges::move(answers_, std::back_inserter(into)); }
 
@@ -33,35 +42,42 @@ class BatchWriter::Attempt {
   Json operation() const {
     Json read = get(one_key(key_));
     if (!pack_.empty()) read = when({exists(key_)}, {std::move(read)}, {get(one_key(pack_))});
-    if (!writes()) return read;
+    std::vector<Json> reads{std::move(read)};
+    if (!requests_.anchor.empty()) reads.push_back(get_keys(one_key(requests_.anchor)));
+    if (widest_bar_ != nullptr) reads.push_back(get_keys(bar_range()));
+    if (!writes()) return when({}, std::move(reads));
     std::vector<Json> conditions{has_value(key_, loose_)};
     if (!pack_.empty()) {
       conditions.push_back(last_changed(one_key(pack_), requests_.packed.revision));
     }
-    if (before_.empty()) {
-      if (!requests_.anchor.empty()) conditions.push_back(exists(requests_.anchor));
-      if (!requests_.bar.is_null()) conditions.push_back(last_changed(requests_.bar, 0));
+    if (before_.empty() && !requests_.anchor.empty()) {
+      conditions.push_back(exists(requests_.anchor));
     }
+    if (widest_bar_ != nullptr) conditions.push_back(last_changed(bar_range(), 0));
     return when(std::move(conditions), requests_.kind.write(key_, before_, after_),
-                {std::move(read)});
+                std::move(reads));
   }
 
-  // The key, or else its pack if that was asked for, from an operation that wrote nothing.
+  // These three read the result of an operation that wrote nothing. The first gives the key, or
+  // else its pack if that was asked for.
   std::optional<Entry> stored(const Json& result) const {
-    const Json& read = writes() ? inner_results(result).at(0) : result;
+    const Json& read = inner_results(result).at(0);
     return found(pack_.empty() ? read : inner_results(read).at(0));
   }
-
-  // If a write failed although the guess was right, the anchor or the bar is what stopped it.
-  bool guessed_right(const std::optional<Entry>& stored) const {
-    if (!loose_.empty()) return false;
-    if (!stored) return requests_.packed.revision == 0;
-    return stored->key == pack_ && stored->revision == requests_.packed.revision;
+  bool lacks_anchor(const Json& result) const {
+    return !requests_.anchor.empty() && !found(inner_results(result).at(1));
+  }
+  std::string last_barring_key(const Json& result) const {
+    if (widest_bar_ == nullptr) return "";
+    const std::vector<Entry> keys = entries_in(inner_results(result).back().at("response_range"));
+    return keys.empty() ? "" : keys.back().key;
   }
 
   bool left_the_pack_unread() const { return pack_.empty() && !keys::pack_of(key_).empty(); }
 
  private:
+  Json bar_range() const { return keys_between(widest_bar_->from, widest_bar_->until); }
+
   const std::string& key_;
   const Requests& requests_;
   std::string loose_;
@@ -69,6 +85,7 @@ class BatchWriter::Attempt {
   std::string before_;
   std::string after_;
   std::vector<Answer> answers_;
+  const Bar* widest_bar_ = nullptr;
 };
 
 std::vector<BatchWriter::Answer> BatchWriter::commit(Batch& batch) {
@@ -90,14 +107,18 @@ std::vector<BatchWriter::Answer> BatchWriter::commit(Batch& batch) {
       return true;
     }
     const std::optional<Entry> stored = attempt.stored(result);
-    if (attempt.writes() && attempt.guessed_right(stored)) {
-      if (requests.anchor.empty()) attempt.answer(answers);
-      return true;
-    }
+    const std::string barring = attempt.last_barring_key(result);
+    std::erase_if(requests.queue, [&](const Request& request) {
+      const bool barred = request.bar && request.bar->from <= barring;
+      if (barred) answers.push_back(request.bar->answer);
+      return barred;
+    });
+    if (requests.queue.empty()) return true;
     if (!learn(key, requests, stored)) return true;
     if (!stored && attempt.left_the_pack_unread()) return false;
     // After an outage most requests are repeats, and this answers them with no second trip.
     Attempt again(key, guess(key), requests);
+    if (again.finds_nothing() && attempt.lacks_anchor(result)) return true;
     if (!again.writes()) again.answer(answers);
     return !again.writes();
   };

@@ -24,11 +24,20 @@ class BatchWriter {
     std::vector<Json> (*write)(const std::string& key, const std::string& before,
                                const std::string& after) = nullptr;
   };
+  // While the store has a key in this range, a request changes nothing and gets this answer.
+  struct Bar {
+    std::string from;
+    std::string until;  // the same for all of one key's requests
+    Answer answer;
+  };
+  struct Request {
+    Change change;
+    std::optional<Bar> bar;
+  };
   struct Requests {
     Kind kind;
-    std::string anchor;  // unless empty, a key without which this one is not created
-    Json bar;  // unless null, a range. If it has a key, this one is answered but not created
-    std::vector<Change> changes;
+    std::string anchor;  // unless empty, a key without which this one is not taken to be absent
+    std::vector<Request> queue;
     Entry packed;  // for the writer: what the key's pack has for it, and the pack's revision
   };
   using Batch = std::map<std::string, Requests>;

@@ -62,6 +62,12 @@ BatchWriter::Change edit(Record (*decode)(std::string_view), Change change) {
   };
 }
 
+// A session that was paused or cut off must not bring back what has been erased since it began.
+BatchWriter::Bar if_forgotten(SubscriberId subscriber, Date began, BatchWriter::Answer answer) {
+  return {keys::forgotten(subscriber, began), keys::forgotten(subscriber, Date::max()),
+          std::move(answer)};
+}
+
 }  // namespace
 
 class EtcdSessionStore::Batcher {
@@ -71,11 +77,10 @@ class EtcdSessionStore::Batcher {
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
   void submit(std::string key, BatchWriter::Kind kind, std::string anchor,
-              BatchWriter::Change change, Json bar = {}) {
+              BatchWriter::Request request) {
     const std::scoped_lock lock(mutex_);
     if (waiting_.size() >= kMaxWaiting) drop_oldest();
-    waiting_.push_back(
-        {std::move(key), kind, std::move(anchor), std::move(bar), std::move(change), Clock::now()});
+    waiting_.push_back({std::move(key), kind, std::move(anchor), std::move(request), Clock::now()});
     if (waiting_.size() == 1) arrived_.notify_one();
   }
 
@@ -89,8 +94,7 @@ class EtcdSessionStore::Batcher {
     std::string key;
     BatchWriter::Kind kind;
     std::string anchor;
-    Json bar;
-    BatchWriter::Change change;
+    BatchWriter::Request request;
     Time arrived;
   };
 
@@ -123,11 +127,10 @@ class EtcdSessionStore::Batcher {
     std::unique_lock lock(mutex_);
     arrived_.wait(lock, stop, [&] { return !batch.empty() || !waiting_.empty(); });
     for (; !waiting_.empty() && batch.size() < kBatchKeys; waiting_.pop_back()) {
-      auto& [kind, anchor, bar, changes, packed] = batch[waiting_.back().key];
+      auto& [kind, anchor, queue, packed] = batch[waiting_.back().key];
       kind = waiting_.back().kind;
-      bar = std::move(waiting_.back().bar);
       anchor = std::move(waiting_.back().anchor);
-      changes.insert(changes.begin(), std::move(waiting_.back().change));
+      queue.insert(queue.begin(), std::move(waiting_.back().request));
     }
     const Time stale = Clock::now() - kBoxAsksAgain;
     while (!waiting_.empty() && waiting_.front().arrived < stale) drop_oldest();
@@ -152,7 +155,7 @@ class EtcdSessionStore::Batcher {
   void abandon(BatchWriter::Batch& batch) {
     const std::scoped_lock lock(mutex_);
     ++counters_.failed_batches;
-    for (const auto& [key, requests] : batch) counters_.dropped += requests.changes.size();
+    for (const auto& [key, requests] : batch) counters_.dropped += requests.queue.size();
     batch.clear();
   }
 
@@ -169,24 +172,28 @@ EtcdSessionStore::EtcdSessionStore(const StoreConfig& config, Post post, AnchorO
     : anchor_of_(std::move(anchor_of)),
       stop_list_(config, post),
       lister_(config, post),
+      clock_(config),
       batcher_(std::make_unique<Batcher>(config, std::move(post))) {}
 
 EtcdSessionStore::~EtcdSessionStore() = default;
 
-void EtcdSessionStore::recall(Viewing viewing, std::uint64_t session,
+void EtcdSessionStore::recall(Viewing viewing, std::uint8_t screen,
                               std::function<void(Time, const Recalled&)> done) {
-  const auto recall = [session, done = std::move(done)](ViewingRecord& record) {
-    return [done, recalled = record.recall(session)](Time now) { done(now, recalled); };
+  const auto recall = [screen, done = std::move(done)](ViewingRecord& record) {
+    return [done, recalled = record.recall(screen)](Time now) { done(now, recalled); };
   };
-  batcher_->submit(keys::of(viewing), kViewing, anchor_of(viewing), edit(decode_viewing, recall));
+  batcher_->submit(keys::of(viewing), kViewing, anchor_of(viewing), {edit(decode_viewing, recall)});
 }
 
 void EtcdSessionStore::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
-  const auto apply = [save, done = std::move(done)](ViewingRecord& record) {
-    return [done, outcome = record.save(save)](Time now) { done(now, outcome); };
+  const auto apply = [this, save, done](ViewingRecord& record) {
+    const Date date = clock_.date(Clock::now()).value_or(date_now());
+    return [done, outcome = record.save(save, date)](Time now) { done(now, outcome); };
   };
-  batcher_->submit(keys::of(save.viewing), kViewing, anchor_of(save.viewing),
-                   edit(decode_viewing, apply));
+  const auto barred = [done](Time now) { done(now, SaveOutcome::kBarred); };
+  batcher_->submit(
+      keys::of(save.viewing), kViewing, anchor_of(save.viewing),
+      {edit(decode_viewing, apply), if_forgotten(save.viewing.subscriber, save.began, barred)});
 }
 
 void EtcdSessionStore::report(const SessionReport& report, std::function<void(Time)> done) {
@@ -205,12 +212,10 @@ void EtcdSessionStore::report(const SessionReport& report, std::function<void(Ti
   const SubscriberId subscriber = report.name.subscriber;
   const std::optional<int> crowd = crowd_of(subscriber);
   const std::string anchor = crowd ? keys::crowd_present(*crowd) : "";
-  // A node that was paused or cut off must not bring back a record that has been erased since.
-  const Json forgotten_since = keys_between(keys::forgotten(subscriber, report.name.began),
-                                            keys::forgotten(subscriber, Date::max()));
-  batcher_->submit(keys::of(report.name), kRecord, anchor, edit(decode_report, merge),
-                   forgotten_since);
-  batcher_->submit(keys::household(subscriber), kHousehold, anchor, edit(decode_household, seat));
+  const BatchWriter::Bar bar = if_forgotten(subscriber, report.name.began, half_done);
+  batcher_->submit(keys::of(report.name), kRecord, anchor, {edit(decode_report, merge), bar});
+  batcher_->submit(keys::household(subscriber), kHousehold, anchor,
+                   {edit(decode_household, seat), bar});
 }
 
 EtcdSessionStore::Counters EtcdSessionStore::counters() const { return batcher_->counters(); }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "service/store/etcd/agreed_clock.h"
 #include "service/store/session_store.h"
 #include "service/store/sessions/lister.h"
 #include "service/store/sessions/stop_list_follower.h"
@@ -29,7 +30,8 @@ class EtcdSessionStore final : public SessionStore {
   EtcdSessionStore(const StoreConfig& config, Post post, AnchorOf anchor_of = {});
   ~EtcdSessionStore() override;
 
-  void recall(Viewing viewing, std::uint64_t session,
+  std::optional<Date> agreed_date(Time now) const override { return clock_.date(now); }
+  void recall(Viewing viewing, std::uint8_t screen,
               std::function<void(Time, const Recalled&)> done) override;
   void save(const Save& save, std::function<void(Time, SaveOutcome)> done) override;
   void list(SubscriberId subscriber, Lister::Done done) override {
@@ -48,6 +50,7 @@ class EtcdSessionStore final : public SessionStore {
   AnchorOf anchor_of_;
   StopListFollower stop_list_;
   Lister lister_;
+  AgreedClock clock_;
   std::unique_ptr<Batcher> batcher_;
 };
 

@@ -66,16 +66,14 @@ void tidy(Client& client, const Json& range, const Bundle::Decide& decide) {
 // Returns what is left of its value.
 std::string expire_position(const std::string& value, Date saved_before, Date now) {
   ViewingRecord record = decode_viewing(value);
-  if (record.saved_at == std::chrono::sys_seconds{}) {
+  if (record.frame && record.saved_at == std::chrono::sys_seconds{}) {
     record.saved_at = floor<std::chrono::seconds>(now);
-  } else if (record.saved_at >= saved_before || (!record.frame && !record.bookmarks.empty())) {
-    return value;
-  } else if (record.bookmarks.empty()) {
-    return "";
-  } else {
-    record.frame.reset();
+    return encode(record);
   }
-  record.left_open = false;
+  if (record.bookmarks.empty() && record.last_used() < saved_before) return "";
+  if (!record.frame || record.saved_at >= saved_before) return value;
+  record.frame.reset();
+  for (ViewingRecord::Sitting& sitting : record.sittings) sitting.frame.reset();
   return encode(record);
 }
 
@@ -110,7 +108,7 @@ void pack_records(Client& client, Retention keep, Date now) {
 
 void tidy_viewings(Client& client, int slice, Retention keep, Date now) {
   tidy(client, keys_under(keys::slice(slice)), [&](const std::string&, const std::string& value) {
-    const bool cold = decode_viewing(value).saved_at < now - kColdAfter;
+    const bool cold = decode_viewing(value).last_used() < now - kColdAfter;
     if (keep.positions_days == 0) return Bundle::Fate{value, cold};
     return Bundle::Fate{expire_position(value, days_before(now, keep.positions_days), now), cold};
   });

@@ -1,0 +1,40 @@
+#include "client/box/place_keeper.h"
+
+namespace kvod::box {
+namespace {
+
+// A distant player tells late where it is, so one that is this near the end has seen the film.
+constexpr Seconds kCredits = 15;
+constexpr Seconds kWatchingAgain = 2;
+
+}  // namespace
+
+PlaceKeeper::PlaceKeeper(const Timeline& timeline, bool owner_names_place, Opening opening)
+    : timeline_(timeline),
+      owner_names_place_(owner_names_place),
+      idle_(opening == Opening::kReconnect) {}
+
+void PlaceKeeper::name(Place place) {
+  const bool unmoved =
+      named_ && named_->frame == place.frame && named_->keeps_later == place.keeps_later;
+  if (unmoved && !place.at) return;
+  owner_names_place_ = true;
+  named_ = place;
+}
+
+void PlaceKeeper::advance(Time now) {
+  if (named_) named_->at = std::min(named_->at.value_or(now), now);
+}
+
+void PlaceKeeper::reach_end(Time now, FrameIndex frame) {
+  idle_ = false;
+  if (named_ && timeline_.time_of(frame - named_->frame) <= kCredits) named_ = {.at = now};
+}
+
+std::optional<Place> PlaceKeeper::choose(Place picture) {
+  if (owner_names_place_) return named_;
+  if (idle_ && timeline_.time_of(picture.frame - first_) >= kWatchingAgain) idle_ = false;
+  return idle_ || !picture.at ? std::nullopt : std::optional(picture);
+}
+
+}  // namespace kvod::box

@@ -1,0 +1,243 @@
+// Several screens of one household on one film: what the viewer did later wins.
+#include "client/box/test_field.h"
+#include "client/box/uplink.h"
+
+namespace kvod::box::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr SubscriberId kViewers{1000};
+
+class Saves : public Field {
+ protected:
+  Options screen(std::uint8_t number, std::size_t node = 0, Duration life = 24h) {
+    Options its = options(node);
+    const auth::WallTime expires(std::chrono::floor<std::chrono::seconds>(life));
+    its.token = auth::Token::issue(keys, {kViewers, expires, auth::Terms{number, 4}}).to_string();
+    return its;
+  }
+  Home& switch_on(const Options& its, std::optional<FrameIndex> frame, Duration wait = 1s) {
+    Home& home = watch(its, frame);
+    run(wait);
+    return home;
+  }
+  FrameIndex quit(Home& home) {
+    home.box.close(now);
+    run(1s);
+    EXPECT_EQ(home.saves_acknowledged, home.saves.size());
+    return home.saves.back();
+  }
+  static void cut_line(Home& home, bool cut = true) {
+    home.line_loss = cut ? Loss(loses_all) : Loss();
+    home.rewrite = [cut](Bytes& datagram) { datagram.back() ^= cut ? 1 : 0; };
+  }
+  store::Recalled stored() {
+    store::MemoryStore::Client reader(memory());
+    store::Recalled found;
+    reader.recall({kViewers, access::test::kFilm}, 0, [&](Time, const auto& got) { found = got; });
+    run(100ms);
+    return found;
+  }
+};
+
+TEST_F(Saves, ADisplacedSessionDoesNotOverwriteTheNewOne) {
+  for (Duration before_its_save = 200ms; before_its_save < 1500ms; before_its_save += 400ms) {
+    const Home& old = switch_on(screen(0), 100, 10s - before_its_save);
+    Home& fresh = switch_on(screen(0, 1), 2000, 4s);
+    EXPECT_EQ(old.ending, CloseReason::kDisplaced);
+    EXPECT_EQ(old.saves_acknowledged, old.saves.size());
+    EXPECT_EQ(stored().frame, 2000);
+    quit(fresh);
+  }
+}
+
+TEST_F(Saves, APauseThatWaitedOutACutLineUndoesNothing) {
+  Home& first = switch_on(screen(0), 100);
+  cut_line(first);
+  first.box.pause(now);
+  run(3s);
+  const FrameIndex later = quit(switch_on(screen(1, 1), 2000));
+  cut_line(first, false);
+  run(5s);
+  EXPECT_EQ(first.saves_acknowledged, first.saves.size());
+  EXPECT_EQ(stored().frame, later);
+}
+
+TEST_F(Saves, TheLaterOfTwoThatWaitedForTheStoreWins) {
+  memory().available = false;
+  Home& first = switch_on(screen(0), 100);
+  first.box.pause(now);
+  run(20s);
+  Home& second = switch_on(screen(1, 1), 2000);
+  second.box.pause(now);
+  memory().available = true;
+  run(5s);
+  EXPECT_EQ(stored().frame, second.saves.back());
+}
+
+TEST_F(Saves, ASaveThatLayInANodeNeverCountsAsNewer) {
+  Home& first = switch_on(screen(0), 100);
+  std::vector<Bytes> held;
+  first.rewrite = [&](Bytes& datagram) {
+    held.push_back(datagram);
+    datagram.back() ^= 1;
+  };
+  first.box.pause(now);
+  first.stopped = true;
+  run(3s);
+  const FrameIndex later = quit(switch_on(screen(1, 1), 2000));
+  for (const Bytes& datagram : held) nodes[0].logic->receive(now, first.address, datagram);
+  run(1s);
+  EXPECT_EQ(nodes[0].status().events["save_out_of_date"], 1);
+  EXPECT_EQ(stored().frame, later);
+}
+
+TEST_F(Saves, ClosingAPausedBoxIsNoLaterActButPlayingOnIs) {
+  Home& idle = switch_on(screen(0), 100);
+  Home& wakes = switch_on(screen(1), 500);
+  idle.box.pause(now);
+  wakes.box.pause(now);
+  run(3s);
+  const FrameIndex later = quit(switch_on(screen(2, 1), 2000));
+  quit(idle);
+  EXPECT_EQ(stored().frame, later);
+  wakes.box.play(now);
+  run(1s);
+  const FrameIndex last = quit(wakes);
+  EXPECT_EQ(stored().frame, last);
+}
+
+TEST_F(Saves, ABoxWhoseClockRunsWrongIsPutRight) {
+  for (const double drift : {-0.05, 0.05}) {
+    Home& home = homes.emplace_back(*this, screen(0));
+    home.drift = drift;
+    home.box.open(home.clock(), "film", 100);
+    run(1s);
+    home.box.pause(home.clock());
+    run(60s);
+    quit(switch_on(screen(1), 2000));
+    home.box.jump(home.clock(), 700);
+    run(1s);
+    EXPECT_EQ(stored().frame, 700);
+    home.box.close(home.clock());
+    run(1s);
+  }
+}
+
+TEST_F(Saves, AScreenThatIsRefusedOrShowsNothingMovesNoPlace) {
+  Home& playing = switch_on(screen(0), 500, 3s);
+  EXPECT_EQ(switch_on(screen(1, 0, 1s), std::nullopt).refusal, Refusal::kTokenExpired);
+  Home& blank = watch(screen(2, 1), 2000);
+  blank.line_loss = loses_film;
+  run(1s);
+  ASSERT_THAT(blank.nodes, testing::Not(IsEmpty()));
+  EXPECT_EQ(stored().frame, 500);
+  const FrameIndex last = quit(playing);
+  blank.box.pause(now);
+  blank.box.close(now);
+  run(1s);
+  EXPECT_THAT(blank.saves, IsEmpty());
+  EXPECT_EQ(stored().frame, last);
+}
+
+TEST_F(Saves, ReconnectingMovesNoPlaceUntilTheViewerWatches) {
+  const FrameIndex later = quit(switch_on(screen(1), 2000));
+  Home& home = homes.emplace_back(*this, screen(0));
+  home.box.open(now, "film", 100, Opening::kReconnect);
+  run(1s);
+  home.box.pause(now);
+  run(3s);
+  home.box.close(now);
+  run(1s);
+  EXPECT_EQ(stored().frame, later);
+  home.box.open(now, "film", 100, Opening::kReconnect);
+  run(3s);
+  EXPECT_EQ(stored().frame, 150);
+}
+
+TEST_F(Saves, SavesOutrankThoseOfAnEarlierBootWithTheSameSessionNumber) {
+  const Options careless = screen(0);
+  Home& first = switch_on(careless, 100);
+  for (const FrameIndex frame : {300, 500, 700}) {
+    first.box.jump(now, frame);
+    run(500ms);
+  }
+  first.stopped = true;
+  run(10s);
+  switch_on(careless, 2000);
+  EXPECT_EQ(stored().frame, 2000);
+}
+
+TEST_F(Saves, ARemovalThatIsRepeatedLateLeavesTheBookmarkThatWasSetAgain) {
+  Home& other = switch_on(screen(1, 1), 2000);
+  Home& home = switch_on(screen(0), 100);
+  home.box.pause(now);
+  home.box.bookmark(now);
+  const FrameIndex mark = home.saves.back();
+  run(1s);
+  cut_line(home);
+  home.box.remove_bookmark(now, mark);
+  cut_line(home, false);
+  home.box.bookmark(now);
+  other.box.pause(now);
+  run(3s);
+  EXPECT_THAT(stored().bookmarks, ElementsAre(mark));
+  EXPECT_EQ(home.saves_acknowledged, home.saves.size());
+}
+
+TEST_F(Saves, AnEndingIsRecordedThoughTheStoreWasDownThroughout) {
+  memory().available = false;
+  switch_on(screen(0), 100, 3s).box.close(now);
+  run(8s);
+  memory().available = true;
+  run(3s);
+  ASSERT_EQ(memory().reports().size(), 1);
+  EXPECT_EQ(memory().reports().begin()->second.end, store::SessionEnd::kQuit);
+}
+
+TEST_F(Saves, ATokenReadsAndWritesOnlyThePlacesOfTitlesThatItOpens) {
+  const FrameIndex parents = quit(switch_on(screen(0), 500));
+  const auth::Terms kids{1, 4, {auth::Terms::right_to("kids")}};
+  struct Child : access::test::Host, wire::Endpoint {
+    Child(Cluster& cluster, const auth::Token& token)
+        : Host(cluster, {0x0A050001, 1}), uplink(token, 1, *this) {
+      endpoint = this;
+    }
+    void receive(Time /*now*/, Address from, ByteView datagram) override {
+      if (const auto message = uplink.receive(from, datagram)) answer = *message;
+    }
+    void advance(Time /*now*/) override {}
+    Time deadline() const override { return kNever; }
+    Uplink uplink;
+    wire::ToBox answer;
+  } child(*this, auth::Token::issue(keys, {kViewers, auth::WallTime(24h), kids}));
+
+  wire::FromBox message;
+  message.mutable_recall()->set_title(raw(access::test::kFilm));
+  child.uplink.send(nodes[0].address, message);
+  run(200ms);
+  EXPECT_EQ(child.answer.recalled().refusal_code(), wire::NOT_ALLOWED);
+  EXPECT_FALSE(child.answer.recalled().has_frame());
+
+  wire::Save& save = *message.mutable_save();
+  save.set_title(raw(access::test::kFilm));
+  save.set_frame(3);
+  save.set_date_ms(now.time_since_epoch() / 1ms);
+  save.set_sent_ms(save.date_ms());
+  child.uplink.send(nodes[0].address, message);
+  run(200ms);
+  EXPECT_EQ(child.answer.saved().outcome(), wire::Saved::FENCED);
+  EXPECT_EQ(stored().frame, parents);
+}
+
+TEST_F(Saves, AScanIsSavedAsItGoes) {
+  Home& home = switch_on(screen(0), 100);
+  home.box.scan(now, 4);
+  run(11s);
+  EXPECT_GT(stored().frame, 1000);
+}
+
+}  // namespace
+}  // namespace kvod::box::test

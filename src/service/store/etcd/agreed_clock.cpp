@@ -1,0 +1,75 @@
+#include "service/store/etcd/agreed_clock.h"
+
+#include <spdlog/spdlog.h>
+
+#include "service/store/etcd/connection.h"
+#include "service/store/etcd/requests.h"
+
+namespace kvod::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTimeToTellDate = 1s;
+constexpr Duration kAskDateEvery = 10s;
+constexpr Duration kAskDateAgain = 100ms;  // while saves wait for it
+constexpr Duration kClocksAgree = 1s;
+
+Duration steady_now() { return std::chrono::steady_clock::now().time_since_epoch(); }
+
+// The member read its clock between the question and the answer. What was known before stands if it
+// fits that, so a slow answer spoils nothing.
+ClockOffset ask_offset(Connection guard, std::optional<ClockOffset> known) {
+  const Duration asked = steady_now();
+  const std::chrono::milliseconds date(
+      parse_answer(guard.get(AgreedClock::kPath, kTimeToTellDate)).at("ms").get<std::int64_t>());
+  const ClockOffset least = date - steady_now();
+  return known && *known > least && *known <= date + 1ms - asked ? *known : least;
+}
+
+}  // namespace
+
+std::optional<ClockOffset> agree_on_offset(std::span<const std::optional<ClockOffset>> members,
+                                           ClockOffset own) {
+  std::vector<ClockOffset> known;
+  for (const std::optional<ClockOffset>& member : members) {
+    if (member) known.push_back(*member);
+  }
+  if (known.empty()) return std::nullopt;
+  if (known.size() == 1 && members.size() > 1) {
+    return std::chrono::abs(known[0] - own) < kClocksAgree ? std::optional(known[0]) : std::nullopt;
+  }
+  if (known.size() < members.size()) known.push_back(own);
+  std::ranges::sort(known);
+  return known[known.size() / 2];
+}
+
+AgreedClock::AgreedClock(const StoreConfig& config)
+    : thread_([this, config](const std::stop_token& stop) { keep_asking(stop, config); }) {}
+
+std::optional<Date> AgreedClock::date(Time now) const {
+  const std::scoped_lock lock(mutex_);
+  if (!offset_) return std::nullopt;
+  return Date(std::chrono::floor<Date::duration>(now.time_since_epoch() + *offset_));
+}
+
+void AgreedClock::keep_asking(const std::stop_token& stop, const StoreConfig& config) {
+  std::vector<std::optional<ClockOffset>> members(config.members.size());
+  std::optional<ClockOffset> agreed;
+  do {
+    for (std::size_t member = 0; member < members.size(); ++member) {
+      try {
+        const Address guard = guard_address(config.current().members[member]);
+        members[member] = ask_offset(Connection(config, guard, stop), members[member]);
+      } catch (const std::exception& error) {
+        spdlog::debug("store: member {} does not tell the date: {}", member, error.what());
+      }
+      const ClockOffset own = std::chrono::system_clock::now().time_since_epoch() - steady_now();
+      if (const auto latest = agree_on_offset(members, own)) agreed = latest;
+      const std::scoped_lock lock(mutex_);
+      offset_ = agreed;
+    }
+  } while (rest(stop, agreed ? kAskDateEvery : kAskDateAgain));
+}
+
+}  // namespace kvod::store

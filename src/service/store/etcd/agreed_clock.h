@@ -1,0 +1,40 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <span>
+#include <thread>
+
+#include "service/store/session_report.h"
+#include "service/store/store_config.h"
+
+namespace kvod::store {
+
+// What to add to this machine's steady clock to get the date by some other clock.
+using ClockOffset = Duration;
+
+// The middle one of the members' clocks. This machine's own stands in for one that is unknown, and
+// a single member is believed only if the two agree. So no one wrong clock decides the date.
+std::optional<ClockOffset> agree_on_offset(std::span<const std::optional<ClockOffset>> members,
+                                           ClockOffset own);
+
+// The date by the members' clocks, which it asks from a thread of its own. While they are out of
+// reach it runs on by the steady clock.
+class AgreedClock {
+ public:
+  static constexpr const char* kPath = "/v1/date";  // of a guard; in milliseconds since 1970
+
+  explicit AgreedClock(const StoreConfig& config);
+
+  // `now` is by the steady clock. It may be called from any thread.
+  std::optional<Date> date(Time now) const;
+
+ private:
+  void keep_asking(const std::stop_token& stop, const StoreConfig& config);
+
+  mutable std::mutex mutex_;
+  std::optional<ClockOffset> offset_;
+  std::jthread thread_;  // last, so that it ends before the rest is destroyed
+};
+
+}  // namespace kvod::store

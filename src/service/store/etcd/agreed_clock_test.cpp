@@ -1,0 +1,25 @@
+#include "service/store/etcd/agreed_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace kvod::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::optional<ClockOffset> agree(std::vector<std::optional<ClockOffset>> members, ClockOffset own) {
+  return agree_on_offset(members, own);
+}
+
+TEST(AgreedClock, NoOneWrongClockDecides) {
+  EXPECT_EQ(agree({1ms, 2ms, 3ms}, -1000h), 2ms);
+  EXPECT_EQ(agree({1000h, 2ms, 3ms}, 0ms), 3ms);
+  EXPECT_EQ(agree({1ms, std::nullopt, 3ms}, -1000h), 1ms);
+  EXPECT_EQ(agree({-1000h, std::nullopt, 3ms}, 0ms), 0ms);
+  EXPECT_EQ(agree({1000h, std::nullopt, std::nullopt}, 0ms), std::nullopt);
+  EXPECT_EQ(agree({std::nullopt, 2ms, std::nullopt}, 0ms), 2ms);
+  EXPECT_EQ(agree({1000h}, 0ms), 1000h);
+}
+
+}  // namespace
+}  // namespace kvod::store
