@@ -1,6 +1,7 @@
 #include "base/core/directory.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/core/inventory.h"
 #include "base/core/random.h"
@@ -78,17 +79,20 @@ std::vector<ServerId> Directory::rank_servers(TitleId id, std::size_t most) cons
 }
 
 std::vector<ServerId> Directory::keepers(TitleId id) const {
-  std::vector<ServerId> ranked = rank_servers(id);
-  auto next = ranked.begin();
-  for (std::size_t wanted = copies_wanted(id); wanted > 0 && next != ranked.end(); ++next) {
-    const auto told = inventories.find(*next);
-    if (told == inventories.end() || told->second->takes_films ||
-        told->second->films.contains(id)) {
-      --wanted;
-    }
-  }
-  ranked.erase(next, ranked.end());
-  return ranked;
+  const std::size_t wanted = copies_wanted(id);
+  const auto cannot_take_it = [&](ServerId server) {
+    const auto told = inventories.find(server);
+    return told != inventories.end() && !told->second->takes_films &&
+           !told->second->films.contains(id);
+  };
+  std::vector<ServerId> chosen = rank_servers(id, wanted);
+  if (std::ranges::none_of(chosen, cannot_take_it)) return chosen;
+  // The others are ranked anew, so that one that cannot take it uses no turn of its rack.
+  std::vector<ServerId> able = rank_servers(id);
+  std::erase_if(able, cannot_take_it);
+  std::erase_if(chosen, std::not_fn(cannot_take_it));
+  std::ranges::copy(best_of(id, std::move(able), wanted), std::back_inserter(chosen));
+  return chosen;
 }
 
 std::vector<ServerId> Directory::copies_of(TitleId id) const {

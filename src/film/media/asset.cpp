@@ -32,7 +32,7 @@ struct Header {
   endian::big_uint64_t index_checksum = 0;
   endian::big_uint64_t checksum = 0;  // of all the fields above
 };
-static_assert(sizeof(Header) == 64);
+static_assert(sizeof(Header) == AssetIndex::kHeaderBytes);
 
 struct Row {
   endian::big_uint32_t bytes = 0;

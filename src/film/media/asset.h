@@ -32,6 +32,7 @@ class AssetIndex {
   using Source = std::function<Bytes(std::uint64_t offset, std::size_t bytes)>;
 
   static constexpr std::uint32_t kVersion = 2;
+  static constexpr std::size_t kHeaderBytes = 64;
   static constexpr BlockIndex kMaxBlocks = 1 << 19;  // a day and a half of the shortest
 
   // Both throw Error, saying what is wrong, unless the header and index are sound.

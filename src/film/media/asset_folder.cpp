@@ -30,17 +30,21 @@ std::optional<TitleId> title_of(const fs::path& file) {
 
 }  // namespace
 
-AssetFolder::AssetFolder(fs::path folder)
-    : folder_(std::move(folder)), scratch_prefix_(fmt::format("{:x}-", os::fresh_seed())) {
-  try {
-    os::make_folders_durably(folder_);
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("cannot prepare the films' folder: {}", error.what());
-  }
+AssetFolder::AssetFolder(fs::path folder, std::optional<ServerId> owner)
+    : folder_(std::move(folder)),
+      owner_(owner),
+      scratch_prefix_(fmt::format("{:x}-", os::fresh_seed())) {
   scan();
 }
 
+bool AssetFolder::may_delete() const {
+  const std::optional<DiskLabel> label = read_label(folder_);
+  return label && label->owner == owner_ && ::access(folder_.c_str(), W_OK) == 0;
+}
+
 void AssetFolder::scan() {
+  prepare();
+  const std::optional<DiskLabel> label = read_label(folder_);
   std::set<TitleId> present;
   for (const fs::path& file : files()) {
     if (file.extension() == kScratch && !file.filename().string().starts_with(scratch_prefix_)) {
@@ -52,15 +56,22 @@ void AssetFolder::scan() {
     }
   }
   for (const TitleId title : whole_films()) {
-    if (!present.contains(title)) check_index(title);
+    if (present.contains(title)) continue;
+    other_owner() ? withdraw(title, index_of(title), "the folder is another server's", false)
+                  : check_index(title);
   }
   for (const TitleId title : present) {
     if (!holds(title)) take_up(title);
   }
   const std::string trouble = lack_of_room(std::max(bytes_refused_.load(), kFullBelowBytes));
-  const std::scoped_lock lock(renaming_, mutex_);
-  std::erase_if(misnamed_, [&](TitleId title) { return !present.contains(title); });
+  // A disk may have come or gone since the listing began.
+  const bool one_disk = label && label->owner == owner_ && label == read_label(folder_);
+  const std::scoped_lock renaming(renaming_);
+  std::erase_if(misnamed_,
+                [&](TitleId title) { return !present.contains(title) || set_aside(title); });
+  const std::scoped_lock lock(mutex_);
   trouble_ = trouble;
+  census_ = {one_disk ? label->number : 0, std::move(present)};
 }
 
 std::shared_ptr<const AssetIndex> AssetFolder::index_of(TitleId title) const {
@@ -95,6 +106,11 @@ AssetFolder::Condition AssetFolder::condition() const {
   return {whole_.size(), withdrawn_, peak_kbps, trouble_};
 }
 
+AssetFolder::Census AssetFolder::census() const {
+  const std::scoped_lock lock(mutex_);
+  return census_;
+}
+
 wire::BlockRef AssetFolder::read(wire::BlockName name) {
   const IndexRef index = index_of(name.title);
   if (!index || name.index < 0 || name.index >= index->timeline().blocks()) return nullptr;
@@ -115,7 +131,6 @@ void AssetFolder::check_index(TitleId title) {
 }
 
 void AssetFolder::require_room(std::uint64_t bytes) {
-  if (!fs::exists(folder_)) os::make_folders_durably(folder_);  // wiped under a running server
   const std::string trouble = lack_of_room(bytes);
   if (trouble.empty()) return;
   bytes_refused_ = bytes;
@@ -128,11 +143,14 @@ void AssetFolder::install(TitleId title, const fs::path& file) {
   auto index = std::make_shared<const AssetIndex>(require_title(verify_asset(file), title));
   os::sync(file);  // the slow part, before the lock
   const std::scoped_lock lock(renaming_);
+  if (other_owner()) throw Error("{}", lack_of_room(0));
   os::move_durably(file, whole_path(title));
   fs::remove(partial_path(title));
   misnamed_.erase(title);
   bytes_refused_ = 0;
   set(title, std::move(index));
+  const std::scoped_lock counting(mutex_);
+  census_.films.insert(title);
 }
 
 void AssetFolder::remove(TitleId title) {
@@ -150,12 +168,36 @@ fs::path AssetFolder::partial_path(TitleId title) const {
   return folder_ / to_hex(title).append(kPartial);
 }
 
+// A damaged copy keeps the name of a whole one while its disk is read-only.
+fs::path AssetFolder::path_of_copy(TitleId title) const {
+  std::error_code ignored;
+  return !holds(title) && fs::exists(partial_path(title), ignored) ? partial_path(title)
+                                                                   : whole_path(title);
+}
+
 fs::path AssetFolder::scratch_path() {
   return folder_ / fmt::format("{}{}{}", scratch_prefix_, ++scratch_files_, kScratch);
 }
 
-// A folder that cannot be read has none.
+// The scan that follows reports whatever keeps this from working.
+void AssetFolder::prepare() {
+  try {
+    if (!had_folder_) os::make_folders_durably(folder_);
+    had_folder_ = true;
+    if (owner_ && !read_label(folder_)) write_label(folder_, *owner_);
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("cannot prepare the films' folder: {}", error.what());
+  }
+}
+
+std::optional<ServerId> AssetFolder::other_owner() const {
+  const std::optional<DiskLabel> label = owner_ ? read_label(folder_) : std::nullopt;
+  return label && label->owner != owner_ ? std::optional(label->owner) : std::nullopt;
+}
+
+// A folder that cannot be read has none, and nor has another server's.
 std::vector<fs::path> AssetFolder::files() const {
+  if (other_owner()) return {};
   std::vector<fs::path> found;
   std::error_code failure;
   for (fs::directory_iterator next(folder_, failure), end; next != end; next.increment(failure)) {
@@ -165,6 +207,12 @@ std::vector<fs::path> AssetFolder::files() const {
 }
 
 std::string AssetFolder::lack_of_room(std::uint64_t bytes) const {
+  if (const std::optional<ServerId> other = other_owner()) {
+    return fmt::format(
+        "{} is the folder of server:{}: give each server its own or, if that one has no more use "
+        "for this disk, delete {}",
+        folder_.string(), raw(*other), label_path(folder_).string());
+  }
   if (::access(folder_.c_str(), R_OK | W_OK | X_OK) != 0) {
     const std::string cause = std::generic_category().message(errno);
     return fmt::format("cannot write to {}: {}", folder_.string(), cause);
@@ -203,12 +251,14 @@ void AssetFolder::withdraw(TitleId title, const IndexRef& suspect, std::string_v
   set(title, nullptr);
   ++withdrawn_;
   spdlog::warn("film {} is withdrawn: {}", to_hex(title), reason);
-  if (!damaged) return;
+  if (damaged && !set_aside(title)) misnamed_.insert(title);
+}
+
+// Gives a damaged film the name of a partial one. False if the disk will not have that.
+bool AssetFolder::set_aside(TitleId title) const {
   std::error_code failure;
   fs::rename(whole_path(title), partial_path(title), failure);
-  if (failure == std::errc::read_only_file_system || failure == std::errc::permission_denied) {
-    misnamed_.insert(title);
-  }
+  return failure != std::errc::read_only_file_system && failure != std::errc::permission_denied;
 }
 
 void AssetFolder::set(TitleId title, IndexRef index) {

@@ -30,9 +30,7 @@ void lend(const media::AssetFolder& assets, Throttle& throttle, const Request& r
   if (bytes > kMaxReadBytes) return refuse(response, 400, "too many bytes for one request");
   if (bytes == 0) return refuse(response, 400, "no bytes were asked for");
   try {
-    const media::File file(
-        assets.holds(title) ? assets.whole_path(title) : assets.partial_path(title),
-        media::File::Mode::kRead);
+    const media::File file(assets.path_of_copy(title), media::File::Mode::kRead);
     const auto send_piece = [&throttle, part = file.read(std::stoull(request.matches[2]), bytes)](
                                 std::size_t offset, std::size_t rest, httplib::DataSink& sink) {
       const std::size_t piece = std::min(rest, kPieceBytes);
@@ -43,6 +41,24 @@ void lend(const media::AssetFolder& assets, Throttle& throttle, const Request& r
   } catch (const Error& error) {
     refuse(response, 404, error.what());
   }
+}
+
+// A block that is damaged withdraws its film, which is then mended.
+void verify(media::AssetFolder& assets, const Request& request, Response& response) {
+  const auto index = assets.index_of(title_in(request));
+  if (!index) return refuse(response, 404, "the film is not here whole");
+  std::size_t entry = std::stoull(request.matches[2]);
+  for (std::size_t bytes = 0; entry < index->entries() && bytes < kVerifiedAtOnce; ++entry) {
+    if (!assets.read((*index)[entry].name)) return refuse(response, 404, "the film is damaged");
+    bytes += (*index)[entry].size();
+  }
+  response.status = entry < index->entries() ? 200 : 204;
+  if (response.status == 200) response.set_content(std::to_string(entry), "text/plain");
+}
+
+bool is_for_another(const media::AssetFolder& assets, const Request& request) {
+  return assets.owner() && request.has_header(kServerHeader) &&
+         request.get_header_value(kServerHeader) != std::to_string(raw(*assets.owner()));
 }
 
 void offer_room(media::AssetFolder& assets, const Request& request, Response& response) {
@@ -90,20 +106,24 @@ void take(media::AssetFolder& assets, const Request& request, Response& response
 }
 
 void add_routes(httplib::Server& http, media::AssetFolder& assets, Throttle& lending) {
-  http.set_pre_routing_handler([](const Request& request, Response& response) {
-    if (http::Server::holds_secret(request)) {
+  http.set_pre_routing_handler([&assets](const Request& request, Response& response) {
+    if (!http::Server::holds_secret(request)) {
+      refuse(response, 401, "these are not the cluster's credentials");
+    } else if (is_for_another(assets, request)) {
+      refuse(response, 421, fmt::format("server:{} has its address now", raw(*assets.owner())));
+    } else {
       return httplib::Server::HandlerResponse::Unhandled;
     }
-    refuse(response, 401, "these are not the cluster's credentials");
     return httplib::Server::HandlerResponse::Handled;
   });
   const std::string film = "/films/([0-9a-f]{16})";
   http.Get(film, [&assets](const Request& request, Response& response) {
-    assets.check_index(title_in(request));  // copies are dropped on the strength of this answer
+    assets.check_index(title_in(request));
     response.status = assets.holds(title_in(request)) ? 204 : 404;
   });
   http.Get(film + "/([0-9]{1,18})/([0-9]{1,18})",
            std::bind_front(lend, std::cref(assets), std::ref(lending)));
+  http.Get(film + "/verify/([0-9]{1,18})", std::bind_front(verify, std::ref(assets)));
   http.Put(film, std::bind_front(take, std::ref(assets)));
   http.Get("/room/([0-9]{1,18})", std::bind_front(offer_room, std::ref(assets)));
 }

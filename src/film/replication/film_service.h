@@ -19,10 +19,15 @@ inline Address film_address(Address server) {
 }
 
 inline constexpr std::size_t kMaxReadBytes = std::size_t{16} << 20;
+inline constexpr std::size_t kVerifiedAtOnce = std::size_t{8} << 20;
+// Names the server that a request is meant for, since a new one may have a dead one's address.
+inline constexpr const char* kServerHeader = "Kvod-Server";
 
 // Offers a folder over HTTP to whoever has the cluster's credentials.
 //   GET /films/ID               204 if the film is whole, else 404
 //   GET /films/ID/OFFSET/BYTES  that part of the file, even of a partial one: the reader verifies
+//   GET /films/ID/verify/ENTRY  reads some blocks from there on: 200 and the next entry, or 204 at
+//                               the end; 404 if the film is not whole
 //   PUT /films/ID               204 once the film is verified and on disk for good
 //   GET /room/BYTES             204 if the disk can take a film of that size, else 507 and why
 class FilmService {

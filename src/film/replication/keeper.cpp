@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/core/error.h"
+#include "base/core/inventory.h"
 #include "base/core/random.h"
 #include "film/replication/refill.h"
 
@@ -17,19 +18,35 @@ bool is_among(ServerId server, const std::vector<ServerId>& servers) {
 
 }  // namespace
 
+bool belongs_on(ServerId server, const Directory& directory, TitleId title) {
+  return directory.find(title) != nullptr && is_among(server, directory.keepers(title));
+}
+
+std::vector<const Title*> lost_films(ServerId server, const Directory& directory) {
+  std::vector<const Title*> lost;
+  for (const auto& [id, title] : directory.titles()) {
+    const auto has_it = [&](const auto& told) { return told.second->films.contains(title.id); };
+    if (title.retired || std::ranges::any_of(directory.inventories, has_it)) continue;
+    if (belongs_on(server, directory, id)) lost.push_back(&title);
+  }
+  return lost;
+}
+
 bool Keeper::tend(const Directory& directory, Time now, Throttle& throttle) {
   // Until this server has enrolled, the directory cannot say what belongs here.
   if (!directory.servers.contains(config_.self)) return false;
   Peers peers(directory, config_.keys);
-  drop_surplus(directory, now, peers);
+  const std::vector<TitleId> surplus = drop_unlisted(directory, now);
 
   const std::vector<TitleId> missing = find_missing(directory);
   std::erase_if(retries_, [&](const auto& retry) { return assets_.holds(retry.first); });
-  take_count(directory, missing);
+  take_count(missing);
   const bool fetched = std::ranges::any_of(
       missing, [&](TitleId title) { return fetch(directory, title, now, peers, throttle); });
-  take_count(directory, missing);
-  return fetched;
+  take_count(missing);
+  return fetched || std::ranges::any_of(surplus, [&](TitleId title) {
+           return drop_surplus(directory, title, peers, throttle);
+         });
 }
 
 Counters Keeper::counters() const {
@@ -37,48 +54,53 @@ Counters Keeper::counters() const {
   return counters_;
 }
 
-bool Keeper::belongs_here(const Directory& directory, TitleId title) const {
-  return directory.find(title) != nullptr && is_among(config_.self, directory.keepers(title));
-}
-
-void Keeper::drop_surplus(const Directory& directory, Time now, Peers& peers) {
+// Returns the listed films that have been surplus for long enough.
+std::vector<TitleId> Keeper::drop_unlisted(const Directory& directory, Time now) {
   std::map<TitleId, Time> unwanted;
+  std::vector<TitleId> surplus;
   for (const TitleId title : assets_.list()) {
     const bool listed = directory.find(title) != nullptr;
     const bool purged = !listed && directory.purged.contains(title);
-    if (belongs_here(directory, title)) continue;
+    if (belongs_on(config_.self, directory, title)) continue;
     if (listed && is_among(config_.self, directory.holders(title))) continue;
     if (directory.titles().empty() && !purged) continue;  // the catalog awaits its restore
     const Time since = unwanted_since_.try_emplace(title, now).first->second;
     unwanted[title] = since;
-    if (!purged && !may_drop(directory, title, now - since, peers)) continue;
-    try {
-      assets_.remove(title);
-    } catch (const std::filesystem::filesystem_error&) {
-      continue;  // the folder reports a disk that is read-only
-    }
-    spdlog::info("film {} is deleted, as it no longer belongs here", media::to_hex(title));
-    const std::scoped_lock lock(mutex_);
-    ++counters_.dropped;
+    if (listed && now - since >= kSurplusGrace) surplus.push_back(title);
+    if (purged || (!listed && now - since >= kUnknownGrace)) drop(title);
   }
   unwanted_since_ = std::move(unwanted);
+  return surplus;
 }
 
-bool Keeper::may_drop(const Directory& directory, TitleId title, Duration unwanted_for,
-                      Peers& peers) {
-  if (directory.find(title) == nullptr) return unwanted_for >= kUnknownGrace;
-  const std::vector<ServerId> holders = directory.holders(title);
-  if (unwanted_for < kSurplusGrace || holders.size() < directory.keepers(title).size()) {
-    return false;
+// A holder may have damage that nobody has come upon, so each reads its copy through. 
+bool Keeper::drop_surplus(const Directory& directory, TitleId title, Peers& peers,
+                          Throttle& throttle) {
+  const std::vector<Peer*> holders = peers[directory.holders(title)];
+  return holders.size() >= Title::kUsualCopies && assets_.may_delete() &&
+         std::ranges::all_of(holders, [&](Peer* peer) { return peer->confirms(title); }) &&
+         std::ranges::all_of(holders,
+                             [&](Peer* peer) { return peer->verifies(title, throttle); }) &&
+         drop(title);
+}
+
+bool Keeper::drop(TitleId title) {
+  try {
+    assets_.remove(title);
+  } catch (const std::filesystem::filesystem_error&) {
+    return false;  // the folder reports a disk that is read-only
   }
-  return std::ranges::all_of(peers[holders], [&](Peer* peer) { return peer->confirms(title); });
+  spdlog::info("film {} is deleted, as it no longer belongs here", media::to_hex(title));
+  const std::scoped_lock lock(mutex_);
+  ++counters_.dropped;
+  return true;
 }
 
 // Films that are down to their last copy come first, and then the most watched.
 std::vector<TitleId> Keeper::find_missing(const Directory& directory) const {
   std::multimap<std::tuple<bool, double, std::size_t>, TitleId> by_urgency;
   for (const auto& [id, title] : directory.titles()) {
-    if (assets_.holds(id) || !belongs_here(directory, id)) continue;
+    if (assets_.holds(id) || !belongs_on(config_.self, directory, id)) continue;
     const std::size_t copies = directory.copies_of(id).size();
     by_urgency.insert({{copies > 1, -directory.load_of(id), copies}, id});
   }
@@ -126,20 +148,11 @@ bool Keeper::fetch(const Directory& directory, TitleId title, Time now, Peers& p
   return true;
 }
 
-void Keeper::take_count(const Directory& directory, const std::vector<TitleId>& missing) {
-  std::size_t still_missing = 0;
-  std::set<std::string> lost;
-  for (const TitleId id : missing) {
-    if (assets_.holds(id)) continue;
-    ++still_missing;
-    const Title& title = *directory.find(id);
-    if (retries_.contains(id) && !title.retired && directory.copies_of(id).empty()) {
-      lost.insert(title.name);
-    }
-  }
+void Keeper::take_count(const std::vector<TitleId>& missing) {
+  const std::size_t still_missing =
+      std::ranges::count_if(missing, [&](TitleId title) { return !assets_.holds(title); });
   const std::scoped_lock lock(mutex_);
   counters_.missing = still_missing;
-  counters_.lost = std::move(lost);
 }
 
 }  // namespace kvod::replication

@@ -8,6 +8,11 @@
 
 namespace kvod::replication {
 
+// Whether the title is listed, and `server` is among its keepers.
+bool belongs_on(ServerId server, const Directory& directory, TitleId title);
+// The titles on view that belong on `server`, and that no server says it has whole.
+std::vector<const Title*> lost_films(ServerId server, const Directory& directory);
+
 // Decides which films one server fetches and which it deletes.
 class Keeper {
  public:
@@ -21,8 +26,9 @@ class Keeper {
 
   Keeper(const Config& config, media::AssetFolder& assets) : config_(config), assets_(assets) {}
 
-  // One round. `directory` names only titles that have assets. A film takes minutes to fetch
-  // and the directory may change meanwhile, so the round ends with the first, and returns true.
+  // One round. `directory` names only titles that have assets. A film takes minutes to fetch,
+  // or to be verified before its surplus copy goes, and the directory may change meanwhile. So the
+  // round ends with the first, and returns true.
   bool tend(const Directory& directory, Time now, Throttle& throttle);
 
   Counters counters() const;  // from any thread
@@ -34,13 +40,13 @@ class Keeper {
     std::vector<ServerId> copies;  // at the last try; a change is worth another at once
   };
 
-  bool belongs_here(const Directory& directory, TitleId title) const;
-  void drop_surplus(const Directory& directory, Time now, Peers& peers);
-  bool may_drop(const Directory& directory, TitleId title, Duration unwanted_for, Peers& peers);
+  std::vector<TitleId> drop_unlisted(const Directory& directory, Time now);
+  bool drop_surplus(const Directory& directory, TitleId title, Peers& peers, Throttle& throttle);
+  bool drop(TitleId title);
   std::vector<TitleId> find_missing(const Directory& directory) const;
   std::vector<ServerId> sources_of(const Directory& directory, TitleId title) const;
   bool fetch(const Directory& directory, TitleId title, Time now, Peers& peers, Throttle& throttle);
-  void take_count(const Directory& directory, const std::vector<TitleId>& missing);
+  void take_count(const std::vector<TitleId>& missing);
 
   Config config_;
   media::AssetFolder& assets_;

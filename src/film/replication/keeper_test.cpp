@@ -25,7 +25,7 @@ constexpr TitleId kOtherFilm{43};
 
 struct Server {
   Server(const Config& config, const std::filesystem::path& folder)
-      : assets(folder),
+      : assets(folder, config.self),
         keeper(config, assets),
         service(std::in_place, config.address, config.keys, assets) {}
 
@@ -75,6 +75,10 @@ class Replication : public ::testing::Test {
   }
 
   Server& server(std::size_t rank) { return servers.at(ranked[rank]); }
+
+  std::filesystem::path disk(std::size_t rank) {
+    return server(rank).assets.whole_path(kFilm).parent_path();
+  }
 
   void damage(std::size_t rank, BlockIndex block) {
     media::AssetFolder& assets = server(rank).assets;
@@ -126,7 +130,7 @@ TEST_F(Replication, ExtraCopiesAreMadeBeforeTheyAreUsedAndDroppedAfter) {
 TEST_F(Replication, AFilmDeletedUnderARunningServerIsRefilled) {
   publish();
   EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
-  std::filesystem::remove_all(server(1).assets.whole_path(kFilm).parent_path());
+  std::filesystem::remove(server(1).assets.whole_path(kFilm));
   pass(1s);
   EXPECT_EQ(directory.holders(kFilm), directory.rank_servers(kFilm, 3));
   EXPECT_THAT(ranks_holding(), ::testing::AnyOf(Ranks{0, 1, 2}, Ranks{0, 1, 2, 3}));
@@ -151,7 +155,7 @@ TEST_F(Replication, AFilmThatCannotBeMendedIsKeptButNotServed) {
   pass(1s);
   EXPECT_EQ(ranks_holding(), Ranks{});
   EXPECT_EQ(server(0).keeper.counters().missing, 1);
-  EXPECT_THAT(server(0).keeper.counters().lost, ::testing::ElementsAre("film"));
+  EXPECT_THAT(lost_films(ranked[0], directory), ::testing::ElementsAre(directory.find(kFilm)));
   EXPECT_TRUE(std::filesystem::exists(server(0).assets.partial_path(kFilm)));
 }
 
@@ -181,12 +185,13 @@ TEST_F(Replication, AStandInKeepsItsCopyUntilTheRightfulHolderHasOne) {
 
 TEST_F(Replication, AnotherServerStandsInForOneWhoseDiskIsDead) {
   publish();
-  const std::filesystem::path disk = server(0).assets.whole_path(kFilm).parent_path();
+  const std::filesystem::path disk = this->disk(0);
   std::filesystem::remove_all(disk);
   write_asset(disk, kFilm, 1, 10);  // a file in its place takes no films
   pass(1s);
   EXPECT_EQ(ranks_holding(), (Ranks{1, 2, 3}));
   std::filesystem::remove(disk);
+  std::filesystem::create_directory(disk);
   for (int round = 0; round < 3; ++round) pass(Keeper::kSurplusGrace);
   EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
 }
@@ -199,6 +204,90 @@ TEST_F(Replication, AnOldCopyStaysWhileANewOneIsOnlyHearsay) {
   pass(1s);
   pass(24h);
   EXPECT_EQ(ranks_holding(), (Ranks{0, 2, 3}));
+}
+
+TEST_F(Replication, AFolderThatHasVanishedIsNotMadeAgain) {
+  publish();
+  std::filesystem::remove_all(disk(1));
+  for (int round = 0; round < 3; ++round) pass(1min);
+  EXPECT_FALSE(std::filesystem::exists(disk(1)));
+  EXPECT_THAT(server(1).assets.condition().trouble, HasSubstr("cannot write"));
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 2, 3}));
+}
+
+TEST_F(Replication, AFilmIsLostAsSoonAsTheDirectorySaysSo) {
+  publish();
+  take_stock();
+  EXPECT_THAT(lost_films(ranked[0], directory), ::testing::IsEmpty());
+  for (int rank = 0; rank < 3; ++rank) std::filesystem::remove(server(rank).assets.whole_path(kFilm));
+  take_stock();  // and no keeper has a round
+  EXPECT_THAT(lost_films(ranked[0], directory), ::testing::SizeIs(1));
+}
+
+TEST_F(Replication, AServerLeavesAnothersFolderAlone) {
+  publish();
+  std::filesystem::remove_all(disk(3));
+  std::filesystem::create_directory_symlink(disk(0), disk(3));
+  for (int round = 0; round < 3; ++round) pass(Keeper::kSurplusGrace);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+  EXPECT_THAT(server(3).assets.condition().trouble, HasSubstr("is the folder of server:"));
+  EXPECT_THROW(Peer(directory.servers[ranked[3]], keys).upload(kFilm, original), Error);
+}
+
+TEST_F(Replication, ASurplusCopyOutlastsDamageThatNobodyHasFound) {
+  write_asset(original, kFilm, 100, 50'000);  // more than is verified at once
+  publish();
+  Peer(directory.servers[ranked[3]], keys).upload(kFilm, original);
+  pass(1s);
+  for (int rank = 0; rank < 3; ++rank) {
+    flip_byte(server(rank).assets.whole_path(kFilm), file_size(original) - 10'000);
+  }
+  for (int round = 0; round < 10; ++round) pass(Keeper::kSurplusGrace);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+}
+
+TEST_F(Replication, ASurplusCopyGoesBesideAServerThatTakesNoFilms) {
+  std::filesystem::remove_all(disk(0));
+  publish();
+  Peer(directory.servers[ranked[4]], keys).upload(kFilm, original);
+  for (int round = 0; round < 2; ++round) pass(Keeper::kSurplusGrace);
+  EXPECT_EQ(ranks_holding(), (Ranks{1, 2, 3}));
+}
+
+TEST_F(Replication, ANewServerAtADeadOnesAddressCountsOnce) {
+  server(0).service.reset();
+  directory.servers[ranked[0]] = directory.servers[ranked[1]];
+  publish();
+  EXPECT_EQ(ranks_holding(), (Ranks{1, 2, 3}));
+}
+
+TEST_F(Replication, AServerThatTakesNoFilmsLeavesItsRacksTurnToTheNext) {
+  directory.racks = {{ranked[0], "a"}, {ranked[1], "b"}, {ranked[2], "c"},
+                     {ranked[3], "b"}, {ranked[4], "a"}};
+  std::filesystem::remove_all(disk(0));
+  publish();
+  EXPECT_EQ(ranks_holding(), (Ranks{1, 2, 4}));
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{1, 2, 4}));
+}
+
+TEST_F(Replication, AHeaderAndAnIndexMayComeFromDifferentCopies) {
+  publish();
+  const std::uint64_t size = file_size(original);
+  flip_byte(server(0).assets.whole_path(kFilm), 20);
+  flip_byte(server(1).assets.whole_path(kFilm), size - 20);
+  std::filesystem::resize_file(server(2).assets.whole_path(kFilm), size - 5000);
+  for (int rank = 0; rank < 3; ++rank) server(rank).assets.check_index(kFilm);
+  ASSERT_EQ(ranks_holding(), Ranks{});
+  pass(1s);
+  EXPECT_EQ(ranks_holding(), (Ranks{0, 1, 2}));
+}
+
+TEST_F(Replication, ADamagedCopyThatCouldNotBeRenamedIsLentAllTheSame) {
+  publish();
+  damage(0, 5);
+  std::filesystem::rename(server(0).assets.partial_path(kFilm), server(0).assets.whole_path(kFilm));
+  EXPECT_THAT(Peer(directory.servers[ranked[0]], keys).read(kFilm, 0, 64), ::testing::SizeIs(64));
 }
 
 TEST_F(Replication, ALastCopyIsCopiedFirstAndThenTheMostWatched) {
@@ -324,7 +413,8 @@ TEST_F(Replication, ADamagedOrMisnamedUploadLeavesNothing) {
               ThrowsMessage<Error>(HasSubstr("holds film")));
   flip_byte(original, 1000);
   EXPECT_THAT([&] { peer.upload(kFilm, original); }, ThrowsMessage<Error>(HasSubstr("damaged")));
-  EXPECT_TRUE(std::filesystem::is_empty(server(0).assets.whole_path(kFilm).parent_path()));
+  std::filesystem::remove(media::label_path(disk(0)));
+  EXPECT_TRUE(std::filesystem::is_empty(disk(0)));
 }
 
 TEST(Throttle, NeverRunsAheadOfItsRateAndCanBeStopped) {

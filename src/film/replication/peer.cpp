@@ -17,11 +17,12 @@ std::string path_of(TitleId title) { return "/films/" + media::to_hex(title); }
 
 }  // namespace
 
-Peer::Peer(Address server, const auth::Keys& keys)
+Peer::Peer(Address server, const auth::Keys& keys, std::optional<ServerId> id)
     : name_(film_address(server).to_string()),
       http_(http::make_client(film_address(server), auth::admin_secret(keys))) {
   http_->set_connection_timeout(kPatience);
   http_->set_write_timeout(1min);
+  if (id) http_->set_default_headers({{kServerHeader, std::to_string(raw(*id))}});
 }
 
 Peer::~Peer() = default;
@@ -29,6 +30,15 @@ Peer::~Peer() = default;
 bool Peer::confirms(TitleId title) {
   const httplib::Result result = get(path_of(title));
   return result && result->status == 204;
+}
+
+bool Peer::verifies(TitleId title, Throttle& throttle) {
+  for (std::string entry = "0";;) {
+    throttle.wait_to_spend(kVerifiedAtOnce);
+    const httplib::Result result = get(fmt::format("{}/verify/{}", path_of(title), entry));
+    if (!result || result->status != 200) return result && result->status == 204;
+    entry = result->body;
+  }
 }
 
 Bytes Peer::read(TitleId title, std::uint64_t offset, std::size_t bytes) {
@@ -64,7 +74,9 @@ void Peer::require(const httplib::Result& result, int status) const {
 }
 
 Peers::Peers(const Directory& directory, const auth::Keys& keys) {
-  for (const auto& [server, address] : directory.servers) peers_.try_emplace(server, address, keys);
+  for (const auto& [server, address] : directory.servers) {
+    peers_.try_emplace(server, address, keys, server);
+  }
 }
 
 std::vector<Peer*> Peers::operator[](const std::vector<ServerId>& servers) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/core/directory.h"
+#include "film/replication/throttle.h"
 #include "protocol/auth/keys.h"
 
 namespace httplib {
@@ -19,10 +20,12 @@ namespace kvod::replication {
 // failed to answer, it is not waited for again: make a new Peer to try anew.
 class Peer {
  public:
-  Peer(Address server, const auth::Keys& keys);
+  // With an `id`, another server at that address refuses every request.
+  Peer(Address server, const auth::Keys& keys, std::optional<ServerId> id = {});
   ~Peer();
 
   bool confirms(TitleId title);  // that it has the film whole; silence is a no, and no error
+  bool verifies(TitleId title, Throttle& throttle);  // the same, once it has read every block
   Bytes read(TitleId title, std::uint64_t offset, std::size_t bytes);  // unverified
   // Returns once the server has verified the film and has it on disk for good.
   void upload(TitleId title, const std::filesystem::path& asset);

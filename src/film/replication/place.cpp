@@ -8,31 +8,31 @@ namespace kvod::replication {
 
 void place(TitleId title, const std::filesystem::path& asset, const Directory& directory,
            const auth::Keys& keys) {
-  const std::vector<ServerId> ranked = directory.rank_servers(title);
-  if (ranked.empty()) throw Error("the cluster has no stream server");
-  const std::size_t wanted = std::min(ranked.size(), Title::kUsualCopies);
+  if (directory.servers.empty()) throw Error("the cluster has no stream server");
+  const std::size_t wanted = std::min(directory.servers.size(), Title::kUsualCopies);
 
   Peers peers(directory, keys);
-  std::size_t placed = 0;
+  Directory willing = directory;  // a server that fails is left out, and so uses no turn of its rack
+  std::set<ServerId> placed;
   std::string failures;
-  auto next = ranked.begin();
-  do {
-    std::vector<std::future<void>> uploads;
-    while (placed + uploads.size() < wanted && next != ranked.end()) {
-      uploads.push_back(
-          std::async(std::launch::async, &Peer::upload, &peers[*next++], title, asset));
+  while (placed.size() < std::min(wanted, willing.servers.size())) {
+    std::map<ServerId, std::future<void>> uploads;
+    for (const ServerId server : willing.rank_servers(title)) {
+      if (placed.contains(server) || placed.size() + uploads.size() == wanted) continue;
+      uploads[server] = std::async(std::launch::async, &Peer::upload, &peers[server], title, asset);
     }
-    for (std::future<void>& upload : uploads) {
+    for (auto& [server, upload] : uploads) {
       try {
         upload.get();
-        ++placed;
+        placed.insert(server);
       } catch (const Error& error) {
         failures += fmt::format("; {}", error.what());
+        willing.servers.erase(server);
       }
     }
-  } while (placed < wanted && next != ranked.end());
-  if (placed < wanted) {
-    throw Error("only {} of {} copies could be placed{}", placed, wanted, failures);
+  }
+  if (placed.size() < wanted) {
+    throw Error("only {} of {} copies could be placed{}", placed.size(), wanted, failures);
   }
 }
 

@@ -52,24 +52,38 @@ bool is_good(const AssetIndex& index, const File& file, std::size_t entry) {
 
 }  // namespace
 
-// Peers come first, as they may have the index when a half-copied file has none.
+// Peers come first, as they may have the index when a half-copied file has none. The header and the
+// index lie at opposite ends of a file, so each may be sound only in another copy.
 AssetIndex find_index(TitleId title, const std::filesystem::path& path,
                       const std::vector<Peer*>& sources) {
-  std::vector<std::function<AssetIndex()>> readers;
-  readers.reserve(sources.size() + 1);
-  for (Peer* peer : sources) {
-    readers.emplace_back(
-        [=] { return AssetIndex::read(std::bind_front(&Peer::read, peer, title)); });
-  }
-  readers.emplace_back([&] { return AssetIndex::read(File(path, File::Mode::kRead)); });
+  std::vector<AssetIndex::Source> copies;
+  copies.reserve(sources.size() + 1);
+  for (Peer* peer : sources) copies.emplace_back(std::bind_front(&Peer::read, peer, title));
+  copies.emplace_back([&](std::uint64_t offset, std::size_t bytes) {
+    return File(path, File::Mode::kRead).read(offset, bytes);
+  });
 
   std::string first_failure;
-  for (const auto& read : readers) {
+  const auto attempt = [&](const std::function<void()>& work) {
     try {
-      AssetIndex index = read();
-      if (index.title() == title) return index;
+      work();
     } catch (const Error& error) {
       if (first_failure.empty()) first_failure = error.what();
+    }
+  };
+  std::set<Bytes> headers;
+  for (const AssetIndex::Source& first : copies) {
+    Bytes header;
+    attempt([&] { header = first(0, AssetIndex::kHeaderBytes); });
+    if (header.empty() || !headers.insert(header).second) continue;
+    for (const AssetIndex::Source& second : copies) {
+      std::optional<AssetIndex> index;
+      attempt([&] {
+        index = AssetIndex::read([&](std::uint64_t offset, std::size_t bytes) {
+          return offset == 0 ? header : second(offset, bytes);
+        });
+      });
+      if (index && index->title() == title) return *index;
     }
   }
   throw Error("no server has the film's index ({})", first_failure);

@@ -6,7 +6,8 @@
 
 namespace kvod::replication {
 
-// From the first source that has it sound, or else from `path`. Throws Error if none has.
+// From the sources, or else from `path`. Throws Error unless its header is sound in one of them,
+// and its rows in one.
 media::AssetIndex find_index(TitleId title, const std::filesystem::path& path,
                              const std::vector<Peer*>& sources);
 

@@ -21,7 +21,6 @@ struct Counters {
   std::size_t missing = 0;  // films that this server should hold and does not
   std::uint64_t refilled = 0;
   std::uint64_t dropped = 0;
-  std::set<std::string> lost;  // the names of those missing films that no server has whole
 };
 
 // Keeps one server's folder as the directory says it should be, on threads of its own: it takes

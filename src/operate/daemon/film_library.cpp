@@ -1,12 +1,19 @@
 #include "operate/daemon/film_library.h"
 
+#include "film/replication/keeper.h"
+
 namespace kvod::daemon {
 namespace {
 
 constexpr Duration kBetweenReviews = std::chrono::milliseconds(250);
+constexpr Duration kBetweenCountsOfAwaited = std::chrono::seconds(2);  // each ranks every server
 
 store::ServerEntry entry_of(const cluster::Node& node, Inventory inventory) {
   return {node.address, node.rack, std::move(inventory)};
+}
+
+store::DiskRecord record_of(media::AssetFolder::Census census) {
+  return {census.label, std::move(census.films)};
 }
 
 }  // namespace
@@ -21,25 +28,62 @@ FilmLibrary::FilmLibrary(Shell& shell, media::AssetFolder& assets, const server:
       enrolment_(shell.store, ServerId{shell.node.name.id},
                  entry_of(shell.node, take_stock(io::Loop::now())),
                  to_duration(shell.cluster.gone_after_s)),
+      disks_(shell.store, ServerId{shell.node.name.id}, record_of(assets.census())),
       reviewing_(shell.loop(), [this](Time now) { review(now); }) {
   review(io::Loop::now());
+}
+
+// `kvod titles` goes by the directory too, so the two agree on what is lost.
+void FilmLibrary::directory_changed() {
+  replicator_.follow(shell_.directory());
+  lost_.clear();
+  for (const Title* title :
+       replication::lost_films(ServerId{shell_.node.name.id}, shell_.directory())) {
+    if (shell_.generated().find(title->id) == nullptr) lost_.insert(title->name);
+  }
 }
 
 Json FilmLibrary::status() const {
   const media::AssetFolder::Condition disk = assets_.condition();
   const replication::Counters copies = replicator_.counters();
   return {{"held", disk.films},         {"withdrawn", disk.withdrawn}, {"missing", copies.missing},
-          {"lost", copies.lost.size()}, {"refilled", copies.refilled}, {"dropped", copies.dropped}};
+          {"lost", lost_.size()}, {"refilled", copies.refilled}, {"dropped", copies.dropped}};
 }
 
 void FilmLibrary::review(Time now) {
   reviewing_.set(now + kBetweenReviews);
+  auto [label, films] = assets_.census();
+  disks_.observe(label, std::move(films));
+  if (now >= review_awaited_at_) {
+    review_awaited();
+    review_awaited_at_ = now + (awaited_ > 0 ? kBetweenCountsOfAwaited : Duration{});
+  }
   if (auto news = stocktaker_.review(now, shell_.directory(), take_stock(now))) {
     enrolment_.amend(entry_of(shell_.node, *std::move(news)));
   }
   const cluster::Budgets& budgets = shell_.cluster.budgets;
   const sharing::Load load = server_.status().load;
   replicator_.set_spare((load.capacity - load.reserved) * bytes_per_s(budgets.bitrate_kbps));
+}
+
+void FilmLibrary::review_awaited() {
+  const Directory& directory = shell_.directory();
+  const ServerId self{shell_.node.name.id};
+  const auto is_in_good_hands = [&](TitleId film) {
+    std::vector<ServerId> copies = directory.copies_of(film);
+    std::erase(copies, self);
+    return !copies.empty() && !replication::belongs_on(self, directory, film);
+  };
+  awaited_ = 0;
+  for (const TitleId film : disks_.awaited()) {
+    const Title* title = directory.find(film);
+    // One that is not listed may be so again, once the catalog has been read or restored.
+    if (title == nullptr ? directory.purged.contains(film) : is_in_good_hands(film)) {
+      disks_.give_up(film);
+    } else if (title != nullptr && !title->retired) {
+      ++awaited_;
+    }
+  }
 }
 
 Inventory FilmLibrary::take_stock(Time now) const {
@@ -56,20 +100,26 @@ Inventory FilmLibrary::take_stock(Time now) const {
 
 Troubles FilmLibrary::troubles() const {
   const media::AssetFolder::Condition disk = assets_.condition();
-  const std::set<std::string> lost = replicator_.counters().lost;
   const double bitrate_kbps = shell_.cluster.budgets.bitrate_kbps;
   Troubles troubles;
-  if (!disk.trouble.empty()) troubles.push_back({"disk", disk.trouble});
+  if (!disk.trouble.empty()) {
+    troubles.push_back({"disk", disk.trouble});
+  } else if (awaited_ > 0) {
+    troubles.push_back(
+        {"disk", fmt::format("{} is not on the disk that held {} of its films: mount that one. If "
+                             "it is gone, they are refilled from any other copies",
+                             shell_.node.folder.string(), awaited_)});
+  }
   if (leaving_) {
     troubles.push_back({"leaving", "it is being removed, and other servers take over its films",
                         Trouble::Grade::kNotice});
   }
-  if (!lost.empty()) {
+  if (!lost_.empty()) {
     troubles.push_back(
         {"film_lost",
          fmt::format(
-             "no server has a whole copy of \"{}\": ingest it again ({} lost; see `kvod titles`)",
-             *lost.begin(), lost.size())});
+             "no server has a whole copy of \"{}\": bring back its servers and disks, or else ingest it again ({} lost; see `kvod titles`)",
+             *lost_.begin(), lost_.size())});
   }
   if (std::floor(disk.peak_kbps) > bitrate_kbps) {
     troubles.push_back(

@@ -4,6 +4,7 @@
 #include "film/replication/stocktaker.h"
 #include "operate/daemon/shell.h"
 #include "service/server/server.h"
+#include "service/store/catalog/disk_register.h"
 #include "service/store/catalog/enrolment.h"
 
 namespace kvod::daemon {
@@ -15,7 +16,7 @@ class FilmLibrary {
   // Keeps the references.
   FilmLibrary(Shell& shell, media::AssetFolder& assets, const server::Server& server);
 
-  void directory_changed() { replicator_.follow(shell_.directory()); }
+  void directory_changed();
   void set_leaving(bool leaving) { leaving_ = leaving; }
 
   Json status() const;
@@ -23,15 +24,20 @@ class FilmLibrary {
 
  private:
   void review(Time now);
+  void review_awaited();
   Inventory take_stock(Time now) const;
 
   Shell& shell_;
   media::AssetFolder& assets_;
   const server::Server& server_;
   bool leaving_ = false;
+  std::set<std::string> lost_;  // the names of the films that belong here, and no server has
+  std::size_t awaited_ = 0;     // the titles on view that it lacks since its disk changed
+  Time review_awaited_at_;
   replication::Replicator replicator_;
   replication::Stocktaker stocktaker_;
   store::Enrolment enrolment_;
+  store::DiskRegister disks_;
   io::Timer reviewing_;
 };
 

@@ -13,7 +13,7 @@ class ServerService final : public Service {
  public:
   explicit ServerService(Shell& shell)
       : id_{shell.node.name.id},
-        assets_(shell.node.folder),
+        assets_(shell.node.folder, id_),
         shelf_(id_, shell.directory(), assets_, shell.generated(), shell.loop().poster()),
         server_({.id = id_,
                  .streams = shell.cluster.budgets.server_streams,

@@ -17,8 +17,8 @@ constexpr Duration kRestAfterFailure = 5s;
 
 }  // namespace
 
-DirectoryFile::DirectoryFile(std::filesystem::path path)
-    : path_(std::move(path)), thread_(std::bind_front(&DirectoryFile::run, this)) {}
+DirectoryFile::DirectoryFile(std::filesystem::path path, bool makes_folder)
+    : path_(std::move(path)), makes_folder_(makes_folder), thread_(std::bind_front(&DirectoryFile::run, this)) {}
 
 std::optional<Entries> DirectoryFile::read() const {
   std::error_code ignored;
@@ -63,7 +63,7 @@ void DirectoryFile::run(const std::stop_token& stop) {
 }
 
 std::uintmax_t DirectoryFile::write(const Entries& entries) const {
-  os::make_folders_durably(path_.parent_path());
+  if (makes_folder_) os::make_folders_durably(path_.parent_path());
   ArchiveWriter archive(path_);
   for (const auto& [key, value] : entries) archive.add(key, value);
   archive.finish();

@@ -14,7 +14,7 @@ namespace kvod::store {
 // thread of its own, so that a disk that fails or hangs holds up nothing.
 class DirectoryFile {
  public:
-  explicit DirectoryFile(std::filesystem::path path);
+  DirectoryFile(std::filesystem::path path, bool makes_folder);
 
   std::optional<Entries> read() const;  // nothing if it is missing or damaged
   void write_soon(Entries entries);
@@ -24,6 +24,7 @@ class DirectoryFile {
   std::uintmax_t write(const Entries& entries) const;
 
   std::filesystem::path path_;
+  bool makes_folder_;
   std::mutex mutex_;
   std::condition_variable_any arrived_;
   std::optional<Entries> unwritten_;

@@ -24,7 +24,7 @@ class Follower::Reader {
         post_(std::move(post)),
         changed_(std::make_shared<std::function<void(Time)>>(std::move(changed))),
         name_(node ? node->name : ""),
-        file_(node ? std::make_unique<DirectoryFile>(node->folder / "catalog") : nullptr),
+        file_(node ? std::make_unique<DirectoryFile>(node->folder / "catalog", node->makes_folder) : nullptr),
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
   std::size_t unlisted_titles() const { return unlisted_titles_; }

@@ -23,6 +23,7 @@ class Follower {
   struct Node {
     std::string name;
     std::filesystem::path folder;
+    bool makes_folder = true;  // not a server, whose folder is missing while its disk is away
   };
 
   // `changed` is called after the first whole reading, even of an empty store, and after every
