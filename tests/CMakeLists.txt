@@ -8,6 +8,7 @@ set(untimed architecture audit_checks check flash_plan ingest ingest_pictures in
 set(long audit awkward_films bad_night films hls hosts ingest ingest_pictures ingest_timing
          ingest_tracks operating plan rtsp run subscribers watch web)
 set(shares_of_bad_night 2)
+set(shares_of_disks 2)
 set(shares_of_films 2)
 set(shares_of_flash 2)
 set(shares_of_hls 2)
@@ -17,6 +18,7 @@ set(shares_of_ingest_timing 2)
 set(shares_of_ingest_tracks 2)
 set(shares_of_keys 2)
 set(shares_of_plan 3)
+set(shares_of_restore 2)
 set(shares_of_rtsp 4)
 set(shares_of_run 3)
 

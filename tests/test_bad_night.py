@@ -1,76 +1,16 @@
 """The store is lost, or will not start, while viewers watch: docs/on-call.md's procedures."""
 
-import base64
 import json
 import os
 import shutil
-import signal
-import socket
 import subprocess
 import time
 
 import pytest
 
-from film_checks import make_small_film
-from harness import SMALL, Cluster, history, wait_until
+from harness import SMALL, history, wait_until
+from machines import MEMBERS, STREAMING, Machines
 from viewing import TITLE, Watcher
-
-MEMBERS = ["store:0", "store:1", "store:2"]
-STREAMING = ["server:0", "server:1", "server:2", "access:0", "access:1"]
-
-
-class Machines(Cluster):
-    """A cluster whose nodes are started one by one, and stay off when they are killed."""
-
-    def __init__(self, folder):
-        super().__init__(folder)
-        self.stop()
-        # As `kvod up` did, so that no other test's cluster is given these addresses.
-        number = (int(self.settings()["core"]["first_group"].split(":")[1]) - 20_000) // 2
-        self.claim = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-        self.claim.bind(f"\0kvod-loopback-slice-{number}".ljust(108, "\0"))
-        self.running = {}
-        self.switch_on(*MEMBERS, *STREAMING, "gateway:0")
-        self.wait_until_healthy()
-
-    def switch_on(self, *nodes):
-        for node in nodes:
-            role, number = node.split(":")
-            self.running[node] = self.spawn(role, "--id", number, start_new_session=True)
-
-    def switch_off(self, *nodes):
-        for node in nodes:
-            os.killpg(self.running[node].pid, signal.SIGKILL)
-        for node in nodes:
-            self.running.pop(node).wait()
-
-    def empty_the_store(self):
-        self.switch_off(*MEMBERS)
-        for member in MEMBERS:
-            shutil.rmtree(self.folder / member.replace(":", "-"))
-        self.switch_on(*MEMBERS)
-        self.wait_until_healthy()
-
-    def add_film(self, name, seconds=2):
-        film = self.folder / f"{len(list(self.folder.glob('*.mp4')))}.mp4"
-        self.kvod("ingest", make_small_film(film, seconds), "--name", name)
-
-    def on_view(self):
-        return sorted(one["name"] for one in self.json("titles")["titles"] if not one["retired"])
-
-    def await_copies_of_the_catalog(self, name):
-        files = [self.folder / node.replace(":", "-") / "catalog" for node in STREAMING]
-        wait_until(lambda: all(file.exists() and name.encode() in file.read_bytes()
-                               for file in files))
-
-    def stored_keys(self, member="store:0"):
-        files = self.folder / member.replace(":", "-")
-        certificate = files / "certificate.pem"
-        asked = ["curl", "-sf", "--http1.1", "--noproxy", "*", "--cacert", certificate, "--cert",
-                 certificate, "--key", files / "key.pem", "-d", '{"key":"AA==","range_end":"AA=="}',
-                 f"https://{self.status(member)['address']}/v3/kv/range"]
-        pairs = json.loads(subprocess.run(asked, capture_output=True, check=True).stdout)["kvs"]
-        return {base64.b64decode(pair["key"]): pair.get("value") for pair in pairs}
 
 
 @pytest.fixture
@@ -155,6 +95,7 @@ def test_a_restore_blanks_nobody_and_keeps_what_happened_since(machines, tmp_pat
     machines.switch_on("server:0")
 
     wait_until(lambda: machines.kvod("status", expect=None).stdout.count("kvod restore FILE") == 5)
+    machines.kvod("status", expect=1)
     assert "lost its catalog" in machines.kvod("backup", tmp_path / "backup", expect=1).stderr
     early = machines.spawn("watch", TITLE, "--subscriber", 2, "--json", "--output", os.devnull,
                            stdin=subprocess.PIPE, stderr=subprocess.PIPE)
@@ -172,7 +113,7 @@ def test_a_restore_blanks_nobody_and_keeps_what_happened_since(machines, tmp_pat
     assert last > 1000 and not events(playing) & {"gap", "stall"}
     again = Watcher(machines, 1, tmp_path / "1.ts").admission
     assert (again["frame"], again["bookmarks"]) == (last, [mark])
-    wait_until(lambda: "kvod restore" not in machines.kvod("status").stdout)
+    machines.wait_until_healthy()
 
 
 def test_with_no_backup_the_catalog_comes_back_from_the_nodes(machines):

@@ -152,7 +152,9 @@ def test_a_lost_film_is_named_and_ingest_brings_it_back_with_its_positions(clust
         stranded.process.kill()
         cluster.wait_until_healthy()
 
-    [title] = [each for each in cluster.json("titles")["titles"] if each["name"] == TITLE]
+    editions = [each for each in cluster.json("titles")["titles"] if each["name"] == TITLE]
+    assert [each["retired"] for each in editions] == [True, True, False]
+    title = editions[-1]
     assert (title["copies"], title["lost"]) == (3, False)
     assert cluster.json("ingest", film, "--name", TITLE)["work"] == "already there"
     back = Watcher(cluster, 2, tmp_path / "seen.ts")

@@ -92,3 +92,10 @@ def test_the_sample_cluster_ingests_and_plays_a_film(kvod, tmp_path):
     decode = "ffmpeg -v error -i - -map 0:v -f framecrc -".split()
     lines = output_of(*decode, input=played.stdout).splitlines()
     assert len([line for line in lines if not line.startswith(b"#")]) == 100
+
+
+def test_the_unit_gives_no_node_a_folder_that_goes_when_it_stops():
+    lines = (ROOT / "packaging" / "debian" / "node.service").read_text().splitlines()
+    keys = {line.partition("=")[0] for line in lines}
+    assert "ExecStart" in keys
+    assert not keys & {"PrivateTmp", "DynamicUser", "TemporaryFileSystem"}

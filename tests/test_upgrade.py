@@ -1,8 +1,10 @@
-"""All that the first release stored opens whole.
+"""All that earlier releases stored opens whole.
 
-The sample is the folder of a `kvod up` of commit 0885cc2, and is never to be made again: its
-cluster file, keys, films and three store members, a backup, and in facts.json a token that is good
-until 2037 and what that program said of it all.
+Each sample is the folder of a `kvod up`, and is never to be made again: its cluster file, keys,
+films and three store members, a backup, and in facts.json what that program said of it all. The
+first is of commit 0885cc2, with a token that is good until 2037. The second is of feb41e4, and has
+its library: 0885cc2 ingested news.ts, which is interlaced, and half of match.ts, and then feb41e4
+ingested reel7.mp4 and renamed it.
 """
 
 import json
@@ -16,17 +18,32 @@ from harness import ROOT, Cluster, wait_until
 from viewing import TITLE, Watcher
 
 SAMPLE = ROOT / "tests" / "samples" / "version-1.cluster.tar.xz"
+SECOND_SAMPLE = ROOT / "tests" / "samples" / "version-2.cluster.tar.xz"
 KEPT = "id", "name", "duration_s", "frames", "fps", "audio_tracks", "retired"
+
+
+def unpack(sample, folder, positions_from="members"):
+    subprocess.run(["tar", "-xf", sample, "--no-same-owner", "-C", folder], check=True)
+    if positions_from == "backup":
+        for member in folder.glob("store-*"):
+            shutil.rmtree(member)
+    return json.loads((folder / "facts.json").read_text())
+
+
+def on_view(cluster):
+    titles = cluster.json("titles")["titles"]
+    return {title["name"]: title for title in titles if not title["retired"]}
+
+
+def assert_resumes_as_before(cluster, facts, folder):
+    viewer = Watcher(cluster, 1, folder / "seen.ts")
+    assert viewer.admission["frame"] == facts["position"]
+    assert viewer.admission["bookmarks"] == facts["bookmarks"]
 
 
 @pytest.mark.parametrize("positions_from", ["members", "backup"])
 def test_a_cluster_of_the_first_release_goes_on(tmp_path, positions_from):
-    subprocess.run(["tar", "-xf", SAMPLE, "--no-same-owner", "-C", tmp_path], check=True)
-    facts = json.loads((tmp_path / "facts.json").read_text())
-    if positions_from == "backup":
-        for member in tmp_path.glob("store-*"):
-            shutil.rmtree(member)
-
+    facts = unpack(SAMPLE, tmp_path, positions_from)
     with Cluster(tmp_path) as cluster:
         if positions_from == "backup":
             assert cluster.json("restore", tmp_path / "backup") == facts["backup"]
@@ -47,3 +64,47 @@ def test_a_cluster_of_the_first_release_goes_on(tmp_path, positions_from):
         rest = facts["pictures"][facts["position"]:]
         assert picture_checksums(tmp_path / "seen.ts")[-len(rest):] == rest
         assert cluster.json("backup", tmp_path / "new.backup")["bookmarks"] == 2
+
+
+@pytest.mark.parametrize("positions_from", ["members", "backup"])
+def test_a_cluster_of_the_second_release_goes_on(tmp_path, positions_from):
+    facts = unpack(SECOND_SAMPLE, tmp_path, positions_from)
+    with Cluster(tmp_path) as cluster:
+        if positions_from == "backup":
+            assert cluster.json("restore", tmp_path / "backup") == facts["backup"]
+        cluster.wait_until_healthy()
+        assert cluster.json("backup", tmp_path / "backup") == facts["backup"]
+        for now, then in zip(on_view(cluster).values(), facts["titles"], strict=True):
+            assert now.items() >= then.items()
+        cluster.kvod("export", "Night Train", "--output", tmp_path / "whole.ts")
+        assert picture_checksums(tmp_path / "whole.ts") == facts["pictures"]
+        cluster.kvod("export", "Night Train", "--poster", "--output", tmp_path / "poster.jpg")
+        assert "The train is late." in cluster.kvod(
+            "export", "Night Train", "--subtitles", 0, "--output", "-").stdout
+        assert json.loads(cluster.kvod("records").stdout).items() >= json.loads(
+            facts["records"]).items()
+        assert cluster.json("subscriber", "show", 2).items() >= facts["blocked"].items()
+        assert_resumes_as_before(cluster, facts, tmp_path)
+
+
+def test_the_films_of_earlier_releases_are_known_again_mended_and_brought_back(tmp_path):
+    facts = unpack(SECOND_SAMPLE, tmp_path)
+    library = tmp_path / "library"
+    with Cluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
+        cluster.kvod("titles", "label", "Night Train", "adult")
+        cluster.kvod("ingest", library / "match.ts", library / "reel7.mp4")
+        assert [title["id"] for title in on_view(cluster).values()] == [
+            title["id"] for title in facts["titles"]]
+        assert on_view(cluster)["Night Train"]["labels"] == ["adult"]
+
+        for work in "transcoded", "already there":
+            assert cluster.json("ingest", "--replace", library / "match.ts")["work"] == work
+        assert on_view(cluster)["match"]["duration_s"] == pytest.approx(4, abs=0.2)
+
+        for copy in tmp_path.glob(f"server-*/{on_view(cluster)[TITLE]['id']}.asset"):
+            copy.unlink()
+        wait_until(lambda: on_view(cluster)[TITLE]["lost"])
+        assert cluster.json("ingest", library / "news.ts", "--name", TITLE)["frames"] == 150
+        wait_until(lambda: cluster.status("access:0")["titles"] == 5)
+        assert_resumes_as_before(cluster, facts, tmp_path)

@@ -2,9 +2,11 @@
 #include "service/store/backup/backup.h"
 
 #include <fstream>
+#include <random>
 
 #include "savers.h"
 #include "service/store/backup/archive.h"
+#include "service/store/backup/offers.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
@@ -16,6 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 using testing::SizeIs;
+
+constexpr int kOneWithAPosterIn = 50;  // one for each would take a gigabyte
 
 const fs::path kSample = fs::path(KVOD_SOURCE_DIR) / "src/service/store/backup/version-1.sample";
 
@@ -82,6 +86,41 @@ TEST_F(Backup, RestoresWholeIntoAnEmptyStoreAndNoOther) {
   EXPECT_EQ(restored, saved);
   EXPECT_EQ(dump(fresh), dump(store_));
   EXPECT_THAT(kvod(fresh, {"restore", file_}, 1), HasSubstr("not empty"));
+}
+
+TEST_F(Backup, SixThousandOfTheLargestTitlesComeBackFromTheFileAndFromTheNodes) {
+  std::mt19937_64 dice(1);
+  std::string poster(150'000, '\0');  // as noise comes out, at the largest size
+  std::ranges::generate(poster, [&] { return static_cast<char>(dice()); });
+  std::vector<Title> titles;
+  Entries remembered;
+  for (int number = 0; number < 6000; ++number) {
+    Title& title = titles.emplace_back(make_title(dice(), fmt::format("{:200}", number)));
+    title.about = {.series = title.name, .rating = title.name, .summary = std::string(4096, 's')};
+    for (int label = 0; label < 32; ++label) title.labels.push_back(fmt::format("{:200}", label));
+    if (number % kOneWithAPosterIn == 0) {
+      title.about.poster = Catalog::checksum_of_poster(poster);
+      client_.commit({put(keys::poster(title.id), encode_attachment(poster))});
+    }
+    remembered[keys::of(title.id)] = encode(title);
+  }
+  Catalog(store_.config(), kPatience).publish(titles);
+  EXPECT_EQ(back_up(store_.config(), file_).titles, titles.size());
+  const auto before = dump(store_);
+
+  for (const bool from_file : {true, false}) {
+    RealStore fresh(1);
+    const StoreConfig& config = fresh.start_all().config();
+    if (from_file) {
+      restore(config, file_);
+      EXPECT_EQ(Catalog(config, kPatience).poster(titles[0].id), poster);
+    } else {
+      Client node(config, kPatience);
+      make_offer(node, "server:0", remembered);
+      restore_from_nodes(config, {"server:0"});
+    }
+    EXPECT_TRUE(dump(fresh) == before);
+  }
 }
 
 TEST_F(Backup, IsOfOneInstantWhileTheStoreChanges) {

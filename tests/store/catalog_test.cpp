@@ -3,8 +3,10 @@
 #include <future>
 
 #include "real_store.h"
+#include "service/flash/pool/stored_popularity.h"
 #include "service/store/catalog/enrolment.h"
 #include "service/store/catalog/follower.h"
+#include "service/store/format/keys.h"
 
 namespace kvod::store {
 namespace {
@@ -62,6 +64,63 @@ TEST_F(CatalogTest, AnAbandonedTitleIsNeverListedAndAListedOneNeverAbandoned) {
   EXPECT_EQ(catalog_.read().purged, std::set{titles[0].id});
   catalog_.retire("Heat");
   EXPECT_THROW(catalog_.publish(titles[0]), Error);
+}
+
+TEST_F(CatalogTest, ARetireThatRacesAReplaceTakesTheFilmOffView) {
+  Catalog ingest(store_.config(), kPatience);
+  for (std::uint64_t round = 1; round <= 60; ++round) {
+    const Title old = make_title(2 * round, std::to_string(round));
+    const Title next = make_title(2 * round + 1, old.name);
+    catalog_.publish(old);
+    catalog_.announce(next);
+    // The replace commits just after this.
+    std::future<Title> retired;
+    const auto retire_meanwhile = [&](Title&) {
+      if (retired.valid()) return;
+      retired = std::async(std::launch::async, [&] { return catalog_.retire(old.name); });
+      std::this_thread::sleep_for(round * 200us);
+    };
+    try {
+      ingest.introduce(next, old.id, retire_meanwhile);
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), HasSubstr("retired or replaced meanwhile"));
+    }
+    retired.get();
+    ASSERT_EQ(catalog_.find(old.name), std::nullopt) << round;
+  }
+}
+
+TEST_F(CatalogTest, AReplaceInheritsAChangeThatComesJustBeforeItCommits) {
+  catalog_.publish(make_title(1, "Heat"));
+  catalog_.announce(make_title(2, "Heat"));
+  const auto label_meanwhile = [this](Title&) {
+    Catalog(store_.config(), kPatience).amend("Heat", [](Title& title) { title.labels = {"a"}; });
+  };
+  catalog_.introduce(make_title(2, "Heat"), TitleId{1}, label_meanwhile);
+  EXPECT_EQ(catalog_.find("Heat").value().id, TitleId{2});
+  EXPECT_EQ(catalog_.find("Heat").value().labels, std::vector<std::string>{"a"});
+}
+
+TEST_F(CatalogTest, ATitleIsNotPublishedIntoAStoreThatWasEmptiedSinceItWasAnnounced) {
+  const Title title = make_title(1, "Heat");
+  catalog_.announce(title);
+  store_.kill(0);
+  store_.wipe(0);
+  store_.start_all();
+  EXPECT_THROW(catalog_.introduce(title, {}), Error);
+  EXPECT_THAT(catalog_.read().titles(), SizeIs(0));
+}
+
+TEST_F(CatalogTest, PinsOfALaterVersionAreNotOverwritten) {
+  Client client(store_.config(), kPatience);
+  const std::string later = "\x7f\x78\x3b\xf6\x7d";  // that version, and its checksum
+  ASSERT_TRUE(is_intact(later));
+  client.commit({put(keys::kPopularity, later)});
+  flash::StoredPopularity stored(store_.config(), kPatience);
+  stored.read();
+  EXPECT_THAT([&] { stored.amend([](auto& popularity) { popularity.pinned.insert(TitleId{1}); }); },
+              ThrowsMessage<Error>(HasSubstr("version 127")));
+  EXPECT_EQ(client.read(keys::kPopularity).value().value, later);
 }
 
 TEST_F(CatalogTest, OneOfManyRacingForANameWins) {

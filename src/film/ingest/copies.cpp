@@ -4,15 +4,19 @@
 #include <thread>
 
 #include "base/core/error.h"
+#include "base/core/inventory.h"
 #include "service/store/catalog/catalog.h"
 
 namespace kvod::ingest {
 namespace {
 
-std::vector<ServerId> lacking(const Directory& directory, const Title& title) {
-  const std::vector<ServerId> copies = directory.copies_of(title.id);
-  std::vector<ServerId> servers = directory.rank_servers(title.id, title.copies);
-  std::erase_if(servers, [&](ServerId server) { return std::ranges::count(copies, server) > 0; });
+// Those that should have the title and can take it, and do not have it yet.
+std::vector<ServerId> lacking(const Directory& directory, TitleId title) {
+  std::vector<ServerId> servers = directory.keepers(title);
+  std::erase_if(servers, [&](ServerId server) {
+    const Inventory& stock = *directory.inventories.at(server);
+    return stock.films.contains(title) || !stock.takes_films;
+  });
   return servers;
 }
 
@@ -28,13 +32,20 @@ Title set_copies(const Destination& cluster, const std::string& name, std::size_
                      cluster.servers);
   }
   store::Catalog catalog(cluster.store);
-  const Title ordered = catalog.amend(name, [&](Title& title) { title.copies = copies; });
+  catalog.amend(name, [&](Title& title) { title.copies = copies; });
   while (true) {
     const std::optional<Title> title = catalog.find(name);
     if (!title) throw Error("the catalog has no title named '{}'", name);
-    if (*title != ordered) throw Error("\"{}\" was changed meanwhile", name);
-    const std::vector<ServerId> servers = lacking(catalog.read_servers(), ordered);
-    if (servers.empty()) return *title;
+    if (title->copies != copies) throw Error("\"{}\" was changed meanwhile", name);
+    Directory directory = catalog.read_servers();
+    directory.put(*title);
+    const std::size_t made = directory.copies_of(title->id).size();
+    if (made >= std::min(copies, cluster.servers)) return *title;
+    const std::vector<ServerId> servers = lacking(directory, title->id);
+    if (made == 0 || servers.empty()) {
+      throw Error("\"{}\" has {} copies, and the rest wait until {}; see `kvod status`", name, made,
+                  made == 0 ? "it is no longer lost" : "more servers can take one");
+    }
     waiting(servers);
     std::this_thread::sleep_for(std::chrono::seconds(1));
   }

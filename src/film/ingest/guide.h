@@ -6,23 +6,31 @@
 namespace kvod::ingest {
 
 // What the operator says of a title, checked and ready for the catalog. A sidecar takes the place
-// of all that an earlier one said. With no sidecar a title keeps that, and with no labels its own.
+// of all that an earlier one said. With no sidecar a title keeps that, and with no word of labels
+// those that did not come from one.
 class GuideEntry {
  public:
   // Throws Error for anything that the catalog would not take.
-  GuideEntry(std::optional<Metadata> metadata, std::vector<std::string> labels);
+  GuideEntry(std::optional<Metadata> metadata, const std::vector<std::string>& labels);
 
+  // As `kvod titles describe` does.
   void apply(Title& title) const;
-  // For a title in the catalog. Returns it as it then is.
-  Title amend(const Title& title, store::Catalog& catalog) const;
+  // As ingest does: what it has applied before is left out, since that may have been overruled.
+  void deliver(Title& title) const;
 
-  // Empty if the sidecar has none, and nothing if there is no sidecar.
-  const std::optional<std::string>& poster() const { return poster_; }
+  const std::string& poster() const { return poster_; }  // empty if it has none
 
  private:
+  void apply_sidecar(Title& title) const;
+  void apply_labels(Title& title) const;
+
   std::optional<Metadata> metadata_;
-  std::vector<std::string> labels_;
-  std::optional<std::string> poster_;
+  std::vector<std::string> options_labels_;
+  std::vector<std::string> labels_;  // those and the sidecar's
+  std::string poster_;
 };
+
+// Takes labels that are tidy.
+void relabel(Title& title, std::vector<std::string> labels);
 
 }  // namespace kvod::ingest

@@ -20,7 +20,9 @@ struct Request {
   std::optional<Destination> destination;  // without one, the asset is made and discarded
   std::optional<Metadata> metadata;        // for these two, see GuideEntry
   std::vector<std::string> labels;
-  bool replace = false;  // another film of that name
+  bool name_is_chosen = false;  // by the operator, rather than by the file or its sidecar
+  bool replace = false;         // another film of that name
+  bool disks_gone = false;      // says the operator, of those that servers are waiting for
 };
 
 enum class Work { kCopied, kTranscoded, kAlreadyThere };
@@ -33,9 +35,10 @@ struct Outcome {
 };
 
 // Makes the asset, has three servers put it on disk, and only then publishes the title, so that
-// an interruption at any point publishes nothing. If this very file is already published under
-// that name it does nothing, unless every copy is lost: then it brings the title back.
-// A title that is replaced is retired, and hands on its viewers' positions.
+// an interruption at any point publishes nothing. If this very file was published under that name
+// it does nothing, even if the title has since been renamed or retired, unless every copy is lost:
+// then it brings the title back. A title that is replaced is retired, never purged, and hands on
+// its viewers' positions.
 // `progress` is told the share of the film that is done. Throws Error.
 // It does nothing, and returns nothing, while another ingest anywhere is working on that name.
 std::optional<Outcome> ingest(const Request& request, const std::function<void(double)>& progress);

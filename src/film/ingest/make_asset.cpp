@@ -68,6 +68,27 @@ Made transcode(const Film& film, TitleId id, double stream_kbps, const std::file
   }
 }
 
+// An earlier release may have given the same master another rate, and gave interlaced pictures half
+// of today's. Another master at any other rate has other frames, so no position would fit it.
+void keep_rate_of(const Limits::Forerunner& forerunner, Film& film) {
+  const Timeline& old = forerunner.timeline;
+  const auto is_old_rate = [&](int divisor) {
+    const Timeline timeline{.rate_num = film.rate.num, .rate_den = film.rate.den * divisor};
+    return timeline.frame_at(3600) == old.frame_at(3600);
+  };
+  if (is_old_rate(1)) return;
+  const bool halved = is_old_rate(2) && film.tracks.picture[0]->pictures.has_fields;
+  if (!forerunner.same_master && !halved) {
+    throw Error(
+        "it comes out at another frame rate than the title that it replaces, whose positions "
+        "cannot then be kept: retire that first");
+  }
+  film.rate = {old.rate_num, old.rate_den};
+  film.changes.push_back(fmt::format(
+      "it has the {:.5g} frames a second of the title that it replaces, so that positions are kept",
+      av_q2d(film.rate)));
+}
+
 }  // namespace
 
 Made make_asset(const Source& source, TitleId id, Limits limits, const std::filesystem::path& asset,
@@ -75,7 +96,8 @@ Made make_asset(const Source& source, TitleId id, Limits limits, const std::file
   const Share share = [&](double done) { progress(done * source.estimated_length.value_or(0)); };
   limits.stream_kbps = std::min(limits.stream_kbps, std::floor(kMostKbps));
   Survey found = survey(source, between(0, kSurveyed, share));
-  const Film film = find_film(found);
+  Film film = find_film(found);
+  if (limits.forerunner) keep_rate_of(*limits.forerunner, film);
   try {
     return follow(film, copying(film, limits), id, limits.stream_kbps, asset, share);
   } catch (const DoesNotFit& reason) {

@@ -1,5 +1,7 @@
 #include "film/ingest/publish.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -22,6 +24,36 @@ Directory await_servers(store::Catalog& catalog,
   }
 }
 
+std::vector<std::string> names_of(const std::vector<ServerId>& servers) {
+  std::vector<std::string> names;
+  names.reserve(servers.size());
+  for (const ServerId server : servers) names.push_back(fmt::format("server:{}", raw(server)));
+  return names;
+}
+
+[[noreturn]] void refuse_for_disks(std::string_view why, const std::vector<ServerId>& servers) {
+  throw Error(
+      "{} ({}): start those servers and mount their disks or, if the disks are gone for good, add "
+      "--disks-gone",
+      why, fmt::join(names_of(servers), ", "));
+}
+
+// The servers on whose disks the film was last seen. One that runs takes a moment to note that a
+// file has gone from its disk.
+std::vector<ServerId> last_seen_on(TitleId film, store::Catalog& catalog) {
+  const Time give_up = std::chrono::steady_clock::now() + 10s;
+  while (true) {
+    std::vector<ServerId> servers;
+    bool awaited = false;
+    for (const auto& [server, disk] : catalog.read_disks()) {
+      awaited |= disk.awaited.contains(film);
+      if (disk.films.contains(film) || disk.awaited.contains(film)) servers.push_back(server);
+    }
+    if (servers.empty() || awaited || std::chrono::steady_clock::now() > give_up) return servers;
+    std::this_thread::sleep_for(200ms);
+  }
+}
+
 void place(TitleId title, const std::filesystem::path& asset, store::Catalog& catalog,
            const Destination& cluster) {
   // Servers that have lapsed, or have yet to enrol, must not make one copy seem enough.
@@ -32,6 +64,8 @@ void place(TitleId title, const std::filesystem::path& asset, store::Catalog& ca
     throw Error("only {} of the {} servers that a film needs are running", directory.servers.size(),
                 needed);
   }
+  // If the store has only just been lost, they may not yet have said so.
+  catalog.require_whole(names_of(directory.rank_servers(title, needed)));
   replication::place(title, asset, directory, cluster.keys);
   // The copies are safe already. This only lets the first viewers find all of them.
   await_servers(catalog,
@@ -40,21 +74,6 @@ void place(TitleId title, const std::filesystem::path& asset, store::Catalog& ca
 
 }  // namespace
 
-void take_place_of(const Title& old, Title& title) {
-  if (title.timeline.frame_at(3600) != old.timeline.frame_at(3600)) {
-    throw Error(
-        "\"{}\" now comes out at another frame rate, so its positions cannot be "
-        "kept: retire it first",
-        old.name);
-  }
-  title.name = old.name;
-  title.copies = old.copies;
-  title.first_id = old.viewings_id();
-  title.labels = old.labels;
-  title.about = old.about;
-  title.window = old.window;
-}
-
 bool is_on_the_air(TitleId title, const Directory& directory, const auth::Keys& keys) {
   replication::Peers peers(directory, keys);
   std::vector<ServerId> servers = directory.holders(title);
@@ -62,14 +81,37 @@ bool is_on_the_air(TitleId title, const Directory& directory, const auth::Keys& 
   return std::ranges::any_of(peers[servers], [&](auto* peer) { return peer->confirms(title); });
 }
 
-void publish(const Title& title, const std::filesystem::path& asset,
-             const store::Attachments& attachments, const std::optional<Title>& old,
-             store::Catalog& catalog, const Destination& cluster) {
+void require_disks(TitleId title, const std::optional<Title>& old, store::Catalog& catalog,
+                   const Destination& cluster) {
+  const Directory directory = catalog.read_servers();
+  if (old && !is_on_the_air(old->id, directory, cluster.keys)) {
+    const std::vector<ServerId> servers = last_seen_on(old->id, catalog);
+    if (!servers.empty()) refuse_for_disks("its copies lie on disks that are away", servers);
+  }
+  std::map<ServerId, store::DiskRecord> disks = catalog.read_disks();
+  const auto is_on_view = [&](TitleId film) {
+    const std::optional<Title> listed = catalog.find(film);
+    return listed && !listed->retired;
+  };
+  const std::vector<ServerId> keepers = directory.rank_servers(title, Title::kUsualCopies);
+  const auto awaits_its_disk = [&](ServerId server) {
+    return std::ranges::any_of(disks[server].awaited, is_on_view);
+  };
+  if (!keepers.empty() && std::ranges::all_of(keepers, awaits_its_disk)) {
+    refuse_for_disks("every server that would keep it is without its disk", keepers);
+  }
+}
+
+Title publish(const Title& title, const std::filesystem::path& asset,
+              const store::Attachments& attachments, const GuideEntry& guide,
+              std::optional<TitleId> old, store::Catalog& catalog, const Destination& cluster) {
   catalog.announce(title);
+  Title listed;
   try {
     catalog.attach(title.id, attachments);
     place(title.id, asset, catalog, cluster);
-    old ? catalog.replace(*old, title) : catalog.publish(title);
+    listed =
+        catalog.introduce(title, old, [&](Title& next) { guide.deliver(next); }, guide.poster());
   } catch (const Error& failure) {
     try {
       catalog.abandon(title.id);
@@ -79,8 +121,7 @@ void publish(const Title& title, const std::filesystem::path& asset,
     throw;
   }
   catalog.abandon_rivals_of(title);
-  // A server that is only out of our reach may still be playing the old one to somebody.
-  if (old && catalog.read_servers().copies_of(old->id).empty()) catalog.purge(old->id);
+  return listed;
 }
 
 }  // namespace kvod::ingest

@@ -1,5 +1,6 @@
 #include "film/media/asset_folder.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -16,6 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kWhole = ".asset";
 constexpr std::string_view kPartial = ".partial";
+constexpr std::string_view kAttached = ".attached";
 constexpr std::string_view kScratch = ".scratch";
 constexpr std::uint64_t kFullBelowBytes = 1 << 20;
 
@@ -92,7 +94,8 @@ std::set<TitleId> AssetFolder::list() const {
   std::set<TitleId> titles;
   for (const fs::path& file : files()) {
     const std::optional<TitleId> title = title_of(file);
-    if (title && (file.extension() == kWhole || file.extension() == kPartial)) {
+    if (title && (file.extension() == kWhole || file.extension() == kPartial ||
+                  file.extension() == kAttached)) {
       titles.insert(*title);
     }
   }
@@ -158,6 +161,27 @@ void AssetFolder::remove(TitleId title) {
   fs::remove(whole_path(title));
   set(title, nullptr);
   fs::remove(partial_path(title));
+  fs::remove(attached_path(title));
+}
+
+void AssetFolder::keep_attachments(TitleId title, std::string_view bytes) {
+  const fs::path draft = scratch_path();
+  const absl::Cleanup discard = [&draft] {
+    std::error_code ignored;
+    fs::remove(draft, ignored);
+  };
+  File(draft, File::Mode::kWrite).write(0, Bytes(bytes.begin(), bytes.end()));
+  os::move_durably(draft, attached_path(title));
+}
+
+std::string AssetFolder::attachments(TitleId title) const {
+  const File file(attached_path(title), File::Mode::kRead);
+  const Bytes bytes = file.read(0, file.size());
+  return {bytes.begin(), bytes.end()};
+}
+
+fs::path AssetFolder::attached_path(TitleId title) const {
+  return folder_ / to_hex(title).append(kAttached);
 }
 
 fs::path AssetFolder::whole_path(TitleId title) const {

@@ -45,7 +45,7 @@ class AssetFolder {
   bool holds(TitleId title) const { return index_of(title) != nullptr; }
   std::shared_ptr<const AssetIndex> index_of(TitleId title) const;
   std::vector<TitleId> whole_films() const;
-  std::set<TitleId> list() const;  // partial ones too
+  std::set<TitleId> list() const;  // partial ones too, and those of which only attachments are left
   Condition condition() const;
   Census census() const;
 
@@ -60,6 +60,11 @@ class AssetFolder {
   // Throws Error if it is not that film, whole.
   void install(TitleId title, const std::filesystem::path& file);
   void remove(TitleId title);
+
+  // What the store has attached to a film lies beside it (ID.attached), and goes with it. Both
+  // throw std::runtime_error.
+  void keep_attachments(TitleId title, std::string_view bytes);
+  std::string attachments(TitleId title) const;
 
   std::filesystem::path whole_path(TitleId title) const;
   std::filesystem::path partial_path(TitleId title) const;
@@ -76,6 +81,7 @@ class AssetFolder {
   };
 
   void prepare();
+  std::filesystem::path attached_path(TitleId title) const;
   std::optional<ServerId> other_owner() const;
   std::vector<std::filesystem::path> files() const;
   std::string lack_of_room(std::uint64_t bytes) const;

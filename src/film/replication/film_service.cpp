@@ -56,6 +56,15 @@ void verify(media::AssetFolder& assets, const Request& request, Response& respon
   if (response.status == 200) response.set_content(std::to_string(entry), "text/plain");
 }
 
+void lend_attachments(const media::AssetFolder& assets, const Request& request,
+                      Response& response) {
+  try {
+    response.set_content(assets.attachments(title_in(request)), "application/octet-stream");
+  } catch (const Error& error) {
+    refuse(response, 404, error.what());
+  }
+}
+
 bool is_for_another(const media::AssetFolder& assets, const Request& request) {
   return assets.owner() && request.has_header(kServerHeader) &&
          request.get_header_value(kServerHeader) != std::to_string(raw(*assets.owner()));
@@ -124,6 +133,7 @@ void add_routes(httplib::Server& http, media::AssetFolder& assets, Throttle& len
   http.Get(film + "/([0-9]{1,18})/([0-9]{1,18})",
            std::bind_front(lend, std::cref(assets), std::ref(lending)));
   http.Get(film + "/verify/([0-9]{1,18})", std::bind_front(verify, std::ref(assets)));
+  http.Get(film + "/attached", std::bind_front(lend_attachments, std::cref(assets)));
   http.Put(film, std::bind_front(take, std::ref(assets)));
   http.Get("/room/([0-9]{1,18})", std::bind_front(offer_room, std::ref(assets)));
 }

@@ -28,6 +28,7 @@ inline constexpr const char* kServerHeader = "Kvod-Server";
 //   GET /films/ID/OFFSET/BYTES  that part of the file, even of a partial one: the reader verifies
 //   GET /films/ID/verify/ENTRY  reads some blocks from there on: 200 and the next entry, or 204 at
 //                               the end; 404 if the film is not whole
+//   GET /films/ID/attached      its poster and subtitles, as they were copied from the store
 //   PUT /films/ID               204 once the film is verified and on disk for good
 //   GET /room/BYTES             204 if the disk can take a film of that size, else 507 and why
 class FilmService {

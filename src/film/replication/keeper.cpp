@@ -73,7 +73,7 @@ std::vector<TitleId> Keeper::drop_unlisted(const Directory& directory, Time now)
   return surplus;
 }
 
-// A holder may have damage that nobody has come upon, so each reads its copy through. 
+// A holder may have damage that nobody has come upon, so each reads its copy through.
 bool Keeper::drop_surplus(const Directory& directory, TitleId title, Peers& peers,
                           Throttle& throttle) {
   const std::vector<Peer*> holders = peers[directory.holders(title)];

@@ -219,7 +219,9 @@ TEST_F(Replication, AFilmIsLostAsSoonAsTheDirectorySaysSo) {
   publish();
   take_stock();
   EXPECT_THAT(lost_films(ranked[0], directory), ::testing::IsEmpty());
-  for (int rank = 0; rank < 3; ++rank) std::filesystem::remove(server(rank).assets.whole_path(kFilm));
+  for (int rank = 0; rank < 3; ++rank) {
+    std::filesystem::remove(server(rank).assets.whole_path(kFilm));
+  }
   take_stock();  // and no keeper has a round
   EXPECT_THAT(lost_films(ranked[0], directory), ::testing::SizeIs(1));
 }
@@ -262,8 +264,8 @@ TEST_F(Replication, ANewServerAtADeadOnesAddressCountsOnce) {
 }
 
 TEST_F(Replication, AServerThatTakesNoFilmsLeavesItsRacksTurnToTheNext) {
-  directory.racks = {{ranked[0], "a"}, {ranked[1], "b"}, {ranked[2], "c"},
-                     {ranked[3], "b"}, {ranked[4], "a"}};
+  directory.racks = {
+      {ranked[0], "a"}, {ranked[1], "b"}, {ranked[2], "c"}, {ranked[3], "b"}, {ranked[4], "a"}};
   std::filesystem::remove_all(disk(0));
   publish();
   EXPECT_EQ(ranks_holding(), (Ranks{1, 2, 4}));

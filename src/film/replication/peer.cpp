@@ -48,6 +48,12 @@ Bytes Peer::read(TitleId title, std::uint64_t offset, std::size_t bytes) {
   return {result->body.begin(), result->body.end()};
 }
 
+std::string Peer::attachments(TitleId title) {
+  const httplib::Result result = get(path_of(title) + "/attached");
+  require(result, 200);
+  return result->body;
+}
+
 void Peer::upload(TitleId title, const std::filesystem::path& asset) {
   const media::File file(asset, media::File::Mode::kRead);
   // Asking first shows quickly that it is up, takes our credentials and has room.

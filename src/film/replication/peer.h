@@ -27,6 +27,7 @@ class Peer {
   bool confirms(TitleId title);  // that it has the film whole; silence is a no, and no error
   bool verifies(TitleId title, Throttle& throttle);  // the same, once it has read every block
   Bytes read(TitleId title, std::uint64_t offset, std::size_t bytes);  // unverified
+  std::string attachments(TitleId title);
   // Returns once the server has verified the film and has it on disk for good.
   void upload(TitleId title, const std::filesystem::path& asset);
 

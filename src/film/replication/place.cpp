@@ -12,7 +12,8 @@ void place(TitleId title, const std::filesystem::path& asset, const Directory& d
   const std::size_t wanted = std::min(directory.servers.size(), Title::kUsualCopies);
 
   Peers peers(directory, keys);
-  Directory willing = directory;  // a server that fails is left out, and so uses no turn of its rack
+  Directory willing =
+      directory;  // a server that fails is left out, and so uses no turn of its rack
   std::set<ServerId> placed;
   std::string failures;
   while (placed.size() < std::min(wanted, willing.servers.size())) {

@@ -45,7 +45,10 @@ void print_outcome(const upkeep::Restoration& done, bool json) {
       {{"ingested_since", "Ingested since, and kept as the nodes remember them", changes.added},
        {"retired_since", "Retired since, and left so", changes.retired},
        {"purged_since", "Purged since, and left out", changes.purged},
+       {"changed_since", "Changed since, and kept as the nodes remember them", changes.changed},
        {"without_copies", "On no server; ingest these again, or retire them", done.without_copies},
+       {"without_attachments", "Without their poster or subtitles; ingest these again",
+        done.without_attachments},
        {"without_keys", "On servers, but their keys are lost; ingest these again",
         done.without_keys},
        {"unheard", "Not asked what they remember; once they run, use `kvod restore --from-nodes`",
@@ -73,7 +76,7 @@ void add_restore(CLI::App& app) {
   CLI::Option* file =
       source.add_option("file", "A file that `kvod backup` wrote")->check(CLI::ExistingFile);
   source.add_flag("--from-nodes")
-      ->description("Only the titles that nodes remember and the store lacks");
+      ->description("Only what nodes remember of the catalog and the store lacks");
   const CLI::Option* dry_run =
       command.add_flag("--dry-run")->description("Only check the file; no cluster")->needs(file);
   const CLI::Option* json = command.add_flag("--json")->description("Print JSON");

@@ -27,6 +27,7 @@ struct IngestOptions {
   std::string name;
   std::vector<std::string> labels;
   bool replace = false;
+  bool disks_gone = false;
   bool dry_run = false;
   bool json = false;
   double bitrate_kbps = cluster::Budgets().bitrate_kbps;
@@ -142,7 +143,9 @@ void ingest_all(const IngestOptions& options, double stream_kbps,
                                   .destination = destination,
                                   .metadata = film.metadata,
                                   .labels = options.labels,
-                                  .replace = options.replace},
+                                  .name_is_chosen = !options.name.empty(),
+                                  .replace = options.replace,
+                                  .disks_gone = options.disks_gone},
                                  film.fault, by_name, options.json);
     if (turn == Turn::kFailed) failed = true;
     std::fflush(stdout);
@@ -170,6 +173,8 @@ void add_ingest(CLI::App& app) {
                   "A label by which tokens may name it; repeat for more")
       ->allow_extra_args(false);
   command.add_flag("--replace", options->replace, "Take the place of another film of that name");
+  command.add_flag("--disks-gone", options->disks_gone,
+                   "The disks that servers are without will not come back");
   command
       .add_option(
           "--longest-group", options->longest_group,

@@ -30,8 +30,8 @@ struct Copies {
   Copies(const Directory& directory, const Title& title) {
     if (directory.find(title.id) == nullptr) return;  // just purged
     const std::vector<ServerId> whole = directory.copies_of(title.id);
-    lost = whole.empty();
-    if (lost) return;
+    lost = whole.empty() && !title.retired;
+    if (whole.empty()) return;
     for (const ServerId server : directory.holders(title.id)) serving.push_back(raw(server));
     under_way = std::ranges::count_if(directory.keepers(title.id), [&](ServerId keeper) {
       return std::ranges::count(whole, keeper) == 0;
@@ -129,7 +129,9 @@ void print_table(const std::vector<Title>& titles, const Directory& directory) {
 std::vector<Title> list_by_name(const Directory& directory) {
   std::vector<Title> titles;
   for (const auto& [id, title] : directory.titles()) titles.push_back(title);
-  std::ranges::stable_sort(titles, {}, &Title::name);
+  std::ranges::sort(titles, {}, [](const Title& title) {
+    return std::tuple(std::string_view(title.name), !title.retired, title.version, title.id);
+  });
   return titles;
 }
 
@@ -146,15 +148,13 @@ Title set_copies(const cluster::Cluster& cluster, const std::string& name, std::
 Title set_labels(store::Catalog& catalog, const std::string& name,
                  const std::vector<std::string>& labels) {
   const std::vector<std::string> tidy = store::Catalog::tidy_labels(labels);
-  return catalog.amend(name, [&](Title& title) { title.labels = tidy; });
+  return catalog.amend(name, [&](Title& title) { ingest::relabel(title, tidy); });
 }
 
 Title set_metadata(store::Catalog& catalog, const std::string& name,
                    const std::filesystem::path& sidecar) {
   const ingest::GuideEntry guide(ingest::read_sidecar(sidecar), {});
-  const std::optional<Title> title = catalog.find(name);
-  if (!title) throw Error("the catalog has no title named '{}'", name);
-  return guide.amend(*title, catalog);
+  return catalog.amend(name, [&](Title& title) { guide.apply(title); }, guide.poster());
 }
 
 // Enough of the directory to show these titles' copies, which spares reading all the others.

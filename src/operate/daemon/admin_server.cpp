@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/http/server.h"
+#include "film/media/asset_folder.h"
 #include "operate/cluster/cluster.h"
 #include "operate/daemon/metrics.h"
 
@@ -90,8 +91,12 @@ void AdminServer::add_guarded_routes() {
     reply(response, 200, ask(subject_.status));
   });
   http_->Get("/title", [this](const Request& request, Response& response) {
-    const Json view = ask(
-        [this, name = request.get_param_value("name")](Time now) { return view_of(name, now); });
+    const Json view = ask([this, name = request.get_param_value("name"),
+                           id = media::title_from_hex(request.get_param_value("id"))](Time now) {
+      if (!id) return view_of(name, now);
+      const Title* title = subject_.directory.find(*id);
+      return title == nullptr ? Json::object() : subject_.service.title(*title, now);
+    });
     view.is_null() ? refuse(response, 404, "no title has that name") : reply(response, 200, view);
   });
   http_->Get("/flash", [this](const Request&, Response& response) {

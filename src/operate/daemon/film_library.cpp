@@ -29,6 +29,8 @@ FilmLibrary::FilmLibrary(Shell& shell, media::AssetFolder& assets, const server:
                  entry_of(shell.node, take_stock(io::Loop::now())),
                  to_duration(shell.cluster.gone_after_s)),
       disks_(shell.store, ServerId{shell.node.name.id}, record_of(assets.census())),
+      attachments_(shell.store, assets),
+      silences_(shell.store, to_duration(shell.cluster.gone_after_s)),
       reviewing_(shell.loop(), [this](Time now) { review(now); }) {
   review(io::Loop::now());
 }
@@ -36,6 +38,7 @@ FilmLibrary::FilmLibrary(Shell& shell, media::AssetFolder& assets, const server:
 // `kvod titles` goes by the directory too, so the two agree on what is lost.
 void FilmLibrary::directory_changed() {
   replicator_.follow(shell_.directory());
+  attachments_.follow(shell_.directory());
   lost_.clear();
   for (const Title* title :
        replication::lost_films(ServerId{shell_.node.name.id}, shell_.directory())) {
@@ -46,7 +49,7 @@ void FilmLibrary::directory_changed() {
 Json FilmLibrary::status() const {
   const media::AssetFolder::Condition disk = assets_.condition();
   const replication::Counters copies = replicator_.counters();
-  return {{"held", disk.films},         {"withdrawn", disk.withdrawn}, {"missing", copies.missing},
+  return {{"held", disk.films},   {"withdrawn", disk.withdrawn}, {"missing", copies.missing},
           {"lost", lost_.size()}, {"refilled", copies.refilled}, {"dropped", copies.dropped}};
 }
 
@@ -116,10 +119,9 @@ Troubles FilmLibrary::troubles() const {
   }
   if (!lost_.empty()) {
     troubles.push_back(
-        {"film_lost",
-         fmt::format(
-             "no server has a whole copy of \"{}\": bring back its servers and disks, or else ingest it again ({} lost; see `kvod titles`)",
-             *lost_.begin(), lost_.size())});
+        {"film_lost", fmt::format("no server has a whole copy of \"{}\": bring back its servers "
+                                  "and disks, or else ingest it again ({} lost; see `kvod titles`)",
+                                  *lost_.begin(), lost_.size())});
   }
   if (std::floor(disk.peak_kbps) > bitrate_kbps) {
     troubles.push_back(

@@ -2,10 +2,12 @@
 
 #include "film/replication/replicator.h"
 #include "film/replication/stocktaker.h"
+#include "operate/daemon/attachment_keeper.h"
 #include "operate/daemon/shell.h"
 #include "service/server/server.h"
 #include "service/store/catalog/disk_register.h"
 #include "service/store/catalog/enrolment.h"
+#include "service/store/catalog/silence_watch.h"
 
 namespace kvod::daemon {
 
@@ -38,6 +40,8 @@ class FilmLibrary {
   replication::Stocktaker stocktaker_;
   store::Enrolment enrolment_;
   store::DiskRegister disks_;
+  AttachmentKeeper attachments_;
+  store::SilenceWatch silences_;
   io::Timer reviewing_;
 };
 

@@ -102,7 +102,8 @@ void Shell::run(Service& service) {
     port_.drive(service.endpoint());
     service.directory_changed();
   };
-  directory_.follow(store, directory_changed, {{node.name.to_string(), node.folder, node.name.role != Role::kServer}});
+  directory_.follow(store, directory_changed,
+                    {{node.name.to_string(), node.folder, node.name.role != Role::kServer}});
   io::Timer tick(loop_, [&](Time now) {
     if (harness_) harness_->sample(service.buffered());
     service.note_strain(strain_.read(now));

@@ -9,6 +9,7 @@
 #include "operate/cluster/admin_client.h"
 #include "operate/cluster/credentials.h"
 #include "service/store/catalog/catalog.h"
+#include "service/store/catalog/claim.h"
 
 namespace kvod::upkeep {
 namespace {
@@ -17,6 +18,7 @@ using cluster::Node;
 using cluster::Role;
 using Json = nlohmann::json;
 
+constexpr std::string_view kRemovalClaim = "\tremoval";  // no title has such a name
 constexpr Duration kPollEvery = std::chrono::milliseconds(200);
 constexpr Duration kReadCatalogEvery = std::chrono::seconds(2);
 
@@ -110,6 +112,11 @@ Json remove_server(const cluster::Cluster& cluster, cluster::NodeName name,
   }
   const ServerId id{name.id};
   store::Catalog catalog(cluster::store_config(cluster));
+  // From the count until the store shows that it is leaving, so that the next one counts without
+  // it.
+  std::optional<store::Claim> turn;
+  await([&] { return turn.emplace(cluster::store_config(cluster), kRemovalClaim).is_ours(); },
+        options.patience, "another removal has not yet begun");
   const Directory servers = catalog.read_servers();
   cluster::Cluster rest = cluster;  // one that has been removed already is no peer
   std::erase_if(rest.nodes, [&](const Node& other) {
@@ -130,6 +137,7 @@ Json remove_server(const cluster::Cluster& cluster, cluster::NodeName name,
   admin.post(node, "/leave");
   await([&] { return is_leaving(catalog.read_servers(), id); }, options.patience,
         fmt::format("{} has not told the store that it is leaving", name.to_string()));
+  turn.reset();
   const auto count = [&] {
     const Directory directory = catalog.read();
     if (!is_leaving(directory, id)) {

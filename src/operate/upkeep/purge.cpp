@@ -34,20 +34,44 @@ std::vector<cluster::Node> access_nodes_in(const Directory& directory) {
   return nodes;
 }
 
+// One that is cut from the store goes on serving its viewers after its entry has lapsed.
+std::vector<cluster::Node> running_unlisted(const cluster::Cluster& cluster,
+                                            const Directory& directory,
+                                            const cluster::AdminClient& admin) {
+  std::vector<cluster::Node> nodes = cluster.all(cluster::Role::kAccess);
+  std::erase_if(nodes, [&](const cluster::Node& node) {
+    return directory.access_nodes.contains(AccessId{node.name.id});
+  });
+  const std::vector<Json> answers =
+      ask_all(nodes, [&](const cluster::Node& node) { return admin.get(node, "/status"); });
+  std::vector<cluster::Node> running;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (answers[i].contains("role")) running.push_back(nodes[i]);
+  }
+  return running;
+}
+
 // Empty if there is none.
-std::string reason_to_keep(const Title& title, const std::vector<cluster::Node>& nodes,
+std::string reason_to_keep(const Title& title, const Directory& directory,
+                           const std::vector<cluster::Node>& nodes,
                            const cluster::AdminClient& admin) {
+  const Title* successor = directory.find_by_viewings(title.viewings_id());
+  if (successor != nullptr && !successor->retired && directory.copies_of(successor->id).empty() &&
+      !directory.copies_of(title.id).empty()) {
+    return "the title that replaced it is lost, so its own copies are the last of the film";
+  }
   std::size_t viewers = 0;
+  // A node that is cut from the store may know it by an earlier name.
   for (const Json& answer : ask_all(nodes, [&](const cluster::Node& node) {
-         return admin.get(node, "/title", {{"name", title.name}});
+         return admin.get(node, "/title", {{"name", title.name}, {"id", media::to_hex(title.id)}});
        })) {
     if (answer.contains("trouble")) {
       return fmt::format("cannot tell who is watching it: {}",
                          answer["trouble"].get<std::string>());
     }
-    viewers += std::ranges::count_if(answer["sessions"], [&](const Json& session) {
-      return session["title_id"] == media::to_hex(title.id);
-    });
+    viewers += std::ranges::count_if(
+        answer.value("sessions", Json::array()),
+        [&](const Json& session) { return session["title_id"] == media::to_hex(title.id); });
   }
   return viewers == 0 ? "" : fmt::format("viewers are still watching it ({})", viewers);
 }
@@ -58,10 +82,13 @@ Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& n
   store::Catalog catalog(cluster::store_config(cluster));
   const cluster::AdminClient admin(cluster::load_keys(cluster));
   const Directory directory = catalog.read();
+  std::vector<cluster::Node> nodes = access_nodes_in(directory);
+  if (!force) {
+    std::ranges::move(running_unlisted(cluster, directory, admin), std::back_inserter(nodes));
+  }
   Purge done;
   for (const Title* title : find_retired(directory, name)) {
-    const std::string reason =
-        force ? "" : reason_to_keep(*title, access_nodes_in(directory), admin);
+    const std::string reason = force ? "" : reason_to_keep(*title, directory, nodes, admin);
     if (reason.empty()) {
       catalog.purge(title->id);
       done.erased.push_back(*title);

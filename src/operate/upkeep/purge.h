@@ -15,7 +15,8 @@ struct Purge {
 };
 
 // Erases the retired titles of that name, or all of them. Unless it is forced, it keeps each one
-// that somebody is watching, or may be. Throws Error if no retired title has the name.
+// that somebody is watching, or may be, or whose successor is lost. Throws Error if no retired
+// title has the name.
 Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& name, bool force);
 
 }  // namespace kvod::upkeep

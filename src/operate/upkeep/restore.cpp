@@ -5,8 +5,10 @@
 
 #include "base/core/inventory.h"
 #include "film/media/asset_folder.h"
+#include "film/replication/peer.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/survey.h"
+#include "service/store/catalog/attached.h"
 #include "service/store/catalog/catalog.h"
 
 namespace kvod::upkeep {
@@ -41,6 +43,46 @@ void hold_against_disks(const Directory& directory, Restoration& out) {
   for (const TitleId film : unknown) out.without_keys.push_back(media::to_hex(film));
 }
 
+// Returns whether the store then has them all.
+bool bring_back_attachments(const Title& title, store::Client& client,
+                            const std::vector<replication::Peer*>& servers) {
+  const auto is_whole = [&] {
+    return store::is_all_of(title, store::read_attached(client, title.id));
+  };
+  return is_whole() || std::ranges::any_of(servers, [&](replication::Peer* server) {
+           store::Entries attached;
+           try {
+             attached = store::decode_entries(server->attachments(title.id));
+           } catch (const Error&) {
+             return false;
+           }
+           store::put_back(client, title.id, attached);
+           return is_whole();
+         });
+}
+
+// A backup has those of the titles that have not changed since.
+void bring_back_attachments(const cluster::Cluster& cluster, bool had_backup, Restoration& out) {
+  const store::StoreConfig config = cluster::store_config(cluster);
+  const store::CatalogChanges& changes = out.restored.changes;
+  std::set<std::string> newer;
+  for (const auto* names : {&changes.added, &changes.changed, &changes.retired}) {
+    newer.insert(names->begin(), names->end());
+  }
+  Directory directory = store::Catalog(config).read();
+  directory.servers.merge(cluster.directory().servers);  // which may not have enrolled yet
+  replication::Peers peers(directory, cluster::load_keys(cluster));
+  store::Client client(config, 15s);
+  for (const auto& [id, title] : directory.titles()) {
+    if (store::is_all_of(title, {}) || (had_backup && !newer.contains(title.name))) continue;
+    if (!bring_back_attachments(title, client, peers[directory.rank_servers(id)]) &&
+        !title.retired) {
+      out.without_attachments.push_back(title.name);
+    }
+  }
+  std::ranges::sort(out.without_attachments);
+}
+
 }  // namespace
 
 Restoration restore(const cluster::Cluster& cluster,
@@ -62,6 +104,7 @@ Restoration restore(const cluster::Cluster& cluster,
   Restoration done{file ? store::restore(config, *file, running)
                         : store::restore_from_nodes(config, running)};
   std::ranges::copy(off, std::back_inserter(done.restored.unheard));
+  bring_back_attachments(cluster, file.has_value(), done);
   if (!every_server_runs) return done;
   if (const auto directory = read_with_every_server(cluster)) hold_against_disks(*directory, done);
   return done;

@@ -9,6 +9,7 @@ namespace kvod::upkeep {
 
 struct Restoration {
   store::Restored restored;
+  std::vector<std::string> without_attachments;  // titles whose poster or subtitles nobody has
   // These are known only if every server of the cluster file has said what it holds.
   std::vector<std::string> without_copies;  // the names of titles on view that no server has
   std::vector<std::string> without_keys;    // the ids of films on disk that nobody remembers

@@ -14,6 +14,7 @@ constexpr Duration kLinger = 60s;
 constexpr Duration kLingerForSearch = 10s;
 constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be back
 constexpr Duration kIgnoreReplaced = 2500ms;
+constexpr Duration kLongestOpening = 30s;
 
 TitleId registered_title(const Session& session) {
   return session.stage == Stage::kAdmitted ? session.title : TitleId{};
@@ -53,8 +54,10 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
   if ((!proven || want.ticket().empty()) && !caller.claim.admits(boxes_.wall_time(now))) {
     return Refusal{wire::TOKEN_EXPIRED, "the token has expired"};
   }
-  if (!proven && title.retired) return refuse(wire::NO_SUCH_TITLE, "the title is retired");
-  if (const auto closed = proven ? std::nullopt : check_window(title, boxes_.wall_time(now))) {
+  const Title* successor = new_successor_of(now, title);
+  const Title& listed = successor != nullptr ? *successor : title;
+  if (!proven && listed.retired) return refuse(wire::NO_SUCH_TITLE, "the title is retired");
+  if (const auto closed = proven ? std::nullopt : check_window(listed, boxes_.wall_time(now))) {
     return refuse(closed->code, closed->text);
   }
   if (!known && want.refused_elsewhere()) return refuse(wire::NO_ROOM, "no earlier session here");
@@ -74,6 +77,17 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
 }
 
 // Whether others than this node know of its admission: it has a ticket, or a server's word.
+// A box that was told a title's id just before it was replaced is let in on the word of the new
+// one. A title's version is the date of its last change, which for a retired one was the
+// retirement.
+const Title* AdmissionControl::new_successor_of(Time now, const Title& title) const {
+  if (!title.retired) return nullptr;
+  const Title* successor = directory_.find_by_viewings(title.viewings_id());
+  const std::chrono::milliseconds retired_at(title.version);
+  const bool is_recent = boxes_.wall_time(now).time_since_epoch() < retired_at + kLongestOpening;
+  return is_recent ? successor : nullptr;
+}
+
 bool AdmissionControl::is_proven(Time now, const auth::Caller& caller, const wire::Want& want) {
   if (!caller.claim.continues(boxes_.wall_time(now))) return false;
   const TitleId title{want.title()};

@@ -47,8 +47,9 @@ class AdmissionControl {
     std::vector<FinalRefusal> refusals;
   };
 
-  AdmissionControl(const Boxes& boxes, RegistryClient& registry, transport::Counters& counters)
-      : boxes_(boxes), registry_(registry), counters_(counters) {}
+  AdmissionControl(const Directory& directory, const Boxes& boxes, RegistryClient& registry,
+                   transport::Counters& counters)
+      : directory_(directory), boxes_(boxes), registry_(registry), counters_(counters) {}
 
   // For a Want that no session here answers to. `live` is the screen's other session, if any.
   Decision decide(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
@@ -83,11 +84,13 @@ class AdmissionControl {
 
   Decision judge(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
                  const Session* live, bool busy);
+  const Title* new_successor_of(Time now, const Title& title) const;
   bool is_proven(Time now, const auth::Caller& caller, const wire::Want& want);
   bool takes_over(Time now, const auth::Caller& caller, const Session* live);
   bool was_registered(ScreenId screen, TitleId title, const Session* live) const;
   bool awaits_answer(ScreenId screen) const;
 
+  const Directory& directory_;
   const Boxes& boxes_;
   RegistryClient& registry_;
   transport::Counters& counters_;

@@ -79,6 +79,18 @@ TEST_F(Node, RefusesAnExpiredTokenAndARetiredTitle) {
   EXPECT_EQ(viewer(2, 0).status.refusal(), "the token has expired");
 }
 
+TEST_F(Node, AnOpeningThatAReplaceOvertakesIsLetIn) {
+  const auto today = static_cast<std::uint64_t>(now.time_since_epoch() / 1ms);
+  directory.put(
+      {.id = kFilm, .name = "film", .timeline = kTimeline, .retired = true, .version = today});
+  directory.put({.id = TitleId{77}, .name = "film", .timeline = kTimeline, .first_id = kFilm});
+  const Box& box = viewer(1, 0);
+  EXPECT_EQ(box.status.refusal(), "");
+  EXPECT_THAT(box.status.key(), testing::Not(IsEmpty()));
+  run(31s);
+  EXPECT_EQ(viewer(2, 0).status.refusal(), "the title is retired");
+}
+
 TEST_F(Node, AViewingLeftOpenIsNoWayToStartAFilmOnAnExpiredToken) {
   const auto resume = [&](std::uint64_t subscriber) -> Box& {
     Box& box = add_box(subscriber);

@@ -26,7 +26,7 @@ Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxe
       store_(store),
       counters_(counters),
       usual_memory_(config.box_buffer),
-      admission_(boxes, registry, counters),
+      admission_(directory, boxes, registry, counters),
       streams_(policy, sender, config.seed),
       standbys_(directory, config.id) {}
 

@@ -60,6 +60,7 @@ Metadata read_toml_sidecar(const std::filesystem::path& file) {
                               .rating = table.text("rating", ""),
                               .summary = table.text("summary", "")},
                     .labels = table.texts("labels")};
+  metadata.clears_labels = table.has("labels") && metadata.labels.empty();
   if (table.has("poster")) metadata.poster = file.parent_path() / table.text("poster");
   if (const toml::node* time = table.node("licence_opens")) {
     open_no_sooner_than(text_of(*time), metadata.window);

@@ -28,8 +28,15 @@ inline constexpr Seconds kLargestBlock = 0.7;
 inline constexpr Seconds kLargestLongBlock = 1.5;
 
 struct Limits {
+  // Of the title that is replaced, whose viewers' positions are counted in its frames.
+  struct Forerunner {
+    Timeline timeline;
+    bool same_master = false;
+  };
+
   double stream_kbps = 0;
   Seconds longest_block = kLongestUsualBlock;
+  std::optional<Forerunner> forerunner;
 };
 
 // The film cannot be used as it is. Encoding it, or encoding it more tightly, may help.

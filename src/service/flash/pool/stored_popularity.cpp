@@ -43,10 +43,14 @@ Popularity decode(std::string_view value) {
 std::shared_ptr<const Popularity> StoredPopularity::read() {
   const std::optional<store::Entry> entry = client_.read(kPopularity);
   const std::int64_t before = std::exchange(revision_, entry ? entry->revision : 0);
+  if (revision_ == before) return known_;
+  unreadable_.clear();
   try {
-    if (entry && revision_ != before) known_ = std::make_shared<Popularity>(decode(entry->value));
+    if (entry) known_ = std::make_shared<Popularity>(decode(entry->value));
   } catch (const Error& error) {
     spdlog::error("store: {}: {}", kPopularity, error.what());
+    // A damaged value is lost already, and a later version's is not.
+    if (store::is_intact(entry->value)) unreadable_ = error.what();
   }
   return known_;
 }
@@ -54,6 +58,7 @@ std::shared_ptr<const Popularity> StoredPopularity::read() {
 void StoredPopularity::amend(const std::function<void(Popularity&)>& change) {
   while (true) {
     Popularity popularity = *read();
+    if (!unreadable_.empty()) throw Error("cannot change what belongs on flash: {}", unreadable_);
     change(popularity);
     const store::Json unchanged = store::last_changed(store::one_key(kPopularity), revision_);
     const store::Json put = store::put(kPopularity, encode(popularity));

@@ -16,12 +16,14 @@ class StoredPopularity {
       : client_(config, patience, std::move(stop)) {}
 
   std::shared_ptr<const Popularity> read();
-  // `change` is tried again whenever somebody else has made one meanwhile.
+  // `change` is tried again whenever somebody else has made one meanwhile. Throws Error rather than
+  // overwrite a value of a later version.
   void amend(const std::function<void(Popularity&)>& change);
 
  private:
   store::Client client_;
   std::int64_t revision_ = 0;
+  std::string unreadable_;  // why the value of that revision is, though it is intact
   std::shared_ptr<const Popularity> known_ = std::make_shared<Popularity>();
 };
 

@@ -3,7 +3,9 @@
 #include <set>
 
 #include "service/store/backup/archive.h"
+#include "service/store/backup/batches.h"
 #include "service/store/backup/offers.h"
+#include "service/store/backup/stored_catalog.h"
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
 #include "service/store/sessions/pack.h"
@@ -15,9 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kPatience = std::chrono::seconds(15);
-constexpr std::size_t kEntriesAtOnce = 400;
-// etcd takes requests of 1.5 MiB, and the entry that crosses this limit may have 1 MiB.
-constexpr std::size_t kBytesAtOnce = 400'000;
 
 // The catalog is merged with what is newer. Whatever else a backup holds is put back as it is.
 bool is_of_the_catalog(const std::string& key) {
@@ -85,110 +84,52 @@ Json put_if_absent(const std::string& key, const std::string& value) {
   return when({last_changed(one_key(key), 0)}, {put(key, value)});
 }
 
-// Sends operations a few hundred at a time.
-class Batches {
- public:
-  explicit Batches(Client& client) : client_(client) {}
-
-  void add(Json operation, std::size_t bytes = 0) {
-    operations_.push_back(std::move(operation));
-    bytes_ += bytes;
-    if (operations_.size() >= kEntriesAtOnce || bytes_ >= kBytesAtOnce) flush();
+// The members go on packing, so the store may have begun this one. Its own entries are the newer.
+void merge_pack(Client& client, const Entry& pack) {
+  while (true) {
+    const Entry stored = client.read(pack.key).value_or(Entry{});
+    Entries entries = open_pack(stored);
+    const std::size_t had = entries.size();
+    entries.merge(open_pack(pack));
+    if (entries.size() == had) return;
+    client.commit({when({last_changed(one_key(pack.key), stored.revision)},
+                        {put(pack.key, close_pack(pack.key, entries))})});
   }
-  void add_pack(const Entry& pack) {
-    packs_[operations_.size()] = pack;
-    add(put_if_absent(pack.key, pack.value), pack.value.size());
-  }
-  void flush() {
-    if (operations_.empty()) return;
-    const Json results = client_.commit(std::exchange(operations_, {})).results;
-    for (const auto& [index, pack] : std::exchange(packs_, {})) {
-      if (!held(results.at(index))) merge_pack(pack);
-    }
-    bytes_ = 0;
-  }
-
- private:
-  // The members go on packing, so the store may have begun this one. Its own entries are the newer.
-  void merge_pack(const Entry& pack) {
-    while (true) {
-      const Entry stored = client_.read(pack.key).value_or(Entry{});
-      Entries entries = open_pack(stored);
-      const std::size_t had = entries.size();
-      entries.merge(open_pack(pack));
-      if (entries.size() == had) return;
-      client_.commit({when({last_changed(one_key(pack.key), stored.revision)},
-                           {put(pack.key, close_pack(pack.key, entries))})});
-    }
-  }
-
-  Client& client_;
-  std::vector<Json> operations_;
-  std::map<std::size_t, Entry> packs_;  // by their places among those
-  std::size_t bytes_ = 0;
-};
-
-CatalogState read_catalog(Client& client) {
-  CatalogState catalog;
-  for (const std::string_view prefix : {keys::kTitles, keys::kPurged}) {
-    client.scan(prefix, 0, [&](const Entry& entry) { catalog.add(entry.key, entry.value); });
-  }
-  return catalog;
 }
 
-CatalogState read_offers(Client& client) {
-  CatalogState offered;
-  visit_offers(client, [&](const auto& key, const auto& value) { offered.add(key, value); });
-  return offered;
-}
-
-// Makes the store's catalog, which is `stored`, into `wanted`.
-void write_catalog(Client& client, const CatalogState& stored, const CatalogState& wanted) {
-  // Before any title, so that names are free for those that have taken them over.
-  for (const auto& [id, title] : stored.titles) {
-    const auto kept = wanted.titles.find(id);
-    if (kept != wanted.titles.end() && kept->second.retired == title.retired) continue;
-    const std::string name = keys::of_name(title.name);
-    const std::optional<Entry> named = client.read(name);
-    std::vector<Json> operations;
-    if (named && decode_name(named->value) == id) {
-      operations.push_back(
-          when({last_changed(one_key(name), named->revision)}, {erase(one_key(name))}));
-    }
-    if (kept == wanted.titles.end()) {
-      operations.insert(operations.end(),
-                        {erase(one_key(keys::of(id))), put(keys::purged(id), encode(id))});
-    } else {
-      operations.push_back(put(keys::of(id), encode(kept->second)));
-    }
-    client.commit(std::move(operations));
-  }
-  Batches batches(client);
-  for (const TitleId id : wanted.purged) {
-    if (!stored.purged.contains(id)) batches.add(put(keys::purged(id), encode(id)));
-    batches.add(erase(keys_under(keys::attached_to(id))));
-  }
-  for (const auto& [id, title] : wanted.titles) {
-    if (stored.titles.contains(id)) continue;
-    const Json absent = last_changed(one_key(keys::of(id)), 0);
-    std::vector<Json> puts{put(keys::of(id), encode(title))};
-    if (!title.retired) puts.push_back(put_if_absent(keys::of_name(title.name), encode(id)));
-    batches.add(when({absent}, std::move(puts)));
-  }
-  batches.flush();
-}
-
-// Ends a restore. `catalog` is the backup's, and what the store lists already is the newest word.
+// Ends a restore. `catalog` is the backup's.
 Restored restore_catalog(Client& client, CatalogState catalog,
                          const std::vector<std::string>& nodes) {
   Restored restored{.unheard = await_offers(client, nodes)};
-  const CatalogState stored = read_catalog(client);
-  CatalogState newer = read_offers(client);
-  merge(newer, stored);
+  Offers offers = read_offers(client);
+  CatalogState newer = std::move(offers.catalog);
+  absorb(newer, read_catalog(client));
   restored.changes = merge(catalog, newer);
-  write_catalog(client, stored, catalog);
-  client.commit({erase(keys_under(keys::kOffers)), erase(one_key(keys::kRestoring))});
+  raise_catalog_to(client, catalog);
+  // An offer that has come since stays, for the next restore.
+  Batches batches(client);
+  for (const std::string& key : offers.keys) batches.add(erase(one_key(key)), 0);
+  batches.flush();
+  client.commit({erase(one_key(keys::kRestoring))});
   return restored;
+}
+
+// With every node off, nothing else shows that the store has lost its data. A damaged file has no
+// claim to stay.
+void refuse_to_replace_a_newer(const fs::path& file, const CatalogState& stored) {
+  CatalogState saved;
+  try {
+    read_archive(file, [&](const std::string& key, const std::string& value) {
+      if (is_of_the_catalog(key)) saved.add(key, value);
+    });
+  } catch (const Error&) {
+    return;
+  }
+  if (const std::size_t lost = saved.lead_over(stored); lost > 0) {
+    throw Error(
+        "{} has {} titles that the store lacks or has out of date: restore it, or name a new file",
+        file.string(), lost);
+  }
 }
 
 // Marks an empty store as taking this backup, unless it is so marked already.
@@ -207,12 +148,9 @@ void claim(Client& client, const std::string& digest) {
 BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   Client client(config, kPatience);
   ArchiveWriter archive(file);
+  require_whole_catalog(client);
+  refuse_to_replace_a_newer(file, read_catalog(client));
   const Client::Committed start = client.commit({get(one_key(keys::kRestoring))});
-  if (found(start.results.at(0))) throw Error("the store is being restored; finish that first");
-  if (read_catalog(client).titles.empty() && !read_offers(client).titles.empty()) {
-    throw Error(
-        "the store has lost its catalog, and a backup of that is no use; `kvod restore` first");
-  }
 
   Tally tally;
   std::int64_t revision = start.revision;
@@ -228,6 +166,8 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
     add_all(keys_under(prefix));
   }
   for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys_under(keys::attached_in(slice)));
+  // Again, since the store may have been lost meanwhile.
+  require_whole_catalog(client);
   archive.finish();
   return tally.contents();
 }
@@ -250,7 +190,10 @@ Restored restore(const StoreConfig& config, const fs::path& file,
   CatalogState catalog;
   read_archive(file, [&](const std::string& key, const std::string& value) {
     if (keys::is_pack(key)) {
-      rest.add_pack({key, value});
+      rest.add(put_if_absent(key, value), value.size(),
+               [&client, pack = Entry{key, value}](const Json& result) {
+                 if (!held(result)) merge_pack(client, pack);
+               });
     } else if (!is_of_the_catalog(key)) {
       rest.add(put_if_absent(key, value), value.size());
     } else {

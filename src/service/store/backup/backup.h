@@ -18,7 +18,7 @@ struct BackupContents {
 
 // Writes the catalog, positions and bookmarks while the service runs: as of one instant, unless
 // that takes minutes, and never as of before the call. Nodes are left out, since they enrol
-// themselves.
+// themselves. It refuses a store that has lost its catalog, and to replace a file that knows more.
 BackupContents back_up(const StoreConfig& config, const std::filesystem::path& file);
 
 // Reads the whole file, and throws Error unless every byte and value is sound.
@@ -36,7 +36,7 @@ struct Restored {
 Restored restore(const StoreConfig& config, const std::filesystem::path& file,
                  const std::vector<std::string>& nodes = {});
 
-// Adds to any store the titles and purges that nodes remember and it lacks.
+// Adds to any store the titles, changes and purges that nodes remember and it lacks.
 Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::string>& nodes);
 
 }  // namespace kvod::store

@@ -7,6 +7,38 @@
 #include "service/store/format/values.h"
 
 namespace kvod::store {
+namespace {
+
+void keep_newest(std::map<TitleId, Title>& titles, const Title& title) {
+  Title& kept = titles.try_emplace(title.id, title).first->second;
+  if (title.version < kept.version) return;
+  const bool stays_retired = kept.retired && kept.version == title.version;
+  kept = title;
+  kept.retired |= stays_retired;
+}
+
+void retire_rivals(CatalogState& catalog, const CatalogState& newer) {
+  std::vector<Title*> on_view;
+  for (auto& [id, title] : catalog.titles) {
+    if (!title.retired) on_view.push_back(&title);
+  }
+  std::ranges::stable_sort(on_view, std::greater(), [&](const Title* title) {
+    return std::pair(title->version, newer.titles.contains(title->id));
+  });
+  std::set<std::string> names;
+  std::set<TitleId> viewings;
+  for (Title* title : on_view) {
+    if (names.contains(title->name) || viewings.contains(title->viewings_id())) {
+      title->retired = true;
+      ++title->version;
+    } else {
+      names.insert(title->name);
+      viewings.insert(title->viewings_id());
+    }
+  }
+}
+
+}  // namespace
 
 void CatalogState::add(const std::string& key, const std::string& value) {
   if (key.starts_with(keys::kPurged)) {
@@ -15,25 +47,29 @@ void CatalogState::add(const std::string& key, const std::string& value) {
   }
   const Title title = decode_title(value);
   if (key != keys::of(title.id)) throw Error("a title lies under another's key");
-  titles.try_emplace(title.id, title).first->second.retired |= title.retired;
+  keep_newest(titles, title);
+}
+
+std::size_t CatalogState::lead_over(const CatalogState& other) const {
+  const auto is_ahead = [&](const auto& each) {
+    if (other.purged.contains(each.first) || purged.contains(each.first)) return false;
+    const auto theirs = other.titles.find(each.first);
+    return theirs == other.titles.end() || theirs->second.version < each.second.version;
+  };
+  return std::ranges::count_if(titles, is_ahead) +
+         std::ranges::count_if(purged, [&](TitleId id) { return other.titles.contains(id); });
+}
+
+void absorb(CatalogState& older, const CatalogState& newer) {
+  older.purged.insert(newer.purged.begin(), newer.purged.end());
+  for (const auto& [id, title] : newer.titles) keep_newest(older.titles, title);
+  for (const TitleId id : older.purged) older.titles.erase(id);
 }
 
 CatalogChanges merge(CatalogState& older, const CatalogState& newer) {
   const std::map<TitleId, Title> before = older.titles;
-  older.purged.insert(newer.purged.begin(), newer.purged.end());
-  for (auto [id, title] : newer.titles) {
-    title.retired |= before.contains(id) && before.at(id).retired;
-    older.titles[id] = std::move(title);
-  }
-  for (const TitleId id : older.purged) older.titles.erase(id);
-
-  std::set<std::string> names;
-  for (const bool of_the_newer : {true, false}) {
-    for (auto& [id, title] : older.titles) {
-      if (title.retired || newer.titles.contains(id) != of_the_newer) continue;
-      title.retired = !names.insert(title.name).second;
-    }
-  }
+  absorb(older, newer);
+  retire_rivals(older, newer);
 
   CatalogChanges changes;
   for (const auto& [id, title] : older.titles) {
@@ -42,12 +78,16 @@ CatalogChanges merge(CatalogState& older, const CatalogState& newer) {
       changes.added.push_back(title.name);
     } else if (title.retired && !was->second.retired) {
       changes.retired.push_back(title.name);
+    } else if (title != was->second) {
+      changes.changed.push_back(title.name);
     }
   }
   for (const auto& [id, title] : before) {
     if (!older.titles.contains(id)) changes.purged.push_back(title.name);
   }
-  for (auto* list : {&changes.added, &changes.retired, &changes.purged}) std::ranges::sort(*list);
+  for (auto* list : {&changes.added, &changes.retired, &changes.purged, &changes.changed}) {
+    std::ranges::sort(*list);
+  }
   return changes;
 }
 

@@ -16,6 +16,9 @@ struct CatalogState {
 
   // Takes in an entry under keys::kTitles or keys::kPurged. Throws Error if it is damaged.
   void add(const std::string& key, const std::string& value);
+
+  // How many of its titles and purges `other` lacks, or has in an older version.
+  std::size_t lead_over(const CatalogState& other) const;
 };
 
 // The names of the titles that are not as the backup has them.
@@ -23,11 +26,16 @@ struct CatalogChanges {
   std::vector<std::string> added;  // since the backup, and kept with their keys
   std::vector<std::string> retired;
   std::vector<std::string> purged;
+  std::vector<std::string> changed;  // in any other way
 };
 
-// Brings `older` up to date with `newer`. Titles go from on view to retired to purged, and the
-// furthest state holds, whoever tells of it: one that was unretired since can safely be so again.
-// Of two that claim one name, the newer keeps it and the other is retired.
+// Brings `older` up to date with `newer`. A purge holds, whoever tells of it, and of each other
+// title the highest version. Titles that 2.0.0 last wrote have none: then `newer` is believed,
+// unless that would put one back on view.
+void absorb(CatalogState& older, const CatalogState& newer);
+
+// The same, once every source is in. Of two titles that claim one name, or the same viewers'
+// positions, the one that was changed last stays on view and the other is retired.
 CatalogChanges merge(CatalogState& older, const CatalogState& newer);
 
 }  // namespace kvod::store

@@ -40,5 +40,40 @@ TEST(CatalogMerge, TheFurthestStateOfEachTitleWinsAndANameHasOneOwner) {
   for (const auto& [id, title] : backup.titles) EXPECT_EQ(title.retired, id != TitleId{6});
 }
 
+void add(CatalogState& state, Title title) {
+  title.timeline.frames = 10;
+  state.add(keys::of(title.id), encode(title));
+}
+
+TEST(CatalogMerge, TheHighestVersionWinsInWhateverOrderTheSourcesCome) {
+  const std::array<Title, 4> lives{
+      Title{.id = TitleId{1}, .name = "first", .labels = {"kids"}, .version = 1},
+      Title{.id = TitleId{1}, .name = "first", .retired = true, .version = 2},
+      Title{.id = TitleId{1}, .name = "first", .version = 3},
+      Title{.id = TitleId{1}, .name = "last", .labels = {"adult"}, .version = 4}};
+  std::array order{0, 1, 2, 3};
+  do {
+    CatalogState backup;
+    CatalogState nodes;
+    for (const int life : order) add(life == order[0] ? backup : nodes, lives.at(life));
+    const CatalogChanges changes = merge(backup, nodes);
+    const Title& title = backup.titles.at(TitleId{1});
+    EXPECT_EQ(std::tuple(title.name, title.labels, title.retired),
+              std::tuple(lives[3].name, lives[3].labels, false));
+    EXPECT_EQ(changes.changed.size(), order[0] == 3 ? 0 : 1);
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(CatalogMerge, OfTwoSuccessorsOfOneTitleTheLaterStaysOnView) {
+  CatalogState stored;
+  CatalogState nodes;
+  add(stored, {.id = TitleId{3}, .name = "later", .first_id = TitleId{1}, .version = 9});
+  add(nodes, {.id = TitleId{2}, .name = "earlier", .first_id = TitleId{1}, .version = 5});
+  merge(stored, nodes);
+  EXPECT_FALSE(stored.titles.at(TitleId{3}).retired);
+  EXPECT_TRUE(stored.titles.at(TitleId{2}).retired);
+  EXPECT_EQ(nodes.lead_over(stored), 0) << "or the nodes would offer it for ever";
+}
+
 }  // namespace
 }  // namespace kvod::store

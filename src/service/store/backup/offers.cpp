@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "service/store/backup/stored_catalog.h"
 #include "service/store/format/keys.h"
 
 namespace kvod::store {
@@ -12,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kEntriesInAPart = 200;
+constexpr std::size_t kBytesInAPart = 100'000;
 constexpr Duration kTimeToOffer = 15s;
 
 }  // namespace
@@ -21,8 +22,13 @@ constexpr Duration kTimeToOffer = 15s;
 // so each is sent about once.
 void make_offer(Client& client, const std::string& node, const Entries& entries) {
   std::vector<Entries> parts;
+  std::size_t bytes = kBytesInAPart;
   for (const auto& entry : entries) {
-    if (parts.empty() || parts.back().size() == kEntriesInAPart) parts.emplace_back();
+    if (bytes >= kBytesInAPart) {
+      parts.emplace_back();
+      bytes = 0;
+    }
+    bytes += entry.first.size() + entry.second.size();
     parts.back().insert(entry);
   }
   std::ranges::shuffle(parts, std::random_device());
@@ -47,11 +53,26 @@ std::vector<std::string> await_offers(Client& client, std::vector<std::string> n
   return nodes;
 }
 
-void visit_offers(Client& client,
-                  const std::function<void(const std::string&, const std::string&)>& visit) {
+Offers read_offers(Client& client) {
+  Offers offers;
   client.scan(keys::kOffers, 0, [&](const Entry& part) {
-    for (const auto& [key, value] : decode_entries(part.value)) visit(key, value);
+    for (const auto& [key, value] : decode_entries(part.value)) offers.catalog.add(key, value);
+    offers.keys.push_back(part.key);
   });
+  return offers;
+}
+
+void require_whole_catalog(Client& client) {
+  if (client.read(keys::kRestoring)) throw Error("the store is being restored; finish that first");
+  const Offers offers = read_offers(client);
+  if (offers.keys.empty()) return;
+  // A node may have made its offer just as a restore ended.
+  if (const std::size_t lost = offers.catalog.lead_over(read_catalog(client)); lost > 0) {
+    throw Error(
+        "the store has lost its catalog, or part of it: nodes remember {} titles that it lacks or "
+        "has out of date. First `kvod restore FILE`, or `kvod restore --from-nodes`",
+        lost);
+  }
 }
 
 }  // namespace kvod::store

@@ -1,9 +1,13 @@
 #include "service/store/catalog/catalog.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <set>
 
 #include "base/core/unicode.h"
+#include "service/store/backup/batches.h"
+#include "service/store/backup/offers.h"
 #include "service/store/catalog/directory_entries.h"
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
@@ -12,7 +16,7 @@
 namespace kvod::store {
 namespace {
 
-constexpr std::size_t kTitlesAtOnce = 200;
+constexpr std::size_t kMostOtherNames = 16;
 constexpr std::size_t kMostLabels = 32;
 constexpr std::size_t kMostSummaryBytes = 4096;  // ADI's medium one has 1,024 characters
 
@@ -41,6 +45,40 @@ void check(std::span<const Title> titles) {
   }
 }
 
+// A store that was restored from an older state counts again from there. Following the date lets
+// the later of two such changes win.
+void raise_version(Title& title) {
+  const auto today = std::chrono::system_clock::now().time_since_epoch();
+  title.version = std::max<std::uint64_t>(title.version + 1, today / std::chrono::milliseconds(1));
+}
+
+// A title's value never comes back, so a late copy of a request finds this false.
+Json is_still(const Entry& stored) { return has_value(stored.key, stored.value); }
+
+Json put_retired(const Entry& stored) {
+  Title title = decode_title(stored.value);
+  title.retired = true;
+  raise_version(title);
+  return put(stored.key, encode(title));
+}
+
+Json put_poster(TitleId id, std::string_view jpeg) {
+  const std::string key = keys::poster(id);
+  return jpeg.empty() ? erase(one_key(key)) : put(key, encode_attachment(jpeg));
+}
+
+void inherit(const Title& old, Title& title) {
+  const Provenance own = std::exchange(title.provenance, old.provenance);
+  title.provenance.ingest_revision = own.ingest_revision;
+  add_other_name(title, std::exchange(title.name, old.name));
+  title.copies = old.copies;
+  title.first_id = old.viewings_id();
+  title.labels = old.labels;
+  title.about = old.about;
+  title.window = old.window;
+  title.version = old.version;
+}
+
 // Lists the title under a name that has this value now: none, for a name that is free.
 Json publication(const Title& title, std::string_view named_now, std::vector<Json> besides) {
   const std::string name = keys::of_name(title.name);
@@ -58,9 +96,9 @@ Json detach_all(TitleId id) { return erase(keys_under(keys::attached_to(id))); }
 void write_attachment(Client& client, TitleId id, const std::string& key,
                       std::string_view content) {
   ensure(content.size() <= kMostAttachmentBytes, "ingest leaves out what the store cannot take");
-  client.commit(
-      {when({last_changed(one_key(keys::purged(id)), 0)},
-            {content.empty() ? erase(one_key(key)) : put(key, encode_attachment(content))})});
+  if (content.empty()) return;
+  client.commit({when({exists(keys::arriving(id)), last_changed(one_key(keys::purged(id)), 0)},
+                      {put(key, encode_attachment(content))})});
 }
 
 std::optional<std::string> read_attachment(Client& client, const std::string& key) {
@@ -96,12 +134,16 @@ std::optional<Entry> find_name(Client& client, std::string_view name) {
   return named;
 }
 
-// The entries of a name and of its title.
+// The entries of a name and of its title, as of one instant.
 std::optional<std::pair<Entry, Entry>> find_entries(Client& client, std::string_view name) {
-  const std::optional<Entry> named = find_name(client, name);
-  const auto stored = named ? client.read(keys::of(decode_name(named->value))) : std::nullopt;
-  if (!stored) return std::nullopt;
-  return std::pair(*named, *stored);
+  while (const std::optional<Entry> named = find_name(client, name)) {
+    const std::string key = keys::of(decode_name(named->value));
+    const Json results = client.commit({get(one_key(named->key)), get(one_key(key))}).results;
+    if (found(results.at(0)).value_or(Entry{}).revision != named->revision) continue;
+    const std::optional<Entry> stored = found(results.at(1));
+    return stored ? std::optional(std::pair(*named, *stored)) : std::nullopt;
+  }
+  return std::nullopt;
 }
 
 std::pair<Entry, Entry> look_up(Client& client, std::string_view name) {
@@ -110,17 +152,26 @@ std::pair<Entry, Entry> look_up(Client& client, std::string_view name) {
   return *entries;
 }
 
-// Makes a stored title into `title`, under a name that is free.
-void list_as(Client& client, const Entry& stored, const Title& title, std::vector<Json> besides) {
+void require_free(Client& client, const Title& title) {
   const std::optional<Entry> rival = find_name(client, title.name);
   if (rival && decode_name(rival->value) != title.id) {
     throw Error("the catalog already has a title named '{}'", title.name);
   }
+}
+
+// Makes a stored title into `title`, under a name that is free.
+void list_as(Client& client, const Entry& stored, Title& title, std::vector<Json> conditions,
+             std::vector<Json> besides) {
+  require_free(client, title);
+  raise_version(title);
   const std::string name = keys::of_name(title.name);
+  conditions.insert(conditions.end(), {has_value(name, ""), is_still(stored)});
   besides.insert(besides.end(), {put(name, encode(title.id)), put(stored.key, encode(title))});
-  client.commit(
-      {when({has_value(name, ""), has_value(stored.key, stored.value)}, std::move(besides))});
-  if (client.read(stored.key).value_or(Entry{}).value != encode(title)) {
+  const Json attempt = when(std::move(conditions), std::move(besides));
+  if (held(client.commit({attempt}).results.at(0))) return;
+  // The conditions fail for a repeat of this request too.
+  const std::optional<Entry> named = client.read(name);
+  if (!named || decode_name(named->value) != title.id) {
     throw Error("the catalog was changed meanwhile; try again");
   }
 }
@@ -155,37 +206,73 @@ std::vector<std::string> Catalog::tidy_labels(const std::vector<std::string>& la
   return {tidy.begin(), tidy.end()};
 }
 
-void Catalog::publish(std::span<const Title> titles) {
-  check(titles);
-  while (!titles.empty()) {
-    const auto some = titles.first(std::min(titles.size(), kTitlesAtOnce));
-    titles = titles.subspan(some.size());
-    std::vector<Json> operations(some.size());
-    std::ranges::transform(some, operations.begin(),
-                           [](const Title& title) { return publication(title, "", {}); });
-    const Json results = client_->commit(std::move(operations)).results;
-    for (std::size_t i = 0; i < some.size(); ++i) check_published(some[i], results.at(i));
-  }
+std::uint64_t Catalog::checksum_of_poster(std::string_view jpeg) {
+  return jpeg.empty() ? 0 : XXH3_64bits(jpeg.data(), jpeg.size()) | 1;
 }
 
-void Catalog::replace(const Title& old, const Title& title) {
-  check({&title, 1});
-  const auto [named, stored] = look_up(*client_, old.name);
-  Title retired = decode_title(stored.value);
-  if (retired.id != old.id) throw Error("'{}' was replaced meanwhile", old.name);
-  retired.retired = true;
-  const Json attempt = publication(title, named.value, {put(stored.key, encode(retired))});
-  check_published(title, client_->commit({attempt}).results.at(0));
+void Catalog::publish(std::span<const Title> titles) {
+  check(titles);
+  Batches batches(*client_);
+  for (const Title& title : titles) {
+    batches.add(publication(title, "", {}), encode(title).size(),
+                [&title](const Json& result) { check_published(title, result); });
+  }
+  batches.flush();
+}
+
+void Catalog::require_whole(const std::vector<std::string>& nodes) {
+  if (!nodes.empty()) await_offers(*client_, nodes);
+  require_whole_catalog(*client_);
+}
+
+Title Catalog::introduce(const Title& title, std::optional<TitleId> old, const Change& describe,
+                         std::string_view poster) {
+  while (true) {
+    if (const std::optional<Title> listed = find(title.id)) return *listed;
+    require_whole();
+    if (!client_->read(keys::arriving(title.id)) || client_->read(keys::purged(title.id))) {
+      if (find(title.id)) continue;  // by a late copy of our own request
+      throw Error("another ingest has taken over, or the store was lost meanwhile; try again");
+    }
+    Title next = title;
+    std::vector conditions{exists(keys::arriving(title.id))};
+    std::vector<Json> besides;
+    std::string named_now;
+    std::string jpeg(poster);
+    if (old) {
+      const std::optional<Entry> stored = client_->read(keys::of(*old));
+      if (!stored || decode_title(stored->value).retired) {
+        if (find(title.id)) continue;
+        throw Error("'{}' was retired or replaced meanwhile", title.name);
+      }
+      inherit(decode_title(stored->value), next);
+      named_now = client_->read(keys::of_name(next.name)).value_or(Entry{}).value;
+      conditions.push_back(is_still(*stored));
+      besides.push_back(put_retired(*stored));
+    } else {
+      require_free(*client_, next);
+    }
+    if (describe) describe(next);
+    raise_version(next);
+    check({&next, 1});
+    if (checksum_of_poster(jpeg) != next.about.poster) {
+      jpeg = old && next.about.poster != 0 ? this->poster(*old).value_or("") : "";
+    }
+    besides.push_back(put_poster(next.id, jpeg));
+    client_->commit(
+        {when(std::move(conditions), {publication(next, named_now, std::move(besides))})});
+  }
 }
 
 void Catalog::announce(const Title& title) {
   client_->commit({put(keys::arriving(title.id), encode(title))});
 }
 
+// A store that has lost the announcement may have lost the listing too.
 void Catalog::abandon(TitleId id) {
-  client_->commit(
-      {when({last_changed(one_key(keys::of(id)), 0)}, {mark_purged(id), detach_all(id)}),
-       erase(one_key(keys::arriving(id)))});
+  client_->commit({when({exists(keys::arriving(id)), last_changed(one_key(keys::of(id)), 0)},
+                        {mark_purged(id), detach_all(id)}),
+                   erase(one_key(keys::arriving(id)))});
 }
 
 void Catalog::abandon_rivals_of(const Title& title) {
@@ -197,11 +284,27 @@ void Catalog::abandon_rivals_of(const Title& title) {
 
 std::optional<Title> Catalog::find(std::string_view name) {
   const auto entries = find_entries(*client_, name);
-  if (!entries) return std::nullopt;
-  Title title = decode_title(entries->second.value);
-  if (title.retired) return std::nullopt;  // between the two reads
-  return title;
+  return entries ? std::optional(decode_title(entries->second.value)) : std::nullopt;
 }
+
+std::optional<Title> Catalog::find(TitleId id) {
+  const std::optional<Entry> stored = client_->read(keys::of(id));
+  return stored ? std::optional(decode_title(stored->value)) : std::nullopt;
+}
+
+std::vector<Title> Catalog::with_upper_half(std::uint32_t half) {
+  std::vector<Title> titles;
+  // An id in a key has no leading zeros.
+  client_->scan(half == 0 ? std::string(keys::kTitles) : keys::of(TitleId{half}), 0,
+                [&](const Entry& entry) {
+                  if (keys::id_in(entry.key) >> 32 == half) {
+                    titles.push_back(decode_title(entry.value));
+                  }
+                });
+  return titles;
+}
+
+std::map<ServerId, DiskRecord> Catalog::read_disks() { return read_disk_records(*client_); }
 
 Directory Catalog::read() { return read_directory(*client_, keys::kDirectory); }
 Directory Catalog::read_servers() { return read_directory(*client_, keys::kServers); }
@@ -214,12 +317,7 @@ std::optional<std::string> Catalog::subtitles(TitleId id, std::size_t track) {
   return read_attachment(*client_, keys::subtitles(id, track));
 }
 
-void Catalog::put_poster(TitleId id, std::string_view jpeg) {
-  write_attachment(*client_, id, keys::poster(id), jpeg);
-}
-
 void Catalog::attach(TitleId id, const Attachments& attachments) {
-  put_poster(id, attachments.poster);
   for (std::size_t track = 0; track < attachments.subtitles.size(); ++track) {
     write_attachment(*client_, id, keys::subtitles(id, track), attachments.subtitles[track]);
   }
@@ -230,59 +328,96 @@ std::optional<std::string> Catalog::master_stamp(TitleId id) {
   return read_attachment(*client_, keys::master_stamp(id));
 }
 
-Title Catalog::amend(std::string_view name, const std::function<void(Title&)>& change) {
+// Every node hears of each write to the catalog, so what has not changed is not written.
+Title Catalog::amend(std::string_view name, const Change& change, std::string_view poster) {
+  require_whole();
   while (true) {
-    const auto [named, stored] = look_up(*client_, name);
-    Title title = decode_title(stored.value);
+    const Entry stored = look_up(*client_, name).second;
+    const Title before = decode_title(stored.value);
+    Title title = before;
     change(title);
-    const Json attempt = when({last_changed(one_key(named.key), named.revision),
-                               last_changed(one_key(stored.key), stored.revision)},
-                              {put(stored.key, encode(title))});
+    std::vector<Json> writes;
+    if (title != before) {
+      raise_version(title);
+      writes.push_back(put(stored.key, encode(title)));
+    }
+    const std::string_view jpeg = title.about.poster == 0 ? "" : poster;
+    if (title.about.poster == checksum_of_poster(jpeg) &&
+        this->poster(title.id).value_or("") != jpeg) {
+      writes.push_back(put_poster(title.id, jpeg));
+    }
+    const Json attempt = when({is_still(stored)}, std::move(writes));
     if (held(client_->commit({attempt}).results.at(0))) return title;
   }
 }
 
 Title Catalog::retire(std::string_view name) {
-  const auto [named, stored] = look_up(*client_, name);
-  Title title = decode_title(stored.value);
-  title.retired = true;
-  client_->commit({when({last_changed(one_key(named.key), named.revision)},
-                        {erase(one_key(named.key)), put(stored.key, encode(title))})});
-  // The condition fails for a repeat of this request too, so it proves nothing.
-  const std::optional<Entry> after = client_->read(stored.key);
-  if (after && !decode_title(after->value).retired) throw Error("'{}' was renamed meanwhile", name);
-  return title;
+  require_whole();
+  while (true) {
+    const auto [named, stored] = look_up(*client_, name);
+    Title title = decode_title(stored.value);
+    title.retired = true;
+    const Json attempt = when({last_changed(one_key(named.key), named.revision), is_still(stored)},
+                              {erase(one_key(named.key)), put_retired(stored)});
+    if (held(client_->commit({attempt}).results.at(0))) return title;
+    // The conditions fail for a repeat of this request too. A replace also retires the title, but
+    // leaves the film on view.
+    const std::optional<Title> after = find(title.id);
+    const std::optional<Title> successor = find(name);
+    const bool replaced = successor && successor->viewings_id() == title.viewings_id();
+    if (!replaced && (!after || after->retired)) return title;
+  }
 }
 
 Title Catalog::rename(std::string_view name, const std::string& new_name) {
   check_name(new_name);
+  require_whole();
   const auto [named, stored] = look_up(*client_, name);
   Title title = decode_title(stored.value);
-  if (std::exchange(title.name, canonical(new_name)) == canonical(new_name)) return title;
-  list_as(*client_, stored, title, {erase(one_key(named.key))});
+  if (title.name == canonical(new_name)) return title;
+  add_other_name(title, std::exchange(title.name, canonical(new_name)));
+  list_as(*client_, stored, title, {last_changed(one_key(named.key), named.revision)},
+          {erase(one_key(named.key))});
   return title;
 }
 
 Title Catalog::unretire(TitleId id, const Directory& directory) {
+  require_whole();
   const std::optional<Entry> stored = client_->read(keys::of(id));
   if (!stored) throw Error("the title has been purged");
   Title title = decode_title(stored->value);
+  std::vector<Json> others_stay_retired;
   for (const auto& [other_id, other] : directory.titles()) {
-    if (other.retired || other.viewings_id() != title.viewings_id()) continue;
-    throw Error("'{}' is on view in its place: retire that first", other.name);
+    if (other.viewings_id() != title.viewings_id()) continue;
+    const std::optional<Entry> now = client_->read(keys::of(other_id));
+    if (!now) continue;
+    if (!other.retired || !decode_title(now->value).retired) {
+      throw Error("'{}' is on view in its place: retire that first", other.name);
+    }
+    others_stay_retired.push_back(last_changed(one_key(now->key), now->revision));
   }
   title.retired = false;
-  list_as(*client_, *stored, title, {});
+  list_as(*client_, *stored, title, std::move(others_stay_retired), {});
   return title;
 }
 
 void Catalog::purge(TitleId id) {
+  require_whole();
   while (const std::optional<Entry> stored = client_->read(keys::of(id))) {
     const Title title = decode_title(stored->value);
     if (!title.retired) throw Error("'{}' is on view: retire it first", title.name);
-    client_->commit({when({has_value(stored->key, stored->value)},
+    client_->commit({when({is_still(*stored)},
                           {erase(one_key(stored->key)), mark_purged(id), detach_all(id)})});
   }
+}
+
+// The first is the one that a library has it under, so the limit takes the second.
+void add_other_name(Title& title, const std::string& name) {
+  std::vector<std::string>& names = title.provenance.other_names;
+  const std::string other = canonical(name);
+  if (other == canonical(title.name) || std::ranges::count(names, other) > 0) return;
+  if (names.size() == kMostOtherNames) names.erase(names.begin() + 1);
+  names.push_back(other);
 }
 
 }  // namespace kvod::store

@@ -7,8 +7,8 @@
 
 namespace kvod::store {
 
-// Tells other ingests that this one is working on a name, until it is destroyed or for a few
-// seconds after the process dies. It only saves work: the catalog is safe without it.
+// Tells other commands that this one is working on a name, until it is destroyed or for a few
+// seconds after the process dies. The catalog is safe without it.
 class Claim {
  public:
   // Throws Error if the store gives no answer.

@@ -18,7 +18,9 @@ constexpr Duration kRestAfterFailure = 5s;
 }  // namespace
 
 DirectoryFile::DirectoryFile(std::filesystem::path path, bool makes_folder)
-    : path_(std::move(path)), makes_folder_(makes_folder), thread_(std::bind_front(&DirectoryFile::run, this)) {}
+    : path_(std::move(path)),
+      makes_folder_(makes_folder),
+      thread_(std::bind_front(&DirectoryFile::run, this)) {}
 
 std::optional<Entries> DirectoryFile::read() const {
   std::error_code ignored;

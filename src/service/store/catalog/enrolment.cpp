@@ -47,7 +47,12 @@ void Enrolment::stay_enrolled(const std::stop_token& stop, const StoreConfig& co
       const std::int64_t id = lease.renew();
       Json on_lease = one_key(key);
       on_lease.update({{"target", "LEASE"}, {"lease", std::to_string(id)}});
-      client.commit({when({on_lease, has_value(key, value)}, {}, {put(key, value, id)})});
+      std::vector writes{when({on_lease, has_value(key, value)}, {}, {put(key, value, id)})};
+      if (key.starts_with(keys::kServers)) {  // for a SilenceWatch
+        writes.push_back(
+            put(std::string(keys::kRenewed) + key.substr(keys::kServers.size()), "", id));
+      }
+      client.commit(std::move(writes));
       stored = value;
     } catch (const std::exception& error) {
       spdlog::debug("store: not enrolled: {}", error.what());

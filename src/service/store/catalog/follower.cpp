@@ -14,6 +14,20 @@ namespace kvod::store {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+// Whether the store's `value` of a title is older than the one that a node `remembers`.
+bool is_out_of_date(std::string_view key, std::string_view value, std::string_view remembers) {
+  try {
+    return key.starts_with(keys::kTitles) && value != remembers &&
+           decode_title(value).version < decode_title(remembers).version;
+  } catch (const Error&) {
+    return false;  // whoever applies it reports that
+  }
+}
+
+}  // namespace
+
 // Reads everything, watches from there, and starts over when the watch is lost. Only differences
 // reach the daemon, so starting over costs it nothing.
 class Follower::Reader {
@@ -24,7 +38,8 @@ class Follower::Reader {
         post_(std::move(post)),
         changed_(std::make_shared<std::function<void(Time)>>(std::move(changed))),
         name_(node ? node->name : ""),
-        file_(node ? std::make_unique<DirectoryFile>(node->folder / "catalog", node->makes_folder) : nullptr),
+        file_(node ? std::make_unique<DirectoryFile>(node->folder / "catalog", node->makes_folder)
+                   : nullptr),
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
   std::size_t unlisted_titles() const { return unlisted_titles_; }
@@ -41,7 +56,7 @@ class Follower::Reader {
         if (file_) make_offer(client, name_, unlisted_);
         warned = false;
         client.watch(keys::kDirectory, revision,
-                     [this](std::vector<Entry> changes) { pass_on(std::move(changes)); });
+                     [this](std::vector<Entry> changes) { hear(std::move(changes)); });
       } catch (const std::exception& error) {
         if (stop.stop_requested()) return;
         if (remembers && !has_told_) pass_on({});
@@ -64,6 +79,7 @@ class Follower::Reader {
     });
     std::vector<Entry> changes;
     unlisted_.clear();
+    unpurged_.clear();
     for (const auto& [key, value] : known_) {
       if (stored.contains(key)) continue;
       if (key.starts_with(keys::kPurged) ||
@@ -76,11 +92,32 @@ class Follower::Reader {
     }
     for (const auto& [key, value] : stored) {
       const auto before = known_.find(key);
-      if (before == known_.end() || before->second != value) changes.push_back({key, value});
+      if (key.starts_with(keys::kTitles) &&
+          known_.contains(keys::purged(TitleId{keys::id_in(key)}))) {
+        unpurged_.insert(key);
+      } else if (before != known_.end() && is_out_of_date(key, value, before->second)) {
+        unlisted_.insert(*before);
+      } else if (before == known_.end() || before->second != value) {
+        changes.push_back({key, value});
+      }
     }
     count_unlisted();
     if (!has_told_ || !changes.empty()) pass_on(std::move(changes));
     return revision;
+  }
+
+  // A restore that has not heard this node writes what the backup has.
+  void hear(std::vector<Entry> changes) {
+    std::erase_if(changes, [this](const Entry& change) {
+      if (!change.key.starts_with(keys::kTitles) || change.value.empty()) return false;
+      if (unlisted_.contains(keys::purged(TitleId{keys::id_in(change.key)}))) {
+        unpurged_.insert(change.key);
+        return true;
+      }
+      const auto ours = unlisted_.find(change.key);
+      return ours != unlisted_.end() && is_out_of_date(change.key, change.value, ours->second);
+    });
+    pass_on(std::move(changes));
   }
 
   void learn(const Entry& change) {
@@ -94,11 +131,13 @@ class Follower::Reader {
     const std::string title = keys::of(TitleId{keys::id_in(change.key)});
     known_.erase(title);
     unlisted_.erase(title);
+    unpurged_.erase(title);
   }
 
   void count_unlisted() {
-    unlisted_titles_ = std::ranges::count_if(
-        unlisted_, [](const auto& entry) { return entry.first.starts_with(keys::kTitles); });
+    unlisted_titles_ = unpurged_.size() + std::ranges::count_if(unlisted_, [](const auto& entry) {
+                         return entry.first.starts_with(keys::kTitles);
+                       });
   }
 
   void pass_on(std::vector<Entry> changes) {
@@ -124,7 +163,8 @@ class Follower::Reader {
   std::string name_;
   std::unique_ptr<DirectoryFile> file_;
   Entries known_;
-  Entries unlisted_;  // those of them that the store has lost
+  Entries unlisted_;                // those of them that the store has lost, or has out of date
+  std::set<std::string> unpurged_;  // the keys of titles that the store has, and that were purged
   std::atomic<std::size_t> unlisted_titles_ = 0;
   bool has_told_ = false;  // the daemon has had a whole directory
   std::jthread thread_;    // last, so that it ends before the rest is destroyed
@@ -142,10 +182,10 @@ Troubles Follower::troubles() const {
   if (unlisted == 0) return {};
   return {{"catalog_lost",
            fmt::format(
-               "remembers {} titles that the store has lost; they play on, but saves and resumes "
-               "wait for `kvod restore FILE`, or `kvod restore --from-nodes`",
-               unlisted),
-           Trouble::Grade::kNotice}};
+               "remembers {} titles that the store has lost or has out of date; they play on, but "
+               "saves, resumes and changes wait for `kvod restore FILE`, or `kvod restore "
+               "--from-nodes`",
+               unlisted)}};
 }
 
 }  // namespace kvod::store

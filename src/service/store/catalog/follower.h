@@ -15,8 +15,9 @@ namespace kvod::store {
 // Keeps a daemon's Directory equal to the store's. The directory is touched only in tasks given
 // to `post`, and stays as it was while the store is out of reach. Destroy it on that thread.
 //
-// A store that has been made anew lacks titles that were never purged. Those stay in the directory,
-// so that viewers play on, and are offered to the store for its restore.
+// A store that has been made anew lacks titles that were never purged, and one that was restored
+// may have older versions. What the node remembers stays in the directory,
+// so that viewers play on, and is offered to the store for its restore.
 class Follower {
  public:
   // A node keeps the directory in its folder, and starts from that if the store does not answer.

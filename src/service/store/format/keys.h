@@ -20,6 +20,7 @@ inline constexpr std::string_view kNames = "name/";         // of the titles tha
 inline constexpr std::string_view kArriving = "arriving/";  // titles whose copies are being placed
 inline constexpr std::string_view kAttached = "attached/";  // posters and subtitles
 inline constexpr std::string_view kDisks = "disk/";         // what each server last had
+inline constexpr std::string_view kRenewed = "renewed/";  // written as each server renews its entry
 inline constexpr std::string_view kViewings = "viewing/";
 inline constexpr std::string_view kHouseholds = "household/";  // that have a session going
 inline constexpr std::string_view kRecords = "record/";

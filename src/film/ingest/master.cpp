@@ -1,0 +1,75 @@
+#include "film/ingest/master.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/core/unicode.h"
+#include "film/media/file.h"
+
+namespace kvod::ingest {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::uint32_t fingerprint_of(TitleId id) { return raw(id) >> 32; }
+
+// Hashes the first `piece` bytes of every `stride`.
+std::uint64_t hash_of(const fs::path& path, std::uint64_t piece, std::uint64_t stride) {
+  const media::File file(path, media::File::Mode::kRead);
+  std::uint64_t hash = 0;
+  for (std::uint64_t offset = 0, size = file.size(); offset < size; offset += stride) {
+    const Bytes bytes = file.read(offset, std::min(piece, size - offset));
+    hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash);
+  }
+  return hash;
+}
+
+// Each machine that works on a library would read all of it but for this. Size and date alone will
+// not do, since episodes at a constant rate have one size, and archives give all their files one
+// date.
+std::string stamp_of(const fs::path& file) {
+  constexpr std::uint64_t kSamples = 8;
+  constexpr std::uint64_t kSampleBytes = 64 << 10;
+  const std::uint64_t size = file_size(file);
+  return fmt::format("{} {} {:x}", size, last_write_time(file).time_since_epoch().count(),
+                     hash_of(file, kSampleBytes, std::max(kSampleBytes, size / kSamples)));
+}
+
+}  // namespace
+
+Master::Master(fs::path file) : file_(std::move(file)), stamp_(stamp_of(file_)) {}
+
+TitleId Master::id() {
+  constexpr std::uint64_t kPieceBytes = 1 << 20;
+  if (id_) return *id_;
+  return id_.emplace(
+      TitleId{hash_of(file_, kPieceBytes, kPieceBytes) << 32 | std::random_device()() | 1});
+}
+
+bool Master::is_source_of(const Title& title) {
+  return fingerprint_of(title.id) == fingerprint_of(id());
+}
+
+std::optional<Title> Master::find_earlier_title(store::Catalog& catalog, const std::string& name,
+                                                bool chose) {
+  const auto was_called = [](const Title& title, const std::string& wanted) {
+    return canonical(title.name) == wanted ||
+           std::ranges::count(title.provenance.other_names, wanted) > 0;
+  };
+  std::optional<Title> earlier;
+  for (const Title& title : catalog.with_upper_half(fingerprint_of(id()))) {
+    bool is_ours = was_called(title, name);
+    if (!is_ours && !chose && title.provenance.ingest_revision == 0) {
+      // 1.0.0 kept no stamp, and named a film after its file whatever its sidecar said.
+      const std::optional<std::string> stamp = catalog.master_stamp(title.id);
+      is_ours = stamp ? stamp == stamp_ : was_called(title, canonical(file_.stem().string()));
+    }
+    if (is_ours && (!earlier || !title.retired)) earlier = title;
+  }
+  return earlier;
+}
+
+}  // namespace kvod::ingest

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "service/store/catalog/catalog.h"
+
+namespace kvod::ingest {
+
+// A film file, as the catalog knows it again.
+class Master {
+ public:
+  explicit Master(std::filesystem::path file);
+
+  // By this a file is known without being read through.
+  const std::string& stamp() const { return stamp_; }
+  // For its new title. Half of an id is a hash of the master, which is read through once, and only
+  // if that is needed. The other half is random, as no two ingests make the same asset.
+  TitleId id();
+  bool is_source_of(const Title& title);
+
+  // What an earlier ingest of it under this name has become, though that is now renamed or retired.
+  // One on view comes first. Unless the operator `chose` the name, older releases' titles count
+  // too, which kept no record of their names.
+  std::optional<Title> find_earlier_title(store::Catalog& catalog, const std::string& name,
+                                          bool chose);
+
+ private:
+  std::filesystem::path file_;
+  std::string stamp_;
+  std::optional<TitleId> id_;
+};
+
+}  // namespace kvod::ingest
