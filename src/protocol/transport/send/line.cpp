@@ -51,9 +51,15 @@ bool Line::has_room_for_group(Time now) {
   return groups(now) < kMostGroups;
 }
 
+// Private film that has filled the line since a group ended has kept that group's last train in the
+// queue, so the train is charged to it.
 void Line::forget_silent(Time now) {
-  std::erase_if(heard_, [now](const Heard& heard) {
-    return heard.left_at <= now - (heard.group->bytes_per_s > 0 ? kLeaving : kLastTrain);
+  std::erase_if(heard_, [&](const Heard& heard) {
+    if (heard.group->bytes_per_s > 0) return heard.left_at <= now - kLeaving;
+    if (heard.left_at > now - kLastTrain) return false;
+    const std::size_t packets = std::min(GroupLoad::kTrain, longest_train(hop_));
+    pace_at_ += to_duration(static_cast<double>(packets * wire::kMaxPayload) / hop_.line_bytes());
+    return true;
   });
 }
 

@@ -1,0 +1,38 @@
+#include "protocol/transport/send/line.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/wire/packet.h"
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Private film fills all but a hundredth of the line, so what is in the queue stays there.
+TEST(Line, AllowsForTheLastTrainsOfGroupsThatHaveEnded) {
+  const Hop hop{Hop::Kind::kPlant, 60, 6000};
+  for (std::size_t groups = 1; groups <= 3; ++groups) {
+    Line line(hop);
+    Time now{1000s};
+    Time empty_at = now;
+    const auto queue = [&](std::size_t packets) {
+      const auto bytes = static_cast<double>(packets * wire::kMaxPayload);
+      empty_at = std::max(empty_at, now) + to_duration(bytes / hop.line_bytes());
+      EXPECT_LE(to_seconds(empty_at - now) * hop.line_bytes(), 60'000) << groups << " groups";
+      return bytes;
+    };
+    for (std::size_t count = 0; count < groups; ++count) {
+      const auto ended = std::make_shared<GroupLoad>();
+      line.join(ended);
+      queue(GroupLoad::kTrain);
+      line.leave(now, *ended);
+    }
+    for (const Time until = now + 100ms; now < until; now += 100us) {
+      if (line.open_at(now, Haste::kStarting) <= now) line.carry(now, queue(line.train(now)));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kvod::transport
