@@ -4,6 +4,7 @@
 #include "base/os/log.h"
 #include "base/os/write_error.h"
 #include "operate/commands/commands.h"
+#include "operate/commands/literal_words.h"
 
 // Read by jemalloc. With an arena each, every thread would keep its own peak.
 extern "C" const char* malloc_conf;
@@ -37,7 +38,7 @@ int run(int argc, char** argv) {
   kvod::commands::add_targets(app);
 
   try {
-    app.parse(argc, argv);
+    kvod::commands::parse_literally(app, argc, argv);
   } catch (const CLI::RuntimeError& exit) {
     return exit.get_exit_code();
   } catch (const CLI::ParseError& error) {

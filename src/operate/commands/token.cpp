@@ -57,7 +57,10 @@ void add_token(CLI::App& app) {
   command->add_flag("--admin", arguments->admin, "Print the admin password instead")
       ->excludes(subscriber);
 
-  command->callback([arguments, load = add_cluster_option(*command)] {
+  command->callback([arguments, subscriber, load = add_cluster_option(*command)] {
+    if (!arguments->allowed.empty() && !*subscriber) {
+      throw UsageError("--allow takes every word after it, so give the subscriber's number first");
+    }
     const auth::Keys keys = cluster::load_keys(load());
     const auto life =
         std::chrono::floor<std::chrono::seconds>(to_duration(arguments->hours * 3600));
