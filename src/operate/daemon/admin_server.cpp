@@ -37,6 +37,10 @@ std::optional<Number> parse(const std::string& text) {
   return number;
 }
 
+bool is_from_this_machine(const Request& request) {
+  return request.remote_addr.starts_with("127.") || request.remote_addr == request.local_addr;
+}
+
 void limit(httplib::Server& http) {
   http.set_read_timeout(1).set_payload_max_length(1024);
   http.set_exception_handler(
@@ -59,8 +63,13 @@ AdminServer::AdminServer(Address address, const auth::Keys& keys, Subject subjec
     using Outcome = httplib::Server::HandlerResponse;
     const bool open = request.path == "/health" || request.path == "/metrics";
     const bool password = auth::is_admin(keys, request.get_header_value("Authorization"));
-    if (http::Server::holds_secret(request) || (request.method == "GET" && (open || password))) {
+    const bool reads = open || (password && is_from_this_machine(request));
+    if (http::Server::holds_secret(request) || (request.method == "GET" && reads)) {
       return Outcome::Unhandled;
+    }
+    if (password && !reads) {
+      refuse(response, 403, "the password is in the clear, so it is taken only from this machine");
+      return Outcome::Handled;
     }
     response.set_header("WWW-Authenticate", "Bearer");
     refuse(response, 401,

@@ -61,6 +61,12 @@ bool lacks_tls(const Channel& channel, const Services& services) {
   return services.tls != nullptr && !channel.is_encrypted();
 }
 
+bool is_private(Channel& channel) {
+  const asio::ip::address peer = channel.socket().remote_endpoint().address();
+  return channel.is_encrypted() || peer.is_loopback() ||
+         peer == channel.socket().local_endpoint().address();
+}
+
 asio::awaitable<Response> route(const Request& request, Channel& channel,
                                 const Services& services) {
   const auto url = Url::parse(request.target());
@@ -77,6 +83,10 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
   }
   if (url->path == "/metrics") co_return say(http::status::ok, metrics(services));
   if (lacks_tls(channel, services)) co_return say(http::status::forbidden, "Use https:// here.");
+  if (!is_private(channel) && auth::is_admin(services.keys, authorization)) {
+    co_return say(http::status::forbidden,
+                  "Without a certificate, the admin password is taken only from this machine.");
+  }
 
   if (is_hls) {
     Response response = co_await serve_hls(*url, request, channel, services);
