@@ -102,6 +102,15 @@ def test_a_rental_opens_its_title_and_ends_under_a_token_that_does_not(cluster):
     assert [one["reason"] for one in records(cluster, "--subscriber", 2)] == ["not_allowed"]
 
 
+def test_a_word_in_brackets_is_a_word(cluster):
+    add_film(cluster, "Uncut", seconds=2)
+    secret = token(cluster, 8, "--allow", "[Uncut]", "[a,b]")
+    assert "does not allow this title" in refusal(cluster, secret, "Uncut")
+    [title] = cluster.json("titles", "label", "Uncut", "[a,b]")["titles"]
+    assert title["labels"] == ["[a,b]"]
+    cluster.kvod("watch", "Uncut", "--token", secret, "--output", os.devnull)
+
+
 def test_a_block_ends_a_session_and_refuses_the_next_until_it_is_lifted(cluster):
     secret = token(cluster, 3)
     screen = Screen(cluster, secret, "--start", 500)
@@ -111,6 +120,9 @@ def test_a_block_ends_a_session_and_refuses_the_next_until_it_is_lifted(cluster)
     assert "blocked" in closed["text"] and closed["at"] < blocked_at + 10
     assert "blocked" in refusal(cluster, secret)
     assert cluster.json("subscriber", "show", 3)["blocked"]
+    for path in "/api/titles", "/api/unfinished":
+        assert cluster.http("gateway:0", path, headers={"Authorization": f"Bearer {secret}"}) == (
+            403, "the account is blocked")
 
     cluster.kvod("subscriber", "unblock", 3)
     again = Screen(cluster, secret)
@@ -218,6 +230,7 @@ def test_positions_and_records_expire_by_the_cluster_file(tmp_path):
     (["token", 1, "--screens", 0], "--screens"),
     (["token", 1, "--screen", 256], "--screen"),
     (["token", 1, "--allow", *range(33)], "at most 32"),
+    (["token", "--allow", "kids", 1234], "number first"),
     (["subscriber", "block", "1e3"], "not a subscriber's number"),
     (["subscriber", "forget"], "required"),
     (["records", "--since", "yesterday"], "2027-01-31"),

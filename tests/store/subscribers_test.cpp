@@ -9,6 +9,7 @@
 #include "service/store/sessions/etcd_session_store.h"
 #include "service/store/sessions/households.h"
 #include "service/store/sessions/pack.h"
+#include "service/store/sessions/stored_orders.h"
 #include "service/store/subscribers/expiry.h"
 
 namespace kvod::store {
@@ -95,6 +96,36 @@ TEST_F(Keeping, ALateReportBringsBackNoRecordThatWasForgotten) {
   report(kBob, 2, now_ - 1h);
   report(kAnn, 3, date_now() + 1s);
   EXPECT_THAT(listed(subscribers_), ElementsAre(2, 3));
+}
+
+TEST_F(Keeping, ALateCopyOfAnOrderDoesNotUndoTheNext) {
+  for (const bool block : {true, false, true, false}) {
+    // The request has been made, and takes effect only after the operator's next one.
+    bool overtaken = false;
+    change_orders(client_, kAnn, [&](Orders& orders) {
+      if (std::exchange(overtaken, true)) return;
+      orders.decide(block, now_);
+      block ? subscribers_.unblock(kAnn) : subscribers_.block(kAnn);
+    });
+    EXPECT_EQ(subscribers_.read(kAnn).blocked_since.has_value(), !block);
+  }
+}
+
+TEST_F(Keeping, ABlockOfTheLastReleaseHolds) {
+  client_.commit({put(keys::under(keys::kOrders, kAnn), encode(now_))});
+  EXPECT_EQ(subscribers_.read(kAnn).blocked_since, now_);
+}
+
+TEST_F(Keeping, TheNumberOfOneWhoWasForgottenGoesAfterAWeek) {
+  subscribers_.block(kBob);
+  subscribers_.unblock(kAnn);
+  std::this_thread::sleep_for(2ms);
+  for (const SubscriberId subscriber : {kAnn, kBob}) subscribers_.forget(subscriber);
+  expire_orders(client_, now_ + days(6));
+  EXPECT_EQ(count(keys::kForgotten) + count(keys::kStopList), 4);
+  expire_orders(client_, now_ + days(8));
+  EXPECT_EQ(count(keys::kForgotten) + count(keys::kStopList), 1);
+  EXPECT_TRUE(subscribers_.read(kBob).blocked_since);
 }
 
 TEST_F(Keeping, ABackupHoldsRecordsAndBlocks) {

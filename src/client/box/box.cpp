@@ -87,7 +87,11 @@ class Box::Impl {
     if (token.claim.screen_id() != uplink_.claim().screen_id()) {
       throw Error("a box's new token must be for the same subscriber and screen");
     }
-    if (token.claim != uplink_.claim()) uplink_.renew(token);
+    if (token.signature == uplink_.token().signature) return;
+    // A node would take it for a while yet, and then save nothing more.
+    const bool stale = playback_ && token.claim.expires < uplink_.claim().expires &&
+                       !token.claim.admits(playback_->date(now_));
+    stale ? observer_.token_rejected(now_) : uplink_.renew(token);
   }
 
   template <typename... Args>
@@ -108,6 +112,11 @@ class Box::Impl {
       if (!uplink_.is_ours(*rejection)) return;
       if (uplink_.undo_renewal()) return observer_.token_rejected(now);
       if (inquiry_) inquiry_->receive(now, from, *rejection);
+      if (playback_ && rejection->cause == wire::Rejection::Cause::kKey &&
+          uplink_.is_rejected_by_all(now, from, hub_)) {
+        playback_->stop(now, wire::KEY_WITHDRAWN, "the token's billing key has been withdrawn");
+        playback_->advance(now);
+      }
     } else if (const auto message = uplink_.receive(from, datagram)) {
       if (message->has_description()) receive(now, from, message->description());
       if (message->has_unfinished()) listing_.receive(now, message->unfinished());
@@ -119,6 +128,8 @@ class Box::Impl {
   }
 
   void advance(Time now) {
+    now_ = now;
+    if (inquiry_) take_answer(now);
     listing_.advance(now);
     if (playback_) playback_->advance(now);
     ask_again_if_missed(now);
@@ -166,13 +177,21 @@ class Box::Impl {
 
   void receive(Time now, Address from, const wire::Description& description) {
     if (!inquiry_ || description.title() != inquiry_->title()) return;
+    // A node that has only just started may not know its hub yet, and another is then asked.
+    if (description.refusal().empty() && description.hub().nodes().empty()) return;
+    inquiry_->receive(now, {from, description});
+    take_answer(now);
+  }
+
+  void take_answer(Time now) {
+    const std::optional<Inquiry::Answer> answer = inquiry_->take_answer(now);
+    if (!answer) return;
+    const auto& [from, description] = *answer;
     if (!description.refusal().empty()) {
       return refuse(now, refusal_of(description.refusal_code()), description.refusal());
     }
     Title title = title_of(description);
     if (!title.timeline.is_sound()) return refuse(now, Refusal::kNoSuchTitle, "no such title");
-    // A node that has only just started may not know its hub yet, and another is then asked.
-    if (description.hub().nodes().empty()) return;
     hub_.learn(description.hub(), from);
     Playback::Setup setup{random_.next() | 1, std::move(title), first_frame_, give_up_at_,
                           description.date_ms()};
@@ -201,6 +220,7 @@ class Box::Impl {
   Hub hub_;
   Listing listing_;
   Random random_;
+  Time now_;
   Time give_up_at_;  // on the opening
   std::optional<FrameIndex> first_frame_;
   Opening opening_{};

@@ -87,7 +87,7 @@ TEST_F(Household, ABlockEndsEverySessionKeepsThePlaceAndRefusesMore) {
   Home& paused = switch_on(1, auth::Terms{1, 2});
   const Home& neighbor = watch(options(0));
   paused.box.pause(now);
-  memory().stop_list.blocked.insert(kFamily);
+  memory().stop_list.orders[kFamily].decide(true, {});
   run(3s);
   EXPECT_EQ(playing.ending, CloseReason::kBlocked);
   EXPECT_EQ(paused.ending, CloseReason::kBlocked);
@@ -95,7 +95,7 @@ TEST_F(Household, ABlockEndsEverySessionKeepsThePlaceAndRefusesMore) {
   EXPECT_EQ(switch_on(2).refusal, Refusal::kBlocked);
   EXPECT_TRUE(plays(neighbor));
 
-  memory().stop_list.blocked.clear();
+  memory().stop_list.orders[kFamily].decide(false, {});
   EXPECT_GT(switch_on(2, {}, std::nullopt).frames.at(0).second, 25);
 }
 
@@ -104,7 +104,7 @@ TEST_F(Household, ABlockedBoxThatDoesNotListenIsServedNoMore) {
   home.line_loss = [](Address, ByteView datagram) {
     return wire::kind_of(datagram) == wire::Kind::kSession;
   };
-  memory().stop_list.blocked.insert(kFamily);
+  memory().stop_list.orders[kFamily].decide(true, {});
   run(3s);
   const std::uint64_t packets = home.film_packets;
   run(10s);
@@ -264,6 +264,152 @@ TEST_F(Household, APlayingBoxTakesANewTokenAndSurvivesABadOne) {
   label_film({});
   run(3s);
   EXPECT_EQ(home.ending, CloseReason::kNotAllowed) << "the new token is the one that counts";
+}
+
+TEST_F(Household, ATokenOfANewBillingKeyIsTakenThoughItsClaimIsTheSame) {
+  auth::rotate(keys.billing);
+  Node& node = add_node("apart");
+  run(500ms);
+  Options its = options(3);
+  const auth::Claim claim{kFamily, auth::WallTime(24h)};
+  its.token = auth::Token::issue(keys.billing.previous.value(), claim).to_string();
+  Home& renewed = watch(its);
+  its.token =
+      auth::Token::issue(*keys.billing.previous, {SubscriberId{7}, claim.expires}).to_string();
+  const Home& left_behind = watch(its);
+  run(3s);
+  renewed.box.renew_token(auth::Token::issue(keys, claim).to_string());
+  run(3s);
+  node.logic->drop_previous_billing_key(now);
+  run(20s);
+  EXPECT_TRUE(plays(renewed));
+  EXPECT_EQ(left_behind.ending, CloseReason::kTokenRejected);
+  EXPECT_TRUE(left_behind.box.finished());
+  EXPECT_EQ(left_behind.lost_frames, 0);
+  EXPECT_THAT(records(), testing::Contains(
+                             testing::Field(&store::SessionReport::end, SessionEnd::kNotAllowed)));
+}
+
+TEST_F(Household, ABoxWhoseTokenEveryNodeRejectsSaysSo) {
+  const Home& home = switch_on(0);
+  auth::rotate(keys.billing);
+  keys.billing.previous.reset();
+  for (Node& node : nodes) node.start();
+  run(15s);
+  EXPECT_EQ(home.ending, CloseReason::kTokenRejected);
+}
+
+TEST_F(Household, ARenewalThatHasExpiredIsRejectedAloud) {
+  Home& home = switch_on(0);
+  home.box.renew_token(token({}, -72h));
+  run(15s);
+  EXPECT_EQ(home.tokens_rejected, 1);
+  home.box.close(now);
+  run(1s);
+  EXPECT_EQ(records().at(0).end, SessionEnd::kQuit);
+}
+
+TEST_F(Household, AnExpiredTokenIsToldOfNoFilms) {
+  switch_on(0, {}, 1000).box.close(now);
+  run(1s);
+  Options its = options();
+  its.token = token({}, -1h);
+  Home& home = homes.emplace_back(*this, its);
+  home.box.list_unfinished(now);
+  run(1s);
+  EXPECT_THAT(home.lists, ElementsAre(Optional(IsEmpty())));
+}
+
+TEST_F(Household, AReplacedTitleHasTheLabelsOfItsSuccessor) {
+  label_film({"kids"});
+  const Home& home = switch_on(0, allowing({"kids"}));
+  Title old = *directory.find(kFilm);
+  Title successor = old;
+  old.retired = true;
+  successor.id = TitleId{999};
+  successor.first_id = kFilm;
+  directory.put(old);
+  directory.put(successor);
+  run(3s);
+  ASSERT_TRUE(plays(home));
+  successor.labels = {};
+  directory.put(successor);
+  run(3s);
+  EXPECT_EQ(home.ending, CloseReason::kNotAllowed);
+}
+
+TEST_F(Household, ForgettingEndsASessionThatWasOutOfTouchButNoLaterOne) {
+  Home& home = switch_on(0);
+  home.stopped = true;
+  memory().stop_list.orders[kFamily].forgotten = records().at(0).name.began + 1s;
+  run(30s);
+  home.stopped = false;
+  run(5s);
+  EXPECT_EQ(home.ending, CloseReason::kBlocked);
+  EXPECT_TRUE(plays(switch_on(0)));
+}
+
+TEST_F(Household, ANodeThatIsCutFromTheStoreLetsNobodyPastABlock) {
+  const Home& playing = switch_on(0, auth::Terms{0, 2});
+  Home& paused = switch_on(0, auth::Terms{1, 2});
+  const Home& neighbor = watch(options(0));
+  paused.box.pause(now);
+  run(2s);
+  nodes[0].reach_store(false);
+  run(5s);
+  memory().stop_list.orders[kFamily].decide(true, {});
+  run(3s);
+  EXPECT_EQ(playing.ending, CloseReason::kBlocked);
+  EXPECT_EQ(paused.ending, CloseReason::kBlocked);
+  EXPECT_EQ(switch_on(0).refusal, Refusal::kBlocked);
+  EXPECT_TRUE(plays(neighbor));
+  EXPECT_EQ(neighbor.moves(), 0);
+}
+
+TEST_F(Household, ItsLimitHoldsAtANodeThatIsCutFromTheStore) {
+  const Home& older = switch_on(0);
+  nodes[0].reach_store(false);
+  run(12min);
+  const Home& newer = switch_on(0, {}, 0, 5s);
+  EXPECT_EQ(older.ending, CloseReason::kDisplaced);
+  EXPECT_TRUE(plays(newer));
+}
+
+TEST_F(Household, AScreenThatQuitWhileTheStoreWasDownDisplacesNobody) {
+  const Home& oldest = switch_on(0, auth::Terms{0, 2});
+  Home& second = switch_on(1, auth::Terms{1, 2}, 0, 10s);
+  for (Node& node : nodes) node.reach_store(false);
+  second.stopped = true;
+  run(6s);
+  const Home& third = switch_on(2, auth::Terms{2, 2}, 0, 5s);
+  nodes[0].reach_store(true);
+  nodes[2].reach_store(true);
+  run(2s);
+  nodes[1].reach_store(true);
+  run(20s);
+  EXPECT_TRUE(plays(oldest));
+  EXPECT_TRUE(plays(third));
+}
+
+TEST_F(Household, ANodeIsDrainedOnlyOnceItsLastReportsAreStored) {
+  Home& home = switch_on(0);
+  home.stopped = true;
+  memory().commit_delay = 300ms;
+  nodes[0].logic->drain(now);
+  for (const Time until = now + 20s; now < until && !nodes[0].status().drained;) run(10ms);
+  EXPECT_TRUE(nodes[0].status().drained);
+  EXPECT_EQ(records().at(0).end, SessionEnd::kLost);
+}
+
+TEST_F(Household, ANodeThatReadsALastWordLateDoesNotMoveTheRecordsEnd) {
+  Home& home = switch_on(0, {}, 0, 10s);
+  store_answers = false;
+  home.box.close(now);
+  run(3s);
+  store_answers = true;
+  run(5s);
+  EXPECT_EQ(records().at(0).end, SessionEnd::kQuit);
+  EXPECT_NEAR(to_seconds(records().at(0).age), 10, 0.1);
 }
 
 }  // namespace

@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
+#include "protocol/wire/location.h"
+
 namespace kvod::box {
 namespace {
 
@@ -11,6 +15,8 @@ constexpr Duration kRepeat = 40ms;
 constexpr Duration kSlowRepeat = 500ms;
 constexpr std::size_t kTriesForHome = 6;
 constexpr Duration kAfterRejection = 3s;  // for some other node to answer
+constexpr Duration kSecondOpinion = 500ms;
+constexpr std::size_t kMostOpinions = 3;  // by then it is the store that is down
 
 }  // namespace
 
@@ -37,6 +43,35 @@ void Inquiry::receive(Time now, Address from, const wire::Rejection& rejection) 
   next_ = now;
 }
 
+void Inquiry::receive(Time now, Answer answer) {
+  const wire::Description& description = answer.description;
+  if (!description.out_of_touch()) {
+    answer_ = std::move(answer);
+    believe_at_ = now;
+    return;
+  }
+  if (std::ranges::count(out_of_touch_, answer.from) > 0) return;
+  out_of_touch_.push_back(answer.from);
+  // The node lists itself first, perhaps at another address than it is reached at.
+  for (const wire::AccessEntry& peer : description.hub().nodes() | std::views::drop(1)) {
+    const Address address = address_of(peer.address());
+    if (std::ranges::count(nodes_, address) == 0) nodes_.push_back(address);
+  }
+  std::erase_if(nodes_, [&](Address node) { return std::ranges::count(out_of_touch_, node) > 0; });
+  const bool last = nodes_.empty() || out_of_touch_.size() == kMostOpinions;
+  believe_at_ = std::min(believe_at_, last ? now : now + kSecondOpinion);
+  tries_ = std::max(tries_, kTriesForHome);
+  next_ = now;
+  if (!answer_ || answer_->description.refusal_code() == wire::NO_SUCH_TITLE) {
+    answer_ = std::move(answer);
+  }
+}
+
+std::optional<Inquiry::Answer> Inquiry::take_answer(Time now) {
+  if (now < std::min(believe_at_, give_up_at_)) return std::nullopt;
+  return std::exchange(answer_, std::nullopt);
+}
+
 // After its first tries it takes the nodes in turn, so that many dead ones cannot use up its time.
 std::optional<Inquiry::Failure> Inquiry::advance(Time now, Uplink& uplink) {
   if (now >= give_up_at_) return failure_;
@@ -58,6 +93,8 @@ Refusal refusal_of(wire::RefusalCode code) {
       return Refusal::kTokenExpired;
     case wire::NOT_ALLOWED:
       return Refusal::kNotAllowed;
+    case wire::KEY_WITHDRAWN:
+      return Refusal::kTokenRejected;
     case wire::BLOCKED:
       return Refusal::kBlocked;
     default:

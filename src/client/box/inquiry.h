@@ -15,26 +15,37 @@ class Inquiry {
     std::string reason;
   };
 
+  struct Answer {
+    Address from;
+    wire::Description description;
+  };
+
   // With an id it asks for that title, and the name is only echoed.
   Inquiry(Time now, std::string title, std::vector<Address> nodes, Time give_up_at,
           TitleId id = {});
 
   // One node may have the wrong key, or be of another release, so the others are still asked.
   void receive(Time now, Address from, const wire::Rejection& rejection);
+  // A node that is out of touch with the store is believed only if no peer knows better.
+  void receive(Time now, Answer answer);
+  std::optional<Answer> take_answer(Time now);
   // Why the opening has failed, if it has.
   std::optional<Failure> advance(Time now, Uplink& uplink);
-  Time deadline() const { return std::min(next_, give_up_at_); }
+  Time deadline() const { return std::min({next_, believe_at_, give_up_at_}); }
 
   const std::string& title() const { return title_; }
 
  private:
   std::string title_;
   TitleId id_;
-  std::vector<Address> nodes_;  // that have not rejected the box
+  std::vector<Address> nodes_;  // that have not rejected the box, nor answered
   Time began_;
   Time next_;
   Time give_up_at_;
   std::size_t tries_ = 0;
+  std::optional<Answer> answer_;
+  std::vector<Address> out_of_touch_;
+  Time believe_at_ = kNever;
   Failure failure_{Refusal::kNoAnswer, "the cluster does not answer"};
 };
 

@@ -45,9 +45,10 @@ enum class SaveKind : std::uint8_t { kPosition, kBookmark, kBookmarkRemoval };
 enum class CloseReason : std::uint8_t {
   kEnd,
   kQuit,
-  kDisplaced,   // by a newer session on this screen, or on one more than the household may have
-  kBlocked,     // the operator has blocked the subscriber
-  kNotAllowed,  // the token no longer opens the title
+  kDisplaced,      // by a newer session on this screen, or on one more than the household may have
+  kBlocked,        // the operator has blocked the subscriber
+  kNotAllowed,     // the token no longer opens the title
+  kTokenRejected,  // the cluster no longer takes the billing key that the token was made with
 };
 
 // A film that the household has begun, on any of its screens.

@@ -15,9 +15,10 @@ constexpr Duration kQueuedFetch = std::chrono::seconds(1);
 constexpr Duration kNearlyDry = std::chrono::milliseconds(500);
 constexpr Duration kBlankPatience = std::chrono::seconds(1);
 
-constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 3> kStops{
+constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 4> kStops{
     {{wire::DISPLACED, CloseReason::kDisplaced},
      {wire::BLOCKED, CloseReason::kBlocked},
+     {wire::KEY_WITHDRAWN, CloseReason::kTokenRejected},
      {wire::NOT_ALLOWED, CloseReason::kNotAllowed}}};
 
 wire::Mode mode_of(Phase phase) {
@@ -43,7 +44,8 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       saver_(now, id_, setup.began_ms, title_.id, ticket_, uplink, observer),
       ticket_(std::move(setup.ticket)),
       give_up_at_(setup.give_up_at),
-      began_ms_(setup.began_ms) {
+      began_ms_(setup.began_ms),
+      began_at_(now) {
   if (setup.frame) {
     ask_admission(now, *setup.frame);
   } else {
@@ -66,6 +68,9 @@ void Playback::receive(Time now, Address from, const wire::ToBox& message) {
   }
   if (message.has_status() && message.status().session() == id_) {
     receive(now, from, message.status());
+  } else if (message.has_checked_in() && message.checked_in().session() == id_) {
+    check_in_.answered();
+    stop(now, message.checked_in().refusal_code(), message.checked_in().refusal());
   } else if (message.has_recalled() && message.recalled().session() == id_) {
     receive(now, message.recalled());
   } else if (message.has_saved() && message.saved().session() == id_) {
@@ -91,16 +96,20 @@ void Playback::receive(Time now, const wire::Recalled& recalled) {
   ask_admission(now, recalled.frame());
 }
 
+bool Playback::stop(Time now, wire::RefusalCode code, const std::string& text) {
+  const auto* stop = std::ranges::find(kStops, code, [](const auto& one) { return one.first; });
+  if (stop == kStops.end() || stage_ == Stage::kOver) return false;
+  catch_up(now);
+  admitted() ? close(now, stop->second) : refuse(now, {refusal_of(code), text});
+  return true;
+}
+
 void Playback::receive(Time now, Address from, const wire::Status& status) {
   if (!roaming_ || !roaming_->deals_with(from)) return;
-  for (const auto& [code, reason] : kStops) {
-    if (status.refusal_code() != code) continue;
-    if (!admitted()) return refuse(now, {refusal_of(code), status.refusal()});
-    catch_up(now);
-    return close(now, reason);
-  }
+  if (stop(now, status.refusal_code(), status.refusal())) return;
   hub_.learn(status.hub(), from);
   if (!roaming_->receive(now, from, status)) return;
+  check_in_.set_needed(now, status.out_of_touch());
   const wire::Harm& told = roaming_->current().harm_told();
   if (told.ByteSizeLong() > 0) harm_counted_ = told;
   follow_roaming(now);
@@ -262,6 +271,7 @@ void Playback::advance(Time now) {
                             .settled = admitted() && waiting_.empty() && !breaker_.resting(),
                             .sample = sample()});
     follow_roaming(now);
+    if (now >= check_in_.deadline()) check_in_.send(now, node_.address, make_want());
   }
   if (finished()) {
     deadline_ = kNever;
@@ -271,8 +281,9 @@ void Playback::advance(Time now) {
 
   deadline_ = std::min(saver_.deadline(), give_up_at_);
   if (!roaming_) return;
-  deadline_ = std::min({deadline_, playout_.deadline(), breaker_.rests_until(),
-                        intake_.starving(now) ? kNever : intake_.starves_at()});
+  deadline_ =
+      std::min({deadline_, playout_.deadline(), breaker_.rests_until(), check_in_.deadline(),
+                intake_.starving(now) ? kNever : intake_.starves_at()});
 }
 
 // A rebooted box that is kept waiting has no picture to lose, so it too may try another node.
@@ -343,8 +354,14 @@ wire::Tally Playback::tally() const {
   wire::Tally tally;
   tally.set_began_ms(began_ms_);
   tally.set_moves(moves_);
+  tally.set_age_ms((now_ - began_at_) / std::chrono::milliseconds(1));
   tally.set_frames_played(frames_delivered_.value_or(playout_.frames_played()));
   return tally;
+}
+
+auth::WallTime Playback::date(Time now) const {
+  const auto since_1970 = std::chrono::milliseconds(began_ms_) + (now - began_at_);
+  return auth::WallTime(std::chrono::floor<std::chrono::seconds>(since_1970));
 }
 
 wire::Harm Playback::harm() const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client/box/box.h"
+#include "client/box/check_in.h"
 #include "client/box/circuit_breaker.h"
 #include "client/box/inquiry.h"
 #include "client/box/intake.h"
@@ -46,6 +47,8 @@ class Playback {
   void delivered(FrameIndex frames) { frames_delivered_ = frames; }
   void discard_film() { buffer_.clear(); }
   void close(Time now, CloseReason reason);
+  // Ends the session, or its opening, if that is a refusal that does. Returns whether it is.
+  bool stop(Time now, wire::RefusalCode code, const std::string& text);
 
   void receive_media(Time now, Address from, ByteView datagram);
   void receive(Time now, Address from, const wire::ToBox& message);
@@ -62,6 +65,7 @@ class Playback {
   bool missed_title() const { return missed_title_; }
   const Title& title() const { return title_; }
   FrameIndex position(Time now) const { return playout_.on_screen(now); }
+  auth::WallTime date(Time now) const;  // by the cluster's clock
   Counters counters() const;
 
  private:
@@ -118,6 +122,7 @@ class Playback {
   PlaceKeeper keeper_;
   Saver saver_;
   std::optional<Roaming> roaming_;
+  CheckIn check_in_{hub_, id_, uplink_};
   CircuitBreaker breaker_;
 
   Stage stage_ = Stage::kRecalling;
@@ -135,6 +140,8 @@ class Playback {
   WaitingCommands waiting_;
 
   std::int64_t began_ms_;
+  Time began_at_;
+  Time now_ = began_at_;
   std::uint32_t moves_ = 0;
   std::optional<FrameIndex> frames_delivered_;
   wire::LineRecord line_;

@@ -140,6 +140,7 @@ void Playback::save_place(Time now, Place picture) {
 }
 
 void Playback::catch_up(Time now) {
+  now_ = std::max(now_, now);
   if (!admitted()) return;
   keeper_.advance(now);
   const Phase before = playout_.phase();

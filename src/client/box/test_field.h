@@ -30,17 +30,22 @@ class Node final : public access::test::Host {
  public:
   Node(Cluster& cluster, std::uint32_t id, store::MemoryStore& store, const std::string& hub,
        double streams)
-      : Host(cluster, {0x0A030001 + id, 1}), store_(store) {
+      : Host(cluster, {0x0A030001 + id, 1}), id_(id), streams_(streams), store_(store) {
     cluster.directory.access_nodes[AccessId{id}] = {address, {0xEF010001 + id, 1}, hub};
-    logic.emplace(access::Config{.id = AccessId{id},
-                                 .streams = streams,
+    start();
+  }
+
+  // Afresh, with the cluster's present keys.
+  void start() {
+    logic.emplace(access::Config{.id = AccessId{id_},
+                                 .streams = streams_,
                                  .synch_buffer = 1000,
                                  .box_buffer = 8,
                                  .bitrate_kbps = access::test::kBitrateKbps,
-                                 .groups = {{0xEF020000 + 1000 * id, 1}, 100},
+                                 .groups = {{0xEF020000 + 1000 * id_, 1}, 100},
                                  .cluster_key = cluster.keys.cluster,
                                  .token_key = cluster.keys.billing,
-                                 .seed = 100 + id},
+                                 .seed = 100 + id_},
                   cluster.directory, *this, store_);
     endpoint = &*logic;
   }
@@ -57,6 +62,8 @@ class Node final : public access::test::Host {
   std::optional<access::AccessNode> logic;
 
  private:
+  std::uint32_t id_;
+  double streams_;
   store::MemoryStore::Client store_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 #include <optional>
+#include <set>
 
 #include "client/box/hub.h"
 #include "protocol/auth/channel.h"
@@ -26,9 +27,11 @@ class Uplink {
     wire::ToBox message;
     if (!bytes || !wire::parse(*bytes, message)) return std::nullopt;
     proven_token_.reset();
+    rejecting_.clear();
     return message;
   }
 
+  const auth::Token& token() const { return channel_.token(); }
   const auth::Claim& claim() const { return channel_.token().claim; }
   std::size_t room() const {
     return claim().terms ? auth::kMaxMessageWithTerms : auth::kMaxMessage;
@@ -49,6 +52,16 @@ class Uplink {
     return boost::endian::load_big_u64(rejection.echo.data()) == channel_.id();
   }
 
+  // A rejection is not signed, so it counts only once no node has said anything else for a while.
+  bool is_rejected_by_all(Time now, Address from, const Hub& hub) {
+    if (hub.find(from) == nullptr) return false;
+    if (rejecting_.empty()) rejected_since_ = now;
+    rejecting_.insert(from);
+    return now >= rejected_since_ + std::chrono::seconds(3) &&
+           std::ranges::all_of(hub.nodes(),
+                               [&](const Node& node) { return rejecting_.contains(node.address); });
+  }
+
   wire::Network& network() { return network_; }
   std::uint64_t rejected() const { return channel_.rejected(); }
 
@@ -56,6 +69,8 @@ class Uplink {
   wire::Network& network_;
   auth::Channel channel_;
   std::optional<auth::Token> proven_token_;
+  std::set<Address> rejecting_;  // since the last message
+  Time rejected_since_;
 };
 
 }  // namespace kvod::box

@@ -21,6 +21,7 @@
 #include "client/gateway/workers.h"
 #include "operate/cluster/credentials.h"
 #include "service/store/catalog/follower.h"
+#include "service/store/sessions/stop_list_follower.h"
 
 namespace kvod::gateway {
 namespace {
@@ -107,6 +108,9 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   const store::Follower follower(cluster::store_config(cluster), directory, loop.poster(),
                                  [&](Time) { library.replace(directory); },
                                  {{node.name.to_string(), node.folder}});
+  const store::StopListFollower stop_list(
+      cluster::store_config(cluster), loop.poster(), {},
+      [&](const store::StopList& list) { library.replace(list); });
   const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
   io::Timer logger(loop, [&](Time now) {
     incidents.log_news();

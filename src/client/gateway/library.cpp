@@ -20,6 +20,19 @@ void Library::replace(const Directory& directory) {
   entries_ = std::move(entries);
 }
 
+void Library::replace(const store::StopList& stop_list) {
+  const std::scoped_lock lock(mutex_);
+  blocked_.clear();
+  for (const auto& [subscriber, orders] : stop_list.orders) {
+    if (orders.blocked_since) blocked_.push_back(subscriber);
+  }
+}
+
+bool Library::blocks(SubscriberId subscriber) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::binary_search(blocked_, subscriber);
+}
+
 std::shared_ptr<const Library::Entries> Library::snapshot() const {
   const std::scoped_lock lock(mutex_);
   return entries_;

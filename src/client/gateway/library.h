@@ -7,10 +7,11 @@
 #include <vector>
 
 #include "base/core/directory.h"
+#include "service/store/stop_list.h"
 
 namespace kvod::gateway {
 
-// The titles on offer, for any thread to read.
+// The titles on offer, and who is blocked from all of them, for any thread to read.
 class Library {
  public:
   struct Matches {
@@ -19,6 +20,8 @@ class Library {
   };
 
   void replace(const Directory& directory);
+  void replace(const store::StopList& stop_list);
+  bool blocks(SubscriberId subscriber) const;
 
   bool is_loaded() const { return snapshot() != nullptr; }
   std::optional<Title> find(std::string_view name) const;
@@ -40,6 +43,7 @@ class Library {
 
   mutable std::mutex mutex_;
   std::shared_ptr<const Entries> entries_;
+  std::vector<SubscriberId> blocked_;  // in order
 };
 
 }  // namespace kvod::gateway

@@ -22,6 +22,8 @@ const char* words_for(box::CloseReason reason) {
       return "Stopped: the account is blocked";
     case box::CloseReason::kNotAllowed:
       return "Stopped: the token does not allow this title";
+    case box::CloseReason::kTokenRejected:
+      return "Stopped: the token is no longer valid; ask your provider for a new one";
     default:
       return "Stopped";
   }

@@ -8,6 +8,7 @@
 #include "operate/daemon/shell.h"
 #include "service/access/access_node.h"
 #include "service/flash/folder/track_file.h"
+#include "service/store/catalog/directory_file.h"
 #include "service/store/catalog/enrolment.h"
 #include "service/store/format/keys.h"
 #include "service/store/sessions/etcd_session_store.h"
@@ -77,7 +78,10 @@ class AccessService final : public Service {
  public:
   explicit AccessService(Shell& shell)
       : shell_(shell),
-        store_(shell.store, shell.loop().poster(), std::bind_front(anchor_of, std::cref(shell))),
+        orders_(shell.node.folder / "orders", true),
+        store_(shell.store, shell.loop().poster(), std::bind_front(anchor_of, std::cref(shell)),
+               {std::bind_front(&store::DirectoryFile::read, &orders_),
+                std::bind_front(&store::DirectoryFile::write_soon, &orders_)}),
         flash_(shell.node.flash ? std::make_unique<NodeFlash>(shell) : nullptr),
         node_(config_of(shell, flash_.get()), shell.directory(), shell.network(), store_),
         enrolment_(shell.store, AccessId{shell.node.name.id},
@@ -92,7 +96,9 @@ class AccessService final : public Service {
   void drain(Time now) override {
     node_.drain(now);
     try {
-      if (!cluster::load_keys(shell_.cluster).billing.previous) node_.drop_previous_billing_key();
+      if (!cluster::load_keys(shell_.cluster).billing.previous) {
+        node_.drop_previous_billing_key(now);
+      }
     } catch (const Error& error) {
       spdlog::warn("draining with the keys that it started with: {}", error.what());
     }
@@ -112,7 +118,7 @@ class AccessService final : public Service {
             {"draining", status.draining},
             {"busy", status.busy},
             {"lag_s", status.lag},
-            {"drained", status.draining && status.sessions == 0},
+            {"drained", status.drained},
             {"budget", {{"streams", status.budget}, {"buffer_s", budgets.synch_buffer_s}}},
             {"capacity", status.capacity},
             {"servers_up", status.servers_up},
@@ -214,6 +220,7 @@ class AccessService final : public Service {
   }
 
   Shell& shell_;
+  store::DirectoryFile orders_;
   store::EtcdSessionStore store_;
   std::unique_ptr<NodeFlash> flash_;
   access::AccessNode node_;

@@ -29,6 +29,7 @@ void Channel::send(Address address, ByteView message) {
 
 void Channel::renew(const Token& token) {
   token_ = token;
+  id_ = mix(id_);
   nodes_.clear();
 }
 

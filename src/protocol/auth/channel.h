@@ -16,7 +16,8 @@ class Channel {
 
   // At most kMaxMessageWithTerms bytes, or kMaxMessage for a token with none.
   void send(Address node, ByteView message);
-  // Goes on under another token. Each node challenges it afresh.
+  // Goes on under another token, and another id, since the claim may be the same. Each node
+  // challenges it afresh.
   void renew(const Token& token);
   const Token& token() const { return token_; }
 

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr Duration kCookieLife = 10s;
 constexpr Duration kPeerLife = 60s;
 constexpr Duration kSweepEvery = 10s;
+// For a box's next Want, the refusal that answers it, and its last save.
+constexpr Duration kTimeToLeave = 5s;
 
 // Bounds the memory and the search that one subscriber can cause.
 constexpr std::size_t kMaxChannels = 256;
@@ -73,16 +75,22 @@ void Gate::send(const Caller& caller, ByteView message) {
   network_->send(peer->caller.address, envelope.seal(peer->key, message));
 }
 
-void Gate::drop_previous_billing_key() {
+void Gate::drop_previous_billing_key(Time now) {
   if (!std::exchange(keys_.billing.previous, std::nullopt)) return;
   for (auto& [subscriber, peers] : peers_) {
-    std::erase_if(peers, [&](const Peer& peer) {
-      return peer.key != Token::issue(keys_, peer.caller.claim).signature;
-    });
+    for (Peer& peer : peers) {
+      peer.withdrawn = peer.key != Token::issue(keys_, peer.caller.claim).signature;
+      if (peer.withdrawn) withdrawn_until_ = next_sweep_ = now + kTimeToLeave;
+    }
   }
 }
 
-Gate::Peer* Gate::find(const Caller& caller) {
+bool Gate::is_withdrawn(const Caller& caller) const {
+  const Peer* peer = withdrawn_until_ == Time{} ? nullptr : find(caller);
+  return peer != nullptr && peer->withdrawn;
+}
+
+const Gate::Peer* Gate::find(const Caller& caller) const {
   const auto peers = peers_.find(caller.claim.subscriber);
   if (peers == peers_.end()) return nullptr;
   const auto peer = std::ranges::find_if(peers->second, [&](const Peer& known) {
@@ -111,7 +119,8 @@ Cookie Gate::cookie_for(const Caller& caller, Time issued) const {
 void Gate::forget_silent_peers(Time now) {
   next_sweep_ = now + kSweepEvery;
   for (auto& [subscriber, peers] : peers_) {
-    std::erase_if(peers, [&](const Peer& peer) { return peer.heard < now - kPeerLife; });
+    std::erase_if(peers,
+                  [&](const Peer& peer) { return peer.withdrawn || peer.heard < now - kPeerLife; });
   }
   absl::erase_if(peers_, [](const auto& entry) { return entry.second.empty(); });
 }

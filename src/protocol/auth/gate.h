@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <utility>
 #include <vector>
 
 #include "protocol/auth/envelope.h"
@@ -42,8 +43,10 @@ class Gate {
   // At most kMaxMessage bytes. Dropped if the caller has been silent for over a minute.
   void send(const Caller& caller, ByteView message);
 
-  // Callers whose tokens were made with it are heard and answered no more.
-  void drop_previous_billing_key();
+  // No new channel is opened with it. Those that are open have a few seconds to take their leave.
+  void drop_previous_billing_key(Time now);
+  bool is_withdrawn(const Caller& caller) const;
+  bool awaits_leave(Time now) const { return now < withdrawn_until_; }
 
   const Counters& counters() const { return counters_; }
 
@@ -56,9 +59,11 @@ class Gate {
     Time heard;
     ReplayWindow window;
     std::uint64_t sent = 0;
+    bool withdrawn = false;
   };
 
-  Peer* find(const Caller& caller);
+  const Peer* find(const Caller& caller) const;
+  Peer* find(const Caller& caller) { return const_cast<Peer*>(std::as_const(*this).find(caller)); }
   Peer* enroll(Time now, const Caller& caller, const Key& key);
   Cookie cookie_for(const Caller& caller, Time issued) const;
   void forget_silent_peers(Time now);
@@ -68,6 +73,7 @@ class Gate {
   wire::Network* network_;
   absl::flat_hash_map<SubscriberId, std::vector<Peer>> peers_;
   Time next_sweep_{};
+  Time withdrawn_until_{};
   Counters counters_;
 };
 

@@ -78,8 +78,11 @@ TEST_F(GateTest, TakesATokenOfThePreviousBillingKeyUntilThatIsDropped) {
   connect(both);
   EXPECT_EQ(channel.receive(kNode, node_says(both, kHello)), kHello);
 
-  both.drop_previous_billing_key();
-  EXPECT_FALSE(both.receive(now, kBox, box_says(kHello)));
+  EXPECT_FALSE(both.is_withdrawn(caller));
+  both.drop_previous_billing_key(now);
+  EXPECT_TRUE(both.is_withdrawn(caller));
+  EXPECT_TRUE(both.receive(now += 4s, kBox, box_says(kHello))) << "it may still save its place";
+  EXPECT_FALSE(both.receive(now += 1s, kBox, box_says(kHello)));
   EXPECT_EQ(both.counters().forged, 1);
 
   keys.billing.previous.reset();

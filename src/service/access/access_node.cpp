@@ -128,6 +128,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     const transport::Sender::Census census = sender_.census();
     Status status{.serving = beacon_.serving(),
                   .draining = draining(),
+                  .drained = draining() && sessions_.size() == 0 && reporter_.is_settled() &&
+                             !boxes_.awaits_leave(now),
                   .busy = sessions_.busy(),
                   .lag = to_seconds(cpu_.lag()),
                   .budget = gauges_.budget(),
@@ -241,6 +243,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         return desk_.save(now, caller, message.save());
       case wire::FromBox::kWant:
         return sessions_.want(now, caller, message.want(), beacon_.serving() && !draining());
+      case wire::FromBox::kCheckIn:
+        return sessions_.check_in(now, caller, message.check_in());
       case wire::FromBox::kLeave:
         return sessions_.leave(now, caller, message.leave().session());
       case wire::FromBox::kFetch:
@@ -326,7 +330,9 @@ void AccessNode::note_strain(double share) { state_->note_strain(share); }
 void AccessNode::advance(Time now) { state_->advance(now); }
 Time AccessNode::deadline() const { return state_->deadline(); }
 void AccessNode::drain(Time /*now*/) { state_->drain(); }
-void AccessNode::drop_previous_billing_key() { state_->boxes().drop_previous_billing_key(); }
+void AccessNode::drop_previous_billing_key(Time now) {
+  state_->boxes().drop_previous_billing_key(now);
+}
 void AccessNode::undrain() { state_->undrain(); }
 void AccessNode::set_budget(double streams) { state_->gauges().set_budget(streams); }
 void AccessNode::follow(Time now, const flash::Ranking& ranking) { state_->follow(now, ranking); }

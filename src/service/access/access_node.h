@@ -37,8 +37,9 @@ struct Config {
 struct Status {
   bool serving = false;  // as the beacon says
   bool draining = false;
-  bool busy = false;  // it is short of processor time, and takes no newcomer
-  Seconds lag = 0;    // how late its timers have been of late
+  bool drained = false;  // no session is left, nor anything that it owes one
+  bool busy = false;     // it is short of processor time, and takes no newcomer
+  Seconds lag = 0;       // how late its timers have been of late
   double budget = 0;
   double capacity = 0;  // as much of that as it has found that it can send
   std::size_t servers_up = 0;
@@ -89,8 +90,8 @@ class AccessNode final : public wire::Endpoint {
 
   // Sends the boxes elsewhere, a few at a time. It is drained once no session is left.
   void drain(Time now);
-  // Sessions on that key's tokens end, as those of boxes that have fallen silent do.
-  void drop_previous_billing_key();
+  // Sessions on that key's tokens are stopped, and told why.
+  void drop_previous_billing_key(Time now);
   void undrain();
   void set_budget(double streams);
   // The share of its time that its thread has spent at work of late.

@@ -25,7 +25,9 @@ class Boxes {
   // Takes a session datagram of any version, and tells a box that it cannot understand why not.
   std::optional<Received> receive(Time now, Address from, ByteView datagram);
   void send(const auth::Caller& caller, const wire::ToBox& message);
-  void drop_previous_billing_key() { gate_.drop_previous_billing_key(); }
+  void drop_previous_billing_key(Time now) { gate_.drop_previous_billing_key(now); }
+  bool is_withdrawn(const auth::Caller& caller) const { return gate_.is_withdrawn(caller); }
+  bool awaits_leave(Time now) const { return gate_.awaits_leave(now); }
   Time departure(Time now) const { return network_.departure(now); }
 
   auth::WallTime wall_time(Time now) const;

@@ -74,8 +74,9 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
       track.set_channels(traits.channels);
       track.set_described(traits.described);
     }
-    *description.mutable_hub() = describe_hub(directory_, node_);
   }
+  *description.mutable_hub() = describe_hub(directory_, node_);
+  description.set_out_of_touch(store_.stop_list().stale);
   boxes_.send(caller, answer);
 }
 
@@ -98,6 +99,12 @@ std::optional<Refusal> Desk::refusal_to_open(Time now, const auth::Claim& claim,
 // A film that this screen may not open is left out: a child's must not list the parents'.
 void Desk::list_unfinished(Time now, const auth::Caller& caller) {
   if (!attends(now, caller)) return;
+  // A token that can open nothing is told of nothing.
+  if (!caller.claim.admits(boxes_.wall_time(now))) {
+    wire::ToBox answer;
+    answer.mutable_unfinished();
+    return boxes_.send(caller, answer);
+  }
   store_.list(caller.claim.subscriber, [=, this](Time, std::vector<store::Position> positions) {
     std::ranges::stable_sort(positions, std::greater(), &store::Position::saved_at);
     wire::ToBox answer;

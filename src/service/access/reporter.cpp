@@ -24,6 +24,7 @@ constexpr std::chrono::days kWorstClock{1};
 SessionEnd end_for(wire::RefusalCode code) {
   switch (code) {
     case wire::NOT_ALLOWED:
+    case wire::KEY_WITHDRAWN:
       return SessionEnd::kNotAllowed;
     case wire::BLOCKED:
       return SessionEnd::kBlocked;
@@ -38,7 +39,12 @@ void take_figures(store::SessionReport& report, store::Date date, const Timeline
                   const wire::Tally& tally, const wire::Harm& harm) {
   store::SessionReport news = report;
   news.moves = tally.moves();
+  // A node that was paused reads the box's word late.
   news.age = date - report.name.began;
+  if (tally.has_age_ms()) {
+    const auto most = static_cast<std::uint64_t>(std::max(0ms, news.age + kWorstClock).count());
+    news.age = std::chrono::milliseconds(std::min(tally.age_ms(), most));
+  }
   news.watched = std::chrono::round<std::chrono::milliseconds>(
       std::chrono::duration<Seconds>(timeline.time_of(tally.frames_played())));
   news.stalls = harm.stalls();
@@ -74,10 +80,8 @@ void Reporter::keep_up(Time now, Session& session) {
   if (session.stage != Stage::kAdmitted || now < session.on_trial_until) return;
   if (now < session.report_at) return;
   session.report_at = now + store::SessionReport::kEvery;
-  enqueue(session.report, now);
-  if (std::exchange(session.reported, true)) return;
-  const auto entry = unanswered_.find(session.report.name);
-  if (entry != unanswered_.end()) entry->second.needs_confirming = true;
+  Unanswered* entry = enqueue(session.report, now);
+  if (!std::exchange(session.reported, true) && entry != nullptr) entry->needs_confirming = true;
 }
 
 void Reporter::finish(Time now, const Session& session,
@@ -87,6 +91,18 @@ void Reporter::finish(Time now, const Session& session,
   report.end = stopped_by ? end_for(*stopped_by) : SessionEnd::kLost;
   const bool long_silent = now >= session.heard + 2 * kTimeToTurnUp;
   enqueue(report, stopped_by || long_silent ? now : now + kTimeToTurnUp);
+}
+
+void Reporter::stand_in(Time now, store::SessionReport report, const Timeline& timeline,
+                        const wire::Want& want) {
+  const auto [last, is_new] = stood_in_.try_emplace(report.name, now);
+  if (now < last->second || unanswered_.contains(report.name)) return;
+  last->second = now + (is_new ? kConfirmAfter : Duration(store::SessionReport::kEvery));
+  take_figures(report, boxes_.date(now), timeline, want.tally(), want.harm());
+  if (Unanswered* entry = enqueue(report, now)) {
+    entry->confirms = !is_new;
+    entry->once = true;
+  }
 }
 
 void Reporter::pass_on(Time now, const auth::Claim& claim, const Title& title,
@@ -103,14 +119,16 @@ void Reporter::pass_on(Time now, const auth::Claim& claim, const Title& title,
   });
 }
 
-void Reporter::enqueue(const store::SessionReport& report, Time due) {
+Reporter::Unanswered* Reporter::enqueue(const store::SessionReport& report, Time due) {
   if (unanswered_.size() >= kMostUnanswered && !unanswered_.contains(report.name)) {
     ++counters_["reports_dropped"];
-    return;
+    return nullptr;
   }
   Unanswered& entry = unanswered_[report.name];
   entry.report.merge(report);
   entry.due = due;
+  entry.once = false;
+  return &entry;
 }
 
 // An older session's report may be stored after this one, which then displaces it by coming again.
@@ -118,21 +136,39 @@ void Reporter::answered(Time now, const store::SessionReport& told) {
   const auto found = unanswered_.find(told.name);
   if (found == unanswered_.end() || found->second.report != told) return;
   if (found->second.needs_confirming && told.end == SessionEnd::kNotYet) {
-    found->second = {told, now + kConfirmAfter};
+    found->second = {.report = told, .due = now + kConfirmAfter, .confirms = true};
   } else {
     unanswered_.erase(found);
   }
 }
 
+bool Reporter::is_settled() const {
+  return store_.stop_list().stale || std::ranges::all_of(unanswered_, [](const auto& entry) {
+           return entry.second.report.end == SessionEnd::kNotYet;
+         });
+}
+
 void Reporter::advance(Time now) {
   if (now < next_round_) return;
   next_round_ = now + kBetweenRounds;
+  if (now >= tidy_at_) {
+    tidy_at_ = now + store::SessionReport::kEvery;
+    std::erase_if(stood_in_,
+                  [now](const auto& entry) { return entry.second < now - kConfirmAfter; });
+  }
+  if (store_.stop_list().stale) in_doubt_until_ = now + kConfirmAfter;
   int sent = 0;
-  for (auto& [name, entry] : unanswered_) {
+  for (auto next = unanswered_.begin(); next != unanswered_.end();) {
+    const auto here = next++;
+    Unanswered& entry = here->second;
     if (now < entry.due) continue;
     entry.due = now + kRepeat;
-    if (++entry.tries > 1) entry.needs_confirming = true;
-    store_.report(entry.report, [this, told = entry.report](Time then) { answered(then, told); });
+    // After an outage, reports land in any order, and a session that has ended may still be seated.
+    store::SessionReport report = entry.report;
+    report.tentative = ++entry.tries > 1 || (now < in_doubt_until_ && !entry.confirms);
+    entry.needs_confirming |= report.tentative;
+    store_.report(report, [this, told = entry.report](Time then) { answered(then, told); });
+    if (entry.once) unanswered_.erase(here);
     if (++sent == kReportsInARound) return;
   }
 }

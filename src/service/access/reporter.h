@@ -21,11 +21,16 @@ class Reporter {
   void keep_up(Time now, Session& session);
   // With no `stopped_by`, the box has gone, and it is not known here whether for good.
   void finish(Time now, const Session& session, std::optional<wire::RefusalCode> stopped_by);
+  // For a session whose own node cannot reach the store.
+  void stand_in(Time now, store::SessionReport report, const Timeline& timeline,
+                const wire::Want& want);
   // The box's own last word, which it repeats until the store has it.
   void pass_on(Time now, const auth::Claim& claim, const Title& title, const wire::Save& closing,
                std::function<void(Time)> done);
 
   void advance(Time now);  // needs no deadline: a node wakes for each beacon
+  // Whether the store has all reports that end a session, or is out of reach.
+  bool is_settled() const;
 
  private:
   struct Unanswered {
@@ -33,16 +38,21 @@ class Reporter {
     Time due;
     int tries = 0;
     bool needs_confirming = false;
+    bool confirms = false;  // an answered copy has gone before
+    bool once = false;      // this node would not hear if the session ended meanwhile
   };
 
   void answered(Time now, const store::SessionReport& told);
-  void enqueue(const store::SessionReport& report, Time due);
+  Unanswered* enqueue(const store::SessionReport& report, Time due);  // null if there is no room
 
   store::SessionStore& store_;
   const Boxes& boxes_;
   transport::Counters& counters_;
   std::map<store::SessionName, Unanswered> unanswered_;
+  std::map<store::SessionName, Time> stood_in_;  // and when to do so again
   Time next_round_{};
+  Time tidy_at_{};
+  Time in_doubt_until_{};
 };
 
 }  // namespace kvod::access

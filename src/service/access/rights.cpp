@@ -7,6 +7,14 @@
 #include "base/core/unicode.h"
 
 namespace kvod::access {
+namespace {
+
+std::optional<Refusal> check_block(SubscriberId subscriber, const store::StopList& stop_list) {
+  if (!stop_list.blocks(subscriber)) return std::nullopt;
+  return Refusal{wire::BLOCKED, "the account is blocked"};
+}
+
+}  // namespace
 
 bool opens(const auth::Claim& claim, const Title& title) {
   if (!claim.terms || claim.terms->rights.empty()) return true;
@@ -18,16 +26,18 @@ bool opens(const auth::Claim& claim, const Title& title) {
 
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
                                     const store::StopList& stop_list) {
-  if (stop_list.blocks(claim.subscriber)) return Refusal{wire::BLOCKED, "the account is blocked"};
+  if (auto refusal = check_block(claim.subscriber, stop_list)) return refusal;
   if (opens(claim, title)) return std::nullopt;
   return Refusal{wire::NOT_ALLOWED, "the token does not allow this title"};
 }
 
-std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
-                                    const store::SessionName& session,
-                                    const store::StopList& stop_list) {
-  if (!stop_list.displaces(session)) return check_rights(claim, title, stop_list);
-  return Refusal{wire::DISPLACED, "displaced by another screen of the household"};
+std::optional<Refusal> check_session(const store::SessionName& session,
+                                     const store::StopList& stop_list) {
+  if (stop_list.forgot(session)) return Refusal{wire::BLOCKED, "the account has been erased"};
+  if (stop_list.displaces(session)) {
+    return Refusal{wire::DISPLACED, "displaced by another screen of the household"};
+  }
+  return check_block(session.subscriber, stop_list);
 }
 
 std::optional<Refusal> check_window(const Title& title, auth::WallTime now) {

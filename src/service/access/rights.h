@@ -13,10 +13,9 @@ bool opens(const auth::Claim& claim, const Title& title);
 
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
                                     const store::StopList& stop_list);
-// That, and whether a newer session of the household has taken this one's place.
-std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
-                                    const store::SessionName& session,
-                                    const store::StopList& stop_list);
+// Whether it has been displaced, or its subscriber blocked or forgotten, whatever it is of.
+std::optional<Refusal> check_session(const store::SessionName& session,
+                                     const store::StopList& stop_list);
 // Whether a session may begin. One that has begun may finish, as it may in a retired title.
 std::optional<Refusal> check_window(const Title& title, auth::WallTime now);
 

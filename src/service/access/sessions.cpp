@@ -49,8 +49,10 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
                      const Title& title, Door door) {
   const store::SessionName name =
       reporter_.begin(now, caller.claim, title, want.session(), want.tally()).name;
-  if (const auto refusal = check_rights(caller.claim, title, name, store_.stop_list())) {
-    return turn_away(caller, want.session(), refusal);
+  if (const auto refusal = refusal_of(caller, title.id, name)) {
+    // The node that serves it may have heard that it is allowed.
+    const bool in_doubt = want.homecoming() && store_.stop_list().stale;
+    return turn_away(caller, want.session(), in_doubt ? std::nullopt : refusal);
   }
   const AdmissionControl::Decision decision =
       admission_.decide(now, caller, want, title, find(caller.claim.screen_id()), door);
@@ -123,6 +125,25 @@ void Sessions::refused(Time now, ViewerId viewer, std::string_view reason) {
 }
 
 void Sessions::regrouped(Time now, ViewerId viewer) { report_soon(now, sessions_.at(viewer)); }
+
+void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& want) {
+  const Title* title = directory_.find(TitleId{want.title()});
+  if (store_.stop_list().stale || title == nullptr) return;
+  if (!boxes_.tickets().verify(want.ticket(), caller.claim.subscriber, title->id, want.session())) {
+    return;
+  }
+  const store::SessionReport report =
+      reporter_.begin(now, caller.claim, *title, want.session(), want.tally());
+  wire::ToBox answer;
+  answer.mutable_checked_in()->set_session(want.session());
+  if (const auto refusal = refusal_of(caller, title->id, report.name)) {
+    answer.mutable_checked_in()->set_refusal_code(refusal->code);
+    answer.mutable_checked_in()->set_refusal(refusal->text);
+  } else {
+    reporter_.stand_in(now, report, title->timeline, want);
+  }
+  boxes_.send(caller, answer);
+}
 
 void Sessions::leave(Time now, const auth::Caller& caller, std::uint64_t id) {
   if (Session* session = visit(now, caller, id)) close(now, *session, Ending::kLeft);
@@ -240,11 +261,22 @@ void Sessions::take_answers(Time now) {
   }
 }
 
+// Labels are those of the title that has replaced this one, since only that can be given any.
+std::optional<Refusal> Sessions::refusal_of(const auth::Caller& caller, TitleId id,
+                                            const store::SessionName& session) const {
+  if (boxes_.is_withdrawn(caller)) {
+    return Refusal{wire::KEY_WITHDRAWN, "the token's billing key has been withdrawn"};
+  }
+  if (auto refusal = check_session(session, store_.stop_list())) return refusal;
+  const Title* title = directory_.find(id);
+  if (title == nullptr) return std::nullopt;
+  const Title* successor = directory_.find_by_viewings(title->viewings_id());
+  return check_rights(caller.claim, successor != nullptr ? *successor : *title, store_.stop_list());
+}
+
 bool Sessions::stop_if_forbidden(Time now, Session& session) {
-  const Title* title = directory_.find(session.title);
-  if (title == nullptr) return false;
   const std::optional<Refusal> refusal =
-      check_rights(session.caller.claim, *title, session.report.name, store_.stop_list());
+      refusal_of(session.caller, session.title, session.report.name);
   if (!refusal) return false;
   ++counters_["sessions_stopped"];
   turn_away(session.caller, session.id, refusal);
@@ -289,6 +321,7 @@ void Sessions::send_status(Time now, Session& session) {
   status.set_granted(admitted ? session.granted : 0);
   status.set_go_elsewhere(session.sent_away || is_shunned(session) ||
                           (cut_off_ && status.granted() < session.command));
+  status.set_out_of_touch(store_.stop_list().stale);
   if (session.standby) status.set_standby(raw(*session.standby));
   if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();
   const bool owed = admitted && (session.lacks_credentials || session.ticket_outdated);

@@ -22,6 +22,8 @@ class Sessions {
 
   // A session that is not here yet is sent elsewhere unless `accepting`.
   void want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting);
+  // From a box whose own node is out of touch with the store.
+  void check_in(Time now, const auth::Caller& caller, const wire::Want& want);
   void leave(Time now, const auth::Caller& caller, std::uint64_t id);
   // The caller's session, if it has that id. It counts as a sign of life.
   Session* visit(Time now, const auth::Caller& caller, std::uint64_t id);
@@ -71,6 +73,8 @@ class Sessions {
   void step(Time now, Session& session, Event event);
   void close(Time now, Session& session, Ending ending,
              std::optional<wire::RefusalCode> stopped_by = {});
+  std::optional<Refusal> refusal_of(const auth::Caller& caller, TitleId id,
+                                    const store::SessionName& session) const;
   bool stop_if_forbidden(Time now, Session& session);
 
   void follow(Time now, Session& session, const wire::Want& want);

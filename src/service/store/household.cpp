@@ -19,14 +19,16 @@ Date displacer_began(const std::vector<Seat>& seats, const Seat& seat) {
   return (next != seats.end() ? *next : seats.back()).session.began;
 }
 
-void displace_the_surplus(std::vector<Seat>& seats, std::vector<Seat>::iterator reporter) {
+void displace_the_surplus(std::vector<Seat>& seats, std::vector<Seat>::iterator reporter,
+                          bool tentative) {
   std::set<std::uint8_t> playing;
   std::size_t allowed = 0;
   for (auto seat = seats.rbegin(); seat != seats.rend(); ++seat) {
     if (seat->displaced) continue;
     if (playing.empty()) allowed = seat->screens;
     const bool surplus = playing.size() == allowed || !playing.insert(seat->screen).second;
-    seat->displaced = surplus && &*seat < &*reporter;
+    seat->displaced =
+        surplus && &*seat < &*reporter && (!tentative || seat->screen == reporter->screen);
     if (seat->displaced) seat->displaced_at = displacer_began(seats, *seat);
   }
   if (seats.size() > kMostSeats) seats.erase(seats.begin());
@@ -58,7 +60,7 @@ void Household::hear(const SessionReport& report) {
   seat->moves = report.moves;
   // So that most reports change nothing here, and cost the store no write.
   if (seat->until < report.date() + kLease / 2) seat->until = report.date() + kLease;
-  displace_the_surplus(seats, seat);
+  displace_the_surplus(seats, seat, report.tentative);
 }
 
 void Household::expire(Date now) {

@@ -86,7 +86,7 @@ void MemoryStore::Client::report(const SessionReport& report, std::function<void
 }
 
 const StopList& MemoryStore::Client::stop_list() const {
-  static const StopList kEmpty;
+  static const StopList kEmpty{.stale = true};
   return reachable && store_.available ? store_.stop_list : kEmpty;
 }
 

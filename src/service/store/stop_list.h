@@ -3,21 +3,27 @@
 #include <algorithm>
 #include <map>
 #include <optional>
-#include <set>
 
 #include "service/store/household.h"
+#include "service/store/orders.h"
 
 namespace kvod::store {
 
 // Who must not play. It lists only the exceptions, so every node can hold all of it, and nobody
 // waits for the store to learn that they may.
 struct StopList {
-  std::set<SubscriberId> blocked;
-  std::set<SubscriberId> being_forgotten;
+  std::map<SubscriberId, Orders> orders;
   std::map<SubscriberId, Household> displaced;
+  bool stale = false;  // the store is out of reach, and may know better
 
   bool blocks(SubscriberId subscriber) const {
-    return blocked.contains(subscriber) || being_forgotten.contains(subscriber);
+    const auto found = orders.find(subscriber);
+    return found != orders.end() && found->second.blocked_since.has_value();
+  }
+  // Whether the subscriber has been forgotten since it began.
+  bool forgot(const SessionName& session) const {
+    const auto found = orders.find(session.subscriber);
+    return found != orders.end() && found->second.forgotten >= session.began;
   }
   bool displaces(const SessionName& session) const { return displaced_at(session).has_value(); }
   std::optional<Date> displaced_at(const SessionName& session) const {

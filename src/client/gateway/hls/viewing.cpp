@@ -56,6 +56,7 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
     stage_ = Stage::kPlayedOut;
   } else if (notice.kind == kClosed) {
     const bool forbidden = notice.close_reason == box::CloseReason::kBlocked ||
+                           notice.close_reason == box::CloseReason::kTokenRejected ||
                            notice.close_reason == box::CloseReason::kNotAllowed;
     refuse_all(Stage::kOver, {forbidden ? Outcome::kForbidden : Outcome::kDisplaced, notice.text});
   } else if (notice.kind == kPlaying) {

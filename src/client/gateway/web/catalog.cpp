@@ -22,6 +22,8 @@ Response unauthorized(std::string_view authorization, const Services& services) 
   return Response::say(HttpStatus::unauthorized, services.fault_of_token(bearer(authorization)));
 }
 
+Response blocked() { return Response::say(HttpStatus::forbidden, "the account is blocked"); }
+
 bool could_play(const auth::Token& token, const Title& title) {
   return access::opens(token.claim, title) && title.window.contains(auth::wall_now());
 }
@@ -80,6 +82,7 @@ Response list_titles(const Url& url, std::string_view authorization, const Servi
   if (!auth::is_admin(services.keys, authorization)) {
     const auto token = services.check_token(bearer(authorization));
     if (!token) return unauthorized(authorization, services);
+    if (services.library.blocks(token->claim.subscriber)) return blocked();
     is_shown = std::bind_front(could_play, *token);
   }
   std::size_t skip = 0;
@@ -96,6 +99,7 @@ boost::asio::awaitable<Response> list_unfinished(std::string_view authorization,
                                                  const Services& services) {
   const auto token = services.check_token(bearer(authorization));
   if (!token) co_return unauthorized(authorization, services);
+  if (services.library.blocks(token->claim.subscriber)) co_return blocked();
   const auto lister = std::make_shared<Lister>(channel);
   Tuner tuner(services.rack, {.token = *token}, lister, channel.get_executor());
   tuner.list_unfinished();

@@ -5,6 +5,7 @@
 #include "service/store/backup/archive.h"
 #include "service/store/backup/batches.h"
 #include "service/store/backup/offers.h"
+#include "service/store/backup/restored_orders.h"
 #include "service/store/backup/stored_catalog.h"
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
@@ -21,7 +22,7 @@ constexpr Duration kPatience = std::chrono::seconds(15);
 // The catalog is merged with what is newer. Whatever else a backup holds is put back as it is.
 bool is_of_the_catalog(const std::string& key) {
   return !key.starts_with(keys::kViewings) && !key.starts_with(keys::kRecords) &&
-         !key.starts_with(keys::kBlocked) && !key.starts_with(keys::kAttached);
+         !key.starts_with(keys::kOrders) && !key.starts_with(keys::kAttached);
 }
 
 // Takes entries in the order of a backup, where a pack comes after the keys that hide parts of it.
@@ -162,7 +163,7 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   };
   for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys_under(keys::slice(slice)));
   for (const Json& range : find_record_ranges(client, config.keep)) add_all(range);
-  for (const std::string_view prefix : {keys::kBlocked, keys::kTitles, keys::kPurged}) {
+  for (const std::string_view prefix : {keys::kOrders, keys::kTitles, keys::kPurged}) {
     add_all(keys_under(prefix));
   }
   for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys_under(keys::attached_in(slice)));
@@ -186,9 +187,14 @@ Restored restore(const StoreConfig& config, const fs::path& file,
   Client client(config, kPatience);
   claim(client, read_archive(file, [](const auto&, const auto&) {}));
 
+  await_offers(client, nodes);
+  const std::set<SubscriberId> forgotten = restore_orders(client, file);
+
   Batches rest(client);
   CatalogState catalog;
-  read_archive(file, [&](const std::string& key, const std::string& value) {
+  read_archive(file, [&](const std::string& key, const std::string& saved) {
+    const std::string value = without(forgotten, key, saved);
+    if (value.empty() || key.starts_with(keys::kOrders)) return;
     if (keys::is_pack(key)) {
       rest.add(put_if_absent(key, value), value.size(),
                [&client, pack = Entry{key, value}](const Json& result) {

@@ -62,7 +62,7 @@ std::string of(const SessionName& session) {
 }
 
 std::string forgotten(SubscriberId subscriber, Date date) {
-  return fmt::format("{}/{:016x}", under("forgotten/", subscriber),
+  return fmt::format("{}/{:016x}", under(kForgotten, subscriber),
                      std::max(date, Date{}).time_since_epoch().count());
 }
 
@@ -107,6 +107,10 @@ std::uint64_t id_in(std::string_view key) {
   std::uint64_t id = 0;
   std::from_chars(key.data(), key.data() + key.size(), id, 16);
   return id;
+}
+
+SubscriberId subscriber_in(std::string_view key) {
+  return SubscriberId{id_in(key.substr(0, key.rfind('/')))};
 }
 
 }  // namespace kvod::store::keys

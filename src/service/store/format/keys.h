@@ -25,10 +25,11 @@ inline constexpr std::string_view kViewings = "viewing/";
 inline constexpr std::string_view kHouseholds = "household/";  // that have a session going
 inline constexpr std::string_view kRecords = "record/";
 inline constexpr std::string_view kStopList = "stop/";  // all that access nodes follow besides
-inline constexpr std::string_view kBlocked = "stop/blocked/";
+inline constexpr std::string_view kOrders = "stop/blocked/";
 inline constexpr std::string_view kDisplaced = "stop/displaced/";
-inline constexpr std::string_view kForgetting = "stop/forgetting/";  // on a lease
-inline constexpr std::string_view kClocks = "clock/";                // of the members
+inline constexpr std::string_view kForgotten = "forgotten/";
+inline constexpr std::string_view kStoreName = "found";  // differs in a store that is made anew
+inline constexpr std::string_view kClocks = "clock/";    // of the members
 inline constexpr std::string_view kOffers = "offer/";  // titles that nodes know and the store lacks
 inline constexpr std::string_view kHeard = "heard/";   // nodes that have made their offers
 inline constexpr std::string_view kPopularity = "popularity";  // what belongs on flash
@@ -84,5 +85,6 @@ std::string crowd_present(int number);  // on a lease, while it plays
 
 // The id that ends a key.
 std::uint64_t id_in(std::string_view key);
+SubscriberId subscriber_in(std::string_view key);  // of a viewing, a record or a mark of forgetting
 
 }  // namespace kvod::store::keys

@@ -263,6 +263,24 @@ Household decode_household(std::string_view value) {
   return household;
 }
 
+std::string encode(const Orders& orders) {
+  stored::Orders out;
+  out.set_decided(orders.decided.time_since_epoch().count());
+  if (const auto since = orders.blocked_since) {
+    out.set_blocked_since(since->time_since_epoch().count());
+  }
+  if (orders.forgotten) out.set_forgotten(orders.forgotten->time_since_epoch().count());
+  return versioned(out);
+}
+
+Orders decode_orders(std::string_view value) {
+  const auto in = parse<stored::Orders>(value);
+  Orders orders{Date(Milliseconds(in.has_decided() ? in.decided() : in.blocked_since()))};
+  if (in.has_blocked_since()) orders.blocked_since.emplace(Milliseconds(in.blocked_since()));
+  if (in.has_forgotten()) orders.forgotten.emplace(Milliseconds(in.forgotten()));
+  return orders;
+}
+
 std::string encode(Date date) {
   stored::Date out;
   out.set_ms(date.time_since_epoch().count());

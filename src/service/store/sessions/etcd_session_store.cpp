@@ -168,9 +168,10 @@ class EtcdSessionStore::Batcher {
   std::jthread thread_;  // last, so that it ends before the rest is destroyed
 };
 
-EtcdSessionStore::EtcdSessionStore(const StoreConfig& config, Post post, AnchorOf anchor_of)
+EtcdSessionStore::EtcdSessionStore(const StoreConfig& config, Post post, AnchorOf anchor_of,
+                                   StopListFollower::Memory memory)
     : anchor_of_(std::move(anchor_of)),
-      stop_list_(config, post),
+      stop_list_(config, post, std::move(memory)),
       lister_(config, post),
       clock_(config),
       batcher_(std::make_unique<Batcher>(config, std::move(post))) {}

@@ -27,7 +27,8 @@ class EtcdSessionStore final : public SessionStore {
   // viewing's requests go unanswered. It is called on the caller's thread.
   using AnchorOf = std::function<std::string(Viewing)>;
 
-  EtcdSessionStore(const StoreConfig& config, Post post, AnchorOf anchor_of = {});
+  EtcdSessionStore(const StoreConfig& config, Post post, AnchorOf anchor_of = {},
+                   StopListFollower::Memory memory = {});
   ~EtcdSessionStore() override;
 
   std::optional<Date> agreed_date(Time now) const override { return clock_.date(now); }

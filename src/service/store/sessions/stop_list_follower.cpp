@@ -2,59 +2,136 @@
 
 #include <spdlog/spdlog.h>
 
-#include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/values.h"
+#include "service/store/sessions/stored_orders.h"
 
 namespace kvod::store {
 namespace {
 
 using namespace std::chrono_literals;
 
-void enter(const Entry& entry, StopList& list) {
+// A value that cannot be read leaves what was known.
+template <typename Value>
+void enter(const Entry& entry, Value (*decode)(std::string_view),
+           std::map<SubscriberId, Value>& list) try {
   const SubscriberId subscriber{keys::id_in(entry.key)};
-  if (!entry.key.starts_with(keys::kDisplaced)) {
-    auto& listed = entry.key.starts_with(keys::kBlocked) ? list.blocked : list.being_forgotten;
-    listed.erase(subscriber);
-    if (!entry.value.empty()) listed.insert(subscriber);
-    return;
+  if (entry.value.empty()) {
+    list.erase(subscriber);
+  } else {
+    list.insert_or_assign(subscriber, decode(entry.value));
   }
-  list.displaced.erase(subscriber);
-  try {
-    if (!entry.value.empty()) list.displaced.emplace(subscriber, decode_household(entry.value));
-  } catch (const Error& error) {
-    spdlog::error("store: {}: {}", entry.key, error.what());
+} catch (const Error& error) {
+  spdlog::error("store: {}: {}", entry.key, error.what());
+}
+
+void enter(const std::vector<Entry>& entries, StopList& list) {
+  for (const Entry& entry : entries) {
+    if (entry.key.starts_with(keys::kOrders)) enter(entry, decode_orders, list.orders);
+    if (entry.key.starts_with(keys::kDisplaced)) enter(entry, decode_household, list.displaced);
+  }
+}
+
+// A store is named by the date at which a node first found it.
+std::string name_of_store(Client& client) {
+  while (true) {
+    if (const auto name = client.read(keys::kStoreName)) return name->value;
+    const std::string now = encode(date_now());
+    client.commit({when({has_value(keys::kStoreName, "")}, {put(keys::kStoreName, now)})});
   }
 }
 
 }  // namespace
 
-StopListFollower::StopListFollower(const StoreConfig& config, Post post)
+StopListFollower::StopListFollower(const StoreConfig& config, Post post, Memory memory,
+                                   std::function<void(const StopList&)> changed)
     : post_(std::move(post)),
+      memory_(std::move(memory)),
+      changed_(std::move(changed)),
+      list_(std::make_shared<StopList>(StopList{.stale = true})),
       thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
 void StopListFollower::run(const StoreConfig& config, const std::stop_token& stop) {
   Client client(config, 2s, stop);
   do {
+    // Again at each try, as a disk may be mounted late.
+    if (known_.empty()) recall();
     try {
-      const auto whole = std::make_shared<StopList>();
-      const std::int64_t revision =
-          client.scan(keys::kStopList, 0, [&](const Entry& entry) { enter(entry, *whole); });
-      change([whole](StopList& list) { list = std::move(*whole); });
-      client.watch(keys::kStopList, revision, [this](std::vector<Entry> entries) {
-        change([entries = std::move(entries)](StopList& list) {
-          for (const Entry& entry : entries) enter(entry, list);
-        });
+      give_back_lost_orders(client);
+      client.watch(keys::kStopList, read_all(client), [this](std::vector<Entry> entries) {
+        if (std::ranges::count_if(entries, std::bind_front(&StopListFollower::note, this)) > 0) {
+          memory_.write(known_);
+        }
+        change([entries = std::move(entries)](StopList& list) { enter(entries, list); });
       });
     } catch (const std::exception& error) {
       spdlog::debug("store: keeping the last stop list: {}", error.what());
+      change([](StopList& list) { list.stale = true; });
     }
   } while (rest(stop, 100ms));
 }
 
+void StopListFollower::recall() {
+  known_ = memory_.read().value_or(Entries{});
+  std::vector<Entry> entries;
+  for (const auto& [key, value] : known_) entries.push_back({key, value});
+  replace_list(entries, true);
+}
+
+// The store's name tells orders that were lost with it from those that have expired.
+void StopListFollower::give_back_lost_orders(Client& client) {
+  const std::string name = name_of_store(client);
+  std::string& known_name = known_[std::string(keys::kStoreName)];
+  if (name == known_name) return;
+  Entries stored;
+  client.scan(keys::kOrders, 0, [&](const Entry& entry) { stored[entry.key] = entry.value; });
+  for (const auto& [key, value] : known_) {
+    if (!key.starts_with(keys::kOrders) || stored[key] == value) continue;
+    merge_orders(client, SubscriberId{keys::id_in(key)}, decode_orders(value));
+  }
+  known_name = name;
+}
+
+std::int64_t StopListFollower::read_all(Client& client) {
+  std::vector<Entry> entries;
+  const std::int64_t revision =
+      client.scan(keys::kStopList, 0, [&](Entry entry) { entries.push_back(std::move(entry)); });
+  if (name_of_store(client) != known_[std::string(keys::kStoreName)]) {
+    throw Error("the store has been made anew");
+  }
+  const Entries before = known_;
+  std::erase_if(known_, [](const auto& entry) { return entry.first.starts_with(keys::kOrders); });
+  for (Entry& entry : entries) {
+    const auto remembered = before.find(entry.key);
+    if (!is_intact(entry.value) && remembered != before.end()) entry.value = remembered->second;
+    note(entry);
+  }
+  memory_.write(known_);
+  replace_list(entries, false);
+  return revision;
+}
+
+bool StopListFollower::note(const Entry& entry) {
+  if (!entry.key.starts_with(keys::kOrders)) return false;
+  if (entry.value.empty()) {
+    known_.erase(entry.key);
+  } else if (is_intact(entry.value)) {
+    known_[entry.key] = entry.value;
+  }
+  return true;
+}
+
+void StopListFollower::replace_list(const std::vector<Entry>& entries, bool stale) {
+  const auto whole = std::make_shared<StopList>(StopList{.stale = stale});
+  enter(entries, *whole);
+  change([whole](StopList& list) { list = std::move(*whole); });
+}
+
 void StopListFollower::change(std::function<void(StopList&)> how) {
-  post_([weak = std::weak_ptr(list_), how = std::move(how)](Time) {
-    if (const auto list = weak.lock()) how(*list);
+  post_([weak = std::weak_ptr(list_), how = std::move(how), changed = changed_](Time) {
+    const auto list = weak.lock();
+    if (!list) return;
+    how(*list);
+    if (changed) changed(*list);
   });
 }
 

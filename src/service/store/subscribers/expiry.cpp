@@ -6,6 +6,7 @@
 #include "service/store/format/values.h"
 #include "service/store/sessions/households.h"
 #include "service/store/sessions/pack.h"
+#include "service/store/sessions/stored_orders.h"
 #include "service/store/subscribers/record_ranges.h"
 
 namespace kvod::store {
@@ -152,7 +153,9 @@ void run_expiry(const StoreConfig& config, std::size_t self, const std::stop_tok
       expire_records(client, days_before(now, config.keep.records_days));
       tidy_viewings(client, slice, config.keep, now);
       pack_records(client, config.keep, now);
-      if (slice % kSlicesBetweenSeats == 0) expire_seats(client, now);
+      if (slice % kSlicesBetweenSeats != 0) continue;
+      expire_seats(client, now);
+      expire_orders(client, now);
     } catch (const std::exception& error) {
       spdlog::debug("store: nothing expires this time: {}", error.what());
     }

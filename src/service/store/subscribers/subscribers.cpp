@@ -5,9 +5,10 @@
 #include <set>
 #include <thread>
 
-#include "service/store/etcd/lease.h"
+#include "service/store/etcd/agreed_clock.h"
 #include "service/store/format/keys.h"
 #include "service/store/sessions/pack.h"
+#include "service/store/sessions/stored_orders.h"
 #include "service/store/subscribers/record_ranges.h"
 
 namespace kvod::store {
@@ -18,16 +19,18 @@ using namespace std::chrono_literals;
 constexpr Duration kPatience = 10s;
 // A session that nobody has reported for so long has died together with its node.
 constexpr auto kUnreported = 3 * SessionReport::kEvery;
-constexpr Duration kTimeToStop = 8s;
-constexpr Duration kLastReports = 3s;    // come so long after a session has ended
-constexpr auto kForgettingAtMost = 60s;  // so that a command that is killed blocks nobody for good
-constexpr std::chrono::days kLateReports{7};
+constexpr auto kDatesApart = 250ms;  // as two machines reckon the members' clock
 // One connection would leave etcd idle while its last page is decoded and printed.
 constexpr std::size_t kReaders = 3;
 
-void leave_mark(Client& client, const std::string& key, std::chrono::seconds life) {
-  const std::int64_t lease = Lease(client, life).renew();
-  client.commit({put(key, encode(date_now()), lease)});
+// Sessions are dated by it.
+Date agreed_date(const StoreConfig& config) {
+  const AgreedClock clock(config);
+  const Time give_up = std::chrono::steady_clock::now() + kPatience;
+  for (Time now; (now = std::chrono::steady_clock::now()) < give_up; rest({}, 10ms)) {
+    if (const std::optional<Date> date = clock.date(now)) return *date;
+  }
+  throw Error("the store's members do not agree on the date, or do not answer");
 }
 
 std::vector<SessionReport> records_in(const std::vector<Entry>& stored,
@@ -53,9 +56,7 @@ Subscribers::~Subscribers() = default;
 
 Subscribers::Account Subscribers::read(SubscriberId subscriber) {
   Account account;
-  if (const auto block = client_->read(keys::under(keys::kBlocked, subscriber))) {
-    account.blocked_since = decode_date(block->value);
-  }
+  account.blocked_since = read_orders(*client_, subscriber).blocked_since;
   if (const auto stored = client_->read(keys::household(subscriber))) {
     Household household = decode_household(stored->value);
     household.expire(date_now());
@@ -70,24 +71,11 @@ Subscribers::Account Subscribers::read(SubscriberId subscriber) {
 }
 
 void Subscribers::block(SubscriberId subscriber) {
-  const std::string key = keys::under(keys::kBlocked, subscriber);
-  client_->commit({when({exists(key)}, {}, {put(key, encode(date_now()))})});
+  change_orders(*client_, subscriber, [](Orders& orders) { orders.decide(true, date_now()); });
 }
 
 void Subscribers::unblock(SubscriberId subscriber) {
-  client_->commit({erase(one_key(keys::under(keys::kBlocked, subscriber)))});
-}
-
-// Whatever is still on its way from a session would otherwise be stored after the erasure.
-void Subscribers::await_quiet(SubscriberId subscriber) {
-  bool recent = false;
-  const Time give_up = std::chrono::steady_clock::now() + kTimeToStop;
-  while (!read(subscriber).playing.empty() && std::chrono::steady_clock::now() < give_up) {
-    recent = true;
-    std::this_thread::sleep_for(100ms);
-  }
-  visit_all({subscriber, date_now() - SessionReport::kEvery}, [&](const auto&) { recent = true; });
-  if (recent) std::this_thread::sleep_for(kLastReports);
+  change_orders(*client_, subscriber, [](Orders& orders) { orders.decide(false, date_now()); });
 }
 
 // A member may pack the records meanwhile, which makes a transaction fail. They are then read
@@ -111,18 +99,27 @@ std::size_t Subscribers::erase_records(SubscriberId subscriber) {
   return erased.size();
 }
 
+// The order ends each session that has begun, and bars what it still has on its way. So no session has
+// to be waited for, and nobody is missed for being out of touch.
 Subscribers::Forgotten Subscribers::forget(SubscriberId subscriber) {
-  const std::string mark = keys::under(keys::kForgetting, subscriber);
-  leave_mark(*client_, mark, kForgettingAtMost);
-  await_quiet(subscriber);
-  leave_mark(*client_, keys::forgotten(subscriber, date_now()), kLateReports);
+  merge_orders(*client_, subscriber, {.forgotten = agreed_date(config_) + kDatesApart});
+  std::this_thread::sleep_for(2 * kDatesApart);  // so that whatever begins after this is let be
+  return erase_all(subscriber);
+}
 
+// A copy of a request that comes late finds other values than it names, and erases none.
+Subscribers::Forgotten Subscribers::erase_all(SubscriberId subscriber) {
   const Forgotten forgotten{.viewings = read(subscriber).viewings.size(),
                             .records = erase_records(subscriber)};
-  client_->commit({erase(keys_under(keys::viewings_of(subscriber))),
-                   erase(one_key(keys::household(subscriber))),
-                   erase(one_key(keys::under(keys::kDisplaced, subscriber))),
-                   erase(one_key(mark))});
+  for (const Json& range :
+       {keys_under(keys::viewings_of(subscriber)), one_key(keys::household(subscriber)),
+        one_key(keys::under(keys::kDisplaced, subscriber))}) {
+    for (std::vector<Entry> left; !(left = client_->read_all(range)).empty();) {
+      for (const Entry& entry : left) {
+        client_->commit({when({has_value(entry.key, entry.value)}, {erase(one_key(entry.key))})});
+      }
+    }
+  }
   return forgotten;
 }
 

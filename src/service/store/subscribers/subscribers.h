@@ -36,10 +36,9 @@ class Subscribers {
   ~Subscribers();
 
   Account read(SubscriberId subscriber);
-  // Each is harmless twice.
   void block(SubscriberId subscriber);
   void unblock(SubscriberId subscriber);
-  // Ends their sessions, and then erases all but a block.
+  // Ends their sessions, and erases all but the orders.
   Forgotten forget(SubscriberId subscriber);
 
   // Of the sessions that have finished, in the order in which they began.
@@ -47,7 +46,7 @@ class Subscribers {
 
  private:
   void visit_all(const Filter& filter, const std::function<void(const SessionReport&)>& visit);
-  void await_quiet(SubscriberId subscriber);
+  Forgotten erase_all(SubscriberId subscriber);
   std::size_t erase_records(SubscriberId subscriber);  // returns how many
 
   StoreConfig config_;

@@ -1,0 +1,84 @@
+"""Blocks, erasure and the admin password hold through failures: docs/subscribers.md."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from harness import KVOD, ROOT, wait_until
+from machines import MEMBERS, Machines
+from viewing import TITLE, Watcher
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with Machines(tmp_path / "state") as running:
+        running.add_film(TITLE, seconds=120)
+        yield running
+
+
+def is_blocked(machines, subscriber):
+    said = machines.kvod("watch", TITLE, "--subscriber", subscriber, "--start", 2990, "--output",
+                         os.devnull, expect=None)
+    assert said.returncode == 0 or "blocked" in said.stderr, said.stderr
+    return said.returncode != 0
+
+
+def await_orders_on_disk(machines, subscriber):
+    files = [machines.folder / node / "orders" for node in ("access-0", "access-1")]
+    key = f"stop/blocked/{subscriber:x}".encode()
+    wait_until(lambda: all(file.exists() and key in file.read_bytes() for file in files))
+
+
+def test_a_node_that_starts_while_the_store_is_down_knows_who_is_blocked(machines):
+    machines.kvod("subscriber", "block", 7)
+    machines.await_copies_of_the_catalog(TITLE)
+    await_orders_on_disk(machines, 7)
+    machines.switch_off(*MEMBERS, "access:0", "access:1")
+    machines.switch_on("access:0", "access:1")
+    assert not is_blocked(machines, 8)
+    assert is_blocked(machines, 7)
+
+
+def test_orders_given_since_the_backup_outlast_a_restore(machines, tmp_path):
+    Watcher(machines, 4, tmp_path / "4.ts", "--start", 100).press("bookmark", "bookmarked")
+    for subscriber in 1, 2:
+        machines.kvod("subscriber", "block", subscriber)
+    machines.kvod("backup", tmp_path / "backup")
+    machines.kvod("subscriber", "unblock", 2)
+    machines.kvod("subscriber", "block", 3)
+    machines.kvod("subscriber", "forget", 4)
+    await_orders_on_disk(machines, 4)
+
+    machines.empty_the_store()
+    assert [is_blocked(machines, number) for number in (1, 3)] == [True, True]
+    machines.kvod("restore", tmp_path / "backup")
+    accounts = [machines.json("subscriber", "show", number) for number in (1, 2, 3, 4)]
+    assert [account["blocked"] for account in accounts] == [True, False, True, False]
+    assert [is_blocked(machines, number) for number in (1, 2, 3)] == [True, False, True]
+    assert accounts[3]["positions"] == []
+
+
+ASK_FROM_AFAR = """
+import http.client, pathlib, subprocess, sys
+from harness import Cluster
+from viewing import token
+subprocess.run("ip link set lo up && ip address add 192.0.2.1/32 dev lo", shell=True, check=True)
+with Cluster(pathlib.Path(sys.argv[1])) as cluster:
+    password = {"Authorization": "Bearer " + token(cluster, "--admin")}
+    for node, path in ("access:0", "/status"), ("gateway:0", "/api/console"):
+        for source in "127.0.0.1", "192.0.2.1":
+            address = cluster.nodes[node]["second_address"]
+            connection = http.client.HTTPConnection(address, source_address=(source, 0))
+            connection.request("GET", path, headers=password)
+            print(connection.getresponse().status)
+"""
+
+
+def test_the_admin_password_is_not_taken_in_the_clear_from_another_machine(tmp_path):
+    environment = {**os.environ, "KVOD": KVOD, "PYTHONPATH": str(ROOT / "tests"),
+                   "PATH": os.environ["PATH"] + ":/usr/sbin"}
+    asked = subprocess.run(["unshare", "-rn", sys.executable, "-B", "-c", ASK_FROM_AFAR, tmp_path],
+                           env=environment, capture_output=True, text=True)
+    assert asked.stdout.split() == ["200", "403", "200", "403"], asked.stderr
