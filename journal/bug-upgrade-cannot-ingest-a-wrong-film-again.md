@@ -6,7 +6,7 @@
 
 **Cause.** A master's hash was taken to mean the same asset, whichever release had made it. 1.0.0 named films after their files.
 
-**Fix.** A title says which revision of ingest made it, and `--replace` makes an older one anew. A title of 1.0.0 is also known by its file's name.
+**Fix.** A title says which revision of ingest made it, and `--replace` makes an older one anew. A title is also known by its file's name, which covers one that gets its sidecar later too.
 
 **Cost.** The first `--replace` of an old library encodes all of it.
 

@@ -110,3 +110,12 @@ def test_a_new_sidecar_takes_away_the_last_ones_labels(cluster, tmp_path, by, se
     sidecar.write_text(second)
     cluster.kvod(*(("ingest", film) if by == "ingest" else ("titles", "describe", name, sidecar)))
     assert on_view(cluster, name)[0]["labels"] == left
+
+
+def test_a_sidecar_that_comes_later_describes_the_title_that_is_there(cluster, tmp_path):
+    film = make_small_film(tmp_path / "reel9.mp4", 1)
+    cluster.kvod("ingest", film)
+    (tmp_path / "reel9.toml").write_text(f'title = "The Ninth"\nlicence_closes = {CLOSED}')
+    assert cluster.json("ingest", film)["work"] == "already there"
+    [title] = editions(cluster, "reel9", "The Ninth")
+    assert title["licence_closes"] == CLOSED

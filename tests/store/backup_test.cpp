@@ -183,6 +183,13 @@ TEST_F(Backup, AnInterruptedRestoreIsFinishedOnlyByItsOwnFile) {
   EXPECT_EQ(contents_of(file_), contents_of(kSample));
 }
 
+TEST_F(Backup, ARestoreThatFailsInItsLastStepCanBeRunAgain) {
+  EXPECT_THROW(restore(store_.config(), kSample, {}, [](const auto&) { throw Error("cut off"); }),
+               Error);
+  EXPECT_THAT(kvod(store_, {"titles", "retire", "Amélie"}, 1), HasSubstr("being restored"));
+  EXPECT_THAT(kvod(store_, {"restore", kSample}), HasSubstr("Restored 2 titles"));
+}
+
 TEST_F(Backup, TitlesAreListedRetiredAndPurged) {
   restore(store_.config(), kSample);
   const auto titles = [&](std::vector<std::string> arguments) {

@@ -61,11 +61,11 @@ std::optional<Title> Master::find_earlier_title(store::Catalog& catalog, const s
   };
   std::optional<Title> earlier;
   for (const Title& title : catalog.with_upper_half(fingerprint_of(id()))) {
-    bool is_ours = was_called(title, name);
+    // It may have been named after its file: by 1.0.0, or before it had a sidecar.
+    bool is_ours =
+        was_called(title, name) || (!chose && was_called(title, canonical(file_.stem().string())));
     if (!is_ours && !chose && title.provenance.ingest_revision == 0) {
-      // 1.0.0 kept no stamp, and named a film after its file whatever its sidecar said.
-      const std::optional<std::string> stamp = catalog.master_stamp(title.id);
-      is_ours = stamp ? stamp == stamp_ : was_called(title, canonical(file_.stem().string()));
+      is_ours = catalog.master_stamp(title.id) == stamp_;  // 2.0.0 kept no record of a rename
     }
     if (is_ours && (!earlier || !title.retired)) earlier = title;
   }

@@ -20,8 +20,8 @@ class Master {
   bool is_source_of(const Title& title);
 
   // What an earlier ingest of it under this name has become, though that is now renamed or retired.
-  // One on view comes first. Unless the operator `chose` the name, older releases' titles count
-  // too, which kept no record of their names.
+  // One on view comes first. Unless the operator `chose` the name, a title that this file had
+  // under another counts too.
   std::optional<Title> find_earlier_title(store::Catalog& catalog, const std::string& name,
                                           bool chose);
 

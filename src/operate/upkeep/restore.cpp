@@ -61,26 +61,24 @@ bool bring_back_attachments(const Title& title, store::Client& client,
          });
 }
 
-// A backup has those of the titles that have not changed since.
-void bring_back_attachments(const cluster::Cluster& cluster, bool had_backup, Restoration& out) {
+// Returns the names of the titles on view that are still without some.
+std::vector<std::string> bring_back_attachments(const cluster::Cluster& cluster,
+                                                const std::function<bool(const Title&)>& may_lack) {
   const store::StoreConfig config = cluster::store_config(cluster);
-  const store::CatalogChanges& changes = out.restored.changes;
-  std::set<std::string> newer;
-  for (const auto* names : {&changes.added, &changes.changed, &changes.retired}) {
-    newer.insert(names->begin(), names->end());
-  }
+  std::vector<std::string> without;
   Directory directory = store::Catalog(config).read();
   directory.servers.merge(cluster.directory().servers);  // which may not have enrolled yet
   replication::Peers peers(directory, cluster::load_keys(cluster));
   store::Client client(config, 15s);
   for (const auto& [id, title] : directory.titles()) {
-    if (store::is_all_of(title, {}) || (had_backup && !newer.contains(title.name))) continue;
+    if (store::is_all_of(title, {}) || !may_lack(title)) continue;
     if (!bring_back_attachments(title, client, peers[directory.rank_servers(id)]) &&
         !title.retired) {
-      out.without_attachments.push_back(title.name);
+      without.push_back(title.name);
     }
   }
-  std::ranges::sort(out.without_attachments);
+  std::ranges::sort(without);
+  return without;
 }
 
 }  // namespace
@@ -101,10 +99,22 @@ Restoration restore(const cluster::Cluster& cluster,
   }
 
   const store::StoreConfig config = cluster::store_config(cluster);
-  Restoration done{file ? store::restore(config, *file, running)
-                        : store::restore_from_nodes(config, running)};
+  Restoration done;
+  if (file) {
+    done.restored =
+        store::restore(config, *file, running, [&](const store::CatalogChanges& changes) {
+          // The backup has the attachments of every other title.
+          done.without_attachments = bring_back_attachments(cluster, [&](const Title& title) {
+            return std::ranges::binary_search(changes.added, title.name) ||
+                   std::ranges::binary_search(changes.changed, title.name) ||
+                   std::ranges::binary_search(changes.retired, title.name);
+          });
+        });
+  } else {
+    done.restored = store::restore_from_nodes(config, running);
+    done.without_attachments = bring_back_attachments(cluster, [](const Title&) { return true; });
+  }
   std::ranges::copy(off, std::back_inserter(done.restored.unheard));
-  bring_back_attachments(cluster, file.has_value(), done);
   if (!every_server_runs) return done;
   if (const auto directory = read_with_every_server(cluster)) hold_against_disks(*directory, done);
   return done;

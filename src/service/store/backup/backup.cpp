@@ -98,7 +98,7 @@ void merge_pack(Client& client, const Entry& pack) {
   }
 }
 
-// Ends a restore. `catalog` is the backup's.
+// `catalog` is the backup's.
 Restored restore_catalog(Client& client, CatalogState catalog,
                          const std::vector<std::string>& nodes) {
   Restored restored{.unheard = await_offers(client, nodes)};
@@ -111,7 +111,6 @@ Restored restore_catalog(Client& client, CatalogState catalog,
   Batches batches(client);
   for (const std::string& key : offers.keys) batches.add(erase(one_key(key)), 0);
   batches.flush();
-  client.commit({erase(one_key(keys::kRestoring))});
   return restored;
 }
 
@@ -182,7 +181,8 @@ BackupContents verify_backup(const fs::path& file) {
 
 // The catalog comes last, so that nobody can open a film before their place in it is back.
 Restored restore(const StoreConfig& config, const fs::path& file,
-                 const std::vector<std::string>& nodes) {
+                 const std::vector<std::string>& nodes,
+                 const std::function<void(const CatalogChanges&)>& last_step) {
   const BackupContents contents = verify_backup(file);
   Client client(config, kPatience);
   claim(client, read_archive(file, [](const auto&, const auto&) {}));
@@ -209,6 +209,8 @@ Restored restore(const StoreConfig& config, const fs::path& file,
   rest.flush();
   Restored restored = restore_catalog(client, std::move(catalog), nodes);
   restored.contents = contents;
+  if (last_step) last_step(restored.changes);
+  client.commit({erase(one_key(keys::kRestoring))});
   return restored;
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 
 #include "service/store/backup/catalog_merge.h"
 #include "service/store/store_config.h"
@@ -32,9 +33,11 @@ struct Restored {
 
 // Writes nothing unless the file is sound and the store has no titles or viewings. The catalog is
 // the file's, brought up to date with what `nodes` remember. A restore that was interrupted may be
-// run again, with the same file.
+// run again, with the same file; that includes its `last_step`, which comes once the titles are
+// back.
 Restored restore(const StoreConfig& config, const std::filesystem::path& file,
-                 const std::vector<std::string>& nodes = {});
+                 const std::vector<std::string>& nodes = {},
+                 const std::function<void(const CatalogChanges&)>& last_step = {});
 
 // Adds to any store the titles, changes and purges that nodes remember and it lacks.
 Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::string>& nodes);
