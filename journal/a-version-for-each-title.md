@@ -12,6 +12,7 @@ The highest version wins. Since a value never comes back, a late or repeated req
 | The date alone | A slow clock would make a change older than the one before it |
 | **The date, but always rising** | Chosen. Clocks decide only between two changes that knew nothing of each other |
 
-A title merges whole. If the catalog is changed after a restore that listed nodes as `unheard`, and before any of them is back, that change wins over what they remember of that title.
+A title merges whole, so a change that is made on top of a backup's title overrules a newer one that only an absent node remembers. Changes are therefore refused after a restore until some node has been heard.
+Waiting for all of them would let one dead machine stop every ingest.
 
 The field was added within version 2 of the format, so that nodes of 2.0.0 read titles during an upgrade. A command of 2.0.0 drops it when it changes a title, so commands must be upgraded first.

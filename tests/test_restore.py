@@ -164,6 +164,7 @@ def test_every_change_outlasts_losses_and_restores_in_any_order(machines, tmp_pa
         restored = machines.json("restore", dice.choice(backups))
         if not nodes_first:
             assert restored["unheard"] == STREAMING
+            assert "start them" in machines.kvod("titles", "retire", "marker", expect=1).stderr
             for nodes in stale, set(off) - set(stale):
                 machines.switch_on_and_wait(*nodes)
                 machines.kvod("restore", "--from-nodes")

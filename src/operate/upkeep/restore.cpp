@@ -8,6 +8,7 @@
 #include "film/replication/peer.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/survey.h"
+#include "service/store/backup/offers.h"
 #include "service/store/catalog/attached.h"
 #include "service/store/catalog/catalog.h"
 
@@ -103,6 +104,10 @@ Restoration restore(const cluster::Cluster& cluster,
   if (file) {
     done.restored =
         store::restore(config, *file, running, [&](const store::CatalogChanges& changes) {
+          if (running.empty()) {
+            store::Client client(config, 15s);
+            store::note_that_no_node_runs(client);
+          }
           // The backup has the attachments of every other title.
           done.without_attachments = bring_back_attachments(cluster, [&](const Title& title) {
             return std::ranges::binary_search(changes.added, title.name) ||

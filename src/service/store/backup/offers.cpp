@@ -75,4 +75,13 @@ void require_whole_catalog(Client& client) {
   }
 }
 
+void note_that_no_node_runs(Client& client) { client.commit({put(keys::kUnheard, "yes")}); }
+
+void require_a_node_heard(Client& client) {
+  if (!client.read(keys::kUnheard) || !client.read_all(keys_under(keys::kHeard)).empty()) return;
+  throw Error(
+      "no node has said what it remembers since the restore: start them, and use `kvod restore "
+      "--from-nodes`");
+}
+
 }  // namespace kvod::store

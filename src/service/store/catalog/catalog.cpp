@@ -222,6 +222,7 @@ void Catalog::publish(std::span<const Title> titles) {
 
 void Catalog::require_whole(const std::vector<std::string>& nodes) {
   if (!nodes.empty()) await_offers(*client_, nodes);
+  require_a_node_heard(*client_);
   require_whole_catalog(*client_);
 }
 
