@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kUsualOver = 10s;
+constexpr Duration kLongestQueue = 2s;
 
 // A late echo scores one and any other minus two, so an alarm needs over two thirds to be late.
 constexpr Duration kLate = 3ms;
@@ -59,6 +60,10 @@ void blend(double& mean, double value, Seconds elapsed, Seconds over) {
 
 }  // namespace
 
+void UsualDelay::forget_if_far(Duration delay) {
+  if (std::chrono::abs(delay - mean_) > kLongestQueue) samples_ = 0;
+}
+
 void UsualDelay::learn(Time now, Duration delay) {
   const Duration elapsed = std::min(now - std::exchange(sampled_at_, now), kUsualOver / 10);
   samples_ = std::min(samples_ + 1, 1000);
@@ -78,6 +83,7 @@ void LinkMeter::set_budget(double streams) {
 
 // A queue that padding or a load has made must not come to be taken for usual.
 void LinkMeter::hear_echo(Time now, Time sent_at, Duration delay, UsualDelay& usual) {
+  usual.forget_if_far(delay);
   const std::optional<Duration> excess = usual.excess(delay);
   if (stage_ == Stage::kWatching && !is_losing()) usual.learn(now, delay);
   if (!excess || sent_at < since_) return;

@@ -12,6 +12,9 @@ class UsualDelay {
  public:
   static constexpr int kFewestSamples = 3;
 
+  // A delay that no queue explains is a wrong stamp or a clock that has jumped, and starts it
+  // afresh.
+  void forget_if_far(Duration delay);
   void learn(Time now, Duration delay);
   // Nothing until the usual is known.
   std::optional<Duration> excess(Duration delay) const;

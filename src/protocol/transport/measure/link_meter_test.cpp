@@ -136,5 +136,14 @@ TEST(LinkMeter, PadsOnlyForACrowdAndWhileTheLoadIsNew) {
   EXPECT_EQ(link.padded, 0s);
 }
 
+TEST(UsualDelay, OneWrongStampMakesNoLaterEchoLate) {
+  LinkMeter meter(100, 1, 1);
+  UsualDelay usual;
+  for (Time now{1s}; now < Time(3s); now += 50ms) {
+    meter.hear_echo(now, now, now == Time(2s) ? -1000s : Duration(1ms), usual);
+  }
+  EXPECT_EQ(usual.excess(1ms), 0ms);
+}
+
 }  // namespace
 }  // namespace kvod::transport
