@@ -63,6 +63,10 @@ def handover(record: Record, session: Session, before: Stretch, stretch: Stretch
             yield stretch.start, f"{command.kind} at {command.frame}, from {next_frame(before)}"
     elif command.kind == "scan":
         last_key = (film.frames - 1) // film.key_every * film.key_every
+        # It does not undo a seek that it has overtaken.
+        overtaken = [seek.frame for seek in session.commands if seek.kind == "seek"
+                     and seek.effect is None and before.command.t <= seek.t <= command.t]
+        places |= set(overtaken[-1:])
         away = min(abs(command.frame - min(place, last_key)) for place in places)
         if away > film.key_every / 2 + 1:
             yield stretch.start, f"a scan began at {command.frame}, {away} from the picture"

@@ -8,6 +8,7 @@ from .record import Finding, Findings, Gap, Record, Session, Shown, Stall, Stret
 SILENCE_S = 2
 STALL_WINDOW_S = 10
 INTERRUPTION_S = 10
+SCAN_PERIOD_S = 0.24
 
 
 def clock_start(stretch: Stretch) -> float:
@@ -35,6 +36,15 @@ def check_silence(record: Record) -> Findings:
             yield Finding("silence", t, session, what, timed=True)
 
 
+def waits_at_an_end(session: Session, stretch: Stretch, t: float) -> bool:
+    """The picture has no film left to go on with, and a command has yet to take effect."""
+    film, speed = session.film, stretch.command.speed
+    step = film.key_every + speed * film.fps * SCAN_PERIOD_S if stretch.scans else 1
+    last = stretch.accounted[-1].last if stretch.accounted else stretch.command.frame
+    at_an_end = last == 0 if speed < 0 else last + step >= film.frames
+    return at_an_end and any(stretch.command.t < command.t <= t for command in session.commands)
+
+
 def silences(record: Record, session: Session, stretch: Stretch) -> Iterator[tuple[float, str]]:
     limit = SILENCE_S + record.slack
     if stretch.interrupted is not None:
@@ -42,7 +52,8 @@ def silences(record: Record, session: Session, stretch: Stretch) -> Iterator[tup
         if stretch.interrupted - last_picture < INTERRUPTION_S - record.slack:
             yield stretch.interrupted, "interrupted without 10 s of gap"
     if stretch.scans:
-        times = [stretch.start, *(item.t for item in stretch.accounted), stretch.over]
+        times = [stretch.start, *(item.t for item in stretch.accounted)]
+        times += [] if waits_at_an_end(session, stretch, times[-1] + limit) else [stretch.over]
         for earlier, later in zip(times, times[1:]):
             if later - earlier > limit and not excused(record, session, earlier + limit):
                 yield earlier, f"a scan said nothing for {later - earlier:.2f} s"
@@ -59,7 +70,7 @@ def silences(record: Record, session: Session, stretch: Stretch) -> Iterator[tup
         if item.t - (due - held) > limit:
             yield item.t, f"frame {item.first} was {item.t - due + held:.2f} s overdue"
         next_due, held = due + item.count / session.film.fps, 0
-    if stretch.over - next_due > limit:
+    if stretch.over - next_due > limit and not waits_at_an_end(session, stretch, next_due + limit):
         yield next_due, f"neither a frame nor a gap for {stretch.over - next_due:.2f} s"
 
 
@@ -101,7 +112,8 @@ def scan_drifts(record: Record, session: Session, stretch: Stretch) -> Iterator[
     film, command = session.film, stretch.command
     rate = abs(command.speed) * film.fps
     marks = [(run.t, run.first) for run in stretch.shown]
-    if session.reason == "end" and stretch is session.stretches[-1]:
+    if (session.reason == "end" and stretch is session.stretches[-1]
+            and not waits_at_an_end(session, stretch, stretch.end)):
         marks.append((stretch.end, film.frames - film.key_every))
     for t, frame in marks:
         ahead = abs(frame - command.frame) / rate - (t - stretch.start)

@@ -18,7 +18,7 @@ auth::Token parse_token(const std::string& text) {
 
 Options checked(Options options) {
   if (options.access_nodes.empty()) throw Error("a box needs the address of an access node");
-  const auto [delay, capacity] = options.decoder.value_or(Decoder{});
+  const auto [delay, capacity, has_clock] = options.decoder.value_or(Decoder{});
   const bool sound = delay >= 0 && delay < capacity && capacity <= kLargestDecoder;
   if (!sound) {
     throw Error("a decoder's delay must be from 0 to under its capacity, an hour at most");
@@ -280,6 +280,8 @@ State Box::state() const {
   if (impl_->playback()) return impl_->playback()->state();
   return impl_->inquiring() ? State::kOpening : State::kIdle;
 }
+
+bool Box::command_waits() const { return impl_->playback() && impl_->playback()->command_waits(); }
 
 bool Box::finished() const {
   return impl_->playback() ? impl_->playback()->finished() : !impl_->inquiring();

@@ -112,6 +112,7 @@ class Box final : public wire::Endpoint {
   void discard_film();
 
   State state() const;
+  bool command_waits() const;
   // Idle, and its last saves have been acknowledged or given up: it may be destroyed.
   bool finished() const;
   const Title* title() const;           // null until it is described

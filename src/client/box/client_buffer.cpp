@@ -11,8 +11,8 @@ namespace {
 constexpr BlockIndex kPlayheadBlocks = 3;
 constexpr BlockIndex kTargetBlocks = 2;
 
-// A key frame is charged as this much of a block.
-constexpr double kPictureShare = 0.5;
+// A key frame is charged as half a block, or as the most film that ingest lets it take.
+constexpr Seconds kLargestPicture = 0.24;
 
 }  // namespace
 
@@ -47,7 +47,8 @@ ClientBuffer::Slot* ClientBuffer::reserve(Piece piece, const Outlook& outlook) {
 // The highest goes first.
 BlockIndex ClientBuffer::rank(const Slot& slot, const Outlook& outlook) const {
   const Piece piece = slot.piece;
-  if (piece.track == wire::Track::kScan) return kPlayheadBlocks;
+  // Pictures are kept only while a scan needs them, and then the play that it ends is of no use.
+  if (piece.track == wire::Track::kScan) return outlook.target ? kTargetBlocks : 1;
   const BlockIndex block = piece.index;
   const BlockIndex playhead = outlook.playhead;
   const BlockIndex target = outlook.target.value_or(playhead);
@@ -121,8 +122,9 @@ std::vector<ClientBuffer::Slot>::const_iterator ClientBuffer::lower_bound(Piece 
 }
 
 Seconds ClientBuffer::held() const {
-  const auto discount = static_cast<double>(pictures()) * (1 - kPictureShare);
-  return (static_cast<double>(slots_.size()) - discount) * block_length_;
+  const auto scan_pictures = static_cast<double>(pictures());
+  return (static_cast<double>(slots_.size()) - scan_pictures) * block_length_ +
+         scan_pictures * std::min(block_length_ / 2, kLargestPicture);
 }
 
 bool ClientBuffer::within_reach(BlockIndex block, BlockIndex from) const {

@@ -18,7 +18,7 @@ void PlaceKeeper::name(Place place) {
   const bool unmoved =
       named_ && named_->frame == place.frame && named_->keeps_later == place.keeps_later;
   if (unmoved && !place.at) return;
-  owner_names_place_ = true;
+  owner_names_place_ = news_ = true;
   named_ = place;
 }
 
@@ -32,6 +32,7 @@ void PlaceKeeper::reach_end(Time now, FrameIndex frame) {
 }
 
 std::optional<Place> PlaceKeeper::choose(Place picture) {
+  news_ = false;
   if (owner_names_place_) return named_;
   if (idle_ && timeline_.time_of(picture.frame - first_) >= kWatchingAgain) idle_ = false;
   return idle_ || !picture.at ? std::nullopt : std::optional(picture);

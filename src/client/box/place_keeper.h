@@ -20,6 +20,8 @@ class PlaceKeeper {
   // The picture has come to the film's end, at `frame`.
   void reach_end(Time now, FrameIndex frame);
 
+  // The owner has named a place that is yet to be saved.
+  bool has_news() const { return news_; }
   // What to save for a picture at this place, which has no time if nothing has been shown.
   std::optional<Place> choose(Place picture);
 
@@ -27,6 +29,7 @@ class PlaceKeeper {
   Timeline timeline_;
   bool owner_names_place_;
   std::optional<Place> named_;
+  bool news_ = false;
   bool idle_;
   FrameIndex first_ = 0;
 };

@@ -100,6 +100,19 @@ TEST_F(BehindADecoder, TheFilmEndsOnlyWhenTheScreenHasReachedItsEnd) {
   EXPECT_EQ(home->saves.back(), 0);
 }
 
+TEST_F(BehindADecoder, WhatItNeverShowedIsNotRecordedAsWatched) {
+  open(0);
+  for (int pauses = 0; pauses < 10; ++pauses) {
+    decode(1s);
+    home->box.pause(now);
+    flush();
+    home->box.play(now);
+  }
+  home->box.close(now);
+  run(1s);
+  EXPECT_EQ(memory().reports().begin()->second.watched, (on_screen + 1) * 40ms);
+}
+
 class ForADistantPlayer : public Field {
  protected:
   ForADistantPlayer() { named.owner_names_place = true; }
@@ -135,6 +148,15 @@ TEST_F(ForADistantPlayer, OnlyWhatTheOwnerNamesIsSaved) {
 TEST_F(ForADistantPlayer, TheEndCountsOnlyIfThePlayerCameNearIt) {
   EXPECT_EQ(saved_after(kTimeline.frames - 100, Place{1000}), 1000);
   EXPECT_EQ(saved_after(kTimeline.frames - 100, Place{kTimeline.frames - 50}), 0);
+}
+
+TEST_F(ForADistantPlayer, APlaceThatIsNamedDuringAPauseIsSavedOnce) {
+  Home& home = watch(named, 1000);
+  run(1s);
+  home.box.pause(now);
+  home.box.reached({900});
+  run(30s);
+  EXPECT_THAT(home.saves, testing::ElementsAre(900));
 }
 
 TEST_F(Field, FilmThatWasDiscardedComesAgain) {

@@ -120,7 +120,7 @@ void Playback::receive(Time now, Address from, const wire::Status& status) {
   }
   const Attachment& node = roaming_->current();
   const bool feeds_afresh = node.granted() && node.standing_since() == now;
-  if (!breaker_.resting() && (waiting_.grant(now, status.granted()) || feeds_afresh)) {
+  if (!breaker_.resting() && (grant(now, status.granted()) || feeds_afresh)) {
     intake_.restart(now);
   }
   if (status.has_line()) line_ = status.line();
@@ -284,6 +284,7 @@ void Playback::advance(Time now) {
   deadline_ =
       std::min({deadline_, playout_.deadline(), breaker_.rests_until(), check_in_.deadline(),
                 intake_.starving(now) ? kNever : intake_.starves_at()});
+  if (waiting_.withheld()) deadline_ = std::min(deadline_, withhold_until_);
 }
 
 // A rebooted box that is kept waiting has no picture to lose, so it too may try another node.
@@ -406,8 +407,8 @@ wire::Want Playback::make_want() const {
     describe(*want.mutable_current(), current_number_, mode_of(playout_.phase()), playout_.next(),
              playout_.wanted_from());
   }
-  if (!waiting_.empty()) {
-    const auto& [command, number] = *waiting_.newest();
+  if (const auto* asked = waiting_.asked()) {
+    const auto& [command, number] = *asked;
     describe(*want.mutable_next(), number,
              command.kind == CommandKind::kScan ? wire::SCAN : wire::PLAY, command.frame,
              command.frame);
@@ -442,6 +443,8 @@ State Playback::state() const {
       return State::kScanning;
     case Phase::kInterrupted:
       return State::kInterrupted;
+    case Phase::kEnded:
+      return playout_.played_out() ? State::kPlaying : State::kScanning;
     default:
       return State::kPlaying;
   }

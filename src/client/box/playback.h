@@ -59,6 +59,7 @@ class Playback {
   Time deadline() const;
 
   State state() const;
+  bool command_waits() const { return !waiting_.empty(); }
   bool admitted() const { return stage_ == Stage::kAdmitted; }
   bool finished() const { return stage_ == Stage::kOver && saver_.idle(); }
   // The title went off view between its description and the admission. Nobody has been told.
@@ -89,6 +90,9 @@ class Playback {
   void start_over(Time now, Command command);
   void take_effect(Time now, WaitingCommands::Entry entry);
   std::uint32_t demand(Time now);
+  bool grant(Time now, std::uint32_t number);  // true if that is news
+  bool withholds(Time now) const;
+  FrameIndex origin() const;
   void follow_playout(Time now);
   void save_place(Time now, Place picture);
   void reach_end(Time now);
@@ -138,6 +142,7 @@ class Playback {
   std::uint32_t numbers_ = 1;   // as the node does: the opening is 1, and a command may be renewed
   std::uint32_t current_number_ = 0;
   WaitingCommands waiting_;
+  Time withhold_until_{};
 
   std::int64_t began_ms_;
   Time began_at_;

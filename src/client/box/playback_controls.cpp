@@ -11,6 +11,7 @@ using Phase = Playout::Phase;
 constexpr Duration kRenewal = std::chrono::seconds(2);
 constexpr Duration kStale = std::chrono::milliseconds(500);
 constexpr BlockIndex kWorthAPatch = 4;
+constexpr Duration kTimeToBridge = std::chrono::milliseconds(700);  // after a control's grant
 
 // Nobody is told of the box's own play after an interruption until it can take effect.
 bool is_unannounced(const Command& command) { return command.automatic && command.id == 0; }
@@ -22,8 +23,10 @@ void Playback::play(Time now) {
   const bool plays_anyway =
       newest != nullptr ? newest->command.kind != CommandKind::kScan : state() == State::kPlaying;
   if (plays_anyway) return;
+  if (const std::optional<FrameIndex> target = waiting_.target()) return jump(now, *target);
   // Calling off a scan that has not begun leaves the picture as it is, so it need not wait.
   if (playout_.phase() == Phase::kPlaying) return obey(now, CommandKind::kPlay);
+  if (playout_.played_out()) return waiting_.clear();
   // Play names its frame now, so no earlier command may move the picture first.
   waiting_.clear();
   issue(now, {.kind = CommandKind::kPlay, .frame = playout_.place()});
@@ -42,10 +45,10 @@ void Playback::obey(Time now, CommandKind kind) {
 
 void Playback::scan(Time now, int speed) {
   const Timeline& timeline = title_.timeline;
-  const FrameIndex nearest = clamp(playout_.place() + (timeline.frames_per_block - 1) / 2);
+  const FrameIndex nearest = clamp(origin() + (timeline.frames_per_block - 1) / 2);
   const FrameIndex key_frame = timeline.first_frame(timeline.block_of(nearest));
   // With no picture to keep going, an earlier seek need not show itself first.
-  if (playout_.in_gap() || playout_.phase() == Phase::kInterrupted) waiting_.clear();
+  if (playout_.in_gap() || playout_.phase() == Phase::kInterrupted) waiting_.replace();
   issue(now, {.kind = CommandKind::kScan, .frame = key_frame, .speed = speed});
   // A scan that has broken off would come back far from the picture that this one starts at.
   if (playout_.in_gap() && playout_.phase() == Phase::kScanning) playout_.hold();
@@ -53,11 +56,11 @@ void Playback::scan(Time now, int speed) {
 
 void Playback::skip(Time now, Seconds by) {
   const Timeline& timeline = title_.timeline;
-  const auto* newest = waiting_.newest();
-  const bool seeking = newest != nullptr && newest->command.kind == CommandKind::kSeek;
-  const FrameIndex from = seeking ? newest->command.frame : playout_.place();
-  jump(now, from + timeline.frame_at(std::clamp(by, -timeline.length(), timeline.length())));
+  jump(now, origin() + timeline.frame_at(std::clamp(by, -timeline.length(), timeline.length())));
 }
+
+// A skip or a scan does not undo a seek that has yet to show itself.
+FrameIndex Playback::origin() const { return waiting_.target().value_or(playout_.place()); }
 
 void Playback::jump(Time now, FrameIndex to) {
   issue(now, {.kind = CommandKind::kSeek, .frame = clamp(to)});
@@ -92,8 +95,12 @@ void Playback::issue(Time now, const Command& command) {
   }
   // A play that waits may still take effect, at the picture that is held for it.
   if (waiting_.empty()) playout_.release();
-  waiting_.add(announce(now, command), demand(now));
+  waiting_.add(announce(now, command), withholds(now) ? 0 : demand(now));
 }
+
+// Each grant takes the feed from the command before. A viewer who keeps pressing would starve them
+// all, so the node hears of the next only once the picture has film to last until that one starts.
+bool Playback::withholds(Time now) const { return now < withhold_until_ && playout_.runs_dry(now); }
 
 Command Playback::announce(Time now, Command command) {
   command.id = ++commands_;
@@ -104,8 +111,14 @@ Command Playback::announce(Time now, Command command) {
 }
 
 void Playback::start_over(Time now, Command command) {
-  waiting_.clear();
+  waiting_.replace();
   waiting_.add(command, demand(now));
+}
+
+bool Playback::grant(Time now, std::uint32_t number) {
+  if (!waiting_.grant(now, number)) return false;
+  if (waiting_.granted()->command.id != 0) withhold_until_ = now + kTimeToBridge;
+  return true;
 }
 
 std::uint32_t Playback::demand(Time now) {
@@ -145,7 +158,7 @@ void Playback::catch_up(Time now) {
   keeper_.advance(now);
   const Phase before = playout_.phase();
   playout_.advance(now);
-  if (playout_.over()) return reach_end(now);
+  if (playout_.over() && waiting_.empty()) return reach_end(now);
   if (playout_.phase() == before) return;
   if (playout_.phase() == Phase::kHeld && waiting_.empty()) current_number_ = demand(now);
   if (playout_.phase() == Phase::kInterrupted) {
@@ -167,7 +180,7 @@ bool Playback::can_start(Time now) const {
   if (granted == nullptr || !admitted()) return false;
   const Attachment& node = roaming_->current();
   return playout_.ready(now, granted->command, node.reception(),
-                        {.slow = node.slow(), .overtaken = granted != waiting_.newest()});
+                        {.slow = node.slow(), .overtaken = granted != waiting_.asked()});
 }
 
 // While the line rests the node is told of a pause, and to the viewer it is as any other outage.
@@ -194,7 +207,8 @@ void Playback::follow_playout(Time now) {
       start_over(now, granted->command);
     }
   }
-  if (playout_.over()) return reach_end(now);
+  if (playout_.over() && waiting_.empty()) return reach_end(now);
+  if (waiting_.withheld() && !withholds(now)) waiting_.ask(demand(now));
   if (playout_.phase() == Phase::kRewound && waiting_.empty()) {
     issue(now, {.kind = CommandKind::kPlay, .frame = 0, .automatic = true});
   }
@@ -207,7 +221,8 @@ void Playback::follow_playout(Time now) {
     current_number_ = demand(now);
     intake_.count_afresh();
   }
-  if ((playing || playout_.phase() == Phase::kScanning) && now >= next_save_) {
+  const bool moves = playing || playout_.phase() == Phase::kScanning || keeper_.has_news();
+  if (moves && now >= next_save_) {
     save_place(now, {.frame = position(now), .at = playout_.reached_at(now)});
   }
 }

@@ -71,7 +71,21 @@ Duration Playout::left_to_show(Time now) const {
   return std::min(course_.due(timeline.first_frame(lacking)) - now, kEnoughToBridge);
 }
 
+bool Playout::runs_dry(Time now) const {
+  const Timeline& timeline = course_.timeline;
+  return phase_ == Phase::kPlaying && !gap_since_ && left_to_show(now) < kEnoughToBridge &&
+         buffer_.runs_from(timeline.block_of(next_)).first.until < timeline.blocks();
+}
+
+// Frames that a decoder has yet to show, and never will if it is emptied now.
+std::uint32_t Playout::unseen() const {
+  if (!screen_) return 0;
+  if (!screen_->named()) return handed_over_;
+  return std::clamp<FrameIndex>(shown_ - screen_->seen(), 0, handed_over_);
+}
+
 void Playout::stop(Time now) {
+  if (over()) handed_over_ = 0;
   if (stall_until_) end_stall(now);
   name_gap(now);
   gap_since_.reset();
@@ -88,6 +102,8 @@ void Playout::begin(Time now, const Command& command) {
   next_picture_ = 0;
   scanned_at_ = now;
   if (screen_) {
+    frames_played_ = frames_played();
+    handed_over_ = 0;
     screen_->restart(now, command.frame);
     if (!command.automatic) screen_->place_at(command.frame);
     if (!command.automatic && command.id != 0) reached_at_ = now;
@@ -186,8 +202,8 @@ void Playout::scan(Time now) {
   const auto frame_of = [&](int number) {
     return course_.timeline.first_frame(course_.picture(number).index);
   };
-  const bool called_off = gap_since_ && held_until_ != Time{};
-  for (int number = due; number >= next_picture_ && !called_off; --number) {
+  const auto called_off = [this] { return gap_since_ && held_until_ != Time{}; };
+  for (int number = due; number >= next_picture_ && !called_off(); --number) {
     if (const ClientBuffer::Slot* slot = buffer_.whole(course_.picture(number))) {
       next_ = frame_of(number);
       present(*slot, next_, next_, now, now);
@@ -201,10 +217,10 @@ void Playout::scan(Time now) {
     next_picture_ = due + 1;
     last_picture_at_ = now;
   }
+  if (called_off()) return;
   if (course_.speed > 0 && course_.picture_number(now) > last) phase_ = Phase::kEnded;
   if (course_.speed < 0 && next_picture_ > last) {
     stop(now);
-    next_ = 0;
     phase_ = Phase::kRewound;
   }
 }
@@ -214,7 +230,10 @@ void Playout::present(const ClientBuffer::Slot& slot, FrameIndex first, FrameInd
   gap_since_.reset();
   shown_ = last;
   if (!screen_) reached_at_ = last_at;
-  if (slot.piece.track == wire::Track::kPlay) frames_played_ += last - first + 1;
+  if (slot.piece.track == wire::Track::kPlay) {
+    frames_played_ += last - first + 1;
+    handed_over_ += last - first + 1;
+  }
   observer_.presented(
       {first, last, first_at, last_at, slot.piece.track, slot.intact, slot.plaintext});
 }
@@ -270,14 +289,14 @@ Time Playout::deadline() const {
 
 bool Playout::over() const {
   if (phase_ != Phase::kEnded) return false;
-  return !screen_ ||
+  return !screen_ || (played_out() && handed_over_ == 0) ||
          (screen_->named() && screen_->seen() + course_.timeline.frame_at(kLastMoment) >= shown_);
 }
 
 FrameIndex Playout::place() const {
   const bool moving = phase_ == Phase::kPlaying || phase_ == Phase::kHeld ||
                       phase_ == Phase::kScanning || phase_ == Phase::kEnded;
-  if (!screen_ || !moving) return next_;
+  if (!screen_ || !moving) return std::min(next_, course_.timeline.frames - 1);
   if (!screen_->named()) return screen_->first();
   if (course_.speed != 1) return screen_->seen();
   return std::min(screen_->seen() + 1, course_.timeline.frames - 1);

@@ -60,6 +60,9 @@ class Playout {
   bool awaits_decoder() const { return full_since_.has_value(); }
   // The film has ended, and the screen has come as far as it will.
   bool over() const;
+  bool played_out() const { return phase_ == Phase::kEnded && course_.speed == 1; }
+  // It plays, and has too little film to last from one start to the next.
+  bool runs_dry(Time now) const;
   FrameIndex next() const { return next_; }  // to be presented
   // Where a control goes on from. Behind a decoder that is short of `next`.
   FrameIndex place() const;
@@ -72,7 +75,7 @@ class Playout {
   void add_needs(Time now, Duration horizon, Needs& needs) const;
 
   std::uint32_t stalls() const { return stalls_in_all_; }
-  std::uint32_t frames_played() const { return frames_played_; }
+  std::uint32_t frames_played() const { return frames_played_ - unseen(); }
   std::uint32_t gap_frames() const { return gap_frames_; }
 
  private:
@@ -81,6 +84,7 @@ class Playout {
     Duration length;
   };
 
+  std::uint32_t unseen() const;
   Duration left_to_show(Time now) const;
   void interrupt(Time now, Time stopped_at);
   void play(Time now);
@@ -120,6 +124,7 @@ class Playout {
 
   std::uint32_t stalls_in_all_ = 0;
   std::uint32_t frames_played_ = 0;
+  std::uint32_t handed_over_ = 0;  // of those, since the decoder was last emptied
   std::uint32_t gap_frames_ = 0;
 };
 

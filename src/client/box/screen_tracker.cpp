@@ -12,7 +12,8 @@ constexpr int kMostTrim = 1000;
 }  // namespace
 
 ScreenTracker::ScreenTracker(const Timeline& timeline, Decoder decoder)
-    : delay_(to_duration(decoder.delay)),
+    : has_clock_(decoder.has_clock),
+      delay_(to_duration(decoder.delay)),
       capacity_(timeline.frame_at(decoder.capacity) + 1),
       slack_(std::max<FrameIndex>(1, timeline.frame_at((decoder.capacity - decoder.delay) / 2))) {}
 
@@ -32,6 +33,7 @@ bool ScreenTracker::show(FrameIndex frame, FrameIndex handed) {
 }
 
 Duration ScreenTracker::trim(Time now, Duration lag) {
+  if (!has_clock_) return {};
   const Duration most = (now - std::exchange(trimmed_at_, now)) / kMostTrim;
   return std::clamp(lag - delay_, -most, most);
 }

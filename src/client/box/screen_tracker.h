@@ -30,6 +30,7 @@ class ScreenTracker {
   bool drained(FrameIndex next) const { return next + slack_ <= limit_; }
 
  private:
+  bool has_clock_;
   Duration delay_;
   FrameIndex capacity_;
   FrameIndex slack_;

@@ -15,21 +15,31 @@ class WaitingCommands {
  public:
   struct Entry {
     Command command;
-    std::uint32_t number = 0;  // as the node knows it
+    std::uint32_t number = 0;  // as the node knows it; 0 until it is asked
   };
 
   void add(Command command, std::uint32_t number) {
+    if (withheld()) entries_.pop_back();
     if (entries_.size() == kMaxEntries) entries_.erase(entries_.begin() + 1);
     entries_.push_back({command, number});
+    if (command.kind == CommandKind::kSeek) target_ = command.frame;
   }
-  void clear() {
+  // The node is now asked for the one that was withheld.
+  void ask(std::uint32_t number) { entries_.back().number = number; }
+  // For a command that takes the place of these, and goes on from their target.
+  void replace() {
     entries_.clear();
     granted_at_.reset();
+  }
+  void clear() {
+    replace();
+    target_.reset();
   }
 
   // Takes the node's latest word on what it serves. True if that is news.
   bool grant(Time now, std::uint32_t number) {
-    const auto entry = std::ranges::find(entries_, number, &Entry::number);
+    const auto entry =
+        number == 0 ? entries_.end() : std::ranges::find(entries_, number, &Entry::number);
     if (granted() != nullptr && entry == entries_.begin()) return false;
     granted_at_.reset();
     if (entry == entries_.end()) return false;
@@ -41,11 +51,21 @@ class WaitingCommands {
     const Entry entry = entries_.front();
     entries_.erase(entries_.begin());
     granted_at_.reset();
+    const bool arrived = entry.command.kind == CommandKind::kSeek && entry.command.frame == target_;
+    if (arrived || empty()) target_.reset();
     return entry;
   }
 
   bool empty() const { return entries_.empty(); }
   const Entry* newest() const { return empty() ? nullptr : &entries_.back(); }
+  bool withheld() const { return !empty() && entries_.back().number == 0; }
+  // The newest that the node has been asked for.
+  const Entry* asked() const {
+    if (!withheld()) return newest();
+    return entries_.size() > 1 ? &entries_.end()[-2] : nullptr;
+  }
+  // Where the viewer has last asked to go, until the picture is there.
+  std::optional<FrameIndex> target() const { return target_; }
   const Entry* granted() const { return granted_at_ ? &entries_.front() : nullptr; }
   Time granted_at() const { return granted_at_.value_or(kNever); }
 
@@ -54,6 +74,7 @@ class WaitingCommands {
 
   std::vector<Entry> entries_;  // oldest first
   std::optional<Time> granted_at_;
+  std::optional<FrameIndex> target_;
 };
 
 }  // namespace kvod::box

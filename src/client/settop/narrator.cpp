@@ -90,7 +90,10 @@ void Narrator::took_effect(Time, const box::Command& command) {
          .frame = frame,
          .speed = command.speed});
   } else {
-    screen_.tell({Kind::kPlaying, "Playing from " + clock(frame), frame});
+    screen_.tell({.kind = Kind::kPlaying,
+                  .text = "Playing from " + clock(frame),
+                  .frame = frame,
+                  .automatic = command.automatic});
   }
 }
 

@@ -149,6 +149,7 @@ void SetTop::showing(Time now, FrameIndex frame) {
 void SetTop::hold(Time now) {
   const box::State state = box_.state();
   if (state != box::State::kPlaying && state != box::State::kScanning) return;
+  if (box_.command_waits()) return;
   press(now, {Button::kPause});
   held_ = state == box::State::kPlaying ? Press{Button::kPlay} : Press{Button::kScan, scan_speed_};
 }

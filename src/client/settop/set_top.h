@@ -44,7 +44,8 @@ class SetTop {
   void discard_film() { box_.discard_film(); }
 
   // Pauses for a screen that has fallen behind, so that it misses nothing. `release` goes on as
-  // before, unless the viewer has pressed something since.
+  // before, unless the viewer has pressed something since. It would cancel a control that waits, so
+  // then it does nothing, and must be called again.
   void hold(Time now);
   void release(Time now);
 

@@ -10,7 +10,6 @@ namespace {
 
 using Button = settop::Press::Button;
 
-constexpr std::size_t kMaxLine = 200;
 constexpr int kStopCheckMs = 100;
 constexpr int kFirstScanSpeed = 4;
 
@@ -18,10 +17,16 @@ double faster(int speed, int direction) {
   return direction * std::clamp(2 * speed * direction, kFirstScanSpeed, box::kMaxScanSpeed);
 }
 
-// An arrow arrives as three bytes.
-bool is_whole_key(std::string_view bytes) { return bytes != "\x1B" && bytes != "\x1B["; }
-
 }  // namespace
+
+// Most keys that are no character send ESC [, parameters and a final byte, or ESC O and one byte.
+// Linux's console has ESC [ [ and one byte, and Alt puts another ESC before any of them.
+bool is_whole_key(std::string_view bytes) {
+  if (!bytes.starts_with('\x1B')) return true;
+  bytes.remove_prefix(std::min(bytes.find_first_not_of('\x1B'), bytes.size()));
+  if (bytes.empty() || bytes == "[" || bytes == "O" || bytes == "[[") return false;
+  return bytes.front() != '[' || bytes.back() < ' ' || bytes.back() >= '@';
+}
 
 std::optional<settop::Press> press_for(std::string_view key, box::State state, int speed,
                                        Seconds film_length) {
@@ -60,7 +65,8 @@ void Keyboard::read(const std::stop_token& stop) {
     if (::poll(&input, 1, kStopCheckMs) <= 0) continue;
     char byte = 0;
     if (::read(STDIN_FILENO, &byte, 1) <= 0) break;
-    if (pending.size() < kMaxLine) pending += byte;
+    pending.resize(std::min(pending.size(), kLongestLine));
+    pending += byte;
     if (is_terminal() ? is_whole_key(pending) : byte == '\n') deliver_(std::exchange(pending, {}));
   }
   if (!pending.empty()) deliver_(pending);

@@ -16,6 +16,11 @@ inline constexpr std::string_view kKeyHelp =
     "space pause/play   left/right 10 s   down/up 1 min   r/f rewind/forward (again: faster)\n"
     "0-9 tenths of the film   b bookmark   a next audio track   q quit";
 
+// With room for the longest token. A longer line is handed on cut, but still longer than this.
+inline constexpr std::size_t kLongestLine = 1024;
+
+bool is_whole_key(std::string_view bytes);
+
 // What a key does, given the scan speed in force (0 for none).
 std::optional<settop::Press> press_for(std::string_view key, box::State state, int speed,
                                        Seconds film_length);

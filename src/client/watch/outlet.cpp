@@ -1,10 +1,12 @@
 #include "client/watch/outlet.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
-#include <filesystem>
+#include <cstdlib>
 #include <vector>
 
 #include "base/os/spawn.h"
@@ -34,8 +36,11 @@ Outlet::Outlet(const std::string& path) {
   } else {
     const int file = ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
     file_ = os::Descriptor(os::checked(file, "create " + path));
-    replaces_file_ = std::filesystem::is_regular_file(path);
   }
+  struct stat status{};
+  os::checked(::fstat(file_.get(), &status), "examine the output");
+  is_file_ = S_ISREG(status.st_mode);
+  replaces_file_ = is_file_ && path != "-";
 }
 
 Outlet::~Outlet() {
@@ -44,6 +49,8 @@ Outlet::~Outlet() {
 }
 
 void Outlet::start_player() {
+  // Left to itself, ffplay falls back on a driver that shows nothing. No thread runs yet.
+  ::setenv("SDL_VIDEODRIVER", "x11,wayland,kmsdrm", 0);  // NOLINT(concurrency-mt-unsafe)
   os::Pipe pipe = os::make_pipe();
   file_ = std::move(pipe.write_end);
   for (const std::vector<std::string>& command : kPlayers) {
@@ -77,8 +84,17 @@ bool Outlet::write(ByteView bytes) {
       return false;
     }
     bytes = bytes.subspan(os::checked(written, "write the film"));
+    written_ += written;
   }
   return true;
+}
+
+bool Outlet::is_watched() {
+  if (player_ == 0 || watched_) return true;
+  const std::int64_t written = written_;
+  int unread = 0;
+  os::checked(::ioctl(file_.get(), FIONREAD, &unread), "examine the player's pipe");
+  return watched_ = unread < written;
 }
 
 void Outlet::close_player() {

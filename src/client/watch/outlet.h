@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <string>
 
 #include "base/core/bytes.h"
@@ -22,13 +23,20 @@ class Outlet {
   bool write(ByteView bytes);
   void close_player();
 
+  bool is_file() const { return is_file_; }
+  // False until a player of its own has read something. One that finds no display never does.
+  bool is_watched();
+
  private:
   void start_player();
   void check_player() const;
 
   os::Descriptor file_;
+  bool is_file_ = false;
   bool replaces_file_ = false;
   pid_t player_ = 0;
+  std::atomic<std::int64_t> written_ = 0;
+  bool watched_ = false;
 };
 
 }  // namespace kvod::watch

@@ -19,6 +19,7 @@ class Projector {
 
   // Called on the projector's thread.
   struct Signals {
+    std::function<void()> moved_on;  // to another frame
     std::function<void()> caught_up;
     std::function<void(std::exception_ptr)> ended;  // null if the reader just went away
   };
@@ -26,9 +27,21 @@ class Projector {
   Projector(const Title& title, std::size_t audio_track, Outlet& outlet, Signals signals);
 
   void add(Job job);
+  void show(const box::FrameRun& run);
+  void drop_frames();  // that it has not begun
+  // The last that it has begun to write, since frames were last dropped.
+  std::optional<FrameIndex> frame() const;
+  // While it stands still it begins nothing, so that a control acts on exactly that frame.
+  void stand_still(bool still);
   bool is_behind() const;
 
  private:
+  struct Queued {
+    Job job;
+    std::optional<FrameIndex> frame;
+  };
+
+  void enqueue(Queued queued);
   void run(const std::stop_token& stop);
   Job take(const std::stop_token& stop);
 
@@ -37,7 +50,9 @@ class Projector {
   Signals signals_;
   mutable std::mutex mutex_;
   std::condition_variable_any added_;
-  std::deque<Job> jobs_;  // under mutex_
+  std::deque<Queued> jobs_;  // under mutex_, like the next two
+  std::optional<FrameIndex> frame_;
+  bool still_ = false;
   std::jthread thread_;
 };
 

@@ -16,13 +16,27 @@ using Button = settop::Press::Button;
 constexpr std::string_view kNewToken = "token ";
 constexpr Duration kLastSaveCheck = 20ms;
 
+// Whether the frames that the reader has yet to take are no longer wanted.
+bool breaks_off(const Notice& notice) {
+  using enum Notice::Kind;
+  if (notice.kind == kClosed) return notice.close_reason != box::CloseReason::kEnd;
+  return notice.kind == kPaused || notice.kind == kScanning ||
+         (notice.kind == kPlaying && !notice.automatic);
+}
+
+// A reader may fall behind, so it is to the box as a decoder is. A file takes all that it is given.
+settop::SetTop::Options box_for(const Outlet& outlet, settop::SetTop::Options options) {
+  if (!outlet.is_file()) options.decoder = {.delay = 0, .capacity = 60, .has_clock = false};
+  return options;
+}
+
 class Viewing final : public settop::Screen {
  public:
   Viewing(const cluster::Cluster& cluster, const Options& options)
       : options_(options),
         outlet_(options.output),
         udp_(loop_, settop::udp_options(cluster)),
-        set_top_(udp_, cluster, options.box, *this),
+        set_top_(udp_, cluster, box_for(outlet_, options.box), *this),
         audio_track_(options.audio_track) {}
 
   void run() {
@@ -53,8 +67,11 @@ class Viewing final : public settop::Screen {
 
   void show(const box::FrameRun& run) override {
     if (!projector_) return;
-    projector_->add([run](playout::Playout& playout) { return playout.present(run); });
-    if (projector_->is_behind()) loop_.post([this](Time now) { set_top_.hold(now); });
+    projector_->show(run);
+    if (!projector_->is_behind()) return;
+    loop_.post([this](Time now) {
+      if (projector_->is_behind()) at_the_picture(now, [&] { set_top_.hold(now); });
+    });
   }
 
   void tell(const Notice& notice) override {
@@ -68,6 +85,7 @@ class Viewing final : public settop::Screen {
     if (notice.close_reason > box::CloseReason::kQuit) {
       end(std::make_exception_ptr(Error("cannot go on with \"{}\"", options_.title)));
     }
+    if (projector_ && !outlet_.is_file() && breaks_off(notice)) projector_->drop_frames();
     // At the close there are no frames to hold for, but B-frames may be waiting to be written.
     if ((notice.kind == Notice::Kind::kGap || notice.kind == Notice::Kind::kClosed) && projector_) {
       const Duration length = to_duration(title_.timeline.time_of(notice.count));
@@ -77,8 +95,22 @@ class Viewing final : public settop::Screen {
 
  private:
   Projector::Signals projector_signals() {
-    return {.caught_up = [this] { loop_.post([this](Time now) { set_top_.release(now); }); },
+    return {.moved_on = [this] { loop_.post([this](Time now) { name_picture(now); }); },
+            .caught_up = [this] { loop_.post([this](Time now) { set_top_.release(now); }); },
             .ended = [this](const std::exception_ptr& failure) { end(failure); }};
+  }
+
+  void name_picture(Time now) {
+    if (outlet_.is_file() || !outlet_.is_watched()) return;
+    if (const auto frame = projector_->frame()) set_top_.showing(now, *frame);
+  }
+
+  void at_the_picture(Time now, const std::function<void()>& control) {
+    if (!projector_) return control();
+    projector_->stand_still(true);
+    name_picture(now);
+    control();
+    projector_->stand_still(false);
   }
 
   // From either thread.
@@ -88,7 +120,7 @@ class Viewing final : public settop::Screen {
   }
 
   void quit(Time now) {
-    set_top_.press(now, {Button::kQuit});
+    at_the_picture(now, [&] { set_top_.press(now, {Button::kQuit}); });
     outlet_.close_player();
     finish_.set(now);
   }
@@ -104,6 +136,8 @@ class Viewing final : public settop::Screen {
       press = press_for(input, state, speed, title_.timeline.length());
     } else if (!words.empty()) {
       try {
+        if (input.size() > kLongestLine)
+          throw Error("a command has at most {} bytes", kLongestLine);
         if (words.starts_with(kNewToken)) {
           return set_top_.renew_token(words.substr(kNewToken.size()));
         }
@@ -113,7 +147,8 @@ class Viewing final : public settop::Screen {
       }
     }
     if (!press) return;
-    press->button == Button::kQuit ? quit(now) : set_top_.press(now, *press);
+    if (press->button == Button::kQuit) return quit(now);
+    at_the_picture(now, [&] { set_top_.press(now, *press); });
   }
 
   void next_audio_track() {

@@ -151,6 +151,20 @@ TEST_F(Check, SilenceCatchesAnAdmissionOrAScanWithNoPicture) {
   EXPECT_EQ(verdict().counts[raw(Promise::kSilence)], 2);
 }
 
+TEST_F(Check, SilenceAllowsAScanToRestOnlyAtAnEndOfTheFilmWhileACommandWaits) {
+  const auto silences = [&](FrameIndex from, bool waits) {
+    recording.viewers.clear();
+    Story story(recording, 8);
+    story.open(from).scan(-8).show_scan(-24);
+    if (waits) story.note(history::Command{.id = 99, .kind = Story::Kind::kPlay, .frame = 0});
+    story.wait(3).close();
+    return verdict().counts[raw(Promise::kSilence)];
+  };
+  EXPECT_EQ(silences(9 * 24, true), 0);
+  EXPECT_EQ(silences(9 * 24, false), 1);
+  EXPECT_EQ(silences(10 * 24, true), 1);
+}
+
 TEST_F(Check, SilenceAllowsAnInterruptionOnlyAfterALongGap) {
   viewer.open(0, 0, 0.3).play(4).gap(10).note(Interrupted{}).wait(20).resume().play(4).close();
   EXPECT_EQ(broken(), "");

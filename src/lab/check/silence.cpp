@@ -10,6 +10,7 @@ using namespace history;
 
 // A box may pause itself only after this much unbroken gap, of which a stall may be part.
 constexpr Seconds kLeastInterruption = 10 - kSilenceLimit;
+constexpr Seconds kScanPeriod = 0.24;
 
 void check_deadlines(std::span<const Beat> beats, Findings& findings) {
   for (const Beat& beat : beats) {
@@ -36,9 +37,26 @@ void check_setbacks(std::span<const Beat> beats, Findings& findings) {
   }
 }
 
+// A scan that has come to an end of the film has no more pictures to show. If a command waits then,
+// the last one stays up, and `refusal` judges the wait.
+bool waits_at_an_end(const Session& session, const Stretch& scan, Seconds t) {
+  if (scan.mode != Stretch::Mode::kScan || scan.picture.empty()) return false;
+  const auto* run = std::get_if<Frames>(&scan.picture.back().event);
+  const auto* gap = std::get_if<Gap>(&scan.picture.back().event);
+  if (run == nullptr && gap == nullptr) return false;
+  const FrameIndex last = run != nullptr ? run->last : gap->first;
+  const Timeline& timeline = session.timeline;
+  const FrameIndex step = timeline.frames_per_block + timeline.frame_at(scan.speed * kScanPeriod);
+  if (scan.speed < 0 ? last > 0 : last + step < timeline.frames) return false;
+  return std::ranges::any_of(session.requests, [&](const Request& request) {
+    return request.t <= t && request.settled_at >= t;
+  });
+}
+
 // An opening and a scan have no frames that fall due, but neither may leave the viewer with
 // nothing.
-void check_blank(const Stretch& stretch, Seconds limit, Findings& findings) {
+void check_blank(const Session& session, const Stretch& stretch, Seconds limit,
+                 Findings& findings) {
   Seconds since = stretch.from;
   const auto heard = [&](Seconds t) {
     if (t - since <= limit + kSlack) return;
@@ -51,7 +69,7 @@ void check_blank(const Stretch& stretch, Seconds limit, Findings& findings) {
     const auto* run = std::get_if<Frames>(&line.event);
     since = run != nullptr ? run->t_last : line.t;
   }
-  heard(stretch.until);
+  if (!waits_at_an_end(session, stretch, since + limit)) heard(stretch.until);
 }
 
 void check_interruption(std::span<const Beat> before, Seconds t, Findings& findings) {
@@ -70,8 +88,12 @@ void check_interruption(std::span<const Beat> before, Seconds t, Findings& findi
 void check_silence(const Session& session, Findings& findings) {
   std::vector<Beat> beats;
   for (const Stretch& stretch : session.stretches) {
-    if (&stretch == &session.stretches.front()) check_blank(stretch, kFailoverLimit, findings);
-    if (stretch.mode == Stretch::Mode::kScan) check_blank(stretch, kSilenceLimit, findings);
+    if (&stretch == &session.stretches.front()) {
+      check_blank(session, stretch, kFailoverLimit, findings);
+    }
+    if (stretch.mode == Stretch::Mode::kScan) {
+      check_blank(session, stretch, kSilenceLimit, findings);
+    }
     if (stretch.mode == Stretch::Mode::kInterrupted) {
       check_interruption(beats, stretch.from, findings);
     }

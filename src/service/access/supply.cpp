@@ -9,8 +9,8 @@ constexpr int kMaxHoles = 32;  // in one Fetch
 constexpr BlockIndex kLongestHole = 32;
 constexpr std::size_t kManyRings = 16;
 constexpr Duration kRingsKept = std::chrono::milliseconds(40);
-// A scan shows two pictures in a block's time, and is charged a little less than that for each.
-constexpr double kPictureShare = 0.45;
+// A scan shows a picture every 0.24 s, and is charged a little less than that for each.
+constexpr Seconds kPictureCharge = 0.216;
 
 }  // namespace
 
@@ -53,8 +53,7 @@ void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
     } else if (!is_on_flash(name) && may_miss(now, session, viewer->position, hole) &&
                fetcher_.fetch(now, name, policy_.feed_of(session.viewer).server)) {
       if (!hole.scan()) ++counters_["repairs_missed"];
-      session.misses.spend(now,
-                           session.timeline.block_length() * (hole.scan() ? kPictureShare : 1));
+      session.misses.spend(now, hole.scan() ? kPictureCharge : session.timeline.block_length());
     }
   }
 }

@@ -186,7 +186,8 @@ class Cluster : store::SessionStore {
   double node_streams;
   bool restarted;
   std::uint64_t starts = 0;
-  Seconds clock_error = 0;  // of the node's date
+  std::size_t picture_bytes = 6000;  // of a scan
+  Seconds clock_error = 0;           // of the node's date
   Time now{std::chrono::seconds(1)};
   auth::Keys keys = auth::Keys::from_seed(1);
   Directory directory;
@@ -250,7 +251,8 @@ inline Server::Server(Cluster& cluster, ServerId id)
 inline void Server::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
   cluster.next_tick.emplace_back([this, name, done = std::move(done)] {
     const Key& key = cluster.directory.find(name.title)->key;
-    done(clock(), media::seal(key, name, Bytes(6000 - wire::kTagBytes)));
+    const std::size_t bytes = name.track == wire::Track::kScan ? cluster.picture_bytes : 6000;
+    done(clock(), media::seal(key, name, Bytes(bytes - wire::kTagBytes)));
   });
 }
 
