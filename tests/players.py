@@ -35,6 +35,7 @@ def gateway_log(cluster):
 def save_place(cluster, subscriber, frame):
     """Returns the frame that was saved, which is a little later."""
     watcher = Watcher(cluster, subscriber, Path(os.devnull), "--start", frame)
+    watcher.await_notice("saved")  # there is no place before the first picture
     watcher.press("pause", "paused")
     watcher.quit()
     return [notice["frame"] for notice in watcher.notices if notice["event"] == "saved"][-1]

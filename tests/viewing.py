@@ -3,6 +3,7 @@
 import json
 import subprocess
 import threading
+import time
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,7 @@ TITLE = "Count & <b>Café"  # must survive URLs and pages
 FPS = 25
 FRAMES = 120 * FPS
 TONES_HZ = (440, 1320)  # one for each audio track
+FIRST_PICTURE_S = 5
 
 # The bottom tenth of each picture is its number, as white and black cells, lowest bit first.
 BITS = 16
@@ -87,6 +89,10 @@ class Watcher:
         self.listener = threading.Thread(target=self.listen, daemon=True)
         self.listener.start()
         self.admission = self.await_notice("admitted")
+        # Until the first picture the viewer has no place. Some tests mean none to come.
+        give_up = time.monotonic() + FIRST_PICTURE_S
+        wait_until(lambda: not output.is_file() or output.stat().st_size > 0
+                   or self.process.poll() is not None or time.monotonic() > give_up)
 
     def listen(self) -> None:
         for line in self.process.stderr or ():
