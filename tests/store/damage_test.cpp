@@ -1,6 +1,5 @@
 // Members whose databases are damaged in ways that etcd does not notice.
-#include <fstream>
-
+#include "disk_faults.h"
 #include "real_store.h"
 #include "service/store/etcd/client.h"
 #include "service/store/etcd/health.h"
@@ -11,7 +10,6 @@
 namespace kvod::store {
 namespace {
 
-namespace fs = std::filesystem;
 using testing::ElementsAre;
 
 constexpr Viewing kViewing{SubscriberId{0x4711}, TitleId{0xABC}};
@@ -22,38 +20,33 @@ class Damage : public testing::Test {
   void store(const std::string& value) {
     Client(store_.start_all().config(), kPatience).commit({put(keys::of(kViewing), value)});
     for (const std::size_t member : {0, 1, 2}) {
-      await([&] { return !places_of(member, value).empty(); });
+      await([&] { return !places_of(store_.database(member), value).empty(); });
     }
   }
 
-  // Flips a bit in the last byte of each copy of `bytes`.
   void flip(std::size_t member, const std::string& bytes) {
-    const std::vector<std::size_t> places = places_of(member, bytes);
-    ASSERT_FALSE(places.empty());
-    std::fstream file(database(member));
-    for (const std::size_t at : places) {
-      file.seekp(static_cast<std::streamoff>(at + bytes.size() - 1))
-          .put(static_cast<char>(bytes.back() ^ 1));
-    }
+    flip_last_byte_of(store_.database(member), bytes);
   }
 
   // Through many nodes, as each begins with a member at random, and from the moment that the
   // damaged member answers. Then every member must hold every bookmark.
   void expect_bookmarks_to_reach_all(std::size_t damaged) {
-    await([&] { return probe_members(store_.config())[damaged].answers || is_rebuilt(damaged); });
+    await([&] {
+      return probe_members(store_.config())[damaged].answers || store_.is_rebuilt(damaged);
+    });
     std::vector<FrameIndex> bookmarks = kRecord.bookmarks;
     for (FrameIndex frame = 100; frame < 112; ++frame) {
       add_bookmark(frame);
       bookmarks.push_back(frame);
     }
-    await([&] { return is_rebuilt(damaged); });
+    await([&] { return store_.is_rebuilt(damaged); });
     store_.start_all();
     for (const std::size_t member : {0, 1, 2}) {
       const auto stored =
           Client::of_member(store_.config(), member, kPatience).read(keys::of(kViewing));
       EXPECT_EQ(decode_viewing(stored.value().value).bookmarks, bookmarks) << member;
       EXPECT_EQ(decode_viewing(stored.value().value).frame, kRecord.frame) << member;
-      EXPECT_EQ(is_rebuilt(member), member == damaged) << member;
+      EXPECT_EQ(store_.is_rebuilt(member), member == damaged) << member;
     }
   }
 
@@ -66,23 +59,6 @@ class Damage : public testing::Test {
   RealStore store_;
 
  private:
-  fs::path database(std::size_t member) const {
-    return store_.folder(member) / "etcd/member/snap/db";
-  }
-  bool is_rebuilt(std::size_t member) const {
-    return fs::exists(store_.folder(member) / "etcd.damaged");
-  }
-
-  std::vector<std::size_t> places_of(std::size_t member, const std::string& bytes) const {
-    std::ifstream file(database(member));
-    const std::string all(std::istreambuf_iterator<char>(file), {});
-    std::vector<std::size_t> places;
-    for (auto at = all.find(bytes); at != std::string::npos; at = all.find(bytes, at + 1)) {
-      places.push_back(at);
-    }
-    return places;
-  }
-
   // As a box does: it recalls, saves, and asks again until it is answered.
   void add_bookmark(FrameIndex frame) {
     io::Loop loop;

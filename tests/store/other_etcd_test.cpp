@@ -1,10 +1,13 @@
 // An etcd that is not the one that the store was tested with.
 #include <httplib.h>
 
+#include <csignal>
 #include <fstream>
 
+#include "disk_faults.h"
 #include "real_store.h"
 #include "service/store/etcd/client.h"
+#include "service/store/etcd/health.h"
 #include "service/store/member/member_folder.h"
 
 namespace kvod::store {
@@ -56,6 +59,23 @@ TEST(OtherEtcd, IsRefusedBeforeItTouchesTheData) {
     EXPECT_THAT(std::string(std::istreambuf_iterator<char>(said), {}), HasSubstr(version));
     EXPECT_FALSE(fs::exists(store.folder(0) / "etcd"));
   }
+}
+
+TEST(OtherEtcd, IsRefusedWhenItHasTakenThePlaceOfTheOneThatRan) {
+  const RealStore store(1);
+  const fs::path etcd = store.scratch("etcd");
+  const fs::path output = store.scratch("output");
+  fs::create_symlink("/usr/bin/etcd", etcd);
+  cluster::Process member({"/usr/bin/env", "PATH=" + etcd.parent_path().string(), KVOD_PROGRAM,
+                           "store", "--id", "0", "--cluster", store.cluster().file},
+                          output);
+  await([&] { return probe_members(store.config())[0].serves(); });
+  fs::remove(etcd);
+  std::ofstream(etcd) << "#!/bin/sh\n[ \"$1\" = --version ] && echo etcd Version: 3.5.16\n";
+  fs::permissions(etcd, fs::perms::owner_all);
+  kill(child_of(member.pid()), SIGKILL);
+  EXPECT_EQ(member.wait(kPatience), 1);
+  EXPECT_THAT(content_of(output), HasSubstr("3.5.16"));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "real_store.h"
 
+#include <fstream>
 #include <thread>
 
 #include "operate/cluster/credentials.h"
@@ -87,6 +88,12 @@ std::size_t RealStore::leader() const {
   return *leader;
 }
 
+pid_t RealStore::etcd_pid(std::size_t member) const {
+  pid_t guard = 0;
+  std::ifstream(cluster().pid_file(name(member))) >> guard;
+  return child_of(guard);
+}
+
 Seconds RealStore::cpu_time() {
   Seconds total = 0;
   for (const cluster::Node& node : cluster().nodes) total += nodes_->cpu_time(node.name);
@@ -95,6 +102,13 @@ Seconds RealStore::cpu_time() {
 
 void RealStore::await_log(std::size_t member, std::string_view text) const {
   await([&] { return nodes_->log_tail(name(member)).find(text) != std::string::npos; });
+}
+
+pid_t child_of(pid_t parent) {
+  for (const fs::path& thread : fs::directory_iterator(fmt::format("/proc/{}/task", parent))) {
+    if (pid_t child = 0; std::ifstream(thread / "children") >> child) return child;
+  }
+  throw Error("process {} has no child", parent);
 }
 
 void await(const std::function<bool()>& condition) {

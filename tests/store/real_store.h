@@ -24,6 +24,10 @@ class RealStore {
   const StoreConfig& config() const { return config_; }
   const cluster::Cluster& cluster() const { return nodes_->cluster(); }
   std::filesystem::path folder(std::size_t member) const;
+  std::filesystem::path database(std::size_t member) const {
+    return folder(member) / "etcd/member/snap/db";
+  }
+  bool is_rebuilt(std::size_t member) const { return exists(folder(member) / "etcd.damaged"); }
   std::filesystem::path scratch(std::string_view name) const { return root_ / name; }
 
   RealStore& start_all(Duration patience = kPatience);  // and waits until all have caught up
@@ -41,6 +45,7 @@ class RealStore {
   int move(std::size_t member, std::uint32_t host);
 
   std::size_t leader() const;
+  pid_t etcd_pid(std::size_t member) const;
   Seconds cpu_time();
   void await_log(std::size_t member, std::string_view text) const;
 
@@ -54,6 +59,8 @@ class RealStore {
   std::optional<cluster::LocalCluster> nodes_;
   StoreConfig config_;
 };
+
+pid_t child_of(pid_t parent);
 
 // These throw if `condition` does not come to hold.
 void await(const std::function<bool()>& condition);

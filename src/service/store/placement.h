@@ -16,10 +16,11 @@ struct Placement {
   std::uint64_t moves = 0;
   std::vector<Address> members;
 
-  // Of two moves that were ordered at once, everybody takes the same.
+  // Of two moves that were ordered at once, everybody takes the same. Before the first, nobody's
+  // addresses replace another's.
   bool outranks(const Placement& other) const {
     if (cluster == 0 || members.size() != other.members.size()) return false;
-    return other.cluster == 0 || (cluster == other.cluster &&
+    return other.cluster == 0 || (cluster == other.cluster && moves > 0 &&
                                   std::tie(moves, members) > std::tie(other.moves, other.members));
   }
   bool operator==(const Placement&) const = default;

@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <random>
 
+#include "service/store/etcd/claims.h"
+
 namespace kvod::store {
 namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
+using Data = GuardReport::Data;
 
 // A paused member, and a follower whose leader is gone, fail only by silence. The deadline is
 // short to get past them, and grows so that a store that is merely slow still serves.
@@ -15,10 +18,13 @@ constexpr Duration kShortestDeadline = 300ms;
 constexpr Duration kLongestDeadline = 5s;
 constexpr Duration kTimeForEachByte = 3us;  // the gateway decodes about 1 MB a second
 constexpr Duration kRestBetweenRounds = 50ms;
-constexpr Duration kGuardDeadline = 1s;
+constexpr Duration kUsualVerdictAge = 10s;  // each asking costs the guard a handshake
+constexpr Duration kVerdictAgeInDoubt = 1s;
 constexpr Duration kRestIfUnchecked = 50ms;  // spares the guard a flood of handshakes
 
 constexpr Duration kWatchSilence = 3s;  // members report progress every second
+constexpr Duration kMostWatchLag = 3s;
+constexpr Duration kBetweenFreshnessReads = 1s;
 // A page has as many keys as would have made the one before it this large.
 constexpr std::size_t kPageBytes = 1 << 20;
 constexpr std::size_t kFewestInAPage = 64;
@@ -31,17 +37,51 @@ std::size_t size_of_next_page(const std::vector<Entry>& page) {
   return std::clamp(page.size() * kPageBytes / bytes, kFewestInAPage, kMostInAPage);
 }
 
+// A member's notices of progress come from a timer, whatever it has applied. So a watch is fresh
+// only while it keeps reaching revisions that were read from the store. One that lags is dropped
+// long before a compaction can overtake it, after which etcd before 3.4.36 would skip events.
+class Freshness {
+ public:
+  explicit Freshness(Client store) : store_(std::move(store)) {}
+
+  // Throws Unanswered if the watch, which has passed on all up to `revision`, is stale.
+  void check(std::uint64_t revision) {
+    const Time now = Clock::now();
+    const Duration age = now - asked_;
+    if (age > (revision < goal_ ? kMostWatchLag : kMostWatchLag + kWatchSilence)) {
+      throw Unanswered("a watch lags the store");
+    }
+    if (revision < goal_ || age < kBetweenFreshnessReads) return;
+    asked_ = now;
+    goal_ = number_in(store_.call("/v3/kv/range", one_key("none")).at("header"), "revision");
+  }
+
+ private:
+  Client store_;
+  Time asked_ = Clock::now();
+  std::uint64_t goal_ = 0;
+};
+
 }  // namespace
 
+Client::Deadline::Deadline() : length_(kShortestDeadline) {}
+
+Duration Client::Deadline::for_bytes(std::size_t bytes) const {
+  return length_ + static_cast<std::int64_t>(bytes) * kTimeForEachByte;
+}
+
+void Client::Deadline::answered_in(Duration taken) {
+  length_ = std::clamp(3 * taken, kShortestDeadline, kLongestDeadline);
+}
+
+void Client::Deadline::lengthen() { length_ = std::min(2 * length_, kLongestDeadline); }
+
 Client::Client(const StoreConfig& config, Duration patience, std::stop_token stop)
-    : config_(config),
-      sound_(config.members.size()),
-      patience_(patience),
-      deadline_(kShortestDeadline),
-      stop_(std::move(stop)) {
+    : config_(config), patience_(patience), stop_(std::move(stop)) {
   ensure(!config.members.empty(), "a store has members");
-  for (const Address& member : config.members) members_.emplace_back(config, member, stop_);
+  for (std::size_t i = 0; i < config.members.size(); ++i) members_.emplace_back(config, i, stop_);
   current_ = std::random_device()() % members_.size();  // spreads the work of decoding JSON
+  witness_ = (current_ + 1) % members_.size();
 }
 
 Client Client::of_member(const StoreConfig& config, std::size_t member, Duration patience,
@@ -56,53 +96,32 @@ void Client::move_on() {
   if (!pinned_) current_ = (current_ + 1) % members_.size();
 }
 
-GuardReport Client::consult_guard() {
-  GuardReport report = ask_guard(config_, config_.members[current_], kGuardDeadline, stop_);
-  config_.latest_move->hear(report.placement);
-  return report;
-}
-
-void Client::follow_moves() {
-  const std::vector<Address> latest = config_.latest_move->members_or(config_.members);
-  for (std::size_t member = 0; member < latest.size(); ++member) {
-    if (std::exchange(config_.members[member], latest[member]) == latest[member]) continue;
-    members_[member] = Connection(config_, latest[member], stop_);
-  }
-}
-
-// A member with a damaged database takes part in Raft like any other, but decides conditions by
-// itself: it can report a write that nobody else has made.
 void Client::check_soundness() {
-  const Address member = config_.members[current_];
-  sound_[current_] = consult_guard().data == GuardReport::Data::kSound;
-  if (sound_[current_]) return;
+  MemberLink& member = members_[current_];
+  if (pinned_ || member.data(kUsualVerdictAge) == Data::kSound) return;
+  member.forget_verdict();
   rest(stop_, kRestIfUnchecked);
-  throw Unanswered("{}: its data has not been found sound", member.to_string());
+  throw Unanswered("{}: its data has not been found sound", member.address().to_string());
 }
 
 Json Client::call(std::string_view path, const Json& request) {
-  const std::string body = request.dump();
-  const Time give_up = Clock::now() + patience_;
+  return call_until(Clock::now() + patience_, path, request.dump());
+}
+
+Json Client::call_until(Time give_up, std::string_view path, const std::string& body) {
   std::size_t silences = 0;
   for (std::size_t tries = 1;; ++tries) {
     const Time sent = Clock::now();
-    const Duration allowed = deadline_ + std::ssize(body) * kTimeForEachByte;
+    const Duration allowed = deadline_.for_bytes(body.size());
     try {
-      follow_moves();
-      if (!members_[current_].is_open()) sound_[current_] = false;
-      Json answer = parse_answer(members_[current_].post(path, body, allowed));
-      if (!answer.contains("header") && !answer.contains("result")) {
-        throw Unanswered("an answer has no header");
-      }
-      deadline_ = std::clamp(3 * (Clock::now() - sent), kShortestDeadline, kLongestDeadline);
-      if (!sound_[current_] && !pinned_) check_soundness();
+      Json answer = members_[current_].post(path, body, allowed);
+      deadline_.answered_in(Clock::now() - sent);
+      check_soundness();
       return answer;
     } catch (const Unanswered& failure) {
       move_on();
       const Time now = Clock::now();
-      if (now - sent >= allowed && ++silences % members_.size() == 0) {
-        deadline_ = std::min(2 * deadline_, kLongestDeadline);
-      }
+      if (now - sent >= allowed && ++silences % members_.size() == 0) deadline_.lengthen();
       const bool round_over = tries % members_.size() == 0;
       if (now >= give_up || !rest(stop_, round_over ? kRestBetweenRounds : 0ms)) {
         throw Unanswered("the store does not answer ({})", failure.what());
@@ -111,13 +130,83 @@ Json Client::call(std::string_view path, const Json& request) {
   }
 }
 
+Json Client::transact(const Json& request) {
+  const std::string body = request.dump();
+  const Time give_up = Clock::now() + patience_;
+  const auto may_go_on = [&] { return Clock::now() < give_up && rest(stop_, kRestBetweenRounds); };
+  do {
+    Json answer = call_until(give_up, "/v3/kv/txn", body);
+    if (pinned_ || members_.size() == 1) return answer;
+    const Claims claims(request, answer);
+    if (claims.expected().empty()) return answer;
+    Word word = seek_second_word(claims, body.size());
+    while (word == Word::kSilence && may_go_on()) word = seek_second_word(claims, body.size());
+    if (word == Word::kConfirmed) return answer;
+    move_on();
+  } while (may_go_on());
+  throw Unanswered("the store does not answer (no two members give the same answer)");
+}
+
+// Returns null if the member does not have the revision.
+Json Client::question(std::size_t member, const Claims& claims, Duration allowed) {
+  std::vector<Json> answers;
+  try {
+    for (const Json& reads : claims.questions()) {
+      answers.push_back(members_[member].post("/v3/kv/txn", reads.dump(), allowed));
+    }
+  } catch (const Unanswered&) {
+    throw;
+  } catch (const Error&) {
+    return nullptr;
+  }
+  return Claims::findings(answers);
+}
+
+Client::Word Client::seek_second_word(const Claims& claims, std::size_t bytes) {
+  const Duration allowed = std::max(witness_deadline_.for_bytes(bytes), deadline_.for_bytes(bytes));
+  bool denied = false;
+  bool too_slow = false;
+  for (std::size_t turn = 0; turn < members_.size(); ++turn) {
+    const std::size_t other = (witness_ + turn) % members_.size();
+    if (other == current_) continue;
+    const Time sent = Clock::now();
+    bool agrees = false;
+    try {
+      agrees = question(other, claims, allowed) == claims.expected();
+      witness_deadline_.answered_in(Clock::now() - sent);
+    } catch (const Unanswered&) {
+      too_slow |= Clock::now() - sent >= allowed;
+      continue;
+    }
+    const Data data = members_[other].data(agrees ? kUsualVerdictAge : kVerdictAgeInDoubt);
+    if (data == Data::kDamaged) {
+      // With one bad disk known, the other is believed, or a third member's absence would stop all.
+      const bool sound = members_[current_].data(kVerdictAgeInDoubt) == Data::kSound;
+      return sound ? Word::kConfirmed : Word::kDenied;
+    }
+    if (data == Data::kDisputed) continue;
+    if (agrees && (!denied || data == Data::kSound)) {
+      witness_ = other;
+      return Word::kConfirmed;
+    }
+    denied = true;
+    for (const std::size_t member : {current_, other}) members_[member].raise_doubt();
+  }
+  if (too_slow) witness_deadline_.lengthen();
+  return denied ? Word::kDenied : Word::kSilence;
+}
+
 // Before 3.4.42, a leader that was paused or deposed can answer a mere read from the past. A branch
 // that is never taken makes this a write, which is ordered by the log.
 Client::Committed Client::commit(std::vector<Json> operations) {
-  Json answer = call("/v3/kv/txn", {{"success", std::move(operations)},
-                                    {"failure", Json::array({erase(one_key("none"))})}});
+  Json answer = transact(
+      {{"success", std::move(operations)}, {"failure", Json::array({erase(one_key("none"))})}});
   return {std::move(answer["responses"]),
           static_cast<std::int64_t>(number_in(answer.at("header"), "revision"))};
+}
+
+Json Client::look_up(std::vector<Json> reads) {
+  return std::move(transact({{"success", std::move(reads)}})["responses"]);
 }
 
 std::optional<Entry> Client::read(std::string_view key) {
@@ -135,7 +224,7 @@ std::int64_t Client::scan_range(Json request, std::int64_t revision,
       page = std::move(first.results.at(0).at("response_range"));
       revision = first.revision;
     } else {
-      page = call("/v3/kv/range", request);
+      page = std::move(look_up({get(request)}).at(0).at("response_range"));
     }
     std::vector<Entry> entries = entries_in(page);
     if (!entries.empty()) request.update(one_key(entries.back().key + '\0'));
@@ -157,6 +246,8 @@ void Client::watch(std::string_view prefix, std::int64_t revision,
   request["start_revision"] = std::to_string(revision + 1);
   request["progress_notify"] = true;
   std::uint64_t term = 0;
+  Freshness freshness(Client(config_, patience_, stop_));
+  MemberLink& member = members_[current_];
   const auto on_line = [&](std::string_view line) {
     const Json result = parse_answer(line).value("result", Json::object());
     if (result.value("canceled", false)) throw Unanswered("the store ended a watch");
@@ -166,11 +257,19 @@ void Client::watch(std::string_view prefix, std::int64_t revision,
     }
     if (!changes.empty()) on_changes(std::move(changes));
     // A member joins, at a new address too, only with a change of leader.
-    const std::uint64_t now = number_in(result.value("header", Json::object()), "raft_term");
-    if (std::exchange(term, now) != now) consult_guard();
+    const Json header = result.value("header", Json::object());
+    const std::uint64_t now = number_in(header, "raft_term");
+    if (std::exchange(term, now) != now) member.forget_verdict();
+    check_soundness();
+    if (!result.value("created", false)) freshness.check(number_in(header, "revision"));
   };
-  members_[current_].listen("/v3/watch", Json{{"create_request", request}}.dump(), kWatchSilence,
-                            on_line);
+  try {
+    member.etcd().listen("/v3/watch", Json{{"create_request", request}}.dump(), kWatchSilence,
+                         on_line);
+  } catch (const Unanswered&) {
+    move_on();
+    throw;
+  }
 }
 
 }  // namespace kvod::store

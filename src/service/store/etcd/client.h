@@ -3,15 +3,15 @@
 #include <functional>
 #include <vector>
 
-#include "service/store/etcd/connection.h"
-#include "service/store/etcd/guard_report.h"
-#include "service/store/etcd/requests.h"
+#include "service/store/etcd/member_link.h"
 
 namespace kvod::store {
 
+class Claims;
+
 // Blocking calls to whichever member answers and has sound data. A request is sent again until
 // `patience` runs out, so it must be harmless when it takes effect twice, or late. Reads are
-// linearizable.
+// linearizable. All but call() and watch() return the word of two members.
 class Client {
  public:
   struct Committed {
@@ -27,8 +27,11 @@ class Client {
   // Turns to the next member, as when this one has given a damaged value.
   void move_on();
 
+  // One member's word, so not for keys and values.
   Json call(std::string_view path, const Json& request);
   Committed commit(std::vector<Json> operations);
+  // Results for a few get()s, which bypass Raft's log, and so may be a little behind.
+  Json look_up(std::vector<Json> reads);
   std::optional<Entry> read(std::string_view key);
 
   // Visits every key under `prefix` as it was at `revision` (0 for now), and returns that revision.
@@ -41,22 +44,38 @@ class Client {
   std::vector<Entry> read_all(Json range);
 
   // Passes on each batch of changes under `prefix` after `revision`; an erased key has no value.
-  // Throws Error once the member is lost, or `stop` is requested.
+  // Throws Error once the member is lost or lags the store, or `stop` is requested.
   [[noreturn]] void watch(std::string_view prefix, std::int64_t revision,
                           const std::function<void(std::vector<Entry>)>& on_changes);
 
  private:
-  GuardReport consult_guard();
+  // How long a member is given for one try.
+  class Deadline {
+   public:
+    Deadline();
+    Duration for_bytes(std::size_t bytes) const;
+    void answered_in(Duration taken);
+    void lengthen();
+
+   private:
+    Duration length_;
+  };
+  enum class Word : std::uint8_t { kConfirmed, kDenied, kSilence };
+
+  Json call_until(Time give_up, std::string_view path, const std::string& body);
+  Json transact(const Json& request);
+  Word seek_second_word(const Claims& claims, std::size_t bytes);
+  Json question(std::size_t member, const Claims& claims, Duration allowed);
   void check_soundness();
-  void follow_moves();
 
   StoreConfig config_;
-  std::vector<Connection> members_;
-  std::vector<bool> sound_;  // as each one's guard said, since its connection was opened
+  std::vector<MemberLink> members_;
   std::size_t current_;
+  std::size_t witness_;  // the last to confirm an answer
   bool pinned_ = false;
   Duration patience_;
-  Duration deadline_;  // for one try
+  Deadline deadline_;
+  Deadline witness_deadline_;
   std::stop_token stop_;
 };
 

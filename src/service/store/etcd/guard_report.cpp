@@ -1,5 +1,7 @@
 #include "service/store/etcd/guard_report.h"
 
+#include <spdlog/spdlog.h>
+
 #include "service/store/etcd/connection.h"
 #include "service/store/etcd/requests.h"
 
@@ -19,8 +21,9 @@ void from_json(const Json& json, Placement& placement) {
   }
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GuardReport, data, waits_for, log_entries, compaction_s,
-                                   compactions_waiting, placement)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GuardReport, data, waits_for, log_entries,
+                                                compaction_s, compactions_waiting, placement,
+                                                database, is_copy, stalled)
 
 std::string GuardReport::to_json() const { return Json(*this).dump(); }
 
@@ -29,6 +32,15 @@ GuardReport ask_guard(const StoreConfig& config, Address member, Duration deadli
                       const std::stop_token& stop) {
   Connection guard(config, guard_address(member), stop);
   return parse_answer(guard.get(GuardReport::kPath, deadline)).get<GuardReport>();
+}
+
+void raise_doubt(const StoreConfig& config, Address member, const std::stop_token& stop) {
+  try {
+    Connection(config, guard_address(member), stop)
+        .post(GuardReport::kDoubtPath, "{}", std::chrono::seconds(1));
+  } catch (const Unanswered& failure) {
+    spdlog::debug("store: a guard has not heard of a doubt: {}", failure.what());
+  }
 }
 
 }  // namespace kvod::store

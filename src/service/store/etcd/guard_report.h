@@ -18,10 +18,12 @@ struct GuardReport {
     kUnchecked,  // since etcd last started
     kSound,      // only then may a client believe the member
     kDamaged,
+    kDisputed,  // it differs from another's, and is not used until it is known which is right
   };
 
   static constexpr const char* kPath = "/v1/report";
   static constexpr const char* kPlacementPath = "/v1/placement";  // takes a newer one
+  static constexpr const char* kDoubtPath = "/v1/doubt";          // brings the next check forward
 
   Data data = Data::kUnchecked;
   std::string waits_for;          // why etcd has not started, unless it has
@@ -29,6 +31,9 @@ struct GuardReport {
   Seconds compaction_s = 0;       // how long the last took
   std::uint64_t compactions_waiting = 0;
   Placement placement;
+  std::string database;  // changes when the file is replaced
+  bool is_copy = false;  // its database came from another member, and has yet to match the third's
+  bool stalled = false;  // its etcd runs, but applies no writes
 
   std::string to_json() const;
 };
@@ -36,5 +41,7 @@ struct GuardReport {
 // Throws Unanswered.
 GuardReport ask_guard(const StoreConfig& config, Address member, Duration deadline,
                       const std::stop_token& stop = {});
+// Has the guard check its member's data soon, if it hears.
+void raise_doubt(const StoreConfig& config, Address member, const std::stop_token& stop);
 
 }  // namespace kvod::store

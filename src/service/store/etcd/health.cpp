@@ -61,6 +61,13 @@ std::string why_not_serving(const MemberHealth& member, const GuardReport& guard
   if (guard.data == GuardReport::Data::kDamaged) {
     return "its database is damaged, so it is not used; it is copied afresh once both others run";
   }
+  if (guard.data == GuardReport::Data::kDisputed) {
+    return "its database differs from another member's, so it is not used until the checksums show "
+           "which is right";
+  }
+  if (member.answers && guard.stalled) {
+    return "it applies no writes: its disk hangs, or its database is damaged, or it has no quorum";
+  }
   if (member.answers) return "not in use until its database has matched another member's";
   if (guard.waits_for.empty()) return "starting, or without a quorum";
   return fmt::format("waits with {}: {}",

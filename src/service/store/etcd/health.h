@@ -20,7 +20,7 @@ struct MemberHealth {
   std::optional<GuardReport> guard;  // empty if that does not answer either
 
   bool is_sound() const { return guard && guard->data == GuardReport::Data::kSound; }
-  bool serves() const { return answers && is_sound(); }
+  bool serves() const { return answers && is_sound() && !guard->stalled; }
 };
 
 // Asks every member at once, and blocks for at most about a second.

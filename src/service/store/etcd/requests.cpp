@@ -17,14 +17,6 @@ std::string base64(std::string_view bytes) {
   return absl::Base64Escape({bytes.data(), bytes.size()});
 }
 
-std::string bytes_in(const Json& object, const char* field) {
-  std::string bytes;
-  if (!absl::Base64Unescape(object.value(field, ""), &bytes)) {
-    throw Error("the store sent a {} that is not in base64", field);
-  }
-  return bytes;
-}
-
 }  // namespace
 
 Json one_key(std::string_view key) { return {{"key", base64(key)}}; }
@@ -97,6 +89,14 @@ Json parse_answer(std::string_view body) {
   if (!answer.is_object()) throw Unanswered("an answer is not a JSON object");
   if (answer.contains("error")) throw_refusal(200, body);
   return answer;
+}
+
+std::string bytes_in(const Json& object, const char* field) {
+  std::string bytes;
+  if (!absl::Base64Unescape(object.value(field, ""), &bytes)) {
+    throw Error("the store sent a {} that is not in base64", field);
+  }
+  return bytes;
 }
 
 std::uint64_t number_in(const Json& object, const char* field) {

@@ -52,6 +52,7 @@ class Compacted : public Error {
 // An answer, or one line of a stream, where a failure comes too late to set the status.
 Json parse_answer(std::string_view body);
 
+std::string bytes_in(const Json& object, const char* field);
 std::uint64_t number_in(const Json& object, const char* field);
 Entry entry_in(const Json& pair);
 std::vector<Entry> entries_in(const Json& range_answer);

@@ -22,11 +22,15 @@ int slice_of(SubscriberId subscriber) { return static_cast<int>(mix(raw(subscrib
 
 std::string slice(int index) { return fmt::format("{}{:02x}/", kViewings, index); }
 
-std::vector<std::string> all_ranges() {
-  std::vector<std::string> ranges{std::string(kDirectory), std::string(kNames),
-                                  std::string(kStopList), std::string(kHouseholds)};
-  for (int index = 0; index < kSlices; ++index) ranges.push_back(slice(index));
-  return ranges;
+std::vector<std::string> divisions() {
+  std::vector<std::string> starts{std::string(kDirectory), std::string(kHouseholds),
+                                  std::string(kRecords), std::string(kStopList)};
+  for (int index = 0; index < kSlices; ++index) {
+    starts.push_back(attached_in(index));
+    starts.push_back(slice(index));
+  }
+  std::ranges::sort(starts);
+  return starts;
 }
 
 std::string of(Viewing viewing) {

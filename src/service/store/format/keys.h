@@ -42,8 +42,8 @@ inline constexpr std::string_view kRestoring = "restoring";
 inline constexpr int kSlices = 256;
 std::string slice(int index);
 
-// Small ranges that together hold every title, name, node and viewing.
-std::vector<std::string> all_ranges();
+// In order, the places at which to cut all keys into small ranges.
+std::vector<std::string> divisions();
 
 std::string of(Viewing viewing);
 std::string viewings_of(SubscriberId subscriber);

@@ -1,8 +1,12 @@
 #include "service/store/member/audit.h"
 
-#include "service/store/etcd/client.h"
+#include <algorithm>
+
+#include "base/os/entropy.h"
+#include "service/store/etcd/connection.h"
+#include "service/store/etcd/requests.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/values.h"
+#include "service/store/member/differences.h"
 #include "service/store/member/rejoin.h"
 
 namespace kvod::store {
@@ -12,96 +16,168 @@ using namespace std::chrono_literals;
 using Data = GuardReport::Data;
 
 constexpr Duration kTimeToWrite = 1s;
-constexpr Duration kPatience = 5s;
 constexpr Duration kTimeToHashAByte = 250ns;  // a busy machine took 17
 
-// Of every key and value that a member holds up to one revision.
+// Of every key and value that a member holds up to one revision, and what its guard said then.
 struct Fingerprint {
+  bool taken = false;
+  bool lacks_the_revision = false;
   std::int64_t compacted_to = 0;
   std::uint32_t hash = 0;
-  bool lacks_the_revision = false;
+  GuardReport guard;
 
-  bool operator==(const Fingerprint&) const = default;
+  bool counts() const { return taken && guard.data != Data::kDamaged; }
+  bool equals(const Fingerprint& other) const {
+    return taken && other.taken && !lacks_the_revision && !other.lacks_the_revision &&
+           compacted_to == other.compacted_to && hash == other.hash;
+  }
+  bool backs(const Fingerprint& other) const { return counts() && equals(other); }
+  bool witnesses(const Fingerprint& other) const {
+    return backs(other) && !guard.is_copy && !other.guard.is_copy;
+  }
 };
 
 class Audit {
  public:
   Audit(const StoreConfig& config, std::size_t self, const std::stop_token& stop)
-      : config_(config), self_(self), stop_(stop), revision_(write_through(self)) {}
+      : config_(config), self_(self), stop_(stop) {
+    // One member may number its writes wrongly. The middle revision is one that the others reach.
+    std::vector<std::int64_t> revisions{write_through(config, self, stop)};
+    answers_[self] = true;
+    for (const std::size_t other : others(self)) {
+      try {
+        revisions.push_back(write_through(config, other, stop));
+        answers_[other] = true;
+      } catch (const Unanswered&) {
+        answers_[other] = false;
+      }
+    }
+    if (revisions.size() == 1) throw Unanswered("no other member answers");
+    std::ranges::sort(revisions);
+    revision_ = revisions[(revisions.size() - 1) / 2];
+  }
 
   // This member's turn comes between the others'. If no compaction separates those two, then none
   // separates this one from them.
-  Data conclude() {
-    const std::size_t first = (self_ + 1) % kMembers;
-    const std::size_t second = (self_ + 2) % kMembers;
-    const std::optional<Fingerprint> before = fingerprint(first);
-    const std::optional<Fingerprint> own = fingerprint(self_);
-    if (!own) return Data::kUnchecked;
-    if (own == before) return Data::kSound;
-    const std::optional<Fingerprint> after = fingerprint(second);
-    if (own == after) return Data::kSound;
-    if (before && before == after) return Data::kDamaged;
+  Verdict conclude(const std::function<void()>& on_outvoted) {
+    const auto [first, second] = others(self_);
+    const Fingerprint& before = take(first);
+    const Fingerprint& own = take(self_);
+    if (!own.taken) return {};
+    if (before.witnesses(own)) return {Data::kSound};
+    const Fingerprint& after = take(second);
+    if (after.backs(own) && before.backs(own)) return {Data::kSound, true};
+    if (after.witnesses(own)) return {Data::kSound};
 
-    const std::optional<Fingerprint> other = before ? before : after;
-    if (!other || other->compacted_to != own->compacted_to) return Data::kUnchecked;
-    if (!has_intact_values(self_)) return Data::kDamaged;
-    return has_intact_values(before ? first : second) ? Data::kUnchecked : Data::kSound;
+    const bool backed = before.backs(own) || after.backs(own);
+    const bool outvoted = after.counts() && before.witnesses(after);
+    if (outvoted) on_outvoted();
+    bool opposed = false;
+    for (const std::size_t other : others(self_)) {
+      const Fingerprint& theirs = prints_[other];
+      if (!theirs.counts() || theirs.equals(own)) continue;
+      if (backed && !theirs.lacks_the_revision && theirs.compacted_to != own.compacted_to) continue;
+      if (const Data data = weigh(other, backed, outvoted); data != Data::kUnchecked) return {data};
+      opposed = true;
+    }
+    if (opposed) return {own.guard.is_copy ? Data::kDisputed : Data::kUnchecked};
+    // Whoever differs from this one has been found damaged.
+    const auto differs = [&](const Fingerprint& other) {
+      return other.taken && !other.equals(own);
+    };
+    return {backed || differs(before) || differs(after) ? Data::kSound : Data::kUnchecked};
   }
 
  private:
-  Json call(std::size_t member, std::string_view path, const Json& request) const {
-    Connection etcd(config_, config_.members[member], stop_);
-    return parse_answer(etcd.post(path, request.dump(), kTimeToWrite));
+  Data weigh(std::size_t other, bool backed, bool outvoted) const {
+    const Differences found = find_differences(config_, self_, other, stop_);
+    // Only its own audit puts a member out of use, and that may not be due for an hour.
+    for (const std::size_t member : others(self_)) {
+      raise_doubt(config_, config_.members[member], stop_);
+    }
+    for (const std::size_t member : {self_, other}) insist_on_the_same_database(member);
+    if (found.other_is_faulty) return found.own_is_faulty ? Data::kUnchecked : Data::kSound;
+    if (found.own_is_faulty || outvoted) return Data::kDamaged;
+    if (found.any) return Data::kUnchecked;
+    // They differ only in etcd's notes, so either will do, and the odd one out gives way.
+    const auto [first, second] = others(self_);
+    if (backed || !prints_[first].counts() || !prints_[second].counts()) return Data::kSound;
+    return prints_[first].equals(prints_[second]) ? Data::kDamaged : Data::kUnchecked;
   }
 
-  // Returns the write's revision, once the member has applied it and all before it. A member that
-  // has skipped an entry, or applied one more, numbers it otherwise than the rest.
-  std::int64_t write_through(std::size_t member) const {
-    const Json answer =
-        call(member, "/v3/kv/txn", {{"success", Json::array({put(keys::kAudit, "")})}});
-    return static_cast<std::int64_t>(number_in(answer.at("header"), "revision"));
+  GuardReport report_of(std::size_t member) const {
+    return ask_guard(config_, config_.members[member], kTimeToWrite, stop_);
+  }
+
+  // One that was replaced meanwhile, perhaps by a copy of this member's, shows nothing.
+  void insist_on_the_same_database(std::size_t member) const {
+    if (report_of(member).database != prints_[member].guard.database) {
+      throw Unanswered("member {} has another database now", member);
+    }
+  }
+
+  const Fingerprint& take(std::size_t member) {
+    Fingerprint& print = prints_[member];
+    if (!answers_[member]) return print;
+    try {
+      print.guard = report_of(member);
+      print.lacks_the_revision = write_through(config_, member, stop_) < revision_;
+      if (!print.lacks_the_revision) hash(member, print);
+      insist_on_the_same_database(member);
+      print.taken = true;
+    } catch (const Unanswered&) {
+      print = {};
+    }
+    return print;
   }
 
   // The clients' port has no way to this hash: in etcd 3.4 another call has taken its path.
-  std::optional<Fingerprint> fingerprint(std::size_t member) const {
+  void hash(std::size_t member, Fingerprint& print) const {
+    Connection etcd(config_, config_.members[member], stop_);
+    const auto bytes = static_cast<std::int64_t>(
+        number_in(parse_answer(etcd.post("/v3/maintenance/status", "{}", kTimeToWrite)), "dbSize"));
+    Connection peer(config_, peer_address(config_.members[member]), stop_);
     try {
-      if (write_through(member) < revision_) return Fingerprint{.lacks_the_revision = true};
-      const auto bytes = static_cast<std::int64_t>(
-          number_in(call(member, "/v3/maintenance/status", Json::object()), "dbSize"));
-      Connection peer(config_, peer_address(config_.members[member]), stop_);
       const Json answer =
           parse_answer(peer.get("/members/hashkv", kTimeToWrite + bytes * kTimeToHashAByte,
                                 Json{{"revision", revision_}}.dump()));
-      return Fingerprint{answer.value("compact_revision", std::int64_t{0}), answer.at("hash")};
-    } catch (const Unanswered&) {
-      return std::nullopt;
+      print.compacted_to = answer.value("compact_revision", std::int64_t{0});
+      print.hash = answer.at("hash");
+    } catch (const Unanswered& failure) {
+      // Only a damaged member has compacted a revision that is this new.
+      print.lacks_the_revision =
+          std::string_view(failure.what()).find("compacted") != std::string_view::npos;
+      if (!print.lacks_the_revision) throw;
     }
-  }
-
-  bool has_intact_values(std::size_t member) const {
-    Client client = Client::of_member(config_, member, kPatience, stop_);
-    bool intact = true;
-    for (const std::string& range : keys::all_ranges()) {
-      client.scan(range, 0, [&](const Entry& entry) { intact &= is_intact(entry.value); });
-      if (!intact) break;
-    }
-    return intact;
   }
 
   const StoreConfig& config_;
   std::size_t self_;
   std::stop_token stop_;
-  std::int64_t revision_;
+  std::int64_t revision_ = 0;
+  std::array<bool, kMembers> answers_{};
+  std::array<Fingerprint, kMembers> prints_;
 };
 
 }  // namespace
 
-Data audit(const StoreConfig& config, std::size_t self, const std::stop_token& stop) {
-  if (config.members.size() == 1) return Data::kSound;  // there is nothing to compare it with
+// No two of these writes are alike, so that one cannot stand in for another that was skipped.
+std::int64_t write_through(const StoreConfig& config, std::size_t member,
+                           const std::stop_token& stop) {
+  const Json request{
+      {"success", Json::array({put(keys::kAudit, std::to_string(os::fresh_seed()))})}};
+  Connection etcd(config, config.members[member], stop);
+  const Json answer = parse_answer(etcd.post("/v3/kv/txn", request.dump(), kTimeToWrite));
+  return static_cast<std::int64_t>(number_in(answer.at("header"), "revision"));
+}
+
+Verdict audit(const StoreConfig& config, std::size_t self, const std::stop_token& stop,
+              const std::function<void()>& outvoted) {
+  if (config.members.size() == 1) return {Data::kSound};  // there is nothing to compare it with
   try {
-    return Audit(config, self, stop).conclude();
+    return Audit(config, self, stop).conclude(outvoted);
   } catch (const Error&) {
-    return Data::kUnchecked;
+    return {};
   }
 }
 

@@ -18,6 +18,7 @@ struct Quorum {
   std::uint64_t leader_id = 0;
   std::uint64_t follower_id = 0;
   GuardReport::Data leaders_data{};
+  bool has_a_copy = false;
 };
 
 Quorum find_quorum(const StoreConfig& config, std::size_t self) {
@@ -29,7 +30,8 @@ Quorum find_quorum(const StoreConfig& config, std::size_t self) {
   if (!follower.answers) throw Unanswered("the leader's follower does not answer");
   const std::optional<GuardReport>& guard = members[*leader].guard;
   return {*leader, members[*leader].id, follower.id,
-          guard ? guard->data : GuardReport::Data::kUnchecked};
+          guard ? guard->data : GuardReport::Data::kUnchecked,
+          (guard && guard->is_copy) || (follower.guard && follower.guard->is_copy)};
 }
 
 Json call(Connection& member, std::string_view path, const Json& request) {
@@ -61,7 +63,8 @@ std::uint64_t take_seat(Connection& leader, const Quorum& quorum, const std::str
 
 Source pass_barrier(const StoreConfig& config, std::size_t self, const std::stop_token& stop) {
   const Quorum quorum = find_quorum(config, self);
-  if (quorum.leaders_data == GuardReport::Data::kDamaged) {
+  if (quorum.leaders_data == GuardReport::Data::kDamaged ||
+      quorum.leaders_data == GuardReport::Data::kDisputed) {
     swap_leader(config, self, stop);
     throw Unanswered("the leader's database is damaged");
   }
@@ -71,9 +74,11 @@ Source pass_barrier(const StoreConfig& config, std::size_t self, const std::stop
   const std::uint64_t seat = take_seat(etcd, quorum, url(peer_address(config.members[self])));
   call(etcd, "/v3/kv/txn", {{"success", Json::array({put(keys::kBarrier, "")})}});
   const Json status = call(etcd, "/v3/maintenance/status", Json::object());
+  const bool sound = quorum.leaders_data == GuardReport::Data::kSound;
   return {.member = leader,
           .runs = true,
-          .in_doubt = quorum.leaders_data != GuardReport::Data::kSound,
+          .in_doubt = !sound,
+          .witnessed = sound && !quorum.has_a_copy,
           .log = {number_in(status.at("header"), "cluster_id"),
                   {number_in(status, "raftTerm"), number_in(status, "raftIndex")}},
           .seat = seat};

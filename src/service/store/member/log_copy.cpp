@@ -68,16 +68,15 @@ LogCopy::LogCopy(const StoreConfig& config, std::size_t self, const MemberFolder
   }
   name_self(source.seat);
   if (own_.metadata.empty()) find_self_in_log();
-  // The database of a source that waits may be damaged, so that one is taken only if it must be.
-  const bool far_behind =
-      source.runs && !source.in_doubt && source.log.end.index > own_.commit + kMostToReplay;
+  // A database that no other member bears out may be damaged, so it is taken only if it must be.
+  const bool far_behind = source.witnessed && source.log.end.index > own_.commit + kMostToReplay;
   if (!far_behind && fetch_log(std::nullopt)) return;
   if (source.in_doubt) {
     throw Unanswered("the database of member {} is not yet checked", source.member);
   }
   if (!fetch_log(fetch_snapshot())) {
     if (own_.metadata.empty()) throw NoSeat();
-    throw Unanswered("the log of member {} cannot be read to its end", source.member);
+    throw BrokenLog("the log of member {} cannot be read to its end", source.member);
   }
 }
 
@@ -180,6 +179,7 @@ bool LogCopy::fetch_log(std::optional<LogEnd> snapshot) {
 }
 
 void LogCopy::install() {
+  if (fs::exists(incoming_ / "snap/db")) folder_.expect_a_copy();
   if (own_.file.empty()) {
     for (const fs::path& path : fs::recursive_directory_iterator(folder_.incoming_data())) {
       os::sync(path);

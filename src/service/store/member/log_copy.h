@@ -12,7 +12,8 @@ namespace kvod::store {
 struct Source {
   std::size_t member = 0;
   bool runs = false;
-  bool in_doubt = false;   // a copy of its database would then vouch for it, even if it is damaged
+  bool in_doubt = false;   // its database has not been found sound
+  bool witnessed = false;  // and not merely against a copy of itself
   RaftLog log;             // a copy that ends before this is no good
   std::uint64_t seat = 0;  // the id of the member that copies, if the source runs
 };
@@ -21,6 +22,12 @@ struct Source {
 class NoSeat : public Unanswered {
  public:
   NoSeat() : Unanswered("this member has moved, so the other two must start first") {}
+};
+
+// A record of the source's log is damaged, or it no longer reaches back far enough.
+class BrokenLog : public Unanswered {
+ public:
+  using Unanswered::Unanswered;
 };
 
 // Brings the log of a member whose etcd is stopped up to date, so that etcd never runs, and so

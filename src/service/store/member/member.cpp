@@ -4,10 +4,12 @@
 
 #include "base/os/durable.h"
 #include "base/os/entropy.h"
+#include "service/store/etcd/health.h"
 #include "service/store/member/barrier.h"
 #include "service/store/member/etcd_process.h"
 #include "service/store/member/log_copy.h"
 #include "service/store/member/monitor.h"
+#include "service/store/member/pulse.h"
 #include "service/store/member/roll_call.h"
 
 namespace kvod::store {
@@ -22,6 +24,8 @@ constexpr Duration kPollWaiting = 50ms;
 constexpr Duration kPollRunning = 200ms;
 constexpr int kFailuresForDamage = 3;  // in a row, each within kHealthyLife of the start
 constexpr Duration kHealthyLife = 60s;
+constexpr int kFailuresIfStuck = 2;  // from its start; each takes long to find
+constexpr Duration kPatienceIfStuck = 10s;
 
 std::uint64_t draw_ticket() { return os::fresh_seed() | 1; }  // 0 stands for none
 
@@ -49,9 +53,9 @@ class Guard {
       if (!move || !prepare(*move)) continue;
       spdlog::info("store: starting etcd: {}", move->reason);
       last_obstacle_.clear();
-      const Time started = Clock::now();
-      if (supervise(*move) && Clock::now() - started < kHealthyLife) {
-        ++failures_;
+      rejoining_failed_ = false;
+      if (const int failures = supervise(*move)) {
+        failures_ += failures;
       } else {
         failures_ = 0;
         data_is_new_ = false;
@@ -87,7 +91,7 @@ class Guard {
 
   Move consider() {
     const Roll roll = call_roll();
-    if (is_at_its_address()) return next_move(roll, self_);
+    if (is_at_its_address()) return next_move(roll, self_, rejoining_failed_);
     return {.reason =
                 "the store has this member at another address than the cluster file: "
                 "mend the file, or move it with `kvod store replace`"};
@@ -136,6 +140,7 @@ class Guard {
       found_no_seat_ = true;
       return false;
     } catch (const Unanswered& failure) {
+      rejoining_failed_ = move.kind == Move::Kind::kRejoin;
       if (std::exchange(last_obstacle_, failure.what()) != failure.what()) {
         spdlog::info("store: cannot catch up yet: {}", last_obstacle_);
       }
@@ -154,7 +159,12 @@ class Guard {
     } else {
       discard_bad_data(Move::Kind::kRejoin, leader.log.cluster);
     }
-    LogCopy(config_, self_, folder_, leader, stop_).install();
+    try {
+      LogCopy(config_, self_, folder_, leader, stop_).install();
+    } catch (const BrokenLog&) {
+      swap_leader(config_, self_, stop_);  // so that the next try is with the other's log
+      throw;
+    }
     swap_leader(config_, self_, stop_);
     const Roll roll = call_roll();
     for (const std::size_t other : others(self_)) roll_call_.leave_seal(roll, other, "");
@@ -165,7 +175,11 @@ class Guard {
   // voids both others', and comparing logs needs both to have stopped, which forgets them.
   void leave_seal() {
     const Roll roll = call_roll();
-    const std::array witnesses = others(self_);
+    std::array witnesses = others(self_);
+    // One that is stalled may soon stop, and forget.
+    if (const auto first = probe_members(config_)[witnesses[0]].guard; first && first->stalled) {
+      std::ranges::reverse(witnesses);
+    }
     const auto* witness = std::ranges::find_if(witnesses, [&](std::size_t other) {
       return roll[other] && roll[other]->phase == Phase::kRunning;
     });
@@ -231,32 +245,45 @@ class Guard {
     return true;
   }
 
-  // Returns once etcd has ended, with whether it failed.
-  bool supervise(const Move& move) {
+  // Returns once etcd has ended, with how many failures that counts as.
+  int supervise(const Move& move) {
     const bool founds = move.kind != Move::Kind::kRejoin && move.cluster == 0;
+    check_etcd_version();  // the package may have been upgraded since the guard started
+    folder_.write_credentials();
     folder_.make_data_folders();
     roll_call_.announce(GuardReport{});
+    const Time started = Clock::now();
     EtcdProcess etcd(config_, self_, folder_, founds ? std::optional(move.partner) : std::nullopt);
+    Pulse pulse(config_, self_, folder_, failures_ == 0 ? kPatienceIfStuck : 2 * kPatienceIfStuck);
     if (move.kind == Move::Kind::kLead) standing_.invites = move.partner;
     enter(Phase::kStarting);
-    while (etcd.running() && !etcd_listens() && rest(stop_, kPollWaiting)) {
+    while (etcd.running() && !pulse.is_stuck() && !etcd_listens() && rest(stop_, kPollWaiting)) {
     }
-    folder_.sync_database_name();
+    folder_.adopt_database();
     if (!tail_.log.has_had_leader()) roll_call_.belong_to(read_raft_log(folder_.data()).cluster);
-    if (etcd.running()) enter(Phase::kRunning);
-    watch(etcd);
+    if (etcd.running() && !pulse.is_stuck()) {
+      pulse.note_that_it_listens();
+      enter(Phase::kRunning);
+      watch(etcd, pulse);
+    }
     roll_call_.announce(GuardReport{});
+    roll_call_.announce_stall(false);
     standing_.invites = 0;
     enter(Phase::kStarting);
-    return etcd.failed();
+    if (pulse.is_stuck()) {
+      spdlog::error("store: etcd applies no writes; stopping it");
+      return pulse.has_applied() ? 0 : kFailuresIfStuck;
+    }
+    return etcd.failed() && Clock::now() - started < kHealthyLife ? 1 : 0;
   }
 
   // Returns when etcd has ended, or is to be stopped.
-  void watch(EtcdProcess& etcd) {
-    const Monitor monitor(config_, self_,
-                          [this](const GuardReport& report) { roll_call_.announce(report); });
-    while (etcd.running() && rest(stop_, kPollRunning)) {
+  void watch(EtcdProcess& etcd, const Pulse& pulse) {
+    const Monitor monitor(self_, folder_, roll_call_, damaged_);
+    while (etcd.running() && !pulse.is_stuck() && rest(stop_, kPollRunning)) {
       if (alone()) continue;
+      roll_call_.announce_stall(pulse.is_stalled());
+      if (pulse.is_stalled()) folder_.write_credentials();
       const Roll roll = call_roll();
       last_commit_ = std::max(last_commit_, monitor.last_commit());
       damaged_ |= monitor.found_damage();
@@ -290,6 +317,7 @@ class Guard {
   std::uint64_t last_commit_ = 0;
   std::string last_obstacle_;  // logged once
   bool found_no_seat_ = false;
+  bool rejoining_failed_ = false;
   int failures_ = 0;
   bool damaged_ = false;      // an audit found its database so
   bool data_is_new_ = false;  // so that damage is not why etcd fails

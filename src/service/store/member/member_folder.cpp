@@ -1,16 +1,18 @@
 #include "service/store/member/member_folder.h"
 
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
 #include "base/core/error.h"
 #include "base/os/durable.h"
 #include "base/os/replace_file.h"
-#include "base/tls/credentials.h"
 #include "service/store/etcd/guard_report.h"
 #include "service/store/etcd/requests.h"
+#include "service/store/member/wal_file.h"
 
 namespace kvod::store {
 namespace {
@@ -29,6 +31,19 @@ std::vector<std::string> words_of(const std::string& identity) {
   return absl::StrSplit(identity, ' ');
 }
 
+constexpr std::string_view kChecksumMark = "crc32c";
+constexpr std::string_view kVouched = "vouched";  // the file that names the database vouched for
+
+std::string with_its_checksum(std::string line) {
+  const std::uint32_t checksum = extend_checksum(0, line);
+  return fmt::format("{}\n{} {:08x}\n", line, kChecksumMark, checksum);
+}
+
+std::string text_of(const fs::path& path) {
+  std::ifstream file(path);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
 }  // namespace
 
 void make_private_folder(const fs::path& folder) {
@@ -37,7 +52,10 @@ void make_private_folder(const fs::path& folder) {
 }
 
 MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t index)
-    : root_(std::move(root)), index_(index), identity_(describe(config, index)) {
+    : root_(std::move(root)),
+      index_(index),
+      identity_(describe(config, index)),
+      credentials_(tls::derive_credentials(config.secret, config.members)) {
   make_private_folder(root_);
 
   // etcd would carry on under the identity and addresses in its data, whatever it is told.
@@ -49,25 +67,61 @@ MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t
              (config.members.size() == 1 && was != is)) {
     throw Error("{} holds the data of {}, not of {}; to move a store, back it up and restore it",
                 root_.string(), before, identity_);
+  } else {
+    write("identity", before);
   }
 
-  const tls::Credentials credentials = tls::derive_credentials(config.secret, config.members);
-  os::replace_file(certificate(), credentials.certificate_pem);
-  os::replace_file(key(), credentials.key_pem);
+  write_credentials();
+}
+
+void MemberFolder::write_credentials() const {
+  for (const auto& [path, text] : {std::pair(certificate(), credentials_.certificate_pem),
+                                   std::pair(key(), credentials_.key_pem)}) {
+    if (text_of(path) != text) os::replace_file(path, text);
+  }
 }
 
 // By way of a synced draft, so that a power cut leaves the old line or the new.
 void MemberFolder::write(std::string_view name, const std::string& line) const {
-  if (read(name) == line) return;
-  os::replace_file(root_ / "draft", line + "\n");
-  os::move_durably(root_ / "draft", root_ / name);
+  const std::string text = with_its_checksum(line);
+  if (text_of(root_ / name) == text) return;
+  const fs::path draft = root_ / fmt::format("{}.draft", name);
+  os::replace_file(draft, text);
+  os::move_durably(draft, root_ / name);
 }
 
+// Earlier releases wrote the line alone.
 std::string MemberFolder::read(std::string_view name) const {
-  std::string line;
-  std::getline(std::ifstream(root_ / name), line);
-  return line;
+  const std::string text = text_of(root_ / name);
+  std::string line = text.substr(0, text.find('\n'));
+  const bool bare = text == line + '\n' && line.find(kChecksumMark) == std::string::npos;
+  return bare || text == with_its_checksum(line) ? line : "";
 }
+
+MemberFolder::Database MemberFolder::database() const {
+  const fs::path folder = data() / "member/snap";
+  struct statx file{};
+  if (statx(AT_FDCWD, (folder / "db").c_str(), 0, STATX_INO | STATX_BTIME | STATX_SIZE, &file) !=
+      0) {
+    return {};
+  }
+  Database found{
+      fmt::format("{} {}.{}", file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec),
+      static_cast<std::int64_t>(file.stx_size), fs::file_time_type::min()};
+  std::error_code gone;  // etcd renames and removes files as it runs
+  for (const auto& entry : fs::directory_iterator(folder, gone)) {
+    found.written = std::max(found.written, entry.last_write_time(gone));
+  }
+  return found;
+}
+
+bool MemberFolder::database_is_copy() const {
+  const std::string vouched = read(kVouched);
+  return !vouched.empty() && vouched != database().identity;
+}
+
+void MemberFolder::expect_a_copy() const { write(kVouched, "none"); }
+void MemberFolder::vouch_for(const std::string& identity) const { write(kVouched, identity); }
 
 bool MemberFolder::has_moved() const {
   const std::size_t own = kWordsBeforeAddresses + index_;
@@ -92,9 +146,13 @@ void MemberFolder::make_data_folders() const {
   for (const fs::path& folder : {data(), data() / "member", data() / "member/snap"}) {
     make_private_folder(folder);
   }
+  if (database().identity.empty()) write(kVouched, "");
 }
 
-void MemberFolder::sync_database_name() const { os::sync(data() / "member/snap"); }
+void MemberFolder::adopt_database() const {
+  os::sync(data() / "member/snap");
+  if (read(kVouched).empty()) vouch_for(database().identity);
+}
 
 void MemberFolder::set_data_aside(std::string_view reason) const {
   spdlog::warn("store: {}; moving the data to {}", reason, damaged_data().string());

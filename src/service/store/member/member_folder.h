@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/tls/credentials.h"
 #include "service/store/store_config.h"
 
 namespace kvod::store {
@@ -14,6 +15,12 @@ void make_private_folder(const std::filesystem::path& folder);
 // All that one member keeps on disk.
 class MemberFolder {
  public:
+  struct Database {
+    std::string identity;  // changes when the file is replaced; empty if there is none
+    std::int64_t bytes = 0;
+    std::filesystem::file_time_type written;  // it, or one that is being received
+  };
+
   // Makes it private and writes the credentials. Throws Error if it is another member's.
   MemberFolder(std::filesystem::path root, const StoreConfig& config, std::size_t index);
 
@@ -23,10 +30,21 @@ class MemberFolder {
   std::filesystem::path certificate() const { return root_ / "certificate.pem"; }
   std::filesystem::path key() const { return root_ / "key.pem"; }
 
+  // etcd reads them for each connection. Does nothing unless they are damaged or missing.
+  void write_credentials() const;
+
+  Database database() const;
+  // A database that came from another member, by the guard's doing or by etcd's, has that member's
+  // damage too. It is a copy until it is vouched for.
+  bool database_is_copy() const;
+  void expect_a_copy() const;
+  void vouch_for(const std::string& identity) const;
+
   // etcd syncs its log and the log's name, but not the folders that it makes above that, nor the
-  // name of its database. These do: the first before it starts, the second once it listens.
+  // name of its database. These do: the first before it starts, the second once it listens. A
+  // database that etcd has made for itself in between is vouched for.
   void make_data_folders() const;
-  void sync_database_name() const;
+  void adopt_database() const;
 
   // Its data was made while this member had another address.
   bool has_moved() const;
@@ -39,12 +57,14 @@ class MemberFolder {
   void set_data_aside(std::string_view reason) const;
 
  private:
+  // Each of these files is a line and its checksum. One that is damaged reads as empty.
   void write(std::string_view name, const std::string& line) const;
   std::string read(std::string_view name) const;
 
   std::filesystem::path root_;
   std::size_t index_;
   std::string identity_;
+  tls::Credentials credentials_;
 };
 
 }  // namespace kvod::store

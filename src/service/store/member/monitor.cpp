@@ -4,8 +4,7 @@
 
 #include "base/core/random.h"
 #include "base/os/entropy.h"
-#include "service/store/etcd/compactions.h"
-#include "service/store/etcd/connection.h"
+#include "service/store/etcd/health.h"
 #include "service/store/etcd/requests.h"
 #include "service/store/member/audit.h"
 
@@ -17,53 +16,96 @@ using Clock = std::chrono::steady_clock;
 using Data = GuardReport::Data;
 
 constexpr Duration kRestWhileUnchecked = 50ms;
+constexpr Duration kRestWhileChecked = 250ms;
 constexpr Duration kRest = 5s;
 // A member applies no writes while it hashes its database. So audits are rare in a large store, and
 // each member has its own pace, lest all three hash at once.
 constexpr Seconds kBetweenAuditsForEachByte = 5e-6;
+constexpr int kBetweenDoubtsInAudits = 4;
 
 }  // namespace
 
-Monitor::Monitor(const StoreConfig& config, std::size_t self, Announce announce)
-    : announce_(std::move(announce)),
-      thread_([this, config, self](const std::stop_token& stop) { run(config, self, stop); }) {}
+Monitor::Monitor(std::size_t self, const MemberFolder& folder, RollCall& roll_call,
+                 bool known_damaged)
+    : config_(roll_call.config()),
+      self_(self),
+      folder_(folder),
+      roll_call_(roll_call),
+      pace_(Random(os::fresh_seed()).between(0.5, 1)),
+      found_damage_(known_damaged),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void Monitor::run(const StoreConfig& config, std::size_t self, const std::stop_token& stop) {
-  Connection etcd(config, config.members[self], stop);
-  const double pace = Random(os::fresh_seed()).between(0.5, 1);
-  Compactions compactions;
-  GuardReport report;
-  Time last_audit;
-  Duration between_audits{};
-  do {
-    if (Clock::now() >= last_audit + between_audits) {
-      const Data verdict = audit(config.current(), self, stop);
-      if (verdict != Data::kUnchecked) report.data = verdict;
-      announce_(report);
-      last_audit = Clock::now();
-    }
-    if (report.data != Data::kSound) continue;
+void Monitor::run(const std::stop_token& stop) {
+  Connection etcd(config_, config_.members[self_], stop);
+  if (found_damage_) declare(Data::kDamaged);
+  for (Time next_look; !found_damage_;) {
     try {
-      const Json status = parse_answer(etcd.post("/v3/maintenance/status", "{}", kRest));
-      last_commit_ = number_in(status, "raftIndex");
-      between_audits = to_duration(kBetweenAuditsForEachByte * pace *
-                                   static_cast<double>(number_in(status, "dbSize")));
-      compactions.observe(Clock::now(), etcd.get("/metrics", kRest));
-      report.compaction_s = compactions.length(Clock::now());
-      report.compactions_waiting = compactions.waiting();
-      announce_(report);
-      const bool leads = number_in(status, "leader") == number_in(status.at("header"), "member_id");
-      if (const std::optional<std::int64_t> due = compactions.due(Clock::now()); due && leads) {
-        etcd.post("/v3/kv/compaction", Json{{"revision", *due}}.dump(), kRest);
+      // The leader has sent a database. It brings that member's compactions and damage with it.
+      if (std::string now = folder_.database().identity; now != database_) {
+        database_ = std::move(now);
+        compactions_ = {};
+        declare(Data::kUnchecked);
       }
-    } catch (const Error& error) {
-      spdlog::debug("store: cannot look after compaction: {}", error.what());
+      if (audit_is_due()) audit_database(stop);
+      if (report_.data == Data::kSound && Clock::now() >= next_look) {
+        next_look = Clock::now() + kRest;
+        look_after_compaction(etcd);
+      }
+    } catch (const std::exception& error) {
+      spdlog::debug("store: cannot look after the database: {}", error.what());
     }
-  } while (report.data != Data::kDamaged &&
-           rest(stop, report.data == Data::kSound ? kRest : kRestWhileUnchecked));
-  if (report.data != Data::kDamaged) return;
+    if (!rest(stop, report_.data == Data::kUnchecked ? kRestWhileUnchecked : kRestWhileChecked)) {
+      return;
+    }
+  }
+}
+
+void Monitor::declare(Data data) {
+  report_.data = data;
+  roll_call_.announce(report_);
+}
+
+bool Monitor::audit_is_due() {
+  const Time now = Clock::now();
+  if (report_.data == Data::kUnchecked || now >= last_audit_ + between_audits_) return true;
+  if (now < earliest_audit_) return false;
+  if (roll_call_.take_doubt() || report_.data == Data::kDisputed) return true;
+  if (!folder_.database_is_copy()) return false;
+  earliest_audit_ = now + kRest;
+  return std::ranges::all_of(probe_members(config_.current()), &MemberHealth::answers);
+}
+
+void Monitor::audit_database(const std::stop_token& stop) {
+  const Time began = Clock::now();
+  const Verdict verdict =
+      audit(config_.current(), self_, stop, [this] { declare(Data::kDisputed); });
+  last_audit_ = Clock::now();
+  earliest_audit_ = last_audit_ + kBetweenDoubtsInAudits * (last_audit_ - began);
+  if (verdict.data == Data::kUnchecked) {
+    roll_call_.raise_doubt();  // a check that said nothing is not put off for a whole period
+    earliest_audit_ = std::max(earliest_audit_, last_audit_ + kRest);
+    return;
+  }
+  if (verdict.matches_both) folder_.vouch_for(database_);
+  declare(verdict.data);
+  if (verdict.data != Data::kDamaged) return;
   spdlog::error("store: this member's database differs from the others'");
   found_damage_ = true;
+}
+
+void Monitor::look_after_compaction(Connection& etcd) {
+  const Json status = parse_answer(etcd.post("/v3/maintenance/status", "{}", kRest));
+  last_commit_ = number_in(status, "raftIndex");
+  between_audits_ = std::max(kRest, to_duration(kBetweenAuditsForEachByte * pace_ *
+                                                static_cast<double>(number_in(status, "dbSize"))));
+  compactions_.observe(Clock::now(), etcd.get("/metrics", kRest));
+  report_.compaction_s = compactions_.length(Clock::now());
+  report_.compactions_waiting = compactions_.waiting();
+  roll_call_.announce(report_);
+  const bool leads = number_in(status, "leader") == number_in(status.at("header"), "member_id");
+  if (const std::optional<std::int64_t> due = compactions_.due(Clock::now()); due && leads) {
+    etcd.post("/v3/kv/compaction", Json{{"revision", *due}}.dump(), kRest);
+  }
 }
 
 }  // namespace kvod::store

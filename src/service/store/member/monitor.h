@@ -1,29 +1,42 @@
 #pragma once
 
 #include <atomic>
-#include <functional>
 #include <thread>
 
-#include "service/store/etcd/guard_report.h"
+#include "service/store/etcd/compactions.h"
+#include "service/store/member/roll_call.h"
 
 namespace kvod::store {
 
-// Watches one run of a member's etcd, from a thread of its own: audits its database at the start
-// and from time to time, follows its compactions, and orders them while it leads.
+// Watches one run of a member's etcd, from a thread of its own: audits its database at the start,
+// from time to time and when it is in doubt, follows its compactions, and orders them while it
+// leads. What it finds goes to `roll_call`.
 class Monitor {
  public:
-  using Announce = std::function<void(const GuardReport&)>;
-
-  Monitor(const StoreConfig& config, std::size_t self, Announce announce);
+  Monitor(std::size_t self, const MemberFolder& folder, RollCall& roll_call, bool known_damaged);
 
   bool found_damage() const { return found_damage_; }
   std::uint64_t last_commit() const { return last_commit_; }  // as of a few seconds ago
 
  private:
-  void run(const StoreConfig& config, std::size_t self, const std::stop_token& stop);
+  void run(const std::stop_token& stop);
+  bool audit_is_due();
+  void audit_database(const std::stop_token& stop);
+  void look_after_compaction(Connection& etcd);
+  void declare(GuardReport::Data data);
 
-  Announce announce_;
-  std::atomic<bool> found_damage_ = false;
+  StoreConfig config_;
+  std::size_t self_;
+  const MemberFolder& folder_;
+  RollCall& roll_call_;
+  double pace_;
+  GuardReport report_;
+  std::string database_;  // which file the verdict is of
+  Time last_audit_;
+  Time earliest_audit_;  // however much it is doubted
+  Duration between_audits_ = std::chrono::seconds(5);
+  Compactions compactions_;
+  std::atomic<bool> found_damage_;
   std::atomic<std::uint64_t> last_commit_ = 0;
   std::jthread thread_;  // last, so that it ends before the rest is destroyed
 };

@@ -58,7 +58,7 @@ std::array<std::size_t, 2> others(std::size_t self) {
   return {(self + 1) % kMembers, (self + 2) % kMembers};
 }
 
-Move next_move(const Roll& roll, std::size_t self) {
+Move next_move(const Roll& roll, std::size_t self, bool rejoining_failed) {
   for (const std::size_t other : others(self)) {
     // With no data of its own, etcd fails at once unless the member that it joins is listening.
     if (roll[other] && roll[other]->invites == roll[self]->ticket &&
@@ -69,9 +69,8 @@ Move next_move(const Roll& roll, std::size_t self) {
               .partner = roll[self]->ticket};
     }
   }
-  if (both_others_run(roll, self)) {
-    return {Move::Kind::kRejoin, "it has caught up with the other members, which run"};
-  }
+  const Move rejoin{Move::Kind::kRejoin, "it has caught up with the other members, which run"};
+  if (both_others_run(roll, self) && !rejoining_failed) return rejoin;
   const Standing& own = *roll[self];
   for (const std::size_t other : others(self)) {
     if (roll[other] && roll[other]->phase == Phase::kRunning && own.seated && !own.failing &&
@@ -83,6 +82,7 @@ Move next_move(const Roll& roll, std::size_t self) {
               .source = other};
     }
   }
+  if (both_others_run(roll, self)) return rejoin;
   if (both_are(Phase::kWaiting, roll, self)) return compare_logs(roll, self);
   if (std::ranges::all_of(roll, &std::optional<Standing>::has_value)) {
     return {.reason = "the other members have no quorum yet"};

@@ -74,8 +74,9 @@ struct Move {
 
 std::array<std::size_t, 2> others(std::size_t self);
 
-// For a member whose etcd is not running.
-Move next_move(const Roll& roll, std::size_t self);
+// For a member whose etcd is not running. A guard says that its etcd runs even if that hangs, so
+// only a rejoining that has failed shows that the others may have no quorum.
+Move next_move(const Roll& roll, std::size_t self, bool rejoining_failed = false);
 
 bool both_others_run(const Roll& roll, std::size_t self);
 

@@ -104,6 +104,15 @@ TEST(Rejoin, OnlyARunningMembersReceiptForThisVeryDiskLetsItResume) {
   EXPECT_EQ(next_move(roll, 0).kind, Kind::kWait);
 }
 
+TEST(Rejoin, AMemberFallsBackOnItsSealIfTheOthersRunButTakeNoWrite) {
+  Roll roll{waiting(1, {5, 80}), running(2), running(3)};
+  roll[0]->seal = "this disk";
+  EXPECT_EQ(next_move(roll, 0, true).kind, Kind::kRejoin);
+  roll[1]->receipts[0].seal = "this disk";
+  EXPECT_EQ(next_move(roll, 0, false).kind, Kind::kRejoin);
+  EXPECT_EQ(next_move(roll, 0, true).kind, Kind::kResume);
+}
+
 TEST(Rejoin, AMemberThatHasMovedOnlyLendsItsLog) {
   Roll roll{waiting(1, {5, 80}), waiting(2, {5, 80}), waiting(3, {5, 70})};
   roll[0]->seated = false;

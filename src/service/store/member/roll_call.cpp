@@ -82,14 +82,20 @@ void RollCall::serve() {
     if (standing_) response.set_content(Json(*own_standing()).dump(), "application/json");
   });
   server_->Get(GuardReport::kPath, [this](const Request&, Response& response) {
+    std::string database = folder_.database().identity;
+    const bool is_copy = folder_.database_is_copy();
     const std::scoped_lock lock(mutex_);
     report_.placement = placement_;
+    report_.database = std::move(database);
+    report_.is_copy = is_copy;
+    report_.stalled = stalled_;
     response.set_content(report_.to_json(), "application/json");
   });
   server_->Get(AgreedClock::kPath, [](const Request&, Response& response) {
     response.set_content(Json{{"ms", date_now().time_since_epoch().count()}}.dump(),
                          "application/json");
   });
+  server_->Post(GuardReport::kDoubtPath, [this](const Request&, Response&) { raise_doubt(); });
   server_->Post(GuardReport::kPlacementPath, [this](const Request& request, Response&) {
     const std::scoped_lock lock(mutex_);
     offered_ = Json::parse(request.body);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -28,6 +29,10 @@ class RollCall {
   // With a new ticket, every receipt is forgotten.
   void announce(const Standing& standing);
   void announce(const GuardReport& report);  // from any thread
+  void announce_stall(bool stalled) { stalled_ = stalled; }
+  // A client has had different answers from this member and another. From any thread.
+  void raise_doubt() { doubted_ = true; }
+  bool take_doubt() { return doubted_.exchange(false); }
   // A guard that has the members elsewhere counts as one that cannot be reached.
   Roll call();
 
@@ -56,6 +61,8 @@ class RollCall {
   std::optional<Standing> standing_;
   std::array<Receipt, kMembers> receipts_;
   GuardReport report_;
+  std::atomic<bool> stalled_ = false;
+  std::atomic<bool> doubted_ = false;
   std::unique_ptr<httplib::SSLServer> server_;
   std::thread thread_;
 };

@@ -15,12 +15,12 @@ constexpr std::uint64_t kFileBytes = 64'000'000;     // as etcd's own, so that i
 using Frame = std::uint64_t;
 static_assert(std::endian::native == std::endian::little);
 
-std::uint32_t extend(std::uint32_t checksum, std::string& data) {
+}  // namespace
+
+std::uint32_t extend_checksum(std::uint32_t checksum, std::string& data) {
   return ~crc32_iscsi(reinterpret_cast<unsigned char*>(data.data()), static_cast<int>(data.size()),
                       ~checksum);
 }
-
-}  // namespace
 
 bool is_named_as(std::string_view extension, const std::string& name) {
   static const std::regex numbers("[0-9a-f]{16}-[0-9a-f]{16}");
@@ -44,7 +44,7 @@ bool RecordReader::next(wal::Record& record) {
   file_.read(bytes_.data(), std::ssize(bytes_));
   if (!file_ || !record.ParseFromArray(bytes_.data(), static_cast<int>(size))) return false;
   if (record.type() != wal::Record::CHECKSUM &&
-      record.checksum() != extend(checksum_, *record.mutable_data())) {
+      record.checksum() != extend_checksum(checksum_, *record.mutable_data())) {
     return false;
   }
   checksum_ = record.checksum();
@@ -59,7 +59,7 @@ RecordWriter::RecordWriter(const std::filesystem::path& path, std::uint32_t chec
 }
 
 void RecordWriter::add(wal::Record::Type type, std::string data) {
-  checksum_ = extend(checksum_, data);
+  checksum_ = extend_checksum(checksum_, data);
   wal::Record record;
   record.set_type(type);
   record.set_checksum(checksum_);

@@ -12,6 +12,9 @@
 // One file of etcd's write-ahead log: records, each with a checksum of the whole log so far.
 namespace kvod::store {
 
+// CRC-32C, carried on from `checksum`.
+std::uint32_t extend_checksum(std::uint32_t checksum, std::string& data);
+
 // Whether etcd would take this for one of its files that end in `extension`.
 bool is_named_as(std::string_view extension, const std::string& name);
 

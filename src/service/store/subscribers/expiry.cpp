@@ -92,7 +92,8 @@ void expire_records(Client& client, Date began_before) {
   Json oldest = keys_between(keys::kRecords, until);
   oldest.update({{"limit", kKeysAtOnce}, {"keys_only", true}});
   do {
-    const std::vector<Entry> some = entries_in(client.call("/v3/kv/range", oldest));
+    const std::vector<Entry> some =
+        entries_in(client.look_up({get(oldest)}).at(0).at("response_range"));
     if (some.empty()) return;
     client.commit({erase(keys_between(some.front().key, some.back().key + '\0'))});
   } while (rest({}, kRest));

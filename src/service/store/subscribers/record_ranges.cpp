@@ -38,9 +38,9 @@ void read_each(Client& client, const std::vector<Json>& ranges,
     for (std::size_t i = first; i < std::min(ranges.size(), first + kRangesAtOnce); ++i) {
       reads.push_back(get(ranges[i]));
     }
-    const Json answer = client.call("/v3/kv/txn", {{"success", reads}});
+    const Json results = client.look_up(reads);
     for (std::size_t i = 0; i < reads.size(); ++i) {
-      visit(first + i, answer.at("responses").at(i).at("response_range"));
+      visit(first + i, results.at(i).at("response_range"));
     }
   }
 }

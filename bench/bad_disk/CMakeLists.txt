@@ -1,0 +1,2 @@
+add_executable(bad_disk_bench main.cpp)
+target_link_libraries(bad_disk_bench store_bench_entry)

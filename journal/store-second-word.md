@@ -1,0 +1,24 @@
+# Every answer is the word of two members
+
+**The problem.** Raft replicates a transaction, and each member decides its conditions from its own database. Between two audits, which can be an hour apart, a member with one flipped bit can answer "written" for a write that nobody else made.
+
+| Option | Why not, or why |
+|---|---|
+| Compare packs by value, and never by revision | A pack is up to 256 KB, and a batch of openings would pass etcd's limit on a request. It also leaves the test for absence, which is a test of `mod_revision` too |
+| Conditions that rest only on checksummed values | A flip still makes a condition *fail* on one member. In a transaction on many keys that member then keeps intact but stale values, and later conditions hold on it alone |
+| Audit more often | Hashing stops a member's writes, and any window loses saves |
+| **Read the outcome back from a second member** | Chosen. It is in `Client`, so it covers every write and read, whatever its conditions |
+
+`Claims` turns an answer into reads at its revision: each put must show its value, each erased range must be empty, and each get must give the same. Those reads bypass the log.
+A quorum is two members, so a second is there whenever the store works at all.
+
+**A cure that failed.** A transaction can change a key that it has just read, and then no member bears that read out. The first version asked the first member the same questions whenever the second differed,
+and was content if those two matched. The test got a flipped revision past it: for a while etcd answered plain reads with the true record, presumably from its buffer, and reads inside a write with the damaged one.
+So the answer itself must be confirmed. `Claims` now works out which reads a later operation overlaps, and asks for those at the revision before.
+
+**A hole that a test found.** A condition that failed, with nothing to do in that case, made no claim at all, so a damaged member could refuse what the others had done. The second member now tries such conditions again.
+
+**What it costs.** One more round trip for each transaction, and a read of each key on a second member. A node that reaches only one member cannot save, where it could before.
+With one member down, saves wait while either other is hashed, which is about 1% of the time for each.
+
+**What it leaves.** A fresh copy can confirm its source in the seconds before its first audit. Refusing it would stop saves at each return, while that audit hashes the others.

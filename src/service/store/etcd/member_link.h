@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "service/store/etcd/connection.h"
+#include "service/store/etcd/guard_report.h"
+#include "service/store/etcd/requests.h"
+
+namespace kvod::store {
+
+// A client's line to one member: to its etcd, wherever it has moved, and to what its guard says of
+// that etcd's data.
+class MemberLink {
+ public:
+  MemberLink(StoreConfig config, std::size_t member, std::stop_token stop);
+
+  Address address() const { return address_; }
+  Connection& etcd();
+  // Throws as Connection does.
+  Json post(std::string_view path, const std::string& body, Duration deadline);
+
+  // Of the etcd that last answered, as its guard said at most `age` ago. A guard that does not
+  // answer has checked nothing.
+  GuardReport::Data data(Duration age);
+  void forget_verdict() { consulted_.reset(); }
+  void raise_doubt();  // with the guard, but only now and then
+
+ private:
+  StoreConfig config_;
+  std::size_t member_;
+  std::stop_token stop_;
+  Address address_;
+  Connection etcd_;
+  GuardReport::Data data_{};
+  std::optional<Time> consulted_;  // since the connection was opened
+  Time next_doubt_;
+};
+
+}  // namespace kvod::store

@@ -1,0 +1,126 @@
+#include "service/store/member/differences.h"
+
+#include <algorithm>
+#include <set>
+
+#include "service/store/etcd/client.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
+
+namespace kvod::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPatienceForAPage = 15s;
+constexpr std::size_t kBytesToCompareAtOnce = 1 << 20;
+constexpr std::size_t kFewestToCompare = 8;
+constexpr std::size_t kMostToCompare = 1000;
+constexpr std::uint64_t kMostKeysUndivided = 20'000;  // for each page, etcd walks the whole range
+
+// Each page is read as it is now, since a large store takes longer than old values are kept.
+class Comparison {
+ public:
+  Comparison(const StoreConfig& config, std::size_t self, std::size_t other,
+             const std::stop_token& stop)
+      : own_(Client::of_member(config, self, kPatienceForAPage, stop)),
+        other_(Client::of_member(config, other, kPatienceForAPage, stop)) {}
+
+  void cover(std::string from, const std::string& until) {
+    for (std::size_t limit = kFewestToCompare;;) {
+      Json request = keys_between(from, until);
+      request["limit"] = limit;
+      const Page ours = read_page(own_, request);
+      const Page theirs = read_page(other_, request);
+      // A last key that is damaged can lie anywhere, so it must not lead back, or past the other's.
+      std::set<std::string> ends;
+      for (const Page* page : {&ours, &theirs}) {
+        if (page->last && *page->last >= from) ends.insert(*page->last);
+      }
+      look_closer(ours.entries, theirs.entries, ends);
+      look_closer(theirs.entries, ours.entries, ends);
+      if (ends.empty()) return;
+      from = *ends.begin() + '\0';
+      limit = std::clamp(limit * kBytesToCompareAtOnce / ours.bytes, kFewestToCompare,
+                         std::min(4 * limit, kMostToCompare));
+    }
+  }
+
+  std::uint64_t count(Json range) {
+    range["count_only"] = true;
+    return number_in(own_.call("/v3/kv/range", range), "count");
+  }
+
+  const Differences& found() const { return found_; }
+
+ private:
+  struct Page {
+    Entries entries;
+    std::optional<std::string> last;  // if more follow
+    std::size_t bytes = 1;
+  };
+
+  static Page read_page(Client& member, const Json& request) {
+    const Json answer = member.call("/v3/kv/range", request);
+    Page page;
+    for (Entry& entry : entries_in(answer)) {
+      if (answer.value("more", false)) page.last = entry.key;
+      page.bytes += entry.value.size();
+      page.entries.emplace(std::move(entry.key), std::move(entry.value));
+    }
+    return page;
+  }
+
+  void look_closer(const Entries& these, const Entries& those, const std::set<std::string>& ends) {
+    for (const auto& [key, value] : these) {
+      if (!ends.empty() && key > *ends.begin()) return;
+      const auto twin = those.find(key);
+      if (twin == those.end() || twin->second != value) compare_key(key);
+    }
+  }
+
+  void compare_key(const std::string& key) {
+    if (key.empty() || key == keys::kAudit) return;
+    const auto read = [&](Client& member) {
+      return entries_in(member.call("/v3/kv/range", one_key(key)));
+    };
+    const auto same = [](const std::vector<Entry>& these, const std::vector<Entry>& those) {
+      return std::ranges::equal(these, those, [](const Entry& one, const Entry& another) {
+        return one.key == another.key && one.value == another.value;
+      });
+    };
+    const auto is_faulty = [&](const std::vector<Entry>& these, const std::vector<Entry>& those) {
+      if (these.empty()) return false;
+      return these[0].key != key ||
+             (!is_intact(these[0].value) && !those.empty() && is_intact(those[0].value));
+    };
+    const std::vector<Entry> ours = read(own_);
+    const std::vector<Entry> theirs = read(other_);
+    if (same(ours, theirs) || !same(ours, read(own_))) return;  // it was being changed
+    found_.any = true;
+    found_.own_is_faulty |= is_faulty(ours, theirs);
+    found_.other_is_faulty |= is_faulty(theirs, ours);
+  }
+
+  Client own_;
+  Client other_;
+  Differences found_;
+};
+
+}  // namespace
+
+Differences find_differences(const StoreConfig& config, std::size_t self, std::size_t other,
+                             const std::stop_token& stop) {
+  Comparison comparison(config, self, other, stop);
+  const std::string no_bound(1, '\0');  // as etcd spells either end of all keys
+  std::string from = no_bound;
+  if (comparison.count(keys_between(no_bound, no_bound)) > kMostKeysUndivided) {
+    for (const std::string& until : keys::divisions()) {
+      comparison.cover(std::exchange(from, until), until);
+    }
+  }
+  comparison.cover(from, no_bound);
+  return comparison.found();
+}
+
+}  // namespace kvod::store

@@ -1,0 +1,237 @@
+// One member that is damaged or hangs, and whose guard has not found that out by itself.
+#include <csignal>
+#include <thread>
+
+#include "disk_faults.h"
+#include "service/store/etcd/client.h"
+#include "service/store/etcd/health.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
+#include "service/store/member/member_folder.h"
+
+namespace kvod::store {
+namespace {
+
+namespace fs = std::filesystem;
+using Data = GuardReport::Data;
+using testing::HasSubstr;
+
+class OneBadMember : public testing::Test {
+ protected:
+  // Returns the write's revision, once it is in every member's file.
+  std::int64_t store(const std::string& key, const std::string& value) {
+    const std::int64_t revision = client_.commit({put(key, value)}).revision;
+    for (const std::size_t member : {0, 1, 2}) {
+      await([&] { return !places_of(store_.database(member), value).empty(); });
+    }
+    return revision;
+  }
+
+  // The members then check their data only every minute or two.
+  void make_audits_rare() {
+    for (int i = 0; i < 20; ++i) {
+      client_.commit({put(fmt::format("ballast/{}", i), std::string(1'000'000, 'x'))});
+    }
+    std::this_thread::sleep_for(6s);
+  }
+
+  // Enough that a member which is away meanwhile gets the leader's database.
+  void write_much() {
+    std::vector<std::jthread> writers(50);
+    for (std::jthread& writer : writers) {
+      writer = std::jthread([&, leader = store_.leader()] {
+        Client client = Client::of_member(store_.config(), leader, kPatience);
+        for (int i = 0; i < 210; ++i) client.commit({put("small", "")});
+      });
+    }
+  }
+
+  // A client that has used `member`, and will again.
+  Client client_of(std::size_t member, const std::stop_token& stop = {}) {
+    Client client(store_.config(), kPatience, stop);
+    const auto id_of = [](Client& asked) {
+      return asked.call("/v3/maintenance/status", Json::object()).at("header").at("member_id");
+    };
+    Client pinned = Client::of_member(store_.config(), member, kPatience);
+    const Json id = id_of(pinned);
+    await([&] {
+      client.move_on();
+      return id_of(client) == id;
+    });
+    return client;
+  }
+
+  std::string held_by(std::size_t member, const std::string& key) {
+    const auto entry = Client::of_member(store_.config(), member, kPatience).read(key);
+    return entry && entry->key == key ? entry->value : "";
+  }
+
+  GuardReport report_of(std::size_t member) {
+    return probe_members(store_.config())[member].guard.value_or(GuardReport{});
+  }
+
+  const std::string key_ = keys::of(Viewing{SubscriberId{0x4711}, TitleId{0xABC}});
+  const std::string value_ = encode_attachment("a place and its bookmarks");
+  RealStore store_;
+  Client client_{store_.start_all().config(), kPatience};
+};
+
+enum class Away : std::uint8_t { kStopped, kPaused };
+enum class Flip : std::uint8_t { kInAValue, kInAKey };
+
+class Copy : public OneBadMember, public testing::WithParamInterface<std::tuple<Away, Flip>> {};
+
+// The guard copies the database for a member that was stopped, and etcd for one that was paused.
+TEST_P(Copy, OfADamagedLeaderDoesNotOutvoteTheSoundMember) {
+  const auto [away, flip] = GetParam();
+  store(key_, value_);
+  make_audits_rare();
+  const std::size_t leader = store_.leader();
+  const std::size_t absent = (leader + 1) % 3;
+  const std::size_t sound = (leader + 2) % 3;
+  away == Away::kStopped ? store_.stop(absent) : store_.pause(absent);
+  write_much();
+  flip_last_byte_of(store_.database(leader), flip == Flip::kInAKey ? key_ : value_);
+  away == Away::kStopped ? store_.start(absent) : store_.wake(absent);
+
+  await([&] { return store_.is_rebuilt(leader) || store_.is_rebuilt(sound); });
+  ASSERT_FALSE(store_.is_rebuilt(sound));
+  await([&] { return held_by(absent, key_) == value_; });
+  store_.start_all();
+  for (const std::size_t member : {0, 1, 2}) EXPECT_EQ(held_by(member, key_), value_) << member;
+}
+
+INSTANTIATE_TEST_SUITE_P(Spread, Copy,
+                         testing::Values(std::tuple(Away::kStopped, Flip::kInAKey),
+                                         std::tuple(Away::kPaused, Flip::kInAValue)),
+                         [](const auto& test) { return test.index == 0 ? "Stopped" : "Paused"; });
+
+// No checksum covers etcd's note of when a key last changed.
+TEST_F(OneBadMember, AcknowledgesNoWriteThatOnlyItHasMade) {
+  make_audits_rare();
+  const std::int64_t revision = store(key_, value_);
+  Client client = client_of(0);
+  std::string number;  // as Protocol Buffers spell it
+  for (auto rest = revision; rest > 0; rest >>= 7) {
+    number += static_cast<char>((rest & 0x7F) | (rest > 0x7F ? 0x80 : 0));
+  }
+  flip_last_byte_of(store_.database(0), key_ + '\x10' + number + '\x18' + number[0]);
+  await([&] {  // until then etcd answers from memory
+    Client damaged = Client::of_member(store_.config(), 0, kPatience);
+    return entries_in(damaged.call("/v3/kv/range", one_key(key_))).at(0).revision != revision;
+  });
+
+  const Json write = when({last_changed(one_key(key_), revision ^ 1)}, {put("new", "saved")});
+  EXPECT_FALSE(held(client.commit({write}).results.at(0)));
+  EXPECT_EQ(client_of(0).read(key_).value().revision, revision);
+
+  await([&] { return store_.is_rebuilt(0); });
+  store_.start_all();
+  for (const std::size_t member : {0, 1, 2}) EXPECT_EQ(held_by(member, "new"), "") << member;
+}
+
+TEST_F(OneBadMember, ThatIsKnownToBeDamagedLosesItsClientsWhileTheOtherServes) {
+  store(key_, value_);
+  Client client = client_of(0);
+  store_.kill(2);
+  flip_last_byte_of(store_.database(0), value_);
+  await([&] { return report_of(0).data == Data::kDamaged; });
+  EXPECT_TRUE(
+      held(client.commit({when({has_value(key_, value_)}, {put("new", "saved")})}).results.at(0)));
+  EXPECT_EQ(client.read(key_).value().value, value_);
+  EXPECT_EQ(held_by(1, "new"), "saved");
+}
+
+TEST_F(OneBadMember, WithADamagedRecordIsToldFromTheOtherWithNoThirdToAsk) {
+  const std::string key = keys::of(SessionName{SubscriberId{7}, 1, date_now()});
+  store(key, value_);
+  store_.kill(2);
+  flip_last_byte_of(store_.database(0), value_);
+  await([&] { return report_of(0).data == Data::kDamaged; });
+  EXPECT_EQ(client_.read(key).value().value, value_);
+}
+
+TEST_F(OneBadMember, ThatSkipsEveryEntryIsCopiedAfresh) {
+  store(key_, value_);
+  for (const std::size_t member : {2, 1, 0}) store_.kill(member);
+  flip_last_byte_of(store_.database(0), "consistent_index" + std::string(4, '\0'));
+  store_.start_all();
+  EXPECT_TRUE(store_.is_rebuilt(0));
+  EXPECT_EQ(held_by(0, key_), value_);
+}
+
+TEST_F(OneBadMember, WithADamagedPlacementMovesNobody) {
+  store_.kill(0);
+  flip_last_byte_of(store_.folder(0) / "placement", std::to_string(store_.config().members[2].ip));
+  store_.start_all();
+  for (const std::size_t member : {0, 1, 2}) {
+    EXPECT_EQ(report_of(member).placement.members, store_.config().members) << member;
+  }
+}
+
+TEST_F(OneBadMember, WithADamagedCertificateWritesItAgain) {
+  const fs::path file = store_.folder(0) / "certificate.pem";
+  flip_last_byte_of(file, "BEGIN");
+  await([&] { return probe_members(store_.config())[0].serves(); });
+}
+
+TEST_F(OneBadMember, ThatHangsLetsAnotherRestart) {
+  ::kill(store_.etcd_pid(2), SIGSTOP);  // its guard still says that it runs
+  store_.stop(1);
+  store_.start(1);
+  Client(store_.config(), 60s).commit({put("key", "value")});
+}
+
+TEST_F(OneBadMember, WhoseLogHangsLosesItsWatchersAndIsReported) {
+  make_audits_rare();  // and its guard more patient
+  const std::size_t member = (store_.leader() + 1) % 3;
+  const std::stop_source stop;
+  Client watcher = client_of(member, stop.get_token());
+  const std::int64_t revision = watcher.commit({}).revision;
+  const HungDisk hung(store_, member, HungDisk::Files::kLog);
+  client_.commit({put("stop/key", "value")});
+  {
+    const std::jthread limit([&](const std::stop_token& done) {
+      if (rest(done, 60s)) stop.request_stop();
+    });
+    EXPECT_THAT([&] { watcher.watch("stop/", revision, [](const std::vector<Entry>&) {}); },
+                testing::ThrowsMessage<Unanswered>(HasSubstr("lags")));
+  }
+  await([&] { return report_of(member).stalled; });
+  EXPECT_THAT(troubles_of(probe_members(store_.config()), member), testing::SizeIs(1));
+}
+
+TEST_F(OneBadMember, ThatWasSentADatabaseWaitsForNoCompactionOfItsOwn) {
+  const std::size_t member = (store_.leader() + 1) % 3;
+  std::this_thread::sleep_for(6s);  // its guard has seen that there has been none
+  store_.pause(member);
+  write_much();
+  client_.call("/v3/kv/compaction",
+               {{"revision", client_.commit({}).revision}, {"physical", true}});
+  store_.wake(member);
+  EXPECT_EQ(held_by(member, "none"), "");
+  std::this_thread::sleep_for(16s);
+  EXPECT_LT(report_of(member).compaction_s, 5);
+}
+
+TEST(MemberFolder, ReadsTheFilesOfAnEarlierReleaseButNoneThatIsDamaged) {
+  const RealStore store;
+  const MemberFolder folder(store.folder(0), store.config(), 0);
+  fs::create_directories(folder.data());
+  const Placement placement{7, 1, store.config().members};
+  folder.keep(placement);
+  const fs::path file = store.folder(0) / "placement";
+  const std::string whole = content_of(file);
+  for (std::size_t bit = 0; bit < 8 * whole.size(); ++bit) {
+    std::string damaged = whole;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+    overwrite(file, 0, damaged);
+    EXPECT_EQ(folder.placement(), std::nullopt) << bit;
+  }
+  overwrite(file, 0, whole);
+  fs::resize_file(file, whole.find('\n') + 1);
+  EXPECT_EQ(folder.placement(), placement);
+}
+
+}  // namespace
+}  // namespace kvod::store

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "operate/cluster/process.h"
+#include "real_store.h"
+
+namespace kvod::store {
+
+std::string content_of(const std::filesystem::path& file);
+std::vector<std::size_t> places_of(const std::filesystem::path& file, std::string_view bytes);
+void overwrite(const std::filesystem::path& file, std::size_t at, std::string_view bytes);
+
+// Flips the lowest bit, in each copy of `bytes`: free pages may hold older ones. Throws Error if
+// there is none.
+void flip_last_byte_of(const std::filesystem::path& file, std::string_view bytes);
+
+// While this lives, no sync by a member's etcd returns. An etcd that is started later is free.
+class HungDisk {
+ public:
+  enum class Files : std::uint8_t { kAll, kLog };
+
+  HungDisk(const RealStore& store, std::size_t member, Files files);
+
+ private:
+  cluster::Process strace_;
+};
+
+}  // namespace kvod::store
