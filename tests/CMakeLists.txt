@@ -6,7 +6,7 @@ set(untimed architecture audit_checks check flash_plan ingest ingest_pictures in
             ingest_tracks masters plan token)
 # These start first. Each share of a file runs beside the others, and should take under two minutes.
 set(long audit awkward_films bad_night films hls hosts ingest ingest_pictures ingest_timing
-         ingest_tracks operating plan rtsp run subscribers watch web)
+         ingest_tracks long_pause operating plan rtsp run subscribers viewings watch web web_faults)
 set(shares_of_bad_night 2)
 set(shares_of_disks 2)
 set(shares_of_films 2)
@@ -21,6 +21,7 @@ set(shares_of_plan 3)
 set(shares_of_restore 2)
 set(shares_of_rtsp 4)
 set(shares_of_run 3)
+set(shares_of_viewings 2)
 
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 foreach(suite IN LISTS suites)

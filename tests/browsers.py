@@ -137,8 +137,12 @@ PLAY_WITH_HLS_JS = f"""
     picture.close();
     video.requestVideoFrameCallback(note);
   }});
-  hls.loadSource(arguments[0]);
-  hls.attachMedia(video);
+  if (arguments[1].native) {{
+    Object.assign(video, {{crossOrigin: 'anonymous', src: arguments[0]}});
+  }} else {{
+    hls.loadSource(arguments[0]);
+    hls.attachMedia(video);
+  }}
   video.play();
 """
 READ_PITCH = """
@@ -173,13 +177,19 @@ class HlsJs:
         return [number for number, _ in seen]
 
 
-@contextlib.contextmanager
-def hls_js_in_chromium(folder):
+def fetch_hls_js(folder):
     """Debian has no hls.js, so npm fetches it."""
     folder = shutil.copytree(ROOT / "tests" / "hls-player", folder / "hls-player")
     subprocess.run(["npm", "ci", "--ignore-scripts", "--no-audit", "--prefer-offline"], cwd=folder,
                    check=True)
     (folder / "page.html").write_text("<!doctype html><body>")
-    with chromium("--autoplay-policy=no-user-gesture-required") as driver:
+
+
+@contextlib.contextmanager
+def hls_js_in_chromium(folder, *flags):
+    if not (folder / "hls-player").exists():
+        fetch_hls_js(folder)
+    folder = folder / "hls-player"
+    with chromium("--autoplay-policy=no-user-gesture-required", *flags) as driver:
         yield HlsJs(driver, (folder / "node_modules/hls.js/dist/hls.min.js").read_text(),
                     (folder / "page.html").as_uri())

@@ -1,21 +1,25 @@
 """Players that are driven by hand, and ways to see what they left in the store."""
 
+import contextlib
 import http.client
 import json
 import os
 import re
+import signal
 import socket
 import subprocess
+import threading
 import time
 import urllib.parse
 from pathlib import Path
 
+from harness import wait_until
 from viewing import COUNTER_FILTER, FPS, TITLE, Watcher, decode_numbers, numbers_in, token
 
 
-def hls_url(cluster, subscriber, scheme="http"):
+def hls_url(cluster, subscriber, scheme="http", title=TITLE):
     site = f"{scheme}://{cluster.nodes['gateway:0']['second_address']}"
-    return f"{site}/hls/{urllib.parse.quote(TITLE)}/index.m3u8?token={token(cluster, subscriber)}"
+    return f"{site}/hls/{urllib.parse.quote(title)}/index.m3u8?token={token(cluster, subscriber)}"
 
 
 def rtsp_url(cluster, subscriber):
@@ -45,6 +49,68 @@ def saved_place(cluster, subscriber):
     watcher = Watcher(cluster, subscriber, Path(os.devnull))
     watcher.quit()
     return watcher.admission["frame"]
+
+
+def stored_place(cluster, subscriber):
+    """As the operator sees it, which opens no session. None if the household has none."""
+    positions = cluster.json("subscriber", "show", subscriber)["positions"]
+    return positions[0]["frame"] if positions else None
+
+
+def records_of(cluster, subscriber):
+    lines = cluster.kvod("records", "--subscriber", subscriber).stdout.splitlines()
+    return [json.loads(line) for line in lines]
+
+
+@contextlib.contextmanager
+def frozen(cluster, role):
+    nodes = [node for node in cluster.nodes if node.startswith(role)]
+    try:
+        for node in nodes:
+            cluster.signal(node, signal.SIGSTOP)
+        yield
+    finally:
+        for node in nodes:
+            cluster.signal(node, signal.SIGCONT)
+
+
+def restart_gateway(cluster, ending=signal.SIGTERM):
+    starts = gateway_log(cluster).count("web site at")
+    cluster.signal("gateway:0", ending)
+    wait_until(lambda: gateway_log(cluster).count("web site at") > starts)
+
+
+class Cable:
+    """A way to the gateway's web port that can stall."""
+
+    def __init__(self, cluster):
+        self.flowing = threading.Event()
+        self.flowing.set()
+        self.ends = []
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.site = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
+        threading.Thread(target=self.accept, args=[cluster], daemon=True).start()
+
+    def accept(self, cluster):
+        while True:
+            ends = self.listener.accept()[0], connect(cluster)
+            self.ends += ends
+            for way in ends, ends[::-1]:
+                threading.Thread(target=self.carry, args=way, daemon=True).start()
+
+    def cut(self):
+        """Breaks every connection. New ones stall until it is flowing again."""
+        self.flowing.clear()
+        while self.ends:
+            with contextlib.suppress(OSError):
+                self.ends.pop().shutdown(socket.SHUT_RDWR)
+
+    def carry(self, source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                self.flowing.wait()
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
 
 
 class Fetcher:

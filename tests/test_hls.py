@@ -14,7 +14,7 @@ import pytest
 
 from browsers import READ_PITCH, chromium, hls_js_in_chromium
 from harness import wait_until
-from players import Fetcher, frames_from_vlc, gateway_log, hls_url, save_place, saved_place
+from players import Fetcher, frames_from_vlc, hls_url, restart_gateway, save_place, saved_place
 from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, TONES_HZ, Watcher, decode_numbers,
                      ingest_counter_film, numbers_in, runs_of, sessions, share_a_stream, token)
 
@@ -88,7 +88,9 @@ def hls_js(tmp_path_factory):
 
 def test_hls_js_resumes_seeks_and_outlives_its_node_and_the_gateway(cluster, hls_js):
     place = save_place(cluster, 5, 1507)
-    hls_js.play(hls_url(cluster, 5))
+    # Left alone, hls.js may move its clock on by 0.1 s as film comes after a stall. Only the
+    # gateway's own skips are on trial here.
+    hls_js.play(hls_url(cluster, 5), nudgeOffset=0)
     assert place - 1 <= hls_js.watch_past(place + FPS)[0] <= place + 5
 
     hls_js.run("video.currentTime = 20")
@@ -173,9 +175,7 @@ def test_with_a_certificate_all_but_health_and_metrics_needs_https(cluster):
                     "-out", certificate], check=True, capture_output=True)
     cluster.file.write_text(cluster.file.read_text().replace(
         "[[gateway]]", '[[gateway]]\ncertificate = "site.pem"\nprivate_key = "site.key"'))
-    starts = gateway_log(cluster).count("web site at")
-    cluster.signal("gateway:0", signal.SIGTERM)
-    wait_until(lambda: gateway_log(cluster).count("web site at") > starts)
+    restart_gateway(cluster)
     cluster.wait_until_healthy()
 
     assert metric(cluster, "kvod_gateway_full{") == 0

@@ -1,8 +1,5 @@
-import contextlib
 import os
 import signal
-import socket
-import threading
 import time
 from pathlib import Path
 
@@ -11,7 +8,7 @@ import pytest
 from browsers import Page, chromium
 from film_checks import ffmpeg
 from harness import wait_until
-from players import connect, saved_place
+from players import Cable, saved_place
 from viewing import FPS, FRAMES, TITLE, Watcher, ingest_counter_film, token
 
 
@@ -72,30 +69,6 @@ def test_plays_pauses_scans_jumps_and_resumes(cluster, page):
     wait_until(lambda: page.frame() > left_at + FPS)
     assert next(frame for frame in shown() if frame > 0) in (left_at, left_at + 1)
     assert page.text("#bookmarks .go") == [bookmark]
-
-
-class Cable:
-    """A way to the gateway's web port that can stall."""
-
-    def __init__(self, cluster):
-        self.flowing = threading.Event()
-        self.flowing.set()
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.site = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
-        threading.Thread(target=self.accept, args=[cluster], daemon=True).start()
-
-    def accept(self, cluster):
-        while True:
-            ends = self.listener.accept()[0], connect(cluster)
-            for way in ends, ends[::-1]:
-                threading.Thread(target=self.carry, args=way, daemon=True).start()
-
-    def carry(self, source, sink):
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                self.flowing.wait()
-                sink.sendall(data)
-            sink.shutdown(socket.SHUT_WR)
 
 
 def test_after_a_stall_controls_act_on_the_frame_on_the_screen(cluster, page):

@@ -19,10 +19,6 @@ void forward(const Slot& slot, Call call) {
   });
 }
 
-void stop_box(Time now, Slot& slot) {
-  if (slot.set_top) slot.set_top->press(now, {settop::Press::Button::kQuit});
-}
-
 }  // namespace
 
 void Slot::tune(const Title& title) {
@@ -32,9 +28,12 @@ void Slot::show(const box::FrameRun& run) {
   forward(*this, [run](Screen& to) { to.show(run); });
 }
 void Slot::tell(const settop::Notice& notice) {
+  // The cluster would stop the rivals too, but later.
+  if (notice.kind == settop::Notice::Kind::kAdmitted) {
+    bay.displace_rivals(io::Loop::now(), *this, false);
+  }
   settop::Notice told = notice;
-  if (replaced && told.close_reason == box::CloseReason::kQuit) {
-    told.close_reason = box::CloseReason::kDisplaced;
+  if (replaced && told.close_reason == box::CloseReason::kDisplaced) {
     told.text = "Stopped: displaced by a newer player with the same token";
   }
   forward(*this, [told](Screen& to) { to.tell(told); });
@@ -83,9 +82,8 @@ bool Bay::provide_box(Slot& slot) try {
   return false;
 }
 
-void Bay::open(Time now, std::shared_ptr<Slot> slot, std::string title,
-               std::optional<FrameIndex> frame) {
-  Opening opening{std::move(slot), std::move(title), frame};
+void Bay::open(Time now, std::shared_ptr<Slot> slot, Film film, std::optional<FrameIndex> frame) {
+  Opening opening{std::move(slot), std::move(film), frame};
   if (opening.slot->set_top) return start(now, opening);
   newcomers_.push_back(std::move(opening));
   take_newcomers(now);
@@ -100,16 +98,47 @@ void Bay::take_newcomers(Time now) {
 void Bay::start(Time now, const Opening& opening) {
   Slot& slot = *opening.slot;
   if (slot.abandoned || !provide_box(slot)) return;
-  // A screen has one session at a time. The cluster would stop the older too, but later.
+  slot.opening = ++openings_;
+  slot.replaced = false;
+  // A film that is playing goes on, for this opening may be refused.
+  displace_rivals(now, slot, true);
+  if (const auto* name = std::get_if<std::string>(&opening.film)) {
+    slot.set_top->open(now, *name, opening.frame);
+  } else {
+    slot.set_top->reopen(now, std::get<box::Reopening>(opening.film), opening.frame);
+  }
+}
+
+void Bay::displace_rivals(Time now, const Slot& slot, bool spare_admitted) {
   for (auto [rival, end] = slots_.equal_range(slot.subscriber()); rival != end; ++rival) {
     Slot& other = *rival->second;
-    const bool same_screen =
-        other.options.token.claim.screen() == slot.options.token.claim.screen();
-    if (!same_screen) continue;
-    other.replaced = &other != &slot;
-    if (other.replaced) stop_box(now, other);
+    if (!other.set_top || other.opening >= slot.opening ||
+        other.options.token.claim.screen() != slot.options.token.claim.screen() ||
+        (spare_admitted && other.set_top->box().state() != box::State::kOpening)) {
+      continue;
+    }
+    other.replaced = true;
+    other.set_top->close(now, box::CloseReason::kDisplaced);
   }
-  slot.set_top->open(now, opening.title, opening.frame);
+}
+
+void Bay::list_unfinished(Time now, std::shared_ptr<Slot> slot) {
+  listers_.push_back(std::move(slot));
+  take_listers(now);
+}
+
+// A list must have the film that the viewer has just left, so it waits for that closing save.
+void Bay::take_listers(Time now) {
+  std::erase_if(listers_, [&](const std::shared_ptr<Slot>& slot) {
+    if (slot->abandoned) return true;
+    for (auto [own, end] = slots_.equal_range(slot->subscriber()); own != end; ++own) {
+      const Slot& other = *own->second;
+      if (other.abandoned && other.set_top && !other.set_top->box().finished()) return false;
+    }
+    slot->listing = provide_box(*slot);
+    if (slot->listing) slot->set_top->list_unfinished(now);
+    return true;
+  });
 }
 
 void Bay::install_box(Slot& slot) {
@@ -120,6 +149,7 @@ void Bay::install_box(Slot& slot) {
   if (!(slot.keeps_film() ? load.has_private_room() : load.has_room())) {
     throw Error("the gateway is full");
   }
+  slot.options.access_nodes = rack_.access_nodes();
   slot.set_top.emplace(udp_, rack_.cluster_, slot.options, slot);
   ++installed_;
   ++rack_.boxes_;
@@ -130,7 +160,7 @@ void Bay::abandon(Time now, Slot& slot) {
   slot.abandoned = true;
   slot.listing = false;
   slot.player.reset();
-  stop_box(now, slot);
+  if (slot.set_top) slot.set_top->close(now, box::CloseReason::kQuit);
 }
 
 void Bay::sweep(Time now) {
@@ -143,6 +173,7 @@ void Bay::sweep(Time now) {
   std::erase_if(slots_,
                 [](const auto& slot) { return slot.second->abandoned && !slot.second->set_top; });
   installed_ = 0;
+  take_listers(now);
   take_newcomers(now);
   if (shutting_down_ && slots_.empty()) loop_.stop();
   sweeper_.set(now + kSweepEvery);

@@ -13,9 +13,12 @@ namespace kvod::gateway {
 // One player's place in a bay, which passes its box's output to the player's strand. It has a box
 // only from the opening of a film to the last save. Touched only on the bay's thread.
 struct Slot final : settop::Screen {
-  Slot(settop::SetTop::Options options, std::weak_ptr<Screen> player,
+  Slot(Bay& bay, settop::SetTop::Options options, std::weak_ptr<Screen> player,
        boost::asio::any_io_executor strand)
-      : options(std::move(options)), player(std::move(player)), strand(std::move(strand)) {}
+      : bay(bay),
+        options(std::move(options)),
+        player(std::move(player)),
+        strand(std::move(strand)) {}
 
   void tune(const Title& title) override;
   void show(const box::FrameRun& run) override;
@@ -25,12 +28,14 @@ struct Slot final : settop::Screen {
   SubscriberId subscriber() const { return options.token.claim.subscriber; }
   bool keeps_film() const { return !options.block_store; }
 
+  Bay& bay;
   settop::SetTop::Options options;
   std::weak_ptr<Screen> player;
   boost::asio::any_io_executor strand;
   std::optional<settop::SetTop> set_top;
-  bool listing = false;   // its box has been asked for the list, and so is not idle
-  bool replaced = false;  // by a newer player on its screen, since it last opened a film
+  std::uint64_t opening = 0;  // the number of its last, among those of its bay
+  bool listing = false;       // its box has been asked for the list, and so is not idle
+  bool replaced = false;      // by a newer player on its screen, since it last opened a film
   bool abandoned = false;
 };
 
@@ -47,20 +52,23 @@ class Bay {
 
   // On its own thread.
   void add(std::shared_ptr<Slot> slot);
-  bool provide_box(Slot& slot);  // or else tells the player why not
-  void open(Time now, std::shared_ptr<Slot> slot, std::string title,
-            std::optional<FrameIndex> frame);
+  void open(Time now, std::shared_ptr<Slot> slot, Film film, std::optional<FrameIndex> frame);
+  void list_unfinished(Time now, std::shared_ptr<Slot> slot);
+  // Stops the players of the slot's screen that opened before it did.
+  void displace_rivals(Time now, const Slot& slot, bool spare_admitted);
   void abandon(Time now, Slot& slot);
 
  private:
   struct Opening {
     std::shared_ptr<Slot> slot;
-    std::string title;
+    Film film;
     std::optional<FrameIndex> frame;
   };
 
   void take_newcomers(Time now);
   void start(Time now, const Opening& opening);
+  void take_listers(Time now);
+  bool provide_box(Slot& slot);  // or else tells the player why not
   void install_box(Slot& slot);  // throws Error, with words for the viewer
   void sweep(Time now);
 
@@ -70,6 +78,8 @@ class Bay {
   io::Timer sweeper_;
   std::multimap<SubscriberId, std::shared_ptr<Slot>> slots_;  // each one's oldest first
   std::deque<Opening> newcomers_;
+  std::vector<std::shared_ptr<Slot>> listers_;
+  std::uint64_t openings_ = 0;
   std::size_t installed_ = 0;  // since the last sweep
   bool shutting_down_ = false;
   std::thread thread_;

@@ -80,11 +80,15 @@ asio::awaitable<void> Channel::sleep_until_woken() {
   boost::system::error_code woken;
   co_await socket_.async_wait(Socket::wait_read, asio::redirect_error(asio::use_awaitable, woken));
   if (woken == asio::error::operation_aborted) co_return;
-  pollfd peer{socket_.native_handle(), POLLRDHUP};
-  if (woken || ::poll(&peer, 1, 0) != 0) throw boost::system::system_error(asio::error::eof);
+  if (woken || peer_has_hung_up()) throw boost::system::system_error(asio::error::eof);
   // It has sent something more, which keeps the socket readable.
   nap_.expires_after(std::chrono::milliseconds(50));
   co_await nap_.async_wait(asio::redirect_error(asio::use_awaitable, woken));
+}
+
+bool Channel::peer_has_hung_up() {
+  pollfd peer{socket_.native_handle(), POLLRDHUP};
+  return !socket_.is_open() || ::poll(&peer, 1, 0) != 0;
 }
 
 void Channel::wake() {

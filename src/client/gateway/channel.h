@@ -60,6 +60,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // For use while the peer is owed an answer. It may return early, and throws if the peer hangs up.
   boost::asio::awaitable<void> sleep_until_woken();
   void wake();
+  bool peer_has_hung_up();
 
  private:
   Channel(Socket socket, Lobby::Host host, Lobby& lobby, Incidents& incidents);

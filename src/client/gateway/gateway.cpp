@@ -106,7 +106,10 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   io::Loop loop;
   Directory directory;
   const store::Follower follower(cluster::store_config(cluster), directory, loop.poster(),
-                                 [&](Time) { library.replace(directory); },
+                                 [&](Time) {
+                                   rack.note_access_nodes(directory);
+                                   library.replace(directory);
+                                 },
                                  {{node.name.to_string(), node.folder}});
   const store::StopListFollower stop_list(
       cluster::store_config(cluster), loop.poster(), {},

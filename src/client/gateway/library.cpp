@@ -16,8 +16,10 @@ void Library::replace(const Directory& directory) {
         {canonical(title.name), folded(title.name + ' ' + title.about.series), std::move(title)});
   }
   std::ranges::stable_sort(*entries, {}, &Entry::name);
+  auto titles = directory.titles();
   const std::scoped_lock lock(mutex_);
   entries_ = std::move(entries);
+  titles_.swap(titles);
 }
 
 void Library::replace(const store::StopList& stop_list) {
@@ -49,9 +51,14 @@ std::optional<Title> Library::find(std::string_view name) const {
   return (exact != same.end() ? *exact : same.front()).title;
 }
 
+std::optional<Title> Library::find(TitleId id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = titles_.find(id);
+  return found == titles_.end() ? std::nullopt : std::optional(found->second);
+}
+
 Title Library::complete(Title title) const {
-  const std::optional<Title> listed = find(title.name);
-  if (listed && listed->id == title.id) title.subtitles = listed->subtitles;
+  if (const std::optional<Title> listed = find(title.id)) title.subtitles = listed->subtitles;
   return title;
 }
 

@@ -14,6 +14,8 @@ namespace kvod::gateway {
 // The titles on offer, and who is blocked from all of them, for any thread to read.
 class Library {
  public:
+  static constexpr const char* kNotLoaded = "the gateway has yet to read the catalog";
+
   struct Matches {
     std::size_t total = 0;
     std::vector<Title> page;  // by name
@@ -25,7 +27,8 @@ class Library {
 
   bool is_loaded() const { return snapshot() != nullptr; }
   std::optional<Title> find(std::string_view name) const;
-  // Adds what a box is not told of its title, if that is still on offer.
+  std::optional<Title> find(TitleId id) const;  // even a retired one
+  // Adds what a box is not told of its title.
   Title complete(Title title) const;
   // The titles whose name and series hold every word, whatever its case and accents.
   Matches search(std::string_view words, std::size_t skip, std::size_t limit,
@@ -44,6 +47,7 @@ class Library {
   mutable std::mutex mutex_;
   std::shared_ptr<const Entries> entries_;
   std::vector<SubscriberId> blocked_;  // in order
+  std::unordered_map<TitleId, Title> titles_;
 };
 
 }  // namespace kvod::gateway

@@ -24,4 +24,18 @@ void Rack::note_strain(double pressure, bool short_of_memory) {
   short_of_memory_ = short_of_memory;
 }
 
+void Rack::note_access_nodes(const Directory& directory) {
+  const std::scoped_lock lock(mutex_);
+  access_nodes_.clear();
+  for (const auto& [id, node] : directory.access_nodes) {
+    access_nodes_.push_back(
+        {.name = {cluster::Role::kAccess, raw(id)}, .address = node.address, .hub = node.hub});
+  }
+}
+
+std::vector<cluster::Node> Rack::access_nodes() const {
+  const std::scoped_lock lock(mutex_);
+  return access_nodes_;
+}
+
 }  // namespace kvod::gateway

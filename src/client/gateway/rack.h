@@ -2,14 +2,21 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
+#include <variant>
 #include <vector>
 
+#include "base/core/directory.h"
+#include "client/box/box.h"
 #include "client/gateway/incidents.h"
 #include "operate/cluster/cluster.h"
 
 namespace kvod::gateway {
 
 class Bay;
+
+// What a player opens: a title by its name, or again the one that it was watching.
+using Film = std::variant<std::string, box::Reopening>;
 
 // The gateway's set-top boxes, one for each player, spread over threads by subscriber. Those
 // threads never wait for a player, so no player can disturb another's box.
@@ -33,6 +40,8 @@ class Rack {
 
   Load load() const { return {boxes_, private_boxes_, pressure_, short_of_memory_}; }
   void note_strain(double pressure, bool short_of_memory);
+  // New boxes use the directory's access nodes. Until it has any, they use the cluster file's.
+  void note_access_nodes(const Directory& directory);
 
   // Closes every box, and returns once their last saves are in.
   void shut_down();
@@ -42,6 +51,7 @@ class Rack {
   friend class Tuner;
 
   Bay& bay_of(SubscriberId subscriber);
+  std::vector<cluster::Node> access_nodes() const;
 
   const cluster::Cluster& cluster_;
   Incidents& incidents_;
@@ -49,6 +59,8 @@ class Rack {
   std::atomic<std::size_t> private_boxes_ = 0;
   std::atomic<double> pressure_ = 0;
   std::atomic<bool> short_of_memory_ = false;
+  mutable std::mutex mutex_;
+  std::vector<cluster::Node> access_nodes_;
   std::vector<std::unique_ptr<Bay>> bays_;
 };
 

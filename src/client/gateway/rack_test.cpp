@@ -4,6 +4,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/udp.hpp>
 #include <deque>
 #include <thread>
 
@@ -59,6 +60,23 @@ TEST(Rack, LetsACrowdInSlowlyEnoughToFeelItsPressure) {
   rack.note_strain(0.9, false);
   strand.run_one();
   EXPECT_EQ(player->told.text, "the gateway is full");
+}
+
+TEST(Rack, ANewBoxAsksTheAccessNodesOfTheDirectory) {
+  boost::asio::io_context strand;
+  boost::asio::ip::udp::socket node(strand, {boost::asio::ip::address_v4::loopback(), 0});
+  const cluster::Cluster cluster;
+  Incidents incidents;
+  Rack rack(cluster, 1, incidents);
+  Directory directory;
+  directory.access_nodes[AccessId{7}] = {{0x7F000001, node.local_endpoint().port()}};
+  rack.note_access_nodes(directory);
+  bool asked = false;
+  node.async_wait(node.wait_read, [&](auto /*failure*/) { asked = true; });
+  Tuner tuner(rack, {}, std::make_shared<Player>(), strand.get_executor());
+  tuner.open("film", 0);
+  strand.run_one_for(std::chrono::seconds(10));
+  EXPECT_TRUE(asked);
 }
 
 }  // namespace

@@ -7,7 +7,8 @@ namespace kvod::gateway {
 Tuner::Tuner(Rack& rack, settop::SetTop::Options options, std::weak_ptr<settop::Screen> player,
              boost::asio::any_io_executor strand)
     : bay_(rack.bay_of(options.token.claim.subscriber)),
-      slot_(std::make_shared<Slot>(std::move(options), std::move(player), std::move(strand))) {
+      slot_(
+          std::make_shared<Slot>(bay_, std::move(options), std::move(player), std::move(strand))) {
   bay_.post([&bay = bay_, slot = slot_](Time) { bay.add(slot); });
 }
 
@@ -15,26 +16,22 @@ Tuner::~Tuner() {
   bay_.post([&bay = bay_, slot = slot_](Time now) { bay.abandon(now, *slot); });
 }
 
-void Tuner::open(std::string title, std::optional<FrameIndex> frame) {
-  bay_.post([&bay = bay_, slot = slot_, title = std::move(title), frame](Time now) {
-    bay.open(now, slot, title, frame);
+void Tuner::open(Film film, std::optional<FrameIndex> frame) {
+  bay_.post([&bay = bay_, slot = slot_, film = std::move(film), frame](Time now) {
+    bay.open(now, slot, film, frame);
   });
 }
 
 void Tuner::list_unfinished() {
-  bay_.post([&bay = bay_, slot = slot_](Time now) {
-    slot->listing = bay.provide_box(*slot);
-    if (slot->listing) slot->set_top->list_unfinished(now);
-  });
+  bay_.post([&bay = bay_, slot = slot_](Time now) { bay.list_unfinished(now, slot); });
 }
 
 void Tuner::press(settop::Press press) {
   run([press](Time now, settop::SetTop& set_top) { set_top.press(now, press); });
 }
 
-void Tuner::reached(const Timeline& timeline, FrameIndex frame, bool chosen) {
-  const Seconds first_moments = std::min(30.0, timeline.length() / 2);
-  const box::Place place{frame, !chosen && timeline.time_of(frame) < first_moments};
+void Tuner::reached(FrameIndex frame, bool chosen) {
+  const box::Place place{frame, !chosen};
   run([place](Time, settop::SetTop& set_top) { set_top.reached(place); });
 }
 

@@ -19,15 +19,15 @@ class Tuner {
   Tuner(const Tuner&) = delete;
   ~Tuner();
 
-  // Stops the screen's other players. If the rack is full, it is answered by a refusal.
-  void open(std::string title, std::optional<FrameIndex> frame);
+  // Its admission stops the screen's older players. A full rack answers with a refusal.
+  void open(Film film, std::optional<FrameIndex> frame);
   void list_unfinished();  // answered by the list, or by a refusal
 
   // These do nothing unless a film is open.
   void press(settop::Press press);
-  // The player is known to have got this far. Unless the viewer chose where it began, the film's
-  // first moments do not replace a later place that is saved: the player may only have reconnected.
-  void reached(const Timeline& timeline, FrameIndex frame, bool chosen);
+  // The player is known to have got this far. Unless the viewer chose where it began, that does not
+  // replace a later place that is saved: the player may only be one that cannot resume.
+  void reached(FrameIndex frame, bool chosen);
   void run(std::function<void(Time, settop::SetTop&)> task);
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/playout/conditioner.h"
+#include "client/playout/filler.h"
 #include "client/playout/reencoder.h"
 #include "client/playout/soundtrack.h"
 
@@ -60,6 +61,15 @@ class Playout::Impl {
   Bytes hold(Duration duration) {
     break_off();
     advance(to_seconds(duration));
+    return take();
+  }
+
+  Bytes show_slate(FrameIndex frames) {
+    break_off();
+    while (frames-- > 0) {
+      write_picture(slate_picture(slate_pictures_++), 0);
+      advance(title_.timeline.time_of(1));
+    }
     return take();
   }
 
@@ -208,6 +218,7 @@ class Playout::Impl {
   Seconds decoded_early_ = 0;
   std::optional<Reencoder> reencoder_;
   std::int64_t raw_pictures_ = 0;
+  std::int64_t slate_pictures_ = 0;
   std::optional<ScanPicture> last_scan_picture_;
 };
 
@@ -217,6 +228,7 @@ Playout::~Playout() = default;
 
 Bytes Playout::present(const box::FrameRun& run) { return impl_->present(run); }
 Bytes Playout::hold(Duration duration) { return impl_->hold(duration); }
+Bytes Playout::show_slate(FrameIndex frames) { return impl_->show_slate(frames); }
 Bytes Playout::keep_time(Time now) { return impl_->keep_time(now); }
 void Playout::restart(Seconds start) { impl_->restart(start); }
 void Playout::select_audio(std::size_t track) { impl_->select_audio(track); }

@@ -34,6 +34,8 @@ class Playout {
   // Lets the clock run on in silence, through a gap or a stall, for a player that keeps to real
   // time.
   Bytes hold(Duration duration);
+  // Tells a player that has no other way to learn of a gap: a slate, in silence, for these frames.
+  Bytes show_slate(FrameIndex frames);
   // Lets the clock run on between the pictures of a scan, for a player that locks to it.
   Bytes keep_time(Time now);
   // Sets the clock, for a player that has been told of a seek. The stream marks the break.

@@ -23,7 +23,6 @@ class Soundtrack {
   media::ts::Muxer& muxer_;
   Seconds end_;
   media::ts::SoundFormat format_;
-  Bytes silence_;  // one frame in that format, made when first needed
 };
 
 }  // namespace kvod::playout

@@ -1,15 +1,10 @@
 #include "client/gateway/hls/cache.h"
 
 namespace kvod::gateway::hls {
-namespace {
-
-constexpr Duration kGapBelieved = std::chrono::minutes(5);
-
-}  // namespace
 
 Cache::Ref Cache::put(const Title& title, BlockIndex block, ByteView plaintext) {
   if (Ref known = reuse(title.id, block)) return known;
-  std::optional<Package> made = Package::of(title, block, plaintext);
+  std::optional<Package> made = Package::of(title, block, plaintext, encoding_of(title.id));
   if (!made) return nullptr;
   const Name name{title.id, block};
   Ref package(new Package(std::move(*made)), [this, name](const Package* unused) {
@@ -23,7 +18,7 @@ Cache::Ref Cache::put(const Title& title, BlockIndex block, ByteView plaintext) 
   counters_.bytes += package->bytes();
   if (Ref rival = packages_[name].lock()) return rival;
   packages_[name] = package;
-  gaps_.erase(name);
+  encodings_[title.id] = package->encoding;
   newest_bytes_ += newest_.emplace_back(package)->bytes();
   for (; newest_bytes_ > most_newest_bytes_; newest_.pop_front()) {
     newest_bytes_ -= aged.emplace_back(std::move(newest_.front()))->bytes();
@@ -58,19 +53,16 @@ void Cache::forget(Name name, const Package* package) {
   if (found != packages_.end() && found->second.expired()) packages_.erase(found);
 }
 
-void Cache::mark_gap(Time now, TitleId title, BlockIndex block) {
-  const std::scoped_lock lock(mutex_);
-  gaps_[{title, block}] = now;
+Cache::Ref Cache::slate(const Title& title, BlockIndex block, Joins joins) const {
+  const Encoding encoding = encoding_of(title.id);
+  return std::make_shared<Package>(
+      Package::of(title, block, slate_block(title, block, encoding, joins), encoding).value());
 }
 
-std::set<BlockIndex> Cache::gaps(Time now, TitleId title) {
+Encoding Cache::encoding_of(TitleId title) const {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(gaps_, [&](const auto& gap) { return gap.second + kGapBelieved < now; });
-  std::set<BlockIndex> blocks;
-  for (const auto& [name, since] : gaps_) {
-    if (name.first == title) blocks.insert(name.second);
-  }
-  return blocks;
+  const auto found = encodings_.find(title);
+  return found == encodings_.end() ? Encoding{} : found->second;
 }
 
 Cache::Counters Cache::counters() const {

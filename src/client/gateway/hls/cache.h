@@ -6,9 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 
-#include "base/core/time.h"
 #include "client/gateway/hls/package.h"
 
 namespace kvod::gateway::hls {
@@ -33,21 +31,21 @@ class Cache {
   Ref reuse(TitleId title, BlockIndex block);  // the same, for a box that takes the block
   std::optional<BlockIndex> next_held(TitleId title, BlockIndex from) const;
 
-  // The cluster could not bring this block. That is believed for a while, or until it comes.
-  void mark_gap(Time now, TitleId title, BlockIndex block);
-  std::set<BlockIndex> gaps(Time now, TitleId title);
+  // What stands in for a block that one viewer could not get. It is not kept.
+  Ref slate(const Title& title, BlockIndex block, Joins joins) const;
 
   Counters counters() const;
 
  private:
   using Name = std::pair<TitleId, BlockIndex>;
 
+  Encoding encoding_of(TitleId title) const;
   void forget(Name name, const Package* package);
 
   const std::size_t most_newest_bytes_;
   mutable std::mutex mutex_;
   absl::btree_map<Name, std::weak_ptr<const Package>> packages_;
-  std::map<Name, Time> gaps_;
+  std::map<TitleId, Encoding> encodings_;
   std::deque<Ref> newest_;
   std::size_t newest_bytes_ = 0;
   Counters counters_;

@@ -5,6 +5,7 @@
 #include <unicode/locid.h>
 
 #include <algorithm>
+#include <set>
 
 #include "client/gateway/hls/playlist.h"
 

@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "film/media/frames.h"
+#include "film/media/ts/muxer.h"
 #include "film/media/ts/packet.h"
 
 // The tables are those of ISO/IEC 13818-1, 2.4.4. Remuxing with FFmpeg would copy each byte three
@@ -61,6 +62,33 @@ bool write_section(Bytes& out, Pid pid, BlockIndex block, Bytes section) {
   return true;
 }
 
+// The start of a picture, or of a frame of sound.
+struct UnitStart {
+  Ticks shown = 0;
+  Ticks decoded = 0;
+  ByteView start;
+};
+
+// From the packet that has its PES header (2.4.3.6).
+std::optional<UnitStart> read_unit(ByteView packet) {
+  constexpr std::size_t kFixedBytes = 9;
+  constexpr std::size_t kStampBytes = 5;
+  if (packet.empty()) return std::nullopt;
+  const ByteView header =
+      packet.subspan(std::min(kHeaderBytes + adaptation_bytes(packet), kPacketBytes));
+  if (header.size() < kFixedBytes) return std::nullopt;
+  const std::size_t stamps = std::max(header[7] >> 6, 1) - 1;
+  if (stamps == 0 || header[8] < stamps * kStampBytes || header.size() < kFixedBytes + header[8]) {
+    return std::nullopt;
+  }
+  const auto stamp = [&](std::size_t number) {
+    const auto bits = static_cast<Ticks>(
+        boost::endian::load_big_u40(&header[kFixedBytes + number * kStampBytes]));
+    return (bits >> 33 & 7) << 30 | (bits >> 17 & 0x7FFF) << 15 | (bits >> 1 & 0x7FFF);
+  };
+  return UnitStart{stamp(0), stamp(stamps - 1), header.subspan(kFixedBytes + header[8])};
+}
+
 // A programme map, divided among the renditions.
 struct Division {
   std::vector<Pid> streams;           // the picture's first
@@ -102,7 +130,8 @@ Rendition rendition_of_audio(const Title& title, std::size_t stream) {
   return static_cast<Rendition>(stream == 0 ? main : stream);
 }
 
-std::optional<Package> Package::of(const Title& title, BlockIndex block, ByteView plaintext) {
+std::optional<Package> Package::of(const Title& title, BlockIndex block, ByteView plaintext,
+                                   Encoding known) {
   const auto frames = media::Frames::parse(plaintext);
   if (!frames) return std::nullopt;
   const ByteView packets = plaintext.subspan(media::Frames::table_bytes(frames->size()));
@@ -121,20 +150,41 @@ std::optional<Package> Package::of(const Title& title, BlockIndex block, ByteVie
     write_section(out, kAssociationPid, block, association);
     if (!write_section(out, map_pid, block, maps[rendition])) return std::nullopt;
   }
+  // The packet that begins the key frame, and the one that begins each stream's last sound.
+  std::vector<ByteView> units(streams.size());
   const std::size_t first_frame_bytes = (*frames)[0].size();
   for (std::size_t at = 0; at < packets.size(); at += kPacketBytes) {
     const std::size_t stream =
         std::ranges::find(streams, pid_at(&packets[at + 1])) - streams.begin();
     if (stream == streams.size()) continue;
+    if ((packets[at + 1] << 8 & kUnitStart) != 0 && (stream > 0 || units[0].empty())) {
+      units[stream] = packets.subspan(at, kPacketBytes);
+    }
     Bytes& out = package.renditions[renditions[stream]];
     out.insert(out.end(), &packets[at], &packets[at] + kPacketBytes);
+    if (stream == 0) package.last_counter = packets[at + 3] % 16;
     if (stream == 0 && at < first_frame_bytes) package.key_frame_bytes = out.size();
   }
-  return package;
-}
 
-ByteView Package::tables(Rendition rendition) const {
-  return ByteView(renditions[rendition]).first(2 * kPacketBytes);
+  package.encoding = std::move(known);
+  if (const auto key_frame = read_unit(units[0])) {
+    package.first_counter = units[0][3] % 16;
+    package.encoding.decoded_early =
+        std::clamp<Ticks>(key_frame->shown - key_frame->decoded, 0, Muxer::kEarliestDecoding);
+  }
+  for (std::size_t stream = 1; stream < streams.size(); ++stream) {
+    Seconds end = 0;
+    const auto unit = read_unit(units[stream]);
+    if (const auto format = unit ? SoundFormat::of(unit->start) : std::nullopt) {
+      package.encoding.sounds[stream - 1] = *format;
+      end =
+          static_cast<Seconds>(unit->shown - Muxer::kDelay) / kTicksPerSecond + format->duration();
+    }
+    const Bytes padding = silence_after(end, title, block, stream - 1, package.encoding);
+    Bytes& out = package.renditions[renditions[stream]];
+    out.insert(out.end(), padding.begin(), padding.end());
+  }
+  return package;
 }
 
 std::size_t Package::bytes() const {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/core/title.h"
+#include "client/gateway/hls/stand_ins.h"
 
 namespace kvod::gateway::hls {
 
@@ -18,11 +18,16 @@ Rendition rendition_of_audio(const Title& title, std::size_t stream);
 struct Package {
   std::vector<Bytes> renditions;
   std::size_t key_frame_bytes = 0;  // with which the main rendition begins
+  // The continuity counters of its first and last packets of picture.
+  std::uint8_t first_counter = 0;
+  std::uint8_t last_counter = 0;
+  Encoding encoding;
 
-  // Empty unless the block is real video.
-  static std::optional<Package> of(const Title& title, BlockIndex block, ByteView plaintext);
+  // Empty unless the block is real video. A track that has ended goes on in silence, since players
+  // wait for every stream that the tables name. `known` is from the title's other blocks.
+  static std::optional<Package> of(const Title& title, BlockIndex block, ByteView plaintext,
+                                   Encoding known = {});
 
-  ByteView tables(Rendition rendition) const;  // with which each begins
   std::size_t bytes() const;
 };
 

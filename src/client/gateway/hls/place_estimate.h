@@ -10,23 +10,35 @@ namespace kvod::gateway::hls {
 // is worked out from what it fetches, and errs toward earlier.
 class PlaceEstimate {
  public:
-  explicit PlaceEstimate(Seconds start = 0) : start_(start), place_(start), delivered_(start) {}
+  // The most that a player is taken to hold of a film that is offered at this rate.
+  static Seconds deepest_buffer(double kbps);
 
-  void asked(Time now, std::optional<Seconds> buffered);
-  void delivered(Time now, Seconds until);
+  PlaceEstimate(Seconds start, Seconds deepest)
+      : start_(start), deepest_(deepest), place_(start), delivered_(start) {}
+
+  void asked(Time now, Seconds from, std::optional<Seconds> buffered);
+  void delivered(Time now, Seconds until, bool is_last);
   // It has stopped asking. If it is still connected it has probably paused, and filled its buffer.
   void went_quiet(bool connected);
+  void hung_up(Time now);
 
   Seconds place() const { return place_; }
+  // It has fetched the last segment, and has stayed for as long as what it then held.
+  bool has_finished(Time now) const { return now >= finishes_at_; }
 
  private:
   void play_until(Time now);
 
   Seconds start_;
+  Seconds deepest_;
   Seconds place_;
   Seconds delivered_;
   std::optional<Time> playing_since_;
   bool reports_ = false;
+  Seconds moved_to_ = 0;          // by its reports
+  std::optional<Time> moved_at_;  // the same
+  bool looks_paused_ = false;
+  Time finishes_at_ = kNever;
 };
 
 }  // namespace kvod::gateway::hls

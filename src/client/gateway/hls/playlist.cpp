@@ -95,16 +95,13 @@ std::string Start::tag() const {
   return fmt::format("#EXT-X-START:TIME-OFFSET={:.3f},PRECISE=YES\n", position);
 }
 
-std::string media_playlist(const Title& title, Rendition rendition, Start start,
-                           const std::set<BlockIndex>& gaps) {
+std::string media_playlist(const Title& title, Rendition rendition, Start start) {
   const Segments segments(title.timeline);
   const SegmentIndex first = start.trim ? segments.at(start.position) : 0;
   std::string text = head_of_playlist(segments.usual_length(), first);
   if (rendition == kKeyFrames) text += "#EXT-X-I-FRAMES-ONLY\n";
   text += start.tag();
   for (SegmentIndex segment = first; segment < segments.count(); ++segment) {
-    const auto gap = gaps.lower_bound(segments.first_block(segment));
-    if (gap != gaps.end() && segments.of_block(*gap) == segment) text += "#EXT-X-GAP\n";
     fmt::format_to(std::back_inserter(text), "#EXTINF:{:.6f},\n{}\n",
                    segments.start_of(segment + 1) - segments.start_of(segment),
                    Resource{Resource::Kind::kSegment, rendition, segment}.file_name());

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 
 #include "client/gateway/hls/package.h"
@@ -56,8 +55,7 @@ struct Start {
 
 // `folder` leads from the master playlist to the viewing's other resources.
 std::string master_playlist(const Title& title, double kbps, std::string_view folder, Start start);
-std::string media_playlist(const Title& title, Rendition rendition, Start start,
-                           const std::set<BlockIndex>& gaps);
+std::string media_playlist(const Title& title, Rendition rendition, Start start);
 // A track of subtitles is one segment, as long as the film.
 std::string subtitle_playlist(const Title& title, Rendition track);
 std::string subtitle_segment(std::string_view webvtt);

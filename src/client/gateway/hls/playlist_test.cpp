@@ -10,12 +10,12 @@ using ::testing::HasSubstr;
 const Title kTwoTracks{.timeline = {.frames = 60}, .audio_tracks = {"und", "fr\"\na"}};
 
 TEST(Playlist, ListsEveryFrameOnce) {
-  EXPECT_EQ(media_playlist(kTwoTracks, 1, {1.5}, {}),
+  EXPECT_EQ(media_playlist(kTwoTracks, 1, {1.5}),
             "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-TARGETDURATION:1\n"
             "#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-START:TIME-OFFSET=1.500,PRECISE=YES\n"
             "#EXTINF:0.960000,\n1-0.ts\n#EXTINF:0.960000,\n1-1.ts\n#EXTINF:0.480000,\n1-2.ts\n"
             "#EXT-X-ENDLIST\n");
-  EXPECT_THAT(media_playlist(kTwoTracks, 0, {1.5, true}, {}),
+  EXPECT_THAT(media_playlist(kTwoTracks, 0, {1.5, true}),
               HasSubstr("SEQUENCE:1\n#EXTINF:0.960000,\n0-1.ts\n"));
 }
 

@@ -30,15 +30,15 @@ class Sessions::Session final : public settop::Screen,
                                 Remote,
                                 public std::enable_shared_from_this<Session> {
  public:
-  Session(Sessions& all, Name name, const auth::Token& token, const Services& services)
+  Session(Sessions& all, Order order, const Services& services)
       : all_(all),
-        name_(std::move(name)),
-        token_(token),
+        order_(std::move(order)),
+        keys_(services.keys),
         library_(services.library),
         rack_(services.rack),
         strand_(asio::make_strand(services.threads)),
         timer_(strand_),
-        viewing_({name_.folder, services.cluster.budgets.bitrate_kbps}, *this, all.cache_) {}
+        viewing_(services.cluster.budgets.bitrate_kbps, *this, all.cache_) {}
 
   void ask(Request request, const std::shared_ptr<Channel>& channel) {
     asio::post(strand_, [self = shared_from_this(), request = std::move(request), channel] {
@@ -48,7 +48,10 @@ class Sessions::Session final : public settop::Screen,
     });
   }
 
-  void tune(const Title& title) override { viewing_.tune(library_.complete(title)); }
+  void tune(const Title& title) override {
+    if (!order_.pass) order_.pass = Pass::issue(keys_, subscriber(), title.id, order_.name.serial);
+    viewing_.tune(library_.complete(title), order_.name.token + '.' + order_.pass->to_string());
+  }
   void show(const box::FrameRun& run) override { viewing_.presented(io::Loop::now(), run.last); }
   void tell(const settop::Notice& notice) override {
     viewing_.tell(io::Loop::now(), notice);
@@ -90,21 +93,32 @@ class Sessions::Session final : public settop::Screen,
     std::weak_ptr<Session> session_;
   };
 
+  SubscriberId subscriber() const { return order_.token.claim.subscriber; }
+
+  std::optional<Timeline> timeline() const override {
+    const auto title =
+        order_.pass ? library_.find(order_.pass->title) : library_.find(order_.title);
+    return title ? std::optional(title->timeline) : std::nullopt;
+  }
   void open(std::optional<FrameIndex> frame) override {
     if (!tuner_) {
-      const settop::SetTop::Options options{.token = token_,
+      const settop::SetTop::Options options{.token = order_.token,
                                             .owner_names_place = true,
+                                            .waits_at_end = true,
                                             .block_store = std::make_shared<Store>(*this)};
       tuner_.emplace(rack_, options, weak_from_this(), strand_);
     }
-    tuner_->open(name_.title, frame);
+    Film film = order_.title;
+    if (order_.pass) film = order_.pass->redeem(keys_, subscriber(), auth::wall_now());
+    tuner_->open(std::move(film), frame);
   }
   void press(settop::Press press) override { tuner_->press(press); }
   void discard_film() override {
     tuner_->run([](Time, settop::SetTop& set_top) { set_top.discard_film(); });
   }
-  void reached(const Timeline& timeline, FrameIndex frame, bool chosen) override {
-    tuner_->reached(timeline, frame, chosen);
+  void reached(FrameIndex frame, bool chosen) override { tuner_->reached(frame, chosen); }
+  void delivered(FrameIndex frames) override {
+    tuner_->run([frames](Time, settop::SetTop& set_top) { set_top.delivered(frames); });
   }
 
   void attach(const std::shared_ptr<Channel>& channel) {
@@ -117,7 +131,7 @@ class Sessions::Session final : public settop::Screen,
 
   std::size_t count_channels() {
     if (std::erase_if(channels_, [](const auto& channel) { return channel.expired(); }) > 0) {
-      viewing_.hung_up();
+      viewing_.hung_up(io::Loop::now());
     }
     return channels_.size();
   }
@@ -154,14 +168,18 @@ class Sessions::Session final : public settop::Screen,
   bool leave() {
     const std::scoped_lock lock(all_.mutex_);
     if (weak_from_this().use_count() > 1) return false;
-    all_.sessions_.erase(name_);
+    all_.sessions_.erase(order_.name);
+    if (viewing_.has_finished()) {
+      tuner_->run(
+          [](Time now, settop::SetTop& set_top) { set_top.close(now, box::CloseReason::kEnd); });
+    }
     set_admitted(false);
     return true;
   }
 
   Sessions& all_;
-  Name name_;
-  auth::Token token_;
+  Order order_;
+  const auth::Keys& keys_;
   const Library& library_;
   Rack& rack_;
   asio::any_io_executor strand_;
@@ -178,14 +196,14 @@ bool Sessions::contains(const Name& name) const {
   return sessions_.contains(name);
 }
 
-void Sessions::ask(const Name& name, const auth::Token& token, Request request,
-                   const std::shared_ptr<Channel>& channel, const Services& services) {
+void Sessions::ask(const Order& order, Request request, const std::shared_ptr<Channel>& channel,
+                   const Services& services) {
   std::shared_ptr<Session> session;
   {
     const std::scoped_lock lock(mutex_);
-    std::weak_ptr<Session>& known = sessions_[name];
+    std::weak_ptr<Session>& known = sessions_[order.name];
     session = known.lock();
-    if (!session) known = session = std::make_shared<Session>(*this, name, token, services);
+    if (!session) known = session = std::make_shared<Session>(*this, order, services);
   }
   session->ask(std::move(request), channel);
 }

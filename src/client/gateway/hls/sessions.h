@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "client/gateway/hls/exchange.h"
-#include "protocol/auth/token.h"
+#include "client/gateway/pass.h"
 
 namespace kvod::gateway {
 class Channel;
@@ -21,10 +21,19 @@ namespace kvod::gateway::hls {
 class Sessions {
  public:
   struct Name {
-    std::string title;
-    std::string folder;  // the token, a dot, and a random part
+    std::string token;
+    std::uint64_t serial = 0;  // of its pass
 
     auto operator<=>(const Name&) const = default;
+  };
+
+  // What a URL says of its viewing. All but the master playlist's have a folder: the token, a dot,
+  // and the pass.
+  struct Order {
+    Name name;
+    auth::Token token;
+    std::string title;  // counts only until there is a pass
+    std::optional<Pass> pass;
   };
 
   explicit Sessions(Cache& cache) : cache_(cache) {}
@@ -32,8 +41,8 @@ class Sessions {
   const Cache& cache() const { return cache_; }
   bool contains(const Name& name) const;
   // Begins the viewing if it is not under way. The token must have been checked.
-  void ask(const Name& name, const auth::Token& token, Request request,
-           const std::shared_ptr<Channel>& channel, const Services& services);
+  void ask(const Order& order, Request request, const std::shared_ptr<Channel>& channel,
+           const Services& services);
 
  private:
   class Session;

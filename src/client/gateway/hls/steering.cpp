@@ -25,7 +25,7 @@ Steering::Steering(const Title& title, FrameIndex frame, Remote& remote, Cache& 
 
 void Steering::arrived(Time now, BlockIndex block, Cache::Ref package) {
   received_.at(block) = true;
-  held_[block] = std::move(package);
+  held_.try_emplace(block, Held{std::move(package), now});
   const bool follows = follows_soon(block, timeline_.block_of(clock_));
   if (jumping_ && follows && !passed_over_at_) passed_over_at_ = now;
 }
@@ -38,14 +38,19 @@ void Steering::started_at(FrameIndex frame) {
   if (frame == clock_) jumping_ = false;
 }
 
-Cache::Ref Steering::find(BlockIndex block) const {
-  const auto held = held_.find(block);
-  return held != held_.end() ? held->second : cache_.find(title_, block);
+// If later film has not been coming, it is an outage, and the block will be asked for again.
+void Steering::passed_over(Time now, FrameIndex first, FrameIndex count) {
+  presented(std::min(first + count, timeline_.frames - 1));
+  const BlockIndex block = timeline_.block_of(first);
+  const auto next = held_.upper_bound(block);
+  const bool overtaken = next != held_.end() && follows_soon(next->first, block) &&
+                         now >= next->second.since + kRepairTime;
+  if (overtaken || block == timeline_.blocks() - 1) given_up_ = {block, now};
 }
 
-Cache::Ref Steering::soon_after(BlockIndex block) const {
-  const auto next = held_.upper_bound(block);
-  return next != held_.end() && follows_soon(next->first, block) ? next->second : nullptr;
+Cache::Ref Steering::find(BlockIndex block) const {
+  const auto held = held_.find(block);
+  return held != held_.end() ? held->second.package : cache_.find(title_, block);
 }
 
 bool Steering::follows_soon(BlockIndex later, BlockIndex block) const {
@@ -75,6 +80,7 @@ void Steering::bring(BlockIndex block, Seconds reach) {
 }
 
 bool Steering::is_gap(Time now, BlockIndex block) const {
+  if (given_up_ == std::pair(block, now)) return true;
   return jumping_ && block == timeline_.block_of(clock_) && passed_over_at_ &&
          now >= *passed_over_at_ + kRepairTime && !find(block);
 }

@@ -12,10 +12,12 @@ namespace kvod::gateway::hls {
 class Remote {
  public:
   virtual ~Remote() = default;
+  virtual std::optional<Timeline> timeline() const = 0;  // by the catalog, for an opening
   virtual void open(std::optional<FrameIndex> frame) = 0;
   virtual void press(settop::Press press) = 0;
   virtual void discard_film() = 0;
-  virtual void reached(const Timeline& timeline, FrameIndex frame, bool chosen) = 0;
+  virtual void reached(FrameIndex frame, bool chosen) = 0;
+  virtual void delivered(FrameIndex frames) = 0;  // in all
 };
 
 // Makes an open box bring the blocks that a player asks for. As long as the player asks for them in
@@ -28,21 +30,26 @@ class Steering {
   void arrived(Time now, BlockIndex block, Cache::Ref package);
   void presented(FrameIndex frame);
   void started_at(FrameIndex frame);
+  void passed_over(Time now, FrameIndex first, FrameIndex count);
 
   Seconds clock() const { return timeline_.time_of(clock_); }
   Cache::Ref find(BlockIndex block) const;
-  Cache::Ref soon_after(BlockIndex block) const;  // any that the box has of the next few seconds
 
   void jump(BlockIndex block);
   // Sees to it that the block comes within `reach` seconds of play.
   void bring(BlockIndex block, Seconds reach);
-  // Whether the box has gone to the block, and for 2 s has had only the film after it.
+  // Whether the box has come to the block, and for 2 s has had only the film after it.
   bool is_gap(Time now, BlockIndex block) const;
   // With nothing to bring: plays on unless the box is far past what the player has asked for.
   void idle(Seconds asked_until);
   void release_before(BlockIndex block);
 
  private:
+  struct Held {
+    Cache::Ref package;
+    Time since;
+  };
+
   bool follows_soon(BlockIndex later, BlockIndex block) const;
   bool is_stuck_before(BlockIndex block) const;
   void set_paused(bool paused);
@@ -55,9 +62,10 @@ class Steering {
   FrameIndex clock_;  // where the box is, or is about to be
   bool jumping_ = false;
   bool paused_ = false;
-  std::optional<Time> passed_over_at_;            // the target of the jump
-  std::vector<bool> received_;                    // the box may believe that it still has these
-  absl::btree_map<BlockIndex, Cache::Ref> held_;  // until the player has taken them
+  std::optional<Time> passed_over_at_;                   // the target of the jump
+  std::optional<std::pair<BlockIndex, Time>> given_up_;  // in play, and when
+  std::vector<bool> received_;              // the box may believe that it still has these
+  absl::btree_map<BlockIndex, Held> held_;  // until the player has taken them
 };
 
 }  // namespace kvod::gateway::hls

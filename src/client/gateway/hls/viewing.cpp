@@ -11,15 +11,15 @@ using namespace std::chrono_literals;
 using Outcome = Answer::Outcome;
 using Kind = Resource::Kind;
 
-// FFmpeg skips a segment that fails, so it is better to keep it waiting through an outage.
-constexpr Duration kLongestWait = 30s;
+// An admitted player waits for as long as it likes: at an error it would skip the segment, or stop.
+constexpr Duration kLongestOpening = 30s;
+constexpr Duration kStorePatience = 3s;
 constexpr Duration kQuiet = 5s;
 constexpr Duration kRenditionInUse = 10s;
 
 constexpr Seconds kMostAhead = 6;          // of the box's clock
 constexpr SegmentIndex kMostInFlight = 2;  // beside the one that a player needs next
 constexpr Seconds kCloseEnough = 2;        // the box need not jump for this
-constexpr Seconds kDeepestBuffer = 60;
 
 Outcome outcome_of(const settop::Notice& refusal) {
   if (refusal.refusal == box::Refusal::kNoSuchTitle) return Outcome::kNotFound;
@@ -32,8 +32,12 @@ void reply_to(const Request& request, Answer answer) {
 
 }  // namespace
 
-Viewing::Viewing(Setup setup, Remote& remote, Cache& cache)
-    : setup_(std::move(setup)), remote_(remote), cache_(cache) {}
+Viewing::Viewing(double kbps, Remote& remote, Cache& cache)
+    : kbps_(kbps),
+      deepest_buffer_(PlaceEstimate::deepest_buffer(kbps)),
+      remote_(remote),
+      cache_(cache),
+      estimate_(0, deepest_buffer_) {}
 
 void Viewing::ask(Time now, Request request) {
   busy_at_ = now;
@@ -43,17 +47,23 @@ void Viewing::ask(Time now, Request request) {
   advance(now);
 }
 
+void Viewing::hung_up(Time now) {
+  hung_up_ = true;
+  estimate_.hung_up(now);
+}
+
+void Viewing::tune(const Title& title, std::string folder) {
+  title_ = title;
+  folder_ = std::move(folder);
+}
+
 void Viewing::tell(Time now, const settop::Notice& notice) {
   using enum settop::Notice::Kind;
   if (is_over()) return;
   if (notice.kind == kAdmitted) {
     admit(now, notice.frame);
-  } else if (notice.kind == kRefused && notice.refusal == box::Refusal::kStoreDown) {
-    remote_.open(0);
   } else if (notice.kind == kRefused) {
     refuse_all(Stage::kShut, {outcome_of(notice), notice.text});
-  } else if (notice.kind == kClosed && notice.close_reason == box::CloseReason::kEnd) {
-    stage_ = Stage::kPlayedOut;
   } else if (notice.kind == kClosed) {
     const bool forbidden = notice.close_reason == box::CloseReason::kBlocked ||
                            notice.close_reason == box::CloseReason::kTokenRejected ||
@@ -62,7 +72,7 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
   } else if (notice.kind == kPlaying) {
     steering_->started_at(notice.frame);
   } else if (notice.kind == kGap) {
-    steering_->presented(std::min(notice.frame + notice.count, title_.timeline.frames - 1));
+    steering_->passed_over(now, notice.frame, notice.count);
   }
   advance(now);
 }
@@ -83,10 +93,27 @@ void Viewing::arrived(Time now, TitleId title, BlockIndex block, Cache::Ref pack
   advance(now);
 }
 
-// It always resumes, even to go elsewhere at once: a viewer who was watching is then no newcomer.
-void Viewing::open() {
-  stage_ = Stage::kOpening;
-  remote_.open(std::nullopt);
+// A viewing that begins again resumes if it can, since the player's picture is at the saved place
+// and not at the segment that it asks for.
+void Viewing::open(Time now, const Request& request) {
+  const bool is_first_try = std::exchange(stage_, Stage::kOpening) == Stage::kShut;
+  const bool resumes = is_first_try && request.resource.kind != Kind::kMaster;
+  const std::optional<FrameIndex> frame = resumes ? std::nullopt : frame_named_by(request);
+  knows_place_ = is_first_try || !frame;
+  resumes_until_ = resumes ? now + kStorePatience : kNever;
+  if (is_first_try || frame) remote_.open(frame);
+}
+
+std::optional<FrameIndex> Viewing::frame_named_by(const Request& request) const {
+  const std::optional<Timeline> timeline = remote_.timeline();
+  if (!timeline) return std::nullopt;
+  if (request.resource.kind == Kind::kSegment) {
+    const Segments segments(*timeline);
+    return timeline->first_frame(
+        segments.first_block(std::min(request.resource.segment, segments.count() - 1)));
+  }
+  if (!request.start) return std::nullopt;
+  return timeline->frame_at(std::min(*request.start, timeline->length()));
 }
 
 void Viewing::admit(Time now, FrameIndex frame) {
@@ -96,7 +123,10 @@ void Viewing::admit(Time now, FrameIndex frame) {
   for (const auto& [block, package] : std::exchange(borrowed_, {})) {
     if (package == cache_.find(title_.id, block)) steering_->arrived(now, block, package);
   }
-  estimate_ = PlaceEstimate(title_.timeline.time_of(frame));
+  const Seconds place = title_.timeline.time_of(frame);
+  estimate_ = {knows_place_ ? place : std::max(0.0, place - deepest_buffer_), deepest_buffer_};
+  resumes_until_ = kNever;
+  remote_.delivered(delivered_ = 0);
   reported_.reset();
   cursors_.clear();
   for (Waiting& waiting : waiting_) waiting.noted = false;
@@ -110,22 +140,17 @@ void Viewing::refuse_all(Stage next, const Answer& answer) {
   for (const Waiting& waiting : std::exchange(waiting_, {})) reply_to(waiting.request, answer);
 }
 
-bool Viewing::needs_a_box(const Request& request) const {
-  const Resource& resource = request.resource;
-  if (stage_ != Stage::kPlayedOut) return stage_ == Stage::kShut;
-  return resource.kind == Kind::kSegment && resource.exists_in(title_) &&
-         (is_seek(resource) || first_missing(resource));
-}
-
 void Viewing::advance(Time now) {
   if (!waiting_.empty()) busy_at_ = now;
   std::erase_if(waiting_, [](const Waiting& waiting) { return waiting.request.reply.expired(); });
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     Waiting& waiting = *next;
-    if (needs_a_box(waiting.request)) open();
+    if (stage_ == Stage::kShut || (stage_ == Stage::kOpening && now >= resumes_until_)) {
+      open(now, waiting.request);
+    }
     std::optional<Answer> answer = is_admitted() ? try_to_answer(now, waiting) : std::nullopt;
-    if (!answer && now >= waiting.since + kLongestWait) {
-      answer = {Outcome::kUnavailable, "the cluster sends no film"};
+    if (!is_admitted() && now >= waiting.since + kLongestOpening) {
+      answer = {Outcome::kUnavailable, "the cluster does not answer"};
     }
     if (answer) reply_to(waiting.request, *answer);
     next = answer ? waiting_.erase(next) : std::next(next);
@@ -141,12 +166,12 @@ std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) {
     return Answer{Outcome::kNotFound, "the film has no such track or segment"};
   }
   if (request.resource.kind == Kind::kSubtitles) return Answer{.subtitles_of = title_.id};
-  if (request.resource.kind != Kind::kSegment) return playlist(now, request);
+  if (request.resource.kind != Kind::kSegment) return playlist(request);
   if (!std::exchange(waiting.noted, true)) note(now, request);
   return segment(now, request.resource);
 }
 
-Answer Viewing::playlist(Time now, const Request& request) {
+Answer Viewing::playlist(const Request& request) {
   const Timeline& timeline = title_.timeline;
   const Seconds last = timeline.time_of(timeline.frames - 1);
   const Start start{std::min(request.start.value_or(estimate_.place()), last), request.trim};
@@ -154,15 +179,12 @@ Answer Viewing::playlist(Time now, const Request& request) {
     return {.text = subtitle_playlist(title_, request.resource.rendition)};
   }
   if (request.resource.kind == Kind::kPlaylist) {
-    return {.text = media_playlist(title_, request.resource.rendition, start,
-                                   cache_.gaps(now, title_.id))};
+    return {.text = media_playlist(title_, request.resource.rendition, start)};
   }
   saw_master_ = true;
-  if (request.start) {
-    chose_place_ = true;
-    estimate_ = PlaceEstimate(start.position);
-  }
-  return {.text = master_playlist(title_, setup_.kbps, setup_.folder, start)};
+  chose_place_ = request.start.has_value();
+  if (request.start) estimate_ = {start.position, deepest_buffer_};
+  return {.text = master_playlist(title_, kbps_, folder_, start)};
 }
 
 bool Viewing::is_seek(const Resource& resource) const {
@@ -173,57 +195,70 @@ bool Viewing::is_seek(const Resource& resource) const {
 
 void Viewing::note(Time now, const Request& request) {
   const Resource& resource = request.resource;
-  const Seconds from = segments_->start_of(resource.segment);
-  const BlockIndex block = segments_->first_block(resource.segment);
-  if (resource.rendition == kKeyFrames && first_missing(resource)) steering_->jump(block);
-  if (resource.rendition == kMainRendition && is_seek(resource)) {
-    const bool is_first = !cursors_.contains(kMainRendition);
-    // A player that outlived its gateway goes on with a buffer that begins at its saved place.
-    const Seconds buffer = saw_master_ ? 0 : kDeepestBuffer;
-    const bool goes_on = is_first && from <= estimate_.place() + buffer &&
-                         segments_->at(estimate_.place()) <= resource.segment;
-    if (!goes_on) estimate_ = PlaceEstimate(from);
-    chose_place_ |= !is_first;
-    if (std::abs(from - steering_->clock()) > kCloseEnough) steering_->jump(block);
+  if (resource.rendition == kKeyFrames && first_missing(resource)) {
+    steering_->jump(segments_->first_block(resource.segment));
   }
-  if (resource.rendition == kMainRendition) estimate_.asked(now, request.buffered);
+  if (resource.rendition == kMainRendition) {
+    if (is_seek(resource)) follow_seek(resource);
+    estimate_.asked(now, segments_->start_of(resource.segment), request.buffered);
+  }
   cursors_[resource.rendition] = {resource.segment + 1, now};
 }
 
+void Viewing::follow_seek(const Resource& resource) {
+  const Seconds from = segments_->start_of(resource.segment);
+  const bool is_first = !cursors_.contains(kMainRendition);
+  // A player that outlived its gateway goes on with a buffer that begins at its saved place.
+  const Seconds buffer = saw_master_ ? 0 : deepest_buffer_ + segments_->usual_length();
+  const bool goes_on = is_first && from <= estimate_.place() + buffer &&
+                       segments_->at(estimate_.place()) <= resource.segment;
+  if (!goes_on) {
+    estimate_ = {from, deepest_buffer_};
+    // Many players begin at the film's start, whatever the playlist says.
+    chose_place_ = !is_first || resource.segment > 0;
+  }
+  gaps_.clear();
+  if (std::abs(from - steering_->clock()) > kCloseEnough) {
+    steering_->jump(segments_->first_block(resource.segment));
+  }
+}
+
+// Only a slate tells every player's viewer of a gap. At an error or a mark in the playlist, some
+// skip in silence and others stop.
 std::optional<Answer> Viewing::segment(Time now, const Resource& resource) {
   const Seconds from = segments_->start_of(resource.segment);
-  if (const auto missing = first_missing(resource)) return gap(now, resource, *missing);
   const bool key_frame = resource.rendition == kKeyFrames;
-  if (!key_frame && from > steering_->clock() + kMostAhead) {
+  Answer answer;
+  if (const auto missing = first_missing(resource)) {
+    if (steering_->is_gap(now, *missing)) gaps_.insert(resource.segment);
+    if (!gaps_.contains(resource.segment)) return std::nullopt;
+    answer = {Outcome::kGap, fmt::format("the film has a gap at {:.2f} s", from)};
+  } else if (!key_frame && from > steering_->clock() + kMostAhead) {
     awaits_clock_ = true;
     return std::nullopt;
   }
 
-  Answer answer;
+  const bool gap = answer.outcome == Outcome::kGap;
   for (auto [block, end] = blocks_of(resource); block < end; ++block) {
-    const Cache::Ref& package = answer.packages.emplace_back(steering_->find(block));
+    const Cache::Ref& package =
+        answer.packages.emplace_back(gap ? slate(block) : steering_->find(block));
     if (!package) return std::nullopt;  // the cache has dropped it this instant
+    if (resource.rendition == kMainRendition) picture_counter_ = package->last_counter;
     const ByteView stream = package->renditions[key_frame ? kMainRendition : resource.rendition];
     answer.film.push_back(key_frame ? stream.first(package->key_frame_bytes) : stream);
   }
   if (resource.rendition == kMainRendition) {
-    estimate_.delivered(now, segments_->start_of(resource.segment + 1));
+    const Seconds until = segments_->start_of(resource.segment + 1);
+    estimate_.delivered(now, until, resource.segment + 1 == segments_->count());
+    if (!gap) remote_.delivered(delivered_ += title_.timeline.frame_at(until - from));
   }
   return answer;
 }
 
-// A playlist that was read before the gap was found does not mark it. An error would then end the
-// film in VLC and hang hls.js, so the player gets a segment that has tables and nothing else.
-std::optional<Answer> Viewing::gap(Time now, const Resource& resource, BlockIndex missing) {
-  if (steering_->is_gap(now, missing)) cache_.mark_gap(now, title_.id, missing);
-  const Cache::Ref later = steering_->soon_after(missing);
-  if (!later || !cache_.gaps(now, title_.id).contains(missing)) return std::nullopt;
-  const ByteView tables = later->tables(std::max(resource.rendition, kMainRendition));
-  return Answer{
-      Outcome::kGap,
-      fmt::format("the film has a gap at {:.2f} s", segments_->start_of(resource.segment)),
-      {tables, tables, tables},  // players look at several packets to tell the format
-      {later}};
+Cache::Ref Viewing::slate(BlockIndex block) const {
+  const Cache::Ref next = steering_->find(block + 1);
+  return cache_.slate(title_, block,
+                      {picture_counter_, next ? std::optional(next->first_counter) : std::nullopt});
 }
 
 std::pair<BlockIndex, BlockIndex> Viewing::blocks_of(const Resource& resource) const {
@@ -268,9 +303,12 @@ void Viewing::report_place(Time now) {
   if (quiet_for(now) >= kQuiet && main->second.next < segments_->count()) {
     estimate_.went_quiet(!hung_up_);
   }
-  const FrameIndex frame = title_.timeline.frame_at(estimate_.place());
-  if (std::exchange(reported_, frame) != frame) {
-    remote_.reached(title_.timeline, frame, chose_place_);
+  // A film that has been seen starts over next time.
+  const bool finished = estimate_.has_finished(now);
+  const FrameIndex frame = finished ? 0 : title_.timeline.frame_at(estimate_.place());
+  const bool turned = std::exchange(finished_, finished) != finished;
+  if (std::exchange(reported_, frame) != frame || turned) {
+    remote_.reached(frame, chose_place_ || finished);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "client/gateway/hls/exchange.h"
 #include "client/gateway/hls/place_estimate.h"
@@ -12,19 +13,14 @@ namespace kvod::gateway::hls {
 // film far ahead of that box's clock, even from the cache. It has no thread, socket or clock.
 class Viewing {
  public:
-  struct Setup {
-    std::string folder;  // of its resources, from the master playlist
-    double kbps = 0;
-  };
+  Viewing(double kbps, Remote& remote, Cache& cache);
 
-  Viewing(Setup setup, Remote& remote, Cache& cache);
-
-  // From the player. Each request is answered once, within half a minute.
+  // From the player. Each request is answered once: within half a minute, unless it is admitted.
   void ask(Time now, Request request);
-  void hung_up() { hung_up_ = true; }  // on one of its connections
+  void hung_up(Time now);  // on one of its connections
 
   // From the box. The package is null if the film is not real video.
-  void tune(const Title& title) { title_ = title; }
+  void tune(const Title& title, std::string folder);  // of its resources, from the master playlist
   void tell(Time now, const settop::Notice& notice);
   void presented(Time now, FrameIndex frame);
   void arrived(Time now, TitleId title, BlockIndex block, Cache::Ref package);
@@ -32,17 +28,17 @@ class Viewing {
   void advance(Time now);  // at least once a second
 
   Duration quiet_for(Time now) const { return waiting_.empty() ? now - busy_at_ : Duration(); }
-  bool is_admitted() const { return stage_ == Stage::kOpen || stage_ == Stage::kPlayedOut; }
+  bool is_admitted() const { return stage_ == Stage::kOpen; }
   bool needs_its_box() const { return stage_ == Stage::kOpening || stage_ == Stage::kOpen; }
   bool is_over() const { return stage_ == Stage::kOver; }
+  bool has_finished() const { return is_admitted() && finished_; }  // the viewer has seen the end
 
  private:
   enum class Stage : std::uint8_t {
     kShut,
     kOpening,
     kOpen,
-    kPlayedOut,  // the box has reached the end, but the player may not have
-    kOver,       // for good
+    kOver,  // for good
   };
   struct Waiting {
     Request request;
@@ -55,40 +51,49 @@ class Viewing {
     Time asked_at;
   };
 
-  void open();
+  void open(Time now, const Request& request);
+  std::optional<FrameIndex> frame_named_by(const Request& request) const;
   void admit(Time now, FrameIndex frame);
   void refuse_all(Stage next, const Answer& answer);
-  bool needs_a_box(const Request& request) const;
 
   std::optional<Answer> try_to_answer(Time now, Waiting& waiting);
-  Answer playlist(Time now, const Request& request);
+  Answer playlist(const Request& request);
   void note(Time now, const Request& request);
+  void follow_seek(const Resource& resource);
   bool is_seek(const Resource& resource) const;
   std::optional<Answer> segment(Time now, const Resource& resource);
-  std::optional<Answer> gap(Time now, const Resource& resource, BlockIndex missing);
+  Cache::Ref slate(BlockIndex block) const;
   std::pair<BlockIndex, BlockIndex> blocks_of(const Resource& resource) const;
   std::optional<BlockIndex> first_missing(const Resource& resource) const;
 
   void steer();
   void report_place(Time now);
 
-  Setup setup_;
+  double kbps_;
+  Seconds deepest_buffer_;
   Remote& remote_;
   Cache& cache_;
 
   Stage stage_ = Stage::kShut;
-  Answer last_word_;  // once it is over
+  Answer last_word_;             // once it is over
+  Time resumes_until_ = kNever;  // and then opens where the player asks, which needs no store
   Title title_;
+  std::string folder_;
   std::optional<Segments> segments_;
   std::optional<Steering> steering_;
   std::map<BlockIndex, Cache::Ref> borrowed_;  // by the box, before its admission
   std::list<Waiting> waiting_;
   std::map<Rendition, Cursor> cursors_;
+  std::set<SegmentIndex> gaps_;  // since the last seek, so that all renditions agree
+  FrameIndex delivered_ = 0;
+  std::uint8_t picture_counter_ = 0;  // of the last package that the player was given
 
   PlaceEstimate estimate_;
   std::optional<FrameIndex> reported_;
   bool awaits_clock_ = false;  // nothing else holds back some request
   bool saw_master_ = false;
+  bool knows_place_ = false;  // it has been admitted where the viewer was, or asked to be
+  bool finished_ = false;
   bool chose_place_ = false;
   bool hung_up_ = false;
   Time busy_at_;

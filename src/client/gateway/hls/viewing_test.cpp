@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "client/playout/filler.h"
 #include "film/media/frames.h"
 #include "film/media/ts/muxer.h"
 
@@ -28,11 +29,16 @@ class HlsViewing : public ::testing::Test, Remote {
  protected:
   void run(Duration length) {
     for (const Time until = now + length; now < until; now += 500ms) {
-      if (std::exchange(opening, false)) {
-        viewing.tune(kFilm);
-        tell({.kind = Kind::kAdmitted, .frame = (at = stored / 5) * FrameIndex{5}});
+      if (opening && store_down && !first_frame) {
+        if (now - Time() >= 15s) {
+          tell({.kind = Kind::kRefused, .refusal = box::Refusal::kStoreDown});
+        }
+      } else if (std::exchange(opening, false)) {
+        viewing.tune(kFilm, "folder");
+        at = static_cast<BlockIndex>(first_frame.value_or(stored) / 5);
+        tell({.kind = Kind::kAdmitted, .frame = at * FrameIndex{5}});
       }
-      if (!paused && !outage) play();
+      if (!opening && !paused && !outage) play();
       viewing.advance(now);
     }
   }
@@ -41,7 +47,7 @@ class HlsViewing : public ::testing::Test, Remote {
     std::optional<Answer> answer;
     const auto reply =
         std::make_shared<Request::Reply>([&](Answer given) { answer = std::move(given); });
-    viewing.ask(now, {.resource = resource, .buffered = buffered, .reply = reply});
+    viewing.ask(now, {.resource = resource, .start = start, .buffered = buffered, .reply = reply});
     for (const Time until = now + patience; !answer && now < until;) run(500ms);
     return answer;
   }
@@ -52,16 +58,28 @@ class HlsViewing : public ::testing::Test, Remote {
     }
     return Outcome::kOk;
   }
+  // A player with CMCD fetches these while its picture moves on from `picture` at `speed`.
+  void report(SegmentIndex first, SegmentIndex end, Seconds picture, double speed = 1) {
+    for (const Time began = now; first < end; ++first) {
+      const Seconds held = first - picture - speed * to_seconds(now - began);
+      ASSERT_EQ(get({Resource::Kind::kSegment, 0, first}, std::max(0.0, held))->outcome,
+                Outcome::kOk);
+    }
+  }
   void tell(const settop::Notice& notice) { viewing.tell(now, notice); }
 
   Time now;
+  std::optional<Seconds> start;  // in the URL
   Duration patience = 1min;
   Cache cache{0};
-  Viewing viewing{{"folder", 6000}, *this, cache};
+  Viewing viewing{6000, *this, cache};
 
   FrameIndex stored = 0;
   std::set<BlockIndex> lost;
   bool outage = false;
+  bool store_down = false;
+  FrameIndex watched = 0;
+  std::optional<FrameIndex> first_frame;
   bool paused = false;
   int jumps = 0;
   Seconds place = -1;
@@ -74,18 +92,24 @@ class HlsViewing : public ::testing::Test, Remote {
 
  private:
   void play() {
-    for (BlockIndex block = at; block < at + 4; ++block) {
+    for (BlockIndex block = at; block < std::min(at + 4, kFilm.timeline.blocks()); ++block) {
       if (lost.contains(block) || !has.insert(block).second) continue;
       viewing.arrived(now, kFilm.id, block, cache.put(kFilm, block, any_block()));
     }
     if (starting && !has.contains(at)) return;
     if (std::exchange(starting, false)) tell({.kind = Kind::kPlaying, .frame = at * FrameIndex{5}});
+    if (at == kFilm.timeline.blocks()) return;
     const FrameIndex frame = at++ * FrameIndex{5};
     if (has.contains(at - 1)) return viewing.presented(now, frame + 4);
     tell({.kind = Kind::kGap, .frame = frame, .count = 5});
   }
 
-  void open(std::optional<FrameIndex> /*frame*/) override { opening = true; }
+  std::optional<Timeline> timeline() const override { return kFilm.timeline; }
+  void open(std::optional<FrameIndex> frame) override {
+    opening = true;
+    first_frame = frame;
+  }
+  void delivered(FrameIndex frames) override { watched = frames; }
   void press(settop::Press press) override {
     paused = press.button == Button::kPause;
     if (press.button != Button::kJump) return;
@@ -94,8 +118,8 @@ class HlsViewing : public ::testing::Test, Remote {
     at = static_cast<BlockIndex>(press.amount) / 5;
   }
   void discard_film() override { has.clear(); }
-  void reached(const Timeline& timeline, FrameIndex frame, bool by_choice) override {
-    place = timeline.time_of(frame);
+  void reached(FrameIndex frame, bool by_choice) override {
+    place = kFilm.timeline.time_of(frame);
     chosen = by_choice;
   }
 };
@@ -131,15 +155,15 @@ TEST_F(HlsViewing, APlayerThatStopsAskingIsPausedAndItsBufferIsNotTakenForSeen) 
   EXPECT_EQ(fetch(0, 100), Outcome::kOk);
   run(20s);
   EXPECT_TRUE(paused);
-  EXPECT_EQ(place, 40);
+  EXPECT_EQ(place, 18);
   EXPECT_EQ(fetch(100, 130), Outcome::kOk);
   EXPECT_EQ(jumps, 0);
-  EXPECT_LT(place, 75);
+  EXPECT_LT(place, 53);
 }
 
 TEST_F(HlsViewing, APlayerThatHangsUpOrReportsItsBufferIsSavedWhereItWas) {
   EXPECT_EQ(fetch(0, 100), Outcome::kOk);
-  viewing.hung_up();
+  viewing.hung_up(now);
   run(8s);
   EXPECT_NEAR(place, 96, 1);
   get({Resource::Kind::kSegment, 0, 100}, 20);
@@ -157,25 +181,103 @@ TEST_F(HlsViewing, APlayerThatIgnoresTheSavedPlaceHasNotChosenAnother) {
 TEST_F(HlsViewing, AnOutageIsWaitedOut) {
   EXPECT_EQ(fetch(0, 10), Outcome::kOk);
   outage = true;
-  EXPECT_EQ(fetch(10, 11), Outcome::kUnavailable);
+  EXPECT_FALSE(get({Resource::Kind::kSegment, 0, 10}));
   outage = false;
   EXPECT_EQ(fetch(10, 20), Outcome::kOk);
-  EXPECT_TRUE(cache.gaps(now, kFilm.id).empty());
 }
 
-TEST_F(HlsViewing, ABlockThatNeverComesIsAGapThatPlaylistsName) {
+TEST_F(HlsViewing, ABlockThatNeverComesIsASlateUntilTheViewerTriesAgain) {
   lost = {21};
   patience = 8s;
   EXPECT_EQ(fetch(0, 10), Outcome::kOk);
   const std::optional<Answer> gap = get({Resource::Kind::kSegment, 0, 10});
   ASSERT_EQ(gap->outcome, Outcome::kGap);
-  EXPECT_EQ(gap->film.at(0).size(), 2 * 188);
+  ASSERT_EQ(gap->film.size(), 2);
+  EXPECT_GT(gap->film[1].size(), 5 * playout::slate_picture(1).size());
   EXPECT_EQ(fetch(11, 20), Outcome::kOk);
-  const std::string tagged = "0-9.ts\n#EXT-X-GAP\n#EXTINF:1.000000,\n0-10.ts\n#EXTINF";
-  EXPECT_THAT(get({Resource::Kind::kPlaylist})->text, HasSubstr(tagged));
+  EXPECT_EQ(watched, 190);
+  EXPECT_THAT(get({Resource::Kind::kPlaylist})->text, ::testing::Not(HasSubstr("GAP")));
   lost.clear();
   EXPECT_EQ(fetch(10, 11), Outcome::kOk);
-  EXPECT_THAT(get({Resource::Kind::kPlaylist})->text, ::testing::Not(HasSubstr("GAP")));
+}
+
+TEST_F(HlsViewing, ALostLastBlockIsASlateToo) {
+  lost = {1199};
+  start = 590;
+  get({});
+  EXPECT_EQ(fetch(590, 599), Outcome::kOk);
+  EXPECT_EQ(fetch(599, 600), Outcome::kGap);
+}
+
+TEST_F(HlsViewing, WithTheStoreDownAResumeIsRefusedAndNothingIsSaved) {
+  store_down = true;
+  EXPECT_EQ(get({})->outcome, Outcome::kUnavailable);
+  EXPECT_EQ(place, -1);
+}
+
+TEST_F(HlsViewing, AStartInTheUrlIsWhereTheBoxOpens) {
+  store_down = true;
+  start = 60;
+  patience = 1s;
+  EXPECT_THAT(get({}).value().text, HasSubstr("TIME-OFFSET=60.000"));
+  EXPECT_EQ(fetch(60, 63), Outcome::kOk);
+  EXPECT_EQ(jumps, 0);
+  EXPECT_FALSE(has.contains(0));
+}
+
+TEST_F(HlsViewing, AViewingBeginsAgainWithTheStoreDownAndClaimsNoPlaceThatIsOnlyBuffered) {
+  store_down = true;
+  patience = 5s;
+  EXPECT_EQ(fetch(200, 203), Outcome::kOk);
+  EXPECT_LT(place, 125);
+  EXPECT_FALSE(chosen);
+}
+
+TEST_F(HlsViewing, APlayerThatIgnoresTheStartInItsUrlHasNotChosenTheFilmsStart) {
+  start = 100;
+  get({});
+  EXPECT_EQ(fetch(0, 50), Outcome::kOk);
+  EXPECT_FALSE(chosen);
+}
+
+TEST_F(HlsViewing, ASeekBackIntoWhatThePlayerHoldsIsSavedThere) {
+  report(0, 34, 2, 0);
+  report(90, 94, 90);
+  report(34, 38, 2);
+  EXPECT_NEAR(place, 3, 2);
+}
+
+TEST_F(HlsViewing, APlayerHasFinishedOnceItHasStayedForAsLongAsWhatItHeld) {
+  stored = 5600;
+  report(560, 585, 560, 0);
+  report(585, 600, 560);
+  run(15s);
+  EXPECT_FALSE(viewing.has_finished());
+  EXPECT_NEAR(place, 574, 2);
+  run(15s);
+  EXPECT_TRUE(viewing.has_finished());
+  EXPECT_EQ(place, 0);
+
+  EXPECT_EQ(fetch(100, 103), Outcome::kOk);
+  EXPECT_FALSE(viewing.has_finished());
+  EXPECT_NEAR(place, 100, 1);
+}
+
+TEST_F(HlsViewing, APlayerThatLeavesWithTheEndInItsBufferHasNotFinished) {
+  stored = 5600;
+  report(560, 585, 560, 0);
+  report(585, 600, 560);
+  viewing.hung_up(now);
+  run(1min);
+  EXPECT_FALSE(viewing.has_finished());
+}
+
+TEST_F(HlsViewing, APlayerThatFetchedTheEndInAPauseHasNotFinished) {
+  stored = 5800;
+  report(580, 600, 580, 0);
+  run(1min);
+  EXPECT_FALSE(viewing.has_finished());
+  EXPECT_EQ(place, 580);
 }
 
 TEST_F(HlsViewing, ARequestThatWasAbandonedDoesNotSteer) {

@@ -22,6 +22,7 @@ using asio::use_awaitable;
 
 constexpr Duration kTimeToSetUp = 30s;
 constexpr Duration kTimeToStart = 20s;  // longer than a box waits for the store
+constexpr Duration kLookEvery = 1s;
 
 class Connection final : public Outbox, public Session::Player {
  public:
@@ -65,11 +66,16 @@ class Connection final : public Outbox, public Session::Player {
     }
   }
 
+  // An admitted viewer's control waits its turn for as long as the player stays.
   awaitable<void> await_answer() {
-    boost::system::error_code cancelled;
-    answered_.expires_after(kTimeToStart);
-    co_await answered_.async_wait(asio::redirect_error(use_awaitable, cancelled));
-    if (!awaiting_answer_) co_return;
+    for (Duration unadmitted{}; unadmitted < kTimeToStart;) {
+      boost::system::error_code cancelled;
+      answered_.expires_after(kLookEvery);
+      co_await answered_.async_wait(asio::redirect_error(use_awaitable, cancelled));
+      if (!awaiting_answer_) co_return;
+      if (channel_->peer_has_hung_up()) break;
+      if (!channel_->is_watching()) unadmitted += kLookEvery;
+    }
     end_session();
     answer(Response::refusal(kUnavailable, "the cluster does not answer"));
   }
@@ -126,6 +132,7 @@ class Connection final : public Outbox, public Session::Player {
     if (!url) return refuse(kBadRequest, "malformed URL");
     const auto token = services_.check_token(url->parameter("token"));
     if (!token) return refuse(kForbidden, services_.fault_of_token(url->parameter("token")));
+    if (!services_.library.is_loaded()) return refuse(kUnavailable, Library::kNotLoaded);
     auto title = services_.library.find(url->path.substr(1));
     if (!title) return refuse(kNotFound, "no such title");
     std::size_t track = 0;
@@ -165,7 +172,7 @@ class Connection final : public Outbox, public Session::Player {
     const std::string agreed = carrier.describe();
     session_ = std::make_shared<Session>(std::move(*order), std::move(carrier), *this,
                                          channel_->get_executor());
-    session_->attach(services_.rack);
+    session_->attach(services_.rack, services_.keys);
     channel_->keep_open();
     answer({kOk, {{"Transport", agreed}}});
   }

@@ -36,7 +36,8 @@ Session::Session(Order order, Carrier carrier, Player& player,
       next_check_(strand),
       rtp_(std::random_device()()) {}
 
-void Session::attach(Rack& rack) {
+void Session::attach(Rack& rack, const auth::Keys& keys) {
+  keys_ = &keys;
   tuner_.emplace(rack, settop::SetTop::Options{.token = order_.token, .owner_names_place = true},
                  weak_from_this(), next_check_.get_executor());
   keep_checking();
@@ -44,16 +45,18 @@ void Session::attach(Rack& rack) {
 
 void Session::play(Range range, int scale) {
   clock_from_zero_ = false;
-  if (!std::exchange(has_played_, true)) {
+  if (!pass_) {
     range = opening_range(range);
   } else if (range.from) {
     place_chosen_ = true;
   }
+  place_chosen_ |= scale < 0;
   const bool same_course = open_ && !range.from && scale == scale_;
   if (same_course && !paused_) return confirm(shown_);
-  if (!same_course) flowing_ = false;
 
-  wanted_ = Wanted{.scale = scale};
+  wanted_ = Wanted{.scale = scale, .afresh = !same_course};
+  // The store has 0 for a film that has ended.
+  if (pass_ && !open_ && scale < 0) wanted_->frame = key_frame_before(shown_);
   // Players expect the key frame before, and skip to the exact time themselves.
   if (range.from) wanted_->frame = key_frame_before(order_.title.timeline.frame_at(*range.from));
   request();
@@ -61,11 +64,11 @@ void Session::play(Range range, int scale) {
 
 // Stock players open every film with a range from 0, so that is not the viewer's choice.
 Range Session::opening_range(Range asked) {
+  place_chosen_ = asked.from.value_or(0) != 0 || order_.start;
   if (asked.from.value_or(0) != 0) return asked;
   // FFmpeg counts the time of a later seek from the first timestamp that it was sent.
   clock_from_zero_ = order_.is_ffmpeg;
   if (order_.start || order_.is_ffmpeg) return {order_.start};
-  place_chosen_ = !asked.from;
   return asked;
 }
 
@@ -92,12 +95,15 @@ std::string Session::parameters(const std::string& names) const {
   return answer;
 }
 
+// The old film flows on until the new takes effect, which on a full cluster can take a while.
 void Session::request() {
-  const auto [frame, scale] = *wanted_;
+  const auto [frame, scale, afresh] = *wanted_;
   Tuner& tuner = *tuner_;
-  if (!open_) return tuner.open(order_.title.name, frame);
-  tuner.press({Button::kPause});
-  if (frame) {
+  if (!open_ && !pass_) {
+    tuner.open(order_.title.name, frame);
+  } else if (!open_) {
+    tuner.open(pass_->redeem(*keys_, order_.token.claim.subscriber, auth::wall_now()), frame);
+  } else if (frame) {
     tuner.press({Button::kJump, static_cast<double>(*frame)});
   } else if (scale == 1) {
     tuner.press({Button::kPlay});
@@ -109,30 +115,41 @@ void Session::request() {
 void Session::started(FrameIndex frame, int scale) {
   scale_ = scale;
   if (!wanted_ || wanted_->frame.value_or(frame) != frame) return;
+  const bool afresh = wanted_->afresh || !flowing_;
   if (scale != wanted_->scale) {
+    flowing_ = false;
     wanted_->frame.reset();  // the position is right; now for the speed
+    tuner_->press({Button::kPause});
     return request();
   }
-  if (!flowing_) {
-    // A saved place lies inside a block, which only an encoder could start at.
-    if (frame != key_frame_before(frame)) {
-      wanted_->frame = key_frame_before(frame);
-      return request();
-    }
-    const Seconds start = clock_from_zero_ ? 0 : order_.title.timeline.time_of(frame);
-    if (playout_) {
-      playout_->restart(start);
-    } else {
-      playout_.emplace(order_.title,
-                       playout::Options{playout::Splice::kHold, order_.audio_track, start});
-    }
-    flowing_ = true;
-    shown_ = frame;
+  // A saved place lies inside a block, which only an encoder could start at.
+  if (afresh && frame != key_frame_before(frame)) {
+    flowing_ = false;
+    wanted_->frame = key_frame_before(frame);
+    return request();
   }
+  if (afresh) restart_film(frame);
   wanted_.reset();
   paused_ = false;
-  confirm(frame);
+  confirm(kept_.empty() || scale != 1 ? frame : shown_ + 1);
+  for (const auto& send : std::exchange(kept_, {})) send();
 }
+
+void Session::restart_film(FrameIndex frame) {
+  const Seconds start = clock_from_zero_ ? 0 : order_.title.timeline.time_of(frame);
+  if (playout_) {
+    rtp_ahead_ = rtp_clock() - start;
+    playout_->restart(start);
+  } else {
+    playout_.emplace(order_.title,
+                     playout::Options{playout::Splice::kHold, order_.audio_track, start});
+  }
+  kept_.clear();
+  flowing_ = true;
+  shown_ = frame;
+}
+
+Seconds Session::rtp_clock() const { return playout_ ? playout_->clock() + rtp_ahead_ : 0; }
 
 void Session::confirm(FrameIndex frame) {
   const Timeline& timeline = order_.title.timeline;
@@ -142,35 +159,42 @@ void Session::confirm(FrameIndex frame) {
                               scale_ > 0 ? timeline.length() : 0.0)},
         {"Scale", std::to_string(scale_)},
         {"RTP-Info", fmt::format("url={};seq={};rtptime={}", order_.url, rtp_.next_sequence(),
-                                 RtpStream::timestamp(playout_->clock()))}}});
+                                 RtpStream::timestamp(rtp_clock()))}}});
 }
 
 template <typename Make>
 void Session::emit(Make make) {
   if (!flowing_) return;
   try {
-    const Seconds clock = playout_->clock();
+    const Seconds clock = rtp_clock();
     carrier_.send_rtp(rtp_.pack(make(*playout_), clock));
   } catch (const Error& error) {
     player_.abandon(error.what());
   }
 }
 
-// A title may have been given a new master since the player asked about it, or since its end.
+// A title may have been given a new master since the player asked about it.
 void Session::tune(const Title& title) {
-  if (title.id != std::exchange(order_.title, title).id) {
-    if (order_.audio_track >= title.audio_tracks.size()) order_.audio_track = 0;
-    playout_.reset();
-    flowing_ = false;
-  }
+  if (pass_) return;
+  order_.title = title;
+  if (order_.audio_track >= title.audio_tracks.size()) order_.audio_track = 0;
+  pass_ = Pass::issue(*keys_, order_.token.claim.subscriber, title.id,
+                      Pass::fresh_serial(auth::wall_now()));
+}
+
+// Film that followed the answer to a PAUSE would outlive the flush of a player that is seeking.
+void Session::send_or_keep(std::function<void()> send) {
+  if (!flowing_) return;
+  paused_ ? kept_.push_back(std::move(send)) : send();
 }
 
 void Session::show(const box::FrameRun& run) {
-  shown_ = run.last;
-  if (!flowing_) return;
-  const Time now = io::Loop::now();
-  emit([&](playout::Playout& playout) { return playout.present(run); });
-  receipts_.sent(run.last, {now, carrier_.control_bytes(), rtp_.packets()});
+  send_or_keep([this, run] {
+    shown_ = run.last;
+    const Time now = io::Loop::now();
+    emit([&](playout::Playout& playout) { return playout.present(run); });
+    receipts_.sent(run.last, {now, carrier_.control_bytes(), rtp_.packets()});
+  });
 }
 
 void Session::tell(const settop::Notice& notice) {
@@ -180,21 +204,28 @@ void Session::tell(const settop::Notice& notice) {
   if (notice.kind == Kind::kAdmitted || notice.kind == Kind::kPlaying ||
       notice.kind == Kind::kScanning) {
     started(notice.frame, notice.speed);
-  } else if (notice.refusal == box::Refusal::kStoreDown && wanted_) {
-    place_chosen_ = false;
-    wanted_->frame = 0;
-    request();
   } else if (notice.refusal && wanted_) {
     wanted_.reset();
     player_.answer(Response::refusal(status_of(notice), notice.text));
   } else if (notice.kind == Kind::kGap) {
-    const Duration length = to_duration(order_.title.timeline.time_of(notice.count));
-    emit([&](playout::Playout& playout) { return playout.hold(length); });
+    send_or_keep([this, count = notice.count] {
+      emit([&](playout::Playout& playout) { return playout.show_slate(count); });
+    });
   } else if (notice.kind == Kind::kClosed) {
-    if (!wanted_) return carrier_.send_rtcp(report() + rtp_.goodbye(notice.text));
-    wanted_->frame = wanted_->frame.value_or(shown_);  // the film ended under a PLAY
-    request();
+    closed(notice);
   }
+}
+
+void Session::closed(const settop::Notice& notice) {
+  if (wanted_ && notice.close_reason == box::CloseReason::kEnd) {
+    wanted_->frame = wanted_->frame.value_or(shown_);  // the film ended under a PLAY
+    wanted_->afresh = true;
+    return request();
+  }
+  if (std::exchange(wanted_, std::nullopt)) {
+    player_.answer(Response::refusal(kForbidden, notice.text));
+  }
+  carrier_.send_rtcp(report() + rtp_.goodbye(notice.text));
 }
 
 void Session::heard_request() {
@@ -208,7 +239,7 @@ void Session::heard_rtcp(std::string_view packet) {
 }
 
 std::string Session::report() const {
-  return rtp_.report(std::chrono::system_clock::now(), playout_ ? playout_->clock() : 0);
+  return rtp_.report(std::chrono::system_clock::now(), rtp_clock());
 }
 
 void Session::keep_time() {
@@ -243,10 +274,11 @@ void Session::read_receipts() {
 void Session::follow_receipts() {
   if (!open_) return;
   if (const auto frame = receipts_.reached()) {
-    tuner_->reached(order_.title.timeline, *frame, place_chosen_);
+    tuner_->reached(*frame, place_chosen_);
   }
   const Duration behind = receipts_.unacknowledged_for(io::Loop::now());
-  if (behind > kMostUnacknowledged) {
+  // The pause would call off a control that waits.
+  if (behind > kMostUnacknowledged && !wanted_) {
     holding_ = true;
     tuner_->run([](Time now, settop::SetTop& set_top) { set_top.hold(now); });
   } else if (behind == Duration::zero() && std::exchange(holding_, false)) {

@@ -2,6 +2,7 @@
 
 #include <boost/asio/steady_timer.hpp>
 
+#include "client/gateway/pass.h"
 #include "client/gateway/rtsp/carrier.h"
 #include "client/gateway/rtsp/receipts.h"
 #include "client/gateway/rtsp/rtp.h"
@@ -31,7 +32,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   };
 
   Session(Order order, Carrier carrier, Player& player, const boost::asio::any_io_executor& strand);
-  void attach(Rack& rack);
+  void attach(Rack& rack, const auth::Keys& keys);
 
   // Answered once the picture has started, so that the answer can say exactly where.
   void play(Range range, int scale);
@@ -51,12 +52,17 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   struct Wanted {
     std::optional<FrameIndex> frame;
     int scale = 1;
+    bool afresh = true;  // the player expects a break, and not the rest of what it paused
   };
 
   Range opening_range(Range asked);
   FrameIndex key_frame_before(FrameIndex frame) const;
   void request();
   void started(FrameIndex frame, int scale);
+  void restart_film(FrameIndex frame);
+  void closed(const settop::Notice& notice);
+  void send_or_keep(std::function<void()> send);
+  Seconds rtp_clock() const;
   void confirm(FrameIndex frame);
   template <typename Make>
   void emit(Make make);
@@ -72,13 +78,16 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   Player& player_;
   boost::asio::steady_timer next_check_;
   std::optional<Tuner> tuner_;
+  const auth::Keys* keys_ = nullptr;
+  std::optional<Pass> pass_;  // once it has been admitted
   RtpStream rtp_;
   Receipts receipts_;
   std::optional<playout::Playout> playout_;
   Time next_report_;
   std::optional<Wanted> wanted_;
-  bool flowing_ = false;  // not while a new start is awaited
-  bool has_played_ = false;
+  std::vector<std::function<void()>> kept_;  // film that the box presented before it had paused
+  Seconds rtp_ahead_ = 0;  // of the film's clock: RTP's runs on through a seek (RFC 2326, B)
+  bool flowing_ = false;   // not between the steps of a start
   bool place_chosen_ = true;
   bool clock_from_zero_ = false;
   bool open_ = false;

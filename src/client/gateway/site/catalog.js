@@ -4,16 +4,17 @@ import { byId, clock, credential, fetchJson, html, showProblem } from './page.js
 import { PlainPlayer } from './plain.js';
 import { Player } from './player.js';
 
-const MOST_UNFINISHED = 4;
+const CLOSING_PATIENCE_MS = 1000;
 const HAS_DECODERS = 'VideoDecoder' in window && 'AudioDecoder' in window;
 
 let player = null;
+let closing = null; // of the last film, whose place the list must have
 let newestSearch = 0;
 
 // The film is in the tab's history, so Back, Forward and a reload all come to the right page.
 function showPage() {
   const { title, frame } = history.state || {};
-  if (player) player.close();
+  if (player) closing = player.close();
   byId('catalog').hidden = Boolean(title);
   byId('player').hidden = !title;
   document.title = title ? `${title.name} – kvod` : 'kvod';
@@ -70,6 +71,7 @@ async function search(skip) {
     byId('sign-in').hidden = true;
     showProblem('');
   } catch (error) {
+    if (error.unauthorized) films.replaceChildren();
     byId('sign-in').hidden = !error.unauthorized;
     showProblem(error.message);
   }
@@ -77,8 +79,9 @@ async function search(skip) {
 
 // The catalog works without this list, and has its own way to say what is wrong.
 async function showUnfinished() {
+  await Promise.race([closing, new Promise((resolve) => { setTimeout(resolve, CLOSING_PATIENCE_MS); })]);
   const { titles } = await fetchJson('/api/unfinished', {}, credential('token')).catch(() => ({ titles: [] }));
-  byId('unfinished').replaceChildren(...titles.slice(0, MOST_UNFINISHED).map(card));
+  byId('unfinished').replaceChildren(...titles.map(card));
   byId('begun').hidden = titles.length === 0;
 }
 

@@ -30,10 +30,13 @@ export class Link {
     this.socket.send(`${this.frame} ${line}`);
   }
 
+  // Settles once the gateway has heard of it, or the connection has failed.
   close() {
     this.press('');
     clearInterval(this.reporter);
     this.socket.onmessage = this.socket.onclose = null;
+    if (this.socket.readyState === WebSocket.CLOSED) return Promise.resolve();
     this.socket.close();
+    return new Promise((resolve) => { this.socket.onclose = resolve; });
   }
 }

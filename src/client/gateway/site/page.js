@@ -33,17 +33,19 @@ export function credential(name) {
     sessionStorage.setItem(name, given);
     history.replaceState(null, '', location.pathname);
   }
-  return sessionStorage.getItem(name) || '';
+  // Mail and chat programs add quotes and invisible marks, which no header may hold.
+  return (sessionStorage.getItem(name) || '').replace(/[^!-~]/g, '');
 }
 
-export async function fetchJson(path, query, secret) {
+export async function fetchJson(path, query, secret, signal) {
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
     headers: { Authorization: `Bearer ${secret}` },
+    signal,
   }).catch(() => {
     throw new Error('The gateway does not answer.');
   });
   if (!response.ok) {
-    throw Object.assign(new Error(await response.text()), { unauthorized: response.status === 401 });
+    throw Object.assign(new Error(await response.text()), { answered: true, unauthorized: response.status === 401 });
   }
   return response.json();
 }

@@ -18,6 +18,10 @@ function languageName(code, otherwise) {
 // The choice outlasts the film, if the next has one of the same name.
 function offer(select, options, apply) {
   select.hidden = options.length < 2;
+  const names = options.map(([, name]) => name);
+  for (const [place, option] of options.entries()) {
+    if (names.indexOf(option[1]) < place) option[1] += ` ${place + 1}`;
+  }
   select.replaceChildren(...options.map(([value, name]) => html('option', { value }, name)));
   select.selectedIndex = Math.max(0, options.findIndex(([, name]) => name === localStorage.getItem(select.id)));
   select.onchange = () => {
@@ -54,6 +58,7 @@ export class Player {
     this.projector.close();
     this.subtitles.close();
     document.onkeydown = null;
+    return this.viewing.closing;
   }
 
   wireRemote() {
@@ -68,6 +73,7 @@ export class Player {
     byId('full').onclick = () =>
       (document.fullscreenElement ? document.exitFullscreen() : byId('stage').requestFullscreen());
     byId('seek').oninput = () => { this.dragging = true; };
+    byId('seek').onpointerup = byId('seek').onblur = () => { this.dragging = false; };
     byId('seek').onchange = () => {
       this.dragging = false;
       viewing.jump(Number(byId('seek').value));
@@ -111,12 +117,12 @@ export class Player {
     apply();
   }
 
-  showNotice({ event, text, frame, bookmarks }) {
+  showNotice({ event, text, frame, bookmarks }, resumed = false) {
     const notices = byId('notices');
     notices.prepend(html('li', { class: event }, text));
     if (notices.children.length > MAX_NOTICES) notices.lastChild.remove();
 
-    if (event === 'admitted') this.bookmarks = new Set([...this.bookmarks, ...bookmarks]);
+    if (event === 'admitted' && resumed) this.bookmarks = new Set(bookmarks);
     if (event === 'bookmarked') this.bookmarks.add(frame);
     if (event === 'bookmark_removed') this.bookmarks.delete(frame);
     if (event === 'gap') this.gaps = [...this.gaps.slice(-MAX_NOTICES), frame];
@@ -135,6 +141,10 @@ export class Player {
     byId('picture').dataset.frame = frame;
     this.subtitles.showAt((frame + 0.5) * this.frameSeconds);
     byId('clock').textContent = `${clock(frame * this.frameSeconds)} / ${clock(this.title.length_s)}`;
+    this.showBar(frame);
+  }
+
+  showBar(frame) {
     if (!this.dragging) byId('seek').value = frame;
   }
 

@@ -1,16 +1,22 @@
 // One film as the viewer means it to go, across controls, its end and lost connections.
 
 import { Link } from './link.js';
+import { fetchJson } from './page.js';
 
 const PATIENCE_MS = 600; // before the viewer is told that something is late
 const STORE_PATIENCE_MS = 5000;
 const DEAD_AFTER_MS = 15000;
+const LONG_GONE_MS = 10000; // time enough to have gone on at another screen
+const GAP_TOLD_MS = 5000;
 const EFFECTS = ['playing', 'paused', 'scanning'];
 
 // `state` is opening, playing, paused, scanning or closed. `view` is told of every change.
+// `frame` is where the viewer is, and `seen` is on the screen; each is null until it is known.
+// A viewing that is paused or closed may have no link, and then only the viewer opens it again.
 export class Viewing {
   constructor(token, title, projector, view) {
-    Object.assign(this, { token, title, projector, view, frame: 0, speed: 0, failures: 0 });
+    Object.assign(this, { token, title, projector, view, frame: null, seen: null, speed: 0, failures: 0 });
+    Object.assign(this, { edits: [], unanswered: 0, gapAt: -Infinity });
     this.watchdog = setInterval(() => this.check(), PATIENCE_MS / 3);
   }
 
@@ -19,32 +25,68 @@ export class Viewing {
   open(frame, next = null, resume = true) {
     this.hangUp();
     Object.assign(this, { target: frame, next, resuming: resume, frozen: true });
-    this.link = new Link({ token: this.token, title: this.title.name, frame: resume ? null : frame }, {
+    const { token, title, pass } = this;
+    this.link = new Link({ token, title: title.name, pass, frame: resume ? null : frame }, {
       onFrame: (head, body) => this.frozen || this.projector.add(head, body),
       onSubtitles: (track, webvtt) => this.view.subtitles.add(track, webvtt),
       onNotice: (notice) => this.notice(notice),
-      onLost: () => this.state === 'closed' || this.reconnect(),
+      onLost: () => this.lose(),
     });
     this.enter('opening', this.failures ? 'Reconnecting' : 'Starting');
   }
 
+  // A new session could displace another screen and undo its place, so a paused film asks for none.
+  lose() {
+    const idle = this.state === 'paused' && !this.asked && !this.interrupted;
+    if (idle || this.state === 'closed') this.hangUp();
+    else this.reconnect();
+  }
+
   reconnect() {
     if (this.state !== 'opening') {
-      this.target = this.frame;
-      this.next = this.state === 'paused' ? 'pause' : null;
+      this.target = this.asked?.target ?? this.frame;
+      if (this.asked && this.asked.target === null) this.next = this.asked.line;
     }
     this.hangUp();
     this.enter('opening', 'Reconnecting');
     // The random part keeps a restarted gateway's viewers from all coming at once.
     const delay = Math.min(2000, 250 * 2 ** this.failures++) * (0.5 + Math.random());
-    this.retry = setTimeout(() => this.open(this.target, this.next), delay);
+    const retry = this.retry = setTimeout(async () => {
+      const moved = Date.now() - this.activeDate > LONG_GONE_MS && await this.hasMovedElsewhere();
+      if (this.retry !== retry) return;
+      if (moved === null) this.reconnect();
+      else if (moved) this.giveWay();
+      else this.open(this.target, this.next);
+    }, delay);
+  }
+
+  giveWay() {
+    this.failures = 0;
+    if (this.edits.splice(0).length) this.notSaved('Not saved: the connection was lost');
+    this.enter('paused', 'Paused: this film went on at another screen');
+  }
+
+  // Whether the saved place is one that this page never reached. Null if the gateway is out of reach.
+  async hasMovedElsewhere() {
+    try {
+      const { titles } = await fetchJson('/api/unfinished', {}, this.token, AbortSignal.timeout(2 * DEAD_AFTER_MS));
+      const listed = titles.find(({ name }) => name === this.title.name);
+      if (!listed) return false;
+      const own = [this.saved, this.frame, this.target].filter(Number.isInteger);
+      const [place, second] = [this.framesIn(listed.position_s), this.framesIn(1)];
+      return place < Math.min(...own) - second || place > Math.max(...own) + second;
+    } catch (error) {
+      return error.answered ? false : null;
+    }
   }
 
   hangUp() {
     clearTimeout(this.retry);
-    if (this.link) this.link.close();
-    this.link = this.askedAt = null;
+    if (this.link) this.closing = this.link.close();
+    this.link = this.asked = this.retry = null;
     this.projector.drop();
+    if (this.unanswered > 0) this.notSaved('The connection was lost, so the change of bookmarks may not be saved');
+    this.unanswered = 0;
   }
 
   close() {
@@ -52,102 +94,158 @@ export class Viewing {
     this.hangUp();
   }
 
+  get idle() {
+    return this.state === 'closed' || (this.state === 'paused' && !this.link);
+  }
+
   toggle() {
-    if (this.state === 'closed') this.open(null);
+    if (this.idle) this.open(this.state === 'closed' ? null : this.frame);
     else if (this.state === 'playing') this.pause();
+    else if (this.state === 'paused' && this.next === 'pause') this.playOn();
     else this.control('play');
   }
 
   // The picture stops now, however long the gateway takes to hear of it.
   pause() {
     this.frozen = this.pausing = true;
+    this.asked = null;
     this.projector.drop();
     this.link.press('pause');
     this.enter('paused', 'Paused');
   }
 
+  // The box is on its way to show the frame of a pause, and need not stop there after all.
+  playOn() {
+    this.next = null;
+    if (!this.asked) this.enter('playing', '');
+  }
+
   jump(frame) {
-    if (this.state === 'closed' || this.state === 'opening') this.open(frame);
-    else this.control(`jump ${frame}`);
+    if (this.idle || this.state === 'opening') this.open(frame);
+    else this.control(`jump ${frame}`, frame);
   }
 
   skip(seconds) {
-    if (this.state === 'closed') this.open(this.frameAfter(seconds));
-    else this.control(`skip ${seconds}`);
+    const line = `skip ${seconds}`;
+    if (!this.idle) this.control(line, this.frameAfter(seconds));
+    else if (this.frame === null) this.open(null, line);
+    else this.open(this.frameAfter(seconds));
   }
 
   scan(direction) {
     const line = `scan ${direction * Math.min(32, Math.max(4, 2 * this.speed * direction))}`;
-    if (this.state === 'closed') this.open(this.frameAfter(-2), line);
+    if (this.idle) this.open(this.frameAfter(this.state === 'closed' ? -2 : 0), line);
     else this.control(line);
   }
 
-  // For a line that changes the bookmarks, and not the picture.
+  // For a line that changes the bookmarks. That must not take the film back from another screen.
   save(line) {
-    if (this.state === 'closed') this.open(this.frameAfter(-2), line);
-    else if (this.state !== 'opening') this.link.press(line);
+    if (this.idle) {
+      this.notSaved('Not saved: press Play first, since the film is no longer open here');
+      return;
+    }
+    this.view.showNotice({ event: 'saving', text: 'Changing the bookmarks' });
+    this.edits.push(line);
+    if (this.state !== 'opening') this.sendEdits();
+  }
+
+  sendEdits() {
+    this.unanswered += this.edits.length;
+    for (const line of this.edits.splice(0)) this.link.press(line);
+  }
+
+  notSaved(text) {
+    this.view.showNotice({ event: 'not_saved', text });
   }
 
   askForSubtitles(track) {
     if (this.link && this.state !== 'opening') this.link.press(`subtitles ${track}`);
   }
 
-  frameAfter(seconds) {
-    return Math.max(0, Math.round(this.frame + seconds * this.title.frames / this.title.length_s));
+  framesIn(seconds) {
+    return Math.round(seconds * this.title.frames / this.title.length_s);
   }
 
-  control(line) {
+  frameAfter(seconds) {
+    const from = this.asked?.target ?? this.frame;
+    return from === null ? null : Math.max(0, from + this.framesIn(seconds));
+  }
+
+  // `target` is where it leads, in case the connection is lost before it takes effect.
+  control(line, target = null) {
     if (this.state === 'opening') {
       this.next = line;
     } else {
-      this.askedAt = performance.now();
+      this.next = null;
+      this.asked = { line, target, at: performance.now() };
       this.link.press(line);
     }
   }
 
   shown(frame) {
-    this.frame = frame;
+    this.frame = this.seen = frame;
     this.shownAt = performance.now();
+    this.activeDate = Date.now();
     if (!this.link) return;
     this.link.frame = frame;
+    this.sendEdits();
     const next = this.next;
     this.next = null;
     if (next === 'pause') this.pause();
-    else if (next && next.includes('bookmark')) this.save(next);
     else if (next && next !== 'play') this.control(next);
   }
 
   notice(notice) {
     const { event, text, frame } = notice;
-    this.view.showNotice(notice);
+    this.view.showNotice(notice, this.resuming);
     if (event === 'admitted') {
+      this.pass = this.pass ?? notice.pass;
       this.resuming = this.pausing = false;
       this.failures = 0;
-      if (this.target === null || this.target === frame) this.takeEffect({ event: 'playing' });
+      if (this.target === null || this.target === frame) this.takeEffect({ event: 'playing', frame });
       else this.link.press(`jump ${this.target}`);
     } else if (EFFECTS.includes(event)) {
       this.takeEffect(notice);
+    } else if (event === 'saved') {
+      this.saved = frame;
+    } else if (event.startsWith('bookmark') || event === 'not_saved') {
+      this.unanswered = Math.max(0, this.unanswered - 1);
+    } else if (event === 'gap') {
+      this.gapAt = performance.now();
     } else if (event === 'interrupted') {
+      this.interrupted = true;
       this.enter('paused', 'No service');
     } else if (event === 'refused' && notice.may_pass && this.failures) {
       this.reconnect();
     } else if (event === 'closed' || event === 'refused') {
       this.failures = 0;
+      this.asked = null;
+      if (this.edits.splice(0).length) this.notSaved('Not saved: the film could not be opened');
       this.enter('closed', text);
     }
   }
 
-  takeEffect({ event, speed }) {
+  takeEffect({ event, speed, frame }) {
     if (this.pausing && event !== 'paused') return;
-    if (!this.pausing) this.askedAt = null;
-    this.pausing = false;
+    if (!this.pausing) this.asked = null;
+    this.pausing = this.interrupted = false;
     this.frozen = event === 'paused';
     this.link.frame = -1;
     this.projector.drop();
+    // A pause may overtake the first picture of a seek, which the box must then show.
+    const unseen = this.seen === null || Math.abs(frame - this.seen) > 1;
+    if (event !== 'paused' || unseen) this.frame = frame;
+    if (event === 'paused' && unseen && !this.asked) {
+      this.control(`jump ${frame}`, frame);
+      this.next = 'pause';
+    }
+    if (event === 'paused' && !unseen) this.view.showBar(this.seen);
     if (event === 'scanning') {
       this.enter(event, `${speed > 0 ? 'Forward' : 'Rewind'} ${Math.abs(speed)}×`, speed);
+    } else if (event === 'paused' || this.next === 'pause') {
+      this.enter('paused', 'Paused');
     } else {
-      this.enter(event, event === 'paused' ? 'Paused' : '');
+      this.enter(event, '');
     }
   }
 
@@ -161,11 +259,13 @@ export class Viewing {
     const now = performance.now();
     const moving = this.state === 'playing' || this.state === 'scanning';
     const silence = now - this.link.heardAt;
-    const waited = this.askedAt ? now - this.askedAt : 0;
+    const waited = this.asked ? now - this.asked.at : 0;
     if (this.resuming && this.target !== null && silence > STORE_PATIENCE_MS) {
       this.open(this.target, this.next, false); // a given frame needs no store
     } else if (Math.min(silence, this.state === 'paused' ? waited : Infinity) > DEAD_AFTER_MS) {
       this.reconnect();
+    } else if (now - this.gapAt < GAP_TOLD_MS && moving) {
+      this.view.showState(this.state, 'Part of the film is missing');
     } else if (waited > PATIENCE_MS) {
       this.view.showState(this.state, 'Waiting');
     } else {

@@ -85,6 +85,9 @@ Response list_titles(const Url& url, std::string_view authorization, const Servi
     if (services.library.blocks(token->claim.subscriber)) return blocked();
     is_shown = std::bind_front(could_play, *token);
   }
+  if (!services.library.is_loaded()) {
+    return Response::say(HttpStatus::service_unavailable, Library::kNotLoaded);
+  }
   std::size_t skip = 0;
   if (url.query.contains("skip") && !absl::SimpleAtoi(url.parameter("skip"), &skip)) {
     return Response::say(HttpStatus::bad_request, "skip must be a number");

@@ -2,11 +2,10 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fmt/core.h>
 
 #include <boost/asio/post.hpp>
+#include <boost/asio/use_awaitable.hpp>
 
-#include "base/os/entropy.h"
 #include "client/gateway/attachments.h"
 #include "client/gateway/hls/sessions.h"
 #include "client/settop/remote.h"
@@ -15,6 +14,7 @@ namespace kvod::gateway::web {
 namespace {
 
 namespace asio = boost::asio;
+using namespace std::chrono_literals;
 using Outcome = hls::Answer::Outcome;
 
 // A title may have slashes in it, so a path is taken apart from its end.
@@ -64,9 +64,14 @@ Response to_response(hls::Answer answer) {
 }
 
 // A player that seeks hangs up on its last request, which must then stop steering the box.
-asio::awaitable<hls::Answer> await_answer(hls::Sessions::Name name, auth::Token token,
-                                          hls::Request request, Channel& channel,
-                                          const Services& services) {
+asio::awaitable<hls::Answer> await_answer(hls::Sessions::Order order, hls::Request request,
+                                          Channel& channel, const Services& services) {
+  // Players come back at once after a restart, and need the catalog for their subtitles.
+  asio::steady_timer nap(channel.get_executor());
+  for (Duration waited{}; !services.library.is_loaded() && waited < 3s; waited += 20ms) {
+    nap.expires_after(20ms);
+    co_await nap.async_wait(asio::use_awaitable);
+  }
   const auto answer = std::make_shared<std::optional<hls::Answer>>();
   const auto reply = std::make_shared<hls::Request::Reply>(
       [answer, channel = channel.shared_from_this()](hls::Answer given) {
@@ -76,7 +81,8 @@ asio::awaitable<hls::Answer> await_answer(hls::Sessions::Name name, auth::Token 
         });
       });
   request.reply = reply;
-  services.hls.ask(name, token, std::move(request), channel.shared_from_this(), services);
+  channel.keep_open();  // an admitted viewer waits its turn, and the viewing gives up on any other
+  services.hls.ask(order, std::move(request), channel.shared_from_this(), services);
   while (!*answer) co_await channel.sleep_until_woken();
   co_return std::move(**answer);
 }
@@ -85,25 +91,35 @@ asio::awaitable<hls::Answer> await_answer(hls::Sessions::Name name, auth::Token 
 
 asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Channel& channel,
                                     const Services& services) {
-  hls::Sessions::Name name{url.path.substr(kHlsPrefix.size())};
-  const auto resource = hls::Resource::parse(take_last(name.title));
+  hls::Sessions::Order order{.title = url.path.substr(kHlsPrefix.size())};
+  const auto resource = hls::Resource::parse(take_last(order.title));
   if (!resource) co_return Response::say(HttpStatus::not_found, "no such playlist or segment");
-  name.folder = resource->kind == hls::Resource::Kind::kMaster
-                    ? fmt::format("{}.{:016x}", url.parameter("token"), os::fresh_seed())
-                    : take_last(name.title);
+  const bool is_master = resource->kind == hls::Resource::Kind::kMaster;
+  if (is_master) {
+    order.name = {url.parameter("token"), Pass::fresh_serial(auth::wall_now())};
+  } else {
+    const std::string folder = take_last(order.title);
+    const std::size_t dot = folder.rfind('.');
+    order.pass = Pass::parse(folder.substr(dot + 1));
+    order.name = {folder.substr(0, dot), order.pass ? order.pass->serial : 0};
+  }
 
-  // A viewing goes on after its token has expired, or its title has been retired.
-  const std::string secret = name.folder.substr(0, name.folder.rfind('.'));
-  const bool under_way = services.hls.contains(name);
+  // A viewing goes on after its token has expired.
+  const std::string& secret = order.name.token;
+  const bool under_way = services.hls.contains(order.name);
   const auto token = under_way ? auth::Token::parse(secret) : services.check_token(secret);
   if (!token) co_return Response::say(HttpStatus::forbidden, services.fault_of_token(secret));
+  if (!is_master && !order.pass) {
+    co_return Response::say(HttpStatus::not_found, "no such viewing; load the film again");
+  }
+  order.token = *token;
   const auto start = settop::parse_clock(url.parameter("start"));
   if (url.query.contains("start") && !start) {
     co_return Response::say(HttpStatus::bad_request, "start takes a time, such as 90 or 1:30");
   }
   const hls::Request asked{*resource, start, url.parameter("trim") == "1",
                            buffer_length(url, request)};
-  hls::Answer answer = co_await await_answer(name, *token, asked, channel, services);
+  hls::Answer answer = co_await await_answer(order, asked, channel, services);
   if (!answer.subtitles_of) co_return to_response(std::move(answer));
   const auto webvtt =
       co_await services.attachments.subtitles(*answer.subtitles_of, resource->rendition);

@@ -14,6 +14,7 @@
 
 #include "client/gateway/attachments.h"
 #include "client/gateway/outbox.h"
+#include "client/gateway/pass.h"
 #include "client/gateway/tuner.h"
 #include "client/gateway/web/feed.h"
 
@@ -45,6 +46,7 @@ struct Opening {
   std::string token;
   std::string title;
   std::optional<FrameIndex> frame;
+  std::optional<Pass> pass;  // of a page that connects again
 };
 
 // The parser's own errors quote the text, and so would put the token in the log.
@@ -53,6 +55,7 @@ std::optional<Opening> parse_opening(const std::string& text) {
   if (!json.is_object() || !json["token"].is_string() || !json["title"].is_string()) return {};
   Opening opening{json["token"], json["title"]};
   if (json["frame"].is_number_integer()) opening.frame = json["frame"].get<FrameIndex>();
+  if (json["pass"].is_string()) opening.pass = Pass::parse(json["pass"].get<std::string>());
   return opening;
 }
 
@@ -103,7 +106,12 @@ class Player final : public Outbox, public settop::Screen {
     const bool effect =
         notice.kind == kPlaying || notice.kind == kPaused || notice.kind == kScanning;
     if (feed_ && effect) feed_->start_afresh();
-    send(notice.to_json() + "\n");
+    if (notice.kind != kAdmitted) return send(notice.to_json() + "\n");
+    auto admission = nlohmann::json::parse(notice.to_json());
+    admission["pass"] =
+        Pass::issue(services_.keys, subscriber_, title_, Pass::fresh_serial(auth::wall_now()))
+            .to_string();
+    send(admission.dump() + "\n");
   }
 
  private:
@@ -134,7 +142,10 @@ class Player final : public Outbox, public settop::Screen {
     tuner_.emplace(services_.rack,
                    settop::SetTop::Options{.token = *token, .decoder = kPageDecoder},
                    std::static_pointer_cast<Player>(shared_from_this()), channel_->get_executor());
-    tuner_->open(opening->title, opening->frame);
+    subscriber_ = token->claim.subscriber;
+    Film film = opening->title;
+    if (opening->pass) film = opening->pass->redeem(services_.keys, subscriber_, auth::wall_now());
+    tuner_->open(std::move(film), opening->frame);
     return true;
   }
 
@@ -178,6 +189,7 @@ class Player final : public Outbox, public settop::Screen {
   const Services& services_;
   std::optional<Tuner> tuner_;
   std::optional<Feed> feed_;
+  SubscriberId subscriber_{};
   TitleId title_{};
   bool reading_subtitles_ = false;
 };

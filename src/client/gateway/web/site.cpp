@@ -129,7 +129,10 @@ asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& se
       co_return co_await serve_player(channel, std::move(request), services);
     }
     keep_alive = request.keep_alive();
-    co_await send(*channel, co_await route(request, *channel, services), keep_alive);
+    Response response = co_await route(request, *channel, services);
+    // A player may pause in the middle of a segment, and would not ask for the rest again.
+    response.film.empty() ? channel->close_after(kTimeToAnswer) : channel->keep_open();
+    co_await send(*channel, std::move(response), keep_alive);
     channel->close_after(channel->is_watching() ? kTimeToAskInAPause : kTimeToAsk);
   }
 }

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "film/media/ts/frame.h"
+
+// MPEG-TS with a film's own timestamps, for where the film has no picture or no sound.
+namespace kvod::gateway::hls {
+
+// What stand-ins must have in common with a film, as far as its blocks have shown it.
+struct Encoding {
+  std::map<std::size_t, media::ts::SoundFormat> sounds;  // by audio stream
+  media::ts::Ticks decoded_early = 0;
+};
+
+// The continuity counters of the pictures on either side. At a jump VLC throws good ones away.
+struct Joins {
+  std::uint8_t before = 0;
+  std::optional<std::uint8_t> after;
+};
+
+// A block's plaintext, in which every picture is the slate. It has no sound.
+Bytes slate_block(const Title& title, BlockIndex block, const Encoding& encoding, Joins joins);
+
+// The packets that fill an audio stream from `end`, or the block's start, to the block's end.
+Bytes silence_after(Seconds end, const Title& title, BlockIndex block, std::size_t stream,
+                    const Encoding& encoding);
+
+}  // namespace kvod::gateway::hls

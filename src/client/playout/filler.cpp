@@ -1,0 +1,130 @@
+#include "client/playout/filler.h"
+
+#include <array>
+#include <map>
+#include <mutex>
+
+#include "film/media/ts/muxer.h"
+
+namespace kvod::playout {
+namespace {
+
+namespace av = media::av;
+namespace ts = media::ts;
+
+constexpr int kSlateWidth = 640;
+constexpr int kSlateHeight = 360;
+constexpr int kDot = 8;  // pixels a side
+constexpr std::array<std::string_view, 7> kLettering{
+    "##### ### #     #   #    #   # ###  ####  #### ### #   #  ####",
+    "#      #  #     ## ##    ## ##  #  #     #      #  ##  # #    ",
+    "#      #  #     # # #    # # #  #  #     #      #  ##  # #    ",
+    "####   #  #     # # #    # # #  #   ###   ###   #  # # # #  ##",
+    "#      #  #     #   #    #   #  #      #     #  #  #  ## #   #",
+    "#      #  #     #   #    #   #  #      #     #  #  #  ## #   #",
+    "#     ### ##### #   #    #   # ### ####  ####  ### #   #  ### "};
+
+// The encoder gives bare frames, and FFmpeg's ADTS muxer puts the header on them.
+Bytes with_adts_header(const AVCodecContext& encoder, AVPacket& packet) {
+  Bytes adts;
+  const av::Owned<AVIOContext> io = av::write_to(adts);
+  const av::Owned<AVFormatContext> format = av::make_output("adts", *io);
+  avcodec_parameters_from_context(avformat_new_stream(format.get(), nullptr)->codecpar, &encoder);
+  av::check(avformat_write_header(format.get(), nullptr), "wrap silence");
+  av::check(av_write_frame(format.get(), &packet), "wrap silence");
+  avio_flush(io.get());
+  return adts;
+}
+
+Bytes encode_silence(ts::SoundFormat format) {
+  const av::Owned<AVCodecContext> encoder(
+      avcodec_alloc_context3(avcodec_find_encoder(ts::codec_id_of(format.codec))));
+  encoder->sample_fmt = AV_SAMPLE_FMT_FLTP;
+  encoder->sample_rate = format.sample_rate;
+  encoder->flags |= AV_CODEC_FLAG_BITEXACT;  // or the frame carries the encoder's name
+  av_channel_layout_default(&encoder->ch_layout, format.channels);
+  av::check(avcodec_open2(encoder.get(), nullptr, nullptr), "open an encoder of silence");
+
+  const av::Owned<AVFrame> frame(av_frame_alloc());
+  frame->format = encoder->sample_fmt;
+  frame->ch_layout = encoder->ch_layout;
+  frame->nb_samples = format.samples();
+  frame->pts = 0;
+  av::check(av_frame_get_buffer(frame.get(), 0), "make silence");
+  av_samples_set_silence(frame->data, 0, frame->nb_samples, format.channels, encoder->sample_fmt);
+
+  const av::Owned<AVPacket> packet(av_packet_alloc());
+  av::check(avcodec_send_frame(encoder.get(), frame.get()), "encode silence");
+  av::check(avcodec_send_frame(encoder.get(), nullptr), "encode silence");
+  av::check(avcodec_receive_packet(encoder.get(), packet.get()), "encode silence");
+  return format.codec == AudioCodec::kAac ? with_adts_header(*encoder, *packet)
+                                          : av::to_bytes(*packet);
+}
+
+av::Owned<AVFrame> draw_slate() {
+  constexpr int kDark = 32;
+  constexpr int kLight = 235;
+  constexpr int kColorless = 128;
+  av::Owned<AVFrame> frame(av_frame_alloc());
+  frame->format = AV_PIX_FMT_YUV420P;
+  frame->width = kSlateWidth;
+  frame->height = kSlateHeight;
+  av::check(av_frame_get_buffer(frame.get(), 0), "draw the slate");
+  std::fill_n(frame->data[0], frame->linesize[0] * kSlateHeight, kDark);
+  for (const int plane : {1, 2}) {
+    std::fill_n(frame->data[plane], frame->linesize[plane] * kSlateHeight / 2, kColorless);
+  }
+  const auto width = static_cast<int>(kDot * kLettering[0].size());
+  const auto height = static_cast<int>(kDot * kLettering.size());
+  for (int y = 0; y < height; ++y) {
+    std::uint8_t* line = frame->data[0] + ((kSlateHeight - height) / 2 + y) * frame->linesize[0];
+    for (int x = 0; x < width; ++x) {
+      if (kLettering[y / kDot][x / kDot] == '#') line[(kSlateWidth - width) / 2 + x] = kLight;
+    }
+  }
+  return frame;
+}
+
+// Neighboring key frames must differ in their idr_pic_id, which x264 alternates.
+std::array<Bytes, 2> encode_slate() {
+  const av::Owned<AVCodecContext> encoder(
+      avcodec_alloc_context3(avcodec_find_encoder_by_name("libx264")));
+  encoder->pix_fmt = AV_PIX_FMT_YUV420P;
+  encoder->width = kSlateWidth;
+  encoder->height = kSlateHeight;
+  encoder->time_base = {1, 25};
+  encoder->gop_size = 1;
+  encoder->thread_count = 1;
+  av::Options options{{"preset", "veryfast"}, {"tune", "zerolatency"}};
+  av::check(avcodec_open2(encoder.get(), nullptr, options.get()), "open the slate's encoder");
+
+  const av::Owned<AVFrame> frame = draw_slate();
+  const av::Owned<AVPacket> packet(av_packet_alloc());
+  std::array<Bytes, 2> pictures;
+  frame->pts = 0;
+  for (Bytes& picture : pictures) {
+    av::check(avcodec_send_frame(encoder.get(), frame.get()), "encode the slate");
+    av::check(avcodec_receive_packet(encoder.get(), packet.get()), "encode the slate");
+    picture = av::to_bytes(*packet);
+    ++frame->pts;
+  }
+  return pictures;
+}
+
+}  // namespace
+
+ByteView silent_frame(ts::SoundFormat format) {
+  static std::mutex mutex;
+  static std::map<std::tuple<AudioCodec, int, int>, Bytes> frames;
+  const std::scoped_lock lock(mutex);
+  Bytes& frame = frames[{format.codec, format.sample_rate, format.channels}];
+  if (frame.empty()) frame = encode_silence(format);
+  return frame;
+}
+
+ByteView slate_picture(std::int64_t number) {
+  static const std::array<Bytes, 2> pictures = encode_slate();
+  return pictures.at(number % 2);
+}
+
+}  // namespace kvod::playout

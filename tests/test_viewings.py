@@ -1,0 +1,193 @@
+"""An HLS or RTSP viewing keeps its film, its place, its session and its record."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from film_checks import ffmpeg, ffprobe, make_film
+from harness import wait_until
+from players import (CableBox, Fetcher, frozen, hls_url, records_of, restart_gateway, rtsp_url,
+                     save_place, stored_place)
+from viewing import FPS, FRAMES, counter_film, decode_numbers, ingest_counter_film, sessions
+
+LAST = FRAMES // 24 - 1
+
+
+@pytest.fixture(scope="module", autouse=True)
+def film(cluster):
+    ingest_counter_film(cluster)
+
+
+def is_watching(cluster, subscriber):
+    return any(session["subscriber"] == subscriber for session in sessions(cluster))
+
+
+def segments(numbers):
+    return [f"0-{number}.ts" for number in numbers]
+
+
+def test_hls_keeps_its_session_at_the_end_and_serves_nothing_without_one(cluster):
+    player = Fetcher(hls_url(cluster, 1) + "&start=117")
+    player.read(*segments(range(LAST - 3, LAST + 1)))
+    time.sleep(5)
+    assert is_watching(cluster, 1)
+    cluster.kvod("subscriber", "block", 1)
+    wait_until(lambda: records_of(cluster, 1))
+    time.sleep(1)
+    assert player.get(f"{player.folder}/0-{LAST}.ts")[0] == 403
+
+
+def test_an_hls_record_counts_what_was_given_and_says_that_the_film_was_finished(cluster):
+    player = Fetcher(hls_url(cluster, 2) + "&start=48")
+    player.read(*segments([50, 51, 52, LAST - 1, LAST]))
+    player.connection.close()
+    wait_until(lambda: not is_watching(cluster, 2))
+    [record] = wait_until(lambda: records_of(cluster, 2))
+    assert (record["watched_s"], record["reason"]) == (pytest.approx(4.8), "end")
+    wait_until(lambda: not stored_place(cluster, 2))
+
+
+def test_hls_goes_on_with_its_own_film_through_a_replacement_a_rename_and_a_restart(
+        cluster, tmp_path):
+    ffmpeg("-i", counter_film(), "-t", 20, "-c", "copy", tmp_path / "first.mp4")
+    cluster.kvod("ingest", tmp_path / "first.mp4", "--name", "changing")
+    url = hls_url(cluster, 3, title="changing")
+    wait_until(lambda: Fetcher(url).status == 200)
+    player = Fetcher(url)
+    player.read("0-0.ts")
+    other = make_film(tmp_path / "second.mp4", picture="s=320x180:r=25:d=20")
+    cluster.kvod("ingest", other, "--name", "changing", "--replace")
+    cluster.kvod("titles", "rename", "changing", "changed")
+    restart_gateway(cluster)
+    player.connection.close()
+    (tmp_path / "next.ts").write_bytes(player.read("0-1.ts"))
+    assert decode_numbers("-i", tmp_path / "next.ts") == list(range(24, 48))
+
+
+def test_with_the_store_down_a_resume_is_refused_and_a_start_is_served(cluster):
+    places = [save_place(cluster, subscriber, 1507) for subscriber in (4, 5)]
+    urls = hls_url(cluster, 4), rtsp_url(cluster, 5), hls_url(cluster, 6) + "&start=48"
+    with frozen(cluster, "store"), ThreadPoolExecutor() as pool, CableBox(urls[1]) as box:
+        resumes = [pool.submit(lambda: Fetcher(urls[0]).status), pool.submit(box.ask, "PLAY")]
+        assert Fetcher(urls[2]).read("0-50.ts")
+        assert not any(resume.done() for resume in resumes)
+        assert [resume.result() for resume in resumes] == [503, 503]
+    cluster.wait_until_healthy()
+    assert [stored_place(cluster, subscriber) for subscriber in (4, 5)] == places
+
+
+def test_a_player_that_cannot_resume_leaves_a_later_place_however_long_it_plays(cluster):
+    place = save_place(cluster, 7, 2507)
+    with CableBox(rtsp_url(cluster, 7)) as box:
+        assert box.ask("PLAY", Range="npt=0-", Scale=16) == 200
+        wait_until(lambda: box.ask("GET_PARAMETER", "position") and float(box.body[9:]) > 40)
+    wait_until(lambda: len(records_of(cluster, 7)) == 2)
+    assert stored_place(cluster, 7) == place
+
+
+def test_a_refused_opening_stops_nobody_and_an_admitted_one_is_on_record_as_displacing(cluster):
+    with CableBox(rtsp_url(cluster, 8)) as box:
+        assert box.ask("PLAY") == 200
+        assert Fetcher(hls_url(cluster, 8, title="mistyped")).status == 404
+        box.watch(2)
+        assert not box.ended
+        newer = Fetcher(hls_url(cluster, 8))
+        while not box.ended:
+            box.read_packet()
+    wait_until(lambda: [record["reason"] for record in records_of(cluster, 8)][:1] == ["displaced"])
+    assert newer.read("0-0.ts")
+
+
+def test_two_rtsp_players_of_one_screen_do_not_displace_each_other_in_turn(cluster):
+    url = rtsp_url(cluster, 9)
+    with CableBox(url) as older, CableBox(url) as newer, ThreadPoolExecutor() as pool:
+        with frozen(cluster, "access"):
+            first = pool.submit(older.ask, "PLAY")
+            time.sleep(1)
+            second = pool.submit(newer.ask, "PLAY")
+            time.sleep(1)
+        assert (first.result(), second.result()) == (403, 200)
+        assert "displaced" in older.phrase
+
+
+def test_rtsp_rewinds_from_the_end(cluster, tmp_path):
+    with CableBox(rtsp_url(cluster, 10)) as box:
+        assert box.ask("PLAY", Range="npt=119-") == 200
+        box.frames_to_the_end(tmp_path / "end.ts")
+        wait_until(lambda: records_of(cluster, 10))
+        assert box.ask("PLAY", Scale=-8) == 200
+        assert box.start_s() > 118 and box.headers["Scale"] == "-8"
+
+
+def test_no_film_follows_the_answer_to_a_pause_and_none_is_lost_by_it(cluster, tmp_path):
+    with CableBox(rtsp_url(cluster, 11)) as box:
+        assert box.ask("PLAY", Range="npt=115.2-") == 200
+        for _ in range(50):
+            time.sleep(0.037)
+            assert box.ask("PAUSE") == 200
+            before = len(box.film)
+            time.sleep(0.03)
+            assert box.ask("OPTIONS") == 200 and len(box.film) == before
+            if box.ask("GET_PARAMETER", "position") and float(box.body[9:]) > 118:
+                break
+            assert box.ask("PLAY") == 200
+        assert box.ask("PLAY") == 200
+        assert box.frames_to_the_end(tmp_path / "seen.ts") == list(range(2880, FRAMES))
+
+
+def test_an_admitted_players_jump_waits_out_an_outage(cluster):
+    hls = Fetcher(hls_url(cluster, 12))
+    hls.read("0-0.ts")
+    with CableBox(rtsp_url(cluster, 13)) as box, ThreadPoolExecutor() as pool:
+        assert box.ask("PLAY") == 200
+        with frozen(cluster, "access"):
+            jumps = pool.submit(hls.read, "0-90.ts"), pool.submit(box.ask, "PLAY", Range="npt=96-")
+            time.sleep(32)
+        assert jumps[0].result() and jumps[1].result() == 200
+    cluster.wait_until_healthy()
+
+
+def test_hls_has_silence_where_the_sound_has_ended(cluster, tmp_path):
+    ffmpeg("-f", "lavfi", "-i", "testsrc2=s=160x90:r=25:d=4.8", "-f", "lavfi", "-i",
+           "sine=r=48000:d=1.2", tmp_path / "credits.mp4")
+    cluster.kvod("ingest", tmp_path / "credits.mp4")
+    url = hls_url(cluster, 14, title="credits")
+    wait_until(lambda: Fetcher(url).status == 200)
+    player = Fetcher(url)
+    count = player.read("0.m3u8").count(b"#EXTINF")
+    (tmp_path / "all.ts").write_bytes(player.read(*segments(range(count))))
+    packets = ffprobe(tmp_path / "all.ts", "-select_streams", "a", "-show_packets")["packets"]
+    times = [float(packet["pts_time"]) for packet in packets]
+    assert times[-1] - times[0] > 4.7
+    assert max(later - earlier for earlier, later in zip(times, times[1:])) < 0.04
+
+
+def test_a_gateway_that_is_starting_denies_no_title(cluster):
+    url = rtsp_url(cluster, 15)
+    cluster.signal("gateway:0", signal.SIGTERM)
+    answers, has_stopped = [], False
+    while not (has_stopped and answers[-1:] == [200]):
+        try:
+            answers.append(CableBox(url).ask("DESCRIBE"))
+        except (OSError, ValueError):
+            has_stopped = True
+            answers.append(None)
+    assert 404 not in answers
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="RTSP can start only at a key frame")
+def test_an_rtsp_resume_is_no_earlier_than_the_saved_place(cluster):
+    place = save_place(cluster, 16, 1501)
+    with CableBox(rtsp_url(cluster, 16)) as box:
+        box.ask("PLAY")
+        assert box.start_s() * FPS >= place
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="with no CMCD, filling a buffer looks like play")
+def test_an_hls_player_that_is_closed_in_a_pause_is_saved_where_it_paused(cluster):
+    paused_at_the_start = Fetcher(hls_url(cluster, 17))
+    paused_at_the_start.read(*segments(range(12)))
+    restart_gateway(cluster)
+    assert (stored_place(cluster, 17) or 0) < FPS

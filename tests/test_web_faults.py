@@ -1,0 +1,160 @@
+"""The web page through lost connections, other screens and hasty viewers."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from browsers import Page, chromium
+from film_checks import make_small_film
+from harness import wait_until
+from players import Cable, frozen, restart_gateway, save_place, stored_place
+from viewing import FPS, TITLE, Watcher, ingest_counter_film, token
+
+# Runs a line of script in the very task in which the page hears of an event.
+AT_NOTICE = """
+  new MutationObserver((_, watch) => {
+    if (!document.querySelector('#notices .%s:first-child')) return;
+    watch.disconnect();
+    %s;
+  }).observe(document.getElementById('notices'), {childList: true});
+"""
+KEEP_SOCKET = """
+  const send = WebSocket.prototype.send;
+  WebSocket.prototype.send = function (text) { window.socket = this; send.call(this, text); };
+"""
+
+
+@pytest.fixture(scope="module")
+def page(cluster):
+    ingest_counter_film(cluster)
+    with chromium() as driver:
+        yield Page(driver, f"http://{cluster.nodes['gateway:0']['second_address']}", cluster.folder)
+
+
+def watch_elsewhere(cluster, subscriber):
+    """Returns a box with the page's token, paused, and its saved place."""
+    watcher = Watcher(cluster, subscriber, Path(os.devnull), "--start", 2000)
+    watcher.press("jump 2400", "playing")
+    place = watcher.press("pause", "paused")
+    wait_until(lambda: stored_place(cluster, subscriber) == place)
+    return watcher, place
+
+
+def test_a_connection_that_is_lost_before_the_first_picture_keeps_the_place(cluster, page):
+    place = save_place(cluster, 1, 1507)
+    page.visit(f"/#token={token(cluster, 1)}")
+    page.driver.execute_script(KEEP_SOCKET + AT_NOTICE % ("admitted", "socket.close()"))
+    page.one("#films li:last-child .resume").click()
+    wait_until(lambda: len(page.all("#notices .admitted")) == 2)
+    assert wait_until(page.frame) >= place
+    assert stored_place(cluster, 1) >= place
+
+
+def test_a_paused_tab_waits_for_its_viewer_before_it_connects_again(cluster, page):
+    page.open_film(token(cluster, 2), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    page.press("#toggle", "paused")
+    paused_at = page.still_frame()
+    restart_gateway(cluster)
+    time.sleep(4)
+    assert len(page.all("#notices .admitted")) == 1 and page.text("#state") == ["Paused"]
+    page.press("#toggle", "playing")
+    assert wait_until(lambda: max(0, page.frame() - paused_at)) < 10 * FPS
+
+
+def test_a_playing_tab_that_was_cut_off_gives_way_to_another_screen(cluster, page):
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    page.open_film(token(cluster, 3), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    cable.cut()
+    watcher, place = watch_elsewhere(cluster, 3)
+    time.sleep(10)
+    cable.cut()
+    cable.flowing.set()
+    page.says("Paused: this film went on at another screen")
+    page.shoot("gave-way")
+    watcher.quit()
+    assert stored_place(cluster, 3) in (place - 1, place)
+
+
+def test_a_bookmark_on_a_displaced_tab_does_not_take_the_film_back(cluster, page):
+    page.open_film(token(cluster, 4), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    watcher, place = watch_elsewhere(cluster, 4)
+    page.one("#player[data-state=closed]")
+    page.one("#bookmark").click()
+    wait_until(lambda: any("press Play" in text for text in page.text("#notices .not_saved")))
+    page.shoot("displaced")
+    watcher.quit()
+    assert stored_place(cluster, 4) in (place - 1, place)
+
+
+def test_a_pause_that_overtakes_a_seeks_picture_shows_the_frame_that_it_saves(cluster, page):
+    page.open_film(token(cluster, 5), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    page.driver.execute_script(AT_NOTICE % ("playing", "document.querySelector('#toggle').click()"))
+    page.seek(1203)
+    wait_until(lambda: page.frame() >= 1203)
+    assert page.still_frame() == 1203 and page.text("#state") == ["Paused"]
+    wait_until(lambda: stored_place(cluster, 5) in (1203, 1204))
+    page.shoot("seek-and-pause")
+
+
+def test_a_gap_is_told_on_the_picture_itself(cluster, page):
+    page.open_film(token(cluster, 6), ".start")
+    with frozen(cluster, "access"):
+        page.says("Part of the film is missing")
+        assert page.all("#stage #state")
+        page.shoot("gap")
+    cluster.wait_until_healthy()
+
+
+def test_a_bookmark_and_a_seek_outlast_a_lost_connection(cluster, page):
+    page.open_film(token(cluster, 7), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    cluster.signal("gateway:0", signal.SIGSTOP)
+    page.seek(2003)
+    cluster.signal("gateway:0")
+    page.says("Reconnecting")
+    page.one("#bookmark").click()
+    wait_until(lambda: page.frame() >= 2003, 30)
+    assert page.one("#bookmarks .go").text == "0:01:20"
+
+
+def test_a_renamed_film_goes_on_after_a_reconnection(cluster, page):
+    page.open_film(token(cluster, 8), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    cluster.kvod("titles", "rename", TITLE, "Renamed")
+    try:
+        restart_gateway(cluster)
+        wait_until(lambda: len(page.all("#notices .admitted")) == 2, 30)
+        lost_at = page.frame()
+        wait_until(lambda: page.frame() > lost_at + FPS)
+    finally:
+        cluster.kvod("titles", "rename", "Renamed", TITLE)
+
+
+def test_every_unfinished_film_is_offered_with_the_one_just_left(cluster, page, tmp_path):
+    names = [f"A{number}" for number in range(5)]
+    for name in names:
+        cluster.kvod("ingest", make_small_film(tmp_path / f"{name}.mp4", 20))
+    page.visit(f"/#token={token(cluster, 9)}")
+    for number in range(1, len(names) + 1):
+        page.press(f"#films li:nth-child({number}) .start", "playing")
+        wait_until(lambda: int(page.one("#picture").get_attribute("data-frame")) > 5)
+        page.one("#back").click()
+        wait_until(lambda: sorted(page.text("#unfinished h2")) == names[:number], 20)
+    page.shoot("unfinished")
+
+
+def test_a_token_that_was_mangled_on_its_way_is_taken_or_named_as_the_fault(cluster, page):
+    secret = token(cluster, 10)
+    page.visit(f"/#token={secret[:20]}…")
+    wait_until(lambda: "token is not valid" in page.one("#problem").text)
+    page.shoot("bad-token")
+    page.one("#token").send_keys(f"“{secret}\u200b”\n")
+    page.one("#films li")
