@@ -54,7 +54,22 @@ TEST_F(EtcdFaults, EveryReadGoesThroughTheLog) {
 }
 
 // Such a leader also revokes the leases that it did not see renewed.
-TEST_F(EtcdFaults, NodesWhoseLeasesAreRevokedStayInTheDirectoryUntilTheyEnrolAgain) {
+TEST_F(EtcdFaults, NoNodeLosesItsEntryWhenEveryLeaseIsRevoked) {
+  Catalog catalog(store_.config(), kPatience);
+  {
+    const Enrolment server(store_.config(), ServerId{17}, {{0x0A000001, 7410}}, 600s);
+    const Enrolment access(store_.config(), AccessId{17}, {{0x0A000001, 7420}}, 600s);
+    await([&] { return !catalog.read().servers.empty() && !catalog.read().access_nodes.empty(); });
+  }
+  const Json leases = client_.call("/v3/lease/leases", Json::object());
+  for (const Json& lease : leases.value("leases", Json::array())) {
+    client_.call("/v3/lease/revoke", lease);
+  }
+  EXPECT_TRUE(catalog.read().servers.contains(ServerId{17}));
+  EXPECT_TRUE(catalog.read().access_nodes.contains(AccessId{17}));
+}
+
+TEST_F(EtcdFaults, NodesWhoseEntriesAreLostStayInTheDirectoryUntilTheyEnrolAgain) {
   daemon::LiveDirectory live(loop_, store_.cluster());
   live.follow(store_.config(), [] {});
   {

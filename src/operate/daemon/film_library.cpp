@@ -30,7 +30,7 @@ FilmLibrary::FilmLibrary(Shell& shell, media::AssetFolder& assets, const server:
                  to_duration(shell.cluster.gone_after_s)),
       disks_(shell.store, ServerId{shell.node.name.id}, record_of(assets.census())),
       attachments_(shell.store, assets),
-      silences_(shell.store, to_duration(shell.cluster.gone_after_s)),
+      silences_(shell.store),
       reviewing_(shell.loop(), [this](Time now) { review(now); }) {
   review(io::Loop::now());
 }

@@ -4,6 +4,7 @@
 #include "base/io/loop.h"
 #include "operate/cluster/credentials.h"
 #include "operate/daemon/daemon.h"
+#include "service/store/catalog/silence_watch.h"
 #include "service/store/member/member.h"
 #include "service/store/subscribers/expiry.h"
 
@@ -24,6 +25,7 @@ void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
   });
   const std::jthread expiry(
       [&](const std::stop_token& ended) { store::run_expiry(config, id, ended); });
+  const store::SilenceWatch silences(config);
   loop.run();
   outcome.get();
 }

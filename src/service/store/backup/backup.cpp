@@ -80,9 +80,10 @@ std::vector<Entry> read_as_of(Client& client, const Json& range, std::int64_t& r
   }
 }
 
-// A late copy of a request must not undo what a viewer has saved since.
+// A late copy of a request must not undo what a viewer has saved since, nor bring back what has
+// been erased.
 Json put_if_absent(const std::string& key, const std::string& value) {
-  return when({last_changed(one_key(key), 0)}, {put(key, value)});
+  return when({exists(keys::kRestoring), last_changed(one_key(key), 0)}, {put(key, value)});
 }
 
 // The members go on packing, so the store may have begun this one. Its own entries are the newer.

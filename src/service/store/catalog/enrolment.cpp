@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "service/store/etcd/lease.h"
+#include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
 
@@ -38,21 +38,16 @@ void Enrolment::amend(const ServerEntry& entry) {
 void Enrolment::stay_enrolled(const std::stop_token& stop, const StoreConfig& config,
                               const std::string& key, Duration gone_after) {
   Client client(config, kPatience, stop);
-  Lease lease(client, gone_after);
+  const Json renewal = put(std::string(keys::kRenewed) + key,
+                           std::to_string(gone_after / std::chrono::milliseconds(1)));
   std::string stored;
   while (true) {
     const std::string value = await_change(stop, stored, std::min(gone_after / 4, kLongestRenewal));
     if (stop.stop_requested()) return;
     try {
-      const std::int64_t id = lease.renew();
-      Json on_lease = one_key(key);
-      on_lease.update({{"target", "LEASE"}, {"lease", std::to_string(id)}});
-      std::vector writes{when({on_lease, has_value(key, value)}, {}, {put(key, value, id)})};
-      if (key.starts_with(keys::kServers)) {  // for a SilenceWatch
-        writes.push_back(
-            put(std::string(keys::kRenewed) + key.substr(keys::kServers.size()), "", id));
-      }
-      client.commit(std::move(writes));
+      Json unleased = one_key(key);  // an earlier release put it on a lease
+      unleased.update({{"target", "LEASE"}, {"lease", "0"}});
+      client.commit({when({unleased, has_value(key, value)}, {}, {put(key, value)}), renewal});
       stored = value;
     } catch (const std::exception& error) {
       spdlog::debug("store: not enrolled: {}", error.what());

@@ -11,7 +11,8 @@
 namespace kvod::store {
 
 // Keeps one node in the directory, from a thread of its own, whenever the store can be reached.
-// The entry outlives this object by `gone_after`, so that a restart moves no films.
+// The entry outlives this object by `gone_after`, so that a restart moves no films. A SilenceWatch
+// then takes it out.
 class Enrolment {
  public:
   Enrolment(const StoreConfig& config, ServerId id, const ServerEntry& entry, Duration gone_after);

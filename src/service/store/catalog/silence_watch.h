@@ -6,12 +6,13 @@
 
 namespace kvod::store {
 
-// Takes a server out of the directory once it has been silent for `gone_after`. Its lease would do
-// that too, but each new leader of the store gives every lease its whole time again. Only time in
-// which the store answers is counted, on this machine's own clock.
+// Takes an Enrolment's entry out of the store once it has been silent for its `gone_after`. Only
+// time in which the store answers is counted, on this machine's own clock. A lease would not do:
+// each new leader gives it its whole time again, and one that wakes from a pause may revoke it at
+// once.
 class SilenceWatch {
  public:
-  SilenceWatch(const StoreConfig& config, Duration gone_after);
+  explicit SilenceWatch(const StoreConfig& config);
 
  private:
   std::jthread thread_;
