@@ -5,7 +5,8 @@ namespace kvod::transport {
 void Receiver::join(std::shared_ptr<const GroupLoad> group) {
   ++version_;
   groups_.push_back(group->address);
-  line.join(std::move(group));
+  // Only a box's line is paced, and only pacing makes a line forget the groups that it has left.
+  if (hop_.to_boxes()) line.join(std::move(group));
 }
 
 void Receiver::leave(Time now, const GroupLoad& group) {

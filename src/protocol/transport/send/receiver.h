@@ -28,7 +28,13 @@ class Receiver {
 
   // Its groups are numbered from `version` on, which should differ from any it has seen before.
   Receiver(const Hop& hop, ReceiverId id, Address address, Version version)
-      : line(hop), asks(hop), id_(id), address_(address), version_(version), seen_(version) {}
+      : line(hop),
+        asks(hop),
+        hop_(hop),
+        id_(id),
+        address_(address),
+        version_(version),
+        seen_(version) {}
 
   ReceiverId id() const { return id_; }
   Address address() const { return address_; }
@@ -47,6 +53,7 @@ class Receiver {
   std::optional<Phase> picture;  // a node has many, and so none
 
  private:
+  const Hop& hop_;
   ReceiverId id_;
   Address address_;
   Version version_;
