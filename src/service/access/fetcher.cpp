@@ -18,6 +18,8 @@ constexpr Seconds kAskFloor = 40;
 // One packet may save a whole block, so asks for blocks leave some of that allowance to them.
 constexpr double kBlocksPart = 0.9;
 constexpr std::size_t kFewPackets = 8;
+// At a low bit rate as many are most of a block, which a full server is more likely still sending.
+constexpr Seconds kFewPacketsOfFilm = 0.125;
 constexpr Duration kAskLater = 60ms;
 
 // How often one server is asked before the next holder is.
@@ -142,8 +144,10 @@ void Fetcher::advance(Time now) {
 bool Fetcher::may_ask(Time now, const wire::BlockName& name, std::size_t packets) {
   const Seconds allowance =
       kAskFloor + (cpu_.is_late() ? kAskShareWhenLate : kAskShare) * taken_in_.sum(now);
-  if (asked_for_.sum(now) >=
-      (packets == 0 || packets > kFewPackets ? kBlocksPart : 1) * allowance) {
+  const auto in_a_few =
+      static_cast<std::size_t>(kFewPacketsOfFilm * stream_bytes_ / wire::kMaxPayload);
+  const std::size_t few = std::clamp<std::size_t>(in_a_few, 1, kFewPackets);
+  if (asked_for_.sum(now) >= (packets == 0 || packets > few ? kBlocksPart : 1) * allowance) {
     ++counters_["asks_held_back"];
     return false;
   }
