@@ -3,6 +3,9 @@
 namespace kvod::lab {
 namespace {
 
+// Boxes leave a node that has been silent for 160 ms.
+constexpr double kLongestTurnMs = 100;
+
 // Empty if `used` is within `budget`, as far as a history's rounding can tell.
 std::optional<std::string> excess(std::string_view who, double used, double budget,
                                   std::string_view unit) {
@@ -30,6 +33,9 @@ void check_budget(const history::Usage& usage, const history::Facts& facts, Verd
   for (const std::optional<std::string>& what :
        {excess(who, usage.streams, server ? cluster.server_streams : cluster.access_streams,
                "streams"),
+        excess(who, server ? usage.reserved.value_or(0) : 0, cluster.server_streams,
+               "streams reserved"),
+        excess(who, usage.turn_ms, kLongestTurnMs, "ms of work in one turn"),
         excess(who, server ? 0 : usage.buffer, cluster.synch_buffer, "s of film")}) {
     if (what) verdict.add({Promise::kBudget, usage.t, {}, {}, *what});
   }

@@ -356,6 +356,55 @@ TEST_F(Check, RefusalCatchesACommandThatWaitsThoughThereIsRoomAtBothHops) {
   }
 }
 
+// Nodes that all say that they have no room.
+class Room : public Check {
+ protected:
+  void servers_send(double streams) {
+    recording.usage.clear();
+    for (Seconds t = 0; t < 30; ++t) {
+      for (const int index : {0, 1}) {
+        recording.usage.push_back({.t = t, .node = {Role::kAccess, index}, .room = 0});
+      }
+      for (const int index : {0, 1, 2}) {
+        recording.usage.push_back({.t = t,
+                                   .node = {Role::kServer, index},
+                                   .streams = streams,
+                                   .repair_streams = streams,
+                                   .room = 0});
+      }
+    }
+  }
+};
+
+TEST_F(Room, IsJudgedFromWhatWasSent) {
+  viewer.open(0).play(1).command(Kind::kSeek, 500).play(4.4).effect().play(1).close();
+  servers_send(340);
+  EXPECT_EQ(broken(), "");
+  servers_send(300);
+  EXPECT_EQ(broken(), "refusal");
+}
+
+TEST_F(Room, OnlyAFullClusterExcusesAWaitOf20Seconds) {
+  viewer.open(0).play(1).command(Kind::kSeek, 5000).play(22).effect().play(1).close();
+  servers_send(400);
+  EXPECT_EQ(broken(), "");
+  servers_send(340);
+  EXPECT_THAT(verdict().to_string(), HasSubstr("neither its hub nor its servers were full"));
+}
+
+TEST_F(Room, ARefusalNeedsAClusterThatIsNotFarFromFull) {
+  viewer.note(Open{"film-1", 0})
+      .note(Refused{"the service is full"})
+      .wait(5)
+      .open(0)
+      .play(4)
+      .close();
+  servers_send(340);
+  EXPECT_EQ(broken(), "");
+  servers_send(300);
+  EXPECT_EQ(broken(), "refusal");
+}
+
 class Sharing : public Check {
  protected:
   // Thirty viewers on one node, so many frames apart.
@@ -444,6 +493,18 @@ TEST_F(Check, BudgetCatchesEveryExcess) {
   recording.usage = {{1, {Role::kServer, 0}, 751}, {1, {Role::kAccess, 1}, 4201, 501}};
   EXPECT_EQ(broken(), "budget");
   EXPECT_EQ(verdict().broken(), 4);
+}
+
+TEST_F(Check, BudgetCatchesAServerThatReservesMoreThanItHas) {
+  recording.usage = {{.node = {Role::kServer, 0}, .reserved = 751}};
+  EXPECT_EQ(broken(), "budget");
+}
+
+TEST_F(Check, BudgetCatchesATurnThatWouldFreezeARealNode) {
+  recording.usage = {{.node = {Role::kAccess, 0}, .turn_ms = 99}};
+  EXPECT_EQ(broken(), "");
+  recording.usage[0].turn_ms = 101;
+  EXPECT_EQ(broken(), "budget");
 }
 
 TEST_F(Check, ARunTooLightToProveAnythingDoesNotPass) {

@@ -22,10 +22,25 @@ void note_load(const Session& session, bool newcomer, Evidence& evidence) {
     evidence.newcomers.push_back(
         {session.admitted_at(), session.viewer, session.admitted->node, session.open.title});
   }
+  if (session.admitted) {
+    // A history does not say whether the node heard a goodbye, and it keeps room for a box that
+    // may come back.
+    constexpr Seconds kMayComeBack = 200;
+    constexpr double kWithRepair = 1.135;
+    const bool gone = session.closed == Close::Reason::kEnd;
+    evidence.stays.push_back({session.admitted_at(), session.ended_at + (gone ? 0 : kMayComeBack),
+                              session.admitted->node,
+                              kWithRepair + (session.open.multicast ? 0 : 1)});
+  }
   for (const Residence& residence : session.residences) {
     evidence.nodes.insert({Role::kAccess, residence.node});
   }
   for (const Stretch& stretch : session.stretches) {
+    constexpr Seconds kStandby = 40;
+    if (stretch.mode == Stretch::Mode::kPause || stretch.mode == Stretch::Mode::kScan) {
+      const Seconds until = std::min(stretch.until, stretch.from + kStandby);
+      evidence.standstills.push_back({.from = stretch.from, .until = until, .streams = 1});
+    }
     for (const Line& line : stretch.picture) {
       if (const auto* run = std::get_if<Frames>(&line.event)) {
         evidence.last_frame_at = std::max(evidence.last_frame_at, std::optional(run->t_last));
@@ -71,6 +86,8 @@ void Evidence::merge(const Evidence& other) {
   append(newcomers, other.newcomers);
   append(faults, other.faults);
   append(stints, other.stints);
+  append(stays, other.stays);
+  append(standstills, other.standstills);
   for (const auto& [node, seconds] : other.readings) {
     readings[node].insert(seconds.begin(), seconds.end());
   }
@@ -95,7 +112,7 @@ Evidence examine(const Recording& recording, const std::optional<Facts>& facts,
     if (usage.node.role == Role::kServer || usage.node.role == Role::kAccess) {
       evidence.readings[usage.node][static_cast<int>(std::lround(usage.t))] = {
           std::max(0.0, usage.streams - usage.repair_streams - usage.filling), usage.room,
-          usage.titles};
+          usage.titles, usage.streams};
     }
     if (!facts) continue;
     check_budget(usage, *facts, evidence.verdict);

@@ -26,6 +26,8 @@ struct Suspicion {
     kIfAfterFailure,
     kIfNewcomerAdmitted,  // to the capacity that was waited for
     kIfRoomWasFree,
+    kUnlessFull,  // for most of the time
+    kIfFarFromFull,
   };
 
   Test test = Test::kUnlessExcused;
@@ -44,11 +46,20 @@ struct Admission {
   std::string title;
 };
 
+// A session's claim on its hub.
+struct Stay {
+  Seconds from = 0;
+  Seconds until = 0;
+  int node = 0;
+  double streams = 0;  // if it shared nothing, and its line were lossy
+};
+
 // What a node did in one second.
 struct Reading {
   double film = 0;  // in streams, for viewers: no parity, repair or filling
   std::optional<double> room;
   std::optional<std::vector<std::uint64_t>> titles;
+  double sent = 0;  // in streams, of any kind
 };
 
 struct Evidence {
@@ -62,6 +73,8 @@ struct Evidence {
   std::optional<Seconds> last_frame_at;
   std::map<NodeName, std::map<int, Reading>> readings;  // by second
   std::vector<Stint> stints;
+  std::vector<Stay> stays;
+  std::vector<Stay> standstills;  // pauses and scans, for which a server keeps more than it sends
 
   const Reading* reading(NodeName node, int second) const;
   void merge(const Evidence& other);

@@ -16,6 +16,7 @@ inline constexpr Seconds kSetbackWindow = 10;
 inline constexpr Seconds kSettling = 2;  // a start builds its lead in this time
 inline constexpr Seconds kFailoverLimit = 5;
 inline constexpr Seconds kQueueLimit = 5;
+inline constexpr Seconds kLongestWait = 20;
 inline constexpr int kIdleRoomLimit = 3;  // seconds
 inline constexpr double kHopelessLoss = 0.1;
 // What a recorded time may be off by: under one frame of most films.

@@ -3,7 +3,7 @@
 
 #include "lab/check/evidence.h"
 #include "lab/check/findings.h"
-#include "lab/history/outage.h"
+#include "lab/check/fullness.h"
 
 namespace kvod::lab {
 namespace {
@@ -11,6 +11,9 @@ namespace {
 using history::Outage;
 
 constexpr double kStreamsToStart = 3;
+// As shares of what a cluster may fill. Traffic lags leases, so less than all of it counts as full.
+constexpr double kFull = 0.85;
+constexpr double kFarFromFull = 0.7;
 
 bool contains(const std::vector<int>& numbers, int number) {
   return std::ranges::find(numbers, number) != numbers.end();
@@ -40,6 +43,7 @@ class Judge {
         newcomers_(evidence.newcomers) {
     std::ranges::sort(newcomers_, {},
                       [](const Admission& one) { return std::pair(one.t, one.viewer); });
+    if (facts) fullness_.emplace(evidence, *facts, outages_);
   }
 
   // What to add to the violation's text if it stands.
@@ -53,6 +57,10 @@ class Judge {
         return blame(suspicion, suspicion.violation.t - kSetbackWindow, suspicion.until);
       case Suspicion::Test::kIfRoomWasFree:
         return idle_room(suspicion);
+      case Suspicion::Test::kUnlessFull:
+        return needless_wait(suspicion);
+      case Suspicion::Test::kIfFarFromFull:
+        return needless_refusal(suspicion);
       case Suspicion::Test::kIfNewcomerAdmitted:
         break;
     }
@@ -216,12 +224,53 @@ class Judge {
                                [&](int server) { return has_room({Role::kServer, server}); });
   }
 
+  double fullness(const Suspicion& suspicion, int node, int second) const {
+    const std::vector<int>* holders = holders_of(suspicion.title);
+    if (holders == nullptr) return Fullness::kUnknown;
+    const bool refilling = std::ranges::any_of(outages_, [&](const Outage& outage) {
+      return outage.until <= second && second < film_back_at(outage, suspicion);
+    });
+    return refilling ? Fullness::kUnknown : fullness_->at(second, node, *holders);
+  }
+
+  std::optional<std::string> needless_wait(const Suspicion& suspicion) const {
+    int seconds = 0;
+    for (auto second = static_cast<int>(suspicion.violation.t); second < suspicion.until;
+         ++second) {
+      const auto is_full = [&](int node) { return fullness(suspicion, node, second) >= kFull; };
+      seconds += std::ranges::any_of(suspicion.nodes, is_full) ? 0 : 1;
+    }
+    if (seconds < kLongestWait) return std::nullopt;
+    return fmt::format(", though for {} s neither its hub nor its servers were full", seconds);
+  }
+
+  // A history does not say which node refused, so all must have had room. After a failure the room
+  // for the next is kept first.
+  std::optional<std::string> needless_refusal(const Suspicion& suspicion) const {
+    if (!facts_ || (!outages_.empty() && outages_.front().from <= suspicion.until)) return {};
+    double most = 0;
+    for (auto second = static_cast<int>(suspicion.violation.t); second <= suspicion.until + 1;
+         ++second) {
+      for (int node = 0; node < facts_->cluster.access_nodes; ++node) {
+        most = std::max(most, fullness(suspicion, node, second));
+      }
+    }
+    if (most >= kFarFromFull) return std::nullopt;
+    return fmt::format(", though no hub and none of its servers were over {:.0f}% full",
+                       100 * most);
+  }
+
   std::optional<std::string> idle_room(const Suspicion& suspicion) const {
     int in_a_row = 0;
     for (auto second = static_cast<int>(std::ceil(suspicion.violation.t));
          second + 1 < suspicion.until; ++second) {
       const bool failing_over = blame(suspicion, second - kFailoverLimit, second + 1).has_value();
-      in_a_row = !failing_over && had_room(suspicion, second) ? in_a_row + 1 : 0;
+      const auto is_roomy = [&](int node) {
+        return fullness(suspicion, node, second) < kFarFromFull;
+      };
+      const bool room =
+          had_room(suspicion, second) || std::ranges::all_of(suspicion.nodes, is_roomy);
+      in_a_row = !failing_over && room ? in_a_row + 1 : 0;
       if (in_a_row == kIdleRoomLimit) {
         return fmt::format(", though its node and a server had room from {} s to {} s",
                            second + 2 - in_a_row, second + 1);
@@ -234,6 +283,7 @@ class Judge {
   const std::optional<history::Facts>& facts_;
   std::vector<Outage> outages_;
   std::vector<Admission> newcomers_;
+  std::optional<Fullness> fullness_;
 };
 
 std::string why_too_light(const Evidence& evidence, const std::optional<history::Facts>& facts) {

@@ -61,7 +61,7 @@ class Order {
   }
 
   // Only a seek names any frame it likes. The others go on from the picture, as it was when they
-  // were given or took effect, or from the target of a command that they overtook.
+  // were given or took effect, or from the target of a command that they overtook or followed.
   void check_asked(const Stretch& stretch, const Stretch& previous) {
     const Request& request = session_.requests[*stretch.request];
     if (request.command.kind == Command::Kind::kSeek || !stretch.asked) return;
@@ -78,6 +78,12 @@ class Order {
       const Command& overtaken = session_.requests[after - 1].command;
       if (goes_on && overtaken.kind != Command::Kind::kSeek) continue;
       if (follows(overtaken.frame.value_or(here_))) return;
+    }
+    if (scan && *stretch.request > 0) {
+      const Request& before = session_.requests[*stretch.request - 1];
+      const bool waited =
+          before.command.kind == Command::Kind::kSeek && before.settled_at > request.t;
+      if (waited && before.command.frame && follows(*before.command.frame)) return;
     }
     const double scan_step = timeline_.frames_per_block * std::max(1.0, -previous.speed / 2.0);
     if (previous.mode == Mode::kScan && previous.speed < 0 && asked == 0 && here_ <= scan_step) {

@@ -34,6 +34,7 @@ void check_request(const Request& request, Findings& findings) {
     };
     suspect(Suspicion::Test::kIfRoomWasFree);
     if (waited > kQueueLimit) suspect(Suspicion::Test::kIfNewcomerAdmitted);
+    if (waited > kLongestWait) suspect(Suspicion::Test::kUnlessFull);
   }
 }
 
@@ -59,6 +60,9 @@ void check_refusal(const Session& session, std::span<const Session> earlier, Fin
   if (session.refused && (session.admitted || rebooted(session, earlier))) {
     findings.broken(Promise::kRefusal, session.ended_at, {},
                     "an admitted viewer was refused: " + session.refused->reason);
+  } else if (session.refused && session.refused->reason == "the service is full") {
+    findings.suspect(Suspicion::Test::kIfFarFromFull, Promise::kRefusal, session.opened_at,
+                     session.ended_at, {}, "a newcomer was told that the service is full");
   }
   for (const Request& request : session.requests) check_request(request, findings);
   for (const Stretch& stretch : session.stretches) {

@@ -147,6 +147,9 @@ struct Usage {
   double filling = 0;  // the streams that a server was sending for nodes to keep, not for viewers
   // The ids of the titles that a server sent any of. They are kept only around a server's fault.
   std::optional<std::vector<std::uint64_t>> titles;
+  // An access node's longest turn so far, if that came in this second. It is reckoned from a count
+  // of the work, since a simulated processor takes no time.
+  double turn_ms = 0;
 };
 
 }  // namespace kvod::lab::history

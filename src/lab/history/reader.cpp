@@ -157,8 +157,9 @@ Usage read_usage(Seconds t, const Fields& line) {
           .flash_written = line.find<double>("flash_written_s").value_or(0),
           .room = line.find<double>("room"),
           .filling = line.find<double>("filling").value_or(0),
-          .titles = line.has("titles") ? std::optional(line.list<std::uint64_t>("titles"))
-                                       : std::nullopt};
+          .titles =
+              line.has("titles") ? std::optional(line.list<std::uint64_t>("titles")) : std::nullopt,
+          .turn_ms = line.find<double>("turn_ms").value_or(0)};
 }
 
 std::map<std::uint64_t, Seconds> read_refills(const Fields& line) {

@@ -125,6 +125,7 @@ void Writer::write(const Usage& usage) {
   if (usage.cpu_cores) fields.add(R"(,"cpu_cores":{:.4f})", *usage.cpu_cores);
   if (usage.reserved) fields.add(R"(,"reserved":{:.4f})", *usage.reserved);
   if (usage.room) fields.add(R"(,"room":{:.2f})", *usage.room);
+  if (usage.turn_ms > 0) fields.add(R"(,"turn_ms":{:.2f})", usage.turn_ms);
   if (usage.filling > 0) fields.add(R"(,"filling":{:.2f})", usage.filling);
   if (usage.titles) fields.add(R"(,"titles":[{}])", fmt::join(*usage.titles, ","));
   if (usage.groups) fields.add(R"(,"groups":{})", *usage.groups);

@@ -108,10 +108,12 @@ void Nodes::start(NodeName name, Seconds now) {
   }
   Access& node = *access_[name.index];
   node.last = {};
-  node.policy.emplace(
-      sharing::AccessLimits{cluster.access_streams, cluster.synch_buffer, cluster.access_nodes,
-                            static_cast<int>(hub_of(name.index).size())},
-      node.meter, node);
+  sharing::AccessLimits limits{cluster.access_streams, cluster.synch_buffer, cluster.access_nodes,
+                               cluster.servers, AccessId(name.index)};
+  for (const int peer : hub_of(name.index)) {
+    if (peer != name.index) limits.peers.push_back(AccessId(peer));
+  }
+  node.policy.emplace(limits, node.meter, node);
   mount_flash(name.index, now);
   for (const auto& server : servers_) connect(server->index, name.index, now);
 }

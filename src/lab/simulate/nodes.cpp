@@ -135,6 +135,9 @@ class AccessNode final : public Node, private store::SessionStore {
     const sharing::AccessFigures& figures = status.policy;
     usage_.groups = static_cast<double>(status.shared_streams);
     usage_.room = figures.free_for_controls;
+    if (std::exchange(longest_turn_, figures.longest_turn) < figures.longest_turn) {
+      usage_.turn_ms = 1000 * figures.longest_turn;
+    }
     usage_.joins = static_cast<double>(port_.take_joins());
     usage_.merges += count("merges", figures.merges);
     usage_.merges_failed += count("merges_failed", figures.merges_failed);
@@ -180,6 +183,7 @@ class AccessNode final : public Node, private store::SessionStore {
   ReadTimer timer_;
   FlashDrive drive_;
   flash::Status counted_;
+  Seconds longest_turn_ = 0;
   std::optional<access::AccessNode> node_;
 };
 

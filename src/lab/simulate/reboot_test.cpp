@@ -13,7 +13,7 @@ namespace {
 constexpr Seconds kArrival = 4;
 constexpr std::string_view kFullElsewhere = R"(
 name = "full-elsewhere"
-duration_s = 10
+duration_s = 12
 measure_from_s = 0
 cluster = { servers = 3, access_nodes = 3, server_streams = 60, access_streams = 10, synch_buffer_s = 600, box_buffer_s = 4 }
 catalog = { titles = 20, length_s = 3000, bitrate_kbps = 60 }
@@ -31,7 +31,7 @@ controls = []
 
 [[audience]]
 name = "crowd"
-viewers = 12
+viewers = 16
 nodes = [1, 2]
 arrive_s = [1, 3.5]
 titles = { ranks = [2, 20], zipf = 0.1 }

@@ -3,10 +3,14 @@
 namespace kvod::access {
 
 sharing::AccessLimits limits_of(const Config& config, const Directory& directory) {
+  std::vector<AccessId> peers = directory.hub_of(config.id);
+  std::erase(peers, config.id);
   return {.streams = config.streams,
           .synch_buffer = config.synch_buffer,
           .access_nodes = std::max(1, static_cast<int>(directory.access_nodes.size())),
-          .hub_size = std::max(1, static_cast<int>(directory.hub_of(config.id).size())),
+          .servers = static_cast<int>(directory.servers.size()),
+          .id = config.id,
+          .peers = std::move(peers),
           .restarted = config.restarted};
 }
 
@@ -34,14 +38,14 @@ void Gauges::review(Time now, Duration lag) {
   transport::LinkMeter::Orders orders = link_.advance(now, sender_.link_use(), panel_.witnesses());
   cpu_.note_lag(lag);
   if (cpu_.is_late()) {
-    cpu_.lower({limits_.streams, policy_.figures(now).free_for_controls, sessions_.size(),
-                limits_.hub_size > 1});
+    cpu_.lower({limits_.streams, policy_.figures(now).free_in_fair_share, sessions_.size(),
+                !limits_.peers.empty()});
   }
   orders.capacity = std::min(orders.capacity, cpu_.capacity());
   sender_.follow(orders);
   sharing::AccessLimits limits = limits_of(config_, directory_);
   limits.streams = orders.capacity;
-  limits.impaired = limits.streams < config_.streams;
+  limits.impairment = std::max(0.0, config_.streams - limits.streams);
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

@@ -51,8 +51,8 @@ Start Budget::start(Time now, Seconds film, StartRate wanted) {
 }
 
 // Demand for controls is Poisson, so a small node needs a larger share for the same odds.
-double Budget::pool() const {
-  const double unharmed = std::max(0.0, streams_ - for_failure_);
+double Budget::pool_of(double streams) const {
+  const double unharmed = std::max(0.0, streams);
   return std::max(unharmed * margins_.pool, std::sqrt(unharmed) / 2);
 }
 
@@ -66,7 +66,10 @@ double Budget::ceiling(Priority priority) const {
   const double usable = streams_ - headroom();
   if (priority == Priority::kFailover) return usable;
   const double unharmed = usable - for_failure_;
-  return priority == Priority::kControl ? unharmed : unharmed - pool() - standby_.peak();
+  // With no room for a failure to fall back on, those who have paused need their standby.
+  const double standby = standby_.peak();
+  if (priority == Priority::kControl) return std::min(unharmed + yielding_, usable - standby);
+  return unharmed - pool() - standby;
 }
 
 }  // namespace kvod::capacity

@@ -26,7 +26,7 @@ struct Margins {
 // One node's link, in streams, and who may lease how much of it. From the top down:
 //
 //   headroom    only for starts and catching up, so that a full node can still build a lead
-//   a failure   for the viewers of a peer that dies
+//   a failure   for the viewers of a peer that dies, and for pictures that stand still
 //   the pool    for controls
 //   standby     for viewers who have just paused
 //   the rest    for newcomers
@@ -40,7 +40,12 @@ class Budget {
 
   void advance(Time now);
   void set_streams(double streams) { streams_ = streams; }
-  void keep_for_failure(double streams) { for_failure_ = streams; }
+  // Controls may use `yielding` of it.
+  void keep_for_failure(double streams, double yielding = 0) {
+    for_failure_ = streams;
+    yielding_ = yielding;
+  }
+  double kept_for_failure() const { return for_failure_; }
 
   // The caller checks afterwards, with `admits`, and gives the lease up if the answer is no.
   [[nodiscard]] Lease book(const Booking& booking) { return lasting_.book(booking); }
@@ -62,7 +67,8 @@ class Budget {
   double starting() const { return starts_.peak(); }
   double ceiling(Priority priority) const;
   double free_for(Priority priority) const { return ceiling(priority) - reserved(); }
-  double pool() const;
+  double pool() const { return pool_of(streams_ - for_failure_); }
+  double pool_of(double streams) const;
 
  private:
   double headroom() const;
@@ -72,6 +78,7 @@ class Budget {
   double streams_;
   Margins margins_;
   double for_failure_ = 0;
+  double yielding_ = 0;
   Ledger lasting_{std::chrono::milliseconds(250)};
   Ledger starts_{std::chrono::milliseconds(20)};
   Ledger standby_{std::chrono::seconds(1)};

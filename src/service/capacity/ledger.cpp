@@ -19,6 +19,8 @@ Lease::~Lease() {
 
 double Lease::rate() const { return entry_.units / kUnitsPerStream; }
 
+bool Lease::is_endless() const { return entry_.until == kNoEnd; }
+
 Ledger::Change Ledger::Change::then(Change next) const {
   return {total + next.total, std::max(highest, total + next.highest)};
 }

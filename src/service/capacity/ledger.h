@@ -31,6 +31,8 @@ class Lease {
   ~Lease();
 
   double rate() const;
+  // It has no end, or one that is too far ahead for the ledger to see.
+  bool is_endless() const;
   // The booking then stands until its time is over.
   void let_run() && { ledger_ = nullptr; }
 

@@ -34,8 +34,9 @@ void Gauges::advance(Time now, Duration lag) {
   }
   orders.capacity = std::min(orders.capacity, cpu_.capacity());
   sender_.follow(orders);
-  const sharing::ServerLimits limits{std::min(orders.capacity, disk_.capacity() / stream_bytes_),
-                                     static_cast<int>(directory_.servers.size())};
+  const double streams = std::min(orders.capacity, disk_.capacity() / stream_bytes_);
+  const sharing::ServerLimits limits{streams, static_cast<int>(directory_.servers.size()),
+                                     std::max(0.0, budget_ - streams)};
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

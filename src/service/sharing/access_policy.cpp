@@ -5,7 +5,7 @@
 namespace kvod::sharing {
 
 AccessPolicy::AccessPolicy(AccessLimits limits, Streams& streams, AccessEffects& effects)
-    : state_(std::make_unique<State>(limits, streams, effects)) {}
+    : state_(std::make_unique<State>(std::move(limits), streams, effects)) {}
 AccessPolicy::~AccessPolicy() = default;
 
 // An event applies to a state that is up to date, and its answers are given before returning.
@@ -40,7 +40,7 @@ void AccessPolicy::close(Time now, ViewerId id) {
 
 void AccessPolicy::expect_back(Time now, ViewerId id) {
   if (const Viewer* viewer = state_->find(id)) {
-    state_->requests_.expect_back(1 + viewer->box.repair_share, now);
+    state_->plant_.exposure().expect_back(*viewer, now);
   }
 }
 
@@ -194,16 +194,20 @@ BlockSet AccessPolicy::unfilled(TitleId title, Track track) const {
 
 AccessFigures AccessPolicy::figures(Time now) const {
   const capacity::Budget& budget = state_->plant_.budget();
+  const double unleased = budget.streams() - budget.reserved() - budget.starting();
   return {.viewers = state_->viewers_.size(),
           .waiting_controls = state_->requests_.waiting(),
           .reserved_streams = budget.reserved() + budget.starting(),
-          .free_for_controls = std::max(0.0, state_->plant_.free_for_controls()),
+          .free_for_controls = std::max(0.0, state_->requests_.room()),
+          .free_in_fair_share = std::max(
+              0.0, std::min(unleased, state_->plant_.free_in_fair_share(Priority::kControl))),
           .feeds = state_->feeds_.count(),
           .buffered = state_->memory_.held(now),
           .stream_worth = state_->price_.stream_worth(),
           .merges = state_->regrouper_.merges(),
           .merges_failed = state_->regrouper_.merges_failed(),
-          .delayed_controls = state_->requests_.delayed()};
+          .delayed_controls = state_->requests_.delayed(),
+          .longest_turn = to_seconds(state_->work_.longest_turn())};
 }
 
 std::size_t AccessPolicy::bookkeeping() const {

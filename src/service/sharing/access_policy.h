@@ -15,10 +15,12 @@ namespace kvod::sharing {
 struct AccessLimits {
   double streams = 0;
   Seconds synch_buffer = 0;
-  int access_nodes = 1;    // in the cluster
-  int hub_size = 1;        // those that can take over each other's boxes, this one included
-  bool restarted = false;  // so viewers may be about to come back
-  bool impaired = false;   // it carries less than its budget, so a peer may do better
+  int access_nodes = 1;  // in the cluster
+  int servers = 1;
+  AccessId id{};
+  std::vector<AccessId> peers;  // the others of its hub, which can take over its boxes
+  bool restarted = false;       // so viewers may be about to come back
+  double impairment = 0;        // the streams of its budget that it cannot carry for now
 
   bool operator==(const AccessLimits&) const = default;
 };
@@ -98,13 +100,15 @@ struct AccessFigures {
   std::size_t viewers = 0;
   std::size_t waiting_controls = 0;
   double reserved_streams = 0;
-  double free_for_controls = 0;  // the streams that a control could still book on the plant
+  double free_for_controls = 0;   // the streams that a control could still book on the plant
+  double free_in_fair_share = 0;  // the same, if every peer were full
   std::size_t feeds = 0;
   Seconds buffered = 0;
   Seconds stream_worth = 0;  // the buffered seconds that the node would spend to save one stream
   std::uint64_t merges = 0;
   std::uint64_t merges_failed = 0;
   std::uint64_t delayed_controls = 0;
+  Seconds longest_turn = 0;  // of its policy so far, as reckoned from a count of the work
 };
 
 // One access node's admission, leases, splits and merges. Viewers ride virtual streams, which read

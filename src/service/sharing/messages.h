@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <variant>
+#include <vector>
 
 #include "service/capacity/priority.h"
 #include "service/sharing/streams.h"
@@ -60,17 +61,34 @@ struct Position {
   bool to_planner = false;  // the receiver is to advise it
 };
 
-// The streams that a node's guests would need if they had to start afresh, by their home.
-using Guests = std::map<AccessId, double>;
-
 // What a node tells every server of itself.
 struct Outlook {
   double exposure = 0;       // the streams that its viewers would take of this server if it failed
   Seconds stream_worth = 0;  // the seconds of buffer that it would spend to save one
-  Guests guests;
+  bool lacks_a_server = false;  // it has lost one, whose streams the others have had to take
 };
 
-using ToServer = std::variant<Subscribe, Amend, Unsubscribe, Position, Outlook>;
+// How full an access node is, in streams, for its hub's account.
+struct Occupancy {
+  AccessId node{};
+  double capacity = 0;    // that viewers may fill, while nothing ails it
+  double streams = 0;     // leased for its own viewers
+  double exposure = 0;    // what those would need if they had to start afresh at its peers
+  double pool = 0;        // what newcomers must leave to controls,
+  double scattering = 0;  // to crowds that break up,
+  double paused = 0;      // to viewers who will play again,
+  double absent = 0;      // and to boxes that have fallen silent
+  std::map<AccessId, double> guests;  // the exposure of other nodes' viewers, by their home
+  double repair = 0;  // what a lone node's lines would take more if they became lossy; not told
+};
+
+// Access nodes have no links with each other, so a server passes this on.
+struct ForPeers {
+  std::vector<AccessId> peers;
+  Occupancy occupancy;
+};
+
+using ToServer = std::variant<Subscribe, Amend, Unsubscribe, Position, Outlook, ForPeers>;
 
 // The link repeats it when the two clocks have drifted.
 struct Granted {
@@ -118,10 +136,11 @@ struct Load {
   double capacity = 0;
   double for_newcomers = 0;  // still free
   bool waiting = false;      // an admitted viewer waits for it, so its films take no newcomers
-  double away = 0;           // what the receiver's own viewers will need, back from other nodes
+  double lasting = 0;        // what is reserved, but for starts
+  double free = 0;           // for a failure, beside its pool; less than none once that is used too
   double filling = 0;        // sent for nodes to keep, and for no viewer yet; not told to them
 };
 
-using ToAccess = std::variant<Granted, Denied, StreamNews, Advice, Load>;
+using ToAccess = std::variant<Granted, Denied, StreamNews, Advice, Load, Occupancy>;
 
 }  // namespace kvod::sharing

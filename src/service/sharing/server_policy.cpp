@@ -45,6 +45,7 @@ class ServerPolicy::State {
 
   void on(Time now, AccessId node, const Subscribe& ask) {
     if (feeds_.contains(rider_of(node, ask.feed))) return;
+    admission_.owe_load(node);
     const Title* title = effects_.held(ask.title);
     const auto denial = title == nullptr ? Denied::Reason::kNoCopy
                         : ask.use == Use::kScan || ask.use == Use::kStandby
@@ -83,7 +84,14 @@ class ServerPolicy::State {
 
   void on(Time /*now*/, AccessId node, const Outlook& outlook) {
     admission_.note(node, outlook);
+    admission_.owe_load(node);
     planner_.note(node, outlook);
+  }
+
+  void on(Time /*now*/, AccessId /*node*/, const ForPeers& word) {
+    for (const AccessId peer : word.peers) {
+      if (admission_.is_up(peer)) effects_.send(peer, word.occupancy);
+    }
   }
 
   // The newest feeds go first, and with each its whole stream.
@@ -145,7 +153,7 @@ class ServerPolicy::State {
     const double before = allowance_for(node, ask);
     capacity::Lease lease = scan ? budget().book({1}) : budget().stand_by(now);
     if (scan) {
-      if (auto denial = admission_.objection(now, node, ask.priority, before, {})) return denial;
+      if (auto denial = admission_.objection(now, ask.priority, before, {})) return denial;
       admission_.count_scan(now, node, 1);
     }
     feeds_[rider_of(node, ask.feed)] = {{}, scan, std::move(lease)};
@@ -177,7 +185,7 @@ class ServerPolicy::State {
     const bool leads = backlog > 0 && ask.use == Use::kLead;
     const auto rate = leads ? Backlog{is_alone(now, *stream), ask.hurried}.start() : std::nullopt;
     auto denial = keep_catching_up(now, *stream)
-                      ? admission_.objection(now, node, ask.priority, before, rate)
+                      ? admission_.objection(now, ask.priority, before, rate)
                       : Denied::Reason::kBusy;
     if (denial) {
       stream->subscribers.pop_back();

@@ -9,7 +9,8 @@ namespace kvod::sharing {
 
 struct ServerLimits {
   double streams = 0;
-  int servers = 1;  // in the cluster: admission keeps room for losing one
+  int servers = 1;        // in the cluster: admission keeps room for losing one
+  double impairment = 0;  // the streams of its budget that it cannot carry for now
 
   bool operator==(const ServerLimits&) const = default;
 };

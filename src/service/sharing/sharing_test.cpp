@@ -6,7 +6,7 @@
 namespace kvod::sharing::test {
 namespace {
 
-constexpr AccessLimits kTwoNodes{.streams = 100, .synch_buffer = 300, .access_nodes = 2};
+const AccessLimits kTwoNodes{.streams = 100, .synch_buffer = 300, .access_nodes = 2};
 
 TEST(Sharing, AViewerBehindTakesAPatchAndThenOneStreamServesBothNodes) {
   Region region(100, kTwoNodes);
@@ -80,7 +80,7 @@ class Evening : public testing::TestWithParam<int> {};
 TEST_P(Evening, KeepsTheInvariant) {
   Random random(GetParam());
   const double server_streams = random.between(15, 60);
-  const AccessLimits limits{random.between(12, 40), random.between(40, 600), 3, 1};
+  const AccessLimits limits{random.between(12, 40), random.between(40, 600), 3};
   Region region(server_streams, limits);
   std::size_t plays_checked = 0;
   const auto check = [&] {

@@ -25,6 +25,8 @@ class StreamLease {
     for (const BlockRange run : blocks_) {
       leases_.push_back(
           budget.book({1, due_at(timeline, phase, run.from), due_at(timeline, phase, run.until)}));
+      // That one covers all the later runs, which would otherwise each count as a stream.
+      if (leases_.back().is_endless()) break;
     }
   }
 

@@ -87,7 +87,7 @@ class Region : ServerEffects {
 
   class Node : AccessEffects {
    public:
-    Node(Region& region, AccessId id, AccessLimits limits)
+    Node(Region& region, AccessId id, const AccessLimits& limits)
         : policy(limits, plant, *this), region_(region), id_(id) {
       plant.sent = [this](RiderId rider, const BlockSet& blocks) {
         watchers[viewer_of(rider)].received.insert(blocks);
@@ -122,7 +122,8 @@ class Region : ServerEffects {
     AccessId id_;
   };
 
-  Region(double server_streams, AccessLimits limits) : server({server_streams, 1}, core, *this) {
+  Region(double server_streams, const AccessLimits& limits)
+      : server({server_streams, 1}, core, *this) {
     core.sent = [this](RiderId rider, const BlockSet& blocks) {
       nodes[raw(node_of(rider))].buffer.insert(blocks);
     };

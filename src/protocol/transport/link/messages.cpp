@@ -1,5 +1,6 @@
 #include "protocol/transport/link/messages.h"
 
+#include <array>
 #include <cmath>
 
 namespace kvod::transport {
@@ -34,6 +35,36 @@ BlockSet blocks_of(const Edges& in) {
 bool is_phase(Seconds offset) { return std::abs(offset) < 1e9 || Phase(offset) == Phase::never(); }
 bool is_amount(double amount) { return amount >= 0 && amount < 1e9; }
 bool is_use(std::uint32_t use) { return use <= raw(sharing::Use::kStandby); }
+
+void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
+  constexpr int kMostHomes = 64;  // so that it fits a datagram
+  out.set_node(raw(in.node));
+  out.set_capacity(static_cast<float>(in.capacity));
+  out.set_streams(static_cast<float>(in.streams));
+  out.set_exposure(static_cast<float>(in.exposure));
+  out.set_pool(static_cast<float>(in.pool));
+  out.set_scattering(static_cast<float>(in.scattering));
+  out.set_paused(static_cast<float>(in.paused));
+  out.set_absent(static_cast<float>(in.absent));
+  for (const auto& [home, streams] : in.guests) {
+    if (out.guests_size() == kMostHomes) break;
+    auto& guests = *out.add_guests();
+    guests.set_home(raw(home));
+    guests.set_streams(static_cast<float>(streams));
+  }
+}
+
+std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) {
+  const std::array amounts{in.capacity(),   in.streams(), in.exposure(), in.pool(),
+                           in.scattering(), in.paused(),  in.absent()};
+  if (!std::ranges::all_of(amounts, is_amount)) return std::nullopt;
+  sharing::Occupancy out{AccessId{in.node()}, in.capacity(),   in.streams(), in.exposure(),
+                         in.pool(),           in.scattering(), in.paused(),  in.absent()};
+  for (const auto& guests : in.guests()) {
+    if (is_amount(guests.streams())) out.guests[AccessId{guests.home()}] = guests.streams();
+  }
+  return out;
+}
 
 struct Encoder {
   Message& message;
@@ -77,13 +108,15 @@ struct Encoder {
     auto& out = *message.mutable_outlook();
     out.set_exposure(static_cast<float>(in.exposure));
     out.set_stream_worth(static_cast<float>(in.stream_worth));
-    constexpr std::size_t kMostHomes = 64;  // so that it fits a datagram
-    for (const auto& [home, streams] : in.guests) {
-      if (out.guests_size() == kMostHomes) break;
-      auto& guests = *out.add_guests();
-      guests.set_home(raw(home));
-      guests.set_streams(static_cast<float>(streams));
-    }
+    out.set_lacks_a_server(in.lacks_a_server);
+  }
+  void operator()(const sharing::ForPeers& in) const {
+    auto& out = *message.mutable_for_peers();
+    for (const AccessId peer : in.peers) out.add_peers(raw(peer));
+    put_occupancy(*out.mutable_occupancy(), in.occupancy);
+  }
+  void operator()(const sharing::Occupancy& in) const {
+    put_occupancy(*message.mutable_occupancy(), in);
   }
   void operator()(const sharing::Granted& in) const {
     auto& out = *message.mutable_granted();
@@ -114,7 +147,8 @@ struct Encoder {
     out.set_capacity(static_cast<float>(in.capacity));
     out.set_for_newcomers(static_cast<float>(in.for_newcomers));
     out.set_waiting(in.waiting);
-    out.set_away(static_cast<float>(in.away));
+    out.set_lasting(static_cast<float>(in.lasting));
+    out.set_free(static_cast<float>(in.free));
   }
 };
 
@@ -171,11 +205,14 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
     case Message::kOutlook: {
       const auto& in = message.outlook();
       if (!is_amount(in.exposure()) || !is_amount(in.stream_worth())) break;
-      sharing::Outlook outlook{in.exposure(), in.stream_worth()};
-      for (const auto& guests : in.guests()) {
-        if (is_amount(guests.streams())) outlook.guests[AccessId{guests.home()}] = guests.streams();
-      }
-      return outlook;
+      return sharing::Outlook{in.exposure(), in.stream_worth(), in.lacks_a_server()};
+    }
+    case Message::kForPeers: {
+      const auto occupancy = occupancy_of(message.for_peers().occupancy());
+      if (!occupancy) break;
+      sharing::ForPeers word{.occupancy = *occupancy};
+      for (const auto peer : message.for_peers().peers()) word.peers.push_back(AccessId{peer});
+      return word;
     }
     default:
       break;
@@ -208,10 +245,13 @@ std::optional<sharing::ToAccess> decode_to_access(const Message& message, Second
     case Message::kLoad: {
       const auto& in = message.load();
       if (!is_amount(in.reserved()) || !is_amount(in.capacity())) break;
-      if (!is_amount(in.for_newcomers()) || !is_amount(in.away())) break;
-      return sharing::Load{in.reserved(), in.capacity(), in.for_newcomers(), in.waiting(),
-                           in.away()};
+      if (!is_amount(in.for_newcomers()) || !is_amount(in.lasting())) break;
+      if (!is_amount(std::abs(in.free()))) break;
+      return sharing::Load{in.reserved(), in.capacity(), in.for_newcomers(),
+                           in.waiting(),  in.lasting(),  in.free()};
     }
+    case Message::kOccupancy:
+      return occupancy_of(message.occupancy());
     default:
       break;
   }

@@ -248,12 +248,16 @@ void Feeds::move(Film& film, Feed& feed, Time now) {
   feed.in_flight = ask_next(film, feed, now);
 }
 
-void Feeds::note_breaks(Film& film, Time now) {
+BlockSet Feeds::note_breaks(Film& film, Time now) {
   for (Feed& feed : film.feeds) note_break(film, feed, now);
   // Its readers have stalled by now. At its old phase it would take a lease and leave them a hole.
-  release_if(film, [now](const Feed& feed) {
-    return feed.use < Use::kFill && feed.broke_at < now - to_duration(kLead);
+  BlockSet missed;
+  release_if(film, [&](const Feed& feed) {
+    const bool too_long = feed.use < Use::kFill && feed.broke_at < now - to_duration(kLead);
+    if (too_long) missed.insert(feed.missed);
+    return too_long;
   });
+  return missed;
 }
 
 bool Feeds::retry_moves(Film& film, Time now) {

@@ -46,7 +46,8 @@ class Feeds {
   std::vector<Feed> leave(Film& film, ServerId server, Time now);
   void move(Film& film, Feed& feed, Time now);
   // Film that has passed in a long break is not held, so its readers must lease it again.
-  void note_breaks(Film& film, Time now);
+  // Returns the blocks whose readers have stalled by now.
+  BlockSet note_breaks(Film& film, Time now);
   // Returns whether any move still waits.
   bool retry_moves(Film& film, Time now);
 

@@ -41,6 +41,7 @@ struct Request {
   Time since;
   Time turn;              // its place among those of its priority
   bool plays_on = false;  // the picture is moving through the film in hand
+  bool still = false;     // an admitted viewer has no moving picture until it is granted
   int asks = 0;           // since it last waited
   bool delayed = false;
   bool crowded_out = false;
@@ -155,6 +156,7 @@ struct Film {
   std::vector<Viewer*> viewers;
   std::vector<Viewer*> asking;                      // whose requests wait for a server's answer
   absl::flat_hash_map<std::int64_t, int> clusters;  // playing viewers, by second of phase
+  absl::flat_hash_map<std::pair<AccessId, std::int64_t>, int> clusters_by_home;
 
   std::vector<VirtualStream> streams;  // foremost first
   std::vector<Feed> feeds;
@@ -172,6 +174,7 @@ struct Film {
   std::vector<ServerId> informed;  // the holders that know where its viewers are; the planner first
   std::vector<std::pair<ServerId, Time>> shunned_until;
   Time regroup_at = kNever;
+  Time rests_until{};  // from its last regrouping
   Time order_after{};  // a server has just said no
   Seconds most_useful_room = std::numeric_limits<Seconds>::infinity();
   Seconds longest_hold = 0;

@@ -5,91 +5,63 @@ namespace {
 
 // Most controls reuse the viewer's own stream, so the pool is smaller than a server's.
 constexpr capacity::Margins kMargins{.pool = 0.015, .headroom = 0.25};
-// Viewers who shared a stream no longer do once they are spread over many peers, and each starts
-// there with the largest repair lease. A node may take on this much more than it sends.
-constexpr double kLostSharing = 0.3;
 
 }  // namespace
 
 Plant::Plant(const AccessLimits& limits, Streams& transport)
-    : limits_(limits), transport_(transport), budget_(limits.streams, kMargins) {
+    : limits_(limits),
+      transport_(transport),
+      budget_(limits.streams, kMargins),
+      exposure_(limits),
+      hub_(limits) {
   set_limits();
 }
 
 void Plant::set_limits() {
   budget_.set_streams(limits_.streams);
-  budget_.keep_for_failure(std::max(0.0, room_for_guests() - guests_));
+  hub_.follow_limits();
+  keep_room();
 }
 
-double Plant::room_for_guests() const {
-  const double peers = limits_.hub_size - 1;
-  if (peers < 1) return 0;
-  const double swell = 1 + kLostSharing * (peers - 1) / peers;
-  return budget_.ceiling(Priority::kFailover) * swell / (peers + swell);
+double Plant::fair_room() const {
+  return HubAccount::fair_room(budget_.ceiling(Priority::kFailover), limits_.peers.size());
+}
+
+Occupancy Plant::occupancy() const {
+  const double usable = budget_.ceiling(Priority::kFailover);
+  // To its peers an impairment is a failure, for which they have kept room. A lone node has none.
+  Occupancy node{.node = limits_.id,
+                 .capacity = usable + (limits_.peers.empty() ? 0 : limits_.impairment),
+                 .streams = std::max(0.0, budget_.reserved() - guests_),
+                 .pool = budget_.pool_of(usable - fair_room())};
+  exposure_.describe(node);
+  return node;
+}
+
+void Plant::keep_room() {
+  const Occupancy node = occupancy();
+  const double for_a_peer = node.capacity - node.streams -
+                            hub_.slack(node, Priority::kControl).of[HubAccount::kPeerFails];
+  // A node that is impaired is not to be filled to the limit that it has only just found.
+  const double room = limits_.impairment > 0 ? fair_room() : for_a_peer;
+  budget_.keep_for_failure(std::max(node.paused, room - guests_));
 }
 
 void Plant::count_guests(Film& film, double streams) {
   const double change = streams - std::exchange(film.guests, streams);
   if (change == 0) return;
   guests_ = std::max(0.0, guests_ + change);
-  set_limits();
-}
-
-Guests Plant::guests() const {
-  Guests guests;
-  for (const auto& [home, count] : guests_by_home_) guests[home] = count * exposure_ / viewers_;
-  return guests;
-}
-
-// A crowd lands on each peer as one stream.
-void Plant::expose(const Viewer& viewer, int change) {
-  double streams = viewer.mode == Mode::kScan ? 1 : 0;
-  if (viewer.plays()) {
-    auto& clusters = viewer.film->clusters;
-    const auto second = static_cast<std::int64_t>(std::floor(viewer.picture.offset()));
-    const int others = (clusters[second] += change) - std::max(change, 0);
-    if (clusters[second] == 0) clusters.erase(second);
-    streams = others < std::max(1, limits_.hub_size - 1) ? 1 : 0;
-    if (streams == 0) in_crowds_ += change;
-  }
-  if (!viewer.box.hears_groups && viewer.plays()) streams += 1;
-  const double repair = limits_.hub_size > 1 ? capacity::kMostRepairShare : viewer.box.repair_share;
-  exposure_ += change * (streams + repair);
-  viewers_ += change;
-  if (!viewer.box.home) return;
-  guests_unshared_ += change * (1 + capacity::kMostRepairShare);
-  const int guests = guests_by_home_[*viewer.box.home] += change;
-  if (guests == 0) guests_by_home_.erase(*viewer.box.home);
-}
-
-// There is no room for a second failure while the first lasts, so guests do not count.
-double Plant::most_exposure() const {
-  // A node with no peer must be able to take its own viewers back after a restart.
-  if (limits_.hub_size < 2) return budget_.ceiling(Priority::kFailover);
-  return (limits_.hub_size - 1) * room_for_guests() + guests_ * (1 + kLostSharing);
-}
-
-bool Plant::could_fail_over(Priority priority, double before) const {
-  // A crowd may scatter, and its controls would then wait for whoever had taken streams meanwhile.
-  constexpr int kMostForScattering = 40;
-  const int scattering = std::min(kMostForScattering, in_crowds_);
-  const double pool = priority == Priority::kNewcomer ? budget_.pool() + scattering : 0;
-  // Guests may share far more here than they would elsewhere, and no control must wait for that.
-  const double excused = priority == Priority::kControl && limits_.hub_size > 1
-                             ? std::max(0.0, guests_unshared_ - guests_ * (1 + kLostSharing))
-                             : 0;
-  return priority == Priority::kFailover ||
-         exposure_ <= std::max(before, most_exposure() - pool + excused) + 1e-6;
-}
-
-double Plant::free_for_newcomers() const {
-  return std::min(budget_.free_for(Priority::kNewcomer),
-                  most_exposure() - exposure_ - budget_.pool());
+  keep_room();
 }
 
 double Plant::free_for_controls() const {
-  return std::min({budget_.free_for(Priority::kControl), most_exposure() - exposure_,
+  return std::min({budget_.free_for(Priority::kControl), hub_.ration(occupancy()),
                    budget_.streams() - budget_.reserved() - budget_.starting()});
+}
+
+double Plant::free_in_fair_share(Priority priority) const {
+  const double borrowed = std::max(0.0, fair_room() - guests_ - budget_.kept_for_failure());
+  return budget_.free_for(priority) - borrowed;
 }
 
 void Plant::book(Film& film, const Timetable& timetable, Time now) {

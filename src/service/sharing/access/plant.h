@@ -1,5 +1,7 @@
 #pragma once
 
+#include "service/sharing/access/exposure.h"
+#include "service/sharing/access/hub_account.h"
 #include "service/sharing/access/routes.h"
 
 namespace kvod::sharing {
@@ -18,10 +20,10 @@ class Plant {
   void book(Film& film, const Timetable& timetable, Time now);
   // Starts a route that has been booked, and ends the viewer's last.
   void board(Viewer& viewer, Route route, Time now);
-  // Closes the streams that have no riders left. It ends each change, whether kept or undone.
   // Whether one of the title's viewers needs its stream to itself, as its backlog has no other
   // lease. New routes could pass that one to a group.
   bool is_catching_up(Film& film);
+  // Closes the streams that have no riders left. It ends each change, whether kept or undone.
   void sweep(Film& film, Time now);
   // Lets what is due finish, and gives up the rest of the viewer's route.
   void alight(Viewer& viewer, Time now);
@@ -32,31 +34,27 @@ class Plant {
   }
   Streams& transport() { return transport_; }
 
-  // Each node keeps room for its share of a failed peer's viewers. In return none takes on more
-  // than its peers' rooms could hold. These count a viewer in or out, as its mode and picture are.
-  void expose(const Viewer& viewer, int change);
-  bool could_fail_over(Priority priority, double before) const;
-  double free_for_controls() const;
-  double exposure() const { return exposure_; }
+  Exposure& exposure() { return exposure_; }
+  HubAccount& hub() { return hub_; }
+  const HubAccount& hub() const { return hub_; }
+  Occupancy occupancy() const;
   void count_guests(Film& film, double streams);
-  // What the guests will add to the exposure of their homes, when they go back.
-  Guests guests() const;
-  double free_for_newcomers() const;
+  // Brings the room that the budget keeps for a peer's viewers up to date with the hub's account.
+  void keep_room();
+  double free_for_controls() const;
+  // As if every peer were full.
+  double free_in_fair_share(Priority priority) const;
 
  private:
-  double room_for_guests() const;
-  double most_exposure() const;
+  double fair_room() const;
 
   const AccessLimits& limits_;
   Streams& transport_;
   capacity::Budget budget_;
+  Exposure exposure_;
+  HubAccount hub_;
   StreamId last_id_{};
-  int in_crowds_ = 0;  // viewers who would need no stream of their own at a peer
-  double guests_unshared_ = 0;
-  double exposure_ = 0;
-  int viewers_ = 0;
-  std::map<AccessId, int> guests_by_home_;
-  double guests_ = 0;
+  double guests_ = 0;  // the streams that they take
 };
 
 }  // namespace kvod::sharing

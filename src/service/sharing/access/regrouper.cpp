@@ -16,6 +16,10 @@ constexpr Duration kSuccessorWithin = 1500ms;
 constexpr Duration kRetryMovesAfter = 100ms;
 constexpr std::size_t kMostMergeTimes = 100'000;
 constexpr Seconds kLongestReview = 30;
+// However much changes in a title, its passes leave the node most of its time.
+constexpr int kRestsPerPass = 8;
+constexpr std::size_t kPiecesPerViewer = 60;
+constexpr std::size_t kPiecesPerPin = 5;
 
 // The planner has weighed a follower's cost. These only bound what stale advice can do.
 constexpr int kFurthestOfReach = 2;
@@ -40,12 +44,6 @@ struct Pin {
 
 Phase phase_of(const Sources& sources, int source) {
   return source == Draw::kHeld ? Phase::already() : sources.all()[source].phase;
-}
-
-// A pass over a crowd takes milliseconds, and as it arrives each viewer has a time of its own.
-Duration between_waits(const Film& film) {
-  constexpr std::size_t kCrowd = 200;
-  return film.viewers.size() < kCrowd ? Duration{} : 125ms;
 }
 
 // A box that kept film far ahead through a rewind has that much less room.
@@ -92,7 +90,7 @@ struct Regrouper::Pass {
 
   // Whether that time is still to come. If so, the title is regrouped again then.
   bool waits_until(Time time) {
-    if (now < time) next = std::min(next, std::max(time, now + between_waits(film)));
+    if (now < time) next = std::min(next, time);
     return now < time;
   }
   void pin(const Draw& draw, Phase leaves, const BlockSet& blocks) {
@@ -145,7 +143,6 @@ Reader Regrouper::reader_of(const Viewer& viewer, Phase picture, BlockSet lackin
 Time Regrouper::regroup(Film& film, Time now) {
   film.most_useful_room = price_.most_useful_room(film);
   servers_.inform(film, furthest(film), now);
-  feeds_.note_breaks(film, now);
   keeper_.review(film, now);
   // Prices drift, so every title is looked at again now and then.
   Pass pass{.film = film,
@@ -178,6 +175,10 @@ Time Regrouper::regroup(Film& film, Time now) {
   if (!film.unfilled[0].empty() || !film.unfilled[1].empty()) {
     pass.next = std::min(pass.next, now + 2s);
   }
+  const std::size_t pieces = pass.sources.work() + kPiecesPerPin * pass.pins.size() +
+                             kPiecesPerViewer * film.viewers.size();
+  work_.add(pieces);
+  film.rests_until = now + kRestsPerPass * Work::time_for(pieces);
   return pass.next;
 }
 
@@ -256,12 +257,13 @@ Supply Regrouper::supply_of(Pass& pass, Viewer& viewer) {
 // Returns whether the new routes fit.
 bool Regrouper::route(Pass& pass) {
   capacity::Budget& budget = plant_.budget();
-  // Sending early can wait, so it must not be what turns a newcomer away.
+  // Sending early can wait, so it must not be what turns a newcomer away, here or at a peer.
   const bool resident = pass.film.is_resident(Track::kPlay);
-  const Thrift thrift{.sends_early = price_.is_dear() && !resident &&
-                                     budget.free_for(Priority::kNewcomer) > budget.pool() / 2,
-                      .most_prefetched = resident ? std::numeric_limits<Seconds>::max()
-                                                  : price_.stream_worth() / kPrefetchesPerWorth};
+  const Thrift thrift{
+      .sends_early = price_.is_dear() && !resident &&
+                     plant_.free_in_fair_share(Priority::kNewcomer) > budget.pool() / 2,
+      .most_prefetched = resident ? std::numeric_limits<Seconds>::max()
+                                  : price_.stream_worth() / kPrefetchesPerWorth};
   Timetable timetable;
   for (std::size_t at = 0; at < pass.passengers.size(); ++at) {
     Passenger& passenger = pass.passengers[at];
@@ -432,7 +434,9 @@ void Regrouper::count(Pass& pass) {
   // Servers keep no room for a second failure, or they would have none for the guests to go home.
   const bool safe = film.whole || film.is_resident(Track::kPlay) || pass.passengers.empty();
   const double own = safe ? 0 : 1 - playing_guests / static_cast<double>(pass.passengers.size());
-  servers_.expose(film, own * static_cast<double>(film.clusters.size()));
+  // Viewers who ride one stream have film up to the same place, so one would do for them again.
+  const std::size_t streams = std::min(film.clusters.size(), film.streams.size());
+  servers_.expose(film, own * static_cast<double>(streams));
 
   for (const Passenger& passenger : pass.passengers) {
     Viewer& viewer = *passenger.viewer;

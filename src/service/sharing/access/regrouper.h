@@ -2,6 +2,7 @@
 
 #include "service/sharing/access/keeper.h"
 #include "service/sharing/access/plant.h"
+#include "service/sharing/access/work.h"
 
 namespace kvod::sharing {
 
@@ -11,13 +12,14 @@ namespace kvod::sharing {
 class Regrouper {
  public:
   Regrouper(Plant& plant, Servers& servers, Feeds& feeds, Keeper& keeper, BufferPrice& price,
-            MemoryCalendar& memory)
+            MemoryCalendar& memory, Work& work)
       : plant_(plant),
         servers_(servers),
         feeds_(feeds),
         keeper_(keeper),
         price_(price),
-        memory_(memory) {}
+        memory_(memory),
+        work_(work) {}
 
   // Returns when it should be done again, if nothing happens before.
   Time regroup(Film& film, Time now);
@@ -49,6 +51,7 @@ class Regrouper {
   Keeper& keeper_;
   BufferPrice& price_;
   MemoryCalendar& memory_;
+  Work& work_;
   std::uint64_t merges_ = 0;
   std::uint64_t merges_failed_ = 0;
   std::vector<Seconds> merge_times_;

@@ -11,6 +11,7 @@ constexpr Duration kRetryEvery = 50ms;
 // Each round tries the head of the queue until so many have failed, and as many of the rest in
 // turn.
 constexpr int kFailuresInARound = 24;
+constexpr std::size_t kPiecesPerAttempt = 250;  // beside those that it walks, for its start
 // One that keeps finding its feeds of no use goes back to the queue, so that it cannot spin.
 constexpr int kMostAsks = 3;
 // A box whose node has lost the servers moves on well before this.
@@ -24,11 +25,10 @@ constexpr Duration kCrowdedOutAfter = 150ms;
 }  // namespace
 
 RequestQueue::Key RequestQueue::key_of(const Viewer& viewer) {
-  return {viewer.request->priority, viewer.request->turn, viewer.id};
+  return {viewer.request->priority, !viewer.request->still, viewer.request->turn, viewer.id};
 }
 
 void RequestQueue::add(Viewer& viewer, Request request, Time now) {
-  back_by_ = std::min(back_by_, now + kTimeToComeBack);
   if (viewer.request) {
     request.priority = viewer.request->priority;
     request.turn = viewer.request->turn;
@@ -36,7 +36,7 @@ void RequestQueue::add(Viewer& viewer, Request request, Time now) {
   }
   if (request.priority == Priority::kFailover) guests_settle_at_ = now + kGuestsSettleIn;
   viewer.request = std::move(request);
-  attempt(viewer, nullptr, now);
+  attempt(viewer, {}, now);
 }
 
 void RequestQueue::hold(Viewer& viewer, Request request, Time now) {
@@ -48,64 +48,69 @@ void RequestQueue::withdraw(Viewer& viewer) {
   if (!viewer.request) return;
   queue_.erase(key_of(viewer));
   std::erase(viewer.film->asking, &viewer);
+  std::erase_if(answered_, [&](const Retry& retry) { return retry.viewer == &viewer; });
   if (queue_.empty()) first_for_plant_.reset();
   viewer.request.reset();
 }
 
 void RequestQueue::answered(Film& film, Phase asked, const Feed* denied, Time now) {
   const auto is_asked = [asked](Phase phase) { return std::abs(phase - asked) <= kJitter; };
+  std::optional<Denial> denial;
+  if (denied != nullptr && denied->stream == StreamId{}) {
+    denial = {denied->priority, denied->met_full_server};
+  }
   for (Viewer* viewer : std::exchange(film.asking, {})) {
     const auto& awaits = viewer->request->awaits;
     if (awaits.empty() || std::ranges::any_of(awaits, is_asked)) {
-      attempt(*viewer, denied, now);
+      answered_.push_back({viewer, denial});
     } else {
       film.asking.push_back(viewer);
     }
   }
+  retry_answered(now);
 }
 
 void RequestQueue::reconsider(Film& film, Time now) {
-  for (Viewer* viewer : std::exchange(film.asking, {})) attempt(*viewer, nullptr, now);
+  for (Viewer* viewer : std::exchange(film.asking, {})) answered_.push_back({viewer});
+  retry_answered(now);
+}
+
+void RequestQueue::retry_answered(Time now) {
+  left_off_at_ = now;
+  while (!answered_.empty() && !work_.is_spent()) {
+    const Retry retry = answered_.front();
+    answered_.pop_front();
+    attempt(*retry.viewer, retry.denial, now);
+  }
 }
 
 // Whether the servers have no room for one more viewer, though this one may need no stream yet.
 bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
   const Film& film = *newcomer.film;
   return newcomer.standing == Standing::kNewcomer && !film.is_resident(Track::kPlay) &&
-         (servers_.are_full(now) || servers_.is_awaited(film, now));
+         (servers_.are_full(now) || !servers_.could_lose_one(limits_.servers) ||
+          servers_.is_awaited(film, now));
 }
 
-// Their time to come back runs from when some box is next heard, since until then none may be able.
-void RequestQueue::expect_back(double streams, Time now) {
-  if (now >= back_by_) {
-    missing_ = 0;
-    back_by_ = kNever;
-  }
-  missing_ += streams;
-}
-
-// A node does not know quite what its own viewers will take when they come back from other nodes,
-// or how many it had before a restart. Until they have, it lets no more newcomers try than its pool
-// could absorb. What its silent boxes took it does know, and leaves free.
+// A node does not know how many viewers it had before a restart, if its peers have restarted too.
+// Until they have had time to come back, it lets no more newcomers try than its pool could absorb.
 bool RequestQueue::must_yield(const Viewer& newcomer, Time now) {
   const bool restarting = limits_.restarted && now - kTimeToComeBack < started_at_;
-  const double away = servers_.away();
-  if (!restarting && away == 0) newcomers_ = 0;
+  if (!restarting) newcomers_ = 0;
   if (newcomer.standing != Standing::kNewcomer || newcomer.request->state == State::kAsking) {
     return false;
   }
-  if (now < back_by_ && missing_ > plant_.free_for_newcomers()) return true;
-  const bool in_doubt = restarting || (away > 0 && away > plant_.free_for_newcomers());
-  return in_doubt && ++newcomers_ > plant_.budget().pool();
+  return restarting && ++newcomers_ > plant_.occupancy().pool;
 }
 
 // Returns whether it got anywhere.
-bool RequestQueue::attempt(Viewer& viewer, const Feed* denied, Time now) {
+bool RequestQueue::attempt(Viewer& viewer, std::optional<Denial> denial, Time now) {
+  const Film& film = *viewer.film;
+  work_.add(kPiecesPerAttempt + film.holds.size() + 4 * (film.feeds.size() + film.streams.size()));
   Request& request = *viewer.request;
   const Key key = key_of(viewer);
   // One who outranks the feed that was denied may still ask for itself.
-  const bool turned_away = denied != nullptr && denied->stream == StreamId{} &&
-                           denied->priority <= Starter::priority_at_servers(viewer);
+  const bool turned_away = denial && denial->priority <= Starter::priority_at_servers(viewer);
   const bool first =
       request.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_;
   const Starter::Terms terms{.may_take = first,
@@ -123,7 +128,7 @@ bool RequestQueue::attempt(Viewer& viewer, const Feed* denied, Time now) {
     request.state = State::kAsking;
     viewer.film->asking.push_back(&viewer);
   } else {
-    wait(viewer, outcome, turned_away && denied->met_full_server, now);
+    wait(viewer, outcome, turned_away && denial->met_full_server, now);
     return false;
   }
   return true;
@@ -136,10 +141,11 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
   request.lacks_server = outcome == Outcome::kNoServer;
   if (request.priority == Priority::kNewcomer) {
     const bool no_room = outcome == Outcome::kNoRoom && now >= guests_settle_at_;
-    const bool full = no_room || servers_full || is_barred(viewer, now);
+    // A control that waits only for a start, or an old word of a server's load, soon passes.
+    const bool barred = is_barred(viewer, now);
+    const bool full = no_room || servers_full || (barred && servers_.are_full(now));
     if (full || now > request.turn + kNewcomerPatience) {
-      const bool unreachable =
-          outcome == Outcome::kNoServer && !full && newcomers_ == 0 && now >= back_by_;
+      const bool unreachable = outcome == Outcome::kNoServer && !full && !barred && newcomers_ == 0;
       viewer.request.reset();
       return results_.push_back(
           {viewer.id, unreachable ? Result::Kind::kNoServer : Result::Kind::kFull});
@@ -153,7 +159,7 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
   // Otherwise all nodes are alike, and a control that moved would spend a peer's room for a
   // failure.
   const bool may_move = request.priority == Priority::kFailover ||
-                        (request.priority == Priority::kControl && limits_.impaired);
+                        (request.priority == Priority::kControl && limits_.impairment > 0);
   if (outcome == Outcome::kNoRoom && may_move && now >= request.since + kCrowdedOutAfter &&
       !std::exchange(request.crowded_out, true)) {
     results_.push_back({viewer.id, Result::Kind::kCrowdedOut});
@@ -163,25 +169,48 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
   queue_.emplace(key, &viewer);
 }
 
+double RequestQueue::room() const {
+  const double room = plant_.free_for_controls();
+  return first_for_plant_ ? std::min(room, room_after_round_) : room;
+}
+
+Time RequestQueue::deadline() const {
+  if (round_ || !answered_.empty()) return left_off_at_;
+  return queue_.empty() ? kNever : retry_at_;
+}
+
 void RequestQueue::advance(Time now) {
-  if (now < deadline()) return;
-  // Whoever asks a server holds a start meanwhile. If starts are short, those whom the servers keep
-  // turning away sit out every other round, or they would hold them all in every one.
-  sat_out_ = !sat_out_ && first_for_plant_ && !first_lacks_room_;
-  first_for_plant_.reset();
-  const auto try_from = [&](Key from) {
-    for (int failures = 0; failures < kFailuresInARound;) {
-      const auto next = queue_.upper_bound(from);
-      if (next == queue_.end()) return Key{};
-      from = next->first;
-      if (sat_out_ && next->second->request->lacks_server) continue;
-      if (!attempt(*next->second, nullptr, now)) ++failures;
-    }
-    return from;
-  };
-  const Key reached = try_from({Priority{}, Time::min(), ViewerId{}});
-  if (reached != Key{}) resume_from_ = try_from(std::max(reached, resume_from_));
-  retry_at_ = now + kRetryEvery;
+  retry_answered(now);
+  if (!round_ && !queue_.empty() && now >= retry_at_) {
+    // Whoever asks a server holds a start meanwhile. If starts are short, those whom the servers
+    // keep turning away sit out every other round, or they would hold them all in every one.
+    sat_out_ = !sat_out_ && first_for_plant_ && !first_lacks_room_;
+    first_for_plant_.reset();
+    round_ = Round{};
+  }
+  while (round_ && !work_.is_spent()) {
+    if (step(*round_, now)) continue;
+    round_.reset();
+    room_after_round_ = plant_.free_for_controls();
+    retry_at_ = now + kRetryEvery;
+  }
+}
+
+bool RequestQueue::step(Round& round, Time now) {
+  const auto next = queue_.upper_bound(round.at);
+  if (next == queue_.end()) {
+    if (!round.at_head) resume_from_ = {};
+    return false;
+  }
+  round.at = next->first;
+  if (sat_out_ && next->second->request->lacks_server) return true;
+  if (attempt(*next->second, {}, now) || ++round.failures < kFailuresInARound) return true;
+  if (!round.at_head) {
+    resume_from_ = round.at;
+    return false;
+  }
+  round = {.at = std::max(round.at, resume_from_), .at_head = false};
+  return true;
 }
 
 }  // namespace kvod::sharing

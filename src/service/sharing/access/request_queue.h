@@ -2,13 +2,15 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
+
 #include "service/sharing/access/starter.h"
 
 namespace kvod::sharing {
 
 // The one queue of an access node. A request that cannot be granted waits its turn in it, by
-// priority and then by age, and nobody behind it takes what it waits for. Only a newcomer is ever
-// refused.
+// priority, still pictures first, and then by age. Nobody behind it takes what it waits for. Only a
+// newcomer is ever refused.
 class RequestQueue {
  public:
   // What became of a request. A viewer who was refused holds nothing.
@@ -19,8 +21,8 @@ class RequestQueue {
   };
 
   RequestQueue(const AccessLimits& limits, const Plant& plant, Starter& starter,
-               const Servers& servers)
-      : limits_(limits), plant_(plant), starter_(starter), servers_(servers) {}
+               const Servers& servers, Work& work)
+      : limits_(limits), plant_(plant), starter_(starter), servers_(servers), work_(work) {}
 
   // A request that overtakes another keeps its place, so pressing again neither gains nor loses.
   void add(Viewer& viewer, Request request, Time now);
@@ -33,22 +35,41 @@ class RequestQueue {
   // All who are asking for the film try again.
   void reconsider(Film& film, Time now);
 
-  // A box that took so many streams has fallen silent, perhaps through no fault of its own.
-  void expect_back(double streams, Time now);
   // The node has reached a server.
   void start(Time now) { started_at_ = std::min(started_at_, now); }
   void advance(Time now);
-  Time deadline() const { return queue_.empty() ? kNever : retry_at_; }
+  Time deadline() const;
 
   std::vector<Result> take_results() { return std::exchange(results_, {}); }
+  // What controls could book. Starts that have ended since the last round are spoken for.
+  double room() const;
   std::size_t waiting() const { return queue_.size(); }
   std::uint64_t delayed() const { return delayed_; }
 
  private:
-  using Key = std::tuple<Priority, Time, ViewerId>;
+  using Key = std::tuple<Priority, bool, Time, ViewerId>;
+  // No holder would open a stream at this priority.
+  struct Denial {
+    Priority priority;
+    bool met_full_server = false;
+  };
+  struct Retry {
+    Viewer* viewer;
+    std::optional<Denial> denial;
+  };
+  // It tries the head of the queue, and then some of the rest. It may take several turns.
+  struct Round {
+    Key at{Priority{}, false, Time::min(), ViewerId{}};
+    int failures = 0;
+    bool at_head = true;
+  };
+
   static Key key_of(const Viewer& viewer);
 
-  bool attempt(Viewer& viewer, const Feed* denied, Time now);
+  bool attempt(Viewer& viewer, std::optional<Denial> denial, Time now);
+  void retry_answered(Time now);
+  // Returns whether the round goes on.
+  bool step(Round& round, Time now);
   bool must_yield(const Viewer& newcomer, Time now);
   bool is_barred(const Viewer& newcomer, Time now) const;
   void wait(Viewer& viewer, Starter::Outcome outcome, bool servers_full, Time now);
@@ -57,16 +78,19 @@ class RequestQueue {
   const Plant& plant_;
   Starter& starter_;
   const Servers& servers_;
+  Work& work_;
   absl::btree_map<Key, Viewer*> queue_;
+  std::deque<Retry> answered_;  // that the last turn had no time for
+  std::optional<Round> round_;
+  Time left_off_at_{};
+  double room_after_round_ = 0;
   std::optional<Key> first_for_plant_;
   bool first_lacks_room_ = false;  // and not just a start
   Key resume_from_{};
   Time retry_at_{};
   Time guests_settle_at_{};
   Time started_at_ = kNever;
-  int newcomers_ = 0;   // who have tried since then
-  double missing_ = 0;  // the streams of those that are expected back
-  Time back_by_ = Time::min();
+  int newcomers_ = 0;     // who have tried since then
   bool sat_out_ = false;  // in the last round, those who wait for a server
   std::vector<Result> results_;
   std::uint64_t delayed_ = 0;

@@ -8,6 +8,18 @@ void Servers::up(ServerId server) {
   told_.erase(server);
 }
 
+void Servers::down(ServerId server) {
+  loads_.erase(server);
+  has_lost_one_ = true;
+}
+
+void Servers::count_one_more(ServerId server) {
+  Load& load = loads_.at(server);
+  --load.for_newcomers;
+  --load.free;
+  ++load.lasting;
+}
+
 void Servers::note(ServerId server, const Load& load, Time now) {
   believed_until_[server] = now + 3 * review_interval(load.reserved);
   if (const auto found = loads_.find(server); found != loads_.end()) found->second = load;
@@ -60,10 +72,24 @@ bool Servers::are_full(Time now) const {
   return largest() > 0 && spare() < 1 && std::ranges::all_of(loads_, believed);
 }
 
-double Servers::away() const {
-  double streams = 0;
-  for (const auto& [server, load] : loads_) streams = std::max(streams, load.away);
-  return streams;
+// Each server keeps room as if the others were just like it. They are not if their budgets differ,
+// or once one has come back and left its streams with the others. One that is down counts as an
+// empty one, so that the room for a failure is not kept twice.
+bool Servers::could_lose_one(int servers) const {
+  if (servers < 2 || loads_.empty()) return true;
+  double free = 0;
+  double least = std::numeric_limits<double>::infinity();
+  for (const auto& [server, load] : loads_) {
+    const bool has_said = load.free != 0 || load.lasting != 0;
+    if (!has_said) return true;
+    free += load.free;
+    least = std::min(least, load.free + load.lasting);
+  }
+  free += least * static_cast<double>(std::max<std::ptrdiff_t>(0, servers - std::ssize(loads_)));
+  return std::ranges::all_of(loads_, [free](const auto& entry) {
+    const Load& load = entry.second;
+    return free - load.free - load.lasting >= 1;
+  });
 }
 
 double Servers::largest() const {
@@ -142,21 +168,33 @@ void Servers::expose(Film& film, double streams) {
   }
 }
 
-void Servers::tell(Seconds stream_worth, const Guests& guests) {
-  const auto differs = [](double told, double now, double by) {
-    return std::abs(now - told) > by * std::max(told, now) + 0.5;
+void Servers::tell(Seconds stream_worth, int servers) {
+  const auto differs = [](double told, double is, double by) {
+    return std::abs(is - told) > by * std::max(told, is) + 0.5;
   };
-  const auto alike = [&](const auto& told, const auto& now) {
-    return told.first == now.first && !differs(told.second, now.second, 0.03);
-  };
+  // Nobody is turned away for long on old word, either way: a server answers this with its load.
+  const bool bars = spare() < 1 || !could_lose_one(servers);
+  const bool lacks_one = has_lost_one_ && std::ssize(loads_) < servers;
   for (const auto& [server, load] : loads_) {
     Outlook& told = told_[server];
     const double exposure = std::max(0.0, exposure_[server]);
-    if (std::ranges::equal(told.guests, guests, alike) && !differs(told.exposure, exposure, 0.05) &&
+    if (!bars && told.lacks_a_server == lacks_one && !differs(told.exposure, exposure, 0.05) &&
         !differs(told.stream_worth, stream_worth, 0.04)) {
       continue;
     }
-    effects_.send(server, told = {exposure, stream_worth, guests});
+    effects_.send(server, told = {exposure, stream_worth, lacks_one});
+  }
+}
+
+void Servers::pass_on(std::span<const AccessId> peers, const Occupancy& occupancy) {
+  constexpr std::size_t kMostPeers = 64;  // so that it fits a datagram
+  if (loads_.empty()) return;
+  const auto next = loads_.upper_bound(messenger_);
+  messenger_ = (next == loads_.end() ? loads_.begin() : next)->first;
+  while (!peers.empty()) {
+    const auto some = peers.first(std::min(peers.size(), kMostPeers));
+    effects_.send(messenger_, ForPeers{{some.begin(), some.end()}, occupancy});
+    peers = peers.subspan(some.size());
   }
 }
 

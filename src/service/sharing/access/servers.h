@@ -12,7 +12,7 @@ class Servers {
   explicit Servers(AccessEffects& effects) : effects_(effects) {}
 
   void up(ServerId server);
-  void down(ServerId server) { loads_.erase(server); }
+  void down(ServerId server);
   bool is_up(ServerId server) const { return loads_.contains(server); }
   void note(ServerId server, const Load& load, Time now);
 
@@ -20,16 +20,16 @@ class Servers {
   // put them in the same order, and so meet again.
   std::vector<ServerId> rank(const Film& film, Time now, StreamId lost = {}) const;
   // Until its next report, so that a storm is spread.
-  void count_one_more(ServerId server) { --loads_.at(server).for_newcomers; }
+  void count_one_more(ServerId server);
   static void shun(Film& film, ServerId server, Time until);
 
   // What newcomers could take, from all servers or from the film's.
   double spare() const;
   double spare(const Film& film) const;
   double largest() const;
-  // What this node's own viewers take at other nodes.
-  double away() const;
   bool are_full(Time now) const;
+  // Whether, with one more stream, the others of so many servers could take over from any one.
+  bool could_lose_one(int servers) const;
   // Whether an admitted viewer, at any node, waits for one of the film's holders.
   bool is_awaited(const Film& film, Time now) const;
 
@@ -41,7 +41,9 @@ class Servers {
   void withdraw(Viewer& viewer);
   // If the node failed, each of its viewers would need a stream of the film's holders for a while.
   void expose(Film& film, double streams);
-  void tell(Seconds stream_worth, const Guests& guests);
+  void tell(Seconds stream_worth, int servers);
+  // Through each server in turn, so that none is needed for it.
+  void pass_on(std::span<const AccessId> peers, const Occupancy& occupancy);
 
  private:
   std::vector<ServerId> live_holders(const Film& film) const;
@@ -53,6 +55,8 @@ class Servers {
   absl::flat_hash_map<ServerId, Time> believed_until_;
   absl::flat_hash_map<ServerId, double> exposure_;
   absl::flat_hash_map<ServerId, Outlook> told_;
+  bool has_lost_one_ = false;
+  ServerId messenger_{};
 };
 
 }  // namespace kvod::sharing

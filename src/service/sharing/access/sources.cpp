@@ -14,6 +14,7 @@ constexpr double kOverReach = 1.2;
 constexpr Seconds kShortestHole = 6;
 constexpr double kHolesPerRoom = 14;  // a large box follows from further, and so meets more pieces
 constexpr int kLinksPerHole = 3;
+constexpr std::size_t kLinksPerPiece = 8;  // of work
 
 Seconds over(Seconds reach) { return std::max(reach, kOverReach * reach); }
 
@@ -24,7 +25,8 @@ Sources::Sources(const Film& film, Seconds affordable, Time now, bool joins)
       affordable_(affordable),
       now_(now),
       held_(film.held(now)),
-      kept_(film.kept & held_) {
+      kept_(film.kept & held_),
+      work_(film.holds.size() + film.feeds.size() + (joins ? film.offers.size() : 0)) {
   const std::size_t most = film.feeds.size() + film.offers.size() + 1;
   sources_.reserve(most);
   by_phase_.reserve(most);
@@ -90,11 +92,18 @@ std::span<const int> Sources::between(Phase least, Phase most) const {
   return std::span(by_phase_).subspan(first - phases_.begin(), last - first);
 }
 
+// A stream that is further on has passed them, with the backlog that it began with.
+Phase Sources::last_to_bring(BlockRange blocks) const {
+  return Phase::passing(film_.timeline.start_of(blocks.until) + 2 * kLead, now_);
+}
+
 void Sources::take(int source, const BlockSet& blocks, bool leads, BlockSet& rest,
                    Supply& supply) const {
+  ++work_;
   if (blocks.empty()) return;
   BlockSet taken = rest & blocks;
   if (taken.empty()) return;
+  work_ += taken.end() - taken.begin();
   rest.erase(taken);
   const Phase phase = source == Draw::kHeld ? Phase::already() : sources_[source].phase;
   supply.push_back({source, phase, std::move(taken), leads});
@@ -118,7 +127,8 @@ Supply Sources::choose(const Reader& reader) const {
   // A few blocks that have lost their leader are not worth a stream of their own.
   for (const BlockRange run : BlockSet(rest)) {
     if (run.size() >= shortest_hole(reader)) continue;
-    for (const int index : between(reader.need + kLevel, reader.room + over(reader.reach))) {
+    const Phase most = std::min(reader.room + over(reader.reach), last_to_bring(run));
+    for (const int index : between(reader.need + kLevel, most)) {
       take(index, sources_[index].granted & run, false, rest, supply);
     }
     take(Draw::kHeld, (held_ & run) - own_blocks(reader), false, rest, supply);
@@ -142,6 +152,7 @@ void Sources::follow_to_the_end(const Reader& reader, BlockSet& rest, Supply& su
   }
   for (const int index : between(reader.need + kLevel, reader.room + over(reader.lasting_reach))) {
     const Source& source = sources_[index];
+    ++work_;
     const BlockSet& blocks = reader.joins ? source.offered : source.subscribed;
     if (film_.reaches_end(blocks) &&
         is_in_reach(source, reader, reader.room, reader.lasting_reach)) {
@@ -168,8 +179,12 @@ Sources::Links Sources::links_of(const Reader& reader, BlockRange within) const 
 
   if (covers(held, within)) return links;
 
-  for (const int index : between(reader.need + kLevel, reader.patch_room() + over(reader.reach))) {
+  // Only a storm has more, and a viewer who looked at them all would cost its node too much time.
+  constexpr int kMostSources = 100;
+  const Phase most = std::min(reader.patch_room() + over(reader.reach), last_to_bring(within));
+  for (const int index : between(reader.need + kLevel, most) | std::views::take(kMostSources)) {
     const Source& source = sources_[index];
+    ++work_;
     if (!is_in_reach(source, reader, reader.patch_room(), reader.reach)) continue;
     for (const BlockRange offer : reader.joins ? source.offered : source.subscribed) {
       const BlockRange run = offer & within;
@@ -194,6 +209,7 @@ void Sources::chain(const Links& links, const Reader& reader, BlockSet& rest,
       return std::tuple{gap_after(link), link.source != Draw::kHeld, !link.begun, link.blocks.from};
     };
     const Link* best = nullptr;
+    work_ += links.size() / kLinksPerPiece;
     for (const Link& link : links) {
       const BlockIndex gain = (link.blocks & BlockRange{0, until}).size();
       const BlockIndex least = link.begun                   ? 1
@@ -259,6 +275,10 @@ Supply Sources::make_do(const Reader& reader) const {
   take(Draw::kHeld, BlockRange{first, held_.first_absent(first)}, false, rest, supply);
   for (const int index : early) {
     const Source& source = sources_[index];
+    if (source.phase > last_to_bring(rest.hull())) break;
+    ++work_;
+    const BlockRange has = source.granted.hull();
+    if (!rest.intersects(has)) continue;
     take(index, source.granted & source.offered, false, rest, supply);
     take(index, source.granted, true, rest, supply);
     if (rest.empty()) return supply;
@@ -277,6 +297,7 @@ Supply Sources::glean(BlockSet blocks, Phase need, bool joins) const {
   for (const int index : between(need - kSoon, most) | std::views::reverse) {
     if (blocks.empty()) break;
     const Source& source = sources_[index];
+    ++work_;
     if (!source.offered.intersects(blocks.hull())) continue;
     take(index, joins ? source.offered : source.offered & source.subscribed, false, blocks, supply);
   }

@@ -81,6 +81,8 @@ class Sources {
   // If it is `firm`, those who come after can count on it.
   void adopt(Supply& supply, ViewerId reader, bool firm = true);
 
+  // The pieces that it has handled so far.
+  std::size_t work() const { return work_; }
   const BlockSet& held() const { return held_; }
   const std::vector<Source>& all() const { return sources_; }
   // The source that this feed is a subscription to, if it is for play.
@@ -98,6 +100,7 @@ class Sources {
   int add(Phase phase, ServerId server, StreamId stream);
   int find(ServerId server, StreamId stream, Phase phase) const;
   std::span<const int> between(Phase least, Phase most) const;
+  Phase last_to_bring(BlockRange blocks) const;
   bool is_in_reach(const Source& source, const Reader& reader, Phase room, Seconds reach) const;
   void follow_to_the_end(const Reader& reader, BlockSet& rest, Supply& supply) const;
   Links links_of(const Reader& reader, BlockRange within) const;
@@ -115,6 +118,7 @@ class Sources {
   std::vector<Source> sources_;
   std::vector<int> by_phase_;
   std::vector<Phase> phases_;  // of those, to search
+  mutable std::size_t work_;
 };
 
 }  // namespace kvod::sharing

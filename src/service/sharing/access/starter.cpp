@@ -63,6 +63,7 @@ class Starter::Trial {
         old_(*viewer.film, now),
         old_asks_(viewer.asks.rate()),
         before_(plant.budget().reserved()),
+        occupancy_(plant.occupancy()),
         timetable(old_) {
     timetable.remove(viewer, viewer.route);
   }
@@ -83,10 +84,12 @@ class Starter::Trial {
     plant_.book(*viewer_.film, timetable, now_);
     viewer_.asks = budget.book({Plant::asks_of(viewer_, mode)});
     rise_ = budget.reserved() - before_;
-    const Priority ceiling = ceiling_of(viewer_);
-    if (!budget.admits(ceiling, before_) || !could_fail_over(mode, picture, ceiling)) {
-      return Outcome::kNoRoom;
-    }
+    // A picture that stands still never waits behind the room for a failure.
+    const Priority ceiling = viewer_.request->still ? Priority::kFailover : ceiling_of(viewer_);
+    if (!budget.admits(ceiling, before_)) return Outcome::kNoRoom;
+    const HubAccount::Verdict verdict = judge_for_hub(mode, picture, ceiling);
+    if (verdict == HubAccount::Verdict::kFull) return Outcome::kNoRoom;
+    if (verdict == HubAccount::Verdict::kNotYet) return Outcome::kNoStart;
     const bool yields = !is_hurried(viewer_) && plant_.transport().is_behind(now_);
     if ((rise_ > 0 && (!terms.may_take || budget.is_overdrawn())) ||
         (start && (!terms.may_start || yields || !budget.can_start(*start)))) {
@@ -104,17 +107,20 @@ class Starter::Trial {
   }
 
  private:
-  bool could_fail_over(Mode mode, Phase picture, Priority priority) {
+  HubAccount::Verdict judge_for_hub(Mode mode, Phase picture, Priority priority) {
+    // A box that comes home has been counted here all along.
+    const bool takes_nothing =
+        viewer_.admitted ? mode == Mode::kPause : viewer_.standing == Standing::kHomecoming;
+    if (priority == Priority::kFailover || takes_nothing) return HubAccount::Verdict::kFits;
     const Viewer changed{
         .film = viewer_.film, .box = viewer_.box, .mode = mode, .picture = picture};
-    const double before = plant_.exposure();
-    if (viewer_.admitted) plant_.expose(viewer_, -1);
-    plant_.expose(changed, 1);
-    const bool could =
-        mode == Mode::kPause && viewer_.admitted ? true : plant_.could_fail_over(priority, before);
-    plant_.expose(changed, -1);
-    if (viewer_.admitted) plant_.expose(viewer_, 1);
-    return could;
+    Exposure& exposure = plant_.exposure();
+    if (viewer_.admitted) exposure.count(viewer_, -1);
+    exposure.count(changed, 1);
+    const Occupancy after = plant_.occupancy();
+    exposure.count(changed, -1);
+    if (viewer_.admitted) exposure.count(viewer_, 1);
+    return plant_.hub().judge(occupancy_, after, priority, now_);
   }
 
   Plant& plant_;
@@ -123,6 +129,7 @@ class Starter::Trial {
   Timetable old_;
   double old_asks_;
   double before_;
+  Occupancy occupancy_;
   double rise_ = 0;
   bool kept_ = false;
 
@@ -130,12 +137,11 @@ class Starter::Trial {
   Timetable timetable;
 };
 
-// A picture that stands still after a scan goes first. It gives up the scan's lease in return.
+// A picture that stands still goes first, and may use the room for a failure, once it has found
+// none other.
 Priority Starter::priority_at_servers(const Viewer& viewer) {
   const Request& request = *viewer.request;
-  const bool frozen =
-      request.delayed && viewer.mode == Mode::kScan && request.command.mode == Mode::kPlay;
-  return frozen ? Priority::kFailover : ceiling_of(viewer);
+  return request.still && request.delayed ? Priority::kFailover : ceiling_of(viewer);
 }
 
 Outcome Starter::attempt(Viewer& viewer, Terms terms, Time now) {
@@ -300,11 +306,11 @@ void Starter::conclude(Viewer& viewer, Mode mode, Phase picture, Time now) {
 }
 
 void Starter::set_course(Viewer& viewer, Mode mode, Phase picture, Time now) {
-  if (std::exchange(viewer.admitted, true)) plant_.expose(viewer, -1);
+  if (std::exchange(viewer.admitted, true)) plant_.exposure().count(viewer, -1);
   viewer.mode = mode;
   viewer.picture = picture;
   viewer.since = now;
-  plant_.expose(viewer, 1);
+  plant_.exposure().count(viewer, 1);
   if (viewer.film->informed.empty()) {
     servers_.inform(*viewer.film, regrouper_.furthest(*viewer.film), now);
   }
@@ -316,7 +322,7 @@ void Starter::stop(Viewer& viewer, Time now) {
   viewer.asks = {};
   viewer.split_at.reset();
   plant_.transport().lease_asks(now, rider_of(viewer.id), 0);
-  if (viewer.admitted) plant_.expose(viewer, -1);
+  if (viewer.admitted) plant_.exposure().count(viewer, -1);
   viewer.picture = Phase::passing(viewer.position(now), now);
   viewer.since = now;
   viewer.mode = Mode::kPause;

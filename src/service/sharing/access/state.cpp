@@ -17,16 +17,16 @@ constexpr Seconds kWorkingRoomPerFeed = 0.9;
 }  // namespace
 
 AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects& effects)
-    : limits_(limits),
+    : limits_(std::move(limits)),
       effects_(effects),
       plant_(limits_, streams),
       servers_(effects),
       feeds_(servers_, effects),
       price_(limits_),
       keeper_(limits_, price_, servers_, feeds_),
-      regrouper_(plant_, servers_, feeds_, keeper_, price_, memory_),
+      regrouper_(plant_, servers_, feeds_, keeper_, price_, memory_, work_),
       starter_(plant_, servers_, feeds_, keeper_, price_, regrouper_),
-      requests_(limits_, plant_, starter_, servers_) {}
+      requests_(limits_, plant_, starter_, servers_, work_) {}
 
 Viewer* AccessPolicy::State::find(ViewerId id) {
   const auto found = viewers_.find(id);
@@ -70,6 +70,7 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
   viewer.picture = Phase::passing(title.timeline.time_of(command.frame), now);
   viewer.since = now;
   film.viewers.push_back(&viewer);
+  plant_.exposure().arrive(viewer, now);
   changed(film, now);
 
   Request request{.command = command, .priority = Priority::kNewcomer, .since = now, .turn = now};
@@ -96,7 +97,8 @@ void AccessPolicy::State::control(Time now, Viewer& viewer, const Command& comma
                  .priority = Priority::kControl,
                  .since = now,
                  .turn = now,
-                 .plays_on = command.renews && command.mode == Mode::kPlay},
+                 .plays_on = command.renews && command.mode == Mode::kPlay,
+                 .still = viewer.admitted && !viewer.plays() && command.mode != Mode::kPause},
                 now);
 }
 
@@ -127,9 +129,9 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
   }
   viewer.box.buffer = box.buffer;
   if (box.home != viewer.box.home) {
-    if (viewer.admitted) plant_.expose(viewer, -1);
+    if (viewer.admitted) plant_.exposure().count(viewer, -1);
     viewer.box.home = box.home;
-    if (viewer.admitted) plant_.expose(viewer, 1);
+    if (viewer.admitted) plant_.exposure().count(viewer, 1);
   }
 
   // A lease for repair may rise into the room for a failure, as far as that is free.
@@ -142,9 +144,9 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
         std::clamp(std::min(budget.free_for(Priority::kFailover), unleased) - 0.001, 0.0, change);
   }
   if (!viewer.admitted || std::abs(change) < kWorthChanging) return;
-  plant_.expose(viewer, -1);
+  plant_.exposure().count(viewer, -1);
   viewer.box.repair_share += change;
-  plant_.expose(viewer, 1);
+  plant_.exposure().count(viewer, 1);
   viewer.asks = budget.book({Plant::asks_of(viewer, viewer.mode)});
   plant_.transport().lease_asks(now, rider_of(viewer.id), viewer.asks.rate());
 }
@@ -160,10 +162,11 @@ void AccessPolicy::State::close(Time now, Viewer& viewer) {
 }
 
 // Takes all of the viewer's leases. It then asks for what it had, as a guest would.
-void AccessPolicy::State::displace(Viewer& viewer, Time now) {
+void AccessPolicy::State::displace(Viewer& viewer, Time now, BlockIndex unsent_from) {
   const Film& film = *viewer.film;
   const Mode mode = viewer.mode;
   starter_.stop(viewer, now);
+  viewer.lacking.insert({unsent_from, film.timeline.blocks()});
   const FrameIndex frame = std::clamp<FrameIndex>(film.timeline.frame_at(viewer.position(now)), 0,
                                                   film.timeline.frames - 1);
   const BlockSet in_hand =
@@ -182,17 +185,33 @@ void AccessPolicy::State::displace(Viewer& viewer, Time now) {
   changed(*viewer.film, now);
 }
 
+// Their rides have gone on with no film. A stream at the old phase would leave each a hole, which
+// it would have to fetch block by block, or patch on a second lease.
+void AccessPolicy::State::restart_the_stalled(Film& film, Time now) {
+  const BlockSet missed = feeds_.note_breaks(film, now);
+  if (missed.empty()) return;
+  for (Viewer* viewer : film.viewers) {
+    if (!viewer->plays()) continue;
+    viewer->settle(now);
+    const BlockIndex first = missed.first_present(film.block_at(viewer->position(now) - kLead));
+    if (first >= viewer->lacking.hull().from) continue;
+    displace(*viewer, now, first);
+    plant_.transport().drop(now, rider_of(viewer->id));
+  }
+}
+
 // Guests go first, and then those who have a stream to themselves, the newest of each.
 void AccessPolicy::State::set_limits(Time now, const AccessLimits& limits) {
-  const bool rehoused = limits.hub_size != limits_.hub_size;
-  for (auto& [id, viewer] : viewers_) {
-    if (rehoused && viewer.admitted) plant_.expose(viewer, -1);
-  }
+  const bool rehoused = limits.peers != limits_.peers;
+  const auto count_all = [&](int change) {
+    for (const auto& [id, viewer] : viewers_) {
+      if (viewer.admitted) plant_.exposure().count(viewer, change);
+    }
+  };
+  if (rehoused) count_all(-1);
   limits_ = limits;
+  if (rehoused) count_all(1);
   plant_.set_limits();
-  for (auto& [id, viewer] : viewers_) {
-    if (rehoused && viewer.admitted) plant_.expose(viewer, 1);
-  }
   const auto fits = [this] { return plant_.budget().free_for(Priority::kFailover) >= 0; };
   if (fits()) return;
   std::vector<std::tuple<bool, bool, ViewerId>> order;
@@ -318,17 +337,24 @@ void AccessPolicy::State::on(Time now, ServerId server, const Load& load) {
   servers_.note(server, load, now);
 }
 
+void AccessPolicy::State::on(Time now, ServerId /*server*/, const Occupancy& peer) {
+  plant_.hub().hear(peer, now);
+  plant_.keep_room();
+}
+
 void AccessPolicy::State::changed(Film& film, Time now) {
   regroup_by(film, now + regroup_after(film));
 }
 
 void AccessPolicy::State::regroup_by(Film& film, Time at) {
+  at = std::max(at, film.rests_until);
   if (at >= film.regroup_at) return;
   film.regroup_at = at;
   agenda_.add(at, film.id);
 }
 
 void AccessPolicy::State::regroup(Film& film, Time now) {
+  restart_the_stalled(film, now);
   film.regroup_at = kNever;
   const Time next = regrouper_.regroup(film, now);
   // A request whose feed has been given up meanwhile must ask again.
@@ -360,11 +386,19 @@ void AccessPolicy::State::shed(Time now) {
 }
 
 void AccessPolicy::State::begin(Time now) {
+  work_.begin_turn();
   plant_.budget().advance(now);
+  plant_.exposure().advance(now);
+  if (now >= plant_.hub().deadline()) {
+    const Occupancy own = plant_.occupancy();
+    plant_.hub().review(own, now);
+    plant_.keep_room();
+    servers_.pass_on(limits_.peers, own);
+  }
   if (now < price_.deadline()) return;
   memory_.advance(now);
   price_.steer(now, memory_, viewers_.size(), servers_.spare() / limits_.access_nodes);
-  servers_.tell(price_.stream_worth(), plant_.guests());
+  servers_.tell(price_.stream_worth(), limits_.servers);
   shed(now);
 }
 
@@ -388,17 +422,20 @@ void AccessPolicy::State::finish(Time now) {
 }
 
 void AccessPolicy::State::advance(Time now) {
-  while (agenda_.next() <= now) {
+  while (agenda_.next() <= now && !work_.is_spent()) {
     const Time at = agenda_.next();
     Film* film = find(agenda_.take());
     if (film != nullptr && film->regroup_at == at) regroup(*film, now);
   }
+  // Requests have a share of their own, so that titles that are always due cannot keep them
+  // waiting.
+  work_.begin_share();
   requests_.advance(now);
 }
 
 Time AccessPolicy::State::deadline() const {
-  return films_.empty() ? kNever
-                        : std::min({agenda_.next(), requests_.deadline(), price_.deadline()});
+  const Time busy = std::min({agenda_.next(), requests_.deadline(), price_.deadline()});
+  return std::min(plant_.hub().deadline(), films_.empty() ? kNever : busy);
 }
 
 }  // namespace kvod::sharing

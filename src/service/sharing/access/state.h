@@ -32,6 +32,7 @@ class AccessPolicy::State {
   void on(Time now, ServerId server, const StreamNews& news);
   void on(Time now, ServerId server, const Advice& advice);
   void on(Time now, ServerId server, const Load& load);
+  void on(Time now, ServerId server, const Occupancy& peer);
 
   void begin(Time now);
   void finish(Time now);
@@ -49,11 +50,13 @@ class AccessPolicy::State {
   void regroup_by(Film& film, Time at);
   void regroup(Film& film, Time now);
   void lose(Film& film, const Feed& feed, Time now);
-  void displace(Viewer& viewer, Time now);
+  void displace(Viewer& viewer, Time now, BlockIndex unsent_from = kLastBlock);
+  void restart_the_stalled(Film& film, Time now);
   void shed(Time now);
 
   AccessLimits limits_;
   AccessEffects& effects_;
+  Work work_;
   Plant plant_;
   Servers servers_;
   Feeds feeds_;

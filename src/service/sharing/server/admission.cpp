@@ -38,46 +38,20 @@ void Admission::set_limits(const ServerLimits& limits) {
   limits_ = limits;
   budget_.set_streams(limits.streams);
   for_a_server_ = room_for_a_server({});
-  budget_.keep_for_failure(for_a_server_);
+  keep_room();
   review_at_ = {};
 }
 
 void Admission::node_up(AccessId node) {
   nodes_[node] = {};
-  tell(node, load());
+  effects_.send(node, load());
 }
 
-void Admission::node_down(AccessId node) {
-  note(node, {});
-  nodes_.erase(node);
-}
-
-void Admission::note(AccessId id, const Outlook& outlook) {
-  Node& node = nodes_.at(id);
-  node.exposure = outlook.exposure;
-  Guests homes = std::exchange(node.guests, outlook.guests);
-  homes.insert(outlook.guests.begin(), outlook.guests.end());
-  for (const auto& [home, streams] : homes) {
-    const auto other = nodes_.find(home);
-    if (other != nodes_.end() && other->second.told_away != away_from(home)) {
-      other->second.owed_load = true;
-    }
-  }
-}
-
-double Admission::away_from(AccessId home) const {
-  double streams = 0;
-  for (const auto& [id, node] : nodes_) {
-    if (const auto found = node.guests.find(home); found != node.guests.end()) {
-      streams += found->second;
-    }
-  }
-  return streams;
-}
-
-void Admission::tell(AccessId id, Load load) {
-  load.away = nodes_.at(id).told_away = away_from(id);
-  effects_.send(id, load);
+// The room for a node's failure only stops newcomers: controls that are served from a node's buffer
+// raise the need for it without asking any server, so to hold the others would protect nothing.
+void Admission::keep_room() {
+  const double room = std::max(for_a_server_, for_a_node_);
+  budget_.keep_for_failure(room, took_over_ ? room : room - for_a_server_);
 }
 
 void Admission::count_scan(Time now, AccessId id, int change) {
@@ -87,9 +61,7 @@ void Admission::count_scan(Time now, AccessId id, int change) {
 }
 
 std::optional<Denied::Reason> Admission::objection(
-    Time now, AccessId node, Priority priority, double before,
-    const std::optional<capacity::StartRate>& start) {
-  nodes_.at(node).owed_load = true;
+    Time now, Priority priority, double before, const std::optional<capacity::StartRate>& start) {
   const bool takes_more = budget_.reserved() > before;
   const bool outranked = std::ranges::any_of(kept_until_ | std::views::take(raw(priority)),
                                              [now](Time until) { return now < until; });
@@ -153,10 +125,12 @@ absl::flat_hash_map<AccessId, Admission::Census> Admission::take_census(Time now
 void Admission::review(Time now) {
   review_at_ = now + review_interval(budget_.reserved());
   absl::flat_hash_map<AccessId, Census> census = take_census(now);
-  double room = for_a_server_;
+  for_a_node_ = 0;
+  took_over_ = took_over_ && budget_.free_for(Priority::kFailover) < for_a_server_ + budget_.pool();
   for (auto& [id, node] : nodes_) {
     // When a node dies its buffer is lost, and each of its viewers needs a stream for a while.
-    room = std::max(room, node.exposure - census[id].alone);
+    for_a_node_ = std::max(for_a_node_, node.outlook.exposure - census[id].alone);
+    took_over_ = took_over_ || node.outlook.lacks_a_server;
     const double old = node.repair.rate();
     const double free = std::min(budget_.free_for(Priority::kFailover),
                                  budget_.streams() - budget_.reserved() - budget_.starting());
@@ -165,17 +139,19 @@ void Admission::review(Time now) {
     node.repair = budget_.book({std::min(wanted, old + std::max(0.0, free - 0.001))});
     if (node.repair.rate() != old) count_scan(now, id, 0);
   }
-  budget_.keep_for_failure(room);
+  keep_room();
   waiting_ = now < awaited_until_;
   tell_load();
 }
 
+// An impairment is the failure that room was kept for, so it does not lower what counts as free.
 Load Admission::load() const {
   return {budget_.reserved() + budget_.starting(),
           budget_.streams(),
           std::max(0.0, budget_.free_for(Priority::kNewcomer)),
           waiting_,
-          0,
+          budget_.reserved(),
+          budget_.free_for(Priority::kNewcomer) + budget_.kept_for_failure() + limits_.impairment,
           filling_};
 }
 
@@ -188,7 +164,7 @@ void Admission::tell_load() {
       std::abs(load.for_newcomers - told_.for_newcomers) > kSmallChange * load.capacity;
   if (news) told_ = load;
   for (auto& [id, node] : nodes_) {
-    if (std::exchange(node.owed_load, false) || news) tell(id, load);
+    if (std::exchange(node.owed_load, false) || news) effects_.send(id, load);
   }
 }
 

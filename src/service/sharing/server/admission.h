@@ -22,14 +22,16 @@ class Admission {
   void set_limits(const ServerLimits& limits);
 
   void node_up(AccessId node);
-  void node_down(AccessId node);
+  void node_down(AccessId node) { nodes_.erase(node); }
   bool is_up(AccessId node) const { return nodes_.contains(node); }
-  void note(AccessId node, const Outlook& outlook);
+  void note(AccessId node, const Outlook& outlook) { nodes_.at(node).outlook = outlook; }
+  // The node is told the load at the next review, whether or not that has changed.
+  void owe_load(AccessId node) { nodes_.at(node).owed_load = true; }
   void set_repair_share(AccessId node, double share) { nodes_.at(node).repair_share = share; }
   void count_scan(Time now, AccessId node, int change);
 
-  // Why what has just been booked for this node may not stand, where `before` was reserved.
-  std::optional<Denied::Reason> objection(Time now, AccessId node, Priority priority, double before,
+  // Why what has just been booked may not stand, where `before` was reserved.
+  std::optional<Denied::Reason> objection(Time now, Priority priority, double before,
                                           const std::optional<capacity::StartRate>& start);
 
   // Brings the room and the repair leases up to date, and tells the nodes the load.
@@ -39,13 +41,11 @@ class Admission {
 
  private:
   struct Node {
-    double exposure = 0;
-    Guests guests;
-    double told_away = 0;
+    Outlook outlook;
     double repair_share = capacity::kMostRepairShare;
     int scans = 0;
     capacity::Lease repair;
-    bool owed_load = false;  // it has asked for a stream, and has guessed at the load since
+    bool owed_load = false;
   };
   struct Census {
     double riding = 0;
@@ -55,8 +55,7 @@ class Admission {
   absl::flat_hash_map<AccessId, Census> take_census(Time now);
   double room_for_a_server(const absl::flat_hash_map<TitleId, int>& sending) const;
   void tell_load();
-  void tell(AccessId id, Load load);
-  double away_from(AccessId home) const;
+  void keep_room();
 
   ServerLimits limits_;
   const Schedule& schedule_;
@@ -70,6 +69,8 @@ class Admission {
   Time awaited_until_ = Time::min();
   bool waiting_ = false;
   double for_a_server_ = 0;
+  double for_a_node_ = 0;
+  bool took_over_ = false;  // from a server that failed, whose streams still fill the room for that
   double filling_ = 0;
   Load told_;
   Time review_at_{};

@@ -1,0 +1,99 @@
+#include "lab/check/fullness.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "lab/check/findings.h"
+
+namespace kvod::lab {
+namespace {
+
+// A node needs about so much of its budget for starts and for controls that come by chance.
+double usable_of(double budget) {
+  return std::max(budget / 4, 0.96 * budget - 2 * std::sqrt(budget));
+}
+
+// Of so many nodes that work, those that would be left after a failure.
+double left_of(int working, int all) { return working == all && all > 1 ? all - 1 : working; }
+
+std::vector<double> streams_by_second(const std::vector<Stay>& stays, Seconds duration) {
+  const auto second_of = [duration](Seconds t) {
+    return static_cast<std::size_t>(std::clamp(t, 0.0, duration + 1));
+  };
+  std::vector<double> streams(second_of(duration + 1) + 1);
+  for (const Stay& stay : stays) {
+    streams[second_of(stay.from)] += stay.streams;
+    streams[second_of(stay.until + 1)] -= stay.streams;
+  }
+  std::partial_sum(streams.begin(), streams.end(), streams.begin());
+  return streams;
+}
+
+}  // namespace
+
+Fullness::Fullness(const Evidence& evidence, const history::Facts& facts,
+                   std::span<const history::Outage> outages)
+    : evidence_(evidence),
+      facts_(facts),
+      outages_(outages),
+      standing_(streams_by_second(evidence.standstills, facts.duration)) {
+  std::map<int, std::vector<Stay>> by_hub;
+  for (const Stay& stay : evidence.stays) by_hub[facts.cluster.hub_of(stay.node)].push_back(stay);
+  for (const auto& [hub, stays] : by_hub) alone_[hub] = streams_by_second(stays, facts.duration);
+}
+
+bool Fullness::is_failing(NodeName node, int second) const {
+  return std::ranges::any_of(outages_, [&](const history::Outage& outage) {
+    return outage.target == node && outage.from <= second + 1 &&
+           second < outage.until + kFailoverLimit;
+  });
+}
+
+// Viewers who fail over share nothing at first, so they count for more than they are sent.
+double Fullness::of_hub(int second, int node) const {
+  const ClusterSpec& cluster = facts_.cluster;
+  const Reading* own = evidence_.reading({Role::kAccess, node}, second);
+  const auto alone = alone_.find(cluster.hub_of(node));
+  if (own == nullptr || is_failing({Role::kAccess, node}, second) || alone == alone_.end()) {
+    return kUnknown;
+  }
+  int all = 0;
+  int working = 0;
+  for (int other = 0; other < cluster.access_nodes; ++other) {
+    if (cluster.hub_of(other) != cluster.hub_of(node)) continue;
+    ++all;
+    working += is_failing({Role::kAccess, other}, second) ? 0 : 1;
+  }
+  const double usable = usable_of(cluster.access_streams);
+  return std::max(own->sent, alone->second[second] / left_of(working, all)) / usable;
+}
+
+double Fullness::of_servers(int second, const std::vector<int>& holders) const {
+  double sent = 0;
+  int working = 0;
+  for (const int server : holders) {
+    if (is_failing({Role::kServer, server}, second)) continue;
+    const Reading* reading = evidence_.reading({Role::kServer, server}, second);
+    if (reading == nullptr) return kUnknown;
+    // What is left on each may be less than a whole stream.
+    sent += reading->sent + standing_[second] / facts_.cluster.servers + 1;
+    ++working;
+  }
+  if (working == 0) return kUnknown;
+  const double left = left_of(working, static_cast<int>(holders.size()));
+  // An access node may fail instead, and its viewers then lose what it holds for them.
+  double from_a_node = 0;
+  for (int node = 0; node < facts_.cluster.access_nodes && working == std::ssize(holders); ++node) {
+    const Reading* reading = evidence_.reading({Role::kAccess, node}, second);
+    if (reading != nullptr) from_a_node = std::max(from_a_node, reading->film);
+  }
+  return std::max(sent / left, sent / working + from_a_node / facts_.cluster.servers) /
+         usable_of(facts_.cluster.server_streams);
+}
+
+double Fullness::at(int second, int node, const std::vector<int>& holders) const {
+  if (facts_.has_other_viewers || second < 0 || second >= std::ssize(standing_)) return kUnknown;
+  return std::max(of_hub(second, node), of_servers(second, holders));
+}
+
+}  // namespace kvod::lab

@@ -1,0 +1,74 @@
+// What takes more than a scenario can say, or its report can show.
+
+#include <gmock/gmock.h>
+
+#include "lab/history/reader.h"
+#include "lab/history/session.h"
+#include "lab/simulate/faults.h"
+#include "lab/simulate/simulate.h"
+#include "lab/simulate/test_support.h"
+
+namespace kvod::lab::simulate {
+namespace {
+
+constexpr std::string_view kMoreThanFit = R"(
+duration_s = 40
+measure_from_s = 30
+cluster = { servers = 3, access_nodes = 2, server_streams = 150, access_streams = 150, synch_buffer_s = 600, box_buffer_s = 8 }
+catalog = { titles = 2000, bitrate_kbps = 60 }
+audience = [{ viewers = 120, arrive_s = [0, 10], titles = { zipf = 0 }, start = "spread", controls_per_hour = 0 }]
+)";
+
+// The checker takes all nodes to be as large, so its word on refusals does not count here.
+void expect_all_play_on(std::string_view victim, const Rigger& shrink_the_others, int fewest) {
+  const Scratch scratch;
+  const std::string fault = "fault = [{ at_s = 22, kind = 'kill', target = '";
+  Progress last;
+  const Report report = simulate(
+      parse_scenario(std::string(kMoreThanFit) + fault + std::string(victim) + "' }]", {}),
+      scratch.path(), [&](Seconds, const Progress& progress) { last = progress; },
+      shrink_the_others);
+  EXPECT_EQ(last.gap_frames, 0);
+  EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0);
+  EXPECT_EQ(report.verdict.counts[raw(Promise::kIsolation)], 0);
+  EXPECT_GE(last.watching, fewest);
+}
+
+TEST(UnequalBudgets, ALargeAccessNodeAdmitsNoMoreThanItsSmallPeerCouldCarry) {
+  const auto shrink = [](Nodes& nodes) {
+    dynamic_cast<access::AccessNode&>(nodes.access[1]->host().endpoint()).set_budget(60);
+  };
+  expect_all_play_on("access:0", shrink, 40);
+}
+
+TEST(UnequalBudgets, ALargeServerIsGivenNoMoreThanTheSmallOnesCouldCarry) {
+  const auto shrink = [](Nodes& nodes) {
+    for (const int index : {1, 2}) {
+      dynamic_cast<server::Server&>(nodes.servers[index]->host().endpoint()).set_budget(30);
+    }
+  };
+  expect_all_play_on("server:0", shrink, 35);
+}
+
+// Servers that were full for newcomers kept them from it, and so kept the controls at its peers
+// waiting.
+TEST(Homecoming, EveryBoxOfANodeThatFailedGoesHomeThoughTheServersAreFull) {
+  const Scratch scratch;
+  const Report report =
+      simulate(load_scenario(std::filesystem::path(KVOD_SOURCE_DIR) /
+                             "tests/scenarios/old-bugs/full-servers-kept-guests-from-home.toml"),
+               scratch.path());
+  std::size_t left = 0;
+  for (const auto& [viewer, lines] :
+       history::read_file(scratch.path() / "history/all.jsonl").viewers) {
+    for (const history::Session& session : history::sessions_of(viewer, lines, 75)) {
+      if (session.residences.size() < 2 || session.ended_at < 75) continue;
+      if (session.residences.front().node == 2) ++left;
+      EXPECT_EQ(session.residences.back().node, 2) << "viewer " << viewer;
+    }
+  }
+  EXPECT_GE(left, 30);
+}
+
+}  // namespace
+}  // namespace kvod::lab::simulate

@@ -1,0 +1,157 @@
+#include "service/sharing/access/hub_account.h"
+
+namespace kvod::sharing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTellEvery = 500ms;
+constexpr Duration kTellAgainAfter = 100ms;
+// Until then the room for a dead peer's viewers is kept for those who have yet to land.
+constexpr Duration kSilentAfter = 3s;
+// A node has forgotten by then the boxes that left it without a word.
+constexpr Duration kCountedTwiceFor = 5s;
+// Viewers who shared a stream no longer do once they are spread over many peers, and each starts
+// there with the largest repair lease. A node may take on this much more than it sends.
+constexpr double kLostSharing = 0.3;
+constexpr double kNothing = 1e-6;
+
+}  // namespace
+
+double HubAccount::fair_room(double capacity, std::size_t peers) {
+  if (peers == 0) return 0;
+  const auto others = static_cast<double>(peers);
+  const double swell = 1 + kLostSharing * (others - 1) / others;
+  return capacity * swell / (others + swell);
+}
+
+void HubAccount::follow_limits() {
+  absl::erase_if(peers_, [this](const auto& entry) {
+    return std::ranges::count(limits_.peers, entry.first) == 0;
+  });
+  for (const AccessId id : limits_.peers) peers_.try_emplace(id);
+}
+
+void HubAccount::hear(const Occupancy& peer, Time now) {
+  const auto found = peers_.find(peer.node);
+  if (found == peers_.end()) return;
+  // It may have only just started, and know nothing of this node.
+  if (!found->second.told || now > found->second.heard_at + 2 * kTellEvery) tell_soon(now);
+  found->second = {peer, now};
+}
+
+double HubAccount::away_from(AccessId home, const Occupancy& own) const {
+  const auto guests_at = [home](const Occupancy& node) {
+    const auto found = node.guests.find(home);
+    return found == node.guests.end() ? 0 : found->second;
+  };
+  double streams = guests_at(own);
+  for (const auto& [id, peer] : peers_) streams += peer.told ? guests_at(*peer.told) : 0;
+  return streams;
+}
+
+void HubAccount::follow_overlap(AccessId home, double at_home, const Occupancy& own, Time now) {
+  Overlap& overlap = overlaps_.try_emplace(home, Overlap{.empty_at = now}).first->second;
+  const double away = away_from(home, own);
+  const double left = std::max(0.0, away - std::exchange(overlap.away, away));
+  const double found_out = std::max(0.0, std::exchange(overlap.at_home, at_home) - at_home);
+  if (left > kNothing) overlap.grew_at = now;
+  if (at_home < kNothing) overlap.empty_at = now;
+  const bool possible =
+      now < overlap.grew_at + kCountedTwiceFor && now >= overlap.empty_at + kCountedTwiceFor;
+  overlap.streams = possible ? std::clamp(overlap.streams + left - found_out, 0.0, at_home) : 0;
+}
+
+HubAccount::Entry HubAccount::entry_of(AccessId id, const Occupancy& node, const Occupancy& own,
+                                       Priority priority) const {
+  if (priority != Priority::kNewcomer) return {node.capacity, node.streams, node.exposure};
+  const double away = away_from(id, own);
+  const auto overlap = overlaps_.find(id);
+  const double twice =
+      overlap == overlaps_.end() ? 0 : std::min(overlap->second.streams, node.exposure);
+  const double to_return = std::max(node.absent, away - twice);
+  const double sharing = own.exposure > own.streams ? own.streams / own.exposure : 1;
+  const double exposure = node.exposure + to_return + node.scattering;
+  return {node.capacity, node.streams + sharing * to_return + node.paused + node.pool,
+          exposure + node.paused, exposure + node.pool};
+}
+
+HubAccount::Slack HubAccount::slack(const Occupancy& own, Priority priority) const {
+  constexpr double kAmple = std::numeric_limits<double>::infinity();
+  const Entry self = entry_of(limits_.id, own, own, priority);
+  const auto free_at = [](const Entry& node) { return node.capacity - node.streams; };
+  // A node with no peer must be able to take its own viewers back after a restart. Nor has it any
+  // room for a peer's viewers that repair could take.
+  if (peers_.empty()) {
+    if (priority != Priority::kNewcomer) return {{self.capacity - self.exposure, kAmple, kAmple}};
+    return {{self.capacity - self.exposure - own.pool, free_at(self) - own.repair, kAmple}};
+  }
+
+  const auto unshared_room = [this](const Entry& node) {
+    return static_cast<double>(peers_.size()) * fair_room(node.capacity, peers_.size()) -
+           node.unshared;
+  };
+  double free = priority == Priority::kNewcomer ? 0 : lost_;
+  double dearest = 0;
+  double unshared = unshared_room(self);
+  for (const auto& [id, peer] : peers_) {
+    const Entry node = entry_of(id, peer.told ? *peer.told : own, own, priority);
+    const double has = std::max(0.0, free_at(node));
+    free += has;
+    dearest = std::max(dearest, node.exposure + has);
+    unshared += unshared_room(node);
+  }
+  return {{free - self.exposure, free + free_at(self) - dearest,
+           priority == Priority::kNewcomer ? unshared : kAmple}};
+}
+
+// All the nodes spend from the same slack, and learn of each other's spending late. So between two
+// words each takes only a part of it, or else a single request.
+double HubAccount::part() const {
+  return peers_.empty() ? 1 : 0.5 / static_cast<double>(peers_.size() + 1);
+}
+
+double HubAccount::ration(const Occupancy& own) const {
+  return part() * slack(own, Priority::kControl).least();
+}
+
+HubAccount::Verdict HubAccount::judge(const Occupancy& before, const Occupancy& after,
+                                      Priority priority, Time now) {
+  const Slack was = slack(before, priority);
+  const Slack left = slack(after, priority);
+  const Slack told = peers_.empty() ? was : slack(told_, priority);
+  Verdict verdict = Verdict::kFits;
+  for (std::size_t test = 0; test < left.of.size(); ++test) {
+    if (left.of[test] >= was.of[test] - kNothing) continue;
+    if (left.of[test] < -kNothing) return Verdict::kFull;
+    const double spent = told.of[test] - left.of[test];
+    const bool first = was.of[test] >= told.of[test] - kNothing;
+    if (spent > part() * told.of[test] && !first) verdict = Verdict::kNotYet;
+    if (spent > part() * told.of[test] / 2) tell_soon(now);
+  }
+  return verdict;
+}
+
+void HubAccount::tell_soon(Time now) {
+  tell_at_ = std::min(tell_at_, std::max(now, told_at_ + kTellAgainAfter));
+}
+
+void HubAccount::review(const Occupancy& own, Time now) {
+  double capacity = own.capacity;
+  follow_overlap(limits_.id, own.exposure, own, now);
+  for (auto& [id, peer] : peers_) {
+    if (peer.told && now >= peer.heard_at + kSilentAfter) {
+      peer.told = {.node = id, .capacity = peer.told->capacity};
+    }
+    if (peer.told) capacity += peer.told->capacity;
+    follow_overlap(id, (peer.told ? *peer.told : own).exposure, own, now);
+  }
+  lost_ = std::max(0.0, lost_ + std::exchange(capacity_, capacity) - capacity);
+  if (slack(own, Priority::kControl).least() >= lost_) lost_ = 0;
+
+  told_ = own;
+  told_at_ = now;
+  tell_at_ = now + kTellEvery;
+}
+
+}  // namespace kvod::sharing

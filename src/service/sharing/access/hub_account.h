@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+
+#include "service/sharing/access_policy.h"
+
+namespace kvod::sharing {
+
+// Whether a hub could lose any one of its nodes: what each node's viewers would need elsewhere must
+// fit in what its peers really have free. Every node keeps this account, from its own occupancy and
+// the last that each peer has told of.
+//
+// The room is for one failure, and is not kept a second time while that lasts. So a peer that has
+// fallen silent counts as an empty one, and guests count at their homes for newcomers, and not at
+// all for controls.
+class HubAccount {
+ public:
+  enum Test : std::uint8_t {
+    kThisFails,
+    kPeerFails,   // the one whose failure would be worst
+    kNoneShares,  // newcomers leave room in the hub as a whole for viewers to drift apart
+    kTests,
+  };
+  // The streams that each test leaves, or lacks.
+  struct Slack {
+    std::array<double, kTests> of;
+
+    double least() const { return std::ranges::min(of); }
+  };
+  enum class Verdict : std::uint8_t {
+    kFits,
+    kNotYet,  // the peers must first hear what this node has taken so far
+    kFull,
+  };
+
+  explicit HubAccount(const AccessLimits& limits) : limits_(limits) {}
+
+  // After any change to the limits.
+  void follow_limits();
+  void hear(const Occupancy& peer, Time now);
+
+  Slack slack(const Occupancy& own, Priority priority) const;
+  // What controls here may take of it before the peers have heard again.
+  double ration(const Occupancy& own) const;
+  // Of a change to this node. One that takes nothing more always fits.
+  Verdict judge(const Occupancy& before, const Occupancy& after, Priority priority, Time now);
+
+  // At the deadline, when the peers are told this occupancy.
+  void review(const Occupancy& own, Time now);
+  Time deadline() const { return peers_.empty() ? kNever : tell_at_; }
+
+  // The room that each of so many equal nodes would have to keep, if all were full.
+  static double fair_room(double capacity, std::size_t peers);
+
+ private:
+  struct Peer {
+    std::optional<Occupancy> told;  // until it has, it is taken to be just like this node
+    Time heard_at;
+  };
+  // One node, as the account counts it.
+  struct Entry {
+    double capacity = 0;
+    double streams = 0;
+    double exposure = 0;
+    double unshared = 0;
+  };
+  // Boxes that have left a node without a word are counted there too, until it finds that out.
+  struct Overlap {
+    double streams = 0;
+    Time grew_at;
+    Time empty_at;  // a node that has just started has had no boxes to lose
+    double away = 0;
+    double at_home = 0;
+  };
+
+  double away_from(AccessId home, const Occupancy& own) const;
+  void follow_overlap(AccessId home, double at_home, const Occupancy& own, Time now);
+  Entry entry_of(AccessId id, const Occupancy& node, const Occupancy& own, Priority priority) const;
+  double part() const;
+  void tell_soon(Time now);
+
+  const AccessLimits& limits_;
+  absl::btree_map<AccessId, Peer> peers_;
+  absl::btree_map<AccessId, Overlap> overlaps_;
+  Occupancy told_;
+  Time told_at_ = Time::min();
+  Time tell_at_{};
+  double capacity_ = 0;
+  double lost_ = 0;  // the capacity that has left the hub since it could last bear a failure
+};
+
+}  // namespace kvod::sharing

@@ -1,0 +1,107 @@
+#include <gtest/gtest.h>
+
+#include "service/sharing/stream_lease.h"
+#include "service/sharing/test_region.h"
+
+namespace kvod::sharing::test {
+namespace {
+
+class Hub : public testing::Test {
+ protected:
+  static AccessLimits limits_of(int node, int nodes) {
+    AccessLimits limits{
+        .streams = 60, .synch_buffer = 300, .access_nodes = 3, .id = AccessId(node)};
+    for (int peer = 0; peer < nodes; ++peer) {
+      if (peer != node) limits.peers.push_back(AccessId(peer));
+    }
+    return limits;
+  }
+
+  void join(int nodes) {
+    for (int node = 0; node < nodes; ++node) {
+      region.nodes[node].policy.set_limits(region.now, limits_of(node, nodes));
+    }
+    region.run(2s);
+  }
+
+  // Returns whether one more, who shares nothing, is admitted.
+  bool admits(int node) {
+    ++viewers;
+    region.press(node, viewers, Mode::kPlay, 5.0 * viewers, 4);
+    region.run(600ms);
+    return watcher(node, viewers).picture.has_value();
+  }
+
+  Region::Watcher& watcher(int node, int viewer) {
+    return region.nodes[node].watchers.at(ViewerId(viewer));
+  }
+
+  Region region{1000, limits_of(0, 1)};
+  int viewers = 0;
+};
+
+TEST_F(Hub, OnceANodeHasLeftItTheRestKeepNoControlWaitingForASecondFailure) {
+  join(3);
+  for (int count = 0; count < 60; ++count) ASSERT_TRUE(admits(count % 2));
+  for (const int viewer : {101, 102, 103, 104}) region.press(0, viewer, Mode::kPlay, 700, 4);
+  region.run(1s);
+  join(2);
+  EXPECT_FALSE(admits(0));
+
+  region.press(0, 1, Mode::kPause, 40);
+  region.run(2s);
+  region.press(0, 1, Mode::kPlay, 40);
+  region.press(0, 104, Mode::kPlay, 600);
+  region.run(1s);
+  EXPECT_TRUE(watcher(0, 1).picture);
+  EXPECT_NEAR(watcher(0, 104).picture->position_at(region.now), 601, 0.2);
+}
+
+TEST_F(Hub, KeepsTheRoomOfBoxesThatFellSilentForAFewMinutes) {
+  join(2);
+  while (admits(viewers % 2)) {
+  }
+  ASSERT_GT(viewers, 40);
+  for (int viewer = 1; viewer <= 19; viewer += 2) {
+    region.nodes[0].policy.expect_back(region.now, ViewerId(viewer));
+    region.nodes[0].policy.close(region.now, ViewerId(viewer));
+  }
+  for (int tries = 0; tries < 4; ++tries) {
+    region.run(30s);
+    EXPECT_FALSE(admits(tries % 2));
+  }
+  region.run(70s);
+  EXPECT_TRUE(admits(1));
+}
+
+TEST(StreamLease, CountsForOneStreamHoweverFarAheadItsPiecesAre) {
+  const Timeline opera{.frames = 25 * 3 * 3600};
+  const Time now(1h);
+  capacity::Budget budget(100, {});
+  budget.advance(now);
+  BlockSet pieces;
+  for (BlockIndex from = 0; from + 100 < opera.blocks(); from += 200) {
+    pieces.insert({from, from + 100});
+  }
+  StreamLease lease;
+  lease.book(budget, opera, Phase::passing(0, now), pieces, now);
+  EXPECT_EQ(budget.reserved(), 1);
+}
+
+TEST(Turns, ACrowdThatIsAnsweredAtOnceIsGrantedOverSeveral) {
+  constexpr int kCrowd = 3000;
+  Region region(100, {.streams = 20'000, .synch_buffer = 2000});
+  const auto playing = [&] {
+    return std::ranges::count_if(region.nodes[0].watchers,
+                                 [](const auto& each) { return each.second.picture.has_value(); });
+  };
+  for (int viewer = 1; viewer <= kCrowd; ++viewer) region.press(0, viewer, Mode::kPlay, 100);
+  region.run(Region::kTick);
+  EXPECT_LT(playing(), kCrowd);
+  region.run(1s);
+  EXPECT_EQ(playing(), kCrowd);
+  EXPECT_LT(region.nodes[0].policy.figures(region.now).longest_turn, 0.015);
+}
+
+}  // namespace
+}  // namespace kvod::sharing::test
