@@ -22,3 +22,8 @@ def test_a_billing_system_can_make_a_token_from_the_manual(cluster):
     assert answer("/api/titles", "") == 401
     assert answer("/api/console", made) == 401
     assert answer("/api/console", token(cluster, "--admin")) == 200
+
+
+def test_numbers_with_leading_zeros_are_decimal(cluster):
+    made = token(cluster, 1, "--screen", "010", "--screens", "010")
+    assert base64.urlsafe_b64decode(made + "==")[17:19] == bytes([10, 10])

@@ -1,25 +1,33 @@
 #include "operate/commands/literal_words.h"
 
+#include <absl/strings/ascii.h>
+
 namespace kvod::commands {
 namespace {
 
 // It follows a closing bracket while CLI11 has the word. No argument can hold it.
 constexpr char kShield = '\0';
 
-void unshield_values(CLI::App& app) {
+void restore_values(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
-    option->transform([](std::string word) {
+    const std::string type = option->get_type_name();
+    const bool is_whole_number = type.starts_with("INT") || type.starts_with("UINT");
+    option->transform([is_whole_number](std::string word) {
       if (word.ends_with(kShield)) word.pop_back();
+      const auto is_padded = [&] {
+        return word.size() > 1 && word[0] == '0' && absl::ascii_isdigit(word[1]);
+      };
+      while (is_whole_number && is_padded()) word.erase(0, 1);
       return word;
     });
   }
-  for (CLI::App* command : app.get_subcommands({})) unshield_values(*command);
+  for (CLI::App* command : app.get_subcommands({})) restore_values(*command);
 }
 
 }  // namespace
 
 void parse_literally(CLI::App& app, int argc, char** argv) {
-  unshield_values(app);
+  restore_values(app);
   std::vector<std::string> last_first;
   for (int index = argc - 1; index > 0; --index) {
     std::string& word = last_first.emplace_back(argv[index]);
