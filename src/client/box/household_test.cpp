@@ -412,5 +412,63 @@ TEST_F(Household, ANodeThatReadsALastWordLateDoesNotMoveTheRecordsEnd) {
   EXPECT_NEAR(to_seconds(records().at(0).age), 10, 0.1);
 }
 
+TEST_F(Household, AGoodTokenIsNotLostBesideABadOne) {
+  const std::string bad =
+      auth::Token::issue(auth::Keys::from_seed(2), {kFamily, auth::WallTime(48h)}).to_string();
+  Home& home = switch_on(0, allowing({"film", "old"}));
+  for (const bool bad_first : {true, false}) {
+    const std::string label = bad_first ? "first" : "second";
+    const std::string good = token(allowing({label, "old"}));
+    label_film({"old"});
+    home.box.renew_token(bad_first ? bad : good);
+    if (bad_first) home.box.skip(now, 1);
+    home.box.renew_token(bad_first ? good : bad);
+    run(5s);
+    label_film({label});
+    run(5s);
+    EXPECT_EQ(home.ending, std::nullopt) << label;
+  }
+}
+
+TEST_F(Household, ABoxThatRebootsAtAnotherNodeIsRecordedAsLost) {
+  switch_on(0, {}, 0, 10s).stopped = true;
+  switch_on(1, {}, std::nullopt, 10s);
+  EXPECT_EQ(records().at(0).end, SessionEnd::kLost);
+}
+
+TEST_F(Household, OnlyABoxThatWasWatchingGetsIntoATitleThatHasGoneOffView) {
+  const Title on_view = *directory.find(kFilm);
+  Title retired = on_view;
+  retired.retired = true;
+  Title ended = on_view;
+  ended.window.closes = auth::WallTime(1s);
+  for (const auto& [title, refusal] :
+       {std::pair(retired, Refusal::kNoSuchTitle), std::pair(ended, Refusal::kNotAllowed)}) {
+    directory.put(on_view);
+    Home& before = switch_on(0, {}, 1000);
+    directory.put(title);
+    before.stopped = true;
+    Home& rebooted = switch_on(0, {}, std::nullopt);
+    EXPECT_TRUE(plays(rebooted));
+    const Home& resuming = watch(options(1), std::nullopt);
+    const Home& starting = watch(options(1));
+    rebooted.box.close(now);
+    run(2s);
+    EXPECT_EQ(resuming.refusal, refusal);
+    EXPECT_EQ(starting.refusal, refusal);
+    EXPECT_EQ(switch_on(0, {}, std::nullopt).refusal, refusal) << "it has closed since";
+  }
+}
+
+TEST_F(Household, TheViewerOfATitleThatIsPurgedIsToldSo) {
+  const Home& home = switch_on(0);
+  directory.erase(kFilm);
+  directory.purged.insert(kFilm);
+  run(5s);
+  EXPECT_EQ(home.ending, CloseReason::kTitleErased);
+  EXPECT_EQ(sessions(), 0);
+  EXPECT_EQ(records().at(0).end, SessionEnd::kNotAllowed);
+}
+
 }  // namespace
 }  // namespace kvod::box::test

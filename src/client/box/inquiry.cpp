@@ -88,6 +88,7 @@ std::optional<Inquiry::Failure> Inquiry::advance(Time now, Uplink& uplink) {
 Refusal refusal_of(wire::RefusalCode code) {
   switch (code) {
     case wire::NO_SUCH_TITLE:
+    case wire::TITLE_ERASED:
       return Refusal::kNoSuchTitle;
     case wire::TOKEN_EXPIRED:
       return Refusal::kTokenExpired;

@@ -49,6 +49,7 @@ enum class CloseReason : std::uint8_t {
   kBlocked,        // the operator has blocked the subscriber
   kNotAllowed,     // the token no longer opens the title
   kTokenRejected,  // the cluster no longer takes the billing key that the token was made with
+  kTitleErased,    // the operator has purged it
 };
 
 // A film that the household has begun, on any of its screens.

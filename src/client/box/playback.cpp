@@ -15,10 +15,11 @@ constexpr Duration kQueuedFetch = std::chrono::seconds(1);
 constexpr Duration kNearlyDry = std::chrono::milliseconds(500);
 constexpr Duration kBlankPatience = std::chrono::seconds(1);
 
-constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 4> kStops{
+constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 5> kStops{
     {{wire::DISPLACED, CloseReason::kDisplaced},
      {wire::BLOCKED, CloseReason::kBlocked},
      {wire::KEY_WITHDRAWN, CloseReason::kTokenRejected},
+     {wire::TITLE_ERASED, CloseReason::kTitleErased},
      {wire::NOT_ALLOWED, CloseReason::kNotAllowed}}};
 
 wire::Mode mode_of(Phase phase) {
@@ -154,7 +155,7 @@ bool Playback::ask_next_node(Time now) {
 }
 
 void Playback::refuse(Time now, const Inquiry::Failure& failure) {
-  missed_title_ = failure.code == Refusal::kNoSuchTitle && now < give_up_at_;
+  missed_title_ = failure.code == Refusal::kNoSuchTitle && !title_.retired && now < give_up_at_;
   end();
   if (!missed_title_) observer_.refused_with(now, failure.code, failure.reason);
 }

@@ -26,7 +26,7 @@ class Uplink {
     const std::optional<Bytes> bytes = channel_.receive(node, datagram);
     wire::ToBox message;
     if (!bytes || !wire::parse(*bytes, message)) return std::nullopt;
-    proven_token_.reset();
+    earlier_tokens_.clear();
     rejecting_.clear();
     return message;
   }
@@ -36,15 +36,20 @@ class Uplink {
   std::size_t room() const {
     return claim().terms ? auth::kMaxMessageWithTerms : auth::kMaxMessage;
   }
-  // The present token is kept until a node has answered to the new one.
+  // The earlier tokens are kept until a node has answered to a new one.
   void renew(const auth::Token& token) {
-    if (!proven_token_) proven_token_ = channel_.token();
+    if (earlier_tokens_.size() == kMostEarlierTokens) {
+      earlier_tokens_.erase(earlier_tokens_.begin() + 1);
+    }
+    earlier_tokens_.push_back(channel_.token());
     channel_.renew(token);
   }
-  // Goes back to that token. False if there is none.
+  // Goes back to the last of them. False if there is none.
   bool undo_renewal() {
-    if (proven_token_) channel_.renew(*proven_token_);
-    return std::exchange(proven_token_, std::nullopt).has_value();
+    if (earlier_tokens_.empty()) return false;
+    channel_.renew(earlier_tokens_.back());
+    earlier_tokens_.pop_back();
+    return true;
   }
 
   // Whether it answers a message that this box has sent.
@@ -66,10 +71,12 @@ class Uplink {
   std::uint64_t rejected() const { return channel_.rejected(); }
 
  private:
+  static constexpr std::size_t kMostEarlierTokens = 8;
+
   wire::Network& network_;
   auth::Channel channel_;
-  std::optional<auth::Token> proven_token_;
-  std::set<Address> rejecting_;  // since the last message
+  std::vector<auth::Token> earlier_tokens_;  // the first is the one that was last answered
+  std::set<Address> rejecting_;              // since the last message
   Time rejected_since_;
 };
 

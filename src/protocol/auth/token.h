@@ -75,17 +75,20 @@ struct Token {
 };
 
 // A ticket shows any access node that a session was admitted, if it shares a key with the issuer.
+// One from the node that admitted it has the date that names its viewing record too.
 class Tickets {
  public:
   explicit Tickets(const Keys& keys) : keys_(keys.derive("ticket")) {}
 
-  std::string issue(SubscriberId subscriber, TitleId title, std::uint64_t session) const;
+  std::string issue(SubscriberId subscriber, TitleId title, std::uint64_t session,
+                    std::int64_t began_ms = 0) const;
   bool verify(std::string_view ticket, SubscriberId subscriber, TitleId title,
               std::uint64_t session) const;
+  static std::int64_t began_ms(std::string_view ticket);  // 0 if it has no date
   // While a key is being changed, a ticket must be renewed to outlast the previous one.
   bool is_due_for_renewal(std::string_view ticket, SubscriberId subscriber, TitleId title,
                           std::uint64_t session) const {
-    return keys_.previous && ticket != issue(subscriber, title, session);
+    return keys_.previous && ticket != issue(subscriber, title, session, began_ms(ticket));
   }
 
  private:

@@ -45,6 +45,7 @@ class TokenBucket {
   TokenBucket(double rate, double depth) : rate_(rate), fill_time_(to_duration(depth / rate)) {}
 
   Time open_at() const { return empty_at_; }
+  Time full_at() const { return empty_at_ + fill_time_; }
   void spend(Time now, double amount) {
     empty_at_ = std::max(empty_at_, now - fill_time_) + to_duration(amount / rate_);
   }

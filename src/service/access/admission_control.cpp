@@ -36,6 +36,11 @@ AdmissionControl::Decision AdmissionControl::decide(Time now, const auth::Caller
     ++counters_["sessions_throttled"];
     return Ignore{};
   }
+  const store::Date began{std::chrono::milliseconds(want.tally().began_ms())};
+  if (now < past.records.open_at() && !past.is_of(want.session(), began)) {
+    ++counters_["sessions_throttled"];
+    return Refusal{wire::NO_ROOM, "this screen has begun too many sessions; wait a minute"};
+  }
   if (want.ticket().empty() && awaits_answer(caller.claim.screen_id())) return Ignore{};
   return judge(now, caller, want, title, live, door == Door::kBusy);
 }
@@ -143,7 +148,9 @@ void AdmissionControl::refuse_if_new(Time now, FinalRefusal refusal) {
 
 void AdmissionControl::remember(Time now, const Session& session, Ending ending) {
   Past& past = past_[session.caller.claim.screen_id()];
-  past = {session.id, now, now, registered_title(session), past.sessions};
+  const store::Date began = session.report.name.began;
+  if (session.reported && !past.is_of(session.id, began)) past.records.spend(now, 1);
+  past = {session.id, now, now, registered_title(session), past.sessions, past.records, began};
   past.sessions.spend(now, 1);
   if (ending == Ending::kLeft) past.ignored_until += kIgnoreLeft;
   if (ending == Ending::kReplaced) past.ignored_until += kIgnoreReplaced;
@@ -157,7 +164,8 @@ void AdmissionControl::remember(Time now, const Session& session, Ending ending)
 void AdmissionControl::tidy(Time now) {
   absl::erase_if(past_, [now](const auto& entry) {
     const Past& past = entry.second;
-    return now >= std::max({past.ignored_until, past.admitted_until, past.sessions.open_at()});
+    return now >= std::max({past.ignored_until, past.admitted_until, past.sessions.open_at(),
+                            past.records.full_at()});
   });
   absl::erase_if(queries_, [now](const auto& entry) { return now >= entry.second.until; });
 }

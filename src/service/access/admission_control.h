@@ -73,6 +73,14 @@ class AdmissionControl {
     TitleId registered{};   // to which title the servers know it to be admitted, if any
     // Each session is a start, so beginning them must be no way round the allowance for controls.
     transport::TokenBucket sessions = Session::allowance();
+    // Each leaves a viewing record too. No viewer begins so many, and they would not fill the
+    // store.
+    transport::TokenBucket records{1.0 / 60, 1000};
+    store::Date began{};
+
+    bool is_of(std::uint64_t session, store::Date date) const {
+      return id == session && began == date;
+    }
   };
 
   // One who would be refused as a newcomer, and what the servers have said.

@@ -43,6 +43,15 @@ store::Save::Kind kind_of(const wire::Save& save) {
   return save.keeps_later() ? kPositionIfFurther : kPosition;
 }
 
+// A retired title too, unless another has replaced it, for a box that has rebooted in it.
+const Title* find_by_name(const Directory& directory, std::string_view name) {
+  if (const Title* on_view = directory.find(name)) return on_view;
+  for (const Title* retired : directory.all_named(name)) {
+    if (directory.find_by_viewings(retired->viewings_id()) == retired) return retired;
+  }
+  return nullptr;
+}
+
 // A box can name any date, and none may lie in the future.
 store::Date date_until(std::int64_t ms, store::Date latest) {
   return std::min(store::Date(std::chrono::milliseconds(std::max<std::int64_t>(ms, 0))), latest);
@@ -55,14 +64,15 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
   wire::ToBox answer;
   wire::Description& description = *answer.mutable_description();
   description.set_title(request.title());
-  const Title* title =
-      request.id() != 0 ? directory_.find(TitleId{request.id()}) : directory_.find(request.title());
+  const Title* title = request.id() != 0 ? directory_.find(TitleId{request.id()})
+                                         : find_by_name(directory_, request.title());
   if (const std::optional<Refusal> refusal = refusal_to_describe(now, caller.claim, title)) {
     description.set_refusal_code(refusal->code);
     description.set_refusal(refusal->text);
   } else {
     description.set_date_ms(boxes_.date(now).time_since_epoch().count());
     description.set_id(raw(title->id));
+    description.set_retired(title->retired);
     description.set_frames(title->timeline.frames);
     description.set_frames_per_block(title->timeline.frames_per_block);
     description.set_rate_num(title->timeline.rate_num);
@@ -87,7 +97,15 @@ std::optional<Refusal> Desk::refusal_to_describe(Time now, const auth::Claim& cl
     return Refusal{wire::TOKEN_EXPIRED, "the token has expired"};
   }
   if (title == nullptr) return Refusal{wire::NO_SUCH_TITLE, "no such title"};
-  return refusal_to_open(now, claim, *title);
+  return refusal_to_go_on(now, claim, *title);
+}
+
+// A box that was watching when the licence ended may finish, and admission tells it from others.
+std::optional<Refusal> Desk::refusal_to_go_on(Time now, const auth::Claim& claim,
+                                              const Title& title) const {
+  const bool has_ended = title.window.closes && *title.window.closes <= boxes_.wall_time(now);
+  return has_ended ? check_rights(claim, title, store_.stop_list())
+                   : refusal_to_open(now, claim, title);
 }
 
 std::optional<Refusal> Desk::refusal_to_open(Time now, const auth::Claim& claim,
@@ -141,7 +159,7 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
   const store::Viewing viewing{caller.claim.subscriber, title->id};
   // A box can leave any viewing open, so a ticket for that must not outlast the token.
   const bool may_start =
-      caller.claim.admits(boxes_.wall_time(now)) && !refusal_to_open(now, caller.claim, *title);
+      caller.claim.admits(boxes_.wall_time(now)) && !refusal_to_go_on(now, caller.claim, *title);
   const store::Viewing kept{viewing.subscriber, title->viewings_id()};
   store_.recall(kept, caller.claim.screen(), [=, this](Time then, const store::Recalled& stored) {
     wire::ToBox answer = empty;
@@ -191,7 +209,8 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
   }
 
   // The last save ends the viewing record too, and the box repeats it until both are stored.
-  const bool ends_record = request.closing() && admitted;
+  const bool ends_record =
+      request.closing() && admitted && auth::Tickets::began_ms(request.ticket()) != 0;
   const auto stored = [=, this, left = std::make_shared<int>(ends_record ? 2 : 1)](Time) {
     if (--*left == 0) boxes_.send(caller, *answer);
   };

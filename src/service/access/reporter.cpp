@@ -25,6 +25,7 @@ SessionEnd end_for(wire::RefusalCode code) {
   switch (code) {
     case wire::NOT_ALLOWED:
     case wire::KEY_WITHDRAWN:
+    case wire::TITLE_ERASED:
       return SessionEnd::kNotAllowed;
     case wire::BLOCKED:
       return SessionEnd::kBlocked;
@@ -33,6 +34,14 @@ SessionEnd end_for(wire::RefusalCode code) {
     default:
       return SessionEnd::kQuit;
   }
+}
+
+store::SessionReport blank_report(const auth::Claim& claim, const Title& title,
+                                  std::uint64_t session, store::Date began) {
+  return {.name = {claim.subscriber, session, began},
+          .screen = claim.screen(),
+          .screens = claim.screens(),
+          .title = title.name};
 }
 
 void take_figures(store::SessionReport& report, store::Date date, const Timeline& timeline,
@@ -59,10 +68,13 @@ store::SessionReport Reporter::begin(Time now, const auth::Claim& claim, const T
   const store::Date date = boxes_.date(now);
   const store::Date told{std::chrono::milliseconds(tally.began_ms())};
   const bool possible = told > date - kLongestSession && told < date + kWorstClock;
-  return {.name = {claim.subscriber, session, possible ? told : date},
-          .screen = claim.screen(),
-          .screens = claim.screens(),
-          .title = title.name};
+  return blank_report(claim, title, session, possible ? told : date);
+}
+
+store::SessionReport Reporter::by_ticket(const auth::Claim& claim, const Title& title,
+                                         std::uint64_t session, std::string_view ticket) {
+  const store::Date began{std::chrono::milliseconds(auth::Tickets::began_ms(ticket))};
+  return blank_report(claim, title, session, began);
 }
 
 void Reporter::follow(Time now, Session& session, const wire::Want& want) const {
@@ -87,10 +99,12 @@ void Reporter::keep_up(Time now, Session& session) {
 void Reporter::finish(Time now, const Session& session,
                       std::optional<wire::RefusalCode> stopped_by) {
   if (!session.reported) return;
+  // What has displaced it may be the same box, rebooted. One that is alive will say so itself.
+  const bool stopped = stopped_by && *stopped_by != wire::DISPLACED;
   store::SessionReport report = session.report;
-  report.end = stopped_by ? end_for(*stopped_by) : SessionEnd::kLost;
+  report.end = stopped ? end_for(*stopped_by) : SessionEnd::kLost;
   const bool long_silent = now >= session.heard + 2 * kTimeToTurnUp;
-  enqueue(report, stopped_by || long_silent ? now : now + kTimeToTurnUp);
+  enqueue(report, stopped || long_silent ? now : now + kTimeToTurnUp);
 }
 
 void Reporter::stand_in(Time now, store::SessionReport report, const Timeline& timeline,
@@ -108,7 +122,7 @@ void Reporter::stand_in(Time now, store::SessionReport report, const Timeline& t
 void Reporter::pass_on(Time now, const auth::Claim& claim, const Title& title,
                        const wire::Save& closing, std::function<void(Time)> done) {
   const wire::Ending& ending = closing.ending();
-  store::SessionReport report = begin(now, claim, title, closing.session(), ending.tally());
+  store::SessionReport report = by_ticket(claim, title, closing.session(), closing.ticket());
   take_figures(report, boxes_.date(now), title.timeline, ending.tally(), ending.harm());
   report.end = ending.reached_end() ? SessionEnd::kEnd : end_for(ending.stopped_by());
   // The box gives up in the end, and a node that has had the session does not.

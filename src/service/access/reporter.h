@@ -17,6 +17,10 @@ class Reporter {
   // What is known of a session before any of its figures.
   store::SessionReport begin(Time now, const auth::Claim& claim, const Title& title,
                              std::uint64_t session, const wire::Tally& tally) const;
+  // The same, for a session that is not here. The date is the ticket's, or a box could leave a
+  // record with each message.
+  static store::SessionReport by_ticket(const auth::Claim& claim, const Title& title,
+                                        std::uint64_t session, std::string_view ticket);
   void follow(Time now, Session& session, const wire::Want& want) const;
   void keep_up(Time now, Session& session);
   // With no `stopped_by`, the box has gone, and it is not known here whether for good.

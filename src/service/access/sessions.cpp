@@ -14,6 +14,11 @@ constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not 
 constexpr Duration kStatusRepeat = 40ms;
 constexpr Duration kTidyEvery = 1s;
 
+std::optional<Refusal> check_purged(const Directory& directory, TitleId id) {
+  if (!directory.purged.contains(id)) return std::nullopt;
+  return Refusal{wire::TITLE_ERASED, "the title has been withdrawn"};
+}
+
 }  // namespace
 
 Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxes,
@@ -35,6 +40,12 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
   const Title* title = directory_.find(session != nullptr ? session->title : TitleId{want.title()});
   if (title == nullptr) {
     ++counters_["title_unknown"];
+    const std::optional<Refusal> purged = check_purged(directory_, TitleId{want.title()});
+    if (session != nullptr) {
+      report_soon(now, *session);
+    } else if (purged) {
+      turn_away(caller, want.session(), purged);
+    }
   } else if (!is_valid(want, title->timeline) || title->id != TitleId{want.title()}) {
     ++counters_["box_message_malformed"];
   } else if (session != nullptr) {
@@ -129,11 +140,12 @@ void Sessions::regrouped(Time now, ViewerId viewer) { report_soon(now, sessions_
 void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& want) {
   const Title* title = directory_.find(TitleId{want.title()});
   if (store_.stop_list().stale || title == nullptr) return;
+  if (auth::Tickets::began_ms(want.ticket()) == 0) return;
   if (!boxes_.tickets().verify(want.ticket(), caller.claim.subscriber, title->id, want.session())) {
     return;
   }
   const store::SessionReport report =
-      reporter_.begin(now, caller.claim, *title, want.session(), want.tally());
+      Reporter::by_ticket(caller.claim, *title, want.session(), want.ticket());
   wire::ToBox answer;
   answer.mutable_checked_in()->set_session(want.session());
   if (const auto refusal = refusal_of(caller, title->id, report.name)) {
@@ -269,7 +281,7 @@ std::optional<Refusal> Sessions::refusal_of(const auth::Caller& caller, TitleId 
   }
   if (auto refusal = check_session(session, store_.stop_list())) return refusal;
   const Title* title = directory_.find(id);
-  if (title == nullptr) return std::nullopt;
+  if (title == nullptr) return check_purged(directory_, id);
   const Title* successor = directory_.find_by_viewings(title->viewings_id());
   return check_rights(caller.claim, successor != nullptr ? *successor : *title, store_.stop_list());
 }
@@ -326,8 +338,9 @@ void Sessions::send_status(Time now, Session& session) {
   if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();
   const bool owed = admitted && (session.lacks_credentials || session.ticket_outdated);
   if (const Title* title = owed ? directory_.find(session.title) : nullptr) {
-    status.set_ticket(
-        boxes_.tickets().issue(session.caller.claim.subscriber, session.title, session.id));
+    status.set_ticket(boxes_.tickets().issue(session.caller.claim.subscriber, session.title,
+                                             session.id,
+                                             session.report.name.began.time_since_epoch().count()));
     status.set_key(title->key.data(), title->key.size());
   }
   session.status_at = streams_.describe(now, session, status) ? kNever : now + kStatusRepeat;

@@ -10,8 +10,8 @@ namespace kvod::store {
 std::set<SubscriberId> restore_orders(Client& client, const std::filesystem::path& file) {
   std::map<SubscriberId, Orders> saved;
   read_archive(file, [&](const std::string& key, const std::string& value) {
-    if (key.starts_with(keys::kOrders))
-      saved[SubscriberId{keys::id_in(key)}] = decode_orders(value);
+    if (!key.starts_with(keys::kOrders)) return;
+    saved[SubscriberId{keys::id_in(key)}] = decode_orders(value);
   });
   std::set<SubscriberId> forgotten;
   client.scan(keys::kOrders, 0, [&](const Entry& entry) {

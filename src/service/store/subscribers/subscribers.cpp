@@ -99,8 +99,8 @@ std::size_t Subscribers::erase_records(SubscriberId subscriber) {
   return erased.size();
 }
 
-// The order ends each session that has begun, and bars what it still has on its way. So no session has
-// to be waited for, and nobody is missed for being out of touch.
+// The order ends each session that has begun, and bars what it still has on its way. So no session
+// has to be waited for, and nobody is missed for being out of touch.
 Subscribers::Forgotten Subscribers::forget(SubscriberId subscriber) {
   merge_orders(*client_, subscriber, {.forgotten = agreed_date(config_) + kDatesApart});
   std::this_thread::sleep_for(2 * kDatesApart);  // so that whatever begins after this is let be
