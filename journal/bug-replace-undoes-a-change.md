@@ -10,4 +10,4 @@
 
 **Cost.** Nothing.
 
-**Test.** `test_a_replace_inherits_what_was_changed_while_it_ran`, and `AReplaceInheritsAChangeThatComesJustBeforeItCommits`.
+**Test.** `AReplaceInheritsAChangeThatComesJustBeforeItCommits` in tests/store/catalog_test.cpp.

@@ -45,6 +45,9 @@ class Machines(Cluster):
         for member in MEMBERS:
             shutil.rmtree(self.folder / member.replace(":", "-"))
         self.switch_on(*MEMBERS)
+        self.await_members()
+
+    def await_members(self):
         wait_until(lambda: all(node["healthy"] for node in self.json("status", expect=None)["nodes"]
                                if node["node"] in MEMBERS))
 

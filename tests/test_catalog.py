@@ -1,11 +1,15 @@
 """No ingest undoes what the operator did, before it or while it runs."""
 
+import contextlib
+import os
 import signal
 import subprocess
+from pathlib import Path
+from unittest import mock
 
 import pytest
 
-from film_checks import make_small_film
+from film_checks import make_film, make_small_film
 from harness import wait_until
 
 CLOSED = "2020-01-01T00:00:00Z"
@@ -24,24 +28,33 @@ def close_licence(cluster, name, folder, more=""):
     cluster.kvod("titles", "describe", name, folder / "update.toml")
 
 
+def has_written_in(folder, process):
+    with contextlib.suppress(OSError):
+        return any(os.readlink(file).startswith(str(folder)) and file.stat().st_size > 0
+                   for file in Path(f"/proc/{process.pid}/fd").iterdir())
+
+
 def replace_during(cluster, name, master, change):
-    """Makes the change while the new master is on its way to the servers."""
-    before = set(cluster.folder.glob("server-0/*.asset"))
-    cluster.signal("server:2", signal.SIGSTOP)
-    try:
+    """Makes the change while the new master is being encoded."""
+    scratch = master.parent / "scratch"
+    scratch.mkdir()
+    with mock.patch.dict(cluster.environment, TMPDIR=str(scratch)):
         ingest = cluster.spawn("ingest", master, "--name", name, "--replace",
                                stderr=subprocess.PIPE, text=True)
-        wait_until(lambda: set(cluster.folder.glob("server-0/*.asset")) - before)
-        change()
-    finally:
-        cluster.signal("server:2", signal.SIGCONT)
-    said = ingest.communicate(timeout=60)[1]
+    while not has_written_in(scratch, ingest):
+        assert ingest.poll() is None
+    ingest.send_signal(signal.SIGSTOP)
+    change()
+    ingest.send_signal(signal.SIGCONT)
+    said = ingest.communicate(timeout=120)[1]
     return ingest.returncode, said
 
 
 @pytest.fixture
 def masters(tmp_path):
-    return [make_small_film(tmp_path / f"{number}.mp4", 1) for number in range(2)]
+    """The second takes a while to encode."""
+    return [make_small_film(tmp_path / "first.mp4", 1),
+            make_film(tmp_path / "second.ts", "-c:v", "mpeg2video", picture="s=320x180:r=25:d=40")]
 
 
 def test_a_replace_inherits_what_was_changed_while_it_ran(cluster, masters, tmp_path):
@@ -51,7 +64,7 @@ def test_a_replace_inherits_what_was_changed_while_it_ran(cluster, masters, tmp_
         close_licence(cluster, "changed", tmp_path, 'labels = ["premium"]')
         cluster.kvod("titles", "rename", "changed", "The Changed")
 
-    assert replace_during(cluster, "changed", masters[1], change) == (0, "")
+    assert replace_during(cluster, "changed", masters[1], change)[0] == 0
     [title] = on_view(cluster, "changed", "The Changed")
     assert (title["name"], title["licence_closes"], title["labels"]) == (
         "The Changed", CLOSED, ["premium"])

@@ -127,6 +127,7 @@ def test_elections_do_not_keep_a_dead_server_listed(tmp_path):
                 machines.running[leader].send_signal(signal.SIGTERM)
                 machines.running.pop(leader).wait()
                 machines.switch_on(leader)
+            machines.await_members()
             time.sleep(4)
             listed = machines.kvod("titles", "--json", expect=None)
             return listed.returncode != 0 or '"copies": 3' in listed.stdout
