@@ -21,7 +21,7 @@ set(shares_of_plan 3)
 set(shares_of_restore 2)
 set(shares_of_rtsp 4)
 set(shares_of_run 3)
-set(shares_of_viewings 2)
+set(shares_of_viewings 3)
 
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 foreach(suite IN LISTS suites)

@@ -1,12 +1,14 @@
 """Players that are driven by hand, and ways to see what they left in the store."""
 
 import contextlib
+import ctypes
 import http.client
 import json
 import os
 import re
 import signal
 import socket
+import struct
 import subprocess
 import threading
 import time
@@ -72,6 +74,14 @@ def frozen(cluster, role):
     finally:
         for node in nodes:
             cluster.signal(node, signal.SIGCONT)
+
+
+def unplug(connection):
+    """From now on its host hears nothing, and so acknowledges nothing."""
+    attach_filter = 26
+    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    connection.setsockopt(socket.SOL_SOCKET, attach_filter,
+                          struct.pack("HP", 1, ctypes.addressof(drop_all)))
 
 
 def restart_gateway(cluster, ending=signal.SIGTERM):
@@ -185,8 +195,8 @@ class PageSocket:
 class CableBox:
     """Speaks RTSP by hand, over TCP, for what ordinary players never ask."""
 
-    def __init__(self, url):
-        self.url = url
+    def __init__(self, url, **setup):
+        self.url, self.setup = url, setup
         self.socket = socket.socket()
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
         self.socket.settimeout(60)
@@ -199,7 +209,8 @@ class CableBox:
         self.ended = False
 
     def __enter__(self):
-        assert self.ask("SETUP", Transport="RTP/AVP/TCP;unicast;interleaved=0-1") == 200
+        transport = "RTP/AVP/TCP;unicast;interleaved=0-1"
+        assert self.ask("SETUP", Transport=transport, **self.setup) == 200
         return self
 
     def __exit__(self, *_):

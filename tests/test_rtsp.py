@@ -1,5 +1,4 @@
 import contextlib
-import ctypes
 import json
 import os
 import signal
@@ -13,7 +12,7 @@ import gi
 import pytest
 
 from harness import wait_until
-from players import CableBox, rtsp_url, save_place, saved_place
+from players import CableBox, rtsp_url, save_place, saved_place, unplug
 from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, Watcher, decode_numbers,
                      ingest_counter_film, numbers_in, runs_of, sessions, share_a_stream,
                      token)
@@ -296,13 +295,10 @@ def test_sender_reports_count_what_was_sent(url):
 
 
 def test_an_unplugged_player_is_neither_played_to_nor_saved_further(cluster, url):
-    attach_filter = 26
-    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
     with playing_over_udp(url) as (box, _):
         began = time.monotonic()
         time.sleep(4)
-        box.socket.setsockopt(socket.SOL_SOCKET, attach_filter,
-                              struct.pack("HP", 1, ctypes.addressof(drop_all)))
+        unplug(box.socket)
         seen_s = 24 + time.monotonic() - began
         wait_until(lambda: mode_of_player(cluster) == ["pause"], 15)
     wait_until(lambda: not sessions(cluster))

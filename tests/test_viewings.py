@@ -1,5 +1,7 @@
 """An HLS or RTSP viewing keeps its film, its place, its session and its record."""
 
+import contextlib
+import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,9 +10,10 @@ import pytest
 
 from film_checks import ffmpeg, ffprobe, make_film
 from harness import wait_until
-from players import (CableBox, Fetcher, frozen, hls_url, records_of, restart_gateway, rtsp_url,
-                     save_place, stored_place)
-from viewing import FPS, FRAMES, counter_film, decode_numbers, ingest_counter_film, sessions
+from players import (CableBox, Fetcher, PageSocket, frozen, hls_url, records_of, restart_gateway,
+                     rtsp_url, save_place, stored_place, unplug)
+from viewing import (FPS, FRAMES, TITLE, counter_film, decode_numbers, ingest_counter_film,
+                     sessions, token)
 
 LAST = FRAMES // 24 - 1
 
@@ -135,6 +138,56 @@ def test_no_film_follows_the_answer_to_a_pause_and_none_is_lost_by_it(cluster, t
             assert box.ask("PLAY") == 200
         assert box.ask("PLAY") == 200
         assert box.frames_to_the_end(tmp_path / "seen.ts") == list(range(2880, FRAMES))
+
+
+def test_a_skip_counts_from_the_resumed_place_on_ffmpegs_clock(cluster):
+    place = save_place(cluster, 18, 1507) / FPS
+    with CableBox(rtsp_url(cluster, 18)) as box:
+        assert box.ask("PLAY", Range="npt=0-") == 200 and box.start_s() == 0
+        assert box.ask("PLAY", Range="npt=10-") == 200
+    wait_until(lambda: len(records_of(cluster, 18)) == 2)
+    assert stored_place(cluster, 18) / FPS == place
+
+    with CableBox(rtsp_url(cluster, 18), **{"User-Agent": "Lavf"}) as box:
+        assert box.ask("PLAY", Range="npt=0-") == 200
+        later = place + 13
+        wait_until(lambda: box.ask("GET_PARAMETER", "position") and float(box.body[9:]) > later)
+        assert box.ask("PLAY", Range="npt=23-") == 200
+        assert box.start_s() == pytest.approx(place + 23, abs=1)
+
+
+def test_a_refused_first_play_and_a_second_setup_leave_the_place_alone(cluster):
+    place = save_place(cluster, 19, 1507)
+    with CableBox(rtsp_url(cluster, 19)) as box:
+        first = box.headers.pop("Session")
+        assert box.ask("SETUP", Transport="RTP/AVP/TCP") == 200 and box.headers["Session"] != first
+        cluster.kvod("subscriber", "block", 19)
+        wait_until(lambda: Fetcher(hls_url(cluster, 19)).status == 403)
+        assert box.ask("PLAY", Range="npt=0-") == 403
+        cluster.kvod("subscriber", "unblock", 19)
+        wait_until(lambda: box.ask("PLAY", Range="npt=0-") == 200)
+        box.watch(2)
+    wait_until(lambda: not is_watching(cluster, 19))
+    assert stored_place(cluster, 19) == place
+
+
+def test_players_that_have_stopped_do_not_count_toward_a_households_limit(cluster):
+    url = rtsp_url(cluster, 20)
+    with contextlib.ExitStack() as players:
+        for _ in range(10):
+            box = players.enter_context(CableBox(url))
+            wait_until(lambda: box.ask("PLAY", Range="npt=1-") == 200, 20)
+
+
+def test_a_player_that_vanishes_frees_its_screen(cluster):
+    with contextlib.closing(PageSocket(cluster)) as page, CableBox(rtsp_url(cluster, 21)) as box:
+        page.send(json.dumps({"token": token(cluster, 22), "title": TITLE}))
+        assert page.receive()["event"] == "admitted" and box.ask("PLAY") == 200
+        hls = Fetcher(hls_url(cluster, 23))
+        hls.connection.request("GET", hls.url.path.replace("index.m3u8", f"{hls.folder}/0-70.ts"))
+        for end in page.socket, box.socket, hls.connection.sock:
+            unplug(end)
+        wait_until(lambda: not any(is_watching(cluster, n) for n in (21, 22, 23)), 70)
 
 
 def test_an_admitted_players_jump_waits_out_an_outage(cluster):

@@ -10,7 +10,7 @@ import pytest
 from browsers import Page, chromium
 from film_checks import make_small_film
 from harness import wait_until
-from players import Cable, frozen, restart_gateway, save_place, stored_place
+from players import Cable, frozen, records_of, restart_gateway, save_place, stored_place
 from viewing import FPS, TITLE, Watcher, ingest_counter_film, token
 
 # Runs a line of script in the very task in which the page hears of an event.
@@ -158,3 +158,25 @@ def test_a_token_that_was_mangled_on_its_way_is_taken_or_named_as_the_fault(clus
     page.shoot("bad-token")
     page.one("#token").send_keys(f"“{secret}\u200b”\n")
     page.one("#films li")
+
+
+def test_the_plain_player_says_when_it_leaves_and_why_it_was_stopped(cluster, page):
+    def play(subscriber):
+        page.visit(f"/#token={token(cluster, subscriber)}")
+        page.one("#films li:last-child .resume").click()
+        wait_until(lambda: page.driver.execute_script("return plain.currentTime > 1"))
+
+    script = page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument",
+                                         {"source": "delete window.VideoDecoder"})
+    try:
+        play(11)
+        left_at = page.driver.execute_script("plain.pause(); return plain.currentTime") * FPS
+        page.one("#back").click()
+        assert len(wait_until(lambda: records_of(cluster, 11))) == 1
+        wait_until(lambda: abs((stored_place(cluster, 11) or 0) - left_at) < 3)
+        play(12)
+        cluster.kvod("subscriber", "block", 12)
+        wait_until(lambda: "the account is blocked" in page.one("#problem").text)
+        page.shoot("plain-blocked")
+    finally:
+        page.driver.execute_cdp_cmd("Page.removeScriptToEvaluateOnNewDocument", script)

@@ -90,7 +90,8 @@ void Bay::open(Time now, std::shared_ptr<Slot> slot, Film film, std::optional<Fr
 }
 
 void Bay::take_newcomers(Time now) {
-  for (; !newcomers_.empty() && installed_ < kNewcomersASweep; newcomers_.pop_front()) {
+  const auto most = static_cast<std::size_t>(std::ceil(kNewcomersASweep * rack_.share_of_cores_));
+  for (; !newcomers_.empty() && installed_ < most; newcomers_.pop_front()) {
     start(now, newcomers_.front());
   }
 }
@@ -143,7 +144,9 @@ void Bay::take_listers(Time now) {
 
 void Bay::install_box(Slot& slot) {
   std::size_t older = 0;
-  for (auto own = slots_.lower_bound(slot.subscriber()); own->second.get() != &slot; ++own) ++older;
+  for (auto own = slots_.lower_bound(slot.subscriber()); own->second.get() != &slot; ++own) {
+    if (!own->second->spent) ++older;
+  }
   if (older >= Rack::kMaxPlayersPerSubscriber) throw Error("you have too many players open");
   const Rack::Load load = rack_.load();
   if (!(slot.keeps_film() ? load.has_private_room() : load.has_room())) {
@@ -151,6 +154,7 @@ void Bay::install_box(Slot& slot) {
   }
   slot.options.access_nodes = rack_.access_nodes();
   slot.set_top.emplace(udp_, rack_.cluster_, slot.options, slot);
+  slot.spent = false;
   ++installed_;
   ++rack_.boxes_;
   if (slot.keeps_film()) ++rack_.private_boxes_;
@@ -167,6 +171,7 @@ void Bay::sweep(Time now) {
   for (const auto& [subscriber, slot] : slots_) {
     if (!slot->set_top || slot->listing || !slot->set_top->box().finished()) continue;
     slot->set_top.reset();
+    slot->spent = true;
     if (slot->keeps_film()) --rack_.private_boxes_;
     --rack_.boxes_;
   }

@@ -36,6 +36,7 @@ struct Slot final : settop::Screen {
   std::uint64_t opening = 0;  // the number of its last, among those of its bay
   bool listing = false;       // its box has been asked for the list, and so is not idle
   bool replaced = false;      // by a newer player on its screen, since it last opened a film
+  bool spent = false;         // its film has stopped, and its box is gone
   bool abandoned = false;
 };
 

@@ -1,5 +1,6 @@
 #include "client/gateway/channel.h"
 
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <boost/asio/post.hpp>
@@ -14,6 +15,7 @@ namespace asio = boost::asio;
 // A key that is held down repeats 30 times a second.
 constexpr Duration kTurn = std::chrono::milliseconds(20);
 constexpr int kTurnsAtOnce = 100;
+constexpr Duration kGoneAfterSilence = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -65,6 +67,16 @@ void Channel::close_after(Duration patience) {
 void Channel::close() {
   boost::system::error_code closed_already;
   std::ignore = socket_.close(closed_already);
+}
+
+void Channel::close_if_vanished() {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return;
+  const bool asked_again = info.tcpi_retransmits > 1 || info.tcpi_probes > 1;
+  if (asked_again && std::chrono::milliseconds(info.tcpi_last_ack_recv) > kGoneAfterSilence) {
+    close();
+  }
 }
 
 asio::awaitable<void> Channel::take_turn() {

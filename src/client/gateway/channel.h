@@ -51,6 +51,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void close_after(Duration patience);
   void keep_open() { deadline_.cancel(); }
   void close();
+  // If the peer's host has been asked in vain for half a minute. One that only reads slowly
+  // answers. The kernel would take a quarter of an hour, all the while the player counted as a
+  // screen.
+  void close_if_vanished();
   void count(Incident incident) { incidents_.count(incident); }
 
   // To be awaited before each message is acted on. It holds back a peer that sends more of them

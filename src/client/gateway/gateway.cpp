@@ -39,13 +39,15 @@ std::size_t lobby_room() {
   return std::min(files.rlim_cur / 6, kMost);
 }
 
-// For boxes, and as many again for connections. Four of each fill a 40 Gbit/s link, and more would
-// only be woken more often.
-std::size_t thread_count() {
+int core_count() {
   cpu_set_t cores{};
   ::sched_getaffinity(0, sizeof cores, &cores);
-  return std::clamp(CPU_COUNT(&cores) / 2, 1, 4);
+  return CPU_COUNT(&cores);
 }
+
+// For boxes, and as many again for connections. Four of each fill a 40 Gbit/s link, and more would
+// only be woken more often.
+std::size_t thread_count() { return std::clamp(core_count() / 2, 1, 4); }
 
 std::size_t most_cache_bytes() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE) / 2; }
 
@@ -85,7 +87,8 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   Workers errands(1);
   Workers store_reader(1);
   Attachments attachments(cluster, store_reader.get_executor());
-  Rack rack(cluster, thread_count(), incidents);
+  const std::size_t bays = thread_count();
+  Rack rack(cluster, bays, incidents);
   const Services services{cluster,
                           node,
                           keys,
@@ -124,9 +127,10 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   const std::string link = "/sys/class/net/" + io::interface_with(node.address.ip);
   io::Timer sampler(loop, [&](Time now) {
     Pressure::Demand demand = Pressure::read_threads();
-    demand["link"] = Pressure::read_link(link);
-    rack.note_strain(pressure.sample(now, std::move(demand)),
+    demand[Pressure::kLink] = Pressure::read_link(link);
+    rack.note_strain(pressure.sample(now, std::move(demand), core_count()),
                      cache.counters().bytes > most_cache_bytes());
+    rack.note_share_of_cores(static_cast<double>(thread_count()) / static_cast<double>(bays));
     sampler.set(now + kSampleEvery);
   });
   sampler.set(io::Loop::now());

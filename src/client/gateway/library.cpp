@@ -1,5 +1,6 @@
 #include "client/gateway/library.h"
 
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -8,12 +9,28 @@
 #include "base/core/unicode.h"
 
 namespace kvod::gateway {
+namespace {
+
+// Unicode gives these no plain form, though people type one.
+std::string as_typed(std::string_view text) {
+  return absl::StrReplaceAll(folded(text), {{"ł", "l"},
+                                            {"ø", "o"},
+                                            {"đ", "d"},
+                                            {"ħ", "h"},
+                                            {"ı", "i"},
+                                            {"æ", "ae"},
+                                            {"œ", "oe"},
+                                            {"’", "'"},
+                                            {"‘", "'"}});
+}
+
+}  // namespace
 
 void Library::replace(const Directory& directory) {
   auto entries = std::make_shared<Entries>();
   for (Title& title : directory.on_offer()) {
     entries->push_back(
-        {canonical(title.name), folded(title.name + ' ' + title.about.series), std::move(title)});
+        {canonical(title.name), as_typed(title.name + ' ' + title.about.series), std::move(title)});
   }
   std::ranges::stable_sort(*entries, {}, &Entry::name);
   auto titles = directory.titles();
@@ -66,7 +83,7 @@ Library::Matches Library::search(std::string_view words, std::size_t skip, std::
                                  const std::function<bool(const Title&)>& is_shown) const {
   const auto entries = snapshot();
   if (!entries) return {};
-  const std::set<std::string> wanted = absl::StrSplit(folded(words), ' ', absl::SkipEmpty());
+  const std::set<std::string> wanted = absl::StrSplit(as_typed(words), ' ', absl::SkipEmpty());
   Matches matches;
   for (const Entry& entry : *entries) {
     const auto is_in_name = [&](const std::string& word) {

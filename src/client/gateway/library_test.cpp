@@ -27,6 +27,13 @@ TEST_F(LibraryTest, SearchIgnoresCaseAndAccentsInAnyScript) {
   EXPECT_EQ(library.search("amelie \xFF", 0, 9).total, 0);
 }
 
+TEST_F(LibraryTest, SearchTakesPlainLettersForStrokedOnesAndEitherApostrophe) {
+  Directory directory;
+  directory.put({TitleId{1}, "Ocean’s Øre in Łódź"});
+  library.replace(directory);
+  EXPECT_EQ(library.search("ocean's ore lodz", 0, 9).total, 1);
+}
+
 TEST_F(LibraryTest, FindsANameInEitherForm) {
   EXPECT_TRUE(library.find("Am\u00E9lie"));
   EXPECT_TRUE(library.find(kDecomposed));

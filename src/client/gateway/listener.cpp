@@ -27,10 +27,11 @@ void tune(tcp::acceptor& acceptor) {
   set(IPPROTO_TCP, TCP_NODELAY, 1);
   // Film that the player has not taken then waits in our memory, which viewers share.
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 << 10);
-  // A player that vanished during a pause is noticed within two minutes.
+  // A player that vanished during a pause is noticed within half a minute, and then frees its
+  // screen.
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 30);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 10);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 2);
 }
 
 asio::awaitable<void> converse(tcp::socket socket, Lobby::Host host, Protocol serve,

@@ -15,7 +15,7 @@ double after_a_while(Pressure::Times each_second) {
   for (int n = 1; n <= 20; ++n) {
     share = pressure.sample(
         Time(n * 1s),
-        {{"light", {n * 10ms}}, {"heavy", {n * each_second.running, n * each_second.waiting}}});
+        {{"light", {n * 10ms}}, {"heavy", {n * each_second.running, n * each_second.waiting}}}, 4);
   }
   return share;
 }
@@ -25,10 +25,21 @@ TEST(Pressure, FollowsTheBusiestThreadAndItsWaitsIfItRunsMuch) {
   EXPECT_NEAR(after_a_while({50ms, 850ms}), 0.2, 0.01);
 }
 
+TEST(Pressure, ThreadsThatTogetherFillTheirOneCoreAreFull) {
+  Pressure pressure;
+  double share = 0;
+  for (int n = 1; n <= 20; ++n) {
+    Pressure::Demand demand;
+    for (const char name : std::string("abcdefgh")) demand[{name}] = {n * 125ms, n * 875ms};
+    share = pressure.sample(Time(n * 1s), demand, 1);
+  }
+  EXPECT_NEAR(share, 1, 0.01);
+}
+
 TEST(Pressure, OneSpikeIsNotMuch) {
   Pressure pressure;
-  pressure.sample(Time(1s), {{"only", {50s}}});
-  EXPECT_LT(pressure.sample(Time(2s), {{"only", {51s}}}), 0.5);
+  pressure.sample(Time(1s), {{"only", {50s}}}, 4);
+  EXPECT_LT(pressure.sample(Time(2s), {{"only", {51s}}}, 4), 0.5);
 }
 
 TEST(Pressure, ALinkIsBusyForAsLongAsItsBytesTake) {

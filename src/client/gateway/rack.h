@@ -40,6 +40,8 @@ class Rack {
 
   Load load() const { return {boxes_, private_boxes_, pressure_, short_of_memory_}; }
   void note_strain(double pressure, bool short_of_memory);
+  // The part that it still has of the cores that its threads were counted for.
+  void note_share_of_cores(double share) { share_of_cores_ = std::min(share, 1.0); }
   // New boxes use the directory's access nodes. Until it has any, they use the cluster file's.
   void note_access_nodes(const Directory& directory);
 
@@ -58,6 +60,7 @@ class Rack {
   std::atomic<std::size_t> boxes_ = 0;
   std::atomic<std::size_t> private_boxes_ = 0;
   std::atomic<double> pressure_ = 0;
+  std::atomic<double> share_of_cores_ = 1;
   std::atomic<bool> short_of_memory_ = false;
   mutable std::mutex mutex_;
   std::vector<cluster::Node> access_nodes_;

@@ -25,6 +25,7 @@ struct Request {
   std::optional<Seconds> start;
   bool trim = false;
   std::optional<Seconds> buffered;  // by the player's own account
+  bool in_folder = false;           // by its URL
   std::weak_ptr<Reply> reply;       // it expires if the player hangs up
 };
 

@@ -1,6 +1,7 @@
 #include "client/gateway/hls/place_estimate.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kvod::gateway::hls {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kStillFor = 2500ms;
 // How long before the end a player may leave and yet have seen the film. An estimate runs late.
 constexpr Duration kLastMoments = 2s;
 constexpr Duration kLastMomentsByEstimate = 15s;
+// After a pause it may run later still. No more than closing credits are risked on that.
+constexpr Seconds kMostDoubt = 45;
 
 }  // namespace
 
@@ -43,13 +46,23 @@ void PlaceEstimate::delivered(Time now, Seconds until, bool is_last) {
 }
 
 void PlaceEstimate::hung_up(Time now) {
-  const bool stayed = now + (reports_ ? kLastMoments : kLastMomentsByEstimate) >= finishes_at_;
+  const Duration doubt = to_duration(std::min(stepped_back_, kMostDoubt));
+  const bool stayed =
+      now + (reports_ ? kLastMoments : kLastMomentsByEstimate + doubt) >= finishes_at_;
   finishes_at_ = stayed ? std::min(now, finishes_at_) : kNever;
+}
+
+void PlaceEstimate::stopped_at(Time now, Seconds place, Seconds length) {
+  reports_ = true;
+  place_ = std::min(place, length);
+  finishes_at_ = place >= length - to_seconds(kLastMoments) ? now : kNever;
 }
 
 void PlaceEstimate::went_quiet(bool connected) {
   playing_since_.reset();
-  if (connected && !reports_) place_ = std::clamp(delivered_ - deepest_, start_, place_);
+  if (!connected || reports_) return;
+  const Seconds before = std::exchange(place_, std::clamp(delivered_ - deepest_, start_, place_));
+  stepped_back_ += before - place_;
 }
 
 void PlaceEstimate::play_until(Time now) {

@@ -21,6 +21,7 @@ class PlaceEstimate {
   // It has stopped asking. If it is still connected it has probably paused, and filled its buffer.
   void went_quiet(bool connected);
   void hung_up(Time now);
+  void stopped_at(Time now, Seconds place, Seconds length);  // by its own account
 
   Seconds place() const { return place_; }
   // It has fetched the last segment, and has stayed for as long as what it then held.
@@ -34,6 +35,7 @@ class PlaceEstimate {
   Seconds place_;
   Seconds delivered_;
   std::optional<Time> playing_since_;
+  Seconds stepped_back_ = 0;  // for a buffer that it may not have
   bool reports_ = false;
   Seconds moved_to_ = 0;          // by its reports
   std::optional<Time> moved_at_;  // the same

@@ -14,7 +14,7 @@ namespace {
 namespace asio = boost::asio;
 using namespace std::chrono_literals;
 
-// A player never says that it has left. One that is paused keeps its connections open.
+// A stock player never says that it has left. One that is paused keeps its connections open.
 constexpr Duration kGoneAfter = 10s;
 constexpr Duration kLongestPause = 10min;
 constexpr std::size_t kMostChannels = 8;
@@ -45,6 +45,13 @@ class Sessions::Session final : public settop::Screen,
       self->attach(channel);
       self->viewing_.ask(io::Loop::now(), request);
       if (!std::exchange(self->ticking_, true)) self->keep_ticking();
+    });
+  }
+
+  void say_goodbye(std::optional<Seconds> place) {
+    asio::post(strand_, [self = shared_from_this(), place] {
+      self->viewing_.left(io::Loop::now(), place);
+      self->has_left_ = true;
     });
   }
 
@@ -136,6 +143,14 @@ class Sessions::Session final : public settop::Screen,
     return channels_.size();
   }
 
+  void close_vanished_channels() {
+    for (const auto& weak : channels_) {
+      if (const auto channel = weak.lock()) {
+        asio::post(channel->get_executor(), [channel] { channel->close_if_vanished(); });
+      }
+    }
+  }
+
   void follow_admission() {
     if (!viewing_.needs_its_box()) tuner_.reset();
     set_admitted(viewing_.is_admitted());
@@ -159,9 +174,10 @@ class Sessions::Session final : public settop::Screen,
     const bool may_be_paused = count_channels() > 0;
     viewing_.advance(now);
     follow_admission();
-    if (viewing_.quiet_for(now) < (may_be_paused ? kLongestPause : kGoneAfter) || !leave()) {
-      keep_ticking();
-    }
+    if (viewing_.quiet_for(now) >= kGoneAfter) close_vanished_channels();
+    const bool is_gone =
+        has_left_ || viewing_.quiet_for(now) >= (may_be_paused ? kLongestPause : kGoneAfter);
+    if (!is_gone || !leave()) keep_ticking();
   }
 
   // False if a request is on its way, for it holds a reference beside the timer's.
@@ -189,11 +205,21 @@ class Sessions::Session final : public settop::Screen,
   std::vector<std::weak_ptr<Channel>> channels_;
   bool admitted_ = false;
   bool ticking_ = false;
+  bool has_left_ = false;
 };
 
 bool Sessions::contains(const Name& name) const {
   const std::scoped_lock lock(mutex_);
   return sessions_.contains(name);
+}
+
+void Sessions::leave(const Name& name, std::optional<Seconds> place) {
+  std::shared_ptr<Session> session;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (sessions_.contains(name)) session = sessions_[name].lock();
+  }
+  if (session) session->say_goodbye(place);
 }
 
 void Sessions::ask(const Order& order, Request request, const std::shared_ptr<Channel>& channel,

@@ -40,6 +40,8 @@ class Sessions {
 
   const Cache& cache() const { return cache_; }
   bool contains(const Name& name) const;
+  // For a player that can say that it has gone, and perhaps where it was.
+  void leave(const Name& name, std::optional<Seconds> place);
   // Begins the viewing if it is not under way. The token must have been checked.
   void ask(const Order& order, Request request, const std::shared_ptr<Channel>& channel,
            const Services& services);

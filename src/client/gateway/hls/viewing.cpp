@@ -42,6 +42,10 @@ Viewing::Viewing(double kbps, Remote& remote, Cache& cache)
 void Viewing::ask(Time now, Request request) {
   busy_at_ = now;
   hung_up_ = false;
+  if (now >= may_reopen_at_) {
+    may_reopen_at_ = kNever;
+    stage_ = Stage::kShut;
+  }
   if (is_over()) return reply_to(request, last_word_);
   waiting_.push_back({std::move(request), now});
   advance(now);
@@ -50,6 +54,14 @@ void Viewing::ask(Time now, Request request) {
 void Viewing::hung_up(Time now) {
   hung_up_ = true;
   estimate_.hung_up(now);
+}
+
+void Viewing::left(Time now, std::optional<Seconds> place) {
+  hung_up(now);
+  if (!place) return;
+  estimate_.stopped_at(now, *place, title_.timeline.length());
+  chose_place_ = true;
+  advance(now);
 }
 
 void Viewing::tune(const Title& title, std::string folder) {
@@ -69,6 +81,7 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
                            notice.close_reason == box::CloseReason::kTokenRejected ||
                            notice.close_reason == box::CloseReason::kNotAllowed;
     refuse_all(Stage::kOver, {forbidden ? Outcome::kForbidden : Outcome::kDisplaced, notice.text});
+    if (forbidden) may_reopen_at_ = now + kQuiet;
   } else if (notice.kind == kPlaying) {
     steering_->started_at(notice.frame);
   } else if (notice.kind == kGap) {
@@ -184,7 +197,7 @@ Answer Viewing::playlist(const Request& request) {
   saw_master_ = true;
   chose_place_ = request.start.has_value();
   if (request.start) estimate_ = {start.position, deepest_buffer_};
-  return {.text = master_playlist(title_, kbps_, folder_, start)};
+  return {.text = master_playlist(title_, kbps_, request.in_folder ? "." : folder_, start)};
 }
 
 bool Viewing::is_seek(const Resource& resource) const {

@@ -18,6 +18,7 @@ class Viewing {
   // From the player. Each request is answered once: within half a minute, unless it is admitted.
   void ask(Time now, Request request);
   void hung_up(Time now);  // on one of its connections
+  void left(Time now, std::optional<Seconds> place);
 
   // From the box. The package is null if the film is not real video.
   void tune(const Title& title, std::string folder);  // of its resources, from the master playlist
@@ -38,7 +39,7 @@ class Viewing {
     kShut,
     kOpening,
     kOpen,
-    kOver,  // for good
+    kOver,  // for good, if it was displaced
   };
   struct Waiting {
     Request request;
@@ -75,6 +76,7 @@ class Viewing {
   Cache& cache_;
 
   Stage stage_ = Stage::kShut;
+  Time may_reopen_at_ = kNever;  // a block may be lifted
   Answer last_word_;             // once it is over
   Time resumes_until_ = kNever;  // and then opens where the player asks, which needs no store
   Title title_;

@@ -280,6 +280,26 @@ TEST_F(HlsViewing, APlayerThatFetchedTheEndInAPauseHasNotFinished) {
   EXPECT_EQ(place, 580);
 }
 
+TEST_F(HlsViewing, AShortPauseDoesNotKeepAPlayerWithNoReportsFromFinishing) {
+  stored = 5500;
+  EXPECT_EQ(fetch(550, 580), Outcome::kOk);
+  run(8s);
+  EXPECT_EQ(fetch(580, 600), Outcome::kOk);
+  run(3s);
+  viewing.hung_up(now);
+  run(1s);
+  EXPECT_TRUE(viewing.has_finished());
+}
+
+TEST_F(HlsViewing, APlayerThatWasBlockedIsAdmittedAgainIfTheClusterAgrees) {
+  EXPECT_EQ(fetch(0, 3), Outcome::kOk);
+  tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
+  EXPECT_EQ(fetch(3, 4), Outcome::kForbidden);
+  now += 6s;
+  has.clear();
+  EXPECT_EQ(fetch(3, 4), Outcome::kOk);
+}
+
 TEST_F(HlsViewing, ARequestThatWasAbandonedDoesNotSteer) {
   EXPECT_EQ(fetch(0, 5), Outcome::kOk);
   patience = 0s;

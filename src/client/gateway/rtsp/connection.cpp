@@ -161,12 +161,16 @@ class Connection final : public Outbox, public Session::Player {
   }
 
   void set_up(const Request& request) {
-    if (session_) return answer(Response::refusal(kNotValidInThisState, "one film a connection"));
+    if (session_ && request.header("session")) {
+      return answer(Response::refusal(kNotValidInThisState, "one film a connection"));
+    }
     auto order = take_order(request);
     if (!order) return;
     const auto transport = Transport::parse(request.header("transport").value_or(""));
     if (!transport) return answer({kUnsupportedTransport});
 
+    // FFmpeg starts over like this, by TCP, when no datagram has come.
+    if (session_) end_session();
     session_id_ = fmt::format("{:016x}", os::fresh_seed());
     Carrier carrier(*transport, channel_->socket(), *this);
     const std::string agreed = carrier.describe();
@@ -198,6 +202,7 @@ class Connection final : public Outbox, public Session::Player {
     answered_.cancel();
   }
   void set_watching(bool watching) override { channel_->set_watching(watching); }
+  void close_if_vanished() override { channel_->close_if_vanished(); }
   void abandon(std::string_view reason) override {
     spdlog::warn("ending an RTSP session: {}", reason);
     hang_up();

@@ -12,6 +12,12 @@ constexpr std::size_t kMostUnreported = 2048;
 
 void Receipts::sent(FrameIndex frame, Sent so_far) { on_the_way_.push_back({frame, so_far}); }
 
+void Receipts::jumped_to(FrameIndex frame) {
+  at_the_host_.clear();
+  for (Entry& entry : on_the_way_) entry.frame = frame;
+  reached_ = frame;
+}
+
 void Receipts::host_acknowledged(Time at, std::uint64_t control_bytes) {
   for (; !on_the_way_.empty(); on_the_way_.pop_front()) {
     const Sent& sent = on_the_way_.front().so_far;
@@ -32,6 +38,7 @@ void Receipts::player_reported(std::uint64_t packets) {
 }
 
 void Receipts::player_spoke() {
+  if (nothing_got_through()) return;
   if (!at_the_host_.empty()) reached_ = at_the_host_.back().frame;
   at_the_host_.clear();
 }

@@ -21,12 +21,17 @@ class Receipts {
   };
 
   void sent(FrameIndex frame, Sent so_far);
+  void jumped_to(FrameIndex frame);  // which is the viewer's place from now on
 
+  // The player speaks RTCP, and its film goes by UDP. Until it reports some, a firewall may be
+  // dropping it all, whatever its host acknowledges.
+  void expect_reports() { expects_reports_ = true; }
   void host_acknowledged(Time at, std::uint64_t control_bytes);
   void player_reported(std::uint64_t packets);
   void player_spoke();
 
   std::optional<FrameIndex> reached() const { return reached_; }
+  bool nothing_got_through() const { return expects_reports_ && !player_reports_; }
   // For how long film has been on its way without the host's word.
   Duration unacknowledged_for(Time now) const;
 
@@ -38,6 +43,7 @@ class Receipts {
 
   std::deque<Entry> on_the_way_;
   std::deque<Entry> at_the_host_;  // and not yet reported by the player
+  bool expects_reports_ = false;
   bool player_reports_ = false;
   std::optional<FrameIndex> reached_;
 };

@@ -41,5 +41,23 @@ TEST(Receipts, AFrozenPlayersHostDoesNotSpeakForIt) {
   EXPECT_EQ(receipts.reached(), 9);
 }
 
+TEST(Receipts, APlayerThatSpeaksRtcpHasHadNoDatagramUntilItReportsOne) {
+  Receipts receipts = after_ten_frames(0);
+  receipts.expect_reports();
+  receipts.host_acknowledged(Time(9s), 0);
+  receipts.player_spoke();
+  EXPECT_FALSE(receipts.reached());
+  receipts.player_reported(35);
+  EXPECT_EQ(receipts.reached(), 3);
+}
+
+TEST(Receipts, AfterAJumpNoFrameFromBeforeItIsThePlace) {
+  Receipts receipts = after_ten_frames(0);
+  receipts.host_acknowledged(Time(4s), 0);
+  receipts.jumped_to(1);
+  receipts.host_acknowledged(Time(9s), 0);
+  EXPECT_EQ(receipts.reached(), 1);
+}
+
 }  // namespace
 }  // namespace kvod::gateway::rtsp

@@ -104,6 +104,10 @@ std::string RtpStream::goodbye(std::string_view reason) const {
   return text_of(RtcpHeader{kVersion | 1, kBye, words, source_}) + item;
 }
 
+bool RtpStream::is_receiver_report(std::string_view rtcp) {
+  return rtcp.size() >= sizeof(RtcpHeader) && static_cast<std::uint8_t>(rtcp[1]) == kReceiverReport;
+}
+
 std::optional<std::uint64_t> RtpStream::packets_reported(std::string_view rtcp) const {
   ReceiverReport report{};
   if (rtcp.size() < sizeof report) return std::nullopt;

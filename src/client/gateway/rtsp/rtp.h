@@ -26,6 +26,7 @@ class RtpStream {
   std::string report(std::chrono::system_clock::time_point now, Seconds clock) const;
   // Follows a report, to tell the player that the film has ended.
   std::string goodbye(std::string_view reason) const;
+  static bool is_receiver_report(std::string_view rtcp);  // even one that reports nothing
   // How many packets had been sent when the newest left that a player's RTCP says it has had.
   std::optional<std::uint64_t> packets_reported(std::string_view rtcp) const;
 

@@ -19,6 +19,8 @@ constexpr Duration kCheckEveryInAScan = 30ms;  // which keeps the clock referenc
 constexpr Duration kReportEvery = 5s;
 // A host is asked after every second, so this allows for two answers that are lost.
 constexpr Duration kMostUnacknowledged = 4s;
+constexpr Seconds kLongestSkip = 65;  // players' keys go up to a minute
+constexpr Seconds kProbing = 12;      // FFmpeg reads 5 s of a film before it does anything else
 
 Status status_of(const settop::Notice& refusal) {
   if (refusal.refusal == box::Refusal::kNoSuchTitle) return kNotFound;
@@ -36,6 +38,11 @@ Session::Session(Order order, Carrier carrier, Player& player,
       next_check_(strand),
       rtp_(std::random_device()()) {}
 
+Session::~Session() {
+  if (!tuner_ || !receipts_.nothing_got_through()) return;
+  tuner_->run([](Time, settop::SetTop& set_top) { set_top.delivered(0); });
+}
+
 void Session::attach(Rack& rack, const auth::Keys& keys) {
   keys_ = &keys;
   tuner_.emplace(rack, settop::SetTop::Options{.token = order_.token, .owner_names_place = true},
@@ -44,11 +51,10 @@ void Session::attach(Rack& rack, const auth::Keys& keys) {
 }
 
 void Session::play(Range range, int scale) {
-  clock_from_zero_ = false;
   if (!pass_) {
     range = opening_range(range);
   } else if (range.from) {
-    place_chosen_ = true;
+    range.from = follow_seek(*range.from);
   }
   place_chosen_ |= scale < 0;
   const bool same_course = open_ && !range.from && scale == scale_;
@@ -70,6 +76,19 @@ Range Session::opening_range(Range asked) {
   clock_from_zero_ = order_.is_ffmpeg;
   if (order_.start || order_.is_ffmpeg) return {order_.start};
   return asked;
+}
+
+// Returns the time in the film that the player means.
+Seconds Session::follow_seek(Seconds to) {
+  const Seconds place = order_.title.timeline.time_of(shown_);
+  // FFmpeg was sent a clock from 0, and a skip counts from that. Its -ss comes sooner.
+  if (std::exchange(clock_from_zero_, false) && playout_ && playout_->clock() > kProbing &&
+      std::abs(to - playout_->clock()) <= kLongestSkip) {
+    to = std::max(0.0, to + place - playout_->clock());
+  }
+  // A viewer who skips on from a start that they never asked for has not given up their place.
+  place_chosen_ |= to < place || to > place + kLongestSkip;
+  return to;
 }
 
 FrameIndex Session::key_frame_before(FrameIndex frame) const {
@@ -138,6 +157,7 @@ void Session::started(FrameIndex frame, int scale) {
 void Session::restart_film(FrameIndex frame) {
   const Seconds start = clock_from_zero_ ? 0 : order_.title.timeline.time_of(frame);
   if (playout_) {
+    receipts_.jumped_to(frame);
     rtp_ahead_ = rtp_clock() - start;
     playout_->restart(start);
   } else {
@@ -264,7 +284,10 @@ void Session::keep_checking() {
 }
 
 void Session::read_receipts() {
-  for (const std::string& packet : carrier_.receive_rtcp()) heard_rtcp(packet);
+  for (const std::string& packet : carrier_.receive_rtcp()) {
+    if (RtpStream::is_receiver_report(packet)) receipts_.expect_reports();
+    heard_rtcp(packet);
+  }
   if (const auto newest = carrier_.acknowledgement(io::Loop::now())) {
     receipts_.host_acknowledged(newest->at, newest->control_bytes);
   }
@@ -277,6 +300,7 @@ void Session::follow_receipts() {
     tuner_->reached(*frame, place_chosen_);
   }
   const Duration behind = receipts_.unacknowledged_for(io::Loop::now());
+  if (paused_ || behind > kMostUnacknowledged) player_.close_if_vanished();
   // The pause would call off a control that waits.
   if (behind > kMostUnacknowledged && !wanted_) {
     holding_ = true;

@@ -20,6 +20,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
     virtual ~Player() = default;
     virtual void answer(Response response) = 0;
     virtual void set_watching(bool watching) = 0;
+    virtual void close_if_vanished() = 0;
     virtual void abandon(std::string_view reason) = 0;
   };
   struct Order {
@@ -32,6 +33,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   };
 
   Session(Order order, Carrier carrier, Player& player, const boost::asio::any_io_executor& strand);
+  ~Session() override;
   void attach(Rack& rack, const auth::Keys& keys);
 
   // Answered once the picture has started, so that the answer can say exactly where.
@@ -56,6 +58,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   };
 
   Range opening_range(Range asked);
+  Seconds follow_seek(Seconds to);
   FrameIndex key_frame_before(FrameIndex frame) const;
   void request();
   void started(FrameIndex frame, int scale);

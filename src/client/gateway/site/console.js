@@ -131,7 +131,7 @@ async function refresh() {
   drawTiles(servers, access, now);
   drawTrend();
   byId('nodes').replaceChildren(...survey.nodes.map(nodeRow));
-  drawLanes(title, survey.views);
+  drawLanes(title, survey.views, answering.length > 0);
   offerTitles(access);
   drawnAt = performance.now();
 }

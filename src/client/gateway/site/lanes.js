@@ -88,7 +88,7 @@ function moveDots(sessions, x) {
   return stride;
 }
 
-export function drawLanes(name, views) {
+export function drawLanes(name, views, answered) {
   const view = gather(views);
   const x = (position) => LEFT + (RIGHT - LEFT) * Math.min(1, position / (view.length || 1));
   assignLanes(view.streams);
@@ -99,5 +99,6 @@ export function drawLanes(name, views) {
     + `Server streams reserved: ${view.streams.length}.`;
   if (stride > 1) caption += ` One viewer in ${stride} is drawn.`;
   if (!view.length) caption = name ? `There is no title "${name}".` : 'Nobody is watching.';
+  if (!view.length && name && !answered) caption = `No node answers, so nothing is known of "${name}".`;
   byId('caption').textContent = caption;
 }

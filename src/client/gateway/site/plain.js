@@ -14,8 +14,8 @@ export class PlainPlayer {
       return;
     }
     this.video.onplaying = () => showProblem('');
-    this.video.onerror = () =>
-      showProblem('The film has stopped: the connection was lost, or another screen has taken over. Reload to go on.');
+    this.video.onerror = () => this.explain();
+    window.onpagehide = () => this.leave();
     this.open(frame === null ? '' : '&start=0');
   }
 
@@ -27,16 +27,32 @@ export class PlainPlayer {
     if (this.closed) return;
     if (answer.ok) {
       const [, start] = text.match(/TIME-OFFSET=([\d.]+)/) || [null, 0];
-      this.video.src = `${this.url}&start=${start}#t=${start}`;
+      this.folder = new URL(text.match(/^(\S+\/)0\.m3u8/m)[1], answer.url);
+      this.video.src = `${this.folder}index.m3u8?again=1${query}#t=${start}`;
     } else {
       showProblem(text);
       if (answer.status === 503) this.retry = setTimeout(() => this.open(query), RETRY_MS);
     }
   }
 
+  async explain() {
+    const answer = await fetch(`${this.folder}0.m3u8`).catch(() => null);
+    const cause = answer && !answer.ok ? await answer.text() : 'The film has stopped: the connection was lost';
+    if (!this.closed) showProblem(`${cause}. Reload to go on.`);
+  }
+
+  // A browser keeps its idle connections, which the gateway would take for a pause.
+  leave() {
+    const place = this.video.played.length ? `?at=${this.video.currentTime.toFixed(3)}` : '';
+    if (this.folder) fetch(`${this.folder}leave${place}`, { keepalive: true }).catch(() => {});
+    this.folder = null;
+  }
+
   close() {
     this.closed = true;
+    this.video.onerror = window.onpagehide = null;
     clearTimeout(this.retry);
+    this.leave();
     this.video.removeAttribute('src');
     this.video.load();
   }

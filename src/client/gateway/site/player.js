@@ -80,7 +80,8 @@ export class Player {
     };
     document.onkeydown = (event) => {
       if (!KEYS[event.key] || event.ctrlKey || event.metaKey || event.altKey) return;
-      if (event.target.matches('#volume, select') && event.key.startsWith('Arrow')) return;
+      if (event.target.matches('#volume') && event.key.startsWith('Arrow')) return;
+      if (event.target.matches('select') && event.key !== ' ') return;
       event.preventDefault();
       byId(KEYS[event.key]).click();
     };

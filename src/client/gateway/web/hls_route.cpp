@@ -92,10 +92,15 @@ asio::awaitable<hls::Answer> await_answer(hls::Sessions::Order order, hls::Reque
 asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Channel& channel,
                                     const Services& services) {
   hls::Sessions::Order order{.title = url.path.substr(kHlsPrefix.size())};
-  const auto resource = hls::Resource::parse(take_last(order.title));
+  const std::string file = take_last(order.title);
+  const bool leaves = file == "leave";
+  const auto resource = leaves ? hls::Resource{} : hls::Resource::parse(file);
   if (!resource) co_return Response::say(HttpStatus::not_found, "no such playlist or segment");
-  const bool is_master = resource->kind == hls::Resource::Kind::kMaster;
-  if (is_master) {
+  // The gateway's own page reads the master playlist again from the folder, so that it knows which
+  // viewing its video element has.
+  const bool in_folder =
+      leaves || resource->kind != hls::Resource::Kind::kMaster || url.query.contains("again");
+  if (!in_folder) {
     order.name = {url.parameter("token"), Pass::fresh_serial(auth::wall_now())};
   } else {
     const std::string folder = take_last(order.title);
@@ -109,8 +114,12 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   const bool under_way = services.hls.contains(order.name);
   const auto token = under_way ? auth::Token::parse(secret) : services.check_token(secret);
   if (!token) co_return Response::say(HttpStatus::forbidden, services.fault_of_token(secret));
-  if (!is_master && !order.pass) {
+  if (in_folder && !order.pass) {
     co_return Response::say(HttpStatus::not_found, "no such viewing; load the film again");
+  }
+  if (leaves) {
+    services.hls.leave(order.name, settop::parse_clock(url.parameter("at")));
+    co_return Response::say(HttpStatus::ok, "ok");
   }
   order.token = *token;
   const auto start = settop::parse_clock(url.parameter("start"));
@@ -118,7 +127,7 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
     co_return Response::say(HttpStatus::bad_request, "start takes a time, such as 90 or 1:30");
   }
   const hls::Request asked{*resource, start, url.parameter("trim") == "1",
-                           buffer_length(url, request)};
+                           buffer_length(url, request), in_folder};
   hls::Answer answer = co_await await_answer(order, asked, channel, services);
   if (!answer.subtitles_of) co_return to_response(std::move(answer));
   const auto webvtt =

@@ -39,6 +39,9 @@ using settop::Notice;
 constexpr std::size_t kMaxMessageBytes = 4096;
 constexpr std::string_view kSubtitles = "subtitles ";
 constexpr Duration kTimeToOpen = 10s;
+// It is pinged halfway. Until then, a page that has vanished counts as one of its household's
+// screens.
+constexpr Duration kLongestSilence = 20s;
 // The page's own cushion, and a round trip of up to a third of a second.
 constexpr box::Decoder kPageDecoder{.delay = 0.5, .capacity = 2};
 
@@ -73,7 +76,7 @@ class Player final : public Outbox, public settop::Screen {
     socket_.binary(true);
     socket_.auto_fragment(false);
     socket_.read_message_max(kMaxMessageBytes);
-    socket_.set_option(beast::websocket::stream_base::timeout{kTimeToOpen, 2min, true});
+    socket_.set_option(beast::websocket::stream_base::timeout{kTimeToOpen, kLongestSilence, true});
     channel_->close_after(kTimeToOpen);
     co_await socket_.async_accept(upgrade, asio::use_awaitable);
     if (!open(co_await read())) co_return;

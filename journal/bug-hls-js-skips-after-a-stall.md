@@ -1,0 +1,9 @@
+# hls.js moved on by 0.1 s after a stall
+
+Found by a model, running the tests: `test_hls_js_resumes_seeks_and_outlives_its_node_and_the_gateway` now and then saw three played ranges, and not two. Another model, as an independent tester of 2.0.0, caught it twice with `bufferNudgeOnStall` in the player's log, and no hole in its buffer.
+
+**Cause.** It is the player's own act. A restart of the gateway outlasts the 1 to 3 s that a player holds, so the picture stalls. If hls.js polls after film has come and before the picture moves, and a seek has left it two ranges, it adds `nudgeOffset` to its clock.
+
+**Not cured in the gateway.** No answer can prevent that poll. More in hand would make stalls rarer, but film comes at the speed of play, so the lead could only be had by holding back every start and seek for some seconds. The manual names the setting.
+
+**Test.** The test blamed the gateway for the player's choice. It now sets `nudgeOffset: 0`, and its assertions are unchanged, so any hole that the gateway leaves still fails it.
