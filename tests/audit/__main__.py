@@ -18,6 +18,7 @@ from pathlib import Path
 
 from .households import Households
 from .live import LONG, Evening
+from .places import Places
 from .record import Gap, Record, Shown, Stall
 from .returns import RETURNS, Door, Encore
 from .segments import Segments
@@ -27,9 +28,9 @@ from .staged import ALL_SCENARIOS, Staging
 STARVED_S = 0.25
 EXAMPLES = 5
 
-Part = Staging | Evening | Shift | Encore | Door | Households | Segments
+Part = Staging | Evening | Shift | Encore | Door | Households | Places | Segments
 OTHERS: dict[str, Callable[[int], Part]] = {
-    **RETURNS, "households": Households, "segments": Segments}
+    **RETURNS, "households": Households, "places": Places, "segments": Segments}
 
 
 @dataclasses.dataclass
@@ -139,7 +140,8 @@ def main() -> int:
                               for variant in variants], cores, out)
         shifts = [Shift(name) for name in SHIFTS if name != "upgrade"]
         runs = [Staging("run", file) for file in ALL_SCENARIOS]
-        real: list[Part] = [LONG, Households(), Segments(), *shifts, Encore(), Door(), *runs]
+        real: list[Part] = [LONG, Households(), Places(), Segments(), *shifts, Encore(), Door(),
+                            *runs]
         outcomes += audit_all(real, max(1, cores // 4), out)
     verdicts = collections.Counter(outcome.verdict for outcome in outcomes)
     print(", ".join(f"{count} {verdict}" for verdict, count in verdicts.items()))

@@ -39,11 +39,11 @@ class Screen:
     """A `kvod watch` that is switched on, and writes all that it says into a sitting."""
 
     def __init__(self, cluster: Cluster, secret: str, node: int, sitting: Sitting,
-                 clock: Clock) -> None:
+                 clock: Clock, *flags: object) -> None:
         self.sitting, self.clock = sitting, clock
         self.process = cluster.spawn(
             "watch", TITLE, "--token", secret, "--node", node, "--json", "--output", os.devnull,
-            "--loss", 0.01, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+            "--loss", 0.01, *flags, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
         self.listener = threading.Thread(target=self.listen, daemon=True)
         self.listener.start()
         self.awaits("admitted", since=0)

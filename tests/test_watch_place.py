@@ -1,0 +1,132 @@
+"""`kvod watch` saves only a place that its viewer reached, whatever its reader and its node do."""
+
+import fcntl
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from datetime import datetime
+
+import pytest
+
+from audit.shifts import TOMORROW
+from harness import wait_until
+from machines import Machines
+from viewing import FPS, TITLE, Watcher, decode_numbers, ingest_counter_film, runs_of, token
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Machines(tmp_path_factory.mktemp("cluster")) as running:
+        ingest_counter_film(running)
+        yield running
+        running.switch_off(*running.running)
+
+
+def place_of(cluster, subscriber):
+    return cluster.json("subscriber", "show", subscriber)["positions"][0]
+
+
+def await_event(watch, event):
+    return next(notice for notice in map(json.loads, watch.stderr) if notice["event"] == event)
+
+
+def watch_with_a_reader_that_waits(cluster, subscriber, *flags):
+    """Returns it once it has paused for that reader."""
+    watch = cluster.spawn("watch", TITLE, "--subscriber", subscriber, "--start", 0, "--json",
+                          "--output", "-", *flags, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE, bufsize=0)
+    fcntl.fcntl(watch.stdout, fcntl.F_SETPIPE_SZ, 4096)
+    await_event(watch, "paused")
+    return watch
+
+
+def test_film_that_the_reader_never_got_is_not_saved(cluster):
+    watch = watch_with_a_reader_that_waits(cluster, 1)
+    watch.stdout.close()
+    assert watch.wait(60) == 0
+    assert place_of(cluster, 1)["frame"] < FPS
+
+
+def test_the_pause_for_a_slow_reader_cancels_no_skip(cluster, tmp_path):
+    watch = watch_with_a_reader_that_waits(cluster, 2, "--delay-ms", 100)
+    for _ in range(2):
+        watch.stdin.write(b"skip 40\n")
+        time.sleep(0.15)
+    time.sleep(2)
+    with (tmp_path / "seen.ts").open("wb") as film:
+        reader = subprocess.Popen(["cat"], stdin=watch.stdout, stdout=film)
+    time.sleep(3)
+    watch.stdin.write(b"quit\n")
+    assert watch.wait(60) == reader.wait(60) == 0
+    first, *_, last = runs_of(decode_numbers("-i", tmp_path / "seen.ts"))
+    assert last.start - first.stop >= 79 * FPS
+
+
+def test_with_no_display_it_fails_and_moves_no_place(cluster, tmp_path, monkeypatch):
+    viewer = Watcher(cluster, 3, tmp_path / "seen.ts", "--start", 1000)
+    viewer.await_notice("saved")
+    viewer.quit()
+    before = place_of(cluster, 3)["frame"]
+    (tmp_path / "ffplay").symlink_to(shutil.which("ffplay"))
+    monkeypatch.setattr(cluster, "environment",
+                        {"KVOD_CLUSTER": str(cluster.file), "PATH": str(tmp_path)})
+    done = cluster.kvod("watch", TITLE, "--subscriber", 3, "--start", 2900, expect=1,
+                        stdin=subprocess.DEVNULL)
+    assert "no display" in done.stderr
+    assert place_of(cluster, 3)["frame"] == before
+
+
+def test_it_takes_the_longest_token_and_refuses_a_longer_line(cluster):
+    labels = [word for n in range(31) for word in ("--allow", f"label-{n}")]
+    longest = token(cluster, 4, *labels, "--allow", TITLE)
+    watch = cluster.spawn("watch", TITLE, "--subscriber", 4, "--output", os.devnull, text=True,
+                          stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert watch.stderr.readline().startswith("Playing")
+    said = watch.communicate(f"token {longest}\njump 5{' ' * 2000}00\nquit\n", timeout=60)[1]
+    assert [line for line in said.splitlines() if line.startswith("kvod:")] == [
+        "kvod: a command has at most 1024 bytes"]
+
+
+def test_one_nodes_wrong_clock_dates_nothing(cluster, tmp_path, monkeypatch):
+    subprocess.run(["cc", "-shared", "-fPIC", TOMORROW, "-o", tmp_path / "tomorrow.so"], check=True)
+    cluster.switch_off("access:0")
+    with monkeypatch.context() as patch:
+        patch.setitem(cluster.environment, "LD_PRELOAD", str(tmp_path / "tomorrow.so"))
+        cluster.switch_on("access:0")
+    cluster.wait_until_healthy()
+    viewer = Watcher(cluster, 5, tmp_path / "seen.ts", "--start", 1000, "--node", 0,
+                     "--token", token(cluster, 5, "--hours", 72))
+    viewer.await_notice("saved")
+    viewer.quit()
+    [record] = wait_until(lambda: cluster.kvod("records", "--subscriber", 5).stdout.splitlines())
+    for date in place_of(cluster, 5)["saved_at"], json.loads(record)["began"]:
+        assert abs(datetime.fromisoformat(date).timestamp() - time.time()) < 600
+
+
+class SilentTooLong(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(raises=SilentTooLong, reason="a box that is not run cannot name its gap")
+def test_a_box_that_is_held_up_at_the_end_of_a_stall_names_its_gap_in_time(cluster, tmp_path):
+    film = tmp_path / "seen.ts"
+    viewer = Watcher(cluster, 6, film, "--start", 0)
+    viewer.await_notice("saved")
+    nodes = [cluster.running[node] for node in ("access:0", "access:1")]
+    for node in nodes:
+        node.send_signal(signal.SIGSTOP)
+    try:
+        wait_until(lambda: film.stat().st_size and time.time() - film.stat().st_mtime > 1.2)
+        viewer.process.send_signal(signal.SIGSTOP)
+        time.sleep(1.2)
+        last_picture = film.stat().st_mtime
+        viewer.process.send_signal(signal.SIGCONT)
+        viewer.await_notice("gap")
+    finally:
+        for node in nodes:
+            node.send_signal(signal.SIGCONT)
+    if time.time() - last_picture > 2:
+        raise SilentTooLong
