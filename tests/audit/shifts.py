@@ -71,8 +71,8 @@ class Operator(Vandal):
         assert os.path.samefile(f"/proc/{self.cluster.pid(node)}/exe", KVOD)
 
     def pack_without_rest(self) -> None:
-        """To members whose clocks are a day ahead every viewing is cold, and the shorter that
-        records are kept, the sooner they come round again."""
+        """The shorter that records are kept, the sooner a viewing is cold and the members come
+        round again. Their clocks jump a day ahead too, which the nodes must follow."""
         with self.cluster.file.open("a") as file:
             file.write("\n[keep]\nrecords_days = 0.0001\n")
         script = self.cluster.folder / "tomorrow"

@@ -79,10 +79,10 @@ std::string expire_position(const std::string& value, Date saved_before, Date no
 }
 
 // All slices have their turn in a day, or in a tenth of the shortest time that anything is kept.
-std::chrono::milliseconds time_for_a_slice(Retention keep) {
+std::chrono::milliseconds time_for_a_round(Retention keep) {
   double days = std::min(1.0, keep.records_days / 10);
   if (keep.positions_days > 0) days = std::min(days, keep.positions_days / 10);
-  return std::max(20ms, (Date{} - days_before({}, days)) / keys::kSlices);
+  return Date{} - days_before({}, days);
 }
 
 }  // namespace
@@ -109,8 +109,9 @@ void pack_records(Client& client, Retention keep, Date now) {
 }
 
 void tidy_viewings(Client& client, int slice, Retention keep, Date now) {
+  const Date cold_before = now - std::min<Date::duration>(kColdAfter, time_for_a_round(keep));
   tidy(client, keys_under(keys::slice(slice)), [&](const std::string&, const std::string& value) {
-    const bool cold = decode_viewing(value).last_used() < now - kColdAfter;
+    const bool cold = decode_viewing(value).last_used() < cold_before;
     if (keep.positions_days == 0) return Bundle::Fate{value, cold};
     return Bundle::Fate{expire_position(value, days_before(now, keep.positions_days), now), cold};
   });
@@ -143,7 +144,8 @@ Date agree_on_date(Client& client, std::size_t members, std::size_t self, Date o
 void run_expiry(const StoreConfig& config, std::size_t self, const std::stop_token& stop) {
   Client client(config, 10s, stop);
   const std::size_t members = config.members.size();
-  const std::chrono::milliseconds turn = time_for_a_slice(config.keep);
+  const std::chrono::milliseconds turn =
+      std::max(20ms, time_for_a_round(config.keep) / keys::kSlices);
   // It begins where the clock says, so that restarts do not keep it from the last slices.
   for (auto step = date_now().time_since_epoch() / turn; rest(stop, turn); ++step) {
     const auto slice = static_cast<int>(step % keys::kSlices);
