@@ -90,14 +90,22 @@ def test_it_takes_the_longest_token_and_refuses_a_longer_line(cluster):
         "kvod: a command has at most 1024 bytes"]
 
 
-def test_one_nodes_wrong_clock_dates_nothing(cluster, tmp_path, monkeypatch):
+@pytest.fixture
+def node_a_day_ahead(cluster, tmp_path, monkeypatch):
     subprocess.run(["cc", "-shared", "-fPIC", TOMORROW, "-o", tmp_path / "tomorrow.so"], check=True)
     cluster.switch_off("access:0")
     with monkeypatch.context() as patch:
         patch.setitem(cluster.environment, "LD_PRELOAD", str(tmp_path / "tomorrow.so"))
         cluster.switch_on("access:0")
+    wait_until(lambda: cluster.status("access:0").get("serving"))
+    yield 0
+    cluster.switch_off("access:0")
+    cluster.switch_on("access:0")
     cluster.wait_until_healthy()
-    viewer = Watcher(cluster, 5, tmp_path / "seen.ts", "--start", 1000, "--node", 0,
+
+
+def test_one_nodes_wrong_clock_dates_nothing(cluster, tmp_path, node_a_day_ahead):
+    viewer = Watcher(cluster, 5, tmp_path / "seen.ts", "--start", 1000, "--node", node_a_day_ahead,
                      "--token", token(cluster, 5, "--hours", 72))
     viewer.await_notice("saved")
     viewer.quit()

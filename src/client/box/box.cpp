@@ -1,5 +1,8 @@
 #include "client/box/box.h"
 
+#include <functional>
+#include <list>
+
 #include "base/core/error.h"
 #include "client/box/listing.h"
 #include "client/box/playback.h"
@@ -57,7 +60,11 @@ class Box::Impl {
 
   void open(Time now, std::string title, std::optional<FrameIndex> frame, Opening opening,
             Reopening reopening = {}) {
-    if (playback_) past_ = counters();
+    if (playback_) {
+      past_ = counters();
+      earlier_.push_back(playback_->take_saver());
+      earlier_.back().wind_up(now);
+    }
     playback_.reset();
     inquiry_.reset();
     if (title.size() > kMaxTitleBytes) return refuse(now, Refusal::kNoSuchTitle, "no such title");
@@ -121,6 +128,10 @@ class Box::Impl {
     } else if (const auto message = uplink_.receive(from, datagram)) {
       if (message->has_description()) receive(now, from, message->description());
       if (message->has_unfinished()) listing_.receive(now, message->unfinished());
+      if (message->has_saved()) {
+        for (Saver& saver : earlier_) saver.receive(now, from, message->saved());
+        earlier_.remove_if(std::mem_fn(&Saver::idle));
+      }
       if (!playback_) return;
       playback_->receive(now, from, *message);
       playback_->advance(now);
@@ -132,6 +143,8 @@ class Box::Impl {
     now_ = now;
     if (inquiry_) take_answer(now);
     listing_.advance(now);
+    for (Saver& saver : earlier_) saver.advance(now, hub_.nodes().front().address, hub_.nodes());
+    earlier_.remove_if(std::mem_fn(&Saver::idle));
     if (playback_) playback_->advance(now);
     ask_again_if_missed(now);
     if (!inquiry_) return;
@@ -141,8 +154,10 @@ class Box::Impl {
   }
 
   Time deadline() const {
-    if (playback_) return std::min(listing_.deadline(), playback_->deadline());
-    return std::min(listing_.deadline(), inquiry_ ? inquiry_->deadline() : kNever);
+    Time next = listing_.deadline();
+    for (const Saver& saver : earlier_) next = std::min(next, saver.deadline());
+    if (playback_) return std::min(next, playback_->deadline());
+    return std::min(next, inquiry_ ? inquiry_->deadline() : kNever);
   }
 
   Counters counters() const {
@@ -154,6 +169,7 @@ class Box::Impl {
 
   std::uint64_t rejected() const { return uplink_.rejected(); }
   const Hub& hub() const { return hub_; }
+  bool saves_earlier() const { return !earlier_.empty(); }
   bool inquiring() const { return inquiry_.has_value(); }
   std::optional<Playback>& playback() { return playback_; }
 
@@ -197,6 +213,7 @@ class Box::Impl {
     Playback::Setup setup{random_.next() | 1, std::move(title), first_frame_, give_up_at_,
                           description.date_ms()};
     setup.opening = opening_;
+    if (saves_earlier()) setup.last_save_id = earlier_.back().last_id();
     if (reopening_.title != TitleId{}) {
       if (setup.title.id != reopening_.title) return;
       setup.id = reopening_.session;
@@ -228,6 +245,7 @@ class Box::Impl {
   Reopening reopening_;  // with no title, if the opening is by name
   std::optional<Inquiry> inquiry_;
   std::optional<Playback> playback_;
+  std::list<Saver> earlier_;  // of sessions that are over, and whose saves still wait
   Counters past_;
 };
 
@@ -285,6 +303,7 @@ State Box::state() const {
 bool Box::command_waits() const { return impl_->playback() && impl_->playback()->command_waits(); }
 
 bool Box::finished() const {
+  if (impl_->saves_earlier()) return false;
   return impl_->playback() ? impl_->playback()->finished() : !impl_->inquiring();
 }
 

@@ -75,7 +75,7 @@ class Box final : public wire::Endpoint {
   ~Box() override;
 
   // With no frame it resumes from the store. Answered by `admitted` or `refused`, and the box is
-  // then free to open again. Whatever it was doing is forgotten.
+  // then free to open again. Whatever it was doing is forgotten, but for the saves that wait.
   void open(Time now, std::string title, std::optional<FrameIndex> frame,
             Opening opening = Opening::kChosen);
   // The same for one title, whatever it is called now, and even if it has been retired or replaced.

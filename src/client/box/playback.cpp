@@ -42,7 +42,7 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       intake_(title_, buffer_),
       playout_(title_.timeline, buffer_, observer, options.every_frame, options.decoder),
       keeper_(title_.timeline, options.owner_names_place, setup.opening),
-      saver_(now, id_, setup.began_ms, title_.id, ticket_, uplink, observer),
+      saver_(now, id_, setup.began_ms, title_.id, setup.last_save_id, uplink, observer),
       ticket_(std::move(setup.ticket)),
       give_up_at_(setup.give_up_at),
       began_ms_(setup.began_ms),
@@ -74,7 +74,7 @@ void Playback::receive(Time now, Address from, const wire::ToBox& message) {
     stop(now, message.checked_in().refusal_code(), message.checked_in().refusal());
   } else if (message.has_recalled() && message.recalled().session() == id_) {
     receive(now, message.recalled());
-  } else if (message.has_saved() && message.saved().session() == id_) {
+  } else if (message.has_saved()) {
     saver_.receive(now, from, message.saved());
   } else if (message.has_echo() && message.echo().session() == id_) {
     wire::FromBox answer;
@@ -127,6 +127,7 @@ void Playback::receive(Time now, Address from, const wire::Status& status) {
   if (status.has_line()) line_ = status.line();
   // A ticket is the node's word. A rebooted box has one already, and waits only for the key.
   if (!status.ticket().empty()) ticket_ = status.ticket();
+  saver_.use_ticket(ticket_);
   if (stage_ == Stage::kAsking && !ticket_.empty() && status.key().size() == title_.key.size()) {
     admit(now, status);
   }

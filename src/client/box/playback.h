@@ -28,6 +28,7 @@ class Playback {
     std::int64_t began_ms = 0;
     std::string ticket;  // if the owner vouches for the viewer
     Opening opening{};
+    std::uint64_t last_save_id = 0;
   };
 
   // It begins at the first node of `hub`.
@@ -49,6 +50,9 @@ class Playback {
   void close(Time now, CloseReason reason);
   // Ends the session, or its opening, if that is a refusal that does. Returns whether it is.
   bool stop(Time now, wire::RefusalCode code, const std::string& text);
+
+  // For a box that is about to destroy this, and goes on with the saves.
+  Saver take_saver() { return std::move(saver_); }
 
   void receive_media(Time now, Address from, ByteView datagram);
   void receive(Time now, Address from, const wire::ToBox& message);

@@ -69,7 +69,8 @@ void Playback::jump(Time now, FrameIndex to) {
 void Playback::bookmark(Time now) { saver_.save(now, {position(now)}, SaveKind::kBookmark); }
 
 void Playback::remove_bookmark(Time now, FrameIndex frame) {
-  if (frame == clamp(frame)) saver_.save(now, {frame}, SaveKind::kBookmarkRemoval);
+  // It may lie beyond the end of a master that has replaced a longer one.
+  if (frame >= 0) saver_.save(now, {frame}, SaveKind::kBookmarkRemoval);
 }
 
 void Playback::showing(Time now, FrameIndex frame) { playout_.showing(now, frame); }

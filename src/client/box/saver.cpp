@@ -43,14 +43,14 @@ bool Saver::Pending::speaks_for(const Pending& earlier) const {
 }
 
 Saver::Saver(Time now, std::uint64_t session, std::int64_t began_ms, TitleId title,
-             const std::string& ticket, Uplink& uplink, Observer& observer)
+             std::uint64_t last_id, Uplink& uplink, Observer& observer)
     : session_(session),
       began_ms_(began_ms),
       title_(title),
-      ticket_(ticket),
       uplink_(uplink),
       observer_(observer),
-      clock_{now, began_ms} {}
+      clock_{now, began_ms},
+      ids_(last_id) {}
 
 // The first picture's save says as much, so the store is mostly spared this one.
 void Saver::note_admission(Time now) {
@@ -64,7 +64,12 @@ void Saver::close(Time now, std::optional<Place> place, wire::Ending ending) {
   ending_ = std::move(ending);
   add(now, place, SaveKind::kPosition);
   closing_sequence_ = sequence_;
-  give_up_at_ = now + kLinger;
+  wind_up(now);
+}
+
+void Saver::wind_up(Time now) {
+  recalling_.reset();
+  give_up_at_ = std::min(give_up_at_, now + kLinger);
 }
 
 void Saver::add(Time now, std::optional<Place> place, SaveKind kind) {
@@ -88,7 +93,7 @@ bool Saver::is_spoken_for(const Pending& save) const {
 
 void Saver::receive(Time now, Address from, const wire::Saved& saved) {
   const auto found = std::ranges::find(saves_, saved.sequence(), &Pending::sequence);
-  if (found == saves_.end()) return;
+  if (found == saves_.end() || saved.session() != session_) return;
   if (saved.outcome() == wire::Saved::OUT_OF_DATE) {
     // If this answer was late itself, the next save is refused too.
     clock_ = {now, saved.date_ms()};

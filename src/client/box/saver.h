@@ -13,23 +13,27 @@ namespace kvod::box {
 // is answered, and dates each save by when the viewer acted, on the store's clock.
 class Saver {
  public:
-  // The store's date is `began_ms` now. `ticket` is the session's, as it changes.
+  // The store's date is `began_ms` now. The observer's ids for saves follow `last_id`.
   Saver(Time now, std::uint64_t session, std::int64_t began_ms, TitleId title,
-        const std::string& ticket, Uplink& uplink, Observer& observer);
+        std::uint64_t last_id, Uplink& uplink, Observer& observer);
 
   void recall(Time now) { recalling_ = {now, now}; }
   void end_recall() { recalling_.reset(); }
+  void use_ticket(const std::string& ticket) { ticket_ = ticket; }
   // Says that the session is open, so that the box is no newcomer if it reboots.
   void note_admission(Time now);
   void save(Time now, Place place, SaveKind kind = SaveKind::kPosition);
   // The last save, which is given up in the end.
   void close(Time now, std::optional<Place> place, wire::Ending ending);
+  // Nothing more will be saved, and what waits is given up in the end.
+  void wind_up(Time now);
 
   void receive(Time now, Address from, const wire::Saved& saved);
   // Each request goes through `first`, and then through all of `nodes`.
   void advance(Time now, Address first, std::span<const Node> nodes);
   Time deadline() const;
 
+  std::uint64_t last_id() const { return ids_; }
   bool idle() const { return saves_.empty(); }
   std::uint64_t fenced() const { return fenced_; }
 
@@ -66,16 +70,16 @@ class Saver {
   std::uint64_t session_;
   std::int64_t began_ms_;
   TitleId title_;
-  const std::string& ticket_;
   Uplink& uplink_;
   Observer& observer_;
 
+  std::string ticket_;
   Dated clock_;  // the store's, as last told
   // The last place that was stored keeps its date, since the box's clock may stop while it sleeps.
   std::optional<Dated> stored_place_;
   std::optional<Attempts> recalling_;
   std::uint64_t sequence_ = 0;
-  std::uint64_t ids_ = 0;
+  std::uint64_t ids_;
   std::vector<Pending> saves_;  // oldest first
   std::uint64_t closing_sequence_ = 0;
   wire::Ending ending_;

@@ -232,6 +232,37 @@ TEST_F(Saves, ATokenReadsAndWritesOnlyThePlacesOfTitlesThatItOpens) {
   EXPECT_EQ(stored().frame, parents);
 }
 
+TEST_F(Saves, ThoseThatWaitOutliveTheNextOpening) {
+  Home& home = switch_on(screen(0), 100);
+  cut_line(home);
+  home.box.bookmark(now);
+  const FrameIndex mark = home.saves.back();
+  home.box.close(now);
+  home.box.open(now, "no film", 0);
+  run(500ms);
+  cut_line(home, false);
+  run(2s);
+  EXPECT_TRUE(home.box.finished());
+  EXPECT_EQ(home.saves_acknowledged, home.saves.size());
+  EXPECT_EQ(stored().frame, mark);
+  EXPECT_THAT(stored().bookmarks, ElementsAre(mark));
+}
+
+TEST_F(Saves, AShorterMasterStrandsNoPlaceOrBookmark) {
+  Home& home = switch_on(screen(0), 2000);
+  home.box.bookmark(now);
+  const FrameIndex mark = quit(home);
+  Title film = *directory.find(access::test::kFilm);
+  film.timeline.frames = 1000;
+  directory.put(film);
+  home.box.list_unfinished(now);
+  run(1s);
+  EXPECT_EQ(home.lists.at(0).value().at(0).frame, 999);
+  switch_on(screen(0), 0).box.remove_bookmark(now, mark);
+  run(1s);
+  EXPECT_THAT(stored().bookmarks, IsEmpty());
+}
+
 TEST_F(Saves, AScanIsSavedAsItGoes) {
   Home& home = switch_on(screen(0), 100);
   home.box.scan(now, 4);

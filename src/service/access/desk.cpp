@@ -133,8 +133,9 @@ void Desk::list_unfinished(Time now, const auth::Caller& caller) {
       if (refusal_to_open(now, caller.claim, *title)) continue;
       wire::Unfinished::Film& film = *films.Add();
       film.set_title(title->name);
-      film.set_frame(position.frame);
-      film.set_position_s(title->timeline.time_of(position.frame));
+      // A shorter master may have replaced the one that it was saved in.
+      film.set_frame(std::min(position.frame, title->timeline.frames - 1));
+      film.set_position_s(title->timeline.time_of(film.frame()));
       film.set_length_s(title->timeline.length());
       film.set_saved_at(position.saved_at.time_since_epoch().count());
       if (films.size() <= kMostUnfinished && answer.ByteSizeLong() <= auth::kMaxMessage) continue;
@@ -177,7 +178,8 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
 void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request) {
   const Title* title = find_title(request.title());
   if (title == nullptr || !attends(now, caller)) return;
-  if (request.frame() < 0 || request.frame() > title->timeline.frames) {
+  const bool removes = kind_of(request) == store::Save::Kind::kBookmarkRemoval;
+  if (request.frame() < 0 || (request.frame() > title->timeline.frames && !removes)) {
     ++counters_["box_message_malformed"];
     return;
   }
