@@ -97,6 +97,7 @@ TEST_F(Pressing, CallingOffAScanLeavesTheSkipBeforeIt) {
 
 TEST_F(Pressing, TappingSkipKeepsThePictureGoing) {
   regroup_film(25);
+  block_bytes = 12'000;  // nearly all of its stream
   for (const Duration every : {100ms, 130ms, 160ms, 200ms, 250ms}) {
     Home& home = watching(0, 44);
     FrameIndex target = 41 * 25 - 3;

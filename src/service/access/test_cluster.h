@@ -186,6 +186,7 @@ class Cluster : store::SessionStore {
   double node_streams;
   bool restarted;
   std::uint64_t starts = 0;
+  std::size_t block_bytes = 6000;
   std::size_t picture_bytes = 6000;  // of a scan
   Seconds clock_error = 0;           // of the node's date
   Time now{std::chrono::seconds(1)};
@@ -251,7 +252,8 @@ inline Server::Server(Cluster& cluster, ServerId id)
 inline void Server::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
   cluster.next_tick.emplace_back([this, name, done = std::move(done)] {
     const Key& key = cluster.directory.find(name.title)->key;
-    const std::size_t bytes = name.track == wire::Track::kScan ? cluster.picture_bytes : 6000;
+    const std::size_t bytes =
+        name.track == wire::Track::kScan ? cluster.picture_bytes : cluster.block_bytes;
     done(clock(), media::seal(key, name, Bytes(bytes - wire::kTagBytes)));
   });
 }
