@@ -64,7 +64,7 @@ class Screen:
                 notice["event"] == event for notice in self.sitting.notices[since:]):
             time.sleep(0.02)
 
-    def press(self, line: str, until: str) -> None:
+    def press(self, line: str, until: str | None) -> None:
         since = len(self.sitting.notices)
         self.sitting.presses.append((self.clock(), line))
         assert self.process.stdin
@@ -72,7 +72,8 @@ class Screen:
             self.process.stdin.write(f"{line}\n".encode())
         except BrokenPipeError:
             return
-        self.awaits(until, since)
+        if until:
+            self.awaits(until, since)
 
     def unplug(self) -> None:
         self.sitting.unplugged = self.clock()

@@ -36,10 +36,11 @@ class Act:
     sitting: Sitting
     t: float
     frames: range  # that the picture passed, or the bookmark's
+    doubtful_from: float = math.inf  # its box is told nothing sure from then on
 
     def acknowledged(self, counts: Callable[[float], bool]) -> bool:
-        return any(told["frame"] in self.frames and told["t"] >= self.t and counts(told["t"])
-                   for told in self.sitting.told(ANSWERS[self.kind]))
+        return any(told["frame"] in self.frames and self.t <= told["t"] < self.doubtful_from
+                   and counts(told["t"]) for told in self.sitting.told(ANSWERS[self.kind]))
 
 
 @dataclass
@@ -61,7 +62,9 @@ class Home:
         return [screen for screen in self.screens if screen.is_on() and screen not in self.frozen]
 
     def act(self, store_is_up: bool) -> None:
-        awake = self.awake()
+        # In an outage a screen has yet to hear that it is displaced, and its play does not count.
+        newest = {screen.sitting.screen: screen for screen in self.screens}
+        awake = [screen for screen in self.awake() if screen in newest.values()]
         weights = {"on": 2, "jump": 3, "bookmark": 2, "unbookmark": 2} if awake else {"on": 1}
         [deed] = self.draw.choices(list(weights), list(weights.values()))
         marks = [act.frames.start for act in self.acts if act.kind == "bookmark"]
@@ -80,9 +83,9 @@ class Home:
                 if told["t"] >= began:
                     self.note(deed, screen, began, told["frame"], told["frame"])
         elif deed == "unbookmark" and marks:
-            screen.press(f"unbookmark {marks[-1]}", until=ANSWERS[deed] if store_is_up else "")
+            screen.press(f"unbookmark {marks[-1]}", until=ANSWERS[deed] if store_is_up else None)
             self.note(deed, screen, began, marks[-1], marks[-1])
-        if screen.is_on() and self.draw.random() < (0.2 if store_is_up else 0.7):
+        if deed in ("on", "jump") and self.draw.random() < (0.2 if store_is_up else 0.7):
             screen.process.send_signal(signal.SIGSTOP)
             self.frozen.append(screen)
         time.sleep(APART_S)
@@ -186,6 +189,11 @@ class Places:
         for home in self.homes:
             for kind in kinds:
                 home.taken[kind].append((since, self.clock()))
+            # A frozen box may yet read an answer from before.
+            frozen = [screen.sitting for screen in home.frozen]
+            for act in home.acts:
+                if act.kind in kinds and any(act.sitting is sitting for sitting in frozen):
+                    act.doubtful_from = min(act.doubtful_from, since)
 
     def outage(self) -> None:
         self.cluster.switch_off(*MEMBERS)
