@@ -8,6 +8,6 @@ Found by a model, as an independent tester of 2.0.0.
 
 **Fix.** Reading changes nothing, and no place is saved before a first picture.
 
-**Cost.** A viewer who stops before the first picture has no place saved. Several tests had counted on one, and now wait for that picture.
+**Cost.** A viewer who stops before the first picture moves no place. Several tests had counted on one, and now wait for that picture. A pause or a bookmark in that moment is saved only if the household has no place yet.
 
 **Test.** `Saves.AScreenThatIsRefusedOrShowsNothingMovesNoPlace`, `Contract.ARecallTakesNothingFromTheSessionThatPlays`.

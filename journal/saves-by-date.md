@@ -18,7 +18,7 @@ The box has no calendar, and a node's may be wrong. Nodes take the middle of the
 
 The first idea was to send the place's age, and let the node subtract it from its date. But a save that lay for a minute in a paused node's socket
 would then be a minute too new. So the box sends the date of the act and its idea of the present, and the node stores nothing unless that
-is within 1.25 s behind and 0.5 s ahead. One test covers delay, drift, and a clock that stopped while a laptop slept. It needs no round trip to be measured:
+is within 1.25 s behind and 0.5 s ahead. One test covers delay, drift, and a clock that stopped while a laptop slept. The box adds half of the round trip to a date that it is told, and
 a correction that was itself delayed only earns another.
 
 A date from before the members' clocks were put back would win until its time had come. So a stored date over 5 s in the future gives way.
@@ -27,7 +27,7 @@ The store reads its clock after it has read the record, or a write that was held
 ## Why the losers are kept
 
 Dates alone do not cure the commonest case. A displaced box plays on for a second or two, so its saves really are the latest, and the first of them
-can land before anybody knows that it is displaced. Its closing save carries the date on which its displacer began, from the stop list. That caps its sitting,
+can land before anybody knows that it is displaced. Its closing save carries the date on which its displacer began, from the stop list. That caps its sitting, though never before its viewer's last control,
 and the other one's place comes back.
 
 Two simpler rules were dropped. "The newer session of a screen always wins" loses an evening when the older one was never displaced.
@@ -36,7 +36,7 @@ Two simpler rules were dropped. "The newer session of a screen always wins" lose
 ## What it costs
 
 - The wire is of version 3. An older box's saves have no date and could undo anything, so it is rejected by name, and boxes and nodes are upgraded together.
-- A line with a round trip of over 1.25 s, or a node that runs that late, saves nothing. The box tries the other nodes.
+- A line with a round trip of over 2.5 s, or a node that runs 1.25 s late, saves nothing. The box tries the other nodes.
 - A stored viewing grows by about 35 bytes, by about 45 for each further recent session, and by 35 for each bookmark (worked out from the fields).
 - Each save checks a ticket, and its transaction has one more condition, for `forget`. An opening writes once, where it wrote twice.
 - A box that sleeps, with its clock stopped, before a save has been acknowledged dates that save too late by the length of its sleep.

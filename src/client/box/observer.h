@@ -38,6 +38,7 @@ struct Place {
   FrameIndex frame = 0;
   bool keeps_later = false;  // if the position that the session found in the store is later
   std::optional<Time> at;    // when the viewer got there, if that was not just now
+  bool keeps_any = false;    // it is saved only if the store has no position
 };
 
 enum class SaveKind : std::uint8_t { kPosition, kBookmark, kBookmarkRemoval };

@@ -35,7 +35,14 @@ std::optional<Place> PlaceKeeper::choose(Place picture) {
   news_ = false;
   if (owner_names_place_) return named_;
   if (idle_ && timeline_.time_of(picture.frame - first_) >= kWatchingAgain) idle_ = false;
-  return idle_ || !picture.at ? std::nullopt : std::optional(picture);
+  if (idle_ || !picture.at) return std::nullopt;
+  if (alone_since_) picture.at = alone_since_;
+  return picture;
+}
+
+std::optional<Place> PlaceKeeper::stand_in(FrameIndex frame) const {
+  if (owner_names_place_ || idle_) return std::nullopt;
+  return Place{.frame = frame, .keeps_any = true};
 }
 
 }  // namespace kvod::box

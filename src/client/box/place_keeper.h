@@ -13,6 +13,13 @@ class PlaceKeeper {
 
   void begin_at(FrameIndex frame) { first_ = frame; }
   void viewer_acted() { idle_ = false; }
+  // After an interruption the box plays on by itself, and the viewer may have gone to another
+  // screen. So the place keeps its date, until they press something or the store shows that they
+  // have not.
+  void left_alone(std::optional<Time> reached_at) {
+    alone_since_ = alone_since_ ? alone_since_ : reached_at;
+  }
+  void attended() { alone_since_.reset(); }
   // From now on the owner's word counts, and not the picture.
   void name(Place place);
   // Dates a place that has just been named.
@@ -24,6 +31,8 @@ class PlaceKeeper {
   bool has_news() const { return news_; }
   // What to save for a picture at this place, which has no time if nothing has been shown.
   std::optional<Place> choose(Place picture);
+  // For a viewer who pauses or sets a bookmark before the first picture. It takes no other's place.
+  std::optional<Place> stand_in(FrameIndex frame) const;
 
  private:
   Timeline timeline_;
@@ -31,6 +40,7 @@ class PlaceKeeper {
   std::optional<Place> named_;
   bool news_ = false;
   bool idle_;
+  std::optional<Time> alone_since_;
   FrameIndex first_ = 0;
 };
 

@@ -98,6 +98,7 @@ class Playback {
   bool withholds(Time now) const;
   FrameIndex origin() const;
   void follow_playout(Time now);
+  void save_stand_in(Time now);
   void save_place(Time now, Place picture);
   void reach_end(Time now);
   bool can_start(Time now) const;

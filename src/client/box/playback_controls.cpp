@@ -66,7 +66,10 @@ void Playback::jump(Time now, FrameIndex to) {
   issue(now, {.kind = CommandKind::kSeek, .frame = clamp(to)});
 }
 
-void Playback::bookmark(Time now) { saver_.save(now, {position(now)}, SaveKind::kBookmark); }
+void Playback::bookmark(Time now) {
+  save_stand_in(now);
+  saver_.save(now, {position(now)}, SaveKind::kBookmark);
+}
 
 void Playback::remove_bookmark(Time now, FrameIndex frame) {
   // It may lie beyond the end of a master that has replaced a longer one.
@@ -132,6 +135,8 @@ void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
   auto& [command, number] = entry;
   current_number_ = number;
   if (command.id == 0 && playout_.phase() == Phase::kHeld) return playout_.go_on(now);
+  const bool comes_back = command.automatic && playout_.phase() == Phase::kInterrupted;
+  if (comes_back) keeper_.left_alone(playout_.reached_at(now));
   playout_.stop(now);
   if (is_unannounced(command)) command = announce(now, command);
   if (command.id != 0) {
@@ -139,11 +144,23 @@ void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
     // A pause moves nothing, and there may be nobody watching where the box has gone by itself.
     const bool chosen = !command.automatic && command.kind != CommandKind::kPause;
     if (chosen) keeper_.viewer_acted();
+    if (!command.automatic) {
+      keeper_.attended();
+      saver_.note_control(now);
+    }
+    if (command.kind == CommandKind::kPause) save_stand_in(now);
     if (!command.automatic || !options_.decoder) {
       save_place(now, {.frame = command.frame, .at = chosen ? now : playout_.reached_at(now)});
+    } else if (comes_back) {
+      save_place(now, {.frame = position(now), .at = playout_.reached_at(now)});
     }
   }
   playout_.begin(now, command);
+}
+
+void Playback::save_stand_in(Time now) {
+  if (playout_.reached_at(now)) return;
+  if (const auto place = keeper_.stand_in(position(now))) saver_.save(now, *place);
 }
 
 void Playback::save_place(Time now, Place picture) {
@@ -157,6 +174,7 @@ void Playback::catch_up(Time now) {
   now_ = std::max(now_, now);
   if (!admitted()) return;
   keeper_.advance(now);
+  if (saver_.holds_place()) keeper_.attended();
   const Phase before = playout_.phase();
   playout_.advance(now);
   if (playout_.over() && waiting_.empty()) return reach_end(now);

@@ -11,6 +11,7 @@ constexpr Duration kRepeat = 100ms;
 constexpr Duration kSlowRepeat = 2s;
 constexpr Duration kNextNode = 500ms;
 constexpr Duration kFirstPicture = 1s;
+constexpr std::int64_t kLongestWayBackMs = 1250;
 constexpr Duration kLinger = 5s;
 constexpr std::size_t kMaxPending = 64;
 
@@ -23,7 +24,7 @@ std::string_view why_not_saved(wire::Saved::Outcome outcome) {
     case wire::Saved::TOO_MANY_BOOKMARKS:
       return "too many bookmarks";
     case wire::Saved::NOT_FURTHER:
-      return "a place further on is kept";
+      return "the place from before is kept";
     case wire::Saved::TOO_LATE:
       return "the bookmarks have changed too much since";
     default:
@@ -38,7 +39,8 @@ bool Saver::Pending::speaks_for(const Pending& earlier) const {
   if (kind != SaveKind::kPosition) {
     return earlier.kind != SaveKind::kPosition && earlier.place.frame == place.frame;
   }
-  const bool as_sure = id != 0 && (!place.keeps_later || earlier.place.keeps_later);
+  const bool as_sure = id != 0 && (!place.keeps_later || earlier.place.keeps_later) &&
+                       (!place.keeps_any || earlier.place.keeps_any);
   return earlier.kind == SaveKind::kPosition && (earlier.id == 0 || as_sure);
 }
 
@@ -83,6 +85,7 @@ void Saver::add(Time now, std::optional<Place> place, SaveKind kind) {
     saves_.erase(oldest);
   }
   saves_.push_back(save);
+  if (place && kind == SaveKind::kPosition) holds_place_ = false;
   if (place) observer_.saving(now, save.id, place->frame, kind);
 }
 
@@ -95,13 +98,18 @@ void Saver::receive(Time now, Address from, const wire::Saved& saved) {
   const auto found = std::ranges::find(saves_, saved.sequence(), &Pending::sequence);
   if (found == saves_.end() || saved.session() != session_) return;
   if (saved.outcome() == wire::Saved::OUT_OF_DATE) {
-    // If this answer was late itself, the next save is refused too.
-    clock_ = {now, saved.date_ms()};
+    // If the answer took far more or less than half of the round trip, the next is refused too.
+    const std::int64_t own_ms = now.time_since_epoch() / 1ms;
+    const std::int64_t sent_ms = std::clamp(saved.box_ms(), own_ms - 2 * kLongestWayBackMs, own_ms);
+    clock_ = {now, saved.date_ms() + (own_ms - sent_ms) / 2};
     if (!std::exchange(found->attempts.corrected, true)) send(now, *found, from);
     return;
   }
   if (saved.outcome() == wire::Saved::FENCED || saved.outcome() == wire::Saved::OVERTAKEN) {
     ++fenced_;
+  }
+  if (found->id != 0 && found->kind == SaveKind::kPosition && !is_spoken_for(*found)) {
+    holds_place_ = saved.outcome() == wire::Saved::COMMITTED;
   }
   settle(now, *found, why_not_saved(saved.outcome()));
 }
@@ -170,7 +178,10 @@ void Saver::send(Time now, const Pending& save, Address node) {
   if (save.id != 0) body.set_frame(save.place.frame);
   body.set_keeps_later(save.place.keeps_later);
   body.set_date_ms(date_of(save.place.at.value_or(now)));
+  body.set_keeps_any(save.place.keeps_any);
+  if (pressed_at_) body.set_pressed_ms(date_of(*pressed_at_));
   body.set_sent_ms(date_of(now));
+  body.set_box_ms(now.time_since_epoch() / 1ms);
   body.set_bookmark(save.kind != SaveKind::kPosition);
   body.set_removes(save.kind == SaveKind::kBookmarkRemoval);
   body.set_closing(save.sequence == closing_sequence_);

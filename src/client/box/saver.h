@@ -22,6 +22,7 @@ class Saver {
   void use_ticket(const std::string& ticket) { ticket_ = ticket; }
   // Says that the session is open, so that the box is no newcomer if it reboots.
   void note_admission(Time now);
+  void note_control(Time now) { pressed_at_ = now; }
   void save(Time now, Place place, SaveKind kind = SaveKind::kPosition);
   // The last save, which is given up in the end.
   void close(Time now, std::optional<Place> place, wire::Ending ending);
@@ -34,6 +35,8 @@ class Saver {
   Time deadline() const;
 
   std::uint64_t last_id() const { return ids_; }
+  // The last place that it saved is the one that the store held then.
+  bool holds_place() const { return holds_place_; }
   bool idle() const { return saves_.empty(); }
   std::uint64_t fenced() const { return fenced_; }
 
@@ -77,6 +80,8 @@ class Saver {
   Dated clock_;  // the store's, as last told
   // The last place that was stored keeps its date, since the box's clock may stop while it sleeps.
   std::optional<Dated> stored_place_;
+  bool holds_place_ = false;
+  std::optional<Time> pressed_at_;
   std::optional<Attempts> recalling_;
   std::uint64_t sequence_ = 0;
   std::uint64_t ids_;

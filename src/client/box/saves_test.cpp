@@ -138,8 +138,67 @@ TEST_F(Saves, AScreenThatIsRefusedOrShowsNothingMovesNoPlace) {
   blank.box.pause(now);
   blank.box.close(now);
   run(1s);
-  EXPECT_THAT(blank.saves, IsEmpty());
+  EXPECT_EQ(blank.saves_acknowledged, 0);
   EXPECT_EQ(stored().frame, last);
+}
+
+TEST_F(Saves, APauseBeforeTheFirstPictureGivesAPlaceToAHouseholdWithNone) {
+  Home& blank = watch(screen(0), 200);
+  blank.line_loss = loses_film;
+  run(500ms);
+  blank.box.pause(now);
+  quit(blank);
+  EXPECT_EQ(stored().frame, 200);
+}
+
+TEST_F(Saves, AControlCountsThoughItsScreenIsLaterFoundToBeDisplaced) {
+  memory().available = false;
+  Home& old = switch_on(screen(0), 100);
+  switch_on(screen(0, 1), 500).box.pause(now);
+  run(5s);
+  old.box.jump(now, 2000);
+  run(1s);
+  memory().available = true;
+  run(15s);
+  ASSERT_EQ(old.ending, CloseReason::kDisplaced);
+  EXPECT_GE(stored().frame, 2000);
+}
+
+TEST_F(Saves, ASmallerPlanTakesBackNothingThatWasPlayedBeforeIt) {
+  const Home& old = switch_on(screen(0), 1000);
+  Home& newer = switch_on(screen(1, 1), 100);
+  newer.box.pause(now);
+  run(15s);
+  newer.box.renew_token(
+      auth::Token::issue(keys, {kViewers, auth::WallTime(24h), auth::Terms{1, 1}}).to_string());
+  run(10s);
+  ASSERT_EQ(old.ending, CloseReason::kDisplaced);
+  EXPECT_EQ(stored().frame, old.saves.back());
+}
+
+TEST_F(Saves, ABoxThatPlaysOnByItselfYieldsToWhatWasDoneMeanwhile) {
+  Home& first = switch_on(screen(0), 100);
+  cut_line(first);
+  run(20s);
+  const FrameIndex later = quit(switch_on(screen(1, 1), 5000));
+  cut_line(first, false);
+  run(25s);
+  ASSERT_EQ(first.box.state(), State::kPlaying);
+  EXPECT_EQ(stored().frame, later);
+  first.box.pause(now);
+  run(1s);
+  EXPECT_EQ(stored().frame, first.saves.back());
+}
+
+TEST_F(Saves, ABoxThatPlaysOnByItselfCountsAgainIfNothingWasDoneMeanwhile) {
+  Home& first = switch_on(screen(0), 100);
+  cut_line(first);
+  run(20s);
+  cut_line(first, false);
+  run(5s);
+  quit(switch_on(screen(1, 1), 5000));
+  run(11s);
+  EXPECT_EQ(stored().frame, first.saves.back());
 }
 
 TEST_F(Saves, ReconnectingMovesNoPlaceUntilTheViewerWatches) {

@@ -40,6 +40,7 @@ store::Save::Kind kind_of(const wire::Save& save) {
   using enum store::Save::Kind;
   if (!save.has_frame()) return kNoPlace;
   if (save.bookmark()) return save.removes() ? kBookmarkRemoval : kBookmark;
+  if (save.keeps_any()) return kPositionIfNone;
   return save.keeps_later() ? kPositionIfFurther : kPosition;
 }
 
@@ -207,6 +208,7 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
     ++counters_["save_out_of_date"];
     saved.set_outcome(wire::Saved::OUT_OF_DATE);
     saved.set_date_ms(date->time_since_epoch().count());
+    saved.set_box_ms(request.box_ms());
     return boxes_.send(caller, *answer);
   }
 
@@ -231,7 +233,8 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
                          // Only one that was admitted is left open, for a reboot to be let in by.
                          .closing = request.closing() || !admitted,
                          .screen = claim.screen(),
-                         .displaced_at = store_.stop_list().displaced_at(session)};
+                         .displaced_at = store_.stop_list().displaced_at(session),
+                         .pressed = date_until(request.pressed_ms(), *date)};
   store_.save(save, [=, this](Time then, store::SaveOutcome outcome) {
     if (outcome == store::SaveOutcome::kOvertaken || outcome == store::SaveOutcome::kBarred) {
       ++counters_["save_fenced"];

@@ -12,15 +12,15 @@ using Seat = Household::Seat;
 constexpr std::chrono::minutes kLatestReport{2};
 constexpr std::size_t kMostSeats = 100;
 
-// The next session of its own screen, or else the household's newest.
-Date displacer_began(const std::vector<Seat>& seats, const Seat& seat) {
+// When the next session of its own screen began, or else when the household became too many.
+Date displaced_when(const std::vector<Seat>& seats, const Seat& seat, Date too_many_since) {
   const auto next = std::ranges::find_if(
       seats, [&](const Seat& other) { return &other > &seat && other.screen == seat.screen; });
-  return (next != seats.end() ? *next : seats.back()).session.began;
+  return next != seats.end() ? next->session.began : too_many_since;
 }
 
 void displace_the_surplus(std::vector<Seat>& seats, std::vector<Seat>::iterator reporter,
-                          bool tentative) {
+                          bool tentative, Date too_many_since) {
   std::set<std::uint8_t> playing;
   std::size_t allowed = 0;
   for (auto seat = seats.rbegin(); seat != seats.rend(); ++seat) {
@@ -29,7 +29,7 @@ void displace_the_surplus(std::vector<Seat>& seats, std::vector<Seat>::iterator 
     const bool surplus = playing.size() == allowed || !playing.insert(seat->screen).second;
     seat->displaced =
         surplus && &*seat < &*reporter && (!tentative || seat->screen == reporter->screen);
-    if (seat->displaced) seat->displaced_at = displacer_began(seats, *seat);
+    if (seat->displaced) seat->displaced_at = displaced_when(seats, *seat, too_many_since);
   }
   if (seats.size() > kMostSeats) seats.erase(seats.begin());
 }
@@ -56,11 +56,15 @@ void Household::hear(const SessionReport& report) {
     });
     seat = seats.insert(newer, {report.name, report.screen});
   }
+  // Unless a session has just begun, what has changed is the limit, or the store has come back.
+  const Date newest = seats.back().session.began;
+  const bool for_newcomer =
+      report.screens >= seat->screens && report.date() < newest + kLatestReport;
   seat->screens = report.screens;
   seat->moves = report.moves;
   // So that most reports change nothing here, and cost the store no write.
   if (seat->until < report.date() + kLease / 2) seat->until = report.date() + kLease;
-  displace_the_surplus(seats, seat, report.tentative);
+  displace_the_surplus(seats, seat, report.tentative, for_newcomer ? newest : report.date());
 }
 
 void Household::expire(Date now) {

@@ -22,7 +22,7 @@ struct Household {
     std::uint32_t moves = 0;
     Date until{};
     bool displaced = false;  // it stays so until its lease ends, for every node to see
-    Date displaced_at{};     // when the session began that it had to make way for
+    Date displaced_at{};     // from when it should not have played
 
     bool operator==(const Seat&) const = default;
   };

@@ -41,6 +41,7 @@ struct Save {
   enum class Kind : std::uint8_t {
     kPosition,
     kPositionIfFurther,  // unless the session has saved one, it gives way to a further frame
+    kPositionIfNone,     // the same, to any frame
     kBookmark,
     kBookmarkRemoval,
     kNoPlace,  // it says only that the session is open, or has closed
@@ -56,6 +57,7 @@ struct Save {
   bool closing = false;
   std::uint8_t screen = 0;
   std::optional<Date> displaced_at;  // what it played from then on was not the viewer's doing
+  Date pressed{};                    // the viewer's last control, up to which it was, even so
 };
 
 enum class SaveOutcome : std::uint8_t {

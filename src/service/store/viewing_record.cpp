@@ -64,8 +64,9 @@ SaveOutcome edit_bookmark(ViewingRecord& record, const Save& save, Date now) {
 }
 
 auto rank(const Sitting& sitting) {
-  const Date date =
-      sitting.displaced_at ? std::min(sitting.date, *sitting.displaced_at - 1ms) : sitting.date;
+  const Date attended_until =
+      sitting.displaced_at ? std::max(*sitting.displaced_at - 1ms, sitting.pressed) : Date::max();
+  const Date date = std::min(sitting.date, attended_until);
   return std::tuple(sitting.frame.has_value(), date, sitting.began, sitting.session);
 }
 
@@ -82,7 +83,8 @@ void move_place(ViewingRecord& record, Sitting& own, const Save& save, Date now)
   }
   own.frame = save.frame;
   own.sequence = save.sequence;
-  own.date = std::max(own.date, save.date);
+  if (save.kind != Kind::kPositionIfNone) own.date = std::max(own.date, save.date);
+  own.pressed = save.pressed;
 }
 
 // The latest stays, whatever its age.
@@ -101,7 +103,9 @@ SaveOutcome note_sitting(ViewingRecord& record, const Save& save, Date now) {
   Sitting& own = sitting_of(record, save);
   const Sitting before = own;
   const bool gives_way =
-      save.kind == Kind::kPositionIfFurther && !own.frame && record.frame > save.frame;
+      !own.frame && (save.kind == Kind::kPositionIfNone
+                         ? record.frame.has_value()
+                         : save.kind == Kind::kPositionIfFurther && record.frame > save.frame);
   const bool has_place = save.kind != Kind::kNoPlace && !gives_way;
   if (has_place && (!own.frame || save.sequence > own.sequence)) move_place(record, own, save, now);
   own.closed |= save.closing;

@@ -26,6 +26,7 @@ struct ViewingRecord {
     std::uint64_t sequence = 0;  // of the save of that frame
     Date date{};                 // when the picture reached it
     std::optional<Date> displaced_at;
+    Date pressed{};
 
     bool operator==(const Sitting&) const = default;
   };

@@ -53,6 +53,7 @@ void write_sitting(const ViewingRecord::Sitting& sitting, stored::Viewing::Sitti
   if (sitting.frame) out.set_frame(*sitting.frame);
   out.set_sequence(sitting.sequence);
   out.set_date(to_ms(sitting.date));
+  out.set_pressed(to_ms(sitting.pressed));
   if (sitting.displaced_at) out.set_displaced_at(to_ms(*sitting.displaced_at));
 }
 
@@ -63,7 +64,8 @@ ViewingRecord::Sitting read_sitting(const stored::Viewing::Sitting& in) {
                                  .closed = in.closed(),
                                  .heard = from_ms(in.heard()),
                                  .sequence = in.sequence(),
-                                 .date = from_ms(in.date())};
+                                 .date = from_ms(in.date()),
+                                 .pressed = from_ms(in.pressed())};
   if (in.has_frame()) sitting.frame = in.frame();
   if (in.has_displaced_at()) sitting.displaced_at = from_ms(in.displaced_at());
   return sitting;

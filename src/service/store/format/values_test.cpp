@@ -14,7 +14,8 @@ TEST(Values, EveryFlippedBitIsNoticed) {
       .frame = 54321,
       .saved_at = std::chrono::sys_days(std::chrono::days(20'000)),
       .bookmarks = {0, 1500},
-      .sittings = {{33, date, 2, true, date + 1s, 54321, 9, date + 2s, date + 3s}, {.session = 34}},
+      .sittings = {{33, date, 2, true, date + 1s, 54321, 9, date + 2s, date + 3s, date + 6s},
+                   {.session = 34}},
       .edits = {{1500, {date + 4s, 33, date, 5}}},
       .removals_forgotten = date + 5s};
   const std::string sound = encode(record);

@@ -1,0 +1,42 @@
+#include "client/box/saver.h"
+
+#include <gtest/gtest.h>
+
+namespace kvod::box {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SlowLine : public testing::Test, public Observer, public wire::Network {
+ protected:
+  void send(Address /*to*/, ByteView datagram) override {
+    wire::parse(auth::Envelope::read(datagram)->open(token.signature, datagram).value(), sent);
+  }
+  void send(Address /*to*/, wire::Train /*train*/) override {}
+  void join(Address /*group*/, Address /*source*/) override {}
+  void leave(Address /*group*/) override {}
+
+  auth::Token token = auth::Token::issue(auth::Keys::from_seed(1), {});
+  Uplink uplink{token, 1, *this};
+  wire::FromBox sent;
+};
+
+// The store's clock is the box's, and each way takes 900 ms.
+TEST_F(SlowLine, TheBoxAllowsForTheWayBack) {
+  const std::array nodes{Node{.address = {1, 1}}};
+  Saver saver(Time(10s), 1, 9'100, TitleId{7}, 0, uplink, *this);
+  saver.save(Time(20s), {42});
+  saver.advance(Time(20s), nodes[0].address, nodes);
+  wire::Saved answer;
+  answer.set_session(1);
+  answer.set_sequence(1);
+  answer.set_outcome(wire::Saved::OUT_OF_DATE);
+  answer.set_date_ms(20'900);
+  answer.set_box_ms(sent.save().box_ms());
+  saver.receive(Time(21'800ms), nodes[0].address, answer);
+  EXPECT_EQ(sent.save().sent_ms(), 21'800);
+  EXPECT_EQ(sent.save().date_ms(), 20'000);
+}
+
+}  // namespace
+}  // namespace kvod::box
