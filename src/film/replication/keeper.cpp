@@ -101,7 +101,9 @@ std::vector<TitleId> Keeper::find_missing(const Directory& directory) const {
   std::multimap<std::tuple<bool, double, std::size_t>, TitleId> by_urgency;
   for (const auto& [id, title] : directory.titles()) {
     if (assets_.holds(id) || !belongs_on(config_.self, directory, id)) continue;
-    const std::size_t copies = directory.copies_of(id).size();
+    const std::size_t copies = std::ranges::count_if(directory.copies_of(id), [&](ServerId server) {
+      return !directory.inventories.at(server)->leaving;
+    });
     by_urgency.insert({{copies > 1, -directory.load_of(id), copies}, id});
   }
   std::vector<TitleId> missing;

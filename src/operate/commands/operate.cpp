@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/core/error.h"
@@ -80,7 +82,8 @@ void add_drain(CLI::App& app) {
   CLI::Option* undo = command.app->add_flag("--undo")
                           ->description("Have it take work again")
                           ->excludes(restart, remove);
-  command.app->add_flag("--force", options->force, "Even if a peer is unhealthy, or there is none");
+  command.app->add_flag("--force", options->force,
+                        "Even if a peer is unhealthy, there is none, or a film has no other copy");
   command.app->add_option("--timeout-s", options->patience, "For each step")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 1e6));
@@ -195,9 +198,21 @@ struct KeyChange {
 std::string_view change_key(const cluster::Cluster& cluster, const KeyChange& change) {
   auth::Keys keys = cluster::load_keys(cluster);
   KeyRing& ring = change.billing ? keys.billing : keys.cluster;
+  const std::string_view which = change.billing ? "billing" : "cluster";
   if (change.drop_previous && !ring.previous) {
-    throw Error("{} has no previous {} key", cluster.keys.string(),
-                change.billing ? "billing" : "cluster");
+    throw Error("{} has no previous {} key", cluster.keys.string(), which);
+  }
+  if (change.rotate && ring.previous) {
+    throw Error(
+        "{} has a previous {} key already, which may still be in use. Finish that change "
+        "first: restart every node, and use --drop-previous",
+        cluster.keys.string(), which);
+  }
+  if (change.drop_previous && !change.billing) {
+    if (const auto behind = upkeep::nodes_without_the_new_key(cluster); !behind.empty()) {
+      throw Error("the previous key is the only one of {}: first copy {} there, and restart them",
+                  fmt::join(behind, ", "), cluster.keys.string());
+    }
   }
   change.rotate ? auth::rotate(ring) : ring.previous.reset();
   cluster::replace_keys(cluster, keys);

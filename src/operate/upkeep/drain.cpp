@@ -2,12 +2,15 @@
 
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <set>
 #include <thread>
 
 #include "base/core/inventory.h"
+#include "base/core/trouble.h"
 #include "base/io/loop.h"
 #include "operate/cluster/admin_client.h"
 #include "operate/cluster/credentials.h"
+#include "operate/upkeep/survey.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/catalog/claim.h"
 
@@ -16,23 +19,10 @@ namespace {
 
 using cluster::Node;
 using cluster::Role;
-using Json = nlohmann::json;
 
 constexpr std::string_view kRemovalClaim = "\tremoval";  // no title has such a name
 constexpr Duration kPollEvery = std::chrono::milliseconds(200);
 constexpr Duration kReadCatalogEvery = std::chrono::seconds(2);
-
-void require_healthy_peers(const cluster::Cluster& cluster, const Node& node) {
-  const std::vector<Node> peers = cluster.all(node.name.role);
-  const std::string name = node.name.to_string();
-  if (peers.size() == 1) throw Error("{} has no peer to take its work; --force goes ahead", name);
-  for (const Node& peer : peers) {
-    if (peer.name != node.name && !cluster::is_healthy(peer)) {
-      throw Error("{} is not healthy, so {} is not drained; --force goes ahead",
-                  peer.name.to_string(), name);
-    }
-  }
-}
 
 void await(const std::function<bool()>& done, Seconds patience, const std::string& failure,
            Duration every = kPollEvery) {
@@ -60,30 +50,111 @@ bool is_leaving(const Directory& directory, ServerId server) {
   return told != directory.inventories.end() && told->second->leaving;
 }
 
-std::size_t count_staying(const Directory& directory, ServerId without) {
-  return std::ranges::count_if(std::views::keys(directory.servers), [&](ServerId server) {
-    return server != without && !is_leaving(directory, server);
-  });
+// Boxes reach only the access nodes of their own hub.
+std::vector<Node> peers_of(const cluster::Cluster& cluster, const Node& node) {
+  std::vector<Node> peers = cluster.all(node.name.role);
+  std::erase_if(peers,
+                [&](const Node& peer) { return peer.name == node.name || peer.hub != node.hub; });
+  return peers;
 }
 
-// A leaving server ranks last, so it is still among a title's holders only if copies are lacking.
-std::size_t count_films_that_need(const Directory& directory, ServerId server) {
-  const std::size_t staying = std::max<std::size_t>(count_staying(directory, server), 1);
-  return std::ranges::count_if(std::views::keys(directory.titles()), [&](TitleId title) {
-    std::vector<ServerId> others = directory.copies_of(title);
-    if (std::erase(others, server) == 0) return false;
-    std::erase_if(others, [&](ServerId other) { return is_leaving(directory, other); });
-    return others.size() < staying && std::ranges::count(directory.holders(title), server) > 0;
+std::vector<Json> ask_status(const cluster::AdminClient& admin, const std::vector<Node>& nodes) {
+  return ask_all(nodes, [&](const Node& node) { return admin.get(node, "/status"); });
+}
+
+// A lost film and a low bit rate are faults of the whole cluster, and make no node less fit.
+std::optional<std::string> own_fault(const Json& status) {
+  for (const Json& trouble : status["troubles"]) {
+    if (trouble["fault"] && trouble["kind"] != "film_lost" &&
+        trouble["kind"] != "bitrate_too_low") {
+      return trouble["sentence"].get<std::string>();
+    }
+  }
+  return std::nullopt;
+}
+
+// A fault is given time to clear, since it outlasts its cause, such as the last node's restart.
+void require_sound_peers(const cluster::AdminClient& admin, const std::vector<Node>& peers,
+                         const Node& node) {
+  const std::string name = node.name.to_string();
+  if (peers.empty()) {
+    throw Error("{} has no peer{} to take its work; --force goes ahead", name,
+                node.hub.empty() ? "" : fmt::format(" in hub \"{}\"", node.hub));
+  }
+  const Time give_up = io::Loop::now() + kTroubleLingers + std::chrono::seconds(2);
+  for (bool sound = false; !sound;) {
+    sound = true;
+    for (const Json& peer : ask_status(admin, peers)) {
+      const std::optional<std::string> why =
+          peer["healthy"] ? own_fault(peer) : peer["trouble"].get<std::string>();
+      if (why && (!peer["healthy"] || io::Loop::now() > give_up)) {
+        throw Error("{} is not healthy ({}), so {} is not drained; --force goes ahead",
+                    peer["node"].get<std::string>(), *why, name);
+      }
+      sound &= !why;
+    }
+    if (!sound) std::this_thread::sleep_for(kPollEvery);
+  }
+}
+
+// The servers whose copies can be counted on. The store also lists those that died a while ago.
+std::set<ServerId> answering(const cluster::AdminClient& admin, const std::vector<Node>& servers) {
+  const std::vector<Json> answers = ask_status(admin, servers);
+  std::set<ServerId> found;
+  for (std::size_t i = 0; i < servers.size(); ++i) {
+    if (answers[i].contains("role")) found.insert(ServerId{servers[i].name.id});
+  }
+  return found;
+}
+
+std::set<ServerId> staying_among(std::set<ServerId> servers, const Directory& directory) {
+  std::erase_if(servers, [&](ServerId server) {
+    return !directory.servers.contains(server) || is_leaving(directory, server);
   });
+  return servers;
+}
+
+// The films on `server` that have fewer copies on `others` than is `needed` of their title, which
+// is null for a film that the catalog does not list.
+std::vector<TitleId> films_that_need(const Directory& directory, ServerId server,
+                                     const std::set<ServerId>& others,
+                                     const std::function<std::size_t(const Title*)>& needed) {
+  std::vector<TitleId> films;
+  const auto told = directory.inventories.find(server);
+  if (told == directory.inventories.end()) return films;
+  for (const TitleId film : told->second->films) {
+    const std::size_t copies = std::ranges::count_if(
+        directory.copies_of(film), [&](ServerId holder) { return others.contains(holder); });
+    if (!directory.purged.contains(film) && copies < needed(directory.find(film))) {
+      films.push_back(film);
+    }
+  }
+  return films;
+}
+
+void require_other_copies(const cluster::Cluster& cluster, const cluster::AdminClient& admin,
+                          const Node& server) {
+  const Directory directory = store::Catalog(cluster::store_config(cluster)).read();
+  const std::vector<TitleId> films = films_that_need(
+      directory, ServerId{server.name.id}, answering(admin, peers_of(cluster, server)),
+      [](const Title* title) { return title != nullptr ? 1 : 0; });
+  if (films.empty()) return;
+  throw Error(
+      "{} has the only copy of \"{}\" ({} such films), so it is not drained: wait until no "
+      "server lacks a film in `kvod status`; --force goes ahead",
+      server.name.to_string(), directory.find(films.front())->name, films.size());
 }
 
 }  // namespace
 
 Json drain(const cluster::Cluster& cluster, cluster::NodeName name, const DrainOptions& options) {
   const Node& node = streaming_node(cluster, name);
-  if (!options.force) require_healthy_peers(cluster, node);
-
   const cluster::AdminClient admin(cluster::load_keys(cluster));
+  if (!options.force) {
+    require_sound_peers(admin, peers_of(cluster, node), node);
+    if (name.role == Role::kServer) require_other_copies(cluster, admin, node);
+  }
+
   const Time start = io::Loop::now();
   const Json before = admin.post(node, "/drain");
   await([&] { return admin.get(node, "/status")["drained"].get<bool>(); }, options.patience,
@@ -112,6 +183,7 @@ Json remove_server(const cluster::Cluster& cluster, cluster::NodeName name,
   }
   const ServerId id{name.id};
   store::Catalog catalog(cluster::store_config(cluster));
+  catalog.require_whole();
   // From the count until the store shows that it is leaving, so that the next one counts without
   // it.
   std::optional<store::Claim> turn;
@@ -123,28 +195,39 @@ Json remove_server(const cluster::Cluster& cluster, cluster::NodeName name,
     return other.name.role == Role::kServer && other.name != name &&
            is_leaving(servers, ServerId{other.name.id});
   });
-  const std::size_t staying = count_staying(servers, id);
+  const cluster::AdminClient admin(cluster::load_keys(cluster));
+  const std::vector<Node> peers = peers_of(rest, node);
+  if (!options.force && !peers.empty()) require_sound_peers(admin, peers, node);
+  const std::size_t staying = staying_among(answering(admin, peers), servers).size();
   if (staying == 0) throw Error("{} is the last server", name.to_string());
-  if (!options.force) {
-    require_healthy_peers(rest, node);
-    if (staying < Title::kUsualCopies) {
-      throw Error("without {}, each film would have only {} of its {} copies; --force goes ahead",
-                  name.to_string(), staying, Title::kUsualCopies);
-    }
+  if (!options.force && staying < Title::kUsualCopies) {
+    throw Error("without {}, each film would have only {} of its {} copies; --force goes ahead",
+                name.to_string(), staying, Title::kUsualCopies);
   }
 
-  const cluster::AdminClient admin(cluster::load_keys(cluster));
   admin.post(node, "/leave");
   await([&] { return is_leaving(catalog.read_servers(), id); }, options.patience,
         fmt::format("{} has not told the store that it is leaving", name.to_string()));
   turn.reset();
   const auto count = [&] {
+    catalog.require_whole();
     const Directory directory = catalog.read();
     if (!is_leaving(directory, id)) {
       throw Error("{} is no longer leaving: it has restarted, or been told to stay",
                   name.to_string());
     }
-    return count_films_that_need(directory, id);
+    const std::set<ServerId> others = staying_among(answering(admin, peers), directory);
+    // Peers that fall silent meanwhile lower what is asked for only as far as was allowed at first.
+    const std::size_t most =
+        std::max(others.size(), std::min<std::size_t>(staying, Title::kUsualCopies));
+    return films_that_need(directory, id, others,
+                           [&](const Title* title) -> std::size_t {
+                             // One that is not listed may be about to be published or restored. It
+                             // is refilled then.
+                             if (title == nullptr) return options.force ? 0 : 1;
+                             return std::min<std::size_t>(title->copies, most);
+                           })
+        .size();
   };
   for (std::size_t films = count(); films > 0;) {
     waiting(films);

@@ -10,7 +10,7 @@ namespace kvod::upkeep {
 struct DrainOptions {
   // Then stop the node, and wait until its supervisor has brought it back with all its links.
   bool restart = false;
-  // Go ahead although a peer is unhealthy, or there is none.
+  // Go ahead although a peer is unhealthy, there is none, or a film has no other copy.
   bool force = false;
   Seconds patience = 300;  // for each of those steps
 };

@@ -1,6 +1,7 @@
 #include "operate/upkeep/survey.h"
 
 #include <future>
+#include <set>
 
 #include "base/core/error.h"
 #include "base/core/timecode.h"
@@ -187,6 +188,31 @@ std::string survey_text(const Json& survey) {
   return text + fmt::format("{} viewers on {:.1f} server streams and {:.1f} plant streams\n",
                             survey["viewers"].dump(), survey["server_streams"].get<double>(),
                             survey["plant_streams"].get<double>());
+}
+
+std::vector<std::string> nodes_without_the_new_key(const cluster::Cluster& cluster) {
+  const auto answering_to = [&](const auth::Keys& keys) {
+    const cluster::AdminClient admin(keys);
+    std::set<std::string> names;
+    for (const Json& node : ask_all(cluster.streaming_nodes(),
+                                    [&](const Node& one) { return admin.get(one, "/status"); })) {
+      if (node.contains("role")) names.insert(node["node"].get<std::string>());
+    }
+    store::StoreConfig config = cluster::store_config(cluster);
+    config.secret = keys.derive("store");
+    const std::vector<store::MemberHealth> members = store::find_members(config);
+    for (const Node& node : cluster.all(Role::kStore)) {
+      const store::MemberHealth& member = members[node.name.id];
+      if (member.answers || member.guard) names.insert(node.name.to_string());
+    }
+    return names;
+  };
+  auth::Keys keys = cluster::load_keys(cluster);
+  const std::set<std::string> running = answering_to(keys);
+  keys.cluster.previous.reset();
+  std::vector<std::string> behind;
+  std::ranges::set_difference(running, answering_to(keys), std::back_inserter(behind));
+  return behind;
 }
 
 Json sessions_of_subscriber(const cluster::Cluster& cluster, SubscriberId subscriber) {

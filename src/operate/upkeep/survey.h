@@ -21,6 +21,9 @@ std::vector<Json> ask_all(const std::vector<cluster::Node>& nodes,
 Json survey(const cluster::Cluster& cluster);
 std::string survey_text(const Json& survey);
 
+// The servers, access nodes and members that run with only the previous cluster key.
+std::vector<std::string> nodes_without_the_new_key(const cluster::Cluster& cluster);
+
 // {sessions, unanswered}. A box that is moving has a session on two nodes.
 Json sessions_of_subscriber(const cluster::Cluster& cluster, SubscriberId subscriber);
 Json sessions_of_title(const cluster::Cluster& cluster, const std::string& title);

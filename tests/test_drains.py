@@ -1,0 +1,92 @@
+"""Drains and removals that would cost a film or its viewers, and key changes out of turn."""
+
+import shutil
+
+from film_checks import make_small_film
+from harness import Cluster, wait_until
+from machines import Machines
+
+
+def holders(cluster, film):
+    return {file.parent.name.replace("-", ":")
+            for file in cluster.folder.glob(f"server-*/{film}.asset")}
+
+
+def bar_copying(cluster, film, server):
+    """Stands for a copy that takes hours: a folder lies where it would be written."""
+    bar = cluster.folder / server.replace(":", "-") / f"{film}.partial"
+    (bar / "in-the-way").mkdir(parents=True)
+    return bar
+
+
+def only_film(cluster):
+    [title] = cluster.json("titles")["titles"]
+    return title["id"]
+
+
+def test_a_second_removal_waits_for_the_films_that_it_took_from_the_first(tmp_path):
+    with Cluster(tmp_path / "state", "--servers", 5) as cluster:
+        cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 1))
+        film = only_film(cluster)
+        before = holders(cluster, film)
+        first = min(before)
+        cluster.kvod("drain", "--remove", first)
+        [second] = holders(cluster, film) - before
+        [last] = {f"server:{number}" for number in range(5)} - holders(cluster, film)
+        bar = bar_copying(cluster, film, last)
+        refusal = cluster.kvod("drain", "--remove", second, "--timeout-s", 4, expect=1).stderr
+        assert "1 films are still not copied" in refusal
+        shutil.rmtree(bar)
+        cluster.kvod("drain", "--remove", second)
+        assert len(holders(cluster, film) - {first, second}) == 3
+
+
+def test_a_server_with_a_films_only_copy_is_not_drained(tmp_path):
+    with Cluster(tmp_path / "state") as cluster:
+        cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 1))
+        film = only_film(cluster)
+        bars = [bar_copying(cluster, film, server) for server in ("server:1", "server:2")]
+        for bar in bars:
+            bar.with_suffix(".asset").unlink()
+        wait_until(lambda: cluster.json("titles")["titles"][0]["servers"] == [0])
+        assert 'only copy of "film"' in cluster.kvod("drain", "server:0", expect=1).stderr
+        assert not cluster.status("server:0")["draining"]
+        for bar in bars:
+            shutil.rmtree(bar)
+        wait_until(lambda: cluster.kvod("drain", "server:0", expect=None).returncode == 0)
+
+
+def test_a_drain_needs_sound_peers_in_its_own_hub(tmp_path):
+    with Cluster(tmp_path / "state") as cluster:
+        (cluster.folder / "server-1").rename(tmp_path / "away")
+        wait_until(lambda: not cluster.status("server:1")["healthy"])
+        assert "server:1 is not healthy" in cluster.kvod("drain", "server:0", expect=1).stderr
+        text = cluster.file.read_text()
+        cluster.file.write_text(text.replace("[[access]]\n", '[[access]]\nhub = "north"\n', 1))
+        assert 'no peer in hub "north"' in cluster.kvod("drain", "access:0", expect=1).stderr
+
+
+def test_no_server_is_removed_while_the_catalog_is_lost(tmp_path):
+    with Machines(tmp_path / "state") as machines:
+        machines.add_film("film")
+        machines.await_copies_of_the_catalog("film")
+        machines.empty_the_store()
+        wait_until(lambda: any(trouble["kind"] == "catalog_lost"
+                               for trouble in machines.status("server:0")["troubles"]))
+        wait_until(lambda: machines.kvod("backup", tmp_path / "backup", expect=None).returncode)
+        refusal = machines.kvod("drain", "--remove", "--force", "server:0", expect=1).stderr
+        assert "lost its catalog" in refusal
+
+
+def test_the_key_in_use_is_neither_rotated_away_nor_dropped(tmp_path):
+    with Cluster(tmp_path / "state") as cluster:
+        file = cluster.folder / "keys.toml"
+        for which in [], ["--billing"]:
+            cluster.kvod("keys", "--rotate", *which)
+            once = file.read_text()
+            assert "already" in cluster.kvod("keys", "--rotate", *which, expect=1).stderr
+            assert file.read_text() == once
+        refusal = cluster.kvod("keys", "--drop-previous", expect=1).stderr
+        assert all(node in refusal for node in ("store:1", "server:2", "access:0"))
+        assert file.read_text() == once
+        cluster.wait_until_healthy()
