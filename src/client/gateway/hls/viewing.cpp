@@ -26,6 +26,13 @@ Outcome outcome_of(const settop::Notice& refusal) {
   return refusal.may_pass() ? Outcome::kUnavailable : Outcome::kForbidden;
 }
 
+Outcome outcome_of(std::optional<box::CloseReason> reason) {
+  using enum box::CloseReason;
+  if (reason == kTitleErased) return Outcome::kNotFound;
+  const bool forbidden = reason == kBlocked || reason == kTokenRejected || reason == kNotAllowed;
+  return forbidden ? Outcome::kForbidden : Outcome::kDisplaced;
+}
+
 void reply_to(const Request& request, Answer answer) {
   if (const auto reply = request.reply.lock()) (*reply)(std::move(answer));
 }
@@ -77,11 +84,9 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
   } else if (notice.kind == kRefused) {
     refuse_all(Stage::kShut, {outcome_of(notice), notice.text});
   } else if (notice.kind == kClosed) {
-    const bool forbidden = notice.close_reason == box::CloseReason::kBlocked ||
-                           notice.close_reason == box::CloseReason::kTokenRejected ||
-                           notice.close_reason == box::CloseReason::kNotAllowed;
-    refuse_all(Stage::kOver, {forbidden ? Outcome::kForbidden : Outcome::kDisplaced, notice.text});
-    if (forbidden) may_reopen_at_ = now + kQuiet;
+    const Outcome outcome = outcome_of(notice.close_reason);
+    refuse_all(Stage::kOver, {outcome, notice.text});
+    if (outcome == Outcome::kForbidden) may_reopen_at_ = now + kQuiet;
   } else if (notice.kind == kPlaying) {
     steering_->started_at(notice.frame);
   } else if (notice.kind == kGap) {

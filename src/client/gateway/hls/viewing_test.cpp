@@ -300,6 +300,12 @@ TEST_F(HlsViewing, APlayerThatWasBlockedIsAdmittedAgainIfTheClusterAgrees) {
   EXPECT_EQ(fetch(3, 4), Outcome::kOk);
 }
 
+TEST_F(HlsViewing, APurgedTitleIsNotFound) {
+  EXPECT_EQ(fetch(0, 3), Outcome::kOk);
+  tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kTitleErased});
+  EXPECT_EQ(fetch(3, 4), Outcome::kNotFound);
+}
+
 TEST_F(HlsViewing, ARequestThatWasAbandonedDoesNotSteer) {
   EXPECT_EQ(fetch(0, 5), Outcome::kOk);
   patience = 0s;

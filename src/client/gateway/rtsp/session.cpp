@@ -237,9 +237,9 @@ void Session::tell(const settop::Notice& notice) {
 }
 
 void Session::closed(const settop::Notice& notice) {
+  flowing_ = false;
   if (wanted_ && notice.close_reason == box::CloseReason::kEnd) {
     wanted_->frame = wanted_->frame.value_or(shown_);  // the film ended under a PLAY
-    wanted_->afresh = true;
     return request();
   }
   if (std::exchange(wanted_, std::nullopt)) {
@@ -296,7 +296,8 @@ void Session::read_receipts() {
 // The film waits for a player that is too far behind or has gone, until it has had all of it.
 void Session::follow_receipts() {
   if (!open_) return;
-  if (const auto frame = receipts_.reached()) {
+  // Until a new session's film flows, the receipts are of the last one's.
+  if (const auto frame = receipts_.reached(); frame && flowing_) {
     tuner_->reached(*frame, place_chosen_);
   }
   const Duration behind = receipts_.unacknowledged_for(io::Loop::now());
