@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "film/ingest/read/strict_decoder.h"
+#include "film/ingest/write/captions.h"
 #include "film/ingest/write/converter.h"
 #include "film/ingest/write/encoder.h"
 #include "film/ingest/write/picture_filters.h"
@@ -107,7 +108,11 @@ class EncodedPictures : public Pictures {
  public:
   EncodedPictures(const Film& film, const Recipe& recipe)
       : timeline_(recipe.timeline),
-        converter_(film.tracks.picture, std::bind_front(picture_filters, recipe.format)),
+        converter_(film.tracks.picture,
+                   [this, &recipe](AVFrame& frame, const Stream& stream, std::size_t number) {
+                     captions_.take_from(frame);
+                     return picture_filters(recipe.format, frame, stream, number);
+                   }),
         encoder_(open_x264(
             recipe, "faster",
             fmt::format("keyint={}:scenecut=0:bframes=0:vbv-maxrate={:.0f}:vbv-bufsize={:.0f}",
@@ -140,12 +145,13 @@ class EncodedPictures : public Pictures {
     sent_.reset(av_frame_clone(shown_ ? shown_.get() : coming_.get()));
     sent_->pts = number_++;
     sent_->pict_type = AV_PICTURE_TYPE_NONE;
-    // Captions are sent once, however often their picture is repeated.
-    if (shown_) av_frame_remove_side_data(shown_.get(), AV_FRAME_DATA_A53_CC);
+    captions_.put_on(*sent_,
+                     (static_cast<double>(sent_->pts) + kSlack) / av_q2d(encoder_->framerate));
     return sent_.get();
   }
 
   Timeline timeline_;
+  Captions captions_;
   Converter converter_;
   av::Owned<AVCodecContext> encoder_;
   FrameIndex number_ = 0;

@@ -106,10 +106,18 @@ class SoundFilters {
     constexpr Seconds kGap = 0.1;
     const Stamp& stamp = stream.stamps[number];
     if (std::abs(stamp.time - std::exchange(end_, stamp.end())) > kGap) ++gaps_;
+    // Channels that are added together may pass full scale. To turn all of a film down for that
+    // would make its speech 8 dB quieter than that of others.
+    const std::string limiter = frame.ch_layout.nb_channels > channels_
+                                    ? fmt::format(
+                                          "aformat=sample_fmts=dbl:channel_layouts={}c,"
+                                          "alimiter=limit=0.89:level=0:latency=1,",
+                                          channels_)
+                                    : "";
     return fmt::format(
         "{},aresample@{}={}:flags=res:min_comp=0.005:max_soft_comp={}:min_hard_comp=0.03,"
-        "aformat=sample_fmts=fltp:channel_layouts={}c,abuffersink",
-        source_of_sound(frame), gaps_, kRate, stretches_.at(&stream), channels_);
+        "{}aformat=sample_fmts=fltp:channel_layouts={}c,abuffersink",
+        source_of_sound(frame), gaps_, kRate, stretches_.at(&stream), limiter, channels_);
   }
 
  private:
