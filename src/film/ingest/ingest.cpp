@@ -25,9 +25,22 @@ bool is_outdated(const Title& title) { return title.provenance.ingest_revision <
 
 Made make(const Request& request, const Limits& limits, const Source& source, TitleId id,
           const ScratchFile& asset, const std::function<void(double)>& progress) {
-  Made made = make_asset(source, id, limits, asset.path(), [&](Seconds done) {
-    if (source.estimated_length) progress(std::min(1.0, done / *source.estimated_length));
-  });
+  Made made;
+  try {
+    if (request.metadata && !request.metadata->movie_md5.empty()) {
+      require_checksum(source, request.metadata->movie_md5);
+    }
+    made = make_asset(source, id, limits, asset.path(), [&](Seconds done) {
+      if (source.estimated_length) progress(std::min(1.0, done / *source.estimated_length));
+    });
+  } catch (const std::exception&) {
+    require_unchanged(source);  // which would be the true cause
+    throw;
+  }
+  if (!require_unchanged(source) && request.destination &&
+      !Master(source.path).is_source_of(made.title)) {
+    refuse_as_changed();
+  }
   made.title.name = canonical(request.name);
   made.title.provenance.ingest_revision = kIngestRevision;
   return made;

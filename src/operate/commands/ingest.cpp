@@ -2,12 +2,14 @@
 
 #include <unistd.h>
 
-#include <atomic>
+#include <cstring>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "base/core/error.h"
 #include "base/core/unicode.h"
+#include "base/os/apart.h"
+#include "base/os/write_error.h"
 #include "film/ingest/delivery/delivery.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/at_least.h"
@@ -76,7 +78,14 @@ void require_own_name(const ingest::Request& request, const FilesByName& files) 
   }
 }
 
-enum class Turn { kDone, kFailed, kTaken };
+// These are exit codes too, which must differ from a sanitizer's.
+enum class Turn { kDone = 0, kFailed = 10, kTaken = 11 };
+
+Turn fail(const std::filesystem::path& file, std::string_view why, bool json) {
+  fmt::print(stderr, "kvod: {}: {}\n", file.string(), why);
+  if (json) print_json({{"file", file.string()}, {"error", why}});
+  return Turn::kFailed;
+}
 
 Turn ingest_one(const ingest::Request& request, const std::string& fault, const FilesByName& files,
                 bool json) {
@@ -95,37 +104,43 @@ Turn ingest_one(const ingest::Request& request, const std::string& fault, const 
     if (outcome) print_outcome(request, *outcome, json);
     return outcome ? Turn::kDone : Turn::kTaken;
   } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "kvod: {}: {}\n", request.file.string(), error.what());
-    if (json) print_json({{"file", request.file.string()}, {"error", error.what()}});
-    return Turn::kFailed;
+    return fail(request.file, error.what(), json);
   }
 }
 
-// Has `jobs` threads give each film a turn. Returns those that another ingest was working on.
-std::vector<ingest::Delivery> go_through(const std::vector<ingest::Delivery>& films, unsigned jobs,
-                                         const std::function<Turn(const ingest::Delivery&)>& take) {
+// Gives each film a turn. Each of several has a process of its own, so that a decoder which crashes
+// ends no other.
+std::vector<Turn> go_through(const std::vector<ingest::Delivery>& films,
+                             const IngestOptions& options,
+                             const std::function<Turn(const ingest::Delivery&)>& take) {
+  if (films.size() == 1) return {take(films[0])};
   std::vector<Turn> turns(films.size());
-  std::atomic<std::size_t> next = 0;
-  std::vector<std::jthread> workers(std::min<std::size_t>(jobs, films.size()));
-  for (std::jthread& worker : workers) {
-    worker = std::jthread([&] {
-      for (std::size_t i = next++; i < films.size(); i = next++) turns[i] = take(films[i]);
-    });
-  }
-  workers.clear();
-  std::vector<ingest::Delivery> taken;
-  for (std::size_t i = 0; i < films.size(); ++i) {
-    if (turns[i] == Turn::kTaken) taken.push_back(films[i]);
-  }
-  return taken;
+  os::run_apart(
+      films.size(), options.jobs, [&](std::size_t i) { return static_cast<int>(take(films[i])); },
+      [&](std::size_t i, os::Ending ending) {
+        turns[i] = static_cast<Turn>(ending.code);
+        if (ending.signal != 0) {
+          turns[i] =
+              fail(films[i].file,
+                   fmt::format("its ingest was ended by a signal: {}", sigdescr_np(ending.signal)),
+                   options.json);
+        }
+      });
+  return turns;
 }
 
 // One bad file does not stop the others. A film that another ingest has is tried until that one is
 // done with it or dead, so that success means that all are published.
 void ingest_all(const IngestOptions& options, double stream_kbps,
                 const std::optional<ingest::Destination>& destination) {
-  std::vector<ingest::Delivery> films = ingest::find_films(options.paths);
-  if (!options.name.empty() && films.size() > 1) throw UsageError("--name needs a single file");
+  ingest::Deliveries found = ingest::find_films(options.paths);
+  for (const auto& [file, why] : found.passed_over) {
+    fmt::print(stderr, "Passed over {}: {}\n", file.string(), why);
+  }
+  std::vector<ingest::Delivery>& films = found.films;
+  if (!options.name.empty() && std::ranges::count(films, "", &ingest::Delivery::fault) > 1) {
+    throw UsageError("--name needs a single file");
+  }
   const auto name_for = [&](const ingest::Delivery& film) {
     if (!options.name.empty()) return options.name;
     return film.metadata && !film.metadata->name.empty() ? film.metadata->name
@@ -135,7 +150,6 @@ void ingest_all(const IngestOptions& options, double stream_kbps,
   for (const ingest::Delivery& film : films) {
     if (film.fault.empty()) by_name[canonical(name_for(film))].push_back(film.file);
   }
-  std::atomic<bool> failed = false;
   const auto take = [&](const ingest::Delivery& film) {
     const Turn turn = ingest_one({.file = film.file,
                                   .name = name_for(film),
@@ -147,11 +161,19 @@ void ingest_all(const IngestOptions& options, double stream_kbps,
                                   .replace = options.replace,
                                   .disks_gone = options.disks_gone},
                                  film.fault, by_name, options.json);
-    if (turn == Turn::kFailed) failed = true;
-    std::fflush(stdout);
+    if (std::fflush(stdout) != 0) os::cannot_write("standard output");
     return turn;
   };
-  for (std::size_t told = 0; !(films = go_through(films, options.jobs, take)).empty();) {
+  bool failed = false;
+  for (std::size_t told = 0;;) {
+    const std::vector<Turn> turns = go_through(films, options, take);
+    std::vector<ingest::Delivery> taken;
+    for (std::size_t i = 0; i < films.size(); ++i) {
+      if (turns[i] == Turn::kTaken) taken.push_back(films[i]);
+      failed |= turns[i] != Turn::kTaken && turns[i] != Turn::kDone;
+    }
+    films = std::move(taken);
+    if (films.empty()) break;
     if (std::exchange(told, films.size()) != films.size()) {
       fmt::print(stderr, "Waiting for {} films that another ingest is working on\n", films.size());
     }

@@ -54,97 +54,127 @@ bool has(pugi::xml_node asset, const char* attribute, const char* value) {
 }
 
 // A package may name only what lies in or under its own folder. Providers' systems often give a
-// URL, or a name in another case.
+// URL, a path of Windows, or a name in another case.
 fs::path content_of(pugi::xml_node asset, const fs::path& folder, const Listing& beside) {
-  const fs::path given =
-      fs::path(asset.child("Content").attribute("Value").value()).lexically_normal();
+  std::string value(absl::StripAsciiWhitespace(asset.child("Content").attribute("Value").value()));
+  std::ranges::replace(value, '\\', '/');
+  const fs::path given = fs::path(value).lexically_normal();
   if (!given.has_filename()) return {};
-  if (given.is_relative() && *given.begin() != ".." && exists(folder / given)) {
-    return folder / given;
+  std::error_code unreachable;
+  if (given.is_relative() && *given.begin() != ".." && exists(folder / given, unreachable)) {
+    return place_of(folder / given);
   }
-  const std::string name = given.filename();
-  if (exists(folder / name)) return folder / name;
-  const auto listed = beside.find(absl::AsciiStrToLower(name));
-  return listed == beside.end() ? folder / name : listed->second;
+  const std::vector<fs::path> alike = beside.called(given.filename());
+  return alike.size() == 1 ? alike[0] : folder / given.filename();
+}
+
+// Some providers fill the field with zeros, or a word, for none.
+std::string md5_of(pugi::xml_node asset) {
+  constexpr std::size_t kDigits = 32;
+  const std::string text = absl::AsciiStrToLower(first(asset, {"Content_CheckSum"}));
+  const bool is_one = text.size() == kDigits && std::ranges::all_of(text, absl::ascii_isxdigit) &&
+                      text != std::string(kDigits, '0');
+  return is_one ? text : "";
 }
 
 // Series, seasons and episodes have several spellings among providers.
 Metadata read_title(pugi::xml_node title) {
-  Metadata metadata{
-      .name = first(title, {"Title", "Title_Brief"}),
-      .about = {.series = first(title, {"Series_Name", "Series_Title"}),
-                .season = number<std::uint32_t>(title, {"Season_Number", "Season"}).value_or(0),
-                .episode =
-                    number<std::uint32_t>(title, {"Episode_Number", "Episode_ID"}).value_or(0),
-                .rating = first(title, {"Rating"}),
-                .summary = first(title, {"Summary_Short", "Summary_Medium"})},
-      .labels = values(title, {"Category", "Genre", "Rating"})};
-  for (const std::string& time : values(title, {"Licensing_Window_Start"})) {
-    open_no_sooner_than(time, metadata.window);
-  }
-  for (const std::string& time : values(title, {"Licensing_Window_End"})) {
-    close_no_later_than(time, metadata.window);
-  }
-  return metadata;
+  return {.name = first(title, {"Title", "Title_Brief"}),
+          .about = {.series = first(title, {"Series_Name", "Series_Title"}),
+                    .season = number<std::uint32_t>(title, {"Season_Number", "Season"}).value_or(0),
+                    .episode =
+                        number<std::uint32_t>(title, {"Episode_Number", "Episode_ID"}).value_or(0),
+                    .rating = first(title, {"Rating"}),
+                    .summary = first(title, {"Summary_Short", "Summary_Medium"})},
+          .labels = values(title, {"Category", "Genre", "Rating"})};
 }
 
-Package read_package(pugi::xml_node root, const fs::path& folder, const Listing& beside) {
-  if (has(root, "Verb", "DELETE")) {
+// A window or a verb belongs on the title, and is obeyed on the package or a movie too.
+void obey(pugi::xml_node asset, LicenceWindow& window) {
+  if (has(asset, "Verb", "DELETE")) {
     throw Error("it asks for a title's deletion: use `kvod titles retire`");
   }
-  Package package;
+  for (const std::string& time : values(asset, {"Licensing_Window_Start"})) {
+    open_no_sooner_than(time, window);
+  }
+  for (const std::string& time : values(asset, {"Licensing_Window_End"})) {
+    close_no_later_than(time, window);
+  }
+}
+
+// Notes the files that it names before it finds any fault.
+void read_package(pugi::xml_node root, const fs::path& folder, const Listing& beside,
+                  Package& package) {
   std::vector<pugi::xml_node> titles;
+  std::vector<pugi::xml_node> binding{root};
   fs::path poster;
   for (const pugi::xpath_node& found : root.select_nodes(".//Asset")) {
     const pugi::xml_node asset = found.node();
     const fs::path content = content_of(asset, folder, beside);
     if (has(asset, "Asset_Class", "title")) {
       titles.push_back(asset);
-    } else if (has(asset, "Asset_Class", "movie") && package.movie.empty()) {
-      package.movie = content;
-      package.movie_bytes = number<std::uintmax_t>(asset, {"Content_FileSize"});
+      binding.push_back(asset);
+    } else if (has(asset, "Asset_Class", "movie")) {
+      binding.push_back(asset);
+      if (content.empty()) continue;
+      package.movies.push_back({content,
+                                number<std::uintmax_t>(asset, {"Content_FileSize"}).value_or(0),
+                                md5_of(asset)});
     } else if (has(asset, "Asset_Class", "poster") ||
                (has(asset, "Asset_Class", "box cover") && poster.empty())) {
-      poster = content;
+      if (!has(asset, "Verb", "DELETE")) poster = content;
     } else {
       package.others.push_back(content);
     }
   }
+  if (!titles.empty()) package.metadata = read_title(titles[0]);
+  package.metadata.poster = poster;
+  for (const pugi::xml_node asset : binding) obey(asset, package.metadata.window);
   if (titles.size() != 1) {
     throw Error("it has {} assets of the class title, not one", titles.size());
   }
-  package.metadata = read_title(titles[0]);
-  package.metadata.poster = poster;
-  return package;
+}
+
+// Any version of ADI, with any prefix, or whatever else has a licence window.
+bool is_sign_of_a_package(pugi::xml_node node) {
+  const std::string name = absl::AsciiStrToLower(node.name());
+  const std::string local = name.substr(name.find(':') + 1);
+  const auto names_a_window = [](pugi::xml_attribute attribute) {
+    return absl::StartsWithIgnoreCase(attribute.value(), "Licensing_Window");
+  };
+  return local == "adi" || local == "adi2" || local == "adi3" ||
+         local.starts_with("licensing_window") ||
+         std::any_of(node.attributes_begin(), node.attributes_end(), names_a_window);
 }
 
 }  // namespace
 
-Listing list_folder(const fs::path& folder) {
-  Listing listing;
-  std::error_code unreadable;
-  for (const fs::path& file : fs::directory_iterator(folder, unreadable)) {
-    listing.emplace(absl::AsciiStrToLower(file.filename().string()), file);
-  }
-  return listing;
-}
-
 std::optional<Package> read_adi(const fs::path& file, const Listing& beside) {
+  if (!is_regular_file(file)) throw Error("it is no file that can be read");
   const media::File input(file, media::File::Mode::kRead);
   const Bytes text = input.read(0, std::min<std::uint64_t>(input.size(), kMostBytes));
   pugi::xml_document document;
   const pugi::xml_parse_result parsed = document.load_buffer(text.data(), text.size());
+  const std::string unsound =
+      fmt::format("it is not sound XML: {} at byte {}", parsed.description(), parsed.offset);
   // What was read before an error stays in the document, so one that is cut short is still known.
-  const pugi::xml_node root = document.child("ADI");
-  const bool meant =
-      !document.document_element() || absl::EqualsIgnoreCase(file.stem().string(), "adi");
-  if (!root && !meant) return std::nullopt;
-  if (input.size() > kMostBytes) throw Error("it is larger than {} bytes", kMostBytes);
-  if (!parsed) {
-    throw Error("it is not sound XML: {} at byte {}", parsed.description(), parsed.offset);
+  if (!document.find_node(is_sign_of_a_package) && Listing::loose(file.stem()) != "adi") {
+    if (!parsed && !document.document_element().first_child()) throw Error("{}", unsound);
+    return std::nullopt;
   }
-  if (!root) throw Error("it is not a package of ADI 1.1");
-  return read_package(root, file.parent_path(), beside);
+  const pugi::xml_node root = document.child("ADI");
+  Package package{.is_read_through = parsed && root && input.size() <= kMostBytes};
+  try {
+    read_package(root, file.parent_path(), beside, package);
+  } catch (const Error& error) {
+    package.fault = error.what();
+  }
+  if (!root) package.fault = "it is not a package of ADI 1.1";
+  if (!parsed) package.fault = unsound;
+  if (input.size() > kMostBytes) {
+    package.fault = fmt::format("it is larger than {} bytes", kMostBytes);
+  }
+  return package;
 }
 
 }  // namespace kvod::ingest

@@ -12,10 +12,17 @@ struct Delivery {
   std::string fault;  // why it must not be ingested, if so
 };
 
+struct Deliveries {
+  std::vector<Delivery> films;
+  // What might have been expected among them, and why it is not.
+  std::vector<std::pair<std::filesystem::path, std::string>> passed_over;
+};
+
 // Files stand for themselves, and a package for its movie. A folder stands for the films at any
 // depth in it, in order of path: the packages' movies, and the files that are not hidden, have a
-// film's extension, and belong to no package. Throws Error if it has none.
-std::vector<Delivery> find_films(const std::vector<std::filesystem::path>& paths);
+// film's extension, and belong to no package. A folder that has none, or cannot be read, is a
+// delivery with a fault.
+Deliveries find_films(const std::vector<std::filesystem::path>& paths);
 
 // A sidecar of either kind. Throws Error.
 Metadata read_sidecar(const std::filesystem::path& file);

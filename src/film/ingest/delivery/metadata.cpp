@@ -1,5 +1,6 @@
 #include "film/ingest/delivery/metadata.h"
 
+#include <absl/strings/strip.h>
 #include <absl/time/time.h>
 
 #include <sstream>
@@ -10,12 +11,26 @@
 namespace kvod::ingest {
 namespace {
 
+// Abseil's own LocalTimeZone takes whatever it cannot load for UTC.
+absl::TimeZone local_zone() {
+  const char* name = std::getenv("TZ");  // NOLINT(concurrency-mt-unsafe): nothing sets it
+  absl::TimeZone zone = absl::LocalTimeZone();
+  if (name == nullptr || *name == '\0' || absl::LoadTimeZone(absl::StripPrefix(name, ":"), &zone)) {
+    return zone;
+  }
+  throw Error(
+      "it has a time with no zone, and TZ is '{}', which names none: give one such as "
+      "America/Chicago",
+      name);
+}
+
 // A date with no time of day stands for the midnight `days` after its start.
 std::chrono::sys_seconds parse_time(const std::string& text, int days) {
-  const absl::TimeZone zone = absl::LocalTimeZone();
   absl::Time time = absl::InfinitePast();
-  for (const char* format : {"%E4Y-%m-%d%ET%H:%M:%E*S%Ez", "%E4Y-%m-%d%ET%H:%M:%E*S",
-                             "%E4Y-%m-%d %H:%M:%E*S", "%E4Y-%m-%d%ET%H:%M"}) {
+  const bool has_zone = absl::ParseTime("%E4Y-%m-%d%ET%H:%M:%E*S%Ez", text, &time, nullptr);
+  const absl::TimeZone zone = has_zone ? absl::UTCTimeZone() : local_zone();
+  for (const char* format :
+       {"%E4Y-%m-%d%ET%H:%M:%E*S", "%E4Y-%m-%d %H:%M:%E*S", "%E4Y-%m-%d%ET%H:%M"}) {
     if (absl::Time parsed; absl::ParseTime(format, text, zone, &parsed, nullptr)) time = parsed;
   }
   if (absl::Time day; absl::ParseTime("%E4Y-%m-%d", text, zone, &day, nullptr)) {
@@ -49,6 +64,8 @@ void close_no_later_than(const std::string& time, LicenceWindow& window) {
 
 Metadata read_toml_sidecar(const std::filesystem::path& file) {
   const toml::table document = config::parse_file(file);
+  // A full disk, or a copy that is under way, leaves one so.
+  if (document.empty()) throw Error("it is empty");
   config::Table table(document);
   const auto count = [&](std::string_view key) {
     return static_cast<std::uint32_t>(table.integer(key, 0, 1'000'000, 0));

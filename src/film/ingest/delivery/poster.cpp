@@ -1,5 +1,7 @@
 #include "film/ingest/delivery/poster.h"
 
+#include <algorithm>
+
 #include "film/ingest/read/filter.h"
 #include "film/ingest/read/strict_decoder.h"
 #include "film/ingest/write/encoder.h"
@@ -17,6 +19,23 @@ constexpr std::size_t kMostBytes = 32 << 10;
 constexpr int kFinestQuantizer = 4;
 constexpr int kCoarsestQuantizer = 31;
 
+// A decoder shows what there is of an image that is cut short, so the mark of its end is sought.
+bool has_its_end(ByteView bytes, AVCodecID codec) {
+  if (codec == AV_CODEC_ID_PNG) {
+    return !std::ranges::search(bytes, std::string_view("IEND")).empty();
+  }
+  if (codec != AV_CODEC_ID_MJPEG) return true;
+  constexpr std::uint8_t kMarker = 0xFF;
+  constexpr std::uint8_t kStartOfScan = 0xDA;
+  constexpr std::array<std::uint8_t, 2> kEndOfImage{kMarker, 0xD9};
+  // The segments before the scan may hold a thumbnail, with an end of its own.
+  std::size_t at = 2;
+  while (at + 4 <= bytes.size() && bytes[at] == kMarker && bytes[at + 1] != kStartOfScan) {
+    at += bytes[at + 1] == kMarker ? 1 : 2 + (bytes[at + 2] << 8 | bytes[at + 3]);
+  }
+  return at < bytes.size() && !std::ranges::search(bytes.subspan(at), kEndOfImage).empty();
+}
+
 // The other decoders refuse a file by its first bytes. JPEG's searches all through it, so goes
 // last.
 av::Owned<AVFrame> read_image(const std::filesystem::path& image) {
@@ -26,10 +45,17 @@ av::Owned<AVFrame> read_image(const std::filesystem::path& image) {
   const Bytes bytes = file.read(0, file.size());
   for (const AVCodecID codec :
        {AV_CODEC_ID_PNG, AV_CODEC_ID_BMP, AV_CODEC_ID_GIF, AV_CODEC_ID_WEBP, AV_CODEC_ID_MJPEG}) {
+    const std::size_t complaints = av::complaints();
     StrictDecoder::Frames frames = StrictDecoder(codec).decode(bytes, 0);
-    if (!frames.empty()) return std::move(frames[0]);
+    if (frames.empty()) continue;
+    // JPEG's decoder also complains of harmless things, such as a camera's own segments.
+    if (!has_its_end(bytes, codec) ||
+        (codec != AV_CODEC_ID_MJPEG && av::complaints() != complaints)) {
+      throw Error("it is cut short or damaged");
+    }
+    return std::move(frames[0]);
   }
-  throw Error("it is no JPEG, PNG, BMP, GIF or WebP image");
+  throw Error("it is no whole JPEG, PNG, BMP, GIF or WebP image");
 }
 
 av::Owned<AVFrame> shrink(const AVFrame& image) {

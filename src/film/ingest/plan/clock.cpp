@@ -50,6 +50,22 @@ int mend_excursion(Stamps& stamps, std::size_t first) {
   return 0;
 }
 
+// One stamp may time a whole fragment of a file. If the clock leaves its line for any time and
+// comes back, this moves the frames between into the room that is left for them. The demuxer may
+// have dropped some more, which then seemed to be old.
+int mend_long_excursion(Stamps& stamps, std::size_t first) {
+  constexpr Seconds kLeastJump = 1;
+  const Seconds jump = jump_before(stamps, first);
+  if (std::abs(jump) < kLeastJump) return 0;
+  std::size_t at = first + 1;
+  while (at < stamps.size() && std::abs(jump_before(stamps, at)) < std::abs(jump) / 2) ++at;
+  if (at == stamps.size()) return 0;
+  const Seconds left_over = jump_before(stamps, at) + jump;
+  if (left_over < -kJitter || left_over > std::max(jump / 2, kJitter)) return 0;
+  for (Stamp& stamp : std::span(stamps).subspan(first, at - first)) stamp.time -= jump;
+  return static_cast<int>(at - first);
+}
+
 // The first and last frames have a neighbour on one side only. A few that stand far apart from an
 // otherwise even stream are moved up to it.
 int mend_ends(Stamps& stamps) {
@@ -204,7 +220,38 @@ int mend_strays(Stamps& stamps, bool broadcast) {
   fill_missing(stamps);
   int mended = 0;
   for (std::size_t at = 1; at < stamps.size(); ++at) mended += mend_excursion(stamps, at);
-  return mended + (broadcast ? mend_ends(stamps) : 0);
+  if (broadcast) return mended + mend_ends(stamps);
+  for (std::size_t at = 1; at < stamps.size(); ++at) mended += mend_long_excursion(stamps, at);
+  return mended;
+}
+
+int mend_far_ends(Stamps& stamps, std::span<Stamps* const> all) {
+  constexpr Seconds kLeastVoid = 60;
+  if (all.size() == 1) return 0;
+  Seconds start = INFINITY;
+  Seconds end = -INFINITY;
+  for (const Stamps* other : all) {
+    if (other == &stamps) continue;
+    start = std::min(start, other->front().time);
+    for (const Stamp& stamp : *other) end = std::max(end, stamp.end());
+  }
+  const auto move_if_far = [&](std::span<Stamp> run, Seconds place) {
+    if (run[0].time - std::max(end, place) < std::max(kLeastVoid, end - start)) return 0;
+    const Seconds jump = run[0].time - place;
+    for (Stamp& stamp : run) stamp.time -= jump;
+    return static_cast<int>(run.size());
+  };
+  const bool is_picture = &stamps == all[0];
+  const std::array<Stamps*, 1> alone{&stamps};
+  const std::vector<std::span<Stamp>> runs = even_runs(alone, kLeastVoid);
+  // The other streams go by the picture, so it cannot be astray as a whole.
+  if (runs.size() == 1) return is_picture ? 0 : move_if_far(runs[0], start);
+  const int moved = runs[1][0].time < runs[0][0].time ? move_if_far(runs[0], start) : 0;
+  // A slide may be shown for any time, so a picture must have been moving.
+  const std::span<Stamp> before = runs[runs.size() - 2];
+  const bool was_moving =
+      before.size() > 1 && before.back().end() - before.end()[-2].end() < kJitter;
+  return moved + (is_picture && !was_moving ? 0 : move_if_far(runs.back(), before.back().end()));
 }
 
 double drift_of(const Stamps& sound) {
@@ -242,7 +289,8 @@ bool are_concurrent(const Stamps& a, const Stamps& b) {
   return (turns.size() > 1 || within) && interleaved > total_duration(shorter) / 2;
 }
 
-int join_reels(std::span<Stamps* const> picture, std::span<Stamps* const> sound, bool broadcast) {
+int join_reels(std::span<Stamps* const> picture, std::span<Stamps* const> sound,
+               std::span<Stamp* const> cues, bool broadcast) {
   Reels reels(in_turn(picture), sound, broadcast);
   std::vector<std::pair<std::span<Stamp>, Reels::Placing>> runs;
   for (const std::span<Stamp> run : even_runs(sound, kSoundJitter)) {
@@ -250,6 +298,7 @@ int join_reels(std::span<Stamps* const> picture, std::span<Stamps* const> sound,
     for (const Stamp& stamp : run) reels.extend(placing, stamp);
     runs.emplace_back(run, placing);
   }
+  for (Stamp* cue : cues) runs.emplace_back(std::span(cue, 1), reels.place(*cue));
   const std::vector<Seconds> offsets = reels.join();
   for (const auto& [run, placing] : runs) {
     for (Stamp& stamp : run) stamp.time += placing.shift + offsets[placing.reel];

@@ -39,6 +39,14 @@ std::vector<Stamps*> stamps_of(const Track& streams) {
   return stamps;
 }
 
+std::vector<Stamp*> cues_of(const Tracks& tracks) {
+  std::vector<Stamp*> stamps;
+  for (Stream* stream : tracks.subtitles) {
+    for (Cue& cue : stream->cues) stamps.push_back(&cue.stamp);
+  }
+  return stamps;
+}
+
 void require_usable(const Film& film, const Survey& survey) {
   const Stream& picture = *film.tracks.picture[0];
   if (2 * picture.errors > picture.packets) {
@@ -84,6 +92,7 @@ void note_tracks(Film& film, const Survey& survey) {
            stream->name);
     }
   }
+  if (survey.skipped_bytes > 0) note(film, "skipped {} bytes of damage", survey.skipped_bytes);
   if (survey.has_chapters) note(film, "dropped the chapters");
   if (kept[0]->pictures.dolby_vision) note(film, "dropped the Dolby Vision data");
 
@@ -100,13 +109,18 @@ void note_tracks(Film& film, const Survey& survey) {
 }
 
 void set_clock(Film& film, bool broadcast) {
-  for (Stream* stream : all_streams(film.tracks)) {
-    if (const int strays = mend_strays(stream->stamps, broadcast)) {
-      note(film, "corrected {} stray timestamps in {}", strays, stream->name);
+  const Track streams = all_streams(film.tracks);
+  std::map<const Stream*, int> strays;
+  for (Stream* stream : streams) strays[stream] = mend_strays(stream->stamps, broadcast);
+  for (Stream* stream : streams) {
+    if (!broadcast) strays[stream] += mend_far_ends(stream->stamps, stamps_of(streams));
+    if (strays[stream] > 0) {
+      note(film, "corrected {} stray timestamps in {}", strays[stream], stream->name);
     }
   }
   const Track sound = all_sound(film.tracks);
-  if (const int joins = join_reels(stamps_of(film.tracks.picture), stamps_of(sound), broadcast)) {
+  if (const int joins = join_reels(stamps_of(film.tracks.picture), stamps_of(sound),
+                                   cues_of(film.tracks), broadcast)) {
     note(film, "closed {} jumps of the clock", joins);
   }
 }
@@ -125,6 +139,7 @@ void set_length(Film& film) {
     for (Stream* stream : all_streams(film.tracks)) {
       for (Stamp& stamp : stream->stamps) stamp.time += delay;
     }
+    for (Stamp* cue : cues_of(film.tracks)) cue->time += delay;
     film.length += delay;
     note(film, "showed the first picture {:.1f} s early, from when the sound begins", lead);
   } else if (lead > kWorthNaming) {
@@ -133,13 +148,8 @@ void set_length(Film& film) {
   if (film.length > kLongestFilm) throw Error("it is longer than 24 hours");
 }
 
-// `moved` is what took the pictures from the file's clock to the film's.
-void set_subtitles(Film& film, Seconds moved) {
-  for (Stream* stream : film.tracks.subtitles) {
-    for (Cue& cue : stream->cues) {
-      cue.start += moved;
-      cue.end += moved;
-    }
+void set_subtitles(Film& film) {
+  for (const Stream* stream : film.tracks.subtitles) {
     std::string webvtt = to_webvtt(stream->cues, film.length);
     if (webvtt.size() > store::kMostAttachmentBytes) {
       note(film, "dropped {}: it has over {} bytes of text", stream->name,
@@ -178,12 +188,10 @@ Film find_film(Survey& survey) {
   Film film{choose_tracks(survey)};
   require_usable(film, survey);
   note_tracks(film, survey);
-  const Stamps& pictures = film.tracks.picture[0]->stamps;
-  const Seconds middle = pictures[pictures.size() / 2].time;
   set_clock(film, survey.broadcast);
   film.rate = usable_rate(natural_rate(film.tracks.picture));
   set_length(film);
-  set_subtitles(film, std::isnan(middle) ? 0 : pictures[pictures.size() / 2].time - middle);
+  set_subtitles(film);
   film.format = main_format(film.tracks.picture);
   film.turn = film.tracks.picture[0]->pictures.turn;
   return film;

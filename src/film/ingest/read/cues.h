@@ -1,15 +1,16 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
 #include "film/ingest/read/input.h"
+#include "film/ingest/read/stamp.h"
 
 namespace kvod::ingest {
 
 struct Cue {
-  Seconds start = 0;  // by the file's clock, until a plan puts it on the film's
-  Seconds end = 0;
+  Stamp stamp;
   std::string text;  // as WebVTT writes it
 };
 using Cues = std::vector<Cue>;
@@ -18,7 +19,7 @@ using Cues = std::vector<Cue>;
 class CueDecoder {
  public:
   static bool reads(const AVStream& stream);
-  explicit CueDecoder(const AVStream& stream) : unit_(stream.time_base), decoder_(stream) {}
+  explicit CueDecoder(const AVStream& stream);
 
   // False if the packet is damaged, or is not in UTF-8.
   bool decode(const AVPacket& packet, Cues& cues);
@@ -26,6 +27,8 @@ class CueDecoder {
  private:
   AVRational unit_;
   Decoder decoder_;
+  bool is_ass_;  // in the file, where anything in braces is hidden
+  std::set<std::string> italic_styles_;
 };
 
 // The cues that show between 0 and `length`.

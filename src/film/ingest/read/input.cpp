@@ -59,11 +59,13 @@ av::Owned<AVPacket> Input::read() {
   av::Owned<AVPacket> packet(av_packet_alloc());
   for (int errors = 0; errors < kMostErrorsInARow; av_packet_unref(packet.get())) {
     const std::size_t complaints = av::complaints();
+    const std::int64_t position = avio_tell(format_->pb);
     const int result = av_read_frame(format_.get(), packet.get());
     complained_ |= av::complaints() != complaints || (packet->flags & AV_PKT_FLAG_CORRUPT) != 0;
     av::check(format_->pb->error, "read it");
     if (result == AVERROR_EOF) break;
-    errors = result < 0 ? errors + 1 : 0;
+    // One that is searching through a long stretch of damage is moving on.
+    errors = result < 0 && avio_tell(format_->pb) <= position ? errors + 1 : 0;
     complained_ |= result < 0;
     // An empty packet would tell a decoder that the stream has ended.
     if (result >= 0 && packet->size > 0 && (!only_ || packet->stream_index == *only_)) {

@@ -10,6 +10,9 @@ namespace kvod::ingest {
 
 inline constexpr AVRational kMicroseconds{1, AV_TIME_BASE};
 
+inline constexpr std::string_view kMp4 = "mov,mp4,m4a,3gp,3g2,mj2";
+inline constexpr std::string_view kMatroska = "matroska,webm";
+
 inline Seconds seconds(std::int64_t count, AVRational unit) {
   return static_cast<Seconds>(count) * av_q2d(unit);
 }

@@ -3,8 +3,6 @@
 extern "C" {
 #include <libavutil/dovi_meta.h>
 }
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <cstring>
@@ -12,6 +10,7 @@ extern "C" {
 
 #include "film/ingest/read/language.h"
 #include "film/ingest/read/libav_versions.h"
+#include "film/ingest/read/track_name.h"
 
 namespace kvod::ingest {
 namespace {
@@ -28,19 +27,6 @@ std::string name_of(const AVStream& stream, const std::string& language) {
       "stream {} ({}, {}{})", stream.index, type != nullptr ? type : "data",
       codec.codec_id == AV_CODEC_ID_NONE ? "unknown codec" : avcodec_get_name(codec.codec_id),
       language == kUnknownLanguage ? "" : ", " + language);
-}
-
-// Many files say what a track is for only in its name.
-int disposition_by_name(const AVStream& stream) {
-  constexpr std::array<std::pair<const char*, int>, 4> kWords{
-      {{"commentary", AV_DISPOSITION_COMMENT},
-       {"audio description", AV_DISPOSITION_VISUAL_IMPAIRED},
-       {"forced", AV_DISPOSITION_FORCED},
-       {"sdh", AV_DISPOSITION_HEARING_IMPAIRED}}};
-  const std::string name = absl::AsciiStrToLower(tag(stream.metadata, "title"));
-  int disposition = 0;
-  for (const auto& [words, flag] : kWords) disposition |= absl::StrContains(name, words) ? flag : 0;
-  return disposition;
 }
 
 std::set<int> programmes_of(const AVFormatContext& format, int stream) {
@@ -104,7 +90,9 @@ StreamSurveyor::StreamSurveyor(const Input& input, const Part& part, int index)
               .programmes = programmes_of(input.format(), index),
               .plain = true} {
   stream_.name = name_of(source_, stream_.language);
-  stream_.disposition |= disposition_by_name(source_);
+  for (const char* key : {"title", "name", "handler_name"}) {
+    stream_.disposition |= disposition_by_name(tag(source_.metadata, key));
+  }
   if (CueDecoder::reads(source_)) cue_decoder_.emplace(source_);
   const bool moving_picture = stream_.type == AVMEDIA_TYPE_VIDEO &&
                               (stream_.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;

@@ -13,6 +13,7 @@ class StrictDecoder {
 
   explicit StrictDecoder(AVCodecID codec)
       : codec_(avcodec_alloc_context3(avcodec_find_decoder(codec))) {
+    if (codec == AV_CODEC_ID_MJPEG) codec_->err_recognition |= AV_EF_EXPLODE;  // it flags nothing
     media::av::check(avcodec_open2(codec_.get(), nullptr, nullptr), "open a decoder");
   }
 

@@ -65,10 +65,11 @@ struct Survey {
   std::deque<Stream> streams;
   bool broadcast = false;  // see Input
   bool has_chapters = false;
+  std::uint64_t skipped_bytes = 0;  // of damage between packets, if that is known
 };
 
 // Decodes the whole file. `progress` is told the share that is done. Throws Error if the file is
-// encrypted, is cut short, or has pictures that only Dolby Vision can show.
+// encrypted, is cut short or mostly missing, or has pictures that only Dolby Vision can show.
 Survey survey(const Source& source, const std::function<void(double)>& progress);
 
 }  // namespace kvod::ingest

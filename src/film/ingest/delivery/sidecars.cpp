@@ -1,0 +1,238 @@
+#include "film/ingest/delivery/sidecars.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/core/error.h"
+#include "film/ingest/delivery/delivery.h"
+
+namespace kvod::ingest {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path target_of(const fs::path& file) {
+  std::error_code unreachable;
+  const fs::path target = fs::canonical(file, unreachable);
+  return unreachable ? place_of(file) : target;
+}
+
+// Its own folder comes first. Anybody can write in one such as /tmp, so that counts only as its
+// own.
+std::vector<fs::path> folders_over(const fs::path& file) {
+  std::vector<fs::path> folders;
+  for (const fs::path& path : {place_of(file), fs::absolute(file), target_of(file)}) {
+    for (fs::path at = path.lexically_normal(); at.has_relative_path();) {
+      at = at.parent_path();
+      std::error_code unreachable;
+      const fs::perms mode = fs::status(at, unreachable).permissions();
+      constexpr fs::perms kShared = fs::perms::sticky_bit | fs::perms::others_write;
+      if (at != path.parent_path() && (mode & kShared) == kShared) break;
+      if (const fs::path folder = target_of(at); std::ranges::count(folders, folder) == 0) {
+        folders.push_back(folder);
+      }
+    }
+  }
+  return folders;
+}
+
+// Some providers keep a package in a folder beside its movie's.
+bool is_for_packages(const fs::path& folder) {
+  const std::string name = Listing::loose(folder.filename());
+  return name == "meta" || name == "metadata" || name == "adi" || name == "xml";
+}
+
+}  // namespace
+
+std::optional<FileId> id_of(const fs::path& file) {
+  struct stat status{};
+  if (::stat(file.c_str(), &status) != 0) return std::nullopt;
+  return FileId(status.st_dev, status.st_ino);
+}
+
+void Sidecars::look_around(const fs::path& file) {
+  for (const fs::path& folder : folders_over(file)) read_folder(folder);
+  for (const fs::path& path : {place_of(file), target_of(file)}) {
+    near_.insert({path.parent_path(), path.parent_path().parent_path()});
+  }
+}
+
+void Sidecars::read_folder(const fs::path& folder) {
+  const auto [known, is_new] = folders_.try_emplace(folder, folder);
+  if (!is_new) return;
+  const Listing& listing = known->second;
+  for (const auto& [name, entry] : listing.entries()) {
+    std::error_code unreachable;
+    if (is_for_packages(entry) && is_directory(symlink_status(entry, unreachable))) {
+      read_folder(entry);
+    } else if (is_xml(entry) && !is_hidden(entry) && !is_directory(entry, unreachable)) {
+      read_package(entry, listing);
+    }
+  }
+  if (!listing.called("adi.xml").empty()) return;
+  for (const fs::path& entry : listing.beginning_with("adi.xml")) {
+    if (packages_.try_emplace(entry, Package{.fault = "its name does not end in .xml"}).second) {
+      doubts_by_folder_.emplace(folder, entry);
+    }
+  }
+}
+
+void Sidecars::read_package(const fs::path& xml, const Listing& beside) {
+  std::optional<Package> read;
+  try {
+    read = read_adi(xml, beside);
+  } catch (const std::runtime_error& error) {
+    read = {.fault = error.what()};
+    if (Listing::loose(xml.stem()) != "adi") unknown_.insert(xml);
+  }
+  if (!read) return;
+  Package& package = packages_[xml] = std::move(*read);
+  for (const fs::path& other : package.others) by_other_.emplace(other, xml);
+  bool has_its_movies = !package.movies.empty();
+  if (package.fault.empty() && !has_its_movies) {
+    package.fault = "it names no movie: use `kvod titles describe`";
+  }
+  for (const Package::Movie& movie : package.movies) {
+    if (const std::optional<FileId> id = id_of(movie.file)) {
+      by_movie_.emplace(movie.file, xml);
+      by_id_.emplace(*id, movie.file);
+      continue;
+    }
+    has_its_movies = false;
+    by_missing_name_.emplace(Listing::loose(movie.file.filename()), xml);
+    if (package.fault.empty() && &movie == package.movies.data()) {
+      package.fault = fmt::format("its movie, {}, is missing", movie.file.filename().string());
+    }
+  }
+  if (package.fault.empty() || (has_its_movies && package.is_read_through)) return;
+  const fs::path folder = xml.parent_path();
+  doubts_by_folder_.emplace(is_for_packages(folder) ? folder.parent_path() : folder, xml);
+}
+
+std::optional<Metadata> Sidecars::of(const fs::path& film) const {
+  const fs::path place = place_of(film);
+  if (packages_.contains(place)) throw Error("{}", packages_.at(place).fault);
+  for (const fs::path& path : {place, target_of(film)}) {
+    if (auto metadata = from_package(path)) return metadata;
+    if (auto metadata = from_toml(path)) return metadata;
+  }
+  const std::optional<FileId> id = id_of(film);
+  if (!id) return std::nullopt;
+  if (by_id_.contains(*id)) return from_package(by_id_.at(*id));
+  if (const auto named = by_other_.find(place); named != by_other_.end()) {
+    const Package& package = packages_.at(named->second);
+    if (package.fault.empty()) return Metadata{.window = package.metadata.window};
+    throw Error("{} names it, and {}", named->second.filename().string(), package.fault);
+  }
+  require_no_doubt(film);
+  return std::nullopt;
+}
+
+std::optional<Metadata> Sidecars::from_package(const fs::path& film) const {
+  const auto [first, end] = by_movie_.equal_range(film);
+  if (first == end) return std::nullopt;
+  if (first->second != std::prev(end)->second) throw Error("more than one package names it");
+  const Package& package = packages_.at(first->second);
+  if (!package.fault.empty()) {
+    throw Error("{} is its sidecar, and {}", first->second.filename().string(), package.fault);
+  }
+  const Package::Movie& movie = *std::ranges::find(package.movies, film, &Package::Movie::file);
+  // MPEG-TS that is still arriving would pass for a shorter film.
+  if (is_regular_file(film) && file_size(film) < movie.bytes) {
+    throw Error("it has only {} of the {} bytes that its package gives", file_size(film),
+                movie.bytes);
+  }
+  Metadata metadata = package.metadata;
+  metadata.movie_md5 = movie.md5;
+  return metadata;
+}
+
+std::vector<fs::path> Sidecars::like_its_toml(const fs::path& film) const {
+  const auto folder = folders_.find(film.parent_path());
+  if (folder == folders_.end()) return {};
+  const Listing& beside = folder->second;
+  const auto is_anothers = [&](const fs::path& toml) {
+    const fs::path stem = toml.stem();
+    if (stem == film.stem() || stem == film.filename()) return false;
+    return std::ranges::any_of(beside.beginning_with(stem), [&](const fs::path& other) {
+      return has_film_extension(other) && (other.stem() == stem || other.filename() == stem);
+    });
+  };
+  std::vector<fs::path> alike;
+  for (const std::string& name : std::set{film.stem().string(), film.filename().string()}) {
+    for (const fs::path& file : beside.beginning_with(name + ".toml")) {
+      if (!has_film_extension(file) && !is_anothers(file)) alike.push_back(file);
+    }
+  }
+  return alike;
+}
+
+std::optional<Metadata> Sidecars::from_toml(const fs::path& film) const {
+  const auto folder = folders_.find(film.parent_path());
+  if (folder != folders_.end() && folder->second.error() && id_of(film)) {
+    throw Error("its folder cannot be searched for a sidecar: {}",
+                folder->second.error().message());
+  }
+  const std::vector<fs::path> alike = like_its_toml(film);
+  std::vector<fs::path> found = alike;
+  std::erase_if(found, [&](const fs::path& file) {
+    const std::string stem = Listing::loose(file.stem());
+    return Listing::loose(file.extension()) != ".toml" ||
+           (stem != Listing::loose(film.stem()) && stem != Listing::loose(film.filename()));
+  });
+  if (found.size() > 1) {
+    throw Error("both {} and {} may be its sidecar", found[0].filename().string(),
+                found[1].filename().string());
+  }
+  if (!found.empty()) return read_sidecar(found[0]);
+  if (alike.empty()) return std::nullopt;
+  throw Error("{} may be its sidecar, and is not called {}.toml", alike[0].filename().string(),
+              film.stem().string());
+}
+
+void Sidecars::require_no_doubt(const fs::path& film) const {
+  const auto refuse = [this](const fs::path& xml) {
+    const std::string& fault = packages_.at(xml).fault;
+    throw Error("{} may be its sidecar, and {}", xml.string(),
+                fault.empty() ? "names a movie like it that is missing" : fault);
+  };
+  const auto named = by_missing_name_.find(Listing::loose(film.filename()));
+  if (named != by_missing_name_.end()) refuse(named->second);
+  for (const fs::path& folder : folders_over(film)) {
+    for (auto [doubt, end] = doubts_by_folder_.equal_range(folder); doubt != end; ++doubt) {
+      // From far above, only what is surely a package, and may have named the film, counts.
+      const fs::path& xml = doubt->second;
+      if (near_.contains(folder) ||
+          !(unknown_.contains(xml) || packages_.at(xml).is_read_through)) {
+        refuse(xml);
+      }
+    }
+  }
+}
+
+bool Sidecars::is_film(const fs::path& file) const {
+  const fs::path place = place_of(file);
+  return by_movie_.contains(place) || packages_.contains(place) ||
+         (has_film_extension(place) && !by_other_.contains(place));
+}
+
+bool Sidecars::is_further_movie(const fs::path& file) const {
+  const auto [first, end] = by_movie_.equal_range(place_of(file));
+  return first != end && std::all_of(first, end, [this](const auto& named) {
+           return packages_.at(named.second).movies[0].file != named.first;
+         });
+}
+
+fs::path Sidecars::movie_of(const fs::path& file) const {
+  const auto found = packages_.find(place_of(file));
+  return found == packages_.end() || !found->second.fault.empty() ? file
+                                                                  : found->second.movies[0].file;
+}
+
+bool Sidecars::has_its_own(const fs::path& film) const {
+  const fs::path place = place_of(film);
+  return by_movie_.contains(place) || !like_its_toml(place).empty();
+}
+
+}  // namespace kvod::ingest

@@ -1,0 +1,116 @@
+"""Closed captions, subtitles and the flags of tracks come through ingest as they were meant."""
+
+import array
+import re
+
+import pytest
+
+from film_checks import ffmpeg
+from known_films import (AAC, KEPT, RECODED, assert_in_step, beeps, counter, flashes, make, source,
+                         tones)
+
+WORDS = "THE NIGHT TRAIN IS LATE."
+
+
+def captioned(folder, rate, padding):
+    """H.264 with one caption of CEA-608, two bytes to a picture."""
+    plain = ffmpeg(*source(f"color=gray:s=320x240:r={rate}:d=3"), *KEPT, "-x264-params", "slices=1",
+                   "-f", "h264", "-")
+    data = b"\0\0" * 3 + b"\x14\x20" * 2 + b"\x14\x70" * 2 + WORDS.encode() + b"\x14\x2f" * 2
+    data += b"\0\0" * 30 + b"\x14\x2c" * 2
+    data = bytes(byte if byte.bit_count() % 2 else byte | 128 for byte in data.ljust(999, b"\0"))
+    with open(folder / "plain.h264", "wb") as out:
+        for unit in re.split(b"\0\0\0?\1", plain)[1:]:
+            if unit[0] & 31 in (1, 5):
+                message = (b"\xb5\x00\x31GA94\x03" + bytes([0x41 + padding]) + b"\xff\xfc"
+                           + data[:2] + b"\xfa\0\0" * padding + b"\xff")
+                data = data[2:]
+                out.write(b"\0\0\0\1\x06\x04" + bytes([len(message)]) + message + b"\x80")
+            out.write(b"\0\0\0\1" + unit)
+    return ["-r", rate, "-i", folder / "plain.h264"]
+
+
+def captions(film):
+    text = ffmpeg(*source(f"movie={film}[out0+subcc]"), "-map", "0:s", "-f", "srt", "-").decode()
+    return [re.sub(r"<.*?>|\{.*?\}", "", line) for line in text.splitlines()
+            if re.search("[A-Z]", line)]
+
+
+FIELDS = ["-vf", "setfield=tff", "-flags", "+ilme+ildct"]
+
+
+@pytest.mark.parametrize("rate, options", [
+    ("30000/1001", [*FIELDS, "-c:v", "mpeg2video", "-bf", 2]),
+    ("30000/1001", [*FIELDS, *RECODED]),
+    ("120", RECODED),
+    ("25", ["-vf", "setpts=PTS+gt(N\\,12)*5", "-fps_mode", "vfr", *RECODED]),
+], ids=["fields-mpeg2", "fields-h264", "dropped", "repeated"])
+def test_captions_are_sent_once_whatever_becomes_of_their_pictures(bench, rate, options):
+    film = make(bench / "a.ts", *captioned(bench.folder, rate, 19), *options, "-a53cc", 1)
+    assert captions(film) == [WORDS]
+    assert captions(bench.ingest(film)) == [WORDS]
+    assert bench.printed["work"] == "transcoded"
+
+
+def cues(bench):
+    text = bench.cluster.kvod("export", bench.folder.name, "--subtitles", 0, "--output", "-").stdout
+    return [(round(float(at)), words) for at, words in re.findall(r"00:00:(\S+) -->.*\n(.*)", text)]
+
+
+def test_notes_in_ass_stay_hidden_and_styles_give_italics(bench):
+    lines = [("Default", "Hello.{remember to ask}"), ("Default", r"Good{*\c&HFF&}bye."),
+             ("Thought", r"Late {\i0}again{\r}."), ("Default", r"Oh {\rThought}no{i0}.")]
+    (bench / "a.ass").write_text(
+        "[Script Info]\nScriptType: v4.00+\n[V4+ Styles]\nFormat: Name, Fontsize, Bold, Italic\n"
+        "Style: Default,20,-1,0\nStyle: Thought,20,0,-1\n[Events]\n"
+        "Format: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text\n"
+        + "".join(f"Dialogue: 0,0:00:0{n}.00,0:00:0{n}.50,{style},,0,0,0,,{text}\n"
+                  for n, (style, text) in enumerate(lines)))
+    bench.ingest(make(bench / "a.mkv", *counter(4), "-i", bench / "a.ass", *KEPT, "-c:s", "copy"))
+    assert [words for _, words in cues(bench)] == [
+        "Hello.", "Goodbye.", "<i>Late </i>again<i>.</i>", "Oh <i>no</i><i>.</i>"]
+
+
+def test_subtitles_go_with_their_reel(bench):
+    reels = []
+    for name, seconds in ("first", 5), ("second", 6):
+        (bench / "a.srt").write_text(f"1\n00:00:02,000 --> 00:00:04,000\n{name}\n")
+        reels.append(make(bench / f"{name}.mkv", *counter(seconds), "-i", bench / "a.srt", *KEPT,
+                          "-c:s", "srt", "-live", 1).read_bytes())
+    cluster_id = bytes.fromhex("1f43b675")
+    (bench / "a.mkv").write_bytes(reels[0] + reels[1][reels[1].index(cluster_id):])
+    bench.ingest(bench / "a.mkv")
+    assert cues(bench) == [(2, "first"), (7, "second")]
+
+
+@pytest.mark.parametrize("name, codec, tag", [("a.mkv", "srt", "title"),
+                                              ("a.mp4", "mov_text", "handler_name")])
+def test_a_name_flags_a_track_unless_it_denies_the_flag(bench, name, codec, tag):
+    names = {"English (forced)": (True, False), "eng_SDH": (False, True),
+             "English (non-forced)": (False, False), "Unforced": (False, False),
+             "Forced, Non-SDH": (True, False), "SDH removed": (False, False)}
+    (bench / "a.srt").write_text("1\n00:00:00,000 --> 00:00:01,000\nAll aboard.\n")
+    named = [word for number, each in enumerate(names)
+             for word in ("-map", 2, f"-metadata:s:s:{number}", f"{tag}={each}")]
+    bench.ingest(make(bench / name, *counter(1), *tones(1, 400), "-i", bench / "a.srt", "-map", 0,
+                      "-map", 1, "-map", 1, *named, "-metadata:s:a:1", f"{tag}=Audio Description",
+                      *KEPT, *AAC, "-c:s", codec))
+    [title] = [each for each in bench.cluster.json("titles")["titles"]
+               if each["name"] == bench.folder.name]
+    assert [(each["forced"], each["hearing_impaired"]) for each in title["subtitles"]] == list(
+        names.values())
+    assert [each["described"] for each in title["audio"]] == [False, True]
+
+
+def test_channels_that_are_mixed_do_not_clip(bench):
+    loud = source("aevalsrc='0.7*sin(2*PI*400*t)':s=48000:d=2,pan=7.1|"
+                  + "|".join(f"c{channel}=c0" for channel in range(8)))
+    held = bench.ingest(make(bench / "a.mkv", *counter(2), *loud, *KEPT, "-c:a", "flac"))
+    samples = array.array("f", ffmpeg("-i", held, "-ss", 0.5, "-t", 1, "-f", "f32le", "-"))
+    assert 0.7 < max(samples) <= 1
+
+
+def test_channels_that_are_mixed_stay_in_step(bench):
+    wide = ",pan=7.1|" + "|".join(f"c{channel}=c0" for channel in range(8))
+    film = make(bench / "a.mkv", *flashes(6), *beeps(6, more=wide), *KEPT, "-c:a", "flac")
+    assert_in_step(bench.ingest(film), 3, slack=0.02)
