@@ -16,7 +16,7 @@ A node took an empty store's word over its own list, kept the list only in memor
 ## Fix
 
 Access nodes keep the [orders](orders-that-merge.md) on disk, and merge them into a store that they have not met before. `restore`
-merges the backup's, and leaves out those who were forgotten since.
+merges the backup's, and erases again those who were forgotten since.
 
 ## Test
 

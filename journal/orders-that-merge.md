@@ -19,4 +19,4 @@ met before, and otherwise take its word.
 - **Offering orders to `restore`, as nodes do titles.** Titles must wait, or a film could be opened before its place is back. Nothing is gained by holding a block back, so nodes write it at once.
 - **etcd's cluster id as the name.** It follows from the members' addresses, and is the same in a store that is made anew.
 
-An unblock leaves a record of some 30 bytes for good, on every access node. `restore` leaves out somebody who was forgotten since the backup only if an access node that knows of it is running, and within the week.
+An unblock leaves a record of some 30 bytes for good, on every access node. Somebody who was forgotten since the backup is [erased again](bug-restore-undoes-forget.md), but only within the week.

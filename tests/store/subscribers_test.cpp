@@ -71,7 +71,7 @@ TEST_F(Keeping, ForgetsAllOfOneSubscriberButABlock) {
     add_viewing(subscriber, 1, {.frame = 5});
   }
   subscribers_.block(kAnn);
-  const Subscribers::Forgotten forgotten = subscribers_.forget(kAnn);
+  const Forgotten forgotten = subscribers_.forget(kAnn);
   EXPECT_EQ(forgotten.records, 3);
   EXPECT_EQ(forgotten.viewings, 1);
   EXPECT_EQ(count(keys::kRecords), 3);
@@ -126,6 +126,31 @@ TEST_F(Keeping, TheNumberOfOneWhoWasForgottenGoesAfterAWeek) {
   expire_orders(client_, now_ + days(8));
   EXPECT_EQ(count(keys::kForgotten) + count(keys::kStopList), 1);
   EXPECT_TRUE(subscribers_.read(kBob).blocked_since);
+}
+
+TEST_F(Keeping, AnOrderToForgetErasesWhatARestoreBringsBackInWhateverOrderTheyCome) {
+  const auto today = std::chrono::floor<std::chrono::seconds>(now_);
+  for (const SubscriberId subscriber : {kAnn, kBob}) {
+    add_record(subscriber, 1, days(3));
+    add_viewing(subscriber, 1, {.frame = 5, .saved_at = today - days(3)});
+  }
+  add_record(kBob, 2, 1h);
+  add_viewing(kBob, 2, {.frame = 5, .saved_at = today});
+  const Orders forget{.forgotten = now_ - days(1)};
+  // The backup is made between the order and the erasure.
+  client_.commit({put(keys::under(keys::kOrders, kAnn), encode(forget))});
+  back_up(store_.config(), store_.scratch("backup"));
+  RealStore fresh(1);
+  restore(fresh.start_all().config(), store_.scratch("backup"), {});
+  Subscribers restored(fresh.config());
+  EXPECT_THAT(restored.read(kAnn).viewings, IsEmpty());
+
+  // A node that was off gives back the other order only now.
+  Client node(fresh.config(), kPatience);
+  merge_orders(node, kBob, forget);
+  await([&] { return listed(restored).size() == 1; });
+  EXPECT_THAT(listed(restored), ElementsAre(2));
+  EXPECT_THAT(restored.read(kBob).viewings, ElementsAre(testing::Key(TitleId{2})));
 }
 
 TEST_F(Keeping, ABackupHoldsRecordsAndBlocks) {

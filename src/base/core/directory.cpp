@@ -15,7 +15,10 @@ const Title* Directory::find_by_viewings(TitleId viewings_id) const {
 }
 
 void Directory::put(Title title) {
-  const bool is_latest = !title.retired || !by_viewings_id_.contains(title.viewings_id());
+  // Of two that are retired, the one that replaced the other was retired later.
+  const Title* other = find_by_viewings(title.viewings_id());
+  const bool is_latest =
+      !title.retired || other == nullptr || (other->retired && title.version > other->version);
   if (is_latest) by_viewings_id_[title.viewings_id()] = title.id;
   Title& entry = titles_[title.id];  // in place: sessions point at it
   unname(entry);

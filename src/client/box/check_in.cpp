@@ -13,6 +13,7 @@ constexpr Duration kEvery = 2s;
 void CheckIn::set_needed(Time now, bool needed) {
   if (!needed) {
     due_ = kNever;
+    leave_peer();
   } else if (due_ == kNever) {
     due_ = now + kFirstAfter;
   }
@@ -23,7 +24,10 @@ void CheckIn::send(Time now, Address own_node, wire::Want want) {
   std::vector<Node> peers = hub_.nodes();
   std::erase_if(peers, [&](const Node& peer) { return peer.address == own_node; });
   if (peers.empty()) return;
-  if (!std::exchange(answered_, false)) ++turn_;
+  if (!std::exchange(answered_, false)) {
+    ++turn_;
+    leave_peer();
+  }
   wire::FromBox message;
   *message.mutable_check_in() = std::move(want);
   uplink_.send(peers[turn_ % peers.size()].address, message);

@@ -12,17 +12,23 @@ class CheckIn {
       : hub_(hub), uplink_(uplink), turn_(session) {}
 
   void set_needed(Time now, bool needed);
-  // Only a peer that is in touch answers, and the box stays with it.
-  void answered() { answered_ = true; }
+  // Unless it must stop the box, only a peer that is in touch answers. The box stays with that one.
+  void answered() { answered_ = has_peer_ = true; }
+  // Times that it has left such a peer, which then takes it for lost unless these count as moves.
+  std::uint32_t moves() const { return moves_; }
 
   void send(Time now, Address own_node, wire::Want want);
   Time deadline() const { return due_; }
 
  private:
+  void leave_peer() { moves_ += std::exchange(has_peer_, false) ? 1 : 0; }
+
   const Hub& hub_;
   Uplink& uplink_;
   std::uint64_t turn_;
   bool answered_ = false;
+  bool has_peer_ = false;
+  std::uint32_t moves_ = 0;
   Time due_ = kNever;
 };
 

@@ -470,5 +470,66 @@ TEST_F(Household, TheViewerOfATitleThatIsPurgedIsToldSo) {
   EXPECT_EQ(records().at(0).end, SessionEnd::kNotAllowed);
 }
 
+TEST_F(Household, ItsLimitHoldsSoonAfterAStoreThatWasSlowToAnswer) {
+  memory().commit_delay = 2s;
+  const Home& older = switch_on(0, auth::Terms{0, 1});
+  switch_on(1, auth::Terms{1, 1}, 0, 3s);
+  memory().commit_delay = 20ms;
+  run(12s);
+  EXPECT_EQ(older.ending, CloseReason::kDisplaced);
+}
+
+TEST_F(Household, ANodeThatHasMissedAnUnblockAdoptsItsViewer) {
+  memory().stop_list.orders[kFamily].decide(true, {});
+  for (const int node : {1, 2}) nodes[node].reach_store(false);
+  run(1s);
+  memory().stop_list.orders[kFamily].decide(false, {});
+  const Home& home = switch_on(0, {}, 0, 5s);
+  nodes[0].stopped = true;
+  run(10s);
+  EXPECT_TRUE(plays(home));
+}
+
+TEST_F(Household, WithNoStoreTheNodeThatHasHeardOfABlockIsBelieved) {
+  nodes[0].reach_store(false);
+  run(1s);
+  memory().stop_list.orders[kFamily].decide(true, {});
+  memory().available = false;
+  run(1s);
+  EXPECT_EQ(switch_on(0).refusal, Refusal::kBlocked);
+}
+
+TEST_F(Household, ABoxThatDiesAtACutNodeFreesItsPlaceAndOneThatLivesKeepsIt) {
+  const Home& oldest = switch_on(1, auth::Terms{0, 2});
+  Home& dying = switch_on(0, auth::Terms{1, 2});
+  nodes[0].reach_store(false);
+  run(8s);
+  dying.stopped = true;
+  run(8s);
+  switch_on(0, auth::Terms{2, 2}, 0, 90s);
+  EXPECT_TRUE(plays(oldest));
+  nodes[0].reach_store(true);
+  run(10s);
+  EXPECT_EQ(records().at(2).end, SessionEnd::kNotYet);
+}
+
+TEST_F(Household, ARetiredTitleIsNotJudgedByTheOneThatItReplaced) {
+  Title film = *directory.find(kFilm);
+  film.first_id = TitleId{999};
+  film.labels = {"kids"};
+  Title old = film;
+  old.id = film.first_id;
+  old.labels = {};
+  old.retired = true;
+  directory.put(film);
+  const Home& home = switch_on(0, allowing({"kids"}));
+  film.retired = true;
+  directory.erase(kFilm);  // as a node that has restarted reads them
+  directory.put(old);
+  directory.put(film);
+  run(5s);
+  EXPECT_TRUE(plays(home));
+}
+
 }  // namespace
 }  // namespace kvod::box::test

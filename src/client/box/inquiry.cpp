@@ -18,6 +18,15 @@ constexpr Duration kAfterRejection = 3s;  // for some other node to answer
 constexpr Duration kSecondOpinion = 500ms;
 constexpr std::size_t kMostOpinions = 3;  // by then it is the store that is down
 
+// Of two nodes that are out of touch. One that lacks a title has probably never heard of it.
+bool knows_better(const wire::Description& one, const wire::Description& other) {
+  const auto rank = [](const wire::Description& description) {
+    return std::tuple(description.refusal_code() != wire::NO_SUCH_TITLE, description.known_at_ms(),
+                      description.refusal_code());
+  };
+  return one.refusal_code() != other.refusal_code() && rank(one) > rank(other);
+}
+
 }  // namespace
 
 Inquiry::Inquiry(Time now, std::string title, std::vector<Address> nodes, Time give_up_at,
@@ -62,9 +71,7 @@ void Inquiry::receive(Time now, Answer answer) {
   believe_at_ = std::min(believe_at_, last ? now : now + kSecondOpinion);
   tries_ = std::max(tries_, kTriesForHome);
   next_ = now;
-  if (!answer_ || answer_->description.refusal_code() == wire::NO_SUCH_TITLE) {
-    answer_ = std::move(answer);
-  }
+  if (!answer_ || knows_better(description, answer_->description)) answer_ = std::move(answer);
 }
 
 std::optional<Inquiry::Answer> Inquiry::take_answer(Time now) {

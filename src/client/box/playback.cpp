@@ -356,7 +356,7 @@ void Playback::fetch(Time now) {
 wire::Tally Playback::tally() const {
   wire::Tally tally;
   tally.set_began_ms(began_ms_);
-  tally.set_moves(moves_);
+  tally.set_moves(moves_ + check_in_.moves());
   tally.set_age_ms((now_ - began_at_) / std::chrono::milliseconds(1));
   tally.set_frames_played(frames_delivered_.value_or(playout_.frames_played()));
   return tally;

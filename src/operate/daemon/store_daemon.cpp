@@ -7,6 +7,7 @@
 #include "service/store/catalog/silence_watch.h"
 #include "service/store/member/member.h"
 #include "service/store/subscribers/expiry.h"
+#include "service/store/subscribers/forgetting.h"
 
 namespace kvod::daemon {
 
@@ -25,6 +26,8 @@ void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
   });
   const std::jthread expiry(
       [&](const std::stop_token& ended) { store::run_expiry(config, id, ended); });
+  const std::jthread forgetting(
+      [&](const std::stop_token& ended) { store::run_forgetting(config, ended); });
   const store::SilenceWatch silences(config);
   loop.run();
   outcome.get();

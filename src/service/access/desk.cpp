@@ -87,7 +87,11 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
     }
   }
   *description.mutable_hub() = describe_hub(directory_, node_);
-  description.set_out_of_touch(store_.stop_list().stale);
+  if (const store::StopList& list = store_.stop_list(); list.stale) {
+    description.set_out_of_touch(true);
+    const store::Date known_at = list.known_at(caller.claim.subscriber, now, boxes_.date(now));
+    description.set_known_at_ms(known_at.time_since_epoch().count());
+  }
   boxes_.send(caller, answer);
 }
 

@@ -16,6 +16,7 @@ constexpr std::size_t kMostUnanswered = 200'000;  // days of a neighborhood's se
 constexpr Duration kTimeToTurnUp = 2s;
 constexpr Duration kConfirmAfter = 5s;  // by then a box that has died is known to be lost
 constexpr Duration kLongestTrial = 5s;
+constexpr Duration kGuestSilence = 4500ms;  // a box checks in every 2 s
 
 // A date outside these is no node's.
 constexpr std::chrono::days kLongestSession{30};
@@ -109,13 +110,29 @@ void Reporter::finish(Time now, const Session& session,
 
 void Reporter::stand_in(Time now, store::SessionReport report, const Timeline& timeline,
                         const wire::Want& want) {
-  const auto [last, is_new] = stood_in_.try_emplace(report.name, now);
-  if (now < last->second || unanswered_.contains(report.name)) return;
-  last->second = now + (is_new ? kConfirmAfter : Duration(store::SessionReport::kEvery));
   take_figures(report, boxes_.date(now), timeline, want.tally(), want.harm());
+  const auto [found, is_new] = guests_.try_emplace(report.name);
+  Guest& guest = found->second;
+  const bool due = is_new || now >= guest.report_at || report.moves > guest.report.moves;
+  guest.report = report;
+  guest.heard = now;
+  if (!due || unanswered_.contains(report.name)) return;
+  guest.report_at = now + (is_new ? kConfirmAfter : Duration(store::SessionReport::kEvery));
   if (Unanswered* entry = enqueue(report, now)) {
     entry->confirms = !is_new;
     entry->once = true;
+  }
+}
+
+// A box that lives on has counted a move, which makes this report void.
+void Reporter::give_up_silent_guests(Time now) {
+  tidy_at_ = now + kRepeat;
+  for (auto next = guests_.begin(); next != guests_.end();) {
+    const auto here = next++;
+    if (now < here->second.heard + kGuestSilence) continue;
+    here->second.report.end = SessionEnd::kLost;
+    enqueue(here->second.report, now);
+    guests_.erase(here);
   }
 }
 
@@ -146,9 +163,10 @@ Reporter::Unanswered* Reporter::enqueue(const store::SessionReport& report, Time
 }
 
 // An older session's report may be stored after this one, which then displaces it by coming again.
-void Reporter::answered(Time now, const store::SessionReport& told) {
+void Reporter::answered(Time now, const store::SessionReport& told, bool confirming) {
   const auto found = unanswered_.find(told.name);
   if (found == unanswered_.end() || found->second.report != told) return;
+  if (found->second.confirms && !confirming) return;  // a second answer to an earlier copy
   if (found->second.needs_confirming && told.end == SessionEnd::kNotYet) {
     found->second = {.report = told, .due = now + kConfirmAfter, .confirms = true};
   } else {
@@ -165,11 +183,7 @@ bool Reporter::is_settled() const {
 void Reporter::advance(Time now) {
   if (now < next_round_) return;
   next_round_ = now + kBetweenRounds;
-  if (now >= tidy_at_) {
-    tidy_at_ = now + store::SessionReport::kEvery;
-    std::erase_if(stood_in_,
-                  [now](const auto& entry) { return entry.second < now - kConfirmAfter; });
-  }
+  if (now >= tidy_at_) give_up_silent_guests(now);
   if (store_.stop_list().stale) in_doubt_until_ = now + kConfirmAfter;
   int sent = 0;
   for (auto next = unanswered_.begin(); next != unanswered_.end();) {
@@ -181,7 +195,9 @@ void Reporter::advance(Time now) {
     store::SessionReport report = entry.report;
     report.tentative = ++entry.tries > 1 || (now < in_doubt_until_ && !entry.confirms);
     entry.needs_confirming |= report.tentative;
-    store_.report(report, [this, told = entry.report](Time then) { answered(then, told); });
+    store_.report(report, [this, told = entry.report, confirming = entry.confirms](Time then) {
+      answered(then, told, confirming);
+    });
     if (entry.once) unanswered_.erase(here);
     if (++sent == kReportsInARound) return;
   }

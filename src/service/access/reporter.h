@@ -37,6 +37,13 @@ class Reporter {
   bool is_settled() const;
 
  private:
+  // A session that this node stands in for.
+  struct Guest {
+    store::SessionReport report;
+    Time heard;
+    Time report_at;
+  };
+
   struct Unanswered {
     store::SessionReport report;
     Time due;
@@ -46,14 +53,15 @@ class Reporter {
     bool once = false;      // this node would not hear if the session ended meanwhile
   };
 
-  void answered(Time now, const store::SessionReport& told);
+  void give_up_silent_guests(Time now);
+  void answered(Time now, const store::SessionReport& told, bool confirming);
   Unanswered* enqueue(const store::SessionReport& report, Time due);  // null if there is no room
 
   store::SessionStore& store_;
   const Boxes& boxes_;
   transport::Counters& counters_;
   std::map<store::SessionName, Unanswered> unanswered_;
-  std::map<store::SessionName, Time> stood_in_;  // and when to do so again
+  std::map<store::SessionName, Guest> guests_;
   Time next_round_{};
   Time tidy_at_{};
   Time in_doubt_until_{};

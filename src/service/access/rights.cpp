@@ -7,14 +7,6 @@
 #include "base/core/unicode.h"
 
 namespace kvod::access {
-namespace {
-
-std::optional<Refusal> check_block(SubscriberId subscriber, const store::StopList& stop_list) {
-  if (!stop_list.blocks(subscriber)) return std::nullopt;
-  return Refusal{wire::BLOCKED, "the account is blocked"};
-}
-
-}  // namespace
 
 bool opens(const auth::Claim& claim, const Title& title) {
   if (!claim.terms || claim.terms->rights.empty()) return true;
@@ -26,7 +18,7 @@ bool opens(const auth::Claim& claim, const Title& title) {
 
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
                                     const store::StopList& stop_list) {
-  if (auto refusal = check_block(claim.subscriber, stop_list)) return refusal;
+  if (stop_list.blocks(claim.subscriber)) return Refusal{wire::BLOCKED, "the account is blocked"};
   if (opens(claim, title)) return std::nullopt;
   return Refusal{wire::NOT_ALLOWED, "the token does not allow this title"};
 }
@@ -37,7 +29,7 @@ std::optional<Refusal> check_session(const store::SessionName& session,
   if (stop_list.displaces(session)) {
     return Refusal{wire::DISPLACED, "displaced by another screen of the household"};
   }
-  return check_block(session.subscriber, stop_list);
+  return std::nullopt;
 }
 
 std::optional<Refusal> check_window(const Title& title, auth::WallTime now) {

@@ -13,7 +13,7 @@ bool opens(const auth::Claim& claim, const Title& title);
 
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
                                     const store::StopList& stop_list);
-// Whether it has been displaced, or its subscriber blocked or forgotten, whatever it is of.
+// Whether it has been displaced, or its subscriber forgotten. Neither can be undone.
 std::optional<Refusal> check_session(const store::SessionName& session,
                                      const store::StopList& stop_list);
 // Whether a session may begin. One that has begun may finish, as it may in a retired title.

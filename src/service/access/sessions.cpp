@@ -60,10 +60,12 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
                      const Title& title, Door door) {
   const store::SessionName name =
       reporter_.begin(now, caller.claim, title, want.session(), want.tally()).name;
-  if (const auto refusal = refusal_of(caller, title.id, name)) {
-    // The node that serves it may have heard that it is allowed.
-    const bool in_doubt = want.homecoming() && store_.stop_list().stale;
-    return turn_away(caller, want.session(), in_doubt ? std::nullopt : refusal);
+  const bool has_ticket =
+      boxes_.tickets().verify(want.ticket(), name.subscriber, title.id, name.number);
+  const store::Date admitted{
+      std::chrono::milliseconds(has_ticket ? auth::Tickets::began_ms(want.ticket()) : 0)};
+  if (const auto refusal = refusal_of(now, caller, title.id, name, admitted)) {
+    return turn_away(caller, want.session(), refusal);
   }
   const AdmissionControl::Decision decision =
       admission_.decide(now, caller, want, title, find(caller.claim.screen_id()), door);
@@ -139,7 +141,7 @@ void Sessions::regrouped(Time now, ViewerId viewer) { report_soon(now, sessions_
 
 void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& want) {
   const Title* title = directory_.find(TitleId{want.title()});
-  if (store_.stop_list().stale || title == nullptr) return;
+  if (title == nullptr) return;
   if (auth::Tickets::began_ms(want.ticket()) == 0) return;
   if (!boxes_.tickets().verify(want.ticket(), caller.claim.subscriber, title->id, want.session())) {
     return;
@@ -148,10 +150,11 @@ void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& 
       Reporter::by_ticket(caller.claim, *title, want.session(), want.ticket());
   wire::ToBox answer;
   answer.mutable_checked_in()->set_session(want.session());
-  if (const auto refusal = refusal_of(caller, title->id, report.name)) {
+  if (const auto refusal = refusal_of(now, caller, title->id, report.name, report.name.began)) {
     answer.mutable_checked_in()->set_refusal_code(refusal->code);
     answer.mutable_checked_in()->set_refusal(refusal->text);
   } else {
+    if (store_.stop_list().stale) return;
     reporter_.stand_in(now, report, title->timeline, want);
   }
   boxes_.send(caller, answer);
@@ -274,21 +277,28 @@ void Sessions::take_answers(Time now) {
 }
 
 // Labels are those of the title that has replaced this one, since only that can be given any.
-std::optional<Refusal> Sessions::refusal_of(const auth::Caller& caller, TitleId id,
-                                            const store::SessionName& session) const {
+std::optional<Refusal> Sessions::refusal_of(Time now, const auth::Caller& caller, TitleId id,
+                                            const store::SessionName& session,
+                                            store::Date admitted) const {
   if (boxes_.is_withdrawn(caller)) {
     return Refusal{wire::KEY_WITHDRAWN, "the token's billing key has been withdrawn"};
   }
-  if (auto refusal = check_session(session, store_.stop_list())) return refusal;
+  const store::StopList& list = store_.stop_list();
+  if (auto refusal = check_session(session, list)) return refusal;
   const Title* title = directory_.find(id);
   if (title == nullptr) return check_purged(directory_, id);
+  // The node that admitted it may have heard of an unblock or a label that this one has not.
+  if (list.stale && admitted > list.known_at(session.subscriber, now, boxes_.date(now))) {
+    return std::nullopt;
+  }
   const Title* successor = directory_.find_by_viewings(title->viewings_id());
-  return check_rights(caller.claim, successor != nullptr ? *successor : *title, store_.stop_list());
+  const bool replaced = successor != nullptr && !successor->retired;
+  return check_rights(caller.claim, replaced ? *successor : *title, list);
 }
 
 bool Sessions::stop_if_forbidden(Time now, Session& session) {
-  const std::optional<Refusal> refusal =
-      refusal_of(session.caller, session.title, session.report.name);
+  const std::optional<Refusal> refusal = refusal_of(now, session.caller, session.title,
+                                                    session.report.name, session.report.name.began);
   if (!refusal) return false;
   ++counters_["sessions_stopped"];
   turn_away(session.caller, session.id, refusal);

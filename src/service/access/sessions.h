@@ -73,8 +73,8 @@ class Sessions {
   void step(Time now, Session& session, Event event);
   void close(Time now, Session& session, Ending ending,
              std::optional<wire::RefusalCode> stopped_by = {});
-  std::optional<Refusal> refusal_of(const auth::Caller& caller, TitleId id,
-                                    const store::SessionName& session) const;
+  std::optional<Refusal> refusal_of(Time now, const auth::Caller& caller, TitleId id,
+                                    const store::SessionName& session, store::Date admitted) const;
   bool stop_if_forbidden(Time now, Session& session);
 
   void follow(Time now, Session& session, const wire::Want& want);

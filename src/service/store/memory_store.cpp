@@ -86,8 +86,12 @@ void MemoryStore::Client::report(const SessionReport& report, std::function<void
 }
 
 const StopList& MemoryStore::Client::stop_list() const {
-  static const StopList kEmpty{.stale = true};
-  return reachable && store_.available ? store_.stop_list : kEmpty;
+  if (reachable && store_.available) {
+    last_heard_.reset();
+    return store_.stop_list;
+  }
+  if (!last_heard_) last_heard_.emplace(store_.stop_list).stale = true;
+  return *last_heard_;
 }
 
 }  // namespace kvod::store

@@ -31,7 +31,7 @@ class MemoryStore {
   std::uint64_t fenced_saves() const { return fenced_saves_; }  // by what was done later
   const std::map<SessionName, SessionReport>& reports() const { return reports_; }
 
-  StopList stop_list;  // a client sees all of it or, while out of reach, none
+  StopList stop_list;  // a client that is out of reach keeps it as it was
 
  private:
   SaveOutcome save(Time now, const Save& save);
@@ -69,6 +69,7 @@ class MemoryStore::Client final : public SessionStore {
   void submit(Random& random, const Commit& commit, Done done);
 
   MemoryStore& store_;
+  mutable std::optional<StopList> last_heard_;
   std::shared_ptr<Client*> self_ = std::make_shared<Client*>(this);  // answers hold it weakly
 };
 

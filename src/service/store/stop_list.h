@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "base/core/time.h"
 #include "service/store/household.h"
 #include "service/store/orders.h"
 
@@ -14,11 +15,22 @@ namespace kvod::store {
 struct StopList {
   std::map<SubscriberId, Orders> orders;
   std::map<SubscriberId, Household> displaced;
-  bool stale = false;  // the store is out of reach, and may know better
+  bool stale = false;               // the store is out of reach, and may know better
+  std::optional<Time> stale_since;  // unless it has never been reached
 
   bool blocks(SubscriberId subscriber) const {
     const auto found = orders.find(subscriber);
     return found != orders.end() && found->second.blocked_since.has_value();
+  }
+  // The date as of which it is sure of a subscriber's rights. `date` is the present one.
+  Date known_at(SubscriberId subscriber, Time now, Date date) const {
+    constexpr std::chrono::seconds kTimeToNotice{10};
+    if (!stale) return date;
+    const auto found = orders.find(subscriber);
+    const Date ordered = found == orders.end() ? Date{} : found->second.decided;
+    if (!stale_since) return ordered;
+    return std::max(ordered,
+                    date - std::chrono::ceil<Date::duration>(now - *stale_since + kTimeToNotice));
   }
   // Whether the subscriber has been forgotten since it began.
   bool forgot(const SessionName& session) const {

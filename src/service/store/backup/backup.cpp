@@ -5,11 +5,12 @@
 #include "service/store/backup/archive.h"
 #include "service/store/backup/batches.h"
 #include "service/store/backup/offers.h"
-#include "service/store/backup/restored_orders.h"
 #include "service/store/backup/stored_catalog.h"
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
 #include "service/store/sessions/pack.h"
+#include "service/store/sessions/stored_orders.h"
+#include "service/store/subscribers/forgetting.h"
 #include "service/store/subscribers/record_ranges.h"
 
 namespace kvod::store {
@@ -188,15 +189,12 @@ Restored restore(const StoreConfig& config, const fs::path& file,
   Client client(config, kPatience);
   claim(client, read_archive(file, [](const auto&, const auto&) {}));
 
-  await_offers(client, nodes);
-  const std::set<SubscriberId> forgotten = restore_orders(client, file);
-
   Batches rest(client);
   CatalogState catalog;
-  read_archive(file, [&](const std::string& key, const std::string& saved) {
-    const std::string value = without(forgotten, key, saved);
-    if (value.empty() || key.starts_with(keys::kOrders)) return;
-    if (keys::is_pack(key)) {
+  read_archive(file, [&](const std::string& key, const std::string& value) {
+    if (key.starts_with(keys::kOrders)) {
+      merge_orders(client, SubscriberId{keys::id_in(key)}, decode_orders(value));
+    } else if (keys::is_pack(key)) {
       rest.add(put_if_absent(key, value), value.size(),
                [&client, pack = Entry{key, value}](const Json& result) {
                  if (!held(result)) merge_pack(client, pack);
@@ -208,6 +206,7 @@ Restored restore(const StoreConfig& config, const fs::path& file,
     }
   });
   rest.flush();
+  carry_out_forgetting(client, config.keep, Marks::kAll);
   Restored restored = restore_catalog(client, std::move(catalog), nodes);
   restored.contents = contents;
   if (last_step) last_step(restored.changes);

@@ -127,10 +127,12 @@ void StopListFollower::replace_list(const std::vector<Entry>& entries, bool stal
 }
 
 void StopListFollower::change(std::function<void(StopList&)> how) {
-  post_([weak = std::weak_ptr(list_), how = std::move(how), changed = changed_](Time) {
+  post_([weak = std::weak_ptr(list_), how = std::move(how), changed = changed_](Time now) {
     const auto list = weak.lock();
     if (!list) return;
+    const bool was_stale = list->stale;
     how(*list);
+    if (list->stale && !was_stale) list->stale_since = now;
     if (changed) changed(*list);
   });
 }

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <future>
-#include <set>
 #include <thread>
 
 #include "service/store/etcd/agreed_clock.h"
@@ -78,49 +77,22 @@ void Subscribers::unblock(SubscriberId subscriber) {
   change_orders(*client_, subscriber, [](Orders& orders) { orders.decide(false, date_now()); });
 }
 
-// A member may pack the records meanwhile, which makes a transaction fail. They are then read
-// again.
-std::size_t Subscribers::erase_records(SubscriberId subscriber) {
-  std::set<std::string> erased;
-  const auto decide = [&](const std::string& key, const std::string& value) {
-    if (decode_report(value).name.subscriber != subscriber) return Bundle::Fate{value};
-    erased.insert(key);
-    return Bundle::Fate{};
-  };
-  for (bool more = true; std::exchange(more, false);) {
-    for (const Bundle& bundle :
-         bundles_in(read_records_near(*client_, config_.keep, {}, subscriber))) {
-      if (const std::optional<Bundle::Revision> revision = bundle.revise(decide)) {
-        more |= !held(client_->commit({revision->operation}).results.at(0)) ||
-                revision->keys > Bundle::kMostKeysAtOnce;
-      }
-    }
-  }
-  return erased.size();
-}
-
 // The order ends each session that has begun, and bars what it still has on its way. So no session
 // has to be waited for, and nobody is missed for being out of touch.
-Subscribers::Forgotten Subscribers::forget(SubscriberId subscriber) {
+Forgotten Subscribers::forget(SubscriberId subscriber) {
+  // Counted first, since a member may carry out the order before this does.
+  Forgotten had{read(subscriber).viewings.size()};
+  visit_all({subscriber}, [&](const SessionReport&) { ++had.records; });
   merge_orders(*client_, subscriber, {.forgotten = agreed_date(config_) + kDatesApart});
   std::this_thread::sleep_for(2 * kDatesApart);  // so that whatever begins after this is let be
-  return erase_all(subscriber);
-}
-
-// A copy of a request that comes late finds other values than it names, and erases none.
-Subscribers::Forgotten Subscribers::erase_all(SubscriberId subscriber) {
-  const Forgotten forgotten{.viewings = read(subscriber).viewings.size(),
-                            .records = erase_records(subscriber)};
-  for (const Json& range :
-       {keys_under(keys::viewings_of(subscriber)), one_key(keys::household(subscriber)),
-        one_key(keys::under(keys::kDisplaced, subscriber))}) {
-    for (std::vector<Entry> left; !(left = client_->read_all(range)).empty();) {
-      for (const Entry& entry : left) {
-        client_->commit({when({has_value(entry.key, entry.value)}, {erase(one_key(entry.key))})});
-      }
+  for (const std::string& key :
+       {keys::household(subscriber), keys::under(keys::kDisplaced, subscriber)}) {
+    while (const std::optional<Entry> left = client_->read(key)) {
+      client_->commit({when({has_value(key, left->value)}, {erase(one_key(key))})});
     }
   }
-  return forgotten;
+  const Forgotten rest = erase_subscriber(*client_, config_.keep, subscriber, Date::max());
+  return {std::max(had.viewings, rest.viewings), std::max(had.records, rest.records)};
 }
 
 void Subscribers::visit_records(const Filter& filter,

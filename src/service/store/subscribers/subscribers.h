@@ -5,11 +5,10 @@
 #include <memory>
 
 #include "service/store/store_config.h"
+#include "service/store/subscribers/forgetting.h"
 #include "service/store/viewing_record.h"
 
 namespace kvod::store {
-
-class Client;
 
 // What is stored of subscribers, for commands. Every call blocks, and throws Error if the store
 // gives no answer.
@@ -19,10 +18,6 @@ class Subscribers {
     std::optional<Date> blocked_since;
     std::vector<Household::Seat> playing;
     std::map<TitleId, ViewingRecord> viewings;
-  };
-  struct Forgotten {
-    std::size_t viewings = 0;
-    std::size_t records = 0;
   };
   struct Filter {
     // No longer session is looked for, lest every record be read for last night's.
@@ -46,8 +41,6 @@ class Subscribers {
 
  private:
   void visit_all(const Filter& filter, const std::function<void(const SessionReport&)>& visit);
-  Forgotten erase_all(SubscriberId subscriber);
-  std::size_t erase_records(SubscriberId subscriber);  // returns how many
 
   StoreConfig config_;
   std::unique_ptr<Client> client_;
