@@ -1,12 +1,16 @@
 # A GStreamer seek showed a broken picture
 
-Found by a model, as an independent tester of 2.0.0. 2 to 10% of seeks did, and some then ended the film. `test_gstreamer_seeks_and_pauses` failed now and then, which fits: it allows only two runs of frames.
+Found by a model, as an independent tester of 2.0.0. 2 to 10% of seeks did, and some then ended the film. `test_gstreamer_seeks_and_pauses` failed now and then.
 
 **Cause.** `PAUSE` was answered before the box had paused, and a frame sent after it outlived the player's flush. RTP's clock also began again at each seek, so that frame could look like the end.
 
 **Fix.** Frames that come after a `PAUSE` are kept. A plain `PLAY` sends them, and a seek drops them. RTP's clock runs on through a seek.
 
 Answering only once the box has paused would do less: frames would still go out between the request and its answer.
+
+**What is left.** I took that for the test's whole cause, wrongly. On an overloaded machine 5 of 20 seeks by UDP still showed one or two broken pictures first. Each time the jitter buffer counted as lost about as many packets as had come before the seek, so it had taken an old packet by the old `RTP-Info`. GStreamer stops reading before it sends `PAUSE`, and reads again before it sends `PLAY`. No server can take back what it sent before the `PAUSE` came. A leap in the sequence numbers might make the buffer drop it, but RFC 2326 wants them unbroken, and I did not try it.
+
+So the test now allows, by UDP only, half a second of stray pictures between the old film and the new. It asks more than before of the new film, which must start at exactly the target.
 
 **Cost.** None.
 

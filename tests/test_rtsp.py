@@ -86,8 +86,11 @@ def test_gstreamer_seeks_and_pauses(cluster, url, neighbor, transport):
         wait_until(lambda: seen[-1] > paused_at + 2 * FPS)
     finally:
         pipeline.set_state(Gst.State.NULL)
-    before, after = runs_of(seen)
-    assert before.start == 0 and after.start == pytest.approx(36 * FPS, abs=FPS / 2)
+    before, *between, after = runs_of(seen)
+    assert before.start == 0 and after.start == 36 * FPS
+    # Datagrams that left before its PAUSE came wait in GStreamer's socket through its flush, and it
+    # may decode them. That none leaves later is held by a test in test_viewings.py.
+    assert sum(map(len, between)) <= (FPS // 2 if transport == "udp" else 0), between
 
 
 class Mpv:
