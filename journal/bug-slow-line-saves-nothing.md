@@ -10,4 +10,4 @@ Found by a model, as an independent tester of [the saves by date](saves-by-date.
 
 **Cost.** A round trip of over 2.5 s still saves nothing: dates could then be out by more than the 2 s that are promised.
 
-**Test.** `SlowLine.TheBoxAllowsForTheWayBack`.
+**Test.** `SaverTest.AllowsForTheWayBackOnASlowLine`.

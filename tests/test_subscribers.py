@@ -41,6 +41,7 @@ class Screen:
         self.listener = threading.Thread(target=self.listen, daemon=True)
         self.listener.start()
         self.admission = self.hears("admitted")
+        self.hears("saved")  # there is no place before the first picture
 
     def listen(self):
         for line in self.process.stderr:

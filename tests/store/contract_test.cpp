@@ -24,9 +24,10 @@ class InMemory {
       task.mapped()(now_ = task.key());
     }
   }
+  Date date() const { return first_.agreed_date(now_).value(); }
 
  private:
-  Time now_;
+  Time now_{1000h};
   std::multimap<Time, io::Task> agenda_;
   MemoryStore store_{
       [this](Duration delay, io::Task task) { agenda_.emplace(now_ + delay, std::move(task)); }, 1};
@@ -38,6 +39,7 @@ class InEtcd {
  public:
   SessionStore& node(int index) { return index == 0 ? first_ : second_; }
   void finish(const std::function<bool()>& finished) { run_until(loop_, finished); }
+  static Date date() { return date_now(); }
 
  private:
   RealStore store_{1};
@@ -68,6 +70,14 @@ class Contract : public testing::Test {
     backend_.finish([&] { return outcomes.size() == saves.size(); });
     return outcomes;
   }
+
+  std::vector<Position> list() {
+    std::optional<std::vector<Position>> listed;
+    backend_.node(1).list(kViewing.subscriber, [&](Time, const auto& all) { listed = all; });
+    backend_.finish([&] { return listed.has_value(); });
+    return listed.value();
+  }
+  Date date() { return backend_.date(); }
 
   SaveOutcome save(int node, const Save& save) { return save_all(node, {save}).at(0); }
 
@@ -102,8 +112,11 @@ TYPED_TEST(Contract, ResumesOnAnotherNodeFromWhatWasSaved) {
 
   Save closing = position(2, 1, 77);
   closing.closing = true;
+  const Date before = this->date();
   this->save(1, closing);
   EXPECT_FALSE(this->recall(0).left_open);
+  EXPECT_THAT(this->list().at(0).saved_at,
+              testing::AllOf(testing::Gt(before - 2s), testing::Lt(this->date() + 1s)));
 
   for (const Viewing other :
        {Viewing{SubscriberId{8}, TitleId{9}}, {SubscriberId{7}, TitleId{1}}}) {
@@ -162,11 +175,7 @@ TYPED_TEST(Contract, ListsASubscribersPositionsAndNobodyElses) {
   for (const Viewing viewing : {kViewing, {SubscriberId{0x70}, TitleId{9}}}) {
     this->save(0, {.viewing = viewing, .frame = 55});
   }
-  std::optional<std::vector<Position>> listed;
-  this->backend_.node(1).list(kViewing.subscriber, [&](Time, const auto& all) { listed = all; });
-  this->backend_.finish([&] { return listed.has_value(); });
-  ASSERT_THAT(listed.value(), SizeIs(1));
-  EXPECT_EQ(listed->at(0).frame, 55);
+  EXPECT_THAT(this->list(), ElementsAre(testing::Field(&Position::frame, 55)));
 }
 
 TYPED_TEST(Contract, EveryNodeHearsWhoIsDisplaced) {

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class SlowLine : public testing::Test, public Observer, public wire::Network {
+class SaverTest : public testing::Test, public Observer, public wire::Network {
  protected:
   void send(Address /*to*/, ByteView datagram) override {
     wire::parse(auth::Envelope::read(datagram)->open(token.signature, datagram).value(), sent);
@@ -22,7 +22,7 @@ class SlowLine : public testing::Test, public Observer, public wire::Network {
 };
 
 // The store's clock is the box's, and each way takes 900 ms.
-TEST_F(SlowLine, TheBoxAllowsForTheWayBack) {
+TEST_F(SaverTest, AllowsForTheWayBackOnASlowLine) {
   const std::array nodes{Node{.address = {1, 1}}};
   Saver saver(Time(10s), 1, 9'100, TitleId{7}, 0, uplink, *this);
   saver.save(Time(20s), {42});
@@ -36,6 +36,25 @@ TEST_F(SlowLine, TheBoxAllowsForTheWayBack) {
   saver.receive(Time(21'800ms), nodes[0].address, answer);
   EXPECT_EQ(sent.save().sent_ms(), 21'800);
   EXPECT_EQ(sent.save().date_ms(), 20'000);
+}
+
+TEST_F(SaverTest, TheLastSaveGoesOnToEndTheRecordThoughAnEarlierOneIsFenced) {
+  const std::array nodes{Node{.address = {1, 1}}};
+  const Time now(10s);
+  Saver saver(now, 1, 0, TitleId{7}, 0, uplink, *this);
+  saver.save(now, {42});
+  saver.close(now, Place{50}, {});
+  wire::Saved fenced;
+  fenced.set_session(1);
+  fenced.set_outcome(wire::Saved::FENCED);
+  for (const int sequence : {1, 2}) {
+    sent.Clear();
+    saver.advance(now + sequence * 1s, nodes[0].address, nodes);
+    EXPECT_TRUE(sent.save().closing());
+    fenced.set_sequence(sequence);
+    saver.receive(now, nodes[0].address, fenced);
+  }
+  EXPECT_TRUE(saver.idle());
 }
 
 }  // namespace

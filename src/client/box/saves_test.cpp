@@ -322,6 +322,26 @@ TEST_F(Saves, AShorterMasterStrandsNoPlaceOrBookmark) {
   EXPECT_THAT(stored().bookmarks, IsEmpty());
 }
 
+TEST_F(Saves, SessionsThatSatThroughARestoreSaveOn) {
+  const auto backup = memory().viewings();
+  Home& paused = switch_on(screen(0), 100);
+  for (const FrameIndex frame : {300, 500, 700}) {
+    paused.box.jump(now, frame);
+    run(500ms);
+  }
+  paused.box.pause(now);
+  run(3s);
+  memory().viewings() = backup;
+  const FrameIndex earlier = quit(paused);
+  EXPECT_EQ(stored().frame, earlier);
+
+  Home& playing = switch_on(screen(1, 1), 2000);
+  EXPECT_EQ(stored().frame, 2000);
+  memory().viewings() = backup;
+  run(10s);
+  EXPECT_EQ(stored().frame, playing.saves.back());
+}
+
 TEST_F(Saves, AScanIsSavedAsItGoes) {
   Home& home = switch_on(screen(0), 100);
   home.box.scan(now, 4);

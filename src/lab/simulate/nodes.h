@@ -56,6 +56,7 @@ class Node {
   history::Usage take_usage(Seconds second);
   double last_streams() const { return last_streams_; }
 
+  World& world() { return world_; }
   Host& host() { return host_; }
   line::Link& link() { return port_.link(); }
 

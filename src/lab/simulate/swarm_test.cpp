@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "lab/simulate/faults.h"
+#include "lab/simulate/simulate.h"
 #include "lab/simulate/test_support.h"
 
 namespace kvod::lab::simulate {
@@ -21,6 +23,34 @@ TEST_P(Swarm, KeepsThePromises) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Shard, Swarm, testing::Range<std::uint64_t>(0, kShards));
+
+// No draw holds a save up for longer than its box takes to reboot and show a picture.
+TEST(LateSaves, OfABoxThatHasRebootedAreOvertakenAndUndoNothing) {
+  const Scratch scratch;
+  const Scenario scenario = parse_scenario(R"(
+    seed = 1
+    duration_s = 40
+    cluster = { servers = 3, access_nodes = 2, server_streams = 100, access_streams = 100, synch_buffer_s = 300 }
+    catalog = { titles = 3, length_s = [300, 400], bitrate_kbps = 100 }
+    [[audience]]
+    name = "all"
+    viewers = 20
+    arrive_s = [0, 3]
+    titles = { ranks = [1, 3], zipf = 1.0 }
+    save_every_s = 1
+    controls_per_hour = 1000
+    controls = [{ weight = 1, kind = "reboot" }, { weight = 1, kind = "jump" }])",
+                                           {});
+  store::MemoryStore* store = nullptr;
+  const Report report = simulate(
+      scenario, scratch.path(),
+      [&](Seconds now, const Progress&) {
+        store->commit_delay = std::chrono::milliseconds(std::lround(now) % 3 == 0 ? 10'000 : 20);
+      },
+      [&](Nodes& nodes) { store = &nodes.access.front()->world().store; });
+  EXPECT_GT(report.counters.at("store.fenced_saves"), 0);
+  EXPECT_TRUE(report.verdict.passed());
+}
 
 TEST(SwarmDraws, ReachTheRarePaths) {
   const Scratch scratch;

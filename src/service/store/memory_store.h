@@ -28,7 +28,8 @@ class MemoryStore {
   bool available = true;   // while false, as with no leader, every request is lost
   double answer_loss = 0;  // the share of requests that commit and are never answered
 
-  std::uint64_t fenced_saves() const { return fenced_saves_; }  // by what was done later
+  std::uint64_t fenced_saves() const { return fenced_saves_; }       // by what was done later
+  std::map<Viewing, ViewingRecord>& viewings() { return records_; }  // to back up and restore
   const std::map<SessionName, SessionReport>& reports() const { return reports_; }
 
   StopList stop_list;  // a client that is out of reach keeps it as it was
