@@ -21,4 +21,18 @@ So the answer itself must be confirmed. `Claims` now works out which reads a lat
 **What it costs.** One more round trip for each transaction, and a read of each key on a second member. A node that reaches only one member cannot save, where it could before.
 With one member down, saves wait while either other is hashed, which is about 1% of the time for each.
 
+`store_bench --rest 15` was run three times on each side, at 7,000 saves a second, on a quiet 32-core AMD EPYC. These are medians, and nothing was lost in any run.
+
+| | Before | After |
+|---|---|---|
+| Cores of the three members, at rest | 3.5 | 4.6 |
+| A save at rest: median, p99 | 33 ms, 73 ms | 38 ms, 126 ms |
+| Longest save when the leader is killed | 1.6 s | 2.9 s (worst run 4.6 s) |
+| Longest save after all three are killed | 8.6 s | 13.7 s (worst run 19 s) |
+
+The last row is probably because two members must now have replayed their logs, where one was enough. That was not traced.
+
+**Evidence.** `bad_disk_bench` made 200 single flips and 40 torn sectors in one member's files, and hung each member's disk four times, under saves. Nothing was lost, and no round needed help.
+After half of the flips the store was whole within 3.1 s. The slowest round took 83 s, on a machine at a load of over 100; we did not find out why. `tests/power_cuts.py` made 147 cuts, 36 during a copy, and lost none of 92,844 writes.
+
 **What it leaves.** A fresh copy can confirm its source in the seconds before its first audit. Refusing it would stop saves at each return, while that audit hashes the others.
