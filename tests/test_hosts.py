@@ -19,18 +19,19 @@ CASES = [
 ]
 
 
+def verdict_of(case):
+    command = ["unshare", "-r", ROOT / "tests" / "network-faults", case]
+    path = os.environ["PATH"] + ":/usr/sbin"
+    done = subprocess.run(command, env={**os.environ, "KVOD": KVOD, "PATH": path},
+                          capture_output=True, text=True)
+    return done.stdout + done.stderr
+
+
 @pytest.fixture(scope="module")
 def verdicts():
     """The cases mostly wait, so several run at once."""
-    def run(case):
-        command = ["unshare", "-r", ROOT / "tests" / "network-faults", case]
-        path = os.environ["PATH"] + ":/usr/sbin"
-        done = subprocess.run(command, env={**os.environ, "KVOD": KVOD, "PATH": path},
-                              capture_output=True, text=True)
-        return done.stdout + done.stderr
-
     with ThreadPoolExecutor(5) as pool:
-        return dict(zip(CASES, pool.map(run, CASES)))
+        return dict(zip(CASES, pool.map(verdict_of, CASES)))
 
 
 @pytest.mark.parametrize("case", CASES)

@@ -1,4 +1,6 @@
 // Which node serves a box, as nodes come, go, and serve badly.
+#include <gtest/gtest-spi.h>
+
 #include "client/box/test_field.h"
 
 namespace kvod::box::test {
@@ -273,6 +275,32 @@ TEST_F(Field, StallsAndGapsAreCountedOnceWhicheverNodeHearsOfThem) {
   EXPECT_GE(home.moves(), 1);
   EXPECT_EQ(total.stalls, home.stalls);
   EXPECT_EQ(total.gap_frames, home.lost_frames);
+}
+
+// An open bug. The node repeats its Status until the box confirms its groups, and the box takes
+// each for an answer.
+using DeafNode = Field;
+TEST_F(DeafNode, ExpectedToFailIsLeftSoonByABoxThatWasAboutToShare) {
+  struct Deaf final : wire::Endpoint {
+    explicit Deaf(wire::Endpoint& node) : node(node) {}
+    void receive(Time at, Address from, ByteView datagram) override {
+      if (wire::kind_of(datagram) != wire::Kind::kSession) node.receive(at, from, datagram);
+    }
+    void advance(Time at) override { node.advance(at); }
+    Time deadline() const override { return node.deadline(); }
+    wire::Endpoint& node;
+  };
+  watch(options(0));
+  run(3s);
+  const Home& follower = watch(options(0));
+  while (follower.frames.empty()) run(1ms);
+  Deaf deaf(*nodes[0].logic);
+  nodes[0].endpoint = &deaf;
+  run(4s);
+  const int moves_in_time = follower.moves();
+  run(10s);
+  ASSERT_EQ(follower.moves(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(moves_in_time, 1), "moves_in_time");
 }
 
 }  // namespace
