@@ -5,7 +5,8 @@
 namespace kvod::commands {
 namespace {
 
-// It follows a closing bracket while CLI11 has the word. No argument can hold it.
+// While CLI11 has the word, it follows a closing bracket, which would make a list, and "++", which
+// would end the subcommand. No argument can hold it.
 constexpr char kShield = '\0';
 
 void restore_values(CLI::App& app) {
@@ -31,7 +32,7 @@ void parse_literally(CLI::App& app, int argc, char** argv) {
   std::vector<std::string> last_first;
   for (int index = argc - 1; index > 0; --index) {
     std::string& word = last_first.emplace_back(argv[index]);
-    if (word.ends_with(']')) word += kShield;
+    if (word.ends_with(']') || word == "++") word += kShield;
   }
   app.parse(last_first);
 }

@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/core/timecode.h"
-#include "base/core/unicode.h"
 #include "film/ingest/copies.h"
 #include "film/ingest/delivery/delivery.h"
 #include "film/ingest/guide.h"
@@ -167,18 +166,10 @@ Directory directory_of(const std::vector<Title>& titles, store::Catalog& catalog
 // Several retired titles may have one name, and then it takes the id.
 Title unretire(store::Catalog& catalog, const std::string& name_or_id) {
   const Directory directory = catalog.read();
-  std::vector<std::string> ids;
-  TitleId chosen{};
-  for (const auto& [id, title] : directory.titles()) {
-    const bool named =
-        canonical(title.name) == canonical(name_or_id) || media::to_hex(id) == name_or_id;
-    if (!title.retired || !named) continue;
-    ids.push_back(media::to_hex(id));
-    chosen = id;
-  }
-  if (ids.empty()) throw Error("no retired title is named '{}'", name_or_id);
-  if (ids.size() > 1) throw Error("give the id of one of them: {}", fmt::join(ids, ", "));
-  return catalog.unretire(chosen, directory);
+  const std::vector<const Title*> titles = upkeep::find_retired_by(directory, name_or_id);
+  if (titles.empty()) throw Error("no retired title is named '{}'", name_or_id);
+  if (titles.size() > 1) upkeep::ask_for_an_id(titles);
+  return catalog.unretire(titles.front()->id, directory);
 }
 
 }  // namespace
@@ -214,8 +205,8 @@ void add_titles(CLI::App& app) {
       copies->add_option("count", "At least 3")->required()->check(CLI::Range(0, 1'000'000));
   CLI::App* purge =
       command.add_subcommand("purge", "Erase a retired title that nobody is watching");
-  const auto purged = std::make_shared<std::optional<std::string>>();
-  purge->add_option("name", *purged, "The title's name (default: every retired title)");
+  const CLI::Option* purged =
+      purge->add_option("name", "The title's name or id (default: every retired title)");
   const CLI::Option* force = purge->add_flag("--force")->description("Even if it is being watched");
 
   command.callback([=] {
@@ -236,7 +227,9 @@ void add_titles(CLI::App& app) {
     } else if (*copies) {
       changed = {set_copies(cluster, copied->as<std::string>(), count->as<std::size_t>())};
     } else if (*purge) {
-      upkeep::Purge done = upkeep::purge(cluster, *purged, force->as<bool>());
+      // An empty word, as from a variable that is not set, must not mean every title.
+      const auto named = *purged ? std::optional(purged->as<std::string>()) : std::nullopt;
+      upkeep::Purge done = upkeep::purge(cluster, named, force->as<bool>());
       changed = std::move(done.erased);
       refusals = std::move(done.refusals);
     }

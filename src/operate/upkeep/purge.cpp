@@ -1,5 +1,7 @@
 #include "operate/upkeep/purge.h"
 
+#include <fmt/format.h>
+
 #include "base/core/error.h"
 #include "film/media/asset_folder.h"
 #include "operate/cluster/admin_client.h"
@@ -10,17 +12,22 @@
 namespace kvod::upkeep {
 namespace {
 
+// The editions of one film go together. Different films that share a name do not.
 std::vector<const Title*> find_retired(const Directory& directory,
                                        const std::optional<std::string>& name) {
-  std::vector<const Title*> titles;
-  if (name) {
-    titles = directory.all_named(*name);
-    if (titles.empty()) throw Error("the catalog has no title named '{}'", *name);
-    if (!titles.back()->retired) throw Error("'{}' is on view: retire it first", *name);
-  } else {
-    for (const auto& [id, title] : directory.titles()) titles.push_back(&title);
+  if (!name) {
+    std::vector<const Title*> titles;
+    for (const auto& [id, title] : directory.titles()) {
+      if (title.retired) titles.push_back(&title);
+    }
+    return titles;
   }
-  std::erase_if(titles, [](const Title* title) { return !title->retired; });
+  std::vector<const Title*> titles = find_retired_by(directory, *name);
+  if (titles.empty()) throw Error("'{}' is on view: retire it first", *name);
+  const auto differs = [&](const Title* title) {
+    return title->viewings_id() != titles.front()->viewings_id();
+  };
+  if (std::ranges::any_of(titles, differs)) ask_for_an_id(titles);
   return titles;
 }
 
@@ -77,6 +84,24 @@ std::string reason_to_keep(const Title& title, const Directory& directory,
 }
 
 }  // namespace
+
+std::vector<const Title*> find_retired_by(const Directory& directory,
+                                          const std::string& name_or_id) {
+  std::vector<const Title*> titles = directory.all_named(name_or_id);
+  for (const auto& [id, title] : directory.titles()) {
+    if (media::to_hex(id) == name_or_id) titles = {&title};
+  }
+  if (titles.empty()) throw Error("the catalog has no title named '{}'", name_or_id);
+  std::erase_if(titles, [](const Title* title) { return !title->retired; });
+  return titles;
+}
+
+void ask_for_an_id(const std::vector<const Title*>& titles) {
+  std::vector<std::string> ids;
+  ids.reserve(titles.size());
+  for (const Title* title : titles) ids.push_back(media::to_hex(title->id));
+  throw Error("give the id of one of them: {}", fmt::join(ids, ", "));
+}
 
 Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& name, bool force) {
   store::Catalog catalog(cluster::store_config(cluster));

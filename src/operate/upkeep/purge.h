@@ -14,9 +14,14 @@ struct Purge {
   std::vector<std::string> refusals;  // one for each title that was kept, saying why
 };
 
-// Erases the retired titles of that name, or all of them. Unless it is forced, it keeps each one
-// that somebody is watching, or may be, or whose successor is lost. Throws Error if no retired
-// title has the name.
+// Erases the retired titles of that name or id, or all of them. Unless it is forced, it keeps each
+// one that somebody is watching, or may be, or whose successor is lost. Throws Error if no retired
+// title has the name, or different films do.
 Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& name, bool force);
+
+// Throws Error if no title at all has that name or id.
+std::vector<const Title*> find_retired_by(const Directory& directory,
+                                          const std::string& name_or_id);
+[[noreturn]] void ask_for_an_id(const std::vector<const Title*>& titles);  // throws Error
 
 }  // namespace kvod::upkeep
