@@ -66,9 +66,11 @@ class Machines(Cluster):
         return sorted(one["name"] for one in self.json("titles")["titles"] if not one["retired"])
 
     def await_copies_of_the_catalog(self, name):
-        files = [self.folder / node.replace(":", "-") / "catalog" for node in STREAMING]
-        wait_until(lambda: all(file.exists() and name.encode() in file.read_bytes()
-                               for file in files))
+        def has_it(folder):
+            file = next(folder.glob("catalog.kvod"), folder / "catalog")
+            return file.exists() and name.encode() in file.read_bytes()
+
+        wait_until(lambda: all(has_it(self.folder / node.replace(":", "-")) for node in STREAMING))
 
     def ask_etcd(self, call, member="store:0", **fields):
         files = self.folder / member.replace(":", "-")

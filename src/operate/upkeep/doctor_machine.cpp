@@ -97,7 +97,8 @@ Finding check_disk(const Node& node) {
     const Seconds sync = time_syncs(folder);
     const double free = fs::space(folder).available / kGiB;
     const bool quick = node.name.role != Role::kStore || sync <= kSlowestSync;
-    return {"disk", node.name.to_string(), warn_unless(quick && free >= 2),
+    const bool roomy = free >= (node.name.role == Role::kAccess ? 0.1 : 2);
+    return {"disk", node.name.to_string(), warn_unless(quick && roomy),
             fmt::format("{:.1f} GiB free; a durable write takes {:.1f} ms", free, sync * 1000)};
   } catch (const std::runtime_error& error) {
     return {"disk", node.name.to_string(), Verdict::kFailure, error.what()};
@@ -121,7 +122,9 @@ std::vector<Finding> check_machine(const Cluster& cluster, const std::vector<Nod
   if (count(Role::kStore) > 0) findings.push_back(check_etcd());
   for (const Node& node : local) {
     const Role role = node.name.role;
-    if (role == Role::kStore || role == Role::kServer) findings.push_back(check_disk(node));
+    if (role == Role::kStore || role == Role::kServer || role == Role::kAccess) {
+      findings.push_back(check_disk(node));
+    }
     if (node.flash) findings.push_back(check_flash(cluster, node));
   }
   return findings;

@@ -7,6 +7,7 @@
 #include "base/core/error.h"
 #include "base/core/random.h"
 #include "base/os/entropy.h"
+#include "base/os/own_file.h"
 #include "base/os/replace_file.h"
 #include "film/media/asset.h"
 
@@ -26,6 +27,18 @@ std::string first_sector(const fs::path& path) {
   const auto text = std::span(sector).first(std::min<std::size_t>(file.size(), sector.size()));
   file.read_sectors(0, text);
   return {text.begin(), text.end()};
+}
+
+// A label is three numbers. A power cut may leave it empty.
+fs::path label_in(const fs::path& folder) {
+  return os::own_file(folder / kLabel, [](const fs::path& path) {
+    if (!fs::is_regular_file(path)) return false;
+    if (fs::is_empty(path)) return true;
+    std::istringstream text(first_sector(path));
+    double number = 0;
+    std::string more;
+    return text >> number >> number >> number && !(text >> more);
+  });
 }
 
 }  // namespace
@@ -77,7 +90,7 @@ Drive::Survey TrackFolder::survey() {
 
 // The label tells one drive from the next, and carries its wear.
 std::optional<Drive::Wear> TrackFolder::mount() {
-  const fs::path path = folder_ / kLabel;
+  const fs::path path = label_in(folder_);
   Drive::Wear wear;
   std::uint64_t label = 0;
   std::istringstream text(fs::exists(path) ? first_sector(path) : "");
@@ -94,8 +107,9 @@ std::optional<Drive::Wear> TrackFolder::mount() {
 
 void TrackFolder::record(const Drive::Wear& wear) {
   // A drive that was put in since the last survey must not be taken for the old one.
-  if (!fs::exists(folder_ / kLabel)) return;
-  os::replace_file(folder_ / kLabel, fmt::format("{} {} {}\n", label_, wear.written, wear.owed));
+  const fs::path path = label_in(folder_);
+  if (!fs::exists(path)) return;
+  os::replace_file(path, fmt::format("{} {} {}\n", label_, wear.written, wear.owed));
 }
 
 // It also deletes the drafts that an earlier process left.

@@ -52,6 +52,17 @@ class TrackFolderTest : public testing::Test {
   const Drive::Survey first = folder.survey();
 };
 
+TEST_F(TrackFolderTest, AnothersFileCalledLabelIsLeftAloneAndTheWearIsKeptBesideIt) {
+  const std::string notes = "12 3 2027 bought, for rack 4";
+  std::ofstream(path / "label") << notes;
+  folder.survey();
+  folder.record({.written = 7, .owed = 5});
+  EXPECT_EQ(restarted().survey().wear.value_or(Drive::Wear{}).written, 7);
+  std::string line;
+  std::getline(std::ifstream(path / "label"), line);
+  EXPECT_EQ(line, notes);
+}
+
 TEST_F(TrackFolderTest, ARestartFindsWholeTracksAndTheWearAndNoDrafts) {
   write(id);
   folder.write(*block(other, 0));

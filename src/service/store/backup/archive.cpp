@@ -35,13 +35,13 @@ std::string conclude(crypto_generichash_state& digest) {
   return bytes;
 }
 
-// `kvod backup cluster.toml` is an easy slip, and the rename would replace even a device.
-bool may_be_replaced(const fs::path& path) {
-  if (!fs::exists(path)) return true;
-  if (!fs::is_regular_file(path)) return false;
-  std::string start(kMagic.size(), '\0');
-  std::ifstream(path, std::ios::binary).read(start.data(), std::ssize(start));
-  return start == kMagic || fs::is_empty(path);
+// A rename would replace the link itself. What it leads to need not exist yet.
+fs::path writable_target(fs::path path) {
+  if (!may_become_an_archive(path)) {
+    throw Error("{} exists and is not a kvod backup: name a new file", path.string());
+  }
+  while (fs::is_symlink(path)) path = path.parent_path() / fs::read_symlink(path);
+  return path;
 }
 
 class Reader {
@@ -92,11 +92,19 @@ class Reader {
 
 }  // namespace
 
+// `kvod backup cluster.toml` is an easy slip, and the rename would replace even a device.
+bool may_become_an_archive(const fs::path& path) {
+  if (!fs::exists(path)) return true;
+  if (!fs::is_regular_file(path)) return false;
+  std::string start(kMagic.size(), '\0');
+  std::ifstream(path, std::ios::binary).read(start.data(), std::ssize(start));
+  return start == kMagic || fs::is_empty(path);
+}
+
 ArchiveWriter::ArchiveWriter(fs::path path)
-    : path_(std::move(path)), draft_(path_.string() + ".XXXXXX"), file_(nullptr, std::fclose) {
-  if (!may_be_replaced(path_)) {
-    throw Error("{} exists and is not a kvod backup: name a new file", path_.string());
-  }
+    : path_(writable_target(std::move(path))),
+      draft_(path_.string() + ".XXXXXX"),
+      file_(nullptr, std::fclose) {
   const int descriptor = mkstemp(draft_.data());
   check(descriptor >= 0);
   file_.reset(fdopen(descriptor, "w"));

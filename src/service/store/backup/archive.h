@@ -13,9 +13,13 @@
 // four bytes, low byte first; an empty key; and the BLAKE2b-256 digest of all before it.
 namespace kvod::store {
 
+// Whether the path is free, or holds an archive. A writer refuses any other.
+bool may_become_an_archive(const std::filesystem::path& path);
+
 class ArchiveWriter {
  public:
-  // Writes beside `path`, for its owner's eyes only. Nothing has that name until finish().
+  // Writes beside `path`, or what that links to, for its owner's eyes only. Nothing has that name
+  // until finish().
   explicit ArchiveWriter(std::filesystem::path path);
   ArchiveWriter(const ArchiveWriter&) = delete;
   ~ArchiveWriter();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/os/durable.h"
+#include "base/os/own_file.h"
 #include "service/store/backup/archive.h"
 #include "service/store/etcd/connection.h"
 
@@ -23,17 +24,23 @@ DirectoryFile::DirectoryFile(std::filesystem::path path, bool makes_folder)
       thread_(std::bind_front(&DirectoryFile::run, this)) {}
 
 std::optional<Entries> DirectoryFile::read() const {
-  std::error_code ignored;
-  if (!std::filesystem::exists(path_, ignored)) return std::nullopt;
   try {
+    const std::filesystem::path file = os::own_file(path_, may_become_an_archive);
+    if (!exists(file)) return std::nullopt;
     Entries entries;
-    read_archive(path_, [&](const auto& key, const auto& value) { entries[key] = value; });
+    read_archive(file, [&](const auto& key, const auto& value) { entries[key] = value; });
     return entries;
   } catch (const std::runtime_error& error) {
-    spdlog::warn("store: no catalog from the disk: {}", error.what());
-    std::filesystem::remove(path_, ignored);  // a writer replaces only what looks like an archive
+    if (!has_warned_.exchange(true)) {
+      spdlog::warn("store: no catalog from the disk: {}", error.what());
+    }
     return std::nullopt;
   }
+}
+
+std::string DirectoryFile::failure() const {
+  const std::scoped_lock lock(mutex_);
+  return failure_;
 }
 
 void DirectoryFile::write_soon(Entries entries) {
@@ -44,19 +51,17 @@ void DirectoryFile::write_soon(Entries entries) {
 
 // What is unwritten at the stop is written then.
 void DirectoryFile::run(const std::stop_token& stop) {
-  bool warned = false;
   std::unique_lock lock(mutex_);
   while (arrived_.wait(lock, stop, [&] { return unwritten_.has_value(); })) {
     Entries entries = std::exchange(unwritten_, {}).value();
     lock.unlock();
     try {
-      rest(stop, static_cast<std::int64_t>(write(entries)) * kRestForEachByte);
-      warned = false;
+      const auto bytes = static_cast<std::int64_t>(write(entries));
+      note_failure("");
+      rest(stop, bytes * kRestForEachByte);
       lock.lock();
     } catch (const std::runtime_error& error) {
-      if (!std::exchange(warned, true)) {
-        spdlog::warn("store: cannot keep the catalog on disk: {}", error.what());
-      }
+      note_failure(error.what());
       if (!rest(stop, kRestAfterFailure)) return;
       lock.lock();
       if (!unwritten_) unwritten_ = std::move(entries);
@@ -64,12 +69,22 @@ void DirectoryFile::run(const std::stop_token& stop) {
   }
 }
 
+void DirectoryFile::note_failure(const std::string& cause) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(failure_, cause).empty() && !cause.empty()) {
+    spdlog::warn("store: cannot keep the catalog on disk: {}", cause);
+  }
+}
+
 std::uintmax_t DirectoryFile::write(const Entries& entries) const {
   if (makes_folder_) os::make_folders_durably(path_.parent_path());
-  ArchiveWriter archive(path_);
+  const std::filesystem::path file = os::own_file(path_, may_become_an_archive);
+  // That name is ours, so what lies there is one of ours that is damaged.
+  if (file != path_ && !may_become_an_archive(file)) remove(file);
+  ArchiveWriter archive(file);
   for (const auto& [key, value] : entries) archive.add(key, value);
   archive.finish();
-  return std::filesystem::file_size(path_);
+  return file_size(file);
 }
 
 }  // namespace kvod::store

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <mutex>
@@ -18,14 +19,18 @@ class DirectoryFile {
 
   std::optional<Entries> read() const;  // nothing if it is missing or damaged
   void write_soon(Entries entries);
+  std::string failure() const;  // of the last write; empty if that worked
 
  private:
+  void note_failure(const std::string& cause);
   void run(const std::stop_token& stop);
   std::uintmax_t write(const Entries& entries) const;
 
   std::filesystem::path path_;
   bool makes_folder_;
-  std::mutex mutex_;
+  mutable std::atomic<bool> has_warned_ = false;  // of a damaged file
+  mutable std::mutex mutex_;
+  std::string failure_;
   std::condition_variable_any arrived_;
   std::optional<Entries> unwritten_;
   std::jthread thread_;  // last, so that it ends before the rest is destroyed

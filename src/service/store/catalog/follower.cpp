@@ -38,11 +38,13 @@ class Follower::Reader {
         post_(std::move(post)),
         changed_(std::make_shared<std::function<void(Time)>>(std::move(changed))),
         name_(node ? node->name : ""),
+        reports_its_folder_(node && node->makes_folder),
         file_(node ? std::make_unique<DirectoryFile>(node->folder / "catalog", node->makes_folder)
                    : nullptr),
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
   std::size_t unlisted_titles() const { return unlisted_titles_; }
+  std::string why_unkept() const { return reports_its_folder_ ? file_->failure() : ""; }
 
  private:
   void run(const StoreConfig& config, const std::stop_token& stop) {
@@ -161,6 +163,7 @@ class Follower::Reader {
   Post post_;
   std::shared_ptr<std::function<void(Time)>> changed_;  // tasks hold it weakly
   std::string name_;
+  bool reports_its_folder_;  // a server's folder is its disk, which has troubles of its own
   std::unique_ptr<DirectoryFile> file_;
   Entries known_;
   Entries unlisted_;                // those of them that the store has lost, or has out of date
@@ -178,14 +181,24 @@ Follower::Follower(const StoreConfig& config, Directory& directory, Post post,
 Follower::~Follower() = default;
 
 Troubles Follower::troubles() const {
-  const std::size_t unlisted = reader_->unlisted_titles();
-  if (unlisted == 0) return {};
-  return {{"catalog_lost",
-           fmt::format(
-               "remembers {} titles that the store has lost or has out of date; they play on, but "
-               "saves, resumes and changes wait for `kvod restore FILE`, or `kvod restore "
-               "--from-nodes`",
-               unlisted)}};
+  Troubles troubles;
+  if (const std::size_t unlisted = reader_->unlisted_titles(); unlisted > 0) {
+    troubles.push_back(
+        {"catalog_lost",
+         fmt::format(
+             "remembers {} titles that the store has lost or has out of date; they play on, but "
+             "saves, resumes and changes wait for `kvod restore FILE`, or `kvod restore "
+             "--from-nodes`",
+             unlisted)});
+  }
+  if (const std::string cause = reader_->why_unkept(); !cause.empty()) {
+    troubles.push_back(
+        {"catalog_not_kept",
+         fmt::format("cannot keep the catalog in its folder, so it could not start without the "
+                     "store: {}",
+                     cause)});
+  }
+  return troubles;
 }
 
 }  // namespace kvod::store
