@@ -28,14 +28,22 @@ std::uint64_t checksum_of_sidecar(const Metadata& said) {
   return checksum_of_labels(said.labels, XXH3_64bits(text.data(), text.size()));
 }
 
+// 2.0.0 did not note which labels came from a sidecar.
+bool are_untraced(const Title& title) {
+  return title.provenance.labels == 0 && title.provenance.sidecar_labels.empty();
+}
+
 // 2.0.0 kept no record of what it applied. Until somebody overrules that, the title itself shows
 // it.
-void note_what_was_delivered(Title& title) {
+void note_what_was_delivered(const Title& before, Title& title) {
   Provenance& provenance = title.provenance;
+  if (provenance.labels == 0 && title.labels != before.labels) {
+    provenance.labels =
+        are_untraced(before) ? checksum_of_labels(before.labels) : checksum_of_labels({});
+  }
   if (provenance.ingest_revision > 0 || provenance.sidecar != 0) return;
-  provenance.sidecar =
-      checksum_of_sidecar({.about = title.about, .window = title.window, .labels = title.labels});
-  if (provenance.labels == 0) provenance.labels = checksum_of_labels(title.labels);
+  provenance.sidecar = checksum_of_sidecar(
+      {.about = before.about, .window = before.window, .labels = before.labels});
 }
 
 }  // namespace
@@ -57,8 +65,9 @@ GuideEntry::GuideEntry(std::optional<Metadata> metadata, const std::vector<std::
 }
 
 void GuideEntry::apply(Title& title) const {
-  note_what_was_delivered(title);
+  const Title before = title;
   apply_sidecar(title);
+  note_what_was_delivered(before, title);
 }
 
 void GuideEntry::deliver(Title& title) const {
@@ -78,10 +87,15 @@ void GuideEntry::apply_sidecar(Title& title) const {
   if (!metadata_) return;
   title.about = metadata_->about;
   title.window = metadata_->window;
-  if (!labels_.empty() || metadata_->clears_labels) return apply_labels(title);
-  for (const std::string& label : std::exchange(title.provenance.sidecar_labels, {})) {
-    std::erase(title.labels, label);
+  if (!options_labels_.empty() || metadata_->clears_labels ||
+      (!labels_.empty() && are_untraced(title))) {
+    return apply_labels(title);
   }
+  std::vector<std::string>& from_sidecar = title.provenance.sidecar_labels;
+  for (const std::string& label : std::exchange(from_sidecar, {})) std::erase(title.labels, label);
+  std::ranges::set_difference(labels_, title.labels, std::back_inserter(from_sidecar));
+  std::ranges::copy(from_sidecar, std::back_inserter(title.labels));
+  title.labels = store::Catalog::tidy_labels(title.labels);
 }
 
 void GuideEntry::apply_labels(Title& title) const {
@@ -91,10 +105,14 @@ void GuideEntry::apply_labels(Title& title) const {
                               std::back_inserter(title.provenance.sidecar_labels));
 }
 
+// To add a label one repeats the others, which does not make them one's own.
 void relabel(Title& title, std::vector<std::string> labels) {
-  note_what_was_delivered(title);
+  const Title before = title;
   title.labels = std::move(labels);
-  title.provenance.sidecar_labels.clear();
+  std::erase_if(title.provenance.sidecar_labels, [&](const std::string& label) {
+    return !std::ranges::binary_search(title.labels, label);
+  });
+  note_what_was_delivered(before, title);
 }
 
 }  // namespace kvod::ingest

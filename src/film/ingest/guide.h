@@ -6,8 +6,8 @@
 namespace kvod::ingest {
 
 // What the operator says of a title, checked and ready for the catalog. A sidecar takes the place
-// of all that an earlier one said. With no sidecar a title keeps that, and with no word of labels
-// those that did not come from one.
+// of all that an earlier one said. With no sidecar a title keeps that, and with no `labels` it
+// keeps those that did not come from one.
 class GuideEntry {
  public:
   // Throws Error for anything that the catalog would not take.

@@ -4,6 +4,7 @@
 #include "film/ingest/guide.h"
 #include "film/ingest/master.h"
 #include "film/ingest/publish.h"
+#include "film/ingest/receipt.h"
 #include "film/ingest/scratch_file.h"
 #include "film/replication/refill.h"
 #include "service/store/catalog/catalog.h"
@@ -21,7 +22,12 @@ bool is_whole(const Title& title, store::Catalog& catalog, const Destination& cl
          (title.subtitles.empty() || catalog.subtitles(title.id, 0));
 }
 
-bool is_outdated(const Title& title) { return title.provenance.ingest_revision < kIngestRevision; }
+// Whoever held a cluster key that has since been changed could read the title's own.
+bool is_outdated(const Title& title, const Receipt& now, store::Catalog& catalog) {
+  const Receipt then = Receipt::of(title, catalog);
+  return title.provenance.ingest_revision < kIngestRevision || then.keys != now.keys ||
+         then.stream_kbps > now.stream_kbps;
+}
 
 Made make(const Request& request, const Limits& limits, const Source& source, TitleId id,
           const ScratchFile& asset, const std::function<void(double)>& progress) {
@@ -56,7 +62,7 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
                                                       store::Catalog& catalog) {
   const std::string name = canonical(request.name);
   const std::optional<Title> named = catalog.find(name);
-  if (named && ((!request.replace && catalog.master_stamp(named->id) == master.stamp()) ||
+  if (named && ((!request.replace && Receipt::of(*named, catalog).stamp == master.stamp()) ||
                 master.is_source_of(*named))) {
     return {named, true};
   }
@@ -103,17 +109,19 @@ std::optional<Outcome> ingest(const Request& request, const std::function<void(d
   store::Catalog catalog(cluster.store);
   catalog.require_whole();
   Master master(source.path);
+  const Receipt receipt{master.stamp(), Receipt::mark_of(cluster.keys), limits.stream_kbps,
+                        request.name_is_chosen ? "" : master.path()};
   const auto [old, same] = find_forerunner(request, master, catalog);
   if (old && same &&
-      (old->retired ||
-       (!(request.replace && is_outdated(*old)) && is_whole(*old, catalog, cluster)))) {
+      (old->retired || (!(request.replace && is_outdated(*old, receipt, catalog)) &&
+                        is_whole(*old, catalog, cluster)))) {
     return leave_as_it_is(*old, guide, catalog);
   }
   if (!request.disks_gone) require_disks(master.id(), old, catalog, cluster);
 
   if (old) limits.forerunner = {old->timeline, same};
   Made made = make(request, limits, source, master.id(), asset, progress);
-  made.title = publish(made.title, asset.path(), {made.subtitles, master.stamp()}, guide,
+  made.title = publish(made.title, asset.path(), {made.subtitles, receipt.encode()}, guide,
                        old ? std::optional(old->id) : std::nullopt, catalog, cluster);
   return outcome_of(made);
 }

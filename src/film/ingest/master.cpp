@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/core/unicode.h"
+#include "film/ingest/receipt.h"
 #include "film/media/file.h"
 
 namespace kvod::ingest {
@@ -42,6 +43,9 @@ std::string stamp_of(const fs::path& file) {
 
 Master::Master(fs::path file) : file_(std::move(file)), stamp_(stamp_of(file_)) {}
 
+// Links to one file may each have a sidecar and a title.
+std::string Master::path() const { return fs::canonical(file_.parent_path()) / file_.filename(); }
+
 TitleId Master::id() {
   constexpr std::uint64_t kPieceBytes = 1 << 20;
   if (id_) return *id_;
@@ -64,8 +68,11 @@ std::optional<Title> Master::find_earlier_title(store::Catalog& catalog, const s
     // It may have been named after its file: by 1.0.0, or before it had a sidecar.
     bool is_ours =
         was_called(title, name) || (!chose && was_called(title, canonical(file_.stem().string())));
-    if (!is_ours && !chose && title.provenance.ingest_revision == 0) {
-      is_ours = catalog.master_stamp(title.id) == stamp_;  // 2.0.0 kept no record of a rename
+    if (!is_ours && !chose) {
+      // Its sidecar may give another name now. A copy elsewhere may be meant as a second title, but
+      // 2.0.0 kept no record of a path, or of a rename.
+      const Receipt receipt = Receipt::of(title, catalog);
+      is_ours = receipt.keys.empty() ? receipt.stamp == stamp_ : receipt.path == path();
     }
     if (is_ours && (!earlier || !title.retired)) earlier = title;
   }

@@ -14,6 +14,7 @@ class Master {
 
   // By this a file is known without being read through.
   const std::string& stamp() const { return stamp_; }
+  std::string path() const;
   // For its new title. Half of an id is a hash of the master, which is read through once, and only
   // if that is needed. The other half is random, as no two ingests make the same asset.
   TitleId id();

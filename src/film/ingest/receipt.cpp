@@ -1,0 +1,29 @@
+#include "film/ingest/receipt.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+namespace kvod::ingest {
+
+Receipt Receipt::of(const Title& title, store::Catalog& catalog) {
+  constexpr int kFields = 4;
+  std::vector<std::string> lines = absl::StrSplit(catalog.master_stamp(title.id).value_or(""),
+                                                  absl::MaxSplits('\n', kFields - 1));
+  lines.resize(kFields);
+  Receipt receipt{.stamp = lines[0], .keys = lines[1], .path = lines[3]};
+  if (!absl::SimpleAtod(lines[2], &receipt.stream_kbps)) receipt.stream_kbps = 0;
+  return receipt;
+}
+
+std::string Receipt::mark_of(const auth::Keys& keys) {
+  const KeyRing marks = keys.derive("receipt");
+  return fmt::format("{:02x}{:02x}", fmt::join(marks.current, ""),
+                     fmt::join(marks.previous.value_or(Key{}), ""));
+}
+
+std::string Receipt::encode() const {
+  return fmt::format("{}\n{}\n{}\n{}", stamp, keys, stream_kbps, path);
+}
+
+}  // namespace kvod::ingest

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "protocol/auth/keys.h"
+#include "service/store/catalog/catalog.h"
+
+namespace kvod::ingest {
+
+// What a title's asset was made from and for. It is attached to the title as a line for each field.
+// One of 2.0.0 has only the stamp.
+struct Receipt {
+  static Receipt of(const Title& title, store::Catalog& catalog);
+  // Differs whenever the cluster's keys do, and tells nothing of them.
+  static std::string mark_of(const auth::Keys& keys);
+
+  std::string encode() const;
+
+  std::string stamp;       // the master's
+  std::string keys;        // the mark of those that opened the store, where the title's key lies
+  double stream_kbps = 0;  // that it fits
+  std::string path;        // the master's, unless the operator chose the title's name
+};
+
+}  // namespace kvod::ingest
