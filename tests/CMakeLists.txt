@@ -8,6 +8,8 @@ set(untimed architecture audit_checks captions check damaged_masters flash_plan 
 set(long audit awkward_films bad_night films hls hosts ingest ingest_pictures ingest_timing
          ingest_tracks long_pause operating plan rtsp run subscribers viewings watch web web_faults)
 set(shares_of_bad_night 2)
+set(shares_of_catalog 2)
+set(shares_of_catalog_upkeep 2)
 set(shares_of_disks 2)
 set(shares_of_drains 2)
 set(shares_of_films 2)

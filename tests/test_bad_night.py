@@ -76,6 +76,11 @@ def test_a_cold_start_in_the_worst_order_with_disks_lost(machines, tmp_path, los
     assert (again["frame"], again["bookmarks"]) == (last, [mark])
 
 
+def faults(machines):
+    return {node["node"]: {each["kind"] for each in node.get("troubles", []) if each["fault"]}
+            for node in machines.json("status", expect=1)["nodes"] if not node["healthy"]}
+
+
 def test_a_restore_blanks_nobody_and_keeps_what_happened_since(machines, tmp_path):
     for name in "purged", "retired":
         machines.add_film(name)
@@ -95,7 +100,7 @@ def test_a_restore_blanks_nobody_and_keeps_what_happened_since(machines, tmp_pat
     machines.switch_on("server:0")
 
     wait_until(lambda: machines.kvod("status", expect=None).stdout.count("kvod restore FILE") == 5)
-    machines.kvod("status", expect=1)
+    wait_until(lambda: faults(machines) == {node: {"catalog_lost"} for node in STREAMING})
     assert "lost its catalog" in machines.kvod("backup", tmp_path / "backup", expect=1).stderr
     early = machines.spawn("watch", TITLE, "--subscriber", 2, "--json", "--output", os.devnull,
                            stdin=subprocess.PIPE, stderr=subprocess.PIPE)

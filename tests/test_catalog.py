@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -28,18 +29,25 @@ def close_licence(cluster, name, folder, more=""):
     cluster.kvod("titles", "describe", name, folder / "update.toml")
 
 
+def lose(cluster, name):
+    [title] = editions(cluster, name)
+    for copy in cluster.folder.glob(f"server-*/{title['id']}.asset"):
+        copy.unlink()
+    wait_until(lambda: editions(cluster, name)[0]["lost"])
+
+
 def has_written_in(folder, process):
     with contextlib.suppress(OSError):
         return any(os.readlink(file).startswith(str(folder)) and file.stat().st_size > 0
                    for file in Path(f"/proc/{process.pid}/fd").iterdir())
 
 
-def replace_during(cluster, name, master, change):
+def replace_during(cluster, name, master, change, flags=("--replace",)):
     """Makes the change while the new master is being encoded."""
     scratch = master.parent / "scratch"
     scratch.mkdir()
     with mock.patch.dict(cluster.environment, TMPDIR=str(scratch)):
-        ingest = cluster.spawn("ingest", master, "--name", name, "--replace",
+        ingest = cluster.spawn("ingest", master, "--name", name, *flags,
                                stderr=subprocess.PIPE, text=True)
     while not has_written_in(scratch, ingest):
         assert ingest.poll() is None
@@ -67,7 +75,7 @@ def test_a_replace_inherits_what_was_changed_while_it_ran(cluster, masters, tmp_
     assert replace_during(cluster, "changed", masters[1], change)[0] == 0
     [title] = on_view(cluster, "changed", "The Changed")
     assert (title["name"], title["licence_closes"], title["labels"]) == (
-        "The Changed", CLOSED, ["premium"])
+        "The Changed", CLOSED, ["basic", "premium"])
     assert len(editions(cluster, "The Changed")) == 2
     again = cluster.json("ingest", masters[1], "--name", "changed", "--replace")
     assert (again["work"], again["title"]) == ("already there", "The Changed")
@@ -97,10 +105,7 @@ def test_ingesting_a_library_again_undoes_nothing(cluster, tmp_path):
     close_licence(cluster, "Lost", tmp_path)
     names += "Between", "New"
     before = editions(cluster, *names)
-    [lost] = editions(cluster, "Lost")
-    for copy in cluster.folder.glob(f"server-*/{lost['id']}.asset"):
-        copy.unlink()
-    wait_until(lambda: editions(cluster, "Lost")[0]["lost"])
+    lose(cluster, "Lost")
 
     assert "it is retired, and stays so" in cluster.kvod("ingest", library, "--label", "b").stdout
     cluster.kvod("ingest", library, "--replace")
@@ -132,3 +137,61 @@ def test_a_sidecar_that_comes_later_describes_the_title_that_is_there(cluster, t
     assert cluster.json("ingest", film)["work"] == "already there"
     [title] = editions(cluster, "reel9", "The Ninth")
     assert title["licence_closes"] == CLOSED
+
+
+def test_a_sidecar_that_corrects_the_name_describes_the_title_that_is_there(cluster, tmp_path):
+    for folder in "first", "second":
+        (tmp_path / folder).mkdir()
+    film = make_small_film(tmp_path / "first/movie.mp4", 1)
+    film.with_suffix(".toml").write_text('title = "Night train"')
+    cluster.kvod("ingest", film)
+    film.with_suffix(".toml").write_text(f'title = "Night Train"\nlicence_closes = {CLOSED}')
+    os.utime(film)
+    assert cluster.json("ingest", film)["work"] == "already there"
+
+    twin = Path(shutil.copy2(film, tmp_path / "second"))
+    twin.with_suffix(".toml").write_text('title = "Night Train, free"')
+    cluster.kvod("ingest", twin)
+    assert [(title["name"], title["licence_closes"])
+            for title in editions(cluster, "Night train", "Night Train", "Night Train, free")] == [
+                ("Night Train, free", None), ("Night train", CLOSED)]
+
+
+@pytest.mark.parametrize("by", ["option", "command"])
+def test_a_new_sidecars_labels_leave_the_operators_own(cluster, tmp_path, by):
+    film, sidecar = make_small_film(tmp_path / f"{by}.mp4", 1), tmp_path / f"{by}.toml"
+    sidecar.write_text('labels = ["PG"]')
+    cluster.kvod("ingest", film, *(["--label", "premium"] if by == "option" else []))
+    if by == "command":
+        cluster.kvod("titles", "label", by, "PG", "premium")
+    for label in "R", "premium", "G":
+        sidecar.write_text(f'labels = ["{label}"]')
+        cluster.kvod("ingest", film)
+        assert on_view(cluster, by)[0]["labels"] == sorted({label, "premium"})
+
+
+def test_a_lost_film_comes_back_in_its_own_place_whoever_takes_its_name(cluster, masters):
+    cluster.kvod("ingest", masters[0], "--name", "stopgap")
+    cluster.kvod("ingest", masters[1], "--name", "wanted")
+    [stopgap] = editions(cluster, "stopgap")
+    lose(cluster, "wanted")
+
+    def change():
+        cluster.kvod("titles", "rename", "wanted", "missing")
+        cluster.kvod("titles", "rename", "stopgap", "wanted")
+
+    assert replace_during(cluster, "wanted", masters[1], change, flags=())[0] == 0
+    assert [title["id"] for title in on_view(cluster, "wanted")] == [stopgap["id"]]
+    assert [title["lost"] for title in on_view(cluster, "missing")] == [False]
+
+
+def test_a_purge_erases_only_what_was_named(cluster, tmp_path):
+    ids = []
+    for name in "Dune", "Dune", "++":
+        cluster.kvod("ingest", make_small_film(tmp_path / f"{len(ids)}.mp4", 1), "--name", name)
+        ids += [cluster.json("titles", "retire", name)["titles"][0]["id"]]
+    asked = cluster.kvod("titles", "purge", "Dune", expect=1).stderr
+    assert ids[0] in asked and ids[1] in asked
+    cluster.kvod("titles", "purge", "", expect=1)
+    for word, id in ("++", ids[2]), (ids[1], ids[1]), ("Dune", ids[0]):
+        assert [title["id"] for title in cluster.json("titles", "purge", word)["titles"]] == [id]

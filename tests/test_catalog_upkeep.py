@@ -1,0 +1,101 @@
+"""Backups, the nodes' own files and changes of key lose nothing, and hide nothing."""
+
+import re
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+
+from film_checks import make_small_film
+from harness import wait_until
+from machines import MEMBERS, STREAMING, Machines
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with Machines(tmp_path / "state") as running:
+        running.switch_off("gateway:0")
+        yield running
+
+
+def test_a_backup_is_written_where_its_link_leads(machines, tmp_path):
+    (tmp_path / "far").mkdir()
+    link = tmp_path / "link"
+    link.symlink_to("far/backup")
+    for titles in 1, 2:
+        machines.add_film(f"film {titles}", 1)
+        machines.kvod("backup", link)
+        assert link.is_symlink()
+        assert machines.json("restore", "--dry-run", tmp_path / "far/backup")["titles"] == titles
+
+
+def test_a_node_leaves_anothers_catalog_alone_and_keeps_its_own_beside_it(machines):
+    machines.switch_off(*STREAMING)
+    notes = [machines.folder / node.replace(":", "-") / "catalog" for node in STREAMING]
+    for file in notes:
+        file.write_text("the operator's notes")
+    machines.switch_on_and_wait(*STREAMING)
+    machines.add_film("remembered", 1)
+    machines.await_copies_of_the_catalog("remembered")
+    assert {file.read_text() for file in notes} == {"the operator's notes"}
+
+    machines.switch_off(*STREAMING)
+    for file in notes:
+        file.unlink()
+    machines.empty_the_store()
+    machines.switch_on_and_wait(*STREAMING)
+    machines.kvod("restore", "--from-nodes")
+    assert machines.on_view() == ["remembered"]
+
+
+def test_an_access_node_that_cannot_keep_the_catalog_says_so(machines):
+    def troubles():
+        return [each["kind"] for each in machines.status("access:0").get("troubles", [])]
+
+    folder = machines.folder / "access-0"
+    machines.switch_off("access:0")
+    shutil.rmtree(folder)
+    folder.touch()  # which stops root too, as a mode would not
+    machines.switch_on("access:0")
+    wait_until(lambda: "catalog_not_kept" in troubles())
+    assert f"cannot write in {folder}" in machines.kvod("doctor", expect=1).stdout
+    folder.unlink()
+    wait_until(lambda: (folder / "catalog").exists() and "catalog_not_kept" not in troubles())
+
+
+def test_a_restore_from_the_nodes_undoes_no_change_that_is_made_while_it_waits(machines):
+    machines.add_film("wanted", 1)
+    machines.kvod("titles", "retire", "wanted")
+    [heard] = [key.decode() for key in machines.stored_keys() if key.endswith(b"/access:1")]
+    machines.ask_etcd("deleterange", key=heard)
+    restore = machines.spawn("restore", "--from-nodes", stdout=subprocess.DEVNULL)
+    time.sleep(4)  # into the 15 s for which it awaits that node
+    restore.send_signal(signal.SIGSTOP)
+    machines.kvod("titles", "unretire", "wanted")
+    restore.send_signal(signal.SIGCONT)
+    assert restore.wait(60) == 0
+    assert machines.on_view() == ["wanted"]
+
+
+def test_a_replace_makes_a_film_anew_for_a_new_key_or_a_lower_rate(machines, tmp_path):
+    film = make_small_film(tmp_path / "film.mp4", 1)
+    machines.kvod("ingest", film)
+
+    def is_made_anew(*flags):
+        return machines.json("ingest", film, *flags)["work"] != "already there"
+
+    assert not is_made_anew("--replace")
+    for step in "--rotate", "--drop-previous":
+        machines.kvod("keys", step)
+        machines.switch_off(*MEMBERS, *STREAMING)
+        machines.switch_on(*MEMBERS, *STREAMING)
+        machines.await_members()
+        wait_until(lambda: all(machines.status(node)["healthy"] for node in STREAMING))
+        assert not is_made_anew()
+        assert [is_made_anew("--replace") for _ in range(2)] == [True, False]
+
+    text = machines.file.read_text()
+    machines.file.write_text(re.sub(r"bitrate_kbps = \S+", "bitrate_kbps = 900", text))
+    assert [is_made_anew("--replace") for _ in range(2)] == [True, False]
