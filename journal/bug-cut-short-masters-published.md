@@ -8,7 +8,7 @@
 
 **Fix.** Bytes are exact where lengths are loose, so `require_declared_bytes` reads each container's own word on its size: the index of MP4, the RIFF chunks, ASF's and FLV's file size, MXF's footer. `Wholeness` then compares the pictures that decode with the packets, and both with the header's length, and looks for zeros at the end.
 
-**What did not work.** A share of the length alone would let a feature lose its last minutes. An FLV cut between tags got through until its size was read too. The first version refused a whole AVI that was written to a pipe, whose header has a length of no meaning.
+**What did not work.** A share of the length alone would let a feature lose its last minutes. An FLV cut between tags got through until its size was read too. The first version refused a whole AVI that was written to a pipe, whose header has a length of no meaning, and a fragmented MOV that ends in raw silence.
 
 **Cost.** One more read of the master. MPEG-TS, PS and fragmented MP4 that are cut cleanly cannot be told from shorter films.
 

@@ -87,6 +87,13 @@ def test_a_master_that_was_written_to_a_pipe_and_padded_is_whole(tmp_path, kind)
     assert dry_run(tmp_path / "film")["duration_s"] == pytest.approx(4, abs=0.2)
 
 
+def test_a_master_that_ends_in_raw_silence_is_whole(tmp_path):
+    film = make(tmp_path / "a.mov", *source("testsrc2=s=160x96:d=2"), *source("anullsrc=d=2"),
+                "-c:a", "pcm_s16le", "-movflags", "frag_keyframe+empty_moov+skip_trailer")
+    assert film.read_bytes().endswith(bytes(100_000))
+    assert dry_run(film)["frames"] == 50
+
+
 @pytest.mark.parametrize("fragment", [0, 1, 2, 3, -1, -2])
 def test_one_wrong_bit_in_a_fragments_time_does_not_lengthen_the_film(tmp_path, fragment):
     film = make(tmp_path / "a.mp4", *flashes(12), *beeps(12), *KEPT, "-g", 75, *AAC, *FRAGMENTS)
@@ -104,7 +111,8 @@ def test_a_fragment_of_sound_with_a_wrong_time_is_put_in_its_place(bench):
     assert_in_step(bench.ingest(film), 4)
 
 
-@pytest.mark.parametrize("change", ["replaced", "rewritten under its old date", "given a mode"])
+@pytest.mark.parametrize("change", ["replaced", "rewritten under its old date", "given a window",
+                                    "given a mode"])
 def test_a_master_that_changes_during_its_ingest_is_refused(cluster, tmp_path, change):
     film, other = (make(tmp_path / f"{colour}.ts", *source(f"color={colour}:s=640x360:d=60"),
                         "-muxrate", "1M") for colour in ("red", "blue"))
@@ -122,6 +130,8 @@ def test_a_master_that_changes_during_its_ingest_is_refused(cluster, tmp_path, c
     ingest.send_signal(signal.SIGSTOP)
     if change == "replaced":
         other.replace(film)
+    elif change == "given a window":
+        film.with_suffix(".toml").write_text("licence_opens = 2099-01-01")
     elif change == "given a mode":
         film.chmod(0o600)
     else:
@@ -131,4 +141,4 @@ def test_a_master_that_changes_during_its_ingest_is_refused(cluster, tmp_path, c
     said = ingest.communicate()[1]
     published = change in [title["name"] for title in cluster.json("titles")["titles"]]
     assert published == (change == "given a mode"), said
-    assert published or "changed while it was being read" in said
+    assert published or re.search("changed .*: ingest it again", said)

@@ -1,6 +1,7 @@
 #include "film/ingest/ingest.h"
 
 #include "base/core/unicode.h"
+#include "film/ingest/delivery/delivery.h"
 #include "film/ingest/guide.h"
 #include "film/ingest/master.h"
 #include "film/ingest/publish.h"
@@ -47,6 +48,7 @@ Made make(const Request& request, const Limits& limits, const Source& source, Ti
       !Master(source.path).is_source_of(made.title)) {
     refuse_as_changed();
   }
+  require_same_window(request.file, request.metadata);
   made.title.name = canonical(request.name);
   made.title.provenance.ingest_revision = kIngestRevision;
   return made;

@@ -96,6 +96,15 @@ Deliveries find_films(const std::vector<fs::path>& paths) {
   return found;
 }
 
+void require_same_window(const fs::path& film, const std::optional<Metadata>& found) {
+  Sidecars sidecars;
+  sidecars.look_around(film);
+  const std::optional<Metadata> now = sidecars.of(film);
+  if (now && now->window != (found ? found->window : LicenceWindow())) {
+    throw Error("its licence window changed during its ingest: ingest it again");
+  }
+}
+
 Metadata read_sidecar(const fs::path& file) {
   try {
     if (!is_regular_file(file)) throw Error("there is no such file");

@@ -24,6 +24,10 @@ struct Deliveries {
 // delivery with a fault.
 Deliveries find_films(const std::vector<std::filesystem::path>& paths);
 
+// Looks for a film's sidecar again, as one may have come or changed since it was `found`. Throws
+// Error if it now gives another licence window, or refuses the film.
+void require_same_window(const std::filesystem::path& film, const std::optional<Metadata>& found);
+
 // A sidecar of either kind. Throws Error.
 Metadata read_sidecar(const std::filesystem::path& file);
 

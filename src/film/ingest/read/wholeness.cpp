@@ -5,6 +5,7 @@ extern "C" {
 }
 
 #include <algorithm>
+#include <utility>
 
 #include "film/ingest/read/blanks.h"
 
@@ -47,22 +48,28 @@ bool declares_its_end(const Source& source, const Input& input) {
 
 void Wholeness::add(const AVPacket& packet, const Input& input) {
   bytes_ += packet.size;
+  const AVStream& stream = input.stream(packet.stream_index);
+  const bool zeros = is_zeros({packet.data, packet.data + packet.size});
+  const bool raw_sound = av_get_exact_bits_per_sample(stream.codecpar->codec_id) > 0;
+  if (zeros && raw_sound) end_of_silence_ = std::max(end_of_silence_, packet.pos + packet.size);
+  has_other_zeros_ |= zeros && !raw_sound;
   const std::int64_t time = std::max(packet.pts, packet.dts);
   if (time == AV_NOPTS_VALUE || (packet.flags & AV_PKT_FLAG_DISCARD) != 0) return;
-  const AVStream& stream = input.stream(packet.stream_index);
   const Seconds end = seconds(time, stream.time_base) + seconds(packet.duration, stream.time_base);
   Seconds& last = ends_.try_emplace(packet.stream_index, end).first->second;
   if (stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO) {
     longest_step_ = std::max(longest_step_, end - last);
-    if (!is_zeros({packet.data, packet.data + packet.size})) filled_[packet.stream_index] = end;
+    if (!zeros) filled_[packet.stream_index] = end;
   }
   last = std::max(last, end);
 }
 
 std::uint64_t Wholeness::judge(const Source& source, const Input& input,
                                const Survey& found) const {
-  const Blanks blanks = find_blanks(source.path, input);
+  Blanks blanks = find_blanks(source.path, input);
   const std::uint64_t size = file_size(source.path);
+  // A film may end in silence, which is no sign of a cut.
+  if (!has_other_zeros_ && std::cmp_greater_equal(end_of_silence_, size)) blanks.at_the_end = 0;
   if (declares_its_end(source, input)) {
     require_length(source, input, found, blanks.at_the_end > 0);
   } else if (blanks.at_the_end > kMostPadding ||

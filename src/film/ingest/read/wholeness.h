@@ -21,6 +21,8 @@ class Wholeness {
   std::map<int, Seconds> filled_;  // the end of each picture's last packet that is not zeros
   Seconds longest_step_ = 0;       // from one picture to the next
   std::uint64_t bytes_ = 0;
+  std::int64_t end_of_silence_ = 0;  // in the file, of the last packet of raw sound that is zeros
+  bool has_other_zeros_ = false;
 };
 
 }  // namespace kvod::ingest
