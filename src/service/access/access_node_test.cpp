@@ -65,6 +65,19 @@ TEST_F(Node, AReorderedWantDoesNotUndoALaterCommand) {
   EXPECT_THAT(box.blocks, testing::Each(testing::Ge(500)));
 }
 
+TEST_F(FullNode, CountsNoRefusalWhenItPutsOffAHomecoming) {
+  for (const std::uint64_t subscriber : {1, 2, 3}) {
+    Box& box = add_box(subscriber);
+    box.want.set_ticket(
+        auth::Tickets(keys).issue(SubscriberId{subscriber}, kFilm, box.want.session()));
+    box.want.set_homecoming(true);
+    box.play(static_cast<BlockIndex>(500 * subscriber));
+    run(4s);
+  }
+  EXPECT_NE(boxes.back().status.refusal(), "");
+  EXPECT_EQ(status().sessions_refused, 0);
+}
+
 TEST_F(FullNode, TellsAnAdmittedBoxForAsLongAsItHasNoStreamForIt) {
   const auto adopt = [&](std::uint64_t subscriber, BlockIndex block) -> Box& {
     Box& box = add_box(subscriber);

@@ -73,7 +73,7 @@ struct Session : transport::Appointment {
   Stage stage = Stage::kApplying;
   sharing::Standing standing{};  // on which it came
   Refusal refusal;               // in kRefused
-  bool lacks_credentials = true;
+  bool lacks_credentials = false;
   bool ticket_outdated = false;
   bool sent_away = false;
 
