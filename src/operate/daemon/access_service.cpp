@@ -91,6 +91,7 @@ class AccessService final : public Service {
   }
 
   wire::Endpoint& endpoint() override { return node_; }
+  bool hears(ServerId server) const override { return node_.hears(server); }
   // Once the old billing key has left the file, no restarted peer takes a box with a token of it.
   // Such a box, perhaps a thief's, would hold up the drain, and so keep the key in use.
   void drain(Time now) override {

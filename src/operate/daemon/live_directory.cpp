@@ -28,10 +28,7 @@ LiveDirectory::LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster)
       generated_(cluster::generated_spec(cluster)),
       expected_(cluster.directory()),
       directory_(expected_),
-      stop_expecting_(loop, [this](Time) {
-        expected_ = {};
-        merge();
-      }) {
+      stop_expecting_(loop, std::bind_front(&LiveDirectory::stop_expecting, this)) {
   for (const Title& title : generated_.titles()) directory_.put(title);
 }
 
@@ -47,6 +44,16 @@ void LiveDirectory::follow(const store::StoreConfig& store, std::function<void()
     merge();
   };
   follower_.emplace(store, stored_, loop_.poster(), on_change, node);
+}
+
+void LiveDirectory::stop_expecting(Time now) {
+  Directory kept;
+  for (const auto& server : expected_.servers) {
+    if (serves_(server.first)) kept.servers.insert(server);
+  }
+  if (!kept.servers.empty()) stop_expecting_.set(now + kTimeToEnrol);
+  expected_ = std::move(kept);
+  merge();
 }
 
 void LiveDirectory::merge() {

@@ -21,6 +21,9 @@ class LiveDirectory {
   // has been read, and after each change.
   void follow(const store::StoreConfig& store, std::function<void()> changed,
               const std::optional<store::Follower::Node>& node = {});
+  // A server may be cut from the store alone. It then stays for as long as this says that it
+  // serves.
+  void keep_servers(std::function<bool(ServerId)> serves) { serves_ = std::move(serves); }
   Troubles troubles() const { return follower_ ? follower_->troubles() : Troubles(); }
 
   const Directory& get() const { return directory_; }
@@ -28,6 +31,7 @@ class LiveDirectory {
   bool has_read_store() const { return has_read_store_; }
 
  private:
+  void stop_expecting(Time now);
   void merge();
 
   io::Loop& loop_;
@@ -37,6 +41,7 @@ class LiveDirectory {
   Directory directory_;
   bool has_read_store_ = false;
   std::function<void()> changed_;
+  std::function<bool(ServerId)> serves_ = [](ServerId) { return false; };
   io::Timer stop_expecting_;
   std::optional<store::Follower> follower_;
 };

@@ -28,6 +28,7 @@ class Service {
   virtual void undrain() = 0;  // undoes both
   virtual void set_budget(double streams) = 0;
   virtual void directory_changed() {}
+  virtual bool hears(ServerId) const { return false; }
   // The share of its time that the loop has spent at work of late.
   virtual void note_strain(double /*share*/) {}
 

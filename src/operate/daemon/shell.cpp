@@ -102,6 +102,7 @@ void Shell::run(Service& service) {
     port_.drive(service.endpoint());
     service.directory_changed();
   };
+  directory_.keep_servers(std::bind_front(&Service::hears, &service));
   directory_.follow(store, directory_changed,
                     {{node.name.to_string(), node.folder, node.name.role != Role::kServer}});
   io::Timer tick(loop_, [&](Time now) {

@@ -101,6 +101,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     sessions_.advance(now);
     reporter_.advance(now);
     gauges_.panel().advance(now);
+    sender_.leave_room(now, static_cast<double>(boxes_.take_bytes_sent()));
     sender_.advance(now);
     fetcher_.advance(now);
     links_.advance(now);
@@ -182,6 +183,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   }
 
   std::optional<flash::Tier>& flash() { return flash_; }
+  const transport::Links& links() const { return links_; }
   Gauges& gauges() { return gauges_; }
   const SynchBuffer& buffer() const { return buffer_; }
   const Sessions& sessions() const { return sessions_; }
@@ -345,6 +347,7 @@ std::vector<flash::TrackId> AccessNode::flash_contents() const {
   const auto tracks = std::views::keys(state_->flash()->stock().held());
   return {tracks.begin(), tracks.end()};
 }
+bool AccessNode::hears(ServerId server) const { return state_->links().is_up(raw(server)); }
 Status AccessNode::status(Time now) const { return state_->status(now); }
 Seconds AccessNode::buffered() const { return state_->buffer().held(); }
 std::vector<Seconds> AccessNode::take_merge_times() { return state_->policy().take_merge_times(); }

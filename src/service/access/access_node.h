@@ -102,6 +102,7 @@ class AccessNode final : public wire::Endpoint {
   bool has_on_flash(TitleId title) const;
   std::vector<flash::TrackId> flash_contents() const;
 
+  bool hears(ServerId server) const;
   Status status(Time now) const;
   Seconds buffered() const;  // as in Status, but cheap enough for every turn
   std::vector<SessionView> sessions_of(SubscriberId subscriber, Time now) const;

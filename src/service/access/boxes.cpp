@@ -65,6 +65,7 @@ void Boxes::send(const auth::Caller& caller, const wire::ToBox& message) {
     ++counters_["box_answer_too_long"];
     return;
   }
+  bytes_sent_ += bytes.size() + auth::kEnvelopeBytes;
   gate_.send(caller, bytes);
 }
 

@@ -24,6 +24,7 @@ class Boxes {
 
   // Takes a session datagram of any version, and tells a box that it cannot understand why not.
   std::optional<Received> receive(Time now, Address from, ByteView datagram);
+  std::size_t take_bytes_sent() { return std::exchange(bytes_sent_, 0); }
   void send(const auth::Caller& caller, const wire::ToBox& message);
   void drop_previous_billing_key(Time now) { gate_.drop_previous_billing_key(now); }
   bool is_withdrawn(const auth::Caller& caller) const { return gate_.is_withdrawn(caller); }
@@ -38,6 +39,7 @@ class Boxes {
   std::map<int, std::size_t> count_rejected_versions() const;
 
  private:
+  std::size_t bytes_sent_ = 0;
   void reject(Address from, ByteView datagram, wire::Rejection::Cause cause);
 
   const store::SessionStore& store_;

@@ -97,6 +97,8 @@ bool LinkMeter::is_alert() const {
 }
 
 LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witnesses) {
+  // The queue that those made says nothing of the link.
+  if (use.crowded > use_.crowded) enter(std::max(now, since_), Stage::kWatching);
   smooth(now, use);
   alarm_ = std::clamp(kAlarmPerWitness * static_cast<int>(witnesses), kLeastAlarm, kMostAlarm);
   if (2 * score_ >= alarm_) congested_until_ = now + kCongestionLingers;

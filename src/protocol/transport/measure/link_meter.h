@@ -40,6 +40,7 @@ class LinkMeter {
     Seconds sent = 0;  // without padding
     Seconds asked = 0;
     Seconds padding = 0;
+    std::uint64_t crowded = 0;  // times that its own messages overfilled a link of full width
 
     Seconds total() const { return sent + padding; }
   };

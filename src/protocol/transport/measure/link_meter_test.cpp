@@ -91,6 +91,16 @@ TEST(LinkMeter, BlamesTheLinkNeitherForLossyLinesNorForALongerRoute) {
   EXPECT_EQ(link.least, Link::kBudget);
 }
 
+TEST(LinkMeter, DoesNotBlameTheLinkForAQueueOfTheNodesOwnMessages) {
+  Link link;
+  link.run(10s);
+  link.carries = 300;
+  for (int beat = 0; beat < 20; ++beat, link.run(Link::kBeat)) ++link.use.crowded;
+  link.carries = 1150;
+  link.run(1s);
+  EXPECT_EQ(link.least, Link::kBudget);
+}
+
 TEST(LinkMeter, FindsALinkThatCarriesAHundredthOfTheBudget) {
   Link link;
   link.carries = 10;

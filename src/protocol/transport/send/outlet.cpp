@@ -64,6 +64,20 @@ Time Outlet::pad_at() const {
              : kNever;
 }
 
+// A link has some room beside its budget, which is enough but for a crowd that lands at a low bit
+// rate. The queue that its answers made would then be taken for a narrow link's.
+void Outlet::leave_room(Time now, double bytes) {
+  constexpr double kShareBeside = 0.1;
+  constexpr double kBytesBeside = 600'000;
+  const double beside = kShareBeside * budget_ + kBytesBeside;
+  beside_until_ = std::max(beside_until_, now) + to_duration(bytes / beside);
+  if (beside_until_ <= now + kBurst) return;
+  const double excess = beside * to_seconds(beside_until_ - now - kBurst);
+  beside_until_ = now + kBurst;
+  ++times_crowded_;
+  pace_at_ = std::max(pace_at_, now) + to_duration(excess / (budget_ + beside));
+}
+
 void Outlet::make_up(Duration late) { made_up_ = std::min(late, most_made_up(rate_)); }
 
 bool Outlet::is_nearly_full(Time now) const { return now > idle_at_ + kBusyFor; }

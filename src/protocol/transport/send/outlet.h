@@ -29,6 +29,9 @@ class Outlet {
   // The node has come so late to this turn. It may send what it has missed, as far as that fits
   // a link's queue. Otherwise a node with long turns would send less, and be asked for more.
   void make_up(Duration late);
+  // So many bytes that are not film have gone over the same link.
+  void leave_room(Time now, double bytes);
+  std::uint64_t times_crowded() const { return times_crowded_; }  // by more of those than fit
   // The most packets that may go now.
   std::size_t room(Time now);
   bool is_nearly_full(Time now) const;
@@ -47,6 +50,8 @@ class Outlet {
   double budget_;
   double rate_;
   wire::Network& network_;
+  Time beside_until_{};
+  std::uint64_t times_crowded_ = 0;
   Time pace_at_;
   Duration made_up_{};
   Time idle_at_;       // when it last had had a tick to spare

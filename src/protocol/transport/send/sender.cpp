@@ -122,7 +122,8 @@ Time Sender::shown_at(Time now, const Receiver& receiver, const wire::BlockName&
 
 LinkMeter::Use Sender::link_use() const {
   const Seconds padding = outlet_.sent().padding / hop_.stream_bytes();
-  return {outlet_.sent().total() / hop_.stream_bytes() - padding, asked_, padding};
+  return {outlet_.sent().total() / hop_.stream_bytes() - padding, asked_, padding,
+          outlet_.times_crowded()};
 }
 
 void Sender::follow(const LinkMeter::Orders& orders) {

@@ -56,6 +56,7 @@ class Sender final : public sharing::Streams {
   }
   void set_budget(double streams) { outlet_.set_budget(streams * hop_.stream_bytes()); }
   LinkMeter::Use link_use() const;
+  void leave_room(Time now, double bytes) { outlet_.leave_room(now, bytes); }
   void follow(const LinkMeter::Orders& orders);
   // An address that no stream will be given, if there is one left.
   std::optional<Address> reserve_group() { return surroundings_.groups.take(); }

@@ -30,6 +30,20 @@ TEST(Sender, SendsEachBlockWhenItFallsDueAndForgetsAClosedStream) {
   EXPECT_EQ(plant.sender.deadline(), kNever);
 }
 
+TEST(Sender, LeavesRoomForMessagesThatOverfillItsLink) {
+  Plant plant(100, 1);
+  plant.sender.leave_room(plant.now, 10'000);
+  EXPECT_EQ(plant.sender.link_use().crowded, 0);
+  plant.sender.leave_room(plant.now, 50e6);
+  EXPECT_EQ(plant.sender.link_use().crowded, 1);
+  plant.open(1, -0.1);
+  plant.ride(1, 1, 0, 1);
+  plant.run(400ms);
+  EXPECT_THAT(plant.boxes[1].blocks, IsEmpty());
+  plant.run(1s);
+  EXPECT_THAT(plant.boxes[1].blocks, ElementsAre(0));
+}
+
 TEST(Sender, StartsAtTheLinesSpeedWithParityAndThenSendsLongTrains) {
   Plant plant(100, 1, 6000);
   plant.open(1, sharing::kLead);

@@ -1,0 +1,28 @@
+"""Nodes whose entries in the store lapse while they go on working."""
+
+import os
+import time
+from pathlib import Path
+
+from harness import wait_until
+from machines import Machines
+from viewing import TITLE, Watcher
+
+SERVERS = ["server:0", "server:1", "server:2"]
+
+
+def test_servers_that_are_cut_from_the_store_go_on_being_used(tmp_path):
+    with Machines(tmp_path / "state") as machines:
+        machines.add_film(TITLE, seconds=20)
+        machines.await_copies_of_the_catalog(TITLE)
+        # They start again with a store that they cannot reach, and their entries seem to lapse.
+        elsewhere = machines.folder / "cut-off.toml"
+        elsewhere.write_text(machines.file.read_text().replace(":7400", ":7300"))
+        machines.switch_off(*SERVERS)
+        for number in range(3):
+            machines.spawn("server", "--id", number, "--cluster", elsewhere)
+            machines.ask_etcd("deleterange", key=f"directory/server/{number}")
+        wait_until(lambda: machines.status("access:0")["servers_up"] == 3)
+        time.sleep(35)  # a node whose entry has gone is expected back for 30 s
+        watcher = Watcher(machines, 1, Path(os.devnull))
+        assert watcher.press("jump 250", until="playing") == 250
