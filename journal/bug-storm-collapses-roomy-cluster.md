@@ -12,4 +12,4 @@ Found by a model, as an independent tester of 2.0.0.
 
 **Cost.** The tester measured 3% more server streams in the storm. In a storm on a film that does not fit whole, the longest control went from 172 ms to about 370 ms (planned).
 
-**Test.** `tests/test_storm.py`, on real processes; `Turns.ACrowdThatIsAnsweredAtOnceIsGrantedOverSeveral`; `Check.BudgetCatchesATurnThatWouldFreezeARealNode`.
+**Test.** `tests/test_storm.py`, on real processes; `tests/scenarios/hard/rewind-freezes-the-node.toml`; `Turns.ACrowdThatIsAnsweredAtOnceIsGrantedOverSeveral`; `Check.BudgetCatchesATurnThatWouldFreezeARealNode`.

@@ -1,41 +1,38 @@
 """A rewind storm on real processes, whose work takes time as a simulation's does not."""
 
-import pytest
-
 from harness import history, kvod, report
 
 SCENARIO = """
 duration_s = 55
-cluster = {{ servers = 3, access_nodes = 1, server_streams = 3000, synch_buffer_s = {buffer} }}
-catalog = {{ titles = 20, length_s = 6000, bitrate_kbps = 24 }}
+cluster = { servers = 4, access_nodes = 1, server_streams = 3000, access_streams = 6000 }
+catalog = { titles = 20, length_s = 6000, bitrate_kbps = 24 }
 
 [[audience]]
 name = "final"
-viewers = 1300
+viewers = 1750
 arrive_s = [0, 10]
-titles = {{ ranks = 1 }}
-start = {{ at_s = 2000 }}
+titles = { ranks = 1 }
+start = { at_s = 2000 }
 
 [[audience]]
 name = "bystanders"
 viewers = 40
 arrive_s = [0, 10]
-titles = {{ ranks = [2, 20] }}
+titles = { ranks = [2, 20] }
 start = "spread"
 
 [[event]]
 at_s = 20
 over_s = 10
 audience = "final"
-viewers = 1200
-control = {{ kind = "skip", by_s = [-1500, -40] }}
+viewers = 1500
+control = { kind = "skip", by_s = [-1500, -40] }
 """
 
 
-@pytest.mark.parametrize("buffer", [150_000, 12_000], ids=["film fits whole", "film does not fit"])
-def test_a_crowd_rewinds_and_play_goes_on(tmp_path, buffer):
+def test_a_crowd_rewinds_and_play_goes_on(tmp_path):
     scenario = tmp_path / "storm.toml"
-    scenario.write_text(SCENARIO.format(buffer=buffer))
+    scenario.write_text(SCENARIO)
     # A busy machine can stall some boxes for a moment, which the checker would hold against the
     # node. One that freezes loses over a tenth of all frames.
     kvod("run", scenario, "--out", tmp_path, expect=None)

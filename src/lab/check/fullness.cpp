@@ -42,6 +42,14 @@ Fullness::Fullness(const Evidence& evidence, const history::Facts& facts,
   for (const auto& [hub, stays] : by_hub) alone_[hub] = streams_by_second(stays, facts.duration);
 }
 
+int Fullness::size_of(int hub) const {
+  int size = 0;
+  for (int node = 0; node < facts_.cluster.access_nodes; ++node) {
+    size += facts_.cluster.hub_of(node) == hub ? 1 : 0;
+  }
+  return size;
+}
+
 bool Fullness::is_failing(NodeName node, int second) const {
   return std::ranges::any_of(outages_, [&](const history::Outage& outage) {
     return outage.target == node && outage.from <= second + 1 &&
@@ -57,18 +65,18 @@ double Fullness::of_hub(int second, int node) const {
   if (own == nullptr || is_failing({Role::kAccess, node}, second) || alone == alone_.end()) {
     return kUnknown;
   }
-  int all = 0;
   int working = 0;
   for (int other = 0; other < cluster.access_nodes; ++other) {
     if (cluster.hub_of(other) != cluster.hub_of(node)) continue;
-    ++all;
     working += is_failing({Role::kAccess, other}, second) ? 0 : 1;
   }
   const double usable = usable_of(cluster.access_streams);
-  return std::max(own->sent, alone->second[second] / left_of(working, all)) / usable;
+  return std::max(own->sent, alone->second[second] / left_of(working, size_of(alone->first))) /
+         usable;
 }
 
-double Fullness::of_servers(int second, const std::vector<int>& holders) const {
+double Fullness::of_servers(int second, double if_restarted,
+                            const std::vector<int>& holders) const {
   double sent = 0;
   int working = 0;
   for (const int server : holders) {
@@ -82,7 +90,7 @@ double Fullness::of_servers(int second, const std::vector<int>& holders) const {
   if (working == 0) return kUnknown;
   const double left = left_of(working, static_cast<int>(holders.size()));
   // An access node may fail instead, and its viewers then lose what it holds for them.
-  double from_a_node = 0;
+  double from_a_node = if_restarted;
   for (int node = 0; node < facts_.cluster.access_nodes && working == std::ssize(holders); ++node) {
     const Reading* reading = evidence_.reading({Role::kAccess, node}, second);
     if (reading != nullptr) from_a_node = std::max(from_a_node, reading->film);
@@ -93,7 +101,12 @@ double Fullness::of_servers(int second, const std::vector<int>& holders) const {
 
 double Fullness::at(int second, int node, const std::vector<int>& holders) const {
   if (facts_.has_other_viewers || second < 0 || second >= std::ssize(standing_)) return kUnknown;
-  return std::max(of_hub(second, node), of_servers(second, holders));
+  // The viewers of a node with no peer wait for it, and have drifted apart when it is back.
+  double if_restarted = 0;
+  for (const auto& [hub, streams] : alone_) {
+    if (size_of(hub) == 1) if_restarted = std::max(if_restarted, streams[second]);
+  }
+  return std::max(of_hub(second, node), of_servers(second, if_restarted, holders));
 }
 
 }  // namespace kvod::lab

@@ -20,9 +20,10 @@ class Fullness {
   double at(int second, int node, const std::vector<int>& holders) const;
 
  private:
+  int size_of(int hub) const;
   bool is_failing(NodeName node, int second) const;
   double of_hub(int second, int node) const;
-  double of_servers(int second, const std::vector<int>& holders) const;
+  double of_servers(int second, double if_restarted, const std::vector<int>& holders) const;
 
   const Evidence& evidence_;
   const history::Facts& facts_;

@@ -49,6 +49,28 @@ TEST(Flash, TitlesOnItNeedNoServerEvenAfterARestart) {
   EXPECT_EQ(report.tally.flash_written, 0);
 }
 
+TEST(Flash, ServersKeepRoomForViewersWhoseFilmsAPeerLacks) {
+  const auto empty_the_peers_drive = [](Nodes& nodes) {
+    nodes.access[1]->kill();
+    nodes.access[1]->wipe();
+    nodes.access[1]->restart();
+  };
+  const Report report =
+      evening_with({"cluster.server_streams=30", "catalog.length_s=6000", "cluster.flash_s=500000",
+                    "audience.0.viewers=140", "audience.0.arrive_s=[0, 12]",
+                    "audience.0.controls_per_hour=0", "fault=[" + fault("kill", 0, 60) + "]"},
+                   empty_the_peers_drive);
+  EXPECT_GT(report.tally.viewers.mean(25, 45), 40);
+}
+
+TEST(Flash, ServersKeepRoomForTheDriveOfANodeWithNoPeer) {
+  const Report report = evening_with(
+      {"cluster.access_nodes=1", "cluster.server_streams=30", "catalog.length_s=6000",
+       "cluster.flash_s=500000", "audience.0.viewers=140", "audience.0.arrive_s=[0, 12]",
+       "audience.0.controls_per_hour=0", "fault=[" + fault("flash", 0, 60) + "]"});
+  EXPECT_GT(report.tally.viewers.mean(25, 45), 40);
+}
+
 TEST(Flash, ADeadOrHungDrivesViewersMoveToAPeerAndStayThere) {
   for (const std::string& failure :
        {fault("flash", 0, 60), fault("slow-disk", 0, 60, ", read_ms=60000")}) {

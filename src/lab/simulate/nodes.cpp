@@ -137,6 +137,8 @@ class AccessNode final : public Node, private store::SessionStore {
     usage_.room = figures.free_for_controls;
     if (std::exchange(longest_turn_, figures.longest_turn) < figures.longest_turn) {
       usage_.turn_ms = 1000 * figures.longest_turn;
+      double& longest = world_.counters["longest_turn_ms"];
+      longest = std::max(longest, usage_.turn_ms);
     }
     usage_.joins = static_cast<double>(port_.take_joins());
     usage_.merges += count("merges", figures.merges);

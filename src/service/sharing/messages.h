@@ -79,6 +79,7 @@ struct Occupancy {
   double paused = 0;      // to viewers who will play again,
   double absent = 0;      // and to boxes that have fallen silent
   std::map<AccessId, double> guests;  // the exposure of other nodes' viewers, by their home
+  std::uint32_t on_flash = 0;         // titles
   double repair = 0;  // what a lone node's lines would take more if they became lossy; not told
 };
 

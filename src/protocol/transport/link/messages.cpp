@@ -46,6 +46,7 @@ void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
   out.set_scattering(static_cast<float>(in.scattering));
   out.set_paused(static_cast<float>(in.paused));
   out.set_absent(static_cast<float>(in.absent));
+  out.set_on_flash(in.on_flash);
   for (const auto& [home, streams] : in.guests) {
     if (out.guests_size() == kMostHomes) break;
     auto& guests = *out.add_guests();
@@ -60,6 +61,7 @@ std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) 
   if (!std::ranges::all_of(amounts, is_amount)) return std::nullopt;
   sharing::Occupancy out{AccessId{in.node()}, in.capacity(),   in.streams(), in.exposure(),
                          in.pool(),           in.scattering(), in.paused(),  in.absent()};
+  out.on_flash = in.on_flash();
   for (const auto& guests : in.guests()) {
     if (is_amount(guests.streams())) out.guests[AccessId{guests.home()}] = guests.streams();
   }

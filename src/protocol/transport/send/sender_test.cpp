@@ -32,9 +32,9 @@ TEST(Sender, SendsEachBlockWhenItFallsDueAndForgetsAClosedStream) {
 
 TEST(Sender, LeavesRoomForMessagesThatOverfillItsLink) {
   Plant plant(100, 1);
-  plant.sender.leave_room(plant.now, 10'000);
+  plant.sender.leave_room(plant.now, 1000);
   EXPECT_EQ(plant.sender.link_use().crowded, 0);
-  plant.sender.leave_room(plant.now, 50e6);
+  plant.sender.leave_room(plant.now, 100 * plant.hop.stream_bytes() + 600'000);
   EXPECT_EQ(plant.sender.link_use().crowded, 1);
   plant.open(1, -0.1);
   plant.ride(1, 1, 0, 1);

@@ -180,8 +180,9 @@ struct Film {
   Seconds longest_hold = 0;
   Seconds most_hold = 0;  // until `shed_until`, as the buffer has overflowed
   Time shed_until{};
-  double exposure = 0;  // on the servers
-  double guests = 0;    // the streams that they take
+  double exposure = 0;           // on the servers
+  double exposure_on_flash = 0;  // the same, while it is resident
+  double guests = 0;             // the streams that they take
 
   BlockRange all() const { return {0, timeline.blocks()}; }
   BlockIndex block_at(Seconds position) const {

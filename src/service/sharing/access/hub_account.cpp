@@ -132,6 +132,16 @@ HubAccount::Verdict HubAccount::judge(const Occupancy& before, const Occupancy& 
   return verdict;
 }
 
+double HubAccount::without_flash_elsewhere(std::uint32_t on_flash) const {
+  if (peers_.empty()) return 1;
+  double lacking = 0;
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.told || peer.told->on_flash >= on_flash) continue;
+    lacking += 1 - 1.0 * peer.told->on_flash / on_flash;
+  }
+  return lacking / static_cast<double>(peers_.size());
+}
+
 void HubAccount::tell_soon(Time now) {
   tell_at_ = std::min(tell_at_, std::max(now, told_at_ + kTellAgainAfter));
 }
@@ -141,7 +151,7 @@ void HubAccount::review(const Occupancy& own, Time now) {
   follow_overlap(limits_.id, own.exposure, own, now);
   for (auto& [id, peer] : peers_) {
     if (peer.told && now >= peer.heard_at + kSilentAfter) {
-      peer.told = {.node = id, .capacity = peer.told->capacity};
+      peer.told = {.node = id, .capacity = peer.told->capacity, .on_flash = peer.told->on_flash};
     }
     if (peer.told) capacity += peer.told->capacity;
     follow_overlap(id, (peer.told ? *peer.told : own).exposure, own, now);

@@ -47,6 +47,10 @@ class HubAccount {
   // Of a change to this node. One that takes nothing more always fits.
   Verdict judge(const Occupancy& before, const Occupancy& after, Priority priority, Time now);
 
+  // The share of this node's viewers on flash who would need the servers if it, or its drive,
+  // failed. All nodes stock the same titles first, so a peer that has fewer lacks the rest.
+  double without_flash_elsewhere(std::uint32_t on_flash) const;
+
   // At the deadline, when the peers are told this occupancy.
   void review(const Occupancy& own, Time now);
   Time deadline() const { return peers_.empty() ? kNever : tell_at_; }

@@ -3,7 +3,6 @@
 namespace kvod::sharing {
 namespace {
 
-constexpr int kCrowd = 8;
 constexpr double kScanTrackShare = 0.32;
 
 constexpr Seconds kSamePlace = 16;

@@ -5,6 +5,9 @@
 
 namespace kvod::sharing {
 
+// More than so many viewers in one second of a film are not there by chance.
+inline constexpr int kCrowd = 8;
+
 // Decides what the synch buffer keeps for viewers who have yet to ask: the places where they land,
 // the film behind a crowd, all that passes of a title that is watched enough, and all of a title
 // whose crowd could swamp its servers by scattering.

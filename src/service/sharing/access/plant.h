@@ -38,10 +38,15 @@ class Plant {
   HubAccount& hub() { return hub_; }
   const HubAccount& hub() const { return hub_; }
   Occupancy occupancy() const;
+  bool is_alone() const { return limits_.peers.empty(); }
+  void count_on_flash(int titles) { on_flash_ += titles; }
+  // The share of the film's viewers who would need its servers if the node failed.
+  double falls_on_servers(const Film& film) const;
   void count_guests(Film& film, double streams);
   // Brings the room that the budget keeps for a peer's viewers up to date with the hub's account.
   void keep_room();
   double free_for_controls() const;
+  bool is_behind(Time now) const { return transport_.is_behind(now); }
   // As if every peer were full.
   double free_in_fair_share(Priority priority) const;
 
@@ -54,6 +59,7 @@ class Plant {
   Exposure exposure_;
   HubAccount hub_;
   StreamId last_id_{};
+  std::uint32_t on_flash_ = 0;
   double guests_ = 0;  // the streams that they take
 };
 

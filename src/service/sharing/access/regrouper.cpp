@@ -55,6 +55,23 @@ Phase room_of(const Viewer& viewer, Time now) {
   return std::max(viewer.need(), room - kept * film.timeline.block_length());
 }
 
+// What the title's viewers would take of the servers if their node failed.
+std::size_t streams_afresh(const Film& film, bool has_no_peer) {
+  std::size_t playing = 0;
+  std::size_t apart = 0;
+  for (const auto& [second, viewers] : film.clusters) {
+    playing += viewers;
+    apart += viewers > kCrowd ? 1 : viewers;
+  }
+  const std::size_t standing = film.viewers.size() - playing;
+  // They must wait for it to restart, and by then only crowds are still together.
+  if (has_no_peer) return apart + standing;
+  // Those who ride one stream have film up to the same place, so one would do for them again. No
+  // server knows of those who pause or scan on flash.
+  return std::min(film.clusters.size(), film.streams.size()) +
+         (film.is_resident(Track::kPlay) ? standing : 0);
+}
+
 // Viewers who share a stream on the plant to the end of the film need only one source for it.
 std::optional<int> shared_source(const Viewer& viewer, const Passenger& ahead) {
   const StreamId ride = viewer.lasting_ride();
@@ -432,11 +449,9 @@ void Regrouper::count(Pass& pass) {
   plant_.count_guests(film, guests);
 
   // Servers keep no room for a second failure, or they would have none for the guests to go home.
-  const bool safe = film.whole || film.is_resident(Track::kPlay) || pass.passengers.empty();
-  const double own = safe ? 0 : 1 - playing_guests / static_cast<double>(pass.passengers.size());
-  // Viewers who ride one stream have film up to the same place, so one would do for them again.
-  const std::size_t streams = std::min(film.clusters.size(), film.streams.size());
-  servers_.expose(film, own * static_cast<double>(streams));
+  const double playing = std::max(1.0, static_cast<double>(pass.passengers.size()));
+  const double own = plant_.falls_on_servers(film) * (1 - playing_guests / playing);
+  servers_.expose(film, own * static_cast<double>(streams_afresh(film, plant_.is_alone())));
 
   for (const Passenger& passenger : pass.passengers) {
     Viewer& viewer = *passenger.viewer;

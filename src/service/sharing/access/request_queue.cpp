@@ -87,8 +87,13 @@ void RequestQueue::retry_answered(Time now) {
 // Whether the servers have no room for one more viewer, though this one may need no stream yet.
 bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
   const Film& film = *newcomer.film;
-  return newcomer.standing == Standing::kNewcomer && !film.is_resident(Track::kPlay) &&
-         (servers_.are_full(now) || !servers_.could_lose_one(limits_.servers) ||
+  if (newcomer.standing != Standing::kNewcomer) return false;
+  if (film.is_resident(Track::kPlay)) {
+    constexpr double kFew = 0.1;  // drives that follow one ranking still differ a little
+    return plant_.falls_on_servers(film) > kFew &&
+           (servers_.are_full(now) || !servers_.could_back_flash());
+  }
+  return (servers_.are_full(now) || !servers_.could_lose_one(limits_.servers) ||
           servers_.is_awaited(film, now));
 }
 
@@ -100,7 +105,9 @@ bool RequestQueue::must_yield(const Viewer& newcomer, Time now) {
   if (newcomer.standing != Standing::kNewcomer || newcomer.request->state == State::kAsking) {
     return false;
   }
-  return restarting && ++newcomers_ > plant_.occupancy().pool;
+  if (!restarting) return false;
+  // While they are still coming, the servers may have less to spare than that.
+  return ++newcomers_ > plant_.occupancy().pool || now < guests_settle_at_;
 }
 
 // Returns whether it got anywhere.
@@ -191,7 +198,7 @@ void RequestQueue::advance(Time now) {
   while (round_ && !work_.is_spent()) {
     if (step(*round_, now)) continue;
     round_.reset();
-    room_after_round_ = plant_.free_for_controls();
+    room_after_round_ = plant_.is_behind(now) ? 0 : plant_.free_for_controls();
     retry_at_ = now + kRetryEvery;
   }
 }

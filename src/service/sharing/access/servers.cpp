@@ -92,6 +92,13 @@ bool Servers::could_lose_one(int servers) const {
   });
 }
 
+// They keep room for those too, but hear of them a second late.
+bool Servers::could_back_flash() const {
+  double free = 0;
+  for (const auto& [server, load] : loads_) free += load.free;
+  return exposure_on_flash_ + 1 <= free || largest() == 0;
+}
+
 double Servers::largest() const {
   double streams = 0;
   for (const auto& [server, load] : loads_) streams = std::max(streams, load.capacity);
@@ -161,6 +168,8 @@ void Servers::send(const Film& film, ServerId server, Position position) {
 }
 
 void Servers::expose(Film& film, double streams) {
+  const double on_flash = film.is_resident(Track::kPlay) ? streams : 0;
+  exposure_on_flash_ += on_flash - std::exchange(film.exposure_on_flash, on_flash);
   const double change = streams - std::exchange(film.exposure, streams);
   if (change == 0) return;
   for (const ServerId server : film.informed) {

@@ -30,6 +30,8 @@ class Servers {
   bool are_full(Time now) const;
   // Whether, with one more stream, the others of so many servers could take over from any one.
   bool could_lose_one(int servers) const;
+  // Whether they could take one more of the viewers who play from flash, if all needed them.
+  bool could_back_flash() const;
   // Whether an admitted viewer, at any node, waits for one of the film's holders.
   bool is_awaited(const Film& film, Time now) const;
 
@@ -55,6 +57,7 @@ class Servers {
   absl::flat_hash_map<ServerId, Time> believed_until_;
   absl::flat_hash_map<ServerId, double> exposure_;
   absl::flat_hash_map<ServerId, Outlook> told_;
+  double exposure_on_flash_ = 0;
   bool has_lost_one_ = false;
   ServerId messenger_{};
 };

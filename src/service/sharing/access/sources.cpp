@@ -14,7 +14,10 @@ constexpr double kOverReach = 1.2;
 constexpr Seconds kShortestHole = 6;
 constexpr double kHolesPerRoom = 14;  // a large box follows from further, and so meets more pieces
 constexpr int kLinksPerHole = 3;
-constexpr std::size_t kLinksPerPiece = 8;  // of work
+
+// Of work. A run of blocks is copied several times on its way, and a link is only compared.
+constexpr std::size_t kPiecesPerRun = 4;
+constexpr std::size_t kLinksPerPiece = 8;
 
 Seconds over(Seconds reach) { return std::max(reach, kOverReach * reach); }
 
@@ -103,7 +106,7 @@ void Sources::take(int source, const BlockSet& blocks, bool leads, BlockSet& res
   if (blocks.empty()) return;
   BlockSet taken = rest & blocks;
   if (taken.empty()) return;
-  work_ += taken.end() - taken.begin();
+  work_ += kPiecesPerRun * (taken.end() - taken.begin());
   rest.erase(taken);
   const Phase phase = source == Draw::kHeld ? Phase::already() : sources_[source].phase;
   supply.push_back({source, phase, std::move(taken), leads});
@@ -176,6 +179,7 @@ Sources::Links Sources::links_of(const Reader& reader, BlockRange within) const 
   // here.
   if (reader.leads != false && reader.joins && !held.empty()) held.erase(own_blocks(reader));
   for (const BlockRange run : held) links.push_back({Draw::kHeld, run, run.from == within.from});
+  work_ += kPiecesPerRun * links.size();
 
   if (covers(held, within)) return links;
 

@@ -90,7 +90,7 @@ class Starter::Trial {
     const HubAccount::Verdict verdict = judge_for_hub(mode, picture, ceiling);
     if (verdict == HubAccount::Verdict::kFull) return Outcome::kNoRoom;
     if (verdict == HubAccount::Verdict::kNotYet) return Outcome::kNoStart;
-    const bool yields = !is_hurried(viewer_) && plant_.transport().is_behind(now_);
+    const bool yields = !is_hurried(viewer_) && plant_.is_behind(now_);
     if ((rise_ > 0 && (!terms.may_take || budget.is_overdrawn())) ||
         (start && (!terms.may_start || yields || !budget.can_start(*start)))) {
       return Outcome::kNoStart;

@@ -243,7 +243,8 @@ void AccessPolicy::State::set_hears_groups(Time now, bool hears) {
 }
 
 void AccessPolicy::State::set_resident(Time now, TitleId title, Track track, bool resident) {
-  resident_[title][raw(track)] = resident;
+  const bool was = std::exchange(resident_[title][raw(track)], resident);
+  if (track == Track::kPlay) plant_.count_on_flash(int{resident} - int{was});
   if (resident_[title] == std::array{false, false}) resident_.erase(title);
   Film* film = find(title);
   if (film == nullptr || std::exchange(film->resident[raw(track)], resident) == resident) return;

@@ -1,0 +1,25 @@
+"""The scenarios in tests/scenarios/open, each of which shows a bug that is still there."""
+
+import pytest
+
+from harness import ROOT, kvod, report, settings
+
+OPEN = ROOT / "tests" / "scenarios" / "open"
+
+
+def broken(folder, name, *changes):
+    kvod("simulate", OPEN / f"{name}.toml", "--out", folder, *settings(*changes), expect=None)
+    return sum(report(folder)["violations"].values())
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a full synch buffer can drop granted film")
+def test_a_full_synch_buffer_stalls_no_picture(tmp_path):
+    for seed in range(1, 29):
+        assert broken(tmp_path, "full-buffer-breaks-pictures", f"seed={seed}") == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a full hub keeps its room for a failure")
+def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path):
+    kvod("simulate", OPEN.parent / "hard" / "storm-then-failure.toml", "--out", tmp_path,
+         expect=None)
+    assert report(tmp_path)["control_ms"]["max"] < 20_000
