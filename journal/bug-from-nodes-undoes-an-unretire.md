@@ -6,7 +6,7 @@
 
 **Cause.** The restore read the catalog before its wait, and merged that reading as if it were a backup. A merge kept `retired` if either side had it.
 
-**Fix.** Titles have versions, and the higher wins, so the early reading loses. That came for other bugs, before the report was read. The restore may list such a change among its own.
+**Fix.** Titles have versions, and the higher wins, so the early reading loses. That came for other bugs, before the report was read. The restore now also reads the catalog only after its wait, so that it does not list such a change as its own.
 
 **Cost.** None.
 

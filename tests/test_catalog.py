@@ -195,3 +195,10 @@ def test_a_purge_erases_only_what_was_named(cluster, tmp_path):
     cluster.kvod("titles", "purge", "", expect=1)
     for word, id in ("++", ids[2]), (ids[1], ids[1]), ("Dune", ids[0]):
         assert [title["id"] for title in cluster.json("titles", "purge", word)["titles"]] == [id]
+
+
+def test_a_new_name_is_measured_as_it_is_stored(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "measured.mp4", 1))
+    grows = "\u0958" * 60  # each is two letters in NFC
+    assert "not 360" in cluster.kvod("titles", "rename", "measured", grows, expect=1).stderr
+    assert "UTF-8" in cluster.kvod("titles", "rename", "measured", "\udcff", expect=1).stderr

@@ -70,12 +70,13 @@ def test_a_restore_from_the_nodes_undoes_no_change_that_is_made_while_it_waits(m
     machines.kvod("titles", "retire", "wanted")
     [heard] = [key.decode() for key in machines.stored_keys() if key.endswith(b"/access:1")]
     machines.ask_etcd("deleterange", key=heard)
-    restore = machines.spawn("restore", "--from-nodes", stdout=subprocess.DEVNULL)
+    restore = machines.spawn("restore", "--from-nodes", "--json", stdout=subprocess.PIPE)
     time.sleep(4)  # into the 15 s for which it awaits that node
     restore.send_signal(signal.SIGSTOP)
     machines.kvod("titles", "unretire", "wanted")
     restore.send_signal(signal.SIGCONT)
-    assert restore.wait(60) == 0
+    said = restore.communicate(timeout=60)[0]
+    assert restore.returncode == 0 and b"wanted" not in said
     assert machines.on_view() == ["wanted"]
 
 

@@ -219,7 +219,10 @@ Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::st
   if (client.read(keys::kRestoring)) {
     throw Error("the store holds part of a backup; finish that first");
   }
-  Restored restored = restore_catalog(client, read_catalog(client), nodes);
+  // First, so that what others change meanwhile is not listed as the restore's doing.
+  std::vector<std::string> unheard = await_offers(client, nodes);
+  Restored restored = restore_catalog(client, read_catalog(client), {});
+  restored.unheard = std::move(unheard);
   restored.contents.titles = restored.changes.added.size();
   return restored;
 }

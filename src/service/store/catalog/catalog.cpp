@@ -371,7 +371,7 @@ Title Catalog::retire(std::string_view name) {
 }
 
 Title Catalog::rename(std::string_view name, const std::string& new_name) {
-  check_name(new_name);
+  check_name(canonical(new_name));
   require_whole();
   const auto [named, stored] = look_up(*client_, name);
   Title title = decode_title(stored.value);
