@@ -1,10 +1,13 @@
 """Drains and removals that would cost a film or its viewers, and key changes out of turn."""
 
+import os
 import shutil
+from pathlib import Path
 
 from film_checks import make_small_film
 from harness import Cluster, wait_until
 from machines import Machines
+from viewing import TITLE, Watcher
 
 
 def holders(cluster, film):
@@ -39,6 +42,16 @@ def test_a_second_removal_waits_for_the_films_that_it_took_from_the_first(tmp_pa
         shutil.rmtree(bar)
         cluster.kvod("drain", "--remove", second)
         assert len(holders(cluster, film) - {first, second}) == 3
+
+
+def test_an_access_node_is_not_drained_onto_a_peer_without_room(tmp_path):
+    with Cluster(tmp_path / "state") as cluster:
+        cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 180), "--name", TITLE)
+        Watcher(cluster, 1, Path(os.devnull), "--node", 0)
+        cluster.kvod("budget", "access:1", 1)
+        assert "no room for its viewers" in cluster.kvod("drain", "access:0", expect=1).stderr
+        cluster.kvod("budget", "access:1", 20)
+        cluster.kvod("drain", "access:0")
 
 
 def test_a_server_with_a_films_only_copy_is_not_drained(tmp_path):

@@ -97,6 +97,25 @@ void require_sound_peers(const cluster::AdminClient& admin, const std::vector<No
   }
 }
 
+// Admission keeps that room, but a budget may have been lowered since. Starts count as reserved, so
+// they are given time to pass.
+void require_room_at_peers(const cluster::AdminClient& admin, const std::vector<Node>& peers,
+                           const Node& node) {
+  constexpr Seconds kStartsPassIn = 10;
+  const Json::json_pointer reserved("/policy/reserved_streams");
+  const auto fits = [&] {
+    double free = 0;
+    for (const Json& peer : ask_status(admin, peers)) {
+      free += peer.value("capacity", 0.0) - peer.value(reserved, 0.0);
+    }
+    return admin.get(node, "/status").value(reserved, 0.0) <= free;
+  };
+  await(fits, kStartsPassIn,
+        fmt::format(
+            "its peers have no room for its viewers, so {} is not drained; --force goes ahead",
+            node.name.to_string()));
+}
+
 // The servers whose copies can be counted on. The store also lists those that died a while ago.
 std::set<ServerId> answering(const cluster::AdminClient& admin, const std::vector<Node>& servers) {
   const std::vector<Json> answers = ask_status(admin, servers);
@@ -153,6 +172,7 @@ Json drain(const cluster::Cluster& cluster, cluster::NodeName name, const DrainO
   if (!options.force) {
     require_sound_peers(admin, peers_of(cluster, node), node);
     if (name.role == Role::kServer) require_other_copies(cluster, admin, node);
+    if (name.role == Role::kAccess) require_room_at_peers(admin, peers_of(cluster, node), node);
   }
 
   const Time start = io::Loop::now();
