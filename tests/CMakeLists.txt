@@ -9,7 +9,7 @@ set(long audit awkward_films bad_night films hls hosts ingest ingest_pictures in
          ingest_tracks long_pause operating plan rtsp run subscribers viewings watch web web_faults)
 set(shares_of_bad_night 2)
 set(shares_of_catalog 2)
-set(shares_of_catalog_upkeep 2)
+set(shares_of_catalog_upkeep 3)
 set(shares_of_disks 2)
 set(shares_of_drains 2)
 set(shares_of_films 2)

@@ -11,6 +11,7 @@ import pytest
 from film_checks import make_small_film
 from harness import wait_until
 from machines import MEMBERS, STREAMING, Machines
+from viewing import Watcher, ingest_counter_film
 
 
 @pytest.fixture
@@ -100,3 +101,33 @@ def test_a_replace_makes_a_film_anew_for_a_new_key_or_a_lower_rate(machines, tmp
     text = machines.file.read_text()
     machines.file.write_text(re.sub(r"bitrate_kbps = \S+", "bitrate_kbps = 900", text))
     assert [is_made_anew("--replace") for _ in range(2)] == [True, False]
+
+
+def test_no_title_changes_after_a_restore_that_heard_none_of_the_running_nodes(machines, tmp_path):
+    machines.add_film("film", 1)
+    machines.kvod("backup", tmp_path / "backup")
+    machines.empty_the_store()
+    wait_until(lambda: sum(key.startswith(b"heard/") for key in machines.stored_keys()) == 5)
+    for prefix in "heard", "offer":  # as if they looked for the store elsewhere
+        machines.ask_etcd("deleterange", key=f"{prefix}/", range_end=f"{prefix}0")
+    assert machines.json("restore", tmp_path / "backup")["unheard"] == STREAMING
+    assert "start them" in machines.kvod("titles", "rename", "film", "new", expect=1).stderr
+
+
+def test_the_last_backup_of_the_positions_outlasts_a_restore_from_the_nodes(machines, tmp_path):
+    def watch():
+        viewer = Watcher(machines, 1, tmp_path / "seen.ts")
+        viewer.await_notice("saved")
+        viewer.quit()
+
+    old, new = tmp_path / "old", tmp_path / "new"
+    ingest_counter_film(machines)
+    watch()
+    machines.kvod("backup", old)
+    machines.empty_the_store()
+    machines.kvod("restore", "--from-nodes")
+    assert "did not bring back" in machines.kvod("backup", old, expect=1).stderr
+    assert machines.json("restore", "--dry-run", old)["positions"] == 1
+    watch()
+    for _ in range(2):
+        assert machines.json("backup", new)["positions"] == 1

@@ -22,6 +22,10 @@ SECOND_SAMPLE = ROOT / "tests" / "samples" / "version-2.cluster.tar.xz"
 KEPT = "id", "name", "duration_s", "frames", "fps", "audio_tracks", "retired"
 
 
+class Undone(Exception):
+    """An ingest undid what the operator had done."""
+
+
 def unpack(sample, folder, positions_from="members"):
     subprocess.run(["tar", "-xf", sample, "--no-same-owner", "-C", folder], check=True)
     if positions_from == "backup":
@@ -108,3 +112,29 @@ def test_the_films_of_earlier_releases_are_known_again_mended_and_brought_back(t
         assert cluster.json("ingest", library / "news.ts", "--name", TITLE)["frames"] == 150
         wait_until(lambda: cluster.status("access:0")["titles"] == 5)
         assert_resumes_as_before(cluster, facts, tmp_path)
+
+
+def test_a_repeat_leaves_a_label_that_was_set_since_the_upgrade(tmp_path):
+    unpack(SECOND_SAMPLE, tmp_path)
+    sidecar = tmp_path / "library" / "reel7.toml"
+    # The second release stored the same for `--label basic` as for a sidecar with that label.
+    sidecar.write_text(sidecar.read_text().replace('labels = ["basic"]', ""))
+    with Cluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
+        cluster.kvod("titles", "label", "Night Train", "adult")
+        cluster.kvod("ingest", sidecar.with_suffix(".mp4"), "--label", "basic")
+        assert on_view(cluster)["Night Train"]["labels"] == ["adult"]
+
+
+@pytest.mark.xfail(raises=Undone, strict=True,
+                   reason="2.0.0 did not note whether the operator or a sidecar set a label")
+def test_a_repeat_leaves_a_label_that_was_set_before_the_upgrade(tmp_path):
+    unpack(SECOND_SAMPLE, tmp_path)
+    sidecar = tmp_path / "library" / "reel7.toml"
+    # It stored the same for this sidecar, followed by `titles label "Night Train" basic`.
+    sidecar.write_text(sidecar.read_text().replace("basic", "kids"))
+    with Cluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
+        cluster.kvod("ingest", sidecar.with_suffix(".mp4"))
+        if on_view(cluster)["Night Train"]["labels"] != ["basic"]:
+            raise Undone

@@ -8,6 +8,8 @@
 #include "service/store/backup/archive.h"
 #include "service/store/backup/offers.h"
 #include "service/store/catalog/catalog.h"
+#include "service/store/catalog/directory_file.h"
+#include "service/store/catalog/follower.h"
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
@@ -156,6 +158,38 @@ TEST_F(Backup, OutlastsTheOldValuesThatItBeganWith) {
   });
   EXPECT_EQ(back_up(store_.config(), file_).positions, 100);
   EXPECT_EQ(verify_backup(file_).positions, 100);
+}
+
+TEST_F(Backup, AChangeFromBeforeTitlesHadVersionsOutlastsAnOlderBackup) {
+  Title title = make_title(1, "A");
+  title.retired = true;
+  client_.commit({put(keys::of(title.id), encode(title))});
+  back_up(store_.config(), file_);
+  title.retired = false;
+  client_.commit(
+      {put(keys::of(title.id), encode(title)), put(keys::of_name("A"), encode(title.id))});
+
+  Directory unused;
+  const Follower::Node node{"access:0", store_.scratch("node")};
+  const auto follow = [&](const RealStore& store) {
+    return std::make_unique<Follower>(
+        store.config(), unused, [](const auto&) {}, [](Time) {}, node);
+  };
+  const auto has_a_version = [&] {
+    const std::optional<Entries> kept = DirectoryFile(node.folder / "catalog", false).read();
+    return kept && decode_title(kept->at(keys::of(title.id))).version > 0;
+  };
+  auto follower = follow(store_);
+  const Time give_up = std::chrono::steady_clock::now() + kPatience;
+  while (!has_a_version() && std::chrono::steady_clock::now() < give_up) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  follower.reset();
+
+  RealStore fresh(1);
+  follower = follow(fresh.start_all());
+  EXPECT_THAT(restore(fresh.config(), file_, {node.name}).changes.changed, SizeIs(1));
+  EXPECT_TRUE(Catalog(fresh.config(), kPatience).find("A"));
 }
 
 TEST_F(Backup, ADamagedFileWritesNothing) {

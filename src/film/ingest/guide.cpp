@@ -71,14 +71,21 @@ void GuideEntry::apply(Title& title) const {
 }
 
 void GuideEntry::deliver(Title& title) const {
-  const auto is_new = [](std::uint64_t& last, std::uint64_t now) {
-    return std::exchange(last, now) != now;
+  // What was noted of a title of 2.0.0 has the labels of both sources in each checksum.
+  const auto is_new = [](std::uint64_t& last, std::uint64_t now, std::uint64_t with_all_labels) {
+    const std::uint64_t before = std::exchange(last, now);
+    return before != now && before != with_all_labels;
   };
-  if (metadata_ && is_new(title.provenance.sidecar, checksum_of_sidecar(*metadata_))) {
+  if (metadata_ && is_new(title.provenance.sidecar, checksum_of_sidecar(*metadata_),
+                          checksum_of_sidecar({.about = metadata_->about,
+                                               .window = metadata_->window,
+                                               .labels = labels_,
+                                               .clears_labels = metadata_->clears_labels}))) {
     apply_sidecar(title);
   }
   if (!options_labels_.empty() &&
-      is_new(title.provenance.labels, checksum_of_labels(options_labels_))) {
+      is_new(title.provenance.labels, checksum_of_labels(options_labels_),
+             checksum_of_labels(labels_))) {
     apply_labels(title);
   }
 }

@@ -104,10 +104,8 @@ Restoration restore(const cluster::Cluster& cluster,
   if (file) {
     done.restored =
         store::restore(config, *file, running, [&](const store::CatalogChanges& changes) {
-          if (running.empty()) {
-            store::Client client(config, 15s);
-            store::note_that_no_node_runs(client);
-          }
+          store::Client client(config, 15s);
+          store::note_that_a_node_is_awaited(client);
           // The backup has the attachments of every other title.
           done.without_attachments = bring_back_attachments(cluster, [&](const Title& title) {
             return std::ranges::binary_search(changes.added, title.name) ||

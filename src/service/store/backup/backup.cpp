@@ -1,5 +1,7 @@
 #include "service/store/backup/backup.h"
 
+#include <fmt/format.h>
+
 #include <set>
 
 #include "service/store/backup/archive.h"
@@ -116,13 +118,24 @@ Restored restore_catalog(Client& client, CatalogState catalog,
   return restored;
 }
 
+std::string note_of_backup(const std::string& digest) {
+  return fmt::format("{}{:02x}", keys::kRebuilt, fmt::join(std::as_bytes(std::span(digest)), ""));
+}
+
 // With every node off, nothing else shows that the store has lost its data. A damaged file has no
 // claim to stay.
-void refuse_to_replace_a_newer(const fs::path& file, const CatalogState& stored) {
+void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
+  const CatalogState stored = read_catalog(client);
   CatalogState saved;
+  bool has_subscribers = false;
+  std::string digest;
   try {
-    read_archive(file, [&](const std::string& key, const std::string& value) {
-      if (is_of_the_catalog(key)) saved.add(key, value);
+    digest = read_archive(file, [&](const std::string& key, const std::string& value) {
+      if (is_of_the_catalog(key)) {
+        saved.add(key, value);
+      } else if (!key.starts_with(keys::kAttached)) {
+        has_subscribers = true;
+      }
     });
   } catch (const Error&) {
     return;
@@ -131,6 +144,12 @@ void refuse_to_replace_a_newer(const fs::path& file, const CatalogState& stored)
     throw Error(
         "{} has {} titles that the store lacks or has out of date: restore it, or name a new file",
         file.string(), lost);
+  }
+  if (has_subscribers && client.read(keys::kRebuilt) && !client.read(note_of_backup(digest))) {
+    throw Error(
+        "{} has positions or records that `restore --from-nodes` did not bring back: empty the "
+        "store and restore it, or name a new file",
+        file.string());
   }
 }
 
@@ -151,7 +170,7 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   Client client(config, kPatience);
   ArchiveWriter archive(file);
   require_whole_catalog(client);
-  refuse_to_replace_a_newer(file, read_catalog(client));
+  refuse_to_replace_a_newer(file, client);
   const Client::Committed start = client.commit({get(one_key(keys::kRestoring))});
 
   Tally tally;
@@ -171,6 +190,10 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   // Again, since the store may have been lost meanwhile.
   require_whole_catalog(client);
   archive.finish();
+  if (client.read(keys::kRebuilt)) {
+    client.commit(
+        {put(note_of_backup(read_archive(file, [](const auto&, const auto&) {})), "yes")});
+  }
   return tally.contents();
 }
 
@@ -210,7 +233,7 @@ Restored restore(const StoreConfig& config, const fs::path& file,
   Restored restored = restore_catalog(client, std::move(catalog), nodes);
   restored.contents = contents;
   if (last_step) last_step(restored.changes);
-  client.commit({erase(one_key(keys::kRestoring))});
+  client.commit({erase(one_key(keys::kRestoring)), erase(keys_under(keys::kRebuilt))});
   return restored;
 }
 
@@ -221,7 +244,9 @@ Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::st
   }
   // First, so that what others change meanwhile is not listed as the restore's doing.
   std::vector<std::string> unheard = await_offers(client, nodes);
-  Restored restored = restore_catalog(client, read_catalog(client), {});
+  CatalogState stored = read_catalog(client);
+  if (stored.titles.empty()) client.commit({put(keys::kRebuilt, "yes")});
+  Restored restored = restore_catalog(client, std::move(stored), {});
   restored.unheard = std::move(unheard);
   restored.contents.titles = restored.changes.added.size();
   return restored;

@@ -17,6 +17,11 @@ void keep_newest(std::map<TitleId, Title>& titles, const Title& title) {
   kept.retired |= stays_retired;
 }
 
+bool differs_but_for_version(Title title, const Title& other) {
+  title.version = other.version;
+  return title != other;
+}
+
 void retire_rivals(CatalogState& catalog, const CatalogState& newer) {
   std::vector<Title*> on_view;
   for (auto& [id, title] : catalog.titles) {
@@ -78,7 +83,7 @@ CatalogChanges merge(CatalogState& older, const CatalogState& newer) {
       changes.added.push_back(title.name);
     } else if (title.retired && !was->second.retired) {
       changes.retired.push_back(title.name);
-    } else if (title != was->second) {
+    } else if (differs_but_for_version(title, was->second)) {
       changes.changed.push_back(title.name);
     }
   }

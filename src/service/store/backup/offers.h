@@ -28,9 +28,9 @@ Offers read_offers(Client& client);
 // on such a catalog would compete with what the restore brings back.
 void require_whole_catalog(Client& client);
 
-// After a restore in which no node ran, the catalog is only the backup's until one does. A change
-// made to that would undo what nodes remember of the title, so the second throws Error till then.
-void note_that_no_node_runs(Client& client);
+// After a restore, the catalog is only the backup's until a node is heard. A change made to that
+// would undo what nodes remember of the title, so the second throws Error till then.
+void note_that_a_node_is_awaited(Client& client);
 void require_a_node_heard(Client& client);
 
 }  // namespace kvod::store

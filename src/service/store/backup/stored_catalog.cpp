@@ -89,4 +89,23 @@ void raise_catalog_to(Client& client, const CatalogState& catalog) {
   }
 }
 
+// Every node tries this as it starts, so one that is beaten to a title looks again.
+void give_first_versions(Client& client) {
+  for (bool beaten = true; std::exchange(beaten, false);) {
+    const Snapshot stored(client);
+    for (const std::string_view mark : {keys::kRestoring, keys::kUnheard, keys::kRebuilt}) {
+      if (client.read(mark)) return;
+    }
+    Batches batches(client);
+    for (auto [id, title] : stored.catalog.titles) {
+      if (beaten) break;
+      if (std::exchange(title.version, 1) != 0) continue;
+      const std::string value = encode(title);
+      batches.add(when({stored.unchanged(keys::of(id))}, {put(keys::of(id), value)}), value.size(),
+                  [&](const Json& result) { beaten |= !held(result); });
+    }
+    batches.flush();
+  }
+}
+
 }  // namespace kvod::store

@@ -11,4 +11,8 @@ CatalogState read_catalog(Client& client);  // as of one instant
 // title meanwhile has the last word.
 void raise_catalog_to(Client& client, const CatalogState& catalog);
 
+// Gives each title that 2.0.0 last wrote its first version, so that it wins over older copies of
+// itself. A store that a restore has filled is left alone, since it may have such a copy.
+void give_first_versions(Client& client);
+
 }  // namespace kvod::store

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "service/store/backup/offers.h"
+#include "service/store/backup/stored_catalog.h"
 #include "service/store/catalog/directory_entries.h"
 #include "service/store/catalog/directory_file.h"
 #include "service/store/format/keys.h"
@@ -23,6 +24,14 @@ bool is_out_of_date(std::string_view key, std::string_view value, std::string_vi
            decode_title(value).version < decode_title(remembers).version;
   } catch (const Error&) {
     return false;  // whoever applies it reports that
+  }
+}
+
+bool lacks_a_version(const Entries::value_type& entry) {
+  try {
+    return entry.first.starts_with(keys::kTitles) && decode_title(entry.second).version == 0;
+  } catch (const Error&) {
+    return false;
   }
 }
 
@@ -56,6 +65,7 @@ class Follower::Reader {
       try {
         const std::int64_t revision = read_all(client);
         if (file_) make_offer(client, name_, unlisted_);
+        if (file_) version_old_titles(client);
         warned = false;
         client.watch(keys::kDirectory, revision,
                      [this](std::vector<Entry> changes) { hear(std::move(changes)); });
@@ -66,6 +76,18 @@ class Follower::Reader {
         spdlog::warn("store: keeping the last directory: {}", error.what());
       }
     } while (rest(stop, 100ms));
+  }
+
+  // A failure must not keep the node from following.
+  void version_old_titles(Client& client) {
+    try {
+      if (!has_versioned_ && std::ranges::any_of(known_, lacks_a_version)) {
+        give_first_versions(client);
+      }
+      has_versioned_ = true;
+    } catch (const Error& error) {
+      spdlog::warn("store: older titles have no versions yet: {}", error.what());
+    }
   }
 
   bool recall() {
@@ -169,6 +191,7 @@ class Follower::Reader {
   Entries unlisted_;                // those of them that the store has lost, or has out of date
   std::set<std::string> unpurged_;  // the keys of titles that the store has, and that were purged
   std::atomic<std::size_t> unlisted_titles_ = 0;
+  bool has_versioned_ = false;
   bool has_told_ = false;  // the daemon has had a whole directory
   std::jthread thread_;    // last, so that it ends before the rest is destroyed
 };

@@ -32,7 +32,10 @@ inline constexpr std::string_view kStoreName = "found";  // differs in a store t
 inline constexpr std::string_view kClocks = "clock/";    // of the members
 inline constexpr std::string_view kOffers = "offer/";  // titles that nodes know and the store lacks
 inline constexpr std::string_view kHeard = "heard/";   // nodes that have made their offers
-inline constexpr std::string_view kUnheard = "unheard";        // a restore found no node running
+inline constexpr std::string_view kUnheard =
+    "unheard";  // a restore awaits a node, unless one is heard
+// The catalog came back without the positions. Under it lie the digests of the backups made since.
+inline constexpr std::string_view kRebuilt = "rebuilt/";
 inline constexpr std::string_view kPopularity = "popularity";  // what belongs on flash
 inline constexpr std::string_view kBarrier = "barrier";
 inline constexpr std::string_view kAudit = "audit";
