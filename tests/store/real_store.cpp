@@ -78,7 +78,11 @@ int RealStore::move(std::size_t member, std::uint32_t host) {
                             address.to_string(), "--cluster", cluster().file},
                            scratch("replace.log"));
   const int exit_code = command.wait(kPatience).value();
-  if (exit_code == 0) config_.members[member] = address;
+  if (exit_code == 0) {
+    config_.members[member] = address;
+    config_.latest_move =
+        std::make_shared<LatestMove>();  // as in a process that reads the file anew
+  }
   return exit_code;
 }
 

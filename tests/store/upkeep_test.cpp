@@ -46,6 +46,13 @@ class Upkeep : public testing::Test {
   Client client_{store_.start_all().config(), kPatience};
 };
 
+TEST_F(Upkeep, AClientThatKnowsOneMemberFindsTheOthersThoughNoneHasMoved) {
+  StoreConfig mistaken{.members = store_.config().members, .secret = store_.config().secret};
+  for (const std::size_t member : {1, 2}) mistaken.members[member].port += 3;
+  Client(mistaken, 30s).commit({put("key", "acknowledged")});
+  expect_everywhere("key");
+}
+
 TEST_F(Upkeep, EitherOfTwoMembersRestartsWhileTheThirdIsDown) {
   store_.kill(2);
   for (const std::size_t member : {1, 0, 1}) {

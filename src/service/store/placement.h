@@ -26,12 +26,14 @@ struct Placement {
   bool operator==(const Placement&) const = default;
 };
 
-// The last move that any of a process's threads has heard of.
+// The last placement that any of a process's threads has heard of. It counts even before any move,
+// as a client needs two members, and its cluster file may name only one rightly.
 class LatestMove {
  public:
   void hear(const Placement& placement) {
     const std::scoped_lock lock(mutex_);
-    if (placement.moves > 0 && (placement.cluster != last_.cluster || placement.outranks(last_))) {
+    if (placement.cluster != 0 &&
+        (placement.cluster != last_.cluster || placement.outranks(last_))) {
       last_ = placement;
     }
   }
