@@ -38,6 +38,20 @@ TEST_F(Field, AJumpThatWaitsAsTheFilmEndsTakesEffect) {
   EXPECT_LT(home.frames.back().second, 300);
 }
 
+TEST_F(Field, ANamedPlaceThatLeapsIsSavedSoon) {
+  Options named = options();
+  named.owner_names_place = true;
+  Home& home = watch(named, 1000);
+  run(1s);
+  home.box.reached({1010});
+  run(1s);
+  home.box.jump(now, 120);
+  run(500ms);
+  home.box.reached({120});
+  run(2500ms);
+  EXPECT_EQ(home.saves.back(), 120);
+}
+
 TEST_F(Field, ARetiredTitleIsReopenedByItsIdOnlyWithATicket) {
   Title title = *directory.find("film");
   title.retired = true;

@@ -6,6 +6,7 @@ namespace {
 // A distant player tells late where it is, so one that is this near the end has seen the film.
 constexpr Seconds kCredits = 15;
 constexpr Seconds kWatchingAgain = 2;
+constexpr Seconds kLeap = 8;  // an estimate, or a late report, moves less
 
 }  // namespace
 
@@ -18,6 +19,7 @@ void PlaceKeeper::name(Place place) {
   const bool unmoved =
       named_ && named_->frame == place.frame && named_->keeps_later == place.keeps_later;
   if (unmoved && !place.at) return;
+  leapt_ |= named_ && timeline_.time_of(std::abs(place.frame - named_->frame)) > kLeap;
   owner_names_place_ = news_ = true;
   named_ = place;
 }
@@ -32,7 +34,7 @@ void PlaceKeeper::reach_end(Time now, FrameIndex frame) {
 }
 
 std::optional<Place> PlaceKeeper::choose(Place picture) {
-  news_ = false;
+  news_ = leapt_ = false;
   if (owner_names_place_) return named_;
   if (idle_ && timeline_.time_of(picture.frame - first_) >= kWatchingAgain) idle_ = false;
   if (idle_ || !picture.at) return std::nullopt;

@@ -29,6 +29,7 @@ class PlaceKeeper {
 
   // The owner has named a place that is yet to be saved.
   bool has_news() const { return news_; }
+  bool has_leapt() const { return leapt_; }  // and that place is far from the one before
   // What to save for a picture at this place, which has no time if nothing has been shown.
   std::optional<Place> choose(Place picture);
   // For a viewer who pauses or sets a bookmark before the first picture. It takes no other's place.
@@ -39,6 +40,7 @@ class PlaceKeeper {
   bool owner_names_place_;
   std::optional<Place> named_;
   bool news_ = false;
+  bool leapt_ = false;
   bool idle_;
   std::optional<Time> alone_since_;
   FrameIndex first_ = 0;

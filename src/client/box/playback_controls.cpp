@@ -10,6 +10,7 @@ using Phase = Playout::Phase;
 // too far apart, and the command is made afresh.
 constexpr Duration kRenewal = std::chrono::seconds(2);
 constexpr Duration kStale = std::chrono::milliseconds(500);
+constexpr Duration kSaveAfterLeap = std::chrono::seconds(2);
 constexpr BlockIndex kWorthAPatch = 4;
 constexpr Duration kTimeToBridge = std::chrono::milliseconds(700);  // after a control's grant
 
@@ -241,7 +242,10 @@ void Playback::follow_playout(Time now) {
     intake_.count_afresh();
   }
   const bool moves = playing || playout_.phase() == Phase::kScanning || keeper_.has_news();
-  if (moves && now >= next_save_) {
+  // The save at a jump's effect came before the owner could name its place.
+  const Duration sooner =
+      keeper_.has_leapt() ? to_duration(options_.save_every) - kSaveAfterLeap : Duration();
+  if (moves && now + std::max(sooner, Duration()) >= next_save_) {
     save_place(now, {.frame = position(now), .at = playout_.reached_at(now)});
   }
 }
