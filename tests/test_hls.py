@@ -88,14 +88,17 @@ def hls_js(tmp_path_factory):
 
 def test_hls_js_resumes_seeks_and_outlives_its_node_and_the_gateway(cluster, hls_js):
     place = save_place(cluster, 5, 1507)
-    # Left alone, hls.js may move its clock on by 0.1 s as film comes after a stall. Only the
-    # gateway's own skips are on trial here.
-    hls_js.play(hls_url(cluster, 5), nudgeOffset=0)
-    assert place - 1 <= hls_js.watch_past(place + FPS)[0] <= place + 5
+    # Left alone, hls.js may move its clock on by 0.1 s as film comes after a stall. Without
+    # its gap controller it never moves by itself, and any hole in the film would stop it.
+    hls_js.play(hls_url(cluster, 5), gapController=None)
+    # A busy browser does not report every picture, but it knows what it has played.
+    assert hls_js.watch_past(place + FPS)[0] >= place - 1
+    assert hls_js.run("return video.played.start(0)") * FPS == pytest.approx(place, abs=1)
 
     hls_js.run("video.currentTime = 20")
     wait_until(lambda: hls_js.run("return seen.at(-1)?.[0] < 1000"))
-    assert 20 * FPS - 1 <= min(hls_js.watch_past(21 * FPS)) <= 20 * FPS + 5
+    assert min(hls_js.watch_past(21 * FPS)) >= 20 * FPS - 1
+    assert hls_js.run("return video.played.start(0)") * FPS == pytest.approx(20 * FPS, abs=1)
     hls_js.driver.save_screenshot(str(cluster.folder / "hls.js.png"))
     with its_access_node_killed(cluster, 5):
         seen = hls_js.watch_past(30 * FPS)
