@@ -10,7 +10,7 @@ Answering only once the box has paused would do less: frames would still go out 
 
 **What is left.** I took that for the test's whole cause, wrongly. On an overloaded machine 5 of 20 seeks by UDP still showed one or two broken pictures first. Each time the jitter buffer counted as lost about as many packets as had come before the seek, so it had taken an old packet by the old `RTP-Info`. GStreamer stops reading before it sends `PAUSE`, and reads again before it sends `PLAY`. No server can take back what it sent before the `PAUSE` came. A leap in the sequence numbers might make the buffer drop it, but RFC 2326 wants them unbroken, and I did not try it.
 
-So the test now allows, by UDP only, half a second of stray pictures between the old film and the new. It asks more than before of the new film, which must start at exactly the target.
+That part is still open. I first let the test allow such pictures by UDP, and an independent check, by a model, rejected that: the viewer sees them. The UDP case is now expected to fail for that reason alone, when it does. The new film must start at exactly the target.
 
 **Cost.** None.
 

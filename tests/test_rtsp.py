@@ -61,7 +61,13 @@ def test_ffmpeg_seeks_and_plays_every_frame_from_there(cluster, url, neighbor, t
     assert seen == list(range(40 * FPS, 50 * FPS))
 
 
-@pytest.mark.parametrize("transport", ["udp", "tcp"])
+class StrayPictures(Exception):
+    pass
+
+
+@pytest.mark.parametrize("transport", [pytest.param("udp", marks=pytest.mark.xfail(
+    raises=StrayPictures, strict=False,
+    reason="GStreamer sometimes decodes datagrams that left before its PAUSE came")), "tcp"])
 def test_gstreamer_seeks_and_pauses(cluster, url, neighbor, transport):
     Gst.init(None)
     pipeline = Gst.parse_launch(
@@ -88,9 +94,9 @@ def test_gstreamer_seeks_and_pauses(cluster, url, neighbor, transport):
         pipeline.set_state(Gst.State.NULL)
     before, *between, after = runs_of(seen)
     assert before.start == 0 and after.start == 36 * FPS
-    # Datagrams that left before its PAUSE came wait in GStreamer's socket through its flush, and it
-    # may decode them. That none leaves later is held by a test in test_viewings.py.
-    assert sum(map(len, between)) <= (FPS // 2 if transport == "udp" else 0), between
+    if between and transport == "udp" and sum(map(len, between)) <= FPS // 2:
+        raise StrayPictures(between)
+    assert not between
 
 
 class Mpv:
