@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, what was tried, what failed, and why we chose as we did.
 An entry tells of the code as it was then, so where two disagree, [the manual](../docs) is right. Within a subject, start at the top.
 
+Each bug has a page of its own: see [the list](bugs.md).
+
 Two commits are the usual yardsticks: `89f1479`, the first on which a small Friday night ran end to end, and `0885cc2`, the last with wire version 1.
 
 ## Who shares a stream
@@ -31,6 +33,7 @@ Two commits are the usual yardsticks: `89f1479`, the first on which a small Frid
 - [What the swarm found in the leases](what-the-swarm-found-in-the-leases.md)
 - [Recovery that fed on itself](recovery-that-fed-on-itself.md)
 - [Who else knows that a viewer was admitted](witnessing-an-admission.md)
+- [One account of capacity for a hub](one-account-for-a-hub.md)
 
 ## Overload and grey failures
 
@@ -72,6 +75,8 @@ Two commits are the usual yardsticks: `89f1479`, the first on which a small Frid
 - [What a distant player has seen](what-a-distant-player-has-seen.md)
 - [HLS from a box](hls-from-a-box.md)
 - [The page keeps its own player](the-page-keeps-its-own-player.md)
+- [A pass for a viewing](a-pass-for-a-viewing.md)
+- [A slate for a gap](a-slate-for-a-gap.md)
 
 ## Ingest, copies and flash
 
@@ -83,6 +88,7 @@ Two commits are the usual yardsticks: `89f1479`, the first on which a small Frid
 - [Servers say what they have](servers-say-what-they-have.md)
 - [What belongs on flash](what-belongs-on-flash.md)
 - [A slow or dead drive](a-slow-or-dead-drive.md)
+- [A label for each disk](a-label-for-each-disk.md)
 
 ## The store
 
@@ -93,12 +99,16 @@ Two commits are the usual yardsticks: `89f1479`, the first on which a small Frid
 - [Restarting a second member, and moving one](store-upkeep.md)
 - [The store at ten times Friday, on paper](store-sharding.md)
 - [A catalog that outlives the store](a-catalog-that-outlives-the-store.md)
+- [A version for each title](a-version-for-each-title.md)
+- [Saves are ordered by when the viewer acted](saves-by-date.md)
+- [Every answer is the word of two members](store-second-word.md)
 
 ## Subscribers and keys
 
 - [A token that is a key](a-token-that-is-a-key.md)
 - [Changing a key one node at a time](changing-a-key.md)
 - [Households and records: let everybody in, then stop the surplus](households-and-records.md)
+- [Orders that merge](orders-that-merge.md)
 
 ## Scale
 

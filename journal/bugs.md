@@ -1,0 +1,192 @@
+# The bugs
+
+One page for each bug of 2.0.0, or of a cure for one: who found it, how it showed, its cause, the cures that failed, and its test.
+The testers and those who mended the bugs were models. [The README](../README.md#known-issues) lists those that are still open.
+
+- [A decoder that crashed would end the whole ingest](bug-a-crash-ends-every-ingest.md)
+- [A player that could not resume replaced a later place](bug-a-player-that-cannot-resume-loses-the-place.md)
+- [A gateway with fewer cores than it counted took a rush](bug-a-rush-on-too-few-cores.md)
+- [After a restore or an expiry, saves were acknowledged and dropped](bug-acknowledged-but-not-stored-after-a-restore.md)
+- [The admin password crossed the network in the clear](bug-admin-password-in-the-clear.md)
+- [Notes in ASS subtitles were shown](bug-ass-notes-shown.md)
+- [A backup of a lost store replaced the last good one](bug-backup-of-a-lost-store-replaces-the-good-one.md)
+- [A hub with one large street and one small one refused viewers beside an idle peer](bug-big-street-small-street.md)
+- [Closed captions of interlaced masters were garbled](bug-captions-garbled.md)
+- [A package's checksum was not verified](bug-checksum-not-verified.md)
+- [A viewer who sat through a restore lost their closing save](bug-closing-save-lost-after-a-restore.md)
+- [Compaction stopped for good after a member was paused](bug-compaction-stops-after-a-pause.md)
+- [A control that waited was dropped at the film's end](bug-control-lost-at-the-end.md)
+- [A box that died at a cut node kept its seat for ten minutes](bug-cut-node-dead-box-displaces-bystander.md)
+- [A node that was cut from the store enforced nothing new](bug-cut-off-node-ignores-blocks.md)
+- [Masters that were cut short went on view as shorter films](bug-cut-short-masters-published.md)
+- [Copies that had every byte between them did not mend](bug-damaged-copies-do-not-mend.md)
+- [A damaged member acknowledged saves that only it had made](bug-damaged-member-acknowledges-alone.md)
+- [Eight stopped tabs locked a household out](bug-dead-players-lock-a-household-out.md)
+- [A title with the verb DELETE was published](bug-delete-verb-publishes.md)
+- [A displaced player was recorded as having quit](bug-displaced-at-gateway-recorded-as-quit.md)
+- [A displaced session overwrote the new one's place](bug-displaced-session-overwrites-the-new-one.md)
+- [A displacement took back an acknowledged place](bug-displacement-takes-back-an-acknowledged-place.md)
+- [A drain could stop a node before a session's end was stored](bug-drain-drops-a-last-report.md)
+- [A drain went ahead beside peers that could not take its work](bug-drain-goes-ahead-beside-faulty-peers.md)
+- [A server with a film's only copy was called safe to stop](bug-drain-of-a-films-only-copy.md)
+- [Each election gave a dead server its whole time again](bug-election-restarts-gone-after.md)
+- [An empty sidecar took the licence window away](bug-empty-sidecar-takes-the-window-away.md)
+- [The version of etcd was checked only when the guard started](bug-etcd-upgraded-under-a-running-member.md)
+- [Some flipped bits were never mended, and could stop a cold start](bug-flipped-bit-in-applied-index-is-never-mended.md)
+- [One flipped bit in `placement` stopped the store](bug-flipped-bit-in-placement-stops-the-store.md)
+- [`forget` missed a session that was out of touch](bug-forget-misses-a-session.md)
+- [With a full synch buffer and full servers, pictures that had just started stalled](bug-full-buffer-breaks-pictures.md)
+- [One full disk put two copies in one rack](bug-full-disk-two-copies-in-a-rack.md)
+- [A full node with no peer could not hide loss that began later](bug-full-node-cannot-hide-loss.md)
+- [Gaps went on for seconds after the servers were back](bug-full-node-never-catches-up.md)
+- [Shift with an arrow jumped to a tenth of the film](bug-function-keys-jump.md)
+- [The gateway did not follow new access nodes](bug-gateway-dead-after-access-nodes-replaced.md)
+- [A good token was thrown away beside a bad one](bug-good-token-lost-behind-a-bad-one.md)
+- [Half a JPEG was accepted as a poster](bug-half-a-poster-is-accepted.md)
+- [A box that is held up names its gap late](bug-held-up-box-names-its-gap-late.md)
+- [HLS gave another film that had taken the name](bug-hls-across-a-catalog-change.md)
+- [HLS with a start waited for a dead store](bug-hls-at-a-time-waits-for-a-dead-store.md)
+- [A browser that had left an HLS film still counted as a screen](bug-hls-closed-player-displaces-a-bystander.md)
+- [With CMCD, a place was saved that nobody reached](bug-hls-cmcd-saves-unseen-place.md)
+- [Cached film was in no record](bug-hls-film-from-the-cache-is-not-recorded.md)
+- [A film seen to its end over HLS stayed unfinished](bug-hls-finished-film-stays-unfinished.md)
+- [HLS froze where the sound ended](bug-hls-freezes-where-sound-ends.md)
+- [One viewer's gap was served to later ones](bug-hls-gap-is-passed-to-later-viewers.md)
+- [hls.js moved on by 0.1 s after a stall](bug-hls-js-skips-after-a-stall.md)
+- [A long pause cut an HLS segment short](bug-hls-long-pause-loses-frames.md)
+- [The count of packaged blocks was sometimes one too many](bug-hls-packaged-one-block-more.md)
+- [One short pause left an HLS film unfinished](bug-hls-pause-leaves-film-unfinished.md)
+- [An HLS player played on with no session](bug-hls-plays-on-with-no-session.md)
+- [A rename or retirement ended HLS viewings](bug-hls-renamed-title-breaks-viewing.md)
+- [After a replacement, HLS gave the wrong part of the film](bug-hls-replaced-title-changes-under-player.md)
+- [An HLS rewind at the very end hung](bug-hls-rewind-at-the-end-hangs.md)
+- [An HLS rewind near the end was a new opening](bug-hls-rewind-near-end-is-a-newcomer.md)
+- [On a full cluster an HLS jump got 503](bug-hls-seek-refused-when-full.md)
+- [HLS served cached film to blocked viewers](bug-hls-serves-after-its-end-whatever-the-rights.md)
+- [An HLS player stayed blocked after unblock](bug-hls-stays-blocked-after-unblock.md)
+- [A member whose disk hung froze the nodes that followed through it](bug-hung-disk-freezes-the-nodes-view.md)
+- [An old tab reconnected and undid a newer place](bug-idle-tab-rewinds-the-place.md)
+- [An ingest into a lost store stranded half the positions](bug-ingest-into-a-lost-store-orphans-positions.md)
+- [Ingest purged a title that was playing from flash](bug-ingest-purges-a-watched-title.md)
+- [With no display, `watch` played unseen to the end](bug-k15-watch-with-no-display.md)
+- [A block came back after its unblock](bug-late-copy-undoes-block-or-unblock.md)
+- [An ingest while the disks were late lost the film](bug-late-disks-lose-a-film.md)
+- [A repeated removal undid a bookmark that had been set again](bug-late-edit-undoes-a-bookmark.md)
+- [A removal that lay in a paused node took away a newer bookmark](bug-late-removal-after-many-edits.md)
+- [A pause that waited out a cut line undid a newer session](bug-late-save-undoes-a-newer-session.md)
+- [Pins of a later version were overwritten](bug-later-version-of-the-pins-is-overwritten.md)
+- [The manual's remedy for a lost film brought retired ones back](bug-library-ingest-republishes-retired-and-renamed.md)
+- [The limit on screens took 50 s to return after an outage](bug-limit-late-after-an-outage.md)
+- [A line's queue was now and then one packet over](bug-line-one-packet-over.md)
+- [Tokens that could open nothing were given lists](bug-lists-for-tokens-that-open-nothing.md)
+- [One stream of a long film counted as many](bug-long-film-counted-many-times.md)
+- [A lost interlaced film of 1.0.0 could not come back](bug-lost-interlaced-film-of-1.0.0-cannot-come-back.md)
+- [A master that was replaced during its ingest was published in part](bug-master-changes-during-its-ingest.md)
+- [Sound that was mixed down clipped](bug-mixed-channels-clip.md)
+- [Masters that were mostly zeros were published](bug-mostly-zeroed-master-published.md)
+- [A name in brackets was read as a list](bug-name-in-brackets-opens-another-title.md)
+- [Newcomers were refused by servers that were less than half full](bug-newcomers-refused-while-a-start-waited.md)
+- [A node that was cut from the store said "no such title"](bug-node-cut-from-store-denies-title.md)
+- [`--screen 010` meant screen 8](bug-numbers-are-misread.md)
+- [Sessions that a change of the billing key ended were told nothing](bug-old-billing-tokens-end-with-no-word.md)
+- [After an outage of the store, the save that had waited longest could win](bug-older-save-wins-after-a-store-outage.md)
+- [Films went on view without the window of their sidecar](bug-on-view-without-its-window.md)
+- [One wrong bit made a film of 30 s last 191 s](bug-one-bit-lengthens-a-film.md)
+- [One box could fill the store with viewing records](bug-one-box-floods-records.md)
+- [One flipped bit spread to all three members](bug-one-flipped-bit-spreads-to-all-members.md)
+- [One node's slow clock erased fresh places and records](bug-one-slow-clock-erases-a-fresh-save.md)
+- [One wrong time stamp made a sound link seem narrow](bug-one-wrong-stamp-narrows-a-link.md)
+- [A box that opened at the instant of a replace was told that the title was retired](bug-opening-at-a-replace-is-refused.md)
+- [A screen within its household's limit was displaced after an outage](bug-outage-displaces-a-bystander.md)
+- [A session that began while the store was down was recorded as lost](bug-outage-makes-records-lost.md)
+- [Newcomers took the streams of paused viewers](bug-pause-loses-its-stream.md)
+- [No pause could be ended after one server had died](bug-pause-sticks-after-server-dies.md)
+- [No pause could be ended once a dead access node had left its hub](bug-pause-sticks-once-dead-node-lapses.md)
+- [A paused leader dropped every node's entry as it woke](bug-paused-leader-drops-every-node.md)
+- [A paused node moved a finished record's end](bug-paused-node-moves-a-records-end.md)
+- [A token could read and change the place in a title that it does not open](bug-place-of-a-forbidden-title-can-be-read-and-changed.md)
+- [HLS and RTSP viewers were not told of a gap](bug-players-skip-a-gap-in-silence.md)
+- [A time zone that could not be loaded was read as UTC](bug-posix-time-zone.md)
+- [`purge` erased a title that a node cut from the store was playing](bug-purge-misses-a-node.md)
+- [The viewer of a purged film was never stopped or told](bug-purged-film-never-ends.md)
+- [A box that rebooted was recorded as displaced](bug-rebooted-box-recorded-as-displaced.md)
+- [A rebooted box could not finish a title that had gone off view](bug-rebooted-box-refused-after-retire.md)
+- [A recording ended at a long stretch of damage](bug-recording-ends-at-long-damage.md)
+- [A refused opening cost another screen its last save](bug-refused-opening-fences-the-last-save.md)
+- [A refused opening stopped the screen's film](bug-refused-opening-stops-the-player.md)
+- [With two screens on one film, one's closing save was refused](bug-refused-screen-spoils-the-last-save.md)
+- [A removal waited for nothing while the catalog was lost](bug-removal-while-the-catalog-is-lost.md)
+- [A new token with the same claim was ignored](bug-renewal-under-new-key-ignored.md)
+- [A playing box swapped its good token for an expired one](bug-renewal-with-a-dead-token-is-never-rejected.md)
+- [Ingesting a library again undid `describe`, `retire` and `rename`](bug-repeat-undoes-the-operator.md)
+- [A replace after a rename or a retire published a film with no window](bug-replace-after-rename-or-retire.md)
+- [`ingest --replace` undid a change that was made during its upload](bug-replace-undoes-a-change.md)
+- [Labels could not be taken from a title that had been replaced](bug-replaced-title-keeps-its-old-labels.md)
+- [A restart beside a hung member stopped the store](bug-restart-beside-a-hung-member-stops-the-store.md)
+- [A server's restart spent the room for the next failure](bug-restarted-server-leaves-no-room.md)
+- [A restore before the nodes started undid `retire` and `--replace`](bug-restore-before-nodes-start-undoes-retire-and-replace.md)
+- [A sound backup could never be restored](bug-restore-fails-on-long-summaries.md)
+- [Blocks did not hold through a restore](bug-restore-lets-blocked-subscribers-in.md)
+- [A restore lost the subtitles and posters that no backup had](bug-restore-loses-subtitles.md)
+- [A restore took a stale node's catalog over the backup's](bug-restore-takes-a-stale-nodes-catalog.md)
+- [A restore could undo `forget` for good, in three ways](bug-restore-undoes-forget.md)
+- [`retire` exited 0 and the film stayed on view](bug-retire-lost-in-a-replace.md)
+- [A retired title was judged by the labels of the one that it had replaced](bug-retired-successor-judged-by-old-labels.md)
+- [Boxes that came back after a power cut spent the room for a failure](bug-returning-boxes-spend-failure-room.md)
+- [A line that came back undid the other screen](bug-returning-line-undoes-the-other-screen.md)
+- [Servers kept more room for a node's failure than they had](bug-room-larger-than-the-server.md)
+- [A second rotation discarded the key in use](bug-rotate-twice-discards-the-key.md)
+- [FFmpeg could not fall back to TCP](bug-rtsp-ffmpeg-cannot-fall-back-to-tcp.md)
+- [A skip over RTSP lost the saved place](bug-rtsp-mpv-skip-after-resume.md)
+- [Two RTSP players displaced each other in turn](bug-rtsp-players-displace-each-other.md)
+- [Opening again dropped the saves that waited](bug-rtsp-replay-at-the-end.md)
+- [A repeated first PLAY lost the place](bug-rtsp-retry-after-refusal-loses-the-place.md)
+- [An RTSP rewind after the end started the film over](bug-rtsp-rewind-after-the-end.md)
+- [A GStreamer seek showed a broken picture](bug-rtsp-seek-breaks-gstreamer.md)
+- [On a full cluster an RTSP jump stopped the picture, and then the session](bug-rtsp-seek-refused-when-full.md)
+- [RTSP saved film of which no packet arrived](bug-rtsp-udp-blocked-skips-film.md)
+- [After `forget`, a new session's saves were acknowledged and dropped](bug-saves-acknowledged-but-dropped-after-forget.md)
+- [Films with long groups scanned at half the rate](bug-scan-at-half-rate.md)
+- [Scans of films with long groups lost pictures](bug-scan-drops-pictures.md)
+- [Fast-forward froze in a box of 4 s](bug-scan-freezes-in-small-box.md)
+- [A scan was never saved](bug-scan-is-never-saved.md)
+- [A scan that play had ended ran on unseen](bug-scan-runs-on-after-play.md)
+- [A scan undid the skip before it](bug-scan-undoes-a-jump.md)
+- [A second removal did not wait for its films](bug-second-removal-does-not-wait.md)
+- [A server never forgot a group that a node had joined](bug-server-never-forgets-groups.md)
+- [Servers that shared a folder deleted every film](bug-servers-on-one-folder.md)
+- [A shorter master stranded places and bookmarks](bug-shorter-master-strands-places.md)
+- [A sidecar could not take labels away](bug-sidecar-cannot-take-labels-away.md)
+- [A line with a round trip of 1.3 s saved nothing](bug-slow-line-saves-nothing.md)
+- [The pause for a slow reader cancelled the viewer's control](bug-slow-reader-cancels-control.md)
+- [In a box of 4 s, a scan of a film with 2 s groups never began](bug-small-box-cannot-scan.md)
+- [Nodes that were out of touch were believed in the wrong order](bug-stale-nodes-disagree.md)
+- [A gateway that was starting denied its titles](bug-starting-gateway-says-no-such-title.md)
+- [`status` passed while the store had lost its catalog](bug-status-passes-with-a-lost-catalog.md)
+- [`status` passed for a second while every copy of a film was gone](bug-status-passes-with-a-lost-film.md)
+- [With the store down, a resume started at 0 and lost the place](bug-store-down-resume-starts-over.md)
+- [A rewind storm froze access nodes that had room for it](bug-storm-collapses-roomy-cluster.md)
+- [Subtitles were misplaced across a jump of the clock](bug-subtitles-over-a-jump-of-the-clock.md)
+- [Tapping skip stopped the picture](bug-tapping-skip-stops-the-picture.md)
+- [`titles copies` waited for ever beside a full disk](bug-titles-copies-waits-for-ever.md)
+- [`kvod token --allow kids 1234` made a token for subscriber 0](bug-token-for-the-wrong-subscriber.md)
+- [Tracks got wrong flags from their names](bug-track-flags-from-names.md)
+- [A new server at a dead one's address was counted twice](bug-two-copies-when-a-server-takes-an-old-address.md)
+- [Two removals at once left two servers](bug-two-removals-at-once.md)
+- [Nodes with different budgets kept too little room for a failure](bug-unequal-nodes-keep-no-room.md)
+- [The units erased a folder under /var/tmp](bug-units-erase-a-folder-under-var-tmp.md)
+- [One unreadable folder stopped the whole ingest](bug-unreadable-folder-stops-ingest.md)
+- [A film that 1.0.0 made wrongly could not be made again](bug-upgrade-cannot-ingest-a-wrong-film-again.md)
+- [A vanished player kept its screen](bug-vanished-player-displaces-a-bystander.md)
+- [`watch` could not renew a token with many rights](bug-watch-cuts-long-token.md)
+- [`watch` saved film that its player never got](bug-watch-saves-film-never-shown.md)
+- [The page dropped actions in silence](bug-web-actions-dropped.md)
+- [A bookmark on a displaced tab took the film back](bug-web-bookmark-takes-the-film-back.md)
+- ["Continue watching" lacked films](bug-web-continue-watching.md)
+- [A mangled token was blamed on the gateway](bug-web-false-messages.md)
+- [In full screen a gap went untold](bug-web-full-screen-hides-a-gap.md)
+- [A reconnection before the first picture erased the place](bug-web-reconnection-erases-the-place.md)
+- [After an orderly restart the page was a newcomer](bug-web-reconnection-is-a-newcomer.md)
+- [A reconnection ended a renamed or retired film](bug-web-renamed-title.md)
+- [Search missed plain spellings](bug-web-search-misses-plain-letters.md)
+- [After a seek and Pause, the picture and the saves disagreed](bug-web-seek-and-pause.md)
