@@ -136,8 +136,9 @@ class Viewing final : public settop::Screen {
       press = press_for(input, state, speed, title_.timeline.length());
     } else if (!words.empty()) {
       try {
-        if (input.size() > kLongestLine)
+        if (input.size() > kLongestLine) {
           throw Error("a command has at most {} bytes", kLongestLine);
+        }
         if (words.starts_with(kNewToken)) {
           return set_top_.renew_token(words.substr(kNewToken.size()));
         }
