@@ -66,7 +66,7 @@ def handover(record: Record, session: Session, before: Stretch, stretch: Stretch
         # It does not undo a seek that it has overtaken.
         overtaken = [seek.frame for seek in session.commands if seek.kind == "seek"
                      and seek.effect is None and before.command.t <= seek.t <= command.t]
-        places |= set(overtaken[-1:])
+        places = set(overtaken[-1:]) or places
         away = min(abs(command.frame - min(place, last_key)) for place in places)
         if away > film.key_every / 2 + 1:
             yield stretch.start, f"a scan began at {command.frame}, {away} from the picture"
