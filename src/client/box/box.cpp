@@ -211,7 +211,7 @@ class Box::Impl {
     if (!title.timeline.is_sound()) return refuse(now, Refusal::kNoSuchTitle, "no such title");
     hub_.learn(description.hub(), from);
     Playback::Setup setup{random_.next() | 1, std::move(title), first_frame_, give_up_at_,
-                          description.date_ms()};
+                          possible_date(description.date_ms())};
     setup.opening = opening_;
     if (saves_earlier()) setup.last_save_id = earlier_.back().last_id();
     if (reopening_.title != TitleId{}) {

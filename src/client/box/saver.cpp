@@ -101,7 +101,7 @@ void Saver::receive(Time now, Address from, const wire::Saved& saved) {
     // If the answer took far more or less than half of the round trip, the next is refused too.
     const std::int64_t own_ms = now.time_since_epoch() / 1ms;
     const std::int64_t sent_ms = std::clamp(saved.box_ms(), own_ms - 2 * kLongestWayBackMs, own_ms);
-    clock_ = {now, saved.date_ms() + (own_ms - sent_ms) / 2};
+    clock_ = {now, possible_date(saved.date_ms()) + (own_ms - sent_ms) / 2};
     if (!std::exchange(found->attempts.corrected, true)) send(now, *found, from);
     return;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
@@ -8,6 +9,11 @@
 #include "client/box/uplink.h"
 
 namespace kvod::box {
+
+// A node's word of the date, within the years from 1970 to 2200, so that no sum with it overflows.
+inline std::int64_t possible_date(std::int64_t ms) {
+  return std::clamp<std::int64_t>(ms, 0, 7'258'118'400'000);
+}
 
 // A session's dealings with the store, through any access node. It repeats each request until that
 // is answered, and dates each save by when the viewer acted, on the store's clock.
