@@ -10,6 +10,6 @@ Found by a model, as an independent tester of 2.0.0.
 
 **What failed, and wrong guesses.** Adding that room to what its viewers would need after a restart refused 70 of a crowd of 400 that takes one stream.
 
-**Cost.** A lone node of 100 streams admits 81 viewers who share nothing, where it admitted 91 (simulated).
+**Cost.** A lone node of 100 streams admits 81 viewers who share nothing, where it admitted 91 (simulated). `one-neighborhood` holds 4,352 of its 4,375, and so misses its target of 4,360 (planned).
 
 **Test.** `tests/scenarios/old-bugs/lone-node-left-no-room-for-repair.toml`: 1,540 stalls before, none now.
