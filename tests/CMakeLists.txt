@@ -7,6 +7,7 @@ set(untimed architecture audit_checks captions check damaged_masters flash_plan 
 # These start first. Each share of a file runs beside the others, and should take under two minutes.
 set(long audit awkward_films bad_night films hls hosts ingest ingest_pictures ingest_timing
          ingest_tracks long_pause operating plan rtsp run subscribers viewings watch web web_faults)
+set(shares_of_alarms 2)
 set(shares_of_bad_night 2)
 set(shares_of_catalog 2)
 set(shares_of_catalog_upkeep 3)

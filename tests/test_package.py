@@ -99,3 +99,9 @@ def test_the_unit_gives_no_node_a_folder_that_goes_when_it_stops():
     keys = {line.partition("=")[0] for line in lines}
     assert "ExecStart" in keys
     assert not keys & {"PrivateTmp", "DynamicUser", "TemporaryFileSystem"}
+
+
+def test_it_makes_room_for_a_neighbor_for_each_group_and_box(root):
+    settings = (root / "usr/lib/sysctl.d/30-kvod.conf").read_text()
+    limits = dict(re.findall(r"^net\.ipv4\.neigh\.default\.(\w+) = (\d+)$", settings, re.M))
+    assert int(limits["gc_thresh3"]) >= 2 * int(limits["gc_thresh2"]) >= 2 * 70_000

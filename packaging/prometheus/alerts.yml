@@ -65,6 +65,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not serving"
 
+      - alert: KvodNodeFault
+        expr: kvod_faults > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has a fault: run kvod status"
+
+      - alert: KvodStoreMemberFault
+        # By the word of half the servers, since one that is cut off finds every member down.
+        expr: avg by (member) (kvod_store_member_faulty) >= 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.member }} is down or unwell: run kvod status"
+
       - alert: KvodSavesUnacknowledged
         expr: rate(kvod_store_failed_batches_total[1m]) > 0
         for: 2m

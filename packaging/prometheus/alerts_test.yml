@@ -44,3 +44,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, node: "access:0"}
             exp_annotations: {summary: "The viewers of access:0 have stalls or gaps"}
+
+  - name: a fault pages until it ends, and so does a member that most servers miss
+    interval: 1m
+    input_series:
+      - {series: 'kvod_faults{node="access:0"}', values: 1x30 0x10}
+      - {series: 'kvod_troubles{node="server:0",kind="leaving"}', values: 1x40}
+      - {series: 'kvod_store_member_faulty{node="server:0",member="store:0"}', values: 1x30 0x10}
+      - {series: 'kvod_store_member_faulty{node="server:1",member="store:0"}', values: 0x40}
+      - {series: 'kvod_store_member_faulty{node="server:2",member="store:0"}', values: 0x40}
+      - {series: 'kvod_store_member_faulty{node="server:0",member="store:1"}', values: 1x30 0x10}
+      - {series: 'kvod_store_member_faulty{node="server:1",member="store:1"}', values: 1x30 0x10}
+      - {series: 'kvod_store_member_faulty{node="server:2",member="store:1"}', values: 1x30 0x10}
+    promql_expr_test:
+      - expr: count by (alertname, node, member) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="KvodNodeFault",node="access:0"}', value: 1}
+          - {labels: '{alertname="KvodStoreMemberFault",member="store:1"}', value: 1}
+      - {expr: 'count by (alertname) (ALERTS)', eval_time: 33m, exp_samples: []}

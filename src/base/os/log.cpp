@@ -9,6 +9,7 @@
 #include <deque>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 #include "base/os/spawn.h"
 
@@ -22,7 +23,7 @@ constexpr std::chrono::milliseconds kPatienceAtExit{500};  // with a reader that
 // Nobody waits for it, since it may be stuck in a write. It takes no signal, so SIGPIPE is
 // harmless.
 template <typename Work>
-void start_thread(Work work) {
+void start_thread(const Work& work) {
   std::thread([work] {
     sigset_t all;
     sigfillset(&all);
@@ -100,14 +101,16 @@ class Writer {
   bool writing_ = false;
 };
 
-void forward_lines(int from) {
+void forward_lines(int from, const std::function<void(std::string)>& take) {
   std::array<char, 4096> bytes{};
   std::string lines;
   for (ssize_t count = 0; (count = ::read(from, bytes.data(), bytes.size())) > 0;) {
     lines.append(bytes.data(), count);
-    const std::size_t whole = lines.size() > kLongestLine ? lines.size() : lines.rfind('\n') + 1;
-    if (whole > 0) log(lines.substr(0, whole));
-    lines.erase(0, whole);
+    for (std::size_t end = 0; (end = lines.find('\n')) != std::string::npos;) {
+      take(lines.substr(0, end + 1));
+      lines.erase(0, end + 1);
+    }
+    if (lines.size() > kLongestLine) take(std::exchange(lines, {}));
   }
 }
 
@@ -115,10 +118,10 @@ void forward_lines(int from) {
 
 void log(std::string text) { Writer::instance().add(std::move(text)); }
 
-int log_descriptor() {
-  static const Pipe& pipe = *[] {
+int log_descriptor(const std::function<void(std::string)>& take) {
+  static const Pipe& pipe = *[&] {
     const auto* made = new Pipe(make_pipe());
-    start_thread([made] { forward_lines(made->read_end.get()); });
+    start_thread([made, take] { forward_lines(made->read_end.get(), take); });
     return made;
   }();
   return pipe.write_end.get();

@@ -401,6 +401,7 @@ wire::Want Playback::make_want() const {
     *want.mutable_harm() = harm();
     *want.mutable_harm_counted() = harm_counted_;
   }
+  want.set_no_picture(breaker_.resting() || playout_.phase() == Phase::kInterrupted);
   if (breaker_.resting()) {
     describe(*want.mutable_current(), numbers_, wire::PAUSE, playout_.next(), playout_.next());
     return want;

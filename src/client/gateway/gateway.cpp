@@ -21,6 +21,7 @@
 #include "client/gateway/workers.h"
 #include "operate/cluster/credentials.h"
 #include "service/store/catalog/follower.h"
+#include "service/store/etcd/reachability.h"
 #include "service/store/sessions/stop_list_follower.h"
 
 namespace kvod::gateway {
@@ -67,6 +68,15 @@ std::unique_ptr<boost::asio::ssl::context> load_certificate(const cluster::Node&
               node.private_key.string(), error.what());
 }
 
+// The cause is left out, since it names the store's addresses.
+Troubles public_troubles(const store::Reachability& reachability) {
+  Troubles all = reachability.troubles();
+  for (Trouble& trouble : all) {
+    trouble.sentence = "cannot reach the store, so it learns of no new title or block";
+  }
+  return all;
+}
+
 }  // namespace
 
 void run(const cluster::Cluster& cluster, std::uint32_t id) {
@@ -81,6 +91,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   hls::Cache cache(kSpareCacheBytes);
   hls::Sessions sessions(cache);
   const auto tls = load_certificate(node);
+  const store::Reachability reachability(cluster::store_config(cluster));
   // Connections post to the rack as they die, and the rack's tasks hold their strands. So the
   // workers are ended while the rack lives, and destroyed only after it.
   Workers connections(thread_count());
@@ -100,7 +111,8 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
                           incidents,
                           connections.get_executor(),
                           errands.get_executor(),
-                          tls.get()};
+                          tls.get(),
+                          [&] { return public_troubles(reachability); }};
   const absl::Cleanup end_connections = [&] {
     for (Workers* workers : {&connections, &errands, &store_reader}) workers->halt();
     for (Workers* workers : {&store_reader, &errands, &connections}) workers->shutdown();

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <boost/asio/any_io_executor.hpp>
+#include <functional>
 
+#include "base/core/trouble.h"
 #include "client/gateway/incidents.h"
 #include "client/gateway/library.h"
 #include "client/gateway/lobby.h"
@@ -34,6 +36,7 @@ struct Services {
   boost::asio::any_io_executor threads;
   boost::asio::any_io_executor errands;      // for work that blocks, on a thread of its own
   boost::asio::ssl::context* tls = nullptr;  // of the web port, if it has a certificate
+  std::function<Troubles()> troubles;        // anybody may read them
 
   // Empty unless `text` is a genuine token that has not expired.
   std::optional<auth::Token> check_token(std::string_view text) const {

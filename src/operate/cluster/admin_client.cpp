@@ -39,6 +39,11 @@ nlohmann::json AdminClient::post(const Node& node, const std::string& path) cons
   return answer_of(node, impatient(*client).Post(path, "", "application/json"));
 }
 
+nlohmann::json ask_troubles(const Node& gateway) {
+  httplib::Client client("http://" + gateway.second_address().to_string());
+  return answer_of(gateway, impatient(client).Get("/troubles"));
+}
+
 bool is_healthy(const Node& node) {
   httplib::Client client("http://" + node.second_address().to_string());
   const httplib::Result result = impatient(client).Get("/health");

@@ -26,5 +26,7 @@ class AdminClient {
 
 // Whether a server, access node or gateway says that it is fit to serve.
 bool is_healthy(const Node& node);
+// A gateway's {troubles}. Throws Error if it does not answer.
+nlohmann::json ask_troubles(const Node& gateway);
 
 }  // namespace kvod::cluster

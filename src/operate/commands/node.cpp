@@ -1,7 +1,8 @@
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <csignal>
 
+#include "base/core/error.h"
 #include "client/gateway/gateway.h"
 #include "lab/hosts/test_bench.h"
 #include "operate/commands/cluster_option.h"
@@ -24,7 +25,12 @@ void add_node_command(CLI::App& app, const std::string& name, const std::string&
     if (command.count("--id") == 0) throw CLI::RequiredError("--id");
     daemon::log_as_json(fmt::format("{}:{}", name, *id));
     std::signal(SIGPIPE, SIG_IGN);
-    run(load_cluster(), *id);
+    try {
+      run(load_cluster(), *id);
+    } catch (const std::exception& error) {
+      spdlog::error("{}", error.what());
+      throw CLI::RuntimeError(dynamic_cast<const UsageError*>(&error) != nullptr ? 2 : 1);
+    }
   });
 }
 

@@ -71,7 +71,21 @@ Json json_of(const access::BoxFigures& boxes) {
           {"line_failures", boxes.harm.line_failures},
           {"guests", boxes.guests},
           {"without_multicast", boxes.without_multicast},
+          {"without_picture", boxes.without_picture},
           {"by_version", by_version}};
+}
+
+// A few may only have bad lines, which are no fault of the cluster's.
+Troubles darkness_of(const access::Status& status) {
+  constexpr std::size_t kViewersForEachBadLine = 20;
+  const std::size_t dark = status.boxes.without_picture;
+  if (dark == 0) return {};
+  const bool many = dark > 1 + status.sessions / kViewersForEachBadLine;
+  return {{"no_picture",
+           fmt::format("{} of its {} viewers have no picture: if nothing else is wrong, check that "
+                       "the core and the plant pass full-size datagrams",
+                       dark, status.sessions),
+           many ? Trouble::Grade::kFault : Trouble::Grade::kNotice}};
 }
 
 class AccessService final : public Service {
@@ -143,7 +157,10 @@ class AccessService final : public Service {
               {"dropped", saves.dropped}}}};
   }
 
-  Troubles troubles(Time now) const override { return node_.status(now).troubles; }
+  Troubles troubles(Time now) const override {
+    const access::Status status = node_.status(now);
+    return joined({status.troubles, darkness_of(status)});
+  }
 
   Json title(const Title& title, Time now) const override {
     const access::TitleView view = node_.view_of(title.id, now);
@@ -191,6 +208,7 @@ class AccessService final : public Service {
             {"title", name_of(viewer.title)},
             {"title_id", media::to_hex(viewer.title)},
             {"film_lost", is_lost(viewer.title)},
+            {"no_picture", session.no_picture},
             {"on_flash", node_.has_on_flash(viewer.title)},
             {"mode", viewer.mode},
             {"position", viewer.position},

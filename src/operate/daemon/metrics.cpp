@@ -17,6 +17,7 @@ struct Metric {
 constexpr Metric kMetrics[] = {
     {"/healthy", "healthy", "1 if the node is fit to serve."},
     {"/trouble_counts", "troubles", "What is wrong now; `kvod status` explains each.", "kind"},
+    {"/faults", "faults", "How many of those troubles make `kvod status` fail."},
     {"/draining", "draining", "1 if the node was asked to hand its work to others."},
     {"/uptime_s", "uptime_seconds", "Time since the node started."},
     {"/cpu_s", "cpu_seconds_total", "User and system time."},
@@ -33,6 +34,7 @@ constexpr Metric kMetrics[] = {
     {"/events", "events_total", "Abnormal events.", "event"},
 
     {"/nodes_up", "access_nodes_up", "Access nodes that this server hears."},
+    {"/members_faulty", "store_member_faulty", "1 if this server finds it unwell.", "member"},
     {"/load/reserved", "server_reserved_streams", "Streams that access nodes have reserved."},
     {"/films/held", "films_held", "Whole films on this server's disk."},
     {"/films/missing", "films_missing", "Films that this server should hold and does not."},
@@ -48,6 +50,7 @@ constexpr Metric kMetrics[] = {
     {"/boxes/line_failures", "line_failures_total", "Times that a box found its line hopeless."},
     {"/boxes/guests", "guests", "Sessions of boxes whose home is another node."},
     {"/boxes/without_multicast", "boxes_without_multicast", "Boxes that hear no multicast."},
+    {"/boxes/without_picture", "viewers_without_picture", "Those who should have one."},
     {"/boxes/by_version", "boxes", "Boxes with a session, or rejected of late.", "wire_version"},
     {"/lag_s", "lag_seconds", "How late this access node's timers have been of late."},
     {"/busy", "busy", "1 while it catches up after running late, and takes no newcomer."},
@@ -106,8 +109,13 @@ prometheus::ClientMetric sample_of(const Json& value, const Json& status) {
 std::string to_prometheus(Json status) {
   using prometheus::MetricType;
   std::map<std::string, int> trouble_counts;
-  for (const Json& trouble : status.at("troubles")) ++trouble_counts[trouble.at("kind")];
+  int faults = 0;
+  for (const Json& trouble : status.at("troubles")) {
+    ++trouble_counts[trouble.at("kind")];
+    if (trouble.at("fault")) ++faults;
+  }
   status["trouble_counts"] = trouble_counts;
+  status["faults"] = faults;
 
   std::vector<prometheus::MetricFamily> families;
   for (const Metric& metric : kMetrics) {

@@ -3,11 +3,15 @@
 #include "film/media/disk_shelf.h"
 #include "operate/daemon/daemon.h"
 #include "operate/daemon/film_library.h"
+#include "operate/daemon/member_watch.h"
 #include "operate/daemon/shell.h"
 #include "service/server/server.h"
 
 namespace kvod::daemon {
 namespace {
+
+// Longer than it takes to link up after a start.
+constexpr Duration kLongestUnheard = std::chrono::seconds(5);
 
 class ServerService final : public Service {
  public:
@@ -23,7 +27,8 @@ class ServerService final : public Service {
                  .seed = shell.incarnation,
                  .restarted = true},
                 shell.directory(), shell.network(), shell.disk(shelf_)),
-        library_(shell, assets_, server_) {}
+        library_(shell, assets_, server_),
+        members_(shell.store) {}
 
   wire::Endpoint& endpoint() override { return server_; }
   void drain(Time now) override { server_.drain(now); }
@@ -53,11 +58,22 @@ class ServerService final : public Service {
             {"sent", status.sent},
             {"feedback_datagrams", status.feedback_datagrams},
             {"events", status.events},
+            {"members_faulty", members_.faulty()},
             {"films", library_.status()}};
   }
 
-  Troubles troubles(Time) const override {
-    return joined({server_.troubles(), library_.troubles()});
+  Troubles troubles(Time now) const override {
+    Troubles all = joined({server_.troubles(), library_.troubles()});
+    if (server_.status().nodes_up > 0) {
+      alone_since_ = kNever;
+    } else if (alone_since_ == kNever) {
+      alone_since_ = now;
+    } else if (now - alone_since_ > kLongestUnheard) {
+      all.push_back({"cut_off",
+                     "it hears no access node, so no viewer can use it: if they are "
+                     "running, check its path to them"});
+    }
+    return all;
   }
 
   Json title(const Title& title, Time now) const override {
@@ -82,6 +98,8 @@ class ServerService final : public Service {
   media::DiskShelf shelf_;
   server::Server server_;
   FilmLibrary library_;
+  MemberWatch members_;
+  mutable Time alone_since_ = kNever;
 };
 
 }  // namespace

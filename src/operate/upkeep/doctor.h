@@ -24,7 +24,10 @@ struct Finding {
 // node's beacon. It changes no setting.
 std::vector<Finding> diagnose(const cluster::Cluster& cluster);
 
-// The parts of `diagnose`.
+// The parts of `diagnose`. The first is for the cluster that the package's user runs: it checks
+// the paths against their sandbox, and a process of root's becomes their user for good.
+std::vector<Finding> enter_units(const cluster::Cluster& cluster,
+                                 const std::vector<cluster::Node>& local);
 std::vector<Finding> check_machine(const cluster::Cluster& cluster,
                                    const std::vector<cluster::Node>& local);
 Finding check_flash(const cluster::Cluster& cluster, const cluster::Node& node);

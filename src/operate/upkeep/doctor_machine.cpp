@@ -1,4 +1,3 @@
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/resource.h>
 
@@ -10,6 +9,7 @@
 #include "base/os/descriptor.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/doctor.h"
+#include "service/store/member/etcd_process.h"
 
 namespace kvod::upkeep {
 namespace {
@@ -67,12 +67,12 @@ Finding check_memory(const Cluster& cluster, std::size_t access_nodes) {
 }
 
 Finding check_etcd() {
-  const char* path = std::getenv("PATH");
-  for (const auto folder : absl::StrSplit(path == nullptr ? "" : path, ':')) {
-    const fs::path program = fs::path(std::string(folder)) / "etcd";
-    if (access(program.c_str(), X_OK) == 0) return {"etcd", "PATH", Verdict::kOk, program};
+  try {
+    store::check_etcd_version();
+    return {"etcd", "PATH", Verdict::kOk, "a version that the store takes"};
+  } catch (const Error& error) {
+    return {"etcd", "PATH", Verdict::kFailure, error.what()};
   }
-  return {"etcd", "PATH", Verdict::kFailure, "not found: install the package etcd-server"};
 }
 
 // The middle of a few small durable writes to a file with no name.
@@ -137,6 +137,7 @@ std::vector<Finding> diagnose(const Cluster& cluster) {
   std::vector<Finding> findings{
       {"addresses", cluster.file, warn_unless(!local.empty()),
        fmt::format("this machine has {} of the {} nodes", local.size(), cluster.nodes.size())}};
+  std::ranges::move(enter_units(cluster, local), std::back_inserter(findings));
   std::ranges::move(check_machine(cluster, local), std::back_inserter(findings));
   std::ranges::move(check_network(cluster, local), std::back_inserter(findings));
   return findings;

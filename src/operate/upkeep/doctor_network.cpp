@@ -3,6 +3,7 @@
 #include <net/if.h>
 #include <sys/ioctl.h>
 
+#include <fstream>
 #include <map>
 #include <set>
 #include <system_error>
@@ -160,6 +161,18 @@ std::vector<Finding> check_beacons(const Cluster& cluster, const std::vector<Nod
   return findings;
 }
 
+// An entry for each group that a node sends to, and each box on its subnet. Only the machine's
+// first network namespace shows the limit.
+std::optional<Finding> check_neighbors(double streams) {
+  double limit = 0;
+  if (!(std::ifstream("/proc/sys/net/ipv4/neigh/default/gc_thresh3") >> limit)) return std::nullopt;
+  const double needed = 2 * streams;
+  return Finding{"neighbors", "net.ipv4.neigh.default.gc_thresh3",
+                 limit >= needed ? Verdict::kOk : Verdict::kWarning,
+                 fmt::format("{:.0f} entries, past which sends fail; the budgets may need {:.0f}",
+                             limit, needed)};
+}
+
 }  // namespace
 
 std::vector<Finding> check_network(const Cluster& cluster, const std::vector<Node>& local) {
@@ -180,6 +193,11 @@ std::vector<Finding> check_network(const Cluster& cluster, const std::vector<Nod
   for (const std::string& interface : interfaces) findings.push_back(check_mtu(interface));
   for (const auto& [interface, kbps] : budget_kbps) {
     findings.push_back(check_speed(interface, kbps));
+  }
+  double streams = 0;
+  for (const auto& [interface, kbps] : budget_kbps) streams += kbps / cluster.budgets.bitrate_kbps;
+  if (const auto finding = check_neighbors(streams); finding && streams > 0) {
+    findings.push_back(*finding);
   }
   std::ranges::move(check_beacons(cluster, local), std::back_inserter(findings));
   return findings;

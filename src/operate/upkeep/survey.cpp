@@ -86,6 +86,7 @@ Json relay_status(const Node& relay, const std::vector<Json>& nodes) {
 // Says why the viewer gets what it gets.
 std::string source_of(const Json& session) {
   if (session["film_lost"]) return "no server has a whole copy of its film, so the picture stops";
+  if (session.value("no_picture", false)) return "its box has no picture: film does not reach it";
   if (session["waiting"]) return "its last control waits for capacity, and the picture goes on";
   const std::string server =
       session["server"].is_null() ? "" : fmt::format("server:{}", session["server"].dump());
@@ -150,7 +151,7 @@ Json survey(const cluster::Cluster& cluster) {
     if (node.name.role == Role::kStore) return judged(status_of(cluster, members, node));
     if (node.name.role != Role::kGateway) return judged(admin.get(node, "/status"));
     if (!cluster::is_healthy(node)) throw Error("does not answer");
-    return {{"healthy", true}};
+    return judged({{"healthy", true}, {"troubles", cluster::ask_troubles(node)["troubles"]}});
   });
   std::ranges::move(ask_all(cluster.all(Role::kRelay),
                             [&](const Node& relay) { return relay_status(relay, nodes); }),

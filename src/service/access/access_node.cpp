@@ -174,7 +174,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                        session->timeline,
                        *viewer,
                        session->caller.claim.screen(),
-                       policy_.feed_of(session->viewer)};
+                       policy_.feed_of(session->viewer),
+                       session->dark_from <= now};
   }
 
   void follow(Time now, const flash::Ranking& ranking) {

@@ -67,6 +67,7 @@ struct SessionView {
   sharing::ViewerView viewer;
   std::uint8_t screen = 0;
   sharing::FeedView feed;
+  bool no_picture = false;
 };
 
 struct TitleView {

@@ -59,6 +59,17 @@ bool hold_if_new(Session& session, const wire::Want& want) {
   return true;
 }
 
+void note_darkness(Time now, Session& session, const wire::Want& want) {
+  constexpr Duration kLongestOpening = std::chrono::seconds(10);
+  if (want.no_picture()) {
+    session.dark_from = now;
+  } else if (session.admitted() && !want.has_current()) {
+    session.dark_from = std::min(session.dark_from, now + kLongestOpening);
+  } else {
+    session.dark_from = kNever;
+  }
+}
+
 void count_harm(Session& session, const wire::Want& want, Harm& total) {
   const auto count = [&](std::uint64_t Harm::* kind, std::uint32_t (wire::Harm::*told)() const) {
     const std::uint64_t counted =

@@ -84,7 +84,8 @@ struct Session : transport::Appointment {
 
   std::uint32_t hub_seen = 0;
   std::optional<AccessId> standby;
-  Harm harm;  // as far as it has been counted
+  Time dark_from = kNever;  // from then on it should have a picture, and has none
+  Harm harm;                // as far as it has been counted
 
   store::SessionReport report;
   Time report_at{};
@@ -106,6 +107,9 @@ bool hold_if_new(Session& session, const wire::Want& want);
 
 // Adds to `total` what the Want tells of, and no node has counted yet.
 void count_harm(Session& session, const wire::Want& want, Harm& total);
+
+// Sets `dark_from`. A box is given some time for its first picture.
+void note_darkness(Time now, Session& session, const wire::Want& want);
 
 const wire::Command& latest_of(const wire::Want& want);
 bool is_valid(const wire::Want& want, const Timeline& timeline);

@@ -215,6 +215,7 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   session.traits = traits_of(want, usual_memory_);
   session.hub_seen = want.hub_seen();
   count_harm(session, want, harm_);
+  note_darkness(now, session, want);
   reporter_.follow(now, session, want);
   if (hold_if_new(session, want) && session.controls.open_at() > now) {
     ++counters_["controls_throttled"];
@@ -423,6 +424,7 @@ BoxFigures Sessions::figures() const {
   figures.by_version[wire::kVersion] = sessions_.size();
   for (const auto& [viewer, session] : sessions_) {
     if (session.traits.home) ++figures.guests;
+    if (session.dark_from <= session.heard) ++figures.without_picture;
     if (!session.traits.hears_multicast) ++figures.without_multicast;
   }
   return figures;

@@ -3,6 +3,7 @@
 #include "client/gateway/hls/sessions.h"
 #include "client/gateway/rack.h"
 #include "operate/daemon/metrics.h"
+#include "operate/daemon/trouble_log.h"
 
 namespace kvod::gateway::web {
 
@@ -14,7 +15,7 @@ std::string metrics(const Services& services) {
        {"node", services.node.name.to_string()},
        {"healthy", services.library.is_loaded()},
        {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
-       {"troubles", daemon::Json::array()},
+       {"troubles", services.troubles()},
        {"events", services.incidents.totals()},
        {"gateway",
         {{"players",

@@ -15,6 +15,7 @@
 #include "client/gateway/web/hls_route.h"
 #include "client/gateway/web/metrics.h"
 #include "client/gateway/web/player.h"
+#include "operate/daemon/trouble_log.h"
 
 namespace kvod::gateway::web {
 namespace {
@@ -80,6 +81,9 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
   if (url->path == "/health") {
     if (services.library.is_loaded()) co_return say(http::status::ok, "ok");
     co_return say(http::status::service_unavailable, "waiting for the store");
+  }
+  if (url->path == "/troubles") {
+    co_return say(http::status::ok, nlohmann::json{{"troubles", services.troubles()}}.dump());
   }
   if (url->path == "/metrics") co_return say(http::status::ok, metrics(services));
   if (lacks_tls(channel, services)) co_return say(http::status::forbidden, "Use https:// here.");

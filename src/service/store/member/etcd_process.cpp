@@ -1,11 +1,13 @@
 #include "service/store/member/etcd_process.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 #include <regex>
 #include <thread>
 
@@ -70,11 +72,20 @@ std::vector<std::string> command_line(const StoreConfig& config, std::size_t ind
   return arguments;
 }
 
+// etcd writes JSON, but its libraries and its panics do not.
+std::function<void(std::string)> etcd_line_logger() {
+  return [logger = spdlog::default_logger()](std::string line) {
+    if (nlohmann::json::accept(line) && line.starts_with('{')) return os::log(std::move(line));
+    if (line.ends_with('\n')) line.pop_back();
+    logger->warn("etcd: {}", line);
+  };
+}
+
 pid_t spawn(const std::vector<std::string>& arguments, int output = STDOUT_FILENO) {
   const std::vector<char*> argv = os::argv_of(arguments);
   char* no_environment = nullptr;  // ETCD_* and proxy variables would change what it does
 
-  const int log = os::log_descriptor();
+  const int log = os::log_descriptor(etcd_line_logger());
   const pid_t parent = getpid();
   const pid_t child = os::checked(fork(), "start etcd");
   if (child > 0) return child;
