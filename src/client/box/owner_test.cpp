@@ -1,4 +1,5 @@
 // What a box does for an owner such as the gateway, whose player is far away and may outlast it.
+#include "client/box/place_keeper.h"
 #include "client/box/test_field.h"
 
 namespace kvod::box::test {
@@ -50,6 +51,27 @@ TEST_F(Field, ANamedPlaceThatLeapsIsSavedSoon) {
   home.box.reached({120});
   run(2500ms);
   EXPECT_EQ(home.saves.back(), 120);
+}
+
+TEST_F(Field, ATitleIsNotReopenedAfterItsLicenceHasEnded) {
+  Title title = *directory.find("film");
+  title.window.closes = std::chrono::sys_seconds();
+  directory.put(title);
+  const Options own = options();
+  Home& home = homes.emplace_back(*this, own);
+  const SubscriberId subscriber = auth::Token::parse(own.token)->claim.subscriber;
+  home.box.reopen(now, {title.id, 7, auth::Tickets(keys).issue(subscriber, title.id, 7)}, 0);
+  run(3s);
+  EXPECT_EQ(home.refusal, Refusal::kNotAllowed);
+}
+
+TEST(PlaceKeeper, ClosingAFinishedFilmKeepsTheDateOfItsFinish) {
+  PlaceKeeper keeper(kTimeline, true, Opening::kChosen);
+  keeper.name({});
+  keeper.advance(Time(1s));
+  keeper.name({.at = Time(100s)});
+  keeper.reach_end(Time(100s), 10);
+  EXPECT_EQ(keeper.choose({})->at, Time(1s));
 }
 
 TEST_F(Field, ARetiredTitleIsReopenedByItsIdOnlyWithATicket) {

@@ -18,7 +18,8 @@ PlaceKeeper::PlaceKeeper(const Timeline& timeline, bool owner_names_place, Openi
 void PlaceKeeper::name(Place place) {
   const bool unmoved =
       named_ && named_->frame == place.frame && named_->keeps_later == place.keeps_later;
-  if (unmoved && !place.at) return;
+  // A film that was finished long ago is not finished anew when its player is closed.
+  if (unmoved && (!place.at || place.frame == 0)) return;
   leapt_ |= named_ && timeline_.time_of(std::abs(place.frame - named_->frame)) > kLeap;
   owner_names_place_ = news_ = true;
   named_ = place;
@@ -30,7 +31,7 @@ void PlaceKeeper::advance(Time now) {
 
 void PlaceKeeper::reach_end(Time now, FrameIndex frame) {
   idle_ = false;
-  if (named_ && timeline_.time_of(frame - named_->frame) <= kCredits) named_ = {.at = now};
+  if (named_ && timeline_.time_of(frame - named_->frame) <= kCredits) name({.at = now});
 }
 
 std::optional<Place> PlaceKeeper::choose(Place picture) {

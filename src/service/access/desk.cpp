@@ -67,7 +67,10 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
   description.set_title(request.title());
   const Title* title = request.id() != 0 ? directory_.find(TitleId{request.id()})
                                          : find_by_name(directory_, request.title());
-  if (const std::optional<Refusal> refusal = refusal_to_describe(now, caller.claim, title)) {
+  std::optional<Refusal> refusal = refusal_to_describe(now, caller.claim, title);
+  // An opening by id brings a fresh ticket, so admission would not hold it to the licence.
+  if (!refusal && request.id() != 0) refusal = refusal_to_open(now, caller.claim, *title);
+  if (refusal) {
     description.set_refusal_code(refusal->code);
     description.set_refusal(refusal->text);
   } else {

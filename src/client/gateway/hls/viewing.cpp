@@ -232,8 +232,9 @@ void Viewing::follow_seek(const Resource& resource) {
                        segments_->at(estimate_.place()) <= resource.segment;
   if (!goes_on) {
     estimate_ = {from, deepest_buffer_};
-    // Many players begin at the film's start, whatever the playlist says.
-    chose_place_ = !is_first || resource.segment > 0;
+    // Many players begin at the film's start, whatever the playlist says, and one that comes back
+    // may be such a player still.
+    chose_place_ = !is_first || (saw_master_ && resource.segment > 0);
   }
   gaps_.clear();
   if (std::abs(from - steering_->clock()) > kCloseEnough) {

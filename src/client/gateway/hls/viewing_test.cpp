@@ -306,6 +306,12 @@ TEST_F(HlsViewing, APurgedTitleIsNotFound) {
   EXPECT_EQ(fetch(3, 4), Outcome::kNotFound);
 }
 
+TEST_F(HlsViewing, APlayerThatComesBackShortOfTheSavedPlaceHasNotChosenAnother) {
+  stored = 2000;
+  EXPECT_EQ(fetch(11, 15), Outcome::kOk);
+  EXPECT_FALSE(chosen);
+}
+
 TEST_F(HlsViewing, ARequestThatWasAbandonedDoesNotSteer) {
   EXPECT_EQ(fetch(0, 5), Outcome::kOk);
   patience = 0s;
