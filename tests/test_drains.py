@@ -69,6 +69,16 @@ def test_a_server_with_a_films_only_copy_is_not_drained(tmp_path):
         wait_until(lambda: cluster.kvod("drain", "server:0", expect=None).returncode == 0)
 
 
+def test_of_two_drains_that_begin_together_one_is_refused(tmp_path):
+    with Cluster(tmp_path / "state") as cluster:
+        for _ in range(3):
+            cluster.wait_until_healthy()
+            drains = [cluster.spawn("drain", node) for node in ("access:0", "access:1")]
+            codes = [drain.wait(120) for drain in drains]
+            assert sorted(codes) == [0, 1]
+            cluster.kvod("drain", "--undo", f"access:{codes.index(0)}")
+
+
 def test_a_drain_needs_sound_peers_in_its_own_hub(tmp_path):
     with Cluster(tmp_path / "state") as cluster:
         (cluster.folder / "server-1").rename(tmp_path / "away")

@@ -21,6 +21,7 @@ using cluster::Node;
 using cluster::Role;
 
 constexpr std::string_view kRemovalClaim = "\tremoval";  // no title has such a name
+constexpr std::string_view kDrainClaim = "\tdrain";
 constexpr Duration kPollEvery = std::chrono::milliseconds(200);
 constexpr Duration kReadCatalogEvery = std::chrono::seconds(2);
 
@@ -169,7 +170,11 @@ void require_other_copies(const cluster::Cluster& cluster, const cluster::AdminC
 Json drain(const cluster::Cluster& cluster, cluster::NodeName name, const DrainOptions& options) {
   const Node& node = streaming_node(cluster, name);
   const cluster::AdminClient admin(cluster::load_keys(cluster));
+  // From the look at its peers until it says that it is draining, so that the next one sees that.
+  std::optional<store::Claim> turn;
   if (!options.force) {
+    await([&] { return turn.emplace(cluster::store_config(cluster), kDrainClaim).is_ours(); },
+          options.patience, "another drain has not yet begun");
     require_sound_peers(admin, peers_of(cluster, node), node);
     if (name.role == Role::kServer) require_other_copies(cluster, admin, node);
     if (name.role == Role::kAccess) require_room_at_peers(admin, peers_of(cluster, node), node);
@@ -177,6 +182,7 @@ Json drain(const cluster::Cluster& cluster, cluster::NodeName name, const DrainO
 
   const Time start = io::Loop::now();
   const Json before = admin.post(node, "/drain");
+  turn.reset();
   await([&] { return admin.get(node, "/status")["drained"].get<bool>(); }, options.patience,
         fmt::format("{} still has work; it goes on draining", name.to_string()));
   Json outcome{{"node", name.to_string()},
