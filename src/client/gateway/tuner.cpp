@@ -30,8 +30,8 @@ void Tuner::press(settop::Press press) {
   run([press](Time now, settop::SetTop& set_top) { set_top.press(now, press); });
 }
 
-void Tuner::reached(FrameIndex frame, bool chosen) {
-  const box::Place place{frame, !chosen};
+void Tuner::reached(FrameIndex frame, bool chosen, std::optional<Time> at) {
+  const box::Place place{.frame = frame, .keeps_later = !chosen, .at = at};
   run([place](Time, settop::SetTop& set_top) { set_top.reached(place); });
 }
 

@@ -27,7 +27,7 @@ class Tuner {
   void press(settop::Press press);
   // The player is known to have got this far. Unless the viewer chose where it began, that does not
   // replace a later place that is saved: the player may only be one that cannot resume.
-  void reached(FrameIndex frame, bool chosen);
+  void reached(FrameIndex frame, bool chosen, std::optional<Time> at = {});
   void run(std::function<void(Time, settop::SetTop&)> task);
 
  private:

@@ -123,7 +123,9 @@ class Sessions::Session final : public settop::Screen,
   void discard_film() override {
     tuner_->run([](Time, settop::SetTop& set_top) { set_top.discard_film(); });
   }
-  void reached(FrameIndex frame, bool chosen) override { tuner_->reached(frame, chosen); }
+  void reached(FrameIndex frame, bool chosen, std::optional<Time> at) override {
+    tuner_->reached(frame, chosen, at);
+  }
   void delivered(FrameIndex frames) override {
     tuner_->run([frames](Time, settop::SetTop& set_top) { set_top.delivered(frames); });
   }

@@ -16,7 +16,7 @@ class Remote {
   virtual void open(std::optional<FrameIndex> frame) = 0;
   virtual void press(settop::Press press) = 0;
   virtual void discard_film() = 0;
-  virtual void reached(FrameIndex frame, bool chosen) = 0;
+  virtual void reached(FrameIndex frame, bool chosen, std::optional<Time> at) = 0;
   virtual void delivered(FrameIndex frames) = 0;  // in all
 };
 

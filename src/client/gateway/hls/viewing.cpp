@@ -15,6 +15,7 @@ using Kind = Resource::Kind;
 constexpr Duration kLongestOpening = 30s;
 constexpr Duration kStorePatience = 3s;
 constexpr Duration kQuiet = 5s;
+constexpr Duration kDatingLag = 1500ms;  // a box dates a named place when it next wakes
 constexpr Duration kRenditionInUse = 10s;
 
 constexpr Seconds kMostAhead = 6;          // of the box's clock
@@ -68,6 +69,8 @@ void Viewing::left(Time now, std::optional<Seconds> place) {
   if (!place) return;
   estimate_.stopped_at(now, *place, title_.timeline.length());
   chose_place_ = true;
+  // That corrects the last estimate, and is no later act: the player may have been paused for long.
+  stopped_at_ = std::min(now, reported_at_ + kDatingLag);
   advance(now);
 }
 
@@ -327,7 +330,8 @@ void Viewing::report_place(Time now) {
   const FrameIndex frame = finished ? 0 : title_.timeline.frame_at(estimate_.place());
   const bool turned = std::exchange(finished_, finished) != finished;
   if (std::exchange(reported_, frame) != frame || turned) {
-    remote_.reached(frame, chose_place_ || finished);
+    remote_.reached(frame, chose_place_ || finished, stopped_at_);
+    reported_at_ = now;
   }
 }
 

@@ -92,7 +92,9 @@ class Viewing {
 
   PlaceEstimate estimate_;
   std::optional<FrameIndex> reported_;
-  bool awaits_clock_ = false;  // nothing else holds back some request
+  Time reported_at_;
+  std::optional<Time> stopped_at_;  // of a player that has said where it left
+  bool awaits_clock_ = false;       // nothing else holds back some request
   bool saw_master_ = false;
   bool knows_place_ = false;  // it has been admitted where the viewer was, or asked to be
   bool finished_ = false;

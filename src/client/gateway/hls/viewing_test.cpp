@@ -84,6 +84,7 @@ class HlsViewing : public ::testing::Test, Remote {
   int jumps = 0;
   Seconds place = -1;
   bool chosen = false;
+  Time dated;
 
   bool opening = false;
   bool starting = false;
@@ -118,7 +119,8 @@ class HlsViewing : public ::testing::Test, Remote {
     at = static_cast<BlockIndex>(press.amount) / 5;
   }
   void discard_film() override { has.clear(); }
-  void reached(FrameIndex frame, bool by_choice) override {
+  void reached(FrameIndex frame, bool by_choice, std::optional<Time> since) override {
+    dated = since.value_or(now);
     place = kFilm.timeline.time_of(frame);
     chosen = by_choice;
   }
@@ -310,6 +312,14 @@ TEST_F(HlsViewing, APlayerThatComesBackShortOfTheSavedPlaceHasNotChosenAnother) 
   stored = 2000;
   EXPECT_EQ(fetch(11, 15), Outcome::kOk);
   EXPECT_FALSE(chosen);
+}
+
+TEST_F(HlsViewing, LeavingAfterALongPauseIsNoLaterAct) {
+  EXPECT_EQ(fetch(0, 20), Outcome::kOk);
+  run(2min);
+  viewing.left(now, 9);
+  EXPECT_EQ(place, 9);
+  EXPECT_LT(dated, now - 100s);
 }
 
 TEST_F(HlsViewing, ARequestThatWasAbandonedDoesNotSteer) {
