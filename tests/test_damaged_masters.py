@@ -87,10 +87,17 @@ def test_a_master_that_was_written_to_a_pipe_and_padded_is_whole(tmp_path, kind)
     assert dry_run(tmp_path / "film")["duration_s"] == pytest.approx(4, abs=0.2)
 
 
-def test_a_master_that_ends_in_raw_silence_is_whole(tmp_path):
+def test_an_flv_that_was_piped_with_a_limit_past_its_end_is_whole(tmp_path):
+    data = ffmpeg("-i", master(tmp_path, "a.flv"), "-c", "copy", "-t", 60, "-f", "flv", "-")
+    (tmp_path / "piped.flv").write_bytes(data)
+    assert dry_run(tmp_path / "piped.flv")["duration_s"] == pytest.approx(6, abs=0.2)
+
+
+@pytest.mark.parametrize("trailer", ["", "+skip_trailer"])
+def test_a_master_that_ends_in_raw_silence_is_whole(tmp_path, trailer):
     film = make(tmp_path / "a.mov", *source("testsrc2=s=160x96:d=2"), *source("anullsrc=d=2"),
-                "-c:a", "pcm_s16le", "-movflags", "frag_keyframe+empty_moov+skip_trailer")
-    assert film.read_bytes().endswith(bytes(100_000))
+                "-c:a", "pcm_s16le", "-movflags", "frag_keyframe+empty_moov" + trailer)
+    assert bytes(100_000) in film.read_bytes()[-101_000:]
     assert dry_run(film)["frames"] == 50
 
 

@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 import unicodedata
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from known_films import KEPT, counter, make, source
 
 FILM = object()
 TOML = 'title = "Named"\nlicence_opens = 2099-01-01\n'
+LABELS = 'labels = ["basic"]\n'
 
 
 def package(*movies, on_title="", on_movie="", fields=""):
@@ -64,6 +66,7 @@ def ingest(film, tmp_path):
     ({"p/a.toml": TOML, "p/a.ts": Path("../m/real.ts"), "m/real.ts": FILM}, "."),
     ({"p/ADI.XML": package("a.ts"), "p/a.ts": FILM, "in/link.ts": Path("../p/a.ts")}, "in"),
     ({"p/a.toml": TOML, "p/a.ts": FILM, "in/link.ts": Path("../p/a.ts")}, "in"),
+    ({"a.ts": FILM, "a.toml": 'title = "Named"', "meta": Path("."), "b.xml.bak": ""}, "."),
     ({"A.TS": FILM, "A.TOML": TOML}, "."),
     ({"a.ts": FILM, "a.ts.toml": TOML, "a.toml.bak": ""}, "."),
     ({unicodedata.normalize("NFD", "café.ts"): FILM, "café.toml": TOML}, "."),
@@ -82,6 +85,15 @@ def test_a_sidecar_is_found(ingest, files, given):
     ({"media/p.xml": "<AD"}, ".", "p.xml"),
     ({"media/ADI.XML": Path("away/ADI.XML")}, ".", "ADI.XML"),
     ({"media/ADI.XML.part": "<ADI>"}, ".", "ADI.XML.part"),
+    ({"media/a.xml.part": package("a.ts")}, ".", "a.xml.part"),
+    ({"media/a.xml.txt": package("a.ts")}, ".", "a.xml.txt"),
+    ({"media/meta/ADI.XML.part": package("a.ts")}, ".", "ADI.XML.part"),
+    ({"media/a.toml": LABELS, "media/ADI.XML": package("a.ts")[:60]}, ".", "not sound XML"),
+    ({"media/a.toml": LABELS, "media/p.xml": package("a.mpg")}, ".", "p.xml"),
+    ({"package/ADI.XML": package("a.mpg")}, ".", "ADI.XML"),
+    ({"media/meta/a.toml": TOML}, ".", "not beside it"),
+    ({"p/ADI.XML": package("a.ts"), "media/meta": Path("../p")}, "media", "ADI.XML"),
+    ({"p.xml": ""}, "media", "p.xml"),
     ({"media/a.toml": Path("away/a.toml")}, ".", "a.toml"),
     ({"media/a.toml.txt": TOML}, ".", "a.toml.txt"),
     ({"media/a.toml": TOML, "media/A.TOML": TOML}, ".", "both"),
@@ -155,3 +167,58 @@ def test_a_film_whose_process_dies_stops_no_other(film, tmp_path):
 def test_a_folder_with_no_film_stops_no_other(film, tmp_path):
     done = kvod("ingest", "--dry-run", tmp_path, film, expect=1)
     assert "there is no film" in done.stderr and "copied" in done.stdout
+
+
+def listed(cluster, name):
+    return next((each for each in cluster.json("titles")["titles"] if each["name"] == name), None)
+
+
+def test_a_links_labels_do_not_hide_its_targets_window(cluster, film, tmp_path):
+    (tmp_path / "p").mkdir()
+    (tmp_path / "in").mkdir()
+    shutil.copy(film, tmp_path / "p/a.ts")
+    (tmp_path / "p/ADI.XML").write_text(package("a.ts"))
+    (tmp_path / "in/link.ts").symlink_to("../p/a.ts")
+    (tmp_path / "in/link.toml").write_text(LABELS)
+    cluster.json("ingest", tmp_path / "in")
+    title = listed(cluster, "link")
+    assert title["licence_opens"] and title["labels"] == ["basic"]
+
+
+def test_an_ingest_that_began_earlier_leaves_a_newer_window(cluster, tmp_path):
+    later = make(tmp_path / "z.ts", *counter(2), *KEPT)
+    later.with_suffix(".toml").write_text(LABELS)
+    cluster.json("ingest", later)
+    make(tmp_path / "a.mkv", *source("color=s=640x360:r=1/600:d=3600"), *KEPT)
+    earlier = cluster.spawn("ingest", "--jobs", 1, tmp_path, stderr=subprocess.PIPE, text=True)
+    busy = wait_until(lambda: child_of(earlier.pid))
+    os.kill(busy, signal.SIGSTOP)
+    try:
+        later.with_suffix(".toml").write_text(LABELS + "licence_closes = 2020-01-01")
+        cluster.json("ingest", later)
+    finally:
+        os.kill(busy, signal.SIGKILL)
+    assert "its licence window changed" in earlier.communicate()[1]
+    assert listed(cluster, "z")["licence_closes"]
+
+
+def test_a_sidecar_that_arrives_while_the_copies_are_made_refuses_its_film(cluster, tmp_path):
+    def copies():
+        return {*cluster.file.parent.glob("server-*/*.partial"),
+                *cluster.file.parent.glob("server-*/*.asset")}
+
+    # On a busy machine the title may be on its way to the catalog before the ingest is paused.
+    for seconds in range(20, 30):
+        late = make(tmp_path / f"late-{seconds}.ts", *counter(seconds), *KEPT)
+        before = copies()
+        command = cluster.spawn("ingest", late, stderr=subprocess.PIPE, text=True)
+        while command.poll() is None and copies() <= before:
+            time.sleep(0.001)
+        command.send_signal(signal.SIGSTOP)
+        late.with_suffix(".toml").write_text("licence_closes = 2020-01-01")
+        command.send_signal(signal.SIGCONT)
+        said = command.communicate()[1]
+        if command.returncode:
+            break
+    assert "its licence window changed" in said
+    assert not listed(cluster, late.stem)

@@ -78,7 +78,8 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
   return {named, false};
 }
 
-Outcome leave_as_it_is(const Title& title, const GuideEntry& guide, store::Catalog& catalog) {
+Outcome leave_as_it_is(const Title& title, const Request& request, const GuideEntry& guide,
+                       store::Catalog& catalog) {
   if (title.retired) {
     return {
         title,
@@ -87,7 +88,10 @@ Outcome leave_as_it_is(const Title& title, const GuideEntry& guide, store::Catal
   }
   const auto deliver = [&](Title& stored) {
     if (stored.id != title.id) throw Error("'{}' was replaced meanwhile", title.name);
+    const LicenceWindow before = stored.window;
     guide.deliver(stored);
+    // The sidecar may have been read hours ago, and another ingest may have applied a newer one.
+    if (stored.window != before) require_same_window(request.file, request.metadata);
   };
   return {catalog.amend(title.name, deliver, guide.poster()), Work::kAlreadyThere};
 }
@@ -117,14 +121,19 @@ std::optional<Outcome> ingest(const Request& request, const std::function<void(d
   if (old && same &&
       (old->retired || (!(request.replace && is_outdated(*old, receipt, catalog)) &&
                         is_whole(*old, catalog, cluster)))) {
-    return leave_as_it_is(*old, guide, catalog);
+    return leave_as_it_is(*old, request, guide, catalog);
   }
   if (!request.disks_gone) require_disks(master.id(), old, catalog, cluster);
 
   if (old) limits.forerunner = {old->timeline, same};
   Made made = make(request, limits, source, master.id(), asset, progress);
-  made.title = publish(made.title, asset.path(), {made.subtitles, receipt.encode()}, guide,
-                       old ? std::optional(old->id) : std::nullopt, catalog, cluster);
+  const auto describe = [&](Title& next) {
+    require_same_window(request.file, request.metadata);  // the copies may have taken long
+    guide.deliver(next);
+  };
+  made.title =
+      publish(made.title, asset.path(), {made.subtitles, receipt.encode()}, describe,
+              guide.poster(), old ? std::optional(old->id) : std::nullopt, catalog, cluster);
   return outcome_of(made);
 }
 

@@ -103,15 +103,15 @@ void require_disks(TitleId title, const std::optional<Title>& old, store::Catalo
 }
 
 Title publish(const Title& title, const std::filesystem::path& asset,
-              const store::Attachments& attachments, const GuideEntry& guide,
-              std::optional<TitleId> old, store::Catalog& catalog, const Destination& cluster) {
+              const store::Attachments& attachments, const std::function<void(Title&)>& describe,
+              std::string_view poster, std::optional<TitleId> old, store::Catalog& catalog,
+              const Destination& cluster) {
   catalog.announce(title);
   Title listed;
   try {
     catalog.attach(title.id, attachments);
     place(title.id, asset, catalog, cluster);
-    listed =
-        catalog.introduce(title, old, [&](Title& next) { guide.deliver(next); }, guide.poster());
+    listed = catalog.introduce(title, old, describe, poster);
   } catch (const Error& failure) {
     try {
       catalog.abandon(title.id);

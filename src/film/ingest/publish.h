@@ -1,6 +1,5 @@
 #pragma once
 
-#include "film/ingest/guide.h"
 #include "film/ingest/ingest.h"
 #include "service/store/catalog/catalog.h"
 
@@ -15,9 +14,11 @@ void require_disks(TitleId title, const std::optional<Title>& old, store::Catalo
                    const Destination& cluster);
 
 // Has three servers put the asset on disk, and then lists the title, instead of `old` if there is
-// one. Returns it as it is listed. Throws Error, and then the copies are deleted.
+// one, as `describe` leaves it. Returns it as it is listed. Throws Error, and then the copies are
+// deleted.
 Title publish(const Title& title, const std::filesystem::path& asset,
-              const store::Attachments& attachments, const GuideEntry& guide,
-              std::optional<TitleId> old, store::Catalog& catalog, const Destination& cluster);
+              const store::Attachments& attachments, const std::function<void(Title&)>& describe,
+              std::string_view poster, std::optional<TitleId> old, store::Catalog& catalog,
+              const Destination& cluster);
 
 }  // namespace kvod::ingest

@@ -64,8 +64,8 @@ void Sidecars::read_folder(const fs::path& folder) {
   const Listing& listing = known->second;
   for (const auto& [name, entry] : listing.entries()) {
     std::error_code unreachable;
-    if (is_for_packages(entry) && is_directory(symlink_status(entry, unreachable))) {
-      read_folder(entry);
+    if (is_for_packages(entry) && is_directory(entry, unreachable)) {
+      read_folder(package_folders_.emplace(folder, target_of(entry))->second);
     } else if (is_xml(entry) && !is_hidden(entry) && !is_directory(entry, unreachable)) {
       read_package(entry, listing);
     }
@@ -100,33 +100,43 @@ void Sidecars::read_package(const fs::path& xml, const Listing& beside) {
       continue;
     }
     has_its_movies = false;
-    by_missing_name_.emplace(Listing::loose(movie.file.filename()), xml);
+    by_missing_stem_.emplace(Listing::loose(movie.file.stem()), xml);
     if (package.fault.empty() && &movie == package.movies.data()) {
       package.fault = fmt::format("its movie, {}, is missing", movie.file.filename().string());
     }
   }
   if (package.fault.empty() || (has_its_movies && package.is_read_through)) return;
-  const fs::path folder = xml.parent_path();
-  doubts_by_folder_.emplace(is_for_packages(folder) ? folder.parent_path() : folder, xml);
+  doubts_by_folder_.emplace(xml.parent_path(), xml);
 }
 
 std::optional<Metadata> Sidecars::of(const fs::path& film) const {
   const fs::path place = place_of(film);
   if (packages_.contains(place)) throw Error("{}", packages_.at(place).fault);
+  // A TOML sidecar with no window describes the film, but the search for its window goes on.
+  std::optional<Metadata> found;
+  const auto take = [&found](const std::optional<Metadata>& next) {
+    if (!found) {
+      found = next;
+    } else if (next) {
+      found->window = next->window;
+      found->movie_md5 = next->movie_md5;
+    }
+    return found;
+  };
   for (const fs::path& path : {place, target_of(film)}) {
-    if (auto metadata = from_package(path)) return metadata;
-    if (auto metadata = from_toml(path)) return metadata;
+    if (const auto metadata = from_package(path)) return take(metadata);
+    if (take(from_toml(path)) && found->window != LicenceWindow()) return found;
   }
   const std::optional<FileId> id = id_of(film);
-  if (!id) return std::nullopt;
-  if (by_id_.contains(*id)) return from_package(by_id_.at(*id));
+  if (!id) return found;
+  if (by_id_.contains(*id)) return take(from_package(by_id_.at(*id)));
   if (const auto named = by_other_.find(place); named != by_other_.end()) {
     const Package& package = packages_.at(named->second);
-    if (package.fault.empty()) return Metadata{.window = package.metadata.window};
+    if (package.fault.empty()) return take(Metadata{.window = package.metadata.window});
     throw Error("{} names it, and {}", named->second.filename().string(), package.fault);
   }
   require_no_doubt(film);
-  return std::nullopt;
+  return found;
 }
 
 std::optional<Metadata> Sidecars::from_package(const fs::path& film) const {
@@ -191,21 +201,53 @@ std::optional<Metadata> Sidecars::from_toml(const fs::path& film) const {
               film.stem().string());
 }
 
+std::vector<fs::path> Sidecars::with_its_package_folders(const fs::path& folder) const {
+  std::vector<fs::path> folders{folder};
+  for (auto [at, end] = package_folders_.equal_range(folder); at != end; ++at) {
+    folders.push_back(at->second);
+  }
+  return folders;
+}
+
+// Looks for what has the film's name, but is not read under its ending or in its folder.
+void Sidecars::require_none_misplaced(const fs::path& film, const fs::path& folder) const {
+  for (const fs::path& within : with_its_package_folders(folder)) {
+    const auto listed = folders_.find(within);
+    if (listed == folders_.end()) continue;
+    const Listing& listing = listed->second;
+    for (const std::string& name : {film.stem().string(), film.filename().string()}) {
+      for (const fs::path& file : listing.beginning_with(name + ".xml.")) {
+        if (has_film_extension(file) || is_xml(file) || !listing.called(name + ".xml").empty()) {
+          continue;
+        }
+        throw Error("{} may be its sidecar, and its name does not end in .xml", file.string());
+      }
+      const std::vector<fs::path> tomls = listing.beginning_with(name + ".toml");
+      if (!tomls.empty() && within != folder && within != target_of(film).parent_path()) {
+        throw Error("{} may be its sidecar, and is not beside it", tomls[0].string());
+      }
+    }
+  }
+}
+
 void Sidecars::require_no_doubt(const fs::path& film) const {
   const auto refuse = [this](const fs::path& xml) {
     const std::string& fault = packages_.at(xml).fault;
     throw Error("{} may be its sidecar, and {}", xml.string(),
                 fault.empty() ? "names a movie like it that is missing" : fault);
   };
-  const auto named = by_missing_name_.find(Listing::loose(film.filename()));
-  if (named != by_missing_name_.end()) refuse(named->second);
+  const auto named = by_missing_stem_.find(Listing::loose(film.stem()));
+  if (named != by_missing_stem_.end()) refuse(named->second);
   for (const fs::path& folder : folders_over(film)) {
-    for (auto [doubt, end] = doubts_by_folder_.equal_range(folder); doubt != end; ++doubt) {
-      // From far above, only what is surely a package, and may have named the film, counts.
-      const fs::path& xml = doubt->second;
-      if (near_.contains(folder) ||
-          !(unknown_.contains(xml) || packages_.at(xml).is_read_through)) {
-        refuse(xml);
+    if (near_.contains(folder)) require_none_misplaced(film, folder);
+    for (const fs::path& within : with_its_package_folders(folder)) {
+      for (auto [doubt, end] = doubts_by_folder_.equal_range(within); doubt != end; ++doubt) {
+        // From far above, only what is surely a package, and may have named the film, counts.
+        const fs::path& xml = doubt->second;
+        if (near_.contains(folder) ||
+            !(unknown_.contains(xml) || packages_.at(xml).is_read_through)) {
+          refuse(xml);
+        }
       }
     }
   }

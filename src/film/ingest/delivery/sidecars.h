@@ -36,16 +36,19 @@ class Sidecars {
   std::optional<Metadata> from_package(const Path& film) const;
   std::vector<Path> like_its_toml(const Path& film) const;
   std::optional<Metadata> from_toml(const Path& film) const;
+  std::vector<Path> with_its_package_folders(const Path& folder) const;
+  void require_none_misplaced(const Path& film, const Path& folder) const;
   void require_no_doubt(const Path& film) const;
 
   std::map<Path, Listing> folders_;
+  std::multimap<Path, Path> package_folders_;  // such as `meta`, by the folder that they serve
   std::set<Path> near_;  // the folders of the files that were given, and their parents
   std::map<Path, Package> packages_;
   std::map<FileId, Path> by_id_;  // the packages' movies
   // These give a package's path.
   std::multimap<Path, Path> by_movie_;
   std::map<Path, Path> by_other_;
-  std::map<std::string, Path> by_missing_name_;
+  std::map<std::string, Path> by_missing_stem_;
   std::multimap<Path, Path> doubts_by_folder_;
   std::set<Path> unknown_;  // files that may be packages or any other XML
 };

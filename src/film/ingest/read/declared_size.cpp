@@ -6,6 +6,7 @@ extern "C" {
 
 #include <algorithm>
 #include <bit>
+#include <optional>
 #include <span>
 
 #include "film/media/file.h"
@@ -61,13 +62,13 @@ std::uint64_t size_of_asf(const media::File& file) {
   return AV_RL64(&head[at + kFileSize]);
 }
 
-// A number in FLV's onMetaData.
-std::uint64_t size_of_flv(const media::File& file) {
+// A number in FLV's onMetaData, which stays 0 if the writer could not go back to it.
+std::optional<std::uint64_t> size_of_flv(const media::File& file) {
   constexpr auto kKey = "\0\10filesize\0"sv;
   constexpr double kMostBytes = 1e15;
   const std::string head = text_at(file, 0, kHeadBytes);
   const std::size_t at = head.find(kKey);
-  if (at == head.npos || at + kKey.size() + sizeof(double) > head.size()) return 0;
+  if (at == head.npos || at + kKey.size() + sizeof(double) > head.size()) return std::nullopt;
   const auto size = std::bit_cast<double>(std::uint64_t{AV_RB64(&head[at + kKey.size()])});
   return size > 0 && size < kMostBytes ? static_cast<std::uint64_t>(size) : 0;
 }
@@ -98,7 +99,7 @@ void require_declared_bytes(const std::filesystem::path& path, const Input& inpu
   const std::uint64_t declared = input.is(kMp4)    ? end_of_samples(input.format())
                                  : input.is("avi") ? end_of_riff(file)
                                  : input.is("asf") ? size_of_asf(file)
-                                 : input.is("flv") ? size_of_flv(file)
+                                 : input.is("flv") ? size_of_flv(file).value_or(0)
                                                    : 0;
   if (declared > file.size()) {
     throw Error("it is cut short: it has only {} of the {} bytes that its header gives",
@@ -107,7 +108,9 @@ void require_declared_bytes(const std::filesystem::path& path, const Input& inpu
 }
 
 bool has_unfinished_header(const std::filesystem::path& path, const Input& input) {
-  return input.is("avi") && end_of_riff({path, media::File::Mode::kRead}) == 0;
+  const media::File file(path, media::File::Mode::kRead);
+  return (input.is("avi") && end_of_riff(file) == 0) ||
+         (input.is("flv") && size_of_flv(file) == 0U);
 }
 
 }  // namespace kvod::ingest

@@ -68,8 +68,11 @@ std::uint64_t Wholeness::judge(const Source& source, const Input& input,
                                const Survey& found) const {
   Blanks blanks = find_blanks(source.path, input);
   const std::uint64_t size = file_size(source.path);
-  // A film may end in silence, which is no sign of a cut.
-  if (!has_other_zeros_ && std::cmp_greater_equal(end_of_silence_, size)) blanks.at_the_end = 0;
+  // A film may end in silence, which is no sign of a cut. A short trailer may follow it.
+  if (!has_other_zeros_ && end_of_silence_ > 0 &&
+      std::cmp_greater_equal(end_of_silence_ + kUsualPadding, size)) {
+    blanks.at_the_end = 0;
+  }
   if (declares_its_end(source, input)) {
     require_length(source, input, found, blanks.at_the_end > 0);
   } else if (blanks.at_the_end > kMostPadding ||
