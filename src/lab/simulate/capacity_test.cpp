@@ -50,6 +50,30 @@ TEST(UnequalBudgets, ALargeServerIsGivenNoMoreThanTheSmallOnesCouldCarry) {
   expect_all_play_on("server:0", shrink, 35);
 }
 
+TEST(UnequalBudgets, ASmallServerBarsNoNewcomerWhileALargeOneIsDown) {
+  constexpr std::string_view kLateNewcomers = R"(
+duration_s = 45
+measure_from_s = 30
+cluster = { servers = 3, access_nodes = 2, server_streams = 400, access_streams = 400, synch_buffer_s = 600, box_buffer_s = 4 }
+catalog = { titles = 3000, length_s = 2000, bitrate_kbps = 60 }
+audience = [
+  { viewers = 70, arrive_s = [0, 10], titles = { zipf = 0 }, controls_per_hour = 0 },
+  { viewers = 10, arrive_s = [30, 32], titles = { zipf = 0 }, controls_per_hour = 0 },
+]
+fault = [{ at_s = 22, kind = "kill", target = "server:0" }]
+)";
+  const auto shrink = [](Nodes& nodes) {
+    dynamic_cast<server::Server&>(nodes.servers[2]->host().endpoint()).set_budget(30);
+  };
+  const Scratch scratch;
+  Progress last;
+  simulate(
+      parse_scenario(std::string(kLateNewcomers), {}), scratch.path(),
+      [&](Seconds, const Progress& progress) { last = progress; }, shrink);
+  EXPECT_EQ(last.watching, 80);
+  EXPECT_EQ(last.gap_frames, 0);
+}
+
 // Servers that were full for newcomers kept them from it, and so kept the controls at its peers
 // waiting.
 TEST(Homecoming, EveryBoxOfANodeThatFailedGoesHomeThoughTheServersAreFull) {

@@ -62,13 +62,17 @@ double Budget::headroom() const {
   return std::max({kLeastHeadroom, kHeadroom * streams_, for_chance});
 }
 
+double Budget::most_for_paused() const { return (streams_ - headroom()) / 2; }
+
 double Budget::ceiling(Priority priority) const {
   const double usable = streams_ - headroom();
   if (priority == Priority::kFailover) return usable;
   const double unharmed = usable - for_failure_;
   // With no room for a failure to fall back on, those who have paused need their standby.
   const double standby = standby_.peak();
-  if (priority == Priority::kControl) return std::min(unharmed + yielding_, usable - standby);
+  if (priority == Priority::kControl) {
+    return std::min(unharmed + yielding_, usable - std::min(standby, most_for_paused()));
+  }
   return unharmed - pool() - standby;
 }
 

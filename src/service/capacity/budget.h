@@ -69,6 +69,9 @@ class Budget {
   double free_for(Priority priority) const { return ceiling(priority) - reserved(); }
   double pool() const { return pool_of(streams_ - for_failure_); }
   double pool_of(double streams) const;
+  // The most that is kept from controls for paused viewers. A stream each for a crowd that shared
+  // one can be more than the whole budget.
+  double most_for_paused() const;
 
  private:
   double headroom() const;

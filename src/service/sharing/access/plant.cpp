@@ -50,7 +50,10 @@ void Plant::keep_room() {
                             hub_.slack(node, Priority::kControl).of[HubAccount::kPeerFails];
   // A node that is impaired is not to be filled to the limit that it has only just found.
   const double room = limits_.impairment > 0 ? fair_room() : for_a_peer;
-  budget_.keep_for_failure(std::max(node.paused, room - guests_));
+  const double for_failure = std::max(0.0, room - guests_);
+  const double for_paused = std::max(0.0, node.paused - for_failure);
+  budget_.keep_for_failure(for_failure + for_paused,
+                           std::clamp(node.paused - budget_.most_for_paused(), 0.0, for_paused));
 }
 
 void Plant::count_guests(Film& film, double streams) {

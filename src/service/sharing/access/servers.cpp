@@ -23,6 +23,7 @@ void Servers::count_one_more(ServerId server) {
 void Servers::note(ServerId server, const Load& load, Time now) {
   believed_until_[server] = now + 3 * review_interval(load.reserved);
   if (const auto found = loads_.find(server); found != loads_.end()) found->second = load;
+  sizes_[server] = load.free + load.lasting;
 }
 
 std::vector<ServerId> Servers::live_holders(const Film& film) const {
@@ -74,18 +75,26 @@ bool Servers::are_full(Time now) const {
 
 // Each server keeps room as if the others were just like it. They are not if their budgets differ,
 // or once one has come back and left its streams with the others. One that is down counts as an
-// empty one, so that the room for a failure is not kept twice.
+// empty one of its own size, so that the room for a failure is not kept twice. If it has never been
+// heard, it may have been as large as any.
 bool Servers::could_lose_one(int servers) const {
   if (servers < 2 || loads_.empty()) return true;
   double free = 0;
-  double least = std::numeric_limits<double>::infinity();
+  double most = 0;
   for (const auto& [server, load] : loads_) {
     const bool has_said = load.free != 0 || load.lasting != 0;
     if (!has_said) return true;
     free += load.free;
-    least = std::min(least, load.free + load.lasting);
+    most = std::max(most, load.free + load.lasting);
   }
-  free += least * static_cast<double>(std::max<std::ptrdiff_t>(0, servers - std::ssize(loads_)));
+  std::vector<double> down;
+  for (const auto& [server, size] : sizes_) {
+    if (!is_up(server)) down.push_back(size);
+  }
+  // Some of those may have left the cluster for good.
+  std::ranges::sort(down, std::greater{});
+  down.resize(std::max<std::ptrdiff_t>(0, servers - std::ssize(loads_)), most);
+  for (const double size : down) free += size;
   return std::ranges::all_of(loads_, [free](const auto& entry) {
     const Load& load = entry.second;
     return free - load.free - load.lasting >= 1;

@@ -54,6 +54,7 @@ class Servers {
 
   AccessEffects& effects_;
   absl::btree_map<ServerId, Load> loads_;
+  absl::btree_map<ServerId, double> sizes_;  // as each last said, though it may be down
   absl::flat_hash_map<ServerId, Time> believed_until_;
   absl::flat_hash_map<ServerId, double> exposure_;
   absl::flat_hash_map<ServerId, Outlook> told_;
