@@ -8,10 +8,17 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A gateway with fewer cores than it counted took a rush](bug-a-rush-on-too-few-cores.md)
 - [After a restore or an expiry, saves were acknowledged and dropped](bug-acknowledged-but-not-stored-after-a-restore.md)
 - [The admin password crossed the network in the clear](bug-admin-password-in-the-clear.md)
+- [All was said to be well while no viewer had a picture](bug-all-is-well-while-nobody-has-a-picture.md)
+- [A node took its own answers to a landing crowd for a narrow link](bug-answers-taken-for-a-narrow-link.md)
 - [Notes in ASS subtitles were shown](bug-ass-notes-shown.md)
+- [A backup after a restore from the nodes replaced the only one with positions](bug-backup-after-from-nodes-drops-positions.md)
 - [A backup of a lost store replaced the last good one](bug-backup-of-a-lost-store-replaces-the-good-one.md)
+- [A backup of an empty store replaced the only good one](bug-backup-of-an-empty-store-with-nodes-off.md)
+- [A backup replaced a symbolic link](bug-backup-replaces-a-link.md)
 - [A hub with one large street and one small one refused viewers beside an idle peer](bug-big-street-small-street.md)
+- [The bundle did not run from a folder with a colon in its path](bug-bundle-in-a-folder-with-a-colon.md)
 - [Closed captions of interlaced masters were garbled](bug-captions-garbled.md)
+- [Changes were allowed after a restore that heard no node](bug-changes-allowed-though-no-node-was-heard.md)
 - [A package's checksum was not verified](bug-checksum-not-verified.md)
 - [A viewer who sat through a restore lost their closing save](bug-closing-save-lost-after-a-restore.md)
 - [Compaction stopped for good after a member was paused](bug-compaction-stops-after-a-pause.md)
@@ -26,6 +33,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A displaced player was recorded as having quit](bug-displaced-at-gateway-recorded-as-quit.md)
 - [A displaced session overwrote the new one's place](bug-displaced-session-overwrites-the-new-one.md)
 - [A displacement took back an acknowledged place](bug-displacement-takes-back-an-acknowledged-place.md)
+- [`doctor` passed what the nodes could not use](bug-doctor-passes-what-the-nodes-user-cannot-use.md)
 - [A drain could stop a node before a session's end was stored](bug-drain-drops-a-last-report.md)
 - [A drain went ahead beside peers that could not take its work](bug-drain-goes-ahead-beside-faulty-peers.md)
 - [A server with a film's only copy was called safe to stop](bug-drain-of-a-films-only-copy.md)
@@ -35,6 +43,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Some flipped bits were never mended, and could stop a cold start](bug-flipped-bit-in-applied-index-is-never-mended.md)
 - [One flipped bit in `placement` stopped the store](bug-flipped-bit-in-placement-stops-the-store.md)
 - [`forget` missed a session that was out of touch](bug-forget-misses-a-session.md)
+- [A restore from the nodes retired a title again](bug-from-nodes-undoes-an-unretire.md)
 - [With a full synch buffer and full servers, pictures that had just started stalled](bug-full-buffer-breaks-pictures.md)
 - [One full disk put two copies in one rack](bug-full-disk-two-copies-in-a-rack.md)
 - [A full node with no peer could not hide loss that began later](bug-full-node-cannot-hide-loss.md)
@@ -48,14 +57,17 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [HLS with a start waited for a dead store](bug-hls-at-a-time-waits-for-a-dead-store.md)
 - [A browser that had left an HLS film still counted as a screen](bug-hls-closed-player-displaces-a-bystander.md)
 - [With CMCD, a place was saved that nobody reached](bug-hls-cmcd-saves-unseen-place.md)
+- [An HLS viewing that came back was taken for a seek](bug-hls-comeback-overwrites-kept-place.md)
 - [Cached film was in no record](bug-hls-film-from-the-cache-is-not-recorded.md)
 - [A film seen to its end over HLS stayed unfinished](bug-hls-finished-film-stays-unfinished.md)
+- [Closing a finished HLS player erased a later place](bug-hls-finished-player-erases-later-place.md)
 - [HLS froze where the sound ended](bug-hls-freezes-where-sound-ends.md)
 - [One viewer's gap was served to later ones](bug-hls-gap-is-passed-to-later-viewers.md)
 - [hls.js moved on by 0.1 s after a stall](bug-hls-js-skips-after-a-stall.md)
 - [A long pause cut an HLS segment short](bug-hls-long-pause-loses-frames.md)
 - [The count of packaged blocks was sometimes one too many](bug-hls-packaged-one-block-more.md)
 - [One short pause left an HLS film unfinished](bug-hls-pause-leaves-film-unfinished.md)
+- [Closing a paused plain player undid a later place](bug-hls-paused-page-closes-over-later-place.md)
 - [An HLS player played on with no session](bug-hls-plays-on-with-no-session.md)
 - [A rename or retirement ended HLS viewings](bug-hls-renamed-title-breaks-viewing.md)
 - [After a replacement, HLS gave the wrong part of the film](bug-hls-replaced-title-changes-under-player.md)
@@ -85,28 +97,38 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Sound that was mixed down clipped](bug-mixed-channels-clip.md)
 - [Masters that were mostly zeros were published](bug-mostly-zeroed-master-published.md)
 - [A name in brackets was read as a list](bug-name-in-brackets-opens-another-title.md)
+- [Past 1,024 neighbors, a node's sends failed](bug-neighbor-table-overflows.md)
+- [A sidecar that corrected the name left the old licence in force](bug-new-sidecar-with-another-title.md)
 - [Newcomers were refused by servers that were less than half full](bug-newcomers-refused-while-a-start-waited.md)
+- [No alert fired for a dead member of the store](bug-no-alert-for-a-dead-store-member.md)
+- [Nothing said that an access node could not keep its catalog](bug-no-word-of-a-catalog-that-is-not-kept.md)
 - [A node that was cut from the store said "no such title"](bug-node-cut-from-store-denies-title.md)
+- [Nodes destroyed files called `catalog` and `label`](bug-nodes-erase-other-peoples-files.md)
 - [`--screen 010` meant screen 8](bug-numbers-are-misread.md)
 - [Sessions that a change of the billing key ended were told nothing](bug-old-billing-tokens-end-with-no-word.md)
+- [A restore undid changes from before the upgrade](bug-old-titles-have-no-version.md)
 - [After an outage of the store, the save that had waited longest could win](bug-older-save-wins-after-a-store-outage.md)
 - [Films went on view without the window of their sidecar](bug-on-view-without-its-window.md)
 - [One wrong bit made a film of 30 s last 191 s](bug-one-bit-lengthens-a-film.md)
 - [One box could fill the store with viewing records](bug-one-box-floods-records.md)
 - [One flipped bit spread to all three members](bug-one-flipped-bit-spreads-to-all-members.md)
+- [A cluster file that named one member rightly stopped working](bug-one-right-member-is-not-enough.md)
 - [One node's slow clock erased fresh places and records](bug-one-slow-clock-erases-a-fresh-save.md)
 - [One wrong time stamp made a sound link seem narrow](bug-one-wrong-stamp-narrows-a-link.md)
 - [A box that opened at the instant of a replace was told that the title was retired](bug-opening-at-a-replace-is-refused.md)
 - [A screen within its household's limit was displaced after an outage](bug-outage-displaces-a-bystander.md)
 - [A session that began while the store was down was recorded as lost](bug-outage-makes-records-lost.md)
+- [A pass began a film again after its licence](bug-pass-starts-film-after-licence.md)
 - [Newcomers took the streams of paused viewers](bug-pause-loses-its-stream.md)
 - [No pause could be ended after one server had died](bug-pause-sticks-after-server-dies.md)
 - [No pause could be ended once a dead access node had left its hub](bug-pause-sticks-once-dead-node-lapses.md)
 - [A paused leader dropped every node's entry as it woke](bug-paused-leader-drops-every-node.md)
 - [A paused node moved a finished record's end](bug-paused-node-moves-a-records-end.md)
+- [Servers kept no room for viewers on flash that no other node had](bug-peer-without-flash-cannot-take-over.md)
 - [A token could read and change the place in a title that it does not open](bug-place-of-a-forbidden-title-can-be-read-and-changed.md)
 - [HLS and RTSP viewers were not told of a gap](bug-players-skip-a-gap-in-silence.md)
 - [A time zone that could not be loaded was read as UTC](bug-posix-time-zone.md)
+- [A purge erased more than was named](bug-purge-erases-more-than-was-named.md)
 - [`purge` erased a title that a node cut from the store was playing](bug-purge-misses-a-node.md)
 - [The viewer of a purged film was never stopped or told](bug-purged-film-never-ends.md)
 - [A box that rebooted was recorded as displaced](bug-rebooted-box-recorded-as-displaced.md)
@@ -116,10 +138,14 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A refused opening stopped the screen's film](bug-refused-opening-stops-the-player.md)
 - [With two screens on one film, one's closing save was refused](bug-refused-screen-spoils-the-last-save.md)
 - [A removal waited for nothing while the catalog was lost](bug-removal-while-the-catalog-is-lost.md)
+- [A rename stored a name that was too long](bug-rename-stores-too-long-a-name.md)
 - [A new token with the same claim was ignored](bug-renewal-under-new-key-ignored.md)
 - [A playing box swapped its good token for an expired one](bug-renewal-with-a-dead-token-is-never-rejected.md)
+- [After the upgrade, a repeated ingest undid the operator's labels](bug-repeat-after-upgrade-undoes-the-operator.md)
+- [Bringing back a lost film replaced another](bug-repeat-replaces-another-film.md)
 - [Ingesting a library again undid `describe`, `retire` and `rename`](bug-repeat-undoes-the-operator.md)
 - [A replace after a rename or a retire published a film with no window](bug-replace-after-rename-or-retire.md)
+- [No ingest changed a leaked key](bug-replace-keeps-a-leaked-key.md)
 - [`ingest --replace` undid a change that was made during its upload](bug-replace-undoes-a-change.md)
 - [Labels could not be taken from a title that had been replaced](bug-replaced-title-keeps-its-old-labels.md)
 - [A restart beside a hung member stopped the store](bug-restart-beside-a-hung-member-stops-the-store.md)
@@ -137,6 +163,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Servers kept more room for a node's failure than they had](bug-room-larger-than-the-server.md)
 - [A second rotation discarded the key in use](bug-rotate-twice-discards-the-key.md)
 - [FFmpeg could not fall back to TCP](bug-rtsp-ffmpeg-cannot-fall-back-to-tcp.md)
+- [An RTSP jump saved the place that it left](bug-rtsp-jump-saves-the-old-place.md)
 - [A skip over RTSP lost the saved place](bug-rtsp-mpv-skip-after-resume.md)
 - [Two RTSP players displaced each other in turn](bug-rtsp-players-displace-each-other.md)
 - [Opening again dropped the saves that waited](bug-rtsp-replay-at-the-end.md)
@@ -154,24 +181,32 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A scan undid the skip before it](bug-scan-undoes-a-jump.md)
 - [A second removal did not wait for its films](bug-second-removal-does-not-wait.md)
 - [A server never forgot a group that a node had joined](bug-server-never-forgets-groups.md)
+- [Servers that were cut from the store were dropped, though they served](bug-servers-cut-from-store-stop-all-play.md)
 - [Servers that shared a folder deleted every film](bug-servers-on-one-folder.md)
 - [A shorter master stranded places and bookmarks](bug-shorter-master-strands-places.md)
+- [A sidecar that arrived during the copies was missed](bug-sidecar-arrives-during-the-copy.md)
 - [A sidecar could not take labels away](bug-sidecar-cannot-take-labels-away.md)
+- [A later sidecar took away the operator's labels](bug-sidecar-drops-the-operators-labels.md)
 - [A line with a round trip of 1.3 s saved nothing](bug-slow-line-saves-nothing.md)
 - [The pause for a slow reader cancelled the viewer's control](bug-slow-reader-cancels-control.md)
 - [In a box of 4 s, a scan of a film with 2 s groups never began](bug-small-box-cannot-scan.md)
+- [A running ingest took a newer window away](bug-stale-ingest-reopens-a-window.md)
 - [Nodes that were out of touch were believed in the wrong order](bug-stale-nodes-disagree.md)
 - [A gateway that was starting denied its titles](bug-starting-gateway-says-no-such-title.md)
+- [`status` counted refusals that nobody had](bug-status-counts-refusals-that-nobody-had.md)
 - [`status` passed while the store had lost its catalog](bug-status-passes-with-a-lost-catalog.md)
 - [`status` passed for a second while every copy of a film was gone](bug-status-passes-with-a-lost-film.md)
+- [`status` passed for a server or a gateway that was cut off](bug-status-passes-with-a-node-cut-off.md)
 - [With the store down, a resume started at 0 and lost the place](bug-store-down-resume-starts-over.md)
 - [A rewind storm froze access nodes that had room for it](bug-storm-collapses-roomy-cluster.md)
 - [Subtitles were misplaced across a jump of the clock](bug-subtitles-over-a-jump-of-the-clock.md)
+- [Surplus copies stayed beside a full disk](bug-surplus-stays-beside-a-full-disk.md)
 - [Tapping skip stopped the picture](bug-tapping-skip-stops-the-picture.md)
 - [`titles copies` waited for ever beside a full disk](bug-titles-copies-waits-for-ever.md)
 - [`kvod token --allow kids 1234` made a token for subscriber 0](bug-token-for-the-wrong-subscriber.md)
 - [Tracks got wrong flags from their names](bug-track-flags-from-names.md)
 - [A new server at a dead one's address was counted twice](bug-two-copies-when-a-server-takes-an-old-address.md)
+- [Two drains that began together drained both access nodes](bug-two-drains-at-once.md)
 - [Two removals at once left two servers](bug-two-removals-at-once.md)
 - [Nodes with different budgets kept too little room for a failure](bug-unequal-nodes-keep-no-room.md)
 - [The units erased a folder under /var/tmp](bug-units-erase-a-folder-under-var-tmp.md)
@@ -190,3 +225,6 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A reconnection ended a renamed or retired film](bug-web-renamed-title.md)
 - [Search missed plain spellings](bug-web-search-misses-plain-letters.md)
 - [After a seek and Pause, the picture and the saves disagreed](bug-web-seek-and-pause.md)
+- [Whole films were refused as cut short](bug-whole-films-refused.md)
+- [The line that said why a node exited was not JSON](bug-why-a-node-cannot-start-is-not-json.md)
+- [Nine more layouts lost the window](bug-window-still-lost.md)

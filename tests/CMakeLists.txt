@@ -3,7 +3,7 @@
 
 # These have no deadline to keep, so they run while the machine is busy.
 set(untimed architecture audit_checks captions check damaged_masters flash_plan ingest
-            ingest_pictures ingest_timing ingest_tracks masters plan sidecars token)
+            ingest_pictures ingest_timing ingest_tracks masters open_scenarios plan sidecars token)
 # These start first. Each share of a file runs beside the others, and should take under two minutes.
 set(long audit awkward_films bad_night films hls hosts ingest ingest_pictures ingest_timing
          ingest_tracks long_pause operating plan rtsp run subscribers viewings watch web web_faults)
@@ -42,12 +42,12 @@ foreach(suite IN LISTS suites)
   if(name IN_LIST long)
     set(cost 200)
   endif()
-  # A sanitized cluster keeps time only on a quiet machine. Wide claims must start first, since ctest
-  # gives each core that comes free to any test that fits.
+  # A sanitized cluster, or a storm, keeps time only on a quiet machine. Wide claims must start
+  # first, since ctest gives each core that comes free to any test that fits.
   if(KVOD_SANITIZE AND name STREQUAL "demo")
     set(cores 16)
     set(cost 400)
-  elseif(KVOD_SANITIZE)
+  elseif(KVOD_SANITIZE OR name STREQUAL "storm")
     set(cores 8)
     set(cost 300)
   endif()
