@@ -52,6 +52,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [The gateway did not follow new access nodes](bug-gateway-dead-after-access-nodes-replaced.md)
 - [A good token was thrown away beside a bad one](bug-good-token-lost-behind-a-bad-one.md)
 - [Half a JPEG was accepted as a poster](bug-half-a-poster-is-accepted.md)
+- [A crowd's pause kept the others' controls waiting on an idle node](bug-half-time-pause-blocks-controls.md)
 - [A box that is held up names its gap late](bug-held-up-box-names-its-gap-late.md)
 - [HLS gave another film that had taken the name](bug-hls-across-a-catalog-change.md)
 - [HLS with a start waited for a dead store](bug-hls-at-a-time-waits-for-a-dead-store.md)
@@ -92,6 +93,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A line's queue was now and then one packet over](bug-line-one-packet-over.md)
 - [Tokens that could open nothing were given lists](bug-lists-for-tokens-that-open-nothing.md)
 - [One stream of a long film counted as many](bug-long-film-counted-many-times.md)
+- [Newcomers take the servers from viewers who pause for long](bug-long-pause-loses-its-server.md)
 - [A lost interlaced film of 1.0.0 could not come back](bug-lost-interlaced-film-of-1.0.0-cannot-come-back.md)
 - [A master that was replaced during its ingest was published in part](bug-master-changes-during-its-ingest.md)
 - [Sound that was mixed down clipped](bug-mixed-channels-clip.md)
@@ -190,6 +192,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A line with a round trip of 1.3 s saved nothing](bug-slow-line-saves-nothing.md)
 - [The pause for a slow reader cancelled the viewer's control](bug-slow-reader-cancels-control.md)
 - [In a box of 4 s, a scan of a film with 2 s groups never began](bug-small-box-cannot-scan.md)
+- [With one small server, a large one's death barred every newcomer](bug-small-server-bars-newcomers.md)
 - [A running ingest took a newer window away](bug-stale-ingest-reopens-a-window.md)
 - [Nodes that were out of touch were believed in the wrong order](bug-stale-nodes-disagree.md)
 - [A gateway that was starting denied its titles](bug-starting-gateway-says-no-such-title.md)

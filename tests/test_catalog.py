@@ -75,7 +75,7 @@ def test_a_replace_inherits_what_was_changed_while_it_ran(cluster, masters, tmp_
     assert replace_during(cluster, "changed", masters[1], change)[0] == 0
     [title] = on_view(cluster, "changed", "The Changed")
     assert (title["name"], title["licence_closes"], title["labels"]) == (
-        "The Changed", CLOSED, ["basic", "premium"])
+        "The Changed", CLOSED, ["premium"])
     assert len(editions(cluster, "The Changed")) == 2
     again = cluster.json("ingest", masters[1], "--name", "changed", "--replace")
     assert (again["work"], again["title"]) == ("already there", "The Changed")

@@ -67,6 +67,8 @@ GuideEntry::GuideEntry(std::optional<Metadata> metadata, const std::vector<std::
 void GuideEntry::apply(Title& title) const {
   const Title before = title;
   apply_sidecar(title);
+  // This is the operator's own word, so it overrules the labels that they gave before.
+  if (!labels_.empty()) apply_labels(title);
   note_what_was_delivered(before, title);
 }
 

@@ -84,10 +84,12 @@ class Reboot : public testing::TestWithParam<Failure> {
 };
 
 // The admission comes after about 55 ms, and the first save is acknowledged 0.1 s later.
+// With the store out, the box first asks two more nodes about the title, which takes 68 ms.
 TEST_P(Reboot, IsNotRefusedWhateverTheTiming) {
+  const Seconds later = GetParam().store_out ? 0.068 : 0;
   for (const Seconds reboot_after : {0.056, 0.08, 0.13, 0.4}) {
     for (const Seconds failure_after : {0.043, 0.046, 0.05, 0.06, 0.09, 0.14}) {
-      expect_no_refusal(reboot_after, failure_after);
+      expect_no_refusal(later + reboot_after, later + failure_after);
     }
   }
 }
