@@ -234,7 +234,9 @@ void Viewing::follow_seek(const Resource& resource) {
   const bool goes_on = is_first && from <= estimate_.place() + buffer &&
                        segments_->at(estimate_.place()) <= resource.segment;
   if (!goes_on) {
-    estimate_ = {from, deepest_buffer_};
+    // The saved place may be stale, so a player that comes back beyond it may not have sought.
+    const Seconds held = is_first && from > estimate_.place() ? buffer : 0;
+    estimate_ = {from - held, deepest_buffer_};
     // Many players begin at the film's start, whatever the playlist says, and one that comes back
     // may be such a player still.
     chose_place_ = !is_first || (saw_master_ && resource.segment > 0);

@@ -314,6 +314,14 @@ TEST_F(HlsViewing, APlayerThatComesBackShortOfTheSavedPlaceHasNotChosenAnother) 
   EXPECT_FALSE(chosen);
 }
 
+TEST_F(HlsViewing, APlayerThatComesBackFarBeyondAStalePlaceIsNotSavedAtItsBuffersEnd) {
+  stored = 1000;
+  EXPECT_EQ(fetch(190, 195), Outcome::kOk);  // its picture is at 110 s, and it holds 80 s
+  EXPECT_NEAR(place, 112, 3);
+  EXPECT_EQ(fetch(400, 403), Outcome::kOk);
+  EXPECT_NEAR(place, 400, 1);
+}
+
 TEST_F(HlsViewing, LeavingAfterALongPauseIsNoLaterAct) {
   EXPECT_EQ(fetch(0, 20), Outcome::kOk);
   run(2min);
