@@ -244,3 +244,20 @@ def test_an_hls_player_that_is_closed_in_a_pause_is_saved_where_it_paused(cluste
     paused_at_the_start.read(*segments(range(12)))
     restart_gateway(cluster)
     assert (stored_place(cluster, 17) or 0) < FPS
+
+
+def test_a_pass_buys_no_later_pass_and_a_false_one_is_not_signed(cluster):
+    def admitted_with(shown):
+        with contextlib.closing(PageSocket(cluster)) as page:
+            page.send(json.dumps({"token": token(cluster, 61), "title": TITLE, "frame": 0,
+                                  "pass": shown}))
+            notice = page.receive()
+        assert notice["event"] == "admitted"
+        wait_until(lambda: not is_watching(cluster, 61))
+        return notice["pass"]
+
+    first = admitted_with(None)
+    assert admitted_with(first) == first
+    title, serial, proof = first.split("-")
+    later = f"{int(serial, 16) + (3600 << 32):x}"
+    assert admitted_with(f"{title}-{later}-{proof}").split("-")[1] != later

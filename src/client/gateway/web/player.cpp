@@ -111,9 +111,7 @@ class Player final : public Outbox, public settop::Screen {
     if (feed_ && effect) feed_->start_afresh();
     if (notice.kind != kAdmitted) return send(notice.to_json() + "\n");
     auto admission = nlohmann::json::parse(notice.to_json());
-    admission["pass"] =
-        Pass::issue(services_.keys, subscriber_, title_, Pass::fresh_serial(auth::wall_now()))
-            .to_string();
+    admission["pass"] = Pass::issue(services_.keys, subscriber_, title_, serial_).to_string();
     send(admission.dump() + "\n");
   }
 
@@ -147,7 +145,13 @@ class Player final : public Outbox, public settop::Screen {
                    std::static_pointer_cast<Player>(shared_from_this()), channel_->get_executor());
     subscriber_ = token->claim.subscriber;
     Film film = opening->title;
-    if (opening->pass) film = opening->pass->redeem(services_.keys, subscriber_, auth::wall_now());
+    serial_ = Pass::fresh_serial(auth::wall_now());
+    if (opening->pass) {
+      const auto reopening = opening->pass->redeem(services_.keys, subscriber_, auth::wall_now());
+      // A viewing that goes on keeps its date, or each pass would buy a later one.
+      if (!reopening.ticket.empty()) serial_ = opening->pass->serial;
+      film = reopening;
+    }
     tuner_->open(std::move(film), opening->frame);
     return true;
   }
@@ -194,6 +198,7 @@ class Player final : public Outbox, public settop::Screen {
   std::optional<Feed> feed_;
   SubscriberId subscriber_{};
   TitleId title_{};
+  std::uint64_t serial_ = 0;  // of its pass
   bool reading_subtitles_ = false;
 };
 
