@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import http.client
 import json
 import os
@@ -10,6 +11,7 @@ import signal
 import socket
 import struct
 import subprocess
+import termios
 import threading
 import time
 import urllib.parse
@@ -78,6 +80,12 @@ def frozen(cluster, role):
 
 def unplug(connection):
     """From now on its host hears nothing, and so acknowledges nothing."""
+    # The filter stops only what comes in. Bytes left unacknowledged would be sent again and again,
+    # and show that the host is there.
+    give_up = time.monotonic() + 60
+    while any(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4))):
+        assert time.monotonic() < give_up
+        time.sleep(0.001)
     attach_filter = 26
     drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
     connection.setsockopt(socket.SOL_SOCKET, attach_filter,
