@@ -64,6 +64,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Closing a finished HLS player erased a later place](bug-hls-finished-player-erases-later-place.md)
 - [HLS froze where the sound ended](bug-hls-freezes-where-sound-ends.md)
 - [One viewer's gap was served to later ones](bug-hls-gap-is-passed-to-later-viewers.md)
+- [After a gateway's crash, an HLS player was saved at the end of its buffer](bug-hls-gateway-crash-saves-unseen-place.md)
 - [hls.js moved on by 0.1 s after a stall](bug-hls-js-skips-after-a-stall.md)
 - [A long pause cut an HLS segment short](bug-hls-long-pause-loses-frames.md)
 - [The count of packaged blocks was sometimes one too many](bug-hls-packaged-one-block-more.md)
@@ -120,6 +121,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A box that opened at the instant of a replace was told that the title was retired](bug-opening-at-a-replace-is-refused.md)
 - [A screen within its household's limit was displaced after an outage](bug-outage-displaces-a-bystander.md)
 - [A session that began while the store was down was recorded as lost](bug-outage-makes-records-lost.md)
+- [A pass renewed itself for ever](bug-pass-renews-itself.md)
 - [A pass began a film again after its licence](bug-pass-starts-film-after-licence.md)
 - [Newcomers took the streams of paused viewers](bug-pause-loses-its-stream.md)
 - [No pause could be ended after one server had died](bug-pause-sticks-after-server-dies.md)
@@ -213,6 +215,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Two removals at once left two servers](bug-two-removals-at-once.md)
 - [Nodes with different budgets kept too little room for a failure](bug-unequal-nodes-keep-no-room.md)
 - [The units erased a folder under /var/tmp](bug-units-erase-a-folder-under-var-tmp.md)
+- [A test's unplugged player kept sending](bug-unplugged-player-kept-sending.md)
 - [One unreadable folder stopped the whole ingest](bug-unreadable-folder-stops-ingest.md)
 - [A film that 1.0.0 made wrongly could not be made again](bug-upgrade-cannot-ingest-a-wrong-film-again.md)
 - [A vanished player kept its screen](bug-vanished-player-displaces-a-bystander.md)

@@ -106,6 +106,7 @@ def test_a_pause_that_overtakes_a_seeks_picture_shows_the_frame_that_it_saves(cl
 
 def test_a_gap_is_told_on_the_picture_itself(cluster, page):
     page.open_film(token(cluster, 6), ".start")
+    wait_until(lambda: page.frame() > FPS)  # a film that has not begun has no gap
     with frozen(cluster, "access"):
         page.says("Part of the film is missing")
         assert page.all("#stage #state")
