@@ -36,3 +36,6 @@ The last row is probably because two members must now have replayed their logs, 
 After half of the flips the store was whole within 3.1 s. The slowest round took 83 s, on a machine at a load of over 100; we did not find out why. `tests/power_cuts.py` made 147 cuts, 36 during a copy, and lost none of 92,844 writes.
 
 **What it leaves.** A fresh copy can confirm its source in the seconds before its first audit. Refusing it would stop saves at each return, while that audit hashes the others.
+
+With all the other cures, the members use 4.8 to 5.6 cores at the same rate, against 3.0 to 3.3 in 2.0.0, so the second word is only part of the cost. Dated saves are larger and have one more
+condition, but the rest was not traced.

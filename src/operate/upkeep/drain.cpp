@@ -173,6 +173,9 @@ Json drain(const cluster::Cluster& cluster, cluster::NodeName name, const DrainO
   // From the look at its peers until it says that it is draining, so that the next one sees that.
   std::optional<store::Claim> turn;
   if (!options.force) {
+    // Once before the store is asked too, since the peers can say what is wrong with it or the
+    // keys.
+    require_sound_peers(admin, peers_of(cluster, node), node);
     await([&] { return turn.emplace(cluster::store_config(cluster), kDrainClaim).is_ours(); },
           options.patience, "another drain has not yet begun");
     require_sound_peers(admin, peers_of(cluster, node), node);
