@@ -1,13 +1,13 @@
-# A line with a round trip of 1.3 s saved nothing
+# A line with a round trip of over 2.5 s saved nothing
 
-Found by a model, as an independent tester of [the saves by date](saves-by-date.md), which caused it.
+**Found by:** A model, testing the cure for saves, which had caused it.
 
-**How it showed.** It played without a flaw, but no place, bookmark or ending was stored.
+**How it showed.** With 3 s of queue on the way up, film played, and every save was answered "out of date". 2.0.0 had saved on such a line.
 
-**Cause.** The box took a date as true when it arrived, so its saves seemed a whole round trip old.
+**Cause.** A node takes a save only within 1.25 s of the date that it bears, and the box allowed at most 1.25 s for the way back and nothing for the way there.
 
-**Fix.** The answer brings back the box's own time, and the box adds half of the round trip, 1.25 s at most.
+**Fix.** The box times the round trip by the refusal, and dates the next try by when it should arrive. It still allows no more than 1.25 s for the way back, so no act seems newer for it.
 
-**Cost.** A round trip of over 2.5 s still saves nothing: dates could then be out by more than the 2 s that are promised.
+**Cost.** If the slow way is the one down, acts are dated too early by the rest of it, and can lose to another screen's within that time.
 
-**Test.** `SaverTest.AllowsForTheWayBackOnASlowLine`.
+**Test.** `Saves.ALineWithARoundTripOfSecondsStillSaves`.

@@ -36,10 +36,10 @@ Two simpler rules were dropped. "The newer session of a screen always wins" lose
 ## What it costs
 
 - The wire is of version 3. An older box's saves have no date and could undo anything, so it is rejected by name, and boxes and nodes are upgraded together.
-- A line with a round trip of over 2.5 s, or a node that runs 1.25 s late, saves nothing. The box tries the other nodes.
+- A line with a round trip of over 2.5 s saved nothing, [at first](bug-slow-line-saves-nothing.md).
 - A stored viewing grows by about 35 bytes, by about 45 for each further recent session, and by 35 for each bookmark (worked out from the fields).
 - Each save checks a ticket, and its transaction has one more condition, for `forget`. An opening writes once, where it wrote twice.
-- A box that sleeps, with its clock stopped, before a save has been acknowledged dates that save too late by the length of its sleep.
+- A box whose clock stops while it sleeps [has to be told so](bug-sleeping-box-undoes-an-evening.md).
 
 At first the admission had a save of its own. That one message more for each opening turned two marginal simulations red, one of an overloaded node
 and one of a storm. It is now sent only if no picture has come within a second. The two simulations are as marginal as they were.

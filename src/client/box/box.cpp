@@ -1,5 +1,6 @@
 #include "client/box/box.h"
 
+#include <ctime>
 #include <functional>
 #include <list>
 
@@ -46,6 +47,14 @@ Title title_of(const wire::Description& description) {
 }
 
 }  // namespace
+
+// In this order, a delay between the two readings makes it too small, which is taken for no sleep.
+Duration time_suspended() {
+  timespec booted{};
+  clock_gettime(CLOCK_BOOTTIME, &booted);
+  return std::chrono::seconds(booted.tv_sec) + std::chrono::nanoseconds(booted.tv_nsec) -
+         std::chrono::steady_clock::now().time_since_epoch();
+}
 
 // Finds out about a title, and from then on passes everything to its session.
 class Box::Impl {
@@ -121,7 +130,7 @@ class Box::Impl {
       if (uplink_.undo_renewal()) return observer_.token_rejected(now);
       if (inquiry_) inquiry_->receive(now, from, *rejection);
       if (playback_ && rejection->cause == wire::Rejection::Cause::kKey &&
-          uplink_.is_rejected_by_all(now, from, hub_)) {
+          uplink_.is_rejected_for_good(now, from, hub_)) {
         playback_->stop(now, wire::KEY_WITHDRAWN, "the token's billing key has been withdrawn");
         playback_->advance(now);
       }
@@ -129,7 +138,10 @@ class Box::Impl {
       if (message->has_description()) receive(now, from, message->description());
       if (message->has_unfinished()) listing_.receive(now, message->unfinished());
       if (message->has_saved()) {
-        for (Saver& saver : earlier_) saver.receive(now, from, message->saved());
+        for (Saver& saver : earlier_) {
+          saver.clock().notice_sleep(now);
+          saver.receive(now, from, message->saved());
+        }
         earlier_.remove_if(std::mem_fn(&Saver::idle));
       }
       if (!playback_) return;
@@ -143,7 +155,10 @@ class Box::Impl {
     now_ = now;
     if (inquiry_) take_answer(now);
     listing_.advance(now);
-    for (Saver& saver : earlier_) saver.advance(now, hub_.nodes().front().address, hub_.nodes());
+    for (Saver& saver : earlier_) {
+      saver.clock().notice_sleep(now);
+      saver.advance(now, hub_.nodes().front().address, hub_.nodes());
+    }
     earlier_.remove_if(std::mem_fn(&Saver::idle));
     if (playback_) playback_->advance(now);
     ask_again_if_missed(now);

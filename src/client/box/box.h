@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -13,6 +14,9 @@ namespace kvod::box {
 
 inline constexpr int kMinScanSpeed = 2;
 inline constexpr int kMaxScanSpeed = 32;
+
+// How long this machine has been suspended since it booted. The steady clock does not count that.
+Duration time_suspended();
 
 struct Options {
   std::string token;                  // the subscriber's, as `kvod token` prints it
@@ -30,6 +34,8 @@ struct Options {
   bool owner_names_place = false;
   // For a player that may be far behind: the box pauses at the last frame, and its owner closes it.
   bool waits_at_end = false;
+  // All the time for which the owner's clock has stood still. Null if it never does.
+  std::function<Duration()> time_asleep = time_suspended;
 };
 
 // How a viewer who was admitted to a title goes on with it, after that session has closed. Only an

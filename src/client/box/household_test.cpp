@@ -299,6 +299,16 @@ TEST_F(Household, ABoxWhoseTokenEveryNodeRejectsSaysSo) {
   EXPECT_EQ(home.ending, CloseReason::kTokenRejected);
 }
 
+TEST_F(Household, ABoxWhoseTokenIsRejectedSaysSoThoughANodeIsDead) {
+  const Home& home = switch_on(0);
+  auth::rotate(keys.billing);
+  keys.billing.previous.reset();
+  for (Node& node : nodes) node.start();
+  nodes[2].stopped = true;
+  run(45s);
+  EXPECT_EQ(home.ending, CloseReason::kTokenRejected);
+}
+
 TEST_F(Household, ARenewalThatHasExpiredIsRejectedAloud) {
   Home& home = switch_on(0);
   home.box.renew_token(token({}, -72h));

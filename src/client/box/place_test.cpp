@@ -91,6 +91,22 @@ TEST_F(BehindADecoder, APlayerThatStopsIsNeitherPlayedToNorSavedFurther) {
   EXPECT_THAT(home->effects, testing::IsEmpty());
 }
 
+TEST_F(BehindADecoder, APauseAfterAnInterruptionActsOnTheFrameOnTheScreen) {
+  for (const Duration later : {0ms, 300ms}) {
+    open(1000);
+    flush();
+    decode(3s);
+    home->stopped = true;
+    run(5s);
+    home->stopped = false;
+    run(later);
+    home->box.pause(now);
+    ASSERT_EQ(home->interruptions, 1);
+    EXPECT_EQ(home->effects.back().frame, on_screen + 1);
+    EXPECT_LE(home->saves.back(), on_screen + 1);
+  }
+}
+
 TEST_F(BehindADecoder, TheFilmEndsOnlyWhenTheScreenHasReachedItsEnd) {
   open(kTimeline.frames - 40);
   run(5s);

@@ -42,11 +42,12 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       intake_(title_, buffer_),
       playout_(title_.timeline, buffer_, observer, options.every_frame, options.decoder),
       keeper_(title_.timeline, options.owner_names_place, setup.opening),
-      saver_(now, id_, setup.began_ms, title_.id, setup.last_save_id, uplink, observer),
+      saver_({now, setup.began_ms, options.time_asleep}, id_, setup.began_ms, title_.id,
+             setup.last_save_id, uplink, observer),
       ticket_(std::move(setup.ticket)),
       give_up_at_(setup.give_up_at),
       began_ms_(setup.began_ms),
-      began_at_(now) {
+      now_(now) {
   if (setup.frame) {
     ask_admission(now, *setup.frame);
   } else {
@@ -75,6 +76,7 @@ void Playback::receive(Time now, Address from, const wire::ToBox& message) {
   } else if (message.has_recalled() && message.recalled().session() == id_) {
     receive(now, message.recalled());
   } else if (message.has_saved()) {
+    notice_sleep(now);
     saver_.receive(now, from, message.saved());
   } else if (message.has_echo() && message.echo().session() == id_) {
     wire::FromBox answer;
@@ -357,13 +359,13 @@ wire::Tally Playback::tally() const {
   wire::Tally tally;
   tally.set_began_ms(began_ms_);
   tally.set_moves(moves_ + check_in_.moves());
-  tally.set_age_ms((now_ - began_at_) / std::chrono::milliseconds(1));
+  tally.set_age_ms(saver_.clock().age(now_) / std::chrono::milliseconds(1));
   tally.set_frames_played(frames_delivered_.value_or(playout_.frames_played()));
   return tally;
 }
 
 auth::WallTime Playback::date(Time now) const {
-  const auto since_1970 = std::chrono::milliseconds(began_ms_) + (now - began_at_);
+  const auto since_1970 = std::chrono::milliseconds(saver_.clock().date_of(now));
   return auth::WallTime(std::chrono::floor<std::chrono::seconds>(since_1970));
 }
 

@@ -98,6 +98,7 @@ class Playback {
   bool withholds(Time now) const;
   FrameIndex origin() const;
   void follow_playout(Time now);
+  void notice_sleep(Time now);
   void save_stand_in(Time now);
   void save_place(Time now, Place picture);
   void reach_end(Time now);
@@ -150,8 +151,7 @@ class Playback {
   Time withhold_until_{};
 
   std::int64_t began_ms_;
-  Time began_at_;
-  Time now_ = began_at_;
+  Time now_;
   std::uint32_t moves_ = 0;
   std::optional<FrameIndex> frames_delivered_;
   wire::LineRecord line_;

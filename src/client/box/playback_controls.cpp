@@ -171,8 +171,19 @@ void Playback::save_place(Time now, Place picture) {
   next_save_ = now + to_duration(options_.save_every);
 }
 
+// A box that wakes plays on by itself. The store's answer to this save shows whether the viewer has
+// gone to another screen meanwhile.
+void Playback::notice_sleep(Time now) {
+  if (!saver_.clock().notice_sleep(now) || !admitted()) return;
+  const std::optional<Time> reached_at = playout_.reached_at(now);
+  if (!reached_at) return;
+  keeper_.left_alone(std::min(*reached_at, now - Duration(1)));
+  save_place(now, {.frame = position(now), .at = reached_at});
+}
+
 void Playback::catch_up(Time now) {
   now_ = std::max(now_, now);
+  notice_sleep(now);
   if (!admitted()) return;
   keeper_.advance(now);
   if (saver_.holds_place()) keeper_.attended();

@@ -95,13 +95,16 @@ void Playout::stop(Time now) {
 }
 
 void Playout::begin(Time now, const Command& command) {
+  const bool goes_on = command.automatic && course_.speed == 1 && command.frame == next_;
   next_ = command.frame;
   if (command.kind == CommandKind::kPause) return;
   phase_ = command.kind == CommandKind::kScan ? Phase::kScanning : Phase::kPlaying;
   course_ = {course_.timeline, command.frame, now, command.speed};
   next_picture_ = 0;
   scanned_at_ = now;
-  if (screen_) {
+  if (screen_ && goes_on) {
+    screen_->go_on(now, command.frame);
+  } else if (screen_) {
     frames_played_ = frames_played();
     handed_over_ = 0;
     screen_->restart(now, command.frame);
@@ -294,9 +297,9 @@ bool Playout::over() const {
 }
 
 FrameIndex Playout::place() const {
-  const bool moving = phase_ == Phase::kPlaying || phase_ == Phase::kHeld ||
-                      phase_ == Phase::kScanning || phase_ == Phase::kEnded;
-  if (!screen_ || !moving) return std::min(next_, course_.timeline.frames - 1);
+  const bool still =
+      phase_ == Phase::kWaiting || phase_ == Phase::kPaused || phase_ == Phase::kRewound;
+  if (!screen_ || still) return std::min(next_, course_.timeline.frames - 1);
   if (!screen_->named()) return screen_->first();
   if (course_.speed != 1) return screen_->seen();
   return std::min(screen_->seen() + 1, course_.timeline.frames - 1);

@@ -11,9 +11,10 @@ constexpr Duration kRepeat = 100ms;
 constexpr Duration kSlowRepeat = 2s;
 constexpr Duration kNextNode = 500ms;
 constexpr Duration kFirstPicture = 1s;
-constexpr std::int64_t kLongestWayBackMs = 1250;
 constexpr Duration kLinger = 5s;
 constexpr std::size_t kMaxPending = 64;
+
+std::int64_t box_ms(Time now) { return now.time_since_epoch() / 1ms; }
 
 // Empty if it counts as saved.
 std::string_view why_not_saved(wire::Saved::Outcome outcome) {
@@ -44,14 +45,14 @@ bool Saver::Pending::speaks_for(const Pending& earlier) const {
   return earlier.kind == SaveKind::kPosition && (earlier.id == 0 || as_sure);
 }
 
-Saver::Saver(Time now, std::uint64_t session, std::int64_t began_ms, TitleId title,
+Saver::Saver(StoreClock clock, std::uint64_t session, std::int64_t began_ms, TitleId title,
              std::uint64_t last_id, Uplink& uplink, Observer& observer)
     : session_(session),
       began_ms_(began_ms),
       title_(title),
       uplink_(uplink),
       observer_(observer),
-      clock_{now, began_ms},
+      clock_(std::move(clock)),
       ids_(last_id) {}
 
 // The first picture's save says as much, so the store is mostly spared this one.
@@ -98,10 +99,8 @@ void Saver::receive(Time now, Address from, const wire::Saved& saved) {
   const auto found = std::ranges::find(saves_, saved.sequence(), &Pending::sequence);
   if (found == saves_.end() || saved.session() != session_) return;
   if (saved.outcome() == wire::Saved::OUT_OF_DATE) {
-    // If the answer took far more or less than half of the round trip, the next is refused too.
-    const std::int64_t own_ms = now.time_since_epoch() / 1ms;
-    const std::int64_t sent_ms = std::clamp(saved.box_ms(), own_ms - 2 * kLongestWayBackMs, own_ms);
-    clock_ = {now, possible_date(saved.date_ms()) + (own_ms - sent_ms) / 2};
+    const std::int64_t sent_ms = std::clamp<std::int64_t>(saved.box_ms(), 0, box_ms(now));
+    clock_.correct(now, Time(std::chrono::milliseconds(sent_ms)), saved.date_ms());
     if (!std::exchange(found->attempts.corrected, true)) send(now, *found, from);
     return;
   }
@@ -135,7 +134,7 @@ void Saver::tell(Time now, const Pending& save, std::string_view why_not) {
 
 std::int64_t Saver::date_of(Time at) const {
   if (stored_place_ && stored_place_->at == at) return stored_place_->date_ms;
-  return clock_.date_ms + (at - clock_.at) / 1ms;
+  return clock_.date_of(at);
 }
 
 // An outage of the store is not made worse by repeats: they thin out as it goes on.
@@ -180,8 +179,8 @@ void Saver::send(Time now, const Pending& save, Address node) {
   body.set_date_ms(date_of(save.place.at.value_or(now)));
   body.set_keeps_any(save.place.keeps_any);
   if (pressed_at_) body.set_pressed_ms(date_of(*pressed_at_));
-  body.set_sent_ms(date_of(now));
-  body.set_box_ms(now.time_since_epoch() / 1ms);
+  body.set_sent_ms(clock_.date_of_arrival(now));
+  body.set_box_ms(box_ms(now));
   body.set_bookmark(save.kind != SaveKind::kPosition);
   body.set_removes(save.kind == SaveKind::kBookmarkRemoval);
   body.set_closing(save.sequence == closing_sequence_);

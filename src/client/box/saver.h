@@ -1,26 +1,21 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "client/box/observer.h"
+#include "client/box/store_clock.h"
 #include "client/box/uplink.h"
 
 namespace kvod::box {
-
-// A node's word of the date, within the years from 1970 to 2200, so that no sum with it overflows.
-inline std::int64_t possible_date(std::int64_t ms) {
-  return std::clamp<std::int64_t>(ms, 0, 7'258'118'400'000);
-}
 
 // A session's dealings with the store, through any access node. It repeats each request until that
 // is answered, and dates each save by when the viewer acted, on the store's clock.
 class Saver {
  public:
-  // The store's date is `began_ms` now. The observer's ids for saves follow `last_id`.
-  Saver(Time now, std::uint64_t session, std::int64_t began_ms, TitleId title,
+  // The observer's ids for saves follow `last_id`.
+  Saver(StoreClock clock, std::uint64_t session, std::int64_t began_ms, TitleId title,
         std::uint64_t last_id, Uplink& uplink, Observer& observer);
 
   void recall(Time now) { recalling_ = {now, now}; }
@@ -40,6 +35,8 @@ class Saver {
   void advance(Time now, Address first, std::span<const Node> nodes);
   Time deadline() const;
 
+  StoreClock& clock() { return clock_; }
+  const StoreClock& clock() const { return clock_; }
   std::uint64_t last_id() const { return ids_; }
   // The last place that it saved is the one that the store held then.
   bool holds_place() const { return holds_place_; }
@@ -83,8 +80,8 @@ class Saver {
   Observer& observer_;
 
   std::string ticket_;
-  Dated clock_;  // the store's, as last told
-  // The last place that was stored keeps its date, since the box's clock may stop while it sleeps.
+  StoreClock clock_;
+  // The last place that was stored keeps its date, however the box's clock has drifted since.
   std::optional<Dated> stored_place_;
   bool holds_place_ = false;
   std::optional<Time> pressed_at_;

@@ -24,7 +24,7 @@ class SaverTest : public testing::Test, public Observer, public wire::Network {
 // The store's clock is the box's, and each way takes 900 ms.
 TEST_F(SaverTest, AllowsForTheWayBackOnASlowLine) {
   const std::array nodes{Node{.address = {1, 1}}};
-  Saver saver(Time(10s), 1, 9'100, TitleId{7}, 0, uplink, *this);
+  Saver saver({Time(10s), 9'100, nullptr}, 1, 9'100, TitleId{7}, 0, uplink, *this);
   saver.save(Time(20s), {42});
   saver.advance(Time(20s), nodes[0].address, nodes);
   wire::Saved answer;
@@ -41,7 +41,7 @@ TEST_F(SaverTest, AllowsForTheWayBackOnASlowLine) {
 TEST_F(SaverTest, TheLastSaveGoesOnToEndTheRecordThoughAnEarlierOneIsFenced) {
   const std::array nodes{Node{.address = {1, 1}}};
   const Time now(10s);
-  Saver saver(now, 1, 0, TitleId{7}, 0, uplink, *this);
+  Saver saver({now, 0, nullptr}, 1, 0, TitleId{7}, 0, uplink, *this);
   saver.save(now, {42});
   saver.close(now, Place{50}, {});
   wire::Saved fenced;

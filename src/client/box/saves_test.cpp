@@ -1,4 +1,6 @@
 // Several screens of one household on one film: what the viewer did later wins.
+#include <ranges>
+
 #include "client/box/test_field.h"
 #include "client/box/uplink.h"
 
@@ -124,6 +126,76 @@ TEST_F(Saves, ABoxWhoseClockRunsWrongIsPutRight) {
     home.box.close(home.clock());
     run(1s);
   }
+}
+
+TEST_F(Saves, ALineWithARoundTripOfSecondsStillSaves) {
+  Home& home = switch_on(screen(0), 100);
+  std::deque<std::pair<Time, Bytes>> queue;
+  home.rewrite = [&](Bytes& datagram) {
+    queue.emplace_back(now + 3s, datagram);
+    datagram.back() ^= 1;
+  };
+  home.box.bookmark(now);
+  for (const Time until = now + 12s; now < until; run(1ms)) {
+    for (; !queue.empty() && queue.front().first <= now; queue.pop_front()) {
+      nodes[0].logic->receive(now, home.address, queue.front().second);
+    }
+  }
+  EXPECT_THAT(stored().bookmarks, testing::SizeIs(1));
+}
+
+class Laptop : public Saves {
+ protected:
+  Laptop() {
+    Options its = screen(0);
+    its.time_asleep = [this] { return laptop == nullptr ? Duration() : laptop->slept; };
+    laptop = &switch_on(its, 100, 3s);
+  }
+  FrameIndex sleep_through_another_screens_evening() {
+    const Time since = now;
+    laptop->stopped = true;
+    run(10s);
+    const FrameIndex later = quit(switch_on(screen(1, 1), 5000));
+    run(10s);
+    laptop->slept += now - since;
+    laptop->stopped = false;
+    return later;
+  }
+
+  Home* laptop = nullptr;
+};
+
+TEST_F(Laptop, APauseThatWasNotSavedBeforeItSleptUndoesNothing) {
+  cut_line(*laptop);
+  laptop->box.pause(now);
+  const FrameIndex later = sleep_through_another_screens_evening();
+  cut_line(*laptop, false);
+  run(3s);
+  EXPECT_EQ(laptop->saves_acknowledged, laptop->saves.size());
+  EXPECT_EQ(stored().frame, later);
+  laptop->box.jump(laptop->clock(), 700);
+  run(1s);
+  EXPECT_EQ(stored().frame, 700);
+}
+
+TEST_F(Laptop, ItsRecordEndsWhenItWasClosed) {
+  sleep_through_another_screens_evening();
+  run(2s);
+  laptop->box.close(laptop->clock());
+  run(1s);
+  const auto record = std::ranges::min(memory().reports() | std::views::values, {},
+                                       [](const auto& one) { return one.name.began; });
+  EXPECT_GT(record.date().time_since_epoch(), now.time_since_epoch() - 2s);
+}
+
+TEST_F(Laptop, PlayingOnAsItWakesUndoesNothingUntilItsViewerActs) {
+  const FrameIndex later = sleep_through_another_screens_evening();
+  run(25s);
+  ASSERT_EQ(laptop->box.state(), State::kPlaying);
+  EXPECT_EQ(stored().frame, later);
+  laptop->box.pause(laptop->clock());
+  run(1s);
+  EXPECT_EQ(stored().frame, laptop->saves.back());
 }
 
 TEST_F(Saves, AScreenThatIsRefusedOrShowsNothingMovesNoPlace) {
@@ -256,8 +328,22 @@ TEST_F(Saves, AnEndingIsRecordedThoughTheStoreWasDownThroughout) {
   EXPECT_EQ(memory().reports().begin()->second.end, store::SessionEnd::kQuit);
 }
 
-TEST_F(Saves, ATokenReadsAndWritesOnlyThePlacesOfTitlesThatItOpens) {
+// With true, the title had the label until it was replaced.
+class ForbiddenTitle : public Saves, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Replaced, ForbiddenTitle, testing::Bool());
+
+TEST_P(ForbiddenTitle, ATokenNeitherReadsNorWritesItsPlace) {
   const FrameIndex parents = quit(switch_on(screen(0), 500));
+  if (GetParam()) {
+    Title old = *directory.find(access::test::kFilm);
+    Title successor = old;
+    successor.id = TitleId{999};
+    successor.first_id = old.id;
+    old.labels = {"kids"};
+    old.retired = true;
+    directory.put(old);
+    directory.put(successor);
+  }
   const auth::Terms kids{1, 4, {auth::Terms::right_to("kids")}};
   struct Child : access::test::Host, wire::Endpoint {
     Child(Cluster& cluster, const auth::Token& token)

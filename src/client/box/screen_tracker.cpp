@@ -19,8 +19,12 @@ ScreenTracker::ScreenTracker(const Timeline& timeline, Decoder decoder)
 
 void ScreenTracker::restart(Time now, FrameIndex first) {
   first_ = first;
-  limit_ = first + capacity_;
   named_ = false;
+  go_on(now, first);
+}
+
+void ScreenTracker::go_on(Time now, FrameIndex next) {
+  limit_ = next + capacity_;
   trimmed_at_ = now;
 }
 

@@ -13,6 +13,8 @@ class ScreenTracker {
 
   // The decoder has been emptied, and `first` is the next frame that it gets.
   void restart(Time now, FrameIndex first);
+  // Play goes on by itself from `next`, and the decoder may still hold frames from before it.
+  void go_on(Time now, FrameIndex next);
   // The viewer has asked for this frame, which makes it their place before it is shown.
   void place_at(FrameIndex frame) { seen_ = frame; }
   // False for a frame outside those handed over since the restart, which end at `handed`.

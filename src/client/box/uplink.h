@@ -58,13 +58,14 @@ class Uplink {
   }
 
   // A rejection is not signed, so it counts only once no node has said anything else for a while.
-  bool is_rejected_by_all(Time now, Address from, const Hub& hub) {
+  // That is far longer if some have said nothing, since one of those may know the key.
+  bool is_rejected_for_good(Time now, Address from, const Hub& hub) {
     if (hub.find(from) == nullptr) return false;
     if (rejecting_.empty()) rejected_since_ = now;
     rejecting_.insert(from);
-    return now >= rejected_since_ + std::chrono::seconds(3) &&
-           std::ranges::all_of(hub.nodes(),
-                               [&](const Node& node) { return rejecting_.contains(node.address); });
+    const bool by_all = std::ranges::all_of(
+        hub.nodes(), [&](const Node& node) { return rejecting_.contains(node.address); });
+    return now >= rejected_since_ + std::chrono::seconds(by_all ? 3 : 30);
   }
 
   wire::Network& network() { return network_; }

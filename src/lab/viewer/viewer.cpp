@@ -204,7 +204,8 @@ class Viewer::State {
         .save_every = spec_.save_every,
         // The checker times every outage, so these viewers sit through it.
         .patience = std::numeric_limits<Seconds>::infinity(),
-        .keep_bytes = false};
+        .keep_bytes = false,
+        .time_asleep = nullptr};
     return options;
   }
 

@@ -112,13 +112,13 @@ std::optional<Refusal> Desk::refusal_to_describe(Time now, const auth::Claim& cl
 std::optional<Refusal> Desk::refusal_to_go_on(Time now, const auth::Claim& claim,
                                               const Title& title) const {
   const bool has_ended = title.window.closes && *title.window.closes <= boxes_.wall_time(now);
-  return has_ended ? check_rights(claim, title, store_.stop_list())
+  return has_ended ? check_rights(claim, title, directory_, store_.stop_list())
                    : refusal_to_open(now, claim, title);
 }
 
 std::optional<Refusal> Desk::refusal_to_open(Time now, const auth::Claim& claim,
                                              const Title& title) const {
-  const std::optional<Refusal> refusal = check_rights(claim, title, store_.stop_list());
+  const std::optional<Refusal> refusal = check_rights(claim, title, directory_, store_.stop_list());
   return refusal ? refusal : check_window(title, boxes_.wall_time(now));
 }
 
@@ -160,7 +160,7 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
   const std::uint64_t session = request.session();
   wire::ToBox empty;
   empty.mutable_recalled()->set_session(session);
-  if (const auto refusal = check_rights(caller.claim, *title, store_.stop_list())) {
+  if (const auto refusal = check_rights(caller.claim, *title, directory_, store_.stop_list())) {
     empty.mutable_recalled()->set_refusal_code(refusal->code);
     empty.mutable_recalled()->set_refusal(refusal->text);
     return boxes_.send(caller, empty);
@@ -200,7 +200,7 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
   // A session that has been stopped still has its ticket, and saves its place by that.
   const bool admitted =
       boxes_.tickets().verify(request.ticket(), claim.subscriber, title->id, request.session());
-  if (!admitted && check_rights(claim, *title, store_.stop_list())) {
+  if (!admitted && check_rights(claim, *title, directory_, store_.stop_list())) {
     ++counters_["save_fenced"];
     saved.set_outcome(wire::Saved::FENCED);
     return boxes_.send(caller, *answer);

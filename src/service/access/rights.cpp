@@ -17,10 +17,17 @@ bool opens(const auth::Claim& claim, const Title& title) {
 }
 
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
-                                    const store::StopList& stop_list) {
+                                    const Directory& directory, const store::StopList& stop_list) {
   if (stop_list.blocks(claim.subscriber)) return Refusal{wire::BLOCKED, "the account is blocked"};
-  if (opens(claim, title)) return std::nullopt;
+  const Title* successor = directory.find_by_viewings(title.viewings_id());
+  const bool replaced = successor != nullptr && !successor->retired;
+  if (opens(claim, replaced ? *successor : title)) return std::nullopt;
   return Refusal{wire::NOT_ALLOWED, "the token does not allow this title"};
+}
+
+std::optional<Refusal> check_purged(const Directory& directory, TitleId id) {
+  if (!directory.purged.contains(id)) return std::nullopt;
+  return Refusal{wire::TITLE_ERASED, "the title has been withdrawn"};
 }
 
 std::optional<Refusal> check_session(const store::SessionName& session,

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/core/directory.h"
 #include "service/access/session.h"
 #include "service/store/stop_list.h"
 
@@ -11,8 +12,10 @@ namespace kvod::access {
 
 bool opens(const auth::Claim& claim, const Title& title);
 
+// Labels are those of the title that has replaced this one, since only that can be given any.
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
-                                    const store::StopList& stop_list);
+                                    const Directory& directory, const store::StopList& stop_list);
+std::optional<Refusal> check_purged(const Directory& directory, TitleId id);
 // Whether it has been displaced, or its subscriber forgotten. Neither can be undone.
 std::optional<Refusal> check_session(const store::SessionName& session,
                                      const store::StopList& stop_list);

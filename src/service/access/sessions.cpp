@@ -14,11 +14,6 @@ constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not 
 constexpr Duration kStatusRepeat = 40ms;
 constexpr Duration kTidyEvery = 1s;
 
-std::optional<Refusal> check_purged(const Directory& directory, TitleId id) {
-  if (!directory.purged.contains(id)) return std::nullopt;
-  return Refusal{wire::TITLE_ERASED, "the title has been withdrawn"};
-}
-
 }  // namespace
 
 Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxes,
@@ -277,7 +272,6 @@ void Sessions::take_answers(Time now) {
   }
 }
 
-// Labels are those of the title that has replaced this one, since only that can be given any.
 std::optional<Refusal> Sessions::refusal_of(Time now, const auth::Caller& caller, TitleId id,
                                             const store::SessionName& session,
                                             store::Date admitted) const {
@@ -292,9 +286,7 @@ std::optional<Refusal> Sessions::refusal_of(Time now, const auth::Caller& caller
   if (list.stale && admitted > list.known_at(session.subscriber, now, boxes_.date(now))) {
     return std::nullopt;
   }
-  const Title* successor = directory_.find_by_viewings(title->viewings_id());
-  const bool replaced = successor != nullptr && !successor->retired;
-  return check_rights(caller.claim, replaced ? *successor : *title, list);
+  return check_rights(caller.claim, *title, directory_, list);
 }
 
 bool Sessions::stop_if_forbidden(Time now, Session& session) {

@@ -44,6 +44,7 @@ class Host : public wire::Network {
   wire::Endpoint* endpoint = nullptr;
   bool stopped = false;  // it hears nothing and does nothing
   double drift = 0;
+  Duration slept{};                                     // for which its clock stood still
   std::function<void(Bytes&)> rewrite = [](Bytes&) {};  // what it sends
 };
 
@@ -222,7 +223,7 @@ inline Host::Host(Cluster& cluster, Address address) : cluster(cluster), address
 }
 
 inline Time Host::clock() const {
-  return cluster.now + to_duration(to_seconds(cluster.now) * drift);
+  return cluster.now + to_duration(to_seconds(cluster.now) * drift) - slept;
 }
 
 inline void Host::send(Address to, ByteView datagram) {
