@@ -1,12 +1,17 @@
-# Newcomers take the servers from viewers who pause for long
+# Newcomers took the servers from viewers who paused for long
 
-Found by a model, as an independent tester of the fixes for 3.0.0. It is still open.
+**Found by:** A model, as an independent tester of the fixes for 3.0.0.
 
-**How it shows.** 60 viewers who share nothing pause for 65 s, and newcomers fill the servers. On real processes 5 or 6 did not get their picture back before the run ended.
+**How it showed.** 60 viewers who shared nothing paused for 65 s, and newcomers filled the servers. On real processes 5 or 6 did not get their picture back before the run ended.
 
-**Cause.** A server's standby lapses after 40 s. Only the hub's account counts longer pauses.
+**Cause.** A server's standby lapsed after 40 s. Only the hub's account counted longer pauses.
 
-**Cures considered, and not tried.** Adding paused viewers to a node's exposure on the servers would count them in the room for one node's failure, though every node's viewers may play again.
-A standby that lasts as long as the pause would be sound, but it costs streams on a busy night, and that has not been measured.
+**Fix.** At a pause the node notes the viewer's part of the server streams that it leads for the title. It tells each holder the sum, and a server keeps what all nodes have told it, or its standbys if those are more.
+The standby stays, because it takes effect at once and that word comes up to two seconds later.
 
-**Test.** `test_newcomers_leave_the_servers_room_for_a_long_pause` in `tests/test_open_scenarios.py`, which is expected to fail.
+**What was not done.** Adding paused viewers to a node's exposure would count them in the room for one node's failure, though every node's viewers may play again.
+A standby as long as the pause would be lost with its server, and a viewer who comes to a node paused would have none.
+
+**Cost.** Newcomers get less of a server: 57 watch on average in the test, where 83 did (simulated). A crowd that shared a stream counts for little, though it may scatter when it plays again. It then has the pool and the room for a failure.
+
+**Test.** `tests/scenarios/old-bugs/long-pause-loses-its-server.toml`: the longest wait fell from 36.5 s to 19 ms.

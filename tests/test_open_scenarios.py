@@ -25,12 +25,6 @@ def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path):
     assert report(tmp_path)["control_ms"]["max"] < 20_000
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a server's standby lapses after 40 s")
-def test_newcomers_leave_the_servers_room_for_a_long_pause(tmp_path):
-    kvod("simulate", OPEN / "long-pause-loses-its-server.toml", "--out", tmp_path, expect=None)
-    assert report(tmp_path)["control_ms"]["max"] < 20_000
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="boxes flee to a node that drops long packets")
 def test_boxes_flee_to_a_sound_node(tmp_path):
     assert broken(tmp_path, "fleeing-to-a-grey-node") == 0

@@ -392,6 +392,32 @@ TEST_F(Room, OnlyAFullClusterExcusesAWaitOf20Seconds) {
   EXPECT_THAT(verdict().to_string(), HasSubstr("neither its hub nor its servers were full"));
 }
 
+TEST_F(Room, ACrowdThatSharesDoesNotFillItsHubForACommand) {
+  facts->cluster.access_streams = 70;
+  const auto broken_beside = [this](FrameIndex apart, bool pauses) {
+    recording.viewers.clear();
+    for (int each = 0; each < 80; ++each) {
+      Story other(recording, each);
+      other.open(each * apart).play(4);
+      (pauses ? other.pause().wait(26) : other.play(26)).close();
+    }
+    Story(recording, 80)
+        .open(0)
+        .play(5)
+        .command(Kind::kSeek, 5000)
+        .play(22)
+        .effect()
+        .play(1)
+        .close();
+    servers_send(0);
+    return broken();
+  };
+  for (const bool pauses : {false, true}) {
+    EXPECT_EQ(broken_beside(500, pauses), "");
+    EXPECT_EQ(broken_beside(0, pauses), "refusal");
+  }
+}
+
 TEST_F(Room, ARefusalNeedsAClusterThatIsNotFarFromFull) {
   viewer.note(Open{"film-1", 0})
       .note(Refused{"the service is full"})

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "lab/check/checkers.h"
+#include "lab/check/demand.h"
 
 namespace kvod::lab {
 namespace {
@@ -25,21 +26,16 @@ void note_load(const Session& session, bool newcomer, Evidence& evidence) {
   if (session.admitted) {
     // A history does not say whether the node heard a goodbye, and it keeps room for a box that
     // may come back.
-    constexpr Seconds kMayComeBack = 200;
-    constexpr double kWithRepair = 1.135;
-    const bool gone = session.closed == Close::Reason::kEnd;
-    evidence.stays.push_back({session.admitted_at(), session.ended_at + (gone ? 0 : kMayComeBack),
-                              session.admitted->node,
-                              kWithRepair + (session.open.multicast ? 0 : 1)});
+    evidence.stays.push_back(stay_of(session.admitted_at(), session.ended_at,
+                                     session.admitted->node, session.open.multicast,
+                                     session.closed != Close::Reason::kEnd));
   }
   for (const Residence& residence : session.residences) {
     evidence.nodes.insert({Role::kAccess, residence.node});
   }
   for (const Stretch& stretch : session.stretches) {
-    constexpr Seconds kStandby = 40;
-    if (stretch.mode == Stretch::Mode::kPause || stretch.mode == Stretch::Mode::kScan) {
-      const Seconds until = std::min(stretch.until, stretch.from + kStandby);
-      evidence.standstills.push_back({.from = stretch.from, .until = until, .streams = 1});
+    if (stretch.mode == Stretch::Mode::kScan) {
+      evidence.standstills.push_back({.from = stretch.from, .until = stretch.until, .streams = 1});
     }
     for (const Line& line : stretch.picture) {
       if (const auto* run = std::get_if<Frames>(&line.event)) {
@@ -80,6 +76,12 @@ const Reading* Evidence::reading(NodeName node, int second) const {
   return found == seconds->second.end() ? nullptr : &found->second;
 }
 
+void Evidence::note(const Usage& usage) {
+  readings[usage.node][static_cast<int>(std::lround(usage.t))] = {
+      std::max(0.0, usage.streams - usage.repair_streams - usage.filling), usage.room, usage.titles,
+      usage.streams};
+}
+
 void Evidence::merge(const Evidence& other) {
   verdict.merge(other.verdict);
   append(suspicions, other.suspicions);
@@ -110,9 +112,7 @@ Evidence examine(const Recording& recording, const std::optional<Facts>& facts,
   for (const Usage& usage : recording.usage) {
     evidence.nodes.insert(usage.node);
     if (usage.node.role == Role::kServer || usage.node.role == Role::kAccess) {
-      evidence.readings[usage.node][static_cast<int>(std::lround(usage.t))] = {
-          std::max(0.0, usage.streams - usage.repair_streams - usage.filling), usage.room,
-          usage.titles, usage.streams};
+      evidence.note(usage);
     }
     if (!facts) continue;
     check_budget(usage, *facts, evidence.verdict);

@@ -46,12 +46,12 @@ struct Admission {
   std::string title;
 };
 
-// A session's claim on its hub.
+// A claim on a hub, or on the servers.
 struct Stay {
   Seconds from = 0;
   Seconds until = 0;
   int node = 0;
-  double streams = 0;  // if it shared nothing, and its line were lossy
+  double streams = 0;
 };
 
 // What a node did in one second.
@@ -73,10 +73,12 @@ struct Evidence {
   std::optional<Seconds> last_frame_at;
   std::map<NodeName, std::map<int, Reading>> readings;  // by second
   std::vector<Stint> stints;
-  std::vector<Stay> stays;
-  std::vector<Stay> standstills;  // pauses and scans, for which a server keeps more than it sends
+  std::vector<Stay> stays;  // of sessions, as if each shared nothing and its line were lossy
+  // For which a server keeps more than it sends: scans, and any pauses that are not in the stints.
+  std::vector<Stay> standstills;
 
   const Reading* reading(NodeName node, int second) const;
+  void note(const history::Usage& usage);
   void merge(const Evidence& other);
 };
 
@@ -84,6 +86,8 @@ struct Evidence {
 Evidence examine(const history::Recording& recording, const std::optional<history::Facts>& facts,
                  const std::function<void(std::span<const history::Session>)>& also = {});
 
+// Adds the suspicions that stand to the verdict.
+void weigh(const Evidence& evidence, const std::optional<history::Facts>& facts, Verdict& verdict);
 Verdict judge(const Evidence& evidence, const std::optional<history::Facts>& facts);
 
 }  // namespace kvod::lab

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "lab/check/demand.h"
 #include "lab/check/findings.h"
 
 namespace kvod::lab {
@@ -33,21 +34,19 @@ std::vector<double> streams_by_second(const std::vector<Stay>& stays, Seconds du
 
 Fullness::Fullness(const Evidence& evidence, const history::Facts& facts,
                    std::span<const history::Outage> outages)
-    : evidence_(evidence),
-      facts_(facts),
-      outages_(outages),
-      standing_(streams_by_second(evidence.standstills, facts.duration)) {
+    : evidence_(evidence), facts_(facts), outages_(outages) {
+  SharedDemand demand = shared_demand(evidence.stints, facts.cluster);
+  demand.paused.insert(demand.paused.end(), evidence.standstills.begin(),
+                       evidence.standstills.end());
+  standing_ = streams_by_second(demand.paused, facts.duration);
+  std::map<int, std::vector<Stay>> by_node;
+  for (const Stay& stay : demand.on_plant) by_node[stay.node].push_back(stay);
+  for (const auto& [node, stays] : by_node) {
+    shared_[node] = streams_by_second(stays, facts.duration);
+  }
   std::map<int, std::vector<Stay>> by_hub;
   for (const Stay& stay : evidence.stays) by_hub[facts.cluster.hub_of(stay.node)].push_back(stay);
   for (const auto& [hub, stays] : by_hub) alone_[hub] = streams_by_second(stays, facts.duration);
-}
-
-int Fullness::size_of(int hub) const {
-  int size = 0;
-  for (int node = 0; node < facts_.cluster.access_nodes; ++node) {
-    size += facts_.cluster.hub_of(node) == hub ? 1 : 0;
-  }
-  return size;
 }
 
 bool Fullness::is_failing(NodeName node, int second) const {
@@ -58,7 +57,7 @@ bool Fullness::is_failing(NodeName node, int second) const {
 }
 
 // Viewers who fail over share nothing at first, so they count for more than they are sent.
-double Fullness::of_hub(int second, int node) const {
+double Fullness::of_hub(For whom, int second, int node) const {
   const ClusterSpec& cluster = facts_.cluster;
   const Reading* own = evidence_.reading({Role::kAccess, node}, second);
   const auto alone = alone_.find(cluster.hub_of(node));
@@ -66,13 +65,19 @@ double Fullness::of_hub(int second, int node) const {
     return kUnknown;
   }
   int working = 0;
+  double shared = 0;
   for (int other = 0; other < cluster.access_nodes; ++other) {
     if (cluster.hub_of(other) != cluster.hub_of(node)) continue;
     working += is_failing({Role::kAccess, other}, second) ? 0 : 1;
+    const Reading* reading = evidence_.reading({Role::kAccess, other}, second);
+    const auto its = shared_.find(other);
+    shared += std::max(reading == nullptr ? 0 : reading->sent,
+                       its == shared_.end() ? 0 : its->second[second]);
   }
-  const double usable = usable_of(cluster.access_streams);
-  return std::max(own->sent, alone->second[second] / left_of(working, size_of(alone->first))) /
-         usable;
+  double streams = alone->second[second];
+  if (whom == For::kCommand && !shared_.empty()) streams = std::min(streams, shared);
+  return std::max(own->sent, streams / left_of(working, size_of_hub(cluster, alone->first))) /
+         usable_of(cluster.access_streams);
 }
 
 double Fullness::of_servers(int second, double if_restarted,
@@ -99,14 +104,16 @@ double Fullness::of_servers(int second, double if_restarted,
          usable_of(facts_.cluster.server_streams);
 }
 
-double Fullness::at(int second, int node, const std::vector<int>& holders) const {
+double Fullness::at(For whom, int second, int node, const std::vector<int>& holders) const {
   if (facts_.has_other_viewers || second < 0 || second >= std::ssize(standing_)) return kUnknown;
   // The viewers of a node with no peer wait for it, and have drifted apart when it is back.
   double if_restarted = 0;
   for (const auto& [hub, streams] : alone_) {
-    if (size_of(hub) == 1) if_restarted = std::max(if_restarted, streams[second]);
+    if (size_of_hub(facts_.cluster, hub) == 1) {
+      if_restarted = std::max(if_restarted, streams[second]);
+    }
   }
-  return std::max(of_hub(second, node), of_servers(second, if_restarted, holders));
+  return std::max(of_hub(whom, second, node), of_servers(second, if_restarted, holders));
 }
 
 }  // namespace kvod::lab

@@ -11,25 +11,28 @@ class Fullness {
  public:
   static constexpr double kUnknown = std::numeric_limits<double>::infinity();
 
+  // A newcomer leaves room for all viewers to drift apart. A command may count on crowds sharing.
+  enum class For : std::uint8_t { kNewcomer, kCommand };
+
   Fullness(const Evidence& evidence, const history::Facts& facts,
            std::span<const history::Outage> outages);
 
   // The share that was taken in that second of whatever is fullest on the way from these servers
   // through that node, with room left for one failure unless one lasts. kUnknown if the history
   // does not say.
-  double at(int second, int node, const std::vector<int>& holders) const;
+  double at(For whom, int second, int node, const std::vector<int>& holders) const;
 
  private:
-  int size_of(int hub) const;
   bool is_failing(NodeName node, int second) const;
-  double of_hub(int second, int node) const;
+  double of_hub(For whom, int second, int node) const;
   double of_servers(int second, double if_restarted, const std::vector<int>& holders) const;
 
   const Evidence& evidence_;
   const history::Facts& facts_;
   std::span<const history::Outage> outages_;
-  std::map<int, std::vector<double>> alone_;  // the streams of a hub's viewers, by second
-  std::vector<double> standing_;              // the viewers who pause or scan, by second
+  std::map<int, std::vector<double>> alone_;   // the streams of a hub's viewers, by second
+  std::map<int, std::vector<double>> shared_;  // those of a node's, if the history says
+  std::vector<double> standing_;               // the servers' streams for viewers who pause or scan
 };
 
 }  // namespace kvod::lab

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "lab/check/demand.h"
 #include "lab/check/evidence.h"
 #include "lab/check/findings.h"
 #include "lab/check/fullness.h"
@@ -108,11 +109,7 @@ class Judge {
 
   std::size_t size_of_hub(int node) const {
     if (!facts_) return std::ranges::count(evidence_.nodes, Role::kAccess, &NodeName::role);
-    std::size_t size = 0;
-    for (int other = 0; other < facts_->cluster.access_nodes; ++other) {
-      size += same_hub(node, other) ? 1 : 0;
-    }
-    return size;
+    return lab::size_of_hub(facts_->cluster, facts_->cluster.hub_of(node));
   }
 
   bool no_path_at(Seconds t, const Suspicion& suspicion) const {
@@ -230,7 +227,9 @@ class Judge {
     const bool refilling = std::ranges::any_of(outages_, [&](const Outage& outage) {
       return outage.until <= second && second < film_back_at(outage, suspicion);
     });
-    return refilling ? Fullness::kUnknown : fullness_->at(second, node, *holders);
+    const auto whom = suspicion.test == Suspicion::Test::kIfFarFromFull ? Fullness::For::kNewcomer
+                                                                        : Fullness::For::kCommand;
+    return refilling ? Fullness::kUnknown : fullness_->at(whom, second, node, *holders);
   }
 
   std::optional<std::string> needless_wait(const Suspicion& suspicion) const {
@@ -300,11 +299,8 @@ std::string why_too_light(const Evidence& evidence, const std::optional<history:
 
 }  // namespace
 
-Verdict judge(const Evidence& evidence, const std::optional<history::Facts>& facts) {
-  Verdict verdict = evidence.verdict;
-  for (std::size_t promise = 0; promise < raw(Promise::kBudget); ++promise) {
-    verdict.mark_checked(static_cast<Promise>(promise));
-  }
+void weigh(const Evidence& evidence, const std::optional<history::Facts>& facts, Verdict& verdict) {
+  if (evidence.suspicions.empty()) return;
   const Judge judge(evidence, facts);
   for (const Suspicion& suspicion : evidence.suspicions) {
     if (const std::optional<std::string> grounds = judge.uphold(suspicion)) {
@@ -313,6 +309,14 @@ Verdict judge(const Evidence& evidence, const std::optional<history::Facts>& fac
       verdict.add(std::move(violation));
     }
   }
+}
+
+Verdict judge(const Evidence& evidence, const std::optional<history::Facts>& facts) {
+  Verdict verdict = evidence.verdict;
+  for (std::size_t promise = 0; promise < raw(Promise::kBudget); ++promise) {
+    verdict.mark_checked(static_cast<Promise>(promise));
+  }
+  weigh(evidence, facts, verdict);
   if (facts && !facts->has_other_viewers) check_sharing(evidence, *facts, verdict);
   verdict.too_light = why_too_light(evidence, facts);
   return verdict;

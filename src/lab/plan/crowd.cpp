@@ -10,9 +10,10 @@ using sharing::Standing;
 
 constexpr Seconds kKeepAliveEvery = 2;
 
-Crowd::Crowd(const Audience& audience, Report& report)
+Crowd::Crowd(const Audience& audience, Report& report, Docket& docket)
     : audience_(audience),
       report_(report),
+      docket_(docket),
       core_(audience.scenario().network.core, audience.catalog().front().timeline,
             audience.scenario().stream_bytes_per_s()),
       plant_(audience.scenario().network.plant, audience.catalog().front().timeline,
@@ -185,7 +186,7 @@ void Crowd::command(Nodes& nodes, Viewer& viewer, Motion motion, Seconds now) {
   end_wait(viewer, now);
   if (motion.mode == Mode::kPause) {
     end_scan(nodes, viewer, now);
-    viewer.motion = motion;
+    set_motion(viewer, motion, now);
   } else {
     viewer.wanted = motion;
     viewer.asked_at = now;
@@ -199,11 +200,30 @@ void Crowd::command(Nodes& nodes, Viewer& viewer, Motion motion, Seconds now) {
 
 void Crowd::close(Nodes& nodes, Viewer& viewer, Seconds now) {
   stay_away(nodes, viewer, now);
-  end_wait(viewer, now);
-  end_scan(nodes, viewer, now);
+  end_session(nodes, viewer, now);
   tell_close(nodes, viewer, viewer.node, now);
   admitted_ -= std::size_t{std::exchange(viewer.admitted, false)};
   viewer.node = -1;
+}
+
+void Crowd::end_session(Nodes& nodes, Viewer& viewer, Seconds now) {
+  end_wait(viewer, now);
+  end_scan(nodes, viewer, now);
+  if (!viewer.admitted) return;
+  set_motion(viewer, {}, now);
+  docket_.watched(viewer.node, viewer.seat.spec().plant.multicast, viewer.admitted_at, now);
+}
+
+void Crowd::set_motion(Viewer& viewer, const Motion& motion, Seconds now) {
+  if (viewer.admitted && viewer.motion.mode != Mode::kPlay) {
+    docket_.stood_still(viewer.motion.since, now);
+  }
+  viewer.motion = motion;
+  viewer.motion.since = now;
+}
+
+Docket::Party Crowd::party_of(const Viewer& viewer) const {
+  return {viewer.seat.visit().viewer, viewer.node, title_of(viewer)};
 }
 
 void Crowd::tell_open(Nodes& nodes, Viewer& viewer, int node, Standing standing,
@@ -247,10 +267,7 @@ void Crowd::take_stock(const Nodes& nodes, Viewer& viewer, Seconds now) {
 void Crowd::sample(Seconds now) { report_.tally.viewers.add(now, static_cast<double>(admitted_)); }
 
 void Crowd::finish(Nodes& nodes, Seconds now) {
-  for (Viewer& viewer : viewers_) {
-    end_wait(viewer, now);
-    end_scan(nodes, viewer, now);
-  }
+  for (Viewer& viewer : viewers_) end_session(nodes, viewer, now);
 }
 
 }  // namespace kvod::lab::plan

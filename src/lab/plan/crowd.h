@@ -6,6 +6,7 @@
 
 #include "lab/audience/script.h"
 #include "lab/plan/box_contents.h"
+#include "lab/plan/docket.h"
 #include "lab/plan/nodes.h"
 
 namespace kvod::lab::plan {
@@ -15,7 +16,7 @@ inline constexpr Seconds kForever = std::numeric_limits<Seconds>::infinity();
 // The audience without boxes: each viewer is a position, and the spans of film that its box holds.
 class Crowd {
  public:
-  Crowd(const Audience& audience, Report& report);
+  Crowd(const Audience& audience, Report& report, Docket& docket);
 
   Seconds deadline() const { return agenda_.empty() ? kForever : agenda_.top().at; }
   void advance(Nodes& nodes);
@@ -42,6 +43,7 @@ class Crowd {
     int node = -1;  // none: it has no session
     bool newcomer = true;
     bool admitted = false;
+    Seconds admitted_at = 0;
     bool going_home = false;
     std::uint32_t command = 0;
     std::uint32_t turn = 0;  // only the newest timer counts
@@ -100,6 +102,9 @@ class Crowd {
   sharing::Command ask_for(Viewer& viewer, const Motion& motion);
   Seconds time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now);
   bool jumps_the_queue(const Nodes& nodes, const Viewer& newcomer, Seconds now) const;
+  Docket::Party party_of(const Viewer& viewer) const;
+  void set_motion(Viewer& viewer, const Motion& motion, Seconds now);
+  void end_session(Nodes& nodes, Viewer& viewer, Seconds now);
   void end_wait(Viewer& viewer, Seconds until);
   void end_scan(Nodes& nodes, Viewer& viewer, Seconds now);
   int live_node(const Nodes& nodes, const Viewer& viewer, int but = -1);
@@ -107,6 +112,7 @@ class Crowd {
 
   const Audience& audience_;
   Report& report_;
+  Docket& docket_;
   Overhead core_;
   Overhead plant_;
   Random random_;

@@ -31,8 +31,7 @@ void Crowd::on_granted(Nodes& nodes, Viewer& viewer, const Event& event) {
   if (event.node != viewer.node) return;
   end_scan(nodes, viewer, now);
   if (viewer.wanted) {
-    viewer.motion = *viewer.wanted;
-    viewer.motion.since = now;
+    set_motion(viewer, *viewer.wanted, now);
     // One exchange with a server takes up to a turn here, but only a round trip on the wire.
     const bool prompt = now - viewer.asked_at <= Nodes::kTurn;
     const Seconds granted_at =
@@ -51,6 +50,7 @@ void Crowd::on_granted(Nodes& nodes, Viewer& viewer, const Event& event) {
   if (viewer.admitted) return;
 
   viewer.admitted = true;
+  viewer.admitted_at = now;
   ++admitted_;
   viewer.seat.admitted(now);
   if (viewer.newcomer && jumps_the_queue(nodes, viewer, now)) {
@@ -87,6 +87,7 @@ void Crowd::on_refused(Viewer& viewer, const Event& event) {
     return;
   }
   report_.tally.sessions_refused += std::uint64_t{report_.tally.measures(event.at)};
+  docket_.refused(party_of(viewer), viewer.asked_at, event.at);
   viewer.wanted.reset();
   viewer.node = -1;
   viewer.seat.refused(event.at);
@@ -147,6 +148,7 @@ void Crowd::end_wait(Viewer& viewer, Seconds until) {
     Distribution& times = viewer.opening ? report_.tally.start_ms : report_.tally.control_ms;
     times.add((until - viewer.asked_at) * 1000);
   }
+  if (!viewer.opening) docket_.waited(party_of(viewer), viewer.asked_at, until);
   waiting_.erase({viewer.asked_at, &viewer});
   viewer.wanted.reset();
   viewer.opening = false;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/core/directory.h"
+#include "lab/plan/docket.h"
 #include "lab/plan/meter.h"
 #include "lab/report/report.h"
 #include "service/flash/popularity.h"
@@ -58,7 +59,7 @@ class Nodes {
   int busiest(Role role, Seconds now);
 
   void sample(Seconds now);  // once a second
-  void report(Report& report);
+  void report(Report& report, Docket& docket);
 
  private:
   struct Node;
@@ -69,7 +70,7 @@ class Nodes {
   void connect(int server, int access, Seconds now);
   void mount_flash(int node, Seconds now);
   void tend_flash(Seconds now);
-  void report_usage(Node& node, NodeName name, double budget, Report& report);
+  void report_usage(Node& node, NodeName name, double budget, Report& report, Docket& docket);
 
   const Scenario& scenario_;
   const Directory& directory_;

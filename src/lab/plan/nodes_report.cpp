@@ -1,9 +1,8 @@
 // What the nodes sent and held, sampled each second and summed up at the end.
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <cmath>
 
+#include "lab/check/checkers.h"
 #include "lab/plan/node.h"
 
 namespace kvod::lab::plan {
@@ -27,6 +26,7 @@ void Nodes::sample(Seconds now) {
     usage.merges = figures.merges - node->last.merges;
     usage.merges_failed = figures.merges_failed - node->last.merges_failed;
     usage.merge_times = node->policy->take_merge_times();
+    if (figures.longest_turn > node->last.longest_turn) usage.turn_ms = 1000 * figures.longest_turn;
     node->last = figures;
     if (!measured) {
       usage.merge_times = {};
@@ -38,20 +38,22 @@ void Nodes::sample(Seconds now) {
   tend_flash(now);
 }
 
-void Nodes::report(Report& report) {
+void Nodes::report(Report& report, Docket& docket) {
   const Seconds measured = scenario_.duration - scenario_.measure_from;
   const auto keep_most = [&](const std::string& key, double value) {
     report.counters[key] = std::max(report.counters[key], value);
   };
   keep_most("server_reserved_total_max", most_reserved_);
   for (const auto& server : servers_) {
-    report_usage(*server, {Role::kServer, server->index}, scenario_.cluster.server_streams, report);
+    report_usage(*server, {Role::kServer, server->index}, scenario_.cluster.server_streams, report,
+                 docket);
     keep_most("server_messages_per_s_max", static_cast<double>(server->messages) / measured);
     keep_most("server_bookkeeping_bytes_max", static_cast<double>(server->policy->bookkeeping()));
     keep_most("server_reserved_max", server->most_reserved);
   }
   for (const auto& node : access_) {
-    report_usage(*node, {Role::kAccess, node->index}, scenario_.cluster.access_streams, report);
+    report_usage(*node, {Role::kAccess, node->index}, scenario_.cluster.access_streams, report,
+                 docket);
     keep_most("access_messages_per_s_max", static_cast<double>(node->messages) / measured);
     keep_most("access_reserved_max", node->most_reserved);
     keep_most("access_bookkeeping_bytes_max", static_cast<double>(node->policy->bookkeeping()));
@@ -61,7 +63,7 @@ void Nodes::report(Report& report) {
   }
 }
 
-void Nodes::report_usage(Node& node, NodeName name, double budget, Report& report) {
+void Nodes::report_usage(Node& node, NodeName name, double budget, Report& report, Docket& docket) {
   node.meter.settle_all(to_time(scenario_.duration));
   const std::vector<double> paced = node.meter.paced.by_second();
   const std::vector<double> bursts = node.meter.bursts.by_second();
@@ -84,12 +86,8 @@ void Nodes::report_usage(Node& node, NodeName name, double budget, Report& repor
     usage.interaction_streams = interaction[second];
     usage.repair_streams = repair[second];
     report.tally.add(usage);
-    if (steady > budget || usage.buffer > scenario_.cluster.synch_buffer) {
-      report.verdict.add({.promise = Promise::kBudget,
-                          .t = usage.t,
-                          .what = fmt::format("{} needs {:.0f} streams and {:.0f} s of buffer",
-                                              name.to_string(), steady, usage.buffer)});
-    }
+    docket.note(usage);
+    check_budget(usage, report.facts, report.verdict);
   }
 }
 

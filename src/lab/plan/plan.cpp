@@ -99,7 +99,8 @@ Report plan(const Scenario& scenario, int threads) {
   report.verdict.mark_checked(Promise::kBudget);
 
   Nodes nodes(scenario, directory, learn_the_past(audience));
-  Crowd crowd(audience, report);
+  Docket docket;
+  Crowd crowd(audience, report, docket);
   Faults faults(scenario, nodes, crowd, report);
   for (std::int64_t turn = 0; turn * Nodes::kTurn < scenario.duration; ++turn) {
     const Seconds now = turn * Nodes::kTurn;
@@ -112,7 +113,8 @@ Report plan(const Scenario& scenario, int threads) {
     for (const Answer& answer : nodes.run_turn(now + Nodes::kTurn)) crowd.hear(answer);
   }
   crowd.finish(nodes, scenario.duration);
-  nodes.report(report);
+  nodes.report(report, docket);
+  docket.judge(report.facts, report.faults, report.verdict);
   return report;
 }
 

@@ -69,7 +69,7 @@ double Budget::ceiling(Priority priority) const {
   if (priority == Priority::kFailover) return usable;
   const double unharmed = usable - for_failure_;
   // With no room for a failure to fall back on, those who have paused need their standby.
-  const double standby = standby_.peak();
+  const double standby = std::max(standby_.peak(), for_paused_);
   if (priority == Priority::kControl) {
     return std::min(unharmed + yielding_, usable - std::min(standby, most_for_paused()));
   }

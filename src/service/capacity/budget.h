@@ -28,7 +28,7 @@ struct Margins {
 //   headroom    only for starts and catching up, so that a full node can still build a lead
 //   a failure   for the viewers of a peer that dies, and for pictures that stand still
 //   the pool    for controls
-//   standby     for viewers who have just paused
+//   standby     for viewers who have paused
 //   the rest    for newcomers
 //
 // Starts are brief, so they may use whatever is free in any layer.
@@ -60,7 +60,12 @@ class Budget {
   bool can_start(StartRate rate) const;
   // Keeps what a start would take, for one that is about to be made.
   [[nodiscard]] Lease hold_start(StartRate rate);
-  [[nodiscard]] Lease stand_by(Time now) { return standby_.book({1, now, now + kStandby}); }
+  // Takes effect in the instant of a pause, and lapses.
+  [[nodiscard]] Lease stand_by(Time now, double streams = 1) {
+    return standby_.book({streams, now, now + kStandby});
+  }
+  // What all who are paused will want back, whether or not their standby has lapsed.
+  void keep_for_paused(double streams) { for_paused_ = streams; }
 
   double streams() const { return streams_; }
   double reserved() const { return lasting_.peak(); }
@@ -69,8 +74,7 @@ class Budget {
   double free_for(Priority priority) const { return ceiling(priority) - reserved(); }
   double pool() const { return pool_of(streams_ - for_failure_); }
   double pool_of(double streams) const;
-  // The most that is kept from controls for paused viewers. A stream each for a crowd that shared
-  // one can be more than the whole budget.
+  // The most that is kept from controls for paused viewers, who may never play again.
   double most_for_paused() const;
 
  private:
@@ -82,6 +86,7 @@ class Budget {
   Margins margins_;
   double for_failure_ = 0;
   double yielding_ = 0;
+  double for_paused_ = 0;
   Ledger lasting_{std::chrono::milliseconds(250)};
   Ledger starts_{std::chrono::milliseconds(20)};
   Ledger standby_{std::chrono::seconds(1)};

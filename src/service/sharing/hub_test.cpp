@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "service/sharing/stream_lease.h"
@@ -57,6 +58,60 @@ TEST_F(Hub, OnceANodeHasLeftItTheRestKeepNoControlWaitingForASecondFailure) {
   EXPECT_NEAR(watcher(0, 104).picture->position_at(region.now), 601, 0.2);
 }
 
+TEST_F(Hub, ANodeThatStartsBesideADeadPeerKeepsNoRoomForIt) {
+  region.nodes[0].policy.set_limits(region.now, limits_of(0, 2));
+  for (int viewer = 1; viewer <= 45; ++viewer) {
+    region.press(0, viewer, Mode::kPlay, 700, 4, Standing::kAdmitted);
+  }
+  region.run(4s);
+  for (int viewer = 1; viewer <= 45; ++viewer) {
+    region.press(0, viewer, Mode::kPlay, 10.0 * viewer);
+    region.run(600ms);
+    ASSERT_NEAR(watcher(0, viewer).picture->position_at(region.now), 10.0 * viewer, 1);
+  }
+}
+
+TEST_F(Hub, ANodeThatRestartsLearnsFromItsPeerThatAThirdHasLeft) {
+  join(3);
+  for (int count = 0; count < 50; ++count) ASSERT_TRUE(admits(1));
+  for (int viewer = 101; viewer <= 110; ++viewer) {
+    region.press(1, viewer, Mode::kPlay, 700, 4, Standing::kAdmitted);
+  }
+  region.run(1s);
+  region.nodes[1].policy.set_limits(region.now, limits_of(1, 2));
+  region.restart(0, limits_of(0, 2));
+  for (int viewer = 201; viewer <= 230; ++viewer) {
+    region.press(0, viewer, Mode::kPlay, 700, 4, Standing::kAdmitted);
+  }
+  region.run(4s);
+  for (int viewer = 201; viewer <= 220; ++viewer) {
+    region.press(0, viewer, Mode::kPlay, 10.0 * (viewer - 200));
+    region.run(600ms);
+    ASSERT_NEAR(watcher(0, viewer).picture->position_at(region.now), 10.0 * (viewer - 200), 1);
+  }
+}
+
+TEST_F(Hub, ACrowdThatPausesLeavesNewcomersAsMuchRoomAsWhenItPlayed) {
+  const auto grow = [this](int node) {
+    AccessLimits limits = limits_of(node, 2);
+    limits.streams = 120;
+    region.nodes[node].policy.set_limits(region.now, limits);
+  };
+  grow(0);
+  grow(1);
+  for (int viewer = 101; viewer <= 250; ++viewer) {
+    region.press(0, viewer, Mode::kPlay, 700 + (viewer - 101) / 10.0);
+    region.run(100ms);
+  }
+  region.run(3s);
+  for (int viewer = 101; viewer <= 250; ++viewer) {
+    ASSERT_TRUE(watcher(0, viewer).picture);
+    region.press(0, viewer, Mode::kPause, 718);
+  }
+  region.run(1s);
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(admits(0));
+}
+
 TEST_F(Hub, KeepsTheRoomOfBoxesThatFellSilentForAFewMinutes) {
   join(2);
   while (admits(viewers % 2)) {
@@ -72,6 +127,51 @@ TEST_F(Hub, KeepsTheRoomOfBoxesThatFellSilentForAFewMinutes) {
   }
   region.run(70s);
   EXPECT_TRUE(admits(1));
+}
+
+TEST_F(Hub, ExpectedToFailBoxesThatComeBackMuchLaterLeaveTheRoomForAFailure) {
+  join(2);
+  const auto fill = [this] {
+    while (admits(viewers % 2)) {
+    }
+  };
+  fill();
+  for (int viewer = 1; viewer <= 39; viewer += 2) {
+    region.nodes[0].policy.expect_back(region.now, ViewerId(viewer));
+    region.nodes[0].policy.close(region.now, ViewerId(viewer));
+  }
+  for (int tries = 0; tries < 7; ++tries) {
+    region.run(30s);
+    fill();
+  }
+  for (int viewer = 201; viewer <= 220; ++viewer) {
+    region.press(0, viewer, Mode::kPlay, 5.0 * (viewer - 200), 4, Standing::kRebooted);
+  }
+  region.run(5s);
+  ASSERT_TRUE(watcher(0, 220).picture);
+  const int streams =
+      region.nodes[0].plant.sending(region.now) + region.nodes[1].plant.sending(region.now);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(streams, 60), "streams");
+}
+
+TEST_F(Hub, ServersKeepRoomForATitleOnFlashUnlessThePeerHasThatVeryTitle) {
+  const auto stock = [this](int node, int first, int last) {
+    for (int title = first; title <= last; ++title) {
+      region.nodes[node].policy.set_resident(region.now, TitleId(title), Track::kPlay, true);
+    }
+  };
+  stock(0, 1, 300);
+  stock(1, 2, 301);
+  join(2);
+  region.run(5s);
+  const double idle = region.server.load().for_newcomers;
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(admits(0));
+  region.run(3s);
+  EXPECT_NEAR(region.server.load().for_newcomers, idle - 20, 2);
+
+  stock(1, 1, 1);
+  region.run(40s);
+  EXPECT_NEAR(region.server.load().for_newcomers, idle, 1);
 }
 
 TEST(StreamLease, CountsForOneStreamHoweverFarAheadItsPiecesAre) {

@@ -66,6 +66,16 @@ struct Outlook {
   double exposure = 0;       // the streams that its viewers would take of this server if it failed
   Seconds stream_worth = 0;  // the seconds of buffer that it would spend to save one
   bool lacks_a_server = false;  // it has lost one, whose streams the others have had to take
+  double paused = 0;            // the streams that its paused viewers will want of this server
+};
+
+// Some of the titles that a node has on flash: all whose marks are in this range, in order.
+struct FlashPage {
+  static constexpr std::size_t kMostTitles = 48;  // so that it fits a datagram
+
+  std::uint32_t first = 1;
+  std::uint32_t last = 0;
+  std::vector<std::uint32_t> marks;
 };
 
 // How full an access node is, in streams, for its hub's account.
@@ -79,7 +89,8 @@ struct Occupancy {
   double paused = 0;      // to viewers who will play again,
   double absent = 0;      // and to boxes that have fallen silent
   std::map<AccessId, double> guests;  // the exposure of other nodes' viewers, by their home
-  std::uint32_t on_flash = 0;         // titles
+  double hub_had = 0;                 // the hub's capacity when it could last bear a failure
+  FlashPage on_flash;
   double repair = 0;  // what a lone node's lines would take more if they became lossy; not told
 };
 

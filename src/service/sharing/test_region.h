@@ -136,13 +136,22 @@ class Region : ServerEffects {
   }
 
   // Opens a session, or gives a command in one. The box keeps nothing through it.
-  void press(int node, int viewer, Mode mode, Seconds position, Seconds memory = 8) {
+  void press(int node, int viewer, Mode mode, Seconds position, Seconds memory = 8,
+             Standing standing = Standing::kNewcomer) {
     const auto id = static_cast<ViewerId>(viewer);
     Watcher& watcher = nodes[node].watchers[id];
     watcher.wanted = {++watcher.command, mode, kFilm.timeline.frame_at(position)};
     if (watcher.command > 1) return nodes[node].policy.control(now, id, watcher.wanted);
-    nodes[node].policy.open(now, id, kFilm, Standing::kNewcomer,
-                            {.buffer = memory, .repair_share = 0}, watcher.wanted);
+    nodes[node].policy.open(now, id, kFilm, standing, {.buffer = memory, .repair_share = 0},
+                            watcher.wanted);
+  }
+
+  void restart(int node, const AccessLimits& limits) {
+    mail_.clear();
+    server.node_down(now, AccessId(node));
+    std::destroy_at(&nodes[node]);
+    std::construct_at(&nodes[node], *this, AccessId(node), limits)->policy.server_up(now, {});
+    server.node_up(now, AccessId(node));
   }
 
   void run(Duration duration, const std::function<void()>& each_tick = [] {}) {

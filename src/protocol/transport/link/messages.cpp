@@ -46,7 +46,11 @@ void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
   out.set_scattering(static_cast<float>(in.scattering));
   out.set_paused(static_cast<float>(in.paused));
   out.set_absent(static_cast<float>(in.absent));
-  out.set_on_flash(in.on_flash);
+  out.set_hub_had(static_cast<float>(in.hub_had));
+  auto& page = *out.mutable_on_flash();
+  page.set_first(in.on_flash.first);
+  page.set_last(in.on_flash.last);
+  page.mutable_marks()->Add(in.on_flash.marks.begin(), in.on_flash.marks.end());
   for (const auto& [home, streams] : in.guests) {
     if (out.guests_size() == kMostHomes) break;
     auto& guests = *out.add_guests();
@@ -57,11 +61,14 @@ void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
 
 std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) {
   const std::array amounts{in.capacity(),   in.streams(), in.exposure(), in.pool(),
-                           in.scattering(), in.paused(),  in.absent()};
+                           in.scattering(), in.paused(),  in.absent(),   in.hub_had()};
   if (!std::ranges::all_of(amounts, is_amount)) return std::nullopt;
   sharing::Occupancy out{AccessId{in.node()}, in.capacity(),   in.streams(), in.exposure(),
                          in.pool(),           in.scattering(), in.paused(),  in.absent()};
-  out.on_flash = in.on_flash();
+  out.hub_had = in.hub_had();
+  const auto& page = in.on_flash();
+  if (std::cmp_greater(page.marks_size(), sharing::FlashPage::kMostTitles)) return std::nullopt;
+  out.on_flash = {page.first(), page.last(), {page.marks().begin(), page.marks().end()}};
   for (const auto& guests : in.guests()) {
     if (is_amount(guests.streams())) out.guests[AccessId{guests.home()}] = guests.streams();
   }
@@ -111,6 +118,7 @@ struct Encoder {
     out.set_exposure(static_cast<float>(in.exposure));
     out.set_stream_worth(static_cast<float>(in.stream_worth));
     out.set_lacks_a_server(in.lacks_a_server);
+    out.set_paused(static_cast<float>(in.paused));
   }
   void operator()(const sharing::ForPeers& in) const {
     auto& out = *message.mutable_for_peers();
@@ -206,8 +214,9 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
     }
     case Message::kOutlook: {
       const auto& in = message.outlook();
-      if (!is_amount(in.exposure()) || !is_amount(in.stream_worth())) break;
-      return sharing::Outlook{in.exposure(), in.stream_worth(), in.lacks_a_server()};
+      const std::array amounts{in.exposure(), in.stream_worth(), in.paused()};
+      if (!std::ranges::all_of(amounts, is_amount)) break;
+      return sharing::Outlook{in.exposure(), in.stream_worth(), in.lacks_a_server(), in.paused()};
     }
     case Message::kForPeers: {
       const auto occupancy = occupancy_of(message.for_peers().occupancy());

@@ -38,8 +38,10 @@ void Exposure::count(const Viewer& viewer, int change) {
     if (in_crowd) in_crowds_ += change;
     streams += (in_crowd ? 0 : 1) + (viewer.box.hears_groups ? 0 : 1);
   }
-  if (viewer.mode == Mode::kPause) paused_ += change;
-  viewers_ += change;
+  if (viewer.mode == Mode::kPause) {
+    paused_ += change * viewer.cost.plant;
+    if (viewer.cost.in_crowd) in_crowds_ += change;
+  }
   Home& home = homes_[id];
   home = {home.viewers + change, home.streams + change * streams};
   if (home.viewers == 0) homes_.erase(id);
@@ -79,10 +81,7 @@ void Exposure::describe(Occupancy& node) const {
   node.scattering = std::min(kMostForScattering, in_crowds_);
   node.repair = std::max(0.0, unleased_repair_);
   node.absent = std::max(0.0, absent_);
-  // One who plays again will share as much as the others do, if there are others enough to tell by.
-  const int playing = viewers_ - paused_;
-  const double each = playing > paused_ ? std::min(1.0, node.streams / playing) : 1;
-  node.paused = paused_ * each;
+  node.paused = std::max(0.0, paused_);
 }
 
 }  // namespace kvod::sharing

@@ -20,7 +20,7 @@ class Exposure {
   void arrive(const Viewer& viewer, Time now);
   void advance(Time now);
 
-  // Fills in all that follows from the viewers. It needs `streams`.
+  // Fills in all that follows from the viewers.
   void describe(Occupancy& node) const;
 
  private:
@@ -37,9 +37,8 @@ class Exposure {
 
   const AccessLimits& limits_;
   std::map<AccessId, Home> homes_;  // this node among them
-  int viewers_ = 0;
-  int paused_ = 0;
-  int in_crowds_ = 0;  // viewers who would need no stream of their own at a peer
+  double paused_ = 0;               // the streams that they will want back
+  int in_crowds_ = 0;               // viewers who count for no stream of their own
   double unleased_repair_ = 0;
   std::deque<Absence> absences_;
   double absent_ = 0;

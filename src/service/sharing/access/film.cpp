@@ -18,6 +18,10 @@ StreamId Viewer::lasting_ride() const {
   return {};
 }
 
+int Viewer::riders() const {
+  return route.empty() ? 0 : film->streams[film->stream_index(route.front().phase, *this)].riders;
+}
+
 void Viewer::settle(Time now) {
   if (route.empty()) return;
   lacking = {};

@@ -53,6 +53,14 @@ struct Request {
   absl::InlinedVector<Phase, 2> awaits;  // the streams that a play is asking for
 };
 
+// What a viewer took of each hop when it last played, sharing included, and so will want back. One
+// that has yet to play here may share nothing.
+struct Cost {
+  double plant = 1;
+  double servers = 1;
+  bool in_crowd = false;
+};
+
 struct Viewer {
   ViewerId id{};
   Film* film = nullptr;
@@ -70,6 +78,7 @@ struct Viewer {
   bool catches_up = false;
   capacity::Lease asks;  // for repair, and for a scan's pictures
   capacity::Lease standby;
+  Cost cost;  // may change only while it plays
   std::optional<Request> request;
   std::optional<bool> leads;        // the planner's advice
   std::optional<Time> split_at;     // when it last resumed, until it has merged or failed to
@@ -87,6 +96,8 @@ struct Viewer {
   Seconds useful_room() const;
   // The stream that brings the end of its film, if any does.
   StreamId lasting_ride() const;
+  // Of the first stream that it rides, itself among them.
+  int riders() const;
   // Leaves out of its rides what has fallen due.
   void settle(Time now);
 };
@@ -150,6 +161,12 @@ struct Landing {
   Time at;
 };
 
+// The streams that a title's viewers do not take of the servers now, but may.
+struct Claim {
+  double exposure = 0;  // if their node fails
+  double paused = 0;    // when they play again
+};
+
 struct Film {
   TitleId id{};
   Timeline timeline;
@@ -180,8 +197,8 @@ struct Film {
   Seconds longest_hold = 0;
   Seconds most_hold = 0;  // until `shed_until`, as the buffer has overflowed
   Time shed_until{};
-  double exposure = 0;           // on the servers
-  double exposure_on_flash = 0;  // the same, while it is resident
+  Claim claim;
+  double exposure_on_flash = 0;  // its claim's, while it is resident
   double guests = 0;             // the streams that they take
 
   BlockRange all() const { return {0, timeline.blocks()}; }

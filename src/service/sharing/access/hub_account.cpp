@@ -35,9 +35,12 @@ void HubAccount::follow_limits() {
 void HubAccount::hear(const Occupancy& peer, Time now) {
   const auto found = peers_.find(peer.node);
   if (found == peers_.end()) return;
+  Peer& known = found->second;
   // It may have only just started, and know nothing of this node.
-  if (!found->second.told || now > found->second.heard_at + 2 * kTellEvery) tell_soon(now);
-  found->second = {peer, now};
+  if (!known.told || now - 2 * kTellEvery > known.heard_at) tell_soon(now);
+  known.told = peer;
+  known.heard_at = now;
+  known.on_flash.read(peer.on_flash);
 }
 
 double HubAccount::away_from(AccessId home, const Occupancy& own) const {
@@ -132,14 +135,11 @@ HubAccount::Verdict HubAccount::judge(const Occupancy& before, const Occupancy& 
   return verdict;
 }
 
-double HubAccount::without_flash_elsewhere(std::uint32_t on_flash) const {
+double HubAccount::without_flash_elsewhere(TitleId title) const {
   if (peers_.empty()) return 1;
-  double lacking = 0;
-  for (const auto& [id, peer] : peers_) {
-    if (!peer.told || peer.told->on_flash >= on_flash) continue;
-    lacking += 1 - 1.0 * peer.told->on_flash / on_flash;
-  }
-  return lacking / static_cast<double>(peers_.size());
+  const auto lacking = std::ranges::count_if(
+      peers_, [title](const auto& entry) { return !entry.second.on_flash.has(title); });
+  return static_cast<double>(lacking) / static_cast<double>(peers_.size());
 }
 
 void HubAccount::tell_soon(Time now) {
@@ -148,16 +148,21 @@ void HubAccount::tell_soon(Time now) {
 
 void HubAccount::review(const Occupancy& own, Time now) {
   double capacity = own.capacity;
+  double unheard = 0;
   follow_overlap(limits_.id, own.exposure, own, now);
   for (auto& [id, peer] : peers_) {
-    if (peer.told && now >= peer.heard_at + kSilentAfter) {
-      peer.told = {.node = id, .capacity = peer.told->capacity, .on_flash = peer.told->on_flash};
+    if (listens_ && !peer.heard_at) peer.heard_at = now;
+    if (peer.heard_at && now >= *peer.heard_at + kSilentAfter) {
+      peer.told = {.node = id, .capacity = (peer.told ? *peer.told : own).capacity};
     }
-    if (peer.told) capacity += peer.told->capacity;
+    (peer.told ? capacity : unheard) += (peer.told ? *peer.told : own).capacity;
+    if (peer.told) had_ = std::max(had_, peer.told->hub_had);
     follow_overlap(id, (peer.told ? *peer.told : own).exposure, own, now);
   }
-  lost_ = std::max(0.0, lost_ + std::exchange(capacity_, capacity) - capacity);
-  if (slack(own, Priority::kControl).least() >= lost_) lost_ = 0;
+  // As for a newcomer, since guests who count for nothing now will go home.
+  const bool is_sound = slack(own, Priority::kNewcomer).least() >= 0;
+  had_ = is_sound ? capacity : std::max(had_, capacity);
+  lost_ = std::max(0.0, had_ - capacity - unheard);
 
   told_ = own;
   told_at_ = now;

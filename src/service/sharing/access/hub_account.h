@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "service/sharing/access/flash_list.h"
 #include "service/sharing/access_policy.h"
 
 namespace kvod::sharing {
@@ -13,8 +14,8 @@ namespace kvod::sharing {
 // the last that each peer has told of.
 //
 // The room is for one failure, and is not kept a second time while that lasts. So a peer that has
-// fallen silent counts as an empty one, and guests count at their homes for newcomers, and not at
-// all for controls.
+// fallen silent, or has never spoken, counts as an empty one, and guests count at their homes for
+// newcomers, and not at all for controls.
 class HubAccount {
  public:
   enum Test : std::uint8_t {
@@ -39,6 +40,8 @@ class HubAccount {
 
   // After any change to the limits.
   void follow_limits();
+  // The node has reached a server, through which its peers can be heard.
+  void listen() { listens_ = true; }
   void hear(const Occupancy& peer, Time now);
 
   Slack slack(const Occupancy& own, Priority priority) const;
@@ -47,9 +50,13 @@ class HubAccount {
   // Of a change to this node. One that takes nothing more always fits.
   Verdict judge(const Occupancy& before, const Occupancy& after, Priority priority, Time now);
 
-  // The share of this node's viewers on flash who would need the servers if it, or its drive,
-  // failed. All nodes stock the same titles first, so a peer that has fewer lacks the rest.
-  double without_flash_elsewhere(std::uint32_t on_flash) const;
+  // The share of this node's viewers of a title on flash who would need the servers if it, or its
+  // drive, failed.
+  double without_flash_elsewhere(TitleId title) const;
+
+  // What the hub's capacity was when it could last bear a failure. A node that restarts learns it
+  // from its peers.
+  double had() const { return had_; }
 
   // At the deadline, when the peers are told this occupancy.
   void review(const Occupancy& own, Time now);
@@ -60,8 +67,9 @@ class HubAccount {
 
  private:
   struct Peer {
-    std::optional<Occupancy> told;  // until it has, it is taken to be just like this node
-    Time heard_at;
+    std::optional<Occupancy> told;  // for a moment, it is taken to be just like this node
+    std::optional<Time> heard_at;   // or else when it first could have been
+    FlashList on_flash;
   };
   // One node, as the account counts it.
   struct Entry {
@@ -91,8 +99,9 @@ class HubAccount {
   Occupancy told_;
   Time told_at_ = Time::min();
   Time tell_at_{};
-  double capacity_ = 0;
-  double lost_ = 0;  // the capacity that has left the hub since it could last bear a failure
+  bool listens_ = false;
+  double had_ = 0;
+  double lost_ = 0;  // of that
 };
 
 }  // namespace kvod::sharing

@@ -33,14 +33,13 @@ Occupancy Plant::occupancy() const {
   Occupancy node{.node = limits_.id,
                  .capacity = usable + (limits_.peers.empty() ? 0 : limits_.impairment),
                  .streams = std::max(0.0, budget_.reserved() - guests_),
-                 .pool = budget_.pool_of(usable - fair_room()),
-                 .on_flash = on_flash_};
+                 .pool = budget_.pool_of(usable - fair_room())};
   exposure_.describe(node);
   return node;
 }
 
 double Plant::falls_on_servers(const Film& film) const {
-  if (film.is_resident(Track::kPlay)) return hub_.without_flash_elsewhere(on_flash_);
+  if (film.is_resident(Track::kPlay)) return hub_.without_flash_elsewhere(film.id);
   return film.whole ? 0 : 1;
 }
 

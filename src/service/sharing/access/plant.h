@@ -39,7 +39,7 @@ class Plant {
   const HubAccount& hub() const { return hub_; }
   Occupancy occupancy() const;
   bool is_alone() const { return limits_.peers.empty(); }
-  void count_on_flash(int titles) { on_flash_ += titles; }
+  FlashList& on_flash() { return on_flash_; }
   // The share of the film's viewers who would need its servers if the node failed.
   double falls_on_servers(const Film& film) const;
   void count_guests(Film& film, double streams);
@@ -59,7 +59,7 @@ class Plant {
   Exposure exposure_;
   HubAccount hub_;
   StreamId last_id_{};
-  std::uint32_t on_flash_ = 0;
+  FlashList on_flash_;
   double guests_ = 0;  // the streams that they take
 };
 

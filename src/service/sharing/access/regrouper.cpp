@@ -439,19 +439,22 @@ void Regrouper::count(Pass& pass) {
   Film& film = pass.film;
   double guests = 0;
   double playing_guests = 0;
+  double paused = 0;
   for (const Viewer* viewer : film.viewers) {
+    if (viewer->admitted && viewer->mode == Mode::kPause) paused += viewer->cost.servers;
     if (!viewer->box.home) continue;
     if (viewer->plays()) ++playing_guests;
     guests += viewer->asks.rate();
-    if (viewer->route.empty()) continue;
-    guests += 1.0 / film.streams[film.stream_index(viewer->route.front().phase, *viewer)].riders;
+    if (const int riders = viewer->riders(); riders > 0) guests += 1.0 / riders;
   }
   plant_.count_guests(film, guests);
 
   // Servers keep no room for a second failure, or they would have none for the guests to go home.
   const double playing = std::max(1.0, static_cast<double>(pass.passengers.size()));
   const double own = plant_.falls_on_servers(film) * (1 - playing_guests / playing);
-  servers_.expose(film, own * static_cast<double>(streams_afresh(film, plant_.is_alone())));
+  const bool needs_servers = !film.is_resident(Track::kPlay) && !film.whole;
+  servers_.claim(film, {own * static_cast<double>(streams_afresh(film, plant_.is_alone())),
+                        needs_servers ? paused : 0});
 
   for (const Passenger& passenger : pass.passengers) {
     Viewer& viewer = *passenger.viewer;

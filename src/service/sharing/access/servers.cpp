@@ -142,7 +142,7 @@ void Servers::inform(Film& film, Seconds reach, Time now) {
 
 void Servers::inform_afresh(Film& film) {
   for (Viewer* viewer : film.viewers) withdraw(*viewer);
-  expose(film, 0);
+  claim(film, {});
   film.informed.clear();
 }
 
@@ -176,36 +176,42 @@ void Servers::send(const Film& film, ServerId server, Position position) {
   if (is_up(server)) effects_.send(server, position);
 }
 
-void Servers::expose(Film& film, double streams) {
-  const double on_flash = film.is_resident(Track::kPlay) ? streams : 0;
+void Servers::claim(Film& film, Claim streams) {
+  const double on_flash = film.is_resident(Track::kPlay) ? streams.exposure : 0;
   exposure_on_flash_ += on_flash - std::exchange(film.exposure_on_flash, on_flash);
-  const double change = streams - std::exchange(film.exposure, streams);
-  if (change == 0) return;
+  const Claim old = std::exchange(film.claim, streams);
+  const auto holders = static_cast<double>(film.informed.size());
   for (const ServerId server : film.informed) {
-    exposure_[server] += change / static_cast<double>(film.informed.size());
+    Claim& claim = claims_[server];
+    claim.exposure += (streams.exposure - old.exposure) / holders;
+    claim.paused += (streams.paused - old.paused) / holders;
   }
 }
 
 void Servers::tell(Seconds stream_worth, int servers) {
-  const auto differs = [](double told, double is, double by) {
-    return std::abs(is - told) > by * std::max(told, is) + 0.5;
+  const auto differs = [](double told, double is, double by, double least = 0.5) {
+    return std::abs(is - told) > by * std::max(told, is) + least;
   };
+  // A server adds up what all the nodes leave untold of their paused viewers.
+  constexpr double kFewPaused = 0.2;
   // Nobody is turned away for long on old word, either way: a server answers this with its load.
   const bool bars = spare() < 1 || !could_lose_one(servers);
   const bool lacks_one = has_lost_one_ && std::ssize(loads_) < servers;
   for (const auto& [server, load] : loads_) {
     Outlook& told = told_[server];
-    const double exposure = std::max(0.0, exposure_[server]);
+    const double exposure = std::max(0.0, claims_[server].exposure);
+    const double paused = std::max(0.0, claims_[server].paused);
     if (!bars && told.lacks_a_server == lacks_one && !differs(told.exposure, exposure, 0.05) &&
-        !differs(told.stream_worth, stream_worth, 0.04)) {
+        !differs(told.stream_worth, stream_worth, 0.04) &&
+        !differs(told.paused, paused, 0.05, kFewPaused)) {
       continue;
     }
-    effects_.send(server, told = {exposure, stream_worth, lacks_one});
+    effects_.send(server, told = {exposure, stream_worth, lacks_one, paused});
   }
 }
 
 void Servers::pass_on(std::span<const AccessId> peers, const Occupancy& occupancy) {
-  constexpr std::size_t kMostPeers = 64;  // so that it fits a datagram
+  constexpr std::size_t kMostPeers = 16;  // so that it fits a datagram
   if (loads_.empty()) return;
   const auto next = loads_.upper_bound(messenger_);
   messenger_ = (next == loads_.end() ? loads_.begin() : next)->first;

@@ -41,8 +41,8 @@ class Servers {
   void inform_afresh(Film& film);
   void report(Viewer& viewer, Seconds reach, Time now);
   void withdraw(Viewer& viewer);
-  // If the node failed, each of its viewers would need a stream of the film's holders for a while.
-  void expose(Film& film, double streams);
+  // It is divided among the film's holders, which keep room for it.
+  void claim(Film& film, Claim streams);
   void tell(Seconds stream_worth, int servers);
   // Through each server in turn, so that none is needed for it.
   void pass_on(std::span<const AccessId> peers, const Occupancy& occupancy);
@@ -56,7 +56,7 @@ class Servers {
   absl::btree_map<ServerId, Load> loads_;
   absl::btree_map<ServerId, double> sizes_;  // as each last said, though it may be down
   absl::flat_hash_map<ServerId, Time> believed_until_;
-  absl::flat_hash_map<ServerId, double> exposure_;
+  absl::flat_hash_map<ServerId, Claim> claims_;
   absl::flat_hash_map<ServerId, Outlook> told_;
   double exposure_on_flash_ = 0;
   bool has_lost_one_ = false;

@@ -19,6 +19,20 @@ FeedId own_feed(const Viewer& viewer, Time now) {
   return {};
 }
 
+// Each server stream is charged to the node that leads it, and there to all who play the title.
+Cost cost_of(const Viewer& viewer, Time now) {
+  const Film& film = *viewer.film;
+  const auto streams = std::ranges::count_if(film.feeds, [&](const Feed& feed) {
+    return feed.carries_play() && feed.leading.contains(film.coming(feed.phase, now).from);
+  });
+  double playing = 0;
+  for (const auto& [second, viewers] : film.clusters) playing += viewers;
+  const int riders = viewer.riders();
+  return {.plant = 1.0 / std::max(1, riders),
+          .servers = std::min(1.0, static_cast<double>(streams) / playing),
+          .in_crowd = riders > kCrowd};
+}
+
 // Whether the first film that the viewer lacks is on a stream that goes on, for it alone.
 bool begins_alone(const Passenger& passenger, const Timetable& timetable, Time now) {
   const Film& film = *passenger.viewer->film;
@@ -251,6 +265,8 @@ Outcome Starter::stand(Viewer& viewer, Terms terms, Time now) {
     picture = Phase::passing(viewer.position(now), now);
   }
 
+  if (viewer.plays()) viewer.cost = cost_of(viewer, now);
+
   double rise = 0;
   {
     Trial trial(plant_, viewer, now);
@@ -287,7 +303,7 @@ Outcome Starter::stand(Viewer& viewer, Terms terms, Time now) {
 // Newcomers must not take the streams that a viewer who has just paused will want back.
 void Starter::stand_by(Viewer& viewer, Time now) {
   Film& film = *viewer.film;
-  viewer.standby = plant_.budget().stand_by(now);
+  viewer.standby = plant_.budget().stand_by(now, viewer.cost.plant);
   const auto own = std::ranges::find(film.feeds, own_feed(viewer, now), &Feed::id);
   if (own == film.feeds.end() || own->id == FeedId{}) return;
   feeds_.order(film, {.use = Use::kStandby, .server = own->server, .sole_reader = viewer.id}, now);

@@ -243,8 +243,8 @@ void AccessPolicy::State::set_hears_groups(Time now, bool hears) {
 }
 
 void AccessPolicy::State::set_resident(Time now, TitleId title, Track track, bool resident) {
-  const bool was = std::exchange(resident_[title][raw(track)], resident);
-  if (track == Track::kPlay) plant_.count_on_flash(int{resident} - int{was});
+  resident_[title][raw(track)] = resident;
+  if (track == Track::kPlay) plant_.on_flash().set(title, resident);
   if (resident_[title] == std::array{false, false}) resident_.erase(title);
   Film* film = find(title);
   if (film == nullptr || std::exchange(film->resident[raw(track)], resident) == resident) return;
@@ -268,6 +268,7 @@ void AccessPolicy::State::fill(Time now, const Title& title, Track track, const 
 
 void AccessPolicy::State::server_up(Time now, ServerId server) {
   servers_.up(server);
+  plant_.hub().listen();
   requests_.start(now);
   for (Film* film : films()) {
     // It may have been down too briefly for the title to notice, and has forgotten its viewers.
@@ -391,9 +392,11 @@ void AccessPolicy::State::begin(Time now) {
   plant_.budget().advance(now);
   plant_.exposure().advance(now);
   if (now >= plant_.hub().deadline()) {
-    const Occupancy own = plant_.occupancy();
+    Occupancy own = plant_.occupancy();
     plant_.hub().review(own, now);
     plant_.keep_room();
+    own.hub_had = plant_.hub().had();
+    own.on_flash = plant_.on_flash().next_page();
     servers_.pass_on(limits_.peers, own);
   }
   if (now < price_.deadline()) return;

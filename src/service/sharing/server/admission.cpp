@@ -126,10 +126,12 @@ void Admission::review(Time now) {
   review_at_ = now + review_interval(budget_.reserved());
   absl::flat_hash_map<AccessId, Census> census = take_census(now);
   for_a_node_ = 0;
+  double paused = 0;
   took_over_ = took_over_ && budget_.free_for(Priority::kFailover) < for_a_server_ + budget_.pool();
   for (auto& [id, node] : nodes_) {
     // When a node dies its buffer is lost, and each of its viewers needs a stream for a while.
     for_a_node_ = std::max(for_a_node_, node.outlook.exposure - census[id].alone);
+    paused += node.outlook.paused;
     took_over_ = took_over_ || node.outlook.lacks_a_server;
     const double old = node.repair.rate();
     const double free = std::min(budget_.free_for(Priority::kFailover),
@@ -140,6 +142,7 @@ void Admission::review(Time now) {
     if (node.repair.rate() != old) count_scan(now, id, 0);
   }
   keep_room();
+  budget_.keep_for_paused(paused);
   waiting_ = now < awaited_until_;
   tell_load();
 }
