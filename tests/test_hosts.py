@@ -15,7 +15,7 @@ CASES = [
     "core-multicast-blocked", "firewall-refuses-sends", "relays-down", "relay-log-closed",
     "doctor-behind-firewall", "box-log-blocked", "clock-set-after-start", "stop-with-log-blocked",
     "doctor-on-two-cards", "own-name-is-loopback", "box-gets-new-address", "no-route-to-home-node",
-    "read-only-disk",
+    "read-only-disk", "one-address-on-two-cards", "new-address-behind-relays",
 ]
 
 

@@ -7,8 +7,6 @@ import pytest
 from test_hosts import verdict_of
 
 COMPLAINTS = {
-    "one-address-on-two-cards": "has joined no group on the plant",
-    "new-address-behind-relays": "the box hears no relay",
     "node-cut-from-a-films-servers": "the viewer still waits",
 }
 

@@ -4,6 +4,9 @@
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/io/socket.h"
 
 namespace kvod::io {
@@ -13,7 +16,9 @@ os::Descriptor subscribe() {
   os::Descriptor fd(
       os::checked(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE),
                   "open a netlink socket"));
-  const sockaddr_nl topics{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR};
+  const sockaddr_nl topics{
+      .nl_family = AF_NETLINK,
+      .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE};
   os::checked(bind(fd.get(), reinterpret_cast<const sockaddr*>(&topics), sizeof topics),
               "follow the network interfaces");
   return fd;
@@ -26,12 +31,62 @@ bool discard_news(const os::Descriptor& fd) {
   return any;
 }
 
+std::vector<std::string> interfaces_with(std::uint32_t ip) {
+  ifaddrs* list = nullptr;
+  if (getifaddrs(&list) != 0) return {};
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(list, freeifaddrs);
+  const auto ip_of = [](const sockaddr* address) {
+    return to_address(*reinterpret_cast<const sockaddr_in*>(address)).ip;
+  };
+  std::vector<std::string> names;
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    // A loopback interface has every address of its subnet.
+    const std::uint32_t mask =
+        (entry->ifa_flags & IFF_LOOPBACK) != 0 ? ip_of(entry->ifa_netmask) : ~0U;
+    if ((ip_of(entry->ifa_addr) & mask) == (ip & mask)) names.emplace_back(entry->ifa_name);
+  }
+  return names;
+}
+
+// The interface that the kernel would send there by, as `ip route get` says.
+int route_to(std::uint32_t ip) {
+  struct {
+    nlmsghdr header;
+    rtmsg route;
+    rtattr attribute;
+    std::uint32_t to;
+  } const question{
+      {.nlmsg_len = sizeof question, .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST},
+      {.rtm_family = AF_INET, .rtm_dst_len = 32},
+      {.rta_len = RTA_LENGTH(sizeof ip), .rta_type = RTA_DST},
+      htonl(ip)};
+  struct {
+    nlmsghdr header;
+    rtmsg route;
+    std::array<char, 1024> attributes;
+  } answer{};
+  const int fd = socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE);
+  if (fd < 0) return Interfaces::kNone;
+  const os::Descriptor owner(fd);
+  if (send(fd, &question, sizeof question, 0) < 0 || recv(fd, &answer, sizeof answer, 0) < 0 ||
+      answer.header.nlmsg_type != RTM_NEWROUTE || answer.header.nlmsg_len > sizeof answer) {
+    return Interfaces::kNone;
+  }
+  auto left = static_cast<int>(RTM_PAYLOAD(&answer.header));
+  for (rtattr* each = RTM_RTA(&answer.route); RTA_OK(each, left); each = RTA_NEXT(each, left)) {
+    if (each->rta_type == RTA_OIF) return *static_cast<const int*>(RTA_DATA(each));
+  }
+  return Interfaces::kNone;
+}
+
 }  // namespace
 
 Interfaces::Interfaces(Loop& loop, Task changed)
     : news_(subscribe()), watch_(loop, news_.get(), [this, changed = std::move(changed)](Time now) {
         if (!discard_news(news_)) return;
         known_.clear();
+        toward_.clear();
         changed(now);
       }) {}
 
@@ -45,21 +100,23 @@ int Interfaces::index_of(const std::string& name, std::uint32_t ip) {
   return index;
 }
 
-std::string interface_with(std::uint32_t ip) {
-  ifaddrs* list = nullptr;
-  if (getifaddrs(&list) != 0) return "";
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(list, freeifaddrs);
-  const auto ip_of = [](const sockaddr* address) {
-    return to_address(*reinterpret_cast<const sockaddr_in*>(address)).ip;
-  };
-  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
-    // A loopback interface has every address of its subnet.
-    const std::uint32_t mask =
-        (entry->ifa_flags & IFF_LOOPBACK) != 0 ? ip_of(entry->ifa_netmask) : ~0U;
-    if ((ip_of(entry->ifa_addr) & mask) == (ip & mask)) return entry->ifa_name;
+int Interfaces::index_toward(std::uint32_t source, std::uint32_t own_ip) {
+  const std::pair key(source, own_ip);
+  if (const auto known = toward_.find(key); known != toward_.end()) return known->second;
+  // A node on this machine sends where its address is, though the route to it is the loopback.
+  int index = index_of("", source);
+  if (index == kNone) index = route_to(source);
+  const auto is_it = [&](const std::string& name) { return index_of(name, 0) == index; };
+  if (own_ip != 0 && std::ranges::none_of(interfaces_with(own_ip), is_it)) {
+    index = index_of("", own_ip);
   }
-  return "";
+  if (index != kNone) toward_[key] = index;
+  return index;
+}
+
+std::string interface_with(std::uint32_t ip) {
+  const std::vector<std::string> names = interfaces_with(ip);
+  return names.empty() ? "" : names.front();
 }
 
 }  // namespace kvod::io

@@ -82,16 +82,9 @@ void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
   port.deliver_due(now);
 }
 
-// A port that is bound to no address joins wherever the route to the source leads just now.
 int Udp::State::interface_for(Channel channel, const Group& group) {
-  if (group.own_ip != 0 || !options.join_interface.empty()) {
-    return interfaces_.index_of(options.join_interface, group.own_ip);
-  }
-  try {
-    return interfaces_.index_of("", local_ip_toward({channel.source, channel.group.port}));
-  } catch (const Error&) {
-    return Interfaces::kNone;
-  }
+  return options.join_interface.empty() ? interfaces_.index_toward(channel.source, group.own_ip)
+                                        : interfaces_.index_of(options.join_interface, 0);
 }
 
 // Null if there is no socket to be had.

@@ -40,7 +40,9 @@ struct UdpOptions {
   const BlockPool* lends_from = nullptr;
   // If there are any, multicast goes through them instead of the network's own routers.
   std::vector<Address> relays;
-  std::uint32_t own_ip = 0;  // toward the relays; every port that multicasts must be on it
+  // Toward the relays. Every port that multicasts must be on it. A box leaves it out, and so
+  // follows its machine's addresses.
+  std::uint32_t own_ip = 0;
 };
 
 struct UdpCounters {

@@ -61,13 +61,11 @@ std::string plant_interface(const cluster::Cluster& cluster) {
 }  // namespace
 
 io::UdpOptions udp_options(const cluster::Cluster& cluster) {
-  const std::vector<Address> relays = cluster.relays();
   return {.join_interface = plant_interface(cluster),
           .dscp = cluster.plant.dscp,
           .gro = cluster.gro,
           .stamp_arrivals = true,
-          .relays = relays,
-          .own_ip = relays.empty() ? 0 : io::local_ip_toward(relays.front())};
+          .relays = cluster.relays()};
 }
 
 // The port is bound to no address, so the box follows the machine's addresses and routes.
