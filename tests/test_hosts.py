@@ -16,6 +16,7 @@ CASES = [
     "doctor-behind-firewall", "box-log-blocked", "clock-set-after-start", "stop-with-log-blocked",
     "doctor-on-two-cards", "own-name-is-loopback", "box-gets-new-address", "no-route-to-home-node",
     "read-only-disk", "one-address-on-two-cards", "new-address-behind-relays",
+    "node-cut-from-a-films-servers",
 ]
 
 

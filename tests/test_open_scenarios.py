@@ -23,13 +23,3 @@ def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path):
     kvod("simulate", OPEN.parent / "hard" / "storm-then-failure.toml", "--out", tmp_path,
          expect=None)
     assert report(tmp_path)["control_ms"]["max"] < 20_000
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="boxes flee to a node that drops long packets")
-def test_boxes_flee_to_a_sound_node(tmp_path):
-    assert broken(tmp_path, "fleeing-to-a-grey-node") == 0
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a link that drops without delay passes its trial")
-def test_a_narrow_link_fails_its_trial(tmp_path):
-    assert broken(tmp_path, "narrow-link-passes-its-trial") == 0

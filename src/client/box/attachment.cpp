@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRepeat = 30ms;
 constexpr Duration kSlowRepeat = 250ms;
+constexpr Duration kPoll = 50ms;
 constexpr Duration kAnswerWait = 100ms;
 constexpr Duration kBusyRepeat = 500ms;
 constexpr Duration kKeepAlive = 1s;
@@ -63,6 +64,7 @@ Time Attachment::want_due() const {
   if (!granted()) {
     interval = std::min(interval, std::clamp((sent_ - demanded_) / 8, kRepeat, kSlowRepeat));
   }
+  if (polls_ && !beacons_.ever_heard()) interval = std::min(interval, kPoll);
   if (busy_) interval = std::max(interval, kBusyRepeat);
   return std::min(sent_ + interval, std::max(silent_at(), sent_ + kRepeat));
 }
@@ -118,15 +120,21 @@ Time Attachment::silent_at() const {
 void Attachment::receive(Time now, const wire::Status& status) {
   heard_talking(now);
   answered_at_ = std::min(answered_at_, now);
+  answers_.heard(now);
   if (status.has_standby()) standby_ = AccessId{status.standby()};
   // A node speaks unasked only until it hears that its groups are joined, and holds film back.
   const bool prompted = unanswered_ == 0 && now >= sent_ + kRepeat;
   if (prompted || groups_version_ != status.groups_version()) {
     copies_owed_ = std::max(copies_owed_, 1);
   }
-  const bool news = unanswered_ > kProbes || granted() != (status.granted() >= command_);
+  // One that is only repeated does not show that the node hears the box. A node that keeps no
+  // session for it has no count, and repeats nothing.
+  const bool answers = status.wants_heard() != wants_heard_ || status.wants_heard() == 0;
+  wants_heard_ = status.wants_heard();
+  const bool news =
+      (answers && unanswered_ > kProbes) || granted() != (status.granted() >= command_);
   if (news || standing_since_ == kNever) standing_since_ = now;
-  unanswered_ = 0;
+  if (answers) unanswered_ = 0;
   sends_away_ = status.go_elsewhere();
   full_ = status.full();
   slow_ = status.slow();

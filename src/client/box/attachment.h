@@ -21,6 +21,8 @@ class Attachment {
   void ask_now() { copies_owed_ = 2; }
   // A box that is not pressed for film gives the node longer to answer.
   void set_pressed(bool pressed) { pressed_ = pressed; }
+  // If it hears no beacon, it asks as often as one would come, to see whether the node flaps.
+  void poll_for_want_of_beacons() { polls_ = true; }
   Time want_due() const;
   void send(Time now, wire::Want want);
   void say_goodbye(std::uint64_t session);
@@ -41,6 +43,7 @@ class Attachment {
   // It has had to be asked whether it is alive, within the last second.
   bool falters(Time now) const;
   bool sends_away() const { return sends_away_; }
+  bool keeps_session() const { return wants_heard_ > 0; }
   // It keeps the session in a queue, with no stream.
   bool full() const { return full_; }
   // It has not leased the box's lead to come much faster than it is shown.
@@ -51,6 +54,7 @@ class Attachment {
   const wire::Harm& harm_told() const { return harm_told_; }
   bool misses_beacon() const;  // and none has come since
   const BeaconRecord& beacons() const { return beacons_; }
+  const BeaconRecord& answers() const { return answers_; }
   // The peer that it would have this box try first.
   std::optional<AccessId> standby() const { return standby_; }
 
@@ -78,7 +82,8 @@ class Attachment {
   Time answered_at_ = kNever;
   Time wary_until_ = Time::min();
   int probes_ = 0;      // Wants sent since it fell silent
-  int unanswered_ = 0;  // Wants sent since its last Status
+  int unanswered_ = 0;  // Wants sent since its last answer
+  std::uint32_t wants_heard_ = 0;
   bool pressed_ = true;
   bool serving_ = true;
   bool full_ = false;
@@ -87,6 +92,8 @@ class Attachment {
   bool busy_ = false;
 
   BeaconRecord beacons_;
+  BeaconRecord answers_;
+  bool polls_ = false;
   Time talks_since_ = kNever;  // with no beacon
   int beacons_owed_;           // before its multicast is trusted again
   Reception reception_;

@@ -7,11 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// When no node can help, as with every copy of a film down, boxes must not chase round them.
-constexpr Duration kAfterRound = 50ms;
 constexpr int kMaxDoublings = 5;
-constexpr Duration kRetryWhenFull = 400ms;  // room may come at any moment, at any node
-constexpr Duration kCalm = 10s;             // with no trouble for so long, the past is forgiven
+constexpr Duration kCalm = 10s;  // with no trouble for so long, the past is forgiven
 // Each flight costs a server another start, which does not help if the servers are at fault.
 constexpr Duration kAfterFlight = 500ms;
 
@@ -50,7 +47,8 @@ Roaming::Roaming(Time now, const Hub& hub, Node first, std::uint64_t session, Up
       make_want_(std::move(make_want)),
       current_(std::make_unique<Attachment>(now, first, command_, uplink)),
       beacons_(uplink.network()),
-      home_(now, session) {
+      home_(now, session),
+      peers_(session) {
   listen_to_beacons();
 }
 
@@ -96,7 +94,7 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
   if (sender == nullptr) return false;
   sender->receive(now, status);
   if (sender == current_.get()) {
-    if (status.full()) next_try_ = std::min(next_try_, tried_at_ + kRetryWhenFull);
+    if (status.full()) peers_.hurry();
     return true;
   }
   if (sender->answered_at() == now && current_->failed()) current_->ask_now();
@@ -107,7 +105,7 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
   Verdict verdict = judge(now);
   if (!status.refusal().empty()) {
     // Only a newcomer is refused outside a homecoming, and that answer is final.
-    verdict = make_want_().ticket().empty() ? Verdict::kMove : Verdict::kStay;
+    verdict = is_newcomer() ? Verdict::kMove : Verdict::kStay;
   }
   conclude(now, verdict);
   return verdict == Verdict::kMove;
@@ -122,7 +120,7 @@ void Roaming::advance(Time now, Condition condition) {
   if (hub_.digest() != hub_heeded_) listen_to_beacons();
 
   if (trial_) conclude(now, judge(now));
-  if (const Cause why = cause(now); !trial_ && why != Cause::kNone && now >= next_try_) {
+  if (const Cause why = cause(now); !trial_ && why != Cause::kNone && peers_.may_try(now)) {
     begin_trial(now, why);
   }
   send_want(now, *current_);
@@ -166,30 +164,16 @@ void Roaming::begin_trial(Time now, Cause cause) {
   const bool hears_multicast = has_heard_beacon_ || current_->hears_multicast();
   trial_ = {std::make_unique<Attachment>(now, node, command_, uplink_, hears_multicast), cause,
             now};
+  if (cause == Cause::kHome) trial_->candidate->poll_for_want_of_beacons();
   listen_to_beacons();
 }
 
-// Every peer is tried without a pause, and only whole rounds are spaced out. The first is the one
-// that the node has named; the order of the rest is the session's own, so that boxes spread out.
 Node Roaming::next_peer(Time now) {
-  if (std::exchange(tried_at_, now) + kCalm < now) {
-    tried_.clear();
-    rounds_ = 0;
-  }
   std::vector<Node> peers = hub_.nodes();
   std::erase_if(peers, [&](const Node& peer) { return peer.address == current_->node().address; });
-  const auto was_tried = [&](const Node& peer) { return std::ranges::count(tried_, peer.id) > 0; };
-  const Node next = std::ranges::min(peers, {}, [&](const Node& peer) {
-    const bool silent_home = hub_.home() != nullptr && is_home(peer) && !home_.heard(now);
-    return std::tuple(was_tried(peer), silent_home, peer.id != current_->standby(),
-                      mix(session_ + raw(peer.id)));
-  });
-  tried_.push_back(next.id);
-  if (std::ranges::all_of(peers, was_tried)) {
-    tried_.clear();
-    next_try_ = now + doubled(kAfterRound, rounds_++);
-  }
-  return next;
+  PeerRounds::Preference preference{.first = current_->standby()};
+  if (hub_.home() != nullptr && !home_.heard(now)) preference.last = hub_.home()->id;
+  return peers_.next(now, peers, preference);
 }
 
 Roaming::Verdict Roaming::judge(Time now) const {
@@ -205,12 +189,17 @@ Roaming::Verdict Roaming::judge(Time now) const {
   } else if (candidate.full() && why != Cause::kFailure) {
     return Verdict::kStay;
   }
+  // A newcomer that has been turned away has no place to give up, and needs one node's verdict.
+  const bool placeless = why == Cause::kSentAway && !current_->keeps_session();
+  if (placeless && candidate.keeps_session() && is_newcomer()) return Verdict::kMove;
   if (!candidate.granted()) {
     const bool cured = !is_by_choice(trial_->cause) && is_by_choice(why) && current_->granted();
     const bool link_at_fault = beacon_is_poor(now) || current_->reception().loss() > 2 * kSameLoss;
     const bool no_rescue = trial_->cause == Cause::kStarved && current_->granted() &&
                            !link_at_fault && now - kTimeToRescue >= candidate.answered_at();
-    const bool over = cured || no_rescue || now >= trial_->began + kTimeToGrant;
+    // One that has granted an earlier command may be what feeds the box, and so has cured it.
+    const bool needless = trial_->granted_at == kNever && (cured || no_rescue);
+    const bool over = needless || now >= trial_->began + kTimeToGrant;
     return over ? Verdict::kStay : Verdict::kWait;
   }
   if (now < line_proven_at() && why != Cause::kSentAway) return Verdict::kWait;
@@ -226,7 +215,9 @@ Roaming::Verdict Roaming::judge_film(Time now) const {
     const bool sound = theirs.loses_under(kSoundLoss);
     if (is_by_choice(trial_->cause)) {
       const bool gains =
-          trial_->cause == Cause::kHome || (steady >= kSteadyBeacon && beacon_is_poor(now));
+          trial_->cause == Cause::kHome
+              ? home_.heard(now) || trial_->candidate->answers().steady_for(now) >= kSteadyBeacon
+              : steady >= kSteadyBeacon && beacon_is_poor(now);
       if (gains && (sound || theirs.loss() <= ours.loss() + kSameLoss)) return Verdict::kMove;
     } else if (sound && ours.loss() > theirs.loss() + 2 * kSameLoss) {
       return Verdict::kMove;
@@ -262,6 +253,7 @@ void Roaming::conclude(Time now, Verdict verdict) {
     // If a second node's film comes and its beacon does not, it is the box that hears none.
     if (trial.proven_at != kNever) has_heard_beacon_ = trial.candidate->beacons().ever_heard();
   }
+  note_standing(now, trial, verdict);
   if (verdict == Verdict::kMove) {
     if (is_home(current_->node())) home_.left(now);
     if (is_home(trial.candidate->node())) home_.returned(now);
@@ -273,6 +265,17 @@ void Roaming::conclude(Time now, Verdict verdict) {
                      (peer_was_silent_ || trial.candidate->answered_at() == kNever);
   trial.candidate->say_goodbye(session_);
   listen_to_beacons();
+}
+
+void Roaming::note_standing(Time now, const Trial& trial, Verdict verdict) {
+  const bool fed = trial.proven_at != kNever;
+  if (verdict == Verdict::kMove) {
+    const bool fled = trial.cause != Cause::kHome && trial.cause != Cause::kSentAway;
+    if (fled) peers_.distrust(now, current_->node().id);
+  } else if (trial.candidate->failed() || (!fed && now - kTimeForFilm >= trial.granted_at)) {
+    peers_.distrust(now, trial.candidate->node().id);
+  }
+  if (fed && trial.candidate->reception().loses_under(kSoundLoss)) peers_.start_afresh();
 }
 
 // A flight that cost the servers nothing, or that fed the box well, is no reason to wait longer.

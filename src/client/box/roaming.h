@@ -3,10 +3,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "client/box/attachment.h"
 #include "client/box/home_watch.h"
+#include "client/box/peer_rounds.h"
 
 namespace kvod::box {
 
@@ -72,11 +72,13 @@ class Roaming {
   Verdict judge_film(Time now) const;
   Time line_proven_at() const;
   void conclude(Time now, Verdict verdict);
+  void note_standing(Time now, const Trial& trial, Verdict verdict);
   void space_flights(Time now, const Trial& trial, Verdict verdict);
   void ask_for_sample(Time now);
   void send_want(Time now, Attachment& attachment);
 
   Attachment* attachment_at(Address node) const;
+  bool is_newcomer() const { return make_want_().ticket().empty(); }
   bool is_home(const Node& node) const;
   void listen_to_beacons();
 
@@ -94,10 +96,7 @@ class Roaming {
   bool has_heard_beacon_ = false;
   HomeWatch home_;
 
-  std::vector<AccessId> tried_;  // in this round of the peers
-  int rounds_ = 0;
-  Time tried_at_{};
-  Time next_try_{};
+  PeerRounds peers_;
   bool peer_was_silent_ = false;  // and so is its own node
 
   // Trials for want of film, and for a poor beacon, since the box was last long without trouble.

@@ -1,6 +1,4 @@
 // Which node serves a box, as nodes come, go, and serve badly.
-#include <gtest/gtest-spi.h>
-
 #include "client/box/test_field.h"
 
 namespace kvod::box::test {
@@ -223,6 +221,36 @@ TEST_F(Field, ABoxThatHearsNoMulticastSaysSoAndStays) {
   EXPECT_TRUE(home.unharmed());
 }
 
+TEST_F(Field, ABoxThatHearsNoMulticastDoesNotGoHomeToANodeThatFlaps) {
+  for (FrameIndex count = 0; count < 6; ++count) {
+    Home& home = watch(options(), 1000 * count);
+    home.line_loss = [](Address, ByteView datagram) {
+      return wire::kind_of(datagram) == wire::Kind::kBeacon;
+    };
+  }
+  run(3s);
+  nodes[0].plant_loss = loses_all;
+  run(2s);
+  nodes[0].plant_loss = [&](Address, ByteView) { return now.time_since_epoch() % 500ms < 250ms; };
+  run(60s);
+  for (const Home& home : homes) EXPECT_EQ(home.moves(), 1);
+  nodes[0].plant_loss = {};
+  run(20s);
+  for (const Home& home : homes) EXPECT_EQ(home.moves(), 2);
+}
+
+TEST_F(Field, ABoxWhoseNodeFailsDoesNotTryFirstTheOneThatBroughtItNoFilm) {
+  add_node();
+  run(2s);
+  for (FrameIndex count = 0; count < 12; ++count) watch(options(), 1000 * count);
+  run(3s);
+  nodes[0].plant_loss = loses_film;
+  run(3s);
+  nodes[1].stopped = true;
+  run(3s);
+  for (const Home& home : homes) EXPECT_EQ(std::ranges::count(home.nodes, kFirst), 1);
+}
+
 TEST_F(Field, StrayPacketsAndBeaconsChangeNothing) {
   Home& home = watch(options());
   run(3s);
@@ -277,30 +305,82 @@ TEST_F(Field, StallsAndGapsAreCountedOnceWhicheverNodeHearsOfThem) {
   EXPECT_EQ(total.gap_frames, home.lost_frames);
 }
 
-// An open bug. The node repeats its Status until the box confirms its groups, and the box takes
-// each for an answer.
+// Keeps some datagrams from a node.
+class Deafness final : wire::Endpoint {
+ public:
+  Deafness(Node& node, Loss loss) : node_(*node.logic), loss_(std::move(loss)) {
+    node.endpoint = this;
+  }
+
+ private:
+  void receive(Time now, Address from, ByteView datagram) override {
+    if (!loss_(from, datagram)) node_.receive(now, from, datagram);
+  }
+  void advance(Time now) override { node_.advance(now); }
+  Time deadline() const override { return node_.deadline(); }
+
+  wire::Endpoint& node_;
+  Loss loss_;
+};
+
+// Of the two servers only one has the film.
+class OneHolder : public Field {
+ protected:
+  OneHolder() {
+    kvod::Title film = *directory.find(access::test::kFilm);
+    film.copies = 1;
+    directory.put(film);
+    holder_ = directory.holders(film.id).at(0);
+  }
+  Loss from_holder() const {
+    return [address = directory.servers.at(holder_)](Address from, ByteView) {
+      return from == address;
+    };
+  }
+
+  ServerId holder_;
+};
+
+TEST_F(OneHolder, ANodeThatIsCutFromItSendsOnAPausedViewerAndANewcomer) {
+  Home& paused = watch(options());
+  run(3s);
+  paused.box.pause(now);
+  Deafness deafness(nodes[0], from_holder());
+  run(3s);
+  paused.frames.clear();
+  paused.box.jump(now, 20'000);
+  const Home& newcomer = watch(options(), 40'000);
+  run(1s);
+  EXPECT_TRUE(paused.unharmed());
+  EXPECT_TRUE(newcomer.unharmed());
+  run(30s);
+  EXPECT_EQ(paused.moves(), 1);
+  EXPECT_EQ(newcomer.moves(), 0);
+}
+
+TEST_F(OneHolder, ANewcomerIsRefusedPromptlyWhileItIsDown) {
+  servers[raw(holder_)].stopped = true;
+  run(2s);
+  const Home& newcomer = watch(options());
+  run(5s);
+  EXPECT_EQ(newcomer.refusal, Refusal::kNoRoom);
+}
+
+// The node repeats its Status until the box confirms its groups, which is no answer.
 using DeafNode = Field;
-TEST_F(DeafNode, ExpectedToFailIsLeftSoonByABoxThatWasAboutToShare) {
-  struct Deaf final : wire::Endpoint {
-    explicit Deaf(wire::Endpoint& node) : node(node) {}
-    void receive(Time at, Address from, ByteView datagram) override {
-      if (wire::kind_of(datagram) != wire::Kind::kSession) node.receive(at, from, datagram);
-    }
-    void advance(Time at) override { node.advance(at); }
-    Time deadline() const override { return node.deadline(); }
-    wire::Endpoint& node;
-  };
+TEST_F(DeafNode, IsLeftSoonByABoxThatWasAboutToShare) {
   watch(options(0));
   run(3s);
   const Home& follower = watch(options(0));
   while (follower.frames.empty()) run(1ms);
-  Deaf deaf(*nodes[0].logic);
-  nodes[0].endpoint = &deaf;
+  Deafness deafness(nodes[0], [](Address, ByteView datagram) {
+    return wire::kind_of(datagram) == wire::Kind::kSession;
+  });
   run(4s);
   const int moves_in_time = follower.moves();
   run(10s);
   ASSERT_EQ(follower.moves(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(moves_in_time, 1), "moves_in_time");
+  EXPECT_EQ(moves_in_time, 1);
 }
 
 }  // namespace

@@ -59,6 +59,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         gauges_(config, directory, sessions_, boxes_, sender_, policy_, cpu_),
         beacon_(config.id, directory, network,
                 config.restarted ? sender_.rest_after_restart() : 0s) {
+    sessions_.watch_holders(std::bind_front(&State::lacks_holders, this));
     if (config.flash.drive != nullptr) mount_flash(config);
   }
 
@@ -287,6 +288,11 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     sessions_.regrouped(now_, ViewerId{box.id()});
   }
 
+  bool lacks_holders(TitleId title) const {
+    const auto is_up = [this](ServerId server) { return links_.is_up(raw(server)); };
+    return links_.count_up() < directory_.servers.size() &&
+           std::ranges::none_of(directory_.holders(title), is_up);
+  }
   bool draining() const { return drain_batch_ > 0; }
 
   const Directory& directory_;

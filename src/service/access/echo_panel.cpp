@@ -42,7 +42,11 @@ void EchoPanel::hear(Time now, ViewerId viewer, const wire::Echo& echo) {
     return meter_.hear_echo(now, sent_at, delay, member->delay);
   }
   member->hushed.learn(now, delay);
-  if (member->hushed.excess({})) member->delay = member->hushed;
+  const std::optional<Duration> hushed = member->hushed.excess(delay);
+  if (!hushed) return;
+  // On a thin link the echoes of a hush queue behind each other, and all but the first come late.
+  const std::optional<Duration> usual = member->delay.excess(delay);
+  if (!usual || hushed > usual || viewer == asked_first_) member->delay = member->hushed;
 }
 
 // A box whose own line is busy would be late for that reason, so it is passed over.
@@ -51,6 +55,8 @@ void EchoPanel::advance(Time now) {
   asked_at_ = now;
   if (awaits_hush()) {
     all_asked_at_ = now;
+    std::ranges::rotate(members_, members_.begin() + 1);
+    asked_first_ = members_.front().viewer;
     for (Member& member : members_) {
       member.hushed = {};
       for (int each = 0; each < kAfterHush; ++each) ask(now, member);

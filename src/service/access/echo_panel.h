@@ -51,6 +51,7 @@ class EchoPanel {
   Time asked_at_;
   Time all_asked_at_;  // these two span the echoes of the latest hush
   Time all_asked_by_;
+  ViewerId asked_first_{};
 };
 
 }  // namespace kvod::access

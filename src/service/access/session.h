@@ -81,6 +81,7 @@ struct Session : transport::Appointment {
   std::uint32_t granted = 0;
   std::optional<HeldWant> request;
   Time status_at = kNever;
+  std::uint32_t wants_heard = 0;
 
   std::uint32_t hub_seen = 0;
   std::optional<AccessId> standby;

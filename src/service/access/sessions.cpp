@@ -46,9 +46,17 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
   } else if (session != nullptr) {
     follow(now, *session, want);
   } else {
-    const bool shut = !accepting || (want.homecoming() && shuns_(title->id));
+    const bool shut =
+        !accepting || (want.homecoming() && (shuns_(title->id) || lacks_holders_(title->id)));
     begin(now, caller, want, *title, shut ? Door::kShut : busy() ? Door::kBusy : Door::kOpen);
   }
+}
+
+// The peer that a newcomer is sent on to answers for itself, so a title that no node can reach is
+// still refused at once.
+bool Sessions::should_try_peer(const wire::Want& newcomer) const {
+  return !newcomer.on_trial() && !newcomer.away() && standbys_.hub().nodes_size() > 1 &&
+         lacks_holders_(TitleId{newcomer.title()});
 }
 
 void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& want,
@@ -70,6 +78,9 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
     if (!want.homecoming()) refusals_.add(now, title.id, refusal->text);
     turn_away(caller, want.session(), *refusal);
   } else if (const auto* accept = std::get_if<AdmissionControl::Accept>(&decision)) {
+    if (accept->standing == Standing::kNewcomer && should_try_peer(want)) {
+      return turn_away(caller, want.session(), std::nullopt);
+    }
     Session& session = open(now, caller, want, title, *accept);
     // One that has proof does not wait for this, but its close must find it on record.
     if (session.standing == Standing::kRebooted || session.stage == Stage::kTakingOver) {
@@ -184,6 +195,12 @@ bool Sessions::is_shunned(const Session& session) const {
   return !session.traits.home && !session.lacks_credentials && shuns_(session.title);
 }
 
+// A newcomer that has been sent on to this node stays for its verdict.
+bool Sessions::waits_in_vain(const Session& session) const {
+  const bool applies = session.standing == Standing::kNewcomer && !session.admitted();
+  return cut_off_ || (!applies && lacks_holders_(session.title));
+}
+
 void Sessions::forget_all(Time now) {
   while (!sessions_.empty()) close(now, sessions_.begin()->second, Ending::kForgotten);
 }
@@ -201,6 +218,7 @@ void Sessions::close(Time now, Session& session, Ending ending,
 // What is new in a Want becomes the session's request. That waits for the box's allowance.
 // Then policy is told, and grants it.
 void Sessions::follow(Time now, Session& session, const wire::Want& want) {
+  ++session.wants_heard;
   report_soon(now, session);
   if (session.stage == Stage::kRefused) return;
   // A rebooted box has a ticket from the store, but no key until it has shown a frame.
@@ -335,7 +353,8 @@ void Sessions::send_status(Time now, Session& session) {
   status.set_session(session.id);
   status.set_granted(admitted ? session.granted : 0);
   status.set_go_elsewhere(session.sent_away || is_shunned(session) ||
-                          (cut_off_ && status.granted() < session.command));
+                          (status.granted() < session.command && waits_in_vain(session)));
+  status.set_wants_heard(session.wants_heard);
   status.set_out_of_touch(store_.stop_list().stale);
   if (session.standby) status.set_standby(raw(*session.standby));
   if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();

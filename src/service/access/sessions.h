@@ -40,8 +40,10 @@ class Sessions {
   // served here until one takes it. Guests stay, so that no box is sent to and fro.
   void shun(std::function<bool(TitleId)> shuns) { shuns_ = std::move(shuns); }
   void report_shunned(Time now);  // when it has begun to say so
-  // While the node reaches no server, a box that waits for a grant is told to try elsewhere too.
+  // While the node reaches no server, or none that has its title, a box that waits for a grant is
+  // told to try elsewhere too.
   void set_cut_off(bool cut_off) { cut_off_ = cut_off; }
+  void watch_holders(std::function<bool(TitleId)> lacks) { lacks_holders_ = std::move(lacks); }
   // The boxes keep their standing, and may come back at once.
   void forget_all(Time now);
 
@@ -66,6 +68,7 @@ class Sessions {
  private:
   using Ending = AdmissionControl::Ending;
 
+  bool should_try_peer(const wire::Want& newcomer) const;
   void begin(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
              AdmissionControl::Door door);
   Session& open(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
@@ -85,6 +88,7 @@ class Sessions {
   void tidy(Time now);
   void attend(Time now, Session& session);
   bool is_shunned(const Session& session) const;
+  bool waits_in_vain(const Session& session) const;
   void report_soon(Time now, Session& session);
   void send_status(Time now, Session& session);
   void turn_away(const auth::Caller& caller, std::uint64_t id, const std::optional<Refusal>& why);
@@ -108,6 +112,7 @@ class Sessions {
   Harm harm_;
   bool busy_ = false;
   bool cut_off_ = false;
+  std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };
   std::function<bool(TitleId)> shuns_ = [](TitleId) { return false; };
   Time tidy_at_{};
 };

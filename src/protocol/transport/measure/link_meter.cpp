@@ -37,6 +37,8 @@ constexpr Duration kHushAgain = 400ms;
 constexpr Duration kPuzzledAfter = 150ms;  // of loss with no alarm
 
 constexpr Duration kTrial = 250ms;
+constexpr Duration kTimeToAsk = 400ms;  // for film that was lost
+constexpr double kChanceLosses = 2;     // packets
 constexpr Duration kRest = 100ms;
 constexpr Duration kLongestStage = 1s;
 constexpr Duration kTrySoon = 400ms;
@@ -51,7 +53,7 @@ constexpr double kPeaks = 48;
 constexpr std::size_t kPeaksFrom = 16;  // witnesses
 // A narrow link is tried for this much more, and then for twice as much more while it passes.
 constexpr double kLeastStep = 0.05;
-constexpr double kMostStep = 0.8;
+constexpr double kMostStep = 1.6;
 constexpr double kMargin = 0.95;
 
 void blend(double& mean, double value, Seconds elapsed, Seconds over) {
@@ -105,8 +107,10 @@ LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witne
   alarmed_since_ = is_alarmed() ? std::min(alarmed_since_, now) : kNever;
   if (is_alarmed() && (stage_ == Stage::kPadding || is_losing())) confirmed_at_ = now;
   let_lapse(now);
+  weigh_proofs(now);
   const bool pads = stage_ == Stage::kPadding && trial_ > sending_;
-  if (!pads && is_full(now) && (is_narrow() || witnesses >= quorum_)) {
+  const bool full = is_full(now) && (is_narrow() || witnesses >= quorum_);
+  if (!pads && (full || is_still_overrun(now))) {
     cut(now);
   } else if (stage_ == Stage::kPadding) {
     pad(now);
@@ -129,16 +133,28 @@ void LinkMeter::smooth(Time now, const Use& use) {
   const double sent = (use.sent - earlier.sent) / elapsed;
   blend(sending_, sent, elapsed, 0.1);
   blend(load_, sent, elapsed, 0.5);
-  blend(asked_, (use.asked - earlier.asked) / elapsed, elapsed, 0.2);
+  const double lost = (use.asked - earlier.asked) / elapsed;
+  blend(lost_, lost, elapsed, 0.2);
+  blend(asked_, lost + (use.missed - earlier.missed) / elapsed, elapsed, 0.2);
   losing_since_ = is_losing() ? std::min(losing_since_, now) : kNever;
+  if (stage_ == Stage::kWatching && now >= since_ + kTimeToAsk && sending_ > 0) {
+    blend(resting_loss_, lost_ / sending_, elapsed, 1);
+  }
   if (now >= congested_until_ && sending_ > 0) {
     if (!is_losing()) calm_load_ = load_;
+    if (is_narrow()) return;
     blend(usual_loss_, std::min(asked_ / sending_, kWorstUsualLoss), elapsed,
           to_seconds(kUsualOver));
+    blend(calm_loss_, std::min(lost_ / sending_, 1.0), elapsed, to_seconds(kUsualOver));
   }
 }
 
 bool LinkMeter::is_losing() const { return asked_ > (1.5 * usual_loss_ + 0.02) * sending_; }
+
+// So few viewers are served that a trial has little to harm, and all the others wait for one.
+bool LinkMeter::is_tiny() const { return is_narrow() && capacity_ < kTinyLoad / 2; }
+
+bool LinkMeter::is_losing_much() const { return lost_ > (calm_loss_ + kDeepLoss) * sending_; }
 
 // A longer route delays every echo too, but loses nothing.
 bool LinkMeter::is_full(Time now) const {
@@ -146,11 +162,17 @@ bool LinkMeter::is_full(Time now) const {
          (asked_ > kOverrunLoss * sending_ || alarmed_since_ <= now - kStanding);
 }
 
+// A link that is known to be narrow may drop what it cannot carry without delaying the rest.
+bool LinkMeter::is_still_overrun(Time now) const {
+  return is_narrow() && is_losing_much() && std::max(losing_since_, since_) <= now - kLongestStage;
+}
+
 // A finding may have been wrong, and one that no trial can check must not stand for ever.
 void LinkMeter::let_lapse(Time now) {
   if (!is_narrow() || now < confirmed_at_ + kLapse) return;
   capacity_ = budget_;
   proved_ = 0;
+  proofs_.clear();
   enter(now, Stage::kWatching);
 }
 
@@ -165,14 +187,17 @@ void LinkMeter::watch(Time now, std::size_t witnesses) {
   const double peaks = witnesses >= kPeaksFrom ? kPeaks : 0;
   const bool nears = witnesses >= crowd_ && load_ > kTinyLoad &&
                      proved_ < std::min(budget_, std::max(kNear * load_, load_ + peaks));
-  if (!is_narrow() && !nears) return;
+  if (is_narrow() ? passed() >= enough() || (is_losing_much() && !is_tiny()) : !nears) return;
   if (now > hushed_until_ + kTryAgain && hush(now)) return;
   trial_ = std::min(budget_, next_trial(peaks));
   enter(now, Stage::kPadding);
 }
 
 double LinkMeter::next_trial(double peaks) const {
-  if (is_narrow()) return (1 + step_) * std::max(proved_, capacity_);
+  if (is_narrow()) {
+    const double known = std::max(passed(), capacity_);
+    return known + std::max(step_ * known, use_.packet / to_seconds(kTrial));
+  }
   return std::clamp(2 * std::max(proved_, load_), kAhead * load_, kAhead * load_ + peaks);
 }
 
@@ -186,22 +211,54 @@ void LinkMeter::pad(Time now) {
   if (is_alarmed()) return enter(now, Stage::kResting);
   const bool clear = now >= since_ + kTrial && echoes_ >= alarm_ && score_ < kAlertScore;
   if (!clear && now < since_ + kLongestStage) return;
-  if (!clear || !believe_trial(now)) try_at_ = now + kTryAgain;
+  if (!clear || !note_proof(now)) try_at_ = now + (is_tiny() ? kTrySoon : kTryAgain);
   enter(now, Stage::kWatching);
 }
 
 // A node that runs late pads less than it means to, and has proved only what it sent. False if that
 // is nothing new.
-bool LinkMeter::believe_trial(Time now) {
-  const double sent = std::min(trial_, (use_.total() - sent_before_) / to_seconds(now - since_));
-  const double before = proved_;
-  proved_ = trial_ == budget_ && sent >= kTrim * budget_ ? budget_ : std::max(proved_, sent);
-  // A link that is well ahead of its load is as good as any other, and more padding would be waste.
-  const double enough = std::min(budget_, kAhead * std::max(load_, found_with_) + kPeaks);
-  capacity_ = proved_ >= enough ? budget_ : std::max(capacity_, kMargin * proved_);
+bool LinkMeter::note_proof(Time now) {
+  const Seconds film = use_.total() - before_.total() + use_.packet;  // one may be just due
+  const double sent = std::min(trial_, film / to_seconds(now - since_));
+  const double before = passed();
+  const double streams =
+      trial_ == budget_ && sent >= kTrim * budget_ ? budget_ : std::max(before, sent);
+  if (is_narrow()) {
+    proofs_.push_back({streams, before_, now + kTimeToAsk});
+  } else {
+    proved_ = streams;
+  }
   step_ = std::min(2 * step_, kMostStep);
   strikes_ = 0;
-  return kMargin * proved_ > before || sent >= kMargin * trial_;
+  return kMargin * streams > before || sent >= kMargin * trial_;
+}
+
+// A policer, or a very short queue, delays nothing. So a trial also fails if it cost film.
+void LinkMeter::weigh_proofs(Time now) {
+  const bool tries = is_narrow() && stage_ == Stage::kPadding;
+  if (!tries && proofs_.empty()) return;
+  if (lost_film_since(proofs_.empty() ? before_ : proofs_.front().before)) {
+    proofs_.clear();
+    confirmed_at_ = now;
+    back_off(now);
+    return enter(now, Stage::kWatching);
+  }
+  if (proofs_.empty() || now < proofs_.front().stands_at) return;
+  proved_ = proofs_.front().streams;
+  proofs_.pop_front();
+  capacity_ = proved_ >= enough() ? budget_ : std::max(capacity_, kMargin * proved_);
+}
+
+bool LinkMeter::lost_film_since(const Use& before) const {
+  // A sender that is held to its capacity is slow, and is asked for packets that are on their way.
+  const double share = std::max(calm_loss_, std::min(resting_loss_, kWorstUsualLoss));
+  const Seconds usual = (1.5 * share + 0.02) * (use_.sent - before.sent);
+  return use_.asked - before.asked > usual + kChanceLosses * use_.packet;
+}
+
+// A link that is well ahead of its load is as good as any other, and more padding would be waste.
+double LinkMeter::enough() const {
+  return std::min(budget_, kAhead * std::max(load_, found_with_) + kPeaks);
 }
 
 // The padding is to blame only if the delay comes and goes with it, several times.
@@ -223,7 +280,7 @@ void LinkMeter::rest(Time now) {
 void LinkMeter::back_off(Time now) {
   strikes_ = 0;
   step_ = kLeastStep;
-  try_at_ = now + std::clamp((now - found_at_) / 4, kTrySoon, kTryAgain);
+  try_at_ = now + (is_tiny() ? kTrySoon : std::clamp((now - found_at_) / 4, kTrySoon, kTryAgain));
 }
 
 // By now repair has swollen what is sent, but what is asked for has not been carried.
@@ -234,6 +291,7 @@ void LinkMeter::cut(Time now) {
       asked_ > kDeepLoss * sending_ ? kCut * carried : kTrim * std::min(capacity_, load_ / kCut);
   proved_ = capacity_ = std::min(budget_, std::max(1.0, safe));
   found_at_ = now;
+  proofs_.clear();
   back_off(now);
   enter(now + queue_, Stage::kWatching);
 }
@@ -241,7 +299,7 @@ void LinkMeter::cut(Time now) {
 void LinkMeter::enter(Time now, Stage stage) {
   stage_ = stage;
   since_ = now;
-  sent_before_ = use_.total();
+  before_ = use_;
   score_ = echoes_ = 0;
   alarmed_since_ = kNever;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <optional>
 
 #include "base/core/trouble.h"
@@ -30,9 +31,9 @@ class UsualDelay {
 // A full link delays the echoes of all receivers at once, whereas a slow or lossy line affects one.
 // The delay is timed by the kernels, so a busy machine at either end does not add to it.
 // When it does, and repair has risen too, the capacity is cut until the delay is gone. It is raised
-// by what padding has proved, which no viewer depends on, and the finding lapses unless it is
-// confirmed. Padding also runs ahead of a load
-// that grows, so that a link that was always narrow is found before too many have been admitted.
+// by what padding has proved with no delay and no loss of film, and the finding lapses unless it is
+// confirmed. Padding also runs ahead of a load that grows, so that a link that was always narrow is
+// found before too many have been admitted.
 class LinkMeter {
  public:
   // Seconds of film since the node started.
@@ -41,6 +42,8 @@ class LinkMeter {
     Seconds asked = 0;
     Seconds padding = 0;
     std::uint64_t crowded = 0;  // times that its own messages overfilled a link of full width
+    Seconds missed = 0;         // asked for by the block, so perhaps only late
+    Seconds packet = 0;         // the film in one
 
     Seconds total() const { return sent + padding; }
   };
@@ -74,10 +77,19 @@ class LinkMeter {
  private:
   enum class Stage : std::uint8_t { kWatching, kPadding, kResting };
 
+  // A trial that delayed nothing. The asks for any film that it cost take a moment longer to come.
+  struct Proof {
+    double streams = 0;
+    Use before;
+    Time stands_at;
+  };
+
   void smooth(Time now, const Use& use);
   void watch(Time now, std::size_t witnesses);
   void pad(Time now);
-  bool believe_trial(Time now);
+  bool note_proof(Time now);
+  void weigh_proofs(Time now);
+  bool lost_film_since(const Use& before) const;
   void rest(Time now);
   void cut(Time now);
   void back_off(Time now);
@@ -85,9 +97,14 @@ class LinkMeter {
   void enter(Time now, Stage stage);
   bool is_narrow() const { return capacity_ < budget_; }
   bool is_alarmed() const { return score_ >= alarm_; }
+  bool is_tiny() const;
   bool is_losing() const;
+  bool is_losing_much() const;
   bool is_full(Time now) const;
+  bool is_still_overrun(Time now) const;
+  double passed() const { return proofs_.empty() ? proved_ : proofs_.back().streams; }
   double next_trial(double peaks) const;
+  double enough() const;
   void let_lapse(Time now);
 
   double budget_;
@@ -98,6 +115,7 @@ class LinkMeter {
   double trial_ = 0;       // the rate that padding makes up
   double found_with_ = 0;  // the rate at which it was found narrow
   double step_ = 0;
+  std::deque<Proof> proofs_;
   int strikes_ = 0;  // trials in a row that brought a delay which went with them
 
   Stage stage_ = Stage::kWatching;
@@ -116,13 +134,16 @@ class LinkMeter {
   Duration queue_{};  // the excess of the latest late echoes
 
   Use use_;
-  Seconds sent_before_ = 0;  // this stage, with padding
+  Use before_;  // this stage
   Time read_at_ = kNever;
-  double sending_ = 0;  // these are rates: the first two just now, and the others for a while
+  double sending_ = 0;  // these are rates: the first three just now, and the others for a while
   double asked_ = 0;
+  double lost_ = 0;  // the part of that which is sure
   double load_ = 0;
   double calm_load_ = 0;  // when the link was last not congested
   double usual_loss_ = 0;
+  double resting_loss_ = 0;  // of late, between trials
+  double calm_loss_ = 0;  // the same with no bound, for a crowd asks many times for one lost packet
 };
 
 }  // namespace kvod::transport

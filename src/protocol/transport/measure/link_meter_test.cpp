@@ -25,7 +25,7 @@ struct Link {
       const double excess = std::max(0.0, 1 - carries / std::max(sent, orders.padding));
       for (std::size_t echo = 0;
            echo < std::min<std::size_t>(witnesses, meter.is_alert() ? kWitnesses : 2); ++echo) {
-        const bool late = excess > 0 || random.chance(late_share);
+        const bool late = (excess > 0 && queues) || random.chance(late_share);
         meter.hear_echo(now, now, late ? 26ms : 16ms, delays[random.below(kWitnesses)]);
       }
       now += kBeat;
@@ -40,6 +40,7 @@ struct Link {
 
   double wanted = 600;
   double carries = 1150;
+  bool queues = true;  // or it only drops
   double line_loss = 0.01;
   double late_share = 0;  // for other reasons than the link
   std::size_t witnesses = kWitnesses;
@@ -66,6 +67,29 @@ TEST(LinkMeter, FindsALinkThatHalvesWithinASecondAndRecoversWhenItHeals) {
   link.run(6s);
   EXPECT_EQ(link.orders.capacity, Link::kBudget);
   EXPECT_THAT(link.meter.troubles(), IsEmpty());
+}
+
+TEST(LinkMeter, ATrialThatCostsFilmFailsThoughNothingIsLate) {
+  Link link;
+  link.run(10s);
+  link.carries = 300;
+  link.run(1s);
+  link.queues = false;
+  for (int second = 0; second < 40; ++second, link.run(1s)) ASSERT_LE(link.orders.capacity, 310);
+  link.carries = 1150;
+  link.run(6s);
+  EXPECT_EQ(link.orders.capacity, Link::kBudget);
+}
+
+TEST(LinkMeter, ANarrowLinkThatGoesOnLosingFilmIsCutFurther) {
+  Link link;
+  link.run(10s);
+  link.carries = 300;
+  link.run(1s);
+  link.queues = false;
+  link.carries = 100;
+  link.run(8s);
+  EXPECT_THAT(link.orders.capacity, AllOf(Ge(50), Le(135)));
 }
 
 TEST(LinkMeter, FindsALinkThatWasAlwaysNarrowBeforeTheLoadReachesIt) {

@@ -25,6 +25,7 @@ class Requests {
 
   // False if too much is waiting already, or the whole block is on its way.
   bool add(Time now, Depot& depot, FlowId flow, Request request);
+  std::size_t size() const { return waiting_.size(); }
   void arrived(Time now, const wire::BlockName& name);
 
   // The first that can be sent. If none can, `again` is lowered to when one might.

@@ -99,16 +99,23 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
   std::ranges::sort(packets);
   packets.erase(std::unique(packets.begin(), packets.end()), packets.end());
   Client& client = clients_.at(id);
+  Seconds whole_block = 0;  // if a stream has sent it
   for (const auto& [rider, stream] : client.seats) {
     if (stream->course().name_of(name.index) != name) continue;
     if (!stream->trim_ask(now, rider, name.index, packets)) return false;
+    if (name.track == Track::kPlay) whole_block = stream->course().timeline.block_length();
     if (!congested_) stream->note_loss(rider, name.index, packets.size());
   }
   PrivateFlow& flow = flow_of(client, hop_.first_rider_of(id));
   const auto lost = static_cast<double>(packets.size());
+  const std::size_t waiting = flow.asks_waiting();
   if (!flow.ask(now, name, std::move(packets), shown_at(now, client.receiver, name))) return false;
   scheduler_.wake(flow);
-  asked_ += lost * wire::kMaxPayload / hop_.stream_bytes();
+  // To ask again for what has yet to be repaired is no further loss.
+  if (flow.asks_waiting() > waiting) {
+    asked_ += lost * wire::kMaxPayload / hop_.stream_bytes();
+    if (lost == 0) missed_ += whole_block;
+  }
   if (!congested_) client.receiver.losses.asked += lost;
   return true;
 }
@@ -122,8 +129,12 @@ Time Sender::shown_at(Time now, const Receiver& receiver, const wire::BlockName&
 
 LinkMeter::Use Sender::link_use() const {
   const Seconds padding = outlet_.sent().padding / hop_.stream_bytes();
-  return {outlet_.sent().total() / hop_.stream_bytes() - padding, asked_, padding,
-          outlet_.times_crowded()};
+  return {outlet_.sent().total() / hop_.stream_bytes() - padding,
+          asked_,
+          padding,
+          outlet_.times_crowded(),
+          missed_,
+          wire::kMaxPayload / hop_.stream_bytes()};
 }
 
 void Sender::follow(const LinkMeter::Orders& orders) {

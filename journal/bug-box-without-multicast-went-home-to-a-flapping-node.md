@@ -1,0 +1,13 @@
+# A box that heard no multicast went home to a node that flapped
+
+**Found by:** A model, in simulated runs of grey-failures.
+
+**How it showed.** Such boxes went back about ten times in one run, and had to flee again each time.
+
+**Cause.** Other boxes wait for seconds of steady beacons. These had none, and one good block was enough.
+
+**Fix.** While it tries its home, a box that hears no beacon from there asks every 50 ms, and moves only after 0.7 s of answers with no break.
+
+**Cost.** About 15 more Wants and 0.7 s for each such homecoming.
+
+**Test.** `Field.ABoxThatHearsNoMulticastDoesNotGoHomeToANodeThatFlaps`.
