@@ -8,6 +8,6 @@ Found by a model, as an independent tester of 2.0.0.
 
 **Fix.** A node counts the streams that it sends for the title, if those are fewer. Servers keep this room from newcomers only. The checker also judges room from what was sent.
 
-**Cost.** Controls can use the servers' room for an access node's failure.
+**Cost.** Controls could use the servers' room for an access node's failure, [until that was bounded instead](bug-controls-spend-the-servers-room.md).
 
 **Test.** `tests/scenarios/hard/room-larger-than-the-server.toml`: jumps take 95 ms, and nobody is refused.

@@ -12,10 +12,10 @@ def broken(folder, name, *changes):
     return sum(report(folder)["violations"].values())
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a full synch buffer can drop granted film")
-def test_a_full_synch_buffer_stalls_no_picture(tmp_path):
-    for seed in range(1, 29):
-        assert broken(tmp_path, "full-buffer-breaks-pictures", f"seed={seed}") == 0
+@pytest.mark.xfail(raises=AssertionError, reason="full servers have no room to rebuild leads")
+def test_nobody_stalls_5_seconds_after_a_node_dies_in_a_storm_on_full_servers(tmp_path):
+    for seed in range(1, 11):
+        assert broken(tmp_path, "node-dies-in-a-storm-on-full-servers", f"seed={seed}") == 0
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a full hub keeps its room for a failure")

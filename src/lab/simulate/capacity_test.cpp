@@ -74,6 +74,41 @@ fault = [{ at_s = 22, kind = "kill", target = "server:0" }]
   EXPECT_EQ(last.gap_frames, 0);
 }
 
+Report play(std::string_view file, const std::vector<std::string>& settings) {
+  const Scratch scratch;
+  const auto folder = std::filesystem::path(KVOD_SOURCE_DIR) / "tests/scenarios";
+  return simulate(load_scenario(folder / file, settings), scratch.path());
+}
+
+class FullBuffer : public testing::TestWithParam<int> {};
+
+TEST_P(FullBuffer, StallsNoPicture) {
+  const Report report =
+      play("hard/full-buffer-breaks-pictures.toml", {"seed=" + std::to_string(GetParam())});
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, FullBuffer, testing::Range(1, 29));
+
+class NodeDiesInAStorm : public testing::TestWithParam<int> {
+ protected:
+  static void expect_all_to_resume(std::vector<std::string> settings) {
+    settings.push_back("seed=" + std::to_string(GetParam()));
+    const Report report = play("open/node-dies-in-a-storm-on-full-servers.toml", settings);
+    EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0) << report.verdict.to_string();
+  }
+};
+
+TEST_P(NodeDiesInAStorm, AndPicturesGoBeforeTheControlsThatWereWaiting) {
+  expect_all_to_resume({});
+}
+
+TEST_P(NodeDiesInAStorm, AndControlsHaveLeftTheServersRoomForThoseWhoLivedOnItsBuffer) {
+  expect_all_to_resume({"cluster.access_nodes=2", "cluster.synch_buffer_s=2000"});
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, NodeDiesInAStorm, testing::Values(1, 5));
+
 // Servers that were full for newcomers kept them from it, and so kept the controls at its peers
 // waiting.
 TEST(Homecoming, EveryBoxOfANodeThatFailedGoesHomeThoughTheServersAreFull) {

@@ -199,11 +199,12 @@ std::vector<Hole> Reassembler::take_holes(Time now) {
     }
     PacketList packets = entry.block.needed(entry.asks);
     counters_.asked += packets.size();
+    const bool may_yet_come = packets.front() >= entry.reached && now < entry.heard + kHeldUp;
     if (packets.size() > std::max(kAlwaysListed, entry.block.shape().packets() * 7 / 8)) {
       packets.clear();
     }
     packets.resize(std::min(packets.size(), kMaxListed));
-    holes.push_back({name, entry.source, entry.asks++, std::move(packets)});
+    holes.push_back({name, entry.source, entry.asks++, std::move(packets), may_yet_come});
     entry.asked_at = now;
     if (entry.unanswered++ == 0) entry.unanswered_since = now;
     next = std::min(next, ask_time(now, entry));

@@ -17,9 +17,10 @@ namespace kvod::transport {
 // The packets that would make a block whole, given the parity that has come.
 struct Hole {
   wire::BlockName block;
-  Address source;      // who sent its latest packet
-  int asked = 0;       // how often it was asked for before
-  PacketList packets;  // empty: most of it, so send it all
+  Address source;             // who sent its latest packet
+  int asked = 0;              // how often it was asked for before
+  PacketList packets;         // empty: most of it, so send it all
+  bool may_yet_come = false;  // they are its last, and a slow sender may still be sending them
 };
 
 struct ReassemblyLimits {

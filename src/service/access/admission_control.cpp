@@ -14,6 +14,7 @@ constexpr Duration kLinger = 60s;
 constexpr Duration kLingerForSearch = 10s;
 constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be back
 constexpr Duration kIgnoreReplaced = 2500ms;
+constexpr Duration kRefusalStands = 2500ms;
 constexpr Duration kLongestOpening = 30s;
 
 TitleId registered_title(const Session& session) {
@@ -66,6 +67,10 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
     return refuse(closed->code, closed->text);
   }
   if (!known && want.refused_elsewhere()) return refuse(wire::NO_ROOM, "no earlier session here");
+  if (const auto sent = refused_.find(caller.claim.screen_id());
+      !known && sent != refused_.end() && sent->second.session == want.session()) {
+    return refuse(sent->second.refusal.code, sent->second.refusal.text);
+  }
 
   const bool homecoming = proven && want.homecoming();
   if (busy && (!known || homecoming)) {
@@ -138,7 +143,10 @@ void AdmissionControl::refuse_if_new(Time now, FinalRefusal refusal) {
   queries_[screen] = {title};
   const auto done = [=, this, refusal = std::move(refusal)](Time then, Verdict verdict) {
     queries_.erase(screen);
-    if (verdict == Verdict::kStranger) answers_.refusals.push_back(refusal);
+    if (verdict == Verdict::kStranger) {
+      answers_.refusals.push_back(refusal);
+      refused_[screen] = {refusal.session, refusal.refusal, then + kRefusalStands};
+    }
     if (verdict != Verdict::kAdmitted) return;
     ++counters_["vouched_for"];
     queries_[screen] = {title, true, then + kVouchedFor};
@@ -167,7 +175,9 @@ void AdmissionControl::tidy(Time now) {
     return now >= std::max({past.ignored_until, past.admitted_until, past.sessions.open_at(),
                             past.records.full_at()});
   });
-  absl::erase_if(queries_, [now](const auto& entry) { return now >= entry.second.until; });
+  const auto has_lapsed = [now](const auto& entry) { return now >= entry.second.until; };
+  absl::erase_if(queries_, has_lapsed);
+  absl::erase_if(refused_, has_lapsed);
 }
 
 }  // namespace kvod::access

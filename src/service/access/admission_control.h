@@ -90,6 +90,14 @@ class AdmissionControl {
     Time until = kNever;
   };
 
+  // A refusal that has been sent. The Wants that crossed it get the same answer: if one were
+  // admitted, the box would never hear so, and the servers would vouch for it at its next try.
+  struct Refused {
+    std::uint64_t session = 0;
+    Refusal refusal;
+    Time until;
+  };
+
   Decision judge(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
                  const Session* live, bool busy);
   const Title* new_successor_of(Time now, const Title& title) const;
@@ -104,6 +112,7 @@ class AdmissionControl {
   transport::Counters& counters_;
   absl::flat_hash_map<ScreenId, Past> past_;
   absl::flat_hash_map<ScreenId, Query> queries_;
+  absl::flat_hash_map<ScreenId, Refused> refused_;
   Answers answers_;
 };
 

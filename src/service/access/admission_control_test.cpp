@@ -24,6 +24,23 @@ TEST_F(FullNode, RefusesANewcomerAndAForgedTicketButAdoptsARealOne) {
   EXPECT_EQ(status().sessions_refused, 2);
 }
 
+// The box has given up by then, and the servers would vouch for it at its next try.
+TEST_F(FullNode, AWantThatCrossesItsRefusalIsNotAdmitted) {
+  Box& first = viewer(1, 100, 2s);
+  Box& refused = viewer(2, 900);
+  ASSERT_THAT(refused.status.refusal(), testing::HasSubstr("full"));
+  wire::FromBox goodbye;
+  goodbye.mutable_leave()->set_session(first.want.session());
+  first.stopped = true;
+  first.say(goodbye);
+  run(100ms);
+  refused.repeat_want();
+  run(500ms);
+  EXPECT_EQ(status().sessions, 0);
+  EXPECT_THAT(refused.status.key(), IsEmpty());
+  EXPECT_EQ(viewer(2, 900).status.granted(), 1) << "its next session is judged afresh";
+}
+
 TEST_F(FullNode, TellsOfItsRefusalsByTitleForAMinute) {
   viewer(1, 100);
   viewer(2, 900);

@@ -20,6 +20,8 @@ constexpr double kBlocksPart = 0.9;
 constexpr std::size_t kFewPackets = 8;
 // At a low bit rate as many are most of a block, which a full server is more likely still sending.
 constexpr Seconds kFewPacketsOfFilm = 0.125;
+// Full servers send every block slowly, and asks for the rest of those must not use it all up.
+constexpr double kDoubtfulPart = 0.5;
 constexpr Duration kAskLater = 60ms;
 
 // How often one server is asked before the next holder is.
@@ -116,7 +118,7 @@ bool Fetcher::fetch(Time now, const wire::BlockName& name, std::optional<ServerI
 void Fetcher::advance(Time now) {
   std::map<ServerId, std::vector<wire::link::Ask>> asks;
   for (const transport::Hole& hole : reassembler_.take_holes(now)) {
-    if (!may_ask(now, hole.block, hole.packets.size())) continue;
+    if (!may_ask(now, hole.block, hole.packets.size(), hole.may_yet_come)) continue;
     const auto server =
         choose(hole.block.title, servers_.at(hole.source), hole.asked / kAsksForPackets);
     if (server) asks[*server].push_back(ask_for(hole.block, hole.packets));
@@ -141,13 +143,16 @@ void Fetcher::advance(Time now) {
 }
 
 // With no `packets`, for the whole block.
-bool Fetcher::may_ask(Time now, const wire::BlockName& name, std::size_t packets) {
+bool Fetcher::may_ask(Time now, const wire::BlockName& name, std::size_t packets, bool doubtful) {
   const Seconds allowance =
       kAskFloor + (cpu_.is_late() ? kAskShareWhenLate : kAskShare) * taken_in_.sum(now);
   const auto in_a_few =
       static_cast<std::size_t>(kFewPacketsOfFilm * stream_bytes_ / wire::kMaxPayload);
   const std::size_t few = std::clamp<std::size_t>(in_a_few, 1, kFewPackets);
-  if (asked_for_.sum(now) >= (packets == 0 || packets > few ? kBlocksPart : 1) * allowance) {
+  const double part_for_it = doubtful                        ? kDoubtfulPart
+                             : packets == 0 || packets > few ? kBlocksPart
+                                                             : 1;
+  if (asked_for_.sum(now) >= part_for_it * allowance) {
     ++counters_["asks_held_back"];
     return false;
   }

@@ -54,7 +54,7 @@ class Fetcher final : transport::Reassembler::Owner {
   void assembled(Time now, wire::BlockRef block) override;
 
   bool trusts(Address from, std::size_t packets);
-  bool may_ask(Time now, const wire::BlockName& name, std::size_t packets);
+  bool may_ask(Time now, const wire::BlockName& name, std::size_t packets, bool doubtful = false);
   std::optional<ServerId> choose(TitleId title, std::optional<ServerId> first, int turn) const;
 
   const Directory& directory_;

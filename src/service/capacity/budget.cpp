@@ -62,7 +62,7 @@ double Budget::headroom() const {
   return std::max({kLeastHeadroom, kHeadroom * streams_, for_chance});
 }
 
-double Budget::most_for_paused() const { return (streams_ - headroom()) / 2; }
+double Budget::most_kept() const { return (streams_ - headroom()) / 2; }
 
 double Budget::ceiling(Priority priority) const {
   const double usable = streams_ - headroom();
@@ -71,7 +71,7 @@ double Budget::ceiling(Priority priority) const {
   // With no room for a failure to fall back on, those who have paused need their standby.
   const double standby = std::max(standby_.peak(), for_paused_);
   if (priority == Priority::kControl) {
-    return std::min(unharmed + yielding_, usable - std::min(standby, most_for_paused()));
+    return std::min(unharmed + yielding_, usable - std::min(standby, most_kept()));
   }
   return unharmed - pool() - standby;
 }

@@ -74,8 +74,8 @@ class Budget {
   double free_for(Priority priority) const { return ceiling(priority) - reserved(); }
   double pool() const { return pool_of(streams_ - for_failure_); }
   double pool_of(double streams) const;
-  // The most that is kept from controls for paused viewers, who may never play again.
-  double most_for_paused() const;
+  // The most that is kept from controls for a need that is only estimated.
+  double most_kept() const;
 
  private:
   double headroom() const;

@@ -91,6 +91,15 @@ TEST_F(Hub, ANodeThatRestartsLearnsFromItsPeerThatAThirdHasLeft) {
   }
 }
 
+TEST_F(Hub, ANodeThatHasJustRestartedKeepsNewcomersWaitingButRefusesNone) {
+  AccessLimits limits = limits_of(0, 1);
+  limits.restarted = true;
+  region.restart(0, limits);
+  for (int viewer = 1; viewer <= 20; ++viewer) region.press(0, viewer, Mode::kPlay, 10.0 * viewer);
+  region.run(5s);
+  for (int viewer = 1; viewer <= 20; ++viewer) EXPECT_TRUE(watcher(0, viewer).picture) << viewer;
+}
+
 TEST_F(Hub, ACrowdThatPausesLeavesNewcomersAsMuchRoomAsWhenItPlayed) {
   const auto grow = [this](int node) {
     AccessLimits limits = limits_of(node, 2);

@@ -51,6 +51,20 @@ struct Request {
   capacity::Lease plant;
   capacity::Lease start;
   absl::InlinedVector<Phase, 2> awaits;  // the streams that a play is asking for
+
+  bool restores_picture() const { return priority == Priority::kFailover && plays_on; }
+  // Whether it is a control through whose wait the old picture should go on.
+  bool can_wait() const {
+    return priority == Priority::kControl && command.mode != Mode::kPause && !command.renews &&
+           !command.ends_outage;
+  }
+};
+
+// A control that waits until the viewer's moving picture has a feed again. If it went first, it
+// would take the room for a failure from other pictures, and leave its own with no film meanwhile.
+struct Deferred {
+  Command command;
+  Time turn;
 };
 
 // What a viewer took of each hop when it last played, sharing included, and so will want back. One
@@ -80,9 +94,10 @@ struct Viewer {
   capacity::Lease standby;
   Cost cost;  // may change only while it plays
   std::optional<Request> request;
-  std::optional<bool> leads;        // the planner's advice
-  std::optional<Time> split_at;     // when it last resumed, until it has merged or failed to
-  std::optional<Time> orphaned_at;  // when the stream that it follows lost its leader
+  std::optional<Deferred> deferred;  // only beside a request that restores its picture
+  std::optional<bool> leads;         // the planner's advice
+  std::optional<Time> split_at;      // when it last resumed, until it has merged or failed to
+  std::optional<Time> orphaned_at;   // when the stream that it follows lost its leader
   std::optional<Position> reported;
   bool shows = false;    // its box has said that the picture plays under that command
   Seconds may_gain = 0;  // how far its box may yet claim to be ahead

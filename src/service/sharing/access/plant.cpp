@@ -52,7 +52,7 @@ void Plant::keep_room() {
   const double for_failure = std::max(0.0, room - guests_);
   const double for_paused = std::max(0.0, node.paused - for_failure);
   budget_.keep_for_failure(for_failure + for_paused,
-                           std::clamp(node.paused - budget_.most_for_paused(), 0.0, for_paused));
+                           std::clamp(node.paused - budget_.most_kept(), 0.0, for_paused));
 }
 
 void Plant::count_guests(Film& film, double streams) {

@@ -29,6 +29,10 @@ RequestQueue::Key RequestQueue::key_of(const Viewer& viewer) {
 }
 
 void RequestQueue::add(Viewer& viewer, Request request, Time now) {
+  if (viewer.request && viewer.request->restores_picture() && request.can_wait()) {
+    viewer.deferred = {request.command, viewer.deferred ? viewer.deferred->turn : request.turn};
+    return;
+  }
   if (viewer.request) {
     request.priority = viewer.request->priority;
     request.turn = viewer.request->turn;
@@ -51,6 +55,7 @@ void RequestQueue::withdraw(Viewer& viewer) {
   std::erase_if(answered_, [&](const Retry& retry) { return retry.viewer == &viewer; });
   if (queue_.empty()) first_for_plant_.reset();
   viewer.request.reset();
+  viewer.deferred.reset();
 }
 
 void RequestQueue::answered(Film& film, Phase asked, const Feed* denied, Time now) {
@@ -131,6 +136,9 @@ bool RequestQueue::attempt(Viewer& viewer, std::optional<Denial> denial, Time no
   if (outcome == Outcome::kGranted) {
     viewer.request.reset();
     results_.push_back({viewer.id, Result::Kind::kGranted});
+    if (const auto control = std::exchange(viewer.deferred, std::nullopt)) {
+      hold(viewer, {.command = control->command, .since = now, .turn = control->turn}, now);
+    }
   } else if (outcome == Outcome::kAsking) {
     request.state = State::kAsking;
     viewer.film->asking.push_back(&viewer);
@@ -146,12 +154,21 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
   request.state = State::kWaiting;
   request.asks = 0;
   request.lacks_server = outcome == Outcome::kNoServer;
+  // The picture has stopped by now, and what the viewer has asked for may be easier to come by.
+  if (viewer.deferred && now >= request.since + to_duration(kLead)) {
+    request.command = std::exchange(viewer.deferred, std::nullopt)->command;
+    request.plays_on = false;
+  }
   if (request.priority == Priority::kNewcomer) {
     const bool no_room = outcome == Outcome::kNoRoom && now >= guests_settle_at_;
     // A control that waits only for a start, or an old word of a server's load, soon passes.
     const bool barred = is_barred(viewer, now);
     const bool full = no_room || servers_full || (barred && servers_.are_full(now));
-    if (full || now > request.turn + kNewcomerPatience) {
+    // The time in which it had to yield to the node's own viewers does not count.
+    const bool yielded = limits_.restarted && started_at_ != kNever && !barred;
+    const Time since =
+        yielded ? std::max(request.turn, started_at_ + kTimeToComeBack) : request.turn;
+    if (full || now > since + kNewcomerPatience) {
       const bool unreachable = outcome == Outcome::kNoServer && !full && !barred && newcomers_ == 0;
       viewer.request.reset();
       return results_.push_back(

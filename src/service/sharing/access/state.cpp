@@ -176,12 +176,16 @@ void AccessPolicy::State::displace(Viewer& viewer, Time now, BlockIndex unsent_f
                   .since = now,
                   .turn = now,
                   .plays_on = mode == Mode::kPlay};
-  if (viewer.request) {
+  std::optional<Deferred> deferred;
+  if (viewer.request && request.plays_on && viewer.request->can_wait()) {
+    deferred = {viewer.request->command, viewer.request->turn};
+  } else if (viewer.request) {
     request.command = viewer.request->command;
     request.plays_on = viewer.request->plays_on;
-    requests_.withdraw(viewer);
   }
+  requests_.withdraw(viewer);
   requests_.hold(viewer, std::move(request), now);
+  viewer.deferred = std::move(deferred);
   changed(*viewer.film, now);
 }
 

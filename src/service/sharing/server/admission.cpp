@@ -47,11 +47,12 @@ void Admission::node_up(AccessId node) {
   effects_.send(node, load());
 }
 
-// The room for a node's failure only stops newcomers: controls that are served from a node's buffer
-// raise the need for it without asking any server, so to hold the others would protect nothing.
+// Controls that are served from a node's buffer raise the room for that node's failure without
+// asking any server. So it may grow without bound, and only so much of it is kept from the others.
 void Admission::keep_room() {
   const double room = std::max(for_a_server_, for_a_node_);
-  budget_.keep_for_failure(room, took_over_ ? room : room - for_a_server_);
+  const double from_controls = std::max(for_a_server_, std::min(for_a_node_, budget_.most_kept()));
+  budget_.keep_for_failure(room, took_over_ ? room : room - from_controls);
 }
 
 void Admission::count_scan(Time now, AccessId id, int change) {
