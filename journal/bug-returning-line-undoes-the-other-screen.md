@@ -10,6 +10,6 @@ Found by a model, as an independent tester of [the saves by date](saves-by-date.
 
 **What did not work.** Waiting for a control in every case would let a glance at a phone outrank an hour's watching after a short outage.
 
-**Cost.** A viewer who comes back to such a box, and presses nothing before switching it off, keeps the other screen's place.
+**Cost.** A viewer who comes back to such a box, and presses nothing before switching it off, keeps the other screen's place. That [had to be bounded](bug-saves-after-an-outage-are-dropped.md).
 
 **Test.** `Saves.ABoxThatPlaysOnByItselfYieldsToWhatWasDoneMeanwhile`, `Saves.ABoxThatPlaysOnByItselfCountsAgainIfNothingWasDoneMeanwhile`.

@@ -39,6 +39,7 @@ struct Place {
   bool keeps_later = false;  // if the position that the session found in the store is later
   std::optional<Time> at;    // when the viewer got there, if that was not just now
   bool keeps_any = false;    // it is saved only if the store has no position
+  bool backdated = false;    // the picture got there after `at`, with perhaps nobody watching
 };
 
 enum class SaveKind : std::uint8_t { kPosition, kBookmark, kBookmarkRemoval };

@@ -6,7 +6,8 @@ namespace {
 // A distant player tells late where it is, so one that is this near the end has seen the film.
 constexpr Seconds kCredits = 15;
 constexpr Seconds kWatchingAgain = 2;
-constexpr Seconds kLeap = 8;  // an estimate, or a late report, moves less
+constexpr Seconds kTimeToSwitchOff = 60;  // a screen that has come on by itself
+constexpr Seconds kLeap = 8;              // an estimate, or a late report, moves less
 
 }  // namespace
 
@@ -39,7 +40,13 @@ std::optional<Place> PlaceKeeper::choose(Place picture) {
   if (owner_names_place_) return named_;
   if (idle_ && timeline_.time_of(picture.frame - first_) >= kWatchingAgain) idle_ = false;
   if (idle_ || !picture.at) return std::nullopt;
-  if (alone_since_) picture.at = alone_since_;
+  if (alone_since_ && timeline_.time_of(picture.frame - alone_since_->frame) >= kTimeToSwitchOff) {
+    attended();
+  }
+  if (alone_since_) {
+    picture.backdated = picture.frame != alone_since_->frame;
+    picture.at = alone_since_->at;
+  }
   return picture;
 }
 

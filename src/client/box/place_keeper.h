@@ -14,10 +14,10 @@ class PlaceKeeper {
   void begin_at(FrameIndex frame) { first_ = frame; }
   void viewer_acted() { idle_ = false; }
   // After an interruption the box plays on by itself, and the viewer may have gone to another
-  // screen. So the place keeps its date, until they press something or the store shows that they
-  // have not.
-  void left_alone(std::optional<Time> reached_at) {
-    alone_since_ = alone_since_ ? alone_since_ : reached_at;
+  // screen. So the place keeps its date, until they press something, the store shows that they have
+  // not gone, or it has played for so long that it is like any other screen.
+  void left_alone(Place picture) {
+    if (!alone_since_ && picture.at) alone_since_ = picture;
   }
   void attended() { alone_since_.reset(); }
   // From now on the owner's word counts, and not the picture.
@@ -42,7 +42,7 @@ class PlaceKeeper {
   bool news_ = false;
   bool leapt_ = false;
   bool idle_;
-  std::optional<Time> alone_since_;
+  std::optional<Place> alone_since_;
   FrameIndex first_ = 0;
 };
 

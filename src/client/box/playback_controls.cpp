@@ -68,6 +68,7 @@ void Playback::jump(Time now, FrameIndex to) {
 }
 
 void Playback::bookmark(Time now) {
+  keeper_.attended();
   save_stand_in(now);
   saver_.save(now, {position(now)}, SaveKind::kBookmark);
 }
@@ -137,7 +138,7 @@ void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
   current_number_ = number;
   if (command.id == 0 && playout_.phase() == Phase::kHeld) return playout_.go_on(now);
   const bool comes_back = command.automatic && playout_.phase() == Phase::kInterrupted;
-  if (comes_back) keeper_.left_alone(playout_.reached_at(now));
+  if (comes_back) keeper_.left_alone({.frame = command.frame, .at = playout_.reached_at(now)});
   playout_.stop(now);
   if (is_unannounced(command)) command = announce(now, command);
   if (command.id != 0) {
@@ -177,7 +178,7 @@ void Playback::notice_sleep(Time now) {
   if (!saver_.clock().notice_sleep(now) || !admitted()) return;
   const std::optional<Time> reached_at = playout_.reached_at(now);
   if (!reached_at) return;
-  keeper_.left_alone(std::min(*reached_at, now - Duration(1)));
+  keeper_.left_alone({.frame = position(now), .at = std::min(*reached_at, now - Duration(1))});
   save_place(now, {.frame = position(now), .at = reached_at});
 }
 

@@ -17,11 +17,12 @@ constexpr std::size_t kMaxPending = 64;
 std::int64_t box_ms(Time now) { return now.time_since_epoch() / 1ms; }
 
 // Empty if it counts as saved.
-std::string_view why_not_saved(wire::Saved::Outcome outcome) {
+std::string_view why_not_saved(wire::Saved::Outcome outcome, const Place& place) {
   switch (outcome) {
     case wire::Saved::COMMITTED:
-    case wire::Saved::OVERTAKEN:
       return "";
+    case wire::Saved::OVERTAKEN:
+      return place.backdated ? "another screen's place is kept, until you press something" : "";
     case wire::Saved::TOO_MANY_BOOKMARKS:
       return "too many bookmarks";
     case wire::Saved::NOT_FURTHER:
@@ -110,7 +111,7 @@ void Saver::receive(Time now, Address from, const wire::Saved& saved) {
   if (found->id != 0 && found->kind == SaveKind::kPosition && !is_spoken_for(*found)) {
     holds_place_ = saved.outcome() == wire::Saved::COMMITTED;
   }
-  settle(now, *found, why_not_saved(saved.outcome()));
+  settle(now, *found, why_not_saved(saved.outcome(), found->place));
 }
 
 // What a refused save spoke for is sent again.

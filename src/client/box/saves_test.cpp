@@ -262,6 +262,40 @@ TEST_F(Saves, ABoxThatPlaysOnByItselfYieldsToWhatWasDoneMeanwhile) {
   EXPECT_EQ(stored().frame, first.saves.back());
 }
 
+class Returning : public Saves {
+ protected:
+  Returning() : tv(switch_on(screen(0), 100)) {
+    cut_line(tv);
+    run(20s);
+    others_place = quit(switch_on(screen(1, 1), 50));
+    cut_line(tv, false);
+    run(15s);
+  }
+
+  Home& tv;
+  FrameIndex others_place = 0;
+};
+
+TEST_F(Returning, ABoxIsNotToldThatASaveWhichYieldsIsStored) {
+  const std::size_t acknowledged = tv.saves_acknowledged;
+  run(12s);
+  tv.box.close(now);
+  run(1s);
+  EXPECT_EQ(stored().frame, others_place);
+  EXPECT_EQ(tv.saves_acknowledged, acknowledged);
+}
+
+TEST_F(Returning, ABookmarkShowsThatSomebodyWatches) {
+  tv.box.bookmark(now);
+  run(11s);
+  EXPECT_EQ(stored().frame, tv.saves.back());
+}
+
+TEST_F(Returning, AMinuteOfPlayCountsLikeAnyOther) {
+  run(60s);
+  EXPECT_EQ(stored().frame, tv.saves.back());
+}
+
 TEST_F(Saves, ABoxThatPlaysOnByItselfCountsAgainIfNothingWasDoneMeanwhile) {
   Home& first = switch_on(screen(0), 100);
   cut_line(first);
