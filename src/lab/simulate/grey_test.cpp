@@ -26,5 +26,41 @@ TEST_P(GreySeed, ANarrowLinkFailsItsTrial) {
 
 INSTANTIATE_TEST_SUITE_P(Each, GreySeed, testing::Range(1, 7));
 
+constexpr std::string_view kBrowsers = R"(
+seed = 1
+duration_s = 60
+cluster = { servers = 3, access_nodes = 2, server_streams = 120, access_streams = 200, synch_buffer_s = 600, box_buffer_s = 4 }
+catalog = { titles = 300, length_s = 4000, bitrate_kbps = 100 }
+
+[[audience]]
+viewers = 150
+arrive_s = [0, 15]
+titles = { ranks = [1, 300], zipf = 0 }
+start = "spread"
+controls_per_hour = 120
+controls = [{ weight = 1, kind = "jump" }]
+
+[[fault]]
+at_s = 20
+for_s = 20
+)";
+
+Report browse_through(std::string_view fault) {
+  const Scratch scratch;
+  return simulate(parse_scenario(std::string(kBrowsers).append(fault), {}), scratch.path());
+}
+
+TEST(GreyServer, IsLeftIfItLosesMostPackets) {
+  const Report report = browse_through("target = 'server:0'\nkind = 'lossy'\nloss = 0.8");
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+}
+
+TEST(GreyServer, IsLeftIfItDropsLargePacketsAndTrustedOnceItIsWell) {
+  const Report report = browse_through("target = 'server:0'\nkind = 'mtu'\nbytes = 576");
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+  EXPECT_EQ(report.counters.at("access.servers_distrusted"), 2) << "once by each node";
+  EXPECT_EQ(report.counters.at("access.servers_trusted_again"), 2);
+}
+
 }  // namespace
 }  // namespace kvod::lab::simulate

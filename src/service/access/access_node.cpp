@@ -46,7 +46,9 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, upstream_,
                counters_),
         buffer_(config.synch_buffer, supply_, counters_),
-        fetcher_(directory, plant_of(config), buffer_, links_, cpu_, counters_,
+        health_(directory, links_, counters_,
+                std::bind_front(&sharing::AccessPolicy::set_trust, &policy_)),
+        fetcher_(directory, plant_of(config), buffer_, links_, health_, cpu_, counters_,
                  std::bind_front(&State::fetched, this)),
         supply_(directory, policy_, sender_, buffer_, flash_, fetcher_, counters_),
         sender_(plant_of(config), directory, network, supply_, *this, counters_),
@@ -128,30 +130,31 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
 
   Status status(Time now) const {
     const transport::Sender::Census census = sender_.census();
-    Status status{.serving = beacon_.serving(),
-                  .draining = draining(),
-                  .drained = draining() && sessions_.size() == 0 && reporter_.is_settled() &&
-                             !boxes_.awaits_leave(now),
-                  .busy = sessions_.busy(),
-                  .lag = to_seconds(cpu_.lag()),
-                  .budget = gauges_.budget(),
-                  .capacity = gauges_.capacity(),
-                  .servers_up = links_.count_up(),
-                  .sessions = sessions_.size(),
-                  .policy = policy_.figures(now),
-                  .streams = census.streams,
-                  .shared_streams = census.shared,
-                  .interaction_streams = census.interaction,
-                  .buffered = buffer_.held(),
-                  .buffered_peak = buffer_.peak(),
-                  .sent = sender_.sent(),
-                  .feedback_datagrams = feedback_datagrams_,
-                  .sessions_refused = sessions_.refusals().total(),
-                  .troubles = joined({gauges_.troubles(), upstream_.troubles(),
-                                      flash_ ? flash_->troubles(now) : Troubles{},
-                                      sessions_.refusals().troubles(now, directory_)}),
-                  .boxes = sessions_.figures(),
-                  .events = counters_};
+    Status status{
+        .serving = beacon_.serving(),
+        .draining = draining(),
+        .drained = draining() && sessions_.size() == 0 && reporter_.is_settled() &&
+                   !boxes_.awaits_leave(now),
+        .busy = sessions_.busy(),
+        .lag = to_seconds(cpu_.lag()),
+        .budget = gauges_.budget(),
+        .capacity = gauges_.capacity(),
+        .servers_up = links_.count_up(),
+        .sessions = sessions_.size(),
+        .policy = policy_.figures(now),
+        .streams = census.streams,
+        .shared_streams = census.shared,
+        .interaction_streams = census.interaction,
+        .buffered = buffer_.held(),
+        .buffered_peak = buffer_.peak(),
+        .sent = sender_.sent(),
+        .feedback_datagrams = feedback_datagrams_,
+        .sessions_refused = sessions_.refusals().total(),
+        .troubles = joined({gauges_.troubles(), upstream_.troubles(), health_.troubles(now),
+                            flash_ ? flash_->troubles(now) : Troubles{},
+                            sessions_.refusals().troubles(now, directory_)}),
+        .boxes = sessions_.figures(),
+        .events = counters_};
     if (flash_) status.flash = flash_->status();
     const auth::Gate::Counters& gate = boxes_.refusals();
     const transport::ReassemblyCounters& media = fetcher_.reassembly();
@@ -222,6 +225,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     sessions_.set_busy(cpu_.is_limited() || strained_);
     links_.review(now, directory_);
     upstream_.review_beacons(now);
+    health_.review(now, cpu_.is_late());
     for (const auto& [server, address] : directory_.servers) {
       links_.call(now, raw(server), address);
       fetcher_.introduce(server, address);
@@ -303,6 +307,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   transport::Links links_;
   SynchBuffer buffer_;
   std::optional<flash::Tier> flash_;
+  ServerHealth health_;
   Fetcher fetcher_;
   Supply supply_;
   transport::Sender sender_;

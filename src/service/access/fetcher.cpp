@@ -50,31 +50,43 @@ wire::link::Ask ask_for(const wire::BlockName& name, const transport::PacketList
 }  // namespace
 
 Fetcher::Fetcher(const Directory& directory, const transport::Hop& plant, SynchBuffer& buffer,
-                 transport::Links& links, const transport::CpuMeter& cpu,
+                 transport::Links& links, ServerHealth& health, const transport::CpuMeter& cpu,
                  transport::Counters& counters, Arrived arrived)
     : directory_(directory),
       stream_bytes_(plant.stream_bytes()),
       buffer_(buffer),
       links_(links),
+      health_(health),
       cpu_(cpu),
       counters_(counters),
       arrived_(std::move(arrived)),
       reassembler_(limits_for(plant), *this) {}
 
 void Fetcher::receive(Time now, Address from, ByteView datagram) {
-  if (trusts(from, 1)) reassembler_.receive(now, from, datagram);
+  if (!trusts(from, 1)) return;
+  const auto header = last_record_->is_sampled() ? wire::read_header(datagram) : std::nullopt;
+  if (header && last_record_->take_sample(header->block, header->shape, 1)) return;
+  reassembler_.receive(now, from, datagram);
 }
 
 void Fetcher::receive(Time now, Address from, const wire::Placed& packets) {
-  if (trusts(from, std::popcount(packets.mask))) reassembler_.receive(now, from, packets);
+  const std::size_t count = std::popcount(packets.mask);
+  if (!trusts(from, count)) return;
+  if (last_record_->take_sample(packets.block->name(), packets.block->shape(), count)) return;
+  reassembler_.receive(now, from, packets);
 }
 
 bool Fetcher::trusts(Address from, std::size_t packets) {
-  if (from != last_server_ && !servers_.contains(from)) {
-    counters_["media_from_stranger"] += packets;
-    return false;
+  if (from != last_server_) {
+    const auto server = servers_.find(from);
+    if (server == servers_.end()) {
+      counters_["media_from_stranger"] += packets;
+      return false;
+    }
+    last_server_ = from;
+    last_record_ = &health_.of(server->second);
   }
-  last_server_ = from;
+  last_record_->arrived(packets);
   return true;
 }
 
@@ -118,6 +130,9 @@ bool Fetcher::fetch(Time now, const wire::BlockName& name, std::optional<ServerI
 void Fetcher::advance(Time now) {
   std::map<ServerId, std::vector<wire::link::Ask>> asks;
   for (const transport::Hole& hole : reassembler_.take_holes(now)) {
+    if (hole.asked == 0 && !hole.may_yet_come && !hole.packets.empty()) {
+      health_.of(servers_.at(hole.source)).lost(hole.block.title, hole.packets.size());
+    }
     if (!may_ask(now, hole.block, hole.packets.size(), hole.may_yet_come)) continue;
     const auto server =
         choose(hole.block.title, servers_.at(hole.source), hole.asked / kAsksForPackets);
@@ -134,12 +149,20 @@ void Fetcher::advance(Time now) {
       agenda_.put(*missing, now + kAskLater);
       continue;
     }
+    if (missing->first && missing->asked == kAsksForBlock) note_withheld(*missing->first, name);
     const int doublings = std::min(missing->asked, kMostDoublings);
     const auto server = choose(name.title, missing->first, missing->asked++ / kAsksForBlock);
     if (server) asks[*server].push_back(ask_for(name, {}));
     agenda_.put(*missing, now + kRetry * (1 << doublings));
   }
   for (const auto& [server, list] : asks) links_.ask(now, raw(server), list);
+}
+
+void Fetcher::note_withheld(ServerId server, const wire::BlockName& name) {
+  const Title* title = directory_.find(name.title);
+  if (title == nullptr || name.track != wire::Track::kPlay) return;
+  health_.of(server).withheld(name.title,
+                              title->timeline.block_length() * stream_bytes_ / wire::kMaxPayload);
 }
 
 // With no `packets`, for the whole block.

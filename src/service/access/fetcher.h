@@ -12,6 +12,7 @@
 #include "protocol/transport/meters.h"
 #include "protocol/transport/reassembly.h"
 #include "protocol/transport/send/hop.h"
+#include "service/access/server_health.h"
 #include "service/access/synch_buffer.h"
 
 namespace kvod::access {
@@ -23,8 +24,8 @@ class Fetcher final : transport::Reassembler::Owner {
   using Arrived = std::function<void(Time, const wire::BlockName&)>;
 
   Fetcher(const Directory& directory, const transport::Hop& plant, SynchBuffer& buffer,
-          transport::Links& links, const transport::CpuMeter& cpu, transport::Counters& counters,
-          Arrived arrived);
+          transport::Links& links, ServerHealth& health, const transport::CpuMeter& cpu,
+          transport::Counters& counters, Arrived arrived);
 
   // Film is taken only from servers that have been introduced.
   void introduce(ServerId server, Address address) { servers_[address] = server; }
@@ -53,6 +54,7 @@ class Fetcher final : transport::Reassembler::Owner {
   void abandoned(const wire::BlockName& name) override { buffer_.abandon(name); }
   void assembled(Time now, wire::BlockRef block) override;
 
+  void note_withheld(ServerId server, const wire::BlockName& name);
   bool trusts(Address from, std::size_t packets);
   bool may_ask(Time now, const wire::BlockName& name, std::size_t packets, bool doubtful = false);
   std::optional<ServerId> choose(TitleId title, std::optional<ServerId> first, int turn) const;
@@ -61,12 +63,14 @@ class Fetcher final : transport::Reassembler::Owner {
   double stream_bytes_;
   SynchBuffer& buffer_;
   transport::Links& links_;
+  ServerHealth& health_;
   const transport::CpuMeter& cpu_;
   transport::Counters& counters_;
   Arrived arrived_;
   transport::Reassembler reassembler_;
   absl::flat_hash_map<Address, ServerId> servers_;
-  std::optional<Address> last_server_;                          // packets come in runs
+  std::optional<Address> last_server_;  // packets come in runs
+  ServerHealth::Record* last_record_ = nullptr;
   transport::SlidingWindow taken_in_{std::chrono::seconds(1)};  // seconds of film
   transport::SlidingWindow asked_for_{std::chrono::seconds(1)};
   transport::Agenda<Missing> agenda_;

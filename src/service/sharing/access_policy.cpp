@@ -79,6 +79,13 @@ void AccessPolicy::avoid(Time now, ServerId server, TitleId title) {
     if (Film* film = state.find(title)) state.leave_server(now, server, *film);
   });
 }
+void AccessPolicy::set_trust(Time now, ServerId server, bool trusted) {
+  apply(now, [&](State& state) {
+    state.servers_.set_trust(server, trusted);
+    if (trusted) return;
+    for (Film* film : state.films()) state.leave_server(now, server, *film);
+  });
+}
 void AccessPolicy::receive(Time now, ServerId server, const ToAccess& message) {
   apply(now, [&](State& state) {
     std::visit([&](const auto& body) { state.on(now, server, body); }, message);

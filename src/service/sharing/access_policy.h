@@ -147,6 +147,8 @@ class AccessPolicy {
   void server_down(Time now, ServerId server);
   // The server has lost its copy of the title, or is draining.
   void avoid(Time now, ServerId server, TitleId title);
+  // One whose film does not arrive is left, as far as others have room, and is asked last.
+  void set_trust(Time now, ServerId server, bool trusted);
   void receive(Time now, ServerId server, const ToAccess& message);
   void advance(Time now);
   Time deadline() const;

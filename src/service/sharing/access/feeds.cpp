@@ -27,6 +27,11 @@ bool Feeds::order(Film& film, Feed feed, Time now) {
     // Nodes share a fill only if they ask the same server for it, whatever they know of its load.
     const BlockIndex part = feed.blocks.hull().from / film.timeline.block_from(kFillStream);
     feed.untried = servers_.rank(film, now, StreamId(feed.use == Use::kFill ? part + 1 : 0));
+    // A picture that can wait for a sound server is not started from one that would stall it.
+    const auto trusted = [this](ServerId server) { return servers_.trusts(server); };
+    if (feed.priority != Priority::kFailover && std::ranges::any_of(feed.untried, trusted)) {
+      std::erase_if(feed.untried, std::not_fn(trusted));
+    }
     if (std::exchange(feed.stream, {}) != StreamId{}) {
       std::ranges::stable_partition(feed.untried,
                                     [&](ServerId other) { return other != feed.server; });
@@ -232,7 +237,8 @@ std::vector<Feed> Feeds::leave(Film& film, ServerId server, Time now) {
 void Feeds::move(Film& film, Feed& feed, Time now) {
   feed.state = Feed::State::kMoving;
   // The copies that a node is sent while it hears no group have no lease.
-  feed.priority = feed.leaving && !unicast_ ? Priority::kControl : Priority::kFailover;
+  const bool is_fed = feed.leaving && !unicast_ && servers_.trusts(feed.leaving->first);
+  feed.priority = is_fed ? Priority::kControl : Priority::kFailover;
   if (!feed.leaving && feed.broke_at == kNever) {
     feed.broke_at = now;
     const BlockIndex next = film.coming(feed.phase, now).from;

@@ -13,6 +13,14 @@ void Servers::down(ServerId server) {
   has_lost_one_ = true;
 }
 
+void Servers::set_trust(ServerId server, bool trusted) {
+  if (trusted) {
+    distrusted_.erase(server);
+  } else {
+    distrusted_.insert(server);
+  }
+}
+
 void Servers::count_one_more(ServerId server) {
   Load& load = loads_.at(server);
   --load.for_newcomers;
@@ -40,10 +48,11 @@ std::vector<ServerId> Servers::rank(const Film& film, Time now, StreamId lost) c
       return entry.first == server && entry.second > now;
     });
     const Load& load = loads_.at(server);
-    return std::pair{welcome, lost != StreamId{} ? Random(raw(lost), raw(server)).unit()
-                              : load.for_newcomers > 0
-                                  ? load.for_newcomers
-                                  : load.for_newcomers - load.reserved / (load.capacity + 1)};
+    return std::tuple{trusts(server), welcome,
+                      lost != StreamId{} ? Random(raw(lost), raw(server)).unit()
+                      : load.for_newcomers > 0
+                          ? load.for_newcomers
+                          : load.for_newcomers - load.reserved / (load.capacity + 1)};
   });
   return holders;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "service/sharing/access/film.h"
 
@@ -14,6 +15,8 @@ class Servers {
   void up(ServerId server);
   void down(ServerId server);
   bool is_up(ServerId server) const { return loads_.contains(server); }
+  void set_trust(ServerId server, bool trusted);
+  bool trusts(ServerId server) const { return !distrusted_.contains(server); }
   void note(ServerId server, const Load& load, Time now);
 
   // The film's holders that are up, the best to ask last. The subscribers of a `lost` stream all
@@ -58,6 +61,7 @@ class Servers {
   absl::flat_hash_map<ServerId, Time> believed_until_;
   absl::flat_hash_map<ServerId, Claim> claims_;
   absl::flat_hash_map<ServerId, Outlook> told_;
+  absl::flat_hash_set<ServerId> distrusted_;
   double exposure_on_flash_ = 0;
   bool has_lost_one_ = false;
   ServerId messenger_{};

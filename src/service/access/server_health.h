@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "base/core/directory.h"
+#include "base/core/random.h"
+#include "base/core/trouble.h"
+#include "protocol/transport/link/links.h"
+#include "protocol/wire/packet.h"
+
+namespace kvod::access {
+
+// Judges each server by the film that arrives from it, since a link's small frames get through
+// where film does not. One that does much worse than the others is distrusted, until blocks that
+// are asked of it as samples have come whole for a while.
+class ServerHealth {
+ public:
+  // Called again now and then for one that is distrusted and still loses film.
+  using Judged = std::function<void(Time, ServerId, bool trusted)>;
+
+  // What has come from one server in the last second or two.
+  class Record {
+   public:
+    void arrived(std::size_t packets) { arrived_ += static_cast<double>(packets); }
+    // Packets of one block, which is not merely slow to come.
+    void lost(TitleId title, std::size_t packets);
+    // A whole block, of so many packets, although it was asked for.
+    void withheld(TitleId title, double packets);
+    // True if they belong to a sample, and are of no other use.
+    bool take_sample(const wire::BlockName& name, wire::Shape shape, std::size_t packets);
+    bool is_sampled() const { return sample_.has_value(); }
+
+   private:
+    friend class ServerHealth;
+
+    bool is_trusted() const { return distrusted_since_ == kNever; }
+    void fade(double part);
+    // As a multiple of what is tolerated.
+    double harm() const;
+
+    double arrived_ = 0;
+    double lost_ = 0;
+    double withheld_ = 0;
+    double blocks_harmed_ = 0;
+    TitleId title_{};  // of the latest
+
+    Time distrusted_since_ = kNever;
+    Time act_at_;
+    std::optional<wire::BlockName> sample_;
+    Time sample_at_;
+    double sample_share_ = 0;  // that has come
+    int credit_ = 0;
+  };
+
+  ServerHealth(const Directory& directory, transport::Links& links, transport::Counters& counters,
+               Judged judged)
+      : directory_(directory), links_(links), counters_(counters), judged_(std::move(judged)) {}
+
+  // The reference stays valid.
+  Record& of(ServerId server) { return records_[server]; }
+
+  // Every 50 ms or so. A node that runs late loses film by its own fault.
+  void review(Time now, bool late);
+  Troubles troubles(Time now) const;
+
+ private:
+  bool is_own_fault() const;
+  void distrust(Time now, ServerId server, Record& record);
+  void trust(Time now, ServerId server, Record& record);
+  void sample(Time now, ServerId server, Record& record);
+
+  const Directory& directory_;
+  transport::Links& links_;
+  transport::Counters& counters_;
+  Judged judged_;
+  std::map<ServerId, Record> records_;
+  Random random_{1};
+  Time reviewed_at_;
+};
+
+}  // namespace kvod::access
