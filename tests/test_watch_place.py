@@ -50,6 +50,13 @@ def test_film_that_the_reader_never_got_is_not_saved(cluster):
     assert place_of(cluster, 1)["frame"] < FPS
 
 
+def test_it_exits_though_its_reader_stays_paused(cluster):
+    watch = watch_with_a_reader_that_waits(cluster, 11)
+    watch.stdin.write(b"quit\n")
+    assert watch.wait(30) == 0
+    assert place_of(cluster, 11)["frame"] < FPS
+
+
 def test_the_pause_for_a_slow_reader_cancels_no_skip(cluster, tmp_path):
     watch = watch_with_a_reader_that_waits(cluster, 2, "--delay-ms", 100)
     for _ in range(2):

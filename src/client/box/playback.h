@@ -98,6 +98,7 @@ class Playback {
   bool withholds(Time now) const;
   FrameIndex origin() const;
   void follow_playout(Time now);
+  void note_control(Time now, const Command& command);
   void notice_sleep(Time now);
   void save_stand_in(Time now);
   void save_place(Time now, Place picture);
@@ -149,6 +150,7 @@ class Playback {
   std::uint32_t current_number_ = 0;
   WaitingCommands waiting_;
   Time withhold_until_{};
+  Time pressed_at_{};
 
   std::int64_t began_ms_;
   Time now_;

@@ -11,6 +11,7 @@ using Phase = Playout::Phase;
 constexpr Duration kRenewal = std::chrono::seconds(2);
 constexpr Duration kStale = std::chrono::milliseconds(500);
 constexpr Duration kSaveAfterLeap = std::chrono::seconds(2);
+constexpr Duration kSameMoment = std::chrono::seconds(2);  // for the acts of two screens
 constexpr BlockIndex kWorthAPatch = 4;
 constexpr Duration kTimeToBridge = std::chrono::milliseconds(700);  // after a control's grant
 
@@ -110,6 +111,7 @@ bool Playback::withholds(Time now) const { return now < withhold_until_ && playo
 
 Command Playback::announce(Time now, Command command) {
   command.id = ++commands_;
+  if (!command.automatic) pressed_at_ = now;
   breaker_.end_rest();
   playout_.name_gap(now);
   observer_.commanded(now, command);
@@ -146,10 +148,7 @@ void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
     // A pause moves nothing, and there may be nobody watching where the box has gone by itself.
     const bool chosen = !command.automatic && command.kind != CommandKind::kPause;
     if (chosen) keeper_.viewer_acted();
-    if (!command.automatic) {
-      keeper_.attended();
-      saver_.note_control(now);
-    }
+    if (!command.automatic) note_control(now, command);
     if (command.kind == CommandKind::kPause) save_stand_in(now);
     if (!command.automatic || !options_.decoder) {
       save_place(now, {.frame = command.frame, .at = chosen ? now : playout_.reached_at(now)});
@@ -158,6 +157,15 @@ void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
     }
   }
   playout_.begin(now, command);
+}
+
+// A viewer who has waited long before a still picture may have gone to another screen.
+void Playback::note_control(Time now, const Command& command) {
+  const Time last_sign = std::max(pressed_at_, playout_.reached_at(now).value_or(pressed_at_));
+  const bool late = now > last_sign + kSameMoment;
+  keeper_.attended();
+  if (late) keeper_.left_alone({.frame = command.frame, .at = last_sign});
+  saver_.note_control(late ? pressed_at_ : now);
 }
 
 void Playback::save_stand_in(Time now) {

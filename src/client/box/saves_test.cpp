@@ -262,6 +262,24 @@ TEST_F(Saves, ABoxThatPlaysOnByItselfYieldsToWhatWasDoneMeanwhile) {
   EXPECT_EQ(stored().frame, first.saves.back());
 }
 
+TEST_F(Saves, APressThatWaitedOutACutLineDatesFromThePress) {
+  for (const bool other_screen_acts : {true, false}) {
+    Home& tv = switch_on(screen(0), 100);
+    cut_line(tv);
+    run(20s);
+    tv.box.jump(now, 700);
+    run(3s);
+    const FrameIndex expected = other_screen_acts ? quit(switch_on(screen(1, 1), 5000)) : 700;
+    run(3s);
+    cut_line(tv, false);
+    run(5s);
+    ASSERT_EQ(tv.effects.back().frame, 700);
+    EXPECT_EQ(stored().frame, expected);
+    tv.box.close(now);
+    run(1s);
+  }
+}
+
 class Returning : public Saves {
  protected:
   Returning() : tv(switch_on(screen(0), 100)) {

@@ -1,10 +1,12 @@
 #include "client/watch/outlet.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <climits>
 #include <csignal>
 #include <cstdlib>
 #include <vector>
@@ -75,9 +77,22 @@ void Outlet::check_player() const {
   }
 }
 
+bool Outlet::await_reader() const {
+  constexpr int kPatienceMs = 2000;
+  for (pollfd output{file_.get(), POLLOUT, 0};;) {
+    const bool last_chance = switched_off_;
+    const int ready = ::poll(&output, 1, kPatienceMs);
+    if (ready > 0) return true;
+    if (ready == 0 && last_chance) return false;
+  }
+}
+
+// A pipe that has any room takes PIPE_BUF without blocking. Its flags are shared with the shell.
 bool Outlet::write(ByteView bytes) {
   while (!bytes.empty()) {
-    const ssize_t written = ::write(file_.get(), bytes.data(), bytes.size());
+    if (!await_reader()) return false;
+    const std::size_t most = is_file_ ? bytes.size() : PIPE_BUF;
+    const ssize_t written = ::write(file_.get(), bytes.data(), std::min(bytes.size(), most));
     if (written < 0 && errno == EINTR) continue;
     if (written < 0 && errno == EPIPE) {
       check_player();
@@ -97,7 +112,8 @@ bool Outlet::is_watched() {
   return watched_ = unread < written;
 }
 
-void Outlet::close_player() {
+void Outlet::switch_off() {
+  switched_off_ = true;
   if (player_ != 0) ::kill(player_, SIGTERM);
 }
 

@@ -21,7 +21,8 @@ class Outlet {
   void begin();
   // Blocks. False once the reader has gone; throws Error on any other failure.
   bool write(ByteView bytes);
-  void close_player();
+  // Closes a player of its own. Any other reader counts as gone once it takes nothing for 2 s.
+  void switch_off();
 
   bool is_file() const { return is_file_; }
   // False until a player of its own has read something. One that finds no display never does.
@@ -30,12 +31,14 @@ class Outlet {
  private:
   void start_player();
   void check_player() const;
+  bool await_reader() const;
 
   os::Descriptor file_;
   bool is_file_ = false;
   bool replaces_file_ = false;
   pid_t player_ = 0;
   std::atomic<std::int64_t> written_ = 0;
+  std::atomic<bool> switched_off_ = false;
   bool watched_ = false;
 };
 

@@ -121,7 +121,7 @@ class Viewing final : public settop::Screen {
 
   void quit(Time now) {
     at_the_picture(now, [&] { set_top_.press(now, {Button::kQuit}); });
-    outlet_.close_player();
+    outlet_.switch_off();
     finish_.set(now);
   }
 
