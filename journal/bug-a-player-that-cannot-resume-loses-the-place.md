@@ -6,7 +6,7 @@ Known from the design, and widened by a model as an independent tester. VLC and 
 
 **Fix.** The later place stays until the viewer seeks, rewinds or passes it. The depth follows from the bit rate that the playlist names.
 
-**Still open.** With no CMCD, a player that fills its buffer in a pause sends exactly the requests of one that plays. The only place that is sure is where it began, and saving only that would end resuming for FFmpeg and VLC. `test_an_hls_player_that_is_closed_in_a_pause_is_saved_where_it_paused` is expected to fail.
+A player that was closed in a pause was [still saved too late](bug-hls-paused-player-saved-too-late.md).
 
 **Cost.** A paused player with a smaller buffer resumes earlier than before.
 

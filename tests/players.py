@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import ctypes.util
 import fcntl
 import http.client
 import json
@@ -164,6 +165,32 @@ def frames_from_vlc(url, seconds, *options):
             return numbers_in(subprocess.check_output(decode, stdin=vlc.stdout, timeout=90))
         finally:
             vlc.kill()
+
+
+class Libavformat:
+    """Reads and seeks as ffplay does, whose keys need a display."""
+
+    def __init__(self, url):
+        self.av = ctypes.CDLL(ctypes.util.find_library("avformat"))
+        self.av.av_packet_alloc.restype = ctypes.c_void_p
+        self.input, self.packet = ctypes.c_void_p(), ctypes.c_void_p(self.av.av_packet_alloc())
+        assert self.av.avformat_open_input(ctypes.byref(self.input), url.encode(), None, None) == 0
+        assert self.av.avformat_find_stream_info(self.input, None) >= 0
+
+    def read_until(self, seconds):
+        """Returns the first timestamp that is no earlier, on the player's clock."""
+        while True:
+            assert self.av.av_read_frame(self.input, self.packet) == 0
+            pts = ctypes.c_int64.from_address(self.packet.value + ctypes.sizeof(self.packet)).value
+            self.av.av_packet_unref(self.packet)
+            if pts >= seconds * 90_000:
+                return pts / 90_000
+
+    def seek(self, seconds):
+        assert self.av.av_seek_frame(self.input, -1, ctypes.c_int64(seconds * 1_000_000), 0) >= 0
+
+    def close(self):
+        self.av.avformat_close_input(ctypes.byref(self.input))
 
 
 class PageSocket:

@@ -6,6 +6,7 @@ import resource
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -74,11 +75,17 @@ def test_a_flood_of_controls_is_taken_at_a_viewers_pace(cluster):
     wait_until(lambda: "came too fast" in gateway_log(cluster))
 
 
-def test_a_resume_starts_at_a_key_frame_and_so_needs_no_encoder(cluster):
-    place = save_place(cluster, 4, 1507)
-    with CableBox(rtsp_url(cluster, 4)) as box:
-        assert box.ask("PLAY") == 200
-        assert round(box.start_s() * FPS) == place - place % 12
+def test_resumes_that_need_an_encoder_come_together_and_hold_up_nobody(cluster):
+    def resume(subscriber):
+        place = save_place(cluster, subscriber, 1501)
+        with CableBox(rtsp_url(cluster, subscriber)) as box:
+            ready.wait(60)
+            assert box.ask("PLAY") == 200
+            assert round(box.start_s() * FPS) == place
+
+    ready = threading.Barrier(6)
+    with ThreadPoolExecutor(ready.parties) as pool:
+        list(pool.map(resume, range(10, 10 + ready.parties)))
 
 
 def test_idle_connections_and_sessions_that_never_play_keep_nobody_out(cluster):

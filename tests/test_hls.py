@@ -123,6 +123,16 @@ def test_a_paused_player_that_reports_its_buffer_is_saved_where_it_stopped(clust
     cluster.wait_until_healthy()
 
 
+def test_a_page_that_is_closed_in_play_frees_its_screen_and_is_saved_no_later(cluster, hls_js):
+    hls_js.play(hls_url(cluster, 12) + "&start=48")
+    hls_js.watch_past(49 * FPS)
+    paused_at = hls_js.run("video.pause(); return video.currentTime")
+    wait_until(lambda: hls_js.run("return video.buffered.end(0)") > paused_at + 8)
+    hls_js.driver.get("about:blank")
+    wait_until(lambda: not sessions_of(cluster, 12), 40)
+    assert 47 <= saved_place(cluster, 12) / FPS <= paused_at
+
+
 def test_segments_join_without_a_seam_and_key_frames_stand_alone(cluster, tmp_path):
     player = Fetcher(hls_url(cluster, 7))
     assert player.read("0.m3u8").count(b"#EXTINF") == FRAMES // SEGMENT_FRAMES

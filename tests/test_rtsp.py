@@ -242,7 +242,7 @@ def first_frame_of_ffmpeg(url):
 
 def test_an_ffmpeg_that_reconnects_resumes_unless_the_url_says_where(cluster, url):
     place = save_place(cluster, PLAYER, 1507)
-    assert first_frame_of_ffmpeg(url) == place - place % 12
+    assert first_frame_of_ffmpeg(url) == place
     assert first_frame_of_ffmpeg(f"{url}&start=0") == 0
     wait_until(lambda: not sessions(cluster))
     assert FPS < saved_place(cluster, PLAYER) < 20 * FPS

@@ -10,8 +10,8 @@ import pytest
 
 from film_checks import ffmpeg, ffprobe, make_film
 from harness import wait_until
-from players import (CableBox, Fetcher, PageSocket, frozen, hls_url, records_of, restart_gateway,
-                     rtsp_url, save_place, stored_place, unplug)
+from players import (CableBox, Fetcher, Libavformat, PageSocket, connect, frozen, hls_url,
+                     records_of, restart_gateway, rtsp_url, save_place, stored_place, unplug)
 from viewing import (FPS, FRAMES, TITLE, counter_film, decode_numbers, ingest_counter_film,
                      sessions, token)
 
@@ -148,12 +148,10 @@ def test_a_skip_counts_from_the_resumed_place_on_ffmpegs_clock(cluster):
     wait_until(lambda: len(records_of(cluster, 18)) == 2)
     assert stored_place(cluster, 18) / FPS == place
 
-    with CableBox(rtsp_url(cluster, 18), **{"User-Agent": "Lavf"}) as box:
-        assert box.ask("PLAY", Range="npt=0-") == 200
-        later = place + 13
-        wait_until(lambda: box.ask("GET_PARAMETER", "position") and float(box.body[9:]) > later)
-        assert box.ask("PLAY", Range="npt=23-") == 200
-        assert box.start_s() == pytest.approx(place + 23, abs=1)
+    with contextlib.closing(Libavformat(rtsp_url(cluster, 18))) as ffplay:
+        ffplay.read_until(3)
+        ffplay.seek(13)
+        assert ffplay.read_until(0) == pytest.approx(place + 13, abs=1)
 
 
 def test_a_refused_first_play_and_a_second_setup_leave_the_place_alone(cluster):
@@ -230,15 +228,17 @@ def test_a_gateway_that_is_starting_denies_no_title(cluster):
     assert 404 not in answers
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="RTSP can start only at a key frame")
-def test_an_rtsp_resume_is_no_earlier_than_the_saved_place(cluster):
+def test_an_rtsp_resume_is_no_earlier_than_the_saved_place(cluster, tmp_path):
     place = save_place(cluster, 16, 1501)
     with CableBox(rtsp_url(cluster, 16)) as box:
         box.ask("PLAY")
-        assert box.start_s() * FPS >= place
+        assert round(box.start_s() * FPS) == place
+        wait_until(lambda: box.ask("GET_PARAMETER", "position")
+                   and float(box.body[9:]) > place / FPS + 2)
+    (tmp_path / "seen.ts").write_bytes(box.film)
+    assert decode_numbers("-i", tmp_path / "seen.ts")[:FPS] == list(range(place, place + FPS))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="with no CMCD, filling a buffer looks like play")
 def test_an_hls_player_that_is_closed_in_a_pause_is_saved_where_it_paused(cluster):
     paused_at_the_start = Fetcher(hls_url(cluster, 17))
     paused_at_the_start.read(*segments(range(12)))
@@ -261,3 +261,73 @@ def test_a_pass_buys_no_later_pass_and_a_false_one_is_not_signed(cluster):
     title, serial, proof = first.split("-")
     later = f"{int(serial, 16) + (3600 << 32):x}"
     assert admitted_with(f"{title}-{later}-{proof}").split("-")[1] != later
+
+
+def test_each_screen_of_a_large_household_has_a_player(cluster):
+    site = rtsp_url(cluster, 62).split("?")[0]
+    with contextlib.ExitStack() as players:
+        for screen in range(12):
+            secret = token(cluster, 62, "--screens", 12, "--screen", screen)
+            assert players.enter_context(CableBox(f"{site}?token={secret}")).ask("PLAY") == 200
+
+
+def test_a_gateway_that_restarts_with_the_store_down_knows_who_is_blocked(cluster):
+    bearer = {"Authorization": f"Bearer {token(cluster, 63)}"}
+    player = Fetcher(hls_url(cluster, 63))
+    player.read("0-0.ts")
+    cluster.kvod("subscriber", "block", 63)
+    wait_until(lambda: cluster.http("gateway:0", "/api/titles", headers=bearer)[0] == 403)
+    wait_until(lambda: not is_watching(cluster, 63))
+    with frozen(cluster, "store"):
+        restart_gateway(cluster)
+        assert Fetcher(hls_url(cluster, 64) + "&start=0").read("0-0.ts")
+        player.connection.close()
+        assert player.get(f"{player.folder}/0-0.ts")[0] == 403
+        assert cluster.http("gateway:0", "/api/titles", headers=bearer)[0] == 403
+    cluster.wait_until_healthy()
+
+
+def test_a_viewing_whose_token_has_expired_goes_on_after_a_restart(cluster):
+    secret = token(cluster, 65, "--hours", 0.003)
+    url = f"{hls_url(cluster, 65).split('?')[0]}?token={secret}"
+    player = Fetcher(url)
+    player.read("0-0.ts")
+    wait_until(lambda: cluster.http("gateway:0", "/api/titles",
+                                    headers={"Authorization": f"Bearer {secret}"})[0] == 401)
+    restart_gateway(cluster)
+    player.connection.close()
+    assert player.read("0-1.ts") and Fetcher(url).status == 403
+    shown = player.folder.split(".")[1].split("~")[0]
+    for answer, own in ("admitted", shown), ("refused", shown[:-2]):
+        with contextlib.closing(PageSocket(cluster)) as page:
+            page.send(json.dumps({"token": secret, "title": TITLE, "pass": own}))
+            assert page.receive()["event"] == answer
+
+
+def test_a_player_that_gives_up_a_request_has_left_though_a_connection_stays(cluster, tmp_path):
+    """A browser keeps its idle connections after the page has gone."""
+    ffmpeg("-i", counter_film(), "-t", 40, "-c", "copy", tmp_path / "uncached.mp4")
+    cluster.kvod("ingest", tmp_path / "uncached.mp4")
+    url = hls_url(cluster, 66, title="uncached")
+    wait_until(lambda: Fetcher(hls_url(cluster, 67, title="uncached")).status == 200)
+    player = Fetcher(url)
+    player.read("0-0.ts")
+    with frozen(cluster, "access"), connect(cluster) as other:
+        path = player.url.path.replace("index.m3u8", f"{player.folder}/0-40.ts")
+        other.sendall(f"GET {path} HTTP/1.1\r\n\r\n".encode())
+        time.sleep(1)
+    wait_until(lambda: records_of(cluster, 66), 40)
+    cluster.wait_until_healthy()
+
+
+class StillAScreen(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=StillAScreen, strict=True, reason="it cannot be told from a pause")
+def test_a_player_that_leaves_with_a_full_buffer_frees_its_screen(cluster):
+    kept_by_the_browser = Fetcher(hls_url(cluster, 68))
+    kept_by_the_browser.read("0-0.ts")
+    time.sleep(13)
+    if is_watching(cluster, 68):
+        raise StillAScreen

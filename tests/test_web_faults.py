@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -11,7 +12,7 @@ from browsers import Page, chromium
 from film_checks import make_small_film
 from harness import wait_until
 from players import Cable, frozen, records_of, restart_gateway, save_place, stored_place
-from viewing import FPS, TITLE, Watcher, ingest_counter_film, token
+from viewing import FPS, FRAMES, TITLE, Watcher, ingest_counter_film, token
 
 # Runs a line of script in the very task in which the page hears of an event.
 AT_NOTICE = """
@@ -20,6 +21,10 @@ AT_NOTICE = """
     watch.disconnect();
     %s;
   }).observe(document.getElementById('notices'), {childList: true});
+"""
+COUNT_LISTS = """
+  return performance.getEntriesByType('resource').filter(({name}) => name.includes('unfinished'))
+    .length
 """
 KEEP_SOCKET = """
   const send = WebSocket.prototype.send;
@@ -79,6 +84,46 @@ def test_a_playing_tab_that_was_cut_off_gives_way_to_another_screen(cluster, pag
     page.shoot("gave-way")
     watcher.quit()
     assert stored_place(cluster, 3) in (place - 1, place)
+
+
+@pytest.mark.parametrize("subscriber, title, start, news", [
+    (13, "Brief", 100, "another screen has been playing"),
+    (14, TITLE, FRAMES - FPS, "this film went on at another screen")], ids=["other", "finished"])
+def test_a_tab_that_was_cut_off_gives_way_to_another_film_or_to_its_own_end(
+        cluster, page, tmp_path, subscriber, title, start, news):
+    if title != TITLE:
+        cluster.kvod("ingest", make_small_film(tmp_path / f"{title}.mp4", 60))
+    save_place(cluster, subscriber, 1507)
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    page.open_film(token(cluster, subscriber), ".resume")
+    wait_until(lambda: page.driver.execute_script(COUNT_LISTS) == 2)
+    cable.cut()
+    cluster.spawn("watch", title, "--subscriber", subscriber, "--start", start, "--output",
+                  os.devnull, stdin=subprocess.PIPE)
+    time.sleep(10)
+    unfinished = {title, TITLE} if title != TITLE else set()
+    wait_until(lambda: unfinished == {
+        place["title"] for place in cluster.json("subscriber", "show", subscriber)["positions"]
+        if place["frame"]})
+    cable.cut()
+    cable.flowing.set()
+    page.says(f"Paused: {news}")
+
+
+def test_skips_and_a_pause_outlast_a_lost_connection(cluster, page):
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    page.open_film(token(cluster, 15), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    cable.cut()
+    page.says("Reconnecting")
+    lost_at = page.frame()
+    for button in "#later", "#later", "#toggle", "#later":
+        page.one(button).click()
+    cable.flowing.set()
+    wait_until(lambda: page.frame() > lost_at)
+    assert page.still_frame() == lost_at + 30 * FPS and page.text("#state") == ["Paused"]
 
 
 def test_a_bookmark_on_a_displaced_tab_does_not_take_the_film_back(cluster, page):
@@ -171,6 +216,7 @@ def test_the_plain_player_says_when_it_leaves_and_why_it_was_stopped(cluster, pa
                                          {"source": "delete window.VideoDecoder"})
     try:
         play(11)
+        wait_until(lambda: (stored_place(cluster, 11) or 0) > FPS)
         left_at = page.driver.execute_script("plain.pause(); return plain.currentTime") * FPS
         page.one("#back").click()
         assert len(wait_until(lambda: records_of(cluster, 11))) == 1

@@ -65,6 +65,7 @@ std::string converse(gateway::Protocol serve, const std::string& input) {
                                    lobby,
                                    incidents,
                                    context.get_executor(),
+                                   context.get_executor(),
                                    context.get_executor()};
 
   std::array<int, 2> ends{};

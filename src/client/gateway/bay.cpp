@@ -147,7 +147,9 @@ void Bay::install_box(Slot& slot) {
   for (auto own = slots_.lower_bound(slot.subscriber()); own->second.get() != &slot; ++own) {
     if (!own->second->spent) ++older;
   }
-  if (older >= Rack::kMaxPlayersPerSubscriber) throw Error("you have too many players open");
+  if (older >= slot.options.token.claim.screens() + Rack::kSparePlayers) {
+    throw Error("you have too many players open");
+  }
   const Rack::Load load = rack_.load();
   if (!(slot.keeps_film() ? load.has_private_room() : load.has_room())) {
     throw Error("the gateway is full");

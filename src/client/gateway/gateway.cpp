@@ -20,6 +20,7 @@
 #include "client/gateway/web/site.h"
 #include "client/gateway/workers.h"
 #include "operate/cluster/credentials.h"
+#include "service/store/catalog/directory_file.h"
 #include "service/store/catalog/follower.h"
 #include "service/store/etcd/reachability.h"
 #include "service/store/sessions/stop_list_follower.h"
@@ -68,6 +69,14 @@ std::unique_ptr<boost::asio::ssl::context> load_certificate(const cluster::Node&
               node.private_key.string(), error.what());
 }
 
+// The encoders are left out: their work waits its turn, and no moving picture waits for it.
+Pressure::Demand read_demand(const std::string& link, const Workers& encoders) {
+  Pressure::Demand demand = Pressure::read_threads();
+  for (const pid_t id : encoders.thread_ids()) demand.erase(std::to_string(id));
+  demand[Pressure::kLink] = Pressure::read_link(link);
+  return demand;
+}
+
 // The cause is left out, since it names the store's addresses.
 Troubles public_troubles(const store::Reachability& reachability) {
   Troubles all = reachability.troubles();
@@ -96,6 +105,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   // workers are ended while the rack lives, and destroyed only after it.
   Workers connections(thread_count());
   Workers errands(1);
+  Workers encoders(thread_count());
   Workers store_reader(1);
   Attachments attachments(cluster, store_reader.get_executor());
   const std::size_t bays = thread_count();
@@ -111,11 +121,12 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
                           incidents,
                           connections.get_executor(),
                           errands.get_executor(),
+                          encoders.get_executor(),
                           tls.get(),
                           [&] { return public_troubles(reachability); }};
   const absl::Cleanup end_connections = [&] {
-    for (Workers* workers : {&connections, &errands, &store_reader}) workers->halt();
-    for (Workers* workers : {&store_reader, &errands, &connections}) workers->shutdown();
+    for (Workers* workers : {&connections, &errands, &encoders, &store_reader}) workers->halt();
+    for (Workers* workers : {&store_reader, &encoders, &errands, &connections}) workers->shutdown();
   };
 
   io::Loop loop;
@@ -126,8 +137,11 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
                                    library.replace(directory);
                                  },
                                  {{node.name.to_string(), node.folder}});
+  store::DirectoryFile orders(node.folder / "orders", true);
   const store::StopListFollower stop_list(
-      cluster::store_config(cluster), loop.poster(), {},
+      cluster::store_config(cluster), loop.poster(),
+      {std::bind_front(&store::DirectoryFile::read, &orders),
+       std::bind_front(&store::DirectoryFile::write_soon, &orders)},
       [&](const store::StopList& list) { library.replace(list); });
   const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
   io::Timer logger(loop, [&](Time now) {
@@ -138,9 +152,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   Pressure pressure;
   const std::string link = "/sys/class/net/" + io::interface_with(node.address.ip);
   io::Timer sampler(loop, [&](Time now) {
-    Pressure::Demand demand = Pressure::read_threads();
-    demand[Pressure::kLink] = Pressure::read_link(link);
-    rack.note_strain(pressure.sample(now, std::move(demand), core_count()),
+    rack.note_strain(pressure.sample(now, read_demand(link, encoders), core_count()),
                      cache.counters().bytes > most_cache_bytes());
     rack.note_share_of_cores(static_cast<double>(thread_count()) / static_cast<double>(bays));
     sampler.set(now + kSampleEvery);

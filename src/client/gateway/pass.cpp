@@ -7,8 +7,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/endian/arithmetic.hpp>
 
 #include "base/os/entropy.h"
+#include "protocol/auth/primitives.h"
 
 namespace kvod::gateway {
 namespace {
@@ -17,6 +19,11 @@ namespace {
 constexpr std::chrono::hours kPassLasts{12};
 constexpr int kRandomBits = 32;  // of a serial; those above are seconds since 1970
 
+std::array<boost::endian::big_uint64_t, 4> signed_part(ScreenId screen, TitleId title,
+                                                       std::uint64_t serial) {
+  return {raw(screen.first), screen.second, raw(title), serial};
+}
+
 }  // namespace
 
 std::uint64_t Pass::fresh_serial(auth::WallTime now) {
@@ -24,9 +31,10 @@ std::uint64_t Pass::fresh_serial(auth::WallTime now) {
   return static_cast<std::uint64_t>(date) << kRandomBits | os::fresh_seed() >> kRandomBits;
 }
 
-Pass Pass::issue(const auth::Keys& keys, SubscriberId subscriber, TitleId title,
-                 std::uint64_t serial) {
-  return {title, serial, auth::Tickets(keys).issue(subscriber, title, serial)};
+Pass Pass::issue(const auth::Keys& keys, ScreenId screen, TitleId title, std::uint64_t serial) {
+  const auth::Macs macs =
+      auth::macs_of(keys.derive("pass"), auth::layout_bytes(signed_part(screen, title, serial)));
+  return {title, serial, {macs.begin(), macs.end()}};
 }
 
 std::optional<Pass> Pass::parse(std::string_view text) {
@@ -45,14 +53,18 @@ std::string Pass::to_string() const {
   return fmt::format("{:x}-{:x}-{}", raw(title), serial, absl::BytesToHexString(proof));
 }
 
-box::Reopening Pass::redeem(const auth::Keys& keys, SubscriberId subscriber,
-                            auth::WallTime now) const {
-  const auth::Tickets tickets(keys);
+bool Pass::holds(const auth::Keys& keys, ScreenId screen, auth::WallTime now) const {
   const std::chrono::sys_seconds began{std::chrono::seconds(serial >> kRandomBits)};
+  return std::chrono::abs(now - began) < kPassLasts &&
+         auth::any_mac_holds(keys.derive("pass"),
+                             auth::layout_bytes(signed_part(screen, title, serial)),
+                             auth::bytes_of(proof));
+}
+
+box::Reopening Pass::redeem(const auth::Keys& keys, ScreenId screen, auth::WallTime now) const {
   box::Reopening reopening{title, os::fresh_seed() | 1};
-  if (std::chrono::abs(now - began) < kPassLasts &&
-      tickets.verify(proof, subscriber, title, serial)) {
-    reopening.ticket = tickets.issue(subscriber, title, reopening.session);
+  if (holds(keys, screen, now)) {
+    reopening.ticket = auth::Tickets(keys).issue(screen.first, title, reopening.session);
   }
   return reopening;
 }

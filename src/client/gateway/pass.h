@@ -5,7 +5,7 @@
 
 namespace kvod::gateway {
 
-// Shows that a subscriber was admitted to one title. A player keeps it, and so goes on with the
+// Shows that one screen was admitted to one title. A player keeps it, and so goes on with the
 // same film, and as no newcomer, after its session has closed or the gateway has restarted.
 struct Pass {
   TitleId title{};
@@ -13,13 +13,14 @@ struct Pass {
   std::string proof;
 
   static std::uint64_t fresh_serial(auth::WallTime now);
-  static Pass issue(const auth::Keys& keys, SubscriberId subscriber, TitleId title,
-                    std::uint64_t serial);
+  static Pass issue(const auth::Keys& keys, ScreenId screen, TitleId title, std::uint64_t serial);
   static std::optional<Pass> parse(std::string_view text);
   std::string to_string() const;  // hexadecimal digits and hyphens
 
-  // For one new session. With a pass that is false or half a day old, it is a newcomer's.
-  box::Reopening redeem(const auth::Keys& keys, SubscriberId subscriber, auth::WallTime now) const;
+  // Not if it is false, another screen's, or half a day old.
+  bool holds(const auth::Keys& keys, ScreenId screen, auth::WallTime now) const;
+  // For one new session. Unless the pass holds, it is a newcomer's.
+  box::Reopening redeem(const auth::Keys& keys, ScreenId screen, auth::WallTime now) const;
 };
 
 }  // namespace kvod::gateway

@@ -22,7 +22,7 @@ using Film = std::variant<std::string, box::Reopening>;
 // threads never wait for a player, so no player can disturb another's box.
 class Rack {
  public:
-  static constexpr std::size_t kMaxPlayersPerSubscriber = 8;
+  static constexpr std::size_t kSparePlayers = 7;  // of a household, beside one for each screen
 
   struct Load {
     std::size_t boxes = 0;

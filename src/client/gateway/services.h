@@ -7,6 +7,7 @@
 #include "client/gateway/incidents.h"
 #include "client/gateway/library.h"
 #include "client/gateway/lobby.h"
+#include "client/gateway/pass.h"
 #include "operate/cluster/cluster.h"
 #include "protocol/auth/token.h"
 
@@ -35,13 +36,21 @@ struct Services {
   Incidents& incidents;
   boost::asio::any_io_executor threads;
   boost::asio::any_io_executor errands;      // for work that blocks, on a thread of its own
+  boost::asio::any_io_executor encoders;     // for work that takes a processor for long
   boost::asio::ssl::context* tls = nullptr;  // of the web port, if it has a certificate
   std::function<Troubles()> troubles;        // anybody may read them
 
-  // Empty unless `text` is a genuine token that has not expired.
-  std::optional<auth::Token> check_token(std::string_view text) const {
+  // Empty unless `text` is a genuine token that has not expired, or whose pass shows that its
+  // viewing began before it did.
+  std::optional<auth::Token> check_token(std::string_view text,
+                                         const std::optional<Pass>& pass = {}) const {
     auto token = auth::Token::parse(text);
-    if (token && token->is_genuine(keys) && token->claim.admits(auth::wall_now())) return token;
+    const auth::WallTime now = auth::wall_now();
+    if (token && token->is_genuine(keys) &&
+        (token->claim.admits(now) || (pass && token->claim.continues(now) &&
+                                      pass->holds(keys, token->claim.screen_id(), now)))) {
+      return token;
+    }
     incidents.count(Incident::kBadToken);
     return std::nullopt;
   }

@@ -1,11 +1,22 @@
 #include "client/gateway/workers.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <future>
 
 namespace kvod::gateway {
 
 Workers::Workers(std::size_t threads) {
-  while (threads_.size() < threads) threads_.emplace_back([this] { work(); });
+  while (threads_.size() < threads) {
+    std::promise<pid_t> promise;
+    std::future<pid_t> id = promise.get_future();
+    threads_.emplace_back([this, promise = std::move(promise)]() mutable {
+      promise.set_value(::gettid());
+      work();
+    });
+    thread_ids_.push_back(id.get());
+  }
 }
 
 void Workers::work() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <thread>
@@ -21,6 +23,7 @@ class Workers : boost::asio::io_context {
 
   using io_context::get_executor;
 
+  const std::vector<pid_t>& thread_ids() const { return thread_ids_; }
   void halt();
   // After `halt`: destroys the handlers that never ran, and with them the connections.
   using io_context::shutdown;
@@ -29,6 +32,7 @@ class Workers : boost::asio::io_context {
   void work();
 
   boost::asio::executor_work_guard<executor_type> until_halted_{get_executor()};
+  std::vector<pid_t> thread_ids_;
   std::vector<std::jthread> threads_;
 };
 

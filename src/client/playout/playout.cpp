@@ -43,7 +43,10 @@ class Playout::Impl {
     conditioner_.break_clock();
     follows_.reset();
     last_scan_picture_.reset();
+    lead_in_.clear();
   }
+
+  void lead_in(std::vector<Bytes> pictures) { lead_in_ = std::move(pictures); }
 
   Bytes present(const box::FrameRun& run) {
     ensure(run.block != nullptr, "the box keeps the bytes that it presents");
@@ -138,6 +141,7 @@ class Playout::Impl {
     while (!spliced_ && !can_cut_after(frames_, sent_)) send_next();
     spliced_ = true;
     while (sent_ < presented) send_next();
+    lead_in_.clear();
   }
 
   void send_next() {
@@ -147,6 +151,8 @@ class Playout::Impl {
     if (!spliced_) {
       write_picture(frame.picture,
                     timeline.time_of(static_cast<FrameIndex>(frame.shown_as - place)));
+    } else if (const std::size_t left = frames_.size() - place; left <= lead_in_.size()) {
+      write_picture(lead_in_[lead_in_.size() - left], 0);
     } else if (options_.splice == Splice::kLossless) {
       if (!reencoder_) reencoder_.emplace(timeline, frames_);
       write_picture(reencoder_->convert(place, raw_pictures_++), 0);
@@ -217,10 +223,16 @@ class Playout::Impl {
   std::optional<FrameIndex> follows_;  // the frame with which play goes on unbroken
   Seconds decoded_early_ = 0;
   std::optional<Reencoder> reencoder_;
+  std::vector<Bytes> lead_in_;  // until play is first broken off
   std::int64_t raw_pictures_ = 0;
   std::int64_t slate_pictures_ = 0;
   std::optional<ScanPicture> last_scan_picture_;
 };
+
+std::vector<Bytes> encode_lead_in(const Timeline& timeline, ByteView block, FrameIndex frame) {
+  const std::vector<ts::Frame> frames = ts::unwrap_block(block);
+  return Reencoder(timeline, frames).compress_from(frame % timeline.frames_per_block, block.size());
+}
 
 Playout::Playout(const Title& title, Options options)
     : impl_(std::make_unique<Impl>(title, options)) {}
@@ -231,6 +243,7 @@ Bytes Playout::hold(Duration duration) { return impl_->hold(duration); }
 Bytes Playout::show_slate(FrameIndex frames) { return impl_->show_slate(frames); }
 Bytes Playout::keep_time(Time now) { return impl_->keep_time(now); }
 void Playout::restart(Seconds start) { impl_->restart(start); }
+void Playout::lead_in(std::vector<Bytes> pictures) { impl_->lead_in(std::move(pictures)); }
 void Playout::select_audio(std::size_t track) { impl_->select_audio(track); }
 Seconds Playout::clock() const { return impl_->clock(); }
 

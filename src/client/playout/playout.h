@@ -19,6 +19,10 @@ struct Options {
   Seconds start = 0;  // of the clock
 };
 
+// Pictures with which play can start at that frame of the block, for `Playout::lead_in`. They take
+// about a tenth of a second to make at 1080p, on any thread. Throws Error if it is not real video.
+std::vector<Bytes> encode_lead_in(const Timeline& timeline, ByteView block, FrameIndex frame);
+
 // Joins what a box presents into one MPEG-TS of H.264 and one audio track, for a player that cannot
 // splice. Its clock does not jump: a pause or a seek takes no time, and scans are silent. Needs
 // box::Options::keep_bytes. A lossless splice takes tens of milliseconds.
@@ -40,6 +44,8 @@ class Playout {
   Bytes keep_time(Time now);
   // Sets the clock, for a player that has been told of a seek. The stream marks the break.
   void restart(Seconds start);
+  // After that: the pictures for the frames from the first that is presented to its block's end.
+  void lead_in(std::vector<Bytes> pictures);
 
   // From a Dolby track to one in another codec, this changes the stream's tables.
   void select_audio(std::size_t track);

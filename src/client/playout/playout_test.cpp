@@ -178,6 +178,22 @@ TEST_P(PlayoutTest, CanHoldThePictureUntilAKeyFrameInsteadOfSplicing) {
   EXPECT_NEAR(playout.clock(), 16 * 0.04, 1e-6);
 }
 
+TEST_P(PlayoutTest, ALeadInStartsAtAnyFrameAndThePicturesAreExactFromTheNextKeyFrame) {
+  Playout playout(title, {.splice = Splice::kHold});
+  for (FrameIndex first = 25; first < 36; ++first) {
+    playout.restart(playout.clock());
+    playout.lead_in(encode_lead_in(title.timeline, *block(wire::Track::kPlay, first), first));
+    play(playout, first, 48);
+  }
+  const Strings film = picture_checksums(folder / "whole.ts");
+  const Strings seen = picture_checksums(folder / "out.ts");
+  ASSERT_EQ(seen.size(), shown.size());
+  for (std::size_t i = 0; i < shown.size(); ++i) {
+    EXPECT_EQ(seen[i] == film[shown[i]], shown[i] >= 36) << i;
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(picture_times(folder / "out.ts")));
+}
+
 // The indicators of ETSI TR 101 290, 5.2.1 and 5.2.2, that depend on how the stream is put
 // together.
 void expect_broadcast_quality(ByteView stream, int breaks) {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/gateway/hls/cache.h"
+#include "client/gateway/hls/player_buffer.h"
 #include "client/gateway/hls/playlist.h"
 
 namespace kvod::gateway::hls {
@@ -18,6 +19,9 @@ struct Answer {
   std::optional<TitleId> subtitles_of;  // the player may have the track that it asked for
 };
 
+// It may follow a viewing's folder, and is followed by `Request::resumed_at`.
+inline constexpr char kResumeMark = '~';
+
 struct Request {
   using Reply = std::function<void(Answer)>;
 
@@ -25,8 +29,10 @@ struct Request {
   std::optional<Seconds> start;
   bool trim = false;
   std::optional<Seconds> buffered;  // by the player's own account
-  bool in_folder = false;           // by its URL
-  std::weak_ptr<Reply> reply;       // it expires if the player hangs up
+  Capacity capacity;
+  bool in_folder = false;                // by its URL
+  std::optional<FrameIndex> resumed_at;  // the same: the saved place when the viewing began
+  std::weak_ptr<Reply> reply;            // it expires if the player hangs up
 };
 
 }  // namespace kvod::gateway::hls

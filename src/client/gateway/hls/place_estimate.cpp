@@ -17,60 +17,66 @@ constexpr Duration kLastMoments = 2s;
 constexpr Duration kLastMomentsByEstimate = 15s;
 // After a pause it may run later still. No more than closing credits are risked on that.
 constexpr Seconds kMostDoubt = 45;
+// A player that holds little, whatever it could hold, ends this soon after its last segment.
+constexpr Duration kPromptEnd = 8s;
 
 }  // namespace
-
-// hls.js fills 60 MB at the rate that the playlist names, up to ten minutes, and one segment more.
-Seconds PlaceEstimate::deepest_buffer(double kbps) {
-  return std::clamp(8 * 60'000 / kbps, 60.0, 600.0) + 2;
-}
 
 void PlaceEstimate::asked(Time now, Seconds from, std::optional<Seconds> buffered) {
   finishes_at_ = kNever;
   reports_ = buffered.has_value();
   if (playing_since_) play_until(now);
+  first_asked_ = first_asked_.value_or(from);
   if (!buffered) return;
-  place_ = std::max(0.0, from - *buffered);
-  if (place_ < start_ && place_ > start_ - kLeadIn && *buffered < kLeadIn) place_ = start_;
-  if (!moved_at_ || std::abs(place_ - moved_to_) > kLeastMove) {
-    moved_at_ = now;
-    moved_to_ = place_;
+  Seconds said = std::max(0.0, from - *buffered);
+  if (said < start_ && said > start_ - kLeadIn && *buffered < kLeadIn) said = start_;
+  if (!has_reported_ || std::abs(said - place_) > kLeastMove) {
+    has_played_ |= std::exchange(has_reported_, true);
+    likely_ = place_ = said;
+    reached_at_ = now;
   }
-  looks_paused_ = now > *moved_at_ + kStillFor;
+  looks_paused_ = now > reached_at_ + kStillFor;
+}
+
+void PlaceEstimate::has_passed(Seconds place, Time at) {
+  if (reports_ || place <= place_) return;
+  place_ = place;
+  reached_at_ = std::max(reached_at_, at);
+  has_played_ |= place > first_asked_;
 }
 
 void PlaceEstimate::delivered(Time now, Seconds until, bool is_last) {
   play_until(now);
   delivered_ = std::max(delivered_, until);
-  if (is_last && !looks_paused_) finishes_at_ = now + to_duration(until - place_);
+  delivered_at_ = now;
+  if (is_last && !looks_paused_) finishes_at_ = now + to_duration(until - likely_);
 }
 
 void PlaceEstimate::hung_up(Time now) {
   const Duration doubt = to_duration(std::min(stepped_back_, kMostDoubt));
   const bool stayed =
       now + (reports_ ? kLastMoments : kLastMomentsByEstimate + doubt) >= finishes_at_;
-  finishes_at_ = stayed ? std::min(now, finishes_at_) : kNever;
+  const bool ended = !reports_ && finishes_at_ != kNever && now <= delivered_at_ + kPromptEnd;
+  finishes_at_ = stayed || ended ? std::min(now, finishes_at_) : kNever;
 }
 
-void PlaceEstimate::stopped_at(Time now, Seconds place, Seconds length) {
+void PlaceEstimate::is_at(Time now, Seconds place, Seconds length) {
   reports_ = true;
-  place_ = std::min(place, length);
+  reached_at_ = now;
+  likely_ = place_ = std::min(place, length);
   finishes_at_ = place >= length - to_seconds(kLastMoments) ? now : kNever;
 }
 
 void PlaceEstimate::went_quiet(bool connected) {
   playing_since_.reset();
-  if (!connected || reports_) return;
-  const Seconds before = std::exchange(place_, std::clamp(delivered_ - deepest_, start_, place_));
-  stepped_back_ += before - place_;
+  if (connected) stepped_back_ += std::exchange(likely_, place_) - place_;
 }
 
 void PlaceEstimate::play_until(Time now) {
   const Seconds played = to_seconds(now - playing_since_.value_or(now));
   playing_since_ = now;
   if (reports_) return;
-  place_ = std::max(
-      {place_, std::min(place_ + played, delivered_ - kLeastBuffer), delivered_ - deepest_});
+  likely_ = std::max({likely_, std::min(likely_ + played, delivered_ - kLeastBuffer), place_});
 }
 
 }  // namespace kvod::gateway::hls

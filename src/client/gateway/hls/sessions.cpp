@@ -48,6 +48,12 @@ class Sessions::Session final : public settop::Screen,
     });
   }
 
+  void note_place(Seconds place) {
+    asio::post(strand_, [self = shared_from_this(), place] {
+      self->viewing_.is_at(io::Loop::now(), place);
+    });
+  }
+
   void say_goodbye(std::optional<Seconds> place) {
     asio::post(strand_, [self = shared_from_this(), place] {
       self->viewing_.left(io::Loop::now(), place);
@@ -56,7 +62,7 @@ class Sessions::Session final : public settop::Screen,
   }
 
   void tune(const Title& title) override {
-    if (!order_.pass) order_.pass = Pass::issue(keys_, subscriber(), title.id, order_.name.serial);
+    if (!order_.pass) order_.pass = Pass::issue(keys_, screen(), title.id, order_.name.serial);
     viewing_.tune(library_.complete(title), order_.name.token + '.' + order_.pass->to_string());
   }
   void show(const box::FrameRun& run) override { viewing_.presented(io::Loop::now(), run.last); }
@@ -100,7 +106,7 @@ class Sessions::Session final : public settop::Screen,
     std::weak_ptr<Session> session_;
   };
 
-  SubscriberId subscriber() const { return order_.token.claim.subscriber; }
+  ScreenId screen() const { return order_.token.claim.screen_id(); }
 
   std::optional<Timeline> timeline() const override {
     const auto title =
@@ -116,7 +122,7 @@ class Sessions::Session final : public settop::Screen,
       tuner_.emplace(rack_, options, weak_from_this(), strand_);
     }
     Film film = order_.title;
-    if (order_.pass) film = order_.pass->redeem(keys_, subscriber(), auth::wall_now());
+    if (order_.pass) film = order_.pass->redeem(keys_, screen(), auth::wall_now());
     tuner_->open(std::move(film), frame);
   }
   void press(settop::Press press) override { tuner_->press(press); }
@@ -173,8 +179,10 @@ class Sessions::Session final : public settop::Screen,
 
   void tick() {
     const Time now = io::Loop::now();
-    const bool may_be_paused = count_channels() > 0;
+    const bool is_connected = count_channels() > 0;
     viewing_.advance(now);
+    // A browser keeps the idle connections of a page that it has closed.
+    const bool may_be_paused = is_connected && !viewing_.has_walked_away();
     follow_admission();
     if (viewing_.quiet_for(now) >= kGoneAfter) close_vanished_channels();
     const bool is_gone =
@@ -215,13 +223,18 @@ bool Sessions::contains(const Name& name) const {
   return sessions_.contains(name);
 }
 
+std::shared_ptr<Sessions::Session> Sessions::find(const Name& name) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = sessions_.find(name);
+  return found == sessions_.end() ? nullptr : found->second.lock();
+}
+
+void Sessions::note_place(const Name& name, Seconds place) {
+  if (const auto session = find(name)) session->note_place(place);
+}
+
 void Sessions::leave(const Name& name, std::optional<Seconds> place) {
-  std::shared_ptr<Session> session;
-  {
-    const std::scoped_lock lock(mutex_);
-    if (sessions_.contains(name)) session = sessions_[name].lock();
-  }
-  if (session) session->say_goodbye(place);
+  if (const auto session = find(name)) session->say_goodbye(place);
 }
 
 void Sessions::ask(const Order& order, Request request, const std::shared_ptr<Channel>& channel,

@@ -40,7 +40,8 @@ class Sessions {
 
   const Cache& cache() const { return cache_; }
   bool contains(const Name& name) const;
-  // For a player that can say that it has gone, and perhaps where it was.
+  // For a player that can say where it is, and that it has gone.
+  void note_place(const Name& name, Seconds place);
   void leave(const Name& name, std::optional<Seconds> place);
   // Begins the viewing if it is not under way. The token must have been checked.
   void ask(const Order& order, Request request, const std::shared_ptr<Channel>& channel,
@@ -48,6 +49,8 @@ class Sessions {
 
  private:
   class Session;
+
+  std::shared_ptr<Session> find(const Name& name) const;
 
   Cache& cache_;
   mutable std::mutex mutex_;

@@ -41,15 +41,11 @@ void reply_to(const Request& request, Answer answer) {
 }  // namespace
 
 Viewing::Viewing(double kbps, Remote& remote, Cache& cache)
-    : kbps_(kbps),
-      deepest_buffer_(PlaceEstimate::deepest_buffer(kbps)),
-      remote_(remote),
-      cache_(cache),
-      estimate_(0, deepest_buffer_) {}
+    : kbps_(kbps), remote_(remote), cache_(cache) {}
 
 void Viewing::ask(Time now, Request request) {
   busy_at_ = now;
-  hung_up_ = false;
+  hung_up_ = walked_away_ = false;
   if (now >= may_reopen_at_) {
     may_reopen_at_ = kNever;
     stage_ = Stage::kShut;
@@ -64,14 +60,19 @@ void Viewing::hung_up(Time now) {
   estimate_.hung_up(now);
 }
 
+void Viewing::is_at(Time now, Seconds place) {
+  estimate_.is_at(now, place, title_.timeline.length());
+  chose_place_ = true;
+  came_back_ = false;
+  advance(now);
+}
+
 void Viewing::left(Time now, std::optional<Seconds> place) {
   hung_up(now);
   if (!place) return;
-  estimate_.stopped_at(now, *place, title_.timeline.length());
-  chose_place_ = true;
   // That corrects the last estimate, and is no later act: the player may have been paused for long.
   stopped_at_ = std::min(now, reported_at_ + kDatingLag);
-  advance(now);
+  is_at(now, *place);
 }
 
 void Viewing::tune(const Title& title, std::string folder) {
@@ -121,6 +122,7 @@ void Viewing::open(Time now, const Request& request) {
   const bool resumes = is_first_try && request.resource.kind != Kind::kMaster;
   const std::optional<FrameIndex> frame = resumes ? std::nullopt : frame_named_by(request);
   knows_place_ = is_first_try || !frame;
+  reads_store_ = !frame;
   resumes_until_ = resumes ? now + kStorePatience : kNever;
   if (is_first_try || frame) remote_.open(frame);
 }
@@ -144,8 +146,10 @@ void Viewing::admit(Time now, FrameIndex frame) {
   for (const auto& [block, package] : std::exchange(borrowed_, {})) {
     if (package == cache_.find(title_.id, block)) steering_->arrived(now, block, package);
   }
-  const Seconds place = title_.timeline.time_of(frame);
-  estimate_ = {knows_place_ ? place : std::max(0.0, place - deepest_buffer_), deepest_buffer_};
+  buffer_.emplace(now, *segments_);
+  saved_ = reads_store_ ? std::optional(frame) : std::nullopt;
+  estimate_ = {now, title_.timeline.time_of(frame)};
+  saw_master_ = false;
   resumes_until_ = kNever;
   remote_.delivered(delivered_ = 0);
   reported_.reset();
@@ -163,7 +167,8 @@ void Viewing::refuse_all(Stage next, const Answer& answer) {
 
 void Viewing::advance(Time now) {
   if (!waiting_.empty()) busy_at_ = now;
-  std::erase_if(waiting_, [](const Waiting& waiting) { return waiting.request.reply.expired(); });
+  const auto is_given_up = [](const Waiting& waiting) { return waiting.request.reply.expired(); };
+  if (std::erase_if(waiting_, is_given_up) > 0 && waiting_.empty()) walked_away_ = true;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     Waiting& waiting = *next;
     if (stage_ == Stage::kShut || (stage_ == Stage::kOpening && now >= resumes_until_)) {
@@ -187,12 +192,12 @@ std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) {
     return Answer{Outcome::kNotFound, "the film has no such track or segment"};
   }
   if (request.resource.kind == Kind::kSubtitles) return Answer{.subtitles_of = title_.id};
-  if (request.resource.kind != Kind::kSegment) return playlist(request);
+  if (request.resource.kind != Kind::kSegment) return playlist(now, request);
   if (!std::exchange(waiting.noted, true)) note(now, request);
-  return segment(now, request.resource);
+  return segment(now, request);
 }
 
-Answer Viewing::playlist(const Request& request) {
+Answer Viewing::playlist(Time now, const Request& request) {
   const Timeline& timeline = title_.timeline;
   const Seconds last = timeline.time_of(timeline.frames - 1);
   const Start start{std::min(request.start.value_or(estimate_.place()), last), request.trim};
@@ -204,8 +209,10 @@ Answer Viewing::playlist(const Request& request) {
   }
   saw_master_ = true;
   chose_place_ = request.start.has_value();
-  if (request.start) estimate_ = {start.position, deepest_buffer_};
-  return {.text = master_playlist(title_, kbps_, request.in_folder ? "." : folder_, start)};
+  if (request.start) estimate_ = {now, start.position};
+  const std::string folder =
+      saved_ ? fmt::format("{}{}{}", folder_, kResumeMark, *saved_) : folder_;
+  return {.text = master_playlist(title_, kbps_, request.in_folder ? "." : folder, start)};
 }
 
 bool Viewing::is_seek(const Resource& resource) const {
@@ -220,23 +227,28 @@ void Viewing::note(Time now, const Request& request) {
     steering_->jump(segments_->first_block(resource.segment));
   }
   if (resource.rendition == kMainRendition) {
-    if (is_seek(resource)) follow_seek(resource);
+    if (is_seek(resource)) follow_seek(now, request);
     estimate_.asked(now, segments_->start_of(resource.segment), request.buffered);
   }
   cursors_[resource.rendition] = {resource.segment + 1, now};
 }
 
-void Viewing::follow_seek(const Resource& resource) {
+void Viewing::follow_seek(Time now, const Request& request) {
+  const Resource& resource = request.resource;
   const Seconds from = segments_->start_of(resource.segment);
   const bool is_first = !cursors_.contains(kMainRendition);
   // A player that outlived its gateway goes on with a buffer that begins at its saved place.
-  const Seconds buffer = saw_master_ ? 0 : deepest_buffer_ + segments_->usual_length();
-  const bool goes_on = is_first && from <= estimate_.place() + buffer &&
+  // That place may be stale, so one that comes back far beyond it may not have sought.
+  came_back_ = is_first && !saw_master_;
+  had_chosen_ = came_back_ && (chose_place_ || had_chosen_place(request));
+  chose_place_ &= !came_back_;
+  const Seconds earliest = came_back_ && (!knows_place_ || from > estimate_.place())
+                               ? buffer_->earliest_picture(resource.segment, request.capacity)
+                               : buffer_->earliest_target(resource.segment, request.capacity);
+  const bool goes_on = is_first && knows_place_ && earliest <= estimate_.place() &&
                        segments_->at(estimate_.place()) <= resource.segment;
   if (!goes_on) {
-    // The saved place may be stale, so a player that comes back beyond it may not have sought.
-    const Seconds held = is_first && from > estimate_.place() ? buffer : 0;
-    estimate_ = {from - held, deepest_buffer_};
+    estimate_ = {now, earliest};
     // Many players begin at the film's start, whatever the playlist says, and one that comes back
     // may be such a player still.
     chose_place_ = !is_first || (saw_master_ && resource.segment > 0);
@@ -247,9 +259,15 @@ void Viewing::follow_seek(const Resource& resource) {
   }
 }
 
+// A player that began at 0 unasked has left the saved place as it was.
+bool Viewing::had_chosen_place(const Request& request) const {
+  return saved_ && request.resumed_at ? saved_ != request.resumed_at : request.buffered.has_value();
+}
+
 // Only a slate tells every player's viewer of a gap. At an error or a mark in the playlist, some
 // skip in silence and others stop.
-std::optional<Answer> Viewing::segment(Time now, const Resource& resource) {
+std::optional<Answer> Viewing::segment(Time now, const Request& request) {
+  const Resource& resource = request.resource;
   const Seconds from = segments_->start_of(resource.segment);
   const bool key_frame = resource.rendition == kKeyFrames;
   Answer answer;
@@ -263,6 +281,7 @@ std::optional<Answer> Viewing::segment(Time now, const Resource& resource) {
   }
 
   const bool gap = answer.outcome == Outcome::kGap;
+  std::size_t bytes = 0;
   for (auto [block, end] = blocks_of(resource); block < end; ++block) {
     const Cache::Ref& package =
         answer.packages.emplace_back(gap ? slate(block) : steering_->find(block));
@@ -270,10 +289,15 @@ std::optional<Answer> Viewing::segment(Time now, const Resource& resource) {
     if (resource.rendition == kMainRendition) picture_counter_ = package->last_counter;
     const ByteView stream = package->renditions[key_frame ? kMainRendition : resource.rendition];
     answer.film.push_back(key_frame ? stream.first(package->key_frame_bytes) : stream);
+    bytes += stream.size();
   }
   if (resource.rendition == kMainRendition) {
-    const Seconds until = segments_->start_of(resource.segment + 1);
-    estimate_.delivered(now, until, resource.segment + 1 == segments_->count());
+    const SegmentIndex next = resource.segment + 1;
+    const Seconds until = segments_->start_of(next);
+    buffer_->give(now, resource.segment, bytes);
+    const Seconds passed = buffer_->earliest_picture(next, request.capacity);
+    estimate_.has_passed(passed, buffer_->given_at(passed));
+    estimate_.delivered(now, until, next == segments_->count());
     if (!gap) remote_.delivered(delivered_ += title_.timeline.frame_at(until - from));
   }
   return answer;
@@ -329,10 +353,14 @@ void Viewing::report_place(Time now) {
   }
   // A film that has been seen starts over next time.
   const bool finished = estimate_.has_finished(now);
+  // A paused player comes back by itself, to fill its buffer.
+  if (came_back_ && estimate_.reports() && !estimate_.has_played() && !finished) return;
+  chose_place_ |= had_chosen_ && estimate_.has_played();
   const FrameIndex frame = finished ? 0 : title_.timeline.frame_at(estimate_.place());
   const bool turned = std::exchange(finished_, finished) != finished;
   if (std::exchange(reported_, frame) != frame || turned) {
-    remote_.reached(frame, chose_place_ || finished, stopped_at_);
+    remote_.reached(frame, chose_place_ || finished,
+                    stopped_at_.value_or(finished ? now : estimate_.reached_at()));
     reported_at_ = now;
   }
 }

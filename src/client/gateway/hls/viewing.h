@@ -18,6 +18,7 @@ class Viewing {
   // From the player. Each request is answered once: within half a minute, unless it is admitted.
   void ask(Time now, Request request);
   void hung_up(Time now);  // on one of its connections
+  void is_at(Time now, Seconds place);
   void left(Time now, std::optional<Seconds> place);
 
   // From the box. The package is null if the film is not real video.
@@ -29,6 +30,8 @@ class Viewing {
   void advance(Time now);  // at least once a second
 
   Duration quiet_for(Time now) const { return waiting_.empty() ? now - busy_at_ : Duration(); }
+  // It gave up a request and has made none since, which a paused player does not do.
+  bool has_walked_away() const { return walked_away_; }
   bool is_admitted() const { return stage_ == Stage::kOpen; }
   bool needs_its_box() const { return stage_ == Stage::kOpening || stage_ == Stage::kOpen; }
   bool is_over() const { return stage_ == Stage::kOver; }
@@ -58,11 +61,12 @@ class Viewing {
   void refuse_all(Stage next, const Answer& answer);
 
   std::optional<Answer> try_to_answer(Time now, Waiting& waiting);
-  Answer playlist(const Request& request);
+  Answer playlist(Time now, const Request& request);
   void note(Time now, const Request& request);
-  void follow_seek(const Resource& resource);
+  void follow_seek(Time now, const Request& request);
+  bool had_chosen_place(const Request& request) const;
   bool is_seek(const Resource& resource) const;
-  std::optional<Answer> segment(Time now, const Resource& resource);
+  std::optional<Answer> segment(Time now, const Request& request);
   Cache::Ref slate(BlockIndex block) const;
   std::pair<BlockIndex, BlockIndex> blocks_of(const Resource& resource) const;
   std::optional<BlockIndex> first_missing(const Resource& resource) const;
@@ -71,7 +75,6 @@ class Viewing {
   void report_place(Time now);
 
   double kbps_;
-  Seconds deepest_buffer_;
   Remote& remote_;
   Cache& cache_;
 
@@ -83,6 +86,7 @@ class Viewing {
   std::string folder_;
   std::optional<Segments> segments_;
   std::optional<Steering> steering_;
+  std::optional<PlayerBuffer> buffer_;
   std::map<BlockIndex, Cache::Ref> borrowed_;  // by the box, before its admission
   std::list<Waiting> waiting_;
   std::map<Rendition, Cursor> cursors_;
@@ -90,16 +94,21 @@ class Viewing {
   FrameIndex delivered_ = 0;
   std::uint8_t picture_counter_ = 0;  // of the last package that the player was given
 
-  PlaceEstimate estimate_;
+  PlaceEstimate estimate_{Time(), 0};
+  std::optional<FrameIndex> saved_;  // as its admission found it, if that read the store
   std::optional<FrameIndex> reported_;
   Time reported_at_;
   std::optional<Time> stopped_at_;  // of a player that has said where it left
   bool awaits_clock_ = false;       // nothing else holds back some request
-  bool saw_master_ = false;
-  bool knows_place_ = false;  // it has been admitted where the viewer was, or asked to be
+  bool saw_master_ = false;         // since its admission
+  bool knows_place_ = false;        // it has been admitted where the viewer was, or asked to be
+  bool reads_store_ = false;        // for its opening
   bool finished_ = false;
   bool chose_place_ = false;
+  bool came_back_ = false;   // and has not sought since
+  bool had_chosen_ = false;  // before it came back
   bool hung_up_ = false;
+  bool walked_away_ = false;
   Time busy_at_;
 };
 

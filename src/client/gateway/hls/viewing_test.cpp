@@ -1,6 +1,7 @@
 #include "client/gateway/hls/viewing.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/playout/filler.h"
 #include "film/media/frames.h"
@@ -47,7 +48,12 @@ class HlsViewing : public ::testing::Test, Remote {
     std::optional<Answer> answer;
     const auto reply =
         std::make_shared<Request::Reply>([&](Answer given) { answer = std::move(given); });
-    viewing.ask(now, {.resource = resource, .start = start, .buffered = buffered, .reply = reply});
+    viewing.ask(now, {.resource = resource,
+                      .start = start,
+                      .buffered = buffered,
+                      .capacity = Capacity::of(player, 6000),
+                      .resumed_at = resumed_at,
+                      .reply = reply});
     for (const Time until = now + patience; !answer && now < until;) run(500ms);
     return answer;
   }
@@ -69,7 +75,9 @@ class HlsViewing : public ::testing::Test, Remote {
   void tell(const settop::Notice& notice) { viewing.tell(now, notice); }
 
   Time now;
-  std::optional<Seconds> start;  // in the URL
+  std::optional<Seconds> start;          // in the URL
+  std::optional<FrameIndex> resumed_at;  // the same
+  std::string player = "Mozilla/5.0";    // which holds up to 82 s
   Duration patience = 1min;
   Cache cache{0};
   Viewing viewing{6000, *this, cache};
@@ -131,7 +139,7 @@ TEST_F(HlsViewing, APlayerThatGoesOnInOrderCostsNoControlAndLittleMemory) {
   EXPECT_THAT(get({})->text, HasSubstr("#EXT-X-START:TIME-OFFSET=100.000"));
   EXPECT_EQ(fetch(100, 200), Outcome::kOk);
   EXPECT_EQ(jumps, 0);
-  EXPECT_NEAR(place, 196, 1);
+  EXPECT_EQ(place, 200 - 82);
   EXPECT_EQ(cache.counters().bytes, 0);
 }
 
@@ -150,7 +158,7 @@ TEST_F(HlsViewing, AStepBackBringsAgainWhatTheCacheHasDropped) {
   patience = 2s;
   EXPECT_EQ(fetch(10, 15), Outcome::kOk);
   EXPECT_TRUE(chosen);
-  EXPECT_NEAR(place, 11, 1);
+  EXPECT_EQ(place, 10);
 }
 
 TEST_F(HlsViewing, APlayerThatStopsAskingIsPausedAndItsBufferIsNotTakenForSeen) {
@@ -163,11 +171,36 @@ TEST_F(HlsViewing, APlayerThatStopsAskingIsPausedAndItsBufferIsNotTakenForSeen) 
   EXPECT_LT(place, 53);
 }
 
+TEST_F(HlsViewing, APlayerWithNoReportsIsSavedOnlyAtWhatNoLongerFitsInItsBuffer) {
+  stored = 1000;
+  get({});
+  EXPECT_EQ(fetch(100, 140), Outcome::kOk);  // it may have been paused all along
+  viewing.hung_up(now);
+  run(8s);
+  EXPECT_EQ(place, 100);
+  player = "libmpv";
+  EXPECT_EQ(fetch(140, 240), Outcome::kOk);
+  EXPECT_EQ(place, 100);
+  player = "VLC/3.0.24 LibVLC/3.0.24";
+  EXPECT_EQ(fetch(240, 241), Outcome::kOk);
+  EXPECT_EQ(place, 241 - 35);
+}
+
+TEST_F(HlsViewing, APlayerWithNoReportsThatSeeksIntoWhatItHoldsIsNotSavedAtTheEndOfThat) {
+  EXPECT_EQ(fetch(0, 1), Outcome::kOk);
+  EXPECT_EQ(fetch(100, 140), Outcome::kOk);
+  EXPECT_EQ(fetch(300, 303), Outcome::kOk);
+  EXPECT_EQ(place, 300);
+  EXPECT_EQ(fetch(140, 143), Outcome::kOk);
+  EXPECT_EQ(place, 100);
+}
+
 TEST_F(HlsViewing, APlayerThatHangsUpOrReportsItsBufferIsSavedWhereItWas) {
+  player = "Lavf/59.27.100";
   EXPECT_EQ(fetch(0, 100), Outcome::kOk);
   viewing.hung_up(now);
   run(8s);
-  EXPECT_NEAR(place, 96, 1);
+  EXPECT_EQ(place, 94);
   get({Resource::Kind::kSegment, 0, 100}, 20);
   run(20s);
   EXPECT_EQ(place, 80);
@@ -276,6 +309,7 @@ TEST_F(HlsViewing, APlayerThatLeavesWithTheEndInItsBufferHasNotFinished) {
 
 TEST_F(HlsViewing, APlayerThatFetchedTheEndInAPauseHasNotFinished) {
   stored = 5800;
+  get({});
   report(580, 600, 580, 0);
   run(1min);
   EXPECT_FALSE(viewing.has_finished());
@@ -293,6 +327,26 @@ TEST_F(HlsViewing, AShortPauseDoesNotKeepAPlayerWithNoReportsFromFinishing) {
   EXPECT_TRUE(viewing.has_finished());
 }
 
+TEST_F(HlsViewing, APlayerThatHeldLittleInItsPauseHasFinishedIfItEndsWithTheFilm) {
+  stored = 4000;
+  player = "libmpv";
+  EXPECT_EQ(fetch(400, 580), Outcome::kOk);
+  run(20s);
+  EXPECT_EQ(fetch(580, 600), Outcome::kOk);
+  run(3s);
+  viewing.hung_up(now);
+  run(1s);
+  EXPECT_TRUE(viewing.has_finished());
+}
+
+// Its requests are those of a player that has played to the end.
+TEST_F(HlsViewing, ExpectedToFailAPlayerWithNoReportsThatFetchedTheEndInAPauseHasNotFinished) {
+  stored = 5400;
+  EXPECT_EQ(fetch(540, 600), Outcome::kOk);
+  run(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(viewing.has_finished()), "has_finished");
+}
+
 TEST_F(HlsViewing, APlayerThatWasBlockedIsAdmittedAgainIfTheClusterAgrees) {
   EXPECT_EQ(fetch(0, 3), Outcome::kOk);
   tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
@@ -300,6 +354,16 @@ TEST_F(HlsViewing, APlayerThatWasBlockedIsAdmittedAgainIfTheClusterAgrees) {
   now += 6s;
   has.clear();
   EXPECT_EQ(fetch(3, 4), Outcome::kOk);
+}
+
+TEST_F(HlsViewing, APlayerThatIsUnblockedIsNotSavedAtItsBuffersEnd) {
+  get({});
+  report(0, 40, 0, 0);
+  tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
+  now += 6s;
+  has.clear();
+  EXPECT_EQ(fetch(40, 43), Outcome::kOk);
+  EXPECT_EQ(place, 0);
 }
 
 TEST_F(HlsViewing, APurgedTitleIsNotFound) {
@@ -314,12 +378,69 @@ TEST_F(HlsViewing, APlayerThatComesBackShortOfTheSavedPlaceHasNotChosenAnother) 
   EXPECT_FALSE(chosen);
 }
 
+TEST_F(HlsViewing, APlayerThatNeverMovedTheSavedPlaceLeavesItAfterABreakToo) {
+  resumed_at = stored = 2000;
+  report(11, 20, 9);
+  EXPECT_FALSE(chosen);
+}
+
+TEST_F(HlsViewing, ARewindAfterABreakIsSavedOnceThePlayerHasPlayed) {
+  resumed_at = 1900;
+  stored = 2000;
+  player = "Lavf/59.27.100";
+  EXPECT_EQ(fetch(40, 45), Outcome::kOk);
+  EXPECT_FALSE(chosen);
+  EXPECT_EQ(fetch(45, 50), Outcome::kOk);
+  EXPECT_TRUE(chosen);
+  EXPECT_EQ(place, 44);
+}
+
+TEST_F(HlsViewing, APlayerThatComesBackInAPauseSavesNothingUntilItPlays) {
+  resumed_at = 100;
+  stored = 2000;  // by another screen
+  report(40, 50, 20, 0);
+  EXPECT_EQ(place, -1);
+  report(50, 55, 20);
+  EXPECT_TRUE(chosen);
+  EXPECT_NEAR(place, 23, 2);
+}
+
+TEST_F(HlsViewing, FillingABufferInAPauseIsNoLaterAct) {
+  EXPECT_THAT(get({})->text, HasSubstr("folder~0/0.m3u8"));
+  EXPECT_EQ(fetch(0, 100), Outcome::kOk);
+  const Time paused_at = now;
+  EXPECT_EQ(fetch(100, 178), Outcome::kOk);
+  EXPECT_EQ(place, 96);
+  EXPECT_LT(dated, paused_at);
+
+  report(300, 305, 298, 0);
+  const Time reported_at = now;
+  for (SegmentIndex segment = 305; segment < 320; ++segment) {
+    get({Resource::Kind::kSegment, 0, segment}, segment - 298 + segment % 2 * 0.1);
+  }
+  EXPECT_LT(dated, reported_at);
+}
+
 TEST_F(HlsViewing, APlayerThatComesBackFarBeyondAStalePlaceIsNotSavedAtItsBuffersEnd) {
   stored = 1000;
   EXPECT_EQ(fetch(190, 195), Outcome::kOk);  // its picture is at 110 s, and it holds 80 s
   EXPECT_NEAR(place, 112, 3);
   EXPECT_EQ(fetch(400, 403), Outcome::kOk);
   EXPECT_NEAR(place, 400, 1);
+}
+
+TEST_F(HlsViewing, ALongSeekAsTheFirstRequestAfterABreakIsSavedNoEarlierThanPlayWouldBe) {
+  stored = 1000;
+  EXPECT_EQ(fetch(400, 410), Outcome::kOk);
+  EXPECT_EQ(place, 410 - 82);
+}
+
+TEST_F(HlsViewing, APlayerThatSaysWhereItIsIsSavedThere) {
+  EXPECT_EQ(fetch(0, 20), Outcome::kOk);
+  viewing.is_at(now, 9);
+  EXPECT_EQ(fetch(20, 40), Outcome::kOk);
+  run(20s);
+  EXPECT_EQ(place, 9);
 }
 
 TEST_F(HlsViewing, LeavingAfterALongPauseIsNoLaterAct) {
@@ -336,6 +457,7 @@ TEST_F(HlsViewing, ARequestThatWasAbandonedDoesNotSteer) {
   EXPECT_FALSE(get({Resource::Kind::kSegment, 0, 5}));
   patience = 2s;
   EXPECT_EQ(fetch(300, 310), Outcome::kOk);
+  EXPECT_FALSE(viewing.has_walked_away());
   EXPECT_EQ(jumps, 1);
 }
 

@@ -62,7 +62,9 @@ class Connection final : public Outbox, public Session::Player {
         send(Response{kBadRequest}.to_string(0));
         co_return std::nullopt;
       }
-      if (session_) session_->heard_rtcp(std::get<Reader::Interleaved>(message).packet);
+      if (!session_) continue;
+      const auto* interleaved = std::get_if<Reader::Interleaved>(&message);
+      interleaved != nullptr ? session_->heard_rtcp(interleaved->packet) : session_->heard_answer();
     }
   }
 
@@ -176,7 +178,7 @@ class Connection final : public Outbox, public Session::Player {
     const std::string agreed = carrier.describe();
     session_ = std::make_shared<Session>(std::move(*order), std::move(carrier), *this,
                                          channel_->get_executor());
-    session_->attach(services_.rack, services_.keys);
+    session_->attach(services_);
     channel_->keep_open();
     answer({kOk, {{"Transport", agreed}}});
   }
@@ -201,6 +203,10 @@ class Connection final : public Outbox, public Session::Player {
     awaiting_answer_ = false;
     answered_.cancel();
   }
+  void ping() override {
+    send(fmt::format("OPTIONS * RTSP/1.0\r\nCSeq: {}\r\nSession: {}\r\n\r\n", ++pings_,
+                     session_id_));
+  }
   void set_watching(bool watching) override { channel_->set_watching(watching); }
   void close_if_vanished() override { channel_->close_if_vanished(); }
   void abandon(std::string_view reason) override {
@@ -218,6 +224,7 @@ class Connection final : public Outbox, public Session::Player {
   Reader reader_;
   std::string session_id_;
   std::uint32_t sequence_ = 0;
+  std::uint32_t pings_ = 0;
   bool awaiting_answer_ = false;
   asio::steady_timer answered_;
   std::shared_ptr<Session> session_;

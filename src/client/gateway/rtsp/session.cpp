@@ -2,8 +2,10 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 #include <random>
 
 namespace kvod::gateway::rtsp {
@@ -20,7 +22,7 @@ constexpr Duration kReportEvery = 5s;
 // A host is asked after every second, so this allows for two answers that are lost.
 constexpr Duration kMostUnacknowledged = 4s;
 constexpr Seconds kLongestSkip = 65;  // players' keys go up to a minute
-constexpr Seconds kProbing = 12;      // FFmpeg reads 5 s of a film before it does anything else
+constexpr FrameIndex kProbing = 36;   // FFmpeg reads some 22 frames before it does anything else
 
 Status status_of(const settop::Notice& refusal) {
   if (refusal.refusal == box::Refusal::kNoSuchTitle) return kNotFound;
@@ -43,9 +45,10 @@ Session::~Session() {
   tuner_->run([](Time, settop::SetTop& set_top) { set_top.delivered(0); });
 }
 
-void Session::attach(Rack& rack, const auth::Keys& keys) {
-  keys_ = &keys;
-  tuner_.emplace(rack, settop::SetTop::Options{.token = order_.token, .owner_names_place = true},
+void Session::attach(const Services& services) {
+  services_ = &services;
+  tuner_.emplace(services.rack,
+                 settop::SetTop::Options{.token = order_.token, .owner_names_place = true},
                  weak_from_this(), next_check_.get_executor());
   keep_checking();
 }
@@ -82,7 +85,7 @@ Range Session::opening_range(Range asked) {
 Seconds Session::follow_seek(Seconds to) {
   const Seconds place = order_.title.timeline.time_of(shown_);
   // FFmpeg was sent a clock from 0, and a skip counts from that. Its -ss comes sooner.
-  if (std::exchange(clock_from_zero_, false) && playout_ && playout_->clock() > kProbing &&
+  if (std::exchange(clock_from_zero_, false) && has_probed_ &&
       std::abs(to - playout_->clock()) <= kLongestSkip) {
     to = std::max(0.0, to + place - playout_->clock());
   }
@@ -116,12 +119,14 @@ std::string Session::parameters(const std::string& names) const {
 
 // The old film flows on until the new takes effect, which on a full cluster can take a while.
 void Session::request() {
-  const auto [frame, scale, afresh] = *wanted_;
+  const std::optional<FrameIndex> frame = wanted_->frame;
+  const int scale = wanted_->scale;
   Tuner& tuner = *tuner_;
   if (!open_ && !pass_) {
     tuner.open(order_.title.name, frame);
   } else if (!open_) {
-    tuner.open(pass_->redeem(*keys_, order_.token.claim.subscriber, auth::wall_now()), frame);
+    tuner.open(pass_->redeem(services_->keys, order_.token.claim.screen_id(), auth::wall_now()),
+               frame);
   } else if (frame) {
     tuner.press({Button::kJump, static_cast<double>(*frame)});
   } else if (scale == 1) {
@@ -134,6 +139,7 @@ void Session::request() {
 void Session::started(FrameIndex frame, int scale) {
   scale_ = scale;
   if (!wanted_ || wanted_->frame.value_or(frame) != frame) return;
+  if (wanted_->stage == Wanted::LeadIn::kEncoding) return;
   const bool afresh = wanted_->afresh || !flowing_;
   if (scale != wanted_->scale) {
     flowing_ = false;
@@ -141,17 +147,49 @@ void Session::started(FrameIndex frame, int scale) {
     tuner_->press({Button::kPause});
     return request();
   }
-  // A saved place lies inside a block, which only an encoder could start at.
-  if (afresh && frame != key_frame_before(frame)) {
+  if (afresh && frame != key_frame_before(frame) && wanted_->lead_in.empty()) {
     flowing_ = false;
-    wanted_->frame = key_frame_before(frame);
-    return request();
+    wanted_->frame = frame;
+    wanted_->stage = Wanted::LeadIn::kAwaitsBlock;
+    return;
   }
   if (afresh) restart_film(frame);
   wanted_.reset();
   paused_ = false;
   confirm(kept_.empty() || scale != 1 ? frame : shown_ + 1);
   for (const auto& send : std::exchange(kept_, {})) send();
+}
+
+// The box waits meanwhile, and then goes back to the frame.
+void Session::encode_lead_in(const box::FrameRun& run) {
+  wanted_->stage = Wanted::LeadIn::kEncoding;
+  if (run.first != wanted_->frame) return take_lead_in({});
+  tuner_->press({Button::kPause});
+  boost::asio::post(services_->encoders, [weak = weak_from_this(), run,
+                                          timeline = order_.title.timeline,
+                                          strand = next_check_.get_executor()] {
+    if (weak.expired()) return;
+    std::vector<Bytes> pictures;
+    try {
+      pictures = playout::encode_lead_in(timeline, *run.block, run.first);
+    } catch (const Error& error) {
+      spdlog::warn("resuming at a key frame: {}", error.what());
+    }
+    boost::asio::post(strand, [weak, frame = run.first, pictures = std::move(pictures)]() mutable {
+      const auto self = weak.lock();
+      if (self && self->wanted_ && self->wanted_->stage == Wanted::LeadIn::kEncoding &&
+          self->wanted_->frame == frame) {
+        self->take_lead_in(std::move(pictures));
+      }
+    });
+  });
+}
+
+void Session::take_lead_in(std::vector<Bytes> pictures) {
+  if (pictures.empty()) wanted_->frame = key_frame_before(*wanted_->frame);
+  wanted_->stage = Wanted::LeadIn::kNone;
+  wanted_->lead_in = std::move(pictures);
+  request();
 }
 
 void Session::restart_film(FrameIndex frame) {
@@ -164,6 +202,7 @@ void Session::restart_film(FrameIndex frame) {
     playout_.emplace(order_.title,
                      playout::Options{playout::Splice::kHold, order_.audio_track, start});
   }
+  playout_->lead_in(std::move(wanted_->lead_in));
   kept_.clear();
   flowing_ = true;
   shown_ = frame;
@@ -198,7 +237,7 @@ void Session::tune(const Title& title) {
   if (pass_) return;
   order_.title = title;
   if (order_.audio_track >= title.audio_tracks.size()) order_.audio_track = 0;
-  pass_ = Pass::issue(*keys_, order_.token.claim.subscriber, title.id,
+  pass_ = Pass::issue(services_->keys, order_.token.claim.screen_id(), title.id,
                       Pass::fresh_serial(auth::wall_now()));
 }
 
@@ -209,11 +248,17 @@ void Session::send_or_keep(std::function<void()> send) {
 }
 
 void Session::show(const box::FrameRun& run) {
+  if (wanted_ && wanted_->stage == Wanted::LeadIn::kAwaitsBlock) return encode_lead_in(run);
   send_or_keep([this, run] {
     shown_ = run.last;
     const Time now = io::Loop::now();
     emit([&](playout::Playout& playout) { return playout.present(run); });
     receipts_.sent(run.last, {now, carrier_.control_bytes(), rtp_.packets()});
+    if (clock_from_zero_ && !has_probed_) frames_unpinged_ += run.last - run.first + 1;
+    if (frames_unpinged_ >= kProbing) {
+      frames_unpinged_ = 0;
+      player_.ping();
+    }
   });
 }
 
@@ -239,8 +284,9 @@ void Session::tell(const settop::Notice& notice) {
 void Session::closed(const settop::Notice& notice) {
   flowing_ = false;
   if (wanted_ && notice.close_reason == box::CloseReason::kEnd) {
-    wanted_->frame = wanted_->frame.value_or(shown_);  // the film ended under a PLAY
-    return request();
+    wanted_->frame = wanted_->frame.value_or(key_frame_before(shown_));  // it ended under a PLAY
+    if (wanted_->stage != Wanted::LeadIn::kEncoding) request();
+    return;
   }
   if (std::exchange(wanted_, std::nullopt)) {
     player_.answer(Response::refusal(kForbidden, notice.text));
@@ -253,6 +299,9 @@ void Session::heard_request() {
   receipts_.player_spoke();
   follow_receipts();
 }
+
+// With -ss, FFmpeg sends its PAUSE before it reads the ping, however late it runs.
+void Session::heard_answer() { has_probed_ |= playout_ && !paused_; }
 
 void Session::heard_rtcp(std::string_view packet) {
   if (const auto packets = rtp_.packets_reported(packet)) receipts_.player_reported(*packets);

@@ -6,6 +6,7 @@
 #include "client/gateway/rtsp/carrier.h"
 #include "client/gateway/rtsp/receipts.h"
 #include "client/gateway/rtsp/rtp.h"
+#include "client/gateway/services.h"
 #include "client/gateway/tuner.h"
 #include "client/playout/playout.h"
 
@@ -19,6 +20,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
    public:
     virtual ~Player() = default;
     virtual void answer(Response response) = 0;
+    virtual void ping() = 0;  // a request, which the player reads after the film so far
     virtual void set_watching(bool watching) = 0;
     virtual void close_if_vanished() = 0;
     virtual void abandon(std::string_view reason) = 0;
@@ -34,7 +36,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
 
   Session(Order order, Carrier carrier, Player& player, const boost::asio::any_io_executor& strand);
   ~Session() override;
-  void attach(Rack& rack, const auth::Keys& keys);
+  void attach(const Services& services);
 
   // Answered once the picture has started, so that the answer can say exactly where.
   void play(Range range, int scale);
@@ -44,6 +46,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
 
   // Anything that the player sends on the control connection tells how far it has got.
   void heard_request();
+  void heard_answer();  // to a ping
   void heard_rtcp(std::string_view packet);
 
   void tune(const Title& title) override;
@@ -55,6 +58,9 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
     std::optional<FrameIndex> frame;
     int scale = 1;
     bool afresh = true;  // the player expects a break, and not the rest of what it paused
+    // A saved place lies inside a block, so the pictures up to the next key frame are encoded anew.
+    enum class LeadIn : std::uint8_t { kNone, kAwaitsBlock, kEncoding } stage = LeadIn::kNone;
+    std::vector<Bytes> lead_in;
   };
 
   Range opening_range(Range asked);
@@ -62,6 +68,8 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   FrameIndex key_frame_before(FrameIndex frame) const;
   void request();
   void started(FrameIndex frame, int scale);
+  void encode_lead_in(const box::FrameRun& run);
+  void take_lead_in(std::vector<Bytes> pictures);
   void restart_film(FrameIndex frame);
   void closed(const settop::Notice& notice);
   void send_or_keep(std::function<void()> send);
@@ -81,7 +89,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   Player& player_;
   boost::asio::steady_timer next_check_;
   std::optional<Tuner> tuner_;
-  const auth::Keys* keys_ = nullptr;
+  const Services* services_ = nullptr;
   std::optional<Pass> pass_;  // once it has been admitted
   RtpStream rtp_;
   Receipts receipts_;
@@ -93,6 +101,8 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   bool flowing_ = false;   // not between the steps of a start
   bool place_chosen_ = true;
   bool clock_from_zero_ = false;
+  FrameIndex frames_unpinged_ = 0;  // on that clock
+  bool has_probed_ = false;         // it has read on past the point at which it would obey -ss
   bool open_ = false;
   bool paused_ = false;
   bool holding_ = false;

@@ -4,6 +4,7 @@
 import { byId, showProblem } from './page.js';
 
 const RETRY_MS = 2000;
+const REPORT_EVERY_MS = 2000;
 
 export class PlainPlayer {
   constructor(token, title, frame) {
@@ -16,6 +17,7 @@ export class PlainPlayer {
     this.video.onplaying = () => showProblem('');
     this.video.onerror = () => this.explain();
     window.onpagehide = () => this.leave();
+    this.reporter = setInterval(() => this.tell('place'), REPORT_EVERY_MS);
     this.open(frame === null ? '' : '&start=0');
   }
 
@@ -41,10 +43,15 @@ export class PlainPlayer {
     if (!this.closed) showProblem(`${cause}. Reload to go on.`);
   }
 
+  // HLS has no way to say where the picture is.
+  tell(news) {
+    const place = this.video.played.length ? `?at=${this.video.currentTime.toFixed(3)}` : '';
+    if (this.folder) fetch(`${this.folder}${news}${place}`, { keepalive: true }).catch(() => {});
+  }
+
   // A browser keeps its idle connections, which the gateway would take for a pause.
   leave() {
-    const place = this.video.played.length ? `?at=${this.video.currentTime.toFixed(3)}` : '';
-    if (this.folder) fetch(`${this.folder}leave${place}`, { keepalive: true }).catch(() => {});
+    this.tell('leave');
     this.folder = null;
   }
 
@@ -52,6 +59,7 @@ export class PlainPlayer {
     this.closed = true;
     this.video.onerror = window.onpagehide = null;
     clearTimeout(this.retry);
+    clearInterval(this.reporter);
     this.leave();
     this.video.removeAttribute('src');
     this.video.load();

@@ -131,11 +131,12 @@ export class Player {
   }
 
   showState(state, label) {
+    const action = this.viewing.pausable ? 'Pause' : 'Play';
+    if (byId('toggle').textContent !== action) byId('toggle').textContent = action;
     if (byId('player').dataset.state === state && byId('state').textContent === label) return;
     byId('player').dataset.state = state;
     byId('state').textContent = label;
     this.subtitles.choose(this.subtitles.track);
-    byId('toggle').textContent = state === 'playing' ? 'Pause' : 'Play';
   }
 
   showPosition(frame) {

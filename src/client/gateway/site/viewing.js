@@ -1,7 +1,7 @@
 // One film as the viewer means it to go, across controls, its end and lost connections.
 
+import { Household } from './household.js';
 import { Link } from './link.js';
-import { fetchJson } from './page.js';
 
 const PATIENCE_MS = 600; // before the viewer is told that something is late
 const STORE_PATIENCE_MS = 5000;
@@ -16,7 +16,7 @@ const EFFECTS = ['playing', 'paused', 'scanning'];
 export class Viewing {
   constructor(token, title, projector, view) {
     Object.assign(this, { token, title, projector, view, frame: null, seen: null, speed: 0, failures: 0 });
-    Object.assign(this, { edits: [], unanswered: 0, gapAt: -Infinity });
+    Object.assign(this, { edits: [], unanswered: 0, gapAt: -Infinity, household: new Household(token, title) });
     this.watchdog = setInterval(() => this.check(), PATIENCE_MS / 3);
   }
 
@@ -52,32 +52,18 @@ export class Viewing {
     // The random part keeps a restarted gateway's viewers from all coming at once.
     const delay = Math.min(2000, 250 * 2 ** this.failures++) * (0.5 + Math.random());
     const retry = this.retry = setTimeout(async () => {
-      const moved = Date.now() - this.activeDate > LONG_GONE_MS && await this.hasMovedElsewhere();
+      const news = Date.now() - this.activeDate > LONG_GONE_MS && await this.household.newsSince(this);
       if (this.retry !== retry) return;
-      if (moved === null) this.reconnect();
-      else if (moved) this.giveWay();
+      if (news === null) this.reconnect();
+      else if (news) this.giveWay(news);
       else this.open(this.target, this.next);
     }, delay);
   }
 
-  giveWay() {
+  giveWay(news) {
     this.failures = 0;
     if (this.edits.splice(0).length) this.notSaved('Not saved: the connection was lost');
-    this.enter('paused', 'Paused: this film went on at another screen');
-  }
-
-  // Whether the saved place is one that this page never reached. Null if the gateway is out of reach.
-  async hasMovedElsewhere() {
-    try {
-      const { titles } = await fetchJson('/api/unfinished', {}, this.token, AbortSignal.timeout(2 * DEAD_AFTER_MS));
-      const listed = titles.find(({ name }) => name === this.title.name);
-      if (!listed) return false;
-      const own = [this.saved, this.frame, this.target].filter(Number.isInteger);
-      const [place, second] = [this.framesIn(listed.position_s), this.framesIn(1)];
-      return place < Math.min(...own) - second || place > Math.max(...own) + second;
-    } catch (error) {
-      return error.answered ? false : null;
-    }
+    this.enter('paused', `Paused: ${news}`);
   }
 
   hangUp() {
@@ -98,9 +84,15 @@ export class Viewing {
     return this.state === 'closed' || (this.state === 'paused' && !this.link);
   }
 
+  // Whether the next toggle would pause. Until the first picture it may be half of a double click.
+  get pausable() {
+    return this.state === 'playing' || (this.state === 'opening' && this.seen !== null && this.next !== 'pause');
+  }
+
   toggle() {
     if (this.idle) this.open(this.state === 'closed' ? null : this.frame);
     else if (this.state === 'playing') this.pause();
+    else if (this.pausable) this.control('pause');
     else if (this.state === 'paused' && this.next === 'pause') this.playOn();
     else this.control('play');
   }
@@ -127,7 +119,9 @@ export class Viewing {
 
   skip(seconds) {
     const line = `skip ${seconds}`;
-    if (!this.idle) this.control(line, this.frameAfter(seconds));
+    if (this.state === 'opening' && this.target !== null) {
+      this.open(Math.max(0, this.target + this.framesIn(seconds)), this.next);
+    } else if (!this.idle) this.control(line, this.frameAfter(seconds));
     else if (this.frame === null) this.open(null, line);
     else this.open(this.frameAfter(seconds));
   }
@@ -200,6 +194,7 @@ export class Viewing {
     this.view.showNotice(notice, this.resuming);
     if (event === 'admitted') {
       this.pass = this.pass ?? notice.pass;
+      this.household.admitted(notice.screens);
       this.resuming = this.pausing = false;
       this.failures = 0;
       if (this.target === null || this.target === frame) this.takeEffect({ event: 'playing', frame });
@@ -208,6 +203,7 @@ export class Viewing {
       this.takeEffect(notice);
     } else if (event === 'saved') {
       this.saved = frame;
+      this.household.note();
     } else if (event.startsWith('bookmark') || event === 'not_saved') {
       this.unanswered = Math.max(0, this.unanswered - 1);
     } else if (event === 'gap') {

@@ -93,17 +93,20 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
                                     const Services& services) {
   hls::Sessions::Order order{.title = url.path.substr(kHlsPrefix.size())};
   const std::string file = take_last(order.title);
-  const bool leaves = file == "leave";
-  const auto resource = leaves ? hls::Resource{} : hls::Resource::parse(file);
+  const bool is_news = file == "place" || file == "leave";
+  const auto resource = is_news ? hls::Resource{} : hls::Resource::parse(file);
   if (!resource) co_return Response::say(HttpStatus::not_found, "no such playlist or segment");
   // The gateway's own page reads the master playlist again from the folder, so that it knows which
   // viewing its video element has.
   const bool in_folder =
-      leaves || resource->kind != hls::Resource::Kind::kMaster || url.query.contains("again");
+      is_news || resource->kind != hls::Resource::Kind::kMaster || url.query.contains("again");
+  std::optional<FrameIndex> resumed_at;
   if (!in_folder) {
     order.name = {url.parameter("token"), Pass::fresh_serial(auth::wall_now())};
   } else {
-    const std::string folder = take_last(order.title);
+    const auto [folder, resume] = std::pair<std::string, std::string>(
+        absl::StrSplit(take_last(order.title), hls::kResumeMark));
+    if (FrameIndex frame = 0; absl::SimpleAtoi(resume, &frame)) resumed_at = frame;
     const std::size_t dot = folder.rfind('.');
     order.pass = Pass::parse(folder.substr(dot + 1));
     order.name = {folder.substr(0, dot), order.pass ? order.pass->serial : 0};
@@ -112,13 +115,19 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   // A viewing goes on after its token has expired.
   const std::string& secret = order.name.token;
   const bool under_way = services.hls.contains(order.name);
-  const auto token = under_way ? auth::Token::parse(secret) : services.check_token(secret);
+  const auto token =
+      under_way ? auth::Token::parse(secret) : services.check_token(secret, order.pass);
   if (!token) co_return Response::say(HttpStatus::forbidden, services.fault_of_token(secret));
   if (in_folder && !order.pass) {
     co_return Response::say(HttpStatus::not_found, "no such viewing; load the film again");
   }
-  if (leaves) {
-    services.hls.leave(order.name, settop::parse_clock(url.parameter("at")));
+  if (is_news) {
+    const auto place = settop::parse_clock(url.parameter("at"));
+    if (file == "leave") {
+      services.hls.leave(order.name, place);
+    } else if (place) {
+      services.hls.note_place(order.name, *place);
+    }
     co_return Response::say(HttpStatus::ok, "ok");
   }
   order.token = *token;
@@ -126,8 +135,11 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   if (url.query.contains("start") && !start) {
     co_return Response::say(HttpStatus::bad_request, "start takes a time, such as 90 or 1:30");
   }
-  const hls::Request asked{*resource, start, url.parameter("trim") == "1",
-                           buffer_length(url, request), in_folder};
+  const auto capacity =
+      hls::Capacity::of(request["User-Agent"], services.cluster.budgets.bitrate_kbps);
+  const hls::Request asked{
+      *resource, start,     url.parameter("trim") == "1", buffer_length(url, request), capacity,
+      in_folder, resumed_at};
   hls::Answer answer = co_await await_answer(order, asked, channel, services);
   if (!answer.subtitles_of) co_return to_response(std::move(answer));
   const auto webvtt =

@@ -111,7 +111,8 @@ class Player final : public Outbox, public settop::Screen {
     if (feed_ && effect) feed_->start_afresh();
     if (notice.kind != kAdmitted) return send(notice.to_json() + "\n");
     auto admission = nlohmann::json::parse(notice.to_json());
-    admission["pass"] = Pass::issue(services_.keys, subscriber_, title_, serial_).to_string();
+    admission["pass"] = Pass::issue(services_.keys, screen_, title_, serial_).to_string();
+    admission["screens"] = screens_;
     send(admission.dump() + "\n");
   }
 
@@ -136,18 +137,19 @@ class Player final : public Outbox, public settop::Screen {
   bool open(const std::string& text) {
     const auto opening = parse_opening(text);
     if (!opening) return refuse_as_malformed();
-    const auto token = services_.check_token(opening->token);
+    const auto token = services_.check_token(opening->token, opening->pass);
     if (!token) return refuse(services_.fault_of_token(opening->token));
 
     channel_->keep_open();
     tuner_.emplace(services_.rack,
                    settop::SetTop::Options{.token = *token, .decoder = kPageDecoder},
                    std::static_pointer_cast<Player>(shared_from_this()), channel_->get_executor());
-    subscriber_ = token->claim.subscriber;
+    screen_ = token->claim.screen_id();
+    screens_ = token->claim.screens();
     Film film = opening->title;
     serial_ = Pass::fresh_serial(auth::wall_now());
     if (opening->pass) {
-      const auto reopening = opening->pass->redeem(services_.keys, subscriber_, auth::wall_now());
+      const auto reopening = opening->pass->redeem(services_.keys, screen_, auth::wall_now());
       // A viewing that goes on keeps its date, or each pass would buy a later one.
       if (!reopening.ticket.empty()) serial_ = opening->pass->serial;
       film = reopening;
@@ -196,7 +198,8 @@ class Player final : public Outbox, public settop::Screen {
   const Services& services_;
   std::optional<Tuner> tuner_;
   std::optional<Feed> feed_;
-  SubscriberId subscriber_{};
+  ScreenId screen_{};
+  int screens_ = 1;
   TitleId title_{};
   std::uint64_t serial_ = 0;  // of its pass
   bool reading_subtitles_ = false;
