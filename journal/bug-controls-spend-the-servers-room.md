@@ -6,9 +6,11 @@
 
 **Cause.** That room was kept from newcomers only, since [it had once been larger than the server](bug-room-larger-than-the-server.md).
 
-**Fix.** It is kept from controls too, up to half of a server's budget. Still pictures may use it, as ever.
+**Fix.** It is kept from controls too, up to half of a server's budget, in the proportion of that node's streams which no other node takes. Still pictures may use it, as ever.
 
-**Cost.** In that storm the longest jump rose from about 18 to 21 s, with its picture moving (simulated). The scenarios of the older bug are unchanged.
+**What failed, and wrong guesses.** Without that proportion, 2 of 40 fresh variants of the audit's `full-and-ahead` had waits of 25 s. All its nodes watch the same three films, so a peer holds most of what a dead node did. With it, none has.
+
+**Cost.** In that storm the longest jump rose from about 18 to 20 s, with its picture moving (simulated). The scenarios of the older bug are unchanged.
 A control that is served from the buffer asks no server, so the need can still outgrow the room.
 
 **Test.** `NodeDiesInAStorm.AndControlsHaveLeftTheServersRoomForThoseWhoLivedOnItsBuffer`.

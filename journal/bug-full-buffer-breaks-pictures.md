@@ -15,4 +15,6 @@ Now an ask for the end of a block that is still arriving may use only half of th
 
 **Cost.** None at 6 Mbit/s, where the limit is unchanged.
 
-**Test.** `tests/scenarios/old-bugs/full-buffer-dropped-what-starts-needed.toml` went from 5 failing seeds of 14 to none. `FullBuffer.StallsNoPicture` plays 28 seeds of `tests/scenarios/hard/full-buffer-breaks-pictures.toml`. Seeds 11 and 33 failed before the second fix.
+A later tester found the same asks at work after a server's death: eight nodes buried the two that were left, and viewers stalled for the rest of the run. That failed on 4 seeds of 4, and now on none.
+
+**Test.** `tests/scenarios/old-bugs/asks-buried-full-servers.toml` has that. `tests/scenarios/old-bugs/full-buffer-dropped-what-starts-needed.toml` went from 5 failing seeds of 14 to none. `FullBuffer.StallsNoPicture` plays 28 seeds of `tests/scenarios/hard/full-buffer-breaks-pictures.toml`. Seeds 11 and 33 failed before the second fix.

@@ -49,9 +49,11 @@ void Admission::node_up(AccessId node) {
 
 // Controls that are served from a node's buffer raise the room for that node's failure without
 // asking any server. So it may grow without bound, and only so much of it is kept from the others.
+// Nor do they wait for the part that other nodes, which take the same streams, are likely to hold.
 void Admission::keep_room() {
   const double room = std::max(for_a_server_, for_a_node_);
-  const double from_controls = std::max(for_a_server_, std::min(for_a_node_, budget_.most_kept()));
+  const double from_controls =
+      std::max(for_a_server_, std::min(held_nowhere_else_, budget_.most_kept()));
   budget_.keep_for_failure(room, took_over_ ? room : room - from_controls);
 }
 
@@ -126,18 +128,21 @@ absl::flat_hash_map<AccessId, Admission::Census> Admission::take_census(Time now
 void Admission::review(Time now) {
   review_at_ = now + review_interval(budget_.reserved());
   absl::flat_hash_map<AccessId, Census> census = take_census(now);
-  for_a_node_ = 0;
+  for_a_node_ = held_nowhere_else_ = 0;
   double paused = 0;
   took_over_ = took_over_ && budget_.free_for(Priority::kFailover) < for_a_server_ + budget_.pool();
   for (auto& [id, node] : nodes_) {
     // When a node dies its buffer is lost, and each of its viewers needs a stream for a while.
-    for_a_node_ = std::max(for_a_node_, node.outlook.exposure - census[id].alone);
+    const auto [riding, alone] = census[id];
+    const double more = node.outlook.exposure - alone;
+    for_a_node_ = std::max(for_a_node_, more);
+    if (riding > 0) held_nowhere_else_ = std::max(held_nowhere_else_, more * alone / riding);
     paused += node.outlook.paused;
     took_over_ = took_over_ || node.outlook.lacks_a_server;
     const double old = node.repair.rate();
     const double free = std::min(budget_.free_for(Priority::kFailover),
                                  budget_.streams() - budget_.reserved() - budget_.starting());
-    const double feeds = census[id].riding + node.scans;
+    const double feeds = riding + node.scans;
     const double wanted = feeds > 0 ? node.repair_share * (feeds + 1) : 0;
     node.repair = budget_.book({std::min(wanted, old + std::max(0.0, free - 0.001))});
     if (node.repair.rate() != old) count_scan(now, id, 0);

@@ -70,6 +70,7 @@ class Admission {
   bool waiting_ = false;
   double for_a_server_ = 0;
   double for_a_node_ = 0;
+  double held_nowhere_else_ = 0;  // of that
   bool took_over_ = false;  // from a server that failed, whose streams still fill the room for that
   double filling_ = 0;
   Load told_;
