@@ -70,6 +70,28 @@ TEST_F(Field, AnOpeningThatNobodyAnswersIsGivenUp) {
   EXPECT_EQ(unheard.refusal, Refusal::kNoAnswer);
 }
 
+TEST_F(Field, AViewerWhoseNodesFailBeforeTheFirstPictureIsToldAndThenPlays) {
+  for (const auto decoder : {std::optional<Decoder>(), std::optional(Decoder{})}) {
+    Options its = options();
+    its.decoder = decoder;
+    Home& home = watch(its, 500);
+    home.line_loss = [&](Address, ByteView datagram) {
+      return is_film(datagram) || !home.nodes.empty();
+    };
+    run(15s);
+    ASSERT_FALSE(home.nodes.empty());
+    EXPECT_EQ(home.interruptions, 1);
+    EXPECT_EQ(home.box.position(now), 500);
+    home.line_loss = {};
+    run(5s);
+    ASSERT_TRUE(home.unharmed());
+    EXPECT_EQ(home.frames.front().second, 500);
+    EXPECT_TRUE(home.effects.at(0).automatic);
+    home.box.pause(now);
+    EXPECT_GE(home.effects.back().frame, 500);
+  }
+}
+
 TEST_F(Field, WithNoStoreAResumeIsGivenUpButAnOpeningAtAFramePlays) {
   store_answers = false;
   Home& resuming = watch(options(), std::nullopt);

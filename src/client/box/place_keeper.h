@@ -17,7 +17,7 @@ class PlaceKeeper {
   // screen. So the place keeps its date, until they press something, the store shows that they have
   // not gone, or it has played for so long that it is like any other screen.
   void left_alone(Place picture) {
-    if (!alone_since_ && picture.at) alone_since_ = picture;
+    if (!alone_since_) alone_since_ = picture;
   }
   void attended() { alone_since_.reset(); }
   // From now on the owner's word counts, and not the picture.

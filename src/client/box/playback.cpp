@@ -170,6 +170,8 @@ void Playback::admit(Time now, const wire::Status& status) {
   std::ranges::copy(status.key(), title_.key.begin());
   observer_.admitted(now, title_, playout_.next(), bookmarks_, roaming_->current().node().id);
   saver_.note_admission(now);
+  playout_.expect_picture(now);
+  pressed_at_ = now;
   for (const wire::BlockRef& block : std::exchange(sealed_, {})) keep(now, block);
 }
 

@@ -98,6 +98,7 @@ class Playback {
   bool withholds(Time now) const;
   FrameIndex origin() const;
   void follow_playout(Time now);
+  Time last_sign_of_viewer(Time now) const;
   void note_control(Time now, const Command& command);
   void notice_sleep(Time now);
   void save_stand_in(Time now);
@@ -150,7 +151,7 @@ class Playback {
   std::uint32_t current_number_ = 0;
   WaitingCommands waiting_;
   Time withhold_until_{};
-  Time pressed_at_{};
+  Time pressed_at_{};  // or admitted
 
   std::int64_t began_ms_;
   Time now_;

@@ -140,7 +140,7 @@ void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
   current_number_ = number;
   if (command.id == 0 && playout_.phase() == Phase::kHeld) return playout_.go_on(now);
   const bool comes_back = command.automatic && playout_.phase() == Phase::kInterrupted;
-  if (comes_back) keeper_.left_alone({.frame = command.frame, .at = playout_.reached_at(now)});
+  if (comes_back) keeper_.left_alone({.frame = command.frame, .at = last_sign_of_viewer(now)});
   playout_.stop(now);
   if (is_unannounced(command)) command = announce(now, command);
   if (command.id != 0) {
@@ -159,9 +159,13 @@ void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
   playout_.begin(now, command);
 }
 
+Time Playback::last_sign_of_viewer(Time now) const {
+  return std::max(pressed_at_, playout_.reached_at(now).value_or(pressed_at_));
+}
+
 // A viewer who has waited long before a still picture may have gone to another screen.
 void Playback::note_control(Time now, const Command& command) {
-  const Time last_sign = std::max(pressed_at_, playout_.reached_at(now).value_or(pressed_at_));
+  const Time last_sign = last_sign_of_viewer(now);
   const bool late = now > last_sign + kSameMoment;
   keeper_.attended();
   if (late) keeper_.left_alone({.frame = command.frame, .at = last_sign});
@@ -204,7 +208,8 @@ void Playback::catch_up(Time now) {
   if (playout_.phase() == Phase::kInterrupted) {
     current_number_ = demand(now);
     const Command resume{.frame = playout_.next(), .automatic = true};
-    start_over(now, waiting_.empty() ? resume : waiting_.newest()->command);
+    const bool pressed = !waiting_.empty() && waiting_.newest()->command.id != 0;
+    start_over(now, pressed ? waiting_.newest()->command : resume);
   }
 }
 

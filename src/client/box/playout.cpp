@@ -41,6 +41,7 @@ Playout::Playout(const Timeline& timeline, const ClientBuffer& buffer, Observer&
 
 void Playout::cue(FrameIndex frame) {
   next_ = shown_ = frame;
+  if (screen_ && phase_ == Phase::kWaiting) screen_->restart(Time(), frame);
   if (screen_) screen_->place_at(frame);
 }
 
@@ -147,9 +148,7 @@ void Playout::advance(Time now) {
   if (now - kFrozen > deadline()) return interrupt(now, deadline());
   if (phase_ == Phase::kPlaying) play(now);
   if (phase_ == Phase::kScanning) scan(now);
-  if (gap_since_ && now >= *gap_since_ + kInterruption && phase_ != Phase::kEnded) {
-    interrupt(now, now);
-  }
+  if (now >= interrupts_at() && phase_ != Phase::kEnded) interrupt(now, now);
   if (full_since_ && now >= *full_since_ + kHeldAfter) phase_ = Phase::kHeld;
 }
 
@@ -276,8 +275,14 @@ void Playout::end_stall(Time now) {
   observer_.stalled(now, next_, length);
 }
 
+Time Playout::interrupts_at() const {
+  const std::optional<Time> since = phase_ == Phase::kWaiting ? expected_since_ : gap_since_;
+  return since ? *since + kInterruption : kNever;
+}
+
 Time Playout::deadline() const {
-  const Time interruption = gap_since_ ? *gap_since_ + kInterruption : kNever;
+  const Time interruption = interrupts_at();
+  if (phase_ == Phase::kWaiting) return interruption;
   if (phase_ == Phase::kScanning) {
     const Time next_picture = course_.picture_due(course_.picture_number(scanned_at_) + 1);
     return std::min(held_until_ > scanned_at_ ? held_until_ : interruption, next_picture);

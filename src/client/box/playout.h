@@ -35,6 +35,8 @@ class Playout {
           bool every_frame, std::optional<Decoder> decoder = {});
 
   void cue(FrameIndex frame);
+  // The viewer is admitted, so a first frame that does not come is an interruption like any other.
+  void expect_picture(Time now) { expected_since_ = now; }
   // Whether enough is held for the command to take effect: its first block, and the next either
   // whole or forecast to be so in time. A feed that is slow or overtaken needs a cushion too.
   bool ready(Time now, const Command& command, const Reception& reception, Feed feed = {}) const;
@@ -85,6 +87,7 @@ class Playout {
   };
 
   std::uint32_t unseen() const;
+  Time interrupts_at() const;
   Duration left_to_show(Time now) const;
   void interrupt(Time now, Time stopped_at);
   void play(Time now);
@@ -112,6 +115,7 @@ class Playout {
   std::optional<Time> reached_at_;
   std::optional<Time> stall_until_;
   std::optional<Time> gap_since_;
+  std::optional<Time> expected_since_;
   Time last_gap_at_ = Time::min();
   FrameIndex spell_from_ = 0;  // where the present run of gaps began
   FrameIndex unnamed_ = 0;     // frames before the next that were lost, and are yet to be named
