@@ -12,7 +12,7 @@ The highest version wins. Since a value never comes back, a late or repeated req
 | The date alone | A slow clock would make a change older than the one before it |
 | **The date, but always rising** | Chosen. Clocks decide only between two changes that knew nothing of each other |
 
-A title merges whole, so a change that is made on top of a backup's title overrules a newer one that only an absent node remembers. Changes are therefore refused after a restore until some node has been heard.
-Waiting for all of them would let one dead machine stop every ingest.
+At first a title merged whole, so a change that was made on top of a backup's title overruled a newer one that only an absent node remembered. Waiting for all nodes would let one dead machine stop every ingest.
+So each part has the version in which it was last set, and merges apart from the rest: see [the bug](bug-change-after-a-restore-loses-another.md). Changes are still refused until some node has been heard.
 
 The field was added within version 2 of the format, so that nodes of 2.0.0 read titles during an upgrade. A command of 2.0.0 drops it when it changes a title, so commands must be upgraded first.

@@ -12,4 +12,7 @@
 
 **Cost.** One more read of the master. MPEG-TS, PS and fragmented MP4 that are cut cleanly cannot be told from shorter films.
 
+**What no fix can reach.** MPEG-TS has no header or trailer, so a film that is cut before a key frame is a valid stream, and is what a recorder writes for a shorter one. Any test that refuses the one refuses the other.
+Likewise a changed sample of raw video is another valid picture. Only the sender's size or checksum can tell, and ingest checks those. `test_a_master_with_harm_that_leaves_no_trace_is_refused` shows both, and is expected to fail.
+
 **Test.** `test_a_master_that_is_cut_short_is_refused`, and `test_a_master_that_was_written_to_a_pipe_and_padded_is_whole` for the other side.

@@ -10,6 +10,6 @@
 
 **Not chosen.** Contents alone, even with size and date: one master may be delivered twice, as a free title and a paid one, and the second's window and labels would then land on the first.
 
-**Cost.** A repeat reads such a master through. A film that has moved and has a new name too is taken for a second title.
+**Cost.** A repeat reads such a master through. [A film that has moved](bug-moved-master-is-a-second-title.md) needed more.
 
 **Test.** `test_a_sidecar_that_corrects_the_name_describes_the_title_that_is_there`.

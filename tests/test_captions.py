@@ -83,6 +83,16 @@ def test_subtitles_go_with_their_reel(bench):
     assert cues(bench) == [(2, "first"), (7, "second")]
 
 
+def test_subtitles_that_are_dropped_are_named_and_the_rest_are_kept(bench):
+    (bench / "a.scc").write_text("Scenarist_SCC V1.0\n\n00:00:00:10\t9420 9470 c849 942f\n\n")
+    (bench / "a.srt").write_text("1\n00:00:01,000 --> 00:00:02,000\nAll aboard.\n")
+    bench.ingest(make(bench / "a.mov", *counter(3), "-i", bench / "a.scc", "-i", bench / "a.srt",
+                      "-map", 0, "-map", 1, "-map", 2, *KEPT, "-c:s:0", "copy",
+                      "-c:s:1", "mov_text"))
+    assert bench.named("dropped stream 1 (subtitle, eia_608")
+    assert cues(bench) == [(1, "All aboard.")]
+
+
 @pytest.mark.parametrize("name, codec, tag", [("a.mkv", "srt", "title"),
                                               ("a.mp4", "mov_text", "handler_name")])
 def test_a_name_flags_a_track_unless_it_denies_the_flag(bench, name, codec, tag):

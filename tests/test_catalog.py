@@ -157,6 +157,77 @@ def test_a_sidecar_that_corrects_the_name_describes_the_title_that_is_there(clus
                 ("Night Train, free", None), ("Night train", CLOSED)]
 
 
+def test_a_master_that_has_moved_and_has_a_new_name_is_no_second_title(cluster, tmp_path):
+    film = make_small_film(tmp_path / "reel4.mp4", 1)
+    cluster.kvod("ingest", film)
+    cluster.kvod("titles", "rename", "reel4", "The Fourth")
+    moved = film.rename(tmp_path / "fourth (1999).mp4")
+    os.utime(moved)
+    again = cluster.json("ingest", moved)
+    assert (again["work"], again["title"]) == ("already there", "The Fourth")
+
+    moved.with_suffix(".toml").write_text(f"licence_closes = {CLOSED}")
+    assert "at another path" in cluster.kvod("ingest", moved, expect=1).stderr
+    cluster.kvod("ingest", moved, "--name", "The Fourth")
+    cluster.kvod("ingest", moved)
+    [title] = editions(cluster, "The Fourth", "fourth (1999)")
+    assert title["licence_closes"] == CLOSED
+
+
+def test_a_master_that_is_corrected_in_place_replaces_its_renamed_title(cluster, tmp_path):
+    names = "mended", "withdrawn"
+    for name in names:
+        cluster.kvod("ingest", make_small_film(tmp_path / f"{name}.mp4", 1), "--label", "premium")
+    cluster.kvod("titles", "rename", "mended", "The Mended")
+    cluster.kvod("titles", "retire", "withdrawn")
+    for name in names:
+        cluster.kvod("ingest", "--replace", make_small_film(tmp_path / f"{name}.mp4", 2))
+    [title] = on_view(cluster, "The Mended", *names)
+    assert (title["name"], title["labels"], title["frames"]) == ("The Mended", ["premium"], 50)
+
+
+def test_a_replace_brings_no_retired_film_back_in_the_place_of_another(cluster, tmp_path):
+    films = [make_small_film(tmp_path / f"{name}.mp4", 1) for name in ("Solaris", "remake")]
+    cluster.kvod("ingest", *films)
+    cluster.kvod("titles", "retire", "Solaris")
+    cluster.kvod("titles", "rename", "remake", "Solaris")
+    before = editions(cluster, "Solaris")
+    for flags in [], ["--replace"]:
+        cluster.kvod("ingest", *films, *flags)
+    assert editions(cluster, "Solaris") == before
+
+
+def test_a_lost_film_that_is_brought_back_by_name_is_still_known_by_its_path(cluster, tmp_path):
+    film = make_small_film(tmp_path / "reel5.mp4", 1)
+    film.with_suffix(".toml").write_text('title = "Fifth"')
+    cluster.kvod("ingest", film)
+    lose(cluster, "Fifth")
+    cluster.kvod("ingest", film, "--name", "Fifth")
+    film.with_suffix(".toml").write_text(f'title = "The Fifth"\nlicence_closes = {CLOSED}')
+    cluster.kvod("ingest", film)
+    assert [title["licence_closes"] for title in on_view(cluster, "Fifth", "The Fifth")] == [CLOSED]
+
+
+def test_a_purge_takes_the_editions_from_before_a_rename(cluster, masters):
+    for master in masters[:2]:
+        cluster.kvod("ingest", master, "--name", "working title", "--replace")
+    cluster.kvod("titles", "rename", "working title", "last title")
+    cluster.kvod("titles", "retire", "last title")
+    cluster.kvod("titles", "purge", "last title")
+    assert not editions(cluster, "working title", "last title")
+
+
+def test_a_changed_sidecar_brings_back_no_label_of_an_unchanged_option(cluster, tmp_path):
+    film = make_small_film(tmp_path / "nightly.mp4", 1)
+    film.with_suffix(".toml").write_text('summary = "By nihgt."')
+    cluster.kvod("ingest", film, "--label", "basic")
+    cluster.kvod("titles", "label", "nightly", "premium")
+    film.with_suffix(".toml").write_text('summary = "By night."')
+    cluster.kvod("ingest", film, "--label", "basic")
+    [title] = on_view(cluster, "nightly")
+    assert (title["summary"], title["labels"]) == ("By night.", ["premium"])
+
+
 @pytest.mark.parametrize("by", ["option", "command"])
 def test_a_new_sidecars_labels_leave_the_operators_own(cluster, tmp_path, by):
     film, sidecar = make_small_film(tmp_path / f"{by}.mp4", 1), tmp_path / f"{by}.toml"

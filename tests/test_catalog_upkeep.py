@@ -91,6 +91,7 @@ def test_a_replace_makes_a_film_anew_for_a_new_key_or_a_lower_rate(machines, tmp
     assert not is_made_anew("--replace")
     for step in "--rotate", "--drop-previous":
         machines.kvod("keys", step)
+        assert is_made_anew("--replace")  # though the members still have the keys that they had
         machines.switch_off(*MEMBERS, *STREAMING)
         machines.switch_on(*MEMBERS, *STREAMING)
         machines.await_members()

@@ -31,6 +31,10 @@ MASTERS = {
 }
 
 
+class Published(Exception):
+    """Ingest took a master that is not the one that was sent."""
+
+
 def master(folder, name, seconds=6):
     return make(folder / name, *source(f"testsrc2=s=160x96:r=25:d={seconds}"),
                 *source(f"sine=d={seconds}:r=48000"), *MASTERS[name])
@@ -67,6 +71,24 @@ def test_a_master_that_is_mostly_damage_is_refused(tmp_path, name, fill):
     data[begin:end] = fill(end - begin)
     film.write_bytes(data)
     assert re.search("damaged|cut short", dry_run(film, expect=1)["error"])
+
+
+@pytest.mark.xfail(raises=Published, strict=True,
+                   reason="nothing in such a file tells it from a whole film")
+@pytest.mark.parametrize("harm", ["cut", "changed"])
+def test_a_master_with_harm_that_leaves_no_trace_is_refused(tmp_path, harm):
+    film = master(tmp_path, "a.ts" if harm == "cut" else "raw.mov")
+    data = bytearray(film.read_bytes())
+    starts = [int(packet["pos"]) for packet in ffprobe(film, "-show_packets")["packets"]
+              if packet["codec_type"] == "video" and "K" in packet["flags"]]
+    middle = starts[len(starts) // 2]
+    if harm == "cut":
+        del data[middle:]
+    else:
+        data[middle + 1000] ^= 0x10
+    film.write_bytes(data)
+    if "error" not in dry_run(film, expect=None):
+        raise Published
 
 
 def test_a_recording_goes_on_after_a_long_stretch_of_damage(tmp_path):

@@ -235,6 +235,18 @@ def test_fields_that_are_not_marked_as_such(bench):
     assert bench.printed["frames"] == 100
 
 
+class Deinterlaced(Exception):
+    """A progressive film was taken for an interlaced one."""
+
+
+@pytest.mark.xfail(raises=Deinterlaced, strict=True, reason="noise zigzags as fields do")
+def test_noise_is_not_taken_for_fields(bench):
+    noisy = source("testsrc2=s=320x180:r=25:d=2,noise=alls=30:allf=t")
+    bench.ingest(make(bench / "a.mp4", *noisy, *KEPT))
+    if bench.named("deinterlaced"):
+        raise Deinterlaced
+
+
 def test_rolling_credits_are_not_taken_for_fields(bench):
     rolling = source("smptebars=s=320x240:d=2,scroll=v=0.00834")
     bench.ingest(make(bench / "a.mp4", *rolling, *KEPT))

@@ -80,6 +80,58 @@ def test_posters_and_subtitles_that_no_backup_has_come_back(machines, tmp_path):
         assert attached() == before
 
 
+def test_a_file_is_known_by_its_path_after_a_restore_from_the_nodes(machines, tmp_path):
+    film = make_small_film(tmp_path / "movie.mp4", 1)
+    film.with_suffix(".toml").write_text('title = "Nihgt Train"')
+    machines.kvod("ingest", film)
+    machines.await_copies_of_the_catalog("Nihgt Train")
+    machines.empty_the_store()
+    machines.kvod("restore", "--from-nodes")
+    film.with_suffix(".toml").write_text('title = "Night Train"')
+    assert machines.json("ingest", film)["work"] == "already there"
+
+
+def test_changes_after_a_restore_keep_those_that_only_an_absent_node_remembers(machines, tmp_path):
+    for name in "marker", "renamed", "replaced", "restated", "retired":
+        machines.add_film(name, 1)
+    machines.kvod("backup", tmp_path / "backup")
+    await_copies(machines)
+    machines.switch_off("access:0")
+    make_poster(tmp_path / "poster.png", "red")
+    (tmp_path / "new.toml").write_text(
+        'licence_closes = 2001-01-01T00:00:00Z\nlabels = ["adult"]\nposter = "poster.png"')
+    for name in "renamed", "replaced", "restated":
+        machines.kvod("titles", "describe", name, tmp_path / "new.toml")
+    poster = machines.kvod("export", "replaced", "--poster", "--output", "-", errors="replace")
+    wait_until(lambda: len(list(machines.folder.glob("server-*/*.attached"))) == 9)
+    machines.kvod("ingest", make_small_film(tmp_path / "a.mp4", 2), "--name", "retired",
+                  "--replace")
+    await_copies(machines)
+    machines.switch_off(*set(STREAMING) - {"access:0"})
+    for server in machines.folder.glob("server-*"):
+        (server / "catalog").unlink()
+
+    machines.empty_the_store()
+    machines.switch_on_and_wait(*set(STREAMING) - {"access:1"})
+    assert machines.json("restore", tmp_path / "backup")["unheard"] == ["access:1"]
+    machines.kvod("titles", "rename", "renamed", "new name")
+    machines.kvod("ingest", make_small_film(tmp_path / "b.mp4", 2), "--name", "replaced",
+                  "--replace")
+    machines.kvod("titles", "label", "restated")  # which changes nothing, as far as the store knows
+    machines.kvod("titles", "retire", "retired")
+    machines.switch_on_and_wait("access:1")
+    machines.kvod("restore", "--from-nodes")
+
+    closed = "2001-01-01T00:00:00Z"
+    assert {title["name"]: (title["labels"], title["licence_closes"])
+            for title in catalog(machines).values()
+            if not title["retired"] and title["name"] != "marker"} == {
+        "new name": (["adult"], closed), "replaced": (["adult"], closed), "restated": ([], closed)}
+    assert machines.kvod("export", "replaced", "--poster", "--output", "-",
+                         errors="replace").stdout == poster.stdout
+    wait_until(lambda: "kvod restore" not in machines.kvod("status", expect=None).stdout)
+
+
 class Operator:
     """Changes the catalog at random, and remembers what each film should show."""
 

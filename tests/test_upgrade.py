@@ -8,8 +8,10 @@ ingested reel7.mp4 and renamed it.
 """
 
 import json
+import os
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -20,10 +22,6 @@ from viewing import TITLE, Watcher
 SAMPLE = ROOT / "tests" / "samples" / "version-1.cluster.tar.xz"
 SECOND_SAMPLE = ROOT / "tests" / "samples" / "version-2.cluster.tar.xz"
 KEPT = "id", "name", "duration_s", "frames", "fps", "audio_tracks", "retired"
-
-
-class Undone(Exception):
-    """An ingest undid what the operator had done."""
 
 
 def unpack(sample, folder, positions_from="members"):
@@ -126,15 +124,38 @@ def test_a_repeat_leaves_a_label_that_was_set_since_the_upgrade(tmp_path):
         assert on_view(cluster)["Night Train"]["labels"] == ["adult"]
 
 
-@pytest.mark.xfail(raises=Undone, strict=True,
-                   reason="2.0.0 did not note whether the operator or a sidecar set a label")
-def test_a_repeat_leaves_a_label_that_was_set_before_the_upgrade(tmp_path):
+@pytest.mark.parametrize("flags", [[], ["--replace"], ["--label", "kids"]], ids=" ".join)
+def test_a_repeat_leaves_a_label_that_was_set_before_the_upgrade(tmp_path, flags):
     unpack(SECOND_SAMPLE, tmp_path)
     sidecar = tmp_path / "library" / "reel7.toml"
     # It stored the same for this sidecar, followed by `titles label "Night Train" basic`.
     sidecar.write_text(sidecar.read_text().replace("basic", "kids"))
     with Cluster(tmp_path) as cluster:
         cluster.wait_until_healthy()
+        assert "it keeps its labels" in cluster.kvod(
+            "ingest", sidecar.with_suffix(".mp4"), *flags).stdout
+        cluster.kvod("ingest", sidecar.with_suffix(".mp4"), *flags)
+        assert on_view(cluster)["Night Train"]["labels"] == ["basic"]
+
+
+def test_a_repeat_leaves_a_window_that_was_set_before_the_upgrade(tmp_path):
+    facts = unpack(SECOND_SAMPLE, tmp_path)
+    [before] = [title for title in facts["titles"] if title["name"] == "Night Train"]
+    sidecar = tmp_path / "library" / "reel7.toml"
+    sidecar.write_text("licence_closes = 2998-01-01")
+    with Cluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
         cluster.kvod("ingest", sidecar.with_suffix(".mp4"))
-        if on_view(cluster)["Night Train"]["labels"] != ["basic"]:
-            raise Undone
+        assert on_view(cluster)["Night Train"].items() >= before.items()
+
+
+def test_a_sidecar_that_is_delivered_after_the_upgrade_is_applied(tmp_path):
+    unpack(SECOND_SAMPLE, tmp_path)
+    sidecar = tmp_path / "library" / "reel7.toml"
+    with Cluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
+        cluster.kvod("titles", "copies", "Night Train", 3)  # so that it surely has a version
+        sidecar.write_text(sidecar.read_text().replace("basic", "kids"))
+        os.utime(sidecar, (time.time(), time.time()))  # the kernel's own date for it is coarse
+        cluster.kvod("ingest", sidecar.with_suffix(".mp4"))
+        assert on_view(cluster)["Night Train"]["labels"] == ["kids"]

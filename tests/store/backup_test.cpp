@@ -2,6 +2,7 @@
 #include "service/store/backup/backup.h"
 
 #include <fstream>
+#include <future>
 #include <random>
 
 #include "savers.h"
@@ -221,6 +222,20 @@ TEST_F(Backup, ARestoreThatFailsInItsLastStepCanBeRunAgain) {
   EXPECT_THROW(restore(store_.config(), kSample, {}, [](const auto&) { throw Error("cut off"); }),
                Error);
   EXPECT_THAT(kvod(store_, {"titles", "retire", "Amélie"}, 1), HasSubstr("being restored"));
+  EXPECT_THAT(kvod(store_, {"restore", kSample}), HasSubstr("Restored 2 titles"));
+}
+
+TEST_F(Backup, ARestoreWhoseStoreIsEmptiedUnderItFailsAndLeavesTheNewOneEmpty) {
+  auto restored = std::async(std::launch::async, [&] {
+    restore(store_.config(), kSample, {"server:0"});  // whom it awaits once the positions are in
+  });
+  await([&] { return !client_.read_all(keys_under(keys::kViewings)).empty(); });
+  store_.kill(0);
+  store_.wipe(0);
+  store_.start_all();
+  make_offer(client_, "server:0", {});
+  EXPECT_THROW(restored.get(), Error);
+  EXPECT_THAT(dump(store_), SizeIs(0));
   EXPECT_THAT(kvod(store_, {"restore", kSample}), HasSubstr("Restored 2 titles"));
 }
 

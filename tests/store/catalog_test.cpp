@@ -4,6 +4,7 @@
 
 #include "real_store.h"
 #include "service/flash/pool/stored_popularity.h"
+#include "service/store/backup/backup.h"
 #include "service/store/catalog/enrolment.h"
 #include "service/store/catalog/follower.h"
 #include "service/store/format/keys.h"
@@ -99,6 +100,17 @@ TEST_F(CatalogTest, AReplaceInheritsAChangeThatComesJustBeforeItCommits) {
   catalog_.introduce(make_title(2, "Heat"), TitleId{1}, label_meanwhile);
   EXPECT_EQ(catalog_.find("Heat").value().id, TitleId{2});
   EXPECT_EQ(catalog_.find("Heat").value().labels, std::vector<std::string>{"a"});
+}
+
+TEST_F(CatalogTest, AMergeLeavesAnEditionThatWasPutBackOnViewAsItIs) {
+  catalog_.publish(make_title(1, "Heat"));
+  catalog_.announce(make_title(2, "Heat"));
+  catalog_.introduce(make_title(2, "Heat"), TitleId{1});
+  catalog_.amend("Heat", [](Title& title) { title.labels = {"a"}; });
+  catalog_.retire("Heat");
+  const Title back = catalog_.unretire(TitleId{1}, catalog_.read());
+  restore_from_nodes(store_.config(), {});
+  EXPECT_EQ(catalog_.find("Heat"), back);
 }
 
 TEST_F(CatalogTest, ATitleIsNotPublishedIntoAStoreThatWasEmptiedSinceItWasAnnounced) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <optional>
 #include <string>
@@ -111,11 +112,16 @@ struct LicenceWindow {
 
 // How a title came to be, by which a repeated ingest leaves alone what the operator has done since.
 struct Provenance {
-  std::uint32_t ingest_revision = 0;        // of the ingest that made its asset; 0 up to 2.0.0
+  std::uint32_t ingest_revision = 0;  // of the ingest that made its asset; 0 up to 2.0.0
+  std::uint64_t path = 0;  // the checksum of its master's, unless the operator chose its name
   std::vector<std::string> other_names;     // that it had before, or was delivered under
   std::uint64_t sidecar = 0;                // the checksum of the last that ingest applied
   std::uint64_t labels = 0;                 // the checksum of the last that ingest gave it
   std::vector<std::string> sidecar_labels;  // those of its labels that go with their sidecar
+  // 2.0.0 noted neither checksum, so for its titles each is a guess until ingest next applies one.
+  bool knows_sidecar = false;
+  bool knows_labels = false;
+  std::chrono::sys_time<std::chrono::milliseconds> upgraded;  // when such a title got a version
 
   bool operator==(const Provenance&) const = default;
 };
@@ -123,6 +129,19 @@ struct Provenance {
 // One entry of the catalog.
 struct Title {
   static constexpr std::size_t kUsualCopies = 3;  // and the fewest
+
+  // What can change apart from the rest. The numbers are stored.
+  enum class Part : std::uint8_t {
+    kName,
+    kOtherNames,
+    kRetired,
+    kCopies,
+    kLabels,
+    kAbout,
+    kWindow,
+    kSidecar
+  };
+  static constexpr std::size_t kParts = static_cast<std::size_t>(Part::kSidecar) + 1;
 
   TitleId id{};
   std::string name;
@@ -139,6 +158,12 @@ struct Title {
   LicenceWindow window;
   Provenance provenance;
   std::uint64_t version = 0;  // raised by every change, so that the newer of two copies is known
+  std::array<std::uint64_t, kParts> part_versions{};  // in which each was last set
+
+  std::uint64_t& version_of(Part part) { return part_versions.at(static_cast<std::size_t>(part)); }
+  std::uint64_t version_of(Part part) const {
+    return part_versions.at(static_cast<std::size_t>(part));
+  }
 
   AudioTraits audio(std::size_t track) const {
     return track < audio_traits.size() ? audio_traits[track] : AudioTraits{};

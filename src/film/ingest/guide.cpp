@@ -7,6 +7,7 @@
 
 #include "base/core/error.h"
 #include "film/ingest/delivery/poster.h"
+#include "service/store/format/versions.h"
 
 namespace kvod::ingest {
 namespace {
@@ -46,6 +47,13 @@ void note_what_was_delivered(const Title& before, Title& title) {
       {.about = before.about, .window = before.window, .labels = before.labels});
 }
 
+// Those that the title still has.
+void retain_sidecar_labels(Title& title) {
+  std::erase_if(title.provenance.sidecar_labels, [&](const std::string& label) {
+    return !std::ranges::binary_search(title.labels, label);
+  });
+}
+
 }  // namespace
 
 GuideEntry::GuideEntry(std::optional<Metadata> metadata, const std::vector<std::string>& labels)
@@ -69,40 +77,76 @@ void GuideEntry::apply(Title& title) const {
   apply_sidecar(title);
   // This is the operator's own word, so it overrules the labels that they gave before.
   if (!labels_.empty()) apply_labels(title);
+  store::restate(title, Title::Part::kAbout);
+  store::restate(title, Title::Part::kWindow);
+  if (!labels_.empty() || (metadata_ && metadata_->clears_labels)) {
+    store::restate(title, Title::Part::kLabels);
+  }
   note_what_was_delivered(before, title);
 }
 
+// What was noted of a title of 2.0.0 has the labels of both sources in each checksum.
+bool GuideEntry::has_a_new_sidecar_for(const Title& title) const {
+  if (!metadata_) return false;
+  Metadata with_all_labels = *metadata_;
+  with_all_labels.labels = labels_;
+  return title.provenance.sidecar != checksum_of_sidecar(*metadata_) &&
+         title.provenance.sidecar != checksum_of_sidecar(with_all_labels);
+}
+
 void GuideEntry::deliver(Title& title) const {
-  // What was noted of a title of 2.0.0 has the labels of both sources in each checksum.
-  const auto is_new = [](std::uint64_t& last, std::uint64_t now, std::uint64_t with_all_labels) {
-    const std::uint64_t before = std::exchange(last, now);
-    return before != now && before != with_all_labels;
+  Provenance& noted = title.provenance;
+  if (has_a_new_sidecar_for(title)) apply_sidecar(title);
+  if (metadata_) {
+    noted.sidecar = checksum_of_sidecar(*metadata_);
+    noted.knows_sidecar = true;
+  }
+  if (options_labels_.empty()) return;
+  const std::uint64_t last = std::exchange(noted.labels, checksum_of_labels(options_labels_));
+  if (last != noted.labels && last != checksum_of_labels(labels_)) apply_labels(title);
+  noted.knows_labels = true;
+}
+
+std::vector<std::string> GuideEntry::deliver_again(Title& title) const {
+  const Title before = title;
+  deliver(title);
+  const Provenance& noted = before.provenance;
+  if (before.version > 0 && noted.upgraded == decltype(noted.upgraded){}) return {};
+  const bool sidecar_may_be_old = metadata_ && !noted.knows_sidecar &&
+                                  (before.version == 0 || metadata_->written < noted.upgraded);
+  const bool option_may_be_old = !options_labels_.empty() && !noted.knows_labels;
+
+  std::vector<std::string> notes;
+  const auto keep = [&]<typename Part>(Part Title::* part, std::string_view what) {
+    if (before.*part == Part{} || before.*part == title.*part) return;
+    title.*part = before.*part;
+    notes.push_back(fmt::format(
+        "it keeps its {}, which may have been set by hand since this was delivered: to change "
+        "that, use `kvod titles describe` or `kvod titles label`",
+        what));
   };
-  if (metadata_ && is_new(title.provenance.sidecar, checksum_of_sidecar(*metadata_),
-                          checksum_of_sidecar({.about = metadata_->about,
-                                               .window = metadata_->window,
-                                               .labels = labels_,
-                                               .clears_labels = metadata_->clears_labels}))) {
-    apply_sidecar(title);
+  if (sidecar_may_be_old) {
+    keep(&Title::about, "description");
+    keep(&Title::window, "licence window");
   }
-  if (!options_labels_.empty() &&
-      is_new(title.provenance.labels, checksum_of_labels(options_labels_),
-             checksum_of_labels(labels_))) {
-    apply_labels(title);
+  const bool sidecar_is_new = has_a_new_sidecar_for(before) && !sidecar_may_be_old;
+  if (!sidecar_is_new && (options_labels_.empty() || option_may_be_old)) {
+    keep(&Title::labels, "labels");
+    retain_sidecar_labels(title);
   }
+  return notes;
 }
 
 void GuideEntry::apply_sidecar(Title& title) const {
   if (!metadata_) return;
   title.about = metadata_->about;
   title.window = metadata_->window;
-  if (!options_labels_.empty() || metadata_->clears_labels ||
-      (!labels_.empty() && are_untraced(title))) {
+  if (metadata_->clears_labels || (!metadata_->labels.empty() && are_untraced(title))) {
     return apply_labels(title);
   }
   std::vector<std::string>& from_sidecar = title.provenance.sidecar_labels;
   for (const std::string& label : std::exchange(from_sidecar, {})) std::erase(title.labels, label);
-  std::ranges::set_difference(labels_, title.labels, std::back_inserter(from_sidecar));
+  std::ranges::set_difference(metadata_->labels, title.labels, std::back_inserter(from_sidecar));
   std::ranges::copy(from_sidecar, std::back_inserter(title.labels));
   title.labels = store::Catalog::tidy_labels(title.labels);
 }
@@ -118,9 +162,8 @@ void GuideEntry::apply_labels(Title& title) const {
 void relabel(Title& title, std::vector<std::string> labels) {
   const Title before = title;
   title.labels = std::move(labels);
-  std::erase_if(title.provenance.sidecar_labels, [&](const std::string& label) {
-    return !std::ranges::binary_search(title.labels, label);
-  });
+  retain_sidecar_labels(title);
+  store::restate(title, Title::Part::kLabels);
   note_what_was_delivered(before, title);
 }
 

@@ -24,10 +24,11 @@ bool is_whole(const Title& title, store::Catalog& catalog, const Destination& cl
 }
 
 // Whoever held a cluster key that has since been changed could read the title's own.
-bool is_outdated(const Title& title, const Receipt& now, store::Catalog& catalog) {
+bool is_outdated(const Title& title, const Request& request, store::Catalog& catalog) {
   const Receipt then = Receipt::of(title, catalog);
-  return title.provenance.ingest_revision < kIngestRevision || then.keys != now.keys ||
-         then.stream_kbps > now.stream_kbps;
+  return title.provenance.ingest_revision < kIngestRevision ||
+         then.keys != Receipt::mark_of(*request.destination) ||
+         then.stream_kbps > request.limits.stream_kbps;
 }
 
 Made make(const Request& request, const Limits& limits, const Source& source, TitleId id,
@@ -61,6 +62,7 @@ Outcome outcome_of(const Made& made) {
 
 // The title that the request concerns, if there is one, and whether it was made from this master.
 std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Master& master,
+                                                      const GuideEntry& guide,
                                                       store::Catalog& catalog) {
   const std::string name = canonical(request.name);
   const std::optional<Title> named = catalog.find(name);
@@ -70,12 +72,29 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
   }
   const std::optional<Title> earlier =
       master.find_earlier_title(catalog, name, request.name_is_chosen);
-  if (earlier && (!named || !earlier->retired)) return {earlier, true};
+  // A retired film comes back only in place of its own successor, or of one that it is meant for.
+  const bool may_displace =
+      named && earlier &&
+      (request.name_is_chosen || named->viewings_id() == earlier->viewings_id() ||
+       named->provenance.path == master.checksum_of_path());
+  if (earlier && !(earlier->retired && may_displace)) return {earlier, true};
   if (named && !request.replace) {
     throw Error("another film is called \"{}\": retire it, --replace it, or give this one a --name",
                 name);
   }
-  return {named, false};
+  if (named || request.name_is_chosen) return {named, false};
+  if (request.replace) {
+    if (auto old = master.find_title_from_before_a_correction(catalog, name)) return {old, false};
+  }
+  const std::optional<Title> moved = master.find_title_from_before_a_move(catalog);
+  // One master may be delivered twice, and the second's window must not land on the first.
+  if (moved && guide.has_a_new_sidecar_for(*moved)) {
+    throw Error(
+        "\"{}\" was made from this master, at another path and with another sidecar: give that "
+        "--name if it is the same title, or a new one if it is not",
+        moved->name);
+  }
+  return {moved, moved.has_value()};
 }
 
 Outcome leave_as_it_is(const Title& title, const Request& request, const GuideEntry& guide,
@@ -86,14 +105,16 @@ Outcome leave_as_it_is(const Title& title, const Request& request, const GuideEn
         Work::kAlreadyThere,
         {"it is retired, and stays so: `kvod titles unretire` it, or purge it and ingest again"}};
   }
+  std::vector<std::string> notes;
   const auto deliver = [&](Title& stored) {
     if (stored.id != title.id) throw Error("'{}' was replaced meanwhile", title.name);
     const LicenceWindow before = stored.window;
-    guide.deliver(stored);
+    notes = guide.deliver_again(stored);
     // The sidecar may have been read hours ago, and another ingest may have applied a newer one.
     if (stored.window != before) require_same_window(request.file, request.metadata);
   };
-  return {catalog.amend(title.name, deliver, guide.poster()), Work::kAlreadyThere};
+  Title amended = catalog.amend(title.name, deliver, guide.poster());
+  return {std::move(amended), Work::kAlreadyThere, std::move(notes)};
 }
 
 }  // namespace
@@ -115,25 +136,31 @@ std::optional<Outcome> ingest(const Request& request, const std::function<void(d
   store::Catalog catalog(cluster.store);
   catalog.require_whole();
   Master master(source.path);
-  const Receipt receipt{master.stamp(), Receipt::mark_of(cluster.keys), limits.stream_kbps,
-                        request.name_is_chosen ? "" : master.path()};
-  const auto [old, same] = find_forerunner(request, master, catalog);
-  if (old && same &&
-      (old->retired || (!(request.replace && is_outdated(*old, receipt, catalog)) &&
-                        is_whole(*old, catalog, cluster)))) {
+  const auto [old, same] = find_forerunner(request, master, guide, catalog);
+  if (old && (old->retired || (same && !(request.replace && is_outdated(*old, request, catalog)) &&
+                               is_whole(*old, catalog, cluster)))) {
     return leave_as_it_is(*old, request, guide, catalog);
   }
   if (!request.disks_gone) require_disks(master.id(), old, catalog, cluster);
 
   if (old) limits.forerunner = {old->timeline, same};
   Made made = make(request, limits, source, master.id(), asset, progress);
+  // A lost film is brought back by its --name, and is still its library's.
+  const bool goes_by_path =
+      !request.name_is_chosen || (same && old->provenance.path == master.checksum_of_path());
+  if (goes_by_path) made.title.provenance.path = master.checksum_of_path();
+  const Receipt receipt{master.stamp(), Receipt::mark_of(cluster), limits.stream_kbps,
+                        goes_by_path ? master.path() : ""};
+  std::vector<std::string> notes;
   const auto describe = [&](Title& next) {
     require_same_window(request.file, request.metadata);  // the copies may have taken long
-    guide.deliver(next);
+    if (!same) return guide.deliver(next);
+    notes = guide.deliver_again(next);
   };
   made.title =
       publish(made.title, asset.path(), {made.subtitles, receipt.encode()}, describe,
               guide.poster(), old ? std::optional(old->id) : std::nullopt, catalog, cluster);
+  std::ranges::move(notes, std::back_inserter(made.changes));
   return outcome_of(made);
 }
 

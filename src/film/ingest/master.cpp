@@ -39,12 +39,35 @@ std::string stamp_of(const fs::path& file) {
                      hash_of(file, kSampleBytes, std::max(kSampleBytes, size / kSamples)));
 }
 
+bool was_called(const Title& title, const std::string& name) {
+  return canonical(title.name) == name ||
+         std::ranges::count(title.provenance.other_names, name) > 0;
+}
+
+// A move to another disk may change the date.
+std::string without_date(const std::string& stamp) {
+  return stamp.substr(0, stamp.find(' ')) + stamp.substr(stamp.rfind(' ') + 1);
+}
+
+bool is_still_there(const Receipt& receipt) {
+  try {
+    return without_date(stamp_of(receipt.path)) == without_date(receipt.stamp);
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 Master::Master(fs::path file) : file_(std::move(file)), stamp_(stamp_of(file_)) {}
 
 // Links to one file may each have a sidecar and a title.
 std::string Master::path() const { return fs::canonical(file_.parent_path()) / file_.filename(); }
+
+std::uint64_t Master::checksum_of_path() const {
+  const std::string text = path();
+  return XXH3_64bits(text.data(), text.size()) | 1;
+}
 
 TitleId Master::id() {
   constexpr std::uint64_t kPieceBytes = 1 << 20;
@@ -59,10 +82,6 @@ bool Master::is_source_of(const Title& title) {
 
 std::optional<Title> Master::find_earlier_title(store::Catalog& catalog, const std::string& name,
                                                 bool chose) {
-  const auto was_called = [](const Title& title, const std::string& wanted) {
-    return canonical(title.name) == wanted ||
-           std::ranges::count(title.provenance.other_names, wanted) > 0;
-  };
   std::optional<Title> earlier;
   for (const Title& title : catalog.with_upper_half(fingerprint_of(id()))) {
     // It may have been named after its file: by 1.0.0, or before it had a sidecar.
@@ -71,9 +90,33 @@ std::optional<Title> Master::find_earlier_title(store::Catalog& catalog, const s
     if (!is_ours && !chose) {
       // Its sidecar may give another name now. A copy elsewhere may be meant as a second title, but
       // 2.0.0 kept no record of a path, or of a rename.
-      const Receipt receipt = Receipt::of(title, catalog);
-      is_ours = receipt.keys.empty() ? receipt.stamp == stamp_ : receipt.path == path();
+      is_ours = title.provenance.ingest_revision == 0 ? Receipt::of(title, catalog).stamp == stamp_
+                                                      : title.provenance.path == checksum_of_path();
     }
+    if (is_ours && (!earlier || !title.retired)) earlier = title;
+  }
+  return earlier;
+}
+
+std::optional<Title> Master::find_title_from_before_a_move(store::Catalog& catalog) {
+  std::optional<Title> earlier;
+  for (const Title& title : catalog.with_upper_half(fingerprint_of(id()))) {
+    const Receipt receipt = Receipt::of(title, catalog);
+    const bool is_ours = !receipt.path.empty() &&
+                         without_date(receipt.stamp) == without_date(stamp_) &&
+                         !is_still_there(receipt);
+    if (is_ours && (!earlier || !title.retired)) earlier = title;
+  }
+  return earlier;
+}
+
+std::optional<Title> Master::find_title_from_before_a_correction(store::Catalog& catalog,
+                                                                 const std::string& name) const {
+  const std::uint64_t own_path = checksum_of_path();
+  const Directory directory = catalog.read();
+  std::optional<Title> earlier;
+  for (const auto& [id, title] : directory.titles()) {
+    const bool is_ours = title.provenance.path == own_path && was_called(title, name);
     if (is_ours && (!earlier || !title.retired)) earlier = title;
   }
   return earlier;

@@ -15,6 +15,7 @@ class Master {
   // By this a file is known without being read through.
   const std::string& stamp() const { return stamp_; }
   std::string path() const;
+  std::uint64_t checksum_of_path() const;
   // For its new title. Half of an id is a hash of the master, which is read through once, and only
   // if that is needed. The other half is random, as no two ingests make the same asset.
   TitleId id();
@@ -25,6 +26,11 @@ class Master {
   // under another counts too.
   std::optional<Title> find_earlier_title(store::Catalog& catalog, const std::string& name,
                                           bool chose);
+  // One that was made from a file with these contents, which is no longer where it was.
+  std::optional<Title> find_title_from_before_a_move(store::Catalog& catalog);
+  // One that was made from another file at this path, and had this name. It reads every title.
+  std::optional<Title> find_title_from_before_a_correction(store::Catalog& catalog,
+                                                           const std::string& name) const;
 
  private:
   std::filesystem::path file_;

@@ -4,6 +4,10 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "service/store/etcd/health.h"
+
 namespace kvod::ingest {
 
 Receipt Receipt::of(const Title& title, store::Catalog& catalog) {
@@ -16,10 +20,15 @@ Receipt Receipt::of(const Title& title, store::Catalog& catalog) {
   return receipt;
 }
 
-std::string Receipt::mark_of(const auth::Keys& keys) {
-  const KeyRing marks = keys.derive("receipt");
-  return fmt::format("{:02x}{:02x}", fmt::join(marks.current, ""),
-                     fmt::join(marks.previous.value_or(Key{}), ""));
+std::string Receipt::mark_of(const Destination& cluster) {
+  const KeyRing marks = cluster.keys.derive("receipt");
+  // The members take a key that the file has dropped until they are restarted.
+  const bool takes_another = std::ranges::any_of(
+      store::probe_members(cluster.store.current()), [](const store::MemberHealth& member) {
+        return member.guard && member.guard->takes_a_previous_key;
+      });
+  return fmt::format("{:02x}{:02x}{}", fmt::join(marks.current, ""),
+                     fmt::join(marks.previous.value_or(Key{}), ""), takes_another ? "+" : "");
 }
 
 std::string Receipt::encode() const {

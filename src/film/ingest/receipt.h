@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/auth/keys.h"
+#include "film/ingest/ingest.h"
 #include "service/store/catalog/catalog.h"
 
 namespace kvod::ingest {
@@ -9,8 +9,8 @@ namespace kvod::ingest {
 // One of 2.0.0 has only the stamp.
 struct Receipt {
   static Receipt of(const Title& title, store::Catalog& catalog);
-  // Differs whenever the cluster's keys do, and tells nothing of them.
-  static std::string mark_of(const auth::Keys& keys);
+  // Differs whenever the keys that open the store do, and tells nothing of them.
+  static std::string mark_of(const Destination& cluster);
 
   std::string encode() const;
 

@@ -28,6 +28,17 @@ std::vector<const Title*> find_retired(const Directory& directory,
     return title->viewings_id() != titles.front()->viewings_id();
   };
   if (std::ranges::any_of(titles, differs)) ask_for_an_id(titles);
+  const Title& named = *titles.front();
+  if (media::to_hex(named.id) == *name) return titles;
+  for (const auto& [id, title] : directory.titles()) {
+    const auto had_its_name = [&](const Title* later) {
+      return std::ranges::count(later->provenance.other_names, title.name) > 0;
+    };
+    if (title.retired && !differs(&title) && title.name != named.name &&
+        std::ranges::any_of(titles, had_its_name)) {
+      titles.push_back(&title);
+    }
+  }
   return titles;
 }
 

@@ -11,6 +11,7 @@
 #include "service/store/backup/offers.h"
 #include "service/store/catalog/attached.h"
 #include "service/store/catalog/catalog.h"
+#include "service/store/format/keys.h"
 
 namespace kvod::upkeep {
 namespace {
@@ -44,21 +45,27 @@ void hold_against_disks(const Directory& directory, Restoration& out) {
   for (const TitleId film : unknown) out.without_keys.push_back(media::to_hex(film));
 }
 
-// Returns whether the store then has them all.
-bool bring_back_attachments(const Title& title, store::Client& client,
+// Returns whether the store then has them all. They are sought under `edition`, which may be the
+// title itself, or one whose poster it has taken.
+bool bring_back_attachments(const Title& title, TitleId edition, store::Client& client,
                             const std::vector<replication::Peer*>& servers) {
   const auto is_whole = [&] {
     return store::is_all_of(title, store::read_attached(client, title.id));
   };
-  return is_whole() || std::ranges::any_of(servers, [&](replication::Peer* server) {
+  const auto is_whole_with = [&](store::Entries attached) {
+    attached[store::keys::poster(title.id)] = attached[store::keys::poster(edition)];
+    store::put_back(client, title.id, attached);
+    return is_whole();
+  };
+  return is_whole() || is_whole_with(store::read_attached(client, edition)) ||
+         std::ranges::any_of(servers, [&](replication::Peer* server) {
            store::Entries attached;
            try {
-             attached = store::decode_entries(server->attachments(title.id));
+             attached = store::decode_entries(server->attachments(edition));
            } catch (const Error&) {
              return false;
            }
-           store::put_back(client, title.id, attached);
-           return is_whole();
+           return is_whole_with(std::move(attached));
          });
 }
 
@@ -73,8 +80,12 @@ std::vector<std::string> bring_back_attachments(const cluster::Cluster& cluster,
   store::Client client(config, 15s);
   for (const auto& [id, title] : directory.titles()) {
     if (store::is_all_of(title, {}) || !may_lack(title)) continue;
-    if (!bring_back_attachments(title, client, peers[directory.rank_servers(id)]) &&
-        !title.retired) {
+    const auto mends = [&](const auto& other) {
+      return other.second.viewings_id() == title.viewings_id() &&
+             bring_back_attachments(title, other.first, client,
+                                    peers[directory.rank_servers(other.first)]);
+    };
+    if (!std::ranges::any_of(directory.titles(), mends) && !title.retired) {
       without.push_back(title.name);
     }
   }

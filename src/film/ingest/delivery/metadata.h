@@ -15,6 +15,7 @@ struct Metadata {
   std::filesystem::path poster;  // empty if it has none
   bool clears_labels = false;    // it has a list of them, and that is empty
   std::string movie_md5;         // in small hexadecimal digits; empty if it gives none
+  std::chrono::system_clock::time_point written;  // when its file last was
 };
 
 // Each takes 2027-01-31, 2027-01-31T20:00:00, or that with a zone. With no zone it is this

@@ -37,6 +37,11 @@ std::vector<fs::path> folders_over(const fs::path& file) {
   return folders;
 }
 
+Metadata dated(Metadata metadata, const fs::path& sidecar) {
+  metadata.written = std::chrono::file_clock::to_sys(last_write_time(sidecar));
+  return metadata;
+}
+
 // Some providers keep a package in a folder beside its movie's.
 bool is_for_packages(const fs::path& folder) {
   const std::string name = Listing::loose(folder.filename());
@@ -120,6 +125,7 @@ std::optional<Metadata> Sidecars::of(const fs::path& film) const {
     } else if (next) {
       found->window = next->window;
       found->movie_md5 = next->movie_md5;
+      found->written = std::max(found->written, next->written);
     }
     return found;
   };
@@ -132,7 +138,9 @@ std::optional<Metadata> Sidecars::of(const fs::path& film) const {
   if (by_id_.contains(*id)) return take(from_package(by_id_.at(*id)));
   if (const auto named = by_other_.find(place); named != by_other_.end()) {
     const Package& package = packages_.at(named->second);
-    if (package.fault.empty()) return take(Metadata{.window = package.metadata.window});
+    if (package.fault.empty()) {
+      return take(dated({.window = package.metadata.window}, named->second));
+    }
     throw Error("{} names it, and {}", named->second.filename().string(), package.fault);
   }
   require_no_doubt(film);
@@ -153,7 +161,7 @@ std::optional<Metadata> Sidecars::from_package(const fs::path& film) const {
     throw Error("it has only {} of the {} bytes that its package gives", file_size(film),
                 movie.bytes);
   }
-  Metadata metadata = package.metadata;
+  Metadata metadata = dated(package.metadata, first->second);
   metadata.movie_md5 = movie.md5;
   return metadata;
 }
@@ -195,7 +203,7 @@ std::optional<Metadata> Sidecars::from_toml(const fs::path& film) const {
     throw Error("both {} and {} may be its sidecar", found[0].filename().string(),
                 found[1].filename().string());
   }
-  if (!found.empty()) return read_sidecar(found[0]);
+  if (!found.empty()) return dated(read_sidecar(found[0]), found[0]);
   if (alike.empty()) return std::nullopt;
   throw Error("{} may be its sidecar, and is not called {}.toml", alike[0].filename().string(),
               film.stem().string());

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/os/entropy.h"
 #include "service/store/backup/archive.h"
 #include "service/store/backup/batches.h"
 #include "service/store/backup/offers.h"
@@ -83,38 +84,62 @@ std::vector<Entry> read_as_of(Client& client, const Json& range, std::int64_t& r
   }
 }
 
-// A late copy of a request must not undo what a viewer has saved since, nor bring back what has
-// been erased.
+// A late copy of a request must not undo what a viewer has saved since.
 Json put_if_absent(const std::string& key, const std::string& value) {
-  return when({exists(keys::kRestoring), last_changed(one_key(key), 0)}, {put(key, value)});
+  return when({last_changed(one_key(key), 0)}, {put(key, value)});
 }
 
+// Every write of a restore depends on a key of its own. So none comes after its end, to bring back
+// what has been erased, and none goes on into a store that was emptied under it.
+class Run {
+ public:
+  explicit Run(Client& client, std::vector<Json> conditions = {})
+      : client_(client),
+        mark_(fmt::format("{}{:x}", keys::kRestorers, os::fresh_seed())),
+        writes_(client, mark_) {
+    client.commit({when(std::move(conditions), {put(mark_, "yes")})});
+  }
+
+  Batches& writes() { return writes_; }
+
+  void finish(std::vector<Json> last_writes = {}) {
+    // A repeat of the second request finds the mark gone, so it cannot tell of a loss.
+    writes_.commit({get(one_key(mark_))});
+    last_writes.push_back(erase(one_key(mark_)));
+    client_.commit({when({exists(mark_)}, std::move(last_writes))});
+  }
+
+ private:
+  Client& client_;
+  std::string mark_;
+  Batches writes_;
+};
+
 // The members go on packing, so the store may have begun this one. Its own entries are the newer.
-void merge_pack(Client& client, const Entry& pack) {
+void merge_pack(Client& client, const Entry& pack, Batches& writes) {
   while (true) {
     const Entry stored = client.read(pack.key).value_or(Entry{});
     Entries entries = open_pack(stored);
     const std::size_t had = entries.size();
     entries.merge(open_pack(pack));
     if (entries.size() == had) return;
-    client.commit({when({last_changed(one_key(pack.key), stored.revision)},
+    writes.commit({when({last_changed(one_key(pack.key), stored.revision)},
                         {put(pack.key, close_pack(pack.key, entries))})});
   }
 }
 
 // `catalog` is the backup's.
 Restored restore_catalog(Client& client, CatalogState catalog,
-                         const std::vector<std::string>& nodes) {
+                         const std::vector<std::string>& nodes, Batches& writes) {
   Restored restored{.unheard = await_offers(client, nodes)};
   Offers offers = read_offers(client);
   CatalogState newer = std::move(offers.catalog);
   absorb(newer, read_catalog(client));
   restored.changes = merge(catalog, newer);
-  raise_catalog_to(client, catalog);
+  raise_catalog_to(client, catalog, writes);
   // An offer that has come since stays, for the next restore.
-  Batches batches(client);
-  for (const std::string& key : offers.keys) batches.add(erase(one_key(key)), 0);
-  batches.flush();
+  for (const std::string& key : offers.keys) writes.add(erase(one_key(key)), 0);
+  writes.flush();
   return restored;
 }
 
@@ -210,17 +235,19 @@ Restored restore(const StoreConfig& config, const fs::path& file,
                  const std::function<void(const CatalogChanges&)>& last_step) {
   const BackupContents contents = verify_backup(file);
   Client client(config, kPatience);
-  claim(client, read_archive(file, [](const auto&, const auto&) {}));
+  const std::string digest = read_archive(file, [](const auto&, const auto&) {});
+  claim(client, digest);
+  Run run(client, {has_value(keys::kRestoring, digest)});
 
-  Batches rest(client);
+  Batches& rest = run.writes();
   CatalogState catalog;
   read_archive(file, [&](const std::string& key, const std::string& value) {
     if (key.starts_with(keys::kOrders)) {
       merge_orders(client, SubscriberId{keys::id_in(key)}, decode_orders(value));
     } else if (keys::is_pack(key)) {
       rest.add(put_if_absent(key, value), value.size(),
-               [&client, pack = Entry{key, value}](const Json& result) {
-                 if (!held(result)) merge_pack(client, pack);
+               [&, pack = Entry{key, value}](const Json& result) {
+                 if (!held(result)) merge_pack(client, pack, rest);
                });
     } else if (!is_of_the_catalog(key)) {
       rest.add(put_if_absent(key, value), value.size());
@@ -230,10 +257,12 @@ Restored restore(const StoreConfig& config, const fs::path& file,
   });
   rest.flush();
   carry_out_forgetting(client, config.keep, Marks::kAll);
-  Restored restored = restore_catalog(client, std::move(catalog), nodes);
+  Restored restored = restore_catalog(client, std::move(catalog), nodes, rest);
   restored.contents = contents;
   if (last_step) last_step(restored.changes);
-  client.commit({erase(one_key(keys::kRestoring)), erase(keys_under(keys::kRebuilt))});
+  // The marks of the runs that were interrupted go too.
+  run.finish({erase(one_key(keys::kRestoring)), erase(keys_under(keys::kRebuilt)),
+              erase(keys_under(keys::kRestorers))});
   return restored;
 }
 
@@ -242,11 +271,13 @@ Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::st
   if (client.read(keys::kRestoring)) {
     throw Error("the store holds part of a backup; finish that first");
   }
+  Run run(client);
   // First, so that what others change meanwhile is not listed as the restore's doing.
   std::vector<std::string> unheard = await_offers(client, nodes);
   CatalogState stored = read_catalog(client);
-  if (stored.titles.empty()) client.commit({put(keys::kRebuilt, "yes")});
-  Restored restored = restore_catalog(client, std::move(stored), {});
+  if (stored.titles.empty()) run.writes().commit({put(keys::kRebuilt, "yes")});
+  Restored restored = restore_catalog(client, std::move(stored), {}, run.writes());
+  run.finish();
   restored.unheard = std::move(unheard);
   restored.contents.titles = restored.changes.added.size();
   return restored;

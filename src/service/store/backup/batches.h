@@ -13,7 +13,9 @@ class Batches {
  public:
   using Outcome = std::function<void(const Json& result)>;
 
-  explicit Batches(Client& client) : client_(client) {}
+  // With a `mark`, it writes only while the store has that key, and throws Error once it has not.
+  explicit Batches(Client& client, std::string mark = {})
+      : client_(client), mark_(std::move(mark)) {}
 
   // `bytes` are those of its values.
   void add(Json operation, std::size_t bytes, Outcome outcome = {}) {
@@ -26,8 +28,19 @@ class Batches {
   void flush() {
     if (operations_.empty()) return;
     bytes_ = 0;
-    const Json results = client_.commit(std::exchange(operations_, {})).results;
+    const Json results = commit(std::exchange(operations_, {}));
     for (const auto& [index, outcome] : std::exchange(outcomes_, {})) outcome(results.at(index));
+  }
+
+  // At once, and returns a result for each.
+  Json commit(std::vector<Json> operations) {
+    if (mark_.empty()) return client_.commit(std::move(operations)).results;
+    const Json result =
+        client_.commit({when({exists(mark_)}, std::move(operations))}).results.at(0);
+    if (!held(result)) {
+      throw Error("the store was emptied or restored meanwhile; give the same command again");
+    }
+    return inner_results(result);
   }
 
  private:
@@ -37,6 +50,7 @@ class Batches {
   static constexpr std::size_t kBytesOfKeys = 800;  // a title's name may come up three times
 
   Client& client_;
+  std::string mark_;
   std::vector<Json> operations_;
   std::map<std::size_t, Outcome> outcomes_;  // by their places among those
   std::size_t bytes_ = 0;

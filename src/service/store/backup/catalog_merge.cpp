@@ -5,21 +5,38 @@
 #include "base/core/error.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
+#include "service/store/format/versions.h"
 
 namespace kvod::store {
 namespace {
 
+using Part = Title::Part;
+
 void keep_newest(std::map<TitleId, Title>& titles, const Title& title) {
   Title& kept = titles.try_emplace(title.id, title).first->second;
-  if (title.version < kept.version) return;
-  const bool stays_retired = kept.retired && kept.version == title.version;
-  kept = title;
-  kept.retired |= stays_retired;
+  kept = newest_of(kept, title);
 }
 
-bool differs_but_for_version(Title title, const Title& other) {
+bool differs_but_for_versions(Title title, const Title& other) {
   title.version = other.version;
+  title.part_versions = other.part_versions;
+  title.provenance.upgraded = other.provenance.upgraded;
   return title != other;
+}
+
+// A replace inherits only what its store knew, and a change reaches only the edition that its store
+// had on view. If another edition went on view later, or was taken off it later, this one goes too.
+void pass_on_to_editions_on_view(CatalogState& catalog) {
+  std::multimap<TitleId, Title> editions;
+  for (const auto& [id, title] : catalog.titles) editions.emplace(title.viewings_id(), title);
+  for (auto& [id, title] : catalog.titles) {
+    if (title.retired || title.version == 0) continue;
+    const std::uint64_t on_view_since = title.version_of(Part::kRetired);
+    for (auto [other, end] = editions.equal_range(title.viewings_id()); other != end; ++other) {
+      take_newer_parts(title, other->second);
+    }
+    title.retired = title.version_of(Part::kRetired) != on_view_since;
+  }
 }
 
 void retire_rivals(CatalogState& catalog, const CatalogState& newer) {
@@ -28,7 +45,8 @@ void retire_rivals(CatalogState& catalog, const CatalogState& newer) {
     if (!title.retired) on_view.push_back(&title);
   }
   std::ranges::stable_sort(on_view, std::greater(), [&](const Title* title) {
-    return std::pair(title->version, newer.titles.contains(title->id));
+    return std::tuple(std::max(title->version_of(Part::kName), title->version_of(Part::kRetired)),
+                      title->version, newer.titles.contains(title->id));
   });
   std::set<std::string> names;
   std::set<TitleId> viewings;
@@ -59,7 +77,7 @@ std::size_t CatalogState::lead_over(const CatalogState& other) const {
   const auto is_ahead = [&](const auto& each) {
     if (other.purged.contains(each.first) || purged.contains(each.first)) return false;
     const auto theirs = other.titles.find(each.first);
-    return theirs == other.titles.end() || theirs->second.version < each.second.version;
+    return theirs == other.titles.end() || lacks_a_change_of(theirs->second, each.second);
   };
   return std::ranges::count_if(titles, is_ahead) +
          std::ranges::count_if(purged, [&](TitleId id) { return other.titles.contains(id); });
@@ -74,6 +92,7 @@ void absorb(CatalogState& older, const CatalogState& newer) {
 CatalogChanges merge(CatalogState& older, const CatalogState& newer) {
   const std::map<TitleId, Title> before = older.titles;
   absorb(older, newer);
+  pass_on_to_editions_on_view(older);
   retire_rivals(older, newer);
 
   CatalogChanges changes;
@@ -83,7 +102,7 @@ CatalogChanges merge(CatalogState& older, const CatalogState& newer) {
       changes.added.push_back(title.name);
     } else if (title.retired && !was->second.retired) {
       changes.retired.push_back(title.name);
-    } else if (differs_but_for_version(title, was->second)) {
+    } else if (differs_but_for_versions(title, was->second)) {
       changes.changed.push_back(title.name);
     }
   }

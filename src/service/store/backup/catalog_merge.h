@@ -17,7 +17,7 @@ struct CatalogState {
   // Takes in an entry under keys::kTitles or keys::kPurged. Throws Error if it is damaged.
   void add(const std::string& key, const std::string& value);
 
-  // How many of its titles and purges `other` lacks, or has in an older version.
+  // How many of its titles and purges `other` lacks, or has without some change.
   std::size_t lead_over(const CatalogState& other) const;
 };
 
@@ -30,12 +30,12 @@ struct CatalogChanges {
 };
 
 // Brings `older` up to date with `newer`. A purge holds, whoever tells of it, and of each other
-// title the highest version. Titles that 2.0.0 last wrote have none: then `newer` is believed,
-// unless that would put one back on view.
+// title the newest of each part.
 void absorb(CatalogState& older, const CatalogState& newer);
 
-// The same, once every source is in. Of two titles that claim one name, or the same viewers'
-// positions, the one that was changed last stays on view and the other is retired.
+// The same, once every source is in. A title on view also takes what is newer in its other
+// editions. Of two that claim one name, or the same viewers' positions, the one that claimed it
+// last stays on view and the other is retired.
 CatalogChanges merge(CatalogState& older, const CatalogState& newer);
 
 }  // namespace kvod::store

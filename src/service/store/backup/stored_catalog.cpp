@@ -3,6 +3,7 @@
 #include "service/store/backup/batches.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
+#include "service/store/format/versions.h"
 
 namespace kvod::store {
 namespace {
@@ -79,8 +80,7 @@ bool write_titles(const Snapshot& stored, const CatalogState& wanted, Batches& b
 
 CatalogState read_catalog(Client& client) { return Snapshot(client).catalog; }
 
-void raise_catalog_to(Client& client, const CatalogState& catalog) {
-  Batches batches(client);
+void raise_catalog_to(Client& client, const CatalogState& catalog, Batches& batches) {
   for (bool more = true; more; batches.flush()) {
     const Snapshot stored(client);
     CatalogState wanted = catalog;
@@ -99,7 +99,8 @@ void give_first_versions(Client& client) {
     Batches batches(client);
     for (auto [id, title] : stored.catalog.titles) {
       if (beaten) break;
-      if (std::exchange(title.version, 1) != 0) continue;
+      if (title.version != 0) continue;
+      give_first_version(title);
       const std::string value = encode(title);
       batches.add(when({stored.unchanged(keys::of(id))}, {put(keys::of(id), value)}), value.size(),
                   [&](const Json& result) { beaten |= !held(result); });

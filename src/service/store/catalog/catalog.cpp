@@ -12,6 +12,7 @@
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
+#include "service/store/format/versions.h"
 
 namespace kvod::store {
 namespace {
@@ -45,21 +46,14 @@ void check(std::span<const Title> titles) {
   }
 }
 
-// A store that was restored from an older state counts again from there. Following the date lets
-// the later of two such changes win.
-void raise_version(Title& title) {
-  const auto today = std::chrono::system_clock::now().time_since_epoch();
-  title.version = std::max<std::uint64_t>(title.version + 1, today / std::chrono::milliseconds(1));
-}
-
 // A title's value never comes back, so a late copy of a request finds this false.
 Json is_still(const Entry& stored) { return has_value(stored.key, stored.value); }
 
-Json put_retired(const Entry& stored) {
-  Title title = decode_title(stored.value);
+Title as_retired(const Title& before) {
+  Title title = before;
   title.retired = true;
-  raise_version(title);
-  return put(stored.key, encode(title));
+  raise_version(before, title);
+  return title;
 }
 
 Json put_poster(TitleId id, std::string_view jpeg) {
@@ -70,6 +64,7 @@ Json put_poster(TitleId id, std::string_view jpeg) {
 void inherit(const Title& old, Title& title) {
   const Provenance own = std::exchange(title.provenance, old.provenance);
   title.provenance.ingest_revision = own.ingest_revision;
+  title.provenance.path = own.path;
   add_other_name(title, std::exchange(title.name, old.name));
   title.copies = old.copies;
   title.first_id = old.viewings_id();
@@ -77,6 +72,7 @@ void inherit(const Title& old, Title& title) {
   title.about = old.about;
   title.window = old.window;
   title.version = old.version;
+  title.part_versions = old.part_versions;
 }
 
 // Lists the title under a name that has this value now: none, for a name that is free.
@@ -163,7 +159,7 @@ void require_free(Client& client, const Title& title) {
 void list_as(Client& client, const Entry& stored, Title& title, std::vector<Json> conditions,
              std::vector<Json> besides) {
   require_free(client, title);
-  raise_version(title);
+  raise_version(decode_title(stored.value), title);
   const std::string name = keys::of_name(title.name);
   conditions.insert(conditions.end(), {has_value(name, ""), is_still(stored)});
   besides.insert(besides.end(), {put(name, encode(title.id)), put(stored.key, encode(title))});
@@ -236,6 +232,7 @@ Title Catalog::introduce(const Title& title, std::optional<TitleId> old, const C
       throw Error("another ingest has taken over, or the store was lost meanwhile; try again");
     }
     Title next = title;
+    Title before = title;
     std::vector conditions{exists(keys::arriving(title.id))};
     std::vector<Json> besides;
     std::string named_now;
@@ -246,15 +243,17 @@ Title Catalog::introduce(const Title& title, std::optional<TitleId> old, const C
         if (find(title.id)) continue;
         throw Error("'{}' was retired or replaced meanwhile", title.name);
       }
-      inherit(decode_title(stored->value), next);
+      before = as_retired(decode_title(stored->value));
+      inherit(before, next);
       named_now = client_->read(keys::of_name(next.name)).value_or(Entry{}).value;
       conditions.push_back(is_still(*stored));
-      besides.push_back(put_retired(*stored));
+      besides.push_back(put(stored->key, encode(before)));
     } else {
       require_free(*client_, next);
     }
     if (describe) describe(next);
-    raise_version(next);
+    restate(next, Title::Part::kRetired);
+    raise_version(before, next);
     check({&next, 1});
     if (checksum_of_poster(jpeg) != next.about.poster) {
       jpeg = old && next.about.poster != 0 ? this->poster(*old).value_or("") : "";
@@ -339,7 +338,7 @@ Title Catalog::amend(std::string_view name, const Change& change, std::string_vi
     change(title);
     std::vector<Json> writes;
     if (title != before) {
-      raise_version(title);
+      raise_version(before, title);
       writes.push_back(put(stored.key, encode(title)));
     }
     const std::string_view jpeg = title.about.poster == 0 ? "" : poster;
@@ -356,10 +355,9 @@ Title Catalog::retire(std::string_view name) {
   require_whole();
   while (true) {
     const auto [named, stored] = look_up(*client_, name);
-    Title title = decode_title(stored.value);
-    title.retired = true;
+    Title title = as_retired(decode_title(stored.value));
     const Json attempt = when({last_changed(one_key(named.key), named.revision), is_still(stored)},
-                              {erase(one_key(named.key)), put_retired(stored)});
+                              {erase(one_key(named.key)), put(stored.key, encode(title))});
     if (held(client_->commit({attempt}).results.at(0))) return title;
     // The conditions fail for a repeat of this request too. A replace also retires the title, but
     // leaves the film on view.
@@ -395,6 +393,7 @@ Title Catalog::unretire(TitleId id, const Directory& directory) {
     if (!other.retired || !decode_title(now->value).retired) {
       throw Error("'{}' is on view in its place: retire that first", other.name);
     }
+    outrank(title, decode_title(now->value));
     others_stay_retired.push_back(last_changed(one_key(now->key), now->revision));
   }
   title.retired = false;

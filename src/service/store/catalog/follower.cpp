@@ -10,6 +10,7 @@
 #include "service/store/catalog/directory_entries.h"
 #include "service/store/catalog/directory_file.h"
 #include "service/store/format/keys.h"
+#include "service/store/format/versions.h"
 
 namespace kvod::store {
 
@@ -17,13 +18,17 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// Whether the store's `value` of a title is older than the one that a node `remembers`.
-bool is_out_of_date(std::string_view key, std::string_view value, std::string_view remembers) {
+// If the store's entry is a title that lacks a change which a node `remembers`, returns the value
+// that has both's.
+std::optional<std::string> bring_up_to_date(const Entry& entry, std::string_view remembers) {
+  if (!entry.key.starts_with(keys::kTitles) || entry.value == remembers) return std::nullopt;
   try {
-    return key.starts_with(keys::kTitles) && value != remembers &&
-           decode_title(value).version < decode_title(remembers).version;
+    const Title stored = decode_title(entry.value);
+    const Title ours = decode_title(remembers);
+    if (!lacks_a_change_of(stored, ours)) return std::nullopt;
+    return encode(newest_of(ours, stored));
   } catch (const Error&) {
-    return false;  // whoever applies it reports that
+    return std::nullopt;  // whoever applies it reports that
   }
 }
 
@@ -119,33 +124,34 @@ class Follower::Reader {
       if (key.starts_with(keys::kTitles) &&
           known_.contains(keys::purged(TitleId{keys::id_in(key)}))) {
         unpurged_.insert(key);
-      } else if (before != known_.end() && is_out_of_date(key, value, before->second)) {
-        unlisted_.insert(*before);
       } else if (before == known_.end() || before->second != value) {
+        if (before != known_.end()) unlisted_.insert(*before);  // until learn() has compared them
         changes.push_back({key, value});
       }
     }
-    count_unlisted();
     if (!has_told_ || !changes.empty()) pass_on(std::move(changes));
+    count_unlisted();
     return revision;
   }
 
   // A restore that has not heard this node writes what the backup has.
   void hear(std::vector<Entry> changes) {
     std::erase_if(changes, [this](const Entry& change) {
-      if (!change.key.starts_with(keys::kTitles) || change.value.empty()) return false;
-      if (unlisted_.contains(keys::purged(TitleId{keys::id_in(change.key)}))) {
-        unpurged_.insert(change.key);
-        return true;
-      }
-      const auto ours = unlisted_.find(change.key);
-      return ours != unlisted_.end() && is_out_of_date(change.key, change.value, ours->second);
+      const bool was_purged = change.key.starts_with(keys::kTitles) && !change.value.empty() &&
+                              unlisted_.contains(keys::purged(TitleId{keys::id_in(change.key)}));
+      if (was_purged) unpurged_.insert(change.key);
+      return was_purged;
     });
     pass_on(std::move(changes));
   }
 
-  void learn(const Entry& change) {
-    unlisted_.erase(change.key);
+  // Puts into `change` whatever of the title only this node remembers.
+  void learn(Entry& change) {
+    if (const auto ours = unlisted_.extract(change.key)) {
+      if (std::optional<std::string> both = bring_up_to_date(change, ours.mapped())) {
+        unlisted_[change.key] = change.value = std::move(*both);
+      }
+    }
     if (change.value.empty()) {
       known_.erase(change.key);
     } else if (is_intact(change.value)) {
@@ -165,7 +171,7 @@ class Follower::Reader {
   }
 
   void pass_on(std::vector<Entry> changes) {
-    for (const Entry& change : changes) learn(change);
+    for (Entry& change : changes) learn(change);
     count_unlisted();
     if (file_) file_->write_soon(known_);
     if (!std::exchange(has_told_, true)) {

@@ -33,6 +33,8 @@ struct GuardReport {
   Placement placement;
   std::string database;  // changes when the file is replaced
   bool is_copy = false;  // its database came from another member, and has yet to match the third's
+  bool witnessed = false;  // since etcd started, it has matched a database that is no copy
+  bool takes_a_previous_key = false;
   bool stalled = false;  // its etcd runs, but applies no writes
 
   std::string to_json() const;

@@ -40,6 +40,7 @@ inline constexpr std::string_view kPopularity = "popularity";  // what belongs o
 inline constexpr std::string_view kBarrier = "barrier";
 inline constexpr std::string_view kAudit = "audit";
 inline constexpr std::string_view kRestoring = "restoring";
+inline constexpr std::string_view kRestorers = "restorer/";  // each restore's mark, while it runs
 
 // Subscribers are spread evenly over slices, so that a backup reads small ranges.
 inline constexpr int kSlices = 256;

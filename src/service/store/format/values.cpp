@@ -115,18 +115,26 @@ void read_guide(const stored::Title& in, Title& title) {
 
 void write_provenance(const Provenance& provenance, stored::Title& out) {
   out.set_ingest_revision(provenance.ingest_revision);
+  out.set_path_checksum(provenance.path);
   for (const std::string& name : provenance.other_names) out.add_other_names(name);
   out.set_sidecar_checksum(provenance.sidecar);
   out.set_labels_checksum(provenance.labels);
   for (const std::string& label : provenance.sidecar_labels) out.add_sidecar_labels(label);
+  out.set_knows_sidecar(provenance.knows_sidecar);
+  out.set_knows_labels(provenance.knows_labels);
+  out.set_upgraded(to_ms(provenance.upgraded));
 }
 
 Provenance read_provenance(const stored::Title& in) {
   return {.ingest_revision = in.ingest_revision(),
+          .path = in.path_checksum(),
           .other_names = {in.other_names().begin(), in.other_names().end()},
           .sidecar = in.sidecar_checksum(),
           .labels = in.labels_checksum(),
-          .sidecar_labels = {in.sidecar_labels().begin(), in.sidecar_labels().end()}};
+          .sidecar_labels = {in.sidecar_labels().begin(), in.sidecar_labels().end()},
+          .knows_sidecar = in.knows_sidecar(),
+          .knows_labels = in.knows_labels(),
+          .upgraded = from_ms(in.upgraded())};
 }
 
 }  // namespace
@@ -311,6 +319,9 @@ std::string encode(const Title& title) {
   write_guide(title, out);
   write_provenance(title.provenance, out);
   out.set_version(title.version);
+  if (std::ranges::max(title.part_versions) > 0) {
+    out.mutable_part_versions()->Add(title.part_versions.begin(), title.part_versions.end());
+  }
   return versioned(out);
 }
 
@@ -331,6 +342,8 @@ Title decode_title(std::string_view value) {
               .provenance = read_provenance(in),
               .version = in.version()};
   std::ranges::copy(in.key(), title.key.begin());
+  std::copy_n(in.part_versions().begin(), std::min<int>(in.part_versions_size(), Title::kParts),
+              title.part_versions.begin());
   read_tracks(in, title);
   read_guide(in, title);
   return title;
