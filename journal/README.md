@@ -100,6 +100,7 @@ Two commits are the usual yardsticks: `89f1479`, the first on which a small Frid
 - [The store at ten times Friday, on paper](store-sharding.md)
 - [A catalog that outlives the store](a-catalog-that-outlives-the-store.md)
 - [A version for each title](a-version-for-each-title.md)
+- [Leads on the store, the catalog and films](leads-of-the-store-and-films.md)
 - [Saves are ordered by when the viewer acted](saves-by-date.md)
 - [Every answer is the word of two members](store-second-word.md)
 

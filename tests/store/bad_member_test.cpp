@@ -1,4 +1,6 @@
 // One member that is damaged or hangs, and whose guard has not found that out by itself.
+#include <gtest/gtest-spi.h>
+
 #include <csignal>
 #include <thread>
 
@@ -106,6 +108,52 @@ INSTANTIATE_TEST_SUITE_P(Spread, Copy,
                                          std::tuple(Away::kPaused, Flip::kInAValue)),
                          [](const auto& test) { return test.index == 0 ? "Stopped" : "Paused"; });
 
+class FlippedKey : public OneBadMember {
+ protected:
+  // Member 0 restarts before any check, which leaves its index no trace, and member 2 has a copy.
+  FlippedKey() {
+    store(key_, value_);
+    store_.kill(2);
+    store_.stop(0);
+    flip_last_byte_of(store_.database(0), key_);
+    const fs::path copy = store_.scratch("db");
+    fs::copy_file(store_.database(0), copy);
+    fs::rename(copy, store_.database(2));  // as etcd puts in place the one that a leader sends
+  }
+
+  bool is_mended_within(Duration patience) {
+    for (const std::size_t member : {0, 1, 2}) store_.start(member);
+    const Time give_up = io::Loop::now() + patience;
+    await([&] { return store_.is_rebuilt(0) || io::Loop::now() > give_up; });
+    return store_.is_rebuilt(0);
+  }
+};
+
+TEST_F(FlippedKey, AndItsCopyAreMendedByTheMemberThatRanThroughout) {
+  ASSERT_TRUE(is_mended_within(90s));
+  await([&] { return held_by(2, key_) == value_; });
+  store_.start_all();
+  EXPECT_FALSE(store_.is_rebuilt(1));
+  for (const std::size_t member : {0, 1, 2}) EXPECT_EQ(held_by(member, key_), value_) << member;
+}
+
+// No checksum covers a key, so once the sound member has restarted too, an operator must choose.
+TEST_F(FlippedKey, ExpectedToFailAndItsCopyAreMendedAfterAColdStartToo) {
+  store_.kill(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_mended_within(15s)), "is_mended_within");
+  EXPECT_FALSE(store_.is_rebuilt(1));
+  EXPECT_EQ(held_by(1, key_), value_);
+}
+
+TEST_F(OneBadMember, WhoseRaftIsDeadAtAColdStartLeavesItToTheOtherTwo) {
+  store_.kill(2);  // so that the first two have the longest logs
+  client_.commit({put(key_, value_)});
+  for (const std::size_t member : {0, 1}) store_.kill(member);
+  const cluster::Process hung = start_with_a_hung_log(store_, 0);
+  for (const std::size_t member : {1, 2}) store_.start(member);
+  EXPECT_EQ(client_.read(key_).value().value, value_);
+}
+
 // No checksum covers etcd's note of when a key last changed.
 TEST_F(OneBadMember, AcknowledgesNoWriteThatOnlyItHasMade) {
   make_audits_rare();
@@ -149,6 +197,21 @@ TEST_F(OneBadMember, WithADamagedRecordIsToldFromTheOtherWithNoThirdToAsk) {
   flip_last_byte_of(store_.database(0), value_);
   await([&] { return report_of(0).data == Data::kDamaged; });
   EXPECT_EQ(client_.read(key).value().value, value_);
+}
+
+TEST_F(OneBadMember, WithADamagedBranchPageIsCopiedAfreshBeforeAnyReadFindsIt) {
+  for (int i = 0; i < 40; ++i) {
+    client_.commit({put(fmt::format("cold/{}", i), std::string(2000, 'x'))});
+  }
+  store(key_, value_);
+  store_.pause(0);
+  misdirect_searches(store_.database(0));
+  store_.wake(0);
+  await([&] { return store_.is_rebuilt(0); });
+  store_.start_all();
+  EXPECT_EQ(Client::of_member(store_.config(), 0, kPatience).read_all(keys_under("cold/")).size(),
+            40);
+  EXPECT_FALSE(store_.is_rebuilt(1) || store_.is_rebuilt(2));
 }
 
 TEST_F(OneBadMember, ThatSkipsEveryEntryIsCopiedAfresh) {

@@ -1,5 +1,8 @@
 #include "disk_faults.h"
 
+#include <unistd.h>
+
+#include <cstring>
 #include <fstream>
 
 namespace kvod::store {
@@ -56,6 +59,23 @@ void flip_last_byte_of(const fs::path& file, std::string_view bytes) {
   }
 }
 
+void misdirect_searches(const fs::path& database) {
+  constexpr std::size_t kElementBytes = 16;  // and a page's header has as many
+  const std::string all = content_of(database);
+  const auto number = [&](std::size_t at, std::size_t bytes) {
+    std::size_t value = 0;
+    std::memcpy(&value, &all.at(at), bytes);
+    return value;
+  };
+  const auto page_bytes = static_cast<std::size_t>(getpagesize());
+  for (std::size_t page = 0; page < all.size(); page += page_bytes) {
+    if (number(page, 8) != page / page_bytes || number(page + 8, 2) != 1) continue;
+    const std::size_t element = page + kElementBytes * (1 + number(page + 10, 2) / 2);
+    const std::size_t revision = element + number(element, 4);  // high byte first
+    overwrite(database, revision + 5, std::string(1, static_cast<char>(all.at(revision + 5) ^ 1)));
+  }
+}
+
 HungDisk::HungDisk(const RealStore& store, std::size_t member, Files files)
     : strace_(hold_syncs(store, member, files), emptied(store.scratch("strace.log"))) {
   await([&] {
@@ -63,6 +83,19 @@ HungDisk::HungDisk(const RealStore& store, std::size_t member, Files files)
     if (strace_.exit_code()) throw Error("strace cannot attach: {}", said);
     return said.find("attached") != std::string::npos;
   });
+}
+
+cluster::Process start_with_a_hung_log(const RealStore& store, std::size_t member) {
+  const fs::path etcd = store.scratch("etcd");
+  std::ofstream(etcd)
+      << "#!/bin/sh\nfor log in " << store.folder(member) / "etcd/member/wal"
+      << "/*.wal; do logs=\"$logs --trace-path=$log\"; done\n"
+         "exec /usr/bin/strace --daemonize --follow-forks --output=/dev/null $logs "
+         "--trace=fdatasync --inject=fdatasync:delay_enter=600s /usr/bin/etcd \"$@\"\n";
+  fs::permissions(etcd, fs::perms::owner_all);
+  return {{"/usr/bin/env", "PATH=" + etcd.parent_path().string(), KVOD_PROGRAM, "store", "--id",
+           std::to_string(member), "--cluster", store.cluster().file},
+          store.scratch("hung.log")};
 }
 
 }  // namespace kvod::store

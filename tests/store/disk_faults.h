@@ -17,6 +17,10 @@ void overwrite(const std::filesystem::path& file, std::size_t at, std::string_vi
 // there is none.
 void flip_last_byte_of(const std::filesystem::path& file, std::string_view bytes);
 
+// Changes one bit of a key in the middle of each branch page of a member's database, after which a
+// search misses some records, though a reading from first to last does not.
+void misdirect_searches(const std::filesystem::path& database);
+
 // While this lives, no sync by a member's etcd returns. An etcd that is started later is free.
 class HungDisk {
  public:
@@ -27,5 +31,8 @@ class HungDisk {
  private:
   cluster::Process strace_;
 };
+
+// Runs a member none of whose etcds ever gets a sync of its log back.
+cluster::Process start_with_a_hung_log(const RealStore& store, std::size_t member);
 
 }  // namespace kvod::store

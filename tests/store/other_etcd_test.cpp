@@ -44,6 +44,33 @@ TEST(OtherEtcd, AFailureIsNeverTakenForTheEndOfTheData) {
   etcd.stop();
 }
 
+TEST(OtherEtcd, ThatIsSlowerThanAClientsPatienceIsGivenLongerFromCallToCall) {
+  const RealStore store;
+  const MemberFolder folder(store.folder(0), store.config(), 0);
+  httplib::SSLServer etcd(folder.certificate().c_str(), folder.key().c_str());
+  etcd.Post("/slow", [](const httplib::Request&, httplib::Response& response) {
+    std::this_thread::sleep_for(500ms);
+    response.set_content(R"({"header": {}})", "application/json");
+  });
+  const Address address = store.config().members[0];
+  ASSERT_TRUE(etcd.bind_to_port(address.host(), address.port));
+  std::jthread serving([&] { etcd.listen_after_bind(); });
+  await([&] { return etcd.is_running(); });
+  bool answered = false;
+  {
+    Client client = Client::of_member(store.config(), 0, 0s);
+    for (int call = 0; call < 20 && !answered; ++call) {
+      try {
+        answered = client.call("/slow", Json::object()).contains("header");
+      } catch (const Unanswered&) {
+        continue;
+      }
+    }
+  }
+  etcd.stop();
+  EXPECT_TRUE(answered);
+}
+
 TEST(OtherEtcd, IsRefusedBeforeItTouchesTheData) {
   const RealStore store(1);
   const fs::path etcd = store.scratch("etcd");

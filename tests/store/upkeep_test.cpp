@@ -53,6 +53,22 @@ TEST_F(Upkeep, AClientThatKnowsOneMemberFindsTheOthersThoughNoneHasMoved) {
   expect_everywhere("key");
 }
 
+TEST_F(Upkeep, AnEmptyMemberWhoseFileNamesOnlyItselfIsToldWhereTheOthersAre) {
+  write("precious");
+  const fs::path old_file = store_.cluster().file.string() + ".old";
+  fs::copy_file(store_.cluster().file, old_file);
+  for (const std::uint32_t member : {0, 1}) {
+    store_.kill(member);
+    ASSERT_EQ(store_.move(member, 10 + member), 0);
+    store_.start_all();
+  }
+  store_.kill(2);
+  store_.wipe(2);
+  const cluster::Process empty({KVOD_PROGRAM, "store", "--id", "2", "--cluster", old_file},
+                               store_.scratch("empty.log"));
+  EXPECT_TRUE(Client::of_member(store_.config(), 2, 60s).read("precious"));
+}
+
 TEST_F(Upkeep, EitherOfTwoMembersRestartsWhileTheThirdIsDown) {
   store_.kill(2);
   for (const std::size_t member : {1, 0, 1}) {

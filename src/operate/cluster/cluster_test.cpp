@@ -9,6 +9,7 @@
 #include "base/os/test_support.h"
 #include "operate/cluster/credentials.h"
 #include "operate/cluster/local.h"
+#include "operate/cluster/readdress.h"
 
 namespace kvod::cluster {
 namespace {
@@ -37,6 +38,15 @@ class ClusterTest : public testing::Test {
   const os::testing::TemporaryFolder temporary;
   const fs::path& folder = temporary.path();
 };
+
+TEST_F(ClusterTest, IsGivenAMembersNewAddressOnTheLineOfItsByteOrderMark) {
+  const Cluster cluster = read(fmt::format(
+      "\xEF\xBB\xBFstore = [{{ id = 0, address = \"10.0.0.1\" }}]\n{}{}", kAccess, kServer));
+  const NodeName member{Role::kStore, 0};
+  const Address address{0x0A000009, 7400};
+  readdress(cluster, member, address);
+  EXPECT_EQ(load(folder).node(member).address, address);
+}
 
 TEST_F(ClusterTest, NeedsOnlyTheNodesAndTakesAByteOrderMarkAndCrlf) {
   const Cluster cluster =

@@ -8,9 +8,10 @@
 namespace kvod::cluster {
 namespace {
 
-// A column counts characters, from 1.
+// A column counts characters, from 1. A byte-order mark is none.
 std::size_t offset_of(const std::string& text, toml::source_position position) {
-  std::size_t offset = 0;
+  constexpr std::string_view kMark = "\xEF\xBB\xBF";
+  std::size_t offset = text.starts_with(kMark) ? kMark.size() : 0;
   for (auto line = position.line; line > 1; --line) offset = text.find('\n', offset) + 1;
   for (auto column = position.column; column > 1; --column) {
     while ((text[++offset] & 0xC0) == 0x80) {

@@ -109,19 +109,19 @@ Json Client::call(std::string_view path, const Json& request) {
 }
 
 Json Client::call_until(Time give_up, std::string_view path, const std::string& body) {
-  std::size_t silences = 0;
   for (std::size_t tries = 1;; ++tries) {
     const Time sent = Clock::now();
     const Duration allowed = deadline_.for_bytes(body.size());
     try {
       Json answer = members_[current_].post(path, body, allowed);
       deadline_.answered_in(Clock::now() - sent);
+      silences_ = 0;
       check_soundness();
       return answer;
     } catch (const Unanswered& failure) {
       move_on();
       const Time now = Clock::now();
-      if (now - sent >= allowed && ++silences % members_.size() == 0) deadline_.lengthen();
+      if (now - sent >= allowed && ++silences_ % members_.size() == 0) deadline_.lengthen();
       const bool round_over = tries % members_.size() == 0;
       if (now >= give_up || !rest(stop_, round_over ? kRestBetweenRounds : 0ms)) {
         throw Unanswered("the store does not answer ({})", failure.what());

@@ -76,6 +76,7 @@ class Client {
   Duration patience_;
   Deadline deadline_;
   Deadline witness_deadline_;
+  std::size_t silences_ = 0;  // since the last answer, in however many calls
   std::stop_token stop_;
 };
 

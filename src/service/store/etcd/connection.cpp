@@ -23,11 +23,25 @@ using Parser = http::response_parser<http::string_body>;
 
 constexpr std::uint64_t kMaxBodyBytes = 256 << 20;
 
-asio::ssl::context make_tls(const StoreConfig& config) {
-  asio::ssl::context context(asio::ssl::context::tls_client);
-  tls::use_credentials(context.native_handle(),
-                       tls::derive_credentials(config.secret, config.members));
-  return context;
+// Deriving the credentials costs more than a handshake, so connections share the last ones.
+std::shared_ptr<asio::ssl::context> tls_for(const StoreConfig& config) {
+  struct Last {
+    std::mutex mutex;
+    KeyRing secret;
+    std::vector<Address> members;
+    std::shared_ptr<asio::ssl::context> context;
+  };
+  static Last& last = *new Last;  // never destroyed, as OpenSSL may have gone by then
+  const std::scoped_lock lock(last.mutex);
+  if (!last.context || last.secret != config.secret || last.members != config.members) {
+    auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+    tls::use_credentials(context->native_handle(),
+                         tls::derive_credentials(config.secret, config.members));
+    last.secret = config.secret;
+    last.members = config.members;
+    last.context = std::move(context);
+  }
+  return last.context;
 }
 
 }  // namespace
@@ -38,7 +52,7 @@ class Connection::Channel {
   Channel(const StoreConfig& config, Address address, std::stop_token stop)
       : address_(address),
         source_ip_(config.source_ip),
-        tls_(make_tls(config)),
+        tls_(tls_for(config)),
         stop_(std::move(stop)) {}
 
   void send(http::verb verb, std::string_view path, std::string body, Time deadline) {
@@ -88,7 +102,7 @@ class Connection::Channel {
 
  private:
   void connect(Time deadline) {
-    tcp::socket& socket = stream_.emplace(io_, tls_).next_layer();
+    tcp::socket& socket = stream_.emplace(io_, *tls_).next_layer();
     boost::system::error_code error;
     if (socket.open(tcp::v4(), error) || socket.set_option(tcp::no_delay(true), error) ||
         (source_ip_ != 0 && socket.bind({asio::ip::address_v4(source_ip_), 0}, error))) {
@@ -120,7 +134,7 @@ class Connection::Channel {
   Address address_;
   std::uint32_t source_ip_;
   asio::io_context io_{1};
-  asio::ssl::context tls_;
+  std::shared_ptr<asio::ssl::context> tls_;
   std::optional<asio::ssl::stream<tcp::socket>> stream_;
   boost::beast::flat_buffer buffer_;
   std::stop_token stop_;

@@ -1,12 +1,41 @@
 #include "service/store/etcd/member_link.h"
 
+#include <algorithm>
+#include <map>
+#include <mutex>
+
 namespace kvod::store {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration kGuardDeadline = 1s;
+constexpr Duration kLongestGuardDeadline = 4s;  // for one that is short of processors
+constexpr Duration kBetweenAskingsIfUnchecked = 100ms;
 constexpr Duration kBetweenDoubts = 5s;
+
+// What each guard last told any of this process's clients. Each asking costs both a handshake.
+class Verdicts {
+ public:
+  struct Verdict {
+    Time asked;
+    GuardReport::Data data{};
+  };
+
+  Verdict of(Address member) {
+    const std::scoped_lock lock(mutex_);
+    return last_[member];
+  }
+
+  void note(Address member, Verdict verdict) {
+    const std::scoped_lock lock(mutex_);
+    if (Verdict& last = last_[member]; last.asked < verdict.asked) last = verdict;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<Address, Verdict> last_;
+};
 
 }  // namespace
 
@@ -15,7 +44,8 @@ MemberLink::MemberLink(StoreConfig config, std::size_t member, std::stop_token s
       member_(member),
       stop_(std::move(stop)),
       address_(config_.members[member]),
-      etcd_(config_, address_, stop_) {}
+      etcd_(config_, address_, stop_),
+      guard_deadline_(kGuardDeadline) {}
 
 Connection& MemberLink::etcd() {
   const Address latest = config_.latest_move->members_or(config_.members)[member_];
@@ -33,13 +63,31 @@ Json MemberLink::post(std::string_view path, const std::string& body, Duration d
 }
 
 GuardReport::Data MemberLink::data(Duration age) {
-  if (consulted_ && std::chrono::steady_clock::now() - *consulted_ < age) return data_;
+  static Verdicts shared;
+  const Time now = std::chrono::steady_clock::now();
+  const Verdicts::Verdict last = shared.of(address_);
+  // One from before this link's own may be of an etcd that has since been restarted.
+  if (consulted_ && last.asked > *consulted_) {
+    consulted_ = last.asked;
+    data_ = last.data;
+  }
+  if (consulted_ && now - *consulted_ < age) return data_;
+  // Every client waits for such a member, and their handshakes would starve its check.
+  if (last.data == GuardReport::Data::kUnchecked && now < last.asked + kBetweenAskingsIfUnchecked) {
+    return last.data;
+  }
   try {
-    const GuardReport report = ask_guard(config_, address_, kGuardDeadline, stop_);
+    const GuardReport report = ask_guard(config_, address_, guard_deadline_, stop_);
     config_.latest_move->hear(report.placement);
     data_ = report.data;
+    shared.note(address_, {now, data_});
+    guard_deadline_ = std::clamp(3 * (std::chrono::steady_clock::now() - now), kGuardDeadline,
+                                 kLongestGuardDeadline);
   } catch (const Unanswered&) {
     data_ = GuardReport::Data::kUnchecked;
+    if (std::chrono::steady_clock::now() - now >= guard_deadline_) {
+      guard_deadline_ = std::min(2 * guard_deadline_, kLongestGuardDeadline);
+    }
   }
   consulted_ = std::chrono::steady_clock::now();
   return data_;

@@ -31,6 +31,7 @@ class MemberLink {
   std::stop_token stop_;
   Address address_;
   Connection etcd_;
+  Duration guard_deadline_;
   GuardReport::Data data_{};
   std::optional<Time> consulted_;  // since the connection was opened
   Time next_doubt_;

@@ -15,7 +15,9 @@ namespace {
 using namespace std::chrono_literals;
 using Data = GuardReport::Data;
 
-constexpr Duration kTimeToWrite = 1s;
+constexpr Duration kShortestPatience = 1s;
+constexpr Duration kLongestPatience = 4s;
+constexpr int kFailingForEachPatience = 4;
 constexpr Duration kTimeToHashAByte = 250ns;  // a busy machine took 17
 
 // Of every key and value that a member holds up to one revision, and what its guard said then.
@@ -39,14 +41,14 @@ struct Fingerprint {
 
 class Audit {
  public:
-  Audit(const StoreConfig& config, std::size_t self, const std::stop_token& stop)
-      : config_(config), self_(self), stop_(stop) {
+  Audit(const StoreConfig& config, std::size_t self, Duration patience, const std::stop_token& stop)
+      : config_(config), self_(self), patience_(patience), stop_(stop) {
     // One member may number its writes wrongly. The middle revision is one that the others reach.
-    std::vector<std::int64_t> revisions{write_through(config, self, stop)};
+    std::vector<std::int64_t> revisions{write_through(config, self, patience, stop)};
     answers_[self] = true;
     for (const std::size_t other : others(self)) {
       try {
-        revisions.push_back(write_through(config, other, stop));
+        revisions.push_back(write_through(config, other, patience, stop));
         answers_[other] = true;
       } catch (const Unanswered&) {
         answers_[other] = false;
@@ -64,10 +66,12 @@ class Audit {
     const Fingerprint& before = take(first);
     const Fingerprint& own = take(self_);
     if (!own.taken) return {};
-    if (before.witnesses(own)) return {Data::kSound};
+    if (before.witnesses(own)) return {.data = Data::kSound, .witnessed = true};
     const Fingerprint& after = take(second);
-    if (after.backs(own) && before.backs(own)) return {Data::kSound, true};
-    if (after.witnesses(own)) return {Data::kSound};
+    if (after.backs(own) && before.backs(own)) {
+      return {.data = Data::kSound, .matches_both = true, .witnessed = true};
+    }
+    if (after.witnesses(own)) return {.data = Data::kSound, .witnessed = true};
 
     const bool backed = before.backs(own) || after.backs(own);
     const bool outvoted = after.counts() && before.witnesses(after);
@@ -98,6 +102,11 @@ class Audit {
     for (const std::size_t member : {self_, other}) insist_on_the_same_database(member);
     if (found.other_is_faulty) return found.own_is_faulty ? Data::kUnchecked : Data::kSound;
     if (found.own_is_faulty || outvoted) return Data::kDamaged;
+    // A restart makes a flipped key pass for true. An index that has had a witness still knows.
+    if (const bool ours = prints_[self_].guard.witnessed;
+        found.in_a_records_key && ours != prints_[other].guard.witnessed) {
+      return ours ? Data::kSound : Data::kDamaged;
+    }
     if (found.any) return Data::kUnchecked;
     // They differ only in etcd's notes, so either will do, and the odd one out gives way.
     const auto [first, second] = others(self_);
@@ -106,7 +115,7 @@ class Audit {
   }
 
   GuardReport report_of(std::size_t member) const {
-    return ask_guard(config_, config_.members[member], kTimeToWrite, stop_);
+    return ask_guard(config_, config_.members[member], patience_, stop_);
   }
 
   // One that was replaced meanwhile, perhaps by a copy of this member's, shows nothing.
@@ -121,7 +130,7 @@ class Audit {
     if (!answers_[member]) return print;
     try {
       print.guard = report_of(member);
-      print.lacks_the_revision = write_through(config_, member, stop_) < revision_;
+      print.lacks_the_revision = write_through(config_, member, patience_, stop_) < revision_;
       if (!print.lacks_the_revision) hash(member, print);
       insist_on_the_same_database(member);
       print.taken = true;
@@ -135,11 +144,11 @@ class Audit {
   void hash(std::size_t member, Fingerprint& print) const {
     Connection etcd(config_, config_.members[member], stop_);
     const auto bytes = static_cast<std::int64_t>(
-        number_in(parse_answer(etcd.post("/v3/maintenance/status", "{}", kTimeToWrite)), "dbSize"));
+        number_in(parse_answer(etcd.post("/v3/maintenance/status", "{}", patience_)), "dbSize"));
     Connection peer(config_, peer_address(config_.members[member]), stop_);
     try {
       const Json answer =
-          parse_answer(peer.get("/members/hashkv", kTimeToWrite + bytes * kTimeToHashAByte,
+          parse_answer(peer.get("/members/hashkv", patience_ + bytes * kTimeToHashAByte,
                                 Json{{"revision", revision_}}.dump()));
       print.compacted_to = answer.value("compact_revision", std::int64_t{0});
       print.hash = answer.at("hash");
@@ -153,6 +162,7 @@ class Audit {
 
   const StoreConfig& config_;
   std::size_t self_;
+  Duration patience_;
   std::stop_token stop_;
   std::int64_t revision_ = 0;
   std::array<bool, kMembers> answers_{};
@@ -161,21 +171,25 @@ class Audit {
 
 }  // namespace
 
+Duration patience_after(Duration failing) {
+  return std::clamp(failing / kFailingForEachPatience, kShortestPatience, kLongestPatience);
+}
+
 // No two of these writes are alike, so that one cannot stand in for another that was skipped.
-std::int64_t write_through(const StoreConfig& config, std::size_t member,
+std::int64_t write_through(const StoreConfig& config, std::size_t member, Duration patience,
                            const std::stop_token& stop) {
   const Json request{
       {"success", Json::array({put(keys::kAudit, std::to_string(os::fresh_seed()))})}};
   Connection etcd(config, config.members[member], stop);
-  const Json answer = parse_answer(etcd.post("/v3/kv/txn", request.dump(), kTimeToWrite));
+  const Json answer = parse_answer(etcd.post("/v3/kv/txn", request.dump(), patience));
   return static_cast<std::int64_t>(number_in(answer.at("header"), "revision"));
 }
 
-Verdict audit(const StoreConfig& config, std::size_t self, const std::stop_token& stop,
-              const std::function<void()>& outvoted) {
+Verdict audit(const StoreConfig& config, std::size_t self, Duration patience,
+              const std::stop_token& stop, const std::function<void()>& outvoted) {
   if (config.members.size() == 1) return {Data::kSound};  // there is nothing to compare it with
   try {
-    return Audit(config, self, stop).conclude(outvoted);
+    return Audit(config, self, patience, stop).conclude(outvoted);
   } catch (const Error&) {
     return {};
   }

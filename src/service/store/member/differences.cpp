@@ -100,11 +100,25 @@ class Comparison {
     found_.any = true;
     found_.own_is_faulty |= is_faulty(ours, theirs);
     found_.other_is_faulty |= is_faulty(theirs, ours);
+    if (theirs.empty()) note_unmatched(ours[0], only_own_, only_others_);
+    if (ours.empty()) note_unmatched(theirs[0], only_others_, only_own_);
+  }
+
+  // A record's revision, the length of its key, and the hash of its value.
+  using Records = std::set<std::tuple<std::int64_t, std::size_t, std::size_t>>;
+
+  void note_unmatched(const Entry& entry, Records& these, const Records& those) {
+    const auto record =
+        these.emplace(entry.revision, entry.key.size(), std::hash<std::string>()(entry.value))
+            .first;
+    found_.in_a_records_key |= those.contains(*record);
   }
 
   Client own_;
   Client other_;
   Differences found_;
+  Records only_own_;
+  Records only_others_;
 };
 
 }  // namespace

@@ -13,6 +13,7 @@ struct Differences {
   // does not know.
   bool own_is_faulty = false;
   bool other_is_faulty = false;
+  bool in_a_records_key = false;  // both have one write, with its value, but under different keys
 };
 
 // The store may be in use meanwhile. Throws Error if either member stops answering.

@@ -110,13 +110,19 @@ EtcdProcess::EtcdProcess(const StoreConfig& config, std::size_t index, const Mem
     : pid_(spawn(command_line(config, index, folder, founding))) {}
 
 EtcdProcess::~EtcdProcess() {
-  if (!running()) return;
-  kill(pid_, SIGTERM);
-  const Time give_up = std::chrono::steady_clock::now() + kTimeToHandOver;
-  while (running()) {
-    if (std::chrono::steady_clock::now() >= give_up) kill(pid_, SIGKILL);
-    std::this_thread::sleep_for(10ms);
+  while (!stop()) {
   }
+}
+
+bool EtcdProcess::stop() {
+  for (const int signal : {SIGTERM, SIGKILL}) {
+    if (running()) kill(pid_, signal);
+    const Time give_up = std::chrono::steady_clock::now() + kTimeToHandOver;
+    while (running() && std::chrono::steady_clock::now() < give_up) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+  return !running();
 }
 
 bool EtcdProcess::running() {

@@ -19,6 +19,8 @@ class EtcdProcess {
   EtcdProcess(const EtcdProcess&) = delete;
   ~EtcdProcess();
 
+  // Returns false if it has been killed, and so answers nobody, but a disk that hangs holds it.
+  bool stop();
   bool running();
   // It gave up by itself, rather than being killed.
   bool failed() const;

@@ -42,13 +42,15 @@ class Guard {
 
   void run() {
     while (!stop_.stop_requested()) {
+      if (etcd_ && etcd_->stop()) etcd_.reset();
       tail_ = read_log_tail(folder_.data());
       if (tail_.log.has_had_leader()) roll_call_.belong_to(tail_.log.cluster);
       standing_ = {.ticket = draw_ticket(),
                    .log = tail_.log,
-                   .failing = damaged_ || failures_ >= kFailuresForDamage,
+                   .failing = damaged_ || etcd_ || failures_ >= kFailuresForDamage,
                    .seated = !found_no_seat_ && !folder_.has_moved(),
-                   .seal = tail_.seal()};
+                   .seal = tail_.seal(),
+                   .false_starts = false_starts_};
       const std::optional<Move> move = await_turn();
       if (!move || !prepare(*move)) continue;
       spdlog::info("store: starting etcd: {}", move->reason);
@@ -56,10 +58,10 @@ class Guard {
       rejoining_failed_ = false;
       if (const int failures = supervise(*move)) {
         failures_ += failures;
-      } else {
+      } else if (false_starts_ <= standing_.false_starts) {  // with a seal it would only resume
         failures_ = 0;
         data_is_new_ = false;
-        if (!alone() && !damaged_) leave_seal();
+        if (!alone() && !damaged_ && !etcd_) leave_seal();
       }
     }
   }
@@ -91,6 +93,7 @@ class Guard {
 
   Move consider() {
     const Roll roll = call_roll();
+    if (etcd_) return {.reason = "its last etcd has yet to end, as its disk hangs"};
     if (is_at_its_address()) return next_move(roll, self_, rejoining_failed_);
     return {.reason =
                 "the store has this member at another address than the cluster file: "
@@ -99,11 +102,13 @@ class Guard {
 
   std::optional<Move> await_turn() {
     if (alone()) {
+      if (etcd_) return std::nullopt;
       return Move{Move::Kind::kLead, "it is the only member", standing_.log.cluster,
                   standing_.ticket};
     }
     std::string_view logged;
     do {
+      if (etcd_ && !etcd_->running()) break;
       enter(Phase::kWaiting);
       const Move move = consider();
       if (move.kind == Move::Kind::kWait) {
@@ -253,8 +258,11 @@ class Guard {
     folder_.make_data_folders();
     roll_call_.announce(GuardReport{});
     const Time started = Clock::now();
-    EtcdProcess etcd(config_, self_, folder_, founds ? std::optional(move.partner) : std::nullopt);
-    Pulse pulse(config_, self_, folder_, failures_ == 0 ? kPatienceIfStuck : 2 * kPatienceIfStuck);
+    EtcdProcess& etcd =
+        etcd_.emplace(config_, self_, folder_, founds ? std::optional(move.partner) : std::nullopt);
+    // It may only be slow, so each try is given longer.
+    Pulse pulse(config_, self_, folder_,
+                kPatienceIfStuck * ((failures_ == 0 ? 1 : 2) + false_starts_));
     if (move.kind == Move::Kind::kLead) standing_.invites = move.partner;
     enter(Phase::kStarting);
     while (etcd.running() && !pulse.is_stuck() && !etcd_listens() && rest(stop_, kPollWaiting)) {
@@ -270,11 +278,14 @@ class Guard {
     roll_call_.announce_stall(false);
     standing_.invites = 0;
     enter(Phase::kStarting);
+    if (pulse.has_applied()) false_starts_ = 0;
+    int failures = etcd.failed() && Clock::now() - started < kHealthyLife ? 1 : 0;
     if (pulse.is_stuck()) {
       spdlog::error("store: etcd applies no writes; stopping it");
-      return pulse.has_applied() ? 0 : kFailuresIfStuck;
+      failures = pulse.has_applied() ? 0 : kFailuresIfStuck;
     }
-    return etcd.failed() && Clock::now() - started < kHealthyLife ? 1 : 0;
+    if (etcd.stop()) etcd_.reset();
+    return failures;
   }
 
   // Returns when etcd has ended, or is to be stopped.
@@ -290,6 +301,12 @@ class Guard {
       if (damaged_ && both_others_run(roll, self_)) return;
       if (should_stand_down(roll, self_)) {
         spdlog::warn("store: both other members have stopped; stopping too, to compare logs");
+        if (!pulse.has_applied()) ++false_starts_;
+        return;
+      }
+      if (pulse.is_idle() && another_pair_could_start(roll, self_)) {
+        spdlog::warn("store: no write has been applied; stopping, so that another pair may start");
+        ++false_starts_;
         return;
       }
     }
@@ -312,13 +329,15 @@ class Guard {
   MemberFolder folder_;
   RollCall roll_call_;
   const StoreConfig& config_;
-  LogTail tail_;  // before etcd started
+  std::optional<EtcdProcess> etcd_;  // between runs, only one that was killed and has yet to end
+  LogTail tail_;                     // before etcd started
   Standing standing_;
   std::uint64_t last_commit_ = 0;
   std::string last_obstacle_;  // logged once
   bool found_no_seat_ = false;
   bool rejoining_failed_ = false;
   int failures_ = 0;
+  int false_starts_ = 0;
   bool damaged_ = false;      // an audit found its database so
   bool data_is_new_ = false;  // so that damage is not why etcd fails
 };

@@ -99,9 +99,9 @@ std::string MemberFolder::read(std::string_view name) const {
 }
 
 MemberFolder::Database MemberFolder::database() const {
-  const fs::path folder = data() / "member/snap";
+  const fs::path folder = database_file().parent_path();
   struct statx file{};
-  if (statx(AT_FDCWD, (folder / "db").c_str(), 0, STATX_INO | STATX_BTIME | STATX_SIZE, &file) !=
+  if (statx(AT_FDCWD, database_file().c_str(), 0, STATX_INO | STATX_BTIME | STATX_SIZE, &file) !=
       0) {
     return {};
   }

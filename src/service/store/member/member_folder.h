@@ -25,6 +25,7 @@ class MemberFolder {
   MemberFolder(std::filesystem::path root, const StoreConfig& config, std::size_t index);
 
   std::filesystem::path data() const { return root_ / "etcd"; }
+  std::filesystem::path database_file() const { return data() / "member/snap/db"; }
   std::filesystem::path damaged_data() const { return root_ / "etcd.damaged"; }
   std::filesystem::path incoming_data() const { return root_ / "etcd.incoming"; }
   std::filesystem::path certificate() const { return root_ / "certificate.pem"; }

@@ -7,6 +7,7 @@
 #include "service/store/etcd/health.h"
 #include "service/store/etcd/requests.h"
 #include "service/store/member/audit.h"
+#include "service/store/member/page_tree.h"
 
 namespace kvod::store {
 namespace {
@@ -44,6 +45,7 @@ void Monitor::run(const std::stop_token& stop) {
       if (std::string now = folder_.database().identity; now != database_) {
         database_ = std::move(now);
         compactions_ = {};
+        report_.witnessed = false;
         declare(Data::kUnchecked);
       }
       if (audit_is_due()) audit_database(stop);
@@ -75,10 +77,23 @@ bool Monitor::audit_is_due() {
   return std::ranges::all_of(probe_members(config_.current()), &MemberHealth::answers);
 }
 
+// A copy has its source's pages, so the others are to look at theirs.
+bool Monitor::has_a_broken_tree(const std::stop_token& stop) const {
+  if (config_.members.size() == 1 || leads_to_every_record(folder_.database_file())) return false;
+  for (const std::size_t other : others(self_)) {
+    raise_doubt(config_, config_.current().members[other], stop);
+  }
+  return true;
+}
+
 void Monitor::audit_database(const std::stop_token& stop) {
   const Time began = Clock::now();
+  failing_since_ = std::min(failing_since_, began);
   const Verdict verdict =
-      audit(config_.current(), self_, stop, [this] { declare(Data::kDisputed); });
+      has_a_broken_tree(stop)
+          ? Verdict{Data::kDamaged}
+          : audit(config_.current(), self_, patience_after(began - failing_since_), stop,
+                  [this] { declare(Data::kDisputed); });
   last_audit_ = Clock::now();
   earliest_audit_ = last_audit_ + kBetweenDoubtsInAudits * (last_audit_ - began);
   if (verdict.data == Data::kUnchecked) {
@@ -86,7 +101,9 @@ void Monitor::audit_database(const std::stop_token& stop) {
     earliest_audit_ = std::max(earliest_audit_, last_audit_ + kRest);
     return;
   }
+  failing_since_ = kNever;
   if (verdict.matches_both) folder_.vouch_for(database_);
+  report_.witnessed |= verdict.witnessed;
   declare(verdict.data);
   if (verdict.data != Data::kDamaged) return;
   spdlog::error("store: this member's database differs from the others'");

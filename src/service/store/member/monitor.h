@@ -21,6 +21,7 @@ class Monitor {
  private:
   void run(const std::stop_token& stop);
   bool audit_is_due();
+  bool has_a_broken_tree(const std::stop_token& stop) const;
   void audit_database(const std::stop_token& stop);
   void look_after_compaction(Connection& etcd);
   void declare(GuardReport::Data data);
@@ -33,7 +34,8 @@ class Monitor {
   GuardReport report_;
   std::string database_;  // which file the verdict is of
   Time last_audit_;
-  Time earliest_audit_;  // however much it is doubted
+  Time failing_since_ = kNever;  // the first of the audits in a row that said nothing
+  Time earliest_audit_;          // however much it is doubted
   Duration between_audits_ = std::chrono::seconds(5);
   Compactions compactions_;
   std::atomic<bool> found_damage_;

@@ -23,9 +23,10 @@ constexpr Duration kPatienceForEachByte = 250ns;
 
 enum class Beat : std::uint8_t { kApplied, kNoLeader, kMissed };
 
-Beat feel(const StoreConfig& config, std::size_t member, const std::stop_token& stop) {
+Beat feel(const StoreConfig& config, std::size_t member, Duration silent,
+          const std::stop_token& stop) {
   try {
-    write_through(config, member, stop);
+    write_through(config, member, patience_after(silent), stop);
     return Beat::kApplied;
   } catch (const Error& failure) {
     return std::string_view(failure.what()).ends_with("no leader") ? Beat::kNoLeader
@@ -46,12 +47,13 @@ Pulse::Pulse(const StoreConfig& config, std::size_t self, const MemberFolder& fo
 void Pulse::run(const StoreConfig& config, std::size_t self, const std::stop_token& stop) {
   Duration silent{};
   Duration at_fault{};
+  Duration idle{};
   MemberFolder::Database last_seen;
   Time last_beat = std::chrono::steady_clock::now();
   do {
-    const Beat beat = feel(config.current(), self, stop);
+    const Beat beat = feel(config.current(), self, silent, stop);
     const auto applies = [&](std::size_t other) {
-      return feel(config.current(), other, stop) == Beat::kApplied;
+      return feel(config.current(), other, 0s, stop) == Beat::kApplied;
     };
     // One that knows no leader is cut off, which no restart would mend.
     const bool own_fault =
@@ -65,6 +67,8 @@ void Pulse::run(const StoreConfig& config, std::size_t self, const std::stop_tok
     silent = beat == Beat::kApplied ? 0s : silent + passed;
     if (own_fault) at_fault += passed;
     if (beat != Beat::kMissed || catches_up) at_fault = 0s;
+    idle = listens_ && !has_applied_ && !own_fault && !catches_up ? idle + passed : 0s;
+    idle_ = idle > patience_ + database.bytes * kPatienceForEachByte;
     stalled_ = has_applied_ && silent > kSilenceForAStall + database.bytes * kStallForEachByte;
     stuck_ = at_fault > (has_applied_ ? kPatienceOnceItHasWorked : patience_) +
                             database.bytes * kPatienceForEachByte;

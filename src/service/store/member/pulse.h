@@ -21,6 +21,8 @@ class Pulse {
   bool is_stalled() const { return stalled_; }
   // The fault is its own: it never came to listen, or another member applies what it does not.
   bool is_stuck() const { return stuck_; }
+  // It has applied none since its start, nor has another, for longer than its patience.
+  bool is_idle() const { return idle_; }
 
  private:
   void run(const StoreConfig& config, std::size_t self, const std::stop_token& stop);
@@ -31,6 +33,7 @@ class Pulse {
   std::atomic<bool> has_applied_ = false;
   std::atomic<bool> stalled_ = false;
   std::atomic<bool> stuck_ = false;
+  std::atomic<bool> idle_ = false;
   std::jthread thread_;  // last, so that it ends before the rest is destroyed
 };
 

@@ -28,7 +28,8 @@ Move compare_logs(const Roll& roll, std::size_t self) {
   std::array<std::size_t, kMembers> order{0, 1, 2};
   const auto end = [&](std::size_t member) { return roll[member]->log.end; };
   std::ranges::stable_sort(order, std::greater{}, [&](std::size_t member) {
-    return std::tuple(roll[member]->seated, !roll[member]->failing, end(member));
+    return std::tuple(roll[member]->seated, !roll[member]->failing, -roll[member]->false_starts,
+                      end(member));
   });
   if (!roll[order[1]]->seated) {
     return {.reason = "two members' folders are from other addresses: move one at a time"};
@@ -99,6 +100,11 @@ bool should_stand_down(const Roll& roll, std::size_t self) {
          std::ranges::none_of(others(self), [&](std::size_t other) {
            return roll[other]->ticket == roll[self]->invites;
          });
+}
+
+bool another_pair_could_start(const Roll& roll, std::size_t self) {
+  return std::ranges::all_of(roll, &std::optional<Standing>::has_value) &&
+         !both_others_run(roll, self);
 }
 
 }  // namespace kvod::store

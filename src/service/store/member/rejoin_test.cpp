@@ -48,6 +48,15 @@ TEST(Rejoin, TheOtherTwoCopyAFailingMembersLogAndStartWithoutIt) {
   EXPECT_EQ(next_move(roll, 1).partner, 5);
 }
 
+TEST(Rejoin, EveryPairGetsItsTurnAfterFalseStarts) {
+  Roll roll{waiting(1, {5, 80}), waiting(2, {5, 80}), waiting(3, {5, 80})};
+  EXPECT_EQ(next_move(roll, 0).partner, 2);
+  for (const std::size_t member : {0, 1}) ++roll[member]->false_starts;
+  EXPECT_EQ(next_move(roll, 2).partner, 1);
+  for (const std::size_t member : {2, 0}) ++roll[member]->false_starts;
+  EXPECT_EQ(next_move(roll, 1).partner, 3);
+}
+
 TEST(Rejoin, OnlyOneFoundsANewStore) {
   const Roll roll{waiting(1), waiting(2), waiting(3)};
   EXPECT_THAT(moves(roll), ElementsAre(Kind::kLead, Kind::kWait, Kind::kWait));

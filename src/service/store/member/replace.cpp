@@ -15,9 +15,9 @@ using namespace std::chrono_literals;
 constexpr Duration kTimeToConfirm = 15s;
 constexpr Duration kTimeToAnswer = 2s;
 
-bool has_its_data(const MemberHealth& member) {
-  return member.serves() || (member.guard && member.guard->log_entries > 0 &&
-                             member.guard->data != GuardReport::Data::kDamaged);
+bool waits_with_a_log(const MemberHealth& member) {
+  return member.guard && member.guard->log_entries > 0 &&
+         member.guard->data != GuardReport::Data::kDamaged;
 }
 
 // A guard reports a placement only once that is on its disk.
@@ -38,6 +38,18 @@ void tell(const StoreConfig& config, std::size_t member, const Placement& placem
 
 }  // namespace
 
+// A log cannot show that it was rolled back. So one that has yet to be compared with the old
+// member's is trusted only if that member is gone, and the store could never start otherwise.
+void require_others_to_hold_all(const std::vector<MemberHealth>& members, std::size_t member,
+                                bool is_leaving) {
+  const bool can_be_asked = is_leaving && members[member].guard;
+  for (const std::size_t other : others(member)) {
+    if (members[other].serves() || (waits_with_a_log(members[other]) && !can_be_asked)) continue;
+    throw Error("store:{} is not moved, as it may hold the only copy of a save: store:{} is {}",
+                member, other, members[other].guard ? "not yet sound" : "down");
+  }
+}
+
 Address replace_member(StoreConfig config, std::size_t member, Address address,
                        const std::function<void()>& agreed) {
   if (config.members.size() != kMembers) {
@@ -45,11 +57,9 @@ Address replace_member(StoreConfig config, std::size_t member, Address address,
   }
   const std::vector<MemberHealth> members = find_members(config);
   std::optional<Placement> placement = newest_placement(members);
+  require_others_to_hold_all(members, member, config.members[member] != address);
+  if (!placement) throw Error("the store has yet to start for the first time");
   for (const std::size_t other : others(member)) {
-    if (!placement || !has_its_data(members[other])) {
-      throw Error("store:{} is not moved, as it may hold the only copy of a save: store:{} is {}",
-                  member, other, members[other].guard ? "not yet sound" : "down");
-    }
     if (placement->members[other] == address) {
       throw UsageError("store:{} is at {}", other, address.to_string());
     }

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "service/store/store_config.h"
+#include "service/store/etcd/health.h"
 
 namespace kvod::store {
 
@@ -13,5 +13,10 @@ namespace kvod::store {
 // if it is not safe, or not confirmed. Repeating it is harmless.
 Address replace_member(StoreConfig config, std::size_t member, Address address,
                        const std::function<void()>& agreed);
+
+// Throws Error unless the store would lose nothing with that member's disk, as far as can be known.
+// It `is_leaving` unless it is at its new address already.
+void require_others_to_hold_all(const std::vector<MemberHealth>& members, std::size_t member,
+                                bool is_leaving);
 
 }  // namespace kvod::store

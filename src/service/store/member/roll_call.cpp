@@ -12,8 +12,8 @@ namespace kvod::store {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEnd, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RaftLog, cluster, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, serial, seal)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, phase, ticket, log, invites, failing, seated, seal,
-                                   receipts, placement)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Standing, phase, ticket, log, invites, failing,
+                                                seated, seal, receipts, placement, false_starts)
 
 namespace {
 
@@ -89,6 +89,7 @@ void RollCall::serve() {
     report_.database = std::move(database);
     report_.is_copy = is_copy;
     report_.stalled = stalled_;
+    report_.takes_a_previous_key = config_.secret.previous.has_value();
     response.set_content(report_.to_json(), "application/json");
   });
   server_->Get(AgreedClock::kPath, [](const Request&, Response& response) {
@@ -150,10 +151,24 @@ Roll RollCall::call() {
     adopt(newest);
     roll = ask_all();
   }
-  for (std::optional<Standing>& standing : roll) {
-    if (standing && standing->placement.members != placement_.members) standing.reset();
+  for (const std::size_t member : others(self_)) {
+    if (!roll[member] || roll[member]->placement.members == placement_.members) continue;
+    // Two must agree, or a member that outlived its store would take over a new one.
+    const std::optional<Standing>& third = roll[kMembers - self_ - member];
+    if (third && third->placement == placement_ && placement_.outranks(roll[member]->placement)) {
+      offer_placement_to(member);
+    }
+    roll[member].reset();
   }
   return roll;
+}
+
+// One whose cluster file names no other member rightly has nobody to ask.
+void RollCall::offer_placement_to(std::size_t member) {
+  try {
+    guards_[member].post(GuardReport::kPlacementPath, Json(placement_).dump(), kDeadline);
+  } catch (const Unanswered&) {  // NOLINT(bugprone-empty-catch): the next call tries again
+  }
 }
 
 void RollCall::belong_to(std::uint64_t cluster) {

@@ -48,6 +48,7 @@ class RollCall {
  private:
   void serve();
   void adopt(const Placement& placement);
+  void offer_placement_to(std::size_t member);
   Roll ask_all();
   std::optional<Standing> own_standing() const;
 
