@@ -27,6 +27,8 @@ void SendBatch::send(std::span<const Departure> departures) {
     }
   }
   flush();
+  const Time now = Loop::now();
+  for (const Departure& departure : departures) departure.stamp(now);
 }
 
 void SendBatch::add(const Departure& departure, std::size_t first, std::size_t count) {
@@ -91,9 +93,34 @@ std::size_t SendBatch::copy_from(std::size_t first) {
   const int sent = sockets_->send(thread_, {&headers_[first], until - first});
   if (sent >= 0) return sent;
   Message& message = messages_[first];
+  if (errno == EIO && send_unsegmented(message, headers_[first].msg_hdr)) return 1;
   tally_.drops.add({to_address(message.to), errno}, message.datagrams);
   message.fate = Message::Fate::kDropped;
   return 1;
+}
+
+// Before Linux 6.11, an interface without transmit checksum offload refuses UDP_SEGMENT.
+bool SendBatch::send_unsegmented(const Message& message, msghdr header) {
+  const std::size_t stride = message.bytes / message.datagrams;
+  const std::size_t pieces_each = std::max<std::size_t>(1, header.msg_iovlen / message.datagrams);
+  std::array<iovec, 2 * kMaxSegments> pieces = message.pieces;
+  if (header.msg_iovlen == 1) {
+    auto* const start = static_cast<char*>(pieces.front().iov_base);
+    for (std::size_t i = 0; i < message.datagrams; ++i) pieces[i] = {start + i * stride, stride};
+  }
+  std::array<mmsghdr, kMaxSegments> singles;
+  for (std::size_t i = 0; i < message.datagrams; ++i) {
+    singles[i].msg_hdr = {.msg_name = header.msg_name,
+                          .msg_namelen = header.msg_namelen,
+                          .msg_iov = &pieces[i * pieces_each],
+                          .msg_iovlen = pieces_each};
+  }
+  for (auto left = std::span(singles).first(message.datagrams); !left.empty();) {
+    const int sent = sockets_->send(thread_, left);
+    if (sent < 0) return false;
+    left = left.subspan(sent);
+  }
+  return true;
 }
 
 // Once for them all, as the threads contend for the tally.

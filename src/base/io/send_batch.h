@@ -39,6 +39,7 @@ class SendBatch {
   void add(const Departure& departure, std::size_t first, std::size_t count);
   void flush();
   std::size_t copy_from(std::size_t first);
+  bool send_unsegmented(const Message& message, msghdr header);
   void count_sent();
 
   SendTally& tally_;

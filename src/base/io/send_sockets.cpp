@@ -25,7 +25,7 @@ int SendSockets::send(std::size_t thread, std::span<mmsghdr> messages, int flags
   for (int tries = 1;; ++tries) {
     const int sent =
         sendmmsg(socket_of(slot).get(), messages.data(), messages.size(), flags | MSG_DONTWAIT);
-    if (sent >= 0 || errno == ENOBUFS || tries == kTries) return sent;
+    if (sent >= 0 || errno == ENOBUFS || errno == EIO || tries == kTries) return sent;
     if (errno == EAGAIN && !renew(slot)) return -1;
   }
 }

@@ -42,6 +42,7 @@ class Sender::Worker {
         const std::size_t packets = departure.train.packets();
         if (queued_packets_ + packets > kMostQueuedPackets) {
           tally_.drops.add({departure.to, ENOBUFS}, packets);
+          departure.stamp(Loop::now());
           continue;
         }
         queued_packets_ += packets;
@@ -102,6 +103,7 @@ void Sender::send(SendSockets& sockets, Address to, ByteView datagram) {
 }
 
 void Sender::send(Departure departure) {
+  departure.stamp(kNever);
   if (workers_.empty()) {
     SendBatch(tally_, 0).send({&departure, 1});
     return;

@@ -25,6 +25,9 @@ struct Departure {
   wire::Train train;
   std::optional<relay::Detour> detour;
 
+  void stamp(Time at) const {
+    if (train.left_at) train.left_at->store(at, std::memory_order_relaxed);
+  }
   // Of each datagram, as it leaves.
   std::size_t stride() const {
     return train.block->shape().datagram() + (detour ? relay::kHeaderBytes : 0);

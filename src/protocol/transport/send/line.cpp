@@ -70,6 +70,7 @@ std::size_t Line::groups(Time now) const {
 // Most switches stop a group long before they must. A start takes that chance, as far as the queue
 // would hold what it has sent too soon. Only a thin line's has room to spare.
 Time Line::open_at(Time now, Haste haste) {
+  if (!allow_for_last_train()) return std::max(now + kTick, soonest_at_ - kTick);
   forget_silent(now);
   if (haste == Haste::kStarting) {
     const std::size_t taken =
@@ -90,9 +91,22 @@ std::size_t Line::train(Time now) const {
   return std::min(fits, longest_train(hop_));
 }
 
-void Line::carry(Time now, double bytes) {
+const wire::DepartureStamp& Line::carry(Time now, double bytes) {
+  last_takes_ = time_for(now, bytes, Left::kStopped);
   pace_at_ = std::max(pace_at_, now) + time_for(now, bytes, Left::kFlowing);
-  soonest_at_ = std::max(soonest_at_, now) + time_for(now, bytes, Left::kStopped);
+  soonest_at_ = std::max(soonest_at_, now) + last_takes_;
+  return left_at_;
+}
+
+// A train that was held up on its way out would meet the next in the queue. False until it has
+// left. The queue has room for a tick of such delay.
+bool Line::allow_for_last_train() {
+  const Time left_at = left_at_->load(std::memory_order_relaxed);
+  if (left_at == kNever) return false;
+  const Duration late = std::max(Duration(), left_at - kTick + last_takes_ - soonest_at_);
+  soonest_at_ += late;
+  pace_at_ += late;
+  return true;
 }
 
 Duration Line::time_for(Time now, double bytes, Left left) const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/transport/send/hop.h"
+#include "protocol/wire/network.h"
 
 namespace kvod::transport {
 
@@ -40,7 +41,8 @@ class Line {
   // When the next train may go.
   Time open_at(Time now, Haste haste);
   std::size_t train(Time now) const;
-  void carry(Time now, double bytes);
+  // The stamp goes with the train.
+  const wire::DepartureStamp& carry(Time now, double bytes);
   bool is_idle(Time now) const { return now >= pace_at_; }
 
  private:
@@ -49,6 +51,7 @@ class Line {
     Time left_at = kNever;
   };
 
+  bool allow_for_last_train();
   void forget_silent(Time now);
   std::size_t groups(Time now) const;
   enum class Left : std::uint8_t { kFlowing, kStopped };
@@ -59,6 +62,8 @@ class Line {
   Time shared_until_;
   Time pace_at_;     // when what has been sent will have left the queue
   Time soonest_at_;  // the same, if the groups that the box has left have stopped already
+  wire::DepartureStamp left_at_ = std::make_shared<std::atomic<Time>>();  // of the last train
+  Duration last_takes_{};                                                 // on the line
 };
 
 }  // namespace kvod::transport

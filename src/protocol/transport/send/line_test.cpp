@@ -34,5 +34,17 @@ TEST(Line, AllowsForTheLastTrainsOfGroupsThatHaveEnded) {
   }
 }
 
+TEST(Line, LetsNoTrainCatchUpWithOneThatLeftLate) {
+  const Hop hop{Hop::Kind::kPlant, 60, 6000};
+  Line line(hop);
+  const Time now{1000s};
+  const wire::DepartureStamp left_at = line.carry(now, 32.0 * wire::kMaxPayload);
+  const Duration gap = line.open_at(now, Haste::kStarting) - now;
+  *left_at = kNever;
+  EXPECT_GT(line.open_at(now + 10ms, Haste::kStarting), now + 10ms);
+  *left_at = now + 11ms;
+  EXPECT_GE(line.open_at(now + 11ms, Haste::kStarting), now + 10ms + gap);
+}
+
 }  // namespace
 }  // namespace kvod::transport

@@ -168,7 +168,9 @@ Trains PrivateFlow::take(const Turn& turn) {
     }
   }
   Trains trains = request_ != nullptr ? requests_.cut(now, *request_, most) : cut_film(now, most);
-  if (hop_.to_boxes()) receiver_.line.carry(now, bytes_of(trains));
+  if (hop_.to_boxes() && !trains.empty()) {
+    trains.back().left_at = receiver_.line.carry(now, bytes_of(trains));
+  }
   return trains;
 }
 
