@@ -1,35 +1,21 @@
 #pragma once
 
-#include <algorithm>
-#include <ctime>
-#include <utility>
-
-#include "base/core/time.h"
+#include "base/os/thread_times.h"
 
 namespace kvod::io {
 
-// How much of its time the calling thread has spent at work of late.
+// The share of the time that the process's busiest thread runs or waits for a processor. It rises
+// before anything is late, and it allows for a machine that is shared.
 class StrainMeter {
  public:
-  // To be called many times a second.
-  double read(Time now) {
-    timespec clock{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
-    const Duration used =
-        std::chrono::seconds(clock.tv_sec) + std::chrono::nanoseconds(clock.tv_nsec);
-    const Seconds worked = to_seconds(used - std::exchange(used_, used));
-    const Seconds passed = to_seconds(now - std::exchange(read_at_, now));
-    share_ += (worked - share_ * passed) / std::max(passed, kMemory);
-    return share_;
-  }
+  using Threads = std::map<std::string, os::ThreadTimes>;
+
+  // Since the last call.
+  double read(Time now, Threads threads);
 
  private:
-  // Thousands of refused boxes may be trying again, and a slower meter would let them all in.
-  static constexpr Seconds kMemory = 0.3;
-
-  Duration used_{};
+  Threads last_;
   Time read_at_;
-  double share_ = 0;
 };
 
 }  // namespace kvod::io

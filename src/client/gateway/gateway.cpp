@@ -71,7 +71,7 @@ std::unique_ptr<boost::asio::ssl::context> load_certificate(const cluster::Node&
 
 // The encoders are left out: their work waits its turn, and no moving picture waits for it.
 Pressure::Demand read_demand(const std::string& link, const Workers& encoders) {
-  Pressure::Demand demand = Pressure::read_threads();
+  Pressure::Demand demand = os::read_thread_times();
   for (const pid_t id : encoders.thread_ids()) demand.erase(std::to_string(id));
   demand[Pressure::kLink] = Pressure::read_link(link);
   return demand;

@@ -4,22 +4,6 @@
 
 namespace kvod::gateway {
 
-// The file is described in the kernel's Documentation/scheduler/sched-stats.rst.
-Pressure::Demand Pressure::read_threads() {
-  Demand demand;
-  std::error_code out_of_descriptors;
-  for (const auto& thread :
-       std::filesystem::directory_iterator("/proc/self/task", out_of_descriptors)) {
-    std::int64_t running = 0;
-    std::int64_t waiting = 0;
-    if (std::ifstream(thread.path() / "schedstat") >> running >> waiting) {
-      demand[thread.path().filename()] = {std::chrono::nanoseconds(running),
-                                          std::chrono::nanoseconds(waiting)};
-    }
-  }
-  return demand;
-}
-
 Pressure::Times Pressure::read_link(const std::filesystem::path& interface) {
   double mbit_s = 0;
   double bytes = 0;

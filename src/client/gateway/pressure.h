@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "base/core/time.h"
+#include "base/os/thread_times.h"
 
 namespace kvod::gateway {
 
@@ -14,15 +14,11 @@ namespace kvod::gateway {
 // their cores each look light, so the share of all the cores that is in use counts too.
 class Pressure {
  public:
-  struct Times {
-    Duration running;
-    Duration waiting{};
-  };
+  using Times = os::ThreadTimes;
   using Demand = std::map<std::string, Times>;  // each thread's, so far
 
   static constexpr const char* kLink = "link";
 
-  static Demand read_threads();
   // From a folder such as /sys/class/net/eth0. An interface that states no speed is never busy.
   static Times read_link(const std::filesystem::path& interface);
 

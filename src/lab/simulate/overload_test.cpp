@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <list>
 #include <ranges>
 
 #include "lab/simulate/faults.h"
@@ -45,6 +46,30 @@ controls_per_hour = 0
 controls = []
 )";
 
+// The budgets would take twice the audience, and the processors can take half of it.
+constexpr std::string_view kHub = R"(
+name = "hub"
+seed = 5
+duration_s = 60
+fault = [{ at_s = 35, for_s = 3, kind = "pause", target = "access:0" }]
+cluster = { servers = 3, access_nodes = 5, server_streams = 2000, access_streams = 600, synch_buffer_s = 2000, box_buffer_s = 4 }
+catalog = { titles = 200, length_s = 3000, bitrate_kbps = 60 }
+
+[[audience]]
+name = "evening"
+viewers = 1000
+arrive_s = [0, 30]
+titles = { ranks = [1, 200], zipf = 0.5 }
+start = { at_s = 1000 }
+
+[[event]]
+at_s = 30
+over_s = 15
+audience = "evening"
+viewers = 1000
+control = { kind = "skip", by_s = [-600, -60] }
+)";
+
 // Works in turns, as a daemon's loop does: all the film and link messages that wait, some of the
 // boxes' messages, whose backlog it skips, and the timers. Costs and queues are those of a real
 // node, for a twentieth of its viewers, so normal play keeps it about two thirds busy.
@@ -83,6 +108,7 @@ class Processor final : public wire::Endpoint {
                          kByte * (sent.total() - sent_.total()) +
                          kParityByte * (sent.parity - sent_.parity);
     sent_ = sent;
+    note_strain(now, to_duration(work / share_(to_seconds(now - began_))));
     free_at_ = now + std::max<Duration>(to_duration(work / share_(to_seconds(now - began_))), 4ms);
   }
 
@@ -102,6 +128,14 @@ class Processor final : public wire::Endpoint {
   static constexpr Seconds kByte = 0.16e-6;
   static constexpr Seconds kParityByte = 1e-6;
 
+  void note_strain(Time now, Duration takes) {
+    if (now >= weighed_at_ + 100ms) {
+      const Duration passed = now - std::exchange(weighed_at_, now);
+      node_.note_strain(now, to_seconds(std::exchange(at_work_, {})) / to_seconds(passed));
+    }
+    at_work_ += takes;
+  }
+
   std::size_t read(Time now, Queue& queue, std::size_t most) {
     const std::size_t count = std::min(queue.size(), most);
     for (std::size_t i = 0; i < count; ++i, queue.pop_front()) {
@@ -115,6 +149,8 @@ class Processor final : public wire::Endpoint {
   Time began_;
   Time free_at_{};
   Time behind_since_{};
+  Time weighed_at_{};
+  Duration at_work_{};  // since then
   Queue from_boxes_;
   Queue from_servers_;
   transport::Traffic sent_;
@@ -123,10 +159,16 @@ class Processor final : public wire::Endpoint {
 class Overload : public testing::Test {
  protected:
   Report run(const Processor::Share& share, std::string_view more = "") {
+    return run(std::string(kNeighborhood).append(more), share);
+  }
+
+  Report run(std::string_view scenario, const Processor::Share& share) {
     return simulate(
-        parse_scenario(std::string(kNeighborhood).append(more), {}), scratch_.path(),
+        parse_scenario(std::string(scenario), {}), scratch_.path(),
         [this](Seconds, const Progress& progress) { after_.push_back(progress); },
-        [&](Nodes& nodes) { processor_.emplace(nodes.access.front()->host(), share); });
+        [&](Nodes& nodes) {
+          for (const auto& node : nodes.access) processors_.emplace_back(node->host(), share);
+        });
   }
 
   void expect_well_from(std::size_t second) const {
@@ -138,7 +180,7 @@ class Overload : public testing::Test {
   }
 
   Scratch scratch_;
-  std::optional<Processor> processor_;
+  std::list<Processor> processors_;
   std::vector<Progress> after_{{}};  // so many seconds
 };
 
@@ -165,6 +207,14 @@ TEST_F(Overload, APausedNodeTakesAllItsBoxesBackWithoutSinking) {
          target = "access:0")");
   EXPECT_GT(after_[25].stalls, 0);
   expect_well_from(34);
+}
+
+TEST_F(Overload, NodesThatAreAllShortOfTimeBearAStormAndThePauseOfOne) {
+  run(kHub, [](Seconds) { return 0.35; });
+  EXPECT_GT(after_[30].watching, 180);
+  EXPECT_LT(after_.back().gap_frames, 25 * after_[30].watching) << "a second for each viewer";
+  EXPECT_EQ(after_.back().gap_frames, after_[48].gap_frames);
+  EXPECT_EQ(after_.back().stalls, after_[48].stalls);
 }
 
 }  // namespace

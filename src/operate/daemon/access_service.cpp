@@ -120,7 +120,7 @@ class AccessService final : public Service {
   }
   void undrain() override { node_.undrain(); }
   void set_budget(double streams) override { node_.set_budget(streams); }
-  void note_strain(double share) override { node_.note_strain(share); }
+  void note_strain(Time now, double share) override { node_.note_strain(now, share); }
   Seconds buffered() const override { return node_.buffered(); }
   std::vector<Seconds> take_merge_times() override { return node_.take_merge_times(); }
 

@@ -29,8 +29,8 @@ class Service {
   virtual void set_budget(double streams) = 0;
   virtual void directory_changed() {}
   virtual bool hears(ServerId) const { return false; }
-  // The share of its time that the loop has spent at work of late.
-  virtual void note_strain(double /*share*/) {}
+  // The share of the time since the last call that the busiest thread ran or waited to.
+  virtual void note_strain(Time /*now*/, double /*share*/) {}
 
   // Holds at least `trouble` (why it cannot serve; null if it can), `draining` and `drained`.
   virtual Json status(Time now) const = 0;

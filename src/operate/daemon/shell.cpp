@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 using cluster::Role;
 
 constexpr Duration kTick = 20ms;
+constexpr Duration kWeighEvery = 100ms;
 // Half of what one can send. Workers beyond the need only add wake-ups.
 constexpr double kKbpsPerWorker = 12e6;
 constexpr double kKbpsPerReader = 16e6;
@@ -107,11 +108,15 @@ void Shell::run(Service& service) {
                     {{node.name.to_string(), node.folder, node.name.role != Role::kServer}});
   io::Timer tick(loop_, [&](Time now) {
     if (harness_) harness_->sample(service.buffered());
-    service.note_strain(strain_.read(now));
     close_seconds(service, now);
     tick.set(now + kTick);
   });
   tick.set(started_);
+  io::Timer weigh(loop_, [&](Time now) {
+    service.note_strain(now, strain_.read(now, os::read_thread_times()));
+    weigh.set(now + kWeighEvery);
+  });
+  if (node.name.role == Role::kAccess) weigh.set(started_);
   const io::StopSignals signals(loop_, [this](Time) { loop_.stop(); });
   const AdminServer admin(node.second_address(), keys, {loop_, directory(), service, [&](Time now) {
                                                           return status(service, now);

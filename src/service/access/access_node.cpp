@@ -18,11 +18,6 @@ using namespace std::chrono_literals;
 constexpr std::size_t kDrainBeats = 200;
 constexpr Duration kDrainGrace = 3s;  // for the last box to move before the beacon moves it
 
-// Beyond this share of its thread's time it admits nobody. To wait until it ran late would leave
-// nothing for a storm of controls, and a late node is asked for more repairs, and gets later.
-constexpr double kMostStrain = 0.75;
-constexpr std::size_t kStrainingCrowd = 100;  // with fewer, it is not they that keep it at work
-
 transport::Hop plant_of(const Config& config) {
   return {transport::Hop::Kind::kPlant, config.streams, config.bitrate_kbps, config.groups};
 }
@@ -84,10 +79,6 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   void receive(Time now, Address from, const wire::Placed& packets) {
     wake(now);
     fetcher_.receive(now, from, packets);
-  }
-
-  void note_strain(double share) {
-    strained_ = share > kMostStrain && sessions_.size() >= kStrainingCrowd;
   }
 
   void overwhelmed() {
@@ -222,7 +213,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
 
   void beat(Time now) {
     gauges_.review(now, now - std::exchange(beat_at_, now + Beacon::kPeriod));
-    sessions_.set_busy(cpu_.is_limited() || strained_);
+    sessions_.set_busy(cpu_.is_limited() || gauges_.processors().is_spent());
+    sessions_.set_full(gauges_.processors().is_full(sessions_.size()));
     links_.review(now, directory_);
     upstream_.review_beacons(now);
     health_.review(now, cpu_.is_late());
@@ -321,7 +313,6 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
 
   Time now_ = kNever;
   Time beat_at_{};
-  bool strained_ = false;
   std::size_t drain_batch_ = 0;
   Time retire_at_ = kNever;
   std::uint64_t feedback_datagrams_ = 0;
@@ -340,7 +331,7 @@ void AccessNode::receive_placed(Time now, Address from, const wire::Placed& pack
   state_->receive(now, from, packets);
 }
 void AccessNode::overwhelmed(Time /*now*/) { state_->overwhelmed(); }
-void AccessNode::note_strain(double share) { state_->note_strain(share); }
+void AccessNode::note_strain(Time now, double share) { state_->gauges().note_strain(now, share); }
 void AccessNode::advance(Time now) { state_->advance(now); }
 Time AccessNode::deadline() const { return state_->deadline(); }
 void AccessNode::drain(Time /*now*/) { state_->drain(); }

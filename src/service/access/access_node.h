@@ -95,8 +95,8 @@ class AccessNode final : public wire::Endpoint {
   void drop_previous_billing_key(Time now);
   void undrain();
   void set_budget(double streams);
-  // The share of its time that its thread has spent at work of late.
-  void note_strain(double share);
+  // The share of the time since the last call that its busiest thread ran or waited to.
+  void note_strain(Time now, double share);
   // For a node with flash: what the cluster watches most, and what this node has to add to that.
   void follow(Time now, const flash::Ranking& ranking);
   flash::Viewings take_viewings();

@@ -24,20 +24,22 @@ TEST_F(Node, AdmitsAViewerAndSendsALeadAndThenNormalPlay) {
 
 TEST(StrainedNode, TakesNoNewcomerBeforeItIsLateUnlessItsViewersAreFew) {
   Cluster cluster(300);
-  cluster.run(300ms);
-  cluster.node->note_strain(0.9);
+  const auto strain = [&](double share, Duration length) {
+    for (const Time until = cluster.now + length; cluster.now < until; cluster.run(100ms)) {
+      cluster.node->note_strain(cluster.now, share);
+    }
+  };
+  strain(0.9, 2s);
   for (std::uint64_t subscriber = 1; subscriber <= 100; ++subscriber) {
     cluster.viewer(subscriber, 100, 20ms);
   }
   cluster.run(1s);
   ASSERT_EQ(cluster.status().sessions, 100);
 
-  cluster.node->note_strain(0.9);
-  cluster.run(100ms);
+  strain(0.9, 200ms);
   EXPECT_EQ(cluster.viewer(101, 100).status.refusal(), "the service is busy");
   EXPECT_EQ(cluster.status().capacity, 300) << "those who are in lose nothing";
-  cluster.node->note_strain(0.7);
-  cluster.run(100ms);
+  strain(0.7, 7s);
   EXPECT_EQ(cluster.viewer(102, 100).status.granted(), 1);
 }
 

@@ -33,19 +33,28 @@ void Gauges::set_budget(double streams) {
   link_.set_budget(streams);
 }
 
+void Gauges::note_strain(Time now, double strain) {
+  const sharing::AccessFigures figures = policy_.figures(now);
+  processors_.note(now, strain,
+                   {figures.reserved_streams - figures.starting_streams, figures.starting_streams,
+                    sessions_.size(), limits_.peers.size(), cpu_.is_late()});
+}
+
 void Gauges::review(Time now, Duration lag) {
   panel_.recruit();
   transport::LinkMeter::Orders orders = link_.advance(now, sender_.link_use(), panel_.witnesses());
   cpu_.note_lag(lag);
   if (cpu_.is_late()) {
     cpu_.lower({limits_.streams, policy_.figures(now).free_in_fair_share, sessions_.size(),
-                !limits_.peers.empty()});
+                !limits_.peers.empty(), processors_.is_spent()});
   }
-  orders.capacity = std::min(orders.capacity, cpu_.capacity());
+  orders.padding = std::min(orders.padding, processors_.allowance().with_starts);
+  // The sender keeps the link's pace, since a late node must send much in each of its few turns.
   sender_.follow(orders);
   sharing::AccessLimits limits = limits_of(config_, directory_);
-  limits.streams = orders.capacity;
+  limits.streams = std::min(orders.capacity, cpu_.capacity());
   limits.impairment = std::max(0.0, config_.streams - limits.streams);
+  limits.allowance = processors_.allowance();
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

@@ -2,6 +2,7 @@
 
 #include "protocol/transport/measure/cpu_meter.h"
 #include "service/access/echo_panel.h"
+#include "service/access/processor_limit.h"
 
 namespace kvod::access {
 
@@ -17,6 +18,8 @@ class Gauges {
   void set_budget(double streams);
   // Every 50 ms or so. `lag`: how long after its time this call has come.
   void review(Time now, Duration lag);
+  void note_strain(Time now, double strain);
+  const ProcessorLimit& processors() const { return processors_; }
   EchoPanel& panel() { return panel_; }
   const EchoPanel& panel() const { return panel_; }
 
@@ -31,6 +34,7 @@ class Gauges {
   transport::Sender& sender_;
   sharing::AccessPolicy& policy_;
   transport::CpuMeter& cpu_;
+  ProcessorLimit processors_;
   transport::LinkMeter link_;
   EchoPanel panel_;
   sharing::AccessLimits limits_;  // that policy was last given

@@ -48,7 +48,8 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
   } else {
     const bool shut =
         !accepting || (want.homecoming() && (shuns_(title->id) || lacks_holders_(title->id)));
-    begin(now, caller, want, *title, shut ? Door::kShut : busy() ? Door::kBusy : Door::kOpen);
+    const bool no_room = busy() || (full_ && !want.homecoming());
+    begin(now, caller, want, *title, shut ? Door::kShut : no_room ? Door::kBusy : Door::kOpen);
   }
 }
 

@@ -53,6 +53,8 @@ class Sessions {
   // It takes no newcomer until it has caught up with the viewers that it has.
   void set_busy(bool busy) { busy_ = busy; }
   bool busy() const { return busy_; }
+  // It takes no newcomer, but boxes may still come home.
+  void set_full(bool full) { full_ = full; }
 
   const Session* find(ScreenId screen) const;
   const Session* find(ViewerId viewer) const;
@@ -111,6 +113,7 @@ class Sessions {
   RefusalLog refusals_;
   Harm harm_;
   bool busy_ = false;
+  bool full_ = false;
   bool cut_off_ = false;
   std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };
   std::function<bool(TitleId)> shuns_ = [](TitleId) { return false; };

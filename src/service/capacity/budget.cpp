@@ -26,10 +26,17 @@ bool Budget::admits(Priority priority, double before) const {
   // What a failure has missed is leased again beside the streams that go on, for a few seconds.
   const double catching_up =
       priority == Priority::kFailover ? (headroom() - kLeastHeadroom) / 2 : 0;
-  return reserved() <= std::max(before, ceiling(priority) + catching_up) + kRounding;
+  const double most = std::min(ceiling(priority) + catching_up, allowance_.reserved);
+  return reserved() <= std::max(before, most) + kRounding;
 }
 
-bool Budget::is_overdrawn() const { return unleased() < -kRounding; }
+bool Budget::is_overdrawn() const { return reserved() + starting() > streams_ + kRounding; }
+
+double Budget::unleased() const {
+  return std::min(streams_, allowance_.with_starts) - reserved() - starting();
+}
+
+double Budget::affordable() const { return std::min(unleased(), allowance_.reserved - reserved()); }
 
 // A tiny node that is full has no more than its headroom, and must still be able to start.
 bool Budget::can_start(StartRate rate) const {

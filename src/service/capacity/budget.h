@@ -1,5 +1,6 @@
 #pragma once
 
+#include "service/capacity/allowance.h"
 #include "service/capacity/ledger.h"
 #include "service/capacity/priority.h"
 
@@ -40,6 +41,7 @@ class Budget {
 
   void advance(Time now);
   void set_streams(double streams) { streams_ = streams; }
+  void set_allowance(Allowance allowance) { allowance_ = allowance; }
   // Controls may use `yielding` of it.
   void keep_for_failure(double streams, double yielding = 0) {
     for_failure_ = streams;
@@ -70,6 +72,8 @@ class Budget {
   double streams() const { return streams_; }
   double reserved() const { return lasting_.peak(); }
   double starting() const { return starts_.peak(); }
+  // What is neither leased nor beyond the allowance.
+  double affordable() const;
   double ceiling(Priority priority) const;
   double free_for(Priority priority) const { return ceiling(priority) - reserved(); }
   double pool() const { return pool_of(streams_ - for_failure_); }
@@ -80,9 +84,10 @@ class Budget {
  private:
   double headroom() const;
   double start_rate(double most) const;
-  double unleased() const { return streams_ - reserved() - starting(); }
+  double unleased() const;
 
   double streams_;
+  Allowance allowance_;
   Margins margins_;
   double for_failure_ = 0;
   double yielding_ = 0;

@@ -24,7 +24,8 @@ void Gauges::echoed(Time now, transport::Links::PeerId node, const transport::Li
 }
 
 void Gauges::advance(Time now, Duration lag) {
-  transport::LinkMeter::Orders orders = link_.advance(now, sender_.link_use(), delays_.size());
+  const transport::LinkMeter::Orders orders =
+      link_.advance(now, sender_.link_use(), delays_.size());
   disk_.advance(now);
   cpu_.note_lag(lag);
   if (cpu_.is_late()) {
@@ -32,9 +33,9 @@ void Gauges::advance(Time now, Duration lag) {
     cpu_.lower({load.capacity, load.for_newcomers, static_cast<std::size_t>(load.reserved),
                 directory_.servers.size() > 1});
   }
-  orders.capacity = std::min(orders.capacity, cpu_.capacity());
   sender_.follow(orders);
-  const double streams = std::min(orders.capacity, disk_.capacity() / stream_bytes_);
+  const double streams =
+      std::min({orders.capacity, cpu_.capacity(), disk_.capacity() / stream_bytes_});
   const sharing::ServerLimits limits{streams, static_cast<int>(directory_.servers.size()),
                                      std::max(0.0, budget_ - streams)};
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "service/capacity/allowance.h"
 #include "service/capacity/repair_share.h"
 #include "service/sharing/messages.h"
 #include "service/sharing/reading.h"
@@ -21,6 +22,7 @@ struct AccessLimits {
   std::vector<AccessId> peers;  // the others of its hub, which can take over its boxes
   bool restarted = false;       // so viewers may be about to come back
   double impairment = 0;        // the streams of its budget that it cannot carry for now
+  capacity::Allowance allowance;
 
   bool operator==(const AccessLimits&) const = default;
 };
@@ -100,6 +102,7 @@ struct AccessFigures {
   std::size_t viewers = 0;
   std::size_t waiting_controls = 0;
   double reserved_streams = 0;
+  double starting_streams = 0;    // of those
   double free_for_controls = 0;   // the streams that a control could still book on the plant
   double free_in_fair_share = 0;  // the same, if every peer were full
   std::size_t feeds = 0;

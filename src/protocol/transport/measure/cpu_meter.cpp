@@ -43,7 +43,7 @@ void CpuMeter::note_lag(Duration lag) {
 void CpuMeter::note_backlog() { lag_ += (kLongestLag - lag_) / 4; }
 
 void CpuMeter::lower(const Load& load) {
-  if (load.crowd < kCrowd) return;
+  if (load.crowd < kCrowd && !load.strains_it) return;
   const double surplus = load.free - kKeptFree * static_cast<double>(load.crowd);
   capacity_ = load.streams - std::max(0.0, surplus);
   if (load.has_peers && swamped_for_ > kShedFrom && swamped_for_ <= kShedUntil) capacity_ *= kShed;

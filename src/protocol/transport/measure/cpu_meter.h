@@ -17,6 +17,7 @@ class CpuMeter {
     double free = 0;        // of those
     std::size_t crowd = 0;  // its viewers, or a server's streams
     bool has_peers = false;
+    bool strains_it = false;  // it is known to be this load that holds the node up
   };
 
   // Every 50 ms or so: how long after its time that came.

@@ -19,6 +19,7 @@ Plant::Plant(const AccessLimits& limits, Streams& transport)
 
 void Plant::set_limits() {
   budget_.set_streams(limits_.streams);
+  budget_.set_allowance(limits_.allowance);
   hub_.follow_limits();
   keep_room();
 }
@@ -63,8 +64,8 @@ void Plant::count_guests(Film& film, double streams) {
 }
 
 double Plant::free_for_controls() const {
-  return std::min({budget_.free_for(Priority::kControl), hub_.ration(occupancy()),
-                   budget_.streams() - budget_.reserved() - budget_.starting()});
+  return std::min(
+      {budget_.free_for(Priority::kControl), hub_.ration(occupancy()), budget_.affordable()});
 }
 
 double Plant::free_in_fair_share(Priority priority) const {

@@ -1,0 +1,26 @@
+#include "base/io/strain_meter.h"
+
+#include <gtest/gtest.h>
+
+namespace kvod::io {
+namespace {
+
+using namespace std::chrono_literals;
+
+double strain_of(os::ThreadTimes loop, os::ThreadTimes worker) {
+  StrainMeter meter;
+  meter.read(Time{10s}, {{"1", {}}, {"2", {}}});
+  return meter.read(Time{11s}, {{"1", loop}, {"2", worker}});
+}
+
+TEST(StrainMeter, ReadsTheBusiestThreadWithItsWaits) {
+  EXPECT_DOUBLE_EQ(strain_of({100ms, 0ms}, {900ms, 0ms}), 0.9);
+  EXPECT_DOUBLE_EQ(strain_of({100ms, 800ms}, {100ms, 300ms}), 0.9);
+}
+
+TEST(StrainMeter, DoesNotBlameAProcessThatHardlyRunsForABusyMachine) {
+  EXPECT_LT(strain_of({20ms, 900ms}, {10ms, 500ms}), 0.2);
+}
+
+}  // namespace
+}  // namespace kvod::io

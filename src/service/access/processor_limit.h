@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <limits>
+
+#include "base/core/time.h"
+#include "service/capacity/allowance.h"
+
+namespace kvod::access {
+
+// How much more work an access node's processors have shown that they can take, judged by the
+// strain that its present work puts on them. That covers what it takes in as well as what it sends.
+// The limit only holds back what would add to the work: it takes no stream from anybody.
+class ProcessorLimit {
+ public:
+  static constexpr double kNone = std::numeric_limits<double>::infinity();
+
+  struct Load {
+    double reserved = 0;  // streams
+    double starting = 0;
+    std::size_t viewers = 0;
+    std::size_t peers = 0;
+    bool late = false;
+  };
+
+  // Several times a second. `strain`: the share of the time since the last call for which its
+  // busiest thread ran or waited for a processor.
+  void note(Time now, double strain, const Load& load);
+
+  const capacity::Allowance& allowance() const { return allowance_; }
+  // With more viewers it could not take over its share of a peer's.
+  bool is_full(std::size_t viewers) const { return static_cast<double>(viewers) >= most_viewers_; }
+  // It has next to nothing to spare.
+  bool is_spent() const { return spent_; }
+  double strain() const { return strain_; }
+
+ private:
+  Time noted_at_;
+  double strain_ = 0;  // these three are brief means, and the next two longer ones
+  double leased_ = 0;
+  double work_ = 0;
+  double reserved_ = 0;
+  double peak_ = 0;
+  capacity::Allowance allowance_;
+  double most_viewers_ = kNone;
+  bool spent_ = false;
+};
+
+}  // namespace kvod::access

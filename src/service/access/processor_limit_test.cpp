@@ -1,0 +1,57 @@
+#include "service/access/processor_limit.h"
+
+#include <gtest/gtest.h>
+
+namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Processors : public testing::Test {
+ protected:
+  void bear(double strain, const ProcessorLimit::Load& load, Duration length = 20s) {
+    for (const Time until = now + length; now < until;) limit.note(now += 100ms, strain, load);
+  }
+
+  Time now{1000s};
+  ProcessorLimit limit;
+};
+
+TEST_F(Processors, LimitNothingWhileTheyAreNearlyIdleOrTheViewersAreFew) {
+  bear(0.15, {.reserved = 4000, .viewers = 4000, .peers = 1});
+  EXPECT_EQ(limit.allowance(), capacity::Allowance{});
+  EXPECT_FALSE(limit.is_full(4000));
+  bear(1, {.reserved = 20, .viewers = 20, .peers = 1, .late = true});
+  EXPECT_EQ(limit.allowance(), capacity::Allowance{});
+  EXPECT_FALSE(limit.is_full(20));
+}
+
+TEST_F(Processors, AllowLessAsTheStrainRises) {
+  bear(0.4, {.reserved = 1000, .viewers = 1000});
+  EXPECT_GT(limit.allowance().reserved, 2000);
+  bear(0.8, {.reserved = 1000, .viewers = 1000});
+  EXPECT_LT(limit.allowance().reserved, 1200);
+}
+
+TEST_F(Processors, StillAllowStartsWhenTheyAreSpentButHardlyAnyMoreStreams) {
+  bear(1, {.reserved = 1000, .viewers = 1000, .late = true});
+  EXPECT_LT(limit.allowance().reserved, 1060);
+  EXPECT_GT(limit.allowance().with_starts, 1200);
+}
+
+TEST_F(Processors, KeepRoomForTheirShareOfAPeersViewers) {
+  bear(0.6, {.reserved = 1000, .viewers = 1000, .peers = 15});
+  EXPECT_FALSE(limit.is_full(1000));
+  bear(0.6, {.reserved = 1000, .viewers = 1000, .peers = 1});
+  EXPECT_TRUE(limit.is_full(1000));
+}
+
+TEST_F(Processors, LetNoCrowdInDuringALull) {
+  bear(0.8, {.reserved = 100, .viewers = 100, .peers = 4});
+  bear(0.5, {.reserved = 100, .viewers = 100, .peers = 4}, 6s);
+  EXPECT_FALSE(limit.is_full(100));
+  EXPECT_TRUE(limit.is_full(120));
+}
+
+}  // namespace
+}  // namespace kvod::access
