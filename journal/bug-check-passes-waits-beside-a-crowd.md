@@ -12,3 +12,5 @@
 **Cost.** A pause now counts on the servers for as long as it lasts, as it does in admission. `plan` does not record who sits together, so it is the more lenient beside a crowd.
 
 **Test.** `Room.ACrowdThatSharesDoesNotFillItsHubForACommand`, and `Dockets.*`.
+
+The checker also blamed a refusal that came a second before a run's first fault, as in the swarm's evening 820170. Its readings counted that server as down already, and so kept no room for it. It now leaves out refusals whose readings reach the fault.

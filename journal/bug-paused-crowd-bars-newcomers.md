@@ -10,6 +10,8 @@
 
 **What failed, and wrong guesses.** Noting the node's mean at the pause fell on paper: it includes the repair leases of those who have paused already, and so rises to a whole stream again.
 
-**Cost.** A viewer who comes to a node already paused, after a failure, still counts for a whole stream there.
+At first a viewer who came to a node already paused counted for a whole stream. A tester restarted a node under a paused crowd of 120, which then held 120 of the servers' streams from everybody. Such a viewer now counts as sharing with those who are paused at the same place.
 
-**Test.** `Hub.ACrowdThatPausesLeavesNewcomersAsMuchRoomAsWhenItPlayed`.
+**Cost.** A crowd that scatters when it plays again takes more than it counted for, and has the room for a failure for that.
+
+**Test.** `Hub.ACrowdThatPausesLeavesNewcomersAsMuchRoomAsWhenItPlayed` and `Hub.ACrowdThatComesPausedFromAnotherNodeCountsAsOneThatPausedHere`.

@@ -429,6 +429,10 @@ TEST_F(Room, ARefusalNeedsAClusterThatIsNotFarFromFull) {
   EXPECT_EQ(broken(), "");
   servers_send(300);
   EXPECT_EQ(broken(), "refusal");
+
+  servers_send(400);
+  fail("server:0", 0.9, 1);
+  EXPECT_EQ(broken(), "") << "the room that was kept for a failure was needed a moment later";
 }
 
 class Sharing : public Check {

@@ -246,7 +246,9 @@ class Judge {
   // A history does not say which node refused, so all must have had room. After a failure the room
   // for the next is kept first.
   std::optional<std::string> needless_refusal(const Suspicion& suspicion) const {
-    if (!facts_ || (!outages_.empty() && outages_.front().from <= suspicion.until)) return {};
+    // The readings that it looks at reach that far, and a fault in them spoils them.
+    const Seconds read_until = suspicion.until + 2;
+    if (!facts_ || (!outages_.empty() && outages_.front().from <= read_until)) return {};
     double most = 0;
     for (auto second = static_cast<int>(suspicion.violation.t); second <= suspicion.until + 1;
          ++second) {

@@ -121,6 +121,16 @@ TEST_F(Hub, ACrowdThatPausesLeavesNewcomersAsMuchRoomAsWhenItPlayed) {
   for (int count = 0; count < 20; ++count) ASSERT_TRUE(admits(0));
 }
 
+TEST_F(Hub, ACrowdThatComesPausedFromAnotherNodeCountsAsOneThatPausedHere) {
+  join(2);
+  const double idle = region.server.load().for_newcomers;
+  for (int viewer = 101; viewer <= 200; ++viewer) {
+    region.press(0, viewer, Mode::kPause, 700 + viewer / 50.0, 8, Standing::kAdmitted);
+  }
+  region.run(4s);
+  EXPECT_NEAR(region.server.load().for_newcomers, idle, 15);
+}
+
 TEST_F(Hub, KeepsTheRoomOfBoxesThatFellSilentForAFewMinutes) {
   join(2);
   while (admits(viewers % 2)) {
@@ -181,6 +191,16 @@ TEST_F(Hub, ServersKeepRoomForATitleOnFlashUnlessThePeerHasThatVeryTitle) {
   stock(1, 1, 1);
   region.run(40s);
   EXPECT_NEAR(region.server.load().for_newcomers, idle, 1);
+}
+
+TEST(DeadDrive, LeavesNoFilmThatTheNodeOnlyThinksItHolds) {
+  Region region(100, {.streams = 600, .synch_buffer = 3000});
+  AccessPolicy& policy = region.nodes[0].policy;
+  policy.set_resident(region.now, kFilm.id, Track::kPlay, true);
+  for (int viewer = 1; viewer <= 30; ++viewer) region.press(0, viewer, Mode::kPlay, 100);
+  policy.set_resident(region.now, kFilm.id, Track::kPlay, false);
+  region.run(5s);
+  EXPECT_TRUE(region.nodes[0].buffer.contains(kFilm.timeline.block_from(105)));
 }
 
 TEST(StreamLease, CountsForOneStreamHoweverFarAheadItsPiecesAre) {

@@ -39,6 +39,7 @@ void Exposure::count(const Viewer& viewer, int change) {
     streams += (in_crowd ? 0 : 1) + (viewer.box.hears_groups ? 0 : 1);
   }
   if (viewer.mode == Mode::kPause) {
+    others_at(viewer.film->pauses, place_of(viewer.position(viewer.since)), change);
     paused_ += change * viewer.cost.plant;
     if (viewer.cost.in_crowd) in_crowds_ += change;
   }

@@ -24,6 +24,12 @@ inline constexpr Seconds kJitter = 0.1;
 // So much of a box's room is worth using for any stream or patch.
 inline constexpr Seconds kAlwaysUsefulRoom = 45;
 
+// Viewers who watched together pause within about so much film of each other.
+inline std::int64_t place_of(Seconds position) {
+  constexpr Seconds kSamePlace = 16;
+  return static_cast<std::int64_t>(std::floor(position / kSamePlace));
+}
+
 struct Film;
 
 // The blocks that one viewer takes from the virtual stream at this phase.
@@ -67,8 +73,7 @@ struct Deferred {
   Time turn;
 };
 
-// What a viewer took of each hop when it last played, sharing included, and so will want back. One
-// that has yet to play here may share nothing.
+// What a viewer took of each hop when it last played, sharing included, and so will want back.
 struct Cost {
   double plant = 1;
   double servers = 1;
@@ -92,7 +97,7 @@ struct Viewer {
   bool catches_up = false;
   capacity::Lease asks;  // for repair, and for a scan's pictures
   capacity::Lease standby;
-  Cost cost;  // may change only while it plays
+  Cost cost;  // may not change while it is counted as paused
   std::optional<Request> request;
   std::optional<Deferred> deferred;  // only beside a request that restores its picture
   std::optional<bool> leads;         // the planner's advice
@@ -188,6 +193,7 @@ struct Film {
   std::vector<Viewer*> viewers;
   std::vector<Viewer*> asking;                      // whose requests wait for a server's answer
   absl::flat_hash_map<std::int64_t, int> clusters;  // playing viewers, by second of phase
+  absl::flat_hash_map<std::int64_t, int> pauses;    // paused viewers, by `place_of` their position
   absl::flat_hash_map<std::pair<AccessId, std::int64_t>, int> clusters_by_home;
 
   std::vector<VirtualStream> streams;  // foremost first

@@ -33,6 +33,13 @@ Cost cost_of(const Viewer& viewer, Time now) {
           .in_crowd = riders > kCrowd};
 }
 
+// One who comes from another node already paused is taken to have shared with those at its place.
+Cost cost_of_arrival(const Film& film, Seconds position) {
+  const auto others = film.pauses.find(place_of(position));
+  const int company = 1 + (others == film.pauses.end() ? 0 : others->second);
+  return {.plant = 1.0 / company, .servers = 1.0 / company, .in_crowd = company > kCrowd};
+}
+
 // Whether the first film that the viewer lacks is on a stream that goes on, for it alone.
 bool begins_alone(const Passenger& passenger, const Timetable& timetable, Time now) {
   const Film& film = *passenger.viewer->film;
@@ -267,7 +274,11 @@ Outcome Starter::stand(Viewer& viewer, Terms terms, Time now) {
     picture = Phase::passing(viewer.position(now), now);
   }
 
-  if (viewer.plays()) viewer.cost = cost_of(viewer, now);
+  if (viewer.plays()) {
+    viewer.cost = cost_of(viewer, now);
+  } else if (!viewer.admitted && viewer.command == 0) {
+    viewer.cost = cost_of_arrival(film, picture.position_at(now));
+  }
 
   double rise = 0;
   {

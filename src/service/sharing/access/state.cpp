@@ -253,6 +253,8 @@ void AccessPolicy::State::set_resident(Time now, TitleId title, Track track, boo
   Film* film = find(title);
   if (film == nullptr || std::exchange(film->resident[raw(track)], resident) == resident) return;
   film->unfilled[raw(track)] = {};
+  // What has been granted since its last regrouping counts on the drive.
+  if (track == Track::kPlay && !resident) film->holds.clear();
   for (Viewer* viewer : film->viewers) {
     const Mode reads = track == Track::kPlay ? Mode::kPlay : Mode::kScan;
     if (resident) {
