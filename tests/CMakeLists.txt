@@ -7,7 +7,6 @@ set(untimed architecture audit_checks captions check damaged_masters flash_plan 
 # These start first. Each share of a file runs beside the others, and should take under two minutes.
 set(long audit awkward_films bad_night films hls hosts ingest ingest_pictures ingest_timing
          ingest_tracks long_pause operating plan rtsp run subscribers viewings watch web web_faults)
-set(shares_of_alarms 2)
 set(shares_of_bad_night 2)
 set(shares_of_catalog 3)
 set(shares_of_catalog_upkeep 3)
@@ -26,6 +25,9 @@ set(shares_of_plan 3)
 set(shares_of_restore 3)
 set(shares_of_rtsp 4)
 set(shares_of_run 3)
+set(shares_of_troubles_of_disks 2)
+set(shares_of_troubles_of_networks 3)
+set(shares_of_troubles_of_the_store 2)
 set(shares_of_upgrade 2)
 set(shares_of_viewings 3)
 

@@ -1,121 +1,13 @@
-"""Faults that `kvod status`, the metrics and the logs must tell of for as long as they last."""
+"""What the logs and `kvod doctor` say of a node that cannot start."""
 
 import json
 import os
-import re
-import shlex
-import signal
 import subprocess
-import time
-from pathlib import Path
 
 import pytest
 
-from film_checks import make_small_film
-from harness import KVOD, Cluster, kvod, wait_until, write_cluster_file
-from viewing import TITLE, Watcher, sessions
-
-APART = ["unshare", "-rn", "sh", "-c", 'PATH=$PATH:/usr/sbin; ip link set lo up && exec "$@"', "sh"]
-ADMIN_PATH = {**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin"}
-
-
-class Walled(Cluster):
-    """A cluster in a network namespace of its own, whose firewall the test sets."""
-
-    def __init__(self, folder):
-        super().__init__(folder / "state", under=APART)
-        self.enter = ["nsenter", "-t", str(self.up.pid), "-U", "-n", "--preserve-credentials"]
-        program = folder / "kvod"
-        program.write_text(f'#!/bin/sh\nexec {shlex.join([*self.enter, KVOD])} "$@"\n')
-        program.chmod(0o755)
-        self.program = str(program)
-
-    def drop(self, *matches):
-        rules = "".join(f"{match} drop; " for match in matches)
-        table = f"table ip t {{ chain c {{ type filter hook input priority 0; {rules}}}; }}"
-        subprocess.run([*self.enter, "nft", "-f", "-"], input=f"flush ruleset\n{table}\n",
-                       text=True, check=True, env=ADMIN_PATH)
-
-    def ip(self, node):
-        return self.nodes[node]["address"].split(":")[0]
-
-    def metric(self, node, name, label=""):
-        url = f"http://{self.nodes[node]['second_address']}/metrics"
-        text = subprocess.run([*self.enter, "curl", "-sf", "--noproxy", "*", url],
-                              capture_output=True, text=True, check=True).stdout
-        [value] = re.findall(rf"^kvod_{name}{{.*{label}.*}} (\S+)$", text, re.M)
-        return float(value)
-
-    def has_fault(self, node, kind):
-        return any(trouble["kind"] == kind and trouble["fault"]
-                   for trouble in self.status(node).get("troubles", []))
-
-    def assert_lasting(self, node, kind, polls=4):
-        wait_until(lambda: self.has_fault(node, kind), 120)
-        for _ in range(polls):
-            time.sleep(1)
-            assert self.has_fault(node, kind) and self.metric(node, "faults") > 0
-        self.kvod("status", expect=1)
-
-    def assert_clears(self, node):
-        self.wait_until_healthy()
-        wait_until(lambda: self.metric(node, "faults") == 0)
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    with Walled(tmp_path) as running:
-        yield running
-
-
-def test_a_server_that_no_access_node_reaches_has_a_fault(cluster):
-    server = cluster.ip("server:0")
-    cluster.drop(f"ip saddr {server} meta l4proto udp", f"ip daddr {server} meta l4proto udp")
-    cluster.assert_lasting("server:0", "cut_off")
-    cluster.drop()
-    cluster.assert_clears("server:0")
-
-
-def test_a_gateway_that_cannot_reach_the_store_has_a_fault(cluster):
-    cluster.drop("tcp dport 7400")
-    cluster.assert_lasting("gateway:0", "store_unreachable", polls=2)
-    cluster.drop()
-    cluster.assert_clears("gateway:0")
-
-
-def test_servers_export_a_member_that_is_down(cluster):
-    def faulty():
-        return [cluster.metric("server:1", "store_member_faulty", f"store:{n}") for n in range(3)]
-
-    cluster.signal("store:1", signal.SIGSTOP)
-    try:
-        wait_until(lambda: faulty() == [0, 1, 0])
-    finally:
-        cluster.signal("store:1", signal.SIGCONT)
-    wait_until(lambda: faulty() == [0, 0, 0])
-
-
-def test_viewers_with_no_picture_are_a_fault_until_they_have_one(cluster, tmp_path):
-    cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 180), "--name", TITLE)
-    for subscriber in range(1, 5):
-        Watcher(cluster, subscriber, Path(os.devnull), "--node", 0, "--start", 500 * subscriber)
-    servers = ", ".join(cluster.ip(f"server:{number}") for number in range(3))
-    cluster.drop(f"ip saddr {{ {servers} }} udp length > 1000")
-
-    def faulty():
-        return [node for node in cluster.json("status", expect=None)["nodes"]
-                if any(one["kind"] == "no_picture" and one["fault"]
-                       for one in node.get("troubles", []))]
-
-    wait_until(lambda: sum(node["boxes"]["without_picture"] for node in faulty()) >= 3, 120)
-    for _ in range(12):
-        time.sleep(1)
-        assert faulty()
-    assert any("no picture" in session["why"] for session in sessions(cluster))
-    cluster.drop()
-    cluster.assert_clears("access:0")
-    wait_until(lambda: len(sessions(cluster)) == 4 and
-               not any(session["no_picture"] for session in sessions(cluster)))
+from harness import KVOD, kvod, write_cluster_file
+from walled import ADMIN_PATH, APART
 
 
 def test_the_line_that_says_why_a_node_exits_is_json(tmp_path):

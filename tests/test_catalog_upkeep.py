@@ -89,8 +89,8 @@ def test_a_replace_makes_a_film_anew_for_a_new_key_or_a_lower_rate(machines, tmp
         return machines.json("ingest", film, *flags)["work"] != "already there"
 
     assert not is_made_anew("--replace")
-    for step in "--rotate", "--drop-previous":
-        machines.kvod("keys", step)
+    for step in ["--rotate"], ["--drop-previous", "--force"]:  # the gateway is off
+        machines.kvod("keys", *step)
         assert is_made_anew("--replace")  # though the members still have the keys that they had
         machines.switch_off(*MEMBERS, *STREAMING)
         machines.switch_on(*MEMBERS, *STREAMING)

@@ -2,11 +2,12 @@
 
 import os
 import shutil
+import signal
 from pathlib import Path
 
 from film_checks import make_small_film
 from harness import Cluster, wait_until
-from machines import Machines
+from machines import MEMBERS, STREAMING, Machines
 from viewing import TITLE, Watcher
 
 
@@ -113,3 +114,22 @@ def test_the_key_in_use_is_neither_rotated_away_nor_dropped(tmp_path):
         assert all(node in refusal for node in ("store:1", "server:2", "access:0"))
         assert file.read_text() == once
         cluster.wait_until_healthy()
+
+
+def test_the_previous_key_is_kept_for_a_silent_node_and_for_a_gateway(tmp_path):
+    with Machines(tmp_path / "state") as machines:
+        machines.kvod("keys", "--rotate")
+        restarted = [*MEMBERS, *STREAMING[:-1]]
+        machines.switch_off(*restarted)
+        machines.switch_on(*restarted)
+        machines.wait_until_healthy()
+        machines.running["access:1"].send_signal(signal.SIGSTOP)
+        refusal = machines.kvod("keys", "--drop-previous", "--force", expect=1).stderr
+        assert "gateway:0" in refusal and "access:1" not in refusal
+
+        machines.switch_off("gateway:0")
+        machines.switch_on("gateway:0")
+        wait_until(lambda: machines.status("gateway:0")["healthy"])
+        assert "access:1" in machines.kvod("keys", "--drop-previous", expect=1).stderr
+        machines.switch_off("access:1")
+        machines.kvod("keys", "--drop-previous", "--force")

@@ -1,6 +1,7 @@
 """Blocks, erasure and the admin password hold through failures: docs/subscribers.md."""
 
 import os
+import shutil
 import subprocess
 import sys
 
@@ -38,6 +39,19 @@ def test_a_node_that_starts_while_the_store_is_down_knows_who_is_blocked(machine
     machines.switch_off(*MEMBERS, "access:0", "access:1")
     machines.switch_on("access:0", "access:1")
     assert not is_blocked(machines, 8)
+    assert is_blocked(machines, 7)
+
+
+def test_a_block_outlasts_the_loss_of_the_two_disks_that_held_it(machines):
+    machines.switch_off("store:2")
+    machines.kvod("subscriber", "block", 7)
+    await_orders_on_disk(machines, 7)
+    machines.switch_off("store:0", "store:1")
+    for member in "store-0", "store-1":
+        shutil.rmtree(machines.folder / member)
+    machines.switch_on(*MEMBERS)
+    machines.wait_until_healthy()
+    wait_until(lambda: machines.json("subscriber", "show", 7)["blocked"], 20)
     assert is_blocked(machines, 7)
 
 

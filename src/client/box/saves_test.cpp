@@ -144,6 +144,23 @@ TEST_F(Saves, ALineWithARoundTripOfSecondsStillSaves) {
   EXPECT_THAT(stored().bookmarks, testing::SizeIs(1));
 }
 
+TEST_F(Saves, ANodeWhoseSavesAreNotStoredHasAFaultUntilOneIs) {
+  const auto has_fault = [&] {
+    return std::ranges::count(nodes[0].status().troubles, "saves_failing", &Trouble::kind) > 0;
+  };
+  switch_on(screen(0), 100, 25s);
+  EXPECT_FALSE(has_fault());
+  store_answers = false;
+  run(20s);
+  for (int second = 0; second < 30; ++second) {
+    run(1s);
+    ASSERT_TRUE(has_fault());
+  }
+  store_answers = true;
+  run(15s);
+  EXPECT_FALSE(has_fault());
+}
+
 class Laptop : public Saves {
  protected:
   Laptop() {

@@ -81,6 +81,7 @@ Pressure::Demand read_demand(const std::string& link, const Workers& encoders) {
 Troubles public_troubles(const store::Reachability& reachability) {
   Troubles all = reachability.troubles();
   for (Trouble& trouble : all) {
+    if (trouble.kind != "store_unreachable") continue;
     trouble.sentence = "cannot reach the store, so it learns of no new title or block";
   }
   return all;

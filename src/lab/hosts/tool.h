@@ -17,11 +17,17 @@ void run_program(const std::vector<std::string>& arguments);
 // The same for a command of our own making, whose words are parted by single spaces.
 void run_tool(std::string_view command);
 
+// A command whose standard output is JSON has its progress go to standard error.
+inline std::FILE*& progress_file() {
+  static std::FILE* file = stdout;
+  return file;
+}
+
 // Prints a line of progress at once, even into a pipe.
 template <typename... Args>
 void say(fmt::format_string<Args...> format, Args&&... args) {
-  fmt::print("{}\n", fmt::format(format, std::forward<Args>(args)...));
-  std::fflush(stdout);
+  fmt::print(progress_file(), "{}\n", fmt::format(format, std::forward<Args>(args)...));
+  std::fflush(progress_file());
 }
 
 }  // namespace kvod::lab

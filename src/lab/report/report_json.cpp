@@ -107,16 +107,18 @@ Json json_of(const Purchase& purchase) {
           {"cost", std::round(purchase.cost)}};
 }
 
-void add_verdict(const Verdict& verdict, Json& json) {
+}  // namespace
+
+Json verdict_json(const Verdict& verdict) {
+  Json json;
   json["passed"] = verdict.passed();
   for (std::size_t promise = 0; promise < kPromiseNames.size(); ++promise) {
     json["violations"][std::string(kPromiseNames[promise])] = verdict.counts[promise];
   }
   Json& examples = json["violation_examples"] = Json::array();
   for (const Violation& example : verdict.examples) examples.push_back(example.to_string());
+  return json;
 }
-
-}  // namespace
 
 Json report_json(const Report& report) {
   const Figures figures(report);
@@ -132,7 +134,7 @@ Json report_json(const Report& report) {
   add_streams(report, json);
   add_multicast(report, json);
   add_playback(report, json);
-  add_verdict(report.verdict, json);
+  json.update(verdict_json(report.verdict));
   for (const Baseline& baseline : report.baselines) {
     json["baselines"][baseline.key] = {
         {"server_streams_mean", figures.mean(baseline.server_streams)},

@@ -7,5 +7,7 @@ namespace kvod::lab {
 
 // The contents of report.json.
 nlohmann::ordered_json report_json(const Report& report);
+// The part of it that says which promises were kept.
+nlohmann::ordered_json verdict_json(const Verdict& verdict);
 
 }  // namespace kvod::lab

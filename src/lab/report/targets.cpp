@@ -57,6 +57,7 @@ TargetResults compare_with_targets(const std::filesystem::path& dir,
     const json figure = find_figure(report, std::string(key.str()), section);
     const bool met = figure.is_number() && figure >= least && figure <= most;
     results.met = results.met && met;
+    if (!met) results.missed.emplace_back(key.str());
     results.text +=
         fmt::format("  {:<7}{:<31}{:>12}", met ? "met" : "MISSED", key.str(), figure.dump());
     if (limits.has("min")) results.text += fmt::format("  at least {}", least);

@@ -2,12 +2,14 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 namespace kvod::lab {
 
 struct TargetResults {
   bool met = true;
-  std::string text;  // a line for each target, then the outcome
+  std::vector<std::string> missed;  // their keys
+  std::string text;                 // a line for each target, then the outcome
 };
 
 // Throws UsageError unless the file has a section for this scenario.

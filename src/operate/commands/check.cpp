@@ -3,8 +3,10 @@
 #include <memory>
 
 #include "lab/report/assess.h"
+#include "lab/report/report_json.h"
 #include "lab/report/targets.h"
 #include "operate/commands/commands.h"
+#include "operate/commands/scenario_options.h"
 
 namespace kvod::commands {
 
@@ -12,9 +14,10 @@ void add_check(CLI::App& app) {
   const auto dir = std::make_shared<std::filesystem::path>();
   CLI::App* check = app.add_subcommand("check", "Check a run's history against the promises");
   check->add_option("DIR", *dir, "The folder that `run` or `simulate` wrote")->required();
-  check->callback([dir] {
+  const CLI::Option* json = check->add_flag("--json")->description("Print JSON");
+  check->callback([dir, json] {
     const lab::Verdict verdict = lab::assess(*dir).verdict;
-    fmt::print("{}", verdict.to_string());
+    *json ? print_json(lab::verdict_json(verdict)) : fmt::print("{}", verdict.to_string());
     if (!verdict.passed()) throw CLI::RuntimeError(1);
   });
 }
@@ -25,9 +28,10 @@ void add_targets(CLI::App& app) {
   CLI::App* targets = app.add_subcommand("targets", "Compare a report with a file of limits");
   targets->add_option("DIR", *dir, "The folder with report.json")->required();
   targets->add_option("FILE", *file, "Such as scenarios/targets.toml")->required();
-  targets->callback([dir, file] {
+  const CLI::Option* json = targets->add_flag("--json")->description("Print JSON");
+  targets->callback([dir, file, json] {
     const lab::TargetResults results = lab::compare_with_targets(*dir, *file);
-    fmt::print("{}", results.text);
+    *json ? print_json({{"targets_missed", results.missed}}) : fmt::print("{}", results.text);
     if (!results.met) throw CLI::RuntimeError(1);
   });
 }

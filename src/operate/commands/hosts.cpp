@@ -19,6 +19,7 @@ namespace {
 void add_without_targets(ScenarioOptions& options, CLI::App& command, const char* out) {
   options.add_to(command);
   command.remove_option(command.get_option("--targets"));
+  command.remove_option(command.get_option("--json"));
   command.get_option("--out")->description(out);
 }
 

@@ -192,7 +192,22 @@ struct KeyChange {
   bool rotate = false;
   bool drop_previous = false;
   bool billing = false;
+  bool force = false;
 };
+
+void require_new_key_everywhere(const cluster::Cluster& cluster, bool silent_are_stopped) {
+  const upkeep::KeyCensus census = upkeep::take_key_census(cluster);
+  if (!census.behind.empty()) {
+    throw Error("the previous key is the only one of {}: first copy {} there, and restart them",
+                fmt::join(census.behind, ", "), cluster.keys.string());
+  }
+  if (!census.silent.empty() && !silent_are_stopped) {
+    throw Error(
+        "no answer from {}, which may be running with only the previous key. If they are "
+        "stopped, add --force",
+        fmt::join(census.silent, ", "));
+  }
+}
 
 // Returns what the operator is to do next.
 std::string_view change_key(const cluster::Cluster& cluster, const KeyChange& change) {
@@ -208,12 +223,7 @@ std::string_view change_key(const cluster::Cluster& cluster, const KeyChange& ch
         "first: restart every node, and use --drop-previous",
         cluster.keys.string(), which);
   }
-  if (change.drop_previous && !change.billing) {
-    if (const auto behind = upkeep::nodes_without_the_new_key(cluster); !behind.empty()) {
-      throw Error("the previous key is the only one of {}: first copy {} there, and restart them",
-                  fmt::join(behind, ", "), cluster.keys.string());
-    }
-  }
+  if (change.drop_previous && !change.billing) require_new_key_everywhere(cluster, change.force);
   change.rotate ? auth::rotate(ring) : ring.previous.reset();
   cluster::replace_keys(cluster, keys);
   if (change.drop_previous) return "The old key works until the last of them has restarted.";
@@ -226,8 +236,12 @@ void add_keys(CLI::App& app) {
   const auto change = std::make_shared<KeyChange>();
   CLI::Option* rotate = command.app->add_flag(
       "--rotate", change->rotate, "Draw a new cluster key, and keep the old one as the previous");
-  command.app->add_flag("--drop-previous", change->drop_previous, "Forget the previous cluster key")
-      ->excludes(rotate);
+  CLI::Option* drop =
+      command.app
+          ->add_flag("--drop-previous", change->drop_previous, "Forget the previous cluster key")
+          ->excludes(rotate);
+  command.app->add_flag("--force", change->force, "Take nodes that do not answer to be stopped")
+      ->needs(drop);
   command.app->add_flag("--billing", change->billing, "Do either to the billing key instead");
   command.app->callback([=] {
     const cluster::Cluster cluster = command.load_cluster();

@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include "base/os/write_error.h"
+#include "lab/hosts/tool.h"
+#include "lab/report/report_json.h"
 #include "lab/report/targets.h"
 
 namespace kvod::commands {
@@ -18,6 +20,11 @@ void ScenarioOptions::add_to(CLI::App& command) {
       ->allow_extra_args(false);
   command.add_option("--targets", targets, "Also fail unless the report meets this file's limits")
       ->check(CLI::ExistingFile);
+  const auto print_only_json = [this] {
+    json = true;
+    lab::progress_file() = stderr;
+  };
+  command.add_flag_callback("--json", print_only_json, "Print the report as JSON");
 }
 
 lab::Scenario ScenarioOptions::load() const {
@@ -30,11 +37,21 @@ lab::Scenario ScenarioOptions::load() const {
 
 void ScenarioOptions::conclude(const lab::Report& report) const {
   lab::write_report(out, report);
-  fmt::print("{}", lab::summarize(report));
+  if (!json) fmt::print("{}", lab::summarize(report));
   const lab::TargetResults results =
       targets.empty() ? lab::TargetResults() : lab::compare_with_targets(out, targets);
-  fmt::print("{}Report: {}\n", results.text, (out / "report.html").string());
+  if (json) {
+    nlohmann::ordered_json all = lab::report_json(report);
+    if (!targets.empty()) all["targets_missed"] = results.missed;
+    print_json(all);
+  } else {
+    fmt::print("{}Report: {}\n", results.text, (out / "report.html").string());
+  }
   if (!report.verdict.passed() || !results.met) throw CLI::RuntimeError(1);
+}
+
+void print_json(const nlohmann::ordered_json& json) {
+  fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 }  // namespace kvod::commands

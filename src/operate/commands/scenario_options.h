@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -10,12 +11,13 @@
 
 namespace kvod::commands {
 
-// SCENARIO, --out, --set and --targets, as `run`, `simulate` and `plan` all take them.
+// SCENARIO, --out, --set, --targets and --json, as `run`, `simulate` and `plan` all take them.
 struct ScenarioOptions {
   std::filesystem::path file;
   std::filesystem::path out;
   std::vector<std::string> settings;
   std::filesystem::path targets;
+  bool json = false;
 
   // `command` keeps pointers into this object.
   void add_to(CLI::App& command);
@@ -24,5 +26,8 @@ struct ScenarioOptions {
   // Writes the report and prints its summary. Exits 1 if a promise is broken or a target missed.
   void conclude(const lab::Report& report) const;
 };
+
+// Bytes that are not UTF-8, as in a title's name, are replaced.
+void print_json(const nlohmann::ordered_json& json);
 
 }  // namespace kvod::commands

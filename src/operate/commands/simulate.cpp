@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/core/error.h"
 #include "lab/simulate/swarm.h"
 #include "operate/commands/at_least.h"
@@ -33,7 +35,8 @@ void simulate_one(const ScenarioOptions& options) {
 
 void simulate_swarm(const Options& options) {
   const std::filesystem::path& out = options.scenario.out;
-  std::uint64_t failed = 0;
+  const bool json = options.scenario.json;
+  std::vector<std::uint64_t> failed;
   std::uint64_t wrong = 0;
   std::uint64_t undersized = 0;
   std::map<std::string, std::uint64_t> reached;
@@ -41,18 +44,30 @@ void simulate_swarm(const Options& options) {
   lab::simulate::swarm(draw, options.first_seed, options.swarm, out, [&](const auto& trial) {
     for (const auto& [path, count] : trial.counters) reached[path] += count > 0 ? 1 : 0;
     if (trial.failure.empty()) return;
-    ++failed;
+    failed.push_back(trial.seed);
     wrong += trial.wrong ? 1 : 0;
     undersized += trial.undersized ? 1 : 0;
-    fmt::print("Seed {0} failed; its scenario and history are in {1}/seed-{0}\n{2}\n", trial.seed,
+    fmt::print(json ? stderr : stdout,
+               "Seed {0} failed; its scenario and history are in {1}/seed-{0}\n{2}\n", trial.seed,
                out.string(), trial.failure);
   });
-  fmt::print("Seeds that reached each path:\n");
-  for (const auto& [path, seeds] : reached) fmt::print("{:>9}  {}\n", seeds, path);
-  fmt::print("{} of {} seeds passed\n", options.swarm - failed, options.swarm);
-  if (failed == 0) return;
-  fmt::print("Of the others, {} gave a wrong answer and {} were undersized\n", wrong, undersized);
-  throw CLI::RuntimeError(1);
+  const std::uint64_t passed = options.swarm - failed.size();
+  if (json) {
+    print_json({{"passed", passed},
+                {"failed", failed},
+                {"wrong", wrong},
+                {"undersized", undersized},
+                {"reached", reached}});
+  } else {
+    fmt::print("Seeds that reached each path:\n");
+    for (const auto& [path, seeds] : reached) fmt::print("{:>9}  {}\n", seeds, path);
+    fmt::print("{} of {} seeds passed\n", passed, options.swarm);
+    if (!failed.empty()) {
+      fmt::print("Of the others, {} gave a wrong answer and {} were undersized\n", wrong,
+                 undersized);
+    }
+  }
+  if (!failed.empty()) throw CLI::RuntimeError(1);
 }
 
 }  // namespace

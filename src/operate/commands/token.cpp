@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/core/error.h"
 #include "base/core/time.h"
 #include "base/core/unicode.h"
@@ -38,6 +40,7 @@ void add_token(CLI::App& app) {
     int screens = 1;
     std::vector<std::string> allowed;
     bool admin = false;
+    bool json = false;
   };
   const auto arguments = std::make_shared<Arguments>();
   auto* command = app.add_subcommand("token", "Print a subscriber's token, as billing would");
@@ -56,6 +59,7 @@ void add_token(CLI::App& app) {
   command->add_option("--allow", arguments->allowed, "Open only titles with these labels or names");
   command->add_flag("--admin", arguments->admin, "Print the admin password instead")
       ->excludes(subscriber);
+  command->add_flag("--json", arguments->json, "Print JSON");
 
   command->callback([arguments, subscriber, load = add_cluster_option(*command)] {
     if (!arguments->allowed.empty() && !*subscriber) {
@@ -66,8 +70,9 @@ void add_token(CLI::App& app) {
         std::chrono::floor<std::chrono::seconds>(to_duration(arguments->hours * 3600));
     const auth::Claim claim{SubscriberId{arguments->subscriber}, auth::wall_now() + life,
                             terms_of(arguments->screen, arguments->screens, arguments->allowed)};
-    fmt::print("{}\n", arguments->admin ? auth::admin_password(keys)
-                                        : auth::Token::issue(keys, claim).to_string());
+    const std::string token =
+        arguments->admin ? auth::admin_password(keys) : auth::Token::issue(keys, claim).to_string();
+    fmt::print("{}\n", arguments->json ? nlohmann::json{{"token", token}}.dump() : token);
   });
 }
 

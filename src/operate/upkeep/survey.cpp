@@ -191,7 +191,7 @@ std::string survey_text(const Json& survey) {
                             survey["plant_streams"].get<double>());
 }
 
-std::vector<std::string> nodes_without_the_new_key(const cluster::Cluster& cluster) {
+KeyCensus take_key_census(const cluster::Cluster& cluster) {
   const auto answering_to = [&](const auth::Keys& keys) {
     const cluster::AdminClient admin(keys);
     std::set<std::string> names;
@@ -209,11 +209,23 @@ std::vector<std::string> nodes_without_the_new_key(const cluster::Cluster& clust
     return names;
   };
   auth::Keys keys = cluster::load_keys(cluster);
-  const std::set<std::string> running = answering_to(keys);
+  std::set<std::string> running = answering_to(keys);
   keys.cluster.previous.reset();
-  std::vector<std::string> behind;
-  std::ranges::set_difference(running, answering_to(keys), std::back_inserter(behind));
-  return behind;
+  std::set<std::string> renewed = answering_to(keys);
+  for (const Json& gateway : ask_all(cluster.all(Role::kGateway), cluster::ask_troubles)) {
+    if (gateway.contains("troubles")) running.insert(gateway["node"].get<std::string>());
+    if (gateway.value("key_fingerprint", "") == auth::fingerprint(keys)) {
+      renewed.insert(gateway["node"].get<std::string>());
+    }
+  }
+  KeyCensus census;
+  if (running.empty()) return census;
+  for (const Node& node : cluster.nodes) {
+    const std::string name = node.name.to_string();
+    if (node.name.role == Role::kRelay || renewed.contains(name)) continue;
+    (running.contains(name) ? census.behind : census.silent).push_back(name);
+  }
+  return census;
 }
 
 Json sessions_of_subscriber(const cluster::Cluster& cluster, SubscriberId subscriber) {

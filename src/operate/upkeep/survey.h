@@ -21,8 +21,12 @@ std::vector<Json> ask_all(const std::vector<cluster::Node>& nodes,
 Json survey(const cluster::Cluster& cluster);
 std::string survey_text(const Json& survey);
 
-// The servers, access nodes and members that run with only the previous cluster key.
-std::vector<std::string> nodes_without_the_new_key(const cluster::Cluster& cluster);
+// Who may not have the new cluster key. A relay shares no key with any other node.
+struct KeyCensus {
+  std::vector<std::string> behind;  // these run with only the previous one
+  std::vector<std::string> silent;  // none, if the whole cluster is stopped
+};
+KeyCensus take_key_census(const cluster::Cluster& cluster);
 
 // {sessions, unanswered}. A box that is moving has a session on two nodes.
 Json sessions_of_subscriber(const cluster::Cluster& cluster, SubscriberId subscriber);

@@ -113,6 +113,10 @@ std::string admin_password(const Keys& keys) {
   return password_of(keys.derive("password admin").current);
 }
 
+std::string fingerprint(const Keys& keys) {
+  return password_of(keys.derive("fingerprint").current);
+}
+
 bool is_admin(const Keys& keys, std::string_view authorization_header) {
   return std::ranges::any_of(keys.derive("password admin").all(), [&](const Key& key) {
     return secrets_equal(bytes_of(authorization_header), bytes_of("Bearer " + password_of(key)));

@@ -37,6 +37,8 @@ inline KeyRing admin_secret(const Keys& keys) { return keys.derive("admin"); }
 // A person may look, by "Authorization: Bearer <admin_password>". No kvod program sends it.
 std::string admin_password(const Keys& keys);
 bool is_admin(const Keys& keys, std::string_view authorization_header);
+// Tells one current cluster key from another, and opens nothing.
+std::string fingerprint(const Keys& keys);
 
 // Proves that a datagram between nodes comes from the cluster. It hides nothing, and the link's
 // own sequence numbers must deal with repeats.

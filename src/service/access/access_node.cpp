@@ -143,7 +143,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         .sessions_refused = sessions_.refusals().total(),
         .troubles = joined({gauges_.troubles(), upstream_.troubles(), health_.troubles(now),
                             flash_ ? flash_->troubles(now) : Troubles{},
-                            sessions_.refusals().troubles(now, directory_)}),
+                            sessions_.refusals().troubles(now, directory_), desk_.troubles(now)}),
         .boxes = sessions_.figures(),
         .events = counters_};
     if (flash_) status.flash = flash_->status();

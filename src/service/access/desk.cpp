@@ -13,6 +13,7 @@ constexpr Duration kTidyEvery = std::chrono::seconds(10);
 // A box that was unplugged for longer is a newcomer again. The servers forget it as soon.
 constexpr std::chrono::hours kOpenFor{6};
 constexpr int kMostUnfinished = 20;
+constexpr Duration kSavesFailAfter = std::chrono::seconds(10);  // far longer than an election
 
 // How far a save's idea of the date may be behind the store's, or ahead. Together they are less
 // than the 2 s within which two screens' acts may go either way.
@@ -226,6 +227,9 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
     if (--*left == 0) boxes_.send(caller, *answer);
   };
   if (ends_record) reporter_.pass_on(now, claim, *title, request, stored);
+  if (now >= last_save_at_ + kTroubleLingers) unstored_since_ = kNever;
+  unstored_since_ = std::min(unstored_since_, now);
+  last_save_at_ = now;
   if (!date) return;
 
   const store::SessionName session{claim.subscriber, request.session(),
@@ -243,12 +247,20 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
                          .displaced_at = store_.stop_list().displaced_at(session),
                          .pressed = date_until(request.pressed_ms(), *date)};
   store_.save(save, [=, this](Time then, store::SaveOutcome outcome) {
+    unstored_since_ = kNever;
     if (outcome == store::SaveOutcome::kOvertaken || outcome == store::SaveOutcome::kBarred) {
       ++counters_["save_fenced"];
     }
     answer->mutable_saved()->set_outcome(to_wire(outcome));
     stored(then);
   });
+}
+
+// It goes by the outcome, since a store that can be read may still take no writes.
+Troubles Desk::troubles(Time now) const {
+  if (last_save_at_ - kSavesFailAfter < unstored_since_) return {};
+  if (now >= last_save_at_ + kTroubleLingers) return {};
+  return {{"saves_failing", "its viewers' places and bookmarks are not being stored"}};
 }
 
 const Title* Desk::find_title(std::uint64_t id) {

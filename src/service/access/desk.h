@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/core/trouble.h"
 #include "protocol/transport/meters.h"
 #include "service/access/boxes.h"
 #include "service/access/registry_client.h"
@@ -27,6 +28,8 @@ class Desk {
   void recall(Time now, const auth::Caller& caller, const wire::Recall& request);
   void save(Time now, const auth::Caller& caller, const wire::Save& request);
 
+  Troubles troubles(Time now) const;
+
  private:
   std::optional<Refusal> refusal_to_describe(Time now, const auth::Claim& claim,
                                              const Title* title);
@@ -47,6 +50,8 @@ class Desk {
   transport::Counters& counters_;
   absl::flat_hash_map<ScreenId, transport::TokenBucket> allowances_;
   Time tidy_at_{};
+  Time unstored_since_ = kNever;  // the first save after the last that was answered
+  Time last_save_at_{};
 };
 
 }  // namespace kvod::access

@@ -83,7 +83,9 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
     co_return say(http::status::service_unavailable, "waiting for the store");
   }
   if (url->path == "/troubles") {
-    co_return say(http::status::ok, nlohmann::json{{"troubles", services.troubles()}}.dump());
+    const nlohmann::json answer{{"troubles", services.troubles()},
+                                {"key_fingerprint", auth::fingerprint(services.keys)}};
+    co_return say(http::status::ok, answer.dump());
   }
   if (url->path == "/metrics") co_return say(http::status::ok, metrics(services));
   if (lacks_tls(channel, services)) co_return say(http::status::forbidden, "Use https:// here.");

@@ -1,6 +1,7 @@
 #include "service/store/etcd/reachability.h"
 
 #include "service/store/etcd/client.h"
+#include "service/store/format/keys.h"
 
 namespace kvod::store {
 namespace {
@@ -26,7 +27,11 @@ void Reachability::keep_trying(const std::stop_token& stop, const StoreConfig& c
   for (Duration pause{}; rest(stop, pause);) {
     Troubles found;
     try {
-      client.read("reachable");  // any key will do, since a read needs a majority
+      if (client.read(keys::kRestoring)) {
+        found.push_back({"restore_unfinished",
+                         "a restore has not finished, so backups and changes to the catalog are "
+                         "refused. If it has stopped, repeat it"});
+      }
     } catch (const std::exception& error) {
       found.push_back({"store_unreachable",
                        fmt::format("cannot reach the store, so saves and changes to the catalog "

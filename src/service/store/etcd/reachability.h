@@ -8,8 +8,8 @@
 
 namespace kvod::store {
 
-// Whether the store answers this machine, tried every few seconds from a thread of its own. That
-// its members answer the operator says nothing of a node that is cut off from them.
+// Whether the store answers this machine, and is whole, tried every few seconds from a thread of
+// its own. That its members answer the operator says nothing of a node that is cut off from them.
 class Reachability {
  public:
   explicit Reachability(const StoreConfig& config);

@@ -77,16 +77,19 @@ void StopListFollower::recall() {
   replace_list(entries, true);
 }
 
-// The store's name tells orders that were lost with it from those that have expired.
+// An order that the same store lacks may have been undone, and then expired with its subscriber.
+// One that is too new for that was lost with the disks that held it.
 void StopListFollower::give_back_lost_orders(Client& client) {
   const std::string name = name_of_store(client);
   std::string& known_name = known_[std::string(keys::kStoreName)];
-  if (name == known_name) return;
+  const Date since = name == known_name ? date_now() - Orders::kForgottenFor / 2 : Date::min();
   Entries stored;
   client.scan(keys::kOrders, 0, [&](const Entry& entry) { stored[entry.key] = entry.value; });
   for (const auto& [key, value] : known_) {
     if (!key.starts_with(keys::kOrders) || stored[key] == value) continue;
-    merge_orders(client, SubscriberId{keys::id_in(key)}, decode_orders(value));
+    const Orders orders = decode_orders(value);
+    if (std::max(orders.decided, orders.forgotten.value_or(Date{})) < since) continue;
+    merge_orders(client, SubscriberId{keys::id_in(key)}, orders);
   }
   known_name = name;
 }

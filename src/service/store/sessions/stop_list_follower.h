@@ -10,7 +10,7 @@
 namespace kvod::store {
 
 // Keeps a copy of the store's stop list, which stays as it was while the store is out of reach. A
-// store that has been made anew is given back the orders that it lacks. Use and destroy it on the
+// store that has lost orders is given them back. Use and destroy it on the
 // thread that `post` runs tasks on.
 class StopListFollower {
  public:

@@ -1,0 +1,97 @@
+"""Each trouble of the store is named while it lasts, and then clears."""
+
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from film_checks import ffmpeg, make_small_film
+from harness import wait_until
+from machines import MEMBERS
+from walled import RULES, Walled
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Walled(tmp_path) as running:
+        running.kvod("ingest", make_small_film(tmp_path / "film.mp4", 120), "--name", "film")
+        yield running
+
+
+def test_the_alert_rules_pass_their_own_tests():
+    subprocess.run(["promtool", "test", "rules", RULES.with_name("alerts_test.yml")], check=True)
+
+
+def test_nodes_that_cannot_reach_the_store(cluster):
+    cluster.play_crowd(10, "audience.0.save_every_s=2")
+    wait_until(lambda: cluster.status("access:0")["sessions"])
+    cluster.drop("tcp dport 7400")
+    cluster.assert_lasting("gateway:0", "store_unreachable", polls=2)
+    cluster.assert_lasting("access:0", "saves_failing", polls=2)
+    cluster.drop()
+    cluster.assert_clears("gateway:0", "store_unreachable")
+    cluster.assert_clears("access:0", "saves_failing")
+
+
+def test_a_member_that_is_down(cluster):
+    cluster.signal("store:1", signal.SIGSTOP)
+    try:
+        cluster.assert_lasting("store:1", "member_down")
+        assert not cluster.pages("store:0") and not cluster.pages("store:2")
+    finally:
+        cluster.signal("store:1", signal.SIGCONT)
+    cluster.assert_clears("store:1", "member_down")
+
+
+def test_a_member_whose_disk_hangs(cluster):
+    cluster.play_crowd(10, "audience.0.save_every_s=1")
+    with cluster.tampering("store:1", "fdatasync", "delay_enter=300s"):
+        cluster.assert_lasting("store:1", "member_not_serving")
+    cluster.assert_clears("store:1", "member_not_serving")
+
+
+def test_a_store_that_has_lost_its_catalog_and_a_restore_that_is_cut_short(cluster, tmp_path):
+    cluster.kvod("backup", cluster.folder / "backup")
+    (tmp_path / "newer.srt").write_text("1\n00:00:00,100 --> 00:00:00,900\nHello.\n")
+    ffmpeg("-i", make_small_film(tmp_path / "newer.mp4", 1), "-i", tmp_path / "newer.srt",
+           "-c", "copy", tmp_path / "newer.mkv")
+    cluster.kvod("ingest", tmp_path / "newer.mkv")
+    wait_until(lambda: b"newer" in (cluster.folder / "access-0" / "catalog").read_bytes())
+    cluster.stop()
+    for member in MEMBERS:
+        shutil.rmtree(cluster.nodes[member]["folder"])
+    cluster.start()
+    cluster.assert_lasting("access:0", "catalog_lost")
+
+    servers = [node for node in cluster.nodes if node.startswith("server")]
+    for server in servers:  # the last step asks them for the subtitles
+        cluster.signal(server, signal.SIGSTOP)
+    try:
+        restore = cluster.spawn("restore", cluster.folder / "backup")
+        wait_until(lambda: len(cluster.json("titles")["titles"]) == 2)
+        restore.kill()
+    finally:
+        for server in servers:
+            cluster.signal(server, signal.SIGCONT)
+    cluster.assert_lasting("access:0", "restore_unfinished")
+    cluster.kvod("restore", cluster.folder / "backup")
+    cluster.assert_clears("access:0", "catalog_lost")
+    cluster.assert_clears("access:0", "restore_unfinished")
+
+
+def test_an_access_node_whose_folder_is_read_only(cluster):
+    folder = cluster.folder / "access-0"
+    cluster.run("mount", "-t", "tmpfs", "-o", "ro", "none", folder)
+    cluster.kvod("titles", "rename", "film", "another")
+    cluster.assert_lasting("access:0", "catalog_not_kept")
+    cluster.run("umount", folder)
+    cluster.assert_clears("access:0", "catalog_not_kept")
+
+
+def test_a_cluster_file_with_a_member_elsewhere(cluster):
+    right = cluster.file.read_text()
+    cluster.file.write_text(right.replace(cluster.nodes["store:2"]["address"], "127.0.0.9:7400"))
+    cluster.assert_lasting("store:2", "address_differs", fault=False, polls=2)
+    cluster.file.write_text(right)
+    cluster.assert_clears("store:2", "address_differs")
