@@ -17,7 +17,7 @@ CASES = [
     "doctor-on-two-cards", "own-name-is-loopback", "box-gets-new-address", "no-route-to-home-node",
     "read-only-disk", "one-address-on-two-cards", "new-address-behind-relays",
     "node-cut-from-a-films-servers",
-    "no-checksum-offload",
+    "no-checksum-offload", "narrow-link-remembered",
 ]
 
 

@@ -4,6 +4,7 @@
 #include "base/io/huge_heap.h"
 #include "film/media/asset_folder.h"
 #include "operate/daemon/daemon.h"
+#include "operate/daemon/findings_file.h"
 #include "operate/daemon/node_flash.h"
 #include "operate/daemon/shell.h"
 #include "service/access/access_node.h"
@@ -27,7 +28,7 @@ namespace {
 
 constexpr std::size_t kTopTitles = 10;
 
-access::Config config_of(const Shell& shell, NodeFlash* flash) {
+access::Config config_of(const Shell& shell, NodeFlash* flash, const access::Findings& findings) {
   const cluster::Budgets& budgets = shell.cluster.budgets;
   return {
       .id = AccessId{shell.node.name.id},
@@ -41,6 +42,7 @@ access::Config config_of(const Shell& shell, NodeFlash* flash) {
       .date = [](Time) { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); },
       .seed = shell.incarnation,
       .restarted = true,
+      .findings = findings,
       .flash = flash != nullptr ? flash->config() : flash::Config{}};
 }
 
@@ -97,7 +99,9 @@ class AccessService final : public Service {
                {std::bind_front(&store::DirectoryFile::read, &orders_),
                 std::bind_front(&store::DirectoryFile::write_soon, &orders_)}),
         flash_(shell.node.flash ? std::make_unique<NodeFlash>(shell) : nullptr),
-        node_(config_of(shell, flash_.get()), shell.directory(), shell.network(), store_),
+        findings_(shell.node.folder),
+        node_(config_of(shell, flash_.get(), findings_.kept()), shell.directory(), shell.network(),
+              store_),
         enrolment_(shell.store, AccessId{shell.node.name.id},
                    {shell.node.address, shell.cluster.beacon(shell.node.name), shell.node.hub},
                    to_duration(shell.cluster.gone_after_s)) {
@@ -120,7 +124,10 @@ class AccessService final : public Service {
   }
   void undrain() override { node_.undrain(); }
   void set_budget(double streams) override { node_.set_budget(streams); }
-  void note_strain(Time now, double share) override { node_.note_strain(now, share); }
+  void note_strain(Time now, double share) override {
+    node_.note_strain(now, share);
+    findings_.keep(now, node_.findings());
+  }
   Seconds buffered() const override { return node_.buffered(); }
   std::vector<Seconds> take_merge_times() override { return node_.take_merge_times(); }
 
@@ -242,6 +249,7 @@ class AccessService final : public Service {
   store::DirectoryFile orders_;
   store::EtcdSessionStore store_;
   std::unique_ptr<NodeFlash> flash_;
+  FindingsFile findings_;
   access::AccessNode node_;
   store::Enrolment enrolment_;
 };

@@ -17,6 +17,15 @@
 
 namespace kvod::access {
 
+// The limits that a node has measured. A restarted one would otherwise fill its whole budget with
+// newcomers before its own viewers had come home.
+struct Findings {
+  std::optional<double> link_streams;
+  std::optional<double> most_viewers;  // that its processors can carry
+
+  bool operator==(const Findings&) const = default;
+};
+
 struct Config {
   AccessId id{};       // its beacon group is the directory's
   double streams = 0;  // the most that it may send to boxes over any second
@@ -31,6 +40,7 @@ struct Config {
   std::uint64_t seed = 0;  // must differ at each start
   // An earlier process may have spent the budget of the last second, so this one waits that out.
   bool restarted = false;
+  Findings findings;  // of an earlier process
   flash::Config flash;
 };
 
@@ -104,6 +114,7 @@ class AccessNode final : public wire::Endpoint {
   std::vector<flash::TrackId> flash_contents() const;
 
   bool hears(ServerId server) const;
+  Findings findings() const;
   Status status(Time now) const;
   Seconds buffered() const;  // as in Status, but cheap enough for every turn
   std::vector<SessionView> sessions_of(SubscriberId subscriber, Time now) const;

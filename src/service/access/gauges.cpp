@@ -37,10 +37,22 @@ void Gauges::note_strain(Time now, double strain) {
   const sharing::AccessFigures figures = policy_.figures(now);
   processors_.note(now, strain,
                    {figures.reserved_streams - figures.starting_streams, figures.starting_streams,
-                    sessions_.size(), limits_.peers.size(), cpu_.is_late()});
+                    sessions_.size(), limits_.peers.size(), cpu_.is_late(), figures.away_streams});
+}
+
+void Gauges::recall_findings(Time now) {
+  const Findings earlier = std::exchange(config_.findings, {});
+  if (earlier.link_streams) link_.recall(now, *earlier.link_streams);
+  if (earlier.most_viewers) processors_.recall(now, *earlier.most_viewers);
+}
+
+Findings Gauges::findings() const {
+  if (config_.findings != Findings{}) return config_.findings;
+  return {link_.finding(), processors_.most_viewers()};
 }
 
 void Gauges::review(Time now, Duration lag) {
+  recall_findings(now);
   panel_.recruit();
   transport::LinkMeter::Orders orders = link_.advance(now, sender_.link_use(), panel_.witnesses());
   cpu_.note_lag(lag);

@@ -25,9 +25,12 @@ class Gauges {
 
   double budget() const { return config_.streams; }
   double capacity() const { return limits_.streams; }
+  Findings findings() const;
   Troubles troubles() const;
 
  private:
+  void recall_findings(Time now);
+
   Config config_;
   const Directory& directory_;
   const Sessions& sessions_;

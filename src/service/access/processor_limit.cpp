@@ -25,6 +25,10 @@ constexpr double kCreep = 0.05;
 constexpr double kForStarts = 0.4;
 // Newcomers leave this share of the work for a storm of controls, beside the room for a peer's.
 constexpr double kRoomForControls = 0.1;
+// A limit on its viewers is tested by so large a share of them, and lapses at so many times theirs.
+constexpr double kNear = 0.8;
+constexpr double kFar = 4;
+constexpr Duration kTimeToHearOfViewers = std::chrono::seconds(10);
 
 void blend(double& mean, double value, Seconds elapsed, Seconds over) {
   mean += (value - mean) * -std::expm1(-elapsed / over);
@@ -50,21 +54,38 @@ void ProcessorLimit::note(Time now, double strain, const Load& load) {
   blend(reserved_, load.reserved, elapsed, load.reserved > reserved_ ? kLately : kRemembered);
   // Whoever is let in during a lull stays, so admission goes by the strain's recent peaks.
   blend(peak_, strain_, elapsed, strain_ > peak_ ? kBriefly : kLately);
-  if (load.viewers < kFewest) {
-    allowance_ = {};
-    most_viewers_ = kNone;
-    spent_ = false;
-    return;
-  }
-  const double proved = leased_ + growth_at(strain_) * work_;
-  allowance_.reserved = std::max(proved, reserved_ + kCreep * viewers);
-  allowance_.with_starts = std::max(proved, load.reserved + kForStarts * viewers);
+  review_crowd(now, elapsed, load);
+  spent_ = load.viewers >= kFewest && strain_ > kMostStrain;
+  const double proved = load.viewers < kFewest ? kNone : leased_ + growth_at(strain_) * work_;
+  allowance_ = {.reserved = std::max(proved, reserved_ + kCreep * viewers),
+                .with_starts = std::max(proved, load.reserved + kForStarts * viewers)};
+}
+
+void ProcessorLimit::review_crowd(Time now, Seconds elapsed, const Load& load) {
+  away_ = load.away;
+  const auto viewers = static_cast<double>(load.viewers);
   const double for_a_peer = load.peers == 0 ? 0 : 1 / static_cast<double>(load.peers);
-  const double surplus = growth_at(peak_) - for_a_peer - kRoomForControls;
-  // Once it has been full, those whom it turned away are waiting to rush in, so it opens slowly.
-  most_viewers_ = surplus < 0 ? std::min(most_viewers_, viewers)
-                              : most_viewers_ * std::exp(surplus * elapsed / kOpensOver);
-  spent_ = strain_ > kMostStrain;
+  const double surplus =
+      load.viewers < kFewest ? kNone : growth_at(peak_) - for_a_peer - kRoomForControls;
+  // A node that is idle because its viewers have yet to come back has proved nothing.
+  const bool awaits_viewers =
+      viewers < kNear * most_viewers_ && (away_ >= 1 || now < recalled_until_);
+  if (surplus < 0) {
+    most_viewers_ = std::min(most_viewers_, viewers);
+  } else if (!awaits_viewers && elapsed > 0) {
+    // Those whom it has turned away are waiting to rush in, so it opens slowly.
+    most_viewers_ *= std::exp(surplus * elapsed / kOpensOver);
+    if (most_viewers_ > kFar * std::max(viewers, 1.0)) most_viewers_ = kNone;
+  }
+}
+
+void ProcessorLimit::recall(Time now, double viewers) {
+  most_viewers_ = std::max<double>(viewers, kFewest);
+  recalled_until_ = now + kTimeToHearOfViewers;
+}
+
+std::optional<double> ProcessorLimit::most_viewers() const {
+  return most_viewers_ < kNone ? std::optional(most_viewers_) : std::nullopt;
 }
 
 }  // namespace kvod::access

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <limits>
+#include <optional>
 
 #include "base/core/time.h"
 #include "service/capacity/allowance.h"
@@ -21,21 +22,31 @@ class ProcessorLimit {
     std::size_t viewers = 0;
     std::size_t peers = 0;
     bool late = false;
+    double away = 0;  // of its own viewers, roughly
   };
 
   // Several times a second. `strain`: the share of the time since the last call for which its
   // busiest thread ran or waited for a processor.
   void note(Time now, double strain, const Load& load);
 
+  // An earlier process was full with so many viewers.
+  void recall(Time now, double viewers);
+  std::optional<double> most_viewers() const;
+
   const capacity::Allowance& allowance() const { return allowance_; }
   // With more viewers it could not take over its share of a peer's.
-  bool is_full(std::size_t viewers) const { return static_cast<double>(viewers) >= most_viewers_; }
+  bool is_full(std::size_t viewers) const {
+    return static_cast<double>(viewers) + away_ >= most_viewers_;
+  }
   // It has next to nothing to spare.
   bool is_spent() const { return spent_; }
-  double strain() const { return strain_; }
 
  private:
+  void review_crowd(Time now, Seconds elapsed, const Load& load);
+
   Time noted_at_;
+  Time recalled_until_;
+  double away_ = 0;
   double strain_ = 0;  // these three are brief means, and the next two longer ones
   double leased_ = 0;
   double work_ = 0;

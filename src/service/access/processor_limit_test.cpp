@@ -53,5 +53,14 @@ TEST_F(Processors, LetNoCrowdInDuringALull) {
   EXPECT_TRUE(limit.is_full(120));
 }
 
+TEST_F(Processors, KeepThePlacesOfViewersWhoAreAway) {
+  limit.recall(now, 100);
+  bear(0.1, {.peers = 4}, 2s);
+  bear(0.1, {.reserved = 10, .viewers = 10, .peers = 4, .away = 90}, 60s);
+  EXPECT_TRUE(limit.is_full(10));
+  bear(0.1, {.reserved = 100, .viewers = 100, .peers = 4}, 1s);
+  EXPECT_EQ(limit.most_viewers(), std::nullopt) << "they are back, and it has time to spare";
+}
+
 }  // namespace
 }  // namespace kvod::access

@@ -206,6 +206,7 @@ AccessFigures AccessPolicy::figures(Time now) const {
           .waiting_controls = state_->requests_.waiting(),
           .reserved_streams = budget.reserved() + budget.starting(),
           .starting_streams = budget.starting(),
+          .away_streams = state_->plant_.away(),
           .free_for_controls = std::max(0.0, state_->requests_.room()),
           .free_in_fair_share = std::max(
               0.0, std::min(unleased, state_->plant_.free_in_fair_share(Priority::kControl))),

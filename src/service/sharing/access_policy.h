@@ -103,6 +103,7 @@ struct AccessFigures {
   std::size_t waiting_controls = 0;
   double reserved_streams = 0;
   double starting_streams = 0;    // of those
+  double away_streams = 0;        // that its own viewers will take when they are back
   double free_for_controls = 0;   // the streams that a control could still book on the plant
   double free_in_fair_share = 0;  // the same, if every peer were full
   std::size_t feeds = 0;

@@ -83,6 +83,16 @@ void LinkMeter::set_budget(double streams) {
   trial_ = std::min(trial_, streams);
 }
 
+void LinkMeter::recall(Time now, double streams) {
+  proved_ = found_with_ = capacity_ = std::clamp(streams, 1.0, std::max(1.0, budget_));
+  found_at_ = confirmed_at_ = now;
+  back_off(now);
+}
+
+std::optional<double> LinkMeter::finding() const {
+  return is_narrow() ? std::optional(capacity_) : std::nullopt;
+}
+
 // A queue that padding or a load has made must not come to be taken for usual.
 void LinkMeter::hear_echo(Time now, Time sent_at, Duration delay, UsualDelay& usual) {
   usual.forget_if_far(delay);

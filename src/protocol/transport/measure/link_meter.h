@@ -61,6 +61,9 @@ class LinkMeter {
       : budget_(budget), quorum_(quorum), crowd_(crowd), capacity_(budget) {}
 
   void set_budget(double streams);
+  // An earlier process found the link this narrow. That is tried and lapses like any finding.
+  void recall(Time now, double streams);
+  std::optional<double> finding() const;
   // Receivers who came while the link was full know no delay but a long one. So a node that
   // can ask for echoes falls silent for a moment when it is in doubt. This is when that ends, and
   // echoes that are sent then show the usual delay.

@@ -44,6 +44,8 @@ class HubAccount {
   void listen() { listens_ = true; }
   void hear(const Occupancy& peer, Time now);
 
+  // What a node's viewers take as guests of the others.
+  double away_from(AccessId home, const Occupancy& own) const;
   Slack slack(const Occupancy& own, Priority priority) const;
   // What controls here may take of it before the peers have heard again.
   double ration(const Occupancy& own) const;
@@ -87,7 +89,6 @@ class HubAccount {
     double at_home = 0;
   };
 
-  double away_from(AccessId home, const Occupancy& own) const;
   void follow_overlap(AccessId home, double at_home, const Occupancy& own, Time now);
   Entry entry_of(AccessId id, const Occupancy& node, const Occupancy& own, Priority priority) const;
   double part() const;

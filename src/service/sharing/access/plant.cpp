@@ -39,6 +39,11 @@ Occupancy Plant::occupancy() const {
   return node;
 }
 
+double Plant::away() const {
+  const Occupancy own = occupancy();
+  return std::max(own.absent, hub_.away_from(limits_.id, own));
+}
+
 double Plant::falls_on_servers(const Film& film) const {
   if (film.is_resident(Track::kPlay)) return hub_.without_flash_elsewhere(film.id);
   return film.whole ? 0 : 1;

@@ -40,6 +40,8 @@ class Plant {
   Occupancy occupancy() const;
   // Its spare streams are more than its processors could take in and send.
   bool is_strained() const { return limits_.allowance.with_starts < limits_.streams; }
+  // What its own viewers will take when they are back.
+  double away() const;
   bool is_alone() const { return limits_.peers.empty(); }
   FlashList& on_flash() { return on_flash_; }
   // The share of the film's viewers who would need its servers if the node failed.
