@@ -23,7 +23,7 @@ Two finds wanted opposite things of a sidecar's labels. Curing the second broke 
 
 An independent checker judged what real boxes and crowds sent and got, through 118 faults on eight seeds, before the last few cures. In 508 sessions, 353 resumes, 2,918 saves and
 1.15 million frames there was no wrong frame, no lost place or bookmark and no crash. Four of the runs were short of processors, and had about 1,500 stalls and gaps between them, so
-this says nothing of lateness. In one of those no save was acknowledged for 76 s, which was not traced.
+this says nothing of lateness. In one of those no save was acknowledged for 76 s, which [was probably this](bug-starved-store-does-not-serve.md).
 
 ## The storm
 

@@ -38,4 +38,4 @@ After half of the flips the store was whole within 3.1 s. The slowest round took
 **What it leaves.** A fresh copy can confirm its source in the seconds before its first audit. Refusing it would stop saves at each return, while that audit hashes the others.
 
 With all the other cures, the members use 4.8 to 5.6 cores at the same rate, against 3.0 to 3.3 in 2.0.0, so the second word is only part of the cost. Dated saves are larger and have one more
-condition, but the rest was not traced.
+condition, but the rest was not traced. An idle server spent 40% of its time in libcrypto, on new connections to the guards: see [the starved store](bug-starved-store-does-not-serve.md).

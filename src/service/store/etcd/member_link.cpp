@@ -1,8 +1,8 @@
 #include "service/store/etcd/member_link.h"
 
 #include <algorithm>
-#include <map>
-#include <mutex>
+
+#include "service/store/etcd/verdicts.h"
 
 namespace kvod::store {
 namespace {
@@ -11,31 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kGuardDeadline = 1s;
 constexpr Duration kLongestGuardDeadline = 4s;  // for one that is short of processors
-constexpr Duration kBetweenAskingsIfUnchecked = 100ms;
 constexpr Duration kBetweenDoubts = 5s;
-
-// What each guard last told any of this process's clients. Each asking costs both a handshake.
-class Verdicts {
- public:
-  struct Verdict {
-    Time asked;
-    GuardReport::Data data{};
-  };
-
-  Verdict of(Address member) {
-    const std::scoped_lock lock(mutex_);
-    return last_[member];
-  }
-
-  void note(Address member, Verdict verdict) {
-    const std::scoped_lock lock(mutex_);
-    if (Verdict& last = last_[member]; last.asked < verdict.asked) last = verdict;
-  }
-
- private:
-  std::mutex mutex_;
-  std::map<Address, Verdict> last_;
-};
 
 }  // namespace
 
@@ -72,15 +48,12 @@ GuardReport::Data MemberLink::data(Duration age) {
     data_ = last.data;
   }
   if (consulted_ && now - *consulted_ < age) return data_;
-  // Every client waits for such a member, and their handshakes would starve its check.
-  if (last.data == GuardReport::Data::kUnchecked && now < last.asked + kBetweenAskingsIfUnchecked) {
-    return last.data;
-  }
+  if (!shared.may_ask(address_, now, guard_deadline_)) return GuardReport::Data::kUnchecked;
   try {
     const GuardReport report = ask_guard(config_, address_, guard_deadline_, stop_);
     config_.latest_move->hear(report.placement);
     data_ = report.data;
-    shared.note(address_, {now, data_});
+    shared.note(address_, {now, data_}, std::chrono::steady_clock::now());
     guard_deadline_ = std::clamp(3 * (std::chrono::steady_clock::now() - now), kGuardDeadline,
                                  kLongestGuardDeadline);
   } catch (const Unanswered&) {
