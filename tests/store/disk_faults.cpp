@@ -70,9 +70,14 @@ void misdirect_searches(const fs::path& database) {
   const auto page_bytes = static_cast<std::size_t>(getpagesize());
   for (std::size_t page = 0; page < all.size(); page += page_bytes) {
     if (number(page, 8) != page / page_bytes || number(page + 8, 2) != 1) continue;
-    const std::size_t element = page + kElementBytes * (1 + number(page + 10, 2) / 2);
-    const std::size_t revision = element + number(element, 4);  // high byte first
-    overwrite(database, revision + 5, std::string(1, static_cast<char>(all.at(revision + 5) ^ 1)));
+    // A key begins with a revision, high byte first. One more keeps the page's keys in order.
+    for (std::size_t index = number(page + 10, 2) / 2; index > 0; --index) {
+      const std::size_t element = page + kElementBytes * (1 + index);
+      const std::size_t low_byte = element + number(element, 4) + 7;
+      if (number(low_byte, 1) % 2 == 1) continue;
+      overwrite(database, low_byte, std::string(1, static_cast<char>(all[low_byte] | 1)));
+      break;
+    }
   }
 }
 
