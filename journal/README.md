@@ -29,6 +29,7 @@ Two commits are the usual yardsticks: `89f1479`, the first on which a small Frid
 - [Sending by lease](sending-by-lease.md)
 - [A busy machine or a narrow link](a-busy-machine-or-a-narrow-link.md)
 - [Leases on real links](real-links.md)
+- [Half-failed links that still harm viewers](grey-faults-that-remain.md)
 - [Links that rest](links-that-rest.md)
 - [What the swarm found in the leases](what-the-swarm-found-in-the-leases.md)
 - [Recovery that fed on itself](recovery-that-fed-on-itself.md)

@@ -18,8 +18,10 @@ A hush may lower any box's usual delay, and raise only that of the box that is a
 |---|---|
 | Judging trials by loss, alone | Four seeds of six passed. The second cause hid the delay, and the usual loss crept up to 11% while the link was overrun |
 | Counting whole blocks against a trial | A server that is held to its capacity is asked for blocks that are only late, so a wrong finding confirmed itself |
-| Judging by the loss from before the finding | The same, with packets that were still on their way. The loss between trials now counts as usual, up to 12% |
+| Judging by the loss from before the finding | The same, with packets that were still on their way. The loss between trials now counts as usual, up to 12%. With more, a failed trial confirms nothing |
+| Counting every ask against a trial | A crowd asks once each for the packet that its group lost, so a healed link never passed, and a lone node stayed narrow for good. A trial now counts such a packet once |
+| Counting it once for cuts too | Repairs go to each box alone and swell what is sent, so cuts came late and shallow |
 
 **Cost.** A healed link gets its capacity back 0.4 s later, and its steps now grow further to make up for that.
 
-**Test.** `GreySeed.ANarrowLinkFailsItsTrial`, `LinkMeter.ATrialThatCostsFilmFailsThoughNothingIsLate` and `LinkMeter.ANarrowLinkThatGoesOnLosingFilmIsCutFurther`.
+**Test.** `GreySeed.ANarrowLinkFailsItsTrial`, `NarrowLink.*`, `LinkMeter.ATrialThatCostsFilmFailsThoughNothingIsLate` and `LinkMeter.ANarrowLinkThatGoesOnLosingFilmIsCutFurther`.

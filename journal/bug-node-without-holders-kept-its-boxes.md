@@ -9,8 +9,8 @@
 **Fix.** It asks that of the title's holders. It also puts off homecomings to such a title, and sends a newcomer on to a peer.
 
 **A wrong first try.** A node cannot tell holders that are dead from holders that it is cut from. With every holder down, each node sent the newcomer on, and it was never refused.
-Now only its home does so, and the box stays with the first peer that takes its application.
+Letting only its home send it on had it refused by a second node that was cut, beside a sound third. Now the box says when it has been round them all.
 
-**Cost.** While every holder is down, a refusal takes one more round trip.
+**Cost.** While every holder is down, a refusal takes one more round trip for each peer.
 
 **Test.** `OneHolder.*`, and `node-cut-from-a-films-servers` in tests/test_hosts.py.

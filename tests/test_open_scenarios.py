@@ -23,3 +23,10 @@ def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path):
     kvod("simulate", OPEN.parent / "hard" / "storm-then-failure.toml", "--out", tmp_path,
          expect=None)
     assert report(tmp_path)["control_ms"]["max"] < 20_000
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a link is narrow, or drops film in spells")
+@pytest.mark.parametrize("seed", [820077, 810132])
+def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
+    done = kvod("simulate", "--swarm", 1, "--first-seed", seed, "--out", tmp_path, expect=None)
+    assert "isolation:" not in done.stdout

@@ -86,9 +86,10 @@ void Attachment::send(Time now, wire::Want want) {
   sent_ = now;
 }
 
-void Attachment::say_goodbye(std::uint64_t session) {
+void Attachment::say_goodbye(std::uint64_t session, bool fled) {
   wire::FromBox message;
   message.mutable_leave()->set_session(session);
+  message.mutable_leave()->set_fled(fled);
   uplink_.send(node_.address, message);
   uplink_.send(node_.address, message);
 }

@@ -25,7 +25,7 @@ class Attachment {
   void poll_for_want_of_beacons() { polls_ = true; }
   Time want_due() const;
   void send(Time now, wire::Want want);
-  void say_goodbye(std::uint64_t session);
+  void say_goodbye(std::uint64_t session, bool fled = false);
 
   void receive(Time now, const wire::PacketHeader& header);
   void receive(Time now, const wire::Status& status);

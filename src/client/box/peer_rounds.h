@@ -22,6 +22,7 @@ class PeerRounds {
   explicit PeerRounds(std::uint64_t seed) : seed_(seed) {}
 
   bool may_try(Time now) const { return now >= next_try_; }
+  bool has_gone_round() const { return rounds_ > 0; }
   Node next(Time now, const std::vector<Node>& peers, Preference preference);
 
   // Room may come at any moment, at any node.

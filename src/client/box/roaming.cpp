@@ -228,8 +228,9 @@ Roaming::Verdict Roaming::judge_film(Time now) const {
       const bool resumed = own_blocks >= kProof && current_->beacons().breaks(now) < 2 && !relapses;
       if (resumed && !condition_.starving) return Verdict::kStay;
       if (now < trial_->proven_at + kTimeToResume) return Verdict::kWait;
-      const bool better =
-          own_blocks == 0 || (sound && !resumed && trial_->candidate->beacons().breaks(now) <= 2);
+      const bool reliable = sound || (relapses && has_fed(*trial_));
+      const bool better = own_blocks == 0 ||
+                          (reliable && !resumed && trial_->candidate->beacons().breaks(now) <= 2);
       return better ? Verdict::kMove : Verdict::kStay;
     }
   }
@@ -263,27 +264,33 @@ void Roaming::conclude(Time now, Verdict verdict) {
   }
   peer_was_silent_ = verdict == Verdict::kStay && current_->failed() &&
                      (peer_was_silent_ || trial.candidate->answered_at() == kNever);
-  trial.candidate->say_goodbye(session_);
+  const bool outdone = trial.cause == Cause::kStarved && trial.proven_at != kNever;
+  trial.candidate->say_goodbye(session_, verdict == Verdict::kMove && outdone);
   listen_to_beacons();
 }
 
 void Roaming::note_standing(Time now, const Trial& trial, Verdict verdict) {
-  const bool fed = trial.proven_at != kNever;
+  const bool filmless = trial.proven_at == kNever && now - kTimeForFilm >= trial.granted_at;
   if (verdict == Verdict::kMove) {
     const bool fled = trial.cause != Cause::kHome && trial.cause != Cause::kSentAway;
     if (fled) peers_.distrust(now, current_->node().id);
-  } else if (trial.candidate->failed() || (!fed && now - kTimeForFilm >= trial.granted_at)) {
+  } else if (trial.candidate->failed() || filmless) {
     peers_.distrust(now, trial.candidate->node().id);
   }
-  if (fed && trial.candidate->reception().loses_under(kSoundLoss)) peers_.start_afresh();
+  if (verdict == Verdict::kStay && peers_.has_gone_round()) sent_round_ = true;
+  if (has_fed(trial)) peers_.start_afresh();
+}
+
+// A thin film brings too few packets in one trial to be sure of their loss, and this need not be.
+bool Roaming::has_fed(const Trial& trial) {
+  return trial.proven_at != kNever && trial.candidate->reception().loss() < kSoundLoss;
 }
 
 // A flight that cost the servers nothing, or that fed the box well, is no reason to wait longer.
 void Roaming::space_flights(Time now, const Trial& trial, Verdict verdict) {
   const Attachment& candidate = *trial.candidate;
   if (candidate.answered_at() == kNever || candidate.full() || candidate.sends_away()) return;
-  const bool fed = trial.proven_at != kNever && candidate.reception().loses_under(kSoundLoss);
-  if (fed && verdict == Verdict::kStay) {
+  if (has_fed(trial) && verdict == Verdict::kStay) {
     rescues_ = trial.began < rescued_at_ + kRelapse ? rescues_ + 1 : 1;
     rescued_at_ = now;
     may_flee_at_ = now + kAfterFlight;
@@ -308,6 +315,7 @@ void Roaming::send_want(Time now, Attachment& attachment) {
   wire::Want want = make_want_();
   want.set_homecoming(&attachment != current_.get() && is_by_choice(trial_->cause));
   want.set_on_trial(&attachment != current_.get());
+  want.set_sent_round(sent_round_ && !attachment.keeps_session());
   want.set_away(!is_home(attachment.node()));
   if (want.away() && hub_.home() != nullptr) want.set_home(raw(hub_.home()->id));
   want.set_hub_seen(hub_.digest());

@@ -63,6 +63,7 @@ class Roaming {
 
   // The box is still served, so the candidate may turn it down.
   static bool is_by_choice(Cause cause) { return cause <= Cause::kPoorBeacon; }
+  static bool has_fed(const Trial& trial);
 
   Cause cause(Time now) const;
   bool beacon_is_poor(Time now) const;
@@ -97,6 +98,7 @@ class Roaming {
   HomeWatch home_;
 
   PeerRounds peers_;
+  bool sent_round_ = false;
   bool peer_was_silent_ = false;  // and so is its own node
 
   // Trials for want of film, and for a poor beacon, since the box was last long without trouble.

@@ -251,6 +251,28 @@ TEST_F(Field, ABoxWhoseNodeFailsDoesNotTryFirstTheOneThatBroughtItNoFilm) {
   for (const Home& home : homes) EXPECT_EQ(std::ranges::count(home.nodes, kFirst), 1);
 }
 
+TEST_F(Field, ANodeThatBoxesKeepFleeingInvitesNobodyForLongerEachTime) {
+  for (FrameIndex count = 0; count < 12; ++count) watch(options(), 1000 * count);
+  run(3s);
+  nodes[0].plant_loss = loses_film;
+  run(3s);
+  nodes[0].plant_loss = {};
+  const Home& newcomer = watch(options(), 20'000);
+  run(7s);
+  EXPECT_EQ(nodes[0].status().sessions, 0);
+  EXPECT_TRUE(newcomer.unharmed());
+  run(25s);
+  ASSERT_EQ(nodes[0].status().sessions, homes.size());
+
+  nodes[0].plant_loss = loses_film;
+  run(3s);
+  nodes[0].plant_loss = {};
+  run(15s);
+  EXPECT_EQ(nodes[0].status().sessions, 0);
+  run(100s);
+  EXPECT_EQ(nodes[0].status().sessions, homes.size());
+}
+
 TEST_F(Field, StrayPacketsAndBeaconsChangeNothing) {
   Home& home = watch(options());
   run(3s);
@@ -305,6 +327,27 @@ TEST_F(Field, StallsAndGapsAreCountedOnceWhicheverNodeHearsOfThem) {
   EXPECT_EQ(total.gap_frames, home.lost_frames);
 }
 
+TEST_F(Field, ManyBoxesBehindOneNarrowLineAreNotTakenForTheirNodesLink) {
+  const Home& neighbor = watch(options());
+  std::vector<Home*> crowd;
+  for (std::uint16_t port = 1; port <= 20; ++port) {
+    Home& home = *crowd.emplace_back(&homes.emplace_back(*this, options()));
+    home.address = {0x0A050001, port};
+    home.box.open(now, "film", 2000 * port);
+  }
+  run(10s);
+  for (Home* home : crowd) {
+    home->line_queue = 20ms;
+    home->line_loss = [loss = loses(0.2)](Address from, ByteView datagram) {
+      return is_film(datagram) && loss(from, datagram);
+    };
+  }
+  for (int second = 0; second < 10; ++second, run(1s)) {
+    ASSERT_EQ(nodes[0].status().capacity, nodes[0].status().budget);
+  }
+  EXPECT_TRUE(neighbor.unharmed());
+}
+
 // Keeps some datagrams from a node.
 class Deafness final : wire::Endpoint {
  public:
@@ -356,6 +399,24 @@ TEST_F(OneHolder, ANodeThatIsCutFromItSendsOnAPausedViewerAndANewcomer) {
   run(30s);
   EXPECT_EQ(paused.moves(), 1);
   EXPECT_EQ(newcomer.moves(), 0);
+}
+
+TEST_F(OneHolder, NewcomersFindTheOneNodeThatReachesIt) {
+  Deafness first(nodes[0], from_holder());
+  Deafness second(nodes[1], from_holder());
+  run(2s);
+  for (FrameIndex count = 0; count < 8; ++count) watch(options(), 1000 * count);
+  run(1s);
+  for (const Home& home : homes) EXPECT_TRUE(home.unharmed());
+}
+
+TEST_F(OneHolder, ANodeThatIsCutFromItRefusesPromptlyIfItsPeersAreDead) {
+  Deafness deafness(nodes[0], from_holder());
+  nodes[1].stopped = nodes[2].stopped = true;
+  run(2s);
+  const Home& newcomer = watch(options());
+  run(5s);
+  EXPECT_EQ(newcomer.refusal, Refusal::kNoRoom);
 }
 
 TEST_F(OneHolder, ANewcomerIsRefusedPromptlyWhileItIsDown) {

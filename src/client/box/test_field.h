@@ -76,11 +76,13 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
     endpoint = this;
   }
 
+  Time arrival(Time now) const override { return now + line_queue; }
   int moves() const { return static_cast<int>(nodes.size()) - 1; }
   bool unharmed() const { return stalls == 0 && lost_frames == 0 && !frames.empty(); }
 
   Box box;
   Loss line_loss;
+  Duration line_queue{};  // as echoes show it
   bool has_all_film = false;
   BlockIndex lends_until = 0;      // its owner has the blocks before this, and says so unasked
   std::uint64_t film_packets = 0;  // that entered its line

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/simulate/simulate.h"
+#include "lab/simulate/swarm.h"
 #include "lab/simulate/test_support.h"
 
 namespace kvod::lab::simulate {
@@ -25,6 +26,20 @@ TEST_P(GreySeed, ANarrowLinkFailsItsTrial) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, GreySeed, testing::Range(1, 7));
+
+// A lone node with a crowd on one film is narrow from 23 to 53 s.
+TEST(NarrowLink, RecoversThoughACrowdAsksForEachPacketThatItsGroupLoses) {
+  const Scratch scratch;
+  std::vector<Progress> after;
+  Scenario scenario = parse_scenario(draw_evening(810112));
+  scenario.duration = 82;
+  simulate(scenario, scratch.path(),
+           [&](Seconds, const Progress& progress) { after.push_back(progress); });
+  const auto frames_in_5_s = [&](int from) {
+    return after.at(from + 5).frames - after.at(from).frames;
+  };
+  EXPECT_GT(frames_in_5_s(75), frames_in_5_s(17) * 4 / 5);
+}
 
 constexpr std::string_view kBrowsers = R"(
 seed = 1

@@ -246,7 +246,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       case wire::FromBox::kCheckIn:
         return sessions_.check_in(now, caller, message.check_in());
       case wire::FromBox::kLeave:
-        return sessions_.leave(now, caller, message.leave().session());
+        return sessions_.leave(now, caller, message.leave());
       case wire::FromBox::kFetch:
         return serve(now, caller, message.fetch());
       case wire::FromBox::kEcho:

@@ -1,5 +1,7 @@
 #include "service/access/echo_panel.h"
 
+#include <span>
+
 #include "protocol/transport/link/link.h"
 
 namespace kvod::access {
@@ -23,8 +25,29 @@ void EchoPanel::recruit() {
     const Session* session = sessions_.draw(random_);
     if (session == nullptr) return;
     if (std::ranges::count(members_, session->viewer, &Member::viewer) == 0) {
-      members_.push_back({session->viewer});
+      members_.push_back({session->viewer, session->caller.address.ip});
     }
+  }
+  const auto sharer =
+      std::ranges::find_if(members_, [this](const Member& each) { return seats_of(each.ip) > 1; });
+  const Session* other = sharer != members_.end() ? sessions_.draw(random_) : nullptr;
+  if (other != nullptr && members_.size() == kMembers && seats_of(other->caller.address.ip) == 0) {
+    *sharer = {other->viewer, other->caller.address.ip};
+  }
+}
+
+std::size_t EchoPanel::seats_of(std::uint32_t ip) const {
+  return std::ranges::count(members_, ip, &Member::ip);
+}
+
+// Each round of the seats takes one box of each line.
+EchoPanel::Member& EchoPanel::next_in_turn() {
+  while (true) {
+    const std::size_t round = turn_ / members_.size();
+    const std::size_t seat = turn_++ % members_.size();
+    const std::uint32_t ip = members_[seat].ip;
+    const std::size_t before = std::ranges::count(std::span(members_).first(seat), ip, &Member::ip);
+    if (before == round % seats_of(ip)) return members_[seat];
   }
 }
 
@@ -65,7 +88,7 @@ void EchoPanel::advance(Time now) {
     return;
   }
   for (std::size_t tries = 0; tries < members_.size(); ++tries) {
-    Member& member = members_[turn_++ % members_.size()];
+    Member& member = next_in_turn();
     if (sessions_.find(member.viewer) == nullptr) continue;
     if (sender_.receiver(raw(member.viewer)).line.is_idle(now)) return ask(now, member);
   }

@@ -9,7 +9,7 @@
 namespace kvod::access {
 
 // A few boxes, drawn at random, that are asked in turn to echo the time. Each answer counts once,
-// so a box that lies is outvoted.
+// so a box that lies is outvoted. Boxes with one IP address share a line, and so share its turn.
 class EchoPanel {
  public:
   static constexpr std::size_t kMembers = 16;
@@ -22,7 +22,7 @@ class EchoPanel {
     meter.allow_hushing();
   }
 
-  // Replaces some of those who have gone.
+  // Replaces some of those who have gone, and any who crowd out another line.
   void recruit();
   void hear(Time now, ViewerId viewer, const wire::Echo& echo);
   void advance(Time now);
@@ -33,11 +33,14 @@ class EchoPanel {
  private:
   struct Member {
     ViewerId viewer{};
+    std::uint32_t ip = 0;
     transport::UsualDelay delay;
     int owed = 0;                  // answers
     transport::UsualDelay hushed;  // by the answers after the latest hush
   };
 
+  std::size_t seats_of(std::uint32_t ip) const;
+  Member& next_in_turn();
   bool awaits_hush() const;
   void ask(Time now, Member& member);
 

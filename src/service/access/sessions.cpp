@@ -47,17 +47,17 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
     follow(now, *session, want);
   } else {
     const bool shut =
-        !accepting || (want.homecoming() && (shuns_(title->id) || lacks_holders_(title->id)));
+        !accepting || (want.homecoming() &&
+                       (probation_.holds(now) || shuns_(title->id) || lacks_holders_(title->id)));
     const bool no_room = busy() || (full_ && !want.homecoming());
     begin(now, caller, want, *title, shut ? Door::kShut : no_room ? Door::kBusy : Door::kOpen);
   }
 }
 
-// The peer that a newcomer is sent on to answers for itself, so a title that no node can reach is
-// still refused at once.
-bool Sessions::should_try_peer(const wire::Want& newcomer) const {
-  return !newcomer.on_trial() && !newcomer.away() && standbys_.hub().nodes_size() > 1 &&
-         lacks_holders_(TitleId{newcomer.title()});
+// One that has been round them all is judged here, so a title that no node reaches is refused.
+bool Sessions::should_try_peer(Time now, const wire::Want& newcomer) const {
+  return !newcomer.sent_round() && !cut_off_ && standbys_.hub().nodes_size() > 1 &&
+         (probation_.holds(now) || lacks_holders_(TitleId{newcomer.title()}));
 }
 
 void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& want,
@@ -79,7 +79,7 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
     if (!want.homecoming()) refusals_.add(now, title.id, refusal->text);
     turn_away(caller, want.session(), *refusal);
   } else if (const auto* accept = std::get_if<AdmissionControl::Accept>(&decision)) {
-    if (accept->standing == Standing::kNewcomer && should_try_peer(want)) {
+    if (accept->standing == Standing::kNewcomer && should_try_peer(now, want)) {
       return turn_away(caller, want.session(), std::nullopt);
     }
     Session& session = open(now, caller, want, title, *accept);
@@ -167,8 +167,11 @@ void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& 
   boxes_.send(caller, answer);
 }
 
-void Sessions::leave(Time now, const auth::Caller& caller, std::uint64_t id) {
-  if (Session* session = visit(now, caller, id)) close(now, *session, Ending::kLeft);
+void Sessions::leave(Time now, const auth::Caller& caller, const wire::Leave& leave) {
+  Session* session = visit(now, caller, leave.session());
+  if (session == nullptr) return;
+  if (leave.fled() && session->admitted()) probation_.note_flight(now, sessions_.size());
+  close(now, *session, Ending::kLeft);
 }
 
 bool Sessions::send_away(Time now, std::size_t count) {
@@ -196,7 +199,7 @@ bool Sessions::is_shunned(const Session& session) const {
   return !session.traits.home && !session.lacks_credentials && shuns_(session.title);
 }
 
-// A newcomer that has been sent on to this node stays for its verdict.
+// A newcomer that has been round the peers stays for its verdict.
 bool Sessions::waits_in_vain(const Session& session) const {
   const bool applies = session.standing == Standing::kNewcomer && !session.admitted();
   return cut_off_ || (!applies && lacks_holders_(session.title));

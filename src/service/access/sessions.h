@@ -6,6 +6,7 @@
 
 #include "service/access/admission_control.h"
 #include "service/access/hub.h"
+#include "service/access/probation.h"
 #include "service/access/refusal_log.h"
 #include "service/access/reporter.h"
 #include "service/access/session_streams.h"
@@ -24,7 +25,7 @@ class Sessions {
   void want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting);
   // From a box whose own node is out of touch with the store.
   void check_in(Time now, const auth::Caller& caller, const wire::Want& want);
-  void leave(Time now, const auth::Caller& caller, std::uint64_t id);
+  void leave(Time now, const auth::Caller& caller, const wire::Leave& leave);
   // The caller's session, if it has that id. It counts as a sign of life.
   Session* visit(Time now, const auth::Caller& caller, std::uint64_t id);
 
@@ -70,7 +71,7 @@ class Sessions {
  private:
   using Ending = AdmissionControl::Ending;
 
-  bool should_try_peer(const wire::Want& newcomer) const;
+  bool should_try_peer(Time now, const wire::Want& newcomer) const;
   void begin(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
              AdmissionControl::Door door);
   Session& open(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
@@ -105,6 +106,7 @@ class Sessions {
   AdmissionControl admission_;
   SessionStreams streams_;
   Standbys standbys_;
+  Probation probation_;
 
   transport::Agenda<Session> agenda_;
   std::map<ViewerId, Session> sessions_;

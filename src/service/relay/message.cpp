@@ -27,11 +27,12 @@ struct Prefix {
   std::uint8_t version;
   wire::Kind kind;
   Type type;
-  std::uint8_t known;
+  std::uint8_t flags;  // the lowest bit is `unanswered` or `known`, and the others are `reach`
   big_uint64_t cookie;
 
-  static Prefix of(Type type, Cookie cookie, bool known = false) {
-    return {wire::kVersion, wire::Kind::kRelay, type, known, raw(cookie)};
+  static Prefix of(Type type, Cookie cookie, bool flag = false, std::uint8_t reach = 0) {
+    const auto flags = static_cast<std::uint8_t>(reach << 1 | (flag ? 1 : 0));
+    return {wire::kVersion, wire::Kind::kRelay, type, flags, raw(cookie)};
   }
 };
 
@@ -88,11 +89,13 @@ std::optional<Message> decode(ByteView datagram) {
   const auto control = read<ControlLayout>(datagram);
   const Cookie cookie{control.prefix.cookie.value()};
   const ByteView body = datagram.subspan(kHeaderBytes);
+  const bool flag = (control.prefix.flags & 1) != 0;
   switch (control.prefix.type) {
     case Type::kReport:
-      return decode_report({cookie, control.session, control.sequence}, body);
+      return decode_report({cookie, control.session, control.sequence, {}, flag}, body);
     case Type::kReceipt:
-      return Receipt{cookie, control.session, control.sequence, control.prefix.known != 0};
+      return Receipt{cookie, control.session, control.sequence, flag,
+                     static_cast<std::uint8_t>(control.prefix.flags >> 1)};
     case Type::kCargo: {
       const auto cargo = read<CargoLayout>(datagram);
       return Cargo{cookie, cargo.group.value(), cargo.source.value(), body};
@@ -103,7 +106,8 @@ std::optional<Message> decode(ByteView datagram) {
 
 ByteView encode(const Report& report, Bytes& out) {
   out.clear();
-  append(ControlLayout{Prefix::of(Type::kReport, report.cookie), report.session, report.sequence},
+  append(ControlLayout{Prefix::of(Type::kReport, report.cookie, report.unanswered), report.session,
+                       report.sequence},
          out);
   for (const Change& change : report.changes) {
     append(ChangeLayout{AddressLayout::of(change.group), change.joined}, out);
@@ -113,8 +117,8 @@ ByteView encode(const Report& report, Bytes& out) {
 
 ByteView encode(const Receipt& receipt, Bytes& out) {
   out.clear();
-  append(ControlLayout{Prefix::of(Type::kReceipt, receipt.cookie, receipt.known), receipt.session,
-                       receipt.sequence},
+  append(ControlLayout{Prefix::of(Type::kReceipt, receipt.cookie, receipt.known, receipt.reach),
+                       receipt.session, receipt.sequence},
          out);
   return out;
 }

@@ -30,6 +30,7 @@ struct Report {
   std::uint64_t session = 0;
   std::uint32_t sequence = 0;  // counts the session's reports that had changes, this one included
   std::vector<Change> changes;
+  bool unanswered = false;  // its last few reports were, so it does not hear the relay
 };
 
 struct Receipt {
@@ -37,6 +38,8 @@ struct Receipt {
   std::uint64_t session = 0;
   std::uint32_t sequence = 0;
   bool known = false;  // false: start a new session with this cookie, and report every group
+  // How many overlays are in touch with the relay, on a scale whose steps are a tenth. Up to 127.
+  std::uint8_t reach = 0;
 };
 
 // A multicast datagram on its way to a relay, or from there to a member.

@@ -9,6 +9,9 @@
 namespace kvod::relay {
 namespace {
 
+// Every overlay reports to every relay, so one that reaches fewer than another is cut from some.
+constexpr int kSameReach = 1;
+
 std::uint64_t key_of(Address address) { return std::uint64_t{address.ip} << 16 | address.port; }
 
 }  // namespace
@@ -24,7 +27,8 @@ Overlay::Overlay(wire::Network& network, const std::vector<Address>& relays, std
 
 Detour Overlay::detour(Address group) {
   const auto [primary, standby] = relays_of(group);
-  Uplink& uplink = primary->answering() || !standby->answering() ? *primary : *standby;
+  const bool serves = primary->answering() && primary->reach() + kSameReach >= standby->reach();
+  Uplink& uplink = serves || !standby->answering() ? *primary : *standby;
   const Detour detour = uplink.detour(group);
   note_deadline(uplink);
   return detour;

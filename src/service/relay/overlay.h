@@ -9,8 +9,8 @@
 namespace kvod::relay {
 
 // One process's multicast, over a network that has only unicast. Each group has a primary relay
-// and a standby: members listen at both and a sender uses one that answers, so losing a relay
-// moves no state.
+// and a standby: members listen at both and a sender uses one that answers and reaches them, so
+// losing a relay moves no state.
 class Overlay : public wire::Endpoint {
  public:
   using Deliver = std::function<void(Time now, const Cargo& cargo)>;

@@ -4,8 +4,15 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 namespace kvod::relay {
+namespace {
+
+constexpr Duration kOutOfTouch = std::chrono::milliseconds(1500);  // overlays report each second
+constexpr double kReachStep = 1.1;
+
+}  // namespace
 
 void Relay::receive(Time now, Address from, ByteView datagram) {
   const std::optional<Message> message = decode(datagram);
@@ -21,9 +28,12 @@ void Relay::receive(Time now, Address from, ByteView datagram) {
 void Relay::advance(Time now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + std::chrono::seconds(1);
+  int in_touch = 0;
   for (auto& [address, member] : members_) {
     if (now - member.heard > kLease) leave_all(address, member);
+    if (now - member.heard <= kOutOfTouch && !member.deaf) ++in_touch;
   }
+  reach_ = static_cast<std::uint8_t>(std::lround(std::log1p(in_touch) / std::log(kReachStep)));
   absl::erase_if(members_, [now](const auto& entry) { return now - entry.second.heard > kLease; });
 }
 
@@ -58,7 +68,8 @@ void Relay::answer(Time now, Address from, const Report& report) {
     return;
   }
   const bool known = proven && accept(now, from, report);
-  network_.send(from, encode(Receipt{cookie, report.session, report.sequence, known}, scratch_));
+  network_.send(from,
+                encode(Receipt{cookie, report.session, report.sequence, known, reach_}, scratch_));
 }
 
 // False if the report builds on earlier ones that this relay does not have.
@@ -72,6 +83,7 @@ bool Relay::accept(Time now, Address from, const Report& report) {
   }
   if (builds_on > member.sequence) return false;
   member.heard = now;
+  member.deaf = report.unanswered;
   if (report.sequence > member.sequence) {
     member.sequence = report.sequence;
     for (const Change& change : report.changes) apply(from, member, change);

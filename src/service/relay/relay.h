@@ -39,6 +39,7 @@ class Relay : public wire::Endpoint {
     std::uint64_t session = 0;
     std::uint32_t sequence = 0;
     Time heard;
+    bool deaf = false;
     absl::flat_hash_set<Address> groups;
   };
 
@@ -54,6 +55,7 @@ class Relay : public wire::Endpoint {
   absl::flat_hash_map<Address, Member> members_;
   absl::flat_hash_map<Address, absl::InlinedVector<Address, 2>> groups_;
   std::size_t memberships_ = 0;
+  std::uint8_t reach_ = 0;
   Time next_sweep_;
   Bytes scratch_;
   Counters counters_;

@@ -99,6 +99,7 @@ class Overlaid : public testing::Test {
     for (const Time end = now + duration; now < end; now += 1ms) {
       for (Datagram& datagram : std::exchange(in_flight, {})) {
         wire::Endpoint* to = endpoint_of(machines[datagram.to.ip - 1]);
+        if (cuts.contains({datagram.from, datagram.to})) continue;
         if (to == nullptr || random.chance(trouble)) continue;
         to->receive(now, datagram.from, datagram.bytes);
         if (random.chance(trouble)) in_flight.push_back(std::move(datagram));
@@ -118,9 +119,27 @@ class Overlaid : public testing::Test {
   Random random{1};
   Time now{1s};
   double trouble = 0;  // the chance that a datagram is lost, and that it comes again
+  std::set<std::pair<Address, Address>> cuts;  // from, and to
   std::deque<Machine> machines;
   std::vector<Datagram> in_flight;
 };
+
+TEST_F(Overlaid, ASenderLeavesARelayThatIsCutOnlyFromTheMembersEitherWay) {
+  const auto groups = join_first(member(0), 100);
+  const Address relay = machines[0].address;
+  for (const bool outward : {true, false}) {
+    for (const Address host : {member(0).address, member(1).address}) {
+      cuts.insert(outward ? std::pair(relay, host) : std::pair(host, relay));
+    }
+    run(outward ? 4s : 12s);  // in which a relay that does not hear them forgets them
+    EXPECT_EQ(sweep(member(0), 100), groups);
+    cuts.clear();
+    run(4s);
+    const std::uint64_t carried = machines[0].relay->counters().carried;
+    EXPECT_EQ(sweep(member(0), 100), groups);
+    EXPECT_GT(machines[0].relay->counters().carried, carried);
+  }
+}
 
 TEST_F(Overlaid, SendsOnceAndEachMemberGetsOneCopy) {
   const auto many = join_first(member(0), 900);

@@ -21,6 +21,7 @@ void Uplink::receive(Time now, const Receipt& receipt) {
   if (receipt.session != report_.session || receipt.sequence != report_.sequence) return;
   unanswered_ = 0;
   introduced_ = true;
+  reach_ = receipt.reach;
   report_.changes.clear();
   if (!receipt.known) {
     report_ = {.cookie = receipt.cookie, .session = report_.session + 1};
@@ -32,6 +33,7 @@ void Uplink::receive(Time now, const Receipt& receipt) {
 void Uplink::advance(Time now) {
   if (now < deadline()) return;
   if (report_.changes.empty()) take_changes();
+  report_.unanswered = unanswered_ > kPatience;
   network_.send(relay_, encode(report_, scratch_));
   reported_ = now;
   sent_since_report_ = false;

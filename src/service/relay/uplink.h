@@ -19,6 +19,8 @@ class Uplink {
   Address relay() const { return relay_; }
   bool answering() const { return introduced_ && unanswered_ <= kPatience; }
 
+  int reach() const { return reach_; }
+
   // For about two seconds, which is more than a restart takes.
   bool silent() const { return unanswered_ > kSilence; }
 
@@ -48,6 +50,7 @@ class Uplink {
   Report report_;  // keeps its changes until their receipt comes
   Time reported_ = Time::min();
   int unanswered_ = 0;
+  int reach_ = 0;
   bool introduced_ = false;
   bool sent_since_report_ = false;
   Bytes scratch_;

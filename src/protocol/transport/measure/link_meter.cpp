@@ -143,12 +143,11 @@ void LinkMeter::smooth(Time now, const Use& use) {
   const double sent = (use.sent - earlier.sent) / elapsed;
   blend(sending_, sent, elapsed, 0.1);
   blend(load_, sent, elapsed, 0.5);
-  const double lost = (use.asked - earlier.asked) / elapsed;
-  blend(lost_, lost, elapsed, 0.2);
-  blend(asked_, lost + (use.missed - earlier.missed) / elapsed, elapsed, 0.2);
+  blend(asked_, (use.asked - earlier.asked) / elapsed, elapsed, 0.2);
+  blend(lost_, (use.lost - earlier.lost) / elapsed, elapsed, 0.2);
   losing_since_ = is_losing() ? std::min(losing_since_, now) : kNever;
   if (stage_ == Stage::kWatching && now >= since_ + kTimeToAsk && sending_ > 0) {
-    blend(resting_loss_, lost_ / sending_, elapsed, 1);
+    blend(resting_loss_, std::min(lost_ / sending_, 1.0), elapsed, 1);
   }
   if (now >= congested_until_ && sending_ > 0) {
     if (!is_losing()) calm_load_ = load_;
@@ -249,7 +248,8 @@ void LinkMeter::weigh_proofs(Time now) {
   if (!tries && proofs_.empty()) return;
   if (lost_film_since(proofs_.empty() ? before_ : proofs_.front().before)) {
     proofs_.clear();
-    confirmed_at_ = now;
+    // Lines that have turned bad would fail every trial, and the finding must then lapse.
+    if (resting_loss_ < tolerated_loss()) confirmed_at_ = now;
     back_off(now);
     return enter(now, Stage::kWatching);
   }
@@ -260,10 +260,13 @@ void LinkMeter::weigh_proofs(Time now) {
 }
 
 bool LinkMeter::lost_film_since(const Use& before) const {
-  // A sender that is held to its capacity is slow, and is asked for packets that are on their way.
-  const double share = std::max(calm_loss_, std::min(resting_loss_, kWorstUsualLoss));
-  const Seconds usual = (1.5 * share + 0.02) * (use_.sent - before.sent);
-  return use_.asked - before.asked > usual + kChanceLosses * use_.packet;
+  const Seconds tolerated = tolerated_loss() * (use_.sent - before.sent);
+  return use_.lost - before.lost > tolerated + kChanceLosses * use_.packet;
+}
+
+// A sender that is held to its capacity is slow, and is asked for packets that are on their way.
+double LinkMeter::tolerated_loss() const {
+  return 1.5 * std::max(calm_loss_, std::min(resting_loss_, kWorstUsualLoss)) + 0.02;
 }
 
 // A link that is well ahead of its load is as good as any other, and more padding would be waste.

@@ -42,8 +42,9 @@ class LinkMeter {
     Seconds asked = 0;
     Seconds padding = 0;
     std::uint64_t crowded = 0;  // times that its own messages overfilled a link of full width
-    Seconds missed = 0;         // asked for by the block, so perhaps only late
-    Seconds packet = 0;         // the film in one
+    // Of `asked`: no whole block, which may only be late, and a group's packet only once.
+    Seconds lost = 0;
+    Seconds packet = 0;  // the film in one
 
     Seconds total() const { return sent + padding; }
   };
@@ -93,6 +94,7 @@ class LinkMeter {
   bool note_proof(Time now);
   void weigh_proofs(Time now);
   bool lost_film_since(const Use& before) const;
+  double tolerated_loss() const;
   void rest(Time now);
   void cut(Time now);
   void back_off(Time now);
@@ -141,12 +143,12 @@ class LinkMeter {
   Time read_at_ = kNever;
   double sending_ = 0;  // these are rates: the first three just now, and the others for a while
   double asked_ = 0;
-  double lost_ = 0;  // the part of that which is sure
+  double lost_ = 0;
   double load_ = 0;
   double calm_load_ = 0;  // when the link was last not congested
   double usual_loss_ = 0;
   double resting_loss_ = 0;  // of late, between trials
-  double calm_loss_ = 0;  // the same with no bound, for a crowd asks many times for one lost packet
+  double calm_loss_ = 0;     // the same with no bound, since some lines may be hopeless
 };
 
 }  // namespace kvod::transport

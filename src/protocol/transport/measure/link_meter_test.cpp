@@ -1,6 +1,7 @@
 #include "protocol/transport/measure/link_meter.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/core/random.h"
 
@@ -32,6 +33,7 @@ struct Link {
       use.sent += sent * to_seconds(kBeat);
       use.padding += std::max(0.0, orders.padding - sent) * to_seconds(kBeat);
       use.asked += sent * to_seconds(kBeat) * (line_loss + excess);
+      use.lost = use.asked;
       orders = meter.advance(now, use, witnesses);
       least = std::min(least, orders.capacity);
       if (orders.padding > 0) padded += kBeat;
@@ -90,6 +92,26 @@ TEST(LinkMeter, ANarrowLinkThatGoesOnLosingFilmIsCutFurther) {
   link.carries = 100;
   link.run(8s);
   EXPECT_THAT(link.orders.capacity, AllOf(Ge(50), Le(135)));
+}
+
+TEST(LinkMeter, AFindingLapsesThoughLinesThatHaveTurnedBadFailEveryTrial) {
+  Link link;
+  link.run(10s);
+  link.carries = 300;
+  link.run(1s);
+  link.carries = 1150;
+  link.line_loss = 0.23;
+  link.run(25s);
+  EXPECT_EQ(link.orders.capacity, Link::kBudget);
+}
+
+// An open bug. Only delay starts a finding.
+TEST(LinkMeter, ExpectedToFailFindsALinkThatHasOnlyEverDropped) {
+  Link link;
+  link.queues = false;
+  link.carries = 500;
+  for (link.wanted = 10; link.wanted < 700; link.wanted += 4) link.run(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.orders.capacity, 500), "capacity");
 }
 
 TEST(LinkMeter, FindsALinkThatWasAlwaysNarrowBeforeTheLoadReachesIt) {

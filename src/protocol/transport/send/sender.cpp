@@ -100,10 +100,12 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
   packets.erase(std::unique(packets.begin(), packets.end()), packets.end());
   Client& client = clients_.at(id);
   Seconds whole_block = 0;  // if a stream has sent it
+  std::size_t sharers = 1;
   for (const auto& [rider, stream] : client.seats) {
     if (stream->course().name_of(name.index) != name) continue;
     if (!stream->trim_ask(now, rider, name.index, packets)) return false;
     if (name.track == Track::kPlay) whole_block = stream->course().timeline.block_length();
+    sharers = std::max(sharers, stream->sharers(rider, name.index));
     if (!congested_) stream->note_loss(rider, name.index, packets.size());
   }
   PrivateFlow& flow = flow_of(client, hop_.first_rider_of(id));
@@ -113,8 +115,9 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
   scheduler_.wake(flow);
   // To ask again for what has yet to be repaired is no further loss.
   if (flow.asks_waiting() > waiting) {
-    asked_ += lost * wire::kMaxPayload / hop_.stream_bytes();
-    if (lost == 0) missed_ += whole_block;
+    const Seconds film = lost * wire::kMaxPayload / hop_.stream_bytes();
+    asked_ += lost > 0 ? film : whole_block;
+    lost_ += film / static_cast<double>(sharers);
   }
   if (!congested_) client.receiver.losses.asked += lost;
   return true;
@@ -133,7 +136,7 @@ LinkMeter::Use Sender::link_use() const {
           asked_,
           padding,
           outlet_.times_crowded(),
-          missed_,
+          lost_,
           wire::kMaxPayload / hop_.stream_bytes()};
 }
 

@@ -104,7 +104,7 @@ class Sender final : public sharing::Streams {
   std::optional<Address> nobody_;  // where padding goes
   Time advanced_at_;
   Seconds asked_ = 0;
-  Seconds missed_ = 0;
+  Seconds lost_ = 0;
   bool congested_ = false;
   TimerWheel<Stream> ticks_;
   absl::node_hash_map<ReceiverId, Client> clients_;

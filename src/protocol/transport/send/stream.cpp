@@ -271,6 +271,10 @@ void Stream::note_loss(sharing::RiderId rider, BlockIndex block, std::size_t pac
   group_->parity().asked(ride.flow.receiver().id(), block, packets);
 }
 
+std::size_t Stream::sharers(sharing::RiderId rider, BlockIndex block) const {
+  return group_ && rides_.at(rider).multicast.contains(block) ? rides_.size() : 1;
+}
+
 void Stream::list_awaited(std::vector<BlockRange>& ranges) const {
   const auto list = [&](const Backlog& backlog) {
     ranges.insert(ranges.end(), backlog.blocks().begin(), backlog.blocks().end());
