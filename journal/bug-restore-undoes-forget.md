@@ -1,25 +1,13 @@
-# A restore could undo `forget` for good, in three ways
+# A resume during a restore undid `forget` for good
 
-## Who found it
+**Found by:** A model, with the audit's households once they had a restore.
 
-A model, asked to break the first cure for blocks and erasure. No release had this bug in this form.
+**How it showed.** A subscriber is forgotten after the backup. One who resumed while the restore ran was given the old place and bookmarks, and those bookmarks were then never erased: 4 of 27 households.
 
-## How it showed
+**Cause.** The restore erases the forgotten only at its end, and erasure took a viewing whole, if it had not been used since the order. The resume's first save was such a use.
 
-The restore ran ahead of the nodes that were giving back 1,000 orders; or the access nodes started only after it; or the backup
-had been made between the order and the erasure.
+**Fix.** Erasure takes from a viewing what the sessions from before the order saved, and leaves the rest. A resume is answered from what would be left.
 
-## Cause
+**Cost.** None.
 
-The first cure left a forgotten subscriber's data out as the backup was read, by the orders that the store had at that moment.
-That is right in only one order of events.
-
-## Fix
-
-An order to forget erases by date, and can be carried out any number of times. A restore carries out all of them when it has
-written everything. The members carry out each new one within 3 s. Whichever comes last, the data or the order, the other is seen.
-That also finishes a `forget` that was killed.
-
-## Test
-
-`Keeping.AnOrderToForgetErasesWhatARestoreBringsBackInWhateverOrderTheyCome` in `tests/store/subscribers_test.cpp`.
+**Test.** `Keeping.AnOrderToForgetErasesTheOldPartOfAViewingThatHasBeenUsedSince` and `Keeping.AResumeIsGivenNothingThatWaitsToBeForgotten`.

@@ -128,6 +128,35 @@ TEST_F(Keeping, TheNumberOfOneWhoWasForgottenGoesAfterAWeek) {
   EXPECT_TRUE(subscribers_.read(kBob).blocked_since);
 }
 
+TEST_F(Keeping, AnOrderToForgetErasesTheOldPartOfAViewingThatHasBeenUsedSince) {
+  ViewingRecord record;
+  for (const auto& [session, ago] : {std::pair{1, 3h}, {2, 1h}}) {
+    const Date date = now_ - ago;
+    for (const Save::Kind kind : {Save::Kind::kPosition, Save::Kind::kBookmark}) {
+      record.save({{}, std::uint64_t(session), date, 1, kind, 100 * session, date}, date);
+    }
+  }
+  add_viewing(kAnn, 1, record);
+  merge_orders(client_, kAnn, {.forgotten = now_ - 2h});
+  await([&] { return subscribers_.read(kAnn).viewings.at(TitleId{1}).sittings.size() == 1; });
+  const ViewingRecord left = subscribers_.read(kAnn).viewings.at(TitleId{1});
+  EXPECT_EQ(left.frame, 200);
+  EXPECT_THAT(left.bookmarks, ElementsAre(200));
+}
+
+TEST_F(Keeping, AResumeIsGivenNothingThatWaitsToBeForgotten) {
+  add_viewing(kAnn, 1, {.frame = 5, .bookmarks = {7}});
+  client_.commit({put(keys::under(keys::kOrders, kAnn), encode(Orders{.forgotten = now_}))});
+  io::Loop loop;
+  EtcdSessionStore node(store_.config(), loop.poster());
+  run_until(loop, [&] { return !node.stop_list().stale; });
+  std::optional<Recalled> recalled;
+  node.recall({kAnn, TitleId{1}}, 0, [&](Time, const Recalled& found) { recalled = found; });
+  run_until(loop, [&] { return recalled.has_value(); });
+  EXPECT_EQ(recalled.value_or(Recalled{5}).frame, std::nullopt);
+  EXPECT_THAT(recalled.value_or(Recalled{}).bookmarks, IsEmpty());
+}
+
 TEST_F(Keeping, AnOrderToForgetErasesWhatARestoreBringsBackInWhateverOrderTheyCome) {
   const auto today = std::chrono::floor<std::chrono::seconds>(now_);
   for (const SubscriberId subscriber : {kAnn, kBob}) {

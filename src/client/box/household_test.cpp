@@ -500,6 +500,18 @@ TEST_F(Household, ANodeThatHasMissedAnUnblockAdoptsItsViewer) {
   EXPECT_TRUE(plays(home));
 }
 
+TEST_F(Household, ANodeThatHasMissedAnUnblockRefusesNoResume) {
+  memory().stop_list.orders[kFamily].decide(true, {});
+  for (const int node : {1, 2}) nodes[node].reach_store(false);
+  run(1s);
+  memory().stop_list.orders[kFamily].decide(false, {});
+  store_answers = false;  // for long enough that the box asks the others too
+  const Home& home = switch_on(0, {}, std::nullopt, 2s);
+  store_answers = true;
+  run(5s);
+  EXPECT_TRUE(plays(home));
+}
+
 TEST_F(Household, WithNoStoreTheNodeThatHasHeardOfABlockIsBelieved) {
   nodes[0].reach_store(false);
   run(1s);

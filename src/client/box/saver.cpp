@@ -180,7 +180,9 @@ void Saver::send(Time now, const Pending& save, Address node) {
   body.set_date_ms(date_of(save.place.at.value_or(now)));
   body.set_keeps_any(save.place.keeps_any);
   if (pressed_at_) body.set_pressed_ms(date_of(*pressed_at_));
-  body.set_sent_ms(clock_.date_of_arrival(now));
+  // The first try allows nothing for the way, so a line that is quick again corrects the clock.
+  const bool slow = now - save.attempts.began >= kNextNode;
+  body.set_sent_ms(slow ? clock_.date_of_arrival(now) : clock_.date_of(now));
   body.set_box_ms(box_ms(now));
   body.set_bookmark(save.kind != SaveKind::kPosition);
   body.set_removes(save.kind == SaveKind::kBookmarkRemoval);

@@ -144,6 +144,28 @@ TEST_F(Saves, ALineWithARoundTripOfSecondsStillSaves) {
   EXPECT_THAT(stored().bookmarks, testing::SizeIs(1));
 }
 
+TEST_F(Saves, ALineThatWasSlowOnTheWayDownLeavesNoClockBehind) {
+  std::deque<std::tuple<Time, Address, Bytes>> queue;
+  Home& home = watch(screen(0), 100);
+  home.line_loss = [&](Address from, ByteView datagram) {
+    queue.emplace_back(now + 4s, from, Bytes(datagram.begin(), datagram.end()));
+    return true;
+  };
+  for (const Time until = now + 40s; now < until; run(1ms)) {
+    for (; !queue.empty() && std::get<0>(queue.front()) <= now; queue.pop_front()) {
+      home.box.receive(now, std::get<1>(queue.front()), std::get<2>(queue.front()));
+    }
+  }
+  ASSERT_FALSE(home.nodes.empty());
+  home.line_loss = {};
+  run(15s);
+  quit(switch_on(screen(1, 1), 5000));
+  run(1100ms);
+  home.box.jump(now, 700);
+  run(400ms);
+  EXPECT_EQ(stored().frame, 700);
+}
+
 TEST_F(Saves, ANodeWhoseSavesAreNotStoredHasAFaultUntilOneIs) {
   const auto has_fault = [&] {
     return std::ranges::count(nodes[0].status().troubles, "saves_failing", &Trouble::kind) > 0;

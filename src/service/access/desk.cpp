@@ -162,6 +162,8 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
   wire::ToBox empty;
   empty.mutable_recalled()->set_session(session);
   if (const auto refusal = check_rights(caller.claim, *title, directory_, store_.stop_list())) {
+    // The node that described the title to this box may know better.
+    if (store_.stop_list().stale) return;
     empty.mutable_recalled()->set_refusal_code(refusal->code);
     empty.mutable_recalled()->set_refusal(refusal->text);
     return boxes_.send(caller, empty);

@@ -141,6 +141,18 @@ SaveOutcome ViewingRecord::save(const Save& save, Date now) {
   return bookmark ? edit_bookmark(*this, save, now) : note_sitting(*this, save, now);
 }
 
+void ViewingRecord::forget(Date until) {
+  if (sittings.empty() && saved_at > until) return;
+  std::erase_if(sittings, [&](const Sitting& sitting) { return sitting.began <= until; });
+  std::erase_if(edits, [&](const auto& edit) { return edit.second.began <= until; });
+  std::erase_if(bookmarks, [&](FrameIndex bookmark) { return !edits.contains(bookmark); });
+  if (removals_forgotten <= until) removals_forgotten = {};
+  // The place may have expired since the sitting that names it.
+  if (frame && !sittings.empty()) frame = std::ranges::max(sittings, {}, rank).frame;
+  if (sittings.empty()) frame.reset();
+  if (!frame) saved_at = {};
+}
+
 Date ViewingRecord::last_used() const {
   Date used = saved_at;
   for (const Sitting& sitting : sittings) used = std::max(used, sitting.heard);

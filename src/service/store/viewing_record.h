@@ -51,6 +51,8 @@ struct ViewingRecord {
   Recalled recall(std::uint8_t screen) const;
   // `now` must be read after the record was, so that nothing in it is rightly dated later.
   SaveOutcome save(const Save& save, Date now);
+  // Erases what the sessions that began by then have saved, and what is older than sessions.
+  void forget(Date until);
   // When anything in it was last saved. It is 1970 if that is not known.
   Date last_used() const;
 

@@ -180,7 +180,12 @@ EtcdSessionStore::~EtcdSessionStore() = default;
 
 void EtcdSessionStore::recall(Viewing viewing, std::uint8_t screen,
                               std::function<void(Time, const Recalled&)> done) {
-  const auto recall = [screen, done = std::move(done)](ViewingRecord& record) {
+  // A restore may have brought back what was erased, and not yet have erased it again.
+  const auto orders = stop_list().orders.find(viewing.subscriber);
+  const std::optional<Date> forgotten =
+      orders == stop_list().orders.end() ? std::nullopt : orders->second.forgotten;
+  const auto recall = [screen, forgotten, done = std::move(done)](ViewingRecord record) {
+    if (forgotten) record.forget(*forgotten);
     return [done, recalled = record.recall(screen)](Time now) { done(now, recalled); };
   };
   batcher_->submit(keys::of(viewing), kViewing, anchor_of(viewing), {edit(decode_viewing, recall)});

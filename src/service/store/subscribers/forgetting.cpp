@@ -13,14 +13,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
+using WhatStays = std::function<Bundle::Fate(const std::string& key, const std::string& value)>;
+
 // A member may pack them meanwhile, which makes a transaction fail. They are then read again.
-std::size_t erase_those(Client& client, const std::function<std::vector<Entry>()>& read,
-                        const std::function<bool(const std::string&, const std::string&)>& goes) {
+std::size_t erase_from(Client& client, const std::function<std::vector<Entry>()>& read,
+                       const WhatStays& what_stays) {
   std::set<std::string> erased;
   const auto decide = [&](const std::string& key, const std::string& value) {
-    if (!goes(key, value)) return Bundle::Fate{value};
-    erased.insert(key);
-    return Bundle::Fate{};
+    Bundle::Fate fate = what_stays(key, value);
+    if (fate.value != value) erased.insert(key);
+    return fate;
   };
   for (bool more = true; std::exchange(more, false);) {
     for (const Bundle& bundle : bundles_in(read())) {
@@ -38,14 +40,19 @@ std::size_t erase_those(Client& client, const std::function<std::vector<Entry>()
 Forgotten erase_subscriber(Client& client, Retention keep, SubscriberId subscriber, Date until) {
   const auto viewings = [&] { return client.read_all(keys_under(keys::viewings_of(subscriber))); };
   const auto records = [&] { return read_records_near(client, keep, {}, subscriber); };
-  const auto is_old_viewing = [&](const std::string& /*key*/, const std::string& value) {
-    return decode_viewing(value).last_used() <= until;
+  const auto of_viewing = [&](const std::string& /*key*/, const std::string& value) {
+    const ViewingRecord before = decode_viewing(value);
+    ViewingRecord after = before;
+    after.forget(until);
+    if (after == ViewingRecord{}) return Bundle::Fate{};
+    return Bundle::Fate{after == before ? value : encode(after)};
   };
-  const auto is_old_record = [&](const std::string& key, const std::string& value) {
-    return keys::subscriber_in(key) == subscriber && decode_report(value).name.began <= until;
+  const auto of_record = [&](const std::string& key, const std::string& value) {
+    const bool goes =
+        keys::subscriber_in(key) == subscriber && decode_report(value).name.began <= until;
+    return goes ? Bundle::Fate{} : Bundle::Fate{value};
   };
-  return {erase_those(client, viewings, is_old_viewing),
-          erase_those(client, records, is_old_record)};
+  return {erase_from(client, viewings, of_viewing), erase_from(client, records, of_record)};
 }
 
 // A mark's value is the date at which it was carried out, or 1970.
