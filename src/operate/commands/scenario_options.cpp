@@ -43,14 +43,14 @@ void ScenarioOptions::conclude(const lab::Report& report) const {
   if (json) {
     nlohmann::ordered_json all = lab::report_json(report);
     if (!targets.empty()) all["targets_missed"] = results.missed;
-    print_json(all);
+    print_figures(all);
   } else {
     fmt::print("{}Report: {}\n", results.text, (out / "report.html").string());
   }
   if (!report.verdict.passed() || !results.met) throw CLI::RuntimeError(1);
 }
 
-void print_json(const nlohmann::ordered_json& json) {
+void print_figures(const nlohmann::ordered_json& json) {
   fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 

@@ -28,6 +28,6 @@ struct ScenarioOptions {
 };
 
 // Bytes that are not UTF-8, as in a title's name, are replaced.
-void print_json(const nlohmann::ordered_json& json);
+void print_figures(const nlohmann::ordered_json& json);
 
 }  // namespace kvod::commands

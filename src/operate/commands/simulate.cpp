@@ -53,11 +53,11 @@ void simulate_swarm(const Options& options) {
   });
   const std::uint64_t passed = options.swarm - failed.size();
   if (json) {
-    print_json({{"passed", passed},
-                {"failed", failed},
-                {"wrong", wrong},
-                {"undersized", undersized},
-                {"reached", reached}});
+    print_figures({{"passed", passed},
+                   {"failed", failed},
+                   {"wrong", wrong},
+                   {"undersized", undersized},
+                   {"reached", reached}});
   } else {
     fmt::print("Seeds that reached each path:\n");
     for (const auto& [path, seeds] : reached) fmt::print("{:>9}  {}\n", seeds, path);
