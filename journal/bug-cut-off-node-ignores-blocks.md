@@ -30,4 +30,4 @@ ends, so a late copy could seat a dead session for ten minutes. A stand-in's rep
 ## Test
 
 `Household.ANodeThatIsCutFromTheStoreLetsNobodyPastABlock` and `ItsLimitHoldsAtANodeThatIsCutFromTheStore` in
-`src/client/box/household_test.cpp`.
+`src/client/box/rights_test.cpp`.

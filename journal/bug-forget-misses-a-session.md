@@ -22,5 +22,5 @@ mark by its date.
 
 ## Test
 
-`Household.ForgettingEndsASessionThatWasOutOfTouchButNoLaterOne` in `src/client/box/household_test.cpp`;
+`Household.ForgettingEndsASessionThatWasOutOfTouchButNoLaterOne` in `src/client/box/rights_test.cpp`;
 `Keeping.TheNumberOfOneWhoWasForgottenGoesAfterAWeek`.

@@ -19,4 +19,4 @@ Each token has a channel of its own, and a rejection goes back by one token.
 
 ## Test
 
-`Household.AGoodTokenIsNotLostBesideABadOne` in `src/client/box/household_test.cpp`, in both orders.
+`Household.AGoodTokenIsNotLostBesideABadOne` in `src/client/box/rights_test.cpp`, in both orders.

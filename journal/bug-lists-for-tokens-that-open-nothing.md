@@ -19,5 +19,5 @@ An expired token gets an empty list. The gateway follows the stop list, and answ
 
 ## Test
 
-`Household.AnExpiredTokenIsToldOfNoFilms` in `src/client/box/household_test.cpp`;
+`Household.AnExpiredTokenIsToldOfNoFilms` in `src/client/box/rights_test.cpp`;
 `test_a_block_ends_a_session_and_refuses_the_next_until_it_is_lifted`.

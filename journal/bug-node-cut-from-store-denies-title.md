@@ -19,5 +19,5 @@ stands only if no peer knows better.
 
 ## Test
 
-`Household.ANodeThatIsCutFromTheStoreLetsNobodyPastABlock` in `src/client/box/household_test.cpp` has the same path, with the
+`Household.ANodeThatIsCutFromTheStoreLetsNobodyPastABlock` in `src/client/box/rights_test.cpp` has the same path, with the
 opposite answers.

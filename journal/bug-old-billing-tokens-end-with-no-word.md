@@ -21,4 +21,4 @@ anything else for 3 s. Rejections are not signed, which is why one is not enough
 ## Test
 
 `Household.ATokenOfANewBillingKeyIsTakenThoughItsClaimIsTheSame` and `ABoxWhoseTokenEveryNodeRejectsSaysSo` in
-`src/client/box/household_test.cpp`.
+`src/client/box/rights_test.cpp`.

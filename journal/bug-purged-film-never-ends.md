@@ -19,4 +19,4 @@ passed over, since the node may be behind.
 
 ## Test
 
-`Household.TheViewerOfATitleThatIsPurgedIsToldSo` in `src/client/box/household_test.cpp`.
+`Household.TheViewerOfATitleThatIsPurgedIsToldSo` in `src/client/box/rights_test.cpp`.

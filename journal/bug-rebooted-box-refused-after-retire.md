@@ -25,4 +25,4 @@ now have done so until its patience ran out, so the description says that the ti
 
 ## Test
 
-`Household.OnlyABoxThatWasWatchingGetsIntoATitleThatHasGoneOffView` in `src/client/box/household_test.cpp`.
+`Household.OnlyABoxThatWasWatchingGetsIntoATitleThatHasGoneOffView` in `src/client/box/rights_test.cpp`.

@@ -19,4 +19,4 @@ The box compares signatures, and takes a new channel at each renewal. The gate n
 
 ## Test
 
-`Household.ATokenOfANewBillingKeyIsTakenThoughItsClaimIsTheSame` in `src/client/box/household_test.cpp`.
+`Household.ATokenOfANewBillingKeyIsTakenThoughItsClaimIsTheSame` in `src/client/box/rights_test.cpp`.

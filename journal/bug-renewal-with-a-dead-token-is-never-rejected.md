@@ -18,4 +18,4 @@ A box in a session knows the cluster's date. It rejects, aloud, a token that has
 
 ## Test
 
-`Household.ARenewalThatHasExpiredIsRejectedAloud` in `src/client/box/household_test.cpp`.
+`Household.ARenewalThatHasExpiredIsRejectedAloud` in `src/client/box/rights_test.cpp`.

@@ -19,4 +19,4 @@ passed over.
 
 ## Test
 
-`Household.AReplacedTitleHasTheLabelsOfItsSuccessor` in `src/client/box/household_test.cpp`.
+`Household.AReplacedTitleHasTheLabelsOfItsSuccessor` in `src/client/box/rights_test.cpp`.

@@ -19,4 +19,4 @@ Only a successor that is on view lends its labels. Of two retired titles, the on
 
 ## Test
 
-`Household.ARetiredTitleIsNotJudgedByTheOneThatItReplaced` in `src/client/box/household_test.cpp`.
+`Household.ARetiredTitleIsNotJudgedByTheOneThatItReplaced` in `src/client/box/rights_test.cpp`.

@@ -12,7 +12,7 @@
 
 **Cost.** A screen that comes on by itself in an empty room, and plays for a minute, takes the place from the other screen. Nothing tells it from one that is watched.
 
-**Test.** `Returning.*` in src/client/box/saves_test.cpp.
+**Test.** `Returning.*` in src/client/box/absence_test.cpp.
 
 **A second tester** counted that cost as a bug: the phone's place went from 4050 to 2109 with nobody in the room. The two finds want opposite things of a screen that plays with no key pressed. With no bound, a viewer
 who watches to the end after an outage keeps the phone's old place. Pausing the box when it learns of the other screen would suit both, but lets one viewer's act stop another's picture. So the bound stays, as the README says.

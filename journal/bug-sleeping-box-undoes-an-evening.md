@@ -16,4 +16,4 @@
 
 **Cost.** Two readings of the clock for each turn of a box. The boxes of scenarios leave them out.
 
-**Test.** `Laptop.*` in src/client/box/saves_test.cpp. No machine was really suspended.
+**Test.** `Laptop.*` in src/client/box/absence_test.cpp. No machine was really suspended.

@@ -26,4 +26,4 @@ Always preferring the refusal cures the second and causes the first.
 ## Test
 
 `Household.ANodeThatHasMissedAnUnblockAdoptsItsViewer` and `WithNoStoreTheNodeThatHasHeardOfABlockIsBelieved` in
-`src/client/box/household_test.cpp`.
+`src/client/box/rights_test.cpp`.

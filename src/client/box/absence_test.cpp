@@ -1,0 +1,168 @@
+// A box that was asleep or cut off, and whose viewer may have gone to another screen.
+#include <ranges>
+
+#include "client/box/test_saves.h"
+
+namespace kvod::box::test {
+namespace {
+
+TEST_F(Saves, APauseThatWaitedOutACutLineUndoesNothing) {
+  Home& first = switch_on(screen(0), 100);
+  cut_line(first);
+  first.box.pause(now);
+  run(3s);
+  const FrameIndex later = quit(switch_on(screen(1, 1), 2000));
+  cut_line(first, false);
+  run(5s);
+  EXPECT_EQ(first.saves_acknowledged, first.saves.size());
+  EXPECT_EQ(stored().frame, later);
+}
+
+class Laptop : public Saves {
+ protected:
+  Laptop() {
+    Options its = screen(0);
+    its.time_asleep = [this] { return laptop == nullptr ? Duration() : laptop->slept; };
+    laptop = &switch_on(its, 100, 3s);
+  }
+  FrameIndex sleep_through_another_screens_evening() {
+    const Time since = now;
+    laptop->stopped = true;
+    run(10s);
+    const FrameIndex later = quit(switch_on(screen(1, 1), 5000));
+    run(10s);
+    laptop->slept += now - since;
+    laptop->stopped = false;
+    return later;
+  }
+
+  Home* laptop = nullptr;
+};
+
+TEST_F(Laptop, APauseThatWasNotSavedBeforeItSleptUndoesNothing) {
+  cut_line(*laptop);
+  laptop->box.pause(now);
+  const FrameIndex later = sleep_through_another_screens_evening();
+  cut_line(*laptop, false);
+  run(3s);
+  EXPECT_EQ(laptop->saves_acknowledged, laptop->saves.size());
+  EXPECT_EQ(stored().frame, later);
+  laptop->box.jump(laptop->clock(), 700);
+  run(1s);
+  EXPECT_EQ(stored().frame, 700);
+}
+
+TEST_F(Laptop, ItsRecordEndsWhenItWasClosed) {
+  sleep_through_another_screens_evening();
+  run(2s);
+  laptop->box.close(laptop->clock());
+  run(1s);
+  const auto record = std::ranges::min(memory().reports() | std::views::values, {},
+                                       [](const auto& one) { return one.name.began; });
+  EXPECT_GT(record.date().time_since_epoch(), now.time_since_epoch() - 2s);
+}
+
+TEST_F(Laptop, PlayingOnAsItWakesUndoesNothingUntilItsViewerActs) {
+  const FrameIndex later = sleep_through_another_screens_evening();
+  run(25s);
+  ASSERT_EQ(laptop->box.state(), State::kPlaying);
+  EXPECT_EQ(stored().frame, later);
+  laptop->box.pause(laptop->clock());
+  run(1s);
+  EXPECT_EQ(stored().frame, laptop->saves.back());
+}
+
+TEST_F(Saves, ABoxThatPlaysOnByItselfYieldsToWhatWasDoneMeanwhile) {
+  Home& first = switch_on(screen(0), 100);
+  cut_line(first);
+  run(20s);
+  const FrameIndex later = quit(switch_on(screen(1, 1), 5000));
+  cut_line(first, false);
+  run(25s);
+  ASSERT_EQ(first.box.state(), State::kPlaying);
+  EXPECT_EQ(stored().frame, later);
+  first.box.pause(now);
+  run(1s);
+  EXPECT_EQ(stored().frame, first.saves.back());
+}
+
+TEST_F(Saves, APressThatWaitedOutACutLineDatesFromThePress) {
+  for (const bool other_screen_acts : {true, false}) {
+    Home& tv = switch_on(screen(0), 100);
+    cut_line(tv);
+    run(20s);
+    tv.box.jump(now, 700);
+    run(3s);
+    const FrameIndex expected = other_screen_acts ? quit(switch_on(screen(1, 1), 5000)) : 700;
+    run(3s);
+    cut_line(tv, false);
+    run(5s);
+    ASSERT_EQ(tv.effects.back().frame, 700);
+    EXPECT_EQ(stored().frame, expected);
+    tv.box.close(now);
+    run(1s);
+  }
+}
+
+class Returning : public Saves {
+ protected:
+  Returning() : tv(switch_on(screen(0), 100)) {
+    cut_line(tv);
+    run(20s);
+    others_place = quit(switch_on(screen(1, 1), 50));
+    cut_line(tv, false);
+    run(15s);
+  }
+
+  Home& tv;
+  FrameIndex others_place = 0;
+};
+
+TEST_F(Returning, ABoxIsNotToldThatASaveWhichYieldsIsStored) {
+  const std::size_t acknowledged = tv.saves_acknowledged;
+  run(12s);
+  tv.box.close(now);
+  run(1s);
+  EXPECT_EQ(stored().frame, others_place);
+  EXPECT_EQ(tv.saves_acknowledged, acknowledged);
+}
+
+TEST_F(Returning, ABookmarkShowsThatSomebodyWatches) {
+  tv.box.bookmark(now);
+  run(11s);
+  EXPECT_EQ(stored().frame, tv.saves.back());
+}
+
+TEST_F(Returning, AMinuteOfPlayCountsLikeAnyOther) {
+  run(60s);
+  EXPECT_EQ(stored().frame, tv.saves.back());
+}
+
+TEST_F(Saves, ABoxThatPlaysOnByItselfCountsAgainIfNothingWasDoneMeanwhile) {
+  Home& first = switch_on(screen(0), 100);
+  cut_line(first);
+  run(20s);
+  cut_line(first, false);
+  run(5s);
+  quit(switch_on(screen(1, 1), 5000));
+  run(11s);
+  EXPECT_EQ(stored().frame, first.saves.back());
+}
+
+TEST_F(Saves, ReconnectingMovesNoPlaceUntilTheViewerWatches) {
+  const FrameIndex later = quit(switch_on(screen(1), 2000));
+  Home& home = homes.emplace_back(*this, screen(0));
+  home.box.open(now, "film", 100, Opening::kReconnect);
+  run(1s);
+  home.box.pause(now);
+  run(3s);
+  home.box.close(now);
+  run(1s);
+  EXPECT_EQ(stored().frame, later);
+  home.box.open(now, "film", 100, Opening::kReconnect);
+  run(3s);
+  EXPECT_EQ(stored().frame, 150);
+}
+
+}  // namespace
+}  // namespace kvod::box::test
