@@ -184,7 +184,8 @@ void EtcdSessionStore::recall(Viewing viewing, std::uint8_t screen,
   const auto orders = stop_list().orders.find(viewing.subscriber);
   const std::optional<Date> forgotten =
       orders == stop_list().orders.end() ? std::nullopt : orders->second.forgotten;
-  const auto recall = [screen, forgotten, done = std::move(done)](ViewingRecord record) {
+  const auto recall = [screen, forgotten, done = std::move(done)](ViewingRecord& stored) {
+    ViewingRecord record = stored;
     if (forgotten) record.forget(*forgotten);
     return [done, recalled = record.recall(screen)](Time now) { done(now, recalled); };
   };
