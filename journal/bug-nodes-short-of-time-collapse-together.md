@@ -23,4 +23,4 @@ Newcomers are refused while the node could not take its share of a peer's viewer
 
 **Cost.** Viewers who are refused. Nodes that collapsed at about 500 admit 300 to 500, as the machine's other work allows (run). With one peer, a node stops at about half of its processors. Reading the threads' times ten times a second is new work for the loop.
 
-**Tests.** `Overload.NodesThatAreAllShortOfTimeBearAStormAndThePauseOfOne`, in virtual time with a cost for each message and byte: without the limit it ends with 39,279 frames in gaps, and rising. `Processors.*`, `StrainMeter.*`.
+**Tests.** `Overload.NodesThatAreAllShortOfTimeBearAStormAndThePauseOfOne`, in virtual time with a cost for each message and byte: without the limit it ends with 39,279 frames in gaps, and rising. `Processors.*`, `StrainMeter.*`. The case on real processes is tests/short_of_time.py, outside `make test`.

@@ -7,6 +7,7 @@ namespace {
 constexpr double kUsualSpeed = 1.1;
 constexpr double kCatchUpSpeed = 1.7;
 constexpr int kTrainsMadeUp = 2;
+constexpr Duration kFarBehind = std::chrono::milliseconds(150);
 constexpr Duration kBehind = std::chrono::milliseconds(20);
 // No block that came from its source in time is still going out so long after the next fell due.
 constexpr Duration kArrears = std::chrono::milliseconds(400);
@@ -98,13 +99,16 @@ void GroupFlow::begin_block(Time now) {
   scheduled_at_ = std::max(scheduled_at_, backlog_.course().due_at(block));
 }
 
-// With one short train a turn, a node whose turns are long would never catch up.
+// With one short train a turn, a node whose turns are long would never catch up. But trains that go
+// together can overfill a line's queue, so a group that was only held up for a moment sends none.
 void GroupFlow::pace(const Turn& turn, double bytes) {
   const bool behind = turn.now > scheduled_at_ + kBehind;
+  const bool far_behind = turn.now > scheduled_at_ + kFarBehind;
   load_->bytes_per_s = (behind ? kCatchUpSpeed : kUsualSpeed) * normal_bytes_per_s_;
   scheduled_at_ += to_duration(bytes / (kUsualSpeed * normal_bytes_per_s_));
   const Duration train = to_duration(bytes / load_->bytes_per_s);
-  pace_at_ = std::max({pace_at_, turn.meant_for, turn.now - kTrainsMadeUp * train}) + train;
+  const Duration made_up = far_behind ? kTrainsMadeUp * train : train / 4;
+  pace_at_ = std::max({pace_at_, turn.meant_for, turn.now - made_up}) + train;
 }
 
 // Each hearer whose own lease has credit pays its part of the parity into the group's.
