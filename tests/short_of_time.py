@@ -63,8 +63,9 @@ def main(seed, out):
     figures = report(out)
     late = sum(gap["count"] for gap in history(out, "gap") if gap["t"] > 65)
     collapsed = late > 0 or figures["gap_frames"] > figures["frames_presented"] / 50
-    print("COLLAPSED:" if collapsed else "No collapse:", figures["gap_frames"], "frames in gaps beside",
-          figures["frames_presented"], "shown, and", figures["stalls"], "stalls")
+    print("COLLAPSED:" if collapsed else "No collapse:", figures["gap_frames"],
+          "frames in gaps beside", figures["frames_presented"],
+          "shown, and", figures["stalls"], "stalls")
     return int(collapsed)
 
 

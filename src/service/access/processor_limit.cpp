@@ -12,19 +12,27 @@ constexpr Seconds kBriefly = 0.4;
 constexpr Seconds kLately = 5;
 constexpr Seconds kRemembered = 30;
 constexpr Seconds kOpensOver = 8;
+// On a shared core the strain hardly rises until the core is full. So unless it is low, the viewers
+// of a node in a hub grow by no more than this share a second.
+constexpr double kRoomy = 0.35;
+constexpr double kMostOpening = 0.02;
 // So much strain may be no more than the cost of waking up, and says nothing of the load.
 constexpr double kIdle = 0.2;
 constexpr double kMostStrain = 0.85;
 // With fewer viewers, it is not they that keep it at work.
 constexpr std::size_t kFewest = 32;
-// In streams for each viewer. Whatever the strain, a node may reserve a little more than it has
-// lately, so that nobody waits for good because the machine is busy with other work.
+// In streams for each viewer. Whatever the strain, a node that is on time may reserve a little more
+// than it has lately, so that nobody waits for good because the machine is busy with other work.
 constexpr double kCreep = 0.05;
 // Starts have this much, or boxes that had starved would take turns until they starved again.
-// A node that runs late halves it.
-constexpr double kForStarts = 0.4;
+constexpr double kForStartsAlone = 0.4;
+// In a hub, boxes that starve flee, and each flight is a start at a peer that is no better off.
+constexpr double kForStarts = 0.15;
+constexpr double kForStartsWhenLate = 0.03;
 // Newcomers leave this share of the work for a storm of controls, beside the room for a peer's.
 constexpr double kRoomForControls = 0.1;
+// And this much more in a hub, for guests cost more as they land than once they play.
+constexpr double kLanding = 0.2;
 // A limit on its viewers is tested by so large a share of them, and lapses at so many times theirs.
 constexpr double kNear = 0.8;
 constexpr double kFar = 4;
@@ -57,14 +65,17 @@ void ProcessorLimit::note(Time now, double strain, const Load& load) {
   review_crowd(now, elapsed, load);
   spent_ = load.viewers >= kFewest && strain_ > kMostStrain;
   const double proved = load.viewers < kFewest ? kNone : leased_ + growth_at(strain_) * work_;
-  allowance_ = {.reserved = std::max(proved, reserved_ + kCreep * viewers),
-                .with_starts = std::max(proved, load.reserved + kForStarts * viewers)};
+  const bool alone = load.peers == 0;
+  const double may_creep_to = load.late && !alone ? 0 : reserved_ + kCreep * viewers;
+  const double for_starts = alone ? kForStartsAlone : load.late ? kForStartsWhenLate : kForStarts;
+  allowance_ = {.reserved = std::max(proved, may_creep_to),
+                .with_starts = std::max(proved, load.reserved + for_starts * viewers)};
 }
 
 void ProcessorLimit::review_crowd(Time now, Seconds elapsed, const Load& load) {
   away_ = load.away;
   const auto viewers = static_cast<double>(load.viewers);
-  const double for_a_peer = load.peers == 0 ? 0 : 1 / static_cast<double>(load.peers);
+  const double for_a_peer = load.peers == 0 ? 0 : kLanding + 1 / static_cast<double>(load.peers);
   const double surplus =
       load.viewers < kFewest ? kNone : growth_at(peak_) - for_a_peer - kRoomForControls;
   // A node that is idle because its viewers have yet to come back has proved nothing.
@@ -74,7 +85,9 @@ void ProcessorLimit::review_crowd(Time now, Seconds elapsed, const Load& load) {
     most_viewers_ = std::min(most_viewers_, viewers);
   } else if (!awaits_viewers && elapsed > 0) {
     // Those whom it has turned away are waiting to rush in, so it opens slowly.
-    most_viewers_ *= std::exp(surplus * elapsed / kOpensOver);
+    const double rate = surplus / kOpensOver;
+    const bool wary = load.peers > 0 && peak_ > kRoomy;
+    most_viewers_ *= std::exp((wary ? std::min(rate, kMostOpening) : rate) * elapsed);
     if (most_viewers_ > kFar * std::max(viewers, 1.0)) most_viewers_ = kNone;
   }
 }

@@ -27,16 +27,22 @@ TEST_F(Processors, LimitNothingWhileTheyAreNearlyIdleOrTheViewersAreFew) {
 }
 
 TEST_F(Processors, AllowLessAsTheStrainRises) {
-  bear(0.4, {.reserved = 1000, .viewers = 1000});
+  bear(0.4, {.reserved = 1000, .viewers = 1000, .peers = 4});
   EXPECT_GT(limit.allowance().reserved, 2000);
-  bear(0.8, {.reserved = 1000, .viewers = 1000});
+  bear(0.8, {.reserved = 1000, .viewers = 1000, .peers = 4});
   EXPECT_LT(limit.allowance().reserved, 1200);
 }
 
 TEST_F(Processors, StillAllowStartsWhenTheyAreSpentButHardlyAnyMoreStreams) {
-  bear(1, {.reserved = 1000, .viewers = 1000, .late = true});
+  bear(1, {.reserved = 1000, .viewers = 1000, .peers = 4});
   EXPECT_LT(limit.allowance().reserved, 1060);
-  EXPECT_GT(limit.allowance().with_starts, 1200);
+  EXPECT_GT(limit.allowance().with_starts, 1100);
+}
+
+TEST_F(Processors, AllowALateNodeOfAHubNoMoreStreamsAndFewStarts) {
+  bear(1, {.reserved = 1000, .viewers = 1000, .peers = 4, .late = true});
+  EXPECT_LT(limit.allowance().reserved, 1000);
+  EXPECT_NEAR(limit.allowance().with_starts, 1030, 20);
 }
 
 TEST_F(Processors, KeepRoomForTheirShareOfAPeersViewers) {
@@ -50,7 +56,7 @@ TEST_F(Processors, LetNoCrowdInDuringALull) {
   bear(0.8, {.reserved = 100, .viewers = 100, .peers = 4});
   bear(0.5, {.reserved = 100, .viewers = 100, .peers = 4}, 6s);
   EXPECT_FALSE(limit.is_full(100));
-  EXPECT_TRUE(limit.is_full(120));
+  EXPECT_TRUE(limit.is_full(110));
 }
 
 TEST_F(Processors, KeepThePlacesOfViewersWhoAreAway) {

@@ -185,9 +185,8 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   reader.join_nothing();
   // It starts just in time, and is regrouped with the rest in a moment.
   const BlockRange in_reach = film.coming(reader.room, now);
-  // A guest is new work, so a node that is strained leases its backlog like any other start.
-  const bool lands_as_guest = viewer.box.home && !viewer.admitted;
-  const bool hurried = is_hurried(viewer) && !(lands_as_guest && plant_.is_strained());
+  // Boxes flee from one strained node of a hub to the next, so there every backlog needs a start.
+  const bool hurried = is_hurried(viewer) && (plant_.is_alone() || !plant_.is_strained());
   const bool keeps_more = request.command.in_hand.intersects(in_reach);
   const bool stays_level = keeps_more || plant_.is_catching_up(film);
   Passenger passenger{&viewer, reader.need, stays_level ? reader.need : reader.room, reader.lacking,
