@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/simulate/faults.h"
 #include "lab/simulate/simulate.h"
@@ -69,6 +70,15 @@ TEST(Flash, ServersKeepRoomForTheDriveOfANodeWithNoPeer) {
        "cluster.flash_s=500000", "audience.0.viewers=140", "audience.0.arrive_s=[0, 12]",
        "audience.0.controls_per_hour=0", "fault=[" + fault("flash", 0, 60) + "]"});
   EXPECT_GT(report.tally.viewers.mean(25, 45), 40);
+}
+
+TEST(Flash, ExpectedToFailATitleOnItOpensWhileAllItsServersAreDown) {
+  const Report report = evening_with(
+      {"cluster.servers=1", "duration_s=25", "audience.0.viewers=10", "audience.0.arrive_s=[0, 20]",
+       "audience.0.controls_per_hour=0", "fault=[{at_s=10, kind='kill', target='server:0'}]"});
+  const double watching = report.tally.viewers.mean(23, 25);
+  ASSERT_GT(watching, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(watching, 9.5), "watching");
 }
 
 TEST(Flash, ADeadOrHungDrivesViewersMoveToAPeerAndStayThere) {
