@@ -6,7 +6,7 @@
 
 **Cause.** Once its name had gone, a title was found only by the contents of its master.
 
-**Fix.** With `--replace` and no title of that name on view, ingest takes one that had the name and was made from a file at this path.
+**Fix.** With `--replace`, ingest takes one that had the name and was made from a file at this path.
 
 **What it leaves.** Without `--replace` the file is a new film, since one renames or retires a title to free its name.
 

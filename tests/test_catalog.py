@@ -166,11 +166,12 @@ def test_a_master_that_has_moved_and_has_a_new_name_is_no_second_title(cluster, 
     again = cluster.json("ingest", moved)
     assert (again["work"], again["title"]) == ("already there", "The Fourth")
 
+    moved = moved.rename(tmp_path / "fourth (cut).mp4")
     moved.with_suffix(".toml").write_text(f"licence_closes = {CLOSED}")
     assert "at another path" in cluster.kvod("ingest", moved, expect=1).stderr
     cluster.kvod("ingest", moved, "--name", "The Fourth")
     cluster.kvod("ingest", moved)
-    [title] = editions(cluster, "The Fourth", "fourth (1999)")
+    [title] = editions(cluster, "The Fourth", "fourth (1999)", "fourth (cut)")
     assert title["licence_closes"] == CLOSED
 
 
@@ -215,6 +216,30 @@ def test_a_purge_takes_the_editions_from_before_a_rename(cluster, masters):
     cluster.kvod("titles", "retire", "last title")
     cluster.kvod("titles", "purge", "last title")
     assert not editions(cluster, "working title", "last title")
+
+
+def test_a_corrected_master_finds_its_title_after_a_move_whoever_has_its_name(cluster, tmp_path):
+    (tmp_path / "library").mkdir()
+    for name in "Heat", "heat-1995":
+        make_small_film(tmp_path / "library" / f"{name}.mp4", 1)
+    cluster.kvod("ingest", tmp_path / "library")
+    library = (tmp_path / "library").rename(tmp_path / "moved")
+    cluster.kvod("ingest", library)
+    for old, new in ("Heat", "Heat (1986)"), ("heat-1995", "Heat"):
+        cluster.kvod("titles", "rename", old, new)
+    cluster.kvod("ingest", "--replace", make_small_film(library / "Heat.mp4", 2))
+    assert [on_view(cluster, name)[0]["frames"] for name in ("Heat (1986)", "Heat")] == [50, 25]
+
+
+def test_ingest_guesses_neither_between_two_films_of_a_path_nor_two_tiers(cluster, tmp_path):
+    film = tmp_path / "inbox.mp4"
+    for name, seconds in ("Alien", 1), ("Brazil", 3):
+        cluster.kvod("ingest", make_small_film(film, seconds), "--label", "premium")
+        cluster.kvod("titles", "rename", "inbox", name)
+    second = film.rename(tmp_path / "classic.mp4")
+    assert "--name" in cluster.kvod("ingest", second, "--label", "basic", expect=1).stderr
+    assert "--name" in cluster.kvod("ingest", make_small_film(film, 2), "--replace",
+                                    expect=1).stderr
 
 
 def test_a_changed_sidecar_brings_back_no_label_of_an_unchanged_option(cluster, tmp_path):

@@ -15,7 +15,7 @@ import time
 
 import pytest
 
-from film_checks import picture_checksums
+from film_checks import make_small_film, picture_checksums
 from harness import ROOT, Cluster, wait_until
 from viewing import TITLE, Watcher
 
@@ -149,12 +149,27 @@ def test_a_repeat_leaves_a_window_that_was_set_before_the_upgrade(tmp_path):
         assert on_view(cluster)["Night Train"].items() >= before.items()
 
 
-def test_a_sidecar_that_is_delivered_after_the_upgrade_is_applied(tmp_path):
+def test_a_corrected_master_leaves_a_label_that_was_set_before_the_upgrade(tmp_path):
     unpack(SECOND_SAMPLE, tmp_path)
     sidecar = tmp_path / "library" / "reel7.toml"
+    sidecar.write_text(sidecar.read_text().replace("basic", "kids"))
+    film = make_small_film(sidecar.with_suffix(".mp4"), 2)
     with Cluster(tmp_path) as cluster:
         cluster.wait_until_healthy()
-        cluster.kvod("titles", "copies", "Night Train", 3)  # so that it surely has a version
+        cluster.kvod("ingest", film, "--name", "Night Train", "--replace")
+        assert on_view(cluster)["Night Train"]["labels"] == ["basic"]
+
+
+@pytest.mark.parametrize("positions_from", ["members", "backup"])
+def test_a_sidecar_that_is_delivered_after_the_upgrade_is_applied(tmp_path, positions_from):
+    unpack(SECOND_SAMPLE, tmp_path, positions_from)
+    sidecar = tmp_path / "library" / "reel7.toml"
+    with Cluster(tmp_path) as cluster:
+        if positions_from == "backup":
+            cluster.kvod("restore", tmp_path / "backup")
+        cluster.wait_until_healthy()
+        if positions_from == "members":
+            cluster.kvod("titles", "copies", "Night Train", 3)  # so that it surely has a version
         sidecar.write_text(sidecar.read_text().replace("basic", "kids"))
         os.utime(sidecar, (time.time(), time.time()))  # the kernel's own date for it is coarse
         cluster.kvod("ingest", sidecar.with_suffix(".mp4"))

@@ -5,6 +5,7 @@
 #include "real_store.h"
 #include "service/flash/pool/stored_popularity.h"
 #include "service/store/backup/backup.h"
+#include "service/store/backup/stored_catalog.h"
 #include "service/store/catalog/enrolment.h"
 #include "service/store/catalog/follower.h"
 #include "service/store/format/keys.h"
@@ -111,6 +112,21 @@ TEST_F(CatalogTest, AMergeLeavesAnEditionThatWasPutBackOnViewAsItIs) {
   const Title back = catalog_.unretire(TitleId{1}, catalog_.read());
   restore_from_nodes(store_.config(), {});
   EXPECT_EQ(catalog_.find("Heat"), back);
+}
+
+TEST_F(CatalogTest, AMergeLeavesATitleThatWasChangedBeforeItsOldEditionHadAVersion) {
+  catalog_.publish(make_title(1, "Old name"));
+  Client client(store_.config(), kPatience);
+  Title old = make_title(1, "Old name");
+  old.retired = true;
+  client.commit({put(keys::of(old.id), encode(old)), erase(one_key(keys::of_name(old.name)))});
+  Title next = make_title(2, "Heat");
+  next.first_id = old.id;
+  catalog_.publish(next);
+  next = catalog_.amend("Heat", [](Title& title) { title.labels = {"a"}; });
+  give_first_versions(client);
+  restore_from_nodes(store_.config(), {});
+  EXPECT_EQ(catalog_.find("Heat"), next);
 }
 
 TEST_F(CatalogTest, ATitleIsNotPublishedIntoAStoreThatWasEmptiedSinceItWasAnnounced) {

@@ -94,6 +94,12 @@ bool GuideEntry::has_a_new_sidecar_for(const Title& title) const {
          title.provenance.sidecar != checksum_of_sidecar(with_all_labels);
 }
 
+bool GuideEntry::has_news_for(const Title& title) const {
+  return has_a_new_sidecar_for(title) ||
+         (!options_labels_.empty() &&
+          title.provenance.labels != checksum_of_labels(options_labels_));
+}
+
 void GuideEntry::deliver(Title& title) const {
   Provenance& noted = title.provenance;
   if (has_a_new_sidecar_for(title)) apply_sidecar(title);
@@ -107,13 +113,17 @@ void GuideEntry::deliver(Title& title) const {
   noted.knows_labels = true;
 }
 
-std::vector<std::string> GuideEntry::deliver_again(Title& title) const {
+std::vector<std::string> GuideEntry::deliver_again(
+    Title& title, std::optional<std::chrono::system_clock::time_point> restored) const {
   const Title before = title;
   deliver(title);
   const Provenance& noted = before.provenance;
   if (before.version > 0 && noted.upgraded == decltype(noted.upgraded){}) return {};
-  const bool sidecar_may_be_old = metadata_ && !noted.knows_sidecar &&
-                                  (before.version == 0 || metadata_->written < noted.upgraded);
+  const auto upgraded = before.version > 0
+                            ? std::optional<std::chrono::system_clock::time_point>(noted.upgraded)
+                            : restored;
+  const bool sidecar_may_be_old =
+      metadata_ && !noted.knows_sidecar && (!upgraded || metadata_->written < *upgraded);
   const bool option_may_be_old = !options_labels_.empty() && !noted.knows_labels;
 
   std::vector<std::string> notes;

@@ -17,15 +17,18 @@ class GuideEntry {
   void apply(Title& title) const;
   // As ingest does: what it has applied before is left out, since that may have been overruled.
   void deliver(Title& title) const;
-  // The same, for a master that the title was made from. 2.0.0 did not note what it applied, so
-  // what may be that old replaces nothing that the title has. Returns a note for each such part.
-  std::vector<std::string> deliver_again(Title& title) const;
-  // Whether there is a sidecar, and it is not the one that ingest last applied.
-  bool has_a_new_sidecar_for(const Title& title) const;
+  // The same, for a title that was there before. 2.0.0 did not note what it applied, so what may be
+  // that old replaces nothing that the title has. Returns a note for each such part. A title that a
+  // backup of 2.0.0 brought back has no date of upgrade, and goes by when it was `restored`.
+  std::vector<std::string> deliver_again(
+      Title& title, std::optional<std::chrono::system_clock::time_point> restored = {}) const;
+  // Whether the sidecar or the labels are not those that ingest last applied.
+  bool has_news_for(const Title& title) const;
 
   const std::string& poster() const { return poster_; }  // empty if it has none
 
  private:
+  bool has_a_new_sidecar_for(const Title& title) const;
   void apply_sidecar(Title& title) const;
   void apply_labels(Title& title) const;
 

@@ -82,15 +82,18 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
     throw Error("another film is called \"{}\": retire it, --replace it, or give this one a --name",
                 name);
   }
-  if (named || request.name_is_chosen) return {named, false};
-  if (request.replace) {
-    if (auto old = master.find_title_from_before_a_correction(catalog, name)) return {old, false};
+  if (request.name_is_chosen) return {named, false};
+  if (request.replace && (!named || named->provenance.path != master.checksum_of_path())) {
+    const std::optional<Title> old = master.find_title_from_before_a_correction(catalog, name);
+    if (old && (!named || named->viewings_id() != old->viewings_id())) return {old, false};
   }
+  if (named) return {named, false};
   const std::optional<Title> moved = master.find_title_from_before_a_move(catalog);
   // One master may be delivered twice, and the second's window must not land on the first.
-  if (moved && guide.has_a_new_sidecar_for(*moved)) {
+  if (moved && guide.has_news_for(*moved)) {
     throw Error(
-        "\"{}\" was made from this master, at another path and with another sidecar: give that "
+        "\"{}\" was made from this master, at another path and with another sidecar or --label: "
+        "give that "
         "--name if it is the same title, or a new one if it is not",
         moved->name);
   }
@@ -98,18 +101,25 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
 }
 
 Outcome leave_as_it_is(const Title& title, const Request& request, const GuideEntry& guide,
-                       store::Catalog& catalog) {
+                       const Master& master, store::Catalog& catalog) {
   if (title.retired) {
     return {
         title,
         Work::kAlreadyThere,
         {"it is retired, and stays so: `kvod titles unretire` it, or purge it and ingest again"}};
   }
+  // 2.0.0 noted no path, and a library may move.
+  std::error_code gone;
+  const bool takes_the_path = !request.name_is_chosen &&
+                              title.provenance.path != master.checksum_of_path() &&
+                              !std::filesystem::exists(Receipt::of(title, catalog).path, gone);
+  const auto restored = title.version == 0 ? catalog.last_restore() : std::nullopt;
   std::vector<std::string> notes;
   const auto deliver = [&](Title& stored) {
     if (stored.id != title.id) throw Error("'{}' was replaced meanwhile", title.name);
     const LicenceWindow before = stored.window;
-    notes = guide.deliver_again(stored);
+    if (takes_the_path) stored.provenance.path = master.checksum_of_path();
+    notes = guide.deliver_again(stored, restored);
     // The sidecar may have been read hours ago, and another ingest may have applied a newer one.
     if (stored.window != before) require_same_window(request.file, request.metadata);
   };
@@ -139,7 +149,7 @@ std::optional<Outcome> ingest(const Request& request, const std::function<void(d
   const auto [old, same] = find_forerunner(request, master, guide, catalog);
   if (old && (old->retired || (same && !(request.replace && is_outdated(*old, request, catalog)) &&
                                is_whole(*old, catalog, cluster)))) {
-    return leave_as_it_is(*old, request, guide, catalog);
+    return leave_as_it_is(*old, request, guide, master, catalog);
   }
   if (!request.disks_gone) require_disks(master.id(), old, catalog, cluster);
 
@@ -154,7 +164,7 @@ std::optional<Outcome> ingest(const Request& request, const std::function<void(d
   std::vector<std::string> notes;
   const auto describe = [&](Title& next) {
     require_same_window(request.file, request.metadata);  // the copies may have taken long
-    if (!same) return guide.deliver(next);
+    if (!old) return guide.deliver(next);
     notes = guide.deliver_again(next);
   };
   made.title =

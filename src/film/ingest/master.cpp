@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/core/error.h"
 #include "base/core/unicode.h"
 #include "film/ingest/receipt.h"
 #include "film/media/file.h"
@@ -117,6 +118,11 @@ std::optional<Title> Master::find_title_from_before_a_correction(store::Catalog&
   std::optional<Title> earlier;
   for (const auto& [id, title] : directory.titles()) {
     const bool is_ours = title.provenance.path == own_path && was_called(title, name);
+    if (is_ours && earlier && earlier->viewings_id() != title.viewings_id()) {
+      throw Error(
+          "both \"{}\" and \"{}\" came from this path: give the --name of the one to replace",
+          earlier->name, title.name);
+    }
     if (is_ours && (!earlier || !title.retired)) earlier = title;
   }
   return earlier;

@@ -75,7 +75,9 @@ void require_whole_catalog(Client& client) {
   }
 }
 
-void note_that_a_node_is_awaited(Client& client) { client.commit({put(keys::kUnheard, "yes")}); }
+void note_that_a_node_is_awaited(Client& client) {
+  client.commit({put(keys::kUnheard, std::to_string(date_now().time_since_epoch().count()))});
+}
 
 void require_a_node_heard(Client& client) {
   if (!client.read(keys::kUnheard) || !client.read_all(keys_under(keys::kHeard)).empty()) return;

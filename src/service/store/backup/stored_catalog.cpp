@@ -96,11 +96,15 @@ void give_first_versions(Client& client) {
     for (const std::string_view mark : {keys::kRestoring, keys::kUnheard, keys::kRebuilt}) {
       if (client.read(mark)) return;
     }
+    std::set<TitleId> on_view;
+    for (const auto& [id, title] : stored.catalog.titles) {
+      if (!title.retired) on_view.insert(title.viewings_id());
+    }
     Batches batches(client);
     for (auto [id, title] : stored.catalog.titles) {
       if (beaten) break;
       if (title.version != 0) continue;
-      give_first_version(title);
+      give_first_version(title, title.retired && on_view.contains(title.viewings_id()));
       const std::string value = encode(title);
       batches.add(when({stored.unchanged(keys::of(id))}, {put(keys::of(id), value)}), value.size(),
                   [&](const Json& result) { beaten |= !held(result); });

@@ -1,5 +1,6 @@
 #include "service/store/catalog/catalog.h"
 
+#include <absl/strings/numbers.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
 #include "service/store/format/versions.h"
+#include "service/store/session_report.h"
 
 namespace kvod::store {
 namespace {
@@ -220,6 +222,14 @@ void Catalog::require_whole(const std::vector<std::string>& nodes) {
   if (!nodes.empty()) await_offers(*client_, nodes);
   require_a_node_heard(*client_);
   require_whole_catalog(*client_);
+}
+
+std::optional<std::chrono::system_clock::time_point> Catalog::last_restore() {
+  std::int64_t milliseconds = 0;
+  if (!absl::SimpleAtoi(client_->read(keys::kUnheard).value_or(Entry{}).value, &milliseconds)) {
+    return std::nullopt;
+  }
+  return Date(std::chrono::milliseconds(milliseconds));
 }
 
 Title Catalog::introduce(const Title& title, std::optional<TitleId> old, const Change& describe,

@@ -46,6 +46,8 @@ class Catalog {
   // nodes time to say what they remember.
   void require_whole(const std::vector<std::string>& nodes = {});
 
+  std::optional<std::chrono::system_clock::time_point> last_restore();  // from a file
+
   // Says that copies of a title are being placed, so that they can be found if it is never listed.
   void announce(const Title& title);
   // Publishes an announced title, as `describe` and `poster` amend it, and returns that. With an

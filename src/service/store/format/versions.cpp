@@ -55,10 +55,10 @@ void raise_version(const Title& before, Title& title) {
   });
 }
 
-void give_first_version(Title& title) {
+void give_first_version(Title& title, bool is_superseded) {
   note_the_upgrade(title, title);
   title.version = 1;
-  title.part_versions.fill(1);
+  title.part_versions.fill(is_superseded ? 0 : 1);
 }
 
 void take_newer_parts(Title& title, const Title& other) {

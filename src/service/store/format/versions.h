@@ -15,7 +15,8 @@ void restate(Title& title, Title::Part part);
 void raise_version(const Title& before, Title& title);
 
 // For a title that 2.0.0 last wrote. It then beats older copies of itself, and loses to any change.
-void give_first_version(Title& title);
+// One that `is_superseded` has nothing to pass on to the edition on view, so its parts get none.
+void give_first_version(Title& title, bool is_superseded);
 
 // Takes each part that was set later in `other`, which may be another edition of the film.
 void take_newer_parts(Title& title, const Title& other);
