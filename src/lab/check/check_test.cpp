@@ -97,6 +97,21 @@ TEST_F(Check, OrderCatchesTheEffectOfADroppedCommand) {
   EXPECT_EQ(broken(), "order");
 }
 
+TEST_F(Check, OrderCatchesAScanThatUndoesTheSeekThatWaited) {
+  const auto broken_by = [&](FrameIndex from, bool seek_takes_effect) {
+    recording.viewers.clear();
+    Story story(recording, 7);
+    story.open(0).play(4.8).command(Kind::kSeek, 4800).play(0.12).command(Kind::kScan, from, 8);
+    if (seek_takes_effect) story.play(0.04).note(Effect{1});
+    story.effect().show_scan(24).close();
+    return broken();
+  };
+  for (const bool seek_takes_effect : {false, true}) {
+    EXPECT_EQ(broken_by(4800, seek_takes_effect), "");
+    EXPECT_EQ(broken_by(120, seek_takes_effect), "order");
+  }
+}
+
 TEST_F(Check, OrderCatchesEachKindOfBadScan) {
   const auto found = [&](int speed, FrameIndex stride, FrameIndex offset = 0) {
     recording.viewers[7].clear();

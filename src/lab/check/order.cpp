@@ -60,6 +60,18 @@ class Order {
     return shown;
   }
 
+  // The seek that still waited when this scan, or the scans that it replaced, were given.
+  const Request* seek_waiting_at(std::size_t scan) const {
+    for (; scan > 0; --scan) {
+      const Request& before = session_.requests[scan - 1];
+      if (before.command.kind == Command::Kind::kSeek && before.command.frame) {
+        return before.dropped || before.settled_at > session_.requests[scan].t ? &before : nullptr;
+      }
+      if (before.command.kind != Command::Kind::kScan || !before.dropped) break;
+    }
+    return nullptr;
+  }
+
   // Only a seek names any frame it likes. The others go on from the picture, as it was when they
   // were given or took effect, or from the target of a command that they overtook or followed.
   void check_asked(const Stretch& stretch, const Stretch& previous) {
@@ -70,6 +82,13 @@ class Order {
     const auto follows = [&](FrameIndex from) {
       return std::abs(asked - from) <= (scan ? timeline_.frames_per_block : 1);
     };
+    if (const Request* seek = scan ? seek_waiting_at(*stretch.request) : nullptr) {
+      // A seek that was granted already takes effect first, and the picture goes on from there.
+      if (follows(clamped(*seek->command.frame)) || (!seek->dropped && follows(here_))) return;
+      broken(stretch.from, asked,
+             fmt::format("a scan began here, but a seek to frame {} waited", *seek->command.frame));
+      return;
+    }
     // Play that follows play has no choice: anything else repeats or skips a frame.
     const bool goes_on = stretch.mode == Mode::kPlay && previous.mode == Mode::kPlay;
     if (goes_on ? asked == here_ : follows(here_) || follows(shown_at(request.t, stretch))) return;
@@ -78,12 +97,6 @@ class Order {
       const Command& overtaken = session_.requests[after - 1].command;
       if (goes_on && overtaken.kind != Command::Kind::kSeek) continue;
       if (follows(overtaken.frame.value_or(here_))) return;
-    }
-    if (scan && *stretch.request > 0) {
-      const Request& before = session_.requests[*stretch.request - 1];
-      const bool waited =
-          before.command.kind == Command::Kind::kSeek && before.settled_at > request.t;
-      if (waited && before.command.frame && follows(*before.command.frame)) return;
     }
     const double scan_step = timeline_.frames_per_block * std::max(1.0, -previous.speed / 2.0);
     if (previous.mode == Mode::kScan && previous.speed < 0 && asked == 0 && here_ <= scan_step) {
