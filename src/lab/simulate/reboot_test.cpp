@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "lab/history/reader.h"
+#include "lab/history/session.h"
 #include "lab/simulate/simulate.h"
 #include "lab/simulate/test_support.h"
 
@@ -72,13 +74,26 @@ class Reboot : public testing::TestWithParam<Failure> {
                  scratch_.path());
     EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
 
-    const std::string history = scratch_.history_text();
-    EXPECT_THAT(history, testing::HasSubstr("the service is full"));
-    const std::size_t reboot = history.find(R"("reason":"reboot")");
-    ASSERT_NE(reboot, std::string::npos);
-    EXPECT_NE(history.find(R"("viewer":0,"event":"admitted")", reboot), std::string::npos);
+    EXPECT_THAT(scratch_.history_text(), testing::HasSubstr("the service is full"));
+    const history::Recording recording = history::read_file(scratch_.path() / "history/all.jsonl");
+    const auto sessions = history::sessions_of(0, recording.viewers.at(0), recording.last_t);
+    const auto first =
+        std::ranges::find(sessions, history::Close::Reason::kReboot, &history::Session::closed);
+    ASSERT_GE(sessions.end() - first, 2);
+    ASSERT_TRUE(first[1].admitted);
+    EXPECT_LT(first[1].admitted_at() - first->ended_at, 5);
+
+    const auto is_acknowledged = [](const auto& save) { return save.acknowledged_at.has_value(); };
+    if (first->admitted && std::ranges::none_of(first->saves, is_acknowledged)) {
+      const Seconds after_admission = kArrival + failure_after - first->admitted_at();
+      closest_failure_ = std::min(closest_failure_, std::abs(after_admission));
+      closest_reboot_ = std::min(closest_reboot_, first->ended_at - first->admitted_at());
+    }
   }
 
+  // To the admission, among the runs in which the box rebooted with no save acknowledged.
+  Seconds closest_failure_ = 1;
+  Seconds closest_reboot_ = 1;
   Scratch scratch_;
   int runs_ = 0;
 };
@@ -92,6 +107,8 @@ TEST_P(Reboot, IsNotRefusedWhateverTheTiming) {
       expect_no_refusal(later + reboot_after, later + failure_after);
     }
   }
+  EXPECT_LT(closest_failure_, 0.005) << "the timings have come to miss the admission";
+  EXPECT_LT(closest_reboot_, 0.005) << "the timings have come to miss the admission";
 }
 
 INSTANTIATE_TEST_SUITE_P(
