@@ -118,6 +118,20 @@ TEST_F(Paced, AQuickStartDoesNotWaitForItsSecondBlock) {
   EXPECT_EQ(stalls, 0);
 }
 
+TEST_F(Paced, AnOpeningWaitsForOneWholeBlockAndNoLonger) {
+  open(0);
+  send_blocks(4, 60ms);
+  EXPECT_LE(started_after.value_or(1s), 67ms);
+  EXPECT_EQ(stalls, 0);
+}
+
+TEST_F(Paced, AnOpeningNearTheEndOfABlockWaitsForTheNextAndNoLonger) {
+  open(9);
+  send_blocks(4, 60ms);
+  EXPECT_LE(started_after.value_or(1s), 127ms);
+  EXPECT_EQ(stalls, 0);
+}
+
 TEST_F(Paced, AnOpeningDoesNotTrustThePace) {
   open(9);
   send_blocks(1, 60ms);
