@@ -2,8 +2,9 @@
 # keep real time, and to mostly wait.
 
 # These have no deadline to keep, so they run while the machine is busy.
-set(untimed architecture audit_checks captions check damaged_masters flash_plan ingest
-            ingest_pictures ingest_timing ingest_tracks masters open_scenarios plan sidecars token)
+set(untimed architecture audit_checks audit_households captions check damaged_masters flash_plan
+            ingest ingest_pictures ingest_timing ingest_tracks masters open_scenarios plan sidecars
+            token)
 # These start first. Each share of a file runs beside the others, and should take under two minutes.
 set(long audit awkward_films bad_night films hls hosts ingest ingest_pictures ingest_timing
          ingest_tracks long_pause operating plan rtsp run subscribers viewings watch web web_faults)

@@ -1,4 +1,5 @@
-"""Households switch screens on and off, and are blocked and forgotten, while nodes fail.
+"""Households switch screens on and off, and are blocked and forgotten, while nodes fail or
+are cut from the store, the store is restored, and the billing key changes.
 
 Each household does one thing at a time, so that its diary says what the store must hold.
 """
@@ -12,25 +13,32 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass, field
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from film_checks import make_film
+from film_checks import ffmpeg, stock_film
 from harness import ROOT, Cluster
-from viewing import FPS, token
+from viewing import FPS
 
-from .household_rules import Diary, Sitting, check_diary
+from .diary import Diary, Sitting
+from .household_data import check_data, check_records
+from .household_faults import Billing, Caretaker, Site
+from .household_rules import check_rights
 from .live import FIRST_SUBSCRIBER
-from .record import Finding, Record
+from .record import Fault, Finding, Record
 from .transcript import SLACK_S
-from .vandal import Blow, Vandal, check_recovery
+from .vandal import check_recovery
 
 TITLE = "long"
-LENGTH_S = 400  # nobody reaches the end
+LENGTH_S = 1000  # nobody reaches the end
 SCREENS = 4
 PATIENCE_S = 30
 # A box that fails together with its node has a record "within three minutes".
 RECORDS_S = 200
+# Those that are never forgotten have every record checked. The quiet ones sit through whole faults.
+HABITS: list[dict[str, Any]] = [
+    *18 * [{}], *3 * [{"orders": ("block",)}], *6 * [{"orders": ("block",), "rest_s": 30}]]
 
 Clock = Callable[[], float]
 
@@ -84,13 +92,16 @@ class Screen:
 @dataclass
 class Household:
     cluster: Cluster
+    billing: Billing
     clock: Clock
     draw: random.Random
     diary: Diary
+    rest_s: float = 3  # at most, between two deeds
+    orders: tuple[str, ...] = ("block", "forget")
     screens: list[Screen] = field(default_factory=list)
 
     def live(self, bedtime: threading.Event) -> Diary:
-        while not bedtime.wait(self.draw.uniform(0, 3)):
+        while not bedtime.wait(self.draw.uniform(0, self.rest_s)):
             self.act()
         for screen in filter(Screen.is_on, self.screens):
             screen.press("quit", until="its exit")
@@ -100,11 +111,14 @@ class Household:
         playing = [screen for screen in self.screens if screen.is_on()]
         weights = {"on": 5, "order": 1}
         weights |= {"quit": 2, "unplug": 1, "bookmark": 4, "unbookmark": 2} if playing else {}
+        weights |= {"renew": 3} if playing and "new" in self.billing.keys else {}
         [deed] = self.draw.choices(list(weights), list(weights.values()))
         if deed == "on":
             self.switch_on(self.draw.randrange(SCREENS))
         elif deed == "order":
-            self.order(self.draw.choice(["block", "forget"]))
+            self.order(self.draw.choice(self.orders))
+        elif deed == "renew":
+            self.renew(self.draw.choice(playing))
         elif deed == "unplug":
             self.draw.choice(playing).unplug()
         elif deed == "quit":
@@ -115,12 +129,25 @@ class Household:
             line = f"unbookmark {self.draw.choice(marks[-3:])}"
             self.draw.choice(playing).press(line, until="bookmark_removed")
 
+    def token(self, sitting: Sitting, key: str, t: float) -> str:
+        sitting.tokens.append((t, key))
+        return self.billing.token(key, self.diary.subscriber, sitting.screen, self.diary.limit)
+
     def switch_on(self, number: int) -> None:
-        secret = token(self.cluster, self.diary.subscriber, "--screen", number,
-                       "--screens", self.diary.limit)
-        self.diary.sittings.append(Sitting(number, self.clock()))
-        self.screens.append(Screen(self.cluster, secret, self.draw.randrange(3),
-                                   self.diary.sittings[-1], self.clock))
+        """Some boxes never get the new token. Some open at a frame, which needs no store."""
+        stale = self.draw.random() < (0.1 if self.billing.old_is_withdrawn else 0.5)
+        key = "old" if stale or "new" not in self.billing.keys else "new"
+        start = self.draw.randrange(60 * FPS) if self.draw.random() < 0.25 else None
+        sitting = Sitting(number, self.clock(), start=start)
+        self.diary.sittings.append(sitting)
+        self.screens.append(Screen(
+            self.cluster, self.token(sitting, key, sitting.opened), self.draw.randrange(3),
+            sitting, self.clock, *(() if start is None else ("--start", start))))
+
+    def renew(self, screen: Screen) -> None:
+        dead = self.billing.old_is_withdrawn and self.draw.random() < 0.3
+        secret = self.token(screen.sitting, "old" if dead else "new", self.clock())
+        screen.press(f"token {secret}", until="token_rejected" if dead else None)
 
     def order(self, verb: str) -> None:
         """Repeats it until it succeeds, as an operator would."""
@@ -129,87 +156,80 @@ class Household:
             time.sleep(1)
         self.diary.orders.append((verb, began, self.clock()))
         if verb == "block":
-            time.sleep(self.draw.uniform(3, 8))
-            self.switch_on(0)
+            for _ in range(self.draw.choice([1, 1, 5])):
+                time.sleep(self.draw.uniform(3, 8))
+                self.switch_on(0)
             self.order("unblock")
             time.sleep(3)
-
-
-BLOWS: list[Blow] = [
-    (5, {"access:0": "kill"}),
-    (6, {"access:1": "pause"}),
-    (3, {"store:0": "wipe"}),
-    (4, {"server:0": "kill"}),
-    (5, {"store:1": "pause"}),
-    (2, {"access:2": "wipe"}),
-    (3, {"store:2": "rollback"}),
-    (14, {"access:0": "pause"}),
-    (6, {"store:0": "kill", "store:1": "kill", "store:2": "kill"}),
-    (1, {"access:1": "kill"}),
-]
 
 
 @dataclass
 class Households:
     seed: int = 1
-    count: int = 18
     calm_s: float = 7
 
     def __str__(self) -> str:
         return f"households-{self.seed}"
 
     def play(self, out: Path) -> tuple[Record, list[Finding]]:
-        with Cluster(out, "--access-nodes", 3, "--bitrate-kbps", 300) as cluster:
+        with Site(out, "--access-nodes", 3, "--bitrate-kbps", 300) as cluster:
             self.ingest(cluster)
-            origin = time.monotonic()
-            vandal = Vandal(cluster, lambda: time.monotonic() - origin)
-            diaries = self.watch(cluster, vandal)
+            origin, date = time.monotonic(), time.time()
+            caretaker = Caretaker(cluster, lambda: time.monotonic() - origin, self.seed)
+            diaries, faults = self.watch(cluster, caretaker), caretaker.faults
             findings = check_recovery(cluster)
-            self.read_back(cluster, diaries)
+            self.read_back(cluster, diaries, faults, date)
         (out / "diaries.json").write_text(json.dumps(
-            {"diaries": list(map(asdict, diaries)), "faults": list(map(asdict, vandal.faults))}))
+            {"diaries": list(map(asdict, diaries)), "faults": list(map(asdict, faults))}))
         sessions = [sitting.to_session(diary.subscriber, TITLE, LENGTH_S)
                     for diary in diaries for sitting in diary.sittings]
-        findings += [found for diary in diaries for found in check_diary(diary, vandal.faults)]
-        return Record(sessions, vandal.faults, {}, [], SLACK_S), findings
+        findings += [found for diary in diaries for check in (check_rights, check_data)
+                     for found in check(diary, faults)]
+        return Record(sessions, faults, {}, [], SLACK_S), findings
 
     def ingest(self, cluster: Cluster, *flags: str) -> None:
         film = cluster.folder / f"master-{len(flags)}.mp4"
-        make_film(film, "-an", "-metadata", f"title={film.name}",
-                  picture=f"s=64x64:r={FPS}:d={LENGTH_S}")
+        stock = stock_film("-f", "lavfi", "-i", f"color=s=64x64:r={FPS}:d={LENGTH_S}")
+        ffmpeg("-i", stock, "-c", "copy", "-metadata", f"title={film.name}", film)
         cluster.kvod("ingest", film, "--name", TITLE, *flags)
 
-    def watch(self, cluster: Cluster, vandal: Vandal) -> list[Diary]:
+    def watch(self, cluster: Cluster, caretaker: Caretaker) -> list[Diary]:
         crowd = cluster.spawn(
             "crowd", ROOT / "scenarios" / "demo.toml", "--out", cluster.folder / "crowd",
             f"--set=duration_s={LENGTH_S}", "--set=audience.0.viewers=100",
             stdout=subprocess.DEVNULL)
-        households = [Household(cluster, vandal.clock, random.Random(f"{self.seed} {n}"),
-                                Diary(FIRST_SUBSCRIBER + n, limit=1 + n % 3))
-                      for n in range(self.count)]
+        households = [
+            Household(cluster, caretaker.billing, caretaker.clock,
+                      random.Random(f"{self.seed} {n}"),
+                      Diary(FIRST_SUBSCRIBER + n, limit=1 + n % 3), **habits)
+            for n, habits in enumerate(HABITS)]
         bedtime = threading.Event()
-        with ThreadPoolExecutor(self.count) as pool:
+        with ThreadPoolExecutor(len(households)) as pool:
             lives = [pool.submit(household.live, bedtime) for household in households]
             try:
                 # Places and bookmarks must carry over to a corrected master.
                 self.ingest(cluster, "--replace")
-                for blow in random.Random(self.seed).sample(BLOWS, len(BLOWS)):
-                    vandal.strike(blow)
+                for trouble in caretaker.troubles():
+                    trouble()
                     time.sleep(self.calm_s)
             finally:
                 bedtime.set()
             crowd.kill()
             return [life.result() for life in lives]
 
-    def read_back(self, cluster: Cluster, diaries: list[Diary]) -> None:
+    def read_back(self, cluster: Cluster, diaries: list[Diary], faults: list[Fault],
+                  date: float) -> None:
         give_up = time.monotonic() + RECORDS_S
         while True:
             time.sleep(8)
             lines = cluster.kvod("records").stdout.splitlines()
             records: list[dict[str, Any]] = list(map(json.loads, lines))
+            for record in records:
+                record["t"] = datetime.fromisoformat(record["began"]).timestamp() - date
             for diary in diaries:
                 diary.records = [r for r in records if int(r["subscriber"]) == diary.subscriber]
                 diary.shown = cluster.json("subscriber", "show", diary.subscriber)
-            complete = all(len(diary.records) >= len(diary.remembered()) for diary in diaries)
+            complete = not any("has no record" in found.what
+                               for diary in diaries for found in check_records(diary, faults))
             if complete or time.monotonic() > give_up:
                 return

@@ -19,11 +19,13 @@ from harness import wait_until
 from machines import MEMBERS, Machines
 from viewing import FPS, token
 
-from .household_rules import Sitting
-from .households import LENGTH_S, TITLE, Clock, Screen
+from .diary import Sitting
+from .households import TITLE, Clock, Screen
 from .live import FIRST_SUBSCRIBER
 from .record import Finding, Record
 from .transcript import SLACK_S
+
+LENGTH_S = 400
 
 APART_S = 2.2  # two screens' acts within 2 s may go either way
 SCREENS = 3  # and one more that only resumes
