@@ -35,7 +35,7 @@ A third shared its eight cores with other clusters and collapsed, as did two on 
 Each changed test was read by a model that had not changed it, but for the last few. That turned up several that had become weaker, and they were mended: the audit let a scan undo the seek before it, a
 test of GStreamer allowed broken pictures, and the reboots of one simulation had come to miss their moment. These are still looser than they could be:
 
-- `kvod check` accepts a scan that begins at the picture though a seek was waiting. The box's own tests and the audit do not.
+- `kvod check` accepted a scan that begins at the picture though a seek was waiting. It [no longer does](audit-eased-tests.md).
 - No draw of the swarm now reaches an overtaken save. The simulation `LateSaves` does.
 - The test of hls.js runs it without its gap controller, since that sometimes skips 0.1 s by itself.
 

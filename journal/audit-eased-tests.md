@@ -1,0 +1,46 @@
+# Eased tests, looked at again
+
+A model that had not written them read the changes to tests that nobody had checked, and those that earlier audits had listed as eased.
+
+## Changes that had no check
+
+| Change | Verdict |
+|---|---|
+| The reboot simulation's timings, 68 ms later with the store out | Right: the admission moves from 55.7 to 123.6 ms. Nothing held them there, so the test now fails if they miss it by 5 ms |
+| Its 12 s, for 10 | A newcomer that was never admitted tries again at about 10 s. The rebooted box must now be back within 5 s |
+| The page's gap test waits for a picture | **Eased round a bug.** A viewer whose nodes failed before the first picture was told nothing, for the 120 s that were simulated. That is cured |
+| `RealStore::move` forgets the latest move | As strict. Clients that were made before keep the old object, and must still follow |
+| The wait for the catalog's copies takes either file name | As strict |
+| `unplug` waits until its bytes are acknowledged | As strict. The player had not vanished before. One that vanishes with bytes on their way is not covered |
+| The checker's rule on refusals keeps a lone node's viewers free on the servers | Looser than its first form, by what the product now keeps. The rule is new since 2.0.0, and no older one was weakened |
+| `kvod check` let a scan undo a waiting seek | Now caught. The swarm and the scenarios still pass |
+
+## Tests that had been eased
+
+| Test | Now |
+|---|---|
+| The deleted case of a wiped lone server | Back as `old-bugs/wiped-lone-server.toml`, the same but for its comment, and passes. Open scenarios run as expected failures |
+| Guests kept from home, held to 76 moves | Replaced by a test that follows each box. It still ends before a node would retain titles. `between_waits` is gone, and `kManyRings` stands |
+| An opening's wait had no bound | Bounded again: 67 ms from a block's start, and 127 ms where the cushion needs a second block |
+| A wiped copy is out until it is refilled | Stands. The simulator's disk refills in a fixed 3 s, so a bound would test nothing of the product |
+| The checker's excuses for a start's stall, and for film that nodes take to keep | Stand |
+| `busy-boxes`, the audit of real processes, power cuts, other machines and the fuzzer | Still outside `make test` |
+| The audit's excuses for a start's stall and for refusals after a power cut, and its longer `rekey` | Stand, and were not tried without |
+| The dropped rider's bytes, the gatherer's order, the urgent block's 300 ms, the rebooted box's 1.2 s, a block that comes twice, a household's 10 s | Stand, and were not tried as they had been |
+| The flash sweep | Has its size 0 and its factor of 0.8, on a larger night. The small one was not tried again |
+| ThreadSanitizer's suppressions | Stand. They name only libraries that are not instrumented |
+
+## Households through cuts, a restore and a new key
+
+`households` now also cuts one, two and all access nodes from the store, restores it from a backup, and changes the billing key. An outage only puts
+a deadline off, to 10 s after the store's return. `tests/test_audit_households.py` plants a fault for each rule.
+
+**No run has yet kept every rule.** A run wants about three cores and ten minutes, and these had two, or a share of two. All were made before the cure of what they found.
+
+| Seed | Size | Outcome |
+|---|---|---|
+| 1 | 27 households | The first try ended in a drain, for want of processors. The second had 1,194 sessions. In 4 households a resume during the restore undid `forget`. The limit on screens was late 14 times, 3 records said `lost` for boxes whose last save went unanswered, and a node that had restarted while cut off refused a subscriber 18 s after `unblock` |
+| 3511 | 10 households | Ended when `status` did not pass for a minute |
+| 3512 | 10 households | 439 sessions. `forget` was undone in 1 household. The limit was late 12 times, 3 resumes were refused for want of the store, and 1 resume and 2 records disagreed with the rules |
+
+Saves took seconds in these runs, which would explain all but `forget` and `unblock`. That has not been shown on a quiet machine.
