@@ -30,3 +30,9 @@ def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path):
 def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
     done = kvod("simulate", "--swarm", 1, "--first-seed", seed, "--out", tmp_path, expect=None)
     assert "isolation:" not in done.stdout
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a small server lowers its capacity by mistake")
+def test_small_servers_with_many_nodes_keep_their_capacity(tmp_path):
+    for seed in range(1, 4):
+        assert broken(tmp_path, "small-server-finds-its-link-narrow", f"seed={seed}") == 0
