@@ -9,3 +9,5 @@ Found by a model, running the tests: `test_hls_js_resumes_seeks_and_outlives_its
 **Test.** The test blamed the gateway for the player's choice. It now runs hls.js with no gap controller, so any hole that the gateway leaves stops the picture and fails it. `nudgeOffset: 0` was tried first. That is still a seek, and in 1 of 26 runs the picture went back three frames, probably by it.
 
 On an overloaded machine the test also failed, in 2 of those runs, because the browser did not report its first eight pictures. It now asks the browser where play began, and allows one frame where it allowed five.
+
+`test_hls_js_as_it_comes_skips_nothing_when_the_gateway_restarts` keeps the gap controller, and is expected to fail when hls.js nudges.

@@ -12,3 +12,5 @@ Even then nothing counts until it has surely played, since a paused player comes
 **Cost.** With no CMCD, such a rewind is saved only after one buffer's length of play.
 
 **Test.** `ARewindAfterABreakIsSavedOnceThePlayerHasPlayed` and `APlayerThatComesBackInAPauseSavesNothingUntilItPlays` in src/client/gateway/hls/viewing_test.cpp.
+
+**Still open.** With no CMCD, a player that comes back in a pause is saved at once, and so can replace an earlier place of another screen. A tester, a model, showed it with a scripted player. No cure has been tried.

@@ -11,3 +11,5 @@
 **Cost.** A skip in the first 0.6 s of ffplay's picture, or of over 65 s, is still counted from the film's start.
 
 **Test.** `test_a_skip_counts_from_the_resumed_place_on_ffmpegs_clock` in tests/test_viewings.py.
+
+**Still open.** An independent tester, a model, found that this fix takes `-ss` for a skip when FFmpeg is told to probe for longer, as by `-fpsprobesize 60`.

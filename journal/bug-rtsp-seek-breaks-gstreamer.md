@@ -15,3 +15,7 @@ That part is still open. I first let the test allow such pictures by UDP, and an
 **Cost.** None.
 
 **Test.** `test_no_film_follows_the_answer_to_a_pause_and_none_is_lost_by_it` in tests/test_viewings.py.
+
+**A leap was tried later, and taken back.** With 80 ms each way on the control connection, 12 of 12 seeks by UDP showed stray pictures (run).
+A leap of 30,000 in the sequence numbers cured that on a thin film, but only half of the seeks at 5 Mbit/s, and several seeks then stopped the picture for 10 s or more.
+Leaps of 1,000 and 3,300 changed nothing, a step back lost the key frame, and a new source identifier stopped the film.

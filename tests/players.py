@@ -27,9 +27,9 @@ def hls_url(cluster, subscriber, scheme="http", title=TITLE):
     return f"{site}/hls/{urllib.parse.quote(title)}/index.m3u8?token={token(cluster, subscriber)}"
 
 
-def rtsp_url(cluster, subscriber):
+def rtsp_url(cluster, subscriber, title=TITLE):
     address = cluster.nodes["gateway:0"]["address"]
-    return f"rtsp://{address}/{urllib.parse.quote(TITLE)}?token={token(cluster, subscriber)}"
+    return f"rtsp://{address}/{urllib.parse.quote(title)}?token={token(cluster, subscriber)}"
 
 
 def connect(cluster, port="second_address"):

@@ -10,9 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from film_checks import ffmpeg
 from harness import wait_until
-from players import CableBox, PageSocket, connect, gateway_log, rtsp_url, save_place
-from viewing import FPS, TITLE, ingest_counter_film, token
+from players import (CableBox, Fetcher, PageSocket, connect, gateway_log, hls_url, rtsp_url,
+                     save_place)
+from viewing import FPS, TITLE, counter_film, decode_numbers, ingest_counter_film, token
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -110,3 +112,29 @@ def test_the_list_of_unfinished_films_waits_for_a_slow_store(cluster):
         threading.Timer(0.5, cluster.signal, [member, signal.SIGCONT]).start()
     [film] = json.loads(cluster.http("gateway:0", "/api/unfinished", headers=bearer)[1])["titles"]
     assert (film["name"], round(film["position_s"] * FPS)) == (TITLE, place)
+
+
+def test_a_head_request_leaves_nothing_on_a_kept_connection(cluster):
+    with connect(cluster) as peer:
+        peer.sendall(b"HEAD /health HTTP/1.1\r\n\r\n")
+        assert b"Connection: close" in peer.recv(1000)
+
+
+class LastFrameUnseen(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=LastFrameUnseen, reason="over RTSP nothing follows the last frame")
+def test_players_show_every_frame_of_ingests_own_encoding(cluster, tmp_path):
+    """The other tests' films are kept as they are."""
+    ffmpeg("-i", counter_film(), "-t", 4, "-c:v", "mpeg4", "-q:v", 4, "-c:a", "mp2",
+           tmp_path / "old.mkv")
+    assert cluster.json("ingest", tmp_path / "old.mkv")["why_transcoded"]
+    url = hls_url(cluster, 7, title="old")
+    wait_until(lambda: Fetcher(url).status == 200)
+    assert decode_numbers("-i", url) == list(range(4 * FPS))
+    url = rtsp_url(cluster, 8, title="old")
+    seen = decode_numbers("-rtsp_transport", "tcp", "-i", url)
+    if seen in (list(range(4 * FPS - 1)), list(range(4 * FPS - 2))):
+        raise LastFrameUnseen
+    assert seen == list(range(4 * FPS))

@@ -111,6 +111,27 @@ def test_hls_js_resumes_seeks_and_outlives_its_node_and_the_gateway(cluster, hls
         wait_until(lambda: abs(hls_js.run(READ_PITCH) - tone) < 50)
 
 
+class Nudged(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=Nudged, strict=False, reason="hls.js sometimes moves on after a stall")
+def test_hls_js_as_it_comes_skips_nothing_when_the_gateway_restarts(cluster, hls_js):
+    hls_js.play(hls_url(cluster, 13) + "&start=60")
+    hls_js.run("window.nudges = 0; hls.on(Hls.Events.ERROR, (_, {details}) =>"
+               "  { nudges += details == 'bufferNudgeOnStall' })")
+    hls_js.watch_past(61 * FPS)
+    hls_js.run("video.currentTime = 20")
+    wait_until(lambda: hls_js.run("return seen.at(-1)?.[0] < 1000"))
+    hls_js.watch_past(21 * FPS)
+    restart_gateway(cluster, signal.SIGKILL)
+    hls_js.watch_past((hls_js.run("return video.buffered.end(0)") + 2) * FPS)
+    ranges = hls_js.run("return video.played.length")
+    if ranges > 2 and hls_js.run("return nudges"):
+        raise Nudged
+    assert ranges == 2
+
+
 def test_a_paused_player_that_reports_its_buffer_is_saved_where_it_stopped(cluster, hls_js):
     hls_js.play(hls_url(cluster, 6) + "&start=40", cmcd={}, maxMaxBufferLength=12)
     hls_js.watch_past(43 * FPS)

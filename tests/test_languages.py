@@ -105,6 +105,19 @@ def test_without_https_the_page_resumes_in_the_browsers_own_player(cluster, page
     assert page.driver.execute_script("return plain.played.start(0)") == approx(place / FPS, abs=1)
 
 
+class ClockAhead(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=ClockAhead, strict=True, reason="hls.js counts from the first decoding")
+def test_with_b_frames_the_clock_of_hls_js_is_the_films(cluster, tmp_path):
+    with hls_js_in_chromium(tmp_path) as hls_js:
+        hls_js.play(hls_url(cluster, 14) + "&start=8")
+        number, by_time = wait_until(lambda: hls_js.run("return seen.at(-1)"))
+    if by_time > number:
+        raise ClockAhead
+
+
 def test_hls_js_takes_the_aac_twin_and_times_subtitles_by_the_picture(cluster, tmp_path):
     with hls_js_in_chromium(tmp_path) as hls_js:
         hls_js.play(hls_url(cluster, 4) + "&start=8")

@@ -320,6 +320,21 @@ def test_a_player_that_gives_up_a_request_has_left_though_a_connection_stays(clu
     cluster.wait_until_healthy()
 
 
+class CutOff(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=CutOff, strict=True, reason="a gateway reads its keys only at its start")
+def test_an_rtsp_player_outlasts_the_restart_that_a_change_of_keys_needs(cluster):
+    with CableBox(rtsp_url(cluster, 69)) as box:
+        assert box.ask("PLAY") == 200
+        restart_gateway(cluster)
+        try:
+            assert box.ask("OPTIONS") == 200
+        except (OSError, ValueError) as error:
+            raise CutOff from error
+
+
 class StillAScreen(Exception):
     pass
 

@@ -58,6 +58,7 @@ bool Steering::follows_soon(BlockIndex later, BlockIndex block) const {
 }
 
 void Steering::jump(BlockIndex block) {
+  went_back_ = block < timeline_.block_of(clock_);
   clock_ = timeline_.first_frame(block);
   jumping_ = true;
   paused_ = false;
@@ -65,9 +66,11 @@ void Steering::jump(BlockIndex block) {
   remote_.press({Button::kJump, static_cast<double>(clock_)});
 }
 
-void Steering::bring(BlockIndex block, Seconds reach) {
-  // The cache has dropped it since the box had it, or the box has gone by without it.
-  if (!find(block) && (received_[block] || block < timeline_.block_of(clock_))) {
+void Steering::bring(Time now, BlockIndex block, Seconds reach) {
+  // The cache has dropped it since the box had it, or the box has gone by without it. Or the jump
+  // may be waiting its turn, which a second one, with no film on its way, will show.
+  if (!find(block) && (received_[block] || block < timeline_.block_of(clock_) ||
+                       (went_back_ && is_passed_over(now, block)))) {
     set_paused(true);
     remote_.discard_film();
     received_.assign(received_.size(), false);
@@ -80,7 +83,10 @@ void Steering::bring(BlockIndex block, Seconds reach) {
 }
 
 bool Steering::is_gap(Time now, BlockIndex block) const {
-  if (given_up_ == std::pair(block, now)) return true;
+  return given_up_ == std::pair(block, now) || (!went_back_ && is_passed_over(now, block));
+}
+
+bool Steering::is_passed_over(Time now, BlockIndex block) const {
   return jumping_ && block == timeline_.block_of(clock_) && passed_over_at_ &&
          now >= *passed_over_at_ + kRepairTime && !find(block);
 }

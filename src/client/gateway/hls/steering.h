@@ -37,7 +37,7 @@ class Steering {
 
   void jump(BlockIndex block);
   // Sees to it that the block comes within `reach` seconds of play.
-  void bring(BlockIndex block, Seconds reach);
+  void bring(Time now, BlockIndex block, Seconds reach);
   // Whether the box has come to the block, and for 2 s has had only the film after it.
   bool is_gap(Time now, BlockIndex block) const;
   // With nothing to bring: plays on unless the box is far past what the player has asked for.
@@ -51,6 +51,7 @@ class Steering {
   };
 
   bool follows_soon(BlockIndex later, BlockIndex block) const;
+  bool is_passed_over(Time now, BlockIndex block) const;
   bool is_stuck_before(BlockIndex block) const;
   void set_paused(bool paused);
 
@@ -61,6 +62,7 @@ class Steering {
 
   FrameIndex clock_;  // where the box is, or is about to be
   bool jumping_ = false;
+  bool went_back_ = false;  // so later film may only have been on its way
   bool paused_ = false;
   std::optional<Time> passed_over_at_;                   // the target of the jump
   std::optional<std::pair<BlockIndex, Time>> given_up_;  // in play, and when

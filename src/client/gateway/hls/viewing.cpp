@@ -183,7 +183,7 @@ void Viewing::advance(Time now) {
   }
   if (stage_ != Stage::kOpen) return;
   report_place(now);
-  steer();
+  steer(now);
 }
 
 std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) {
@@ -323,7 +323,7 @@ std::optional<BlockIndex> Viewing::first_missing(const Resource& resource) const
 }
 
 // The box serves the request that has waited longest.
-void Viewing::steer() {
+void Viewing::steer(Time now) {
   SegmentIndex earliest = segments_->count();
   SegmentIndex furthest = 0;
   const auto include = [&](SegmentIndex segment) {
@@ -341,7 +341,7 @@ void Viewing::steer() {
 
   if (waiting_.empty()) return steering_->idle(segments_->start_of(furthest));
   const Resource& resource = waiting_.front().request.resource;
-  steering_->bring(first_missing(resource).value_or(blocks_of(resource).first),
+  steering_->bring(now, first_missing(resource).value_or(blocks_of(resource).first),
                    kMostAhead + (kMostInFlight + 2) * segments_->usual_length());
 }
 

@@ -71,7 +71,7 @@ class Viewing {
   std::pair<BlockIndex, BlockIndex> blocks_of(const Resource& resource) const;
   std::optional<BlockIndex> first_missing(const Resource& resource) const;
 
-  void steer();
+  void steer(Time now);
   void report_place(Time now);
 
   double kbps_;

@@ -236,6 +236,29 @@ TEST_F(HlsViewing, ABlockThatNeverComesIsASlateUntilTheViewerTriesAgain) {
   EXPECT_EQ(fetch(10, 11), Outcome::kOk);
 }
 
+TEST_F(HlsViewing, FilmThatWasOnItsWayDoesNotMakeAGapOfAJumpThatWaitsItsTurn) {
+  stored = 1005;  // in the second block of its segment
+  outage = true;
+  get({});
+  std::optional<Outcome> outcome;
+  const auto reply =
+      std::make_shared<Request::Reply>([&](const Answer& given) { outcome = given.outcome; });
+  viewing.ask(now, {.resource = {Resource::Kind::kSegment, 0, 100}, .reply = reply});
+  viewing.arrived(now, kFilm.id, 201, cache.put(kFilm, 201, any_block()));
+  run(10s);
+  outage = false;
+  run(2s);
+  EXPECT_EQ(outcome, Outcome::kOk);
+}
+
+TEST_F(HlsViewing, AJumpBackToABlockThatNeverComesIsASlate) {
+  lost = {20};
+  EXPECT_EQ(fetch(50, 55), Outcome::kOk);
+  patience = 8s;
+  EXPECT_EQ(fetch(10, 11), Outcome::kGap);
+  EXPECT_EQ(fetch(11, 15), Outcome::kOk);
+}
+
 TEST_F(HlsViewing, ALostLastBlockIsASlateToo) {
   lost = {1199};
   start = 590;
@@ -403,6 +426,13 @@ TEST_F(HlsViewing, APlayerThatComesBackInAPauseSavesNothingUntilItPlays) {
   report(50, 55, 20);
   EXPECT_TRUE(chosen);
   EXPECT_NEAR(place, 23, 2);
+}
+
+TEST_F(HlsViewing, ExpectedToFailAPlayerWithNoReportsThatComesBackInAPauseSavesNothing) {
+  resumed_at = 1000;
+  stored = 200;  // by another screen
+  EXPECT_EQ(fetch(200, 210), Outcome::kOk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(place, 20), "place");
 }
 
 TEST_F(HlsViewing, FillingABufferInAPauseIsNoLaterAct) {

@@ -134,7 +134,8 @@ asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& se
         !lacks_tls(*channel, services)) {
       co_return co_await serve_player(channel, std::move(request), services);
     }
-    keep_alive = request.keep_alive();
+    // The answer to a HEAD has a body, which its peer would take for the next answer.
+    keep_alive = request.keep_alive() && request.method() != http::verb::head;
     Response response = co_await route(request, *channel, services);
     // A player may pause in the middle of a segment, and would not ask for the rest again.
     response.film.empty() ? channel->close_after(kTimeToAnswer) : channel->keep_open();
