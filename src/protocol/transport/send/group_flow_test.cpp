@@ -44,5 +44,17 @@ TEST_F(HeldUpNode, ExpectedToFailOverfillsNoQueueWhenEveryTurnIsLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(plant.boxes[1].longest_queue, kQueueBytes), "longest_queue");
 }
 
+// An open bug: there is no multicast resend.
+TEST(SharedLoss, ExpectedToFailAPacketThatAllRidersLostIsSentAgainOnce) {
+  Plant plant(100, 20);
+  plant.open(1, -0.3);
+  for (ReceiverId box = 1; box <= 20; ++box) plant.ride(1, box, 0);
+  plant.run(770ms);
+  for (ReceiverId box = 1; box <= 20; ++box) ASSERT_TRUE(plant.ask(box, 0, {1}));
+  plant.run(200ms);
+  const double resent = plant.sender.sent().repair / wire::kMaxPayload;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(resent, 2), "resent");
+}
+
 }  // namespace
 }  // namespace kvod::transport::test
