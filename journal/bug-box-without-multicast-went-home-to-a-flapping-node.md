@@ -6,8 +6,9 @@
 
 **Cause.** Other boxes wait for seconds of steady beacons. These had none, and one good block was enough.
 
-**Fix.** While it tries its home, a box that hears no beacon from there asks every 50 ms, and moves only after 0.7 s of answers with no break.
+**Fix.** While it tries its home, a box that hears no beacon from there asks every 20 ms, and moves only after 0.7 s of answers with no break.
+At 50 ms, a jitter of 100 ms made breaks of its own, and kept some boxes away for minutes.
 
-**Cost.** About 15 more Wants and 0.7 s for each such homecoming.
+**Cost.** About 35 more Wants and 0.7 s for each such homecoming.
 
 **Test.** `Field.ABoxThatHearsNoMulticastDoesNotGoHomeToANodeThatFlaps`.

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRepeat = 30ms;
 constexpr Duration kSlowRepeat = 250ms;
-constexpr Duration kPoll = 50ms;
+constexpr Duration kPoll = 20ms;  // so that jitter leaves no break in the answers
 constexpr Duration kAnswerWait = 100ms;
 constexpr Duration kBusyRepeat = 500ms;
 constexpr Duration kKeepAlive = 1s;

@@ -21,7 +21,7 @@ class Attachment {
   void ask_now() { copies_owed_ = 2; }
   // A box that is not pressed for film gives the node longer to answer.
   void set_pressed(bool pressed) { pressed_ = pressed; }
-  // If it hears no beacon, it asks as often as one would come, to see whether the node flaps.
+  // If it hears no beacon, it asks often, to see whether the node flaps.
   void poll_for_want_of_beacons() { polls_ = true; }
   Time want_due() const;
   void send(Time now, wire::Want want);
