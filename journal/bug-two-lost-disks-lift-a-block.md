@@ -10,6 +10,9 @@
 
 **What would not work.** Giving back every order. A subscriber who is unblocked and then forgotten leaves no trace after a week, and a node that had been off for that long would block them again.
 
+**What the cure broke.** A second tester damaged one recent order in a store of one member. Merging into it failed at every try, so the node never read the list again, and no later block acted.
+Such an order is now passed over (`Keeping.AnOrderThatCannotBeReadHoldsUpNoOther`).
+
 **Cost.** One more scan of the orders each time that a node takes up the store again.
 
 **Test.** `test_a_block_outlasts_the_loss_of_the_two_disks_that_held_it`.

@@ -144,6 +144,26 @@ TEST_F(Keeping, AnOrderToForgetErasesTheOldPartOfAViewingThatHasBeenUsedSince) {
   EXPECT_THAT(left.bookmarks, ElementsAre(200));
 }
 
+TEST_F(Keeping, AnOrderThatCannotBeReadHoldsUpNoOther) {
+  subscribers_.block(kAnn);
+  const std::string key = keys::under(keys::kOrders, kAnn);
+  Entries remembered;
+  io::Loop loop;
+  {
+    const StopListFollower first(store_.config(), loop.poster(),
+                                 {.write = [&](Entries known) { remembered = std::move(known); }});
+    run_until(loop, [&] { return first.get().blocks(kAnn); });
+  }
+  std::string damaged = remembered.at(key);
+  damaged.back() ^= 1;
+  client_.commit({put(key, damaged)});
+  subscribers_.block(kBob);
+  const StopListFollower again(store_.config(), loop.poster(),
+                               {.read = [&] { return remembered; }});
+  run_until(loop, [&] { return again.get().blocks(kBob); });
+  EXPECT_TRUE(again.get().blocks(kAnn));
+}
+
 TEST_F(Keeping, AResumeIsGivenNothingThatWaitsToBeForgotten) {
   add_viewing(kAnn, 1, {.frame = 5, .bookmarks = {7}});
   client_.commit({put(keys::under(keys::kOrders, kAnn), encode(Orders{.forgotten = now_}))});

@@ -31,6 +31,14 @@ void enter(const std::vector<Entry>& entries, StopList& list) {
   }
 }
 
+// Not if it is damaged, or of a later version.
+bool can_be_merged(const std::string& orders) try {
+  if (!orders.empty()) decode_orders(orders);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 // A store is named by the date at which a node first found it.
 std::string name_of_store(Client& client) {
   while (true) {
@@ -87,6 +95,7 @@ void StopListFollower::give_back_lost_orders(Client& client) {
   client.scan(keys::kOrders, 0, [&](const Entry& entry) { stored[entry.key] = entry.value; });
   for (const auto& [key, value] : known_) {
     if (!key.starts_with(keys::kOrders) || stored[key] == value) continue;
+    if (!can_be_merged(stored[key]) || !can_be_merged(value)) continue;
     const Orders orders = decode_orders(value);
     if (std::max(orders.decided, orders.forgotten.value_or(Date{})) < since) continue;
     merge_orders(client, SubscriberId{keys::id_in(key)}, orders);
