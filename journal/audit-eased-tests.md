@@ -23,7 +23,7 @@ A model that had not written them read the changes to tests that nobody had chec
 | Guests kept from home, held to 76 moves | Replaced by a test that follows each box. It still ends before a node would retain titles. `between_waits` is gone, and `kManyRings` stands |
 | An opening's wait had no bound | Bounded again: 67 ms from a block's start, and 127 ms where the cushion needs a second block |
 | A wiped copy is out until it is refilled | Stands. The simulator's disk refills in a fixed 3 s, so a bound would test nothing of the product |
-| The checker's excuses for a start's stall, and for film that nodes take to keep | Stand |
+| The checker's excuses for a start's stall while a command waits, and for film that nodes take to keep | Stand. Without both, and with `kManyRings` at 1, the swarm and 71 of 72 scenarios passed. `long-film-counted-many-times` broke `sharing`. So no seed needed the first excuse or that threshold; real processes were not tried |
 | `busy-boxes`, the audit of real processes, power cuts, other machines and the fuzzer | Still outside `make test` |
 | The audit's excuses for a start's stall and for refusals after a power cut, and its longer `rekey` | Stand, and were not tried without |
 | The dropped rider's bytes, the gatherer's order, the urgent block's 300 ms, the rebooted box's 1.2 s, a block that comes twice, a household's 10 s | Stand, and were not tried as they had been |
@@ -44,3 +44,5 @@ a deadline off, to 10 s after the store's return. `tests/test_audit_households.p
 | 3512 | 10 households | 439 sessions. `forget` was undone in 1 household. The limit was late 12 times, 3 resumes were refused for want of the store, and 1 resume and 2 records disagreed with the rules |
 
 Saves took seconds in these runs, which would explain all but `forget` and `unblock`. That has not been shown on a quiet machine.
+
+`places` kept its rules on seeds 3503 and 3504, with 234 resumes and 774 acknowledged saves. Seeds 3501 and 3502 shared two cores with other clusters, and gave no verdict: the store took over a minute to start.
