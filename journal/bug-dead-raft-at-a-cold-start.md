@@ -8,7 +8,8 @@
 
 **Fix.** A member that has applied nothing for 10 s since its start stops, if the third is waiting, and both of the pair count a false start. Members with the fewest start first, so each pair gets its turn, with longer patience each time.
 The first version hung in the test: a process that waits for its disk cannot be reaped, and the guard waited for that. It now stands as a failing member meanwhile, which only lends its log.
+An independent tester then found the same wait where an etcd hangs after it has worked, while the third member is rejoining. The rule now holds there too, after a minute.
 
 **Cost.** About 15 s for each pair that fails, and 0.25 s for each MB.
 
-**Test.** `OneBadMember.WhoseRaftIsDeadAtAColdStartLeavesItToTheOtherTwo`.
+**Test.** `OneBadMember.WhoseRaftIsDeadAtAColdStartLeavesItToTheOtherTwo`, and `OneBadMember.ThatHangsWhileTheThirdWaitsToRejoinIsRestarted`.

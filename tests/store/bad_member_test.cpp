@@ -245,6 +245,16 @@ TEST_F(OneBadMember, ThatHangsLetsAnotherRestart) {
   Client(store_.config(), 60s).commit({put("key", "value")});
 }
 
+TEST_F(OneBadMember, ThatHangsWhileTheThirdWaitsToRejoinIsRestarted) {
+  store(key_, value_);
+  std::this_thread::sleep_for(3s);  // each guard has had a write applied
+  store_.kill(2);
+  ::kill(store_.etcd_pid(0), SIGSTOP);
+  store_.start(2);
+  Client patient(store_.config(), 1min + kPatience);  // the guards wait for the first of these
+  EXPECT_EQ(patient.read(key_).value().value, value_);
+}
+
 TEST_F(OneBadMember, WhoseLogHangsLosesItsWatchersAndIsReported) {
   make_audits_rare();  // and its guard more patient
   const std::size_t member = (store_.leader() + 1) % 3;

@@ -16,6 +16,7 @@ constexpr Duration kAfterAMissedBeat = 500ms;
 constexpr Duration kLongestBeat = 4s;  // a guard that was paused holds that against nobody
 // No restart helps a disk that hangs for a while, so one that has worked is given long.
 constexpr Duration kPatienceOnceItHasWorked = 2min;
+constexpr Duration kPatienceWithoutAQuorum = 1min;
 constexpr Duration kSilenceForAStall = 4s;
 // etcd applies nothing while it loads or hashes its database.
 constexpr Duration kStallForEachByte = 100ns;
@@ -67,8 +68,9 @@ void Pulse::run(const StoreConfig& config, std::size_t self, const std::stop_tok
     silent = beat == Beat::kApplied ? 0s : silent + passed;
     if (own_fault) at_fault += passed;
     if (beat != Beat::kMissed || catches_up) at_fault = 0s;
-    idle = listens_ && !has_applied_ && !own_fault && !catches_up ? idle + passed : 0s;
-    idle_ = idle > patience_ + database.bytes * kPatienceForEachByte;
+    idle = listens_ && beat != Beat::kApplied && !own_fault && !catches_up ? idle + passed : 0s;
+    idle_ = idle > (has_applied_ ? kPatienceWithoutAQuorum : patience_) +
+                       database.bytes * kPatienceForEachByte;
     stalled_ = has_applied_ && silent > kSilenceForAStall + database.bytes * kStallForEachByte;
     stuck_ = at_fault > (has_applied_ ? kPatienceOnceItHasWorked : patience_) +
                             database.bytes * kPatienceForEachByte;

@@ -21,7 +21,7 @@ class Pulse {
   bool is_stalled() const { return stalled_; }
   // The fault is its own: it never came to listen, or another member applies what it does not.
   bool is_stuck() const { return stuck_; }
-  // It has applied none since its start, nor has another, for longer than its patience.
+  // Neither it nor another has applied any for a long time.
   bool is_idle() const { return idle_; }
 
  private:

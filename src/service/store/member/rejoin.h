@@ -84,7 +84,7 @@ bool both_others_run(const Roll& roll, std::size_t self);
 // For one whose etcd is: the others wait to compare logs, and cannot while this one's may grow.
 bool should_stand_down(const Roll& roll, std::size_t self);
 
-// For one whose etcd has long applied nothing since its start. Its Raft may be dead, or its
+// For one whose etcd has long applied nothing. Its Raft may be dead, or its
 // partner's, and nothing tells which. If the third is there, another pair can be tried.
 bool another_pair_could_start(const Roll& roll, std::size_t self);
 
