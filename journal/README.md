@@ -142,4 +142,5 @@ Two commits are the usual yardsticks: `89f1479`, the first on which a small Frid
 - [A second audit from outside](audit-second-round.md)
 - [A third audit from outside](audit-third-round.md)
 - [A fourth audit, and audits of the cures](audit-fourth-round.md)
+- [A fifth audit, and the cures that broke something](audit-fifth-round.md)
 - [Eased tests, looked at again](audit-eased-tests.md)

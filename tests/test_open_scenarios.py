@@ -36,3 +36,10 @@ def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
 def test_small_servers_with_many_nodes_keep_their_capacity(tmp_path):
     for seed in range(1, 4):
         assert broken(tmp_path, "small-server-finds-its-link-narrow", f"seed={seed}") == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a lone node's boxes all come back at once")
+@pytest.mark.parametrize("seed", [820281, 810164])
+def test_an_evening_with_a_rush_on_a_lone_node_keeps_its_promises(tmp_path, seed):
+    done = kvod("simulate", "--swarm", 1, "--first-seed", seed, "--out", tmp_path, expect=None)
+    assert "isolation:" not in done.stdout and "resume:" not in done.stdout

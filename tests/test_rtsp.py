@@ -248,6 +248,20 @@ def test_an_ffmpeg_that_reconnects_resumes_unless_the_url_says_where(cluster, ur
     assert FPS < saved_place(cluster, PLAYER) < 20 * FPS
 
 
+class TakenForASkip(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=TakenForASkip, reason="an answer during the probe is taken for its end")
+def test_ffmpeg_starts_where_it_is_told_after_a_long_probe(cluster, url):
+    save_place(cluster, PLAYER, 1507)
+    subprocess.run(["ffmpeg", "-nostdin", "-v", "quiet", "-rtsp_transport", "tcp", "-fpsprobesize",
+                    "100", "-ss", "10", "-i", url, "-t", "2", "-f", "null", "-"], timeout=120)
+    wait_until(lambda: not sessions(cluster))
+    if saved_place(cluster, PLAYER) > 1507 + 9 * FPS:
+        raise TakenForASkip
+
+
 def test_a_player_that_opens_at_0_unasked_leaves_the_saved_place_for_a_while(cluster, url):
     place = save_place(cluster, PLAYER, 1507)
     with CableBox(url) as box:
