@@ -16,19 +16,32 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A backup of an empty store replaced the only good one](bug-backup-of-an-empty-store-with-nodes-off.md)
 - [A backup replaced a symbolic link](bug-backup-replaces-a-link.md)
 - [A hub with one large street and one small one refused viewers beside an idle peer](bug-big-street-small-street.md)
+- [A box joined its groups on the wrong interface](bug-box-joins-on-the-wrong-card.md)
+- [A box that heard no multicast went home to a node that flapped](bug-box-without-multicast-went-home-to-a-flapping-node.md)
+- [Boxes stayed with a node that brought them no film](bug-boxes-stayed-with-a-node-that-brought-no-film.md)
+- [Boxes went home to a node that failed only under load, or now and then](bug-boxes-went-home-to-a-node-that-failed-under-load.md)
 - [The bundle did not run from a folder with a colon in its path](bug-bundle-in-a-folder-with-a-colon.md)
 - [Closed captions of interlaced masters were garbled](bug-captions-garbled.md)
+- [A change after a restore lost one that only an absent node remembered](bug-change-after-a-restore-loses-another.md)
 - [Changes were allowed after a restore that heard no node](bug-changes-allowed-though-no-node-was-heard.md)
+- [`kvod check` passed long waits beside a crowd, and `kvod plan` judged none](bug-check-passes-waits-beside-a-crowd.md)
 - [A package's checksum was not verified](bug-checksum-not-verified.md)
 - [A viewer who sat through a restore lost their closing save](bug-closing-save-lost-after-a-restore.md)
+- [Some commands had no `--json`](bug-commands-without-json.md)
 - [Compaction stopped for good after a member was paused](bug-compaction-stops-after-a-pause.md)
 - [A control that waited was dropped at the film's end](bug-control-lost-at-the-end.md)
+- [Controls spent the servers' room for an access node's failure](bug-controls-spend-the-servers-room.md)
+- [A corrected master forgot its renamed title](bug-corrected-master-forgets-its-title.md)
 - [A box that died at a cut node kept its seat for ten minutes](bug-cut-node-dead-box-displaces-bystander.md)
 - [A node that was cut from the store enforced nothing new](bug-cut-off-node-ignores-blocks.md)
 - [Masters that were cut short went on view as shorter films](bug-cut-short-masters-published.md)
+- [A damaged branch page escaped the audit](bug-damaged-branch-page-escapes-the-audit.md)
 - [Copies that had every byte between them did not mend](bug-damaged-copies-do-not-mend.md)
 - [A damaged member acknowledged saves that only it had made](bug-damaged-member-acknowledges-alone.md)
+- [When a drive died, its node went on believing that it held the film](bug-dead-drive-leaves-phantom-film.md)
 - [Eight stopped tabs locked a household out](bug-dead-players-lock-a-household-out.md)
+- [A member whose Raft was dead stopped a cold start](bug-dead-raft-at-a-cold-start.md)
+- [A node that could not hear its boxes kept them for 6 s](bug-deaf-node-kept-its-boxes.md)
 - [A title with the verb DELETE was published](bug-delete-verb-publishes.md)
 - [A displaced player was recorded as having quit](bug-displaced-at-gateway-recorded-as-quit.md)
 - [A displaced session overwrote the new one's place](bug-displaced-session-overwrites-the-new-one.md)
@@ -38,10 +51,14 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A drain went ahead beside peers that could not take its work](bug-drain-goes-ahead-beside-faulty-peers.md)
 - [A server with a film's only copy was called safe to stop](bug-drain-of-a-films-only-copy.md)
 - [Each election gave a dead server its whole time again](bug-election-restarts-gone-after.md)
+- [An empty member with an old cluster file waited for good](bug-empty-member-waits-for-good.md)
 - [An empty sidecar took the licence window away](bug-empty-sidecar-takes-the-window-away.md)
 - [The version of etcd was checked only when the guard started](bug-etcd-upgraded-under-a-running-member.md)
+- [A token that expired during a film ended it at the next reconnection](bug-expiry-ends-a-film-at-a-reconnection.md)
+- [A title on flash cannot be opened while all its servers are down](bug-flash-title-needs-a-server-to-open.md)
 - [Some flipped bits were never mended, and could stop a cold start](bug-flipped-bit-in-applied-index-is-never-mended.md)
 - [One flipped bit in `placement` stopped the store](bug-flipped-bit-in-placement-stops-the-store.md)
+- [A flipped key, a restart and a copy left no way to choose](bug-flipped-key-and-a-restart.md)
 - [`forget` missed a session that was out of touch](bug-forget-misses-a-session.md)
 - [A restore from the nodes retired a title again](bug-from-nodes-undoes-an-unretire.md)
 - [With a full synch buffer and full servers, pictures that had just started stalled](bug-full-buffer-breaks-pictures.md)
@@ -50,12 +67,16 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Gaps went on for seconds after the servers were back](bug-full-node-never-catches-up.md)
 - [Shift with an arrow jumped to a tenth of the film](bug-function-keys-jump.md)
 - [The gateway did not follow new access nodes](bug-gateway-dead-after-access-nodes-replaced.md)
+- [A gateway that restarted with the store down knew no blocks](bug-gateway-forgets-blocks.md)
+- [Four small faults of the gateway](bug-gateway-small-leads.md)
+- [A gateway took 8 players of a household that may have 32](bug-gateway-takes-eight-screens.md)
 - [A good token was thrown away beside a bad one](bug-good-token-lost-behind-a-bad-one.md)
 - [Half a JPEG was accepted as a poster](bug-half-a-poster-is-accepted.md)
 - [A crowd's pause kept the others' controls waiting on an idle node](bug-half-time-pause-blocks-controls.md)
 - [A box that is held up names its gap late](bug-held-up-box-names-its-gap-late.md)
 - [HLS gave another film that had taken the name](bug-hls-across-a-catalog-change.md)
 - [HLS with a start waited for a dead store](bug-hls-at-a-time-waits-for-a-dead-store.md)
+- [Another site's HLS player that had left still counted as a screen](bug-hls-closed-page-keeps-its-screen.md)
 - [A browser that had left an HLS film still counted as a screen](bug-hls-closed-player-displaces-a-bystander.md)
 - [With CMCD, a place was saved that nobody reached](bug-hls-cmcd-saves-unseen-place.md)
 - [An HLS viewing that came back was taken for a seek](bug-hls-comeback-overwrites-kept-place.md)
@@ -70,14 +91,20 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [The count of packaged blocks was sometimes one too many](bug-hls-packaged-one-block-more.md)
 - [One short pause left an HLS film unfinished](bug-hls-pause-leaves-film-unfinished.md)
 - [Closing a paused plain player undid a later place](bug-hls-paused-page-closes-over-later-place.md)
+- [An HLS player with no CMCD was saved at film that it had only buffered](bug-hls-paused-player-saved-too-late.md)
+- [A paused HLS player took the place back from another screen](bug-hls-paused-player-undoes-another-screen.md)
 - [An HLS player played on with no session](bug-hls-plays-on-with-no-session.md)
 - [A rename or retirement ended HLS viewings](bug-hls-renamed-title-breaks-viewing.md)
 - [After a replacement, HLS gave the wrong part of the film](bug-hls-replaced-title-changes-under-player.md)
+- [After an HLS viewing began again, nothing behind the saved place was saved](bug-hls-rewind-after-a-break-is-never-saved.md)
 - [An HLS rewind at the very end hung](bug-hls-rewind-at-the-end-hangs.md)
 - [An HLS rewind near the end was a new opening](bug-hls-rewind-near-end-is-a-newcomer.md)
 - [On a full cluster an HLS jump got 503](bug-hls-seek-refused-when-full.md)
 - [HLS served cached film to blocked viewers](bug-hls-serves-after-its-end-whatever-the-rights.md)
+- [After one pause, an HLS player with a small buffer never finished](bug-hls-small-buffer-never-finishes.md)
 - [An HLS player stayed blocked after unblock](bug-hls-stays-blocked-after-unblock.md)
+- [An HLS jump that waited its turn was taken for a gap](bug-hls-waiting-jump-is-a-slate.md)
+- [Eight holes in the cures for repeated ingests and merges](bug-holes-in-the-cures-for-repeats.md)
 - [A member whose disk hung froze the nodes that followed through it](bug-hung-disk-freezes-the-nodes-view.md)
 - [An old tab reconnected and undid a newer place](bug-idle-tab-rewinds-the-place.md)
 - [An ingest into a lost store stranded half the positions](bug-ingest-into-a-lost-store-orphans-positions.md)
@@ -90,49 +117,68 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A pause that waited out a cut line undid a newer session](bug-late-save-undoes-a-newer-session.md)
 - [Pins of a later version were overwritten](bug-later-version-of-the-pins-is-overwritten.md)
 - [The manual's remedy for a lost film brought retired ones back](bug-library-ingest-republishes-retired-and-renamed.md)
+- [`--replace` on a library revived a retired film](bug-library-replace-revives-a-retired-film.md)
 - [The limit on screens took 50 s to return after an outage](bug-limit-late-after-an-outage.md)
 - [A line's queue was now and then one packet over](bug-line-one-packet-over.md)
 - [Tokens that could open nothing were given lists](bug-lists-for-tokens-that-open-nothing.md)
 - [One stream of a long film counted as many](bug-long-film-counted-many-times.md)
-- [Newcomers take the servers from viewers who pause for long](bug-long-pause-loses-its-server.md)
+- [Newcomers took the servers from viewers who paused for long](bug-long-pause-loses-its-server.md)
+- [Loss that a whole stream shares is repaired box by box](bug-loss-that-a-whole-stream-shares.md)
+- [A server that lost its film stayed in use](bug-lossy-server-stayed-in-use.md)
 - [A lost interlaced film of 1.0.0 could not come back](bug-lost-interlaced-film-of-1.0.0-cannot-come-back.md)
 - [A master that was replaced during its ingest was published in part](bug-master-changes-during-its-ingest.md)
 - [Sound that was mixed down clipped](bug-mixed-channels-clip.md)
 - [Masters that were mostly zeros were published](bug-mostly-zeroed-master-published.md)
+- [A master that was moved and renamed became a second title](bug-moved-master-is-a-second-title.md)
 - [A name in brackets was read as a list](bug-name-in-brackets-opens-another-title.md)
+- [A narrow link passed its trials](bug-narrow-link-passed-its-trials.md)
 - [Past 1,024 neighbors, a node's sends failed](bug-neighbor-table-overflows.md)
+- [A box with a new address never heard a relay again](bug-new-address-loses-the-relays.md)
 - [A sidecar that corrected the name left the old licence in force](bug-new-sidecar-with-another-title.md)
 - [Newcomers were refused by servers that were less than half full](bug-newcomers-refused-while-a-start-waited.md)
 - [No alert fired for a dead member of the store](bug-no-alert-for-a-dead-store-member.md)
+- [No film left an interface without transmit checksum offload](bug-no-film-without-checksum-offload.md)
+- [A viewer who never got a first picture was never told](bug-no-first-picture-and-no-word.md)
 - [Nothing said that an access node could not keep its catalog](bug-no-word-of-a-catalog-that-is-not-kept.md)
 - [A node that was cut from the store said "no such title"](bug-node-cut-from-store-denies-title.md)
+- [A node that was cut from one film's servers kept its paused viewers](bug-node-without-holders-kept-its-boxes.md)
 - [Nodes destroyed files called `catalog` and `label`](bug-nodes-erase-other-peoples-files.md)
+- [Access nodes that were short of processor time collapsed together](bug-nodes-short-of-time-collapse-together.md)
+- [A noisy progressive film was taken for interlaced](bug-noise-is-taken-for-fields.md)
 - [`--screen 010` meant screen 8](bug-numbers-are-misread.md)
 - [Sessions that a change of the billing key ended were told nothing](bug-old-billing-tokens-end-with-no-word.md)
+- [A press that waited out a cut line undid another screen's place](bug-old-press-undoes-a-later-save.md)
 - [A restore undid changes from before the upgrade](bug-old-titles-have-no-version.md)
 - [After an outage of the store, the save that had waited longest could win](bug-older-save-wins-after-a-store-outage.md)
 - [Films went on view without the window of their sidecar](bug-on-view-without-its-window.md)
 - [One wrong bit made a film of 30 s last 191 s](bug-one-bit-lengthens-a-film.md)
 - [One box could fill the store with viewing records](bug-one-box-floods-records.md)
 - [One flipped bit spread to all three members](bug-one-flipped-bit-spreads-to-all-members.md)
+- [Many boxes behind one narrow line made their node shed other viewers](bug-one-narrow-line-outvoted-the-others.md)
 - [A cluster file that named one member rightly stopped working](bug-one-right-member-is-not-enough.md)
 - [One node's slow clock erased fresh places and records](bug-one-slow-clock-erases-a-fresh-save.md)
 - [One wrong time stamp made a sound link seem narrow](bug-one-wrong-stamp-narrows-a-link.md)
 - [A box that opened at the instant of a replace was told that the title was retired](bug-opening-at-a-replace-is-refused.md)
 - [A screen within its household's limit was displaced after an outage](bug-outage-displaces-a-bystander.md)
 - [A session that began while the store was down was recorded as lost](bug-outage-makes-records-lost.md)
+- [A viewing's pass named no screen](bug-pass-names-no-screen.md)
 - [A pass renewed itself for ever](bug-pass-renews-itself.md)
 - [A pass began a film again after its licence](bug-pass-starts-film-after-licence.md)
+- [Behind a decoder, a pause after an interruption skipped what the decoder held](bug-pause-after-interruption-skips-the-decoders-film.md)
 - [Newcomers took the streams of paused viewers](bug-pause-loses-its-stream.md)
 - [No pause could be ended after one server had died](bug-pause-sticks-after-server-dies.md)
 - [No pause could be ended once a dead access node had left its hub](bug-pause-sticks-once-dead-node-lapses.md)
+- [A crowd that paused kept newcomers from an idle node](bug-paused-crowd-bars-newcomers.md)
 - [A paused leader dropped every node's entry as it woke](bug-paused-leader-drops-every-node.md)
 - [A paused node moved a finished record's end](bug-paused-node-moves-a-records-end.md)
 - [Servers kept no room for viewers on flash that no other node had](bug-peer-without-flash-cannot-take-over.md)
+- [Servers kept no room for a title on flash if the peer had as many others](bug-peers-flash-counted-not-compared.md)
 - [A token could read and change the place in a title that it does not open](bug-place-of-a-forbidden-title-can-be-read-and-changed.md)
 - [HLS and RTSP viewers were not told of a gap](bug-players-skip-a-gap-in-silence.md)
 - [A time zone that could not be loaded was read as UTC](bug-posix-time-zone.md)
+- [The previous key was dropped beside a silent node, or a gateway that still needed it](bug-previous-key-dropped-beside-a-silent-node.md)
 - [A purge erased more than was named](bug-purge-erases-more-than-was-named.md)
+- [A purge left an edition from before a rename](bug-purge-leaves-an-edition.md)
 - [`purge` erased a title that a node cut from the store was playing](bug-purge-misses-a-node.md)
 - [The viewer of a purged film was never stopped or told](bug-purged-film-never-ends.md)
 - [A box that rebooted was recorded as displaced](bug-rebooted-box-recorded-as-displaced.md)
@@ -141,6 +187,9 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A refused opening cost another screen its last save](bug-refused-opening-fences-the-last-save.md)
 - [A refused opening stopped the screen's film](bug-refused-opening-stops-the-player.md)
 - [With two screens on one film, one's closing save was refused](bug-refused-screen-spoils-the-last-save.md)
+- [Beside a dead node, a box was never told that its token's key was withdrawn](bug-rejected-token-beside-a-dead-node.md)
+- [A film of the last round of a key change got no new key](bug-rekey-skips-films-of-the-last-round.md)
+- [A relay that was cut only from the boxes stayed in use](bug-relay-cut-from-boxes-stayed-in-use.md)
 - [A removal waited for nothing while the catalog was lost](bug-removal-while-the-catalog-is-lost.md)
 - [A rename stored a name that was too long](bug-rename-stores-too-long-a-name.md)
 - [A new token with the same claim was ignored](bug-renewal-under-new-key-ignored.md)
@@ -148,18 +197,28 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [After the upgrade, a repeated ingest undid the operator's labels](bug-repeat-after-upgrade-undoes-the-operator.md)
 - [Bringing back a lost film replaced another](bug-repeat-replaces-another-film.md)
 - [Ingesting a library again undid `describe`, `retire` and `rename`](bug-repeat-undoes-the-operator.md)
+- [A changed summary brought back an old `--label`](bug-repeat-with-label-undoes-the-operator.md)
 - [A replace after a rename or a retire published a film with no window](bug-replace-after-rename-or-retire.md)
+- [`store replace` failed on a byte-order mark](bug-replace-fails-on-a-byte-order-mark.md)
 - [No ingest changed a leaked key](bug-replace-keeps-a-leaked-key.md)
+- [`store replace` trusted a log that had been rolled back](bug-replace-trusts-a-rolled-back-log.md)
 - [`ingest --replace` undid a change that was made during its upload](bug-replace-undoes-a-change.md)
+- [A film that was brought back by name lost its path](bug-replaced-edition-swallows-the-sidecar.md)
 - [Labels could not be taken from a title that had been replaced](bug-replaced-title-keeps-its-old-labels.md)
+- [A replaced title's old labels still opened its place](bug-replaced-titles-old-labels-open-its-place.md)
+- [A node that restarted beside a dead peer kept half its budget from controls](bug-restart-beside-a-dead-peer.md)
 - [A restart beside a hung member stopped the store](bug-restart-beside-a-hung-member-stops-the-store.md)
+- [A node that had just restarted told newcomers that an empty service was full](bug-restart-refuses-newcomers.md)
+- [A restarted access node had forgotten its limit](bug-restarted-node-forgets-its-limit.md)
 - [A server's restart spent the room for the next failure](bug-restarted-server-leaves-no-room.md)
 - [A restore before the nodes started undid `retire` and `--replace`](bug-restore-before-nodes-start-undoes-retire-and-replace.md)
 - [A sound backup could never be restored](bug-restore-fails-on-long-summaries.md)
+- [A restore went on into a store that was emptied under it](bug-restore-goes-on-into-an-emptied-store.md)
 - [Blocks did not hold through a restore](bug-restore-lets-blocked-subscribers-in.md)
 - [A restore lost the subtitles and posters that no backup had](bug-restore-loses-subtitles.md)
+- [A restore made ingest forget a file](bug-restore-makes-ingest-forget-a-file.md)
 - [A restore took a stale node's catalog over the backup's](bug-restore-takes-a-stale-nodes-catalog.md)
-- [A restore could undo `forget` for good, in three ways](bug-restore-undoes-forget.md)
+- [A resume during a restore undid `forget` for good](bug-restore-undoes-forget.md)
 - [`retire` exited 0 and the film stayed on view](bug-retire-lost-in-a-replace.md)
 - [A retired title was judged by the labels of the one that it had replaced](bug-retired-successor-judged-by-old-labels.md)
 - [Boxes that came back after a power cut spent the room for a failure](bug-returning-boxes-spend-failure-room.md)
@@ -167,16 +226,19 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Servers kept more room for a node's failure than they had](bug-room-larger-than-the-server.md)
 - [A second rotation discarded the key in use](bug-rotate-twice-discards-the-key.md)
 - [FFmpeg could not fall back to TCP](bug-rtsp-ffmpeg-cannot-fall-back-to-tcp.md)
+- [In ffplay, a skip within 12 s of a resume counted from the film's start](bug-rtsp-ffplay-early-skip.md)
 - [An RTSP jump saved the place that it left](bug-rtsp-jump-saves-the-old-place.md)
 - [A skip over RTSP lost the saved place](bug-rtsp-mpv-skip-after-resume.md)
 - [Two RTSP players displaced each other in turn](bug-rtsp-players-displace-each-other.md)
 - [Opening again dropped the saves that waited](bug-rtsp-replay-at-the-end.md)
+- [An RTSP resume began before the saved place](bug-rtsp-resume-is-early.md)
 - [A repeated first PLAY lost the place](bug-rtsp-retry-after-refusal-loses-the-place.md)
 - [An RTSP rewind after the end started the film over](bug-rtsp-rewind-after-the-end.md)
 - [A GStreamer seek showed a broken picture](bug-rtsp-seek-breaks-gstreamer.md)
 - [On a full cluster an RTSP jump stopped the picture, and then the session](bug-rtsp-seek-refused-when-full.md)
 - [RTSP saved film of which no packet arrived](bug-rtsp-udp-blocked-skips-film.md)
 - [After `forget`, a new session's saves were acknowledged and dropped](bug-saves-acknowledged-but-dropped-after-forget.md)
+- [After an outage, a whole evening's saves were acknowledged and dropped](bug-saves-after-an-outage-are-dropped.md)
 - [Films with long groups scanned at half the rate](bug-scan-at-half-rate.md)
 - [Scans of films with long groups lost pictures](bug-scan-drops-pictures.md)
 - [Fast-forward froze in a box of 4 s](bug-scan-freezes-in-small-box.md)
@@ -187,18 +249,26 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A server never forgot a group that a node had joined](bug-server-never-forgets-groups.md)
 - [Servers that were cut from the store were dropped, though they served](bug-servers-cut-from-store-stop-all-play.md)
 - [Servers that shared a folder deleted every film](bug-servers-on-one-folder.md)
+- [A box's queue of 64 KB overflowed when its node was held up](bug-short-queues-overflow.md)
 - [A shorter master stranded places and bookmarks](bug-shorter-master-strands-places.md)
 - [A sidecar that arrived during the copies was missed](bug-sidecar-arrives-during-the-copy.md)
 - [A sidecar could not take labels away](bug-sidecar-cannot-take-labels-away.md)
 - [A later sidecar took away the operator's labels](bug-sidecar-drops-the-operators-labels.md)
-- [A line with a round trip of 1.3 s saved nothing](bug-slow-line-saves-nothing.md)
+- [A box that had slept undid an evening on another screen](bug-sleeping-box-undoes-an-evening.md)
+- [A line with a round trip of over 2.5 s saved nothing](bug-slow-line-saves-nothing.md)
 - [The pause for a slow reader cancelled the viewer's control](bug-slow-reader-cancels-control.md)
+- [A line that had been slow left the box's clock behind](bug-slow-start-backdates-the-session.md)
 - [In a box of 4 s, a scan of a film with 2 s groups never began](bug-small-box-cannot-scan.md)
 - [With one small server, a large one's death barred every newcomer](bug-small-server-bars-newcomers.md)
+- [A small, full server lowers its own capacity with no fault](bug-small-server-finds-its-link-narrow.md)
 - [A running ingest took a newer window away](bug-stale-ingest-reopens-a-window.md)
+- [A node that had missed an unblock refused a resume](bug-stale-node-refuses-a-resume.md)
 - [Nodes that were out of touch were believed in the wrong order](bug-stale-nodes-disagree.md)
 - [A gateway that was starting denied its titles](bug-starting-gateway-says-no-such-title.md)
+- [A store that was short of processors stopped serving](bug-starved-store-does-not-serve.md)
 - [`status` counted refusals that nobody had](bug-status-counts-refusals-that-nobody-had.md)
+- [`status` passed after a restore that was cut short](bug-status-passes-in-an-unfinished-restore.md)
+- [`status` could pass while no save was stored](bug-status-passes-while-saves-fail.md)
 - [`status` passed while the store had lost its catalog](bug-status-passes-with-a-lost-catalog.md)
 - [`status` passed for a second while every copy of a film was gone](bug-status-passes-with-a-lost-film.md)
 - [`status` passed for a server or a gateway that was cut off](bug-status-passes-with-a-node-cut-off.md)
@@ -212,6 +282,8 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Tracks got wrong flags from their names](bug-track-flags-from-names.md)
 - [A new server at a dead one's address was counted twice](bug-two-copies-when-a-server-takes-an-old-address.md)
 - [Two drains that began together drained both access nodes](bug-two-drains-at-once.md)
+- [Two lost store disks lifted a block that the nodes remembered](bug-two-lost-disks-lift-a-block.md)
+- [Two modified boxes that claim one session count as one screen](bug-two-modified-boxes-share-a-session.md)
 - [Two removals at once left two servers](bug-two-removals-at-once.md)
 - [Nodes with different budgets kept too little room for a failure](bug-unequal-nodes-keep-no-room.md)
 - [The units erased a folder under /var/tmp](bug-units-erase-a-folder-under-var-tmp.md)
@@ -219,11 +291,15 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [One unreadable folder stopped the whole ingest](bug-unreadable-folder-stops-ingest.md)
 - [A film that 1.0.0 made wrongly could not be made again](bug-upgrade-cannot-ingest-a-wrong-film-again.md)
 - [A vanished player kept its screen](bug-vanished-player-displaces-a-bystander.md)
+- [A box that moved while its control waited lost its picture](bug-waiting-control-takes-the-pictures-feed.md)
+- [A box that had been refused got in at its next try, ahead of waiting controls](bug-want-crosses-its-refusal.md)
 - [`watch` could not renew a token with many rights](bug-watch-cuts-long-token.md)
+- [`kvod watch` never exited behind a reader that was paused](bug-watch-never-exits-behind-a-paused-reader.md)
 - [`watch` saved film that its player never got](bug-watch-saves-film-never-shown.md)
 - [The page dropped actions in silence](bug-web-actions-dropped.md)
 - [A bookmark on a displaced tab took the film back](bug-web-bookmark-takes-the-film-back.md)
 - ["Continue watching" lacked films](bug-web-continue-watching.md)
+- [While the page reconnected, skips did not add up and a pause was dropped](bug-web-controls-lost-while-reconnecting.md)
 - [A mangled token was blamed on the gateway](bug-web-false-messages.md)
 - [In full screen a gap went untold](bug-web-full-screen-hides-a-gap.md)
 - [A reconnection before the first picture erased the place](bug-web-reconnection-erases-the-place.md)
@@ -231,6 +307,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A reconnection ended a renamed or retired film](bug-web-renamed-title.md)
 - [Search missed plain spellings](bug-web-search-misses-plain-letters.md)
 - [After a seek and Pause, the picture and the saves disagreed](bug-web-seek-and-pause.md)
+- [A tab whose line came back stopped the household's newer screen](bug-web-tab-comes-back-and-stops-the-tv.md)
 - [Whole films were refused as cut short](bug-whole-films-refused.md)
 - [The line that said why a node exited was not JSON](bug-why-a-node-cannot-start-is-not-json.md)
 - [Nine more layouts lost the window](bug-window-still-lost.md)

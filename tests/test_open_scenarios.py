@@ -26,7 +26,7 @@ def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path):
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a link is narrow, or drops film in spells")
-@pytest.mark.parametrize("seed", [820077, 810132])
+@pytest.mark.parametrize("seed", [820077])
 def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
     done = kvod("simulate", "--swarm", 1, "--first-seed", seed, "--out", tmp_path, expect=None)
     assert "isolation:" not in done.stdout
@@ -43,3 +43,9 @@ def test_small_servers_with_many_nodes_keep_their_capacity(tmp_path):
 def test_an_evening_with_a_rush_on_a_lone_node_keeps_its_promises(tmp_path, seed):
     done = kvod("simulate", "--swarm", 1, "--first-seed", seed, "--out", tmp_path, expect=None)
     assert "isolation:" not in done.stdout and "resume:" not in done.stdout
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="their causes have not been traced")
+@pytest.mark.parametrize("seed", [810116, 830010])
+def test_a_full_evening_with_one_failure_at_a_time_keeps_its_promises(tmp_path, seed):
+    kvod("simulate", "--swarm", 1, "--first-seed", seed, "--out", tmp_path)
