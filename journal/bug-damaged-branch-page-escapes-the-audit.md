@@ -12,3 +12,5 @@ Otherwise the walk goes on from the new root.
 **Cost.** Five small reads for each leaf at each audit, from the page cache. It holds up no write.
 
 **Test.** `OneBadMember.WithADamagedBranchPageIsCopiedAfreshBeforeAnyReadFindsIt`.
+
+The test first damaged only a key whose revision was even. With two records a leaf all can be odd, and it then damaged nothing and waited in vain: 15 runs of 16 on a quiet machine. It now raises a key of either kind, and passed 24 of 24.

@@ -74,8 +74,8 @@ void misdirect_searches(const fs::path& database) {
     for (std::size_t index = number(page + 10, 2) / 2; index > 0; --index) {
       const std::size_t element = page + kElementBytes * (1 + index);
       const std::size_t low_byte = element + number(element, 4) + 7;
-      if (number(low_byte, 1) % 2 == 1) continue;
-      overwrite(database, low_byte, std::string(1, static_cast<char>(all[low_byte] | 1)));
+      if (number(low_byte, 1) == UINT8_MAX) continue;
+      overwrite(database, low_byte, std::string(1, static_cast<char>(all[low_byte] + 1)));
       break;
     }
   }

@@ -17,7 +17,7 @@ void overwrite(const std::filesystem::path& file, std::size_t at, std::string_vi
 // there is none.
 void flip_last_byte_of(const std::filesystem::path& file, std::string_view bytes);
 
-// Changes one bit of a key in the middle of each branch page of a member's database, after which a
+// Raises by one a key in the middle of each branch page of a member's database, after which a
 // search misses some records, though a reading from first to last does not.
 void misdirect_searches(const std::filesystem::path& database);
 
