@@ -8,6 +8,7 @@ set(untimed architecture audit_checks audit_households captions check damaged_ma
 # These start first. Each share of a file runs beside the others, and should take under two minutes.
 set(long audit awkward_films bad_night films hls hosts ingest ingest_pictures ingest_timing
          ingest_tracks long_pause operating plan rtsp run subscribers viewings watch web web_faults)
+# The samples of upgrade have fixed addresses, so that file must stay whole.
 set(shares_of_bad_night 2)
 set(shares_of_catalog 3)
 set(shares_of_catalog_upkeep 3)
@@ -29,7 +30,6 @@ set(shares_of_run 3)
 set(shares_of_troubles_of_disks 2)
 set(shares_of_troubles_of_networks 3)
 set(shares_of_troubles_of_the_store 2)
-set(shares_of_upgrade 2)
 set(shares_of_viewings 3)
 
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
