@@ -16,58 +16,66 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
+// Stands in for the etcd of member 0.
+class MockEtcd {
+ public:
+  MockEtcd(const RealStore& store, const std::string& path, httplib::Server::Handler answer)
+      : folder_(store.folder(0), store.config(), 0),
+        server_(folder_.certificate().c_str(), folder_.key().c_str()) {
+    server_.Post(path, std::move(answer));
+    // An earlier test's etcd may have left connections in TIME_WAIT at this address.
+    server_.set_socket_options([](socket_t socket) {
+      const int on = 1;
+      setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    });
+    const Address address = store.config().members[0];
+    ensure(server_.bind_to_port(address.host(), address.port), "the member's address is free");
+    serving_ = std::jthread([this] { server_.listen_after_bind(); });
+    await([this] { return server_.is_running(); });
+  }
+  ~MockEtcd() { server_.stop(); }
+
+ private:
+  MemberFolder folder_;
+  httplib::SSLServer server_;
+  std::jthread serving_;
+};
+
 TEST(OtherEtcd, AFailureIsNeverTakenForTheEndOfTheData) {
   const RealStore store(1);
-  const MemberFolder folder(store.folder(0), store.config(), 0);
-  httplib::SSLServer etcd(folder.certificate().c_str(), folder.key().c_str());
-  etcd.Post(R"(/(\d+))", [](const httplib::Request& request, httplib::Response& response) {
-    response.status = std::stoi(request.matches.str(1));
-    response.set_content(request.body, "application/json");
-  });
-  const Address address = store.config().members[0];
-  ASSERT_TRUE(etcd.bind_to_port(address.host(), address.port));
-  std::jthread serving([&] { etcd.listen_after_bind(); });
-  {
-    Client client = Client::of_member(store.config(), 0, 0s);
-    const Json header = Json::object();
-    await([&] { return etcd.is_running(); });
-    EXPECT_THROW(client.call("/503", {{"header", header}, {"code", 14}, {"message", "no leader"}}),
-                 Unanswered);
-    EXPECT_THROW(client.call("/500", {{"header", header}}), Unanswered);
-    EXPECT_THROW(client.call("/404", "not found"), Unanswered);
-    EXPECT_THROW(client.call("/200", {{"code", 14}}), Unanswered);
-    Client patient = Client::of_member(store.config(), 0, kPatience);
-    EXPECT_THROW(patient.call("/400", {{"code", 11}, {"message", "revision has been compacted"}}),
-                 Compacted);
-    EXPECT_NO_THROW(patient.call("/200", {{"header", header}}));
-  }
-  etcd.stop();
+  const MockEtcd etcd(store, R"(/(\d+))",
+                      [](const httplib::Request& request, httplib::Response& response) {
+                        response.status = std::stoi(request.matches.str(1));
+                        response.set_content(request.body, "application/json");
+                      });
+  Client client = Client::of_member(store.config(), 0, 0s);
+  const Json header = Json::object();
+  EXPECT_THROW(client.call("/503", {{"header", header}, {"code", 14}, {"message", "no leader"}}),
+               Unanswered);
+  EXPECT_THROW(client.call("/500", {{"header", header}}), Unanswered);
+  EXPECT_THROW(client.call("/404", "not found"), Unanswered);
+  EXPECT_THROW(client.call("/200", {{"code", 14}}), Unanswered);
+  Client patient = Client::of_member(store.config(), 0, kPatience);
+  EXPECT_THROW(patient.call("/400", {{"code", 11}, {"message", "revision has been compacted"}}),
+               Compacted);
+  EXPECT_NO_THROW(patient.call("/200", {{"header", header}}));
 }
 
 TEST(OtherEtcd, ThatIsSlowerThanAClientsPatienceIsGivenLongerFromCallToCall) {
   const RealStore store;
-  const MemberFolder folder(store.folder(0), store.config(), 0);
-  httplib::SSLServer etcd(folder.certificate().c_str(), folder.key().c_str());
-  etcd.Post("/slow", [](const httplib::Request&, httplib::Response& response) {
+  const MockEtcd etcd(store, "/slow", [](const httplib::Request&, httplib::Response& response) {
     std::this_thread::sleep_for(500ms);
     response.set_content(R"({"header": {}})", "application/json");
   });
-  const Address address = store.config().members[0];
-  ASSERT_TRUE(etcd.bind_to_port(address.host(), address.port));
-  std::jthread serving([&] { etcd.listen_after_bind(); });
-  await([&] { return etcd.is_running(); });
+  Client client = Client::of_member(store.config(), 0, 0s);
   bool answered = false;
-  {
-    Client client = Client::of_member(store.config(), 0, 0s);
-    for (int call = 0; call < 20 && !answered; ++call) {
-      try {
-        answered = client.call("/slow", Json::object()).contains("header");
-      } catch (const Unanswered&) {
-        continue;
-      }
+  for (int call = 0; call < 20 && !answered; ++call) {
+    try {
+      answered = client.call("/slow", Json::object()).contains("header");
+    } catch (const Unanswered&) {
+      continue;
     }
   }
-  etcd.stop();
   EXPECT_TRUE(answered);
 }
 
