@@ -11,4 +11,4 @@ That is a notice for as many as a few bad lines explain, and beyond that a fault
 
 It costs two comparisons for each keep-alive.
 
-Test: `test_viewers_with_no_picture_are_a_fault_until_they_have_one` in tests/test_alarms.py.
+Test: `test_viewers_with_no_picture` in tests/test_troubles_of_networks.py.

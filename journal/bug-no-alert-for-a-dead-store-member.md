@@ -9,4 +9,4 @@ served metrics themselves, but that needs a new port and a change to every site'
 
 It costs each member two small TLS requests from each server every 10 s.
 
-Tests: `test_servers_export_a_member_that_is_down` in tests/test_alarms.py, and the last case of packaging/prometheus/alerts_test.yml.
+Tests: `test_a_member_that_is_down` in tests/test_troubles_of_the_store.py, and the last case of packaging/prometheus/alerts_test.yml.

@@ -35,13 +35,18 @@ def test_nodes_that_cannot_reach_the_store(cluster):
 
 
 def test_a_member_that_is_down(cluster):
+    def faulty():
+        return [cluster.metric("server:1", "store_member_faulty", member) for member in MEMBERS]
+
     cluster.signal("store:1", signal.SIGSTOP)
     try:
         cluster.assert_lasting("store:1", "member_down")
+        wait_until(lambda: faulty() == [0, 1, 0])
         assert not cluster.pages("store:0") and not cluster.pages("store:2")
     finally:
         cluster.signal("store:1", signal.SIGCONT)
     cluster.assert_clears("store:1", "member_down")
+    wait_until(lambda: faulty() == [0, 0, 0])
 
 
 def test_a_member_whose_disk_hangs(cluster):

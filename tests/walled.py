@@ -76,13 +76,25 @@ class Walled(Cluster):
         return next((one for one in self.status(node).get("troubles", []) if one["kind"] == kind),
                     None)
 
+    def scrape(self, node):
+        return self.run("curl", "-sf", "--noproxy", "*",
+                        f"http://{self.nodes[node]['second_address']}/metrics")
+
+    def metric(self, node, name, label=""):
+        """A series that is missing is an error, and not a zero."""
+        [value] = re.findall(rf"^kvod_{name}{{.*{label}.*}} (\S+)$", self.scrape(node), re.M)
+        return float(value)
+
+    def exports_a_fault(self, node):
+        if node.startswith("store"):
+            return self.metric("server:1", "store_member_faulty", node) > 0
+        return self.metric(node, "faults") > 0
+
     def fires(self, alert, label, node):
         """Whether the real rules raise it, if the metrics that the nodes give now should last."""
         scraped = [other for other in self.nodes
                    if other.startswith("server") or other == node and label == "node"]
-        lines = [line for other in scraped for line in self.run(
-            "curl", "-sf", "--noproxy", "*",
-            f"http://{self.nodes[other]['second_address']}/metrics").splitlines()]
+        lines = [line for other in scraped for line in self.scrape(other).splitlines()]
         series = [{"series": name, "values": f"{value}x10"}
                   for name, value in (line.rsplit(" ", 1) for line in lines
                                       if re.match(r"kvod_\w*fault", line))]
@@ -108,13 +120,14 @@ class Walled(Cluster):
 
         wait_until(is_named, 120)
         if fault:
-            wait_until(lambda: self.pages(node))
+            wait_until(lambda: self.exports_a_fault(node) and self.pages(node))
         for _ in range(polls):
             time.sleep(1)
             assert is_named()
+            assert not fault or self.exports_a_fault(node)
         self.kvod("status", expect=int(fault))
 
     def assert_clears(self, node, kind):
         wait_until(lambda: not self.trouble(node, kind), 120)
         self.wait_until_healthy()
-        wait_until(lambda: not self.pages(node))
+        wait_until(lambda: not self.exports_a_fault(node) and not self.pages(node))
