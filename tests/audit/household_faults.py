@@ -105,6 +105,7 @@ class Caretaker(Operator):
         self.cluster.kvod("restore", backup)
         self.faults += [Fault(backed_up, lost, "restore", "backup"),
                         Fault(lost, self.clock(), "wipe", "store")]
+        self.copy_disks()  # a disk of the store that was lost would wait for the operator
 
     def change_key(self) -> None:
         """As docs/access.md says."""

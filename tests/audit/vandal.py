@@ -34,11 +34,16 @@ class Vandal:
     def __init__(self, cluster: Cluster, clock: Callable[[], float]) -> None:
         self.cluster, self.clock = cluster, clock
         self.faults: list[Fault] = []
-        for node in cluster.nodes:
+        self.copy_disks()
+
+    def copy_disks(self) -> None:
+        """For a later rollback."""
+        for node in self.cluster.nodes:
             if node.startswith("store"):
-                cluster.signal(node, signal.SIGSTOP)
+                shutil.rmtree(self.old_disk(node), ignore_errors=True)
+                self.cluster.signal(node, signal.SIGSTOP)
                 shutil.copytree(self.disk(node), self.old_disk(node))
-                cluster.signal(node, signal.SIGCONT)
+                self.cluster.signal(node, signal.SIGCONT)
 
     def disk(self, node: str) -> Path:
         return Path(self.cluster.nodes[node]["folder"])
