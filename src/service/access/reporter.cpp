@@ -94,7 +94,11 @@ void Reporter::keep_up(Time now, Session& session) {
   if (now < session.report_at) return;
   session.report_at = now + store::SessionReport::kEvery;
   Unanswered* entry = enqueue(session.report, now);
-  if (!std::exchange(session.reported, true) && entry != nullptr) entry->needs_confirming = true;
+  if (std::exchange(session.reported, true) || entry == nullptr) return;
+  entry->needs_confirming = true;
+  const bool is_new = session.standing == sharing::Standing::kNewcomer ||
+                      session.standing == sharing::Standing::kRebooted;
+  if (is_new) starting_.push_back(session.report.name.subscriber);
 }
 
 void Reporter::finish(Time now, const Session& session,
@@ -185,22 +189,32 @@ void Reporter::advance(Time now) {
   next_round_ = now + kBetweenRounds;
   if (now >= tidy_at_) give_up_silent_guests(now);
   if (store_.stop_list().stale) in_doubt_until_ = now + kConfirmAfter;
-  int sent = 0;
-  for (auto next = unanswered_.begin(); next != unanswered_.end();) {
-    const auto here = next++;
-    Unanswered& entry = here->second;
-    if (now < entry.due) continue;
-    entry.due = now + kRepeat;
-    // After an outage, reports land in any order, and a session that has ended may still be seated.
-    store::SessionReport report = entry.report;
-    report.tentative = ++entry.tries > 1 || (now < in_doubt_until_ && !entry.confirms);
-    entry.needs_confirming |= report.tentative;
-    store_.report(report, [this, told = entry.report, confirming = entry.confirms](Time then) {
-      answered(then, told, confirming);
-    });
-    if (entry.once) unanswered_.erase(here);
-    if (++sent == kReportsInARound) return;
+  int room = kReportsInARound;
+  // A household's reports go together, so that a session that has ended displaces nobody.
+  for (; !starting_.empty() && room > kReportsInARound / 2; starting_.pop_front()) {
+    auto next = unanswered_.lower_bound({starting_.front()});
+    while (room > 0 && next != unanswered_.end() && next->first.subscriber == starting_.front()) {
+      room -= send_if_due(now, next++) ? 1 : 0;
+    }
   }
+  auto next = unanswered_.lower_bound(go_on_at_);
+  while (room > 0 && next != unanswered_.end()) room -= send_if_due(now, next++) ? 1 : 0;
+  go_on_at_ = next == unanswered_.end() ? store::SessionName{} : next->first;
+}
+
+bool Reporter::send_if_due(Time now, Queue::iterator place) {
+  Unanswered& entry = place->second;
+  if (now < entry.due) return false;
+  entry.due = now + kRepeat;
+  // After an outage, reports land in any order, and a session that has ended may still be seated.
+  store::SessionReport report = entry.report;
+  report.tentative = ++entry.tries > 1 || (now < in_doubt_until_ && !entry.confirms);
+  entry.needs_confirming |= report.tentative;
+  store_.report(report, [this, told = entry.report, confirming = entry.confirms](Time then) {
+    answered(then, told, confirming);
+  });
+  if (entry.once) unanswered_.erase(place);
+  return true;
 }
 
 }  // namespace kvod::access

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "service/access/boxes.h"
@@ -53,6 +54,9 @@ class Reporter {
     bool once = false;      // this node would not hear if the session ended meanwhile
   };
 
+  using Queue = std::map<store::SessionName, Unanswered>;
+
+  bool send_if_due(Time now, Queue::iterator place);
   void give_up_silent_guests(Time now);
   void answered(Time now, const store::SessionReport& told, bool confirming);
   Unanswered* enqueue(const store::SessionReport& report, Time due);  // null if there is no room
@@ -60,7 +64,9 @@ class Reporter {
   store::SessionStore& store_;
   const Boxes& boxes_;
   transport::Counters& counters_;
-  std::map<store::SessionName, Unanswered> unanswered_;
+  Queue unanswered_;
+  store::SessionName go_on_at_;        // where the last round stopped
+  std::deque<SubscriberId> starting_;  // their reports may displace a screen, and so go first
   std::map<store::SessionName, Guest> guests_;
   Time next_round_{};
   Time tidy_at_{};

@@ -1,0 +1,63 @@
+#include "service/access/reporter.h"
+
+#include <gtest/gtest.h>
+
+#include "service/store/memory_store.h"
+
+namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Reporting : public testing::Test, wire::Network {
+ protected:
+  void seat(std::uint64_t subscriber, sharing::Standing standing) {
+    Session session;
+    session.stage = Stage::kAdmitted;
+    session.standing = standing;
+    session.on_trial_until = {};
+    session.report.name = {SubscriberId{subscriber}, 1};
+    reporter_.keep_up(now_, session);
+  }
+  void run(Duration length) {
+    for (const Time end = now_ + length; now_ < end; now_ += 10ms) {
+      reporter_.advance(now_);
+      for (const auto& task : std::exchange(tasks_, {})) task(now_);
+    }
+  }
+  bool is_stored(std::uint64_t subscriber) const {
+    return memory.reports().contains({SubscriberId{subscriber}, 1});
+  }
+
+  store::MemoryStore memory{[this](Duration, auto task) { tasks_.push_back(std::move(task)); }, 1};
+
+ private:
+  void send(Address /*to*/, ByteView /*datagram*/) override {}
+  void send(Address /*to*/, wire::Train /*train*/) override {}
+  void join(Address /*group*/, Address /*source*/) override {}
+  void leave(Address /*group*/) override {}
+
+  Time now_{1h};
+  std::vector<std::function<void(Time)>> tasks_;
+  store::MemoryStore::Client client_{memory};
+  transport::Counters counters_;
+  Boxes boxes_{Config{}, client_, *this, counters_};
+  Reporter reporter_{client_, boxes_, counters_};
+};
+
+TEST_F(Reporting, ANewSessionDoesNotWaitBehindTheGuestsOfAFailedPeer) {
+  for (int guest = 1; guest <= 4000; ++guest) seat(guest, sharing::Standing::kAdmitted);
+  seat(5000, sharing::Standing::kNewcomer);
+  run(200ms);
+  EXPECT_TRUE(is_stored(5000));
+}
+
+TEST_F(Reporting, EverySessionHasItsTurnThoughTheAnswersAreLost) {
+  memory.answer_loss = 1;
+  for (int guest = 1; guest <= 2000; ++guest) seat(guest, sharing::Standing::kAdmitted);
+  run(4s);
+  EXPECT_EQ(memory.reports().size(), 2000);
+}
+
+}  // namespace
+}  // namespace kvod::access
