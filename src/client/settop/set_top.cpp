@@ -27,6 +27,11 @@ std::vector<Address> access_nodes(const cluster::Cluster& cluster, const SetTop:
     if (node.hub == home.hub) hub.push_back(node.address);
   }
   std::ranges::rotate(hub, std::ranges::find(hub, home.address));
+  // One that the store no longer lists may only be cut from it, and is asked last.
+  for (const cluster::Node& node : cluster.all(cluster::Role::kAccess)) {
+    const bool is_missing = node.hub == home.hub && std::ranges::count(hub, node.address) == 0;
+    if (is_missing) hub.push_back(node.address);
+  }
   return hub;
 }
 

@@ -90,6 +90,18 @@ Troubles darkness_of(const access::Status& status) {
            many ? Trouble::Grade::kFault : Trouble::Grade::kNotice}};
 }
 
+// Some homes' routers pass no multicast, which is no fault of the cluster's either.
+Troubles deafness_of(const access::Status& status) {
+  constexpr std::size_t kFewestToJudge = 5;
+  const std::size_t deaf = status.boxes.long_without_multicast;
+  if (deaf < kFewestToJudge || 4 * deaf <= status.sessions) return {};
+  return {{"boxes_unshared",
+           fmt::format("{} of its {} boxes hear no multicast, so each takes a stream of its own: "
+                       "check the plant's IGMP querier and routing, plant.interface and plant.ttl",
+                       deaf, status.sessions),
+           2 * deaf > status.sessions ? Trouble::Grade::kFault : Trouble::Grade::kNotice}};
+}
+
 class AccessService final : public Service {
  public:
   explicit AccessService(Shell& shell)
@@ -110,6 +122,7 @@ class AccessService final : public Service {
 
   wire::Endpoint& endpoint() override { return node_; }
   bool hears(ServerId server) const override { return node_.hears(server); }
+  bool hears_peer(AccessId peer, Time now) const override { return node_.hears(peer, now); }
   // Once the old billing key has left the file, no restarted peer takes a box with a token of it.
   // Such a box, perhaps a thief's, would hold up the drain, and so keep the key in use.
   void drain(Time now) override {
@@ -166,7 +179,7 @@ class AccessService final : public Service {
 
   Troubles troubles(Time now) const override {
     const access::Status status = node_.status(now);
-    return joined({status.troubles, darkness_of(status)});
+    return joined({status.troubles, darkness_of(status), deafness_of(status)});
   }
 
   Json title(const Title& title, Time now) const override {

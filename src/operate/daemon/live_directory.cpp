@@ -49,9 +49,13 @@ void LiveDirectory::follow(const store::StoreConfig& store, std::function<void()
 void LiveDirectory::stop_expecting(Time now) {
   Directory kept;
   for (const auto& server : expected_.servers) {
-    if (serves_(server.first)) kept.servers.insert(server);
+    if (service_ != nullptr && service_->hears(server.first)) kept.servers.insert(server);
   }
-  if (!kept.servers.empty()) stop_expecting_.set(now + kTimeToEnrol);
+  for (const auto& peer : expected_.access_nodes) {
+    if (service_ != nullptr && service_->hears_peer(peer.first, now))
+      kept.access_nodes.insert(peer);
+  }
+  if (!kept.servers.empty() || !kept.access_nodes.empty()) stop_expecting_.set(now + kTimeToEnrol);
   expected_ = std::move(kept);
   merge();
 }

@@ -5,6 +5,7 @@
 #include "base/io/loop.h"
 #include "film/media/generated.h"
 #include "operate/cluster/cluster.h"
+#include "operate/daemon/service.h"
 #include "service/store/catalog/follower.h"
 
 namespace kvod::daemon {
@@ -21,9 +22,8 @@ class LiveDirectory {
   // has been read, and after each change.
   void follow(const store::StoreConfig& store, std::function<void()> changed,
               const std::optional<store::Follower::Node>& node = {});
-  // A server may be cut from the store alone. It then stays for as long as this says that it
-  // serves.
-  void keep_servers(std::function<bool(ServerId)> serves) { serves_ = std::move(serves); }
+  // A node may be cut from the store alone. It then stays for as long as it is heard.
+  void keep_what_is_heard_by(const Service& service) { service_ = &service; }
   Troubles troubles() const { return follower_ ? follower_->troubles() : Troubles(); }
 
   const Directory& get() const { return directory_; }
@@ -41,7 +41,7 @@ class LiveDirectory {
   Directory directory_;
   bool has_read_store_ = false;
   std::function<void()> changed_;
-  std::function<bool(ServerId)> serves_ = [](ServerId) { return false; };
+  const Service* service_ = nullptr;
   io::Timer stop_expecting_;
   std::optional<store::Follower> follower_;
 };

@@ -29,6 +29,7 @@ class Service {
   virtual void set_budget(double streams) = 0;
   virtual void directory_changed() {}
   virtual bool hears(ServerId) const { return false; }
+  virtual bool hears_peer(AccessId, Time) const { return false; }
   // The share of the time since the last call that the busiest thread ran or waited to.
   virtual void note_strain(Time /*now*/, double /*share*/) {}
 

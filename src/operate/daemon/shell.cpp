@@ -103,7 +103,7 @@ void Shell::run(Service& service) {
     port_.drive(service.endpoint());
     service.directory_changed();
   };
-  directory_.keep_servers(std::bind_front(&Service::hears, &service));
+  directory_.keep_what_is_heard_by(service);
   directory_.follow(store, directory_changed,
                     {{node.name.to_string(), node.folder, node.name.role != Role::kServer}});
   io::Timer tick(loop_, [&](Time now) {

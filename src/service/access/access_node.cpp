@@ -351,6 +351,7 @@ std::vector<flash::TrackId> AccessNode::flash_contents() const {
   return {tracks.begin(), tracks.end()};
 }
 bool AccessNode::hears(ServerId server) const { return state_->links().is_up(raw(server)); }
+bool AccessNode::hears(AccessId peer, Time now) const { return state_->policy().hears(peer, now); }
 Findings AccessNode::findings() const { return state_->gauges().findings(); }
 Status AccessNode::status(Time now) const { return state_->status(now); }
 Seconds AccessNode::buffered() const { return state_->buffer().held(); }

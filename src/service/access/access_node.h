@@ -114,6 +114,7 @@ class AccessNode final : public wire::Endpoint {
   std::vector<flash::TrackId> flash_contents() const;
 
   bool hears(ServerId server) const;
+  bool hears(AccessId peer, Time now) const;
   Findings findings() const;
   Status status(Time now) const;
   Seconds buffered() const;  // as in Status, but cheap enough for every turn

@@ -17,7 +17,8 @@ struct BoxFigures {
   Harm harm;                          // since the node started
   std::size_t guests = 0;             // whose home is another node
   std::size_t without_multicast = 0;  // that do not hear its beacon
-  std::size_t without_picture = 0;    // that should have one
+  std::size_t long_without_multicast = 0;
+  std::size_t without_picture = 0;  // that should have one
   // By their version of the wire: those with sessions, and those that were rejected of late.
   std::map<int, std::size_t> by_version;
 };

@@ -59,6 +59,16 @@ bool hold_if_new(Session& session, const wire::Want& want) {
   return true;
 }
 
+void note_traits(Time now, Session& session, BoxTraits traits) {
+  if (traits.hears_multicast) session.heard_multicast = now;
+  // Each change restarts the viewer, ahead of others' controls.
+  if (traits.hears_multicast && !session.traits.hears_multicast) {
+    traits.hears_multicast = now >= session.controls.open_at();
+    if (traits.hears_multicast) session.controls.spend(now, 1);
+  }
+  session.traits = traits;
+}
+
 void note_darkness(Time now, Session& session, const wire::Want& want) {
   constexpr Duration kLongestOpening = std::chrono::seconds(10);
   if (want.no_picture()) {

@@ -86,6 +86,7 @@ struct Session : transport::Appointment {
   std::uint32_t hub_seen = 0;
   std::optional<AccessId> standby;
   Time dark_from = kNever;  // from then on it should have a picture, and has none
+  Time heard_multicast;     // when it last said so
   Harm harm;                // as far as it has been counted
 
   store::SessionReport report;
@@ -109,6 +110,7 @@ bool hold_if_new(Session& session, const wire::Want& want);
 // Adds to `total` what the Want tells of, and no node has counted yet.
 void count_harm(Session& session, const wire::Want& want, Harm& total);
 
+void note_traits(Time now, Session& session, BoxTraits traits);
 // Sets `dark_from`. A box is given some time for its first picture.
 void note_darkness(Time now, Session& session, const wire::Want& want);
 

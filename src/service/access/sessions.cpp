@@ -13,6 +13,7 @@ constexpr Duration kSilence = 4s;           // a box speaks every 2 s, and faste
 constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not hear
 constexpr Duration kStatusRepeat = 40ms;
 constexpr Duration kTidyEvery = 1s;
+constexpr Duration kLongDeaf = 10s;  // more than a pause of the node, or a slow join, explains
 
 }  // namespace
 
@@ -114,7 +115,7 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
       want.ticket(), session.caller.claim.subscriber, session.title, session.id);
   session.traits = traits_of(want, usual_memory_);
   session.report = reporter_.begin(now, caller.claim, title, session.id, want.tally());
-  session.heard = now;
+  session.heard = session.heard_multicast = now;
   session.stage = accept.stage;
   session.standing = accept.standing;
   session.request = {want, true};
@@ -229,7 +230,7 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   session.lacks_credentials = want.ticket().empty() || !want.has_current();
   session.ticket_outdated = boxes_.tickets().is_due_for_renewal(
       want.ticket(), session.caller.claim.subscriber, session.title, session.id);
-  session.traits = traits_of(want, usual_memory_);
+  note_traits(now, session, traits_of(want, usual_memory_));
   session.hub_seen = want.hub_seen();
   count_harm(session, want, harm_);
   note_darkness(now, session, want);
@@ -441,6 +442,7 @@ BoxFigures Sessions::figures() const {
     if (session.traits.home) ++figures.guests;
     if (session.dark_from <= session.heard) ++figures.without_picture;
     if (!session.traits.hears_multicast) ++figures.without_multicast;
+    if (session.heard > session.heard_multicast + kLongDeaf) ++figures.long_without_multicast;
   }
   return figures;
 }

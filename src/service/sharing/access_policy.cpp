@@ -174,6 +174,10 @@ FeedView AccessPolicy::feed_of(ViewerId id) const {
   return source == nullptr ? FeedView{} : FeedView{source->server, source->stream};
 }
 
+bool AccessPolicy::hears(AccessId peer, Time now) const {
+  return state_->plant_.hub().hears(peer, now);
+}
+
 bool AccessPolicy::crowded_out(ViewerId id) const {
   const Viewer* viewer = state_->find(id);
   return viewer != nullptr && viewer->request && viewer->request->crowded_out;

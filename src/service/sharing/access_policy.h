@@ -164,6 +164,7 @@ class AccessPolicy {
   std::optional<ViewerView> view(ViewerId viewer, Time now) const;
   FeedView feed_of(ViewerId viewer) const;
   bool crowded_out(ViewerId viewer) const;
+  bool hears(AccessId peer, Time now) const;
   std::vector<ViewerId> viewers_of(TitleId title) const;
   void for_each_viewer(const std::function<void(TitleId, Mode)>& visit) const;  // in any order
   // The blocks of a fill that have not yet fallen due.

@@ -43,6 +43,11 @@ void HubAccount::hear(const Occupancy& peer, Time now) {
   known.on_flash.read(peer.on_flash);
 }
 
+bool HubAccount::hears(AccessId peer, Time now) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && found->second.told && now - kSilentAfter < found->second.heard_at;
+}
+
 double HubAccount::away_from(AccessId home, const Occupancy& own) const {
   const auto guests_at = [home](const Occupancy& node) {
     const auto found = node.guests.find(home);

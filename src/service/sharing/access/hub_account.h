@@ -43,6 +43,7 @@ class HubAccount {
   // The node has reached a server, through which its peers can be heard.
   void listen() { listens_ = true; }
   void hear(const Occupancy& peer, Time now);
+  bool hears(AccessId peer, Time now) const;
 
   // What a node's viewers take as guests of the others.
   double away_from(AccessId home, const Occupancy& own) const;
