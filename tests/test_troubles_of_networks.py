@@ -49,6 +49,14 @@ def test_a_server_whose_multicast_is_lost(cluster):
     cluster.assert_clears("server:0", "multicast_unheard")
 
 
+def test_a_plant_that_passes_no_multicast(cluster):
+    cluster.play_crowd(30)
+    cluster.drop(f"ip saddr {cluster.ip('access:0')} {MULTICAST}")
+    cluster.assert_lasting("access:0", "boxes_unshared")
+    cluster.drop()
+    cluster.assert_clears("access:0", "boxes_unshared")
+
+
 def test_a_relay_that_is_frozen(cluster):
     address = cluster.ip("gateway:0")
     cluster.restart_with("[[store]]", f"[[relay]]\nid = 0\naddress = '{address}'\n\n[[store]]")

@@ -138,6 +138,21 @@ TEST_F(Node, OneViewerHammeringTheRemoteIsThrottledAndStillObeyed) {
   EXPECT_THAT(bystander.blocks, runs_from(100, 10));
 }
 
+TEST_F(Node, ABoxThatKeepsChangingItsWordOnMulticastIsRestartedNoFasterThanItsCommands) {
+  Box& fickle = viewer(1, 1000);
+  int changes = 0;
+  for (int word = 0; word < 500; ++word) {
+    const std::size_t before = node->status(now).boxes.without_multicast;
+    fickle.want.set_no_multicast(word % 2 == 0);
+    fickle.repeat_want();
+    run(4ms);
+    changes += node->status(now).boxes.without_multicast < before ? 1 : 0;
+  }
+  EXPECT_LE(changes, 10 + 5 * 2);
+  run(2s);
+  EXPECT_EQ(node->status(now).boxes.without_multicast, 0);
+}
+
 TEST_F(Node, AServersFailureLosesNoBlockAndMovesNoBox) {
   const Box& box = viewer(1, 100);
   run(2s);
