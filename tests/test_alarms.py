@@ -60,3 +60,16 @@ def test_doctor_checks_the_packaged_cluster_as_its_units_would_run_it(tmp_path):
               if one["verdict"] == "failure"}
     assert {("keys", "/etc/kvod/keys.toml"), ("units", "/etc/kvod/store-0"),
             ("disk", "server:0")} <= failed
+
+
+def test_doctor_sees_a_link_with_no_carrier_and_a_nodes_own_budget(tmp_path):
+    (tmp_path / "cluster.toml").write_text("\n".join(
+        f"[[{role}]]\nid = 0\naddress = '10.0.0.1'\n{more}"
+        for role, more in (("store", ""), ("server", ""), ("access", "streams = 5000000"))))
+    link = """ip link add one type veth peer name other && ip address add 10.0.0.1/24 dev one &&
+        ip link set one up && exec "$@" """
+    done = subprocess.run([*APART, "sh", "-c", link, "sh", KVOD, "doctor", "--json", "--cluster",
+                           tmp_path], stdout=subprocess.PIPE, timeout=60)
+    findings = {one["check"]: one for one in json.loads(done.stdout)["findings"]}
+    assert "10001024" in findings["open files"]["detail"]
+    assert findings["carrier"]["verdict"] == "failure"

@@ -145,6 +145,15 @@ def test_an_empty_or_missing_history_is_no_pass(run, tmp_path):
     assert "NOT PROVEN" in check([], tmp_path, run, True, expect=1)
 
 
+def test_a_file_that_is_there_twice_and_facts_that_say_nothing_are_no_pass(run, tmp_path):
+    shutil.copytree(run / "history", tmp_path / "history")
+    (tmp_path / "facts.json").write_text("{}")
+    assert 'has no "cluster"' in kvod("check", tmp_path, expect=2).stderr
+    (tmp_path / "facts.json").unlink()
+    shutil.copy(next((run / "history").iterdir()), tmp_path / "history" / "copy.jsonl")
+    assert "is in both" in kvod("check", tmp_path, expect=2).stderr
+
+
 def test_targets_are_compared_with_the_report(run, tmp_path):
     targets = tmp_path / "targets.toml"
     targets.write_text("[small]\nviewers_mean = { min = 15 }")

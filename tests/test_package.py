@@ -105,3 +105,15 @@ def test_it_makes_room_for_a_neighbor_for_each_group_and_box(root):
     settings = (root / "usr/lib/sysctl.d/30-kvod.conf").read_text()
     limits = dict(re.findall(r"^net\.ipv4\.neigh\.default\.(\w+) = (\d+)$", settings, re.M))
     assert int(limits["gc_thresh3"]) >= 2 * int(limits["gc_thresh2"]) >= 2 * 70_000
+
+
+def test_a_purge_leaves_no_unit_to_start_at_the_next_boot(root, tmp_path):
+    [package] = root.parent.glob("kvod_*.deb")
+    output_of("dpkg-deb", "--control", package, tmp_path / "control")
+    wants = tmp_path / "etc/systemd/system/multi-user.target.wants"
+    wants.mkdir(parents=True)
+    for unit in "kvod-store@0", "kvod-access@12", "ssh":
+        (wants / f"{unit}.service").symlink_to(f"/lib/systemd/system/{unit}.service")
+    for action, left in ("upgrade", 3), ("remove", 3), ("purge", 1):
+        output_of(tmp_path / "control/postrm", action, env={**os.environ, "DPKG_ROOT": tmp_path})
+        assert len(list(wants.iterdir())) == left

@@ -46,6 +46,13 @@ void begin_run(const std::filesystem::path& dir, const Facts& facts) {
 
 std::optional<Facts> read_facts(const std::filesystem::path& dir) {
   if (!exists(dir / "facts.json")) return std::nullopt;
+  const auto given = read_json<nlohmann::json>(dir / "facts.json");
+  // The defaults would have the budgets of some other cluster checked.
+  for (const char* key : {"cluster", "duration", "bitrate_kbps"}) {
+    if (!given.contains(key)) {
+      throw UsageError("{} has no \"{}\"", (dir / "facts.json").string(), key);
+    }
+  }
   return read_json<Facts>(dir / "facts.json");
 }
 

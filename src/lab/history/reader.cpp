@@ -6,6 +6,7 @@
 #include <atomic>
 #include <fstream>
 #include <future>
+#include <mutex>
 #include <span>
 #include <thread>
 
@@ -217,9 +218,19 @@ void read_all(const std::filesystem::path& dir,
               const std::function<void(const Recording&)>& visit) {
   const std::vector<std::filesystem::path> files = files_in(dir / "history", ".jsonl");
   std::atomic<std::size_t> taken = 0;
+  std::mutex mutex;
+  std::map<ViewerNumber, std::size_t> file_of;
   const auto work = [&] {
     for (std::size_t next = taken++; next < files.size(); next = taken++) {
-      visit(read_file(files[next]));
+      const Recording recording = read_file(files[next]);
+      for (const auto& [viewer, lines] : recording.viewers) {
+        const std::scoped_lock lock(mutex);
+        if (const auto [other, is_new] = file_of.emplace(viewer, next); !is_new) {
+          throw UsageError("viewer {} is in both {} and {}", viewer, files[other->second].string(),
+                           files[next].string());
+        }
+      }
+      visit(recording);
     }
   };
   std::vector<std::future<void>> workers(

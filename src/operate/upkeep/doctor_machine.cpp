@@ -49,10 +49,12 @@ Finding check_socket_limit(const std::string& name) {
 }
 
 // An access node opens a socket for each group that it joins, and a server a file for each film.
-Finding check_open_files(const Cluster& cluster) {
+Finding check_open_files(const Cluster& cluster, const std::vector<Node>& local) {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
-  const double needed = 2 * cluster.budgets.access_streams + 1024;
+  double streams = cluster.budgets.access_streams;
+  for (const Node& node : local) streams = std::max(streams, node.streams.value_or(0));
+  const double needed = 2 * streams + 1024;
   return {"open files", "hard limit", warn_unless(files.rlim_max >= needed),
           fmt::format("{}, where the budgets may need {:.0f}", files.rlim_max, needed)};
 }
@@ -116,7 +118,7 @@ std::vector<Finding> check_machine(const Cluster& cluster, const std::vector<Nod
   if (!local.empty() || fs::exists(cluster.keys)) findings.push_back(check_keys(cluster));
   if (std::ssize(local) > count(Role::kStore)) {
     findings.insert(findings.end(), {check_socket_limit("rmem_max"), check_socket_limit("wmem_max"),
-                                     check_open_files(cluster)});
+                                     check_open_files(cluster, local)});
   }
   if (count(Role::kAccess) > 0) findings.push_back(check_memory(cluster, count(Role::kAccess)));
   if (count(Role::kStore) > 0) findings.push_back(check_etcd());

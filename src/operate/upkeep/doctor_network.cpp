@@ -70,6 +70,14 @@ Finding check_mtu(const std::string& interface) {
           fmt::format("{}, where datagrams need {}", request.ifr_mtu, kMtu)};
 }
 
+Finding check_carrier(const std::string& interface) {
+  ifreq request{};
+  const bool runs =
+      ask_interface(interface, SIOCGIFFLAGS, request) && (request.ifr_flags & IFF_RUNNING) != 0;
+  return {"carrier", interface, runs ? Verdict::kOk : Verdict::kFailure,
+          runs ? "the link is up" : "the link is down: check the cable, and `ip link`"};
+}
+
 // Admission trusts the budgets, so over a slower link every viewer loses film.
 Finding check_speed(const std::string& interface, double budget_kbps) {
   const double needed = kWithHeaders * budget_kbps / 1000;
@@ -190,7 +198,9 @@ std::vector<Finding> check_network(const Cluster& cluster, const std::vector<Nod
     budget_kbps[sends_on] += cluster.as_run_by(node.name).budgets.kbps_of(role);
     if (cluster.relays().empty()) findings.push_back(check_multicast(cluster, node, sends_on));
   }
-  for (const std::string& interface : interfaces) findings.push_back(check_mtu(interface));
+  for (const std::string& interface : interfaces) {
+    findings.insert(findings.end(), {check_mtu(interface), check_carrier(interface)});
+  }
   for (const auto& [interface, kbps] : budget_kbps) {
     findings.push_back(check_speed(interface, kbps));
   }
