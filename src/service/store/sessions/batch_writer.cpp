@@ -9,6 +9,9 @@ namespace kvod::store {
 namespace {
 
 constexpr std::size_t kValuesRemembered = 40'000;  // several neighborhoods; about 8 MiB
+constexpr double kGuessesWeighed = 256;
+// A failed swap and its second word cost the store about as much as this many reads.
+constexpr double kReadsForAFailedSwap = 5;
 
 Json get_keys(Json range) {
   range["keys_only"] = true;
@@ -89,6 +92,8 @@ class BatchWriter::Attempt {
 };
 
 std::vector<BatchWriter::Answer> BatchWriter::commit(Batch& batch) {
+  const bool reads_ahead = stale_share_ * kReadsForAFailedSwap > 1;
+  if (reads_ahead) read_ahead(batch);
   std::vector<Attempt> attempts;
   std::vector<Json> operations;
   for (const auto& [key, requests] : batch) {
@@ -124,7 +129,12 @@ std::vector<BatchWriter::Answer> BatchWriter::commit(Batch& batch) {
   };
   auto next = batch.begin();
   for (std::size_t i = 0; i < attempts.size(); ++i) {
-    const bool done = settle(next->first, next->second, attempts[i], committed.results.at(i));
+    auto& [key, requests] = *next;
+    const Json& result = committed.results.at(i);
+    const bool done = settle(key, requests, attempts[i], result);
+    if (!std::exchange(requests.was_tried, true) && !reads_ahead) {
+      note_whether_stale(!done || (attempts[i].writes() && !held(result)));
+    }
     next = done ? batch.erase(next) : std::next(next);
   }
   return answers;
@@ -135,6 +145,34 @@ std::string BatchWriter::guess(const std::string& key) const {
     if (const auto seen = generation->find(key); seen != generation->end()) return seen->second;
   }
   return {};
+}
+
+// These are only guesses, so one member's word will do.
+void BatchWriter::read_ahead(const Batch& batch) {
+  std::vector<const Batch::value_type*> untried;
+  std::vector<Json> reads;
+  for (const auto& each : batch) {
+    if (each.second.was_tried) continue;
+    untried.push_back(&each);
+    reads.push_back(get(one_key(each.first)));
+  }
+  if (reads.empty()) return;
+  const Json answer = client_.call("/v3/kv/txn", {{"success", std::move(reads)}});
+  for (std::size_t i = 0; i < untried.size(); ++i) {
+    const auto& [key, requests] = *untried[i];
+    std::string value = found(answer.at("responses").at(i)).value_or(Entry{}).value;
+    note_whether_stale(value != guess(key));
+    try {
+      if (!value.empty()) requests.kind.check(value);
+      remember(key, std::move(value));
+    } catch (const Error& error) {
+      spdlog::debug("store: {}: {}", key, error.what());  // the swap will find that too
+    }
+  }
+}
+
+void BatchWriter::note_whether_stale(bool stale) {
+  stale_share_ += ((stale ? 1 : 0) - stale_share_) / kGuessesWeighed;
 }
 
 void BatchWriter::remember(const std::string& key, std::string value) {

@@ -10,7 +10,9 @@ namespace kvod::store {
 
 // Changes many keys in one transaction, each by compare-and-swap. It starts from the value that it
 // last saw, which is nearly always still the stored one, so a save takes one round trip. A key that
-// is not there starts from its entry in its pack.
+// is not there starts from its entry in its pack. While many values turn out to be stale, as when
+// boxes turn to other nodes, it reads them first, which costs the store far less than a failed
+// swap.
 class BatchWriter {
  public:
   // Gives the outcome to the caller, once the value that it came from is known to be committed.
@@ -39,12 +41,13 @@ class BatchWriter {
     std::string anchor;  // unless empty, a key without which this one is not taken to be absent
     std::vector<Request> queue;
     Entry packed;  // for the writer: what the key's pack has for it, and the pack's revision
+    bool was_tried = false;  // likewise
   };
   using Batch = std::map<std::string, Requests>;
 
   explicit BatchWriter(Client& client) : client_(client) {}
 
-  // One round trip. Leaves in `batch` the keys whose values were stale, to be tried again. Those
+  // One transaction. Leaves in `batch` the keys whose values were stale, to be tried again. Those
   // that lack their anchor are dropped.
   std::vector<Answer> commit(Batch& batch);
 
@@ -52,6 +55,8 @@ class BatchWriter {
   class Attempt;
 
   std::string guess(const std::string& key) const;
+  void read_ahead(const Batch& batch);
+  void note_whether_stale(bool stale);
   void remember(const std::string& key, std::string value);
   bool learn(const std::string& key, Requests& requests, const std::optional<Entry>& stored);
 
@@ -59,6 +64,7 @@ class BatchWriter {
   // Values and not revisions, which a store that is made anew gives out again.
   std::map<std::string, std::string> recent_;
   std::map<std::string, std::string> older_;  // what `recent_` held when it was last full
+  double stale_share_ = 0;                    // of the latest first guesses
 };
 
 }  // namespace kvod::store

@@ -76,12 +76,15 @@ class EtcdSessionStore::Batcher {
       : post_(std::move(post)),
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
+  enum class Lane : std::uint8_t { kWrites, kResumes };
+
   void submit(std::string key, BatchWriter::Kind kind, std::string anchor,
-              BatchWriter::Request request) {
+              BatchWriter::Request request, Lane lane = Lane::kWrites) {
     const std::scoped_lock lock(mutex_);
-    if (waiting_.size() >= kMaxWaiting) drop_oldest();
-    waiting_.push_back({std::move(key), kind, std::move(anchor), std::move(request), Clock::now()});
-    if (waiting_.size() == 1) arrived_.notify_one();
+    Queue& waiting = lane == Lane::kResumes ? resumes_ : writes_;
+    if (waiting.size() >= kMaxWaiting) drop_oldest(waiting);
+    waiting.push_back({std::move(key), kind, std::move(anchor), std::move(request), Clock::now()});
+    if (waiting.size() == 1) arrived_.notify_one();
   }
 
   Counters counters() {
@@ -97,6 +100,7 @@ class EtcdSessionStore::Batcher {
     BatchWriter::Request request;
     Time arrived;
   };
+  using Queue = std::deque<Request>;
 
   void run(const StoreConfig& config, const std::stop_token& stop) {
     Client client(config, kPatience, stop);
@@ -122,24 +126,37 @@ class EtcdSessionStore::Batcher {
 
   // Waits until there is work, and returns false when it is time to stop. The newest go first:
   // after an outage the older ones have been asked again elsewhere, and serving those copies too
-  // would keep the store overloaded for good.
+  // would keep the store overloaded for good. A viewer waits for a resume, and not for a save, so
+  // resumes have first call on half of a batch.
   bool fill(BatchWriter::Batch& batch, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    arrived_.wait(lock, stop, [&] { return !batch.empty() || !waiting_.empty(); });
-    for (; !waiting_.empty() && batch.size() < kBatchKeys; waiting_.pop_back()) {
-      auto& [kind, anchor, queue, packed] = batch[waiting_.back().key];
-      kind = waiting_.back().kind;
-      anchor = std::move(waiting_.back().anchor);
-      queue.insert(queue.begin(), std::move(waiting_.back().request));
-    }
+    arrived_.wait(lock, stop,
+                  [&] { return !batch.empty() || !writes_.empty() || !resumes_.empty(); });
+    take_newest(resumes_, batch, std::min(kBatchKeys, batch.size() + kBatchKeys / 2));
+    take_newest(writes_, batch, kBatchKeys);
+    take_newest(resumes_, batch, kBatchKeys);
     const Time stale = Clock::now() - kBoxAsksAgain;
-    while (!waiting_.empty() && waiting_.front().arrived < stale) drop_oldest();
+    for (Queue* waiting : {&writes_, &resumes_}) {
+      while (!waiting->empty() && waiting->front().arrived < stale) drop_oldest(*waiting);
+    }
     ++counters_.batches;
     return !stop.stop_requested();
   }
 
-  void drop_oldest() {
-    waiting_.pop_front();
+  // A key's writes stay in their order, and its resumes come after them.
+  void take_newest(Queue& waiting, BatchWriter::Batch& batch, std::size_t most_keys) {
+    for (; !waiting.empty() && batch.size() < most_keys; waiting.pop_back()) {
+      Request& newest = waiting.back();
+      BatchWriter::Requests& requests = batch[newest.key];
+      requests.kind = newest.kind;
+      requests.anchor = std::move(newest.anchor);
+      requests.queue.insert(&waiting == &resumes_ ? requests.queue.end() : requests.queue.begin(),
+                            std::move(newest.request));
+    }
+  }
+
+  void drop_oldest(Queue& waiting) {
+    waiting.pop_front();
     ++counters_.dropped;
   }
 
@@ -163,7 +180,8 @@ class EtcdSessionStore::Batcher {
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::mutex mutex_;
   std::condition_variable_any arrived_;
-  std::deque<Request> waiting_;
+  Queue writes_;
+  Queue resumes_;
   Counters counters_;
   std::jthread thread_;  // last, so that it ends before the rest is destroyed
 };
@@ -189,7 +207,8 @@ void EtcdSessionStore::recall(Viewing viewing, std::uint8_t screen,
     if (forgotten) record.forget(*forgotten);
     return [done, recalled = record.recall(screen)](Time now) { done(now, recalled); };
   };
-  batcher_->submit(keys::of(viewing), kViewing, anchor_of(viewing), {edit(decode_viewing, recall)});
+  batcher_->submit(keys::of(viewing), kViewing, anchor_of(viewing), {edit(decode_viewing, recall)},
+                   Batcher::Lane::kResumes);
 }
 
 void EtcdSessionStore::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
