@@ -251,6 +251,9 @@ def test_a_changed_sidecar_brings_back_no_label_of_an_unchanged_option(cluster, 
     cluster.kvod("ingest", film, "--label", "basic")
     [title] = on_view(cluster, "nightly")
     assert (title["summary"], title["labels"]) == ("By night.", ["premium"])
+    film.with_suffix(".toml").write_text("labels = []")
+    cluster.kvod("ingest", film, "--label", "basic")
+    assert on_view(cluster, "nightly")[0]["labels"] == []
 
 
 @pytest.mark.parametrize("by", ["option", "command"])

@@ -82,6 +82,23 @@ def test_a_package_names_and_describes_its_film(cluster, tmp_path, monkeypatch):
     assert poster_size(cluster, "Night Train", tmp_path) == ("mjpeg", 320, 320)
 
 
+def test_latin_1_is_read_as_windows_1252(tmp_path):
+    deliver(tmp_path, "It\x92s late\x85")
+    assert json.loads(kvod("ingest", "--dry-run", "--json", tmp_path).stdout)["title"] == (
+        "It\u2019s late\u2026")
+
+
+def test_a_repeat_in_another_time_zone_undoes_nothing(cluster, tmp_path, monkeypatch):
+    monkeypatch.setitem(cluster.environment, "TZ", "America/Chicago")
+    folder = deliver(tmp_path / "delivery", "Zoned")
+    cluster.json("ingest", folder)
+    (tmp_path / "ended.toml").write_text("licence_closes = 2021-01-01T00:00:00Z")
+    cluster.kvod("titles", "describe", "Zoned", tmp_path / "ended.toml")
+    monkeypatch.setitem(cluster.environment, "TZ", "UTC")
+    cluster.json("ingest", folder)
+    assert listed(cluster, "Zoned")["licence_closes"] == "2021-01-01T00:00:00Z"
+
+
 def test_outside_its_window_a_film_is_refused_and_the_viewer_is_told_why(cluster, tmp_path):
     def watching(expect):
         return cluster.kvod("watch", "Rental", "--output", os.devnull, expect=expect).stderr

@@ -92,7 +92,7 @@ def test_a_file_is_known_by_its_path_after_a_restore_from_the_nodes(machines, tm
 
 
 def test_changes_after_a_restore_keep_those_that_only_an_absent_node_remembers(machines, tmp_path):
-    for name in "marker", "renamed", "replaced", "restated", "retired":
+    for name in "marker", "renamed", "replaced", "restated", "retired", "withdrawn":
         machines.add_film(name, 1)
     machines.kvod("backup", tmp_path / "backup")
     await_copies(machines)
@@ -106,6 +106,7 @@ def test_changes_after_a_restore_keep_those_that_only_an_absent_node_remembers(m
     wait_until(lambda: len(list(machines.folder.glob("server-*/*.attached"))) == 9)
     machines.kvod("ingest", make_small_film(tmp_path / "a.mp4", 2), "--name", "retired",
                   "--replace")
+    machines.kvod("titles", "retire", "withdrawn")
     await_copies(machines)
     machines.switch_off(*set(STREAMING) - {"access:0"})
     for server in machines.folder.glob("server-*"):
@@ -116,6 +117,8 @@ def test_changes_after_a_restore_keep_those_that_only_an_absent_node_remembers(m
     assert machines.json("restore", tmp_path / "backup")["unheard"] == ["access:1"]
     machines.kvod("titles", "rename", "renamed", "new name")
     machines.kvod("ingest", make_small_film(tmp_path / "b.mp4", 2), "--name", "replaced",
+                  "--replace")
+    machines.kvod("ingest", make_small_film(tmp_path / "c.mp4", 3), "--name", "withdrawn",
                   "--replace")
     machines.kvod("titles", "label", "restated")  # which changes nothing, as far as the store knows
     machines.kvod("titles", "retire", "retired")

@@ -68,6 +68,7 @@ void misdirect_searches(const fs::path& database) {
     return value;
   };
   const auto page_bytes = static_cast<std::size_t>(getpagesize());
+  bool damaged = false;
   for (std::size_t page = 0; page < all.size(); page += page_bytes) {
     if (number(page, 8) != page / page_bytes || number(page + 8, 2) != 1) continue;
     // A key begins with a revision, high byte first. One more keeps the page's keys in order.
@@ -76,9 +77,11 @@ void misdirect_searches(const fs::path& database) {
       const std::size_t low_byte = element + number(element, 4) + 7;
       if (number(low_byte, 1) == UINT8_MAX) continue;
       overwrite(database, low_byte, std::string(1, static_cast<char>(all[low_byte] + 1)));
+      damaged = true;
       break;
     }
   }
+  if (!damaged) throw Error("{} has no branch page to damage", database.string());
 }
 
 HungDisk::HungDisk(const RealStore& store, std::size_t member, Files files)

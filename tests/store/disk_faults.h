@@ -18,7 +18,8 @@ void overwrite(const std::filesystem::path& file, std::size_t at, std::string_vi
 void flip_last_byte_of(const std::filesystem::path& file, std::string_view bytes);
 
 // Raises by one a key in the middle of each branch page of a member's database, after which a
-// search misses some records, though a reading from first to last does not.
+// search misses some records, though a reading from first to last does not. Throws Error if there
+// is none.
 void misdirect_searches(const std::filesystem::path& database);
 
 // While this lives, no sync by a member's etcd returns. An etcd that is started later is free.

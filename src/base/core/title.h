@@ -139,9 +139,10 @@ struct Title {
     kLabels,
     kAbout,
     kWindow,
-    kSidecar
+    kSidecar,
+    kWithdrawn
   };
-  static constexpr std::size_t kParts = static_cast<std::size_t>(Part::kSidecar) + 1;
+  static constexpr std::size_t kParts = static_cast<std::size_t>(Part::kWithdrawn) + 1;
 
   TitleId id{};
   std::string name;
@@ -149,6 +150,7 @@ struct Title {
   Key key{};                              // opens its blocks; only admitted boxes are told it
   std::vector<std::string> audio_tracks;  // the language of each
   bool retired = false;                   // takes no new sessions
+  bool withdrawn = false;                 // retired by the operator, and not by a replace
   std::size_t copies = kUsualCopies;      // at least; demand may ask for more
   TitleId first_id{};                     // of the first title in this place, if it replaces one
   std::vector<std::string> labels;        // by which a token may name it

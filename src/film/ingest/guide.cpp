@@ -18,9 +18,12 @@ std::uint64_t checksum_of_labels(const std::vector<std::string>& labels, std::ui
   return XXH3_64bits_withSeed(text.data(), text.size(), seed) | 1;
 }
 
+// Its times count as they are written, or another time zone would make it a new sidecar. What is
+// noted of a title of 2.0.0 has only what they came to.
 std::uint64_t checksum_of_sidecar(const Metadata& said) {
-  const auto time = [](std::optional<std::chrono::sys_seconds> date) {
-    return date ? std::to_string(date->time_since_epoch().count()) : "";
+  const auto time = [&](std::optional<std::chrono::sys_seconds> date) {
+    return date && said.window_as_written.empty() ? std::to_string(date->time_since_epoch().count())
+                                                  : said.window_as_written;
   };
   const auto& [series, season, episode, rating, summary, poster] = said.about;
   const std::string text =
@@ -88,10 +91,12 @@ void GuideEntry::apply(Title& title) const {
 // What was noted of a title of 2.0.0 has the labels of both sources in each checksum.
 bool GuideEntry::has_a_new_sidecar_for(const Title& title) const {
   if (!metadata_) return false;
-  Metadata with_all_labels = *metadata_;
-  with_all_labels.labels = labels_;
-  return title.provenance.sidecar != checksum_of_sidecar(*metadata_) &&
-         title.provenance.sidecar != checksum_of_sidecar(with_all_labels);
+  if (title.provenance.sidecar == checksum_of_sidecar(*metadata_)) return false;
+  Metadata as_noted = *metadata_;
+  as_noted.window_as_written.clear();
+  if (title.provenance.sidecar == checksum_of_sidecar(as_noted)) return false;
+  as_noted.labels = labels_;
+  return title.provenance.sidecar != checksum_of_sidecar(as_noted);
 }
 
 bool GuideEntry::has_news_for(const Title& title) const {
@@ -102,7 +107,15 @@ bool GuideEntry::has_news_for(const Title& title) const {
 
 void GuideEntry::deliver(Title& title) const {
   Provenance& noted = title.provenance;
-  if (has_a_new_sidecar_for(title)) apply_sidecar(title);
+  if (has_a_new_sidecar_for(title)) {
+    const std::vector<std::string> had = title.labels;
+    apply_sidecar(title);
+    // Whether the option's labels come back is for the option to say, below.
+    if (metadata_->clears_labels) {
+      std::erase_if(title.labels,
+                    [&](const std::string& label) { return std::ranges::count(had, label) == 0; });
+    }
+  }
   if (metadata_) {
     noted.sidecar = checksum_of_sidecar(*metadata_);
     noted.knows_sidecar = true;

@@ -26,8 +26,7 @@ bool is_whole(const Title& title, store::Catalog& catalog, const Destination& cl
 // Whoever held a cluster key that has since been changed could read the title's own.
 bool is_outdated(const Title& title, const Request& request, store::Catalog& catalog) {
   const Receipt then = Receipt::of(title, catalog);
-  return title.provenance.ingest_revision < kIngestRevision ||
-         then.keys != Receipt::mark_of(*request.destination) ||
+  return title.provenance.ingest_revision < kIngestRevision || then.keys != request.mark_of_keys ||
          then.stream_kbps > request.limits.stream_kbps;
 }
 
@@ -159,7 +158,7 @@ std::optional<Outcome> ingest(const Request& request, const std::function<void(d
   const bool goes_by_path =
       !request.name_is_chosen || (same && old->provenance.path == master.checksum_of_path());
   if (goes_by_path) made.title.provenance.path = master.checksum_of_path();
-  const Receipt receipt{master.stamp(), Receipt::mark_of(cluster), limits.stream_kbps,
+  const Receipt receipt{master.stamp(), request.mark_of_keys, limits.stream_kbps,
                         goes_by_path ? master.path() : ""};
   std::vector<std::string> notes;
   const auto describe = [&](Title& next) {

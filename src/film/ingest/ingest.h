@@ -20,6 +20,7 @@ struct Request {
   std::optional<Destination> destination;  // without one, the asset is made and discarded
   std::optional<Metadata> metadata;        // for these two, see GuideEntry
   std::vector<std::string> labels;
+  std::string mark_of_keys;     // the destination's, by Receipt::mark_of
   bool name_is_chosen = false;  // by the operator, rather than by the file or its sidecar
   bool replace = false;         // another film of that name
   bool disks_gone = false;      // says the operator, of those that servers are waiting for

@@ -81,10 +81,15 @@ bool Master::is_source_of(const Title& title) {
   return fingerprint_of(title.id) == fingerprint_of(id());
 }
 
+const std::vector<Title>& Master::titles_of_its_contents(store::Catalog& catalog) {
+  if (!titles_) titles_ = catalog.with_upper_half(fingerprint_of(id()));
+  return *titles_;
+}
+
 std::optional<Title> Master::find_earlier_title(store::Catalog& catalog, const std::string& name,
                                                 bool chose) {
   std::optional<Title> earlier;
-  for (const Title& title : catalog.with_upper_half(fingerprint_of(id()))) {
+  for (const Title& title : titles_of_its_contents(catalog)) {
     // It may have been named after its file: by 1.0.0, or before it had a sidecar.
     bool is_ours =
         was_called(title, name) || (!chose && was_called(title, canonical(file_.stem().string())));
@@ -101,8 +106,11 @@ std::optional<Title> Master::find_earlier_title(store::Catalog& catalog, const s
 
 std::optional<Title> Master::find_title_from_before_a_move(store::Catalog& catalog) {
   std::optional<Title> earlier;
-  for (const Title& title : catalog.with_upper_half(fingerprint_of(id()))) {
-    const Receipt receipt = Receipt::of(title, catalog);
+  const std::vector<Title>& titles = titles_of_its_contents(catalog);
+  const std::vector<Receipt> receipts = Receipt::of_each(titles, catalog);
+  for (std::size_t i = 0; i < titles.size(); ++i) {
+    const Title& title = titles[i];
+    const Receipt& receipt = receipts[i];
     const bool is_ours = !receipt.path.empty() &&
                          without_date(receipt.stamp) == without_date(stamp_) &&
                          !is_still_there(receipt);

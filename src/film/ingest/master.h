@@ -33,9 +33,12 @@ class Master {
                                                            const std::string& name) const;
 
  private:
+  const std::vector<Title>& titles_of_its_contents(store::Catalog& catalog);  // read once
+
   std::filesystem::path file_;
   std::string stamp_;
   std::optional<TitleId> id_;
+  std::optional<std::vector<Title>> titles_;
 };
 
 }  // namespace kvod::ingest

@@ -11,13 +11,20 @@
 namespace kvod::ingest {
 
 Receipt Receipt::of(const Title& title, store::Catalog& catalog) {
+  return of_each({&title, 1}, catalog).at(0);
+}
+
+std::vector<Receipt> Receipt::of_each(std::span<const Title> titles, store::Catalog& catalog) {
   constexpr int kFields = 4;
-  std::vector<std::string> lines = absl::StrSplit(catalog.master_stamp(title.id).value_or(""),
-                                                  absl::MaxSplits('\n', kFields - 1));
-  lines.resize(kFields);
-  Receipt receipt{.stamp = lines[0], .keys = lines[1], .path = lines[3]};
-  if (!absl::SimpleAtod(lines[2], &receipt.stream_kbps)) receipt.stream_kbps = 0;
-  return receipt;
+  std::vector<Receipt> receipts;
+  for (const std::string& text : catalog.master_stamps(titles)) {
+    std::vector<std::string> lines = absl::StrSplit(text, absl::MaxSplits('\n', kFields - 1));
+    lines.resize(kFields);
+    Receipt receipt{.stamp = lines[0], .keys = lines[1], .path = lines[3]};
+    if (!absl::SimpleAtod(lines[2], &receipt.stream_kbps)) receipt.stream_kbps = 0;
+    receipts.push_back(std::move(receipt));
+  }
+  return receipts;
 }
 
 std::string Receipt::mark_of(const Destination& cluster) {

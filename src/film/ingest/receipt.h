@@ -9,6 +9,7 @@ namespace kvod::ingest {
 // One of 2.0.0 has only the stamp.
 struct Receipt {
   static Receipt of(const Title& title, store::Catalog& catalog);
+  static std::vector<Receipt> of_each(std::span<const Title> titles, store::Catalog& catalog);
   // Differs whenever the keys that open the store do, and tells nothing of them.
   static std::string mark_of(const Destination& cluster);
 

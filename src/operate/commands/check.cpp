@@ -6,6 +6,7 @@
 #include "lab/report/report_json.h"
 #include "lab/report/targets.h"
 #include "operate/commands/commands.h"
+#include "operate/commands/print_json.h"
 #include "operate/commands/scenario_options.h"
 
 namespace kvod::commands {
@@ -17,7 +18,7 @@ void add_check(CLI::App& app) {
   const CLI::Option* json = check->add_flag("--json")->description("Print JSON");
   check->callback([dir, json] {
     const lab::Verdict verdict = lab::assess(*dir).verdict;
-    *json ? print_figures(lab::verdict_json(verdict)) : fmt::print("{}", verdict.to_string());
+    *json ? print_json(lab::verdict_json(verdict)) : fmt::print("{}", verdict.to_string());
     if (!verdict.passed()) throw CLI::RuntimeError(1);
   });
 }
@@ -31,7 +32,7 @@ void add_targets(CLI::App& app) {
   const CLI::Option* json = targets->add_flag("--json")->description("Print JSON");
   targets->callback([dir, file, json] {
     const lab::TargetResults results = lab::compare_with_targets(*dir, *file);
-    *json ? print_figures({{"targets_missed", results.missed}}) : fmt::print("{}", results.text);
+    *json ? print_json({{"targets_missed", results.missed}}) : fmt::print("{}", results.text);
     if (!results.met) throw CLI::RuntimeError(1);
   });
 }

@@ -11,11 +11,13 @@
 #include "base/os/apart.h"
 #include "base/os/write_error.h"
 #include "film/ingest/delivery/delivery.h"
+#include "film/ingest/receipt.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/at_least.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/destination.h"
+#include "operate/commands/print_json.h"
 
 namespace kvod::commands {
 namespace {
@@ -42,10 +44,6 @@ const char* name_of(ingest::Work work) {
   return work == ingest::Work::kCopied ? "copied" : "transcoded";
 }
 
-void print_json(const nlohmann::ordered_json& line) {
-  fmt::print("{}\n", line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-}
-
 void print_outcome(const ingest::Request& request, const ingest::Outcome& outcome, bool json) {
   const Title& title = outcome.title;
   if (json) {
@@ -57,7 +55,8 @@ void print_outcome(const ingest::Request& request, const ingest::Outcome& outcom
                 {"languages", title.audio_tracks},
                 {"work", name_of(outcome.work)},
                 {"why_transcoded", outcome.why_transcoded},
-                {"changes", outcome.changes}});
+                {"changes", outcome.changes}},
+               kOnOneLine);
   } else {
     fmt::print("{}: {:.1f} s, {} frames, audio tracks: {}; {}{}\n", title.name,
                title.timeline.length(), title.timeline.frames, title.audio_tracks.size(),
@@ -83,7 +82,7 @@ enum class Turn { kDone = 0, kFailed = 10, kTaken = 11 };
 
 Turn fail(const std::filesystem::path& file, std::string_view why, bool json) {
   fmt::print(stderr, "kvod: {}: {}\n", file.string(), why);
-  if (json) print_json({{"file", file.string()}, {"error", why}});
+  if (json) print_json({{"file", file.string()}, {"error", why}}, kOnOneLine);
   return Turn::kFailed;
 }
 
@@ -150,6 +149,7 @@ void ingest_all(const IngestOptions& options, double stream_kbps,
   for (const ingest::Delivery& film : films) {
     if (film.fault.empty()) by_name[canonical(name_for(film))].push_back(film.file);
   }
+  const std::string mark_of_keys = destination ? ingest::Receipt::mark_of(*destination) : "";
   const auto take = [&](const ingest::Delivery& film) {
     const Turn turn = ingest_one({.file = film.file,
                                   .name = name_for(film),
@@ -157,6 +157,7 @@ void ingest_all(const IngestOptions& options, double stream_kbps,
                                   .destination = destination,
                                   .metadata = film.metadata,
                                   .labels = options.labels,
+                                  .mark_of_keys = mark_of_keys,
                                   .name_is_chosen = !options.name.empty(),
                                   .replace = options.replace,
                                   .disks_gone = options.disks_gone},

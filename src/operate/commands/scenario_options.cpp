@@ -7,6 +7,7 @@
 #include "lab/hosts/tool.h"
 #include "lab/report/report_json.h"
 #include "lab/report/targets.h"
+#include "operate/commands/print_json.h"
 
 namespace kvod::commands {
 
@@ -43,15 +44,11 @@ void ScenarioOptions::conclude(const lab::Report& report) const {
   if (json) {
     nlohmann::ordered_json all = lab::report_json(report);
     if (!targets.empty()) all["targets_missed"] = results.missed;
-    print_figures(all);
+    print_json(all);
   } else {
     fmt::print("{}Report: {}\n", results.text, (out / "report.html").string());
   }
   if (!report.verdict.passed() || !results.met) throw CLI::RuntimeError(1);
-}
-
-void print_figures(const nlohmann::ordered_json& json) {
-  fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 }  // namespace kvod::commands

@@ -27,7 +27,4 @@ struct ScenarioOptions {
   void conclude(const lab::Report& report) const;
 };
 
-// Bytes that are not UTF-8, as in a title's name, are replaced.
-void print_figures(const nlohmann::ordered_json& json);
-
 }  // namespace kvod::commands

@@ -9,6 +9,7 @@
 #include "lab/simulate/swarm.h"
 #include "operate/commands/at_least.h"
 #include "operate/commands/commands.h"
+#include "operate/commands/print_json.h"
 #include "operate/commands/scenario_options.h"
 
 namespace kvod::commands {
@@ -53,11 +54,11 @@ void simulate_swarm(const Options& options) {
   });
   const std::uint64_t passed = options.swarm - failed.size();
   if (json) {
-    print_figures({{"passed", passed},
-                   {"failed", failed},
-                   {"wrong", wrong},
-                   {"undersized", undersized},
-                   {"reached", reached}});
+    print_json({{"passed", passed},
+                {"failed", failed},
+                {"wrong", wrong},
+                {"undersized", undersized},
+                {"reached", reached}});
   } else {
     fmt::print("Seeds that reached each path:\n");
     for (const auto& [path, seeds] : reached) fmt::print("{:>9}  {}\n", seeds, path);

@@ -12,6 +12,7 @@
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/destination.h"
+#include "operate/commands/print_json.h"
 #include "operate/upkeep/purge.h"
 #include "service/store/catalog/catalog.h"
 
@@ -110,8 +111,7 @@ void print_titles_json(const std::vector<Title>& titles, const Directory& direct
                     {"lost", copies.lost},
                     {"retired", title.retired}});
   }
-  fmt::print("{}\n", OrderedJson{{"titles", list}}.dump(2, ' ', false,
-                                                        OrderedJson::error_handler_t::replace));
+  print_json({{"titles", list}});
 }
 
 void print_table(const std::vector<Title>& titles, const Directory& directory) {

@@ -8,6 +8,7 @@
 #include "operate/commands/at_least.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
+#include "operate/commands/print_json.h"
 #include "operate/commands/subscriber_options.h"
 
 namespace kvod::commands {
@@ -40,7 +41,7 @@ void print_unfinished(const box::Unfinished& film, bool json) {
                                     {"position_s", film.position},
                                     {"duration_s", film.length},
                                     {"saved_at", iso_date(film.saved_at)}};
-  fmt::print("{}\n", line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  print_json(line, kOnOneLine);
 }
 
 }  // namespace

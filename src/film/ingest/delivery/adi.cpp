@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <unicode/unistr.h>
 
 #include <algorithm>
 #include <pugixml.hpp>
@@ -90,15 +91,15 @@ Metadata read_title(pugi::xml_node title) {
 }
 
 // A window or a verb belongs on the title, and is obeyed on the package or a movie too.
-void obey(pugi::xml_node asset, LicenceWindow& window) {
+void obey(pugi::xml_node asset, Metadata& metadata) {
   if (has(asset, "Verb", "DELETE")) {
     throw Error("it asks for a title's deletion: use `kvod titles retire`");
   }
   for (const std::string& time : values(asset, {"Licensing_Window_Start"})) {
-    open_no_sooner_than(time, window);
+    open_no_sooner_than(time, metadata);
   }
   for (const std::string& time : values(asset, {"Licensing_Window_End"})) {
-    close_no_later_than(time, window);
+    close_no_later_than(time, metadata);
   }
 }
 
@@ -129,7 +130,7 @@ void read_package(pugi::xml_node root, const fs::path& folder, const Listing& be
   }
   if (!titles.empty()) package.metadata = read_title(titles[0]);
   package.metadata.poster = poster;
-  for (const pugi::xml_node asset : binding) obey(asset, package.metadata.window);
+  for (const pugi::xml_node asset : binding) obey(asset, package.metadata);
   if (titles.size() != 1) {
     throw Error("it has {} assets of the class title, not one", titles.size());
   }
@@ -147,6 +148,18 @@ bool is_sign_of_a_package(pugi::xml_node node) {
          std::any_of(node.attributes_begin(), node.attributes_end(), names_a_window);
 }
 
+// As in browsers, Latin-1 is taken for Windows-1252, which has quotes and dashes where Latin-1 has
+// control characters.
+pugi::xml_parse_result load(pugi::xml_document& document, const Bytes& text) {
+  const pugi::xml_parse_result parsed = document.load_buffer(text.data(), text.size());
+  if (!parsed || parsed.encoding != pugi::encoding_latin1) return parsed;
+  std::string utf8;
+  icu::UnicodeString(reinterpret_cast<const char*>(text.data()),
+                     static_cast<std::int32_t>(text.size()), "windows-1252")
+      .toUTF8String(utf8);
+  return document.load_buffer(utf8.data(), utf8.size(), pugi::parse_default, pugi::encoding_utf8);
+}
+
 }  // namespace
 
 std::optional<Package> read_adi(const fs::path& file, const Listing& beside) {
@@ -154,7 +167,7 @@ std::optional<Package> read_adi(const fs::path& file, const Listing& beside) {
   const media::File input(file, media::File::Mode::kRead);
   const Bytes text = input.read(0, std::min<std::uint64_t>(input.size(), kMostBytes));
   pugi::xml_document document;
-  const pugi::xml_parse_result parsed = document.load_buffer(text.data(), text.size());
+  const pugi::xml_parse_result parsed = load(document, text);
   const std::string unsound =
       fmt::format("it is not sound XML: {} at byte {}", parsed.description(), parsed.offset);
   // What was read before an error stays in the document, so one that is cut short is still known.

@@ -52,14 +52,16 @@ std::string text_of(const toml::node& node) {
 
 }  // namespace
 
-void open_no_sooner_than(const std::string& time, LicenceWindow& window) {
+void open_no_sooner_than(const std::string& time, Metadata& metadata) {
   const std::chrono::sys_seconds opens = parse_time(time, 0);
-  window.opens = std::max(opens, window.opens.value_or(opens));
+  metadata.window.opens = std::max(opens, metadata.window.opens.value_or(opens));
+  metadata.window_as_written += " from " + time;
 }
 
-void close_no_later_than(const std::string& time, LicenceWindow& window) {
+void close_no_later_than(const std::string& time, Metadata& metadata) {
   const std::chrono::sys_seconds closes = parse_time(time, 1);
-  window.closes = std::min(closes, window.closes.value_or(closes));
+  metadata.window.closes = std::min(closes, metadata.window.closes.value_or(closes));
+  metadata.window_as_written += " until " + time;
 }
 
 Metadata read_toml_sidecar(const std::filesystem::path& file) {
@@ -80,10 +82,10 @@ Metadata read_toml_sidecar(const std::filesystem::path& file) {
   metadata.clears_labels = table.has("labels") && metadata.labels.empty();
   if (table.has("poster")) metadata.poster = file.parent_path() / table.text("poster");
   if (const toml::node* time = table.node("licence_opens")) {
-    open_no_sooner_than(text_of(*time), metadata.window);
+    open_no_sooner_than(text_of(*time), metadata);
   }
   if (const toml::node* time = table.node("licence_closes")) {
-    close_no_later_than(text_of(*time), metadata.window);
+    close_no_later_than(text_of(*time), metadata);
   }
   table.finish();
   return metadata;

@@ -11,6 +11,7 @@ struct Metadata {
   std::string name;  // empty if it gives none
   About about;       // but for the poster
   LicenceWindow window;
+  std::string window_as_written;  // the same in every time zone
   std::vector<std::string> labels;
   std::filesystem::path poster;  // empty if it has none
   bool clears_labels = false;    // it has a list of them, and that is empty
@@ -21,8 +22,8 @@ struct Metadata {
 // Each takes 2027-01-31, 2027-01-31T20:00:00, or that with a zone. With no zone it is this
 // machine's time, and a date alone stands for the whole day. They only ever narrow the window.
 // Throw Error.
-void open_no_sooner_than(const std::string& time, LicenceWindow& window);
-void close_no_later_than(const std::string& time, LicenceWindow& window);
+void open_no_sooner_than(const std::string& time, Metadata& metadata);
+void close_no_later_than(const std::string& time, Metadata& metadata);
 
 // Reads a sidecar of kvod's own. Throws Error.
 Metadata read_toml_sidecar(const std::filesystem::path& file);

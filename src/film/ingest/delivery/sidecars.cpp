@@ -124,6 +124,7 @@ std::optional<Metadata> Sidecars::of(const fs::path& film) const {
       found = next;
     } else if (next) {
       found->window = next->window;
+      found->window_as_written = next->window_as_written;
       found->movie_md5 = next->movie_md5;
       found->written = std::max(found->written, next->written);
     }
@@ -139,7 +140,9 @@ std::optional<Metadata> Sidecars::of(const fs::path& film) const {
   if (const auto named = by_other_.find(place); named != by_other_.end()) {
     const Package& package = packages_.at(named->second);
     if (package.fault.empty()) {
-      return take(dated({.window = package.metadata.window}, named->second));
+      return take(dated({.window = package.metadata.window,
+                         .window_as_written = package.metadata.window_as_written},
+                        named->second));
     }
     throw Error("{} names it, and {}", named->second.filename().string(), package.fault);
   }

@@ -50,13 +50,13 @@ class Tally {
  private:
   void count(const std::string& key, const std::string& value) {
     if (key.starts_with(keys::kViewings)) {
-      const ViewingRecord record = decode_viewing(value);
+      const ViewingRecord record = decode_at(key, value, decode_viewing);
       contents_.positions += record.frame ? 1 : 0;
       contents_.bookmarks += record.bookmarks.size();
     } else if (key.starts_with(keys::kRecords)) {
-      decode_report(value);
+      decode_at(key, value, decode_report);
     } else if (key.starts_with(keys::kAttached)) {
-      decode_attachment(value);
+      decode_at(key, value, decode_attachment);
     } else if (is_of_the_catalog(key)) {
       CatalogState one;
       one.add(key, value);

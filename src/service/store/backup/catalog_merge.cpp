@@ -26,6 +26,7 @@ bool differs_but_for_versions(Title title, const Title& other) {
 
 // A replace inherits only what its store knew, and a change reaches only the edition that its store
 // had on view. If another edition went on view later, or was taken off it later, this one goes too.
+// So it does if the operator took the film off view, and has not put it back.
 void pass_on_to_editions_on_view(CatalogState& catalog) {
   std::multimap<TitleId, Title> editions;
   for (const auto& [id, title] : catalog.titles) editions.emplace(title.viewings_id(), title);
@@ -36,6 +37,7 @@ void pass_on_to_editions_on_view(CatalogState& catalog) {
       take_newer_parts(title, other->second);
     }
     title.retired = title.version_of(Part::kRetired) != on_view_since;
+    if (title.withdrawn && !std::exchange(title.retired, true)) ++title.version;
   }
 }
 
@@ -65,10 +67,10 @@ void retire_rivals(CatalogState& catalog, const CatalogState& newer) {
 
 void CatalogState::add(const std::string& key, const std::string& value) {
   if (key.starts_with(keys::kPurged)) {
-    purged.insert(decode_name(value));
+    purged.insert(decode_at(key, value, decode_name));
     return;
   }
-  const Title title = decode_title(value);
+  const Title title = decode_at(key, value, decode_title);
   if (key != keys::of(title.id)) throw Error("a title lies under another's key");
   keep_newest(titles, title);
 }

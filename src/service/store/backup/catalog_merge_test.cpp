@@ -64,6 +64,12 @@ TEST(CatalogMerge, TheHighestVersionWinsInWhateverOrderTheSourcesCome) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST(CatalogMerge, NamesTheKeyOfAValueThatItCannotRead) {
+  const std::string key = keys::of(TitleId{1});
+  EXPECT_THAT([&] { CatalogState().add(key, "~ of a later release"); },
+              testing::ThrowsMessage<Error>(testing::StartsWith(key)));
+}
+
 TEST(CatalogMerge, OfTwoSuccessorsOfOneTitleTheLaterStaysOnView) {
   CatalogState stored;
   CatalogState nodes;

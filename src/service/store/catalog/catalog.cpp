@@ -51,9 +51,10 @@ void check(std::span<const Title> titles) {
 // A title's value never comes back, so a late copy of a request finds this false.
 Json is_still(const Entry& stored) { return has_value(stored.key, stored.value); }
 
-Title as_retired(const Title& before) {
+Title as_retired(const Title& before, bool withdrawn) {
   Title title = before;
   title.retired = true;
+  title.withdrawn = withdrawn;
   raise_version(before, title);
   return title;
 }
@@ -253,7 +254,7 @@ Title Catalog::introduce(const Title& title, std::optional<TitleId> old, const C
         if (find(title.id)) continue;
         throw Error("'{}' was retired or replaced meanwhile", title.name);
       }
-      before = as_retired(decode_title(stored->value));
+      before = as_retired(decode_title(stored->value), false);
       inherit(before, next);
       named_now = client_->read(keys::of_name(next.name)).value_or(Entry{}).value;
       conditions.push_back(is_still(*stored));
@@ -334,8 +335,17 @@ void Catalog::attach(TitleId id, const Attachments& attachments) {
   write_attachment(*client_, id, keys::master_stamp(id), attachments.master_stamp);
 }
 
-std::optional<std::string> Catalog::master_stamp(TitleId id) {
-  return read_attachment(*client_, keys::master_stamp(id));
+std::vector<std::string> Catalog::master_stamps(std::span<const Title> titles) {
+  std::vector<std::string> stamps;
+  Batches batches(*client_);
+  for (const Title& title : titles) {
+    batches.add(get(one_key(keys::master_stamp(title.id))), 0, [&](const Json& result) {
+      const std::optional<Entry> stored = found(result);
+      stamps.push_back(stored ? decode_attachment(stored->value) : "");
+    });
+  }
+  batches.flush();
+  return stamps;
 }
 
 // Every node hears of each write to the catalog, so what has not changed is not written.
@@ -365,7 +375,7 @@ Title Catalog::retire(std::string_view name) {
   require_whole();
   while (true) {
     const auto [named, stored] = look_up(*client_, name);
-    Title title = as_retired(decode_title(stored.value));
+    Title title = as_retired(decode_title(stored.value), true);
     const Json attempt = when({last_changed(one_key(named.key), named.revision), is_still(stored)},
                               {erase(one_key(named.key)), put(stored.key, encode(title))});
     if (held(client_->commit({attempt}).results.at(0))) return title;
@@ -406,7 +416,8 @@ Title Catalog::unretire(TitleId id, const Directory& directory) {
     outrank(title, decode_title(now->value));
     others_stay_retired.push_back(last_changed(one_key(now->key), now->revision));
   }
-  title.retired = false;
+  title.retired = title.withdrawn = false;
+  restate(title, Title::Part::kWithdrawn);
   list_as(*client_, *stored, title, std::move(others_stay_retired), {});
   return title;
 }

@@ -71,7 +71,7 @@ class Catalog {
   void attach(TitleId id, const Attachments& attachments);
   std::optional<std::string> poster(TitleId id);
   std::optional<std::string> subtitles(TitleId id, std::size_t track);
-  std::optional<std::string> master_stamp(TitleId id);
+  std::vector<std::string> master_stamps(std::span<const Title> titles);  // empty for none
 
   // Applies `change`, which must be harmless twice and keep the name and id, to the title as it is
   // now. It stores `poster` too if the title then has its checksum. Returns the result. Throws

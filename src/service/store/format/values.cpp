@@ -312,6 +312,7 @@ std::string encode(const Title& title) {
   out.set_key(title.key.data(), title.key.size());
   for (const std::string& language : title.audio_tracks) out.add_audio_tracks(language);
   out.set_retired(title.retired);
+  out.set_withdrawn(title.withdrawn);
   out.set_extra_copies(title.copies - Title::kUsualCopies);
   out.set_first_id(raw(title.first_id));
   for (const std::string& label : title.labels) out.add_labels(label);
@@ -336,6 +337,7 @@ Title decode_title(std::string_view value) {
               .timeline = timeline,
               .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
               .retired = in.retired(),
+              .withdrawn = in.withdrawn(),
               .copies = Title::kUsualCopies + in.extra_copies() + in.copies_under_way(),
               .first_id = TitleId{in.first_id()},
               .labels = {in.labels().begin(), in.labels().end()},

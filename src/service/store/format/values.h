@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/core/directory.h"
+#include "base/core/error.h"
 #include "base/core/inventory.h"
 #include "service/store/viewing_record.h"
 
@@ -54,5 +55,16 @@ std::string decode_attachment(std::string_view value);
 TitleId decode_name(std::string_view value);
 Directory::AccessEntry decode_node(std::string_view value);
 ServerEntry decode_server(std::string_view value);
+
+// For a reader of many values, whose operator must learn which one cannot be read.
+template <typename Decoded>
+Decoded decode_at(std::string_view key, std::string_view value,
+                  Decoded (*decode)(std::string_view)) {
+  try {
+    return decode(value);
+  } catch (const Error& error) {
+    throw Error("{}: {}", key, error.what());
+  }
+}
 
 }  // namespace kvod::store

@@ -16,6 +16,7 @@ void for_each_part(Title& title, const Title& other, const auto& visit) {
   pair(Part::kName, [](auto& one) { return std::tie(one.name); });
   pair(Part::kOtherNames, [](auto& one) { return std::tie(one.provenance.other_names); });
   pair(Part::kRetired, [](auto& one) { return std::tie(one.retired); });
+  pair(Part::kWithdrawn, [](auto& one) { return std::tie(one.withdrawn); });
   pair(Part::kCopies, [](auto& one) { return std::tie(one.copies); });
   pair(Part::kLabels, [](auto& one) {
     return std::tie(one.labels, one.provenance.labels, one.provenance.sidecar_labels,

@@ -36,7 +36,7 @@ std::vector<SessionReport> records_in(const std::vector<Entry>& stored,
                                       const Subscribers::Filter& filter) {
   std::vector<SessionReport> records;
   for (const auto& [key, value] : unpacked(stored)) {
-    SessionReport record = decode_report(value);
+    SessionReport record = decode_at(key, value, decode_report);
     if (filter.subscriber && record.name.subscriber != *filter.subscriber) continue;
     if (record.date() >= filter.ended_since.value_or(Date::min())) {
       records.push_back(std::move(record));
