@@ -32,12 +32,6 @@ def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
     assert "isolation:" not in done.stdout
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a small server lowers its capacity by mistake")
-def test_small_servers_with_many_nodes_keep_their_capacity(tmp_path):
-    for seed in range(1, 4):
-        assert broken(tmp_path, "small-server-finds-its-link-narrow", f"seed={seed}") == 0
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="a lone node's boxes all come back at once")
 @pytest.mark.parametrize("seed", [820281, 810164])
 def test_an_evening_with_a_rush_on_a_lone_node_keeps_its_promises(tmp_path, seed):

@@ -25,6 +25,10 @@ TEST_P(GreySeed, ANarrowLinkFailsItsTrial) {
   expect_promises_kept("narrow-link-passes-its-trial.toml");
 }
 
+TEST_P(GreySeed, SmallServersWithManyNodesKeepTheirCapacity) {
+  expect_promises_kept("small-server-finds-its-link-narrow.toml");
+}
+
 INSTANTIATE_TEST_SUITE_P(Each, GreySeed, testing::Range(1, 7));
 
 // A lone node with a crowd on one film is narrow from 23 to 53 s.

@@ -38,8 +38,10 @@ transport::ReassemblyLimits limits_for(const transport::Hop& plant) {
   return {.bytes = std::max(kLeast, one_each), .round_trip = 4ms, .give_up = 2s};
 }
 
-wire::link::Ask ask_for(const wire::BlockName& name, const transport::PacketList& packets) {
+wire::link::Ask ask_for(const wire::BlockName& name, const transport::PacketList& packets,
+                        bool second_source) {
   wire::link::Ask ask;
+  ask.set_second_source(second_source);
   ask.set_title(raw(name.title));
   ask.set_scan(name.track == wire::Track::kScan);
   ask.set_block(name.index);
@@ -134,9 +136,9 @@ void Fetcher::advance(Time now) {
       health_.of(servers_.at(hole.source)).lost(hole.block.title, hole.packets.size());
     }
     if (!may_ask(now, hole.block, hole.packets.size(), hole.may_yet_come)) continue;
-    const auto server =
-        choose(hole.block.title, servers_.at(hole.source), hole.asked / kAsksForPackets);
-    if (server) asks[*server].push_back(ask_for(hole.block, hole.packets));
+    const ServerId source = servers_.at(hole.source);
+    const auto server = choose(hole.block.title, source, hole.asked / kAsksForPackets);
+    if (server) asks[*server].push_back(ask_for(hole.block, hole.packets, server != source));
   }
   while (Missing* missing = agenda_.take(now)) {
     const wire::BlockName name = missing->name;
@@ -152,7 +154,8 @@ void Fetcher::advance(Time now) {
     if (missing->first && missing->asked == kAsksForBlock) note_withheld(*missing->first, name);
     const int doublings = std::min(missing->asked, kMostDoublings);
     const auto server = choose(name.title, missing->first, missing->asked++ / kAsksForBlock);
-    if (server) asks[*server].push_back(ask_for(name, {}));
+    const bool second_source = missing->first && server != missing->first;
+    if (server) asks[*server].push_back(ask_for(name, {}, second_source));
     agenda_.put(*missing, now + kRetry * (1 << doublings));
   }
   for (const auto& [server, list] : asks) links_.ask(now, raw(server), list);

@@ -162,7 +162,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
       }
       const wire::Track track = ask.scan() ? wire::Track::kScan : wire::Track::kPlay;
       sender_.repair(now, node, {title->id, track, ask.block()},
-                     {ask.packets().begin(), ask.packets().end()});
+                     {ask.packets().begin(), ask.packets().end()}, ask.second_source());
     }
   }
 

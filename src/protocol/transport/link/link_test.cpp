@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "protocol/transport/link/messages.h"
+#include "protocol/transport/measure/link_meter.h"
 #include "protocol/wire/packet.h"
 
 namespace kvod::transport {
@@ -21,6 +22,7 @@ struct Pair {
     Duration skew{};
     bool mute = false;
     int downs = 0;
+    std::vector<Link::Echo> echoes;
     std::vector<std::vector<std::uint32_t>> heard;  // for each time that it was up
   };
 
@@ -35,10 +37,11 @@ struct Pair {
 
   void run(Duration length) {
     for (const Time until = now + length; now < until; now += 1ms) {
+      if (now.time_since_epoch() % turn >= 1ms) continue;
       while (!flying.empty() && flying.begin()->first <= now) {
+        const Time arrived = flying.begin()->first;
         auto [to, frame] = flying.extract(flying.begin()).mapped();
-        const Time local = now + ends[to].skew;
-        take(to, ends[to].link.receive(local, local, frame));
+        take(to, ends[to].link.receive(now + ends[to].skew, arrived + ends[to].skew, frame));
       }
       for (const int end : {0, 1}) {
         const Time local = now + ends[end].skew;
@@ -50,6 +53,7 @@ struct Pair {
   void take(int index, const Link::Outcome& outcome) {
     End& end = ends[index];
     if (outcome.went_down) ++end.downs;
+    if (outcome.echo) end.echoes.push_back(*outcome.echo);
     if (outcome.came_up) end.heard.emplace_back();
     for (const auto& message : outcome.messages) {
       end.heard.back().push_back(message.membership_seen());
@@ -69,6 +73,7 @@ struct Pair {
   Random random;
   double loss = 0;
   Seconds jitter = 0;
+  Duration turn = 1ms;  // how often the two processes get to run
   Time now{1s};
   std::array<End, 2> ends;
   std::multimap<Time, std::pair<int, wire::link::Frame>> flying;
@@ -109,6 +114,29 @@ TEST(Link, AnEchoCountsNeitherEndsLateness) {
       asker.link.receive(sent + 90ms, sent + 44ms, answerer.link.bare_frame(arrived + 40ms)).echo;
   ASSERT_TRUE(echo);
   EXPECT_EQ(echo.value_or(Link::Echo{}).delay, 2ms + answerer.skew);
+}
+
+// The meter goes by echoes, so this takes a real link's.
+TEST(LinkMeter, DoesNotBlameTheLinkForABusyMachine) {
+  constexpr double kBudget = 1000;
+  constexpr Seconds kSentInABeat = 600 * 0.05;
+  Pair pair;
+  LinkMeter meter(kBudget, 1, 1);
+  LinkMeter::Use use;
+  UsualDelay usual;
+  for (const auto& [turn, loss] : {std::pair(1ms, 0.01), {12ms, 0.1}, {23ms, 0.4}}) {
+    pair.turn = turn;
+    for (int beat = 0; beat < 200; ++beat) {
+      pair.run(50ms);
+      for (const Link::Echo& echo : std::exchange(pair.ends[0].echoes, {})) {
+        meter.hear_echo(pair.now, echo.sent_at, echo.delay, usual);
+      }
+      use.sent += kSentInABeat;
+      use.lost = use.asked += loss * kSentInABeat;
+      ASSERT_EQ(meter.advance(pair.now, use, 1).capacity, kBudget);
+    }
+  }
+  EXPECT_TRUE(usual.excess({})) << "it has heard echoes";
 }
 
 TEST(Link, DeliversAFloodOnceAndInOrderThroughLoss) {

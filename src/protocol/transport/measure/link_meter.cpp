@@ -20,6 +20,8 @@ constexpr int kAlarmPerWitness = 3;
 constexpr int kLeastAlarm = 6;
 constexpr int kMostAlarm = 24;
 constexpr int kAlertScore = 3;
+// Messages to many peers at once queue behind each other on a thin link, and each is an echo.
+constexpr Duration kLongestBurst = 40ms;
 
 constexpr double kWorstUsualLoss = 0.12;
 constexpr double kOverrunLoss = 0.15;  // repair makes any lasting overrun as bad as this
@@ -100,6 +102,8 @@ void LinkMeter::hear_echo(Time now, Time sent_at, Duration delay, UsualDelay& us
   if (stage_ == Stage::kWatching && !is_losing()) usual.learn(now, delay);
   if (!excess || sent_at < since_) return;
   ++echoes_;
+  if (score_ == 0) first_late_ = sent_at;
+  if (excess > kLate) last_late_ = sent_at;
   score_ = std::clamp(score_ + (excess > kLate ? 1 : -2), 0, 2 * alarm_);
   if (excess > kLate) queue_ += (std::min(*excess, kLongestSilence) - queue_) / 8;
 }
@@ -156,6 +160,10 @@ void LinkMeter::smooth(Time now, const Use& use) {
           to_seconds(kUsualOver));
     blend(calm_loss_, std::min(lost_ / sending_, 1.0), elapsed, to_seconds(kUsualOver));
   }
+}
+
+bool LinkMeter::is_alarmed() const {
+  return score_ >= alarm_ && last_late_ >= first_late_ + kLongestBurst;
 }
 
 bool LinkMeter::is_losing() const { return asked_ > (1.5 * usual_loss_ + 0.02) * sending_; }

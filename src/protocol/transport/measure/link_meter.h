@@ -101,7 +101,7 @@ class LinkMeter {
   bool hush(Time now);
   void enter(Time now, Stage stage);
   bool is_narrow() const { return capacity_ < budget_; }
-  bool is_alarmed() const { return score_ >= alarm_; }
+  bool is_alarmed() const;
   bool is_tiny() const;
   bool is_losing() const;
   bool is_losing_much() const;
@@ -136,6 +136,8 @@ class LinkMeter {
   int alarm_ = 1;
   int score_ = 0;
   int echoes_ = 0;
+  Time first_late_;  // when the first and the latest echoes of the score were sent
+  Time last_late_;
   Duration queue_{};  // the excess of the latest late echoes
 
   Use use_;

@@ -147,6 +147,18 @@ TEST(LinkMeter, DoesNotBlameTheLinkForAQueueOfTheNodesOwnMessages) {
   EXPECT_EQ(link.least, Link::kBudget);
 }
 
+TEST(LinkMeter, DoesNotBlameTheLinkForOneBurstOfMessages) {
+  Link link;
+  link.run(10s);
+  link.line_loss = 0.3;
+  link.run(1s);
+  for (int echo = 0; echo < 64; ++echo) {
+    link.meter.hear_echo(link.now, link.now, 26ms, link.delays[echo % Link::kWitnesses]);
+  }
+  link.run(1s);
+  EXPECT_EQ(link.least, Link::kBudget);
+}
+
 TEST(LinkMeter, FindsALinkThatCarriesAHundredthOfTheBudget) {
   Link link;
   link.carries = 10;

@@ -95,7 +95,8 @@ bool Sender::gains_slowly(Time now, sharing::RiderId rider) const {
   return flow != nullptr && flow->gains_slowly(now);
 }
 
-bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets) {
+bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets,
+                    bool second_source) {
   std::ranges::sort(packets);
   packets.erase(std::unique(packets.begin(), packets.end()), packets.end());
   Client& client = clients_.at(id);
@@ -114,7 +115,7 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
   if (!flow.ask(now, name, std::move(packets), shown_at(now, client.receiver, name))) return false;
   scheduler_.wake(flow);
   // To ask again for what has yet to be repaired is no further loss.
-  if (flow.asks_waiting() > waiting) {
+  if (flow.asks_waiting() > waiting && !second_source) {
     const Seconds film = lost * wire::kMaxPayload / hop_.stream_bytes();
     asked_ += lost > 0 ? film : whole_block;
     lost_ += film / static_cast<double>(sharers);

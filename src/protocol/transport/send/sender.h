@@ -47,8 +47,9 @@ class Sender final : public sharing::Streams {
   bool is_behind(Time now) const override { return scheduler_.is_behind(now); }
 
   // With no `packets`, the whole block. False if nothing will be sent for it, as when it is on its
-  // way already.
-  bool repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets);
+  // way already. What a `second_source` is asked for says nothing of its own link.
+  bool repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets,
+              bool second_source = false);
   void arrived(Time now, const wire::BlockName& name);
 
   Duration rest_after_restart() const {

@@ -30,6 +30,16 @@ TEST(Sender, SendsEachBlockWhenItFallsDueAndForgetsAClosedStream) {
   EXPECT_EQ(plant.sender.deadline(), kNever);
 }
 
+TEST(Sender, CountsNoLossForWhatAnotherWasToSend) {
+  Plant plant(100, 1);
+  ASSERT_TRUE(plant.sender.repair(plant.now, 1, {kTitle, Track::kPlay, 7}, {1, 2}, true));
+  EXPECT_EQ(plant.sender.link_use().asked, 0);
+  ASSERT_TRUE(plant.ask(1, 8, {1, 2}));
+  EXPECT_GT(plant.sender.link_use().asked, 0);
+  plant.run(200ms);
+  EXPECT_EQ(plant.boxes[1].repaired, 4);
+}
+
 TEST(Sender, LeavesRoomForMessagesThatOverfillItsLink) {
   Plant plant(100, 1);
   plant.sender.leave_room(plant.now, 1000);
