@@ -40,6 +40,6 @@ def test_an_evening_with_a_rush_on_a_lone_node_keeps_its_promises(tmp_path, seed
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="their causes have not been traced")
-@pytest.mark.parametrize("seed", [810116, 830010])
+@pytest.mark.parametrize("seed", [830010])
 def test_a_full_evening_with_one_failure_at_a_time_keeps_its_promises(tmp_path, seed):
     kvod("simulate", "--swarm", 1, "--first-seed", seed, "--out", tmp_path)

@@ -48,6 +48,7 @@ void SessionStreams::follow(Time now, const Session& session, const wire::Want& 
   receiver.confirm(want.groups_seen());
   receiver.hears_groups = session.traits.hears_multicast;
   policy_.describe(now, session.viewer, box_of(session));
+  policy_.follow_waiting(session.viewer, want.current().number(), want.current().frame());
   if (places_picture(now, session, want.current())) {
     policy_.correct(now, session.viewer, want.current().frame());
   }

@@ -31,6 +31,12 @@ void AccessPolicy::control(Time now, ViewerId id, const Command& command) {
 void AccessPolicy::correct(Time now, ViewerId id, FrameIndex frame) {
   apply(now, id, [&](State& state, Viewer& viewer) { state.correct(now, viewer, frame); });
 }
+void AccessPolicy::follow_waiting(ViewerId id, std::uint32_t command, FrameIndex frame) {
+  Viewer* viewer = state_->find(id);
+  if (viewer == nullptr || !viewer->request || viewer->request->command.number != command) return;
+  const Timeline& timeline = viewer->film->timeline;
+  viewer->request->reached = timeline.time_of(std::min(frame, timeline.frames - 1));
+}
 void AccessPolicy::describe(Time now, ViewerId id, const Box& box) {
   apply(now, id, [&](State& state, Viewer& viewer) { state.describe(now, viewer, box); });
 }

@@ -129,6 +129,8 @@ class AccessPolicy {
   void control(Time now, ViewerId viewer, const Command& command);
   // Where the box says it is under its granted command, which stalls and clock drift move.
   void correct(Time now, ViewerId viewer, FrameIndex frame);
+  // The same under a command that has yet to be granted, or granted again.
+  void follow_waiting(ViewerId viewer, std::uint32_t command, FrameIndex frame);
   void describe(Time now, ViewerId viewer, const Box& box);
   void close(Time now, ViewerId viewer);
   // Comes before the close of a viewer whose box has not said goodbye.

@@ -8,6 +8,21 @@ namespace {
 
 const AccessLimits kTwoNodes{.streams = 100, .synch_buffer = 300, .access_nodes = 2};
 
+TEST(Failover, APictureThatWentOnInAGapWhileItWaitedIsFedWhereItIsNow) {
+  Region region(10, {.streams = 10, .synch_buffer = 100});
+  AccessPolicy& policy = region.nodes[0].policy;
+  const ViewerId viewer{1};
+  policy.server_down(region.now, ServerId{});
+  region.press(0, 1, Mode::kPlay, 100, 8, Standing::kAdmitted);
+  region.run(5s);
+  policy.follow_waiting(viewer, 1, kFilm.timeline.frame_at(105));
+  policy.server_up(region.now, ServerId{});
+  region.run(1s);
+  const ViewerView view = policy.view(viewer, region.now).value_or(ViewerView{});
+  EXPECT_FALSE(view.waiting);
+  EXPECT_NEAR(view.position, 106, 0.3);
+}
+
 TEST(Sharing, AViewerBehindTakesAPatchAndThenOneStreamServesBothNodes) {
   Region region(100, kTwoNodes);
   region.press(0, 1, Mode::kPlay, 130);

@@ -47,6 +47,7 @@ struct Request {
   Time since;
   Time turn;              // its place among those of its priority
   bool plays_on = false;  // the picture is moving through the film in hand
+  Seconds reached = 0;    // by the box's last word. After a stall it goes on with no film
   bool still = false;     // an admitted viewer has no moving picture until it is granted
   int asks = 0;           // since it last waited
   bool delayed = false;

@@ -124,11 +124,13 @@ std::pair<Phase, BlockSet> start_of(const Viewer& viewer, Time now) {
   const Film& film = *viewer.film;
   const Request& request = *viewer.request;
   const Timeline& timeline = film.timeline;
-  const BlockIndex first = timeline.block_of(request.command.frame);
+  BlockIndex first = timeline.block_of(request.command.frame);
   Seconds position = timeline.time_of(request.command.frame);
   if (request.plays_on) {
     const Seconds runs_dry = timeline.start_of(request.command.in_hand.first_absent(first));
-    position = std::clamp(runs_dry, position, position + to_seconds(now - request.since));
+    position = std::clamp(std::max(runs_dry, request.reached), position,
+                          position + to_seconds(now - request.since));
+    if (position > runs_dry) first = timeline.block_of(timeline.frame_at(position));
   }
   return {Phase::passing(position, now),
           BlockSet({first, timeline.blocks()}) - request.command.in_hand};
