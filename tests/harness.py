@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 import tomllib
@@ -73,7 +74,22 @@ class Cluster:
         self.children: list[subprocess.Popen[Any]] = []
         self.start()
 
+    def claim_addresses(self) -> socket.socket:
+        """As `kvod up` does. Another test may have drawn them while this cluster was not up."""
+        number = (int(self.settings()["core"]["first_group"].split(":")[1]) - 20_000) // 2
+        claim = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        give_up = time.monotonic() + 400
+        while True:
+            try:
+                claim.bind(f"\0kvod-loopback-slice-{number}".ljust(108, "\0"))
+                return claim
+            except OSError:
+                assert time.monotonic() < give_up, f"slice {number} of loopback stays in use"
+                time.sleep(0.1)
+
     def start(self) -> None:
+        if self.file.exists() and not self.under:
+            self.claim_addresses().close()
         command = [*self.under, self.program, "up", "--json", "--state", str(self.folder)]
         self.up = subprocess.Popen([*command, *self.flags], stdout=subprocess.PIPE, text=True)
         assert self.up.stdout

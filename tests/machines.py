@@ -5,7 +5,6 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 
 from film_checks import make_small_film
@@ -21,10 +20,7 @@ class Machines(Cluster):
     def __init__(self, folder):
         super().__init__(folder)
         self.stop()
-        # As `kvod up` did, so that no other test's cluster is given these addresses.
-        number = (int(self.settings()["core"]["first_group"].split(":")[1]) - 20_000) // 2
-        self.claim = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-        self.claim.bind(f"\0kvod-loopback-slice-{number}".ljust(108, "\0"))
+        self.claim = self.claim_addresses()
         self.running = {}
         self.switch_on(*MEMBERS, *STREAMING, "gateway:0")
         self.wait_until_healthy()
