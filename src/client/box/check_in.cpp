@@ -7,6 +7,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFirstAfter = 500ms;  // a change of the store's leader is over by then
 constexpr Duration kEvery = 2s;
+constexpr Duration kNextPeer = 500ms;  // once round, for it may be the store that is down
 
 }  // namespace
 
@@ -16,13 +17,20 @@ void CheckIn::set_needed(Time now, bool needed) {
     leave_peer();
   } else if (due_ == kNever) {
     due_ = now + kFirstAfter;
+    tries_ = 0;
   }
 }
 
+void CheckIn::answered() {
+  answered_ = has_peer_ = true;
+  if (due_ != kNever) due_ = std::max(due_, sent_at_ + kEvery);
+}
+
 void CheckIn::send(Time now, Address own_node, wire::Want want) {
-  due_ = now + kEvery;
+  sent_at_ = now;
   std::vector<Node> peers = hub_.nodes();
   std::erase_if(peers, [&](const Node& peer) { return peer.address == own_node; });
+  due_ = now + (++tries_ < peers.size() ? kNextPeer : kEvery);
   if (peers.empty()) return;
   if (!std::exchange(answered_, false)) {
     ++turn_;

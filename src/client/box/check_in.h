@@ -13,7 +13,7 @@ class CheckIn {
 
   void set_needed(Time now, bool needed);
   // Unless it must stop the box, only a peer that is in touch answers. The box stays with that one.
-  void answered() { answered_ = has_peer_ = true; }
+  void answered();
   // Times that it has left such a peer, which then takes it for lost unless these count as moves.
   std::uint32_t moves() const { return moves_; }
 
@@ -29,6 +29,8 @@ class CheckIn {
   bool answered_ = false;
   bool has_peer_ = false;
   std::uint32_t moves_ = 0;
+  std::size_t tries_ = 0;  // since it has been needed
+  Time sent_at_;
   Time due_ = kNever;
 };
 

@@ -1,4 +1,6 @@
 // Screens and viewing records, with real boxes on several nodes.
+#include <gtest/gtest-spi.h>
+
 #include "client/box/test_household.h"
 
 namespace kvod::box::test {
@@ -205,6 +207,38 @@ TEST_F(Household, ItsLimitHoldsSoonAfterAStoreThatWasSlowToAnswer) {
   memory().commit_delay = 20ms;
   run(12s);
   EXPECT_EQ(older.ending, CloseReason::kDisplaced);
+}
+
+TEST_F(Household, ALimitOfOneHoldsAtOnceAtANodeThatHasJustFoundTheStore) {
+  const Home& older = switch_on(0, auth::Terms{0, 1});
+  nodes[1].reach_store(false);
+  run(5s);
+  nodes[1].reach_store(true);
+  switch_on(1, auth::Terms{1, 1}, 0, 3s);
+  EXPECT_EQ(older.ending, CloseReason::kDisplaced);
+}
+
+TEST_F(Household, ExpectedToFailALimitOfTwoHoldsAtOnceAtANodeThatHasJustFoundTheStore) {
+  const Home& oldest = switch_on(0, auth::Terms{0, 2});
+  switch_on(0, auth::Terms{1, 2});
+  nodes[1].reach_store(false);
+  run(5s);
+  nodes[1].reach_store(true);
+  switch_on(1, auth::Terms{2, 2}, 0, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(oldest.ending, CloseReason::kDisplaced), "oldest.ending");
+  run(4500ms);
+  EXPECT_EQ(oldest.ending, CloseReason::kDisplaced);
+}
+
+TEST_F(Household, ABoxSoonFindsTheOnePeerThatIsInTouchWithTheStore) {
+  add_node();
+  add_node();
+  run(2s);
+  for (std::uint8_t screen = 0; screen < 8; ++screen) switch_on(0, auth::Terms{screen, 8});
+  for (const int node : {0, 1, 2, 3}) nodes[node].reach_store(false);
+  memory().stop_list.orders[kFamily].decide(true, {});
+  run(4500ms);
+  for (const Home& home : homes) EXPECT_EQ(home.ending, CloseReason::kBlocked);
 }
 
 TEST_F(Household, ABoxThatDiesAtACutNodeFreesItsPlaceAndOneThatLivesKeepsIt) {
