@@ -4,14 +4,14 @@
 
 **How it showed.** In the audit's households, on quiet cores, the limit was up to 2 s later than the audit allows in 9 of 1,140 sessions, and a block once. All nine were households of one screen, just after a node had restarted or woken, or a store member had been paused. The block met two nodes of three that were cut from the store.
 
-**Cause.** Such a node's reports are [tentative](bug-outage-displaces-a-bystander.md) for 5 s, and a tentative report displaced no other screen. A box whose node was cut gave each peer 2 s to answer.
+**Cause.** Such a node's reports are [tentative](bug-outage-displaces-a-bystander.md) for 5 s, and a tentative report displaced no other screen. A box heard that its node was cut only with its next word, up to 2 s later, and gave each peer 2 s to answer.
 
-**Fix.** A tentative report now displaces what it would by itself, whatever has become of the other seats. With a limit of one that is every older session. A box tries its peers half a second apart, once round.
+**Fix.** A tentative report now displaces what it would by itself, whatever has become of the other seats. With a limit of one that is every older session. A node tells its boxes at once when it loses or finds the store. A box tries its peers half a second apart, once round.
 
 **Wrong guess.** Earlier runs had the same findings on starved cores, and they were put down to slow saves.
 
 **Still open.** With a limit of two or more, whether the oldest screen must stop depends on whether the others still play, and the node that knows may be among those that are still finding the store. A node cannot tell its own outage from the store's. Stopping the oldest at once brings back the displaced bystander, which is worse than 5 s of one screen too many.
 
-**Cost.** When the whole store goes, each box sends its first check-ins four times as fast, one to each peer.
+**Cost.** Each box gets one more datagram at each loss and return of the store. When the whole store goes, it sends its first check-ins four times as fast, one to each peer.
 
 **Test.** `Household.ALimitOfOneHoldsAtOnce…`, `Household.ABoxSoonFindsTheOnePeer…`, and for what is open `Household.ExpectedToFailALimitOfTwo…`.

@@ -234,10 +234,12 @@ TEST_F(Household, ABoxSoonFindsTheOnePeerThatIsInTouchWithTheStore) {
   add_node();
   add_node();
   run(2s);
-  for (std::uint8_t screen = 0; screen < 8; ++screen) switch_on(0, auth::Terms{screen, 8});
+  for (std::uint8_t screen = 0; screen < 8; ++screen) {
+    switch_on(0, auth::Terms{screen, 8}, 0, 2250ms);
+  }
   for (const int node : {0, 1, 2, 3}) nodes[node].reach_store(false);
   memory().stop_list.orders[kFamily].decide(true, {});
-  run(4500ms);
+  run(2500ms);
   for (const Home& home : homes) EXPECT_EQ(home.ending, CloseReason::kBlocked);
 }
 

@@ -13,7 +13,8 @@ constexpr Duration kSilence = 4s;           // a box speaks every 2 s, and faste
 constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not hear
 constexpr Duration kStatusRepeat = 40ms;
 constexpr Duration kTidyEvery = 1s;
-constexpr Duration kLongDeaf = 10s;  // more than a pause of the node, or a slow join, explains
+constexpr Duration kBetweenNews = 50us;  // that is for every box
+constexpr Duration kLongDeaf = 10s;      // more than a pause of the node, or a slow join, explains
 
 }  // namespace
 
@@ -267,8 +268,16 @@ void Sessions::tell_policy(Time now, Session& session) {
 
 void Sessions::advance(Time now) {
   if (now >= tidy_at_) tidy(now);
+  follow_store(now);
   take_answers(now);
   while (Session* session = agenda_.take(now)) attend(now, *session);
+}
+
+// Until a box hears that this node is out of touch, it asks no peer for blocks.
+void Sessions::follow_store(Time now) {
+  if (std::exchange(out_of_touch_, store_.stop_list().stale) == store_.stop_list().stale) return;
+  Time turn = now;
+  for (auto& [viewer, session] : sessions_) report_soon(turn += kBetweenNews, session);
 }
 
 void Sessions::tidy(Time now) {
@@ -347,7 +356,7 @@ void Sessions::attend(Time now, Session& session) {
 }
 
 void Sessions::report_soon(Time now, Session& session) {
-  session.status_at = now;
+  session.status_at = std::min(session.status_at, now);
   agenda_.put_no_later(session, now);
 }
 

@@ -89,6 +89,7 @@ class Sessions {
 
   void take_answers(Time now);
   void tidy(Time now);
+  void follow_store(Time now);
   void attend(Time now, Session& session);
   bool is_shunned(const Session& session) const;
   bool waits_in_vain(const Session& session) const;
@@ -120,6 +121,7 @@ class Sessions {
   std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };
   std::function<bool(TitleId)> shuns_ = [](TitleId) { return false; };
   Time tidy_at_{};
+  bool out_of_touch_ = false;  // as the boxes have been told
 };
 
 }  // namespace kvod::access
