@@ -76,6 +76,38 @@ TEST_F(Pressing, ARewindThatReachesTheStartUnseenDoesNotSaveIt) {
   EXPECT_EQ(home.saves.back(), home.frames.back().second);
 }
 
+TEST_F(Pressing, PlayGoesOnFromTheLastPictureOfAScanThatRanOutInAnOutage) {
+  for (const int speed : {-32, 32}) {
+    Home& home = watching(speed < 0 ? 3600 : kTimeline.frames - 3600);
+    home.box.scan(now, speed);
+    run(600ms);
+    home.line_loss = loses_all;
+    run(7s);
+    const FrameIndex last_picture = home.frames.back().second;
+    home.box.play(now);
+    home.line_loss = {};
+    run(5s);
+    EXPECT_EQ(home.box.state(), State::kPlaying);
+    EXPECT_EQ(home.effects.back().frame, last_picture);
+  }
+}
+
+TEST_F(Pressing, ARewindThatRunsOutInAnOutageEndsIfThatIsShortAndIsInterruptedIfNot) {
+  for (const Duration outage : {6s, 20s}) {
+    Home& home = watching(3600);
+    home.box.scan(now, -32);
+    run(600ms);
+    home.line_loss = loses_all;
+    run(outage);
+    const FrameIndex last_picture = home.frames.back().second;
+    home.line_loss = {};
+    run(5s);
+    EXPECT_EQ(home.box.state(), State::kPlaying);
+    EXPECT_EQ(home.interruptions, outage < 10s ? 0 : 1);
+    EXPECT_EQ(home.effects.back().frame, outage < 10s ? 0 : last_picture);
+  }
+}
+
 TEST_F(Pressing, AScanStartsFromTheSkipBeforeIt) {
   Home& home = watching(3000);
   home.box.skip(now, -60);

@@ -216,10 +216,11 @@ void Playout::scan(Time now) {
   if (next_picture_ <= due && now >= last_picture_at_ + kScanSilence) {
     if (!gap_since_) gap_since_ = now;
     report_gap(now, frame_of(due), 1, course_.picture(due));
-    next_picture_ = due + 1;
+    next_picture_ = std::min(due + 1, last);
     last_picture_at_ = now;
   }
-  if (called_off()) return;
+  // It does not end unseen. If its last picture never comes, that is an interruption.
+  if (gap_since_) return;
   if (course_.speed > 0 && course_.picture_number(now) > last) phase_ = Phase::kEnded;
   if (course_.speed < 0 && next_picture_ > last) {
     stop(now);
@@ -332,8 +333,8 @@ FrameIndex Playout::wanted_from() const {
 void Playout::add_needs(Time now, Duration horizon, Needs& needs) const {
   if (phase_ == Phase::kScanning) {
     // One late picture is still worth having.
-    const int first = std::max(next_picture_, course_.picture_number(now) - 1);
-    course_.add_needs(first, now + horizon, needs);
+    const int late = std::min(course_.picture_number(now) - 1, course_.last_picture());
+    course_.add_needs(std::max(next_picture_, late), now + horizon, needs);
   } else if (phase_ == Phase::kPlaying) {
     const Course course = stall_until_ ? Course{course_.timeline, next_, now} : course_;
     course.add_needs(wanted_from(), now + horizon, needs);
