@@ -6,7 +6,7 @@
 
 **Cause.** Such a node's reports are [tentative](bug-outage-displaces-a-bystander.md) for 5 s, and a tentative report displaced no other screen. A box heard that its node was cut only with its next word, up to 2 s later, and gave each peer 2 s to answer.
 
-**Fix.** A tentative report now displaces what it would by itself, whatever has become of the other seats. With a limit of one that is every older session. A node tells its boxes at once when it loses or finds the store. A box tries its peers half a second apart, once round.
+**Fix.** A tentative report now displaces what it would by itself, whatever has become of the other seats. With a limit of one that is every older session. A node tells its boxes at once when it loses or finds the store. A box tries its peers half a second apart, once round, and gives the one that has been answering a second try.
 
 **Wrong guess.** Earlier runs had the same findings on starved cores, and they were put down to slow saves.
 

@@ -8,6 +8,7 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstAfter = 500ms;  // a change of the store's leader is over by then
 constexpr Duration kEvery = 2s;
 constexpr Duration kNextPeer = 500ms;  // once round, for it may be the store that is down
+constexpr std::size_t kTriesForItsPeer = 2;
 
 }  // namespace
 
@@ -22,7 +23,8 @@ void CheckIn::set_needed(Time now, bool needed) {
 }
 
 void CheckIn::answered() {
-  answered_ = has_peer_ = true;
+  has_peer_ = true;
+  tries_ = 0;
   if (due_ != kNever) due_ = std::max(due_, sent_at_ + kEvery);
 }
 
@@ -30,9 +32,9 @@ void CheckIn::send(Time now, Address own_node, wire::Want want) {
   sent_at_ = now;
   std::vector<Node> peers = hub_.nodes();
   std::erase_if(peers, [&](const Node& peer) { return peer.address == own_node; });
-  due_ = now + (++tries_ < peers.size() ? kNextPeer : kEvery);
+  due_ = now + (++tries_ <= peers.size() ? kNextPeer : kEvery);
   if (peers.empty()) return;
-  if (!std::exchange(answered_, false)) {
+  if (!has_peer_ || tries_ > kTriesForItsPeer) {
     ++turn_;
     leave_peer();
   }

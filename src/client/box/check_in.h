@@ -26,10 +26,9 @@ class CheckIn {
   const Hub& hub_;
   Uplink& uplink_;
   std::uint64_t turn_;
-  bool answered_ = false;
   bool has_peer_ = false;
   std::uint32_t moves_ = 0;
-  std::size_t tries_ = 0;  // since it has been needed
+  std::size_t tries_ = 0;  // since the last answer
   Time sent_at_;
   Time due_ = kNever;
 };

@@ -243,6 +243,44 @@ TEST_F(Household, ABoxSoonFindsTheOnePeerThatIsInTouchWithTheStore) {
   for (const Home& home : homes) EXPECT_EQ(home.ending, CloseReason::kBlocked);
 }
 
+TEST_F(Household, ItsLimitHoldsSoonInAStoreThatWasMadeAnew) {
+  const Home& older = switch_on(0, auth::Terms{0, 1}, 0, 10s);
+  memory().available = false;
+  const Home& newer = switch_on(1, auth::Terms{1, 1}, 0, 5s);
+  memory().lose_sessions();
+  memory().available = true;
+  run(10s);
+  EXPECT_EQ(older.ending, CloseReason::kDisplaced);
+  EXPECT_TRUE(plays(newer));
+}
+
+TEST_F(Household, ABoxStaysWithThePeerThatSpeaksForItThoughAnAnswerIsLost) {
+  Home& home = switch_on(0);
+  nodes[0].reach_store(false);
+  nodes[1].reach_store(false);
+  run(6s);
+  bool has_lost_one = false;
+  home.line_loss = [&](Address peer, ByteView) {
+    return peer == nodes[2].address && !std::exchange(has_lost_one, true);
+  };
+  while (!has_lost_one) run(10ms);
+  memory().stop_list.orders[kFamily].decide(true, {});
+  run(1s);
+  EXPECT_EQ(home.ending, CloseReason::kBlocked);
+}
+
+TEST_F(Household, ALastWordIsKeptByAnyNodeUntilTheStoreIsBack) {
+  Home& home = switch_on(0, {}, 0, 20s);
+  memory().available = false;
+  nodes[0].stopped = true;
+  home.box.close(now);
+  run(10s);
+  memory().available = true;
+  run(3s);
+  EXPECT_EQ(records().at(0).end, SessionEnd::kQuit);
+  EXPECT_NEAR(to_seconds(records().at(0).watched), seen_by(home), 0.1);
+}
+
 TEST_F(Household, ABoxThatDiesAtACutNodeFreesItsPlaceAndOneThatLivesKeepsIt) {
   const Home& oldest = switch_on(1, auth::Terms{0, 2});
   Home& dying = switch_on(0, auth::Terms{1, 2});

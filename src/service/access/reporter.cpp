@@ -101,6 +101,11 @@ void Reporter::keep_up(Time now, Session& session) {
   if (is_new) starting_.push_back(session.report.name.subscriber);
 }
 
+void Reporter::report_afresh(Time now, const Session& session) {
+  Unanswered* entry = session.reported ? enqueue(session.report, now) : nullptr;
+  if (entry != nullptr) entry->needs_confirming = true;
+}
+
 void Reporter::finish(Time now, const Session& session,
                       std::optional<wire::RefusalCode> stopped_by) {
   if (!session.reported) return;
@@ -146,8 +151,7 @@ void Reporter::pass_on(Time now, const auth::Claim& claim, const Title& title,
   store::SessionReport report = by_ticket(claim, title, closing.session(), closing.ticket());
   take_figures(report, boxes_.date(now), title.timeline, ending.tally(), ending.harm());
   report.end = ending.reached_end() ? SessionEnd::kEnd : end_for(ending.stopped_by());
-  // The box gives up in the end, and a node that has had the session does not.
-  if (unanswered_.contains(report.name)) enqueue(report, now + kRepeat);
+  enqueue(report, now + kRepeat);  // the box gives up in the end
   store_.report(report, [this, name = report.name, done = std::move(done)](Time then) {
     unanswered_.erase(name);
     done(then);

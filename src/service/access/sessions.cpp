@@ -273,9 +273,13 @@ void Sessions::advance(Time now) {
   while (Session* session = agenda_.take(now)) attend(now, *session);
 }
 
-// Until a box hears that this node is out of touch, it asks no peer for blocks.
 void Sessions::follow_store(Time now) {
-  if (std::exchange(out_of_touch_, store_.stop_list().stale) == store_.stop_list().stale) return;
+  const store::StopList& list = store_.stop_list();
+  if (std::exchange(stores_found_, list.stores_found) != list.stores_found) {
+    for (const auto& [viewer, session] : sessions_) reporter_.report_afresh(now, session);
+  }
+  // Until a box hears that this node is out of touch, it asks no peer for blocks.
+  if (std::exchange(out_of_touch_, list.stale) == list.stale) return;
   Time turn = now;
   for (auto& [viewer, session] : sessions_) report_soon(turn += kBetweenNews, session);
 }

@@ -121,6 +121,7 @@ class Sessions {
   std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };
   std::function<bool(TitleId)> shuns_ = [](TitleId) { return false; };
   Time tidy_at_{};
+  std::uint32_t stores_found_ = 0;
   bool out_of_touch_ = false;  // as the boxes have been told
 };
 

@@ -32,6 +32,11 @@ class MemoryStore {
   std::map<Viewing, ViewingRecord>& viewings() { return records_; }  // to back up and restore
   const std::map<SessionName, SessionReport>& reports() const { return reports_; }
 
+  void lose_sessions() {
+    households_.clear();
+    ++stop_list.stores_found;
+  }
+
   StopList stop_list;  // a client that is out of reach keeps it as it was
 
  private:

@@ -17,6 +17,7 @@ struct StopList {
   std::map<SubscriberId, Household> displaced;
   bool stale = false;               // the store is out of reach, and may know better
   std::optional<Time> stale_since;  // unless it has never been reached
+  std::uint32_t stores_found = 0;   // a new one knows of no session
 
   bool blocks(SubscriberId subscriber) const {
     const auto found = orders.find(subscriber);

@@ -100,7 +100,7 @@ void StopListFollower::give_back_lost_orders(Client& client) {
     if (std::max(orders.decided, orders.forgotten.value_or(Date{})) < since) continue;
     merge_orders(client, SubscriberId{keys::id_in(key)}, orders);
   }
-  known_name = name;
+  if (std::exchange(known_name, name) != name) ++stores_found_;
 }
 
 std::int64_t StopListFollower::read_all(Client& client) {
@@ -133,7 +133,8 @@ bool StopListFollower::note(const Entry& entry) {
 }
 
 void StopListFollower::replace_list(const std::vector<Entry>& entries, bool stale) {
-  const auto whole = std::make_shared<StopList>(StopList{.stale = stale});
+  const auto whole =
+      std::make_shared<StopList>(StopList{.stale = stale, .stores_found = stores_found_});
   enter(entries, *whole);
   change([whole](StopList& list) { list = std::move(*whole); });
 }

@@ -39,7 +39,8 @@ class StopListFollower {
   std::function<void(const StopList&)> changed_;
   Entries known_;                   // the orders, and the name of the store that they are from
   std::shared_ptr<StopList> list_;  // tasks hold it weakly
-  std::jthread thread_;             // last, so that it ends before the rest is destroyed
+  std::uint32_t stores_found_ = 0;
+  std::jthread thread_;  // last, so that it ends before the rest is destroyed
 };
 
 }  // namespace kvod::store
