@@ -92,6 +92,18 @@ TEST_F(Pressing, PlayGoesOnFromTheLastPictureOfAScanThatRanOutInAnOutage) {
   }
 }
 
+TEST_F(Pressing, AFilmIsNotFinishedByAScanWhoseLastPicturesDidNotCome) {
+  Home& home = watching(kTimeline.frames - 1500);
+  home.box.scan(now, 32);
+  run(600ms);
+  home.line_loss = loses_all;
+  run(5s);
+  EXPECT_FALSE(home.ending);
+  EXPECT_GT(home.lost_frames, 0);
+  home.box.close(now);
+  EXPECT_EQ(home.saves.back(), home.frames.back().second);
+}
+
 TEST_F(Pressing, ARewindThatRunsOutInAnOutageEndsIfThatIsShortAndIsInterruptedIfNot) {
   for (const Duration outage : {6s, 20s}) {
     Home& home = watching(3600);

@@ -220,9 +220,9 @@ void Playout::scan(Time now) {
     last_picture_at_ = now;
   }
   // It does not end unseen. If its last picture never comes, that is an interruption.
-  if (gap_since_) return;
+  if (next_picture_ <= last) return;
   if (course_.speed > 0 && course_.picture_number(now) > last) phase_ = Phase::kEnded;
-  if (course_.speed < 0 && next_picture_ > last) {
+  if (course_.speed < 0) {
     stop(now);
     phase_ = Phase::kRewound;
   }
