@@ -117,7 +117,9 @@ def check_keys(diary: Diary, faults: list[Fault]) -> Findings:
             yield diary.finding("key", sitting.began, "a withdrawn key opened the film")
         elif stale and withdrawn + SOON_S < min(sitting.ended, renewed):
             yield diary.finding("key", withdrawn, "a withdrawn key played on", True)
-        if sitting.reason == "not_allowed" and sitting.told("closed")[0]["frame"] not in [
+        erased = any(verb == "forget" and sitting.opened < done and began < sitting.ended
+                     for verb, began, done in diary.orders)
+        if sitting.reason == "not_allowed" and not erased and sitting.told("closed")[0]["frame"] not in [
                 notice["frame"] for notice in sitting.told("admitted", "saved")]:
             yield diary.finding("key", sitting.ended, "was ended with its place not saved")
         dead = [t for t, key in sitting.tokens[1:] if key == "old"]
