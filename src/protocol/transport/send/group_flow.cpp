@@ -31,6 +31,11 @@ void GroupFlow::add(BlockIndex block, Time leased_until) {
   play_.grant(backlog_.course().stream, leased_until);
 }
 
+SharedRepair& GroupFlow::repair() {
+  if (!repair_) repair_ = std::make_unique<SharedRepair>(hop_, to());
+  return *repair_;
+}
+
 void GroupFlow::prefetch(int step) const {
   if (step == 0) return prefetch_all(*this);
   step == 1 ? prefetch_all(*load_) : backlog_.prefetch();
@@ -117,7 +122,7 @@ void GroupFlow::share_out(Time now, const std::vector<Receiver*>& hearers, std::
   double paid = 0;
   for (Receiver* hearer : hearers) {
     const double part = static_cast<double>(parity) / static_cast<double>(hearers.size());
-    hearer->losses.film += static_cast<double>(shape.packets());
+    hearer->losses.add_film(static_cast<double>(shape.packets()));
     hearer->losses.parity += part;
     if (parity == 0 || hearer->asks.credit_at() > now) continue;
     const double bytes = part * static_cast<double>(shape.payload());

@@ -6,6 +6,7 @@
 #include "protocol/transport/send/backlog.h"
 #include "protocol/transport/send/parity_level.h"
 #include "protocol/transport/send/receiver.h"
+#include "protocol/transport/send/shared_repair.h"
 
 namespace kvod::transport {
 
@@ -33,6 +34,7 @@ class GroupFlow final : public Flow {
   const Backlog& backlog() const { return backlog_; }
   std::shared_ptr<const GroupLoad> load() const { return load_; }
   ParityLevel& parity() { return parity_; }
+  SharedRepair& repair();
 
  private:
   bool is_of_use(Time now, BlockIndex block);
@@ -55,6 +57,7 @@ class GroupFlow final : public Flow {
   double normal_bytes_per_s_ = 0;  // with parity
   Time scheduled_at_;              // when the next train would go if none had been held up
   Time pace_at_;
+  std::unique_ptr<SharedRepair> repair_;  // few groups ever need one
 };
 
 }  // namespace kvod::transport

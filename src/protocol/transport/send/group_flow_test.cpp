@@ -44,8 +44,7 @@ TEST_F(HeldUpNode, ExpectedToFailOverfillsNoQueueWhenEveryTurnIsLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(plant.boxes[1].longest_queue, kQueueBytes), "longest_queue");
 }
 
-// An open bug: there is no multicast resend.
-TEST(SharedLoss, ExpectedToFailAPacketThatAllRidersLostIsSentAgainOnce) {
+TEST(SharedLoss, APacketThatAllRidersLostIsSentAgainOnce) {
   Plant plant(100, 20);
   plant.open(1, -0.3);
   for (ReceiverId box = 1; box <= 20; ++box) plant.ride(1, box, 0);
@@ -53,7 +52,25 @@ TEST(SharedLoss, ExpectedToFailAPacketThatAllRidersLostIsSentAgainOnce) {
   for (ReceiverId box = 1; box <= 20; ++box) ASSERT_TRUE(plant.ask(box, 0, {1}));
   plant.run(200ms);
   const double resent = plant.sender.sent().repair / wire::kMaxPayload;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(resent, 2), "resent");
+  EXPECT_LT(resent, 2);
+  for (const auto& [id, box] : plant.boxes) EXPECT_EQ(box.repaired, 1) << id;
+
+  ASSERT_TRUE(plant.ask(5, 0, {1}));
+  plant.run(200ms);
+  EXPECT_EQ(plant.boxes[5].repaired, 2) << "it lost that too";
+  EXPECT_EQ(plant.boxes[6].repaired, 1);
+}
+
+TEST(SharedLoss, AFewBoxesThatAskAgainAndAgainLoadNoOtherLine) {
+  Plant plant(100, 20);
+  plant.open(1, -0.3);
+  for (ReceiverId box = 1; box <= 20; ++box) plant.ride(1, box, 0);
+  plant.run(770ms);
+  for (int round = 0; round < 10; ++round, plant.run(20ms)) {
+    for (ReceiverId box = 1; box <= 5; ++box) plant.ask(box, 0, {1});
+  }
+  EXPECT_GT(plant.boxes[1].repaired, 0);
+  EXPECT_EQ(plant.boxes[20].repaired, 0);
 }
 
 }  // namespace

@@ -178,7 +178,7 @@ Trains PrivateFlow::cut_film(Time now, std::size_t most) {
   const wire::Shape shape = film_->block().shape();
   Trains trains = film_->cut(most);
   if (film_->left() == 0) {
-    receiver_.losses.film += static_cast<double>(shape.packets());
+    receiver_.losses.add_film(static_cast<double>(shape.packets()));
     starting_ = std::max(starting_ - 1, 0);
     backlog_->pop(now);
   }

@@ -32,6 +32,7 @@ class PrivateFlow final : public Flow {
   bool is_starting(Time now) const { return starting_ > 0 && now < start_until_; }
 
   bool ask(Time now, const wire::BlockName& name, PacketList packets, Time shown_at);
+  void trim_ask(const wire::BlockName& name, Requests::Trim trim) { requests_.trim(name, trim); }
   std::size_t asks_waiting() const { return requests_.size(); }
   void arrived(Time now, const wire::BlockName& name) { requests_.arrived(now, name); }
 

@@ -2,6 +2,15 @@
 
 namespace kvod::transport {
 
+void LossRecord::add_film(double packets) {
+  constexpr double kRemembered = 1'000'000;
+  film += packets;
+  if (film <= kRemembered) return;
+  asked *= kRemembered / film;
+  parity *= kRemembered / film;
+  film = kRemembered;
+}
+
 void Receiver::join(std::shared_ptr<const GroupLoad> group) {
   ++version_;
   groups_.push_back(group->address);

@@ -17,6 +17,8 @@ struct LossRecord {
       0;  // that it has asked for. Whole blocks are asked for after a failure, and do not count
   double parity = 0;  // its part of its groups'
 
+  // Old film fades, or a path that had been sound for weeks would get no repair once it is not.
+  void add_film(double packets);
   double repair_share() const { return capacity::repair_share(asked + parity, film); }
 };
 

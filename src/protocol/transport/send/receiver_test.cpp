@@ -14,5 +14,16 @@ TEST(Receiver, OnTheCoreKeepsNothingOfAGroupThatItHasLeft) {
   EXPECT_EQ(group.use_count(), 1);
 }
 
+TEST(LossRecord, APathThatTurnsLossyAfterWeeksSoonHasRepairLeased) {
+  constexpr double kInASecond = 50'000;  // packets, of a hundred streams
+  LossRecord losses;
+  losses.add_film(kInASecond * 86'400 * 21);
+  for (int second = 0; second < 60; ++second) {
+    losses.add_film(kInASecond);
+    losses.asked += 0.01 * kInASecond;
+  }
+  EXPECT_NEAR(losses.repair_share(), 0.01, 0.001);
+}
+
 }  // namespace
 }  // namespace kvod::transport

@@ -41,6 +41,16 @@ bool Requests::add(Time now, Depot& depot, FlowId flow, Request request) {
   return true;
 }
 
+void Requests::trim(const wire::BlockName& name, Trim trim) {
+  const auto request = std::ranges::find(waiting_, name, &Request::name);
+  if (request == waiting_.end() || has_begun(*request)) return;
+  if (!trim(request->packets)) {
+    waiting_.erase(request);
+  } else if (request->shipment) {
+    request->shipment->select(request->packets);
+  }
+}
+
 void Requests::load(Time now, Depot& depot, FlowId flow, Request& request) {
   wire::BlockRef block = depot.find(now, request.name, flow);
   request.look_at = now + Depot::kLookAgain;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <vector>
 
@@ -25,6 +27,10 @@ class Requests {
 
   // False if too much is waiting already, or the whole block is on its way.
   bool add(Time now, Depot& depot, FlowId flow, Request request);
+  // Strikes packets from the ask for this block, unless it has begun to leave. If that returns
+  // false, nothing is left of it.
+  using Trim = absl::FunctionRef<bool(PacketList&)>;
+  void trim(const wire::BlockName& name, Trim trim);
   std::size_t size() const { return waiting_.size(); }
   void arrived(Time now, const wire::BlockName& name);
 

@@ -108,6 +108,7 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
     if (name.track == Track::kPlay) whole_block = stream->course().timeline.block_length();
     sharers = std::max(sharers, stream->sharers(rider, name.index));
     if (!congested_) stream->note_loss(rider, name.index, packets.size());
+    if (!stream->share_repair(now, rider, name.index, packets)) return true;
   }
   PrivateFlow& flow = flow_of(client, hop_.first_rider_of(id));
   const auto lost = static_cast<double>(packets.size());
@@ -118,7 +119,8 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
   if (flow.asks_waiting() > waiting && !second_source) {
     const Seconds film = lost * wire::kMaxPayload / hop_.stream_bytes();
     asked_ += lost > 0 ? film : whole_block;
-    lost_ += film / static_cast<double>(sharers);
+    // One who has been shed asks for the rest of what was never sent.
+    if (whole_block > 0) lost_ += film / static_cast<double>(sharers);
   }
   if (!congested_) client.receiver.losses.asked += lost;
   return true;

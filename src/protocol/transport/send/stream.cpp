@@ -271,6 +271,26 @@ void Stream::note_loss(sharing::RiderId rider, BlockIndex block, std::size_t pac
   group_->parity().asked(ride.flow.receiver().id(), block, packets);
 }
 
+bool Stream::share_repair(Time now, sharing::RiderId rider, BlockIndex block, PacketList& packets) {
+  if (!around_.hop.to_boxes() || sharers(rider, block) < SharedRepair::kFewestAskers ||
+      !rides_.at(rider).hears_group(now)) {
+    return true;
+  }
+  const wire::BlockName name = course_.name_of(block);
+  SharedRepair& repair = group_->repair();
+  const wire::BlockRef film = around_.depot.source.find(now, name);
+  if (const auto* askers =
+          film ? repair.count(now, film, rider, packets, rides_.size()) : nullptr) {
+    ++around_.depot.counters["repairs_shared"];
+    around_.scheduler.wake(repair);
+    for (auto& [id, ride] : rides_) {
+      if (!askers->contains(id) || !ride.hears_group(now)) continue;
+      ride.flow.trim_ask(name, [&](PacketList& asked) { return repair.trim(now, block, asked); });
+    }
+  }
+  return repair.trim(now, block, packets);
+}
+
 std::size_t Stream::sharers(sharing::RiderId rider, BlockIndex block) const {
   return group_ && rides_.at(rider).multicast.contains(block) ? rides_.size() : 1;
 }

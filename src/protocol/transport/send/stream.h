@@ -50,6 +50,8 @@ class Stream : public Timer {
   // As Backlog::trim.
   bool trim_ask(Time now, sharing::RiderId rider, BlockIndex block, PacketList& packets) const;
   void note_loss(sharing::RiderId rider, BlockIndex block, std::size_t packets);
+  // Strikes from an ask what a crowd has lost, which goes to the group. False if nothing is left.
+  bool share_repair(Time now, sharing::RiderId rider, BlockIndex block, PacketList& packets);
   // About how many were sent the same copy of the block as this rider.
   std::size_t sharers(sharing::RiderId rider, BlockIndex block) const;
   // Adds the blocks that are due to some rider, or next to be.
