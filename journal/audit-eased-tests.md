@@ -26,7 +26,12 @@ A model that had not written them read the changes to tests that nobody had chec
 | The checker's excuses for a start's stall while a command waits, and for film that nodes take to keep | Stand. Without both, and with `kManyRings` at 1, the swarm and 71 of 72 scenarios passed. `long-film-counted-many-times` broke `sharing`. So no seed needed the first excuse or that threshold; real processes were not tried |
 | `busy-boxes`, the audit of real processes, power cuts, other machines and the fuzzer | Still outside `make test` |
 | The audit's excuses for a start's stall and for refusals after a power cut, and its longer `rekey` | Stand, and were not tried without |
-| The dropped rider's bytes, the gatherer's order, the urgent block's 300 ms, the rebooted box's 1.2 s, a block that comes twice, a household's 10 s | Stand, and were not tried as they had been |
+| The dropped rider's bytes | Exact again |
+| A block that comes twice | Still allowed, since a box that joins a group overhears it. The test now also holds each box to one copy of its own |
+| The gatherer's order, and the urgent block's 300 ms | Stand, as the old ones cannot hold: a sender's blocks take turns, and its trains are 14 ms or more apart |
+| A strained node reopens in 7 s, where it took 0.1 s | Stands at a strain of 70%, since opening at once made hubs collapse. The test now also holds an idle node to 1 s |
+| `LinkMeter.DoesNotBlameTheLinkForABusyMachine` | Back, with the same losses, on the echoes of a real link whose two ends run late |
+| The rebooted box's 1.2 s, a household's 10 s | Stand, and were not tried as they had been |
 | The flash sweep | Has its size 0 and its factor of 0.8, on a larger night. The small one was not tried again |
 | ThreadSanitizer's suppressions | Stand. They name only libraries that are not instrumented |
 

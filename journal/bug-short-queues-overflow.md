@@ -9,7 +9,7 @@ And a group that was 14 ms late made up for it with three trains at once, as did
 
 **Fix.** The thread that sends a train stamps when it left. The line sends no more until then, and counts from that time. A group sends trains together only once it is 150 ms behind.
 
-**Still open.** A capture beside a full test run showed turns 40 to 140 ms apart, and then up to 72 packets of three groups at once. Such a node must overfill the queue or fall behind. Trains of a group can also still gather behind a worker.
+**Still open.** A capture beside a full test run showed turns 40 to 140 ms apart, and then up to 72 packets of three groups at once. Such a node must overfill the queue or fall behind: three groups at 6 Mbit/s make 79 KB in 35 ms. Only pacing by the kernel could spread that, and it has not been tried. Trains of a group can also still gather behind a worker.
 
 **Wrong guess.** Reading the clock once the train had been handed over changed nothing, since that is before the worker runs. With no workers the same runs dropped 0.4 to 1%, which gave the cause away.
 

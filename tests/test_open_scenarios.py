@@ -25,6 +25,14 @@ def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path):
     assert report(tmp_path)["control_ms"]["max"] < 20_000
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a box that has just started has no lead")
+def test_nobody_sees_a_node_die_as_boxes_start(tmp_path):
+    for seed in range(1, 5):
+        kvod("simulate", OPEN / "node-dies-as-boxes-start.toml", "--out", tmp_path,
+             *settings(f"seed={seed}"), expect=None)
+        assert report(tmp_path)["stalls"] == 0
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="a link is narrow, or drops film in spells")
 @pytest.mark.parametrize("seed", [820077])
 def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):

@@ -45,6 +45,20 @@ TEST(NarrowLink, RecoversThoughACrowdAsksForEachPacketThatItsGroupLoses) {
   EXPECT_GT(frames_in_5_s(75), frames_in_5_s(17) * 4 / 5);
 }
 
+TEST(NarrowLink, ALoneNodeServesEverybodySoonAfterItHeals) {
+  const Scratch scratch;
+  const Report report = simulate(parse_scenario(R"(
+seed = 13
+duration_s = 50
+cluster = { servers = 4, access_nodes = 1, server_streams = 200, access_streams = 180, synch_buffer_s = 800, box_buffer_s = 4 }
+catalog = { titles = 50, length_s = 3000, bitrate_kbps = 100 }
+fault = [{ at_s = 25, for_s = 10, kind = "narrow", target = "access:0", from = "boxes", share = 0.2 }]
+audience = [{ viewers = 110, arrive_s = [0, 15], start = "spread" }]
+)"),
+                                 scratch.path());
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+}
+
 constexpr std::string_view kBrowsers = R"(
 seed = 1
 duration_s = 60

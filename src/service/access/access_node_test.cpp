@@ -41,6 +41,11 @@ TEST(StrainedNode, TakesNoNewcomerBeforeItIsLateUnlessItsViewersAreFew) {
   EXPECT_EQ(cluster.status().capacity, 300) << "those who are in lose nothing";
   strain(0.7, 7s);
   EXPECT_EQ(cluster.viewer(102, 100).status.granted(), 1);
+
+  strain(0.9, 2s);
+  ASSERT_EQ(cluster.viewer(103, 100).status.refusal(), "the service is busy");
+  strain(0.1, 1s);
+  EXPECT_EQ(cluster.viewer(104, 100).status.granted(), 1) << "with time to spare it opens soon";
 }
 
 TEST_F(Node, NeighborsComeToShareOneMulticast) {

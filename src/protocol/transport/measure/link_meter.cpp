@@ -41,10 +41,12 @@ constexpr Duration kPuzzledAfter = 150ms;  // of loss with no alarm
 constexpr Duration kTrial = 250ms;
 constexpr Duration kTimeToAsk = 400ms;  // for film that was lost
 constexpr double kChanceLosses = 2;     // packets
+constexpr double kDeviations = 4;
 constexpr Duration kRest = 100ms;
 constexpr Duration kLongestStage = 1s;
 constexpr Duration kTrySoon = 400ms;
 constexpr Duration kTryAgain = 3s;
+constexpr Duration kTryNarrowAgain = 1500ms;  // viewers may be waiting for it
 constexpr int kStrikes = 3;
 // A load is tried ahead once it is within a fifth of what has been proved, unless it is tiny.
 constexpr double kNear = 1.25;
@@ -57,6 +59,12 @@ constexpr std::size_t kPeaksFrom = 16;  // witnesses
 constexpr double kLeastStep = 0.05;
 constexpr double kMostStep = 1.6;
 constexpr double kMargin = 0.95;
+// What a load may have leased, with its repair. A capacity of so much sheds nobody.
+constexpr double kLeased = 1.15;
+// A leap may lose this part of what it would if the link were as narrow as before.
+constexpr double kLeapSlack = 0.25;
+// With less padding in it, a trial's losses may be those of a sender that is busy and slow.
+constexpr double kLeastPadding = 0.1;
 
 void blend(double& mean, double value, Seconds elapsed, Seconds over) {
   mean += (value - mean) * -std::expm1(-elapsed / over);
@@ -121,7 +129,7 @@ LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witne
   alarmed_since_ = is_alarmed() ? std::min(alarmed_since_, now) : kNever;
   if (is_alarmed() && (stage_ == Stage::kPadding || is_losing())) confirmed_at_ = now;
   let_lapse(now);
-  weigh_proofs(now);
+  is_narrow() ? weigh_proofs(now) : weigh_trials_ahead(now);
   const bool pads = stage_ == Stage::kPadding && trial_ > sending_;
   const bool full = is_full(now) && (is_narrow() || witnesses >= quorum_);
   if (!pads && (full || is_still_overrun(now))) {
@@ -190,6 +198,7 @@ void LinkMeter::let_lapse(Time now) {
   capacity_ = budget_;
   proved_ = 0;
   proofs_.clear();
+  leaps_ = false;
   enter(now, Stage::kWatching);
 }
 
@@ -204,9 +213,14 @@ void LinkMeter::watch(Time now, std::size_t witnesses) {
   const double peaks = witnesses >= kPeaksFrom ? kPeaks : 0;
   const bool nears = witnesses >= crowd_ && load_ > kTinyLoad &&
                      proved_ < std::min(budget_, std::max(kNear * load_, load_ + peaks));
+  if (leaps_ && !proofs_.empty()) return;
   if (is_narrow() ? passed() >= enough() || (is_losing_much() && !is_tiny()) : !nears) return;
   if (now > hushed_until_ + kTryAgain && hush(now)) return;
-  trial_ = std::min(budget_, next_trial(peaks));
+  // A link that carries what it could not before has changed, and is most likely whole again.
+  leaps_ = is_narrow() && passed() > failed_at_;
+  if (leaps_) proofs_.clear();
+  began_calm_ = kAhead * lost_ <= tolerated_loss() * sending_;
+  trial_ = leaps_ ? enough() : std::min(budget_, next_trial(peaks));
   enter(now, Stage::kPadding);
 }
 
@@ -228,7 +242,7 @@ void LinkMeter::pad(Time now) {
   if (is_alarmed()) return enter(now, Stage::kResting);
   const bool clear = now >= since_ + kTrial && echoes_ >= alarm_ && score_ < kAlertScore;
   if (!clear && now < since_ + kLongestStage) return;
-  if (!clear || !note_proof(now)) try_at_ = now + (is_tiny() ? kTrySoon : kTryAgain);
+  if (!clear || !note_proof(now)) try_at_ = now + (is_narrow() ? kTrySoon : kTryAgain);
   enter(now, Stage::kWatching);
 }
 
@@ -243,6 +257,10 @@ bool LinkMeter::note_proof(Time now) {
   if (is_narrow()) {
     proofs_.push_back({streams, before_, now + kTimeToAsk});
   } else {
+    if (!unweighed_ && began_calm_ && use_.padding - before_.padding > kLeastPadding * film) {
+      unweighed_ = {proved_, before_};
+    }
+    if (unweighed_) unweighed_->stands_at = now + kTimeToAsk;
     proved_ = streams;
   }
   step_ = std::min(2 * step_, kMostStep);
@@ -252,8 +270,7 @@ bool LinkMeter::note_proof(Time now) {
 
 // A policer, or a very short queue, delays nothing. So a trial also fails if it cost film.
 void LinkMeter::weigh_proofs(Time now) {
-  const bool tries = is_narrow() && stage_ == Stage::kPadding;
-  if (!tries && proofs_.empty()) return;
+  if (stage_ != Stage::kPadding && proofs_.empty()) return;
   if (lost_film_since(proofs_.empty() ? before_ : proofs_.front().before)) {
     proofs_.clear();
     // Lines that have turned bad would fail every trial, and the finding must then lapse.
@@ -264,12 +281,42 @@ void LinkMeter::weigh_proofs(Time now) {
   if (proofs_.empty() || now < proofs_.front().stands_at) return;
   proved_ = proofs_.front().streams;
   proofs_.pop_front();
-  capacity_ = proved_ >= enough() ? budget_ : std::max(capacity_, kMargin * proved_);
+  const bool leapt = std::exchange(leaps_, false) && proved_ >= kTrim * trial_;
+  capacity_ = leapt || proved_ >= enough() ? budget_ : std::max(capacity_, kMargin * proved_);
+  if (!is_narrow()) proofs_.clear();
+}
+
+// Lossy lines lose as much between trials, so only loss that comes with each is the link's.
+void LinkMeter::weigh_trials_ahead(Time now) {
+  if (!unweighed_) return;
+  if (!lost_film_since(unweighed_->before)) {
+    if (now < unweighed_->stands_at) return;
+    losing_trials_ = 0;
+    return unweighed_.reset();
+  }
+  proved_ = unweighed_->streams;
+  unweighed_.reset();
+  try_at_ = now + kTimeToAsk + kTrySoon;
+  if (++losing_trials_ == kStrikes) {
+    find_narrow(now, std::max(kCut * proved_, kLeased * load_));
+    back_off(now);
+  }
+  enter(now, Stage::kWatching);
+}
+
+void LinkMeter::find_narrow(Time now, double streams) {
+  capacity_ = std::min(streams, kMargin * trial_);
+  proved_ = std::min(proved_, capacity_);
+  found_with_ = trial_;
+  found_at_ = confirmed_at_ = now;
 }
 
 bool LinkMeter::lost_film_since(const Use& before) const {
-  const Seconds tolerated = tolerated_loss() * (use_.sent - before.sent);
-  return use_.lost - before.lost > tolerated + kChanceLosses * use_.packet;
+  const double slack = leaps_ ? kLeapSlack * (1 - capacity_ / trial_) : 0;
+  const Seconds tolerated = (tolerated_loss() + slack) * (use_.sent - before.sent);
+  // It takes more to find a link narrow than to keep it so.
+  const Seconds noise = is_narrow() ? 0 : kDeviations * std::sqrt(tolerated * use_.packet);
+  return use_.lost - before.lost > tolerated + noise + kChanceLosses * use_.packet;
 }
 
 // A sender that is held to its capacity is slow, and is asked for packets that are on their way.
@@ -288,20 +335,20 @@ void LinkMeter::rest(Time now) {
   if (!gone && now < since_ + (is_losing() ? kTrial : kLongestStage)) return;
   strikes_ = gone ? strikes_ + 1 : 0;
   if (gone && !is_narrow() && strikes_ < kStrikes) return enter(now, Stage::kPadding);
-  if (gone && !is_narrow()) {
-    capacity_ = std::min(std::max(proved_, kNear * load_), kMargin * trial_);
-    found_with_ = trial_;
-    found_at_ = now;
-  }
+  if (gone && !is_narrow()) find_narrow(now, std::max(proved_, kNear * load_));
   back_off(now);
   enter(now, Stage::kWatching);
 }
 
 // A finding that is new is the likeliest to be too low, or over already.
 void LinkMeter::back_off(Time now) {
-  strikes_ = 0;
+  strikes_ = losing_trials_ = 0;
+  unweighed_.reset();
   step_ = kLeastStep;
-  try_at_ = now + (is_tiny() ? kTrySoon : std::clamp((now - found_at_) / 4, kTrySoon, kTryAgain));
+  leaps_ = false;
+  failed_at_ = std::clamp(trial_, capacity_, kAhead * capacity_);
+  try_at_ =
+      now + (is_tiny() ? kTrySoon : std::clamp((now - found_at_) / 4, kTrySoon, kTryNarrowAgain));
 }
 
 // By now repair has swollen what is sent, but what is asked for has not been carried.
@@ -313,7 +360,9 @@ void LinkMeter::cut(Time now) {
   proved_ = capacity_ = std::min(budget_, std::max(1.0, safe));
   found_at_ = now;
   proofs_.clear();
+  trial_ = 0;
   back_off(now);
+  failed_at_ = carried;
   enter(now + queue_, Stage::kWatching);
 }
 

@@ -33,7 +33,7 @@ class UsualDelay {
 // When it does, and repair has risen too, the capacity is cut until the delay is gone. It is raised
 // by what padding has proved with no delay and no loss of film, and the finding lapses unless it is
 // confirmed. Padding also runs ahead of a load that grows, so that a link that was always narrow is
-// found before too many have been admitted.
+// found before too many have been admitted: by delay or by loss that comes and goes with it.
 class LinkMeter {
  public:
   // Seconds of film since the node started.
@@ -93,6 +93,8 @@ class LinkMeter {
   void pad(Time now);
   bool note_proof(Time now);
   void weigh_proofs(Time now);
+  void weigh_trials_ahead(Time now);
+  void find_narrow(Time now, double streams);
   bool lost_film_since(const Use& before) const;
   double tolerated_loss() const;
   void rest(Time now);
@@ -120,8 +122,13 @@ class LinkMeter {
   double trial_ = 0;       // the rate that padding makes up
   double found_with_ = 0;  // the rate at which it was found narrow
   double step_ = 0;
+  double failed_at_ = 0;  // about the least rate that it has lately failed to carry
+  bool leaps_ = false;    // the trial goes the whole way in one step
   std::deque<Proof> proofs_;
-  int strikes_ = 0;  // trials in a row that brought a delay which went with them
+  std::optional<Proof> unweighed_;  // trials ahead of the load, and what was proved before them
+  bool began_calm_ = false;         // the trial, with no more loss than usual
+  int losing_trials_ = 0;           // in a row
+  int strikes_ = 0;                 // trials in a row that brought a delay which went with them
 
   Stage stage_ = Stage::kWatching;
   Time since_;  // older echoes say nothing of this stage

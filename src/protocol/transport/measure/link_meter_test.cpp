@@ -105,13 +105,34 @@ TEST(LinkMeter, AFindingLapsesThoughLinesThatHaveTurnedBadFailEveryTrial) {
   EXPECT_EQ(link.orders.capacity, Link::kBudget);
 }
 
-// An open bug. Only delay starts a finding.
-TEST(LinkMeter, ExpectedToFailFindsALinkThatHasOnlyEverDropped) {
+TEST(LinkMeter, FindsALinkThatHasOnlyEverDropped) {
   Link link;
   link.queues = false;
   link.carries = 500;
   for (link.wanted = 10; link.wanted < 700; link.wanted += 4) link.run(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.orders.capacity, 500), "capacity");
+  EXPECT_THAT(link.orders.capacity, AllOf(Ge(420), Le(500)));
+}
+
+// An open bug. A trial ahead of the load needs a calm link to compare with.
+TEST(LinkMeter, ExpectedToFailFindsALinkThatBeginsToDropUnderItsLoad) {
+  Link link;
+  link.queues = false;
+  link.run(10s);
+  link.carries = 300;
+  link.run(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.orders.capacity, 300), "capacity");
+}
+
+TEST(LinkMeter, ALinkThatCarriedNextToNothingIsWholeSoonAfterItHeals) {
+  for (int narrow_beats = 200; narrow_beats < 280; narrow_beats += 7) {
+    Link link;
+    link.run(10s);
+    link.carries = 20;
+    link.run(narrow_beats * Link::kBeat);
+    link.carries = 1150;
+    link.run(3s);
+    EXPECT_EQ(link.orders.capacity, Link::kBudget) << narrow_beats;
+  }
 }
 
 TEST(LinkMeter, FindsALinkThatWasAlwaysNarrowBeforeTheLoadReachesIt) {

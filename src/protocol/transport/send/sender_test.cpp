@@ -170,6 +170,7 @@ TEST(Sender, AViewerWhoJumpsAgainIsFirstSentWhatItIsAboutToShow) {
     plant.show(1, picture);
     plant.ride(1, 1, 0);
     plant.run(20ms);
+    const Seconds had = plant.sender.sent().total() / plant.hop.stream_bytes();
     plant.sender.finish_showing(plant.now, RiderId{1});
     plant.sender.drop(plant.now, RiderId{1});
     plant.open(2, 100 * kBlock + sharing::kLead);
@@ -177,9 +178,8 @@ TEST(Sender, AViewerWhoJumpsAgainIsFirstSentWhatItIsAboutToShow) {
     plant.ride(2, 1, 100);
     plant.sender.lease_start(plant.now, RiderId{1}, 7, plant.now + 400ms);
     while (!plant.boxes[1].packets.contains(100)) plant.run(1ms);
-    const Traffic& sent = plant.sender.sent();
-    // Each has had a fifth of a second of the old film, or a little more, before its jump.
-    EXPECT_NEAR(sent.repair / plant.hop.stream_bytes(), std::max(0.0, blocks * kBlock - 0.2), 0.1);
+    EXPECT_NEAR(plant.sender.sent().repair / plant.hop.stream_bytes(),
+                std::max(0.0, blocks * kBlock - had), 1e-6);
   }
 }
 
@@ -353,6 +353,7 @@ RC_GTEST_PROP(Sender, SendsEveryRidersBlocksOnceAndKeepsItsBudget, (std::uint64_
       // A box that is joining a group may overhear a block as well.
       RC_ASSERT(std::ranges::count(plant.boxes[box].blocks, block) <=
                 (plant.deaf.contains(box) ? 1 : 2));
+      RC_ASSERT(plant.boxes[box].sent_alone[block] <= 1.001);
     }
   }
 }

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 // A few bad lines, or boxes that lie, must not load the lines of all the others.
 constexpr std::size_t kOneRiderIn = 16;
 constexpr Duration kTalliedFor = 4s;
-constexpr Duration kInFlight = 40ms;
+constexpr Duration kOnItsWay = 40ms;
 // It goes at the speed of play. With more than this waiting, each box's own line is quicker.
 constexpr Duration kLongestWait = 300ms;
 
@@ -49,7 +49,7 @@ Time SharedRepair::queue(Time now, const wire::BlockRef& block, const PacketList
   shipment.select(packets);
   const auto bytes = static_cast<double>(shipment.left() * block->shape().payload());
   done_at_ = std::max({now, pace_at_, done_at_}) + time_for(bytes);
-  return done_at_ + kInFlight;
+  return done_at_ + kOnItsWay;
 }
 
 bool SharedRepair::trim(Time now, BlockIndex block, PacketList& packets) const {

@@ -19,6 +19,7 @@ class Plant final : wire::Network, BlockSource, Sender::Listener {
   struct Box {
     std::map<Address, Time> groups;  // and until when each flows
     std::map<BlockIndex, std::size_t> packets;
+    std::map<BlockIndex, double> sent_alone;  // copies, without repair
     std::map<BlockIndex, Time> whole_at;
     std::vector<BlockIndex> blocks;  // as they became whole, without repair
     std::size_t repaired = 0;        // packets
@@ -81,14 +82,14 @@ class Plant final : wire::Network, BlockSource, Sender::Listener {
     ++trains;
     last_second_.add(now, train.payload_bytes() / hop.stream_bytes());
     busiest_second = std::max(busiest_second, last_second_.sum(now));
-    if (!to.is_multicast()) return deliver(boxes[to.ip], train);
+    if (!to.is_multicast()) return deliver(boxes[to.ip], train, true);
     multicast_at.push_back(now);
     for (auto& [id, box] : boxes) {
-      if (box.groups.contains(to) && now < box.groups[to]) deliver(box, train);
+      if (box.groups.contains(to) && now < box.groups[to]) deliver(box, train, false);
     }
   }
 
-  void deliver(Box& box, const wire::Train& train) const {
+  void deliver(Box& box, const wire::Train& train, bool alone) const {
     const wire::Shape shape = train.block->shape();
     const auto bytes = static_cast<double>(train.packets() * shape.payload());
     box.queue_empty_at = std::max(box.queue_empty_at, now) + to_duration(bytes / hop.line_bytes());
@@ -97,6 +98,8 @@ class Plant final : wire::Network, BlockSource, Sender::Listener {
     if (train.purpose == wire::Purpose::kRepair) box.repaired += train.packets();
     if (train.purpose == wire::Purpose::kRepair || train.purpose == wire::Purpose::kParity) return;
     const BlockIndex block = train.block->name().index;
+    const double copies = bytes / static_cast<double>(shape.packets() * shape.payload());
+    if (alone) box.sent_alone[block] += copies;
     box.packets[block] += train.packets();
     if (box.packets[block] < shape.packets()) return;
     box.packets[block] -= shape.packets();

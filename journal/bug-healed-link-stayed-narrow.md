@@ -1,0 +1,24 @@
+# A lone node's healed link stayed narrow for too long
+
+**Found by:** A model, in simulated evenings 810034 and 820077.
+
+**How it showed.** Viewers were still interrupted over 5 s after the link was whole. Of 42 simulated lone nodes, narrowed to between a fifth and three quarters, 13 broke a promise.
+
+**Causes.**
+
+1. Viewers who had been shed asked for the rest of blocks that were never sent. That counted as loss, at times five times all that was sent, and failed the trials.
+2. The climb took seven trials or more, after a wait of up to 3 s, and one failure began it afresh.
+
+**Fix.** Only a receiver that rides a stream of the film can have lost any of it. A link that passes a rate at which it had failed is tried for all that it needs in one step,
+and that trial may lose a quarter of what it would on the old link. The longest wait is 1.5 s. One of the 42 still breaks a promise.
+
+| Tried | Broke a promise |
+|---|---|
+| The one step alone | 9 or 10 |
+| The one step only after the last trial's losses are in | 14 |
+| The truer loss alone | 14 |
+| Tolerating the loss of all askers, or trying while much is lost | No better |
+
+**Cost.** A link that is still narrow is now and then overrun until its echoes are late, for about 0.1 s. On 41 simulated hubs with a narrow node, frames in gaps were about the same.
+
+**Test.** `NarrowLink.ALoneNodeServesEverybodySoonAfterItHeals` and `LinkMeter.ALinkThatCarriedNextToNothingIsWholeSoonAfterItHeals`.
