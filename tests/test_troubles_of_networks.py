@@ -11,6 +11,7 @@ import pytest
 
 from film_checks import make_small_film
 from harness import wait_until
+from players import hls_url
 from viewing import TITLE, Watcher, sessions
 from walled import Walled
 
@@ -38,6 +39,22 @@ def test_a_server_that_no_access_node_reaches(cluster):
     cluster.assert_lasting("server:0", "cut_off")
     cluster.drop()
     cluster.assert_clears("server:0", "cut_off")
+
+
+def test_a_gateway_that_no_access_node_answers(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 5), "--name", TITLE)
+    nodes = ", ".join(cluster.ip(f"access:{number}") for number in range(2))
+    cluster.drop(f"ip daddr {{ {nodes} }} ip saddr 127.0.0.1 meta l4proto udp")
+    retrying = ["curl", "-sf", "--noproxy", "*", "--retry", "100", "--retry-delay", "1",
+                "--retry-all-errors", "-o", os.devnull, hls_url(cluster, 1)]
+    with subprocess.Popen([*cluster.enter, *retrying]) as player:
+        try:
+            cluster.assert_lasting("gateway:0", "cut_off")
+            cluster.drop()
+            assert player.wait(60) == 0
+        finally:
+            player.kill()
+    cluster.assert_clears("gateway:0", "cut_off")
 
 
 def test_a_server_whose_multicast_is_lost(cluster):

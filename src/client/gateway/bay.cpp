@@ -8,6 +8,7 @@ namespace kvod::gateway {
 namespace {
 
 constexpr Duration kSweepEvery = std::chrono::milliseconds(100);
+constexpr Duration kLongestInquiry = std::chrono::seconds(5);  // every node has been asked by then
 // Pressure takes a second to show a newcomer's cost. A crowd is let in at such a pace that those
 // who come in that second fit in what is kept spare.
 constexpr std::size_t kNewcomersASweep = 15;
@@ -20,6 +21,11 @@ void forward(const Slot& slot, Call call) {
 }
 
 }  // namespace
+
+bool Slot::is_unanswered(Time now) const {
+  return set_top && set_top->box().state() == box::State::kOpening &&
+         set_top->box().title() == nullptr && now > opened_at + kLongestInquiry;
+}
 
 void Slot::tune(const Title& title) {
   forward(*this, [title](Screen& to) { to.tune(title); });
@@ -100,6 +106,7 @@ void Bay::start(Time now, const Opening& opening) {
   Slot& slot = *opening.slot;
   if (slot.abandoned || !provide_box(slot)) return;
   slot.opening = ++openings_;
+  slot.opened_at = now;
   slot.replaced = false;
   // A film that is playing goes on, for this opening may be refused.
   displace_rivals(now, slot, true);
@@ -171,6 +178,7 @@ void Bay::abandon(Time now, Slot& slot) {
 
 void Bay::sweep(Time now) {
   for (const auto& [subscriber, slot] : slots_) {
+    if (slot->is_unanswered(now)) rack_.unanswered_at_ = now;
     if (!slot->set_top || slot->listing || !slot->set_top->box().finished()) continue;
     slot->set_top.reset();
     slot->spent = true;

@@ -20,6 +20,8 @@ struct Slot final : settop::Screen {
         player(std::move(player)),
         strand(std::move(strand)) {}
 
+  bool is_unanswered(Time now) const;
+
   void tune(const Title& title) override;
   void show(const box::FrameRun& run) override;
   void tell(const settop::Notice& notice) override;
@@ -34,9 +36,10 @@ struct Slot final : settop::Screen {
   boost::asio::any_io_executor strand;
   std::optional<settop::SetTop> set_top;
   std::uint64_t opening = 0;  // the number of its last, among those of its bay
-  bool listing = false;       // its box has been asked for the list, and so is not idle
-  bool replaced = false;      // by a newer player on its screen, since it last opened a film
-  bool spent = false;         // its film has stopped, and its box is gone
+  Time opened_at;
+  bool listing = false;   // its box has been asked for the list, and so is not idle
+  bool replaced = false;  // by a newer player on its screen, since it last opened a film
+  bool spent = false;     // its film has stopped, and its box is gone
   bool abandoned = false;
 };
 

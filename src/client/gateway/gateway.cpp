@@ -111,20 +111,21 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   Attachments attachments(cluster, store_reader.get_executor());
   const std::size_t bays = thread_count();
   Rack rack(cluster, bays, incidents);
-  const Services services{cluster,
-                          node,
-                          keys,
-                          library,
-                          attachments,
-                          rack,
-                          sessions,
-                          lobby,
-                          incidents,
-                          connections.get_executor(),
-                          errands.get_executor(),
-                          encoders.get_executor(),
-                          tls.get(),
-                          [&] { return public_troubles(reachability); }};
+  const Services services{
+      cluster,
+      node,
+      keys,
+      library,
+      attachments,
+      rack,
+      sessions,
+      lobby,
+      incidents,
+      connections.get_executor(),
+      errands.get_executor(),
+      encoders.get_executor(),
+      tls.get(),
+      [&] { return joined({public_troubles(reachability), rack.troubles(io::Loop::now())}); }};
   const absl::Cleanup end_connections = [&] {
     for (Workers* workers : {&connections, &errands, &encoders, &store_reader}) workers->halt();
     for (Workers* workers : {&store_reader, &encoders, &errands, &connections}) workers->shutdown();

@@ -19,6 +19,13 @@ void Rack::shut_down() {
 
 Bay& Rack::bay_of(SubscriberId subscriber) { return *bays_[mix(raw(subscriber)) % bays_.size()]; }
 
+Troubles Rack::troubles(Time now) const {
+  if (now - kTroubleLingers > unanswered_at_.load()) return {};
+  return {{"cut_off",
+           "no access node answers its players' openings: if they are running, check its path "
+           "to them"}};
+}
+
 void Rack::note_strain(double pressure, bool short_of_memory) {
   pressure_ = pressure;
   short_of_memory_ = short_of_memory;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/core/directory.h"
+#include "base/core/trouble.h"
 #include "client/box/box.h"
 #include "client/gateway/incidents.h"
 #include "operate/cluster/cluster.h"
@@ -39,6 +40,7 @@ class Rack {
   ~Rack();
 
   Load load() const { return {boxes_, private_boxes_, pressure_, short_of_memory_}; }
+  Troubles troubles(Time now) const;
   void note_strain(double pressure, bool short_of_memory);
   // The part that it still has of the cores that its threads were counted for.
   void note_share_of_cores(double share) { share_of_cores_ = std::min(share, 1.0); }
@@ -62,6 +64,7 @@ class Rack {
   std::atomic<double> pressure_ = 0;
   std::atomic<double> share_of_cores_ = 1;
   std::atomic<bool> short_of_memory_ = false;
+  std::atomic<Time> unanswered_at_ = Time::min();
   mutable std::mutex mutex_;
   std::vector<cluster::Node> access_nodes_;
   std::vector<std::unique_ptr<Bay>> bays_;

@@ -1,0 +1,13 @@
+# `status` passed while a gateway refused every player
+
+**Found by:** A model, as an independent tester.
+
+**How it showed.** A gateway that was cut from the access nodes answered 503 to all players, while `status`, `/health` and the metrics said that all was well.
+
+**Cause.** The cure for a gateway that is cut off looked only at its path to the store.
+
+**Fix.** A gateway reports `cut_off` while an opening has had no answer from any node for 5 s, and for 10 s afterwards. So it says nothing until a player tries: a probe of its own would need a token, and would count at the nodes as a box.
+
+**Cost.** None.
+
+**Test.** `test_a_gateway_that_no_access_node_answers`.
