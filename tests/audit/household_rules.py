@@ -10,6 +10,7 @@ LINGER_S = 4 + SOON_S  # a screen that loses power still counts for 4 s
 CATCH_UP_S = 10  # after the store's return
 ELECTION_S = 5  # from the start of its members to its return
 BOX_PATIENCE_S = 15
+UNREAD = 5  # frames that a reader of /dev/null can lag by
 
 
 def outages(faults: list[Fault]) -> list[tuple[float, float]]:
@@ -108,6 +109,14 @@ def may_lack_a_key(faults: list[Fault], sitting: Sitting) -> bool:
         for t, key in sitting.tokens)
 
 
+def saved_its_last_place(sitting: Sitting) -> bool:
+    """The close names the last frame that was written, and its save the last that was read."""
+    [closed] = sitting.told("closed")
+    return any(notice["frame"] == closed["frame"]
+               or notice["t"] >= closed["t"] and 0 < closed["frame"] - notice["frame"] <= UNREAD
+               for notice in sitting.told("admitted", "saved"))
+
+
 def check_keys(diary: Diary, faults: list[Fault]) -> Findings:
     _, withdrawn = withdrawal(faults)
     for sitting in diary.admitted():
@@ -119,8 +128,7 @@ def check_keys(diary: Diary, faults: list[Fault]) -> Findings:
             yield diary.finding("key", withdrawn, "a withdrawn key played on", True)
         erased = any(verb == "forget" and sitting.opened < done and began < sitting.ended
                      for verb, began, done in diary.orders)
-        if sitting.reason == "not_allowed" and not erased and sitting.told("closed")[0]["frame"] not in [
-                notice["frame"] for notice in sitting.told("admitted", "saved")]:
+        if sitting.reason == "not_allowed" and not erased and not saved_its_last_place(sitting):
             yield diary.finding("key", sitting.ended, "was ended with its place not saved")
         dead = [t for t, key in sitting.tokens[1:] if key == "old"]
         rejections = len(sitting.told("token_rejected"))
