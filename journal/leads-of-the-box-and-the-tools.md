@@ -11,6 +11,7 @@ the core, households, the operator's commands and the package. [The store's and 
 | Reports go in the order of subscribers' numbers | [The limit waited, and high numbers starved](bug-reports-go-in-order-of-number.md) |
 | A change of `no_multicast` is outside a box's allowance | [Restarts without limit](bug-changing-word-on-multicast.md) |
 | `doctor` and a link with no carrier, or a node's own `streams`; `check` and a file that is there twice, or empty facts; units that stay enabled | [Five small faults](bug-small-leads-of-the-tools.md) |
+| A box takes the least of no peers | [It crashed](bug-lone-node-listed-twice.md) |
 | dpkg asks about the cluster file in an upgrade from 1.0.0 | The changelog's step says to keep it. The stock file has not changed since 2.0.0 |
 
 Most of the others had been cured with the bugs beside them, and have their pages in [the list](bugs.md): a pause after an interruption, a late rejection of a token, a bookmark past a shorter master's end,
@@ -21,7 +22,6 @@ a rebooted box's record, scans that were not saved, a control at the film's end,
 | Lead | Why |
 |---|---|
 | With the servers cut off, an expired token waits 15 s | Admission now tests the expiry before it asks any server |
-| A box takes the least of no peers | It needs a hub whose only other ids are all at its node's own address. A cluster file that lists one address twice is refused |
 | `correct` is outside a box's allowance | It only moves the viewer's own course, by a bounded step, and regrouping is paced by itself |
 | A box that is paused for longer than `positions_days` loses its place | That is what the setting says. Closing a paused box is no later act |
 | `drain --remove` counts a dead server | It now counts those that answer |

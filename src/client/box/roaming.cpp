@@ -140,8 +140,10 @@ const Attachment& Roaming::source() const {
 }
 
 Roaming::Cause Roaming::cause(Time now) const {
-  const std::vector<Node>& nodes = hub_.nodes();
-  if (nodes.size() == 1 && nodes.front().address == current_->node().address) return Cause::kNone;
+  const auto is_current = [this](const Node& node) {
+    return node.address == current_->node().address;
+  };
+  if (std::ranges::all_of(hub_.nodes(), is_current)) return Cause::kNone;
   if (current_->failed()) return Cause::kFailure;
   if (current_->sends_away() || current_->full()) return Cause::kSentAway;
   // A box that has only just started has no time to find out whether its node will recover.

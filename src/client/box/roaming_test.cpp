@@ -427,6 +427,21 @@ TEST_F(OneHolder, ANewcomerIsRefusedPromptlyWhileItIsDown) {
   EXPECT_EQ(newcomer.refusal, Refusal::kNoRoom);
 }
 
+// The entry of the node that it has replaced is yet to lapse.
+TEST_F(Field, ALoneNodeThatIsListedTwiceIsNoPeerOfItsOwn) {
+  remove_node(1);
+  remove_node(2);
+  directory.access_nodes[AccessId{9}] = directory.access_nodes.at(AccessId{0});
+  run(2s);
+  const Home& home = watch(options());
+  run(3s);
+  nodes[0].stopped = true;
+  run(2s);
+  nodes[0].stopped = false;
+  run(5s);
+  EXPECT_EQ(home.box.state(), State::kPlaying);
+}
+
 // The node repeats its Status until the box confirms its groups, which is no answer.
 using DeafNode = Field;
 TEST_F(DeafNode, IsLeftSoonByABoxThatWasAboutToShare) {
