@@ -110,6 +110,27 @@ TEST_F(Household, ATokenOfANewBillingKeyIsTakenThoughItsClaimIsTheSame) {
                              testing::Field(&store::SessionReport::end, SessionEnd::kNotAllowed)));
 }
 
+TEST_F(Household, ARenewalThatCrossesTheOldKeysWithdrawalLeavesATrueRecord) {
+  auth::rotate(keys.billing);
+  Node& node = add_node("apart");
+  run(500ms);
+  Options its = options(3);
+  const auth::Claim claim{kFamily, auth::WallTime(24h)};
+  its.token = auth::Token::issue(keys.billing.previous.value(), claim).to_string();
+  Home& home = watch(its);
+  run(3s);
+  home.line_loss = loses_all;
+  node.logic->drop_previous_billing_key(now);
+  while (node.status().sessions > 0) run(10ms);
+  home.box.renew_token(auth::Token::issue(keys, claim).to_string());
+  home.line_loss = {};
+  run(10s);
+  ASSERT_EQ(home.box.state(), State::kPlaying);
+  home.box.close(now);
+  run(3s);
+  EXPECT_EQ(records().at(0).end, SessionEnd::kQuit);
+}
+
 TEST_F(Household, ABoxWhoseTokenEveryNodeRejectsSaysSo) {
   const Home& home = switch_on(0);
   auth::rotate(keys.billing);

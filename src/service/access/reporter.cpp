@@ -109,8 +109,10 @@ void Reporter::report_afresh(Time now, const Session& session) {
 void Reporter::finish(Time now, const Session& session,
                       std::optional<wire::RefusalCode> stopped_by) {
   if (!session.reported) return;
-  // What has displaced it may be the same box, rebooted. One that is alive will say so itself.
-  const bool stopped = stopped_by && *stopped_by != wire::DISPLACED;
+  // What has displaced it may be the same box, rebooted, and it may have a token of the new key by
+  // now. One that has stopped will say so itself.
+  const bool stopped =
+      stopped_by && *stopped_by != wire::DISPLACED && *stopped_by != wire::KEY_WITHDRAWN;
   store::SessionReport report = session.report;
   report.end = stopped ? end_for(*stopped_by) : SessionEnd::kLost;
   const bool long_silent = now >= session.heard + 2 * kTimeToTurnUp;
