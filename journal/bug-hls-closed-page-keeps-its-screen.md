@@ -6,9 +6,13 @@
 
 **Fix.** Film comes at the speed of play, so a player nearly always has a request waiting, which is given up when its page goes. A paused player gives up none. So 10 s after that, with no other request, the viewing ends.
 
-**Still open.** A player whose buffer is full has no request waiting, and leaves no sign. Ending every quiet viewing would cure that, but a paused viewer would then come back as the household's newest screen, displace another, and could find the gateway full.
-`test_a_player_that_leaves_with_a_full_buffer_frees_its_screen` is expected to fail.
+**With a full buffer** a player has no request waiting, and leaves no sign. Ending every quiet viewing would cure that, but a paused viewer would then come back as the household's newest screen, displace another, and could find the gateway full.
+So the playlist asks for content steering, with one pathway. hls.js then reads a small manifest every 4 s, even in a pause, and 20 s after the last it has gone.
+The test is `test_a_page_with_a_full_buffer_keeps_its_screen_until_it_is_closed` in tests/test_hls.py.
 
-**Cost.** None.
+**Still open.** A player that ignores steering, as Chromium's own does on another site's page. Its paused and its closed page send the same, which is nothing.
+`test_a_player_that_ignores_steering_and_leaves_with_a_full_buffer_frees_its_screen` is expected to fail.
+
+**Cost.** One more request every 4 s from such a player. A paused tab that its browser freezes loses its viewing after 20 s, and begins it again when it plays.
 
 **Test.** `test_a_player_that_gives_up_a_request_has_left_though_a_connection_stays` in tests/test_viewings.py.

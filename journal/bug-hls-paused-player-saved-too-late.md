@@ -19,7 +19,9 @@ Three more cases had the same cause, and follow the same rule now:
 **What did not work.** I looked for a request that only a playing player makes. Sound, subtitles and keys are all fetched by the length of the buffer.
 Filling the buffer at once would make each later request a proof of play, but film comes at the speed of play.
 
-**Still open.** A player that fetches the last segment in a pause counts as having finished. Refusing that would leave every such film unfinished.
+**Still open, and no server can cure it.** Take two viewers who open a film together. One plays, and the other pauses at once. Film comes at the speed of play, so until a buffer is full their requests are the same, and come at the same times.
+If both then leave, any rule saves them alike: the one early or the other late, by up to a buffer. If the film ends within that buffer, any rule finishes both or neither, and neither would leave every such film unfinished.
+Steering's requests tell only that a player is there. Sending a whole buffer at once would tell the two apart, and would cost every start 82 s of film on a stream of its own.
 A player that is set to hold more than its default can be saved late by the difference.
 
 **Cost.** With no CMCD a resume is early by up to 6 s in FFmpeg, 35 s in VLC, 82 s in a browser at 6 Mbit/s, and 160 MiB of film in mpv. It used to be about 3 s.

@@ -13,4 +13,6 @@ Even then nothing counts until it has surely played, since a paused player comes
 
 **Test.** `ARewindAfterABreakIsSavedOnceThePlayerHasPlayed` and `APlayerThatComesBackInAPauseSavesNothingUntilItPlays` in src/client/gateway/hls/viewing_test.cpp.
 
-**Still open.** With no CMCD, a player that comes back in a pause is saved at once, and so can replace an earlier place of another screen. A tester, a model, showed it with a scripted player. No cure has been tried.
+**With no CMCD, too.** Such a player was at first saved as soon as it came back, and so replaced an earlier place of another screen, as a tester, a model, showed with a scripted player.
+It now waits as well, unless nobody has saved since its viewing began. For one buffer's length after a break, its place stays as it was.
+The test is `APlayerWithNoReportsThatComesBackSavesNothingUntilItHasSurelyPlayed`.

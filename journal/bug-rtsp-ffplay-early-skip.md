@@ -12,4 +12,10 @@
 
 **Test.** `test_a_skip_counts_from_the_resumed_place_on_ffmpegs_clock` in tests/test_viewings.py.
 
-**Still open.** An independent tester, a model, found that this fix takes `-ss` for a skip when FFmpeg is told to probe for longer, as by `-fpsprobesize 60`.
+**That broke `-ss` after a longer probe**, as with `-fpsprobesize 60`, which an independent tester, a model, found. FFmpeg answers while it probes, too.
+But `-ss` is added to the first timestamp and a skip to a running clock. So in the first 12 s, a target that is a whole number of seconds from that timestamp is `-ss`. One early skip in 500 is taken for it (planned).
+
+The same reading showed that FFmpeg's targets are timestamps, 0.2 s more than the film's time. With a key frame in between, `-ss 10` began two frames late. That is now taken off.
+
+**Still open.** A fraction in `-ss` after such a probe. Its requests are those of a skip, byte for byte, and come at the same moment. No clock serves both: with the film's own, `-ss` counts from the resumed place, and a leap after the first frame would end `ffmpeg -t` at once.
+`test_ffmpeg_starts_where_it_is_told_after_a_long_probe` in tests/test_rtsp.py has both cases.

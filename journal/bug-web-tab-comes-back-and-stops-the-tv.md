@@ -8,7 +8,7 @@
 
 **Fix.** It gives way too if its film has left the list of unfinished ones but is still on offer, or if as many other films have moved as the household has screens.
 
-**Cost.** One more list is read for each admission. After a break of over 10 s, a tab may pause though the other screen has stopped again.
+**Cost.** After a break of over 10 s, a tab may pause though the other screen has stopped again.
 A tab whose only acknowledged place is frame 0 cannot tell that its film was finished, and a screen that has saved nothing yet is not noticed.
 
 **Test.** `test_a_tab_that_was_cut_off_gives_way_to_another_film_or_to_its_own_end` in tests/test_web_faults.py.

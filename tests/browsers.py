@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import time
 
@@ -11,6 +12,7 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from harness import ROOT, wait_until
+from players import frozen
 from viewing import BITS, FPS
 
 
@@ -23,6 +25,33 @@ def chromium(*flags):
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
     return webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
+
+
+def descendants(ancestor):
+    parents = {}
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError), open(f"/proc/{pid}/stat", "rb") as stat:
+            parents[int(pid)] = int(stat.read().rsplit(b")", 1)[1].split()[1])
+    family = [ancestor]
+    for member in family:
+        family += [pid for pid, parent in parents.items() if parent == member]
+    return family[1:]
+
+
+@contextlib.contextmanager
+def asleep(driver):
+    """As when a laptop's lid is closed."""
+    def tell(number):
+        for pid in browser:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    browser = descendants(driver.service.process.pid)
+    tell(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        tell(signal.SIGCONT)
 
 
 # The number in the picture and the frame that the page believes it shows, read in one step.
@@ -108,6 +137,23 @@ class Page:
             return self.frame() == before and [before]
 
         return wait_until(settled)[0]
+
+    @contextlib.contextmanager
+    def in_a_gap(self, cluster):
+        """Stops the access nodes under a moving picture. A busy browser falls behind, and while its
+        box waits for it an outage costs no film. The page then says so, and it is done again."""
+        for _ in range(8):
+            before = self.frame()
+            wait_until(lambda: self.frame() > before + FPS)
+            gaps = len(self.all("#notices .gap"))
+            with frozen(cluster, "access"):
+                wait_until(lambda: len(self.all("#notices .gap")) > gaps
+                           or self.text("#state") == ["No service"])
+                if len(self.all("#notices .gap")) > gaps:
+                    yield
+                    return
+            wait_until(lambda: self.text("#state") == [""])
+        raise AssertionError("the page never kept up with its film")
 
     def all_in_view(self):
         return self.driver.execute_script("""

@@ -41,9 +41,9 @@ def gateway_log(cluster):
     return Path(cluster.nodes["gateway:0"]["log"]).read_text()
 
 
-def save_place(cluster, subscriber, frame):
+def save_place(cluster, subscriber, frame, *flags):
     """Returns the frame that was saved, which is a little later."""
-    watcher = Watcher(cluster, subscriber, Path(os.devnull), "--start", frame)
+    watcher = Watcher(cluster, subscriber, Path(os.devnull), "--start", frame, *flags)
     watcher.await_notice("saved")  # there is no place before the first picture
     watcher.press("pause", "paused")
     watcher.quit()

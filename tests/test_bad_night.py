@@ -99,8 +99,9 @@ def test_a_restore_blanks_nobody_and_keeps_what_happened_since(machines, tmp_pat
     machines.switch_off("server:0")  # which must remember through a restart too
     machines.switch_on("server:0")
 
-    wait_until(lambda: machines.kvod("status", expect=None).stdout.count("kvod restore FILE") == 5)
-    wait_until(lambda: faults(machines) == {node: {"catalog_lost"} for node in STREAMING})
+    wait_until(lambda: machines.kvod("status", expect=None).stdout.count("kvod restore FILE") == 6)
+    wait_until(lambda: faults(machines) == {
+        node: {"catalog_lost"} for node in (*STREAMING, "gateway:0")})
     assert "lost its catalog" in machines.kvod("backup", tmp_path / "backup", expect=1).stderr
     early = machines.spawn("watch", TITLE, "--subscriber", 2, "--json", "--output", os.devnull,
                            stdin=subprocess.PIPE, stderr=subprocess.PIPE)

@@ -118,6 +118,12 @@ def test_the_key_in_use_is_neither_rotated_away_nor_dropped(tmp_path):
 
 def test_the_previous_key_is_kept_for_a_silent_node_and_for_a_gateway(tmp_path):
     with Machines(tmp_path / "state") as machines:
+        own_files = tmp_path / "gateway"
+        own_files.mkdir()
+        for name in "cluster.toml", "keys.toml":
+            shutil.copy(machines.folder / name, own_files)
+        machines.switch_off("gateway:0")
+        machines.spawn("gateway", "--id", 0, "--cluster", own_files)
         machines.kvod("keys", "--rotate")
         restarted = [*MEMBERS, *STREAMING[:-1]]
         machines.switch_off(*restarted)
@@ -127,9 +133,9 @@ def test_the_previous_key_is_kept_for_a_silent_node_and_for_a_gateway(tmp_path):
         refusal = machines.kvod("keys", "--drop-previous", "--force", expect=1).stderr
         assert "gateway:0" in refusal and "access:1" not in refusal
 
-        machines.switch_off("gateway:0")
-        machines.switch_on("gateway:0")
-        wait_until(lambda: machines.status("gateway:0")["healthy"])
+        shutil.copy(machines.folder / "keys.toml", own_files)
+        wait_until(lambda: "gateway:0" not in machines.kvod("keys", "--drop-previous",
+                                                            expect=1).stderr)
         assert "access:1" in machines.kvod("keys", "--drop-previous", expect=1).stderr
         machines.switch_off("access:1")
         machines.kvod("keys", "--drop-previous", "--force")

@@ -120,11 +120,6 @@ def test_a_head_request_leaves_nothing_on_a_kept_connection(cluster):
         assert b"Connection: close" in peer.recv(1000)
 
 
-class LastFrameUnseen(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=LastFrameUnseen, reason="over RTSP nothing follows the last frame")
 def test_players_show_every_frame_of_ingests_own_encoding(cluster, tmp_path):
     """The other tests' films are kept as they are."""
     ffmpeg("-i", counter_film(), "-t", 4, "-c:v", "mpeg4", "-q:v", 4, "-c:a", "mp2",
@@ -133,8 +128,6 @@ def test_players_show_every_frame_of_ingests_own_encoding(cluster, tmp_path):
     url = hls_url(cluster, 7, title="old")
     wait_until(lambda: Fetcher(url).status == 200)
     assert decode_numbers("-i", url) == list(range(4 * FPS))
-    url = rtsp_url(cluster, 8, title="old")
-    seen = decode_numbers("-rtsp_transport", "tcp", "-i", url)
-    if seen in (list(range(4 * FPS - 1)), list(range(4 * FPS - 2))):
-        raise LastFrameUnseen
-    assert seen == list(range(4 * FPS))
+    for subscriber, transport in (8, "tcp"), (9, "udp"):
+        url = rtsp_url(cluster, subscriber, title="old")
+        assert decode_numbers("-rtsp_transport", transport, "-i", url) == list(range(4 * FPS))

@@ -14,7 +14,8 @@ import pytest
 
 from browsers import READ_PITCH, chromium, hls_js_in_chromium
 from harness import wait_until
-from players import Fetcher, frames_from_vlc, hls_url, restart_gateway, save_place, saved_place
+from players import (Fetcher, frames_from_vlc, hls_url, records_of, restart_gateway, save_place,
+                     saved_place)
 from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, TONES_HZ, Watcher, decode_numbers,
                      ingest_counter_film, numbers_in, runs_of, sessions, share_a_stream, token)
 
@@ -152,6 +153,17 @@ def test_a_page_that_is_closed_in_play_frees_its_screen_and_is_saved_no_later(cl
     hls_js.driver.get("about:blank")
     wait_until(lambda: not sessions_of(cluster, 12), 40)
     assert 47 <= saved_place(cluster, 12) / FPS <= paused_at
+
+
+def test_a_page_with_a_full_buffer_keeps_its_screen_until_it_is_closed(cluster, hls_js):
+    hls_js.play(hls_url(cluster, 14) + "&start=48", maxMaxBufferLength=4)
+    hls_js.watch_past(49 * FPS)
+    hls_js.run("video.pause(); window.heartbeats = 0;"
+               "hls.on(Hls.Events.STEERING_MANIFEST_LOADED, () => ++heartbeats)")
+    wait_until(lambda: hls_js.run("return heartbeats") > 5, 90)
+    assert sessions_of(cluster, 14) and not records_of(cluster, 14)
+    hls_js.driver.get("about:blank")
+    wait_until(lambda: not sessions_of(cluster, 14))
 
 
 def test_segments_join_without_a_seam_and_key_frames_stand_alone(cluster, tmp_path):

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from film_checks import make_small_film
 from harness import Cluster, kvod, wait_until, write_cluster_file
+from players import CableBox, rtsp_url
 from viewing import token
 
 VIEWERS = 4
@@ -36,7 +37,7 @@ class Viewer:
 
 def restart_one_at_a_time(cluster):
     cluster.kvod("drain", "--all", "--restart", "--timeout-s", 60)
-    for node in "store:0", "store:1", "store:2", "gateway:0":
+    for node in "store:0", "store:1", "store:2":
         old = cluster.pid(node)
         cluster.signal(node, signal.SIGTERM)
         wait_until(lambda: not Path(f"/proc/{old}").exists())
@@ -51,6 +52,8 @@ def test_both_keys_change_with_nobody_thrown_out(tmp_path):
         cluster.kvod("ingest", film)
         viewers = [Viewer(cluster, number) for number in range(1, VIEWERS + 1)]
         assert all(viewer.is_admitted() for viewer in viewers)
+        box = CableBox(rtsp_url(cluster, 7, title="film")).__enter__()
+        assert box.ask("PLAY") == 200
         old_token = token(cluster, 9)
         old_password = {"Authorization": "Bearer " + token(cluster, "--admin")}
         leaked = tmp_path / "leaked"
@@ -76,6 +79,12 @@ def test_both_keys_change_with_nobody_thrown_out(tmp_path):
             viewer.process.stdin.flush()
             wait_until(lambda: len(viewer.told("bookmarked")) > saves)
             assert moves >= 2 and viewer.told("stall", "gap", "refused", "closed") == []
+        assert box.ask("PLAY", Range="npt=500-") == 200 and not box.ended
+        bearer = {"Authorization": f"Bearer {token(cluster, 6)}"}
+        assert cluster.http("gateway:0", "/api/titles", headers=bearer)[0] == 200
+        cluster.kvod("subscriber", "block", 6)
+        wait_until(lambda: cluster.http("gateway:0", "/api/titles", headers=bearer)[0] == 403)
+        assert cluster.http("gateway:0", "/api/console", headers=old_password)[0] == 401
         assert cluster.http("access:0", "/status", headers=old_password)[0] == 401
         thief = json.loads(kvod("status", "--json", "--cluster", leaked, expect=1).stdout)
         assert [node["node"] for node in thief["nodes"] if node["healthy"]] == ["gateway:0"]

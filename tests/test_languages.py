@@ -1,5 +1,7 @@
 """A master with B-frames, Dolby sound, subtitles and a poster, in each player."""
 
+import time
+
 import pytest
 from pytest import approx
 from selenium.webdriver.support.select import Select
@@ -7,7 +9,7 @@ from selenium.webdriver.support.select import Select
 from browsers import READ_PITCH, RECORD_PITCH, Page, chromium, hls_js_in_chromium
 from film_checks import ffmpeg
 from harness import wait_until
-from players import Fetcher, frames_from_vlc, hls_url, rtsp_url, save_place
+from players import Fetcher, frames_from_vlc, frozen, hls_url, rtsp_url, save_place
 from viewing import COUNTER_GRAPH, FPS, TITLE, TONES_HZ, decode_numbers, runs_of, token
 
 FRAMES = 30 * FPS
@@ -57,6 +59,19 @@ def test_the_page_shows_the_poster_and_every_frame_in_order(cluster, page):
     assert runs_of(page.shown())[-1] == range(FRAMES - 68, FRAMES - 1)
 
 
+def test_the_page_skips_no_frame_after_the_gateway_has_stood_still(cluster, page):
+    page.open_film(token(cluster, 15), ".start")
+    for _ in range(2):
+        before = page.frame()
+        wait_until(lambda: page.frame() > before + FPS)
+        with frozen(cluster, "gateway"):
+            page.says("Buffering")
+            time.sleep(3)
+            before = page.frame()
+        wait_until(lambda: page.frame() > before + 5)
+    assert len(runs_of([frame for frame in page.shown() if frame > 0])) == 1
+
+
 def test_the_page_plays_each_language_and_its_subtitles(cluster, page):
     page.open_film(token(cluster, 2), ".start")
     page.driver.execute_script(RECORD_PITCH)
@@ -103,6 +118,10 @@ def test_without_https_the_page_resumes_in_the_browsers_own_player(cluster, page
     wait_until(lambda: video.get_property("currentTime") > place / FPS + 1)
     page.shoot("plain")
     assert page.driver.execute_script("return plain.played.start(0)") == approx(place / FPS, abs=1)
+    assert page.driver.execute_script("return [...plain.textTracks].map(({label}) => label)") == [
+        "English", "French", "English (forced)"]
+    assert wait_until(lambda: page.driver.execute_script(
+        "return [...plain.textTracks[2].cues ?? []].map(({text}) => text)")) == ["EXIT"]
 
 
 class ClockAhead(Exception):

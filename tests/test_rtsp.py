@@ -197,6 +197,16 @@ def test_refusals(cluster, url):
         assert box.ask("PLAY", CSeq="one") == 400
 
 
+def test_a_film_is_described_only_to_those_who_may_watch_it(cluster, url):
+    limited = CableBox(f"{url.split('?')[0]}?token={token(cluster, 102, '--allow', 'sport')}")
+    assert limited.ask("DESCRIBE") == 403 and "does not allow" in limited.phrase
+    blocked = CableBox(rtsp_url(cluster, 102))
+    assert blocked.ask("DESCRIBE") == 200
+    cluster.kvod("subscriber", "block", 102)
+    wait_until(lambda: blocked.ask("DESCRIBE") == 403, 20)
+    assert "blocked" in blocked.phrase
+
+
 def test_keeps_to_the_letter_of_the_protocol(url):
     with CableBox(url) as box, CableBox(url) as other:
         assert box.headers["Session"] != other.headers["Session"]
@@ -252,14 +262,17 @@ class TakenForASkip(Exception):
     pass
 
 
-@pytest.mark.xfail(raises=TakenForASkip, reason="an answer during the probe is taken for its end")
-def test_ffmpeg_starts_where_it_is_told_after_a_long_probe(cluster, url):
+@pytest.mark.parametrize("start", [10, pytest.param(10.48, marks=pytest.mark.xfail(
+    raises=TakenForASkip, reason="its requests are those of a skip"))])
+def test_ffmpeg_starts_where_it_is_told_after_a_long_probe(cluster, url, start):
     save_place(cluster, PLAYER, 1507)
-    subprocess.run(["ffmpeg", "-nostdin", "-v", "quiet", "-rtsp_transport", "tcp", "-fpsprobesize",
-                    "100", "-ss", "10", "-i", url, "-t", "2", "-f", "null", "-"], timeout=120)
-    wait_until(lambda: not sessions(cluster))
-    if saved_place(cluster, PLAYER) > 1507 + 9 * FPS:
+    seen = numbers_in(subprocess.check_output(
+        ["ffmpeg", "-nostdin", "-v", "quiet", "-rtsp_transport", "tcp", "-fpsprobesize", "60",
+         "-ss", str(start), "-i", url, "-vf", COUNTER_FILTER, "-frames", "1", "-f", "rawvideo",
+         "-"], timeout=120))
+    if seen[0] > 1507:
         raise TakenForASkip
+    assert seen == [start * FPS]
 
 
 def test_a_player_that_opens_at_0_unasked_leaves_the_saved_place_for_a_while(cluster, url):

@@ -149,7 +149,7 @@ def test_a_household_shares_its_place_and_is_forgotten_while_it_watches(cluster)
     assert FILM in cluster.kvod("subscriber", "show", 4).stdout
 
     assert cluster.json("subscriber", "forget", 4)["records_erased"] == 2
-    second.ends(1)
+    assert "erased" in second.ends(1)["text"]
     time.sleep(5)
     assert cluster.json("subscriber", "show", 4)["positions"] == []
     assert records(cluster, "--subscriber", 4) == []

@@ -1,15 +1,17 @@
 """Servers that are removed, drains that are undone, and store members that move."""
 
+import http.client
 import ipaddress
+import json
 import os
 import signal
 from pathlib import Path
 
 import pytest
 
-from film_checks import make_small_film
+from film_checks import ffmpeg, make_small_film
 from harness import Cluster, wait_until
-from viewing import TITLE, Watcher, ingest_counter_film, sessions
+from viewing import TITLE, Watcher, ingest_counter_film, sessions, token
 
 
 @pytest.fixture(scope="module")
@@ -97,3 +99,25 @@ def test_a_store_member_moves_while_viewers_save(cluster):
         assert "store:0 is down" in cluster.kvod("store", "replace", 1, old, expect=1).stderr
     finally:
         cluster.signal("store:0", signal.SIGCONT)
+
+
+def test_a_gateway_follows_every_member_to_its_new_address(tmp_path):
+    ffmpeg("-f", "lavfi", "-i", "color=s=20x30", "-frames", 1, tmp_path / "poster.png")
+    (tmp_path / "film.toml").write_text('poster = "poster.png"\n')
+    with Cluster(tmp_path / "cluster") as cluster:
+        cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 5))
+        for number in range(3):
+            old = cluster.nodes[f"store:{number}"]["address"].split(":")[0]
+            cluster.kvod("store", "replace", number, ipaddress.ip_address(old) + 10)
+            wait_until(lambda: (cluster.folder / f"store-{number}/etcd.damaged").exists())
+            cluster.wait_until_healthy()
+        admin = {"Authorization": f"Bearer {token(cluster, '--admin')}"}
+
+        def ask(path):
+            return json.loads(cluster.http("gateway:0", path, headers=admin)[1])
+
+        [title] = ask("/api/titles")["titles"]
+        site = http.client.HTTPConnection(cluster.nodes["gateway:0"]["second_address"], timeout=60)
+        site.request("GET", f"/poster?title=film&checksum={title['poster']}")
+        assert site.getresponse().status == 200
+        wait_until(lambda: ask("/api/console")["healthy"])

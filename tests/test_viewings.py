@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from film_checks import ffmpeg, ffprobe, make_film
+from film_checks import ffmpeg, ffprobe, make_film, make_small_film
 from harness import wait_until
 from players import (CableBox, Fetcher, Libavformat, PageSocket, connect, frozen, hls_url,
                      records_of, restart_gateway, rtsp_url, save_place, stored_place, unplug)
@@ -50,6 +50,14 @@ def test_an_hls_record_counts_what_was_given_and_says_that_the_film_was_finished
     [record] = wait_until(lambda: records_of(cluster, 2))
     assert (record["watched_s"], record["reason"]) == (pytest.approx(4.8), "end")
     wait_until(lambda: not stored_place(cluster, 2))
+
+
+def test_an_hls_player_that_goes_straight_on_to_another_film_has_finished_the_first(cluster):
+    player = Fetcher(hls_url(cluster, 71) + "&start=116")
+    player.read(*segments(range(LAST - 3, LAST + 1)))
+    assert Fetcher(hls_url(cluster, 71) + "&start=0").status == 200
+    assert wait_until(lambda: records_of(cluster, 71))[0]["reason"] == "end"
+    wait_until(lambda: not stored_place(cluster, 71))
 
 
 def test_hls_goes_on_with_its_own_film_through_a_replacement_a_rename_and_a_restart(
@@ -320,19 +328,49 @@ def test_a_player_that_gives_up_a_request_has_left_though_a_connection_stays(clu
     cluster.wait_until_healthy()
 
 
-class CutOff(Exception):
+def test_a_token_with_a_line_feed_leaves_the_playlist_whole(cluster):
+    assert Fetcher(hls_url(cluster, 69) + "%0A").read("0-0.ts")
+
+
+def test_a_player_that_outlasts_a_frozen_gateway_does_not_undo_a_later_place(cluster):
+    other = token(cluster, 70, "--screens", 2, "--screen", 1)
+    own = token(cluster, 70, "--screens", 2)
+    with CableBox(f"{rtsp_url(cluster, 70).split('?')[0]}?token={own}") as box:
+        assert box.ask("PLAY", Range="npt=24-") == 200
+        box.watch(1)
+        with frozen(cluster, "gateway"):
+            time.sleep(3)
+            place = save_place(cluster, 70, 2507, "--token", other)
+        wait_until(lambda: box.ask("GET_PARAMETER", "position") and float(box.body[9:]) > 28)
+        restart_gateway(cluster)  # which waits for its last saves
+    assert stored_place(cluster, 70) == place
+
+
+class NoSuchTitle(Exception):
     pass
 
 
-@pytest.mark.xfail(raises=CutOff, strict=True, reason="a gateway reads its keys only at its start")
-def test_an_rtsp_player_outlasts_the_restart_that_a_change_of_keys_needs(cluster):
-    with CableBox(rtsp_url(cluster, 69)) as box:
+@pytest.mark.parametrize("subscriber, change", [
+    (72, ["retire"]), pytest.param(73, ["rename", "another"], marks=pytest.mark.xfail(
+        raises=NoSuchTitle, strict=True, reason="an RTSP player brings back only its URL"))],
+    ids=["retired", "renamed"])
+def test_an_rtsp_player_that_connects_again_goes_on(cluster, tmp_path, subscriber, change):
+    name = f"film{subscriber}"
+    cluster.kvod("ingest", make_small_film(tmp_path / f"{name}.mp4", 60))
+    url = rtsp_url(cluster, subscriber, title=name)
+    wait_until(lambda: CableBox(url).ask("DESCRIBE") == 200)
+    with CableBox(url) as box:
         assert box.ask("PLAY") == 200
-        restart_gateway(cluster)
-        try:
-            assert box.ask("OPTIONS") == 200
-        except (OSError, ValueError) as error:
-            raise CutOff from error
+        wait_until(lambda: stored_place(cluster, subscriber) is not None)
+        cluster.kvod("titles", change[0], name, *change[1:])
+        restart_gateway(cluster, signal.SIGKILL)
+    bearer = {"Authorization": f"Bearer {token(cluster, subscriber)}"}
+    wait_until(lambda: '"total":0' in cluster.http("gateway:0", f"/api/titles?q={name}",
+                                                   headers=bearer)[1])
+    if CableBox(url).ask("DESCRIBE") == 404:
+        raise NoSuchTitle
+    with CableBox(url) as box, CableBox(rtsp_url(cluster, 74, title=name)) as newcomer:
+        assert (box.ask("PLAY"), newcomer.ask("PLAY")) == (200, 404)
 
 
 class StillAScreen(Exception):
@@ -340,7 +378,7 @@ class StillAScreen(Exception):
 
 
 @pytest.mark.xfail(raises=StillAScreen, strict=True, reason="it cannot be told from a pause")
-def test_a_player_that_leaves_with_a_full_buffer_frees_its_screen(cluster):
+def test_a_player_that_ignores_steering_and_leaves_with_a_full_buffer_frees_its_screen(cluster):
     kept_by_the_browser = Fetcher(hls_url(cluster, 68))
     kept_by_the_browser.read("0-0.ts")
     time.sleep(13)

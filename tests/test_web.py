@@ -8,7 +8,7 @@ import pytest
 from browsers import Page, chromium
 from film_checks import ffmpeg
 from harness import wait_until
-from players import Cable, saved_place
+from players import Cable, records_of, saved_place
 from viewing import FPS, FRAMES, TITLE, Watcher, ingest_counter_film, token
 
 
@@ -107,7 +107,7 @@ def test_after_a_stall_controls_act_on_the_frame_on_the_screen(cluster, page):
     page.one("#back").click()
     cable.flowing.set()
     page.one("#films li")
-    time.sleep(1)
+    wait_until(lambda: records_of(cluster, 5))
     assert saved_place(cluster, 5) in (left_at, left_at + 1)
 
 
@@ -152,16 +152,9 @@ def test_a_reload_a_fresh_start_and_the_end_lose_nothing(cluster, page):
 
 def test_a_gap_is_shown_as_it_happens(cluster, page):
     page.open_film(token(cluster, 3), ".start")
-    nodes = [node for node in cluster.nodes if node.startswith("access")]
-    try:
-        for node in nodes:
-            cluster.signal(node, signal.SIGSTOP)
-        page.one("#notices .gap")
+    with page.in_a_gap(cluster):
         page.one("#marks .gap")
         last_seen = page.frame()
-    finally:
-        for node in nodes:
-            cluster.signal(node, signal.SIGCONT)
     wait_until(lambda: page.frame() > last_seen + FPS)
 
 

@@ -8,10 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from browsers import Page, chromium
+from browsers import Page, asleep, chromium
 from film_checks import make_small_film
 from harness import wait_until
-from players import Cable, frozen, records_of, restart_gateway, save_place, stored_place
+from players import Cable, records_of, restart_gateway, save_place, stored_place
 from viewing import FPS, FRAMES, TITLE, Watcher, ingest_counter_film, token
 
 # Runs a line of script in the very task in which the page hears of an event.
@@ -21,10 +21,6 @@ AT_NOTICE = """
     watch.disconnect();
     %s;
   }).observe(document.getElementById('notices'), {childList: true});
-"""
-COUNT_LISTS = """
-  return performance.getEntriesByType('resource').filter(({name}) => name.includes('unfinished'))
-    .length
 """
 KEEP_SOCKET = """
   const send = WebSocket.prototype.send;
@@ -76,6 +72,7 @@ def test_a_playing_tab_that_was_cut_off_gives_way_to_another_screen(cluster, pag
     page.open_film(token(cluster, 3), ".start")
     wait_until(lambda: page.frame() > FPS)
     cable.cut()
+    page.says("Reconnecting")
     watcher, place = watch_elsewhere(cluster, 3)
     time.sleep(10)
     cable.cut()
@@ -84,6 +81,40 @@ def test_a_playing_tab_that_was_cut_off_gives_way_to_another_screen(cluster, pag
     page.shoot("gave-way")
     watcher.quit()
     assert stored_place(cluster, 3) in (place - 1, place)
+
+
+def test_a_tab_that_could_not_start_gives_way_to_another_screen(cluster, page):
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    page.visit(f"/#token={token(cluster, 18)}")
+    start = page.one("#films li:last-child .start")
+    cable.cut()
+    start.click()
+    wait_until(lambda: cable.cut() or page.text("#state") == ["Reconnecting"])
+    time.sleep(10)
+    watcher, place = watch_elsewhere(cluster, 18)
+    cable.cut()
+    cable.flowing.set()
+    page.says("Paused: this film went on at another screen")
+    watcher.quit()
+    assert stored_place(cluster, 18) in (place - 1, place)
+
+
+def test_a_tab_that_wakes_gives_way_to_another_screen(cluster, page):
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    page.open_film(token(cluster, 17), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    with asleep(page.driver):
+        cable.flowing.clear()
+        watcher, place = watch_elsewhere(cluster, 17)
+        time.sleep(10)
+    wait_until(lambda: page.text("#state") != [""])
+    cable.cut()
+    cable.flowing.set()
+    page.says("Paused: this film went on at another screen")
+    watcher.quit()
+    assert stored_place(cluster, 17) in (place - 1, place)
 
 
 @pytest.mark.parametrize("subscriber, title, start, news", [
@@ -97,8 +128,9 @@ def test_a_tab_that_was_cut_off_gives_way_to_another_film_or_to_its_own_end(
     cable = Cable(cluster)
     page = Page(page.driver, cable.site, page.folder)
     page.open_film(token(cluster, subscriber), ".resume")
-    wait_until(lambda: page.driver.execute_script(COUNT_LISTS) == 2)
+    page.one("#notices .saved")
     cable.cut()
+    page.says("Reconnecting")
     cluster.spawn("watch", title, "--subscriber", subscriber, "--start", start, "--output",
                   os.devnull, stdin=subprocess.PIPE)
     time.sleep(10)
@@ -109,6 +141,30 @@ def test_a_tab_that_was_cut_off_gives_way_to_another_film_or_to_its_own_end(
     cable.cut()
     cable.flowing.set()
     page.says(f"Paused: {news}")
+
+
+def test_films_that_another_screen_played_earlier_do_not_pause_a_tab(cluster, page, tmp_path):
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    names = "Before 1", "Before 2"
+    for name in names:
+        cluster.kvod("ingest", make_small_film(tmp_path / f"{name}.mp4", 60))
+    page.open_film(token(cluster, 16, "--screens", 2), ".start")
+    page.one("#notices .saved")
+    other = token(cluster, 16, "--screens", 2, "--screen", 1)
+    for name in names:
+        cluster.spawn("watch", name, "--token", other, "--start", 100, "--output", os.devnull,
+                      stdin=subprocess.PIPE)
+        wait_until(lambda: any(place["title"] == name and place["frame"] for place in
+                               cluster.json("subscriber", "show", 16)["positions"]))
+    noted_at = page.frame()
+    wait_until(lambda: page.frame() > noted_at + 6 * FPS)
+    cable.cut()
+    page.says("Reconnecting")
+    time.sleep(10)
+    cable.cut()
+    cable.flowing.set()
+    wait_until(lambda: len(page.all("#notices .admitted")) == 2)
 
 
 def test_skips_and_a_pause_outlast_a_lost_connection(cluster, page):
@@ -151,8 +207,7 @@ def test_a_pause_that_overtakes_a_seeks_picture_shows_the_frame_that_it_saves(cl
 
 def test_a_gap_is_told_on_the_picture_itself(cluster, page):
     page.open_film(token(cluster, 6), ".start")
-    wait_until(lambda: page.frame() > FPS)  # a film that has not begun has no gap
-    with frozen(cluster, "access"):
+    with page.in_a_gap(cluster):
         page.says("Part of the film is missing")
         assert page.all("#stage #state")
         page.shoot("gap")
@@ -169,6 +224,38 @@ def test_a_bookmark_and_a_seek_outlast_a_lost_connection(cluster, page):
     page.one("#bookmark").click()
     wait_until(lambda: page.frame() >= 2003, 30)
     assert page.one("#bookmarks .go").text == "0:01:20"
+
+
+def test_a_bookmark_that_waits_for_the_connection_is_set_nowhere_else(cluster, page):
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    page.open_film(token(cluster, 19), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    cable.cut()
+    page.says("Reconnecting")
+    lost_at = page.frame()
+    for button in "#bookmark", "#later":
+        page.one(button).click()
+    cable.flowing.set()
+    wait_until(lambda: page.frame() > lost_at + 12 * FPS)
+    assert page.all("#notices .not_saved") and not page.all("#bookmarks .go")
+
+
+def test_a_tab_that_can_no_longer_see_other_screens_waits_for_its_viewer(cluster, page):
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    secret = token(cluster, 20, "--hours", 0.006)
+    page.open_film(secret, ".start")
+    wait_until(lambda: page.frame() > FPS)
+    cable.cut()
+    page.says("Reconnecting")
+    time.sleep(10)
+    bearer = {"Authorization": f"Bearer {secret}"}
+    wait_until(lambda: cluster.http("gateway:0", "/api/titles", headers=bearer)[0] == 401)
+    cable.cut()
+    cable.flowing.set()
+    page.says("Paused: press Play to go on")
+    page.press("#toggle", "playing")
 
 
 def test_a_renamed_film_goes_on_after_a_reconnection(cluster, page):

@@ -86,6 +86,52 @@ TEST_F(Saves, ABoxThatPlaysOnByItselfYieldsToWhatWasDoneMeanwhile) {
   EXPECT_EQ(stored().frame, first.saves.back());
 }
 
+TEST_F(Saves, AScanThatWaitedOutACutLineHasItsWholeMinuteToo) {
+  Home& first = switch_on(screen(0), 100);
+  cut_line(first);
+  run(20s);
+  first.box.scan(now, 32);
+  run(3s);
+  const FrameIndex later = quit(switch_on(screen(1, 1), 1000));
+  cut_line(first, false);
+  run(6s);
+  ASSERT_GT(first.frames.back().second, 2000);
+  first.box.close(now);
+  run(1s);
+  EXPECT_EQ(stored().frame, later);
+}
+
+TEST_F(Saves, ADistantPlayerThatPlaysOnByItselfYieldsToo) {
+  Options its = screen(0);
+  its.owner_names_place = true;
+  Home& first = switch_on(its, 100);
+  cut_line(first);
+  run(20s);
+  const FrameIndex later = quit(switch_on(screen(1, 1), 5000));
+  cut_line(first, false);
+  run(10s);
+  ASSERT_EQ(first.box.state(), State::kPlaying);
+  first.box.reached({.frame = first.frames.back().second, .at = now});
+  first.box.close(now);
+  run(1s);
+  EXPECT_EQ(stored().frame, later);
+}
+
+TEST_F(Saves, AFrameThatIsNamedLateDatesFromWhenItCouldBeShown) {
+  Options its = screen(0);
+  its.decoder = Decoder{};
+  Home& first = switch_on(its, 100);
+  first.stopped = true;
+  run(10s);
+  const FrameIndex later = quit(switch_on(screen(1, 1), 5000));
+  first.stopped = false;
+  first.box.showing(now, first.frames.back().second);
+  first.box.close(now);
+  run(1s);
+  EXPECT_EQ(first.saves.size(), 1);
+  EXPECT_EQ(stored().frame, later);
+}
+
 TEST_F(Saves, APressThatWaitedOutACutLineDatesFromThePress) {
   for (const bool other_screen_acts : {true, false}) {
     Home& tv = switch_on(screen(0), 100);

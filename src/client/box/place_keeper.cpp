@@ -27,6 +27,7 @@ void PlaceKeeper::name(Place place) {
 }
 
 void PlaceKeeper::advance(Time now) {
+  now_ = now;
   if (named_) named_->at = std::min(named_->at.value_or(now), now);
 }
 
@@ -37,17 +38,25 @@ void PlaceKeeper::reach_end(Time now, FrameIndex frame) {
 
 std::optional<Place> PlaceKeeper::choose(Place picture) {
   news_ = leapt_ = false;
-  if (owner_names_place_) return named_;
+  if (owner_names_place_) return named_ ? std::optional(dated(*named_)) : std::nullopt;
   if (idle_ && timeline_.time_of(picture.frame - first_) >= kWatchingAgain) idle_ = false;
   if (idle_ || !picture.at) return std::nullopt;
-  if (alone_since_ && timeline_.time_of(picture.frame - alone_since_->frame) >= kTimeToSwitchOff) {
+  return dated(picture);
+}
+
+Place PlaceKeeper::dated(Place place) {
+  if (alone_since_ && timeline_.time_of(place.frame - alone_since_->frame) >= kTimeToSwitchOff &&
+      to_seconds(now_ - left_at_) >= kTimeToSwitchOff) {
     attended();
   }
   if (alone_since_) {
-    picture.backdated = picture.frame != alone_since_->frame;
-    picture.at = alone_since_->at;
+    place.backdated = place.frame != alone_since_->frame;
+    // An owner may know that its player got there sooner still.
+    if (!owner_names_place_ || !place.at || alone_since_->at < place.at) {
+      place.at = alone_since_->at;
+    }
   }
-  return picture;
+  return place;
 }
 
 std::optional<Place> PlaceKeeper::stand_in(FrameIndex frame) const {

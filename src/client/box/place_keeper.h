@@ -17,7 +17,9 @@ class PlaceKeeper {
   // screen. So the place keeps its date, until they press something, the store shows that they have
   // not gone, or it has played for so long that it is like any other screen.
   void left_alone(Place picture) {
-    if (!alone_since_) alone_since_ = picture;
+    if (alone_since_) return;
+    alone_since_ = picture;
+    left_at_ = now_;
   }
   void attended() { alone_since_.reset(); }
   // From now on the owner's word counts, and not the picture.
@@ -36,6 +38,8 @@ class PlaceKeeper {
   std::optional<Place> stand_in(FrameIndex frame) const;
 
  private:
+  Place dated(Place place);
+
   Timeline timeline_;
   bool owner_names_place_;
   std::optional<Place> named_;
@@ -43,6 +47,8 @@ class PlaceKeeper {
   bool leapt_ = false;
   bool idle_;
   std::optional<Place> alone_since_;
+  Time left_at_;  // when it began to play by itself
+  Time now_;
   FrameIndex first_ = 0;
 };
 

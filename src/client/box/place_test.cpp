@@ -91,6 +91,23 @@ TEST_F(BehindADecoder, APlayerThatStopsIsNeitherPlayedToNorSavedFurther) {
   EXPECT_THAT(home->effects, testing::IsEmpty());
 }
 
+TEST_F(BehindADecoder, APlayerThatGoesOnInAnOutageIsToldOfItAndMissesNothing) {
+  open(0);
+  decode(3s);
+  run(10s);
+  home->line_loss = [](Address, ByteView) { return true; };
+  next_show.reset();
+  decode(13s);
+  EXPECT_EQ(home->interruptions, 1);
+
+  const FrameIndex stopped_at = on_screen;
+  home->line_loss = {};
+  run(5s);
+  ASSERT_FALSE(home->frames.empty());
+  EXPECT_EQ(home->frames.front().second, stopped_at + 1);
+  EXPECT_EQ(home->lost_frames, 0);
+}
+
 TEST_F(BehindADecoder, APauseAfterAnInterruptionActsOnTheFrameOnTheScreen) {
   for (const Duration later : {0ms, 300ms}) {
     open(1000);

@@ -132,11 +132,15 @@ void Playout::showing(Time now, FrameIndex frame) {
   if (!screen_ || stopped) return;
   const bool moves = !reached_at_ || frame != screen_->seen();
   if (!screen_->show(frame, shown_)) return;
-  if (moves) reached_at_ = now;
+  // The report may have waited for an owner that was frozen, while the viewer went elsewhere.
+  if (moves) {
+    reached_at_ = std::max(reached_at_.value_or(Time()), std::min(now, presented_at_ + kFrozen));
+  }
   if (full_since_) {
     if (!screen_->drained(next_)) return;
     full_since_.reset();
     if (phase_ == Phase::kPlaying) go_on(now);
+    if (phase_ == Phase::kHeld) expect_picture(now);
   } else if (phase_ == Phase::kPlaying && !stall_until_ && !gap_since_) {
     course_.start += screen_->trim(now, now - course_.due(frame));
   }
@@ -232,6 +236,7 @@ void Playout::present(const ClientBuffer::Slot& slot, FrameIndex first, FrameInd
                       Time first_at, Time last_at) {
   gap_since_.reset();
   shown_ = last;
+  presented_at_ = last_at;
   if (!screen_) reached_at_ = last_at;
   if (slot.piece.track == wire::Track::kPlay) {
     frames_played_ += last - first + 1;
@@ -276,14 +281,19 @@ void Playout::end_stall(Time now) {
   observer_.stalled(now, next_, length);
 }
 
+// The viewer has pressed nothing, and has no clock running that would name a gap.
+bool Playout::awaits_film() const {
+  return phase_ == Phase::kWaiting || (phase_ == Phase::kHeld && !awaits_decoder());
+}
+
 Time Playout::interrupts_at() const {
-  const std::optional<Time> since = phase_ == Phase::kWaiting ? expected_since_ : gap_since_;
+  const std::optional<Time> since = awaits_film() ? expected_since_ : gap_since_;
   return since ? *since + kInterruption : kNever;
 }
 
 Time Playout::deadline() const {
   const Time interruption = interrupts_at();
-  if (phase_ == Phase::kWaiting) return interruption;
+  if (awaits_film()) return interruption;
   if (phase_ == Phase::kScanning) {
     const Time next_picture = course_.picture_due(course_.picture_number(scanned_at_) + 1);
     return std::min(held_until_ > scanned_at_ ? held_until_ : interruption, next_picture);

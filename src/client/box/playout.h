@@ -87,6 +87,7 @@ class Playout {
   };
 
   std::uint32_t unseen() const;
+  bool awaits_film() const;
   Time interrupts_at() const;
   Duration left_to_show(Time now) const;
   void interrupt(Time now, Time stopped_at);
@@ -113,6 +114,7 @@ class Playout {
   FrameIndex next_ = 0;
   FrameIndex shown_ = 0;
   std::optional<Time> reached_at_;
+  Time presented_at_;
   std::optional<Time> stall_until_;
   std::optional<Time> gap_since_;
   std::optional<Time> expected_since_;

@@ -6,7 +6,6 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "base/core/error.h"
-#include "operate/cluster/credentials.h"
 
 namespace kvod::gateway {
 namespace {
@@ -37,7 +36,10 @@ asio::awaitable<Attachments::Content> Attachments::fetch(Name name) {
 Attachments::Content Attachments::read(const Name& name) try {
   if (const auto known = kept_.find(name); known != kept_.end()) return known->second;
   if (std::chrono::steady_clock::now() < store_rests_until_) return nullptr;
-  if (!catalog_) catalog_.emplace(cluster::store_config(cluster_), kPatience);
+  if (const auth::Keys keys = keys_.get(); !catalog_ || keys != catalog_keys_) {
+    catalog_.emplace(keys_.store_config(), kPatience);
+    catalog_keys_ = keys;
+  }
   auto content = name.kind == Kind::kPoster ? catalog_->poster(name.title)
                                             : catalog_->subtitles(name.title, name.number);
   if (!content) return nullptr;

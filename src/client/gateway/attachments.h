@@ -4,7 +4,7 @@
 #include <boost/asio/awaitable.hpp>
 #include <map>
 
-#include "operate/cluster/cluster.h"
+#include "client/gateway/current_keys.h"
 #include "service/store/catalog/catalog.h"
 
 namespace kvod::gateway {
@@ -16,8 +16,8 @@ class Attachments {
   using Content = std::shared_ptr<const std::string>;
 
   // Reads block, so `reader` is one thread that has nothing else to do.
-  Attachments(const cluster::Cluster& cluster, boost::asio::any_io_executor reader)
-      : cluster_(cluster), reader_(std::move(reader)) {}
+  Attachments(const CurrentKeys& keys, boost::asio::any_io_executor reader)
+      : keys_(keys), reader_(std::move(reader)) {}
 
   boost::asio::awaitable<Content> poster(TitleId title, std::uint64_t checksum);
   boost::asio::awaitable<Content> subtitles(TitleId title, std::size_t track);
@@ -35,9 +35,10 @@ class Attachments {
   boost::asio::awaitable<Content> fetch(Name name);
   Content read(const Name& name);
 
-  const cluster::Cluster& cluster_;
+  const CurrentKeys& keys_;
   boost::asio::any_io_executor reader_;
   std::optional<store::Catalog> catalog_;
+  auth::Keys catalog_keys_;
   std::map<Name, Content> kept_;
   std::size_t kept_bytes_ = 0;
   Time store_rests_until_;

@@ -126,7 +126,8 @@ void Bay::displace_rivals(Time now, const Slot& slot, bool spare_admitted) {
       continue;
     }
     other.replaced = true;
-    other.set_top->close(now, box::CloseReason::kDisplaced);
+    other.set_top->close(
+        now, other.in_last_moments ? box::CloseReason::kEnd : box::CloseReason::kDisplaced);
   }
 }
 

@@ -40,6 +40,7 @@ struct Slot final : settop::Screen {
   bool listing = false;   // its box has been asked for the list, and so is not idle
   bool replaced = false;  // by a newer player on its screen, since it last opened a film
   bool spent = false;     // its film has stopped, and its box is gone
+  bool in_last_moments = false;
   bool abandoned = false;
 };
 

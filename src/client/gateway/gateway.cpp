@@ -17,18 +17,15 @@
 #include "client/gateway/pressure.h"
 #include "client/gateway/rack.h"
 #include "client/gateway/rtsp/connection.h"
+#include "client/gateway/store_watch.h"
 #include "client/gateway/web/site.h"
 #include "client/gateway/workers.h"
-#include "operate/cluster/credentials.h"
-#include "service/store/catalog/directory_file.h"
-#include "service/store/catalog/follower.h"
-#include "service/store/etcd/reachability.h"
-#include "service/store/sessions/stop_list_follower.h"
 
 namespace kvod::gateway {
 namespace {
 
 constexpr Duration kLogEvery = std::chrono::seconds(2);
+constexpr Duration kReadKeysEvery = std::chrono::seconds(1);
 constexpr Duration kSampleEvery = std::chrono::milliseconds(250);
 // Film that no viewer is waiting for, kept in case one skips back or comes close behind.
 constexpr std::size_t kSpareCacheBytes = std::size_t{256} << 20;
@@ -77,21 +74,11 @@ Pressure::Demand read_demand(const std::string& link, const Workers& encoders) {
   return demand;
 }
 
-// The cause is left out, since it names the store's addresses.
-Troubles public_troubles(const store::Reachability& reachability) {
-  Troubles all = reachability.troubles();
-  for (Trouble& trouble : all) {
-    if (trouble.kind != "store_unreachable") continue;
-    trouble.sentence = "cannot reach the store, so it learns of no new title or block";
-  }
-  return all;
-}
-
 }  // namespace
 
 void run(const cluster::Cluster& cluster, std::uint32_t id) {
   const cluster::Node& node = cluster.node({cluster::Role::kGateway, id});
-  const auth::Keys keys = cluster::load_keys(cluster);
+  CurrentKeys keys(cluster);
   io::raise_file_limit();
   std::signal(SIGPIPE, SIG_IGN);
 
@@ -101,16 +88,17 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   hls::Cache cache(kSpareCacheBytes);
   hls::Sessions sessions(cache);
   const auto tls = load_certificate(node);
-  const store::Reachability reachability(cluster::store_config(cluster));
   // Connections post to the rack as they die, and the rack's tasks hold their strands. So the
   // workers are ended while the rack lives, and destroyed only after it.
   Workers connections(thread_count());
   Workers errands(1);
   Workers encoders(thread_count());
   Workers store_reader(1);
-  Attachments attachments(cluster, store_reader.get_executor());
+  Attachments attachments(keys, store_reader.get_executor());
   const std::size_t bays = thread_count();
   Rack rack(cluster, bays, incidents);
+  io::Loop loop;
+  StoreWatch store_watch(node, loop.poster(), library, rack);
   const Services services{
       cluster,
       node,
@@ -125,26 +113,21 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
       errands.get_executor(),
       encoders.get_executor(),
       tls.get(),
-      [&] { return joined({public_troubles(reachability), rack.troubles(io::Loop::now())}); }};
+      [&] { return joined({store_watch.troubles(), rack.troubles(io::Loop::now())}); }};
   const absl::Cleanup end_connections = [&] {
     for (Workers* workers : {&connections, &errands, &encoders, &store_reader}) workers->halt();
     for (Workers* workers : {&store_reader, &encoders, &errands, &connections}) workers->shutdown();
   };
 
-  io::Loop loop;
-  Directory directory;
-  const store::Follower follower(cluster::store_config(cluster), directory, loop.poster(),
-                                 [&](Time) {
-                                   rack.note_access_nodes(directory);
-                                   library.replace(directory);
-                                 },
-                                 {{node.name.to_string(), node.folder}});
-  store::DirectoryFile orders(node.folder / "orders", true);
-  const store::StopListFollower stop_list(
-      cluster::store_config(cluster), loop.poster(),
-      {std::bind_front(&store::DirectoryFile::read, &orders),
-       std::bind_front(&store::DirectoryFile::write_soon, &orders)},
-      [&](const store::StopList& list) { library.replace(list); });
+  store_watch.connect(keys.store_config());
+  io::Timer key_reader(loop, [&](Time now) {
+    if (keys.reload()) {
+      spdlog::info("the keys have changed");
+      store_watch.connect(keys.store_config());
+    }
+    key_reader.set(now + kReadKeysEvery);
+  });
+  key_reader.set(io::Loop::now());
   const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
   io::Timer logger(loop, [&](Time now) {
     incidents.log_news();

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/core/unicode.h"
+#include "service/access/rights.h"
 
 namespace kvod::gateway {
 namespace {
@@ -52,6 +53,13 @@ bool Library::blocks(SubscriberId subscriber) const {
   return std::ranges::binary_search(blocked_, subscriber);
 }
 
+std::optional<std::string> Library::why_not(const auth::Claim& claim, const Title& title) const {
+  if (blocks(claim.subscriber)) return "the account is blocked";
+  if (!access::opens(claim, title)) return "the token does not allow this title";
+  const auto refusal = access::check_window(title, auth::wall_now());
+  return refusal ? std::optional(refusal->text) : std::nullopt;
+}
+
 std::shared_ptr<const Library::Entries> Library::snapshot() const {
   const std::scoped_lock lock(mutex_);
   return entries_;
@@ -72,6 +80,15 @@ std::optional<Title> Library::find(TitleId id) const {
   const std::scoped_lock lock(mutex_);
   const auto found = titles_.find(id);
   return found == titles_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<Title> Library::find_retired(std::string_view name) const {
+  const std::string wanted = canonical(name);
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [id, title] : titles_) {
+    if (title.retired && canonical(title.name) == wanted) return title;
+  }
+  return std::nullopt;
 }
 
 Title Library::complete(Title title) const {

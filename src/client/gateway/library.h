@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/core/directory.h"
+#include "protocol/auth/token.h"
 #include "service/store/stop_list.h"
 
 namespace kvod::gateway {
@@ -24,10 +25,13 @@ class Library {
   void replace(const Directory& directory);
   void replace(const store::StopList& stop_list);
   bool blocks(SubscriberId subscriber) const;
+  // Why an access node would refuse a newcomer that title, as far as the gateway knows.
+  std::optional<std::string> why_not(const auth::Claim& claim, const Title& title) const;
 
   bool is_loaded() const { return snapshot() != nullptr; }
   std::optional<Title> find(std::string_view name) const;
   std::optional<Title> find(TitleId id) const;  // even a retired one
+  std::optional<Title> find_retired(std::string_view name) const;
   // Adds what a box is not told of its title.
   Title complete(Title title) const;
   // The titles whose name and series hold every word, whatever its case and accents.

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/core/trouble.h"
+#include "client/gateway/current_keys.h"
 #include "client/gateway/incidents.h"
 #include "client/gateway/library.h"
 #include "client/gateway/lobby.h"
@@ -27,7 +28,7 @@ class Sessions;
 struct Services {
   const cluster::Cluster& cluster;
   const cluster::Node& node;
-  const auth::Keys& keys;
+  const CurrentKeys& keys;
   const Library& library;
   Attachments& attachments;
   Rack& rack;
@@ -46,9 +47,10 @@ struct Services {
                                          const std::optional<Pass>& pass = {}) const {
     auto token = auth::Token::parse(text);
     const auth::WallTime now = auth::wall_now();
-    if (token && token->is_genuine(keys) &&
+    const auth::Keys current = keys.get();
+    if (token && token->is_genuine(current) &&
         (token->claim.admits(now) || (pass && token->claim.continues(now) &&
-                                      pass->holds(keys, token->claim.screen_id(), now)))) {
+                                      pass->holds(current, token->claim.screen_id(), now)))) {
       return token;
     }
     incidents.count(Incident::kBadToken);
@@ -59,7 +61,7 @@ struct Services {
   const char* fault_of_token(std::string_view text) const {
     if (text.empty()) return "this needs a token; use the link that your provider sent you";
     const auto token = auth::Token::parse(text);
-    return token && token->is_genuine(keys)
+    return token && token->is_genuine(keys.get())
                ? "your token has expired; ask your provider for a new link"
                : "your token is not valid; check that the whole link was copied";
   }

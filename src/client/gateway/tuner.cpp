@@ -35,6 +35,10 @@ void Tuner::reached(FrameIndex frame, bool chosen, std::optional<Time> at) {
   run([place](Time, settop::SetTop& set_top) { set_top.reached(place); });
 }
 
+void Tuner::set_in_last_moments(bool is) {
+  bay_.post([slot = slot_, is](Time) { slot->in_last_moments = is; });
+}
+
 void Tuner::run(std::function<void(Time, settop::SetTop&)> task) {
   bay_.post([slot = slot_, task = std::move(task)](Time now) {
     if (slot->set_top && !slot->abandoned) task(now, *slot->set_top);

@@ -28,6 +28,8 @@ class Tuner {
   // The player is known to have got this far. Unless the viewer chose where it began, that does not
   // replace a later place that is saved: the player may only be one that cannot resume.
   void reached(FrameIndex frame, bool chosen, std::optional<Time> at = {});
+  // While it is, a player that gives way to a newer one has finished its film, as at an autoplay.
+  void set_in_last_moments(bool is);
   void run(std::function<void(Time, settop::SetTop&)> task);
 
  private:

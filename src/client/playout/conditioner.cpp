@@ -1,5 +1,7 @@
 #include "client/playout/conditioner.h"
 
+#include <array>
+
 #include "film/media/ts/muxer.h"
 
 namespace kvod::playout {
@@ -57,6 +59,19 @@ void Conditioner::mark(Seconds clock) {
 void Conditioner::break_clock() {
   broken_ |= reference_.has_value();
   reference_.reset();
+}
+
+void Conditioner::end_sequence() {
+  // A PES packet with no timestamp, and in it H.264's "end of sequence".
+  constexpr std::array<std::uint8_t, 13> kEnd{0, 0, 1, 0xE0, 0, 7, 0x80, 0, 0, 0, 0, 1, 0x0A};
+  if (!reference_) return;
+  Bytes packet(ts::kPacketBytes, 0xFF);
+  ts::write_header(packet.data(), ts::kUnitStart | clock_pid_,
+                   ts::kHasAdaptation | ts::kHasPayload);
+  packet[ts::kHeaderBytes] = ts::kPacketBytes - kFlags - kEnd.size();
+  packet[kFlags] = 0;
+  std::ranges::copy(kEnd, packet.end() - kEnd.size());
+  write(packet);
 }
 
 void Conditioner::write(ByteView packet) {

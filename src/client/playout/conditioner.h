@@ -20,6 +20,8 @@ class Conditioner {
   void mark(Seconds clock);
   // The next clock reference does not follow from the last.
   void break_clock();
+  // Closes the last picture's packet, which has no length. A key frame must come next.
+  void end_sequence();
 
   Bytes take() { return std::exchange(written_, {}); }
 

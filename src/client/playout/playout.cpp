@@ -81,6 +81,13 @@ class Playout::Impl {
     return take();
   }
 
+  Bytes finish() {
+    break_off();
+    conditioner_.add(muxer_->take());
+    conditioner_.end_sequence();
+    return take();
+  }
+
   void select_audio(std::size_t track) {
     require_track(title_, track);
     options_.audio_track = track;
@@ -242,6 +249,7 @@ Bytes Playout::present(const box::FrameRun& run) { return impl_->present(run); }
 Bytes Playout::hold(Duration duration) { return impl_->hold(duration); }
 Bytes Playout::show_slate(FrameIndex frames) { return impl_->show_slate(frames); }
 Bytes Playout::keep_time(Time now) { return impl_->keep_time(now); }
+Bytes Playout::finish() { return impl_->finish(); }
 void Playout::restart(Seconds start) { impl_->restart(start); }
 void Playout::lead_in(std::vector<Bytes> pictures) { impl_->lead_in(std::move(pictures)); }
 void Playout::select_audio(std::size_t track) { impl_->select_audio(track); }

@@ -42,6 +42,8 @@ class Playout {
   Bytes show_slate(FrameIndex frames);
   // Lets the clock run on between the pictures of a scan, for a player that locks to it.
   Bytes keep_time(Time now);
+  // Ends the pictures until `restart`. A player holds the last one back until something follows it.
+  Bytes finish();
   // Sets the clock, for a player that has been told of a seek. The stream marks the break.
   void restart(Seconds start);
   // After that: the pictures for the frames from the first that is presented to its block's end.

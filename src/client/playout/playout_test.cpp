@@ -229,6 +229,7 @@ TEST_P(PlayoutTest, KeepsItsClockTablesAndCountersGoingThroughScansGapsAndSeeks)
   Playout playout(title, {.splice = Splice::kHold});
   watch_restlessly(playout);
   write(playout.hold(2s));
+  write(playout.finish());
   playout.restart(1);
   for (const FrameIndex frame : {24, 48, 72}) {
     present(playout, wire::Track::kScan, frame);

@@ -19,7 +19,7 @@ const char* words_for(box::CloseReason reason) {
     case box::CloseReason::kDisplaced:
       return "Stopped: displaced by another screen of your household";
     case box::CloseReason::kBlocked:
-      return "Stopped: the account is blocked";
+      return "Stopped: the account is blocked, or has been erased";
     case box::CloseReason::kNotAllowed:
       return "Stopped: the token does not allow this title";
     case box::CloseReason::kTokenRejected:

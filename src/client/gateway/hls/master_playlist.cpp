@@ -59,6 +59,7 @@ class MasterPlaylist {
 
   std::string text() const {
     std::string text = "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-INDEPENDENT-SEGMENTS\n" + start_.tag();
+    text += fmt::format("#EXT-X-CONTENT-STEERING:SERVER-URI=\"{}/{}\"\n", folder_, kSteeringName);
     text += subtitles() + variant(Sound::kAac);
     if (title_.audio_streams() > title_.audio_tracks.size()) text += variant(Sound::kOriginal);
     // A key frame can be most of its block.

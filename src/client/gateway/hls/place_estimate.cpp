@@ -52,12 +52,16 @@ void PlaceEstimate::delivered(Time now, Seconds until, bool is_last) {
   if (is_last && !looks_paused_) finishes_at_ = now + to_duration(until - likely_);
 }
 
-void PlaceEstimate::hung_up(Time now) {
+bool PlaceEstimate::is_in_last_moments(Time now) const {
   const Duration doubt = to_duration(std::min(stepped_back_, kMostDoubt));
   const bool stayed =
       now + (reports_ ? kLastMoments : kLastMomentsByEstimate + doubt) >= finishes_at_;
   const bool ended = !reports_ && finishes_at_ != kNever && now <= delivered_at_ + kPromptEnd;
-  finishes_at_ = stayed || ended ? std::min(now, finishes_at_) : kNever;
+  return stayed || ended;
+}
+
+void PlaceEstimate::hung_up(Time now) {
+  finishes_at_ = is_in_last_moments(now) ? std::min(now, finishes_at_) : kNever;
 }
 
 void PlaceEstimate::is_at(Time now, Seconds place, Seconds length) {

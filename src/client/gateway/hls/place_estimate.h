@@ -29,6 +29,7 @@ class PlaceEstimate {
   bool has_played() const { return has_played_; }  // for certain, since its first request
   // It has fetched the last segment, and has stayed for as long as what it then held.
   bool has_finished(Time now) const { return now >= finishes_at_; }
+  bool is_in_last_moments(Time now) const;  // to leave now is to have finished
 
  private:
   void play_until(Time now);

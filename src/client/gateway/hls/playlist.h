@@ -53,6 +53,12 @@ struct Start {
   std::string tag() const;  // empty if none is needed
 };
 
+// A player that heeds content steering reads this every few seconds, even in a pause. There is only
+// one pathway: it is there so that the gateway notices when the player has gone.
+inline constexpr std::string_view kSteeringName = "steering.json";
+inline constexpr std::string_view kSteeringManifest =
+    R"({"VERSION":1,"TTL":4,"PATHWAY-PRIORITY":["."]})";
+
 // `folder` leads from the master playlist to the viewing's other resources.
 std::string master_playlist(const Title& title, double kbps, std::string_view folder, Start start);
 std::string media_playlist(const Title& title, Rendition rendition, Start start);

@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 // A stock player never says that it has left. One that is paused keeps its connections open.
 constexpr Duration kGoneAfter = 10s;
 constexpr Duration kLongestPause = 10min;
+constexpr Duration kLongestBetweenHeartbeats = 20s;
 constexpr std::size_t kMostChannels = 8;
 
 void set_watching(const std::shared_ptr<Channel>& channel, bool watching) {
@@ -54,6 +55,10 @@ class Sessions::Session final : public settop::Screen,
     });
   }
 
+  void note_heartbeat() {
+    asio::post(strand_, [self = shared_from_this()] { self->heartbeat_at_ = io::Loop::now(); });
+  }
+
   void say_goodbye(std::optional<Seconds> place) {
     asio::post(strand_, [self = shared_from_this(), place] {
       self->viewing_.left(io::Loop::now(), place);
@@ -62,7 +67,9 @@ class Sessions::Session final : public settop::Screen,
   }
 
   void tune(const Title& title) override {
-    if (!order_.pass) order_.pass = Pass::issue(keys_, screen(), title.id, order_.name.serial);
+    if (!order_.pass) {
+      order_.pass = Pass::issue(keys_.get(), screen(), title.id, order_.name.serial);
+    }
     viewing_.tune(library_.complete(title), order_.name.token + '.' + order_.pass->to_string());
   }
   void show(const box::FrameRun& run) override { viewing_.presented(io::Loop::now(), run.last); }
@@ -122,7 +129,7 @@ class Sessions::Session final : public settop::Screen,
       tuner_.emplace(rack_, options, weak_from_this(), strand_);
     }
     Film film = order_.title;
-    if (order_.pass) film = order_.pass->redeem(keys_, screen(), auth::wall_now());
+    if (order_.pass) film = order_.pass->redeem(keys_.get(), screen(), auth::wall_now());
     tuner_->open(std::move(film), frame);
   }
   void press(settop::Press press) override { tuner_->press(press); }
@@ -132,6 +139,7 @@ class Sessions::Session final : public settop::Screen,
   void reached(FrameIndex frame, bool chosen, std::optional<Time> at) override {
     tuner_->reached(frame, chosen, at);
   }
+  void set_in_last_moments(bool is) override { tuner_->set_in_last_moments(is); }
   void delivered(FrameIndex frames) override {
     tuner_->run([frames](Time, settop::SetTop& set_top) { set_top.delivered(frames); });
   }
@@ -182,7 +190,8 @@ class Sessions::Session final : public settop::Screen,
     const bool is_connected = count_channels() > 0;
     viewing_.advance(now);
     // A browser keeps the idle connections of a page that it has closed.
-    const bool may_be_paused = is_connected && !viewing_.has_walked_away();
+    const bool may_be_paused = is_connected && !viewing_.has_walked_away() &&
+                               !(heartbeat_at_ && now > *heartbeat_at_ + kLongestBetweenHeartbeats);
     follow_admission();
     if (viewing_.quiet_for(now) >= kGoneAfter) close_vanished_channels();
     const bool is_gone =
@@ -205,7 +214,7 @@ class Sessions::Session final : public settop::Screen,
 
   Sessions& all_;
   Order order_;
-  const auth::Keys& keys_;
+  const CurrentKeys& keys_;
   const Library& library_;
   Rack& rack_;
   asio::any_io_executor strand_;
@@ -213,6 +222,7 @@ class Sessions::Session final : public settop::Screen,
   std::optional<Tuner> tuner_;
   Viewing viewing_;
   std::vector<std::weak_ptr<Channel>> channels_;
+  std::optional<Time> heartbeat_at_;
   bool admitted_ = false;
   bool ticking_ = false;
   bool has_left_ = false;
@@ -231,6 +241,10 @@ std::shared_ptr<Sessions::Session> Sessions::find(const Name& name) const {
 
 void Sessions::note_place(const Name& name, Seconds place) {
   if (const auto session = find(name)) session->note_place(place);
+}
+
+void Sessions::note_heartbeat(const Name& name) {
+  if (const auto session = find(name)) session->note_heartbeat();
 }
 
 void Sessions::leave(const Name& name, std::optional<Seconds> place) {

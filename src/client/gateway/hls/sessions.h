@@ -40,8 +40,9 @@ class Sessions {
 
   const Cache& cache() const { return cache_; }
   bool contains(const Name& name) const;
-  // For a player that can say where it is, and that it has gone.
+  // For a player that can say where it is, that it is still there, and that it has gone.
   void note_place(const Name& name, Seconds place);
+  void note_heartbeat(const Name& name);
   void leave(const Name& name, std::optional<Seconds> place);
   // Begins the viewing if it is not under way. The token must have been checked.
   void ask(const Order& order, Request request, const std::shared_ptr<Channel>& channel,

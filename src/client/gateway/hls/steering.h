@@ -17,6 +17,7 @@ class Remote {
   virtual void press(settop::Press press) = 0;
   virtual void discard_film() = 0;
   virtual void reached(FrameIndex frame, bool chosen, std::optional<Time> at) = 0;
+  virtual void set_in_last_moments(bool is) = 0;
   virtual void delivered(FrameIndex frames) = 0;  // in all
 };
 

@@ -16,11 +16,14 @@ constexpr Duration kLongestOpening = 30s;
 constexpr Duration kStorePatience = 3s;
 constexpr Duration kQuiet = 5s;
 constexpr Duration kDatingLag = 1500ms;  // a box dates a named place when it next wakes
+constexpr Duration kFrozen = 3s;
 constexpr Duration kRenditionInUse = 10s;
 
 constexpr Seconds kMostAhead = 6;          // of the box's clock
 constexpr SegmentIndex kMostInFlight = 2;  // beside the one that a player needs next
 constexpr Seconds kCloseEnough = 2;        // the box need not jump for this
+// A viewer whose player has skipped ahead by itself goes back or leaves within this.
+constexpr Seconds kTimeToObject = 60;
 
 Outcome outcome_of(const settop::Notice& refusal) {
   if (refusal.refusal == box::Refusal::kNoSuchTitle) return Outcome::kNotFound;
@@ -50,7 +53,11 @@ void Viewing::ask(Time now, Request request) {
     may_reopen_at_ = kNever;
     stage_ = Stage::kShut;
   }
-  if (is_over()) return reply_to(request, last_word_);
+  if (is_over()) {
+    // Such a player would be let in again far from where it was stopped.
+    if (request.capacity.skips_errors && may_reopen_at_ != kNever) may_reopen_at_ = now + kQuiet;
+    return reply_to(request, last_word_);
+  }
   waiting_.push_back({std::move(request), now});
   advance(now);
 }
@@ -149,7 +156,7 @@ void Viewing::admit(Time now, FrameIndex frame) {
   buffer_.emplace(now, *segments_);
   saved_ = reads_store_ ? std::optional(frame) : std::nullopt;
   estimate_ = {now, title_.timeline.time_of(frame)};
-  saw_master_ = false;
+  saw_master_ = in_last_moments_ = false;
   resumes_until_ = kNever;
   remote_.delivered(delivered_ = 0);
   reported_.reset();
@@ -166,6 +173,8 @@ void Viewing::refuse_all(Stage next, const Answer& answer) {
 }
 
 void Viewing::advance(Time now) {
+  const Time before = std::exchange(advanced_at_, now);
+  if (is_admitted() && now > before + kFrozen) freeze_ = {before, now + kFrozen};
   if (!waiting_.empty()) busy_at_ = now;
   const auto is_given_up = [](const Waiting& waiting) { return waiting.request.reply.expired(); };
   if (std::erase_if(waiting_, is_given_up) > 0 && waiting_.empty()) walked_away_ = true;
@@ -240,6 +249,7 @@ void Viewing::follow_seek(Time now, const Request& request) {
   // A player that outlived its gateway goes on with a buffer that begins at its saved place.
   // That place may be stale, so one that comes back far beyond it may not have sought.
   came_back_ = is_first && !saw_master_;
+  place_untouched_ = saved_ && saved_ == request.resumed_at;
   had_chosen_ = came_back_ && (chose_place_ || had_chosen_place(request));
   chose_place_ &= !came_back_;
   const Seconds earliest = came_back_ && (!knows_place_ || from > estimate_.place())
@@ -247,6 +257,9 @@ void Viewing::follow_seek(Time now, const Request& request) {
                                : buffer_->earliest_target(resource.segment, request.capacity);
   const bool goes_on = is_first && knows_place_ && earliest <= estimate_.place() &&
                        segments_->at(estimate_.place()) <= resource.segment;
+  const bool may_have_skipped =
+      came_back_ && request.capacity.skips_errors && !goes_on && from > estimate_.place();
+  doubted_until_ = may_have_skipped ? from + kTimeToObject : 0;
   if (!goes_on) {
     estimate_ = {now, earliest};
     // Many players begin at the film's start, whatever the playlist says, and one that comes back
@@ -353,14 +366,20 @@ void Viewing::report_place(Time now) {
   }
   // A film that has been seen starts over next time.
   const bool finished = estimate_.has_finished(now);
+  if (came_back_ && estimate_.place() < doubted_until_) return;
+  const bool is_last = estimate_.is_in_last_moments(now);
+  if (std::exchange(in_last_moments_, is_last) != is_last) remote_.set_in_last_moments(is_last);
   // A paused player comes back by itself, to fill its buffer.
-  if (came_back_ && estimate_.reports() && !estimate_.has_played() && !finished) return;
+  const bool awaits_play = came_back_ && (estimate_.reports() || !place_untouched_);
+  if (awaits_play && !estimate_.has_played() && !finished) return;
   chose_place_ |= had_chosen_ && estimate_.has_played();
   const FrameIndex frame = finished ? 0 : title_.timeline.frame_at(estimate_.place());
   const bool turned = std::exchange(finished_, finished) != finished;
   if (std::exchange(reported_, frame) != frame || turned) {
-    remote_.reached(frame, chose_place_ || finished,
-                    stopped_at_.value_or(finished ? now : estimate_.reached_at()));
+    Time at = stopped_at_.value_or(finished ? now : estimate_.reached_at());
+    // What waited for a gateway that stood still is no later than another screen's save meanwhile.
+    if (at < freeze_.caught_up_at) at = std::min(at, freeze_.began_at);
+    remote_.reached(frame, chose_place_ || finished, at);
     reported_at_ = now;
   }
 }

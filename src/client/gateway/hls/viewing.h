@@ -55,6 +55,11 @@ class Viewing {
     Time asked_at;
   };
 
+  struct Freeze {
+    Time began_at;
+    Time caught_up_at;
+  };
+
   void open(Time now, const Request& request);
   std::optional<FrameIndex> frame_named_by(const Request& request) const;
   void admit(Time now, FrameIndex frame);
@@ -104,12 +109,17 @@ class Viewing {
   bool knows_place_ = false;        // it has been admitted where the viewer was, or asked to be
   bool reads_store_ = false;        // for its opening
   bool finished_ = false;
+  bool in_last_moments_ = false;
   bool chose_place_ = false;
-  bool came_back_ = false;   // and has not sought since
-  bool had_chosen_ = false;  // before it came back
+  bool came_back_ = false;        // and has not sought since
+  bool had_chosen_ = false;       // before it came back
+  bool place_untouched_ = false;  // by any screen, since the viewing first began
+  Seconds doubted_until_ = 0;     // no earlier place is saved
   bool hung_up_ = false;
   bool walked_away_ = false;
   Time busy_at_;
+  Time advanced_at_;
+  Freeze freeze_;  // the last
 };
 
 }  // namespace kvod::gateway::hls

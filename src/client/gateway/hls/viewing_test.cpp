@@ -118,6 +118,7 @@ class HlsViewing : public ::testing::Test, Remote {
     opening = true;
     first_frame = frame;
   }
+  void set_in_last_moments(bool) override {}
   void delivered(FrameIndex frames) override { watched = frames; }
   void press(settop::Press press) override {
     paused = press.button == Button::kPause;
@@ -370,6 +371,15 @@ TEST_F(HlsViewing, ExpectedToFailAPlayerWithNoReportsThatFetchedTheEndInAPauseHa
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(viewing.has_finished()), "has_finished");
 }
 
+// Its requests are those of a player that has been paused from the start.
+TEST_F(HlsViewing, ExpectedToFailAPlayerWithNoReportsThatPlaysIsSavedWithinSecondsOfItsPicture) {
+  get({});
+  EXPECT_EQ(fetch(0, 60), Outcome::kOk);
+  viewing.hung_up(now);
+  run(8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(place, 50), "place");
+}
+
 TEST_F(HlsViewing, APlayerThatWasBlockedIsAdmittedAgainIfTheClusterAgrees) {
   EXPECT_EQ(fetch(0, 3), Outcome::kOk);
   tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
@@ -387,6 +397,44 @@ TEST_F(HlsViewing, APlayerThatIsUnblockedIsNotSavedAtItsBuffersEnd) {
   has.clear();
   EXPECT_EQ(fetch(40, 43), Outcome::kOk);
   EXPECT_EQ(place, 0);
+}
+
+TEST_F(HlsViewing, APlayerWithNoReportsThatIsUnblockedIsNotSavedAtItsBuffersEndEither) {
+  resumed_at = stored = 1000;
+  get({});
+  EXPECT_EQ(fetch(100, 140), Outcome::kOk);
+  tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
+  now += 6s;
+  has.clear();
+  EXPECT_EQ(fetch(140, 143), Outcome::kOk);
+  EXPECT_EQ(place, 100);
+}
+
+TEST_F(HlsViewing, APlayerThatSkipsWhatItIsRefusedIsNotLetInFurtherOn) {
+  player = "Lavf/59.27.100";
+  EXPECT_EQ(fetch(0, 3), Outcome::kOk);
+  tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
+  for (SegmentIndex segment = 3; segment < 100; ++segment, now += 100ms) {
+    ASSERT_EQ(fetch(segment, segment + 1), Outcome::kForbidden);
+  }
+}
+
+TEST_F(HlsViewing, APlayerThatMayHaveSkippedWhileTheGatewayWasAwayIsSavedOnlyAfterAMinute) {
+  player = "Lavf/59.27.100";
+  resumed_at = 100;
+  stored = 300;
+  EXPECT_EQ(fetch(200, 260), Outcome::kOk);
+  EXPECT_EQ(place, -1);
+  EXPECT_EQ(fetch(260, 270), Outcome::kOk);
+  EXPECT_EQ(place, 264);
+}
+
+// Its request is that of a viewer who has sought.
+TEST_F(HlsViewing, ExpectedToFailAPlayerThatHasSkippedWhileTheGatewayWasAwayIsTold) {
+  player = "Lavf/59.27.100";
+  stored = 300;
+  const Outcome outcome = fetch(200, 201);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kOk), "outcome");
 }
 
 TEST_F(HlsViewing, APurgedTitleIsNotFound) {
@@ -428,11 +476,14 @@ TEST_F(HlsViewing, APlayerThatComesBackInAPauseSavesNothingUntilItPlays) {
   EXPECT_NEAR(place, 23, 2);
 }
 
-TEST_F(HlsViewing, ExpectedToFailAPlayerWithNoReportsThatComesBackInAPauseSavesNothing) {
+TEST_F(HlsViewing, APlayerWithNoReportsThatComesBackSavesNothingUntilItHasSurelyPlayed) {
   resumed_at = 1000;
   stored = 200;  // by another screen
-  EXPECT_EQ(fetch(200, 210), Outcome::kOk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(place, 20), "place");
+  EXPECT_EQ(fetch(200, 280), Outcome::kOk);
+  EXPECT_EQ(place, -1);
+  EXPECT_EQ(fetch(280, 290), Outcome::kOk);
+  EXPECT_EQ(place, 290 - 82);
+  EXPECT_TRUE(chosen);
 }
 
 TEST_F(HlsViewing, FillingABufferInAPauseIsNoLaterAct) {
@@ -452,7 +503,7 @@ TEST_F(HlsViewing, FillingABufferInAPauseIsNoLaterAct) {
 }
 
 TEST_F(HlsViewing, APlayerThatComesBackFarBeyondAStalePlaceIsNotSavedAtItsBuffersEnd) {
-  stored = 1000;
+  resumed_at = stored = 1000;
   EXPECT_EQ(fetch(190, 195), Outcome::kOk);  // its picture is at 110 s, and it holds 80 s
   EXPECT_NEAR(place, 112, 3);
   EXPECT_EQ(fetch(400, 403), Outcome::kOk);
@@ -460,7 +511,7 @@ TEST_F(HlsViewing, APlayerThatComesBackFarBeyondAStalePlaceIsNotSavedAtItsBuffer
 }
 
 TEST_F(HlsViewing, ALongSeekAsTheFirstRequestAfterABreakIsSavedNoEarlierThanPlayWouldBe) {
-  stored = 1000;
+  resumed_at = stored = 1000;
   EXPECT_EQ(fetch(400, 410), Outcome::kOk);
   EXPECT_EQ(place, 410 - 82);
 }
@@ -471,6 +522,17 @@ TEST_F(HlsViewing, APlayerThatSaysWhereItIsIsSavedThere) {
   EXPECT_EQ(fetch(20, 40), Outcome::kOk);
   run(20s);
   EXPECT_EQ(place, 9);
+}
+
+TEST_F(HlsViewing, AReportThatWaitedForAFrozenGatewayIsNoLaterAct) {
+  get({});
+  report(0, 20, 0);
+  const Time frozen_at = now;
+  now += 15s;
+  viewing.is_at(now, 21);
+  viewing.left(now, 22);
+  EXPECT_EQ(place, 22);
+  EXPECT_LE(dated, frozen_at);
 }
 
 TEST_F(HlsViewing, LeavingAfterALongPauseIsNoLaterAct) {

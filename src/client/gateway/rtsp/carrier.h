@@ -24,6 +24,10 @@ class Carrier {
   void send_rtp(const std::vector<std::string>& packets);
   void send_rtcp(const std::string& packet);
   std::vector<std::string> receive_rtcp();  // over UDP; it does not wait
+  // How long RTCP must wait if it is not to overtake the film. FFmpeg reads that port first.
+  Duration time_to_drain() const {
+    return transport_.interleaved ? Duration() : std::chrono::seconds(1);
+  }
 
   // A NAT may forget its ports during a pause, so the player may show us new ones.
   void expect_new_ports();

@@ -136,6 +136,8 @@ class Connection final : public Outbox, public Session::Player {
     if (!token) return refuse(kForbidden, services_.fault_of_token(url->parameter("token")));
     if (!services_.library.is_loaded()) return refuse(kUnavailable, Library::kNotLoaded);
     auto title = services_.library.find(url->path.substr(1));
+    // A node lets a viewer who was cut off finish it, and refuses any other at the PLAY.
+    if (!title) title = services_.library.find_retired(url->path.substr(1));
     if (!title) return refuse(kNotFound, "no such title");
     std::size_t track = 0;
     if (url->query.contains("audio") && (!absl::SimpleAtoi(url->parameter("audio"), &track) ||
@@ -153,6 +155,9 @@ class Connection final : public Outbox, public Session::Player {
   void describe(const Request& request) {
     const auto order = take_order(request);
     if (!order) return;
+    if (const auto why = services_.library.why_not(order->token.claim, order->title)) {
+      return answer(Response::refusal(kForbidden, *why));
+    }
     // The control URL is absolute, since players append a relative one after the query.
     answer({kOk,
             {{"Content-Type", "application/sdp"}},

@@ -12,10 +12,15 @@ constexpr std::size_t kMostUnreported = 2048;
 
 void Receipts::sent(FrameIndex frame, Sent so_far) { on_the_way_.push_back({frame, so_far}); }
 
-void Receipts::jumped_to(FrameIndex frame) {
+void Receipts::jumped_to(Time now, FrameIndex frame) {
   at_the_host_.clear();
   for (Entry& entry : on_the_way_) entry.frame = frame;
-  reached_ = frame;
+  reach({frame, {now}});
+}
+
+void Receipts::reach(const Entry& entry) {
+  reached_ = entry.frame;
+  reached_at_ = std::max(reached_at_, entry.so_far.at);
 }
 
 void Receipts::host_acknowledged(Time at, std::uint64_t control_bytes) {
@@ -32,14 +37,14 @@ void Receipts::player_reported(std::uint64_t packets) {
   player_reports_ = true;
   for (auto* entries : {&at_the_host_, &on_the_way_}) {
     for (; !entries->empty() && entries->front().so_far.packets <= packets; entries->pop_front()) {
-      reached_ = entries->front().frame;
+      reach(entries->front());
     }
   }
 }
 
 void Receipts::player_spoke() {
   if (nothing_got_through()) return;
-  if (!at_the_host_.empty()) reached_ = at_the_host_.back().frame;
+  if (!at_the_host_.empty()) reach(at_the_host_.back());
   at_the_host_.clear();
 }
 

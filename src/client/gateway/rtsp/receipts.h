@@ -21,7 +21,7 @@ class Receipts {
   };
 
   void sent(FrameIndex frame, Sent so_far);
-  void jumped_to(FrameIndex frame);  // which is the viewer's place from now on
+  void jumped_to(Time now, FrameIndex frame);  // which is the viewer's place from now on
 
   // The player speaks RTCP, and its film goes by UDP. Until it reports some, a firewall may be
   // dropping it all, whatever its host acknowledges.
@@ -31,6 +31,8 @@ class Receipts {
   void player_spoke();
 
   std::optional<FrameIndex> reached() const { return reached_; }
+  // When that frame was sent. Its receipt may have waited long for a gateway that stood still.
+  Time reached_at() const { return reached_at_; }
   bool nothing_got_through() const { return expects_reports_ && !player_reports_; }
   // For how long film has been on its way without the host's word.
   Duration unacknowledged_for(Time now) const;
@@ -41,11 +43,14 @@ class Receipts {
     Sent so_far;
   };
 
+  void reach(const Entry& entry);
+
   std::deque<Entry> on_the_way_;
   std::deque<Entry> at_the_host_;  // and not yet reported by the player
   bool expects_reports_ = false;
   bool player_reports_ = false;
   std::optional<FrameIndex> reached_;
+  Time reached_at_;
 };
 
 }  // namespace kvod::gateway::rtsp

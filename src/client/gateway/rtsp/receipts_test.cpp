@@ -28,6 +28,7 @@ TEST(Receipts, InterleavedFilmCountsAsItsBytesAreAcknowledged) {
   Receipts receipts = after_ten_frames(1000);
   receipts.host_acknowledged(Time(20s), 2999);
   EXPECT_EQ(receipts.reached(), 2);
+  EXPECT_EQ(receipts.reached_at(), Time(2s));
   receipts.host_acknowledged(Time(21s), 10'000);
   EXPECT_EQ(receipts.unacknowledged_for(Time(21s)), 0s);
 }
@@ -54,7 +55,7 @@ TEST(Receipts, APlayerThatSpeaksRtcpHasHadNoDatagramUntilItReportsOne) {
 TEST(Receipts, AfterAJumpNoFrameFromBeforeItIsThePlace) {
   Receipts receipts = after_ten_frames(0);
   receipts.host_acknowledged(Time(4s), 0);
-  receipts.jumped_to(1);
+  receipts.jumped_to(Time(11s), 1);
   receipts.host_acknowledged(Time(9s), 0);
   EXPECT_EQ(receipts.reached(), 1);
 }

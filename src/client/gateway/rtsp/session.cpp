@@ -8,6 +8,8 @@
 #include <boost/asio/post.hpp>
 #include <random>
 
+#include "film/media/ts/muxer.h"
+
 namespace kvod::gateway::rtsp {
 
 namespace {
@@ -21,8 +23,18 @@ constexpr Duration kCheckEveryInAScan = 30ms;  // which keeps the clock referenc
 constexpr Duration kReportEvery = 5s;
 // A host is asked after every second, so this allows for two answers that are lost.
 constexpr Duration kMostUnacknowledged = 4s;
-constexpr Seconds kLongestSkip = 65;  // players' keys go up to a minute
-constexpr FrameIndex kProbing = 36;   // FFmpeg reads some 22 frames before it does anything else
+constexpr Seconds kLongestSkip = 65;   // players' keys go up to a minute
+constexpr FrameIndex kProbing = 36;    // FFmpeg reads some 22 frames before it does anything else
+constexpr Seconds kLongestProbe = 12;  // told to read more, it still stops at 5 s by default
+constexpr Seconds kFirstTimestamp =
+    static_cast<Seconds>(media::ts::Muxer::kDelay) / media::ts::kTicksPerSecond;
+
+// Most -ss are, and hardly any skip, since that is added to a running clock. With B-frames, FFmpeg
+// aims 3/23 s before its -ss.
+bool is_whole_seconds(Seconds asked) {
+  const auto is_whole = [](Seconds time) { return std::abs(std::remainder(time, 1)) < 0.0009; };
+  return asked > 0.5 && (is_whole(asked) || is_whole(asked + 3.0 / 23));
+}
 
 Status status_of(const settop::Notice& refusal) {
   if (refusal.refusal == box::Refusal::kNoSuchTitle) return kNotFound;
@@ -54,6 +66,7 @@ void Session::attach(const Services& services) {
 }
 
 void Session::play(Range range, int scale) {
+  goodbye_.reset();
   if (!pass_) {
     range = opening_range(range);
   } else if (range.from) {
@@ -83,11 +96,16 @@ Range Session::opening_range(Range asked) {
 
 // Returns the time in the film that the player means.
 Seconds Session::follow_seek(Seconds to) {
+  // FFmpeg names a timestamp.
+  if (order_.is_ffmpeg) to = std::max(0.0, to - kFirstTimestamp);
   const Seconds place = order_.title.timeline.time_of(shown_);
-  // FFmpeg was sent a clock from 0, and a skip counts from that. Its -ss comes sooner.
-  if (std::exchange(clock_from_zero_, false) && has_probed_ &&
-      std::abs(to - playout_->clock()) <= kLongestSkip) {
-    to = std::max(0.0, to + place - playout_->clock());
+  // FFmpeg was sent a clock from 0, and a skip counts from that. Its -ss comes after its probe.
+  if (std::exchange(clock_from_zero_, false) && has_probed_) {
+    const Seconds clock = playout_->clock();
+    const bool ends_long_probe = clock < kLongestProbe && is_whole_seconds(to);
+    if (!ends_long_probe && std::abs(to - clock) <= kLongestSkip) {
+      to = std::max(0.0, to + place - clock);
+    }
   }
   // A viewer who skips on from a start that they never asked for has not given up their place.
   place_chosen_ |= to < place || to > place + kLongestSkip;
@@ -125,8 +143,9 @@ void Session::request() {
   if (!open_ && !pass_) {
     tuner.open(order_.title.name, frame);
   } else if (!open_) {
-    tuner.open(pass_->redeem(services_->keys, order_.token.claim.screen_id(), auth::wall_now()),
-               frame);
+    tuner.open(
+        pass_->redeem(services_->keys.get(), order_.token.claim.screen_id(), auth::wall_now()),
+        frame);
   } else if (frame) {
     tuner.press({Button::kJump, static_cast<double>(*frame)});
   } else if (scale == 1) {
@@ -195,7 +214,7 @@ void Session::take_lead_in(std::vector<Bytes> pictures) {
 void Session::restart_film(FrameIndex frame) {
   const Seconds start = clock_from_zero_ ? 0 : order_.title.timeline.time_of(frame);
   if (playout_) {
-    receipts_.jumped_to(frame);
+    receipts_.jumped_to(io::Loop::now(), frame);
     rtp_ahead_ = rtp_clock() - start;
     playout_->restart(start);
   } else {
@@ -204,6 +223,7 @@ void Session::restart_film(FrameIndex frame) {
   }
   playout_->lead_in(std::move(wanted_->lead_in));
   kept_.clear();
+  named_.reset();
   flowing_ = true;
   shown_ = frame;
 }
@@ -237,7 +257,7 @@ void Session::tune(const Title& title) {
   if (pass_) return;
   order_.title = title;
   if (order_.audio_track >= title.audio_tracks.size()) order_.audio_track = 0;
-  pass_ = Pass::issue(services_->keys, order_.token.claim.screen_id(), title.id,
+  pass_ = Pass::issue(services_->keys.get(), order_.token.claim.screen_id(), title.id,
                       Pass::fresh_serial(auth::wall_now()));
 }
 
@@ -282,6 +302,7 @@ void Session::tell(const settop::Notice& notice) {
 }
 
 void Session::closed(const settop::Notice& notice) {
+  if (!wanted_ && !paused_) emit([](playout::Playout& playout) { return playout.finish(); });
   flowing_ = false;
   if (wanted_ && notice.close_reason == box::CloseReason::kEnd) {
     wanted_->frame = wanted_->frame.value_or(key_frame_before(shown_));  // it ended under a PLAY
@@ -291,7 +312,14 @@ void Session::closed(const settop::Notice& notice) {
   if (std::exchange(wanted_, std::nullopt)) {
     player_.answer(Response::refusal(kForbidden, notice.text));
   }
-  carrier_.send_rtcp(report() + rtp_.goodbye(notice.text));
+  goodbye_ = {notice.text, io::Loop::now() + carrier_.time_to_drain()};
+  say_goodbye();
+}
+
+void Session::say_goodbye() {
+  if (!goodbye_ || io::Loop::now() < goodbye_->due) return;
+  carrier_.send_rtcp(report() + rtp_.goodbye(goodbye_->reason));
+  goodbye_.reset();
 }
 
 void Session::heard_request() {
@@ -326,6 +354,7 @@ void Session::keep_checking() {
     const auto self = weak.lock();
     if (!self) return;
     self->keep_time();
+    self->say_goodbye();
     self->read_receipts();
     self->follow_receipts();
     self->keep_checking();
@@ -347,7 +376,10 @@ void Session::follow_receipts() {
   if (!open_) return;
   // Until a new session's film flows, the receipts are of the last one's.
   if (const auto frame = receipts_.reached(); frame && flowing_) {
-    tuner_->reached(*frame, place_chosen_);
+    const std::pair place(*frame, place_chosen_);
+    if (std::exchange(named_, place) != place) {
+      tuner_->reached(*frame, place_chosen_, receipts_.reached_at());
+    }
   }
   const Duration behind = receipts_.unacknowledged_for(io::Loop::now());
   if (paused_ || behind > kMostUnacknowledged) player_.close_if_vanished();

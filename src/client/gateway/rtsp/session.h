@@ -63,6 +63,11 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
     std::vector<Bytes> lead_in;
   };
 
+  struct Goodbye {
+    std::string reason;
+    Time due;
+  };
+
   Range opening_range(Range asked);
   Seconds follow_seek(Seconds to);
   FrameIndex key_frame_before(FrameIndex frame) const;
@@ -72,6 +77,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   void take_lead_in(std::vector<Bytes> pictures);
   void restart_film(FrameIndex frame);
   void closed(const settop::Notice& notice);
+  void say_goodbye();
   void send_or_keep(std::function<void()> send);
   Seconds rtp_clock() const;
   void confirm(FrameIndex frame);
@@ -96,10 +102,12 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   std::optional<playout::Playout> playout_;
   Time next_report_;
   std::optional<Wanted> wanted_;
+  std::optional<Goodbye> goodbye_;
   std::vector<std::function<void()>> kept_;  // film that the box presented before it had paused
   Seconds rtp_ahead_ = 0;  // of the film's clock: RTP's runs on through a seek (RFC 2326, B)
   bool flowing_ = false;   // not between the steps of a start
   bool place_chosen_ = true;
+  std::optional<std::pair<FrameIndex, bool>> named_;  // to the box, and whether it was chosen
   bool clock_from_zero_ = false;
   FrameIndex frames_unpinged_ = 0;  // on that clock
   bool has_probed_ = false;         // it has read on past the point at which it would obey -ss

@@ -71,7 +71,7 @@ async function search(skip) {
     byId('sign-in').hidden = true;
     showProblem('');
   } catch (error) {
-    if (error.unauthorized) films.replaceChildren();
+    if (error.refused) films.replaceChildren();
     byId('sign-in').hidden = !error.unauthorized;
     showProblem(error.message);
   }

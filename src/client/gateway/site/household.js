@@ -3,20 +3,14 @@
 import { fetchJson } from './page.js';
 
 const PATIENCE_MS = 30000;
+const AGE_ROUNDING_S = 2;
+const OWN_SAVE_LAG_S = 5; // this page's last place may be dated a little after its last picture
 const CREDITS_S = 20; // a page that is cut off in them may itself have finished the film
 
+// `screens` is how many it may have, once the page has been admitted.
 export class Household {
   constructor(token, title) {
     Object.assign(this, { token, title });
-  }
-
-  admitted(screens) {
-    Object.assign(this, { screens, before: null });
-  }
-
-  // Once for each admission, to have something to compare with.
-  note() {
-    this.before = this.before ?? this.list('/api/unfinished').catch(() => null);
   }
 
   async list(path, query = {}) {
@@ -27,15 +21,22 @@ export class Household {
   async newsSince(viewing) {
     try {
       const films = await this.list('/api/unfinished');
-      if (await this.hasMoved(viewing, films)) return 'this film went on at another screen';
-      return await this.countOthersPlayed(films) >= this.screens && 'another screen has been playing';
+      const absence = (Date.now() - viewing.activeDate) / 1000;
+      const isOwn = (film) => film.name === this.title.name;
+      if (films.find(isOwn)?.age_s < absence - OWN_SAVE_LAG_S || await this.hasMoved(viewing, films)) {
+        return 'this film went on at another screen';
+      }
+      const played = films.filter((film) => !isOwn(film) && film.age_s < absence + AGE_ROUNDING_S);
+      return played.length >= (this.screens ?? 1) && 'another screen has been playing';
     } catch (error) {
+      if (error.unauthorized) return 'press Play to go on'; // a token that has expired gets no list
       return error.answered ? false : null;
     }
   }
 
   // Whether the saved place is one that this page never reached.
   async hasMoved({ saved, frame, target }, films) {
+    if (!this.screens) return false;
     const { name, frames, length_s: length } = this.title;
     const own = [saved, frame, target].filter(Number.isInteger).map((place) => place * length / frames);
     const listed = films.find((film) => film.name === name);
@@ -43,12 +44,5 @@ export class Household {
     // A film leaves the list when it is finished, but also when it is renamed or retired.
     return saved > 0 && Math.max(...own) < length - CREDITS_S &&
       (await this.list('/api/titles', { q: name })).some((film) => film.name === name);
-  }
-
-  async countOthersPlayed(films) {
-    const before = await this.before;
-    const isAsBefore = ({ name, position_s: place }) =>
-      before.some((film) => film.name === name && film.position_s === place);
-    return before ? films.filter((film) => film.name !== this.title.name && !isAsBefore(film)).length : 0;
   }
 }

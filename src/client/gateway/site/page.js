@@ -20,6 +20,11 @@ export function clock(seconds) {
   return `${Math.floor(whole / 3600)}:${pad(Math.floor(whole / 60) % 60)}:${pad(whole % 60)}`;
 }
 
+export function languageName(code, otherwise) {
+  const names = new Intl.DisplayNames(undefined, { type: 'language' });
+  return /^[a-z]{2,3}$/.test(code) && code !== 'und' ? names.of(code) : otherwise;
+}
+
 export function showProblem(text) {
   byId('problem').hidden = !text;
   byId('problem').textContent = text;
@@ -45,7 +50,9 @@ export async function fetchJson(path, query, secret, signal) {
     throw new Error('The gateway does not answer.');
   });
   if (!response.ok) {
-    throw Object.assign(new Error(await response.text()), { answered: true, unauthorized: response.status === 401 });
+    const unauthorized = response.status === 401;
+    throw Object.assign(new Error(await response.text()),
+      { answered: true, unauthorized, refused: unauthorized || response.status === 403 });
   }
   return response.json();
 }

@@ -1,7 +1,7 @@
 // The browser's own HLS player, for where the page has no decoders: browsers offer them only over
 // HTTPS. It has no bookmarks or scans.
 
-import { byId, showProblem } from './page.js';
+import { byId, html, languageName, showProblem } from './page.js';
 
 const RETRY_MS = 2000;
 const REPORT_EVERY_MS = 2000;
@@ -16,6 +16,7 @@ export class PlainPlayer {
     }
     this.video.onplaying = () => showProblem('');
     this.video.onerror = () => this.explain();
+    this.video.onloadedmetadata = () => this.offerSubtitles(title);
     window.onpagehide = () => this.leave();
     this.reporter = setInterval(() => this.tell('place'), REPORT_EVERY_MS);
     this.open(frame === null ? '' : '&start=0');
@@ -35,6 +36,19 @@ export class PlainPlayer {
       showProblem(text);
       if (answer.status === 503) this.retry = setTimeout(() => this.open(query), RETRY_MS);
     }
+  }
+
+  // Chromium's player ignores those in the playlist.
+  offerSubtitles({ subtitles, audio_tracks: [spoken] }) {
+    if (this.video.textTracks.length) return;
+    this.video.replaceChildren(...subtitles.map(({ language, forced, hearing_impaired: sounds }, track) =>
+      html('track', {
+        src: `${this.folder}text${track}.vtt`,
+        srclang: language,
+        kind: sounds ? 'captions' : 'subtitles',
+        label: languageName(language, 'Other') + (forced ? ' (forced)' : ''),
+        ...forced && [spoken, 'und'].includes(language) && { default: '' },
+      })));
   }
 
   async explain() {
@@ -61,6 +75,7 @@ export class PlainPlayer {
     clearTimeout(this.retry);
     clearInterval(this.reporter);
     this.leave();
+    this.video.replaceChildren();
     this.video.removeAttribute('src');
     this.video.load();
   }

@@ -1,6 +1,6 @@
 // The player's part of the page: the remote control, and what the box at the gateway reports.
 
-import { byId, clock, html, showProblem } from './page.js';
+import { byId, clock, html, languageName, showProblem } from './page.js';
 import { Projector } from './projector.js';
 import { Subtitles } from './subtitles.js';
 import { Viewing } from './viewing.js';
@@ -9,11 +9,6 @@ const MAX_NOTICES = 100;
 const KEYS = {
   ' ': 'toggle', ArrowLeft: 'earlier', ArrowRight: 'later', r: 'rewind', f: 'forward', b: 'bookmark', m: 'mute',
 };
-
-function languageName(code, otherwise) {
-  const names = new Intl.DisplayNames(undefined, { type: 'language' });
-  return /^[a-z]{2,3}$/.test(code) && code !== 'und' ? names.of(code) : otherwise;
-}
 
 // The choice outlasts the film, if the next has one of the same name.
 function offer(select, options, apply) {

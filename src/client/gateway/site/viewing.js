@@ -7,6 +7,7 @@ const PATIENCE_MS = 600; // before the viewer is told that something is late
 const STORE_PATIENCE_MS = 5000;
 const DEAD_AFTER_MS = 15000;
 const LONG_GONE_MS = 10000; // time enough to have gone on at another screen
+const MOST_HELD_S = 3; // of film, between the box and the screen
 const GAP_TOLD_MS = 5000;
 const EFFECTS = ['playing', 'paused', 'scanning'];
 
@@ -23,6 +24,8 @@ export class Viewing {
   // It resumes, which brings the bookmarks and the viewer's admission, and then goes to `frame`.
   // `next` is a line for the remote once the picture is there.
   open(frame, next = null, resume = true) {
+    if (this.state !== 'opening') this.activeDate = Date.now();
+    else if (frame !== this.target) this.dropBookmarks();
     this.hangUp();
     Object.assign(this, { target: frame, next, resuming: resume, frozen: true });
     const { token, title, pass } = this;
@@ -143,6 +146,12 @@ export class Viewing {
     if (this.state !== 'opening') this.sendEdits();
   }
 
+  // They would be set where the film goes on, which is no longer where they were asked for.
+  dropBookmarks() {
+    if (this.edits.includes('bookmark')) this.notSaved('Not saved: the film was moved before it was open again');
+    this.edits = this.edits.filter((line) => line !== 'bookmark');
+  }
+
   sendEdits() {
     this.unanswered += this.edits.length;
     for (const line of this.edits.splice(0)) this.link.press(line);
@@ -167,6 +176,7 @@ export class Viewing {
 
   // `target` is where it leads, in case the connection is lost before it takes effect.
   control(line, target = null) {
+    this.activeDate = this.shownDate = Date.now();
     if (this.state === 'opening') {
       this.next = line;
     } else {
@@ -179,7 +189,7 @@ export class Viewing {
   shown(frame) {
     this.frame = this.seen = frame;
     this.shownAt = performance.now();
-    this.activeDate = Date.now();
+    this.noteActivity();
     if (!this.link) return;
     this.link.frame = frame;
     this.sendEdits();
@@ -189,21 +199,30 @@ export class Viewing {
     else if (next && next !== 'play') this.control(next);
   }
 
+  // A browser that wakes shows the frames that it held, which is no sign of a live viewing.
+  noteActivity() {
+    const now = Date.now();
+    if (now - this.shownDate > LONG_GONE_MS) this.heldFrames = this.framesIn(MOST_HELD_S);
+    this.shownDate = now;
+    if (this.heldFrames > 0) this.heldFrames--;
+    else this.activeDate = now;
+  }
+
   notice(notice) {
     const { event, text, frame } = notice;
     this.view.showNotice(notice, this.resuming);
     if (event === 'admitted') {
       this.pass = this.pass ?? notice.pass;
-      this.household.admitted(notice.screens);
+      this.household.screens = notice.screens;
       this.resuming = this.pausing = false;
-      this.failures = 0;
+      this.failures = this.heldFrames = 0;
+      this.shownDate = Date.now();
       if (this.target === null || this.target === frame) this.takeEffect({ event: 'playing', frame });
       else this.link.press(`jump ${this.target}`);
     } else if (EFFECTS.includes(event)) {
       this.takeEffect(notice);
     } else if (event === 'saved') {
       this.saved = frame;
-      this.household.note();
     } else if (event.startsWith('bookmark') || event === 'not_saved') {
       this.unanswered = Math.max(0, this.unanswered - 1);
     } else if (event === 'gap') {
@@ -221,13 +240,13 @@ export class Viewing {
     }
   }
 
-  takeEffect({ event, speed, frame }) {
+  takeEffect({ event, speed, frame, automatic }) {
     if (this.pausing && event !== 'paused') return;
     if (!this.pausing) this.asked = null;
     this.pausing = this.interrupted = false;
     this.frozen = event === 'paused';
     this.link.frame = -1;
-    this.projector.drop();
+    if (!automatic) this.projector.drop();
     // A pause may overtake the first picture of a seek, which the box must then show.
     const unseen = this.seen === null || Math.abs(frame - this.seen) > 1;
     if (event !== 'paused' || unseen) this.frame = frame;

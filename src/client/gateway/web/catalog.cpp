@@ -79,7 +79,7 @@ struct Lister final : settop::Screen {
 
 Response list_titles(const Url& url, std::string_view authorization, const Services& services) {
   std::function<bool(const Title&)> is_shown;
-  if (!auth::is_admin(services.keys, authorization)) {
+  if (!auth::is_admin(services.keys.get(), authorization)) {
     const auto token = services.check_token(bearer(authorization));
     if (!token) return unauthorized(authorization, services);
     if (services.library.blocks(token->claim.subscriber)) return blocked();
@@ -113,7 +113,9 @@ boost::asio::awaitable<Response> list_unfinished(std::string_view authorization,
   auto titles = nlohmann::json::array();
   for (const box::Unfinished& film : *lister->films) {
     if (const auto title = services.library.find(film.title); title && could_play(*token, *title)) {
-      titles.emplace_back(describe(*title))["position_s"] = film.position;
+      const auto age = std::chrono::floor<std::chrono::seconds>(auth::wall_now() - film.saved_at);
+      titles.emplace_back(describe(*title))
+          .update({{"position_s", film.position}, {"age_s", age.count()}});
     }
   }
   nlohmann::json answer;

@@ -6,7 +6,12 @@
 
 namespace kvod::gateway::web {
 
-nlohmann::json console_figures(const cluster::Cluster& cluster, const std::string& title) {
+nlohmann::json console_figures(cluster::Cluster cluster, const store::StoreConfig& store,
+                               const std::string& title) {
+  const std::vector<Address> members = store.current().members;
+  for (cluster::Node& node : cluster.nodes) {
+    if (node.name.role == cluster::Role::kStore) node.address = members.at(node.name.id);
+  }
   nlohmann::json figures = upkeep::survey(cluster);
   std::vector<cluster::Node> streaming;
   for (const nlohmann::json& node : figures["nodes"]) {

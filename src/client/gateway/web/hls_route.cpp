@@ -93,7 +93,7 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
                                     const Services& services) {
   hls::Sessions::Order order{.title = url.path.substr(kHlsPrefix.size())};
   const std::string file = take_last(order.title);
-  const bool is_news = file == "place" || file == "leave";
+  const bool is_news = file == "place" || file == "leave" || file == hls::kSteeringName;
   const auto resource = is_news ? hls::Resource{} : hls::Resource::parse(file);
   if (!resource) co_return Response::say(HttpStatus::not_found, "no such playlist or segment");
   // The gateway's own page reads the master playlist again from the folder, so that it knows which
@@ -121,6 +121,10 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   if (in_folder && !order.pass) {
     co_return Response::say(HttpStatus::not_found, "no such viewing; load the film again");
   }
+  if (file == hls::kSteeringName) {
+    services.hls.note_heartbeat(order.name);
+    co_return Response{.type = "application/json", .text = std::string(hls::kSteeringManifest)};
+  }
   if (is_news) {
     const auto place = settop::parse_clock(url.parameter("at"));
     if (file == "leave") {
@@ -131,6 +135,7 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
     co_return Response::say(HttpStatus::ok, "ok");
   }
   order.token = *token;
+  if (!in_folder) order.name.token = token->to_string();  // with no blanks, since URLs will have it
   const auto start = settop::parse_clock(url.parameter("start"));
   if (url.query.contains("start") && !start) {
     co_return Response::say(HttpStatus::bad_request, "start takes a time, such as 90 or 1:30");

@@ -105,13 +105,13 @@ class Player final : public Outbox, public settop::Screen {
     if (notice.kind == kAdmitted || notice.kind == kClosed) {
       channel_->set_watching(notice.kind == kAdmitted);
     }
-    // The page drops the frames that it holds when a control takes effect.
+    // The page drops the frames that it holds when the viewer's control takes effect.
     const bool effect =
         notice.kind == kPlaying || notice.kind == kPaused || notice.kind == kScanning;
-    if (feed_ && effect) feed_->start_afresh();
+    if (feed_ && effect && !notice.automatic) feed_->start_afresh();
     if (notice.kind != kAdmitted) return send(notice.to_json() + "\n");
     auto admission = nlohmann::json::parse(notice.to_json());
-    admission["pass"] = Pass::issue(services_.keys, screen_, title_, serial_).to_string();
+    admission["pass"] = Pass::issue(services_.keys.get(), screen_, title_, serial_).to_string();
     admission["screens"] = screens_;
     send(admission.dump() + "\n");
   }
@@ -149,7 +149,7 @@ class Player final : public Outbox, public settop::Screen {
     Film film = opening->title;
     serial_ = Pass::fresh_serial(auth::wall_now());
     if (opening->pass) {
-      const auto reopening = opening->pass->redeem(services_.keys, screen_, auth::wall_now());
+      const auto reopening = opening->pass->redeem(services_.keys.get(), screen_, auth::wall_now());
       // A viewing that goes on keeps its date, or each pass would buy a later one.
       if (!reopening.ticket.empty()) serial_ = opening->pass->serial;
       film = reopening;

@@ -47,13 +47,13 @@ Response file_at(std::string_view path) {
 
 asio::awaitable<Response> console(const Url& url, std::string_view authorization,
                                   const Services& services) {
-  if (!auth::is_admin(services.keys, authorization)) {
+  if (!auth::is_admin(services.keys.get(), authorization)) {
     services.incidents.count(Incident::kBadToken);
     co_return say(http::status::unauthorized, "This needs the cluster's admin password.");
   }
   const std::string title = url.parameter("title");
   const auto look = [&]() -> asio::awaitable<Response> {
-    co_return Response::of(console_figures(services.cluster, title));
+    co_return Response::of(console_figures(services.cluster, services.keys.store_config(), title));
   };
   co_return co_await asio::co_spawn(services.errands, look, asio::use_awaitable);
 }
@@ -84,12 +84,12 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
   }
   if (url->path == "/troubles") {
     const nlohmann::json answer{{"troubles", services.troubles()},
-                                {"key_fingerprint", auth::fingerprint(services.keys)}};
+                                {"key_fingerprint", auth::fingerprint(services.keys.get())}};
     co_return say(http::status::ok, answer.dump());
   }
   if (url->path == "/metrics") co_return say(http::status::ok, metrics(services));
   if (lacks_tls(channel, services)) co_return say(http::status::forbidden, "Use https:// here.");
-  if (!is_private(channel) && auth::is_admin(services.keys, authorization)) {
+  if (!is_private(channel) && auth::is_admin(services.keys.get(), authorization)) {
     co_return say(http::status::forbidden,
                   "Without a certificate, the admin password is taken only from this machine.");
   }

@@ -1,0 +1,63 @@
+#include "client/gateway/store_watch.h"
+
+#include "service/store/catalog/directory_file.h"
+#include "service/store/catalog/follower.h"
+#include "service/store/etcd/reachability.h"
+#include "service/store/sessions/stop_list_follower.h"
+
+namespace kvod::gateway {
+
+struct StoreWatch::Followers {
+  Followers(const store::StoreConfig& config, StoreWatch& watch)
+      : reachability(config),
+        catalog(config, directory, watch.post_,
+                [this, &watch](Time) {
+                  watch.rack_.note_access_nodes(directory);
+                  watch.library_.replace(directory);
+                },
+                {{watch.node_.name.to_string(), watch.node_.folder}}),
+        orders(watch.node_.folder / "orders", true),
+        stop_list(config, watch.post_,
+                  {std::bind_front(&store::DirectoryFile::read, &orders),
+                   std::bind_front(&store::DirectoryFile::write_soon, &orders)},
+                  [&watch](const store::StopList& list) { watch.library_.replace(list); }) {}
+
+  store::Reachability reachability;
+  Directory directory;
+  store::Follower catalog;
+  store::DirectoryFile orders;
+  store::StopListFollower stop_list;
+};
+
+StoreWatch::StoreWatch(const cluster::Node& node, store::Post post, Library& library, Rack& rack)
+    : node_(node), post_(std::move(post)), library_(library), rack_(rack) {}
+
+StoreWatch::~StoreWatch() = default;
+
+void StoreWatch::connect(const store::StoreConfig& config) {
+  const auto replace = [this](std::unique_ptr<Followers> next) {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(followers_, std::move(next));
+  };
+  // The new ones start from the files that the old ones leave.
+  replace(nullptr);
+  replace(std::make_unique<Followers>(config, *this));
+}
+
+Troubles StoreWatch::troubles() const {
+  const std::scoped_lock lock(mutex_);
+  if (!followers_) return {};
+  Troubles all = followers_->reachability.troubles();
+  std::ranges::move(followers_->catalog.troubles(), std::back_inserter(all));
+  for (Trouble& trouble : all) {
+    if (trouble.kind == "store_unreachable") {
+      trouble.sentence = "cannot reach the store, so it learns of no new title or block";
+    } else if (trouble.kind == "catalog_not_kept") {
+      trouble.sentence =
+          "cannot keep the catalog in its folder, so it could not start without the store";
+    }
+  }
+  return all;
+}
+
+}  // namespace kvod::gateway
