@@ -21,4 +21,4 @@ and that trial may lose a quarter of what it would on the old link. The longest 
 
 **Cost.** A link that is still narrow is now and then overrun until its echoes are late, for about 0.1 s. On 41 simulated hubs with a narrow node, frames in gaps were about the same.
 
-**Test.** `NarrowLink.ALoneNodeServesEverybodySoonAfterItHeals` and `LinkMeter.ALinkThatCarriedNextToNothingIsWholeSoonAfterItHeals`.
+**Test.** `NarrowLink.ALoneNodeServesEverybodySoonAfterItHeals` and `LinkMeter.ALinkThatCarriedNextToNothingIsWholeSoonAfterItHeals`. `test_a_lone_node_serves_everybody_soon_after_its_link_heals` has what is open.

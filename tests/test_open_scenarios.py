@@ -33,11 +33,10 @@ def test_nobody_sees_a_node_die_as_boxes_start(tmp_path):
         assert report(tmp_path)["stalls"] == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a link is narrow, or drops film in spells")
-@pytest.mark.parametrize("seed", [820077])
-def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
-    done = kvod("simulate", "--swarm", 1, "--first-seed", seed, "--out", tmp_path, expect=None)
-    assert "isolation:" not in done.stdout
+@pytest.mark.xfail(raises=AssertionError, reason="the link's trials can fail by chance")
+def test_a_lone_node_serves_everybody_soon_after_its_link_heals(tmp_path):
+    for seed in range(1, 13):
+        assert broken(tmp_path, "lone-node-heals-late", f"seed={seed}") == 0
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a lone node's boxes all come back at once")
