@@ -255,6 +255,13 @@ TEST_F(OneBadMember, ThatHangsWhileTheThirdWaitsToRejoinIsRestarted) {
   EXPECT_EQ(patient.read(key_).value().value, value_);
 }
 
+TEST_F(OneBadMember, ThatIsShortOfProcessorsRejoinsAllTheSame) {
+  store_.kill(2);
+  client_.commit({put(key_, value_)});
+  const cluster::Process slow = start_with_a_slow_guard(store_, 2, 600ms);
+  EXPECT_EQ(held_by(2, key_), value_);
+}
+
 TEST_F(OneBadMember, WhoseLogHangsLosesItsWatchersAndIsReported) {
   make_audits_rare();  // and its guard more patient
   const std::size_t member = (store_.leader() + 1) % 3;

@@ -106,4 +106,13 @@ cluster::Process start_with_a_hung_log(const RealStore& store, std::size_t membe
           store.scratch("hung.log")};
 }
 
+cluster::Process start_with_a_slow_guard(const RealStore& store, std::size_t member,
+                                         std::chrono::milliseconds delay) {
+  return {{"/usr/bin/strace", "--daemonize", "--follow-forks", "--detach-on=execve",
+           "--output=/dev/null", "--trace=connect",
+           fmt::format("--inject=connect:delay_exit={}ms", delay.count()), KVOD_PROGRAM, "store",
+           "--id", std::to_string(member), "--cluster", store.cluster().file},
+          store.scratch("slow.log")};
+}
+
 }  // namespace kvod::store

@@ -36,4 +36,8 @@ class HungDisk {
 // Runs a member none of whose etcds ever gets a sync of its log back.
 cluster::Process start_with_a_hung_log(const RealStore& store, std::size_t member);
 
+// Runs a member whose guard takes `delay` to open each connection. Its etcd is not slowed.
+cluster::Process start_with_a_slow_guard(const RealStore& store, std::size_t member,
+                                         std::chrono::milliseconds delay);
+
 }  // namespace kvod::store

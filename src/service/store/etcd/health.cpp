@@ -11,15 +11,13 @@
 namespace kvod::store {
 namespace {
 
-using namespace std::chrono_literals;
-
 // At this, half an hour of old values is kept: on a Friday, 2 GB.
 constexpr Seconds kLongestCompaction = 400;
 
-MemberHealth probe_etcd(const StoreConfig& config, Address member) {
+MemberHealth probe_etcd(const StoreConfig& config, Address member, Duration patience) {
   try {
     const Json status =
-        parse_answer(Connection(config, member).post("/v3/maintenance/status", "{}", 500ms));
+        parse_answer(Connection(config, member).post("/v3/maintenance/status", "{}", patience));
     const std::uint64_t id = number_in(status.at("header"), "member_id");
     return {.answers = true,
             .leads = number_in(status, "leader") == id,
@@ -32,9 +30,9 @@ MemberHealth probe_etcd(const StoreConfig& config, Address member) {
   }
 }
 
-MemberHealth probe(const StoreConfig& config, Address member) {
-  auto guard = std::async(std::launch::async, [&] { return ask_guard(config, member, 500ms); });
-  MemberHealth health = probe_etcd(config, member);
+MemberHealth probe(const StoreConfig& config, Address member, Duration patience) {
+  auto guard = std::async(std::launch::async, [&] { return ask_guard(config, member, patience); });
+  MemberHealth health = probe_etcd(config, member, patience);
   try {
     health.guard = guard.get();
   } catch (const Unanswered&) {
@@ -79,11 +77,11 @@ std::string why_not_serving(const MemberHealth& member, const GuardReport& guard
 
 }  // namespace
 
-std::vector<MemberHealth> probe_members(const StoreConfig& config) {
+std::vector<MemberHealth> probe_members(const StoreConfig& config, Duration patience) {
   std::vector<std::future<MemberHealth>> probes;
   probes.reserve(config.members.size());
   for (const Address& member : config.members) {
-    probes.push_back(std::async(std::launch::async, probe, std::cref(config), member));
+    probes.push_back(std::async(std::launch::async, probe, std::cref(config), member, patience));
   }
   std::vector<MemberHealth> members(probes.size());
   std::ranges::transform(probes, members.begin(), &std::future<MemberHealth>::get);

@@ -24,7 +24,8 @@ struct MemberHealth {
 };
 
 // Asks every member at once, and blocks for at most about a second.
-std::vector<MemberHealth> probe_members(const StoreConfig& config);
+std::vector<MemberHealth> probe_members(const StoreConfig& config,
+                                        Duration patience = std::chrono::milliseconds(500));
 // The same, but where the guards say that the members are, which it puts in `config`.
 std::vector<MemberHealth> find_members(StoreConfig& config);
 std::optional<Placement> newest_placement(const std::vector<MemberHealth>& members);

@@ -11,8 +11,6 @@
 namespace kvod::store {
 namespace {
 
-using namespace std::chrono_literals;
-
 struct Quorum {
   std::size_t leader = 0;
   std::uint64_t leader_id = 0;
@@ -21,8 +19,8 @@ struct Quorum {
   bool has_a_copy = false;
 };
 
-Quorum find_quorum(const StoreConfig& config, std::size_t self) {
-  const std::vector<MemberHealth> members = probe_members(config);
+Quorum find_quorum(const StoreConfig& config, std::size_t self, Duration patience) {
+  const std::vector<MemberHealth> members = probe_members(config, patience);
   if (members[self].answers) throw Unanswered("another etcd runs at this member's address");
   const std::optional<std::size_t> leader = leader_among(members);
   if (!leader) throw Unanswered("the other members have no leader");
@@ -34,17 +32,29 @@ Quorum find_quorum(const StoreConfig& config, std::size_t self) {
           (guard && guard->is_copy) || (follower.guard && follower.guard->is_copy)};
 }
 
-Json call(Connection& member, std::string_view path, const Json& request) {
-  return parse_answer(member.post(path, request.dump(), 3s));
-}
+// A member's etcd, on one connection.
+class Etcd {
+ public:
+  Etcd(const StoreConfig& config, std::size_t member, Duration patience,
+       const std::stop_token& stop)
+      : connection_(config, config.members[member], stop), deadline_(3 * patience) {}
+
+  Json call(std::string_view path, const Json& request) {
+    return parse_answer(connection_.post(path, request.dump(), deadline_));
+  }
+
+ private:
+  Connection connection_;
+  Duration deadline_;  // a write takes longer than a question
+};
 
 // Returns the id of the member at `peer_url`. One that has moved gets a new id, so that Raft itself
 // shuts out whatever is left at the old address. Before, between and after the two changes, every
 // quorum without the third member is the two that run, so a crash leaves nothing to undo.
-std::uint64_t take_seat(Connection& leader, const Quorum& quorum, const std::string& peer_url) {
+std::uint64_t take_seat(Etcd& leader, const Quorum& quorum, const std::string& peer_url) {
   const Json urls = Json::array({peer_url});
   std::uint64_t seat = 0;
-  const Json list = call(leader, "/v3/cluster/member/list", Json::object());
+  const Json list = leader.call("/v3/cluster/member/list", Json::object());
   for (const Json& member : list.at("members")) {
     const std::uint64_t id = number_in(member, "ID");
     if (id == quorum.leader_id || id == quorum.follower_id) continue;
@@ -52,28 +62,29 @@ std::uint64_t take_seat(Connection& leader, const Quorum& quorum, const std::str
       seat = id;
     } else {
       spdlog::info("store: taking the place of {}", member.at("peerURLs").dump());
-      call(leader, "/v3/cluster/member/remove", {{"ID", std::to_string(id)}});
+      leader.call("/v3/cluster/member/remove", {{"ID", std::to_string(id)}});
     }
   }
   if (seat != 0) return seat;
-  return number_in(call(leader, "/v3/cluster/member/add", {{"peerURLs", urls}}).at("member"), "ID");
+  return number_in(leader.call("/v3/cluster/member/add", {{"peerURLs", urls}}).at("member"), "ID");
 }
 
 }  // namespace
 
-Source pass_barrier(const StoreConfig& config, std::size_t self, const std::stop_token& stop) {
-  const Quorum quorum = find_quorum(config, self);
+Source pass_barrier(const StoreConfig& config, std::size_t self, Duration patience,
+                    const std::stop_token& stop) {
+  const Quorum quorum = find_quorum(config, self, patience);
   if (quorum.leaders_data == GuardReport::Data::kDamaged ||
       quorum.leaders_data == GuardReport::Data::kDisputed) {
-    swap_leader(config, self, stop);
+    swap_leader(config, self, patience, stop);
     throw Unanswered("the leader's database is damaged");
   }
   const std::size_t leader = quorum.leader;
   // On one connection, so that the member that tells its commit index is one that has the write.
-  Connection etcd(config, config.members[leader], stop);
+  Etcd etcd(config, leader, patience, stop);
   const std::uint64_t seat = take_seat(etcd, quorum, url(peer_address(config.members[self])));
-  call(etcd, "/v3/kv/txn", {{"success", Json::array({put(keys::kBarrier, "")})}});
-  const Json status = call(etcd, "/v3/maintenance/status", Json::object());
+  etcd.call("/v3/kv/txn", {{"success", Json::array({put(keys::kBarrier, "")})}});
+  const Json status = etcd.call("/v3/maintenance/status", Json::object());
   const bool sound = quorum.leaders_data == GuardReport::Data::kSound;
   return {.member = leader,
           .runs = true,
@@ -84,11 +95,12 @@ Source pass_barrier(const StoreConfig& config, std::size_t self, const std::stop
           .seat = seat};
 }
 
-void swap_leader(const StoreConfig& config, std::size_t self, const std::stop_token& stop) {
-  const Quorum quorum = find_quorum(config, self);
-  Connection etcd(config, config.members[quorum.leader], stop);
-  call(etcd, "/v3/maintenance/transfer-leadership",
-       {{"targetID", std::to_string(quorum.follower_id)}});
+void swap_leader(const StoreConfig& config, std::size_t self, Duration patience,
+                 const std::stop_token& stop) {
+  const Quorum quorum = find_quorum(config, self, patience);
+  Etcd etcd(config, quorum.leader, patience, stop);
+  etcd.call("/v3/maintenance/transfer-leadership",
+            {{"targetID", std::to_string(quorum.follower_id)}});
 }
 
 }  // namespace kvod::store

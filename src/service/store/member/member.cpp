@@ -5,6 +5,7 @@
 #include "base/os/durable.h"
 #include "base/os/entropy.h"
 #include "service/store/etcd/health.h"
+#include "service/store/member/audit.h"
 #include "service/store/member/barrier.h"
 #include "service/store/member/etcd_process.h"
 #include "service/store/member/log_copy.h"
@@ -56,6 +57,8 @@ class Guard {
       spdlog::info("store: starting etcd: {}", move->reason);
       last_obstacle_.clear();
       rejoining_failed_ = false;
+      failing_since_ = kNever;
+      roll_call_.set_patience(patience());
       if (const int failures = supervise(*move)) {
         failures_ += failures;
       } else if (false_starts_ <= standing_.false_starts) {  // with a seal it would only resume
@@ -129,6 +132,7 @@ class Guard {
   // Does all that `move` asks before etcd starts. Returns false if it is not to start after all.
   bool prepare(const Move& move) {
     report_waiting("it is catching up");
+    const Time began = Clock::now();
     try {
       if (move.kind == Move::Kind::kRejoin) {
         rejoin();
@@ -146,6 +150,8 @@ class Guard {
       return false;
     } catch (const Unanswered& failure) {
       rejoining_failed_ = move.kind == Move::Kind::kRejoin;
+      failing_since_ = std::min(failing_since_, began);
+      roll_call_.set_patience(patience());
       if (std::exchange(last_obstacle_, failure.what()) != failure.what()) {
         spdlog::info("store: cannot catch up yet: {}", last_obstacle_);
       }
@@ -155,7 +161,7 @@ class Guard {
   }
 
   void rejoin() {
-    const Source leader = pass_barrier(config_, self_, stop_);
+    const Source leader = pass_barrier(config_, self_, patience(), stop_);
     found_no_seat_ = false;
     if (tail_.log.cluster == leader.log.cluster && tail_.member() != leader.seat) {
       folder_.set_data_aside("it is from before this member moved");
@@ -167,10 +173,11 @@ class Guard {
     try {
       LogCopy(config_, self_, folder_, leader, stop_).install();
     } catch (const BrokenLog&) {
-      swap_leader(config_, self_, stop_);  // so that the next try is with the other's log
+      swap_leader(config_, self_, patience(),
+                  stop_);  // so that the next try is with the other's log
       throw;
     }
-    swap_leader(config_, self_, stop_);
+    swap_leader(config_, self_, patience(), stop_);
     const Roll roll = call_roll();
     for (const std::size_t other : others(self_)) roll_call_.leave_seal(roll, other, "");
   }
@@ -321,6 +328,12 @@ class Guard {
     }
   }
 
+  // Catching up takes a dozen requests, and begins again if any one is late.
+  Duration patience() const {
+    const Time now = Clock::now();
+    return patience_after(now - std::min(failing_since_, now));
+  }
+
   bool alone() const { return config_.members.size() == 1; }
 
   std::size_t self_;
@@ -333,7 +346,8 @@ class Guard {
   LogTail tail_;                     // before etcd started
   Standing standing_;
   std::uint64_t last_commit_ = 0;
-  std::string last_obstacle_;  // logged once
+  std::string last_obstacle_;    // logged once
+  Time failing_since_ = kNever;  // the first of the tries in a row to catch up that failed
   bool found_no_seat_ = false;
   bool rejoining_failed_ = false;
   int failures_ = 0;

@@ -21,18 +21,18 @@ using namespace std::chrono_literals;
 
 constexpr const char* kPath = "/v1/standing";
 constexpr const char* kReceiptPath = "/v1/receipt";
-constexpr Duration kDeadline = 1s;
 constexpr std::size_t kLongestRequest = 1024;
 constexpr std::size_t kThreads = 8;  // each open connection holds one
 
-std::optional<Standing> ask(Connection& guard) {
+std::optional<Standing> ask(Connection& guard, Duration patience) {
   const bool was_open = guard.is_open();
-  const Time give_up = std::chrono::steady_clock::now() + kDeadline;
+  const Time give_up = std::chrono::steady_clock::now() + patience;
   try {
-    return Json::parse(guard.get(kPath, kDeadline)).get<Standing>();
+    return Json::parse(guard.get(kPath, patience)).get<Standing>();
   } catch (const Unanswered&) {
     // A guard soon closes a connection that is idle.
-    return was_open && std::chrono::steady_clock::now() < give_up ? ask(guard) : std::nullopt;
+    return was_open && std::chrono::steady_clock::now() < give_up ? ask(guard, patience)
+                                                                  : std::nullopt;
   } catch (const Json::exception&) {
     return std::nullopt;  // it has announced nothing yet
   }
@@ -134,7 +134,7 @@ std::optional<Standing> RollCall::own_standing() const {
 
 Roll RollCall::ask_all() {
   Roll roll;
-  for (const std::size_t member : others(self_)) roll[member] = ask(guards_[member]);
+  for (const std::size_t member : others(self_)) roll[member] = ask(guards_[member], patience_);
   const std::scoped_lock lock(mutex_);
   roll[self_] = own_standing();
   return roll;
@@ -166,7 +166,7 @@ Roll RollCall::call() {
 // One whose cluster file names no other member rightly has nobody to ask.
 void RollCall::offer_placement_to(std::size_t member) {
   try {
-    guards_[member].post(GuardReport::kPlacementPath, Json(placement_).dump(), kDeadline);
+    guards_[member].post(GuardReport::kPlacementPath, Json(placement_).dump(), patience_);
   } catch (const Unanswered&) {  // NOLINT(bugprone-empty-catch): the next call tries again
   }
 }
@@ -192,7 +192,7 @@ void RollCall::leave_seal(const Roll& roll, std::size_t witness, const std::stri
   if (!roll[witness]) throw Unanswered("member {} cannot be reached", witness);
   const Receipt receipt{roll[witness]->receipts[self_].serial, seal};
   Connection(config_, guard_address(config_.members[witness]))
-      .post(kReceiptPath, Json(std::pair(self_, receipt)).dump(), kDeadline);
+      .post(kReceiptPath, Json(std::pair(self_, receipt)).dump(), patience_);
 }
 
 }  // namespace kvod::store

@@ -33,6 +33,8 @@ class RollCall {
   // A client has had different answers from this member and another. From any thread.
   void raise_doubt() { doubted_ = true; }
   bool take_doubt() { return doubted_.exchange(false); }
+  // How long another guard is given to answer.
+  void set_patience(Duration patience) { patience_ = patience; }
   // A guard that has the members elsewhere counts as one that cannot be reached.
   Roll call();
 
@@ -56,6 +58,7 @@ class RollCall {
   std::size_t self_;
   const MemberFolder& folder_;
   std::vector<Connection> guards_;
+  Duration patience_ = std::chrono::seconds(1);
   std::mutex mutex_;
   Placement placement_;  // only the guard's own thread changes it
   Placement offered_;
