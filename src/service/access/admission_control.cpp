@@ -63,7 +63,7 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
   const Title* successor = new_successor_of(now, title);
   const Title& listed = successor != nullptr ? *successor : title;
   if (!proven && listed.retired) return refuse(wire::NO_SUCH_TITLE, "the title is retired");
-  if (const auto closed = proven ? std::nullopt : check_window(listed, boxes_.wall_time(now))) {
+  if (const auto closed = proven ? std::nullopt : check_window(listed, boxes_.date(now))) {
     return refuse(closed->code, closed->text);
   }
   if (!known && want.refused_elsewhere()) return refuse(wire::NO_ROOM, "no earlier session here");

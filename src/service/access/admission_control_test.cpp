@@ -61,6 +61,17 @@ TEST_F(FullNode, JudgesATokenByTheDateAsItIsNow) {
   EXPECT_THAT(viewer(2, 100, 1s).blocks, testing::Not(IsEmpty()));
 }
 
+TEST_F(FullNode, JudgesALicenceByTheStoresClock) {
+  Title title = *directory.find("film");
+  title.window.opens = auth::WallTime(10min);
+  directory.put(title);
+  stores_date = store::Date(0s);
+  clock_error = 1200;
+  start_node();
+  run(1s);
+  EXPECT_THAT(viewer(1, 100).status.refusal(), testing::HasSubstr("licence"));
+}
+
 TEST_F(FullNode, ARebootedBoxTakesOverItsSessionEvenAfterItHasExpired) {
   viewer(1, 100).stopped = true;
   run(6s);

@@ -112,7 +112,7 @@ std::optional<Refusal> Desk::refusal_to_describe(Time now, const auth::Claim& cl
 // A box that was watching when the licence ended may finish, and admission tells it from others.
 std::optional<Refusal> Desk::refusal_to_go_on(Time now, const auth::Claim& claim,
                                               const Title& title) const {
-  const bool has_ended = title.window.closes && *title.window.closes <= boxes_.wall_time(now);
+  const bool has_ended = title.window.closes && *title.window.closes <= boxes_.date(now);
   return has_ended ? check_rights(claim, title, directory_, store_.stop_list())
                    : refusal_to_open(now, claim, title);
 }
@@ -120,7 +120,7 @@ std::optional<Refusal> Desk::refusal_to_go_on(Time now, const auth::Claim& claim
 std::optional<Refusal> Desk::refusal_to_open(Time now, const auth::Claim& claim,
                                              const Title& title) const {
   const std::optional<Refusal> refusal = check_rights(claim, title, directory_, store_.stop_list());
-  return refusal ? refusal : check_window(title, boxes_.wall_time(now));
+  return refusal ? refusal : check_window(title, boxes_.date(now));
 }
 
 // A film that this screen may not open is left out: a child's must not list the parents'.

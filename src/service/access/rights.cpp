@@ -39,7 +39,8 @@ std::optional<Refusal> check_session(const store::SessionName& session,
   return std::nullopt;
 }
 
-std::optional<Refusal> check_window(const Title& title, auth::WallTime now) {
+std::optional<Refusal> check_window(const Title& title, store::Date date) {
+  const auth::WallTime now = std::chrono::floor<std::chrono::seconds>(date);
   const LicenceWindow& window = title.window;
   if (window.contains(now)) return std::nullopt;
   const bool early = window.opens && now < *window.opens;

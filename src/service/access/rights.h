@@ -20,6 +20,6 @@ std::optional<Refusal> check_purged(const Directory& directory, TitleId id);
 std::optional<Refusal> check_session(const store::SessionName& session,
                                      const store::StopList& stop_list);
 // Whether a session may begin. One that has begun may finish, as it may in a retired title.
-std::optional<Refusal> check_window(const Title& title, auth::WallTime now);
+std::optional<Refusal> check_window(const Title& title, store::Date date);
 
 }  // namespace kvod::access

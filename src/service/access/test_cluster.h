@@ -190,6 +190,7 @@ class Cluster : store::SessionStore {
   std::size_t block_bytes = 6000;
   std::size_t picture_bytes = 6000;  // of a scan
   Seconds clock_error = 0;           // of the node's date
+  std::optional<store::Date> stores_date;
   Time now{std::chrono::seconds(1)};
   auth::Keys keys = auth::Keys::from_seed(1);
   Directory directory;
@@ -202,7 +203,7 @@ class Cluster : store::SessionStore {
   store::Recalled stored{.left_open = store::Date{}};  // the answer to every recall
 
  private:
-  std::optional<store::Date> agreed_date(Time /*now*/) const override { return std::nullopt; }
+  std::optional<store::Date> agreed_date(Time /*now*/) const override { return stores_date; }
   void recall(store::Viewing /*viewing*/, std::uint8_t /*screen*/,
               std::function<void(Time, const store::Recalled&)> done) override {
     next_tick.emplace_back([this, done] { done(now, stored); });
