@@ -209,6 +209,55 @@ def test_a_lost_film_that_is_brought_back_by_name_is_still_known_by_its_path(clu
     assert [title["licence_closes"] for title in on_view(cluster, "Fifth", "The Fifth")] == [CLOSED]
 
 
+def test_a_master_that_was_given_a_name_is_known_in_its_library(cluster, tmp_path):
+    film = make_small_film(tmp_path / "reel7.mp4", 1)
+    cluster.kvod("ingest", film, "--name", "Reel Seven")
+    cluster.kvod("titles", "retire", "Reel Seven")
+    assert cluster.json("ingest", tmp_path)["work"] == "already there"
+    assert not on_view(cluster, "reel7", "Reel Seven")
+
+
+@pytest.mark.parametrize("change", [("retire",), ("rename", "Vertigo")])
+def test_a_changed_master_is_no_new_title_without_replace(cluster, tmp_path, change):
+    name = f"to-{change[0]}"
+    make_small_film(tmp_path / f"{name}.mp4", 1)
+    make_small_film(tmp_path / f"beside-{name}.mp4", 1)
+    cluster.kvod("ingest", tmp_path)
+    cluster.kvod("titles", change[0], name, *change[1:])
+    make_small_film(tmp_path / f"{name}.mp4", 2)
+    assert "another file at this path" in cluster.kvod("ingest", tmp_path, expect=1).stderr
+    assert not on_view(cluster, name)
+
+
+def test_a_corrected_master_replaces_its_title_whatever_its_sidecar_calls_it(cluster, tmp_path):
+    film = make_small_film(tmp_path / "r8.mp4", 1)
+    cluster.kvod("ingest", film)
+    film.with_suffix(".toml").write_text('title = "Eight"')
+    make_small_film(film, 2)
+    assert cluster.json("ingest", "--replace", film)["title"] == "r8"
+
+
+def test_a_library_does_not_put_back_a_master_that_was_replaced_from_elsewhere(cluster, tmp_path):
+    (tmp_path / "fix").mkdir()
+    faulty = make_small_film(tmp_path / "faulty.mp4", 1)
+    cluster.kvod("ingest", faulty)
+    cluster.kvod("ingest", "--replace", make_small_film(tmp_path / "fix/faulty.mp4", 2))
+    corrected = on_view(cluster, "faulty")[0]["id"]
+    assert cluster.json("ingest", "--replace", faulty)["work"] == "already there"
+    assert on_view(cluster, "faulty")[0]["id"] == corrected
+    assert cluster.json("ingest", "--replace", faulty, "--name", "faulty")["duration_s"] < 1.5
+
+
+def test_a_sidecar_reaches_a_title_while_it_is_retired(cluster, tmp_path):
+    film = make_small_film(tmp_path / "resting.mp4", 1)
+    cluster.kvod("ingest", film)
+    cluster.kvod("titles", "retire", "resting")
+    film.with_suffix(".toml").write_text(f"licence_closes = {CLOSED}")
+    cluster.kvod("ingest", film)
+    cluster.kvod("titles", "unretire", "resting")
+    assert on_view(cluster, "resting")[0]["licence_closes"] == CLOSED
+
+
 def test_a_purge_takes_the_editions_from_before_a_rename(cluster, masters):
     for master in masters[:2]:
         cluster.kvod("ingest", master, "--name", "working title", "--replace")
@@ -234,7 +283,8 @@ def test_a_corrected_master_finds_its_title_after_a_move_whoever_has_its_name(cl
 def test_ingest_guesses_neither_between_two_films_of_a_path_nor_two_tiers(cluster, tmp_path):
     film = tmp_path / "inbox.mp4"
     for name, seconds in ("Alien", 1), ("Brazil", 3):
-        cluster.kvod("ingest", make_small_film(film, seconds), "--label", "premium")
+        cluster.kvod("ingest", make_small_film(film, seconds), "--label", "premium",
+                     *(["--name", "inbox"] if name == "Brazil" else []))
         cluster.kvod("titles", "rename", "inbox", name)
     second = film.rename(tmp_path / "classic.mp4")
     assert "--name" in cluster.kvod("ingest", second, "--label", "basic", expect=1).stderr

@@ -132,3 +132,22 @@ def test_the_last_backup_of_the_positions_outlasts_a_restore_from_the_nodes(mach
     watch()
     for _ in range(2):
         assert machines.json("backup", new)["positions"] == 1
+
+
+def test_a_newer_backup_outlasts_the_restore_of_an_older(machines, tmp_path):
+    def watch(subscriber):
+        viewer = Watcher(machines, subscriber, tmp_path / "seen.ts")
+        viewer.await_notice("saved")
+        viewer.quit()
+
+    older, newer = tmp_path / "older", tmp_path / "newer"
+    ingest_counter_film(machines)
+    machines.kvod("backup", older)
+    watch(1)
+    machines.kvod("backup", newer)
+    machines.empty_the_store()
+    machines.kvod("restore", older)
+    assert "is newer than" in machines.kvod("backup", newer, expect=1).stderr
+    watch(2)
+    for _ in range(2):
+        assert machines.json("backup", older)["positions"] == 1

@@ -71,19 +71,23 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
   }
   const std::optional<Title> earlier =
       master.find_earlier_title(catalog, name, request.name_is_chosen);
-  // A retired film comes back only in place of its own successor, or of one that it is meant for.
-  const bool may_displace =
-      named && earlier &&
-      (request.name_is_chosen || named->viewings_id() == earlier->viewings_id() ||
-       named->provenance.path == master.checksum_of_path());
+  // A retired film comes back only in place of one that it is meant for, by name or by path.
+  const bool is_at_its_path = named && named->provenance.path == master.checksum_of_path();
+  const bool may_displace = is_at_its_path || (named && request.name_is_chosen);
   if (earlier && !(earlier->retired && may_displace)) return {earlier, true};
   if (named && !request.replace) {
     throw Error("another film is called \"{}\": retire it, --replace it, or give this one a --name",
                 name);
   }
   if (request.name_is_chosen) return {named, false};
-  if (request.replace && (!named || named->provenance.path != master.checksum_of_path())) {
-    const std::optional<Title> old = master.find_title_from_before_a_correction(catalog, name);
+  if (!is_at_its_path) {
+    const std::optional<Title> old =
+        master.find_title_from_before_a_correction(catalog, name, request.known_paths);
+    if (old && !request.replace) {
+      throw Error(
+          R"("{}" was made from another file at this path: {}, or give this one a new --name)",
+          old->name, old->retired ? "purge it" : "--replace it");
+    }
     if (old && (!named || named->viewings_id() != old->viewings_id())) return {old, false};
   }
   if (named) return {named, false};
@@ -101,11 +105,11 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
 
 Outcome leave_as_it_is(const Title& title, const Request& request, const GuideEntry& guide,
                        const Master& master, store::Catalog& catalog) {
-  if (title.retired) {
-    return {
-        title,
-        Work::kAlreadyThere,
-        {"it is retired, and stays so: `kvod titles unretire` it, or purge it and ingest again"}};
+  if (title.retired && !title.withdrawn) {
+    return {title,
+            Work::kAlreadyThere,
+            {"it is retired, and stays so, whatever its sidecar says now: unretire or purge it, or "
+             "give its --name with --replace, and ingest again"}};
   }
   // 2.0.0 noted no path, and a library may move.
   std::error_code gone;
@@ -115,14 +119,21 @@ Outcome leave_as_it_is(const Title& title, const Request& request, const GuideEn
   const auto restored = title.version == 0 ? catalog.last_restore() : std::nullopt;
   std::vector<std::string> notes;
   const auto deliver = [&](Title& stored) {
-    if (stored.id != title.id) throw Error("'{}' was replaced meanwhile", title.name);
+    if (stored.retired != title.retired) {
+      throw Error("'{}' was retired or replaced meanwhile", title.name);
+    }
     const LicenceWindow before = stored.window;
     if (takes_the_path) stored.provenance.path = master.checksum_of_path();
+    if (!request.name_is_chosen) store::add_other_name(stored, request.name);
     notes = guide.deliver_again(stored, restored);
     // The sidecar may have been read hours ago, and another ingest may have applied a newer one.
     if (stored.window != before) require_same_window(request.file, request.metadata);
   };
-  Title amended = catalog.amend(title.name, deliver, guide.poster());
+  Title amended = catalog.amend(title.id, deliver, guide.poster());
+  if (amended.retired) {
+    notes.emplace_back(
+        "it is retired, and stays so: `kvod titles unretire` it, or purge it and ingest again");
+  }
   return {std::move(amended), Work::kAlreadyThere, std::move(notes)};
 }
 
@@ -154,12 +165,8 @@ std::optional<Outcome> ingest(const Request& request, const std::function<void(d
 
   if (old) limits.forerunner = {old->timeline, same};
   Made made = make(request, limits, source, master.id(), asset, progress);
-  // A lost film is brought back by its --name, and is still its library's.
-  const bool goes_by_path =
-      !request.name_is_chosen || (same && old->provenance.path == master.checksum_of_path());
-  if (goes_by_path) made.title.provenance.path = master.checksum_of_path();
-  const Receipt receipt{master.stamp(), request.mark_of_keys, limits.stream_kbps,
-                        goes_by_path ? master.path() : ""};
+  made.title.provenance.path = master.checksum_of_path();
+  const Receipt receipt{master.stamp(), request.mark_of_keys, limits.stream_kbps, master.path()};
   std::vector<std::string> notes;
   const auto describe = [&](Title& next) {
     require_same_window(request.file, request.metadata);  // the copies may have taken long

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "film/ingest/delivery/metadata.h"
+#include "film/ingest/known_paths.h"
 #include "film/ingest/make_asset.h"
 #include "protocol/auth/keys.h"
 #include "service/store/store_config.h"
@@ -20,7 +21,8 @@ struct Request {
   std::optional<Destination> destination;  // without one, the asset is made and discarded
   std::optional<Metadata> metadata;        // for these two, see GuideEntry
   std::vector<std::string> labels;
-  std::string mark_of_keys;     // the destination's, by Receipt::mark_of
+  std::string mark_of_keys;                 // the destination's, by Receipt::mark_of
+  const KnownPaths* known_paths = nullptr;  // without them, it reads the catalog if it must
   bool name_is_chosen = false;  // by the operator, rather than by the file or its sidecar
   bool replace = false;         // another film of that name
   bool disks_gone = false;      // says the operator, of those that servers are waiting for

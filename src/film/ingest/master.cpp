@@ -58,12 +58,19 @@ bool is_still_there(const Receipt& receipt) {
   }
 }
 
+[[noreturn]] void refuse_to_choose(const Title& one, const Title& other) {
+  throw Error(R"(both "{}" and "{}" came from this path: give the --name of the one that is meant)",
+              one.name, other.name);
+}
+
 }  // namespace
 
 Master::Master(fs::path file) : file_(std::move(file)), stamp_(stamp_of(file_)) {}
 
 // Links to one file may each have a sidecar and a title.
 std::string Master::path() const { return fs::canonical(file_.parent_path()) / file_.filename(); }
+
+std::string Master::stem() const { return canonical(file_.stem().string()); }
 
 std::uint64_t Master::checksum_of_path() const {
   const std::string text = path();
@@ -91,13 +98,15 @@ std::optional<Title> Master::find_earlier_title(store::Catalog& catalog, const s
   std::optional<Title> earlier;
   for (const Title& title : titles_of_its_contents(catalog)) {
     // It may have been named after its file: by 1.0.0, or before it had a sidecar.
-    bool is_ours =
-        was_called(title, name) || (!chose && was_called(title, canonical(file_.stem().string())));
+    bool is_ours = was_called(title, name) || (!chose && was_called(title, stem()));
     if (!is_ours && !chose) {
       // Its sidecar may give another name now. A copy elsewhere may be meant as a second title, but
       // 2.0.0 kept no record of a path, or of a rename.
       is_ours = title.provenance.ingest_revision == 0 ? Receipt::of(title, catalog).stamp == stamp_
                                                       : title.provenance.path == checksum_of_path();
+    }
+    if (is_ours && !chose && earlier && !earlier->retired && !title.retired) {
+      refuse_to_choose(*earlier, title);
     }
     if (is_ours && (!earlier || !title.retired)) earlier = title;
   }
@@ -111,6 +120,13 @@ std::optional<Title> Master::find_title_from_before_a_move(store::Catalog& catal
   for (std::size_t i = 0; i < titles.size(); ++i) {
     const Title& title = titles[i];
     const Receipt& receipt = receipts[i];
+    // A restore from the nodes may have brought back no receipt.
+    if (receipt.stamp.empty() && title.provenance.path != 0) {
+      throw Error(
+          "\"{}\" was made from this master, which may have moved: give that --name if it is the "
+          "same title, or a new one if it is not",
+          title.name);
+    }
     const bool is_ours = !receipt.path.empty() &&
                          without_date(receipt.stamp) == without_date(stamp_) &&
                          !is_still_there(receipt);
@@ -120,16 +136,15 @@ std::optional<Title> Master::find_title_from_before_a_move(store::Catalog& catal
 }
 
 std::optional<Title> Master::find_title_from_before_a_correction(store::Catalog& catalog,
-                                                                 const std::string& name) const {
-  const std::uint64_t own_path = checksum_of_path();
-  const Directory directory = catalog.read();
+                                                                 const std::string& name,
+                                                                 const KnownPaths* paths) const {
+  std::optional<KnownPaths> fresh;
+  if (paths == nullptr || !paths->hold_for(file_)) paths = &fresh.emplace(catalog);
   std::optional<Title> earlier;
-  for (const auto& [id, title] : directory.titles()) {
-    const bool is_ours = title.provenance.path == own_path && was_called(title, name);
+  for (const Title& title : paths->titles_from(checksum_of_path(), catalog)) {
+    const bool is_ours = name == stem() || was_called(title, name) || was_called(title, stem());
     if (is_ours && earlier && earlier->viewings_id() != title.viewings_id()) {
-      throw Error(
-          "both \"{}\" and \"{}\" came from this path: give the --name of the one to replace",
-          earlier->name, title.name);
+      refuse_to_choose(*earlier, title);
     }
     if (is_ours && (!earlier || !title.retired)) earlier = title;
   }

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "film/ingest/known_paths.h"
 #include "service/store/catalog/catalog.h"
 
 namespace kvod::ingest {
@@ -26,13 +27,16 @@ class Master {
   // under another counts too.
   std::optional<Title> find_earlier_title(store::Catalog& catalog, const std::string& name,
                                           bool chose);
-  // One that was made from a file with these contents, which is no longer where it was.
+  // One that was made from a file with these contents, which is no longer where it was. Throws
+  // Error if that cannot be told.
   std::optional<Title> find_title_from_before_a_move(store::Catalog& catalog);
-  // One that was made from another file at this path, and had this name. It reads every title.
+  // One that was made from another file at this path, unless each film there has a name of its own.
   std::optional<Title> find_title_from_before_a_correction(store::Catalog& catalog,
-                                                           const std::string& name) const;
+                                                           const std::string& name,
+                                                           const KnownPaths* paths) const;
 
  private:
+  std::string stem() const;
   const std::vector<Title>& titles_of_its_contents(store::Catalog& catalog);  // read once
 
   std::filesystem::path file_;

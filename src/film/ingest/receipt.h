@@ -18,7 +18,7 @@ struct Receipt {
   std::string stamp;       // the master's
   std::string keys;        // the mark of those that opened the store, where the title's key lies
   double stream_kbps = 0;  // that it fits
-  std::string path;        // the master's, unless the operator chose the title's name
+  std::string path;        // the master's
 };
 
 }  // namespace kvod::ingest

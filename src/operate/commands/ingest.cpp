@@ -128,6 +128,16 @@ std::vector<Turn> go_through(const std::vector<ingest::Delivery>& films,
   return turns;
 }
 
+// If the store does not answer, each film is refused with the reason.
+std::optional<ingest::KnownPaths> read_known_paths(const ingest::Destination& destination) {
+  try {
+    store::Catalog catalog(destination.store);
+    return ingest::KnownPaths(catalog);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 // One bad file does not stop the others. A film that another ingest has is tried until that one is
 // done with it or dead, so that success means that all are published.
 void ingest_all(const IngestOptions& options, double stream_kbps,
@@ -150,6 +160,8 @@ void ingest_all(const IngestOptions& options, double stream_kbps,
     if (film.fault.empty()) by_name[canonical(name_for(film))].push_back(film.file);
   }
   const std::string mark_of_keys = destination ? ingest::Receipt::mark_of(*destination) : "";
+  const std::optional<ingest::KnownPaths> known_paths =
+      destination && films.size() > 1 ? read_known_paths(*destination) : std::nullopt;
   const auto take = [&](const ingest::Delivery& film) {
     const Turn turn = ingest_one({.file = film.file,
                                   .name = name_for(film),
@@ -158,6 +170,7 @@ void ingest_all(const IngestOptions& options, double stream_kbps,
                                   .metadata = film.metadata,
                                   .labels = options.labels,
                                   .mark_of_keys = mark_of_keys,
+                                  .known_paths = known_paths ? &*known_paths : nullptr,
                                   .name_is_chosen = !options.name.empty(),
                                   .replace = options.replace,
                                   .disks_gone = options.disks_gone},

@@ -46,6 +46,7 @@ class Tally {
   }
 
   const BackupContents& contents() const { return contents_; }
+  Date latest() const { return latest_; }  // of any place or bookmark
 
  private:
   void count(const std::string& key, const std::string& value) {
@@ -53,6 +54,7 @@ class Tally {
       const ViewingRecord record = decode_at(key, value, decode_viewing);
       contents_.positions += record.frame ? 1 : 0;
       contents_.bookmarks += record.bookmarks.size();
+      latest_ = std::max(latest_, record.last_used());
     } else if (key.starts_with(keys::kRecords)) {
       decode_at(key, value, decode_report);
     } else if (key.starts_with(keys::kAttached)) {
@@ -65,9 +67,17 @@ class Tally {
   }
 
   BackupContents contents_;
+  Date latest_;
   std::string pack_;  // that the last loose keys belong to
   std::set<std::string> loose_;
 };
+
+Tally tally_of(const fs::path& file) {
+  read_archive(file, [](const auto&, const auto&) {});  // so that damage is reported as damage
+  Tally tally;
+  read_archive(file, [&](const auto& key, const auto& value) { tally.add(key, value); });
+  return tally;
+}
 
 // A large store takes longer to read than old values are kept. Then `revision` moves on to the
 // present, which is sound because no record depends on another.
@@ -170,10 +180,18 @@ void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
         "{} has {} titles that the store lacks or has out of date: restore it, or name a new file",
         file.string(), lost);
   }
-  if (has_subscribers && client.read(keys::kRebuilt) && !client.read(note_of_backup(digest))) {
+  if (!has_subscribers || client.read(note_of_backup(digest))) return;
+  if (client.read(keys::kRebuilt)) {
     throw Error(
         "{} has positions or records that `restore --from-nodes` did not bring back: empty the "
         "store and restore it, or name a new file",
+        file.string());
+  }
+  const std::optional<Entry> restored = client.read(keys::kRestored);
+  if (restored && tally_of(file).latest() > decode_date(restored->value)) {
+    throw Error(
+        "{} is newer than the backup that was restored: empty the store and restore it, or name a "
+        "new file",
         file.string());
   }
 }
@@ -215,25 +233,20 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   // Again, since the store may have been lost meanwhile.
   require_whole_catalog(client);
   archive.finish();
-  if (client.read(keys::kRebuilt)) {
+  if (client.read(keys::kRebuilt) || client.read(keys::kRestored)) {
     client.commit(
         {put(note_of_backup(read_archive(file, [](const auto&, const auto&) {})), "yes")});
   }
   return tally.contents();
 }
 
-BackupContents verify_backup(const fs::path& file) {
-  read_archive(file, [](const auto&, const auto&) {});  // so that damage is reported as damage
-  Tally tally;
-  read_archive(file, [&](const auto& key, const auto& value) { tally.add(key, value); });
-  return tally.contents();
-}
+BackupContents verify_backup(const fs::path& file) { return tally_of(file).contents(); }
 
 // The catalog comes last, so that nobody can open a film before their place in it is back.
 Restored restore(const StoreConfig& config, const fs::path& file,
                  const std::vector<std::string>& nodes,
                  const std::function<void(const CatalogChanges&)>& last_step) {
-  const BackupContents contents = verify_backup(file);
+  const Tally tally = tally_of(file);
   Client client(config, kPatience);
   const std::string digest = read_archive(file, [](const auto&, const auto&) {});
   claim(client, digest);
@@ -258,11 +271,11 @@ Restored restore(const StoreConfig& config, const fs::path& file,
   rest.flush();
   carry_out_forgetting(client, config.keep, Marks::kAll);
   Restored restored = restore_catalog(client, std::move(catalog), nodes, rest);
-  restored.contents = contents;
+  restored.contents = tally.contents();
   if (last_step) last_step(restored.changes);
   // The marks of the runs that were interrupted go too.
   run.finish({erase(one_key(keys::kRestoring)), erase(keys_under(keys::kRebuilt)),
-              erase(keys_under(keys::kRestorers))});
+              erase(keys_under(keys::kRestorers)), put(keys::kRestored, encode(tally.latest()))});
   return restored;
 }
 

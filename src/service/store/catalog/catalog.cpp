@@ -151,6 +151,12 @@ std::pair<Entry, Entry> look_up(Client& client, std::string_view name) {
   return *entries;
 }
 
+Entry read_listed(Client& client, TitleId id) {
+  const std::optional<Entry> stored = client.read(keys::of(id));
+  if (!stored) throw Error("the title has been purged");
+  return *stored;
+}
+
 void require_free(Client& client, const Title& title) {
   const std::optional<Entry> rival = find_name(client, title.name);
   if (rival && decode_name(rival->value) != title.id) {
@@ -348,11 +354,20 @@ std::vector<std::string> Catalog::master_stamps(std::span<const Title> titles) {
   return stamps;
 }
 
-// Every node hears of each write to the catalog, so what has not changed is not written.
 Title Catalog::amend(std::string_view name, const Change& change, std::string_view poster) {
+  return amend_entry([&] { return look_up(*client_, name).second; }, change, poster);
+}
+
+Title Catalog::amend(TitleId id, const Change& change, std::string_view poster) {
+  return amend_entry([&] { return read_listed(*client_, id); }, change, poster);
+}
+
+// Every node hears of each write to the catalog, so what has not changed is not written.
+Title Catalog::amend_entry(const std::function<Entry()>& read, const Change& change,
+                           std::string_view poster) {
   require_whole();
   while (true) {
-    const Entry stored = look_up(*client_, name).second;
+    const Entry stored = read();
     const Title before = decode_title(stored.value);
     Title title = before;
     change(title);
@@ -402,9 +417,8 @@ Title Catalog::rename(std::string_view name, const std::string& new_name) {
 
 Title Catalog::unretire(TitleId id, const Directory& directory) {
   require_whole();
-  const std::optional<Entry> stored = client_->read(keys::of(id));
-  if (!stored) throw Error("the title has been purged");
-  Title title = decode_title(stored->value);
+  const Entry stored = read_listed(*client_, id);
+  Title title = decode_title(stored.value);
   std::vector<Json> others_stay_retired;
   for (const auto& [other_id, other] : directory.titles()) {
     if (other.viewings_id() != title.viewings_id()) continue;
@@ -418,7 +432,7 @@ Title Catalog::unretire(TitleId id, const Directory& directory) {
   }
   title.retired = title.withdrawn = false;
   restate(title, Title::Part::kWithdrawn);
-  list_as(*client_, *stored, title, std::move(others_stay_retired), {});
+  list_as(*client_, stored, title, std::move(others_stay_retired), {});
   return title;
 }
 

@@ -13,6 +13,7 @@
 namespace kvod::store {
 
 class Client;
+struct Entry;
 
 // These lie apart from a title, so that nodes need not follow them, and go when it is purged.
 struct Attachments {
@@ -77,6 +78,7 @@ class Catalog {
   // now. It stores `poster` too if the title then has its checksum. Returns the result. Throws
   // Error if there is none such.
   Title amend(std::string_view name, const Change& change, std::string_view poster = {});
+  Title amend(TitleId id, const Change& change, std::string_view poster = {});  // retired or not
   // Sessions and positions go on as they were. Throws Error if the new name is taken.
   Title rename(std::string_view name, const std::string& new_name);
   // Takes no new sessions from now on, and frees the name. Throws Error if there is none such.
@@ -88,6 +90,9 @@ class Catalog {
   void purge(TitleId id);
 
  private:
+  Title amend_entry(const std::function<Entry()>& read, const Change& change,
+                    std::string_view poster);
+
   std::unique_ptr<Client> client_;
 };
 

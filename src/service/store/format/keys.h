@@ -36,6 +36,8 @@ inline constexpr std::string_view kUnheard =
     "unheard";  // a restore awaits a node, unless one is heard
 // The catalog came back without the positions. Under it lie the digests of the backups made since.
 inline constexpr std::string_view kRebuilt = "rebuilt/";
+// The latest place in the backup that was restored. Later backups are noted under kRebuilt too.
+inline constexpr std::string_view kRestored = "restored";
 inline constexpr std::string_view kPopularity = "popularity";  // what belongs on flash
 inline constexpr std::string_view kBarrier = "barrier";
 inline constexpr std::string_view kAudit = "audit";

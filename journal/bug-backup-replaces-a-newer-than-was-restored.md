@@ -1,0 +1,13 @@
+# A backup replaced the only copy of later places
+
+**Found by:** A model, as an independent tester.
+
+**How it showed.** Monday's backup was restored by mistake. The next `backup` replaced Tuesday's, which had the only copy of later bookmarks.
+
+**Cause.** Only titles were compared.
+
+**Fix.** A restore notes the date of its backup's latest place. `backup` does not replace a file with a later one, unless this store made it.
+
+**Cost.** After a restore, each backup is read through once more, and leaves a key with its digest.
+
+**Test.** `test_a_newer_backup_outlasts_the_restore_of_an_older`.
