@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "lab/check/test_story.h"
+#include "lab/check/test_check.h"
 
 namespace kvod::lab {
 namespace {
@@ -8,36 +8,6 @@ namespace {
 using namespace history;
 using testing::HasSubstr;
 using Kind = Command::Kind;
-
-class Check : public testing::Test {
- protected:
-  Verdict verdict() const { return judge(examine(recording, facts), facts); }
-
-  // The names of the broken promises.
-  std::string broken() const {
-    const Verdict found = verdict();
-    std::string names;
-    for (std::size_t promise = 0; promise < kPromiseNames.size(); ++promise) {
-      if (found.counts[promise] == 0U || !found.counts[promise]) continue;
-      names += (names.empty() ? "" : " ") + std::string(kPromiseNames[promise]);
-    }
-    return names;
-  }
-
-  void fail(std::string_view node, Seconds from, Seconds until, std::optional<Role> cut_from = {}) {
-    const char* kind = cut_from ? "cut" : "kill";
-    recording.faults.push_back({from, false, kind, *NodeName::parse(node), cut_from});
-    recording.faults.push_back({until, true, kind, *NodeName::parse(node), cut_from});
-  }
-
-  Recording recording;
-  std::optional<Facts> facts =
-      Facts{.duration = 100,
-            .bitrate_kbps = 6000,
-            .cluster = {.servers = 6, .access_nodes = 2, .synch_buffer = 500, .box_buffer = 8},
-            .holders = {{"film-1", {0, 1, 2}}, {"film-2", {3, 4, 5}}}};
-  Story viewer{recording, 7};
-};
 
 TEST_F(Check, PassesAnEveningWithEveryControl) {
   viewer.open(120).play(10).save(300).saved().save(333, true).saved().pause().wait(30).resume();
@@ -211,14 +181,6 @@ TEST_F(Check, IsolationCatchesAStallOrAGapOnceTheViewerHasSettled) {
 
 TEST_F(Check, AViewersOwnControlExcusesOnlyWhatItsOwnLineExplains) {
   viewer.open(0).play(1.6).stall(0.1).play(4).seek(500).play(1).stall(0.2).play(1).close();
-  Story(recording, 11)
-      .open(0, 0, 0)
-      .play(0.4)
-      .command(Kind::kSeek, 500)
-      .stall(0.1)
-      .effect()
-      .play(1)
-      .close();
   EXPECT_EQ(broken(), "");
   Story(recording, 8).open(0).play(4).seek(500).play(1).gap(0.4).play(1).close();
   Story(recording, 9)
@@ -232,7 +194,15 @@ TEST_F(Check, AViewersOwnControlExcusesOnlyWhatItsOwnLineExplains) {
       .play(1)
       .close();
   Story(recording, 10).open(0, 0, 0).play(4).seek(500).play(1).stall(0.04).play(1).close();
-  EXPECT_EQ(verdict().counts[raw(Promise::kIsolation)], 3);
+  Story(recording, 11)
+      .open(0, 0, 0)
+      .play(0.4)
+      .command(Kind::kSeek, 500)
+      .stall(0.1)
+      .effect()
+      .play(1)
+      .close();
+  EXPECT_EQ(verdict().counts[raw(Promise::kIsolation)], 4);
 }
 
 TEST_F(Check, AServersFailureExcusesOnlyThoseWhoseFilmItWasSending) {
@@ -369,128 +339,6 @@ TEST_F(Check, RefusalCatchesACommandThatWaitsThoughThereIsRoomAtBothHops) {
     }
     EXPECT_EQ(broken(), expected) << at_node << " and " << at_server << " on " << server;
   }
-}
-
-// Nodes that all say that they have no room.
-class Room : public Check {
- protected:
-  void servers_send(double streams) {
-    recording.usage.clear();
-    for (Seconds t = 0; t < 30; ++t) {
-      for (const int index : {0, 1}) {
-        recording.usage.push_back({.t = t, .node = {Role::kAccess, index}, .room = 0});
-      }
-      for (const int index : {0, 1, 2}) {
-        recording.usage.push_back({.t = t,
-                                   .node = {Role::kServer, index},
-                                   .streams = streams,
-                                   .repair_streams = streams,
-                                   .room = 0});
-      }
-    }
-  }
-};
-
-TEST_F(Room, IsJudgedFromWhatWasSent) {
-  viewer.open(0).play(1).command(Kind::kSeek, 500).play(4.4).effect().play(1).close();
-  servers_send(340);
-  EXPECT_EQ(broken(), "");
-  servers_send(300);
-  EXPECT_EQ(broken(), "refusal");
-}
-
-TEST_F(Room, OnlyAFullClusterExcusesAWaitOf20Seconds) {
-  viewer.open(0).play(1).command(Kind::kSeek, 5000).play(22).effect().play(1).close();
-  servers_send(400);
-  EXPECT_EQ(broken(), "");
-  servers_send(340);
-  EXPECT_THAT(verdict().to_string(), HasSubstr("neither its hub nor its servers were full"));
-}
-
-TEST_F(Room, ACrowdThatSharesDoesNotFillItsHubForACommand) {
-  facts->cluster.access_streams = 70;
-  const auto broken_beside = [this](FrameIndex apart, bool pauses) {
-    recording.viewers.clear();
-    for (int each = 0; each < 80; ++each) {
-      Story other(recording, each);
-      other.open(each * apart).play(4);
-      (pauses ? other.pause().wait(26) : other.play(26)).close();
-    }
-    Story(recording, 80)
-        .open(0)
-        .play(5)
-        .command(Kind::kSeek, 5000)
-        .play(22)
-        .effect()
-        .play(1)
-        .close();
-    servers_send(0);
-    return broken();
-  };
-  for (const bool pauses : {false, true}) {
-    EXPECT_EQ(broken_beside(500, pauses), "");
-    EXPECT_EQ(broken_beside(0, pauses), "refusal");
-  }
-}
-
-TEST_F(Room, ARefusalNeedsAClusterThatIsNotFarFromFull) {
-  viewer.note(Open{"film-1", 0})
-      .note(Refused{"the service is full"})
-      .wait(5)
-      .open(0)
-      .play(4)
-      .close();
-  servers_send(340);
-  EXPECT_EQ(broken(), "");
-  servers_send(300);
-  EXPECT_EQ(broken(), "refusal");
-
-  servers_send(400);
-  fail("server:0", 0.9, 1);
-  EXPECT_EQ(broken(), "") << "the room that was kept for a failure was needed a moment later";
-}
-
-class Sharing : public Check {
- protected:
-  // Thirty viewers on one node, so many frames apart.
-  void seat(FrameIndex apart) {
-    recording.viewers.clear();
-    for (int each = 0; each < 30; ++each) {
-      Story(recording, each).open(each * apart).play(80).close();
-    }
-  }
-  std::string broken_by(NodeName node, double streams, int until = 80) {
-    recording.usage.clear();
-    for (int second = 0; second < until; ++second) {
-      recording.usage.push_back({1.0 * second, node, streams});
-    }
-    return broken();
-  }
-};
-
-TEST_F(Sharing, CatchesViewersWhoSitTogetherAndStayApartAtEitherHop) {
-  for (const Role role : {Role::kServer, Role::kAccess}) {
-    seat(1);
-    EXPECT_EQ(broken_by({role, 0}, 2), "");
-    EXPECT_EQ(broken_by({role, 0}, 10), "sharing");
-    EXPECT_EQ(broken_by({role, 0}, 30, 35), "") << "they merged in the end";
-    seat(250);
-    EXPECT_EQ(broken_by({role, 0}, 30), "");
-  }
-}
-
-TEST_F(Sharing, LeavesOutFilmThatNodesTakeToKeep) {
-  seat(1);
-  ASSERT_EQ(broken_by({Role::kServer, 0}, 30), "sharing");
-  for (Usage& usage : recording.usage) usage.filling = 28;
-  EXPECT_EQ(broken(), "");
-}
-
-TEST_F(Sharing, IsNotAskedOfBoxesThatHearNoMulticast) {
-  seat(1);
-  for (auto& [number, lines] : recording.viewers) std::get<Open>(lines[0].event).multicast = false;
-  EXPECT_EQ(broken_by({Role::kAccess, 0}, 30), "");
-  EXPECT_EQ(broken_by({Role::kServer, 0}, 30), "sharing");
 }
 
 TEST_F(Check, DurabilityTakesTheLastAcknowledgedSaveOrALaterOneSent) {

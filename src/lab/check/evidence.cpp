@@ -78,8 +78,13 @@ const Reading* Evidence::reading(NodeName node, int second) const {
 
 void Evidence::note(const Usage& usage) {
   readings[usage.node][static_cast<int>(std::lround(usage.t))] = {
-      std::max(0.0, usage.streams - usage.repair_streams - usage.filling), usage.room, usage.titles,
-      usage.streams};
+      std::max(0.0, usage.streams - usage.repair_streams - usage.filling),
+      usage.room,
+      usage.titles,
+      usage.streams,
+      usage.filling,
+      usage.buffer,
+      usage.flash_written};
 }
 
 void Evidence::merge(const Evidence& other) {

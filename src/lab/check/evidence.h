@@ -59,7 +59,10 @@ struct Reading {
   double film = 0;  // in streams, for viewers: no parity, repair or filling
   std::optional<double> room;
   std::optional<std::vector<std::uint64_t>> titles;
-  double sent = 0;  // in streams, of any kind
+  double sent = 0;     // in streams, of any kind
+  double filling = 0;  // in streams, by a server's own word
+  Seconds buffer = 0;
+  Seconds flash_written = 0;
 };
 
 struct Evidence {

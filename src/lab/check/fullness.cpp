@@ -80,6 +80,12 @@ double Fullness::of_hub(For whom, int second, int node) const {
          usable_of(cluster.access_streams);
 }
 
+// Each stream needs room for a block that is coming and one that is going, which is about a second.
+double Fullness::of_buffer(int second, int node) const {
+  const Reading* reading = evidence_.reading({Role::kAccess, node}, second);
+  return reading == nullptr ? kUnknown : reading->film / facts_.cluster.synch_buffer;
+}
+
 double Fullness::of_servers(int second, double if_restarted,
                             const std::vector<int>& holders) const {
   double sent = 0;
@@ -113,7 +119,8 @@ double Fullness::at(For whom, int second, int node, const std::vector<int>& hold
       if_restarted = std::max(if_restarted, streams[second]);
     }
   }
-  return std::max(of_hub(whom, second, node), of_servers(second, if_restarted, holders));
+  const double buffer = whom == For::kNewcomer ? of_buffer(second, node) : 0;
+  return std::max({of_hub(whom, second, node), of_servers(second, if_restarted, holders), buffer});
 }
 
 }  // namespace kvod::lab

@@ -25,6 +25,7 @@ class Fullness {
  private:
   bool is_failing(NodeName node, int second) const;
   double of_hub(For whom, int second, int node) const;
+  double of_buffer(int second, int node) const;
   double of_servers(int second, double if_restarted, const std::vector<int>& holders) const;
 
   const Evidence& evidence_;

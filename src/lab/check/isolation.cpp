@@ -1,5 +1,3 @@
-#include <algorithm>
-
 #include "lab/check/checkers.h"
 #include "lab/check/schedule.h"
 
@@ -8,19 +6,12 @@ namespace {
 
 using namespace history;
 
-// A start has no lead yet to hide the repair of what its own line loses, nor the change of feed if
-// the viewer presses again. Either explains a few round trips of stall, and nothing longer.
+// A start has no lead yet to hide the repair of what its own line loses. That explains a few round
+// trips of stall, and nothing longer; on a line that loses nothing it explains none.
 Seconds own_share_of_stalls(const Open& open) {
   constexpr Seconds kToNoticeAndAsk = 0.25;
   constexpr int kRoundTrips = 4;
-  return kToNoticeAndAsk + kRoundTrips * open.round_trip;
-}
-
-bool may_be_own_doing(const Session& session, Seconds t) {
-  return session.open.line_loss > 0 ||
-         std::ranges::any_of(session.requests, [t](const Request& request) {
-           return request.t <= t && t < request.settled_at;
-         });
+  return open.line_loss > 0 ? kToNoticeAndAsk + kRoundTrips * open.round_trip : 0;
 }
 
 void check_play(const Session& session, const Stretch& stretch, Findings& findings) {
@@ -37,7 +28,7 @@ void check_play(const Session& session, const Stretch& stretch, Findings& findin
     } else if (beat.stalled > 0) {
       explained -= beat.stalled;
       const bool starting = beat.due < beats.front().due + kSettling;
-      if (starting && explained >= 0 && may_be_own_doing(session, beat.due)) continue;
+      if (starting && explained >= 0) continue;
       disturbed(beat.due, fmt::format("a stall of {:.0f} ms in normal play", beat.stalled * 1000));
     } else if (beat.setback > kSlack && !beat.after_gap) {
       disturbed(beat.due, fmt::format("the picture was held for {:.0f} ms", beat.setback * 1000));

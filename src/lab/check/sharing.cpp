@@ -103,6 +103,21 @@ double film_sent(const Evidence& evidence, NodeName node, int window) {
   return sum / kWindow;
 }
 
+// In streams: what servers say that they sent for keeping, beyond what the access nodes gained.
+double filled_in_vain(const Evidence& evidence, int window) {
+  Seconds film = 0;
+  for (const NodeName& node : evidence.nodes) {
+    Seconds held = 0;
+    for (int second = window - 1; second < window + kWindow; ++second) {
+      const Reading* reading = evidence.reading(node, second);
+      if (reading == nullptr) continue;
+      const Seconds gained = std::max(0.0, reading->buffer - std::exchange(held, reading->buffer));
+      if (second >= window) film += reading->filling - gained - reading->flash_written;
+    }
+  }
+  return std::max(0.0, film) / kWindow;
+}
+
 }  // namespace
 
 std::vector<Stint> stints_of(const Session& session, const ClusterSpec& cluster) {
@@ -155,7 +170,7 @@ void check_sharing(const Evidence& evidence, const Facts& facts, Verdict& verdic
       all.push_back(&stint);
       by_node[stint.node].push_back(&stint);
     }
-    double from_servers = 0;
+    double from_servers = filled_in_vain(evidence, window);
     for (const NodeName& node : evidence.nodes) {
       const double sent = film_sent(evidence, node, window);
       if (node.role == Role::kServer) from_servers += sent;

@@ -1,0 +1,106 @@
+#include "lab/check/test_check.h"
+
+namespace kvod::lab {
+namespace {
+
+using namespace history;
+using testing::HasSubstr;
+using Kind = Command::Kind;
+
+// Nodes that all say that they have no room.
+class Room : public Check {
+ protected:
+  void servers_send(double streams) {
+    recording.usage.clear();
+    for (Seconds t = 0; t < 30; ++t) {
+      for (const int index : {0, 1}) {
+        recording.usage.push_back({.t = t, .node = {Role::kAccess, index}, .room = 0});
+      }
+      for (const int index : {0, 1, 2}) {
+        recording.usage.push_back({.t = t,
+                                   .node = {Role::kServer, index},
+                                   .streams = streams,
+                                   .repair_streams = streams,
+                                   .room = 0});
+      }
+    }
+  }
+};
+
+TEST_F(Room, IsJudgedFromWhatWasSent) {
+  viewer.open(0).play(1).command(Kind::kSeek, 500).play(4.4).effect().play(1).close();
+  servers_send(340);
+  EXPECT_EQ(broken(), "");
+  servers_send(300);
+  EXPECT_EQ(broken(), "refusal");
+}
+
+TEST_F(Room, OnlyAFullClusterExcusesAWaitOf20Seconds) {
+  viewer.open(0).play(1).command(Kind::kSeek, 5000).play(22).effect().play(1).close();
+  servers_send(400);
+  EXPECT_EQ(broken(), "");
+  servers_send(340);
+  EXPECT_THAT(verdict().to_string(), HasSubstr("neither its hub nor its servers were full"));
+}
+
+TEST_F(Room, ACrowdThatSharesDoesNotFillItsHubForACommand) {
+  facts->cluster.access_streams = 70;
+  const auto broken_beside = [this](FrameIndex apart, bool pauses) {
+    recording.viewers.clear();
+    for (int each = 0; each < 80; ++each) {
+      Story other(recording, each);
+      other.open(each * apart).play(4);
+      (pauses ? other.pause().wait(26) : other.play(26)).close();
+    }
+    Story(recording, 80)
+        .open(0)
+        .play(5)
+        .command(Kind::kSeek, 5000)
+        .play(22)
+        .effect()
+        .play(1)
+        .close();
+    servers_send(0);
+    return broken();
+  };
+  for (const bool pauses : {false, true}) {
+    EXPECT_EQ(broken_beside(500, pauses), "");
+    EXPECT_EQ(broken_beside(0, pauses), "refusal");
+  }
+}
+
+TEST_F(Room, ARefusalNeedsAClusterThatIsNotFarFromFull) {
+  viewer.note(Open{"film-1", 0})
+      .note(Refused{"the service is full"})
+      .wait(5)
+      .open(0)
+      .play(4)
+      .close();
+  servers_send(340);
+  EXPECT_EQ(broken(), "");
+  servers_send(300);
+  EXPECT_EQ(broken(), "refusal");
+
+  servers_send(400);
+  fail("server:0", 0.9, 1);
+  EXPECT_EQ(broken(), "") << "the room that was kept for a failure was needed a moment later";
+}
+
+TEST_F(Room, ASynchBufferThatHoldsLessThanASecondForEachStreamIsFull) {
+  viewer.note(Open{"film-1", 0})
+      .note(Refused{"the service is full"})
+      .wait(5)
+      .open(0)
+      .play(4)
+      .close();
+  servers_send(0);
+  for (Usage& usage : recording.usage) usage.streams = usage.t < 10 ? 50 : 0;
+  EXPECT_EQ(broken(), "refusal");
+  facts->cluster.synch_buffer = 60;
+  EXPECT_EQ(broken(), "");
+  facts->cluster.synch_buffer = 75;
+  EXPECT_EQ(broken(), "refusal");
+}
+
+}  // namespace
+}  // namespace kvod::lab
