@@ -20,10 +20,12 @@ A model that had not written them read the changes to tests that nobody had chec
 | Test | Now |
 |---|---|
 | The deleted case of a wiped lone server | Back as `old-bugs/wiped-lone-server.toml`, the same but for its comment, and passes. Open scenarios run as expected failures |
-| Guests kept from home, held to 76 moves | Replaced by a test that follows each box. It still ends before a node would retain titles. `between_waits` is gone, and `kManyRings` stands |
+| Guests kept from home, held to 76 moves | Replaced by a test that follows each box. It still ends before a node would retain titles. `between_waits` and `kManyRings` are gone |
 | An opening's wait had no bound | Bounded again: 67 ms from a block's start, and 127 ms where the cushion needs a second block |
 | A wiped copy is out until it is refilled | Stands. The simulator's disk refills in a fixed 3 s, so a bound would test nothing of the product |
-| The checker's excuses for a start's stall while a command waits, and for film that nodes take to keep | Stand. Without both, and with `kManyRings` at 1, the swarm and 71 of 72 scenarios passed. `long-film-counted-many-times` broke `sharing`. So no seed needed the first excuse or that threshold; real processes were not tried |
+| The checker's excuses for a start's stall while a command waits, and for film that nodes take to keep | The first is gone. The second holds only for as much film as the nodes' buffers and drives have gained |
+| Turmoil drew no flash on a lone node | It does again, and the 320 seeds pass |
+| A lone node's larger allowance for starts, which was chosen on six seeds | Gone. A starved node recovers without it, on nine seeds |
 | `busy-boxes`, the audit of real processes, power cuts, other machines and the fuzzer | Still outside `make test` |
 | The audit's excuses for a start's stall and for refusals after a power cut, and its longer `rekey` | Stand, and were not tried without |
 | The dropped rider's bytes | Exact again |

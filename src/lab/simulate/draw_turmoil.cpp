@@ -37,8 +37,7 @@ class Turmoil : public Drawing {
     put("access_streams", std::max(16, viewers_ * one_of({2, 3, 6}) / access_nodes_));
     put("synch_buffer_s", one_of({40, 100, 400, 3000}));
     put("box_buffer_s", one_of({4, 6, 8, 20, 44}));
-    // Room for the loss of a drive is kept at its peers, and not at the servers.
-    if (of_flash_.chance(0.3) && access_nodes_ > 1) flash();
+    if (of_flash_.chance(0.3)) flash();
   }
 
   // From less than a title up to the whole catalog.

@@ -25,9 +25,8 @@ constexpr std::size_t kFewest = 32;
 // than it has lately, so that nobody waits for good because the machine is busy with other work.
 constexpr double kCreep = 0.05;
 // Starts have this much, or boxes that had starved would take turns until they starved again.
-constexpr double kForStartsAlone = 0.4;
-// In a hub, boxes that starve flee, and each flight is a start at a peer that is no better off.
 constexpr double kForStarts = 0.15;
+// In a hub, boxes that starve flee, and each flight is a start at a peer that is no better off.
 constexpr double kForStartsWhenLate = 0.03;
 // Newcomers leave this share of the work for a storm of controls, beside the room for a peer's.
 constexpr double kRoomForControls = 0.1;
@@ -65,9 +64,9 @@ void ProcessorLimit::note(Time now, double strain, const Load& load) {
   review_crowd(now, elapsed, load);
   spent_ = load.viewers >= kFewest && strain_ > kMostStrain;
   const double proved = load.viewers < kFewest ? kNone : leased_ + growth_at(strain_) * work_;
-  const bool alone = load.peers == 0;
-  const double may_creep_to = load.late && !alone ? 0 : reserved_ + kCreep * viewers;
-  const double for_starts = alone ? kForStartsAlone : load.late ? kForStartsWhenLate : kForStarts;
+  const bool late_in_a_hub = load.late && load.peers > 0;
+  const double may_creep_to = late_in_a_hub ? 0 : reserved_ + kCreep * viewers;
+  const double for_starts = late_in_a_hub ? kForStartsWhenLate : kForStarts;
   allowance_ = {.reserved = std::max(proved, may_creep_to),
                 .with_starts = std::max(proved, load.reserved + for_starts * viewers)};
 }

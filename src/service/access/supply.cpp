@@ -7,7 +7,6 @@ namespace {
 
 constexpr int kMaxHoles = 32;  // in one Fetch
 constexpr BlockIndex kLongestHole = 32;
-constexpr std::size_t kManyRings = 16;
 constexpr Duration kRingsKept = std::chrono::milliseconds(40);
 // A scan shows a picture every 0.24 s, and is charged a little less than that for each.
 constexpr Seconds kPictureCharge = 0.216;
@@ -75,14 +74,14 @@ void Supply::evicted(Time now, const wire::BlockName& name) {
 }
 
 // Listing a title's rings takes a walk over all its viewers, and each of them may lack a block at
-// once. A node that is late would then get later, so a long list is kept for a moment.
+// once. A node that is late would then get later, so the list is kept for a moment.
 std::optional<sharing::RingView> Supply::ring_with(Time now, const wire::BlockName& name) {
   if (now >= rings_listed_at_ + kRingsKept) {
     rings_.clear();
     rings_listed_at_ = now;
   }
   std::vector<sharing::RingView>& rings = rings_[{name.title, name.track}];
-  if (rings.size() < kManyRings) rings = policy_.rings(name.title, name.track, now);
+  if (rings.empty()) rings = policy_.rings(name.title, name.track, now);
   for (const sharing::RingView& ring : rings) {
     if (ring.held.contains(name.index)) return ring;
   }
