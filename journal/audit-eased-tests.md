@@ -25,7 +25,7 @@ A model that had not written them read the changes to tests that nobody had chec
 | A wiped copy is out until it is refilled | Stands. The simulator's disk refills in a fixed 3 s, so a bound would test nothing of the product |
 | The checker's excuses for a start's stall while a command waits, and for film that nodes take to keep | The first is gone. The second holds only for as much film as the nodes' buffers and drives have gained |
 | Turmoil drew no flash on a lone node | It does again, and the 320 seeds pass |
-| A lone node's larger allowance for starts, which was chosen on six seeds | Gone. A starved node recovers without it, on nine seeds |
+| A lone node's larger allowance for starts, which was chosen on six seeds | Gone. It made no difference on nine seeds |
 | `busy-boxes`, the audit of real processes, power cuts, other machines and the fuzzer | Still outside `make test` |
 | The audit's excuses for a start's stall and for refusals after a power cut, and its longer `rekey` | Stand, and were not tried without |
 | The dropped rider's bytes | Exact again |

@@ -87,3 +87,8 @@ def test_a_line_that_is_nearly_hopeless_is_planned_to_the_end(tmp_path):
     kvod("plan", SMALL, "--out", tmp_path, expect=None,
          *settings("network.plant.loss=0.89", "catalog.bitrate_kbps=6000"))
     assert report(tmp_path)["mode"] == "plan"
+
+
+def test_one_node_of_5000_streams_refuses_none_of_its_share_of_friday(tmp_path):
+    kvod("plan", ROOT / "scenarios" / "one-neighborhood.toml", "--out", tmp_path)
+    assert report(tmp_path)["sessions_refused"] == 0

@@ -391,6 +391,7 @@ wire::Ending Playback::ending(CloseReason reason) const {
 }
 
 wire::Want Playback::make_want() const {
+  constexpr Duration kWorthTelling = std::chrono::seconds(1);
   wire::Want want;
   want.set_session(id_);
   want.set_title(raw(title_.id));
@@ -419,6 +420,10 @@ wire::Want Playback::make_want() const {
     describe(*want.mutable_next(), number,
              command.kind == CommandKind::kScan ? wire::SCAN : wire::PLAY, command.frame,
              command.frame);
+    if (const Duration waited = now_ - pressed_at_;
+        want.has_current() && !command.automatic && waited > kWorthTelling) {
+      want.set_waited_ms(static_cast<std::uint32_t>(waited / std::chrono::milliseconds(1)));
+    }
     want.set_interrupted(playout_.phase() == Phase::kInterrupted && !breaker_.on_trial());
   }
   return want;

@@ -1,6 +1,7 @@
 // What takes more than a scenario can say, or its report can show.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/history/reader.h"
 #include "lab/history/session.h"
@@ -74,6 +75,46 @@ fault = [{ at_s = 22, kind = "kill", target = "server:0" }]
   EXPECT_EQ(last.gap_frames, 0);
 }
 
+// An access node whose link brings it no more than so many streams, behind a queue of 100 ms.
+class NarrowIntake final : public wire::Endpoint {
+ public:
+  NarrowIntake(Host& host, double bytes_per_s) : node_(host.endpoint()), bytes_per_s_(bytes_per_s) {
+    host.start(*this);
+  }
+
+  void receive(Time now, Address from, ByteView datagram) override {
+    const Time through = std::max(free_at_, now) + to_duration(datagram.size() / bytes_per_s_);
+    if (wire::kind_of(datagram) == wire::Kind::kMedia) {
+      if (through > now + std::chrono::milliseconds(100)) return;
+      free_at_ = through;
+    }
+    node_.receive(now, from, datagram);
+  }
+  void advance(Time now) override { node_.advance(now); }
+  Time deadline() const override { return node_.deadline(); }
+
+ private:
+  wire::Endpoint& node_;
+  double bytes_per_s_;
+  Time free_at_{};
+};
+
+TEST(Intake, ExpectedToFailANodeAdmitsNoMoreThanItsLinkBringsIn) {
+  const auto gaps_behind = [](double streams) {
+    const Scratch scratch;
+    std::optional<NarrowIntake> intake;
+    const Scenario scenario = parse_scenario(
+        std::string(kMoreThanFit), {"cluster.access_nodes=1", "audience.0.arrive_s=[0, 30]"});
+    return simulate(
+               scenario, scratch.path(), {},
+               [&](Nodes& nodes) { intake.emplace(nodes.access[0]->host(), streams * 60'000 / 8); })
+        .tally.gap_frames;
+  };
+  ASSERT_EQ(gaps_behind(400), 0);
+  const auto gaps = gaps_behind(80);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps, 0), "gaps");
+}
+
 Report play(std::string_view file, const std::vector<std::string>& settings) {
   const Scratch scratch;
   const auto folder = std::filesystem::path(KVOD_SOURCE_DIR) / "tests/scenarios";
@@ -94,8 +135,8 @@ class NodeDiesInAStorm : public testing::TestWithParam<int> {
  protected:
   static void expect_all_to_resume(std::vector<std::string> settings) {
     settings.push_back("seed=" + std::to_string(GetParam()));
-    const Report report = play("open/node-dies-in-a-storm-on-full-servers.toml", settings);
-    EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0) << report.verdict.to_string();
+    const Report report = play("old-bugs/node-dies-in-a-storm-on-full-servers.toml", settings);
+    EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
   }
 };
 
@@ -107,7 +148,37 @@ TEST_P(NodeDiesInAStorm, AndControlsHaveLeftTheServersRoomForThoseWhoLivedOnItsB
   expect_all_to_resume({"cluster.access_nodes=2", "cluster.synch_buffer_s=2000"});
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, NodeDiesInAStorm, testing::Values(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seed, NodeDiesInAStorm, testing::Range(1, 11));
+
+// Those that waited on the failed node must not go to the back of their new nodes' queues.
+TEST(FullHub, ServesControlsOldestFirstThoughTheirBoxesMove) {
+  const Scratch scratch;
+  simulate(load_scenario(std::filesystem::path(KVOD_SOURCE_DIR) /
+                         "tests/scenarios/hard/storm-then-failure.toml"),
+           scratch.path());
+  constexpr Seconds kLanded = 48;
+  std::map<int, std::vector<history::Request>> waiting;  // by node
+  int moved = 0;
+  for (const auto& [viewer, lines] :
+       history::read_file(scratch.path() / "history/all.jsonl").viewers) {
+    for (const history::Session& session : history::sessions_of(viewer, lines, 70)) {
+      for (const history::Request& request : session.requests) {
+        if (request.t > 40 || request.settled_at < kLanded) continue;
+        waiting[session.residences.back().node].push_back(request);
+        if (session.residences.size() > 1) ++moved;
+      }
+    }
+  }
+  EXPECT_GE(moved, 10);
+  for (const auto& [node, requests] : waiting) {
+    for (const history::Request& older : requests) {
+      const auto overtakes = [&](const history::Request& other) {
+        return other.t > older.t + 1 && other.settled_at < older.settled_at - 1;
+      };
+      EXPECT_EQ(std::ranges::count_if(requests, overtakes), 0) << "pressed at " << older.t;
+    }
+  }
+}
 
 // Servers that were full for newcomers kept them from it, and so kept the controls at its peers
 // waiting.

@@ -2,8 +2,9 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "lab/history/reader.h"
+#include "lab/history/session.h"
 #include "lab/simulate/faults.h"
 #include "lab/simulate/simulate.h"
 #include "lab/simulate/test_support.h"
@@ -72,13 +73,55 @@ TEST(Flash, ServersKeepRoomForTheDriveOfANodeWithNoPeer) {
   EXPECT_GT(report.tally.viewers.mean(25, 45), 40);
 }
 
-TEST(Flash, ExpectedToFailATitleOnItOpensWhileAllItsServersAreDown) {
-  const Report report = evening_with(
-      {"cluster.servers=1", "duration_s=25", "audience.0.viewers=10", "audience.0.arrive_s=[0, 20]",
-       "audience.0.controls_per_hour=0", "fault=[{at_s=10, kind='kill', target='server:0'}]"});
-  const double watching = report.tally.viewers.mean(23, 25);
-  ASSERT_GT(watching, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(watching, 9.5), "watching");
+TEST(Flash, ATitleOnItOpensWhileAllItsServersAreDown) {
+  for (const auto& [servers, dead, nodes] :
+       {std::tuple{1, 1, 2}, {3, 3, 1}, {3, 3, 2}, {4, 3, 2}}) {
+    SCOPED_TRACE(fmt::format("{} servers, {} nodes", servers, nodes));
+    std::string faults;
+    for (int server = 0; server < dead; ++server) {
+      faults += fmt::format("{{at_s=10, kind='kill', target='server:{}'}},", server);
+    }
+    const Report report = evening_with(
+        {fmt::format("cluster.servers={}", servers), fmt::format("cluster.access_nodes={}", nodes),
+         "duration_s=25", "audience.0.viewers=20", "audience.0.arrive_s=[0, 20]",
+         "audience.0.controls_per_hour=0", "fault=[" + faults + "]"});
+    EXPECT_EQ(report.tally.viewers.mean(23, 25), 20);
+  }
+}
+
+TEST(Flash, WhoeverWasLetInWithNoServerUpIsNotRefusedAfterARebootAndTheLossOfItsNode) {
+  Scratch scratch;
+  constexpr std::string_view kFullElsewhere = R"(
+duration_s = 16
+cluster = { servers = 1, access_nodes = 3, server_streams = 200, access_streams = 10, synch_buffer_s = 600, box_buffer_s = 4, flash_s = 100000 }
+history = { evenings = 7 }
+catalog = { titles = 20, length_s = 1200, bitrate_kbps = 60 }
+audience = [
+  { name = "late", viewers = 1, nodes = [0], arrive_s = 8, start = "beginning", controls_per_hour = 0 },
+  { viewers = 16, nodes = [1, 2], arrive_s = [1, 3.5], titles = { zipf = 0 }, start = "spread", controls_per_hour = 0 },
+]
+)";
+  int admitted = 0;
+  for (int step = 0; step < 10; ++step) {
+    const Seconds at = 8.05 + 0.03 * step;
+    SCOPED_TRACE(at);
+    const std::string text = fmt::format(
+        "{}event = [{{ at_s = {}, over_s = 0, audience = 'late', viewers = 1, control = {{ kind = "
+        "'reboot' }} }}]\n"
+        "fault = [{{ at_s = 6, kind = 'kill', target = 'server:0' }}, {{ at_s = {}, kind = 'kill', "
+        "target = 'access:0' }}]",
+        kFullElsewhere, at, at);
+    const Report report = simulate(parse_scenario(text, {}), scratch.path());
+    EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+    EXPECT_THAT(scratch.history_text(), testing::HasSubstr("the service is full"));
+    const history::Recording recording = history::read_file(scratch.path() / "history/all.jsonl");
+    const auto sessions = history::sessions_of(0, recording.viewers.at(0), recording.last_t);
+    if (!sessions.front().admitted) continue;
+    ++admitted;
+    EXPECT_TRUE(sessions.at(1).admitted);
+  }
+  EXPECT_GT(admitted, 0);
+  EXPECT_LT(admitted, 10) << "the timings have come to miss the admission";
 }
 
 TEST(Flash, ADeadOrHungDrivesViewersMoveToAPeerAndStayThere) {

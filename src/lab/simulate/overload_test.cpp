@@ -1,6 +1,7 @@
 // An access node whose work takes time, as the simulator's otherwise does not.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <list>
@@ -164,7 +165,7 @@ class Overload : public testing::Test {
 
   Report run(std::string_view scenario, const Processor::Share& share) {
     return simulate(
-        parse_scenario(std::string(scenario), {}), scratch_.path(),
+        parse_scenario(std::string(scenario), settings_), scratch_.path(),
         [this](Seconds, const Progress& progress) { after_.push_back(progress); },
         [&](Nodes& nodes) {
           for (const auto& node : nodes.access) processors_.emplace_back(node->host(), share);
@@ -179,6 +180,7 @@ class Overload : public testing::Test {
               kAdmitted + kLatecomers);
   }
 
+  std::vector<std::string> settings_;
   Scratch scratch_;
   std::list<Processor> processors_;
   std::vector<Progress> after_{{}};  // so many seconds
@@ -215,6 +217,17 @@ TEST_F(Overload, NodesThatAreAllShortOfTimeBearAStormAndThePauseOfOne) {
   EXPECT_LT(after_.back().gap_frames, 25 * after_[30].watching) << "a second for each viewer";
   EXPECT_EQ(after_.back().gap_frames, after_[48].gap_frames);
   EXPECT_EQ(after_.back().stalls, after_[48].stalls);
+}
+
+TEST_F(Overload, ExpectedToFailANodeAdoptsAllOfItsOnlyPeersViewersWithinFiveSeconds) {
+  settings_ = {"cluster.access_nodes=2", "audience.0.viewers=500", "event=[]",
+               "fault=[{at_s=40, kind='kill', target='access:0'}]"};
+  const Report report = run(kHub, [](Seconds) { return 1.0; });
+  EXPECT_GT(after_[39].refusals, 0) << "the processors were no limit";
+  EXPECT_GT(after_[39].watching, 200);
+  EXPECT_EQ(after_.back().gap_frames, after_[55].gap_frames) << "it never caught up";
+  const auto late = report.verdict.counts[raw(Promise::kResume)];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
 }  // namespace

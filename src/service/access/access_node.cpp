@@ -242,7 +242,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       case wire::FromBox::kSave:
         return desk_.save(now, caller, message.save());
       case wire::FromBox::kWant:
-        return sessions_.want(now, caller, message.want(), beacon_.serving() && !draining());
+        return sessions_.want(now, caller, message.want(), accepts(now, message.want()));
       case wire::FromBox::kCheckIn:
         return sessions_.check_in(now, caller, message.check_in());
       case wire::FromBox::kLeave:
@@ -284,10 +284,17 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     sessions_.regrouped(now_, ViewerId{box.id()});
   }
 
+  // A node that reaches no server is unfit, but may be all that a box with no picture has left.
+  bool accepts(Time now, const wire::Want& want) const {
+    if (draining()) return false;
+    if (beacon_.serving()) return true;
+    const bool last_resort =
+        !want.has_current() && !want.on_trial() && (want.sent_round() || gauges_.is_alone());
+    return last_resort && links_.count_up() == 0 && beacon_.is_warm(now) && flash_ &&
+           flash_->stock().serves({TitleId{want.title()}, Track::kPlay});
+  }
   bool lacks_holders(TitleId title) const {
-    const auto is_up = [this](ServerId server) { return links_.is_up(raw(server)); };
-    return links_.count_up() < directory_.servers.size() &&
-           std::ranges::none_of(directory_.holders(title), is_up);
+    return links_.count_up() < directory_.servers.size() && !registry_.reaches_a_holder(title);
   }
   bool draining() const { return drain_batch_ > 0; }
 

@@ -134,6 +134,25 @@ void AdmissionControl::register_session(Time now, const Session& session) {
     answers_.registrations.push_back({viewer, verdict == Verdict::kAdmitted});
   };
   registry_.tell_admitted(now, session.caller.claim.screen_id(), session.title, session.id, done);
+  if (session.stage == Stage::kRegistering && !registry_.reaches_a_holder(session.title)) {
+    register_in_store(now, session);
+  }
+}
+
+// A title on flash needs no server. The store vouches for a viewing that has been left open.
+void AdmissionControl::register_in_store(Time now, const Session& session) {
+  const Title* title = directory_.find(session.title);
+  const std::optional<store::Date> date = store_.agreed_date(now);
+  if (title == nullptr || !date) return;
+  const store::Save opening{.viewing = {session.caller.claim.subscriber, title->viewings_id()},
+                            .session = session.id,
+                            .began = session.report.name.began,
+                            .kind = store::Save::Kind::kNoPlace,
+                            .date = *date,
+                            .screen = session.caller.claim.screen()};
+  store_.save(opening, [this, viewer = session.viewer](Time, store::SaveOutcome outcome) {
+    answers_.registrations.push_back({viewer, outcome == store::SaveOutcome::kCommitted});
+  });
 }
 
 void AdmissionControl::refuse_if_new(Time now, FinalRefusal refusal) {

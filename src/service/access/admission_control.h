@@ -7,6 +7,7 @@
 #include "service/access/boxes.h"
 #include "service/access/registry_client.h"
 #include "service/access/session.h"
+#include "service/store/session_store.h"
 
 namespace kvod::access {
 
@@ -48,13 +49,17 @@ class AdmissionControl {
   };
 
   AdmissionControl(const Directory& directory, const Boxes& boxes, RegistryClient& registry,
-                   transport::Counters& counters)
-      : directory_(directory), boxes_(boxes), registry_(registry), counters_(counters) {}
+                   store::SessionStore& store, transport::Counters& counters)
+      : directory_(directory),
+        boxes_(boxes),
+        registry_(registry),
+        store_(store),
+        counters_(counters) {}
 
   // For a Want that no session here answers to. `live` is the screen's other session, if any.
   Decision decide(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
                   const Session* live, Door door);
-  // Tells the title's servers that the session is admitted.
+  // Tells the title's servers that the session is admitted, or the store if none of them is up.
   void register_session(Time now, const Session& session);
   // The box may have rebooted before the store heard of it, so the servers are asked first. Unless
   // the refusal becomes final the box hears nothing, and its next Want is judged afresh.
@@ -101,6 +106,7 @@ class AdmissionControl {
   Decision judge(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
                  const Session* live, bool busy);
   const Title* new_successor_of(Time now, const Title& title) const;
+  void register_in_store(Time now, const Session& session);
   bool is_proven(Time now, const auth::Caller& caller, const wire::Want& want);
   bool takes_over(Time now, const auth::Caller& caller, const Session* live);
   bool was_registered(ScreenId screen, TitleId title, const Session* live) const;
@@ -109,6 +115,7 @@ class AdmissionControl {
   const Directory& directory_;
   const Boxes& boxes_;
   RegistryClient& registry_;
+  store::SessionStore& store_;
   transport::Counters& counters_;
   absl::flat_hash_map<ScreenId, Past> past_;
   absl::flat_hash_map<ScreenId, Query> queries_;

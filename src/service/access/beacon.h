@@ -23,6 +23,7 @@ class Beacon {
   }
 
   bool serving() const { return serving_; }
+  bool is_warm(Time now) const { return now >= warm_at_; }
 
  private:
   AccessId node_;

@@ -25,6 +25,7 @@ class Gauges {
 
   double budget() const { return config_.streams; }
   double capacity() const { return limits_.streams; }
+  bool is_alone() const { return limits_.peers.empty(); }
   Findings findings() const;
   Troubles troubles() const;
 

@@ -44,6 +44,11 @@ void RegistryClient::ask(Time now, ScreenId screen, TitleId title, Done done) {
   settle(question);
 }
 
+bool RegistryClient::reaches_a_holder(TitleId title) const {
+  return std::ranges::any_of(directory_.holders(title),
+                             [this](ServerId server) { return links_.is_up(raw(server)); });
+}
+
 RegistryClient::Questions::iterator RegistryClient::pose(Time now, Viewing viewing, Done done) {
   viewing.set_question(++numbered_);
   Question question{.awaited = send(viewing), .until = now + kPatience, .done = std::move(done)};

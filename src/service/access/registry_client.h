@@ -27,6 +27,7 @@ class RegistryClient {
   void tell_admitted(Time now, ScreenId screen, TitleId title, std::uint64_t session, Done done);
   void tell_closed(ScreenId screen, TitleId title, std::uint64_t session);
   void ask(Time now, ScreenId screen, TitleId title, Done done);
+  bool reaches_a_holder(TitleId title) const;
 
   void hear(ServerId server, const wire::link::ViewingReply& reply);
   void lose(ServerId server);

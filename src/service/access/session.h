@@ -76,6 +76,7 @@ struct Session : transport::Appointment {
   bool lacks_credentials = false;
   bool ticket_outdated = false;
   bool sent_away = false;
+  bool came_though_shunned = false;  // so it has fared worse at a peer
 
   std::uint32_t command = 0;  // the newest seen
   std::uint32_t granted = 0;

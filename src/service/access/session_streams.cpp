@@ -40,6 +40,7 @@ void SessionStreams::control(Time now, const Session& session, const wire::Want&
   sharing::Command command = to_command(latest_of(want), session.timeline, session.traits.memory);
   command.renews = !want.has_next();
   command.ends_outage = want.interrupted();
+  command.waited = std::chrono::milliseconds(want.waited_ms());
   policy_.control(now, session.viewer, command);
 }
 

@@ -19,7 +19,7 @@ constexpr Duration kLongDeaf = 10s;      // more than a pause of the node, or a 
 }  // namespace
 
 Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxes,
-                   Reporter& reporter, const store::SessionStore& store, RegistryClient& registry,
+                   Reporter& reporter, store::SessionStore& store, RegistryClient& registry,
                    sharing::AccessPolicy& policy, transport::Sender& sender,
                    transport::Counters& counters)
     : directory_(directory),
@@ -28,7 +28,7 @@ Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxe
       store_(store),
       counters_(counters),
       usual_memory_(config.box_buffer),
-      admission_(directory, boxes, registry, counters),
+      admission_(directory, boxes, registry, store, counters),
       streams_(policy, sender, config.seed),
       standbys_(directory, config.id) {}
 
@@ -119,6 +119,8 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.heard = session.heard_multicast = now;
   session.stage = accept.stage;
   session.standing = accept.standing;
+  session.came_though_shunned =
+      want.on_trial() && accept.standing == Standing::kAdmitted && shuns_(title.id);
   session.request = {want, true};
   session.standby = standbys_.deal();
   streams_.add(session, losses);
@@ -198,7 +200,8 @@ void Sessions::report_shunned(Time now) {
 
 // It needs its ticket first, or the peer would take it for a newcomer.
 bool Sessions::is_shunned(const Session& session) const {
-  return !session.traits.home && !session.lacks_credentials && shuns_(session.title);
+  return !session.traits.home && !session.lacks_credentials && !session.came_though_shunned &&
+         shuns_(session.title);
 }
 
 // A newcomer that has been round the peers stays for its verdict.

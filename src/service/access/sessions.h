@@ -18,8 +18,8 @@ namespace kvod::access {
 class Sessions {
  public:
   Sessions(const Config& config, const Directory& directory, Boxes& boxes, Reporter& reporter,
-           const store::SessionStore& store, RegistryClient& registry,
-           sharing::AccessPolicy& policy, transport::Sender& sender, transport::Counters& counters);
+           store::SessionStore& store, RegistryClient& registry, sharing::AccessPolicy& policy,
+           transport::Sender& sender, transport::Counters& counters);
 
   // A session that is not here yet is sent elsewhere unless `accepting`.
   void want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting);

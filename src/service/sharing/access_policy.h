@@ -48,6 +48,7 @@ struct Command {
   BlockSet in_hand;          // from that frame's block on
   bool renews = false;       // it only restates a picture that is going on
   bool ends_outage = false;  // a failure has stopped the picture
+  Duration waited{};         // by the box's word
 };
 
 enum class Standing : std::uint8_t {

@@ -40,7 +40,7 @@ class ServerPolicy::State {
       transport_.drop(now, feed->first);
       remove(now, feed->first);
     }
-    admission_.node_down(node);
+    admission_.node_down(now, node);
   }
 
   void on(Time now, AccessId node, const Subscribe& ask) {

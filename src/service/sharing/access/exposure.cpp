@@ -28,7 +28,7 @@ void Exposure::count(const Viewer& viewer, int change) {
   const AccessId id = viewer.box.home.value_or(limits_.id);
   const double repair =
       limits_.peers.empty() ? viewer.box.repair_share : capacity::kMostRepairShare;
-  unleased_repair_ += change * (capacity::kMostRepairShare - repair);
+  unleased_repair_ += change * std::max(0.0, capacity::kMeanRepairAtWorst - repair);
   double streams = repair + (viewer.mode == Mode::kScan ? 1 : 0);
   if (viewer.plays()) {
     const auto second = static_cast<std::int64_t>(std::floor(viewer.picture.offset()));

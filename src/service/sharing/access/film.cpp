@@ -22,6 +22,12 @@ int Viewer::riders() const {
   return route.empty() ? 0 : film->streams[film->stream_index(route.front().phase, *this)].riders;
 }
 
+// A picture that has yet to begin, with no failure to excuse a stall, is better off waiting.
+bool Viewer::restores_film() const {
+  const bool reboots = !admitted && standing == Standing::kRebooted;
+  return request->command.renews || (request->priority == Priority::kFailover && !reboots);
+}
+
 void Viewer::settle(Time now) {
   if (route.empty()) return;
   lacking = {};

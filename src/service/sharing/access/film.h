@@ -105,8 +105,9 @@ struct Viewer {
   std::optional<Time> split_at;      // when it last resumed, until it has merged or failed to
   std::optional<Time> orphaned_at;   // when the stream that it follows lost its leader
   std::optional<Position> reported;
-  bool shows = false;    // its box has said that the picture plays under that command
-  Seconds may_gain = 0;  // how far its box may yet claim to be ahead
+  bool has_pressed = false;  // at this node
+  bool shows = false;        // its box has said that the picture plays under that command
+  Seconds may_gain = 0;      // how far its box may yet claim to be ahead
 
   bool plays() const { return mode == Mode::kPlay; }
   Seconds position(Time now) const { return picture.position_at(plays() ? now : since); }
@@ -119,6 +120,8 @@ struct Viewer {
   StreamId lasting_ride() const;
   // Of the first stream that it rides, itself among them.
   int riders() const;
+  // Whether its request is for a picture that has lost its film, and so cannot wait for a start.
+  bool restores_film() const;
   // Leaves out of its rides what has fallen due.
   void settle(Time now);
 };

@@ -60,16 +60,7 @@ Priority ceiling_of(const Viewer& viewer) {
 
 // While a play out of a scan waits, the picture stands still.
 bool is_hurried(const Viewer& viewer) {
-  const Request& request = *viewer.request;
-  return request.priority == Priority::kFailover || request.command.renews ||
-         (request.delayed && viewer.mode == Mode::kScan);
-}
-
-// A picture that has yet to begin, with no failure to excuse a stall, is better off waiting.
-bool skips_servers_start(const Viewer& viewer) {
-  const bool reboots = !viewer.admitted && viewer.standing == Standing::kRebooted;
-  return viewer.request->command.renews ||
-         (viewer.request->priority == Priority::kFailover && !reboots);
+  return viewer.restores_film() || (viewer.request->delayed && viewer.mode == Mode::kScan);
 }
 
 }  // namespace
@@ -243,9 +234,8 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   if (!sources.is_subscribed(passenger.supply)) {
     sources.adopt(passenger.supply, viewer.id);
     ++request.asks;
-    if (!terms.may_order ||
-        !feeds_.order(film, sources, priority_at_servers(viewer), skips_servers_start(viewer),
-                      own_feed(viewer, now), now)) {
+    if (!terms.may_order || !feeds_.order(film, sources, priority_at_servers(viewer),
+                                          viewer.restores_film(), own_feed(viewer, now), now)) {
       return Outcome::kNoServer;
     }
   }

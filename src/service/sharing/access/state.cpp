@@ -92,11 +92,15 @@ void AccessPolicy::State::control(Time now, Viewer& viewer, const Command& comma
     displace(viewer, now);
     plant_.transport().drop(now, rider_of(viewer.id));
   }
+  // A control that its box has brought from another node keeps its place. Later ones have waited
+  // nowhere else, whatever the box says.
+  const bool brought =
+      !std::exchange(viewer.has_pressed, true) && viewer.standing != Standing::kNewcomer;
   requests_.add(viewer,
                 {.command = command,
                  .priority = Priority::kControl,
                  .since = now,
-                 .turn = now,
+                 .turn = brought ? now - command.waited : now,
                  .plays_on = command.renews && command.mode == Mode::kPlay,
                  .still = viewer.admitted && !viewer.plays() && command.mode != Mode::kPause},
                 now);

@@ -13,6 +13,7 @@ constexpr capacity::Margins kMargins{.pool = 0.03, .headroom = 1};
 // to each request less often. So newcomers are held back for as long again, up to this.
 constexpr Duration kNewcomersHeldBack = 1s;
 constexpr Duration kAsksAgainWithin = 400ms;
+constexpr Duration kTimeToLand = 3s;
 
 }  // namespace
 
@@ -47,6 +48,16 @@ void Admission::node_up(AccessId node) {
   effects_.send(node, load());
 }
 
+// Its streams have come free, and the first of its viewers to land bring controls that were
+// waiting.
+void Admission::node_down(Time now, AccessId node) {
+  const double exposure = nodes_.extract(node).mapped().outlook.exposure;
+  if (exposure <= 0) return;
+  landing_ += exposure;
+  landed_by_ = now + kTimeToLand;
+  keep_room();
+}
+
 // Controls that are served from a node's buffer raise the room for that node's failure without
 // asking any server. So it may grow without bound, and only so much of it is kept from the others.
 // Nor do they wait for the part that other nodes, which take the same streams, are likely to hold.
@@ -54,7 +65,7 @@ void Admission::keep_room() {
   const double room = std::max(for_a_server_, for_a_node_);
   const double from_controls =
       std::max(for_a_server_, std::min(held_nowhere_else_, budget_.most_kept()));
-  budget_.keep_for_failure(room, took_over_ ? room : room - from_controls);
+  budget_.keep_for_failure(room + landing_, took_over_ ? room : room - from_controls);
 }
 
 void Admission::count_scan(Time now, AccessId id, int change) {
@@ -68,14 +79,22 @@ std::optional<Denied::Reason> Admission::objection(
   const bool takes_more = budget_.reserved() > before;
   const bool outranked = std::ranges::any_of(kept_until_ | std::views::take(raw(priority)),
                                              [now](Time until) { return now < until; });
+  // Even a control that only trades its stream takes the spare, from which guests build their
+  // leads.
+  const bool yields_to_guests = start && priority != Priority::kFailover && now < landed_by_ &&
+                                budget_.free_for(Priority::kControl) < 0;
   std::optional<Denied::Reason> reason;
   if (!budget_.admits(priority, before)) {
     reason = Denied::Reason::kFull;
-  } else if (budget_.is_overdrawn() ||
+  } else if (budget_.is_overdrawn() || yields_to_guests ||
              (start && (!budget_.can_start(*start) ||
                         (start->most > 1 && transport_.is_short_of_spare(now)))) ||
              (outranked && (takes_more || start))) {
     reason = Denied::Reason::kBusy;
+  }
+  if (!reason && priority == Priority::kFailover && takes_more && landing_ > 0) {
+    landing_ = std::max(0.0, landing_ - (budget_.reserved() - before));
+    keep_room();
   }
   if (reason && priority != Priority::kNewcomer) {
     kept_until_[raw(priority)] = now + kAsksAgainWithin;
@@ -129,6 +148,7 @@ void Admission::review(Time now) {
   review_at_ = now + review_interval(budget_.reserved());
   absl::flat_hash_map<AccessId, Census> census = take_census(now);
   for_a_node_ = held_nowhere_else_ = 0;
+  if (now >= landed_by_) landing_ = 0;
   double paused = 0;
   took_over_ = took_over_ && budget_.free_for(Priority::kFailover) < for_a_server_ + budget_.pool();
   for (auto& [id, node] : nodes_) {

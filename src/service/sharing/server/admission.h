@@ -22,7 +22,7 @@ class Admission {
   void set_limits(const ServerLimits& limits);
 
   void node_up(AccessId node);
-  void node_down(AccessId node) { nodes_.erase(node); }
+  void node_down(Time now, AccessId node);
   bool is_up(AccessId node) const { return nodes_.contains(node); }
   void note(AccessId node, const Outlook& outlook) { nodes_.at(node).outlook = outlook; }
   // The node is told the load at the next review, whether or not that has changed.
@@ -72,6 +72,8 @@ class Admission {
   double for_a_node_ = 0;
   double held_nowhere_else_ = 0;  // of that
   bool took_over_ = false;  // from a server that failed, whose streams still fill the room for that
+  double landing_ = 0;      // what the viewers of a node that has just failed have yet to ask for
+  Time landed_by_ = Time::min();
   double filling_ = 0;
   Load told_;
   Time review_at_{};
