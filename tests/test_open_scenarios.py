@@ -8,6 +8,11 @@ HARD = ROOT / "tests" / "scenarios" / "hard"
 OPEN = ROOT / "tests" / "scenarios" / "open"
 
 
+def broken(folder, name, *changes):
+    kvod("simulate", OPEN / f"{name}.toml", "--out", folder, *settings(*changes), expect=None)
+    return sum(report(folder)["violations"].values())
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="a full hub keeps its room for a failure")
 def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path):
     kvod("simulate", HARD / "storm-then-failure.toml", "--out", tmp_path, expect=None)
