@@ -6,9 +6,11 @@
 
 **Cause.** Such a node's reports are [tentative](bug-outage-displaces-a-bystander.md) for 5 s, and a tentative report displaced no other screen. A box heard that its node was cut only with its next word, up to 2 s later, and gave each peer 2 s to answer.
 
-**Fix.** A tentative report now displaces what it would by itself, whatever has become of the other seats. With a limit of one that is every older session. A node tells its boxes at once when it loses or finds the store. A box tries its peers half a second apart, once round, and gives the one that has been answering a second try.
+**Fix.** With a limit of one, a session displaces every older one, whatever has become of the other seats. So its report is tentative only while the node is out of touch with the store. A node tells its boxes at once when it loses or finds the store. A box tries its peers half a second apart, once round, and gives the one that has been answering a second try.
 
 **Wrong guess.** Earlier runs had the same findings on starved cores, and they were put down to slow saves.
+
+**A cure that failed.** At first such a report was never tentative. Within minutes a tester showed a phone that played for 3 s during an outage, whose report lay in the paused store and stopped the TV 7 s after the phone had quit. `Household.AReportThatLayInAFrozenStore…` holds that.
 
 **Still open.** With a limit of two or more, whether the oldest screen must stop depends on whether the others still play, and the node that knows may be among those that are still finding the store. A node cannot tell its own outage from the store's. Stopping the oldest at once brings back the displaced bystander, which is worse than 5 s of one screen too many.
 

@@ -218,6 +218,19 @@ TEST_F(Household, ALimitOfOneHoldsAtOnceAtANodeThatHasJustFoundTheStore) {
   EXPECT_EQ(older.ending, CloseReason::kDisplaced);
 }
 
+TEST_F(Household, AReportThatLayInAFrozenStoreStopsNobodyForAScreenThatHasQuit) {
+  const Home& television = switch_on(0, auth::Terms{0, 1}, 0, 10s);
+  memory().stop_list.stale = true;
+  memory().commit_delay = 5s;
+  Home& phone = switch_on(1, auth::Terms{1, 1}, 0, 3s);
+  phone.box.close(now);
+  run(12s);
+  memory().stop_list.stale = false;
+  memory().commit_delay = 20ms;
+  run(20s);
+  EXPECT_TRUE(plays(television));
+}
+
 TEST_F(Household, ExpectedToFailALimitOfTwoHoldsAtOnceAtANodeThatHasJustFoundTheStore) {
   const Home& oldest = switch_on(0, auth::Terms{0, 2});
   switch_on(0, auth::Terms{1, 2});

@@ -214,8 +214,10 @@ bool Reporter::send_if_due(Time now, Queue::iterator place) {
   entry.due = now + kRepeat;
   // After an outage, reports land in any order, and a session that has ended may still be seated.
   store::SessionReport report = entry.report;
-  report.tentative = ++entry.tries > 1 || (now < in_doubt_until_ && !entry.confirms);
-  entry.needs_confirming |= report.tentative;
+  const bool in_doubt = ++entry.tries > 1 || (now < in_doubt_until_ && !entry.confirms);
+  entry.needs_confirming |= in_doubt;
+  // With one screen the other seats do not matter, unless this report may outlive its session.
+  report.tentative = in_doubt && (report.screens > 1 || store_.stop_list().stale);
   store_.report(report, [this, told = entry.report, confirming = entry.confirms](Time then) {
     answered(then, told, confirming);
   });

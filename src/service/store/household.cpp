@@ -27,9 +27,8 @@ void displace_the_surplus(std::vector<Seat>& seats, std::vector<Seat>::iterator 
     if (seat->displaced) continue;
     if (playing.empty()) allowed = seat->screens;
     const bool surplus = playing.size() == allowed || !playing.insert(seat->screen).second;
-    // Other seats may be of sessions that have ended, but the reporter's own is not in doubt.
-    const bool certain = !tentative || seat->screen == reporter->screen || reporter->screens == 1;
-    seat->displaced = surplus && &*seat < &*reporter && certain;
+    seat->displaced =
+        surplus && &*seat < &*reporter && (!tentative || seat->screen == reporter->screen);
     if (seat->displaced) seat->displaced_at = displaced_when(seats, *seat, too_many_since);
   }
   if (seats.size() > kMostSeats) seats.erase(seats.begin());

@@ -55,8 +55,7 @@ struct SessionReport {
   std::uint32_t stalls = 0;
   std::uint32_t gap_frames = 0;
   SessionEnd end = SessionEnd::kNotYet;
-  // It displaces only what it would by itself, and will come again. This is not stored.
-  bool tentative = false;
+  bool tentative = false;  // it displaces no other screen, and will come again; this is not stored
 
   Date date() const { return name.began + age; }
   bool is_final() const { return end > SessionEnd::kLost; }
