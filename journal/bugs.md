@@ -8,13 +8,16 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A gateway with fewer cores than it counted took a rush](bug-a-rush-on-too-few-cores.md)
 - [After a restore or an expiry, saves were acknowledged and dropped](bug-acknowledged-but-not-stored-after-a-restore.md)
 - [The admin password crossed the network in the clear](bug-admin-password-in-the-clear.md)
+- [A node that its processors limit is slow to adopt a whole peer](bug-adopting-a-whole-peer-is-slow.md)
 - [All was said to be well while no viewer had a picture](bug-all-is-well-while-nobody-has-a-picture.md)
 - [A node took its own answers to a landing crowd for a narrow link](bug-answers-taken-for-a-narrow-link.md)
 - [Notes in ASS subtitles were shown](bug-ass-notes-shown.md)
+- [Saves and resumes waited long after the store was back](bug-backlog-after-a-cold-start.md)
 - [A backup after a restore from the nodes replaced the only one with positions](bug-backup-after-from-nodes-drops-positions.md)
 - [A backup of a lost store replaced the last good one](bug-backup-of-a-lost-store-replaces-the-good-one.md)
 - [A backup of an empty store replaced the only good one](bug-backup-of-an-empty-store-with-nodes-off.md)
 - [A backup replaced a symbolic link](bug-backup-replaces-a-link.md)
+- [A backup replaced the only copy of later places](bug-backup-replaces-a-newer-than-was-restored.md)
 - [A hub with one large street and one small one refused viewers beside an idle peer](bug-big-street-small-street.md)
 - [A box joined its groups on the wrong interface](bug-box-joins-on-the-wrong-card.md)
 - [A box that heard no multicast went home to a node that flapped](bug-box-without-multicast-went-home-to-a-flapping-node.md)
@@ -23,7 +26,9 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [The bundle did not run from a folder with a colon in its path](bug-bundle-in-a-folder-with-a-colon.md)
 - [Closed captions of interlaced masters were garbled](bug-captions-garbled.md)
 - [A change after a restore lost one that only an absent node remembered](bug-change-after-a-restore-loses-another.md)
+- [A change of keys cut off the gateway's players, twice](bug-change-of-keys-cuts-off-gateway-players.md)
 - [Changes were allowed after a restore that heard no node](bug-changes-allowed-though-no-node-was-heard.md)
+- [A box could be restarted at a failover's priority without limit](bug-changing-word-on-multicast.md)
 - [`kvod check` passed long waits beside a crowd, and `kvod plan` judged none](bug-check-passes-waits-beside-a-crowd.md)
 - [A package's checksum was not verified](bug-checksum-not-verified.md)
 - [A viewer who sat through a restore lost their closing save](bug-closing-save-lost-after-a-restore.md)
@@ -31,7 +36,9 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Compaction stopped for good after a member was paused](bug-compaction-stops-after-a-pause.md)
 - [A control that waited was dropped at the film's end](bug-control-lost-at-the-end.md)
 - [Controls spent the servers' room for an access node's failure](bug-controls-spend-the-servers-room.md)
+- [Waiting controls took the streams that a dead node had freed](bug-controls-take-a-dead-nodes-streams.md)
 - [A corrected master forgot its renamed title](bug-corrected-master-forgets-its-title.md)
+- [An access node that was cut from the store could not take over from its peer](bug-cut-access-node-leaves-its-hub.md)
 - [A box that died at a cut node kept its seat for ten minutes](bug-cut-node-dead-box-displaces-bystander.md)
 - [A node that was cut from the store enforced nothing new](bug-cut-off-node-ignores-blocks.md)
 - [Masters that were cut short went on view as shorter films](bug-cut-short-masters-published.md)
@@ -51,35 +58,44 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A drain went ahead beside peers that could not take its work](bug-drain-goes-ahead-beside-faulty-peers.md)
 - [A server with a film's only copy was called safe to stop](bug-drain-of-a-films-only-copy.md)
 - [Each election gave a dead server its whole time again](bug-election-restarts-gone-after.md)
+- [`labels = []` brought back a label that had been taken away](bug-empty-labels-bring-back-an-option.md)
 - [An empty member with an old cluster file waited for good](bug-empty-member-waits-for-good.md)
 - [An empty sidecar took the licence window away](bug-empty-sidecar-takes-the-window-away.md)
 - [The version of etcd was checked only when the guard started](bug-etcd-upgraded-under-a-running-member.md)
+- [Two evenings on tiny budgets still fail](bug-evenings-that-still-fail.md)
 - [A token that expired during a film ended it at the next reconnection](bug-expiry-ends-a-film-at-a-reconnection.md)
-- [A title on flash cannot be opened while all its servers are down](bug-flash-title-needs-a-server-to-open.md)
+- [A picture that had waited was fed where it had been](bug-fed-where-the-picture-had-been.md)
+- [A title on flash could not be opened while all its servers were down](bug-flash-title-needs-a-server-to-open.md)
 - [Some flipped bits were never mended, and could stop a cold start](bug-flipped-bit-in-applied-index-is-never-mended.md)
 - [One flipped bit in `placement` stopped the store](bug-flipped-bit-in-placement-stops-the-store.md)
 - [A flipped key, a restart and a copy left no way to choose](bug-flipped-key-and-a-restart.md)
 - [`forget` missed a session that was out of touch](bug-forget-misses-a-session.md)
 - [A restore from the nodes retired a title again](bug-from-nodes-undoes-an-unretire.md)
+- [A gateway that had stood still undid a later place](bug-frozen-gateway-undoes-a-later-place.md)
 - [With a full synch buffer and full servers, pictures that had just started stalled](bug-full-buffer-breaks-pictures.md)
 - [One full disk put two copies in one rack](bug-full-disk-two-copies-in-a-rack.md)
 - [A full node with no peer could not hide loss that began later](bug-full-node-cannot-hide-loss.md)
 - [Gaps went on for seconds after the servers were back](bug-full-node-never-catches-up.md)
 - [Shift with an arrow jumped to a tenth of the film](bug-function-keys-jump.md)
 - [The gateway did not follow new access nodes](bug-gateway-dead-after-access-nodes-replaced.md)
+- [A running gateway did not follow the store's members to new addresses](bug-gateway-does-not-follow-store-moves.md)
 - [A gateway that restarted with the store down knew no blocks](bug-gateway-forgets-blocks.md)
-- [Four small faults of the gateway](bug-gateway-small-leads.md)
+- [Small faults of the gateway](bug-gateway-small-leads.md)
 - [A gateway took 8 players of a household that may have 32](bug-gateway-takes-eight-screens.md)
 - [A good token was thrown away beside a bad one](bug-good-token-lost-behind-a-bad-one.md)
 - [Half a JPEG was accepted as a poster](bug-half-a-poster-is-accepted.md)
 - [A crowd's pause kept the others' controls waiting on an idle node](bug-half-time-pause-blocks-controls.md)
+- [A lone node's healed link stayed narrow for too long](bug-healed-link-stayed-narrow.md)
+- [A box that had waited for its decoder said nothing of an outage](bug-held-box-is-silent-in-an-outage.md)
 - [A box that is held up names its gap late](bug-held-up-box-names-its-gap-late.md)
 - [HLS gave another film that had taken the name](bug-hls-across-a-catalog-change.md)
 - [HLS with a start waited for a dead store](bug-hls-at-a-time-waits-for-a-dead-store.md)
+- [An HLS player that went straight on to the next episode left the last unfinished](bug-hls-autoplay-leaves-the-film-unfinished.md)
 - [Another site's HLS player that had left still counted as a screen](bug-hls-closed-page-keeps-its-screen.md)
 - [A browser that had left an HLS film still counted as a screen](bug-hls-closed-player-displaces-a-bystander.md)
 - [With CMCD, a place was saved that nobody reached](bug-hls-cmcd-saves-unseen-place.md)
 - [An HLS viewing that came back was taken for a seek](bug-hls-comeback-overwrites-kept-place.md)
+- [ffplay skipped minutes of film, and was saved there](bug-hls-ffplay-skips-on-and-is-saved-there.md)
 - [Cached film was in no record](bug-hls-film-from-the-cache-is-not-recorded.md)
 - [A film seen to its end over HLS stayed unfinished](bug-hls-finished-film-stays-unfinished.md)
 - [Closing a finished HLS player erased a later place](bug-hls-finished-player-erases-later-place.md)
@@ -110,31 +126,41 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [An ingest into a lost store stranded half the positions](bug-ingest-into-a-lost-store-orphans-positions.md)
 - [Ingest purged a title that was playing from flash](bug-ingest-purges-a-watched-title.md)
 - [With no display, `watch` played unseen to the end](bug-k15-watch-with-no-display.md)
+- [A record said `lost` though other nodes had heard the box close](bug-last-word-is-dropped-by-a-peer.md)
 - [A block came back after its unblock](bug-late-copy-undoes-block-or-unblock.md)
 - [An ingest while the disks were late lost the film](bug-late-disks-lose-a-film.md)
 - [A repeated removal undid a bookmark that had been set again](bug-late-edit-undoes-a-bookmark.md)
 - [A removal that lay in a paused node took away a newer bookmark](bug-late-removal-after-many-edits.md)
 - [A pause that waited out a cut line undid a newer session](bug-late-save-undoes-a-newer-session.md)
 - [Pins of a later version were overwritten](bug-later-version-of-the-pins-is-overwritten.md)
+- [A library's ingest undid what was done to single films](bug-library-ingest-forgets-a-path.md)
 - [The manual's remedy for a lost film brought retired ones back](bug-library-ingest-republishes-retired-and-renamed.md)
 - [`--replace` on a library revived a retired film](bug-library-replace-revives-a-retired-film.md)
+- [The limit on screens took 7 s at a node that had just started](bug-limit-late-after-a-restart.md)
 - [The limit on screens took 50 s to return after an outage](bug-limit-late-after-an-outage.md)
 - [A line's queue was now and then one packet over](bug-line-one-packet-over.md)
 - [Tokens that could open nothing were given lists](bug-lists-for-tokens-that-open-nothing.md)
+- [A lone node refused viewers for repair that could never be needed](bug-lone-node-keeps-too-much-for-repair.md)
+- [A box crashed if its only node was listed under two ids](bug-lone-node-listed-twice.md)
 - [One stream of a long film counted as many](bug-long-film-counted-many-times.md)
 - [Newcomers took the servers from viewers who paused for long](bug-long-pause-loses-its-server.md)
-- [Loss that a whole stream shares is repaired box by box](bug-loss-that-a-whole-stream-shares.md)
+- [A path's record of losses never faded](bug-loss-record-never-faded.md)
+- [Loss that a whole stream shares was repaired box by box](bug-loss-that-a-whole-stream-shares.md)
 - [A server that lost its film stayed in use](bug-lossy-server-stayed-in-use.md)
 - [A lost interlaced film of 1.0.0 could not come back](bug-lost-interlaced-film-of-1.0.0-cannot-come-back.md)
+- [`status` passed while no box heard multicast](bug-lost-sharing-is-not-a-trouble.md)
 - [A master that was replaced during its ingest was published in part](bug-master-changes-during-its-ingest.md)
 - [Sound that was mixed down clipped](bug-mixed-channels-clip.md)
+- [A test of the store failed about one run in twenty](bug-mock-etcd-cannot-bind.md)
 - [Masters that were mostly zeros were published](bug-mostly-zeroed-master-published.md)
+- [A control went to the back of the queue when its box moved](bug-moved-control-loses-its-place.md)
 - [A master that was moved and renamed became a second title](bug-moved-master-is-a-second-title.md)
 - [A name in brackets was read as a list](bug-name-in-brackets-opens-another-title.md)
 - [A narrow link passed its trials](bug-narrow-link-passed-its-trials.md)
 - [Past 1,024 neighbors, a node's sends failed](bug-neighbor-table-overflows.md)
 - [A box with a new address never heard a relay again](bug-new-address-loses-the-relays.md)
 - [A sidecar that corrected the name left the old licence in force](bug-new-sidecar-with-another-title.md)
+- [After the store was lost, the limit on screens lapsed for a minute or two](bug-new-store-knows-no-seats.md)
 - [Newcomers were refused by servers that were less than half full](bug-newcomers-refused-while-a-start-waited.md)
 - [No alert fired for a dead member of the store](bug-no-alert-for-a-dead-store-member.md)
 - [No film left an interface without transmit checksum offload](bug-no-film-without-checksum-offload.md)
@@ -157,6 +183,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Many boxes behind one narrow line made their node shed other viewers](bug-one-narrow-line-outvoted-the-others.md)
 - [A cluster file that named one member rightly stopped working](bug-one-right-member-is-not-enough.md)
 - [One node's slow clock erased fresh places and records](bug-one-slow-clock-erases-a-fresh-save.md)
+- [One wrong clock opened a film outside its licence window](bug-one-wrong-clock-opens-a-licence.md)
 - [One wrong time stamp made a sound link seem narrow](bug-one-wrong-stamp-narrows-a-link.md)
 - [A box that opened at the instant of a replace was told that the title was retired](bug-opening-at-a-replace-is-refused.md)
 - [A screen within its household's limit was displaced after an outage](bug-outage-displaces-a-bystander.md)
@@ -175,6 +202,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Servers kept no room for a title on flash if the peer had as many others](bug-peers-flash-counted-not-compared.md)
 - [A token could read and change the place in a title that it does not open](bug-place-of-a-forbidden-title-can-be-read-and-changed.md)
 - [HLS and RTSP viewers were not told of a gap](bug-players-skip-a-gap-in-silence.md)
+- [A link that only drops was never found narrow](bug-policer-was-never-found.md)
 - [A time zone that could not be loaded was read as UTC](bug-posix-time-zone.md)
 - [The previous key was dropped beside a silent node, or a gateway that still needed it](bug-previous-key-dropped-beside-a-silent-node.md)
 - [A purge erased more than was named](bug-purge-erases-more-than-was-named.md)
@@ -192,9 +220,11 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A relay that was cut only from the boxes stayed in use](bug-relay-cut-from-boxes-stayed-in-use.md)
 - [A removal waited for nothing while the catalog was lost](bug-removal-while-the-catalog-is-lost.md)
 - [A rename stored a name that was too long](bug-rename-stores-too-long-a-name.md)
+- [A viewer who renewed just in time was recorded as not allowed](bug-renewal-crosses-a-withdrawal.md)
 - [A new token with the same claim was ignored](bug-renewal-under-new-key-ignored.md)
 - [A playing box swapped its good token for an expired one](bug-renewal-with-a-dead-token-is-never-rejected.md)
 - [After the upgrade, a repeated ingest undid the operator's labels](bug-repeat-after-upgrade-undoes-the-operator.md)
+- [A repeated ingest in another time zone reopened a licence](bug-repeat-in-another-time-zone.md)
 - [Bringing back a lost film replaced another](bug-repeat-replaces-another-film.md)
 - [Ingesting a library again undid `describe`, `retire` and `rename`](bug-repeat-undoes-the-operator.md)
 - [A changed summary brought back an old `--label`](bug-repeat-with-label-undoes-the-operator.md)
@@ -203,9 +233,11 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [No ingest changed a leaked key](bug-replace-keeps-a-leaked-key.md)
 - [`store replace` trusted a log that had been rolled back](bug-replace-trusts-a-rolled-back-log.md)
 - [`ingest --replace` undid a change that was made during its upload](bug-replace-undoes-a-change.md)
+- [A replace undid a retirement that only an absent node remembered](bug-replace-undoes-an-unheard-retirement.md)
 - [A film that was brought back by name lost its path](bug-replaced-edition-swallows-the-sidecar.md)
 - [Labels could not be taken from a title that had been replaced](bug-replaced-title-keeps-its-old-labels.md)
 - [A replaced title's old labels still opened its place](bug-replaced-titles-old-labels-open-its-place.md)
+- [A household's limit waited behind a failed peer's viewers](bug-reports-go-in-order-of-number.md)
 - [A node that restarted beside a dead peer kept half its budget from controls](bug-restart-beside-a-dead-peer.md)
 - [A restart beside a hung member stopped the store](bug-restart-beside-a-hung-member-stops-the-store.md)
 - [A node that had just restarted told newcomers that an empty service was full](bug-restart-refuses-newcomers.md)
@@ -223,13 +255,16 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A retired title was judged by the labels of the one that it had replaced](bug-retired-successor-judged-by-old-labels.md)
 - [Boxes that came back after a power cut spent the room for a failure](bug-returning-boxes-spend-failure-room.md)
 - [A line that came back undid the other screen](bug-returning-line-undoes-the-other-screen.md)
+- [A rewind that ran out in an outage undid another screen](bug-rewind-runs-out-in-an-outage.md)
 - [Servers kept more room for a node's failure than they had](bug-room-larger-than-the-server.md)
 - [A second rotation discarded the key in use](bug-rotate-twice-discards-the-key.md)
 - [FFmpeg could not fall back to TCP](bug-rtsp-ffmpeg-cannot-fall-back-to-tcp.md)
 - [In ffplay, a skip within 12 s of a resume counted from the film's start](bug-rtsp-ffplay-early-skip.md)
 - [An RTSP jump saved the place that it left](bug-rtsp-jump-saves-the-old-place.md)
+- [Over RTSP, FFmpeg did not show a film's last frames](bug-rtsp-last-frame-unseen.md)
 - [A skip over RTSP lost the saved place](bug-rtsp-mpv-skip-after-resume.md)
 - [Two RTSP players displaced each other in turn](bug-rtsp-players-displace-each-other.md)
+- [An RTSP player that connected again was refused its film](bug-rtsp-reconnection-is-a-newcomer.md)
 - [Opening again dropped the saves that waited](bug-rtsp-replay-at-the-end.md)
 - [An RTSP resume began before the saved place](bug-rtsp-resume-is-early.md)
 - [A repeated first PLAY lost the place](bug-rtsp-retry-after-refusal-loses-the-place.md)
@@ -237,6 +272,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A GStreamer seek showed a broken picture](bug-rtsp-seek-breaks-gstreamer.md)
 - [On a full cluster an RTSP jump stopped the picture, and then the session](bug-rtsp-seek-refused-when-full.md)
 - [RTSP saved film of which no packet arrived](bug-rtsp-udp-blocked-skips-film.md)
+- [Boxes stalled or resumed late in a rush on a lone node](bug-rush-on-a-lone-node.md)
 - [After `forget`, a new session's saves were acknowledged and dropped](bug-saves-acknowledged-but-dropped-after-forget.md)
 - [After an outage, a whole evening's saves were acknowledged and dropped](bug-saves-after-an-outage-are-dropped.md)
 - [Films with long groups scanned at half the rate](bug-scan-at-half-rate.md)
@@ -251,16 +287,19 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Servers that shared a folder deleted every film](bug-servers-on-one-folder.md)
 - [A box's queue of 64 KB overflowed when its node was held up](bug-short-queues-overflow.md)
 - [A shorter master stranded places and bookmarks](bug-shorter-master-strands-places.md)
+- [A node with a failed drive turned away its own starving boxes](bug-shunned-box-starves-at-a-peer.md)
 - [A sidecar that arrived during the copies was missed](bug-sidecar-arrives-during-the-copy.md)
 - [A sidecar could not take labels away](bug-sidecar-cannot-take-labels-away.md)
 - [A later sidecar took away the operator's labels](bug-sidecar-drops-the-operators-labels.md)
 - [A box that had slept undid an evening on another screen](bug-sleeping-box-undoes-an-evening.md)
 - [A line with a round trip of over 2.5 s saved nothing](bug-slow-line-saves-nothing.md)
+- [A member that was short of processors did not rejoin](bug-slow-member-never-rejoins.md)
 - [The pause for a slow reader cancelled the viewer's control](bug-slow-reader-cancels-control.md)
 - [A line that had been slow left the box's clock behind](bug-slow-start-backdates-the-session.md)
 - [In a box of 4 s, a scan of a film with 2 s groups never began](bug-small-box-cannot-scan.md)
+- [Five small faults of `doctor`, `check` and the package](bug-small-leads-of-the-tools.md)
 - [With one small server, a large one's death barred every newcomer](bug-small-server-bars-newcomers.md)
-- [A small, full server lowers its own capacity with no fault](bug-small-server-finds-its-link-narrow.md)
+- [A small, full server lowered its own capacity with no fault](bug-small-server-finds-its-link-narrow.md)
 - [A running ingest took a newer window away](bug-stale-ingest-reopens-a-window.md)
 - [A node that had missed an unblock refused a resume](bug-stale-node-refuses-a-resume.md)
 - [Nodes that were out of touch were believed in the wrong order](bug-stale-nodes-disagree.md)
@@ -269,6 +308,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [`status` counted refusals that nobody had](bug-status-counts-refusals-that-nobody-had.md)
 - [`status` passed after a restore that was cut short](bug-status-passes-in-an-unfinished-restore.md)
 - [`status` could pass while no save was stored](bug-status-passes-while-saves-fail.md)
+- [`status` passed while a gateway refused every player](bug-status-passes-with-a-gateway-cut-from-the-nodes.md)
 - [`status` passed while the store had lost its catalog](bug-status-passes-with-a-lost-catalog.md)
 - [`status` passed for a second while every copy of a film was gone](bug-status-passes-with-a-lost-film.md)
 - [`status` passed for a server or a gateway that was cut off](bug-status-passes-with-a-node-cut-off.md)
@@ -289,6 +329,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [The units erased a folder under /var/tmp](bug-units-erase-a-folder-under-var-tmp.md)
 - [A test's unplugged player kept sending](bug-unplugged-player-kept-sending.md)
 - [One unreadable folder stopped the whole ingest](bug-unreadable-folder-stops-ingest.md)
+- [A value that could not be read was not named](bug-unreadable-value-is-not-named.md)
 - [A film that 1.0.0 made wrongly could not be made again](bug-upgrade-cannot-ingest-a-wrong-film-again.md)
 - [A vanished player kept its screen](bug-vanished-player-displaces-a-bystander.md)
 - [A box that moved while its control waited lost its picture](bug-waiting-control-takes-the-pictures-feed.md)
@@ -307,7 +348,10 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A reconnection ended a renamed or retired film](bug-web-renamed-title.md)
 - [Search missed plain spellings](bug-web-search-misses-plain-letters.md)
 - [After a seek and Pause, the picture and the saves disagreed](bug-web-seek-and-pause.md)
+- [With B-frames, the page skipped two frames after its gateway had stood still](bug-web-skips-two-frames-after-a-freeze.md)
 - [A tab whose line came back stopped the household's newer screen](bug-web-tab-comes-back-and-stops-the-tv.md)
+- [A tab that woke, or that had never started, stopped the household's newer screen](bug-web-tab-wakes-and-takes-the-place.md)
 - [Whole films were refused as cut short](bug-whole-films-refused.md)
 - [The line that said why a node exited was not JSON](bug-why-a-node-cannot-start-is-not-json.md)
 - [Nine more layouts lost the window](bug-window-still-lost.md)
+- [Quotes and dashes in a package became control characters](bug-windows-quotes-in-a-package.md)

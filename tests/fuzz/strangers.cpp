@@ -46,7 +46,7 @@ std::string perhaps_mangled(Dice& dice, std::string text) {
 std::string converse(gateway::Protocol serve, const std::string& input) {
   static const cluster::Cluster cluster;
   static const cluster::Node node;
-  static const auth::Keys keys{};
+  static const gateway::CurrentKeys keys(cluster, {}, {});
   gateway::Incidents incidents;
   gateway::Library library;
   gateway::Lobby lobby(1);
@@ -54,7 +54,7 @@ std::string converse(gateway::Protocol serve, const std::string& input) {
   gateway::hls::Cache cache(0);
   gateway::hls::Sessions sessions(cache);
   asio::io_context context;
-  gateway::Attachments attachments(cluster, context.get_executor());
+  gateway::Attachments attachments(keys, context.get_executor());
   const gateway::Services services{cluster,
                                    node,
                                    keys,

@@ -9,9 +9,10 @@
 namespace kvod::gateway {
 
 CurrentKeys::CurrentKeys(const cluster::Cluster& cluster)
-    : cluster_(cluster),
-      keys_(cluster::load_keys(cluster)),
-      store_(cluster::store_config(cluster)) {}
+    : CurrentKeys(cluster, cluster::load_keys(cluster), cluster::store_config(cluster)) {}
+
+CurrentKeys::CurrentKeys(const cluster::Cluster& cluster, auth::Keys keys, store::StoreConfig store)
+    : cluster_(cluster), keys_(keys), store_(std::move(store)) {}
 
 auth::Keys CurrentKeys::get() const {
   const std::scoped_lock lock(mutex_);

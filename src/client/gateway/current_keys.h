@@ -14,6 +14,7 @@ class CurrentKeys {
  public:
   // Throws Error if the file cannot be read.
   explicit CurrentKeys(const cluster::Cluster& cluster);
+  CurrentKeys(const cluster::Cluster& cluster, auth::Keys keys, store::StoreConfig store);
 
   auth::Keys get() const;
   // Every user of the store shares what any of them has heard of its members' moves.
