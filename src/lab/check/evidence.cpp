@@ -77,14 +77,12 @@ const Reading* Evidence::reading(NodeName node, int second) const {
 }
 
 void Evidence::note(const Usage& usage) {
+  const double film = std::max(0.0, usage.streams - usage.repair_streams);
+  // A stream that fills a scan track counts as one, and sends far less.
+  const double filling = std::min(film, usage.filling);
   readings[usage.node][static_cast<int>(std::lround(usage.t))] = {
-      std::max(0.0, usage.streams - usage.repair_streams - usage.filling),
-      usage.room,
-      usage.titles,
-      usage.streams,
-      usage.filling,
-      usage.buffer,
-      usage.flash_written};
+      film - filling, usage.room,   usage.titles,       usage.streams,
+      filling,        usage.buffer, usage.flash_written};
 }
 
 void Evidence::merge(const Evidence& other) {

@@ -44,6 +44,8 @@ TEST_F(Sharing, LeavesOutFilmForKeepingOnlyAsFarAsNodesHaveKeptIt) {
     recording.usage.push_back({.t = t, .node = {Role::kAccess, 0}, .buffer = 28 * (t + 1)});
   }
   EXPECT_EQ(broken(), "");
+  for (Usage& usage : recording.usage) usage.filling *= 2;
+  EXPECT_EQ(broken(), "") << "no more is held against them than they sent";
 }
 
 TEST_F(Sharing, IsNotAskedOfBoxesThatHearNoMulticast) {
