@@ -25,7 +25,7 @@ A model that had not written them read the changes to tests that nobody had chec
 | A wiped copy is out until it is refilled | Stands. The simulator's disk refills in a fixed 3 s, so a bound would test nothing of the product |
 | The checker's excuses for a start's stall while a command waits, and for film that nodes take to keep | The first is gone. The second holds only for as much film as the nodes' buffers and drives have gained |
 | Turmoil drew no flash on a lone node | It does again, and the 320 seeds pass |
-| A lone node's larger allowance for starts, which was chosen on six seeds | Gone. It made no difference on nine seeds |
+| A lone node's larger allowance for starts, which was chosen on six seeds | Gone. With it or without, a starved node recovers in 4 to 7 s on most seeds, and one seed in 16 takes longer than the 8 s of its test |
 | `busy-boxes`, the audit of real processes, power cuts, other machines and the fuzzer | Still outside `make test` |
 | The audit's excuses for a start's stall and for refusals after a power cut, and its longer `rekey` | Stand, and were not tried without |
 | The dropped rider's bytes | Exact again |
@@ -34,7 +34,7 @@ A model that had not written them read the changes to tests that nobody had chec
 | A strained node reopens in 7 s, where it took 0.1 s | Stands at a strain of 70%, since opening at once made hubs collapse. The test now also holds an idle node to 1 s |
 | `LinkMeter.DoesNotBlameTheLinkForABusyMachine` | Back, with the same losses, on the echoes of a real link whose two ends run late |
 | The rebooted box's 1.2 s, a household's 10 s | Stand, and were not tried as they had been |
-| The flash sweep | Has its size 0 and its factor of 0.8, on a larger night. The small one was not tried again |
+| The flash sweep | Has its size 0 and its factor of 0.8, on a larger night. The small one admits everybody again, and meets that factor with flash, but with none it takes 0.86 of the best cache |
 | ThreadSanitizer's suppressions | Stand. They name only libraries that are not instrumented |
 
 ## Households through cuts, a restore and a new key

@@ -15,4 +15,4 @@ Found by a model, as an independent tester of 2.0.0.
 **Test.** `Hub.KeepsTheRoomOfBoxesThatFellSilentForAFewMinutes`.
 
 **Still open after three minutes,** as `Hub.ExpectedToFailBoxesThatComeBackMuchLaterLeaveTheRoomForAFailure` shows. Such a box may not be refused or kept waiting, so only keeping its room would do.
-Keeping it for the rest of the film was worked out and not built. A node cannot tell a power cut from a box that was switched off at the wall, or a load test that was killed, and each would then keep newcomers out for up to two hours. A longer cut would still show the bug.
+Keeping it for six hours, as long as the box is vouched for, was tried: that test passes, and the other fails. A node cannot tell a power cut from a box that was switched off at the wall, or a load test that was killed, and each would then keep newcomers out for that long. So there is no cure, but only a choice of who pays.
