@@ -8,6 +8,8 @@
 
 **Fix.** An access node reports `boxes_unshared` once five boxes, and over a quarter of its own, have heard none for 10 s. It is a fault if they are over half. A few homes' routers pass no multicast, and a paused node misses beacons, so neither may page anybody.
 
+A tester then found that the new fault stopped every `drain`, since the peer had it too. A drain now passes over it, and still checks the peers' room.
+
 **Cost.** A site that runs with neither multicast nor a relay now fails `status` once five boxes play at a node.
 
 **Test.** `test_a_plant_that_passes_no_multicast`.

@@ -70,6 +70,8 @@ def test_a_plant_that_passes_no_multicast(cluster):
     cluster.play_crowd(30)
     cluster.drop(f"ip saddr {cluster.ip('access:0')} {MULTICAST}")
     cluster.assert_lasting("access:0", "boxes_unshared")
+    cluster.kvod("drain", "access:1")
+    cluster.kvod("drain", "--undo", "access:1")
     cluster.drop()
     cluster.assert_clears("access:0", "boxes_unshared")
 

@@ -48,12 +48,13 @@ void LiveDirectory::follow(const store::StoreConfig& store, std::function<void()
 
 void LiveDirectory::stop_expecting(Time now) {
   Directory kept;
-  for (const auto& server : expected_.servers) {
-    if (service_ != nullptr && service_->hears(server.first)) kept.servers.insert(server);
-  }
-  for (const auto& peer : expected_.access_nodes) {
-    if (service_ != nullptr && service_->hears_peer(peer.first, now))
-      kept.access_nodes.insert(peer);
+  if (service_ != nullptr) {
+    for (const auto& server : expected_.servers) {
+      if (service_->hears(server.first)) kept.servers.insert(server);
+    }
+    for (const auto& peer : expected_.access_nodes) {
+      if (service_->hears_peer(peer.first, now)) kept.access_nodes.insert(peer);
+    }
   }
   if (!kept.servers.empty() || !kept.access_nodes.empty()) stop_expecting_.set(now + kTimeToEnrol);
   expected_ = std::move(kept);

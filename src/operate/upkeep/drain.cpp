@@ -63,11 +63,11 @@ std::vector<Json> ask_status(const cluster::AdminClient& admin, const std::vecto
   return ask_all(nodes, [&](const Node& node) { return admin.get(node, "/status"); });
 }
 
-// A lost film and a low bit rate are faults of the whole cluster, and make no node less fit.
+// A lost film, a low bit rate and a plant with no multicast are no one node's faults.
 std::optional<std::string> own_fault(const Json& status) {
   for (const Json& trouble : status["troubles"]) {
     if (trouble["fault"] && trouble["kind"] != "film_lost" &&
-        trouble["kind"] != "bitrate_too_low") {
+        trouble["kind"] != "bitrate_too_low" && trouble["kind"] != "boxes_unshared") {
       return trouble["sentence"].get<std::string>();
     }
   }
