@@ -15,7 +15,7 @@ struct UpOptions {
   bool json = false;
 };
 
-void print_json(const cluster::Cluster& cluster) {
+void print_nodes_as_json(const cluster::Cluster& cluster) {
   nlohmann::json nodes;
   for (const cluster::Node& node : cluster.nodes) {
     nodes[node.name.to_string()] = {{"address", node.address.to_string()},
@@ -64,7 +64,7 @@ void add_up(CLI::App& app) {
     const std::filesystem::path folder =
         options->state.empty() ? cluster::default_state_folder().string() : options->state;
     upkeep::supervise(folder, options->wishes, [&](const cluster::Cluster& cluster) {
-      options->json ? print_json(cluster) : print_text(cluster);
+      options->json ? print_nodes_as_json(cluster) : print_text(cluster);
       std::fflush(stdout);
     });
   });

@@ -41,7 +41,7 @@ void print_unfinished(const box::Unfinished& film, bool json) {
                                     {"position_s", film.position},
                                     {"duration_s", film.length},
                                     {"saved_at", iso_date(film.saved_at)}};
-  print_event(line, kOnOneLine);
+  print_json(line, kOnOneLine);
 }
 
 }  // namespace
