@@ -9,8 +9,8 @@
 1. Viewers who had been shed asked for the rest of blocks that were never sent. That counted as loss, at times five times all that was sent, and failed the trials.
 2. The climb took seven trials or more, after a wait of up to 3 s, and one failure began it afresh.
 
-**Fix.** Only a receiver that rides a stream of the film can have lost any of it. A link that passes a rate at which it had failed is tried for all that it needs in one step,
-and that trial may lose a quarter of what it would on the old link. The longest wait is 1.5 s. One of the 42 still breaks a promise.
+**Fix.** Only a receiver that is being served the film can have lost any of it, and a trial allows for chance. While viewers wait, a link that passes a rate at which it had failed is tried for all that it needs in one step,
+and that trial may lose a quarter of what it would on the old link. The longest wait is 1.5 s, or 0.4 s under a quarter of the old load. All 42 now keep every promise, and 11 of 12 harder ones.
 
 | Tried | Broke a promise |
 |---|---|
@@ -19,6 +19,6 @@ and that trial may lose a quarter of what it would on the old link. The longest 
 | The truer loss alone | 14 |
 | Tolerating the loss of all askers, or trying while much is lost | No better |
 
-**Cost.** A link that is still narrow is now and then overrun until its echoes are late, for about 0.1 s. On 41 simulated hubs with a narrow node, frames in gaps were about the same.
+**Cost.** A link that is still narrow is now and then overrun until its echoes are late, for about 0.1 s. That step was first taken in hubs too, where nobody need wait, and one of 41 simulated hubs then had a stall that it now has not.
 
-**Test.** `NarrowLink.ALoneNodeServesEverybodySoonAfterItHeals` and `LinkMeter.ALinkThatCarriedNextToNothingIsWholeSoonAfterItHeals`. `test_a_lone_node_serves_everybody_soon_after_its_link_heals` has what is open.
+**Test.** `NarrowLink.ALoneNodeServesEverybodySoonAfterItHeals`, `LinkMeter.ANarrowLinkIsNotFloodedByTrialsWhileNobodyWaits` and `LinkMeter.ALinkThatCarriedNextToNothingIsWholeSoonAfterItHeals`. `test_a_lone_node_serves_everybody_soon_after_its_link_heals` has what is open.

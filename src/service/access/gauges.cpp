@@ -54,7 +54,9 @@ Findings Gauges::findings() const {
 void Gauges::review(Time now, Duration lag) {
   recall_findings(now);
   panel_.recruit();
-  transport::LinkMeter::Orders orders = link_.advance(now, sender_.link_use(), panel_.witnesses());
+  transport::LinkMeter::Use use = sender_.link_use();
+  use.viewers_wait = link_.finding() && policy_.figures(now).waiting_controls > 0;
+  transport::LinkMeter::Orders orders = link_.advance(now, use, panel_.witnesses());
   cpu_.note_lag(lag);
   if (cpu_.is_late()) {
     cpu_.lower({limits_.streams, policy_.figures(now).free_in_fair_share, sessions_.size(),

@@ -52,6 +52,7 @@ constexpr int kStrikes = 3;
 constexpr double kNear = 1.25;
 constexpr double kAhead = 1.5;
 constexpr double kTinyLoad = 6;
+constexpr double kDeepCut = 0.25;  // of what a link carried before
 // A block goes at the speed of a box's line, so a small load's peaks are this far above its mean.
 constexpr double kPeaks = 48;
 constexpr std::size_t kPeaksFrom = 16;  // witnesses
@@ -217,7 +218,8 @@ void LinkMeter::watch(Time now, std::size_t witnesses) {
   if (is_narrow() ? passed() >= enough() || (is_losing_much() && !is_tiny()) : !nears) return;
   if (now > hushed_until_ + kTryAgain && hush(now)) return;
   // A link that carries what it could not before has changed, and is most likely whole again.
-  leaps_ = is_narrow() && passed() > failed_at_;
+  // But a leap that fails can stall somebody, so it is only for the sake of those who wait.
+  leaps_ = is_narrow() && use_.viewers_wait && passed() > failed_at_;
   if (leaps_) proofs_.clear();
   began_calm_ = kAhead * lost_ <= tolerated_loss() * sending_;
   trial_ = leaps_ ? enough() : std::min(budget_, next_trial(peaks));
@@ -315,7 +317,8 @@ bool LinkMeter::lost_film_since(const Use& before) const {
   const double slack = leaps_ ? kLeapSlack * (1 - capacity_ / trial_) : 0;
   const Seconds tolerated = (tolerated_loss() + slack) * (use_.sent - before.sent);
   // It takes more to find a link narrow than to keep it so.
-  const Seconds noise = is_narrow() ? 0 : kDeviations * std::sqrt(tolerated * use_.packet);
+  const Seconds noise =
+      (is_narrow() ? kDeviations / 2 : kDeviations) * std::sqrt(tolerated * use_.packet);
   return use_.lost - before.lost > tolerated + noise + kChanceLosses * use_.packet;
 }
 
@@ -347,8 +350,9 @@ void LinkMeter::back_off(Time now) {
   step_ = kLeastStep;
   leaps_ = false;
   failed_at_ = std::clamp(trial_, capacity_, kAhead * capacity_);
+  const bool hurries = is_tiny() || (use_.viewers_wait && capacity_ < kDeepCut * found_with_);
   try_at_ =
-      now + (is_tiny() ? kTrySoon : std::clamp((now - found_at_) / 4, kTrySoon, kTryNarrowAgain));
+      now + (hurries ? kTrySoon : std::clamp((now - found_at_) / 4, kTrySoon, kTryNarrowAgain));
 }
 
 // By now repair has swollen what is sent, but what is asked for has not been carried.

@@ -44,7 +44,8 @@ class LinkMeter {
     std::uint64_t crowded = 0;  // times that its own messages overfilled a link of full width
     // Of `asked`: no whole block, which may only be late, and a group's packet only once.
     Seconds lost = 0;
-    Seconds packet = 0;  // the film in one
+    Seconds packet = 0;         // the film in one
+    bool viewers_wait = false;  // for a stream, just now
 
     Seconds total() const { return sent + padding; }
   };

@@ -34,6 +34,7 @@ struct Link {
       use.padding += std::max(0.0, orders.padding - sent) * to_seconds(kBeat);
       use.asked += sent * to_seconds(kBeat) * (line_loss + excess);
       use.lost = use.asked;
+      use.viewers_wait = lone && wanted > orders.capacity;
       orders = meter.advance(now, use, witnesses);
       least = std::min(least, orders.capacity);
       if (orders.padding > 0) padded += kBeat;
@@ -42,6 +43,7 @@ struct Link {
 
   double wanted = 600;
   double carries = 1150;
+  bool lone = true;    // or peers take what it cannot
   bool queues = true;  // or it only drops
   double line_loss = 0.01;
   double late_share = 0;  // for other reasons than the link
@@ -133,6 +135,15 @@ TEST(LinkMeter, ALinkThatCarriedNextToNothingIsWholeSoonAfterItHeals) {
     link.run(3s);
     EXPECT_EQ(link.orders.capacity, Link::kBudget) << narrow_beats;
   }
+}
+
+TEST(LinkMeter, ANarrowLinkIsNotFloodedByTrialsWhileNobodyWaits) {
+  Link link;
+  link.lone = false;
+  link.run(10s);
+  link.carries = 200;
+  link.run(2s);
+  for (int beat = 0; beat < 600; ++beat, link.run(Link::kBeat)) ASSERT_LT(link.orders.padding, 300);
 }
 
 TEST(LinkMeter, FindsALinkThatWasAlwaysNarrowBeforeTheLoadReachesIt) {

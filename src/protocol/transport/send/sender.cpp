@@ -120,7 +120,8 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
     const Seconds film = lost * wire::kMaxPayload / hop_.stream_bytes();
     asked_ += lost > 0 ? film : whole_block;
     // One who has been shed asks for the rest of what was never sent.
-    if (whole_block > 0) lost_ += film / static_cast<double>(sharers);
+    const bool is_served = whole_block > 0 && !client.asks_leased.empty();
+    if (is_served) lost_ += film / static_cast<double>(sharers);
   }
   if (!congested_) client.receiver.losses.asked += lost;
   return true;
