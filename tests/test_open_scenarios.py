@@ -27,6 +27,12 @@ def test_nobody_sees_a_node_die_as_boxes_start(tmp_path):
         assert report(tmp_path)["stalls"] == 0
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a box jumps on a node whose link is narrow")
+def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path):
+    done = kvod("simulate", "--swarm", 1, "--first-seed", 850991, "--out", tmp_path, expect=None)
+    assert "isolation:" not in done.stdout
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="the link's trials can fail by chance")
 def test_a_lone_node_serves_everybody_soon_after_its_link_heals(tmp_path):
     for seed in range(1, 13):
