@@ -11,6 +11,9 @@
 That also replaces a list that the page read at its admission, to compare with. It made a tab pause for films that a second screen had played hours before, or for the closing save of the screen that the tab itself had displaced.
 A token that had expired got no list, which was taken for no news. Such a tab now waits for its viewer.
 
+**What went wrong on the way.** The age was first that of the last save. The gateway closes a vanished tab 20 s late, so a lone tab took its own closing save for another screen's, as a tester, a model, found.
+A list now gives the date at which the place was reached, which `Household.ClosingAfterALongPauseDoesNotMakeAListedPlaceAnyNewer` checks.
+
 **Cost.** The ages are by the gateway's clock, which must be within a few seconds of the store's. If it is behind, a tab pauses with no need. If it is ahead, the tab notices only a new place in its own film.
 
 **Test.** `test_a_tab_that_wakes_gives_way_to_another_screen`, `test_a_tab_that_could_not_start_gives_way_to_another_screen`,

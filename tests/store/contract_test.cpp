@@ -112,7 +112,7 @@ TYPED_TEST(Contract, ResumesOnAnotherNodeFromWhatWasSaved) {
 
   Save closing = position(2, 1, 77);
   closing.closing = true;
-  const Date before = this->date();
+  const Date before = closing.date = this->date();
   this->save(1, closing);
   EXPECT_FALSE(this->recall(0).left_open);
   EXPECT_THAT(this->list().at(0).saved_at,

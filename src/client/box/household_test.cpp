@@ -148,6 +148,18 @@ TEST_F(Household, ListsWhatIsUnfinishedAndAllowed) {
   EXPECT_FALSE(home.lists.at(1).has_value());
 }
 
+TEST_F(Household, ClosingAfterALongPauseDoesNotMakeAListedPlaceAnyNewer) {
+  Home& home = switch_on(0, {}, 1000);
+  home.box.pause(now);
+  const Time paused_at = now;
+  run(30s);
+  home.box.close(now);
+  run(1s);
+  home.box.list_unfinished(now);
+  run(1s);
+  EXPECT_LE(home.lists.at(0)->at(0).saved_at.time_since_epoch(), paused_at.time_since_epoch());
+}
+
 TEST_F(Household, ItsLimitHoldsAtANodeThatIsCutFromTheStore) {
   const Home& older = switch_on(0);
   nodes[0].reach_store(false);

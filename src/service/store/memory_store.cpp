@@ -21,7 +21,7 @@ std::vector<Position> MemoryStore::list(SubscriberId subscriber) const {
   for (auto next = records_.lower_bound({subscriber});
        next != records_.end() && next->first.subscriber == subscriber; ++next) {
     const auto& [viewing, record] = *next;
-    if (record.frame) positions.push_back({viewing.title, *record.frame, record.saved_at});
+    if (record.frame) positions.push_back({viewing.title, *record.frame, record.reached_at()});
   }
   return positions;
 }

@@ -32,7 +32,7 @@ struct Recalled {
 struct Position {
   TitleId title{};
   FrameIndex frame = 0;
-  std::chrono::sys_seconds saved_at{};
+  std::chrono::sys_seconds saved_at{};  // as of when the viewer got there
 };
 
 // It says whose it is and when the viewer acted, so it does not matter which node writes it, how

@@ -153,6 +153,11 @@ void ViewingRecord::forget(Date until) {
   if (!frame) saved_at = {};
 }
 
+std::chrono::sys_seconds ViewingRecord::reached_at() const {
+  const Date date = sittings.empty() ? Date{} : std::ranges::max(sittings, {}, rank).date;
+  return date == Date{} ? saved_at : std::min(saved_at, floor<std::chrono::seconds>(date));
+}
+
 Date ViewingRecord::last_used() const {
   Date used = saved_at;
   for (const Sitting& sitting : sittings) used = std::max(used, sitting.heard);

@@ -53,6 +53,8 @@ struct ViewingRecord {
   SaveOutcome save(const Save& save, Date now);
   // Erases what the sessions that began by then have saved, and what is older than sessions.
   void forget(Date until);
+  // When the viewer got to `frame`. A session that is closed long after saves it anew.
+  std::chrono::sys_seconds reached_at() const;
   // When anything in it was last saved. It is 1970 if that is not known.
   Date last_used() const;
 
