@@ -42,6 +42,7 @@ void Library::replace(const Directory& directory) {
 
 void Library::replace(const store::StopList& stop_list) {
   const std::scoped_lock lock(mutex_);
+  is_current_ = !stop_list.stale;
   blocked_.clear();
   for (const auto& [subscriber, orders] : stop_list.orders) {
     if (orders.blocked_since) blocked_.push_back(subscriber);
@@ -54,6 +55,7 @@ bool Library::blocks(SubscriberId subscriber) const {
 }
 
 std::optional<std::string> Library::why_not(const auth::Claim& claim, const Title& title) const {
+  if (!is_current_) return std::nullopt;
   if (blocks(claim.subscriber)) return "the account is blocked";
   if (!access::opens(claim, title)) return "the token does not allow this title";
   const auto refusal = access::check_window(title, auth::wall_now());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -25,7 +26,8 @@ class Library {
   void replace(const Directory& directory);
   void replace(const store::StopList& stop_list);
   bool blocks(SubscriberId subscriber) const;
-  // Why an access node would refuse a newcomer that title, as far as the gateway knows.
+  // Why an access node would refuse a newcomer that title, if the gateway is in touch with the
+  // store. An old copy must not refuse one whom a node would admit.
   std::optional<std::string> why_not(const auth::Claim& claim, const Title& title) const;
 
   bool is_loaded() const { return snapshot() != nullptr; }
@@ -48,6 +50,7 @@ class Library {
 
   std::shared_ptr<const Entries> snapshot() const;
 
+  std::atomic<bool> is_current_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<const Entries> entries_;
   std::vector<SubscriberId> blocked_;  // in order

@@ -40,5 +40,17 @@ TEST_F(LibraryTest, FindsANameInEitherForm) {
   EXPECT_FALSE(library.find("Amelie"));
 }
 
+TEST(Library, RefusesNobodyOnTheWordOfAnOldCopy) {
+  const auth::Claim claim{SubscriberId{7}};
+  store::StopList list;
+  list.orders[claim.subscriber].blocked_since.emplace();
+  Library library;
+  library.replace(list);
+  EXPECT_EQ(library.why_not(claim, {}), "the account is blocked");
+  list.stale = true;
+  library.replace(list);
+  EXPECT_EQ(library.why_not(claim, {}), std::nullopt);
+}
+
 }  // namespace
 }  // namespace kvod::gateway
