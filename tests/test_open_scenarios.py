@@ -44,6 +44,12 @@ def test_an_evening_with_a_rush_on_a_lone_node_keeps_its_promises(tmp_path):
     kvod("simulate", "--swarm", 1, "--first-seed", 830198, "--out", tmp_path)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="one server is filled while others have room")
+def test_an_evening_with_a_lone_node_that_was_cut_off_keeps_its_promises(tmp_path):
+    done = kvod("simulate", "--swarm", 1, "--first-seed", 810116, "--out", tmp_path, expect=None)
+    assert "isolation:" not in done.stdout
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="a box that flees is taken at its word")
 def test_boxes_that_lie_leave_the_servers_room_for_a_failure(tmp_path):
     kvod("simulate", "--swarm", 1, "--first-seed", 830010, "--out", tmp_path)

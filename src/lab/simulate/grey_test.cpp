@@ -45,6 +45,13 @@ TEST(NarrowLink, RecoversThoughACrowdAsksForEachPacketThatItsGroupLoses) {
   EXPECT_GT(frames_in_5_s(75), frames_in_5_s(17) * 4 / 5);
 }
 
+// A lone node is narrow from 62 to 72 s, and its answers to stalled boxes alone overfill the link.
+TEST(NarrowLink, NoBoxStaysInterruptedAfterALinkThatCarriedNoFilmHeals) {
+  const Scratch scratch;
+  const Report report = simulate(parse_scenario(draw_evening(820077)), scratch.path());
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+}
+
 TEST(NarrowLink, ALoneNodeServesEverybodySoonAfterItHeals) {
   const Scratch scratch;
   const Report report = simulate(parse_scenario(R"(
