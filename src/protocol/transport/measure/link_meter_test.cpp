@@ -23,7 +23,10 @@ struct Link {
   void run(Duration length) {
     for (const Time until = now + length; now < until;) {
       const double sent = std::min(wanted, orders.capacity);
-      const double excess = std::max(0.0, 1 - carries / std::max(sent, orders.padding));
+      const double offered = std::max(sent, orders.padding);
+      tokens = std::min(tokens + (carries - offered) * to_seconds(kBeat), bucket * carries);
+      const double excess = std::max(0.0, -tokens / (offered * to_seconds(kBeat)));
+      tokens = std::max(tokens, 0.0);
       for (std::size_t echo = 0;
            echo < std::min<std::size_t>(witnesses, meter.is_alert() ? kWitnesses : 2); ++echo) {
         const bool late = (excess > 0 && queues) || random.chance(late_share);
@@ -45,11 +48,13 @@ struct Link {
   double carries = 1150;
   bool lone = true;    // or peers take what it cannot
   bool queues = true;  // or it only drops
+  Seconds bucket = 0;  // of a policer
   double line_loss = 0.01;
   double late_share = 0;  // for other reasons than the link
   std::size_t witnesses = kWitnesses;
 
   Time now{1s};
+  double tokens = 0;
   Random random{1};
   LinkMeter meter{kBudget, 4, kWitnesses};
   std::array<UsualDelay, kWitnesses> delays;
@@ -123,6 +128,24 @@ TEST(LinkMeter, ExpectedToFailFindsALinkThatBeginsToDropUnderItsLoad) {
   link.carries = 300;
   link.run(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.orders.capacity, 300), "capacity");
+}
+
+TEST(LinkMeter, ExpectedToFailFindsAPolicerThatARushPasses) {
+  Link link;
+  link.queues = false;
+  link.carries = 500;
+  for (link.wanted = 10; link.wanted < 700; link.wanted += 40) link.run(100ms);
+  link.run(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.orders.capacity, 500), "capacity");
+}
+
+TEST(LinkMeter, ExpectedToFailFindsAPolicerWhoseBucketHidesATrial) {
+  Link link;
+  link.queues = false;
+  link.carries = 500;
+  link.bucket = 1;
+  for (link.wanted = 10; link.wanted < 700; link.wanted += 4) link.run(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.orders.capacity, 500), "capacity");
 }
 
 TEST(LinkMeter, ALinkThatCarriedNextToNothingIsWholeSoonAfterItHeals) {
