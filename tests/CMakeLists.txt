@@ -28,7 +28,7 @@ set(shares_of_restore 3)
 set(shares_of_rtsp 4)
 set(shares_of_run 3)
 set(shares_of_troubles_of_disks 2)
-set(shares_of_troubles_of_networks 3)
+set(shares_of_troubles_of_networks 4)
 set(shares_of_troubles_of_the_store 2)
 set(shares_of_viewings 3)
 

@@ -11,7 +11,7 @@ import pytest
 
 from film_checks import make_small_film
 from harness import wait_until
-from players import hls_url
+from players import hls_url, rtsp_url, stored_place
 from viewing import TITLE, Watcher, sessions
 from walled import Walled
 
@@ -55,6 +55,20 @@ def test_a_gateway_that_no_access_node_answers(cluster, tmp_path):
         finally:
             player.kill()
     cluster.assert_clears("gateway:0", "cut_off")
+
+
+def test_a_gateway_that_is_cut_off_under_its_players(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 300), "--name", TITLE)
+    for subscriber in 1, 2:
+        player = ["ffmpeg", "-nostdin", "-v", "quiet", "-rtsp_transport", "tcp", "-i",
+                  rtsp_url(cluster, subscriber), "-f", "null", "-"]
+        cluster.children.append(subprocess.Popen([*cluster.enter, *player]))
+    wait_until(lambda: all(stored_place(cluster, subscriber) for subscriber in (1, 2)))
+    nodes = ", ".join(cluster.ip(f"access:{number}") for number in range(2))
+    cluster.drop(f"ip daddr {{ {nodes} }} ip saddr 127.0.0.1 meta l4proto udp")
+    cluster.assert_lasting("gateway:0", "no_picture")
+    cluster.drop()
+    cluster.assert_clears("gateway:0", "no_picture")
 
 
 def test_a_server_whose_multicast_is_lost(cluster):

@@ -178,6 +178,10 @@ void Bay::abandon(Time now, Slot& slot) {
 }
 
 void Bay::sweep(Time now) {
+  const std::size_t interrupted = std::ranges::count_if(slots_, [](const auto& slot) {
+    return slot.second->set_top && slot.second->set_top->box().state() == box::State::kInterrupted;
+  });
+  rack_.interrupted_ += interrupted - std::exchange(interrupted_, interrupted);
   for (const auto& [subscriber, slot] : slots_) {
     if (slot->is_unanswered(now)) rack_.unanswered_at_ = now;
     if (!slot->set_top || slot->listing || !slot->set_top->box().finished()) continue;

@@ -85,7 +85,8 @@ class Bay {
   std::deque<Opening> newcomers_;
   std::vector<std::shared_ptr<Slot>> listers_;
   std::uint64_t openings_ = 0;
-  std::size_t installed_ = 0;  // since the last sweep
+  std::size_t interrupted_ = 0;  // of its boxes, at the last sweep
+  std::size_t installed_ = 0;    // since the last sweep
   bool shutting_down_ = false;
   std::thread thread_;
 };

@@ -1,5 +1,6 @@
 #include "client/gateway/rack.h"
 
+#include "base/core/darkness.h"
 #include "base/core/random.h"
 #include "client/gateway/bay.h"
 
@@ -20,7 +21,9 @@ void Rack::shut_down() {
 Bay& Rack::bay_of(SubscriberId subscriber) { return *bays_[mix(raw(subscriber)) % bays_.size()]; }
 
 Troubles Rack::troubles(Time now) const {
-  if (now - kTroubleLingers > unanswered_at_.load()) return {};
+  if (now - kTroubleLingers > unanswered_at_.load()) {
+    return darkness_of(interrupted_, boxes_, "its path to the access nodes");
+  }
   return {{"cut_off",
            "no access node answers its players' openings: if they are running, check its path "
            "to them"}};

@@ -61,6 +61,7 @@ class Rack {
   Incidents& incidents_;
   std::atomic<std::size_t> boxes_ = 0;
   std::atomic<std::size_t> private_boxes_ = 0;
+  std::atomic<std::size_t> interrupted_ = 0;
   std::atomic<double> pressure_ = 0;
   std::atomic<double> share_of_cores_ = 1;
   std::atomic<bool> short_of_memory_ = false;

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/core/crowd_subscribers.h"
+#include "base/core/darkness.h"
 #include "base/io/huge_heap.h"
 #include "film/media/asset_folder.h"
 #include "operate/daemon/daemon.h"
@@ -77,20 +78,7 @@ Json json_of(const access::BoxFigures& boxes) {
           {"by_version", by_version}};
 }
 
-// A few may only have bad lines, which are no fault of the cluster's.
-Troubles darkness_of(const access::Status& status) {
-  constexpr std::size_t kViewersForEachBadLine = 20;
-  const std::size_t dark = status.boxes.without_picture;
-  if (dark == 0) return {};
-  const bool many = dark > 1 + status.sessions / kViewersForEachBadLine;
-  return {{"no_picture",
-           fmt::format("{} of its {} viewers have no picture: if nothing else is wrong, check that "
-                       "the core and the plant pass full-size datagrams",
-                       dark, status.sessions),
-           many ? Trouble::Grade::kFault : Trouble::Grade::kNotice}};
-}
-
-// Some homes' routers pass no multicast, which is no fault of the cluster's either.
+// Some homes' routers pass no multicast, which is no fault of the cluster's.
 Troubles deafness_of(const access::Status& status) {
   constexpr std::size_t kFewestToJudge = 5;
   const std::size_t deaf = status.boxes.long_without_multicast;
@@ -179,7 +167,10 @@ class AccessService final : public Service {
 
   Troubles troubles(Time now) const override {
     const access::Status status = node_.status(now);
-    return joined({status.troubles, darkness_of(status), deafness_of(status)});
+    return joined({status.troubles,
+                   darkness_of(status.boxes.without_picture, status.sessions,
+                               "that the core and the plant pass full-size datagrams"),
+                   deafness_of(status)});
   }
 
   Json title(const Title& title, Time now) const override {
