@@ -84,7 +84,7 @@ std::vector<Socket> open_lanes(Address address, const UdpOptions& options) {
   std::vector<Socket> lanes;
   for (int lane = 0; lane < options.lanes; ++lane) {
     os::Descriptor fd = open_receiver(options);
-    if (lane == kLinkLane) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+    if (options.lanes > 1 && lane < kControlLanes) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
     // The first binds before it allows sharing, so that an address in use is still an error.
     if (lane > 0) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
     bind_to(fd, address);

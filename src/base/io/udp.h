@@ -25,7 +25,7 @@ struct UdpOptions {
   int ttl = 0;                 // of multicast; 0 never leaves this machine
   int dscp = 0;
   bool gro = true;
-  bool stamp_arrivals = false;  // the kernel times all arrivals, and not only the lane of the links
+  bool stamp_arrivals = false;  // the kernel times all arrivals, and not only the control lanes
   int send_workers = 0;         // none: trains leave from the loop's own thread
   // Threads that read the groups and the media lanes, and copy film into blocks. None: the loop
   // does.

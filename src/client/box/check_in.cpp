@@ -23,7 +23,8 @@ void CheckIn::set_needed(Time now, bool needed) {
 }
 
 void CheckIn::answered() {
-  has_peer_ = true;
+  // Those that it has asked before may have heard it, though it did not hear them.
+  if (!std::exchange(has_peer_, true) && tries_ > 1) ++moves_;
   tries_ = 0;
   if (due_ != kNever) due_ = std::max(due_, sent_at_ + kEvery);
 }

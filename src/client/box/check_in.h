@@ -9,7 +9,7 @@ namespace kvod::box {
 class CheckIn {
  public:
   CheckIn(const Hub& hub, std::uint64_t session, Uplink& uplink)
-      : hub_(hub), uplink_(uplink), turn_(session) {}
+      : hub_(hub), uplink_(uplink), turn_(session / 2) {}  // it is odd
 
   void set_needed(Time now, bool needed);
   // Unless it must stop the box, only a peer that is in touch answers. The box stays with that one.

@@ -294,6 +294,38 @@ TEST_F(Household, ABoxStaysWithThePeerThatSpeaksForItThoughAnAnswerIsLost) {
   EXPECT_EQ(home.ending, CloseReason::kBlocked);
 }
 
+// The first is the challenge, without which a node takes in nothing.
+Loss loses_answers_but_the_first() {
+  return [answers = 0](Address, ByteView datagram) mutable {
+    return wire::kind_of(datagram) == wire::Kind::kSession && ++answers > 1;
+  };
+}
+
+TEST_F(Household, APeerWhoseAnswersNeverCameDoesNotGiveUpTheSeat) {
+  const Home& older = switch_on(0, auth::Terms{0, 1}, 0, 10s);
+  nodes[1].plant_loss = nodes[2].plant_loss = loses_answers_but_the_first();
+  nodes[0].reach_store(false);
+  run(10s);
+  nodes[2].plant_loss = {};
+  run(15s);
+  switch_on(2, auth::Terms{1, 1}, 0, 3s);
+  EXPECT_EQ(older.ending, CloseReason::kDisplaced);
+}
+
+TEST_F(Household, ACheckInThatLayInAPausedPeerDoesNotGiveUpTheSeat) {
+  const Home& older = switch_on(0, auth::Terms{0, 1}, 0, 10s);
+  for (const int peer : {1, 2}) {
+    nodes[peer].reads_late = 5s;
+    nodes[peer].plant_loss = loses_answers_but_the_first();
+  }
+  nodes[0].reach_store(false);
+  run(3s);
+  nodes[0].reach_store(true);
+  run(15s);
+  switch_on(0, auth::Terms{1, 1}, 0, 3s);
+  EXPECT_EQ(older.ending, CloseReason::kDisplaced);
+}
+
 TEST_F(Household, ALastWordIsKeptByAnyNodeUntilTheStoreIsBack) {
   Home& home = switch_on(0, {}, 0, 20s);
   memory().available = false;

@@ -55,10 +55,12 @@ class Node final : public access::test::Host {
     const bool to_server = wire::kind_of(datagram) == wire::Kind::kLink;
     if (to_server || !plant_loss || !plant_loss(to, datagram)) Host::send(to, datagram);
   }
+  Time arrival(Time now) const override { return now - reads_late; }
   void reach_store(bool reachable) { store_.reachable = reachable; }
   access::Status status() const { return logic->status(cluster.now); }
 
   Loss plant_loss;
+  Duration reads_late{};
   std::optional<access::AccessNode> logic;
 
  private:

@@ -29,6 +29,7 @@ class Boxes {
   void drop_previous_billing_key(Time now) { gate_.drop_previous_billing_key(now); }
   bool is_withdrawn(const auth::Caller& caller) const { return gate_.is_withdrawn(caller); }
   bool awaits_leave(Time now) const { return gate_.awaits_leave(now); }
+  Time arrival(Time now) const { return network_.arrival(now); }
   Time departure(Time now) const { return network_.departure(now); }
 
   auth::WallTime wall_time(Time now) const;

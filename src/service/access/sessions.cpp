@@ -13,6 +13,7 @@ constexpr Duration kSilence = 4s;           // a box speaks every 2 s, and faste
 constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not hear
 constexpr Duration kStatusRepeat = 40ms;
 constexpr Duration kTidyEvery = 1s;
+constexpr Duration kLatestCheckIn = 500ms;
 constexpr Duration kBetweenNews = 50us;  // that is for every box
 constexpr Duration kLongDeaf = 10s;      // more than a pause of the node, or a slow join, explains
 
@@ -151,6 +152,8 @@ void Sessions::refused(Time now, ViewerId viewer, std::string_view reason) {
 void Sessions::regrouped(Time now, ViewerId viewer) { report_soon(now, sessions_.at(viewer)); }
 
 void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& want) {
+  // Its box has asked another since, and this node would soon report it lost.
+  if (now > boxes_.arrival(now) + kLatestCheckIn) return;
   const Title* title = directory_.find(TitleId{want.title()});
   if (title == nullptr) return;
   if (auth::Tickets::began_ms(want.ticket()) == 0) return;
