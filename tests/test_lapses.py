@@ -4,6 +4,8 @@ import os
 import time
 from pathlib import Path
 
+import pytest
+
 from harness import wait_until
 from machines import Machines
 from viewing import TITLE, Watcher
@@ -46,3 +48,21 @@ def test_an_access_node_that_is_cut_from_the_store_still_takes_its_peers_viewers
         watcher.press("pause", until="paused")
         machines.switch_off("access:0")
         assert watcher.press("jump 250", until="playing") == 250
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="only the store brings it back")
+def test_an_access_node_that_was_also_down_as_it_lapsed_takes_its_peers_viewers(tmp_path):
+    with Machines(tmp_path / "state") as machines:
+        machines.add_film(TITLE, seconds=60)
+        machines.await_copies_of_the_catalog(TITLE)
+        machines.switch_off("access:1")
+        machines.ask_etcd("deleterange", key="directory/access/1")
+        time.sleep(40)
+        machines.spawn("access", "--id", 1, "--cluster", file_with_no_store(machines))
+        wait_until(lambda: machines.status("access:1").get("serving"))
+        watcher = Watcher(machines, 1, Path(os.devnull), "--node", 0)
+        time.sleep(3)
+        machines.switch_off("access:0")
+        time.sleep(5)
+        if not any(notice["event"] == "moved" for notice in watcher.notices):
+            raise LookupError("the box knows of no peer")

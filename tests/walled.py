@@ -119,15 +119,18 @@ class Walled(Cluster):
             return trouble and trouble["fault"] == fault
 
         wait_until(is_named, 120)
-        if fault:
-            wait_until(lambda: self.exports_a_fault(node) and self.pages(node))
+        if fault and node.startswith("store"):  # servers ask the members only every 10 s
+            wait_until(lambda: self.exports_a_fault(node))
         for _ in range(polls):
             time.sleep(1)
             assert is_named()
             assert not fault or self.exports_a_fault(node)
+        if fault:
+            wait_until(lambda: self.pages(node))
         self.kvod("status", expect=int(fault))
 
     def assert_clears(self, node, kind):
-        wait_until(lambda: not self.trouble(node, kind), 120)
+        is_quick = kind in ("cut_off", "store_unreachable", "member_down", "no_picture")
+        wait_until(lambda: not self.trouble(node, kind), 60 if is_quick else 120)
         self.wait_until_healthy()
         wait_until(lambda: not self.exports_a_fault(node) and not self.pages(node))
