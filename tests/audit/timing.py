@@ -128,15 +128,14 @@ def check_isolation(record: Record) -> Findings:
             what = f"interrupted for {stretch.end - stretch.interrupted:.2f} s"
             yield Finding("isolation", stretch.interrupted, session, what, timed=True)
     for session, stretch in plays(record):
-        # Before a start has a lead, its own line's loss or its viewer's next press may hold it up.
+        # Before a start has a lead, its own line's loss may hold it up.
         patience = 0.25 + 4 * session.round_trip
         for item, due in schedule(session, stretch):
             if isinstance(item, Shown):
                 continue
             if isinstance(item, Stall) and due < clock_start(stretch) + SETTLING_S:
                 patience -= item.seconds
-                pressed = any(stretch.command.t < command.t <= due for command in session.commands)
-                if patience >= 0 and (session.loss or pressed):
+                if patience >= 0 and session.loss:
                     continue
             if not excused(record, session, due):
                 what = (f"a stall of {item.seconds:.3f} s at frame {item.frame}"
