@@ -13,7 +13,7 @@ from selenium.webdriver.common.by import By
 
 from harness import ROOT, wait_until
 from players import frozen
-from viewing import BITS, FPS
+from viewing import BITS, FPS, runs_of
 
 
 def chromium(*flags):
@@ -146,13 +146,16 @@ class Page:
             before = self.frame()
             wait_until(lambda: self.frame() > before + FPS)
             gaps = len(self.all("#notices .gap"))
+            self.shown()
             with frozen(cluster, "access"):
                 wait_until(lambda: len(self.all("#notices .gap")) > gaps
                            or self.text("#state") == ["No service"])
                 if len(self.all("#notices .gap")) > gaps:
                     yield
                     return
-            wait_until(lambda: self.text("#state") == [""])
+                stopped_at = self.frame()
+            wait_until(lambda: self.frame() > stopped_at + 1)
+            assert len(runs_of(self.shown())) == 1 or len(self.all("#notices .gap")) > gaps
         raise AssertionError("the page never kept up with its film")
 
     def all_in_view(self):

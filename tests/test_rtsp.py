@@ -267,7 +267,7 @@ class TakenForASkip(Exception):
 def test_ffmpeg_starts_where_it_is_told_after_a_long_probe(cluster, url, start):
     save_place(cluster, PLAYER, 1507)
     seen = numbers_in(subprocess.check_output(
-        ["ffmpeg", "-nostdin", "-v", "quiet", "-rtsp_transport", "tcp", "-fpsprobesize", "60",
+        ["ffmpeg", "-nostdin", "-v", "quiet", "-rtsp_transport", "tcp", "-fpsprobesize", "100",
          "-ss", str(start), "-i", url, "-vf", COUNTER_FILTER, "-frames", "1", "-f", "rawvideo",
          "-"], timeout=120))
     if seen[0] > 1507:
