@@ -14,6 +14,7 @@
 
 **Fix.** One rule: every title notes its master's path, and a file at that path concerns that title, unless its sidecar gives a name that the title never had. So a folder through which different packages pass still works.
 A changed file is refused without `--replace`. A master that was replaced comes back only at its successor's path, or by `--name`. Where two titles could be meant, or the receipt is gone, ingest asks for a `--name`. A sidecar reaches a title that the operator retired.
+The first form of this fix had three bugs of its own, which another tester found. It let a film with its own name replace a title that had once been named after that path. It let a library's `--label` fall on a second title of the same master. And it dropped a replaced master's new sidecar with exit 0.
 
 **Cost.** A second title from one path needs a `--name`. Each ingest command reads the whole catalog once, where `--replace` used to read it for each new film.
 

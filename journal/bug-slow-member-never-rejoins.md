@@ -8,6 +8,7 @@
 
 **Fix.** Those requests get 1 s, and up to 4 s while the tries fail, as the guard's others do.
 That does not make a starved store quick. With three on one core and no loops, rounds took up to 107 s, and one passed 120 s while a damaged etcd crashed and rejoined, which it does three times before it is copied afresh. The benchmark's own polling makes up to 120 new connections a second meanwhile.
+With four stores on three cores, 200 flips then lost nothing, and each round was whole within 50 s, half within 13 s. Nor did 40 torn sectors, 12 hung disks, or 97 power cuts lose anything.
 
 **Cost.** A member that waits beside a paused one looks again every 4 s, where it did every second.
 

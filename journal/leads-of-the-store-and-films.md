@@ -12,3 +12,4 @@ The testers of 2.0.0 ended with leads that they had no time for. Most have a pag
 | `ger`, `fre` and `chi` stay so | Left. They are as valid in ISO 639-2 as `deu`, `fra` and `zho`, and `test_languages.py` shows players naming `fre` rightly |
 | `titles` says `lost` while running servers cannot reach a new store | Not changed, and not tried again. `status` names those servers, and ingest refuses with fewer than three |
 | `copies` counts a server that is down | Left, as its disk has the film. The changelog now says so, as the manual did |
+| ThreadSanitizer ignores swscale and zimg | Both are needed: without them a one-second ingest gives 2 and 43 reports, from inside those libraries and libavutil, which are not instrumented. kvod calls neither but through FFmpeg's filters. The one for spdlog hides only its registry's constructor, and was not tried without |

@@ -233,6 +233,7 @@ def test_a_corrected_master_replaces_its_title_whatever_its_sidecar_calls_it(clu
     film = make_small_film(tmp_path / "r8.mp4", 1)
     cluster.kvod("ingest", film)
     film.with_suffix(".toml").write_text('title = "Eight"')
+    cluster.kvod("ingest", film)
     make_small_film(film, 2)
     assert cluster.json("ingest", "--replace", film)["title"] == "r8"
 
@@ -245,7 +246,33 @@ def test_a_library_does_not_put_back_a_master_that_was_replaced_from_elsewhere(c
     corrected = on_view(cluster, "faulty")[0]["id"]
     assert cluster.json("ingest", "--replace", faulty)["work"] == "already there"
     assert on_view(cluster, "faulty")[0]["id"] == corrected
-    assert cluster.json("ingest", "--replace", faulty, "--name", "faulty")["duration_s"] < 1.5
+    faulty.with_suffix(".toml").write_text(f"licence_closes = {CLOSED}")
+    assert "is not applied" in cluster.kvod("ingest", faulty, expect=1).stderr
+    cluster.kvod("titles", "rename", "faulty", "mended")
+    assert cluster.json("ingest", "--replace", faulty, "--name", "mended")["duration_s"] < 1.5
+    cluster.kvod("ingest", "--replace", tmp_path / "fix/faulty.mp4", "--name", "mended")
+    assert "--name" in cluster.kvod("ingest", "--replace", make_small_film(faulty, 3),
+                                    expect=1).stderr
+
+
+def test_a_film_with_a_name_of_its_own_replaces_no_other_from_its_path(cluster, tmp_path):
+    film = make_small_film(tmp_path / "drop.mp4", 1)
+    cluster.kvod("ingest", film)
+    cluster.kvod("titles", "rename", "drop", "Aladdin")
+    make_small_film(film, 2).with_suffix(".toml").write_text('title = "Amelie"')
+    assert cluster.json("ingest", "--replace", film)["title"] == "Amelie"
+    assert len(editions(cluster, "Aladdin")) == 1
+
+
+def test_a_librarys_label_stays_off_a_second_title_of_its_master(cluster, tmp_path):
+    film = make_small_film(tmp_path / "tiered.mp4", 1)
+    cluster.kvod("ingest", film, "--label", "basic")
+    cluster.kvod("ingest", film, "--label", "hotel", "--name", "In hotels")
+    cluster.kvod("titles", "retire", "tiered")
+    cluster.kvod("ingest", film, "--label", "basic")
+    cluster.kvod("titles", "purge", "tiered", "--force")
+    assert "--name" in cluster.kvod("ingest", film, "--label", "basic", expect=1).stderr
+    assert on_view(cluster, "In hotels")[0]["labels"] == ["hotel"]
 
 
 def test_a_sidecar_reaches_a_title_while_it_is_retired(cluster, tmp_path):

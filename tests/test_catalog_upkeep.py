@@ -147,7 +147,7 @@ def test_a_newer_backup_outlasts_the_restore_of_an_older(machines, tmp_path):
     machines.kvod("backup", newer)
     machines.empty_the_store()
     machines.kvod("restore", older)
-    assert "is newer than" in machines.kvod("backup", newer, expect=1).stderr
+    assert "has later places" in machines.kvod("backup", newer, expect=1).stderr
     watch(2)
     for _ in range(2):
         assert machines.json("backup", older)["positions"] == 1

@@ -91,6 +91,8 @@ def test_a_file_is_known_by_its_path_after_a_restore_from_the_nodes(machines, tm
     assert machines.json("ingest", film)["work"] == "already there"
     moved = film.rename(tmp_path / "moved.mp4")
     assert "may have moved" in machines.kvod("ingest", moved, expect=1).stderr
+    machines.kvod("ingest", moved, "--name", "Nihgt Train")
+    assert machines.json("ingest", moved)["work"] == "already there"
 
 
 def test_changes_after_a_restore_keep_those_that_only_an_absent_node_remembers(machines, tmp_path):

@@ -100,9 +100,11 @@ bool GuideEntry::has_a_new_sidecar_for(const Title& title) const {
 }
 
 bool GuideEntry::has_news_for(const Title& title) const {
-  return has_a_new_sidecar_for(title) ||
-         (!options_labels_.empty() &&
-          title.provenance.labels != checksum_of_labels(options_labels_));
+  return has_a_new_sidecar_for(title) || has_new_labels_for(title);
+}
+
+bool GuideEntry::has_new_labels_for(const Title& title) const {
+  return !options_labels_.empty() && title.provenance.labels != checksum_of_labels(options_labels_);
 }
 
 void GuideEntry::deliver(Title& title) const {

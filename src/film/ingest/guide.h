@@ -24,6 +24,7 @@ class GuideEntry {
       Title& title, std::optional<std::chrono::system_clock::time_point> restored = {}) const;
   // Whether the sidecar or the labels are not those that ingest last applied.
   bool has_news_for(const Title& title) const;
+  bool has_new_labels_for(const Title& title) const;  // of the option
 
   const std::string& poster() const { return poster_; }  // empty if it has none
 

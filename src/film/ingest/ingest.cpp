@@ -71,6 +71,13 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
   }
   const std::optional<Title> earlier =
       master.find_earlier_title(catalog, name, request.name_is_chosen);
+  if (earlier && !master.gave_its_name_to(*earlier, name) && earlier->provenance.knows_labels &&
+      guide.has_new_labels_for(*earlier)) {
+    throw Error(
+        "\"{}\" was made from this file, with another --label: give that --name if it is the same "
+        "title, or a new one if it is not",
+        earlier->name);
+  }
   // A retired film comes back only in place of one that it is meant for, by name or by path.
   const bool is_at_its_path = named && named->provenance.path == master.checksum_of_path();
   const bool may_displace = is_at_its_path || (named && request.name_is_chosen);
@@ -106,15 +113,21 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
 Outcome leave_as_it_is(const Title& title, const Request& request, const GuideEntry& guide,
                        const Master& master, store::Catalog& catalog) {
   if (title.retired && !title.withdrawn) {
+    if (title.provenance.ingest_revision > 0 && guide.has_news_for(title)) {
+      throw Error(
+          "another file has replaced this one as \"{}\", so its new sidecar or --label is not "
+          "applied: use `kvod titles describe`, and take this file out of the library",
+          title.name);
+    }
     return {title,
             Work::kAlreadyThere,
-            {"it is retired, and stays so, whatever its sidecar says now: unretire or purge it, or "
+            {"this edition is retired, and stays so, whatever its sidecar says now: unretire or "
+             "purge it, or "
              "give its --name with --replace, and ingest again"}};
   }
   // 2.0.0 noted no path, and a library may move.
   std::error_code gone;
-  const bool takes_the_path = !request.name_is_chosen &&
-                              title.provenance.path != master.checksum_of_path() &&
+  const bool takes_the_path = title.provenance.path != master.checksum_of_path() &&
                               !std::filesystem::exists(Receipt::of(title, catalog).path, gone);
   const auto restored = title.version == 0 ? catalog.last_restore() : std::nullopt;
   std::vector<std::string> notes;
@@ -157,6 +170,13 @@ std::optional<Outcome> ingest(const Request& request, const std::function<void(d
   catalog.require_whole();
   Master master(source.path);
   const auto [old, same] = find_forerunner(request, master, guide, catalog);
+  if (old && !same && old->retired && !old->withdrawn) {
+    throw Error(
+        "\"{}\" came from this path, and has been replaced from another or retired: give the "
+        "--name "
+        "of the title to replace",
+        old->name);
+  }
   if (old && (old->retired || (same && !(request.replace && is_outdated(*old, request, catalog)) &&
                                is_whole(*old, catalog, cluster)))) {
     return leave_as_it_is(*old, request, guide, master, catalog);

@@ -88,6 +88,11 @@ bool Master::is_source_of(const Title& title) {
   return fingerprint_of(title.id) == fingerprint_of(id());
 }
 
+// It may have been named after its file: by 1.0.0, or before it had a sidecar.
+bool Master::gave_its_name_to(const Title& title, const std::string& name) const {
+  return was_called(title, name) || was_called(title, stem());
+}
+
 const std::vector<Title>& Master::titles_of_its_contents(store::Catalog& catalog) {
   if (!titles_) titles_ = catalog.with_upper_half(fingerprint_of(id()));
   return *titles_;
@@ -95,20 +100,22 @@ const std::vector<Title>& Master::titles_of_its_contents(store::Catalog& catalog
 
 std::optional<Title> Master::find_earlier_title(store::Catalog& catalog, const std::string& name,
                                                 bool chose) {
-  std::optional<Title> earlier;
+  std::vector<Title> by_name;
+  std::vector<Title> by_path;
   for (const Title& title : titles_of_its_contents(catalog)) {
-    // It may have been named after its file: by 1.0.0, or before it had a sidecar.
-    bool is_ours = was_called(title, name) || (!chose && was_called(title, stem()));
+    bool is_ours = chose ? was_called(title, name) : gave_its_name_to(title, name);
     if (!is_ours && !chose) {
       // Its sidecar may give another name now. A copy elsewhere may be meant as a second title, but
       // 2.0.0 kept no record of a path, or of a rename.
       is_ours = title.provenance.ingest_revision == 0 ? Receipt::of(title, catalog).stamp == stamp_
                                                       : title.provenance.path == checksum_of_path();
     }
-    if (is_ours && !chose && earlier && !earlier->retired && !title.retired) {
-      refuse_to_choose(*earlier, title);
-    }
-    if (is_ours && (!earlier || !title.retired)) earlier = title;
+    if (is_ours) (chose || gave_its_name_to(title, name) ? by_name : by_path).push_back(title);
+  }
+  std::optional<Title> earlier;
+  for (const Title& title : by_name.empty() ? by_path : by_name) {
+    if (!chose && earlier && !earlier->retired && !title.retired) refuse_to_choose(*earlier, title);
+    if (!earlier || !title.retired) earlier = title;
   }
   return earlier;
 }
@@ -142,7 +149,7 @@ std::optional<Title> Master::find_title_from_before_a_correction(store::Catalog&
   if (paths == nullptr || !paths->hold_for(file_)) paths = &fresh.emplace(catalog);
   std::optional<Title> earlier;
   for (const Title& title : paths->titles_from(checksum_of_path(), catalog)) {
-    const bool is_ours = name == stem() || was_called(title, name) || was_called(title, stem());
+    const bool is_ours = name == stem() || was_called(title, name);
     if (is_ours && earlier && earlier->viewings_id() != title.viewings_id()) {
       refuse_to_choose(*earlier, title);
     }

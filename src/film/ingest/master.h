@@ -21,10 +21,11 @@ class Master {
   // if that is needed. The other half is random, as no two ingests make the same asset.
   TitleId id();
   bool is_source_of(const Title& title);
+  bool gave_its_name_to(const Title& title, const std::string& name) const;
 
   // What an earlier ingest of it under this name has become, though that is now renamed or retired.
   // One on view comes first. Unless the operator `chose` the name, a title that this file had
-  // under another counts too.
+  // under another counts too, if there is none such.
   std::optional<Title> find_earlier_title(store::Catalog& catalog, const std::string& name,
                                           bool chose);
   // One that was made from a file with these contents, which is no longer where it was. Throws

@@ -190,8 +190,8 @@ void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
   const std::optional<Entry> restored = client.read(keys::kRestored);
   if (restored && tally_of(file).latest() > decode_date(restored->value)) {
     throw Error(
-        "{} is newer than the backup that was restored: empty the store and restore it, or name a "
-        "new file",
+        "{} has later places than the backup that was restored: name a new file or, if they are "
+        "wanted, empty the store and restore it",
         file.string());
   }
 }
