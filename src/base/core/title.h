@@ -112,8 +112,8 @@ struct LicenceWindow {
 
 // How a title came to be, by which a repeated ingest leaves alone what the operator has done since.
 struct Provenance {
-  std::uint32_t ingest_revision = 0;  // of the ingest that made its asset; 0 up to 2.0.0
-  std::uint64_t path = 0;  // the checksum of its master's, unless the operator chose its name
+  std::uint32_t ingest_revision = 0;        // of the ingest that made its asset; 0 up to 2.0.0
+  std::uint64_t path = 0;                   // the checksum of its master's
   std::vector<std::string> other_names;     // that it had before, or was delivered under
   std::uint64_t sidecar = 0;                // the checksum of the last that ingest applied
   std::uint64_t labels = 0;                 // the checksum of the last that ingest gave it
