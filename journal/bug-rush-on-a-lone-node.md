@@ -9,12 +9,12 @@
 1. On the plant a rebooted box counted as a picture that cannot wait, so it began with no start, and built no lead while the link was full. Servers had been told otherwise already.
 2. Each box of a crowd is sent its first film alone, at normal speed, so they start in waves as long as that film. It was a lead from the moment of the grant, though such a picture begins about a second later.
 
-**Fix.** A rebooted box waits for a start. A stopped picture that has had to wait is sent 0.4 s less, which is what any viewer may give up of its lead.
+**Fix.** A rebooted box waits up to a second for a start. A stopped picture that has had to wait is sent 0.4 s less, which is what any viewer may give up of its lead.
 
-**What failed, and wrong guesses.** Holding controls back while the plant is short of spare did nothing for the first. For 830198 we let boxes board their crowd's stream with no start: all of four seeds still failed, and with the plant overdrawn for it three had hundreds of violations.
+**What failed, and wrong guesses.** With no bound on that wait, the 4,375 boxes of `power-back` took 11 s (planned). Holding controls back while the plant is short of spare did nothing for the first. For 830198 we let boxes board their crowd's stream with no start: all of four seeds still failed, and with the plant overdrawn for it three had hundreds of violations.
 
-**Cost.** In that storm of reboots the longest control rose from 2.3 to about 3.5 s (simulated).
+**Cost.** When a whole neighborhood reboots, first pictures come about a second later (planned).
 
-**Tests.** `old-bugs/rebooted-boxes-started-with-no-lead.toml` and `lone-node-came-back-in-two-slow-waves.toml`. Each passes on eight seeds. With a tenth more in its crowd, the second still fails one seed in five.
+**Tests.** `old-bugs/rebooted-boxes-started-with-no-lead.toml` and `lone-node-came-back-in-two-slow-waves.toml`. Each passes on six seeds or more, and `test_a_neighborhood_that_reboots_at_once_has_its_pictures_within_5_seconds` holds the bound. With a tenth more in its crowd, the second still fails one seed in five.
 
 **Still open,** as `test_an_evening_with_a_rush_on_a_lone_node_keeps_its_promises` shows. There 331 boxes on lines that lose 9% return to a node of 220 streams, which sends at 95% of its budget throughout. Only a crowd that shared its first film too would fit.

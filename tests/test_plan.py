@@ -92,3 +92,9 @@ def test_a_line_that_is_nearly_hopeless_is_planned_to_the_end(tmp_path):
 def test_one_node_of_5000_streams_refuses_none_of_its_share_of_friday(tmp_path):
     kvod("plan", ROOT / "scenarios" / "one-neighborhood.toml", "--out", tmp_path)
     assert report(tmp_path)["sessions_refused"] == 0
+
+
+def test_a_neighborhood_that_reboots_at_once_has_its_pictures_within_5_seconds(tmp_path):
+    kvod("plan", ROOT / "scenarios" / "power-back.toml", "--out", tmp_path,
+         *settings("audience.0.viewers=300", "duration_s=1230"))
+    assert report(tmp_path)["start_ms"]["max"] < 5000

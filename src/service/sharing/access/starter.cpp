@@ -58,9 +58,13 @@ Priority ceiling_of(const Viewer& viewer) {
   return viewer.standing == Standing::kNewcomer ? priority : std::min(priority, Priority::kControl);
 }
 
-// While a play out of a scan waits, the picture stands still.
-bool is_hurried(const Viewer& viewer) {
-  return viewer.restores_film() || (viewer.request->delayed && viewer.mode == Mode::kScan);
+// While a play out of a scan waits, the picture stands still. A rebooted box waits only briefly for
+// a start, since a whole neighborhood's would take too long in turn.
+bool is_hurried(const Viewer& viewer, Time now) {
+  constexpr Duration kRebootWaits = std::chrono::seconds(1);
+  const Request& request = *viewer.request;
+  return viewer.restores_film() || (request.delayed && viewer.mode == Mode::kScan) ||
+         (request.priority == Priority::kFailover && now >= request.since + kRebootWaits);
 }
 
 }  // namespace
@@ -102,7 +106,7 @@ class Starter::Trial {
     const HubAccount::Verdict verdict = judge_for_hub(mode, picture, ceiling);
     if (verdict == HubAccount::Verdict::kFull) return Outcome::kNoRoom;
     if (verdict == HubAccount::Verdict::kNotYet) return Outcome::kNoStart;
-    const bool yields = !is_hurried(viewer_) && plant_.is_behind(now_);
+    const bool yields = !is_hurried(viewer_, now_) && plant_.is_behind(now_);
     if ((rise_ > 0 && (!terms.may_take || budget.is_overdrawn())) ||
         (start && (!terms.may_start || yields || !budget.can_start(*start)))) {
       return Outcome::kNoStart;
@@ -177,7 +181,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   // It starts just in time, and is regrouped with the rest in a moment.
   const BlockRange in_reach = film.coming(reader.room, now);
   // Boxes flee from one strained node of a hub to the next, so there every backlog needs a start.
-  const bool hurried = is_hurried(viewer) && (plant_.is_alone() || !plant_.is_strained());
+  const bool hurried = is_hurried(viewer, now) && (plant_.is_alone() || !plant_.is_strained());
   const bool keeps_more = request.command.in_hand.intersects(in_reach);
   const bool stays_level = keeps_more || plant_.is_catching_up(film);
   Passenger passenger{&viewer, reader.need, stays_level ? reader.need : reader.room, reader.lacking,
