@@ -15,6 +15,6 @@
 
 **Cost.** When a whole neighborhood reboots, first pictures come about a second later (planned).
 
-**Tests.** `old-bugs/rebooted-boxes-started-with-no-lead.toml` and `lone-node-came-back-in-two-slow-waves.toml`. Each passes on six seeds or more, and `test_a_neighborhood_that_reboots_at_once_has_its_pictures_within_5_seconds` holds the bound. With a tenth more in its crowd, the second still fails one seed in five.
+**Tests.** `old-bugs/rebooted-boxes-started-with-no-lead.toml` and `lone-node-came-back-in-two-slow-waves.toml`. The first passes on six seeds, and `test_a_neighborhood_that_reboots_at_once_has_its_pictures_within_5_seconds` holds the bound. The second has little margin, and has failed about one other seed in ten.
 
 **Still open,** as `test_an_evening_with_a_rush_on_a_lone_node_keeps_its_promises` shows. There 331 boxes on lines that lose 9% return to a node of 220 streams, which sends at 95% of its budget throughout. Only a crowd that shared its first film too would fit.

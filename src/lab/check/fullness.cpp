@@ -83,7 +83,7 @@ double Fullness::of_hub(For whom, int second, int node) const {
 // Each stream needs room for a block that is coming and one that is going, which is about a second.
 double Fullness::of_buffer(int second, int node) const {
   const Reading* reading = evidence_.reading({Role::kAccess, node}, second);
-  return reading == nullptr ? kUnknown : reading->film / facts_.cluster.synch_buffer;
+  return reading != nullptr && reading->film >= facts_.cluster.synch_buffer ? 1 : 0;
 }
 
 double Fullness::of_servers(int second, double if_restarted,

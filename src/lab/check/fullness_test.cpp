@@ -96,9 +96,9 @@ TEST_F(Room, ASynchBufferThatHoldsLessThanASecondForEachStreamIsFull) {
   servers_send(0);
   for (Usage& usage : recording.usage) usage.streams = usage.t < 10 ? 50 : 0;
   EXPECT_EQ(broken(), "refusal");
-  facts->cluster.synch_buffer = 60;
+  facts->cluster.synch_buffer = 48;
   EXPECT_EQ(broken(), "");
-  facts->cluster.synch_buffer = 75;
+  facts->cluster.synch_buffer = 55;
   EXPECT_EQ(broken(), "refusal");
 }
 
