@@ -102,6 +102,7 @@ Two commits are the usual yardsticks: `89f1479`, the first on which a small Frid
 - [A catalog that outlives the store](a-catalog-that-outlives-the-store.md)
 - [A version for each title](a-version-for-each-title.md)
 - [Leads on the store, the catalog and films](leads-of-the-store-and-films.md)
+- [Leads of the box, the households and the operator's tools](leads-of-the-box-and-the-tools.md)
 - [Saves are ordered by when the viewer acted](saves-by-date.md)
 - [Every answer is the word of two members](store-second-word.md)
 
@@ -143,4 +144,5 @@ Two commits are the usual yardsticks: `89f1479`, the first on which a small Frid
 - [A third audit from outside](audit-third-round.md)
 - [A fourth audit, and audits of the cures](audit-fourth-round.md)
 - [A fifth audit, and the cures that broke something](audit-fifth-round.md)
+- [A sixth audit, and the leads](audit-sixth-round.md)
 - [Eased tests, looked at again](audit-eased-tests.md)

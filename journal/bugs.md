@@ -102,6 +102,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [HLS froze where the sound ended](bug-hls-freezes-where-sound-ends.md)
 - [One viewer's gap was served to later ones](bug-hls-gap-is-passed-to-later-viewers.md)
 - [After a gateway's crash, an HLS player was saved at the end of its buffer](bug-hls-gateway-crash-saves-unseen-place.md)
+- [With B-frames, hls.js's clock is two frames ahead](bug-hls-js-clock-with-b-frames.md)
 - [hls.js moved on by 0.1 s after a stall](bug-hls-js-skips-after-a-stall.md)
 - [A long pause cut an HLS segment short](bug-hls-long-pause-loses-frames.md)
 - [The count of packaged blocks was sometimes one too many](bug-hls-packaged-one-block-more.md)
@@ -167,6 +168,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A viewer who never got a first picture was never told](bug-no-first-picture-and-no-word.md)
 - [Nothing said that an access node could not keep its catalog](bug-no-word-of-a-catalog-that-is-not-kept.md)
 - [A node that was cut from the store said "no such title"](bug-node-cut-from-store-denies-title.md)
+- [A node keeps no account of what it takes in](bug-node-keeps-no-account-of-its-intake.md)
 - [A node that was cut from one film's servers kept its paused viewers](bug-node-without-holders-kept-its-boxes.md)
 - [Nodes destroyed files called `catalog` and `label`](bug-nodes-erase-other-peoples-files.md)
 - [Access nodes that were short of processor time collapsed together](bug-nodes-short-of-time-collapse-together.md)
@@ -355,3 +357,4 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [The line that said why a node exited was not JSON](bug-why-a-node-cannot-start-is-not-json.md)
 - [Nine more layouts lost the window](bug-window-still-lost.md)
 - [Quotes and dashes in a package became control characters](bug-windows-quotes-in-a-package.md)
+- [A peer that woke from a pause gave up the seat of a playing screen](bug-woken-peer-unseats-a-screen.md)
