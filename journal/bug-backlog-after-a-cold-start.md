@@ -9,6 +9,7 @@ Boxes that ask again turn to other nodes, whose guesses at their values are stal
 
 **Fix.** While over a fifth of a node's guesses are stale, it reads a batch's keys before it swaps them. One member's word will do, since the swap tests it, and the swap is confirmed as before. Resumes have first call on half of each batch.
 In that trace, the longest save of three cold starts fell from 10.9, 6.7 and 9.7 s to 5.8, 4.2 and 4.4 s.
+At the full load, on a quiet machine, it took 10.4, 8.7 and 9.5 s, and the longest resume 6.2, 5.6 and 6.0 s. In turn with those, 2.0.0 took 7.0, 7.2 and 6.7 s for a save.
 
 **Cost.** While guesses are stale, a batch whose guesses were right takes one more round trip.
 

@@ -134,6 +134,24 @@ def test_the_last_backup_of_the_positions_outlasts_a_restore_from_the_nodes(mach
         assert machines.json("backup", new)["positions"] == 1
 
 
+@pytest.mark.xfail(strict=True, raises=FileExistsError, reason="its latest place makes it newer")
+def test_an_older_backup_is_replaced_though_its_last_viewer_was_forgotten(machines, tmp_path):
+    older, newer = tmp_path / "older", tmp_path / "newer"
+    ingest_counter_film(machines)
+    viewer = Watcher(machines, 1, tmp_path / "seen.ts")
+    viewer.await_notice("saved")
+    viewer.quit()
+    machines.kvod("backup", older)
+    machines.kvod("subscriber", "forget", 1)
+    machines.kvod("backup", newer)
+    machines.empty_the_store()
+    machines.kvod("restore", newer)
+    backup = machines.kvod("backup", older, expect=None)
+    if "has later places" in backup.stderr:
+        raise FileExistsError(backup.stderr)
+    assert backup.returncode == 0
+
+
 def test_a_newer_backup_outlasts_the_restore_of_an_older(machines, tmp_path):
     def watch(subscriber):
         viewer = Watcher(machines, subscriber, tmp_path / "seen.ts")
