@@ -12,4 +12,4 @@ Found by a model, as an independent tester of 2.0.0.
 
 **Cost.** One MAC for each save.
 
-**Test.** `Saves.ATokenReadsAndWritesOnlyThePlacesOfTitlesThatItOpens`.
+**Test.** `ForbiddenTitle.ATokenNeitherReadsNorWritesItsPlace`.

@@ -1,6 +1,6 @@
 # With one small server, a large one's death barred every newcomer
 
-Found by a model, as an independent tester of the fixes for 3.0.0. It came with [the room for a failure among unequal servers](bug-restarted-server-left-no-room.md).
+Found by a model, as an independent tester of the fixes for 3.0.0. It came with [the room for a failure among unequal servers](bug-restarted-server-leaves-no-room.md).
 
 **How it showed.** Of servers of 400, 400 and 30 streams, a large one died. The other sent 57 streams, and none of 10 newcomers got in.
 

@@ -11,6 +11,6 @@
 **What failed, and wrong guesses.** Putting it aside for good broke turmoil's seed 319: a picture that could get no server stood for 7 s, while its seek was to film that the node held. So after 2 s, when the picture has stopped anyway, the control takes over.
 The first scenario had the class on all nodes, and passed: each peer held its film already.
 
-**Cost.** Such a viewer takes two starts, where it took one. With [the servers' room](bug-controls-spend-the-servers-room.md), `resume` holds on 15 runs of 15, where it held on 1 of 10 (simulated). Six still have a few stalls after the 5 s, since servers that are full to the last stream cannot rebuild leads. That is open.
+**Cost.** Such a viewer takes two starts, where it took one. With [the servers' room](bug-controls-spend-the-servers-room.md), `resume` holds on 15 runs of 15, where it held on 1 of 10 (simulated). Six still had a few stalls after the 5 s, since servers that are full to the last stream cannot rebuild leads. That [has been cured](bug-controls-take-a-dead-nodes-streams.md).
 
-**Test.** `NodeDiesInAStorm.AndPicturesGoBeforeTheControlsThatWereWaiting`. What is open is in `test_nobody_stalls_5_seconds_after_a_node_dies_in_a_storm_on_full_servers`.
+**Test.** `NodeDiesInAStorm.AndPicturesGoBeforeTheControlsThatWereWaiting`.

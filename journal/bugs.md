@@ -126,7 +126,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [An old tab reconnected and undid a newer place](bug-idle-tab-rewinds-the-place.md)
 - [An ingest into a lost store stranded half the positions](bug-ingest-into-a-lost-store-orphans-positions.md)
 - [Ingest purged a title that was playing from flash](bug-ingest-purges-a-watched-title.md)
-- [With no display, `watch` played unseen to the end](bug-k15-watch-with-no-display.md)
+- [With no display, `watch` played unseen to the end](bug-watch-with-no-display.md)
 - [A record said `lost` though other nodes had heard the box close](bug-last-word-is-dropped-by-a-peer.md)
 - [A block came back after its unblock](bug-late-copy-undoes-block-or-unblock.md)
 - [An ingest while the disks were late lost the film](bug-late-disks-lose-a-film.md)
