@@ -1,11 +1,15 @@
 # The journal
 
-One entry for each design decision: the problem, what was tried, what failed, and why we chose as we did.
-An entry tells of the code as it was then, so where two disagree, [the manual](../docs) is right. Within a subject, start at the top.
+How kvod came to be as it is. A page tells of the code as it was then, so where two disagree, [the manual](../README.md#documentation) is right.
 
-Each bug has a page of its own: see [the list](bugs.md).
+| For | Read |
+|---|---|
+| A design decision: the problem, what was tried, what failed, and why we chose as we did | Its subject, below. Within a subject, start at the top |
+| A bug: who found it, how it showed, its cause, its fix and its test | [The list of bugs](bugs.md), which has a `bug-*.md` page for each |
+| The bugs that are still open | [The README](../README.md#known-issues) |
+| How the promises were checked, and what that found | [The audits](#audits) |
 
-Two commits are the usual yardsticks: `89f1479`, the first on which a small Friday night ran end to end, and `0885cc2`, the last with wire version 1.
+Pages use three commits as yardsticks: `89f1479`, the first on which a small Friday night ran end to end; `0885cc2`, which is 1.0.0; and `feb41e4`, which is 2.0.0.
 
 ## Who shares a stream
 
@@ -101,8 +105,6 @@ Two commits are the usual yardsticks: `89f1479`, the first on which a small Frid
 - [The store at ten times Friday, on paper](store-sharding.md)
 - [A catalog that outlives the store](a-catalog-that-outlives-the-store.md)
 - [A version for each title](a-version-for-each-title.md)
-- [Leads on the store, the catalog and films](leads-of-the-store-and-films.md)
-- [Leads of the box, the households and the operator's tools](leads-of-the-box-and-the-tools.md)
 - [Saves are ordered by when the viewer acted](saves-by-date.md)
 - [Every answer is the word of two members](store-second-word.md)
 
@@ -146,3 +148,6 @@ Two commits are the usual yardsticks: `89f1479`, the first on which a small Frid
 - [A fifth audit, and the cures that broke something](audit-fifth-round.md)
 - [A sixth audit, and the leads](audit-sixth-round.md)
 - [Eased tests, looked at again](audit-eased-tests.md)
+- [Leads on the store, the catalog and films](leads-of-the-store-and-films.md)
+- [Leads of the box, the households and the operator's tools](leads-of-the-box-and-the-tools.md)
+- [What 2.0.0's manual contradicted or excused, and how each stands](audit-of-the-manual.md)

@@ -7,7 +7,7 @@ the code. This audit was done by a model that wrote none of that code. It asks w
 
 | From | Promise | Recorded by |
 |---|---|---|
-| The brief | Frames come in order and intact, or are named in a gap within 2 s. The speed never changes | Every part but `households` |
+| The service's first promises | Frames come in order and intact, or are named in a gap within 2 s. The speed never changes | Every part but `households` |
 | | No viewer harms another. An admitted viewer's control is never refused | The same, and `door` |
 | | An acknowledged position or bookmark is kept. Play goes on within 5 s of one failure | The same, and `encore` |
 | [promises.md](../docs/promises.md) | No node or box passes its budget | `simulate`, `run` |

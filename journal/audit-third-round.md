@@ -10,7 +10,7 @@ The [second round](audit-second-round.md#the-promises) lists the older promises.
 
 | Promise | Now recorded by |
 |---|---|
-| The brief's four, for boxes of 44 to 600 s that fill ahead | `minute-apart`; `full-and-ahead`, on a full cluster; `rough-and-ahead`, on bad lines with a premiere's crowd |
+| The service's four promises, for boxes of 44 to 600 s that fill ahead | `minute-apart`; `full-and-ahead`, on a full cluster; `rough-and-ahead`, on bad lines with a premiere's crowd |
 | A partial failure is one failure, with flash too | `grey`: one lasts 30 s, and another node fails outright meanwhile |
 | No save is lost to packing, or to a kill while a member moves | `packing`. The members' clocks are a day ahead, so each viewing is packed every few seconds |
 | Drains, their undoing and a server's removal go unnoticed | `drains`, with a kill on top of each |

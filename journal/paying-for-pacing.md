@@ -41,7 +41,7 @@ We considered sharing a block between the worker and the loop as it fills, and d
 
 `MSG_ZEROCOPY` lost earlier, because loopback copies for it anyway. That loss is loopback's alone: on a network card it would copy nothing, and it says when a page is free.
 We did not race AF_XDP. It has no segmentation offload, so it pays for each packet, where a call for each packet got 400 streams a core. It also needs privileges, and its own ARP and routes.
-Nor did we race between namespaces, or try any kernel but this machine's.
+Nor did we race between namespaces, or try any kernel but the test machine's.
 
 So messages of 20 KB or more go by `vmsplice`, and any that the kernel refuses is copied. Quiet, at full size, the node's send workers went from 1.33 cores in 1.0.0 to 1.02, with
 more trains, and the servers' from 0.92 to 0.65.
