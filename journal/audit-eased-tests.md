@@ -33,8 +33,9 @@ A model that had not written them read the changes to tests that nobody had chec
 | The gatherer's order, and the urgent block's 300 ms | Stand, as the old ones cannot hold: a sender's blocks take turns, and its trains are 14 ms or more apart |
 | A strained node reopens in 7 s, where it took 0.1 s | Stands at a strain of 70%, since opening at once made hubs collapse. The test now also holds an idle node to 1 s |
 | `LinkMeter.DoesNotBlameTheLinkForABusyMachine` | Back, with the same losses, on the echoes of a real link whose two ends run late |
-| The rebooted box's 1.2 s, a household's 10 s | Stand, and were not tried as they had been |
-| The flash sweep | Has its size 0 and its factor of 0.8, on a larger night. The small one admits everybody again, and meets that factor with flash, but with none it takes 0.86 of the best cache |
+| A household's 10 s | Stands, and was not tried as it had been |
+| The rebooted box's 1.2 s | Stands. The test's node has 3 streams, and another viewer's start holds what is free. A rebooted box that began at once there would have no lead, and [such boxes stalled](bug-rush-on-a-lone-node.md). So it waits for a start, for at most a second. Its admission is still held to 0.2 s |
+| The flash sweep | Has its size 0 and its factor of 0.8, on a larger night. The small night is back too, with size 0, and with that factor for both sizes of flash. With no flash it is held only to beating the best cache: it takes 880 streams for 1,026, which is 0.86, and 2.0.0 takes 888. Nothing promises a fifth there |
 | ThreadSanitizer's suppressions | Stand. They name only libraries that are not instrumented |
 
 ## Households through cuts, a restore and a new key

@@ -51,7 +51,7 @@ A first try failed because the audit rolled a member back to a disk of the store
 
 ## Fresh evenings
 
-Simulated swarms of fresh seeds, on the code of different hours: 197 of 200 and 124 of 128 pass. 830150, 860003, 860006, 860044 and 860090 fail and have not been traced.
+Simulated swarms of fresh seeds, on the code of different hours: 197 of 200 and 124 of 128 pass. Five that failed were traced later: [830150 and 860090](bug-reboots-wait-for-servers-starts.md), [860003 and 860006](bug-evenings-that-still-fail.md), and [860044](bug-rush-on-a-lone-node.md).
 
 ## Tests that were changed
 

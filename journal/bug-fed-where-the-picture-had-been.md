@@ -9,8 +9,7 @@ A box's word may move its picture forward by only a second, so the node stayed 4
 
 **Fix.** While such a request waits, the node notes how far the box says it has come, up to the time that has passed, and feeds it from there.
 
-**Still open.** The evening passed with this fix, and fails again on later code, in another way: one server stays full for 6 s after the return, the others have room, and gaps go on for up to 6.3 s.
-That has not been traced. `test_an_evening_with_a_lone_node_that_was_cut_off_keeps_its_promises` shows it.
+**Later.** The evening then failed [in another way](bug-first-server-is-asked-for-everything.md).
 
 **Also.** A starved node now recovers within 8 s on 12 seeds of 12 of `Overload.AStarvedNodeRefusesNewcomersAndRecoversByItself`, which is simulated.
 

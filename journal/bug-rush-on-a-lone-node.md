@@ -18,3 +18,6 @@
 **Tests.** `old-bugs/rebooted-boxes-started-with-no-lead.toml` and `lone-node-came-back-in-two-slow-waves.toml`. The first passes on six seeds, and `test_a_neighborhood_that_reboots_at_once_has_its_pictures_within_5_seconds` holds the bound. The second has little margin, and has failed about one other seed in ten.
 
 **Still open,** as `test_an_evening_with_a_rush_on_a_lone_node_keeps_its_promises` shows. There 331 boxes on lines that lose 9% return to a node of 220 streams, which sends at 95% of its budget throughout. Only a crowd that shared its first film too would fit.
+
+Evening 860044 is a small case of that. A node of 30 streams has admitted 35 viewers, since 30 were a crowd. Most of those scan away, on lines that lose 9%, and the node then loses its large packets for 3 s. Gaps go on for over 5 s after that on 6 seeds of 10, and on none with 60 streams.
+`test_a_full_lone_node_serves_a_scattered_crowd_soon_after_it_returns` shows it.

@@ -31,6 +31,17 @@ def test_a_sweep_prices_each_size_of_flash_and_each_beats_the_best_cache_by_a_fi
         assert point["cost"] == 1000 * point["servers"] + 16 * point["flash_s"] * 0.75
 
 
+def test_a_small_neighborhood_beats_the_best_cache_with_no_flash_and_by_a_fifth_with_it(tmp_path):
+    small_servers = settings("fault=[]", "cluster.server_streams=100", "cluster.servers=20")
+    kvod("plan", NEIGHBORHOOD, "--out", tmp_path, *small_servers, "--sweep-flash", "0,6000,12000")
+    points = report(tmp_path)["sizing"]
+    assert [point["flash_s"] for point in points] == [0, 6000, 12000]
+    assert points[0]["servers"] > points[1]["servers"] > points[2]["servers"]
+    for point, factor in zip(points, [1, 0.8, 0.8]):
+        fixed = point["fixed_cache"]["server_streams"]
+        assert point["server_streams"] / factor < fixed < point["lru_cache"]["server_streams"]
+
+
 def test_a_sweep_with_no_history_says_that_the_flash_starts_empty(tmp_path):
     few = settings("audience.0.viewers=20", "history.evenings=0")
     done = kvod("plan", SMALL_FRIDAY, "--out", tmp_path, *few, "--sweep-flash", 12000)

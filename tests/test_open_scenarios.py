@@ -44,17 +44,37 @@ def test_an_evening_with_a_rush_on_a_lone_node_keeps_its_promises(tmp_path):
     kvod("simulate", "--swarm", 1, "--first-seed", 830198, "--out", tmp_path)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="one server is filled while others have room")
-def test_an_evening_with_a_lone_node_that_was_cut_off_keeps_its_promises(tmp_path):
-    done = kvod("simulate", "--swarm", 1, "--first-seed", 810116, "--out", tmp_path, expect=None)
-    assert "isolation:" not in done.stdout
+@pytest.mark.xfail(raises=AssertionError, reason="its boxes need more streams than it has")
+def test_a_full_lone_node_serves_a_scattered_crowd_soon_after_it_returns(tmp_path):
+    for seed in range(1, 5):
+        assert broken(tmp_path, "lone-node-returns-to-a-scattered-crowd", f"seed={seed}") == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="they wait in turn for the other servers' starts")
+def test_boxes_that_reboot_just_after_a_server_fails_resume_in_time(tmp_path):
+    kvod("simulate", "--swarm", 1, "--first-seed", 830150, "--out", tmp_path)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a node counts its feeds, and not its streams")
+def test_a_small_synch_buffer_refuses_nobody_while_it_has_a_second_for_each_stream(tmp_path):
+    for seed in range(1, 7):
+        assert broken(tmp_path, "small-buffers-refuse-early", f"seed={seed}") == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="servers keep much room for an access node")
+def test_servers_that_can_send_a_night_of_small_boxes_refuse_nobody(tmp_path):
+    kvod("plan", OPEN / "small-boxes-are-refused.toml", "--out", tmp_path, "--no-baselines",
+         expect=None)
+    assert report(tmp_path)["sessions_refused"] == 0
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a box that flees is taken at its word")
 def test_boxes_that_lie_leave_the_servers_room_for_a_failure(tmp_path):
-    kvod("simulate", "--swarm", 1, "--first-seed", 830010, "--out", tmp_path)
+    for seed in range(830010, 830014):
+        assert broken(tmp_path, "liars-fill-small-servers", f"seed={seed}") == 0
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="film is dropped before its repair is asked for")
-def test_a_cold_start_with_tiny_buffers_keeps_its_promises(tmp_path):
-    kvod("simulate", "--swarm", 1, "--first-seed", 840030, "--out", tmp_path)
+@pytest.mark.parametrize("evening", [840030, 860003])
+def test_a_cold_start_with_tiny_buffers_keeps_its_promises(tmp_path, evening):
+    kvod("simulate", "--swarm", 1, "--first-seed", evening, "--out", tmp_path)

@@ -52,6 +52,13 @@ TEST(NarrowLink, NoBoxStaysInterruptedAfterALinkThatCarriedNoFilmHeals) {
   EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
 }
 
+// A lone node is cut off from 43 to 53 s, and one server's link then comes up 4 ms before the rest.
+TEST(LoneNode, ThatWasCutOffDoesNotOrderEverythingFromTheFirstServerThatItHears) {
+  const Scratch scratch;
+  const Report report = simulate(parse_scenario(draw_evening(810116)), scratch.path());
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+}
+
 TEST(NarrowLink, ALoneNodeServesEverybodySoonAfterItHeals) {
   const Scratch scratch;
   const Report report = simulate(parse_scenario(R"(

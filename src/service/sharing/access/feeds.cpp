@@ -176,6 +176,11 @@ std::optional<Feed> Feeds::denied(Film& film, const Denied& denied, Time now) {
   if (feed.state == Feed::State::kAsking && feed.stream != StreamId{}) {
     note(film, feed.server, {.stream = feed.stream}, now);
   }
+  // A sound server that lacks only a start will have one sooner than a lossy one sends a picture.
+  if (denied.reason == Reason::kBusy && feed.state == Feed::State::kAsking && !feed.hurried &&
+      servers_.trusts(feed.server)) {
+    std::erase_if(feed.untried, [this](ServerId other) { return !servers_.trusts(other); });
+  }
   feed.in_flight = false;
   if (ask_next(film, feed, now) || feed.state == Feed::State::kMoving) return std::nullopt;
   films_.erase(feed.id);

@@ -3,7 +3,12 @@
 #include "base/core/random.h"
 
 namespace kvod::sharing {
-void Servers::up(ServerId server) {
+
+// When a node starts or has been cut off, its links come up one by one, within two heartbeats. The
+// first server would be asked for everything, and have no spare from which to build the leads.
+void Servers::up(ServerId server, Time now) {
+  constexpr Duration kLinksComeUpIn = std::chrono::milliseconds(100);
+  if (loads_.empty()) all_up_by_ = now + kLinksComeUpIn;
   loads_[server] = {};
   told_.erase(server);
 }
@@ -40,7 +45,13 @@ std::vector<ServerId> Servers::live_holders(const Film& film) const {
   return holders;
 }
 
+std::optional<Time> Servers::expects_holders(const Film& film, Time now) const {
+  if (now >= all_up_by_ || live_holders(film) == effects_.holders(film.id)) return std::nullopt;
+  return all_up_by_;
+}
+
 std::vector<ServerId> Servers::rank(const Film& film, Time now, StreamId lost) const {
+  if (expects_holders(film, now)) return {};
   std::vector<ServerId> holders = live_holders(film);
   // A shunned server is still better than none.
   std::ranges::stable_sort(holders, {}, [&](ServerId server) {

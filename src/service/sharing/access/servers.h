@@ -12,7 +12,7 @@ class Servers {
  public:
   explicit Servers(AccessEffects& effects) : effects_(effects) {}
 
-  void up(ServerId server);
+  void up(ServerId server, Time now);
   void down(ServerId server);
   bool is_up(ServerId server) const { return loads_.contains(server); }
   void set_trust(ServerId server, bool trusted);
@@ -20,8 +20,10 @@ class Servers {
   void note(ServerId server, const Load& load, Time now);
 
   // The film's holders that are up, the best to ask last. The subscribers of a `lost` stream all
-  // put them in the same order, and so meet again.
+  // put them in the same order, and so meet again. None is named while more are expected.
   std::vector<ServerId> rank(const Film& film, Time now, StreamId lost = {}) const;
+  // Until when more of the film's holders are expected to come up, if they are.
+  std::optional<Time> expects_holders(const Film& film, Time now) const;
   // Until its next report, so that a storm is spread.
   void count_one_more(ServerId server);
   static void shun(Film& film, ServerId server, Time until);
@@ -64,6 +66,7 @@ class Servers {
   absl::flat_hash_set<ServerId> distrusted_;
   double exposure_on_flash_ = 0;
   bool has_lost_one_ = false;
+  Time all_up_by_{};
   ServerId messenger_{};
 };
 

@@ -58,13 +58,22 @@ Priority ceiling_of(const Viewer& viewer) {
   return viewer.standing == Standing::kNewcomer ? priority : std::min(priority, Priority::kControl);
 }
 
-// While a play out of a scan waits, the picture stands still. A rebooted box waits only briefly for
-// a start, since a whole neighborhood's would take too long in turn.
-bool is_hurried(const Viewer& viewer, Time now) {
+// A rebooted box waits only briefly for a start at each hop, since a whole neighborhood's would
+// take too long in turn.
+bool has_waited_at(int hops, const Request& request, Time now) {
   constexpr Duration kRebootWaits = std::chrono::seconds(1);
+  return request.priority == Priority::kFailover && now >= request.since + hops * kRebootWaits;
+}
+
+// While a play out of a scan waits, the picture stands still.
+bool is_hurried(const Viewer& viewer, Time now) {
   const Request& request = *viewer.request;
   return viewer.restores_film() || (request.delayed && viewer.mode == Mode::kScan) ||
-         (request.priority == Priority::kFailover && now >= request.since + kRebootWaits);
+         has_waited_at(1, request, now);
+}
+
+bool is_hurried_at_servers(const Viewer& viewer, Time now) {
+  return viewer.restores_film() || has_waited_at(2, *viewer.request, now);
 }
 
 }  // namespace
@@ -238,8 +247,9 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   if (!sources.is_subscribed(passenger.supply)) {
     sources.adopt(passenger.supply, viewer.id);
     ++request.asks;
-    if (!terms.may_order || !feeds_.order(film, sources, priority_at_servers(viewer),
-                                          viewer.restores_film(), own_feed(viewer, now), now)) {
+    if (!terms.may_order ||
+        !feeds_.order(film, sources, priority_at_servers(viewer),
+                      is_hurried_at_servers(viewer, now), own_feed(viewer, now), now)) {
       return Outcome::kNoServer;
     }
   }

@@ -277,7 +277,7 @@ void AccessPolicy::State::fill(Time now, const Title& title, Track track, const 
 }
 
 void AccessPolicy::State::server_up(Time now, ServerId server) {
-  servers_.up(server);
+  servers_.up(server, now);
   plant_.hub().listen();
   requests_.start(now);
   for (Film* film : films()) {
@@ -376,7 +376,7 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
   if (idle) {
     films_.erase(TitleId{film.id});
   } else {
-    regroup_by(film, next);
+    regroup_by(film, std::min(next, servers_.expects_holders(film, now).value_or(kNever)));
   }
 }
 
