@@ -7,7 +7,7 @@ Another went through them for 3.0.0, by reading the manual, the source and the b
 
 | Subject | How it stands |
 |---|---|
-| Nothing excuses a silent drop, but HLS and RTSP gaps were silent | Fixed, by [a slate](bug-players-skip-a-gap-in-silence.md). Open: FFmpeg and mpv skip film while their gateway is away. `kvod check` still excuses a silent scan in an outage, though the box names a gap after 1.5 s |
+| Nothing excuses a silent drop, but HLS and RTSP gaps were silent | Fixed, by [a slate](bug-players-skip-a-gap-in-silence.md). Open: FFmpeg and mpv skip film while their gateway is away. `kvod check` [no longer excuses a silent scan](bug-check-excuses-a-silent-scan.md) |
 | One failure is never seen, but some simulated evenings had stalls | The promise stands. Many causes are fixed, and the rest that have been traced are open. Some fresh evenings still fail, and [not all have been traced](audit-sixth-round.md#fresh-evenings) |
 | A box holds 2 s, but starts with under half a second | The manual says both. Open: a failure just after a start or a jump can stall it |
 | A node short of processor time recovers, or collapses | Nodes [refuse newcomers ahead of it](bug-nodes-short-of-time-collapse-together.md). That has been run only on one machine. Open: such a node [adopts a whole peer slowly](bug-adopting-a-whole-peer-is-slow.md) |
@@ -42,7 +42,7 @@ Another went through them for 3.0.0, by reading the manual, the source and the b
 | Subject | How it stands |
 |---|---|
 | Harm is excused for 5 s after a failure, and anew at a second | Stands. It is the time that is promised for a resume |
-| No path, a line that loses over a tenth, or a lying box excuses harm | Stands. It covers a slow opening and a silent scan too |
+| No path, a line that loses over a tenth, or a lying box excuses harm | Stands. It covers a slow opening and a slow scan too |
 | A start may stall briefly, and times have a tolerance | Narrowed: [only on a line that loses packets](audit-eased-tests.md). The tolerances stand |
 | A later command replaces a waiting one, and a wait beside a failure is not counted | Stands. But a scan [no longer undoes a waiting skip](bug-scan-undoes-a-jump.md) |
 | Sharing has a margin, and is not checked near a fault. Service groups share little | Stands. Film that nodes take to keep is excused only as far as they have gained it |

@@ -136,6 +136,13 @@ TEST_F(Check, SilenceCatchesAnAdmissionOrAScanWithNoPicture) {
   EXPECT_EQ(verdict().counts[raw(Promise::kSilence)], 2);
 }
 
+TEST_F(Check, NoOutageExcusesASilentScan) {
+  fail("access:0", 1, 30);
+  fail("access:1", 1, 30);
+  viewer.open(0).play(1).scan(8).show_scan(24).wait(3).close();
+  EXPECT_EQ(verdict().counts[raw(Promise::kSilence)], 1);
+}
+
 TEST_F(Check, SilenceAllowsAScanToRestOnlyAtAnEndOfTheFilmWhileACommandWaits) {
   const auto silences = [&](FrameIndex from, bool waits) {
     recording.viewers.clear();

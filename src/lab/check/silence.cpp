@@ -55,13 +55,18 @@ bool waits_at_an_end(const Session& session, const Stretch& scan, Seconds t) {
 
 // An opening and a scan have no frames that fall due, but neither may leave the viewer with
 // nothing.
-void check_blank(const Session& session, const Stretch& stretch, Seconds limit,
-                 Findings& findings) {
+void check_blank(const Session& session, const Stretch& stretch, Findings& findings) {
+  const bool is_opening = &stretch == &session.stretches.front();
+  if (!is_opening && stretch.mode != Stretch::Mode::kScan) return;
+  const Seconds limit = is_opening ? kFailoverLimit : kSilenceLimit;
   Seconds since = stretch.from;
   const auto heard = [&](Seconds t) {
     if (t - since <= limit + kSlack) return;
+    const std::string what = fmt::format("no picture for {:.3f} s", t - since);
+    // A scan that has begun can name a gap, whatever has failed.
+    if (!is_opening) return findings.broken(Promise::kSilence, since, stretch.asked, what);
     findings.suspect(Suspicion::Test::kUnlessExcused, Promise::kSilence, since, since + limit,
-                     stretch.asked, fmt::format("no picture for {:.3f} s", t - since));
+                     stretch.asked, what);
   };
   for (const Line& line : stretch.picture) {
     heard(line.t);
@@ -88,12 +93,7 @@ void check_interruption(std::span<const Beat> before, Seconds t, Findings& findi
 void check_silence(const Session& session, Findings& findings) {
   std::vector<Beat> beats;
   for (const Stretch& stretch : session.stretches) {
-    if (&stretch == &session.stretches.front()) {
-      check_blank(session, stretch, kFailoverLimit, findings);
-    }
-    if (stretch.mode == Stretch::Mode::kScan) {
-      check_blank(session, stretch, kSilenceLimit, findings);
-    }
+    check_blank(session, stretch, findings);
     if (stretch.mode == Stretch::Mode::kInterrupted) {
       check_interruption(beats, stretch.from, findings);
     }

@@ -12,6 +12,8 @@ using Door = AdmissionControl::Door;
 constexpr Duration kSilence = 4s;           // a box speaks every 2 s, and faster when unanswered
 constexpr Duration kSilenceWhenBusy = 12s;  // it may be the node that does not hear
 constexpr Duration kStatusRepeat = 40ms;
+// A busy node drops the very answers that would end its repeats, and each repeat draws another.
+constexpr Duration kStatusRepeatWhenBusy = 500ms;
 constexpr Duration kTidyEvery = 1s;
 constexpr Duration kLatestCheckIn = 500ms;
 constexpr Duration kBetweenNews = 50us;  // that is for every box
@@ -389,7 +391,8 @@ void Sessions::send_status(Time now, Session& session) {
                                              session.report.name.began.time_since_epoch().count()));
     status.set_key(title->key.data(), title->key.size());
   }
-  session.status_at = streams_.describe(now, session, status) ? kNever : now + kStatusRepeat;
+  const Time again = now + (busy() ? kStatusRepeatWhenBusy : kStatusRepeat);
+  session.status_at = streams_.describe(now, session, status) ? kNever : again;
   boxes_.send(session.caller, message);
 }
 

@@ -101,6 +101,7 @@ class Box final : public Host, wire::Endpoint {
 
   wire::Want want;
   wire::Status status;
+  int statuses = 0;
   wire::Beacon beacon;
   std::vector<BlockIndex> blocks;
 
@@ -119,6 +120,7 @@ class Box final : public Host, wire::Endpoint {
   }
   void follow(const wire::Status& latest) {
     status = latest;
+    ++statuses;
     groups = {kBeaconGroup};
     for (const auto& group : status.groups()) groups.insert(address_of(group));
     if (status.groups_version() == want.groups_seen()) return;

@@ -144,7 +144,8 @@ LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witne
   }
   return {.capacity = capacity_,
           .padding = stage_ == Stage::kPadding ? trial_ : 0,
-          .silent_until = since_,
+          // A silence that is over would still keep a late node from making up what it has missed.
+          .silent_until = since_ > now ? since_ : Time{},
           .congested = now < congested_until_};
 }
 

@@ -66,7 +66,7 @@ Time Outlet::pad_at() const {
 
 // A link has some room beside its budget, which is enough but for a crowd that lands at a low bit
 // rate. The queue that its answers made would then be taken for a narrow link's.
-void Outlet::leave_room(Time now, double bytes) {
+void Outlet::leave_room(Time now, Time meant_for, double bytes) {
   constexpr double kShareBeside = 0.1;
   constexpr double kBytesBeside = 600'000;
   const double beside = kShareBeside * budget_ + kBytesBeside;
@@ -75,7 +75,9 @@ void Outlet::leave_room(Time now, double bytes) {
   const double excess = beside * to_seconds(beside_until_ - now - kBurst);
   beside_until_ = now + kBurst;
   ++times_crowded_;
-  pace_at_ = std::max(pace_at_, now) + to_duration(excess / (budget_ + beside));
+  // The time for which film has waited already counts. Otherwise a late node, which has many
+  // messages in every turn, would send none.
+  pace_at_ = std::max(pace_at_, meant_for) + to_duration(excess / (budget_ + beside));
 }
 
 void Outlet::make_up(Duration late) { made_up_ = std::min(late, most_made_up(rate_)); }

@@ -29,8 +29,9 @@ class Outlet {
   // The node has come so late to this turn. It may send what it has missed, as far as that fits
   // a link's queue. Otherwise a node with long turns would send less, and be asked for more.
   void make_up(Duration late);
-  // So many bytes that are not film have gone over the same link.
-  void leave_room(Time now, double bytes);
+  // So many bytes that are not film have gone over the same link, in a turn that was due at
+  // `meant_for`.
+  void leave_room(Time now, Time meant_for, double bytes);
   std::uint64_t times_crowded() const { return times_crowded_; }  // by more of those than fit
   // The most packets that may go now.
   std::size_t room(Time now);

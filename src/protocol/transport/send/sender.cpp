@@ -171,11 +171,13 @@ Flow* Sender::find_flow(Time now, FlowId id, const wire::BlockName& arrived) {
   return &flow;
 }
 
+Time Sender::meant_for(Time now) const { return std::min(now, std::max(deadline(), advanced_at_)); }
+
 void Sender::advance(Time now) {
-  const Time meant_for = std::min(now, std::max(deadline(), advanced_at_));
+  const Time due = meant_for(now);
   advanced_at_ = now;
   while (Stream* stream = ticks_.take(now)) tick(now, *stream);
-  scheduler_.advance(now, meant_for);
+  scheduler_.advance(now, due);
 }
 
 void Sender::tick(Time now, Stream& stream) {

@@ -57,7 +57,7 @@ class Sender final : public sharing::Streams {
   }
   void set_budget(double streams) { outlet_.set_budget(streams * hop_.stream_bytes()); }
   LinkMeter::Use link_use() const;
-  void leave_room(Time now, double bytes) { outlet_.leave_room(now, bytes); }
+  void leave_room(Time now, double bytes) { outlet_.leave_room(now, meant_for(now), bytes); }
   void follow(const LinkMeter::Orders& orders);
   // An address that no stream will be given, if there is one left.
   std::optional<Address> reserve_group() { return surroundings_.groups.take(); }
@@ -94,6 +94,8 @@ class Sender final : public sharing::Streams {
   Time shown_at(Time now, const Receiver& receiver, const wire::BlockName& name) const;
   void unseat(Time now, Client& client, Seat seat);
   void retire_flow(Client& client, sharing::RiderId rider) const;
+  // When this turn was due.
+  Time meant_for(Time now) const;
   void tick(Time now, Stream& stream);
 
   Hop hop_;
