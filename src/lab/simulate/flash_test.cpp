@@ -89,6 +89,24 @@ TEST(Flash, ATitleOnItOpensWhileAllItsServersAreDown) {
   }
 }
 
+TEST(Flash, ViewersGoOnWhenTheirNodesRestartBeforeTheServers) {
+  for (const int nodes : {1, 2}) {
+    SCOPED_TRACE(nodes);
+    std::string faults = "{at_s=10, kind='kill', target='server:0'}";
+    for (int node = 0; node < nodes; ++node) faults += "," + fault("kill", node, 2);
+    const Scenario scenario = parse_scenario(
+        kEvening, {"cluster.servers=1", fmt::format("cluster.access_nodes={}", nodes),
+                   "duration_s=35", "audience.0.viewers=20", "fault=[" + faults + "]"});
+    const Scratch scratch;
+    std::vector<Progress> after{{}};  // so many seconds
+    const Report report = simulate(scenario, scratch.path(),
+                                   [&](Seconds, const Progress& now) { after.push_back(now); });
+    EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+    EXPECT_EQ(after.back().gap_frames, after[22].gap_frames) << "5 s after the nodes are back";
+    EXPECT_EQ(after.back().watching, 20);
+  }
+}
+
 TEST(Flash, WhoeverWasLetInWithNoServerUpIsNotRefusedAfterARebootAndTheLossOfItsNode) {
   Scratch scratch;
   constexpr std::string_view kFullElsewhere = R"(

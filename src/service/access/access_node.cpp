@@ -284,12 +284,11 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     sessions_.regrouped(now_, ViewerId{box.id()});
   }
 
-  // A node that reaches no server is unfit, but may be all that a box with no picture has left.
+  // A node that reaches no server is unfit, but may be all that a box has left.
   bool accepts(Time now, const wire::Want& want) const {
     if (draining()) return false;
     if (beacon_.serving()) return true;
-    const bool last_resort =
-        !want.has_current() && !want.on_trial() && (want.sent_round() || gauges_.is_alone());
+    const bool last_resort = !want.on_trial() && (want.sent_round() || gauges_.is_alone());
     return last_resort && links_.count_up() == 0 && beacon_.is_warm(now) && flash_ &&
            flash_->stock().serves({TitleId{want.title()}, Track::kPlay});
   }
