@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `Field.ManyBoxesBehindOneNarrowLineAreNotTakenForTheirNodesLink`.
+**Test.** `NarrowLine.OfManyBoxesIsNotTakenForTheirNodesLink`.

@@ -327,27 +327,6 @@ TEST_F(Field, StallsAndGapsAreCountedOnceWhicheverNodeHearsOfThem) {
   EXPECT_EQ(total.gap_frames, home.lost_frames);
 }
 
-TEST_F(Field, ManyBoxesBehindOneNarrowLineAreNotTakenForTheirNodesLink) {
-  const Home& neighbor = watch(options());
-  std::vector<Home*> crowd;
-  for (std::uint16_t port = 1; port <= 20; ++port) {
-    Home& home = *crowd.emplace_back(&homes.emplace_back(*this, options()));
-    home.address = {0x0A050001, port};
-    home.box.open(now, "film", 2000 * port);
-  }
-  run(10s);
-  for (Home* home : crowd) {
-    home->line_queue = 20ms;
-    home->line_loss = [loss = loses(0.2)](Address from, ByteView datagram) {
-      return is_film(datagram) && loss(from, datagram);
-    };
-  }
-  for (int second = 0; second < 10; ++second, run(1s)) {
-    ASSERT_EQ(nodes[0].status().capacity, nodes[0].status().budget);
-  }
-  EXPECT_TRUE(neighbor.unharmed());
-}
-
 // Keeps some datagrams from a node.
 class Deafness final : wire::Endpoint {
  public:

@@ -1,5 +1,6 @@
 #include "service/access/echo_panel.h"
 
+#include <set>
 #include <span>
 
 #include "protocol/transport/link/link.h"
@@ -25,15 +26,21 @@ void EchoPanel::recruit() {
     const Session* session = sessions_.draw(random_);
     if (session == nullptr) return;
     if (std::ranges::count(members_, session->viewer, &Member::viewer) == 0) {
-      members_.push_back({session->viewer, session->caller.address.ip});
+      members_.push_back(Member::of(*session));
     }
   }
   const auto sharer =
       std::ranges::find_if(members_, [this](const Member& each) { return seats_of(each.ip) > 1; });
   const Session* other = sharer != members_.end() ? sessions_.draw(random_) : nullptr;
   if (other != nullptr && members_.size() == kMembers && seats_of(other->caller.address.ip) == 0) {
-    *sharer = {other->viewer, other->caller.address.ip};
+    *sharer = Member::of(*other);
   }
+}
+
+std::size_t EchoPanel::witnesses() const {
+  std::set<SubscriberId> households;
+  for (const Member& member : members_) households.insert(member.household);
+  return households.size() < kQuorum ? households.size() : members_.size();
 }
 
 std::size_t EchoPanel::seats_of(std::uint32_t ip) const {

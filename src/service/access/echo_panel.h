@@ -13,7 +13,7 @@ namespace kvod::access {
 class EchoPanel {
  public:
   static constexpr std::size_t kMembers = 16;
-  // Fewer cannot tell the node's link from their own lines.
+  // Fewer households cannot tell the node's link from their own lines.
   static constexpr std::size_t kQuorum = 4;
 
   EchoPanel(const Sessions& sessions, const transport::Sender& sender, Boxes& boxes,
@@ -28,12 +28,18 @@ class EchoPanel {
   void advance(Time now);
   Time deadline() const;
 
-  std::size_t witnesses() const { return members_.size(); }
+  // Under the quorum if they are of too few households.
+  std::size_t witnesses() const;
 
  private:
   struct Member {
+    static Member of(const Session& session) {
+      return {session.viewer, session.caller.address.ip, session.caller.claim.subscriber};
+    }
+
     ViewerId viewer{};
     std::uint32_t ip = 0;
+    SubscriberId household{};
     transport::UsualDelay delay;
     int owed = 0;                  // answers
     transport::UsualDelay hushed;  // by the answers after the latest hush

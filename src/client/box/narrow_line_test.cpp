@@ -1,0 +1,63 @@
+// Lines that are too narrow for their boxes, which a node must not take for its own link.
+#include <gtest/gtest-spi.h>
+
+#include "client/box/test_field.h"
+
+namespace kvod::box::test {
+namespace {
+
+class NarrowLine : public Field {
+ protected:
+  void join_crowd(Options options, Address address) {
+    Home& home = *crowd_.emplace_back(&homes.emplace_back(*this, std::move(options)));
+    home.address = address;
+    home.box.open(now, "film", 2000 * crowd_.size());
+  }
+  // Returns the least that the node's capacity came to.
+  double congest_crowd() {
+    run(10s);
+    for (Home* home : crowd_) {
+      home->line_queue = 20ms;
+      home->line_loss = [loss = loses(0.2)](Address from, ByteView datagram) {
+        return is_film(datagram) && loss(from, datagram);
+      };
+    }
+    double least = nodes[0].status().budget;
+    for (int second = 0; second < 10; ++second, run(1s)) {
+      least = std::min(least, nodes[0].status().capacity);
+    }
+    return least;
+  }
+
+ private:
+  std::vector<Home*> crowd_;
+};
+
+TEST_F(NarrowLine, OfManyBoxesIsNotTakenForTheirNodesLink) {
+  const Home& neighbor = watch(options());
+  for (std::uint16_t port = 1; port <= 20; ++port) join_crowd(options(), {0x0A050001, port});
+  EXPECT_EQ(congest_crowd(), nodes[0].status().budget);
+  EXPECT_TRUE(neighbor.unharmed());
+}
+
+TEST_F(NarrowLine, OfOneHouseholdIsNotThoughItsNodeHasNoOtherViewer) {
+  for (std::uint8_t screen = 0; screen < 5; ++screen) {
+    Options own = options();
+    const auth::Claim claim{SubscriberId{7}, auth::WallTime(24h),
+                            auth::Terms{.screen = screen, .screens = 5}};
+    own.token = auth::Token::issue(keys, claim).to_string();
+    join_crowd(std::move(own), {0x0A050001, static_cast<std::uint16_t>(1 + screen)});
+  }
+  EXPECT_EQ(congest_crowd(), nodes[0].status().budget);
+}
+
+// An open bug: the few whose echoes are prompt are outvoted, as boxes that lie must be.
+TEST_F(NarrowLine, ExpectedToFailOfAStreetThatHasMostOfTheViewersIsNotEither) {
+  for (int neighbors = 0; neighbors < 2; ++neighbors) watch(options());
+  for (std::uint32_t home = 1; home <= 14; ++home) join_crowd(options(), {0x0A050000 + home, 1});
+  const double least = congest_crowd();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(least, nodes[0].status().budget), "least");
+}
+
+}  // namespace
+}  // namespace kvod::box::test
