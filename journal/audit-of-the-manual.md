@@ -35,7 +35,7 @@ Another went through them for 3.0.0, by reading the manual, the source and the b
 | No server room for a lone node's dead drive, or a new empty one | The first is [fixed](bug-peer-without-flash-cannot-take-over.md). The second stands, and the manual says to leave room |
 | A rebooted box, or an HLS viewing that has ended, is a newcomer | An HLS viewing has [a pass](a-pass-for-a-viewing.md) for 12 hours. The 6 hours of a box stand. Open: a reboot before the first save, if all who knew of it have failed |
 | The store needs all three members after a cold start or a second crash | Stands. It is the price of [trusting no disk](store-rejoin.md) |
-| Full size is only planned | Stands. This code has run 6,400 viewers on one machine, and the README says so |
+| Full size is only planned | Stands. This code has run only on one machine, and the README says so |
 
 ### What the checker allows
 
@@ -84,7 +84,7 @@ Another went through them for 3.0.0, by reading the manual, the source and the b
 
 ## What this reading found
 
-Five caveats broke a promise, and were only under "Limits" in the manual or on a bug's page. They are now among the README's known issues:
+Five caveats broke a promise, and were only under "Limits" in the manual or on a bug's page. They were added to the README's known issues:
 the limit on screens with no store or a late session, a gateway's player after the licence, a kept ticket, an understated record, and a reboot that nobody knows of.
 
 The manual also still said that a box which reboots after the licence has ended is refused.
