@@ -14,4 +14,4 @@ A node that restarts during such a cut knows its peer from the cluster file for 
 
 **Cost.** None.
 
-**Test.** `test_an_access_node_that_is_cut_from_the_store_still_takes_its_peers_viewers`. The gateway's part has no test of its own.
+**Test.** `test_an_access_node_that_is_cut_from_the_store_still_takes_its_peers_viewers`. `Rack.ANewBoxAlsoAsksANodeOfTheClusterFileWhoseEntryHasLapsed` has the gateway's part.

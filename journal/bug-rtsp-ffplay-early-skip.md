@@ -18,4 +18,8 @@ But `-ss` is added to the first timestamp and a skip to a running clock. So in t
 The same reading showed that FFmpeg's targets are timestamps, 0.2 s more than the film's time. With a key frame in between, `-ss 10` began two frames late. That is now taken off.
 
 **Still open.** A fraction in `-ss` after such a probe. Its requests are those of a skip, byte for byte, and come at the same moment. No clock serves both: with the film's own, `-ss` counts from the resumed place, and a leap after the first frame would end `ffmpeg -t` at once.
+
+We tried taking any target in the first 12 s for `-ss`, unless one of ffplay's keys, of 10 and 60 s, could lead there. `-ss 25.48` and `-ss 40.2` then began right, and `-ss 10.48` still did not.
+But libavformat's skips of 5 and 30 s went to the film's start, and replaced a saved 1507 with 217 and 841 (run). A lost place is worse than a late start, so that was undone.
+
 `test_ffmpeg_starts_where_it_is_told_after_a_long_probe` in tests/test_rtsp.py has both cases.

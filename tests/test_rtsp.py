@@ -100,11 +100,11 @@ def test_gstreamer_seeks_and_pauses(cluster, url, neighbor, transport):
 
 
 class Mpv:
-    def __init__(self, url, folder):
+    def __init__(self, url, folder, *flags):
         self.shot = folder / "shot.png"
         self.socket, theirs = socket.socketpair()
         self.process = subprocess.Popen(
-            ["mpv", "--no-config", "--no-terminal", "--vo=null", "--ao=null", "--cache=no",
+            ["mpv", "--no-config", "--no-terminal", "--vo=null", "--ao=null", "--cache=no", *flags,
              f"--input-ipc-client=fd://{theirs.fileno()}", url], pass_fds=[theirs.fileno()])
         theirs.close()
         self.answers = map(json.loads, self.socket.makefile())
@@ -131,6 +131,28 @@ def test_mpv_seeks_and_pauses(cluster, url, neighbor, tmp_path):
         assert mpv.frame() == paused_at
         assert mpv.command("set_property", "pause", False)
         assert wait_until(lambda: max(0, mpv.frame() - paused_at)) < 4 * FPS
+    finally:
+        mpv.process.terminate()
+        mpv.process.wait()
+
+
+class Skipped(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=Skipped, strict=False, reason="it sends no PAUSE, and stops reading")
+def test_mpv_by_udp_goes_on_from_where_it_paused(url, tmp_path):
+    mpv = Mpv(url, tmp_path, "--rtsp-transport=udp")
+    try:
+        wait_until(lambda: mpv.frame() > FPS)
+        assert mpv.command("set_property", "pause", True)
+        paused_at = mpv.frame()
+        time.sleep(10)
+        began = time.monotonic()
+        assert mpv.command("set_property", "pause", False)
+        wait_until(lambda: mpv.frame() > paused_at + 8 * FPS)
+        if time.monotonic() < began + 7:
+            raise Skipped
     finally:
         mpv.process.terminate()
         mpv.process.wait()

@@ -346,14 +346,14 @@ def test_a_player_that_outlasts_a_frozen_gateway_does_not_undo_a_later_place(clu
     assert stored_place(cluster, 70) == place
 
 
-class NoSuchTitle(Exception):
-    pass
+def await_pass_on_disk(cluster, name):
+    [title] = [title for title in cluster.json("titles")["titles"] if title["name"] == name]
+    file = cluster.folder / "gateway-0" / "passes"
+    wait_until(lambda: file.exists() and title["id"].lstrip("0").encode() in file.read_bytes())
 
 
-@pytest.mark.parametrize("subscriber, change", [
-    (72, ["retire"]), pytest.param(73, ["rename", "another"], marks=pytest.mark.xfail(
-        raises=NoSuchTitle, strict=True, reason="an RTSP player brings back only its URL"))],
-    ids=["retired", "renamed"])
+@pytest.mark.parametrize("subscriber, change", [(72, ["retire"]), (73, ["rename", "another"])],
+                         ids=["retired", "renamed"])
 def test_an_rtsp_player_that_connects_again_goes_on(cluster, tmp_path, subscriber, change):
     name = f"film{subscriber}"
     cluster.kvod("ingest", make_small_film(tmp_path / f"{name}.mp4", 60))
@@ -362,15 +362,40 @@ def test_an_rtsp_player_that_connects_again_goes_on(cluster, tmp_path, subscribe
     with CableBox(url) as box:
         assert box.ask("PLAY") == 200
         wait_until(lambda: stored_place(cluster, subscriber) is not None)
+        await_pass_on_disk(cluster, name)
         cluster.kvod("titles", change[0], name, *change[1:])
         restart_gateway(cluster, signal.SIGKILL)
     bearer = {"Authorization": f"Bearer {token(cluster, subscriber)}"}
     wait_until(lambda: '"total":0' in cluster.http("gateway:0", f"/api/titles?q={name}",
                                                    headers=bearer)[1])
-    if CableBox(url).ask("DESCRIBE") == 404:
-        raise NoSuchTitle
-    with CableBox(url) as box, CableBox(rtsp_url(cluster, 74, title=name)) as newcomer:
-        assert (box.ask("PLAY"), newcomer.ask("PLAY")) == (200, 404)
+    if change == ["retire"]:  # that needs no pass, so a new token will do
+        url = f"{url.split('?')[0]}?token={token(cluster, subscriber, '--hours', 5)}"
+    assert CableBox(url).ask("DESCRIBE") == 200
+    with CableBox(url) as box:
+        assert box.ask("PLAY") == 200
+    newcomer = CableBox(rtsp_url(cluster, 74, title=name))
+    status = newcomer.ask("SETUP", Transport="RTP/AVP/TCP")
+    assert (newcomer.ask("PLAY") if status == 200 else status) == 404
+
+
+def test_an_rtsp_viewing_outlasts_a_restart_a_new_master_and_its_token_but_not_its_player(
+        cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "edition.mp4", 60))
+    wait_until(lambda: CableBox(rtsp_url(cluster, 75, title="edition")).ask("DESCRIBE") == 200)
+    secret = token(cluster, 75, "--hours", 0.003)
+    url = f"{rtsp_url(cluster, 75, title='edition').split('?')[0]}?token={secret}"
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=1-") == 200 and box.ask("PAUSE") == 200
+        cluster.kvod("ingest", make_small_film(tmp_path / "shorter.mp4", 20), "--name", "edition",
+                     "--replace")
+        restart_gateway(cluster)
+    wait_until(lambda: cluster.http("gateway:0", "/api/titles",
+                                    headers={"Authorization": f"Bearer {secret}"})[0] == 401)
+    assert wait_until(lambda: {CableBox(url).ask("DESCRIBE")} - {503}) == {200}
+    with CableBox(url) as box:
+        assert box.ask("PLAY") == 200 and box.headers["Range"].endswith("-60.000")
+        assert box.ask("TEARDOWN") == 200
+    assert CableBox(url).ask("DESCRIBE") == 403
 
 
 class StillAScreen(Exception):

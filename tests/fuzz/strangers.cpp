@@ -10,6 +10,7 @@
 #include "client/gateway/listener.h"
 #include "client/gateway/rack.h"
 #include "client/gateway/rtsp/connection.h"
+#include "client/gateway/rtsp/pass_book.h"
 #include "client/gateway/web/site.h"
 #include "mutate.h"
 #include "targets.h"
@@ -53,6 +54,7 @@ std::string converse(gateway::Protocol serve, const std::string& input) {
   gateway::Rack rack(cluster, 0, incidents);
   gateway::hls::Cache cache(0);
   gateway::hls::Sessions sessions(cache);
+  static gateway::rtsp::PassBook passes("");  // nobody is admitted, so it writes nothing
   asio::io_context context;
   gateway::Attachments attachments(keys, context.get_executor());
   const gateway::Services services{cluster,
@@ -62,6 +64,7 @@ std::string converse(gateway::Protocol serve, const std::string& input) {
                                    attachments,
                                    rack,
                                    sessions,
+                                   passes,
                                    lobby,
                                    incidents,
                                    context.get_executor(),

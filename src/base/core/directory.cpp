@@ -57,7 +57,8 @@ std::vector<const Title*> Directory::all_named(std::string_view name) const {
   for (auto [next, last] = by_canonical_name_.equal_range(canonical(name)); next != last; ++next) {
     named.push_back(find(next->second));
   }
-  std::ranges::stable_partition(named, std::logical_not(), &Title::retired);
+  const auto retired = std::ranges::stable_partition(named, std::logical_not(), &Title::retired);
+  std::ranges::stable_sort(retired, std::greater(), &Title::version);
   return named;
 }
 

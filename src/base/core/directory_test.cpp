@@ -31,6 +31,15 @@ class Placement : public ::testing::Test {
   std::vector<ServerId> ranked;
 };
 
+// A box that has rebooted in a retired title asks for it by name, and gets the first of these.
+TEST(Directory, NamesTheTitleThatWasRetiredLastBeforeOlderOnes) {
+  Directory directory;
+  for (const std::uint64_t version : {2, 3, 1}) {
+    directory.put({.id = TitleId{version}, .name = "film", .retired = true, .version = version});
+  }
+  EXPECT_EQ(directory.all_named("film").front()->id, TitleId{3});
+}
+
 TEST_F(Placement, AServerServesATitleOnlyOnceItHasIt) {
   for (const int rank : {5, 7, 11}) report(rank);
   report(0, {});

@@ -17,6 +17,7 @@
 #include "client/gateway/pressure.h"
 #include "client/gateway/rack.h"
 #include "client/gateway/rtsp/connection.h"
+#include "client/gateway/rtsp/pass_book.h"
 #include "client/gateway/store_watch.h"
 #include "client/gateway/web/site.h"
 #include "client/gateway/workers.h"
@@ -87,6 +88,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   Library library;
   hls::Cache cache(kSpareCacheBytes);
   hls::Sessions sessions(cache);
+  rtsp::PassBook passes(node.folder / "passes");
   const auto tls = load_certificate(node);
   // Connections post to the rack as they die, and the rack's tasks hold their strands. So the
   // workers are ended while the rack lives, and destroyed only after it.
@@ -107,6 +109,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
       attachments,
       rack,
       sessions,
+      passes,
       lobby,
       incidents,
       connections.get_executor(),
@@ -149,6 +152,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   spdlog::info("RTSP at {}, web site at {}", node.address.to_string(),
                node.second_address().to_string());
   loop.run();
+  passes.close();
   rack.shut_down();
 }
 

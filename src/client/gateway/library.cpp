@@ -87,10 +87,12 @@ std::optional<Title> Library::find(TitleId id) const {
 std::optional<Title> Library::find_retired(std::string_view name) const {
   const std::string wanted = canonical(name);
   const std::scoped_lock lock(mutex_);
+  const Title* last = nullptr;
   for (const auto& [id, title] : titles_) {
-    if (title.retired && canonical(title.name) == wanted) return title;
+    const bool is_later = title.retired && (last == nullptr || title.version > last->version);
+    if (is_later && canonical(title.name) == wanted) last = &title;
   }
-  return std::nullopt;
+  return last != nullptr ? std::optional(*last) : std::nullopt;
 }
 
 Title Library::complete(Title title) const {

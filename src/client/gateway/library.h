@@ -32,8 +32,8 @@ class Library {
 
   bool is_loaded() const { return snapshot() != nullptr; }
   std::optional<Title> find(std::string_view name) const;
-  std::optional<Title> find(TitleId id) const;  // even a retired one
-  std::optional<Title> find_retired(std::string_view name) const;
+  std::optional<Title> find(TitleId id) const;                     // even a retired one
+  std::optional<Title> find_retired(std::string_view name) const;  // the last that was
   // Adds what a box is not told of its title.
   Title complete(Title title) const;
   // The titles whose name and series hold every word, whatever its case and accents.

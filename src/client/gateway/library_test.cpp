@@ -40,6 +40,19 @@ TEST_F(LibraryTest, FindsANameInEitherForm) {
   EXPECT_FALSE(library.find("Amelie"));
 }
 
+TEST(Library, OfRetiredTitlesWithOneNameFindsTheLastToBeRetired) {
+  for (std::uint64_t last = 1; last <= 3; ++last) {
+    Directory directory;
+    for (std::uint64_t id = 1; id <= 3; ++id) {
+      directory.put(
+          {.id = TitleId{id}, .name = "film", .retired = true, .version = id == last ? 9 : id});
+    }
+    Library library;
+    library.replace(directory);
+    EXPECT_EQ(library.find_retired("film").value().id, TitleId{last});
+  }
+}
+
 TEST(Library, RefusesNobodyOnTheWordOfAnOldCopy) {
   const auth::Claim claim{SubscriberId{7}};
   store::StopList list;

@@ -53,9 +53,13 @@ std::string Pass::to_string() const {
   return fmt::format("{:x}-{:x}-{}", raw(title), serial, absl::BytesToHexString(proof));
 }
 
-bool Pass::holds(const auth::Keys& keys, ScreenId screen, auth::WallTime now) const {
+bool Pass::is_current(auth::WallTime now) const {
   const std::chrono::sys_seconds began{std::chrono::seconds(serial >> kRandomBits)};
-  return std::chrono::abs(now - began) < kPassLasts &&
+  return std::chrono::abs(now - began) < kPassLasts;
+}
+
+bool Pass::holds(const auth::Keys& keys, ScreenId screen, auth::WallTime now) const {
+  return is_current(now) &&
          auth::any_mac_holds(keys.derive("pass"),
                              auth::layout_bytes(signed_part(screen, title, serial)),
                              auth::bytes_of(proof));

@@ -17,7 +17,8 @@ struct Pass {
   static std::optional<Pass> parse(std::string_view text);
   std::string to_string() const;  // hexadecimal digits and hyphens
 
-  // Not if it is false, another screen's, or half a day old.
+  bool is_current(auth::WallTime now) const;  // for half a day
+  // Not if it is false, another screen's, or no longer current.
   bool holds(const auth::Keys& keys, ScreenId screen, auth::WallTime now) const;
   // For one new session. Unless the pass holds, it is a newcomer's.
   box::Reopening redeem(const auth::Keys& keys, ScreenId screen, auth::WallTime now) const;

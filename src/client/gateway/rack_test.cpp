@@ -79,5 +79,26 @@ TEST(Rack, ANewBoxAsksTheAccessNodesOfTheDirectory) {
   EXPECT_TRUE(asked);
 }
 
+TEST(Rack, ANewBoxAlsoAsksANodeOfTheClusterFileWhoseEntryHasLapsed) {
+  boost::asio::io_context strand;
+  const boost::asio::ip::udp::endpoint any_port(boost::asio::ip::address_v4::loopback(), 0);
+  const boost::asio::ip::udp::socket listed(strand, any_port);
+  boost::asio::ip::udp::socket lapsed(strand, any_port);
+  cluster::Cluster cluster;
+  cluster.nodes.push_back({.name = {cluster::Role::kAccess, 0},
+                           .address = {0x7F000001, lapsed.local_endpoint().port()}});
+  Incidents incidents;
+  Rack rack(cluster, 1, incidents);
+  Directory directory;
+  directory.access_nodes[AccessId{1}] = {{0x7F000001, listed.local_endpoint().port()}};
+  rack.note_access_nodes(directory);
+  bool asked = false;
+  lapsed.async_wait(lapsed.wait_read, [&](auto /*failure*/) { asked = true; });
+  Tuner tuner(rack, {}, std::make_shared<Player>(), strand.get_executor());
+  tuner.open("film", 0);
+  strand.run_for(std::chrono::seconds(10));
+  EXPECT_TRUE(asked);
+}
+
 }  // namespace
 }  // namespace kvod::gateway

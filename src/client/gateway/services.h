@@ -23,6 +23,9 @@ class Rack;
 namespace hls {
 class Sessions;
 }
+namespace rtsp {
+class PassBook;
+}
 
 // What every connection shares.
 struct Services {
@@ -33,6 +36,7 @@ struct Services {
   Attachments& attachments;
   Rack& rack;
   hls::Sessions& hls;
+  rtsp::PassBook& passes;
   Lobby& lobby;
   Incidents& incidents;
   boost::asio::any_io_executor threads;

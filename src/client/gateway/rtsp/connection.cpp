@@ -8,6 +8,7 @@
 #include <boost/asio/write.hpp>
 
 #include "base/os/entropy.h"
+#include "client/gateway/rtsp/pass_book.h"
 #include "client/gateway/rtsp/reader.h"
 #include "client/gateway/rtsp/session.h"
 #include "client/gateway/url.h"
@@ -132,10 +133,16 @@ class Connection final : public Outbox, public Session::Player {
     };
     const auto url = Url::parse(request.target);
     if (!url) return refuse(kBadRequest, "malformed URL");
-    const auto token = services_.check_token(url->parameter("token"));
+    const bool is_loaded = services_.library.is_loaded();
+    std::string key = PassBook::key_of(*url);
+    auto pass = services_.passes.find_cut_off(key);
+    auto title = pass ? services_.library.find(pass->title) : std::nullopt;
+    // No pass opens a title that has been purged, or whose licence has ended.
+    if (is_loaded && !(title && title->window.contains(auth::wall_now()))) pass.reset();
+    const auto token = services_.check_token(url->parameter("token"), pass);
     if (!token) return refuse(kForbidden, services_.fault_of_token(url->parameter("token")));
-    if (!services_.library.is_loaded()) return refuse(kUnavailable, Library::kNotLoaded);
-    auto title = services_.library.find(url->path.substr(1));
+    if (!is_loaded) return refuse(kUnavailable, Library::kNotLoaded);
+    if (!pass) title = services_.library.find(url->path.substr(1));
     // A node lets a viewer who was cut off finish it, and refuses any other at the PLAY.
     if (!title) title = services_.library.find_retired(url->path.substr(1));
     if (!title) return refuse(kNotFound, "no such title");
@@ -149,7 +156,8 @@ class Connection final : public Outbox, public Session::Player {
       return refuse(kBadRequest, "start takes a time, such as 90 or 1:30");
     }
     const bool is_ffmpeg = request.header("user-agent").value_or("").starts_with("Lavf");
-    return Session::Order{*token, std::move(*title), track, request.target, start, is_ffmpeg};
+    return Session::Order{*token, std::move(*title), track,          request.target,
+                          start,  is_ffmpeg,         std::move(key), std::move(pass)};
   }
 
   void describe(const Request& request) {

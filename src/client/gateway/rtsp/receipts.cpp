@@ -1,5 +1,7 @@
 #include "client/gateway/rtsp/receipts.h"
 
+#include <utility>
+
 namespace kvod::gateway::rtsp {
 namespace {
 
@@ -7,6 +9,8 @@ namespace {
 constexpr Duration kKernelTick = std::chrono::milliseconds(10);
 // Over half a minute of frames, which is several times the interval between reports.
 constexpr std::size_t kMostUnreported = 2048;
+// Reports come at random intervals, of which one may be three times the last (RFC 3550, 6.3.1).
+constexpr std::uint64_t kMostReportsMissed = 4;
 
 }  // namespace
 
@@ -35,6 +39,7 @@ void Receipts::host_acknowledged(Time at, std::uint64_t control_bytes) {
 
 void Receipts::player_reported(std::uint64_t packets) {
   player_reports_ = true;
+  if (packets > reported_) between_reports_ = packets - std::exchange(reported_, packets);
   for (auto* entries : {&at_the_host_, &on_the_way_}) {
     for (; !entries->empty() && entries->front().so_far.packets <= packets; entries->pop_front()) {
       reach(entries->front());
@@ -43,8 +48,11 @@ void Receipts::player_reported(std::uint64_t packets) {
 }
 
 void Receipts::player_spoke() {
-  if (nothing_got_through()) return;
-  if (!at_the_host_.empty()) reach(at_the_host_.back());
+  if (nothing_got_through() || at_the_host_.empty()) return;
+  // mpv pauses by ceasing to read, and its host then drops the datagrams.
+  const std::uint64_t overdue = reported_ + kMostReportsMissed * between_reports_;
+  if (player_reports_ && at_the_host_.back().so_far.packets > overdue) return;
+  reach(at_the_host_.back());
   at_the_host_.clear();
 }
 

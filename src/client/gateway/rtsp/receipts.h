@@ -10,7 +10,8 @@ namespace kvod::gateway::rtsp {
 
 // What is known of how much film has reached a player. RTSP does not say, so it is pieced together.
 // The player's host acknowledges on the control connection, which shows that it is still there.
-// A player that sends RTCP reports, or a request, shows that it is running too.
+// A player that sends RTCP reports, or a request, shows that it is running too. Once its reports
+// have stopped, a request does not show that it has been reading.
 class Receipts {
  public:
   // All that had been sent to the player by some moment.
@@ -49,6 +50,8 @@ class Receipts {
   std::deque<Entry> at_the_host_;  // and not yet reported by the player
   bool expects_reports_ = false;
   bool player_reports_ = false;
+  std::uint64_t reported_ = 0;  // in packets, like the next
+  std::uint64_t between_reports_ = 0;
   std::optional<FrameIndex> reached_;
   Time reached_at_;
 };

@@ -42,6 +42,19 @@ TEST(Receipts, AFrozenPlayersHostDoesNotSpeakForIt) {
   EXPECT_EQ(receipts.reached(), 9);
 }
 
+TEST(Receipts, ARequestVouchesForNothingOnceThePlayersReportsHaveStopped) {
+  Receipts receipts = after_ten_frames(0);
+  for (const int packets : {20, 30, 30}) receipts.player_reported(packets);
+  receipts.host_acknowledged(Time(5s), 0);
+  receipts.player_spoke();
+  EXPECT_EQ(receipts.reached(), 5);
+  receipts.host_acknowledged(Time(10s), 0);
+  receipts.player_spoke();
+  EXPECT_EQ(receipts.reached(), 5);
+  receipts.player_reported(80);
+  EXPECT_EQ(receipts.reached(), 8);
+}
+
 TEST(Receipts, APlayerThatSpeaksRtcpHasHadNoDatagramUntilItReportsOne) {
   Receipts receipts = after_ten_frames(0);
   receipts.expect_reports();

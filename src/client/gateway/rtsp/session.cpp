@@ -8,6 +8,7 @@
 #include <boost/asio/post.hpp>
 #include <random>
 
+#include "client/gateway/rtsp/pass_book.h"
 #include "film/media/ts/muxer.h"
 
 namespace kvod::gateway::rtsp {
@@ -53,6 +54,7 @@ Session::Session(Order order, Carrier carrier, Player& player,
       rtp_(std::random_device()()) {}
 
 Session::~Session() {
+  set_open(false);
   if (!tuner_ || !receipts_.nothing_got_through()) return;
   tuner_->run([](Time, settop::SetTop& set_top) { set_top.delivered(0); });
 }
@@ -140,11 +142,12 @@ void Session::request() {
   const std::optional<FrameIndex> frame = wanted_->frame;
   const int scale = wanted_->scale;
   Tuner& tuner = *tuner_;
-  if (!open_ && !pass_) {
+  const std::optional<Pass>& pass = pass_ ? pass_ : order_.pass;
+  if (!open_ && !pass) {
     tuner.open(order_.title.name, frame);
   } else if (!open_) {
     tuner.open(
-        pass_->redeem(services_->keys.get(), order_.token.claim.screen_id(), auth::wall_now()),
+        pass->redeem(services_->keys.get(), order_.token.claim.screen_id(), auth::wall_now()),
         frame);
   } else if (frame) {
     tuner.press({Button::kJump, static_cast<double>(*frame)});
@@ -257,8 +260,13 @@ void Session::tune(const Title& title) {
   if (pass_) return;
   order_.title = title;
   if (order_.audio_track >= title.audio_tracks.size()) order_.audio_track = 0;
-  pass_ = Pass::issue(services_->keys.get(), order_.token.claim.screen_id(), title.id,
-                      Pass::fresh_serial(auth::wall_now()));
+  const auth::Keys keys = services_->keys.get();
+  const ScreenId screen = order_.token.claim.screen_id();
+  const auth::WallTime now = auth::wall_now();
+  // A viewing that goes on keeps its date, or each pass would buy a later one.
+  const bool goes_on = order_.pass && order_.pass->holds(keys, screen, now);
+  pass_ =
+      Pass::issue(keys, screen, title.id, goes_on ? order_.pass->serial : Pass::fresh_serial(now));
 }
 
 // Film that followed the answer to a PAUSE would outlive the flush of a player that is seeking.
@@ -283,8 +291,8 @@ void Session::show(const box::FrameRun& run) {
 }
 
 void Session::tell(const settop::Notice& notice) {
-  if (notice.kind == Kind::kAdmitted) open_ = true;
-  if (notice.kind == Kind::kClosed) open_ = false;
+  if (notice.kind == Kind::kAdmitted) set_open(true);
+  if (notice.kind == Kind::kClosed) set_open(false);
   player_.set_watching(open_);
   if (notice.kind == Kind::kAdmitted || notice.kind == Kind::kPlaying ||
       notice.kind == Kind::kScanning) {
@@ -299,6 +307,11 @@ void Session::tell(const settop::Notice& notice) {
   } else if (notice.kind == Kind::kClosed) {
     closed(notice);
   }
+}
+
+void Session::set_open(bool open) {
+  if (std::exchange(open_, open) == open || !pass_) return;
+  open ? services_->passes.begin(order_.key, *pass_) : services_->passes.end(order_.key, *pass_);
 }
 
 void Session::closed(const settop::Notice& notice) {

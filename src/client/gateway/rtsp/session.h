@@ -32,6 +32,8 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
     std::string url;
     std::optional<Seconds> start;  // what the URL says
     bool is_ffmpeg = false;
+    std::string key;           // in the book of passes
+    std::optional<Pass> pass;  // of a viewing that the gateway's last run cut off
   };
 
   Session(Order order, Carrier carrier, Player& player, const boost::asio::any_io_executor& strand);
@@ -76,6 +78,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   void encode_lead_in(const box::FrameRun& run);
   void take_lead_in(std::vector<Bytes> pictures);
   void restart_film(FrameIndex frame);
+  void set_open(bool open);
   void closed(const settop::Notice& notice);
   void say_goodbye();
   void send_or_keep(std::function<void()> send);
