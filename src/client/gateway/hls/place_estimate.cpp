@@ -19,6 +19,8 @@ constexpr Duration kLastMomentsByEstimate = 15s;
 constexpr Seconds kMostDoubt = 45;
 // A player that holds little, whatever it could hold, ends this soon after its last segment.
 constexpr Duration kPromptEnd = 8s;
+// Beyond the length of a segment, between the reports of a player that plays.
+constexpr Duration kSilence = 4s;
 
 }  // namespace
 
@@ -27,15 +29,30 @@ void PlaceEstimate::asked(Time now, Seconds from, std::optional<Seconds> buffere
   reports_ = buffered.has_value();
   if (playing_since_) play_until(now);
   first_asked_ = first_asked_.value_or(from);
+  const Seconds segment_length = from - std::exchange(last_asked_, from);
   if (!buffered) return;
   Seconds said = std::max(0.0, from - *buffered);
   if (said < start_ && said > start_ - kLeadIn && *buffered < kLeadIn) said = start_;
-  if (!has_reported_ || std::abs(said - place_) > kLeastMove) {
-    has_played_ |= std::exchange(has_reported_, true);
-    likely_ = place_ = said;
-    reached_at_ = now;
-  }
-  looks_paused_ = now > reached_at_ + kStillFor;
+  const bool moved = !heard_at_ || std::abs(said - place_) > kLeastMove;
+  hear(now, kSilence + to_duration(std::max(0.0, segment_length)));
+  if (moved) move_to(now, said);
+  looks_paused_ = now > moved_at_ + kStillFor;
+}
+
+// After a silence one report may have waited out a cut of the line, and the next may tell of a
+// pause that began in it. Neither shows that the player plays now.
+void PlaceEstimate::hear(Time now, Duration silence) {
+  if (!heard_at_ || now > *heard_at_ + silence) old_news_until_ = now + silence;
+  heard_at_ = now;
+}
+
+void PlaceEstimate::move_to(Time now, Seconds place) {
+  const bool is_news = now > old_news_until_;
+  const Time at_the_earliest = reached_at_ + to_duration(std::max(0.0, place - place_));
+  reached_at_ = is_news ? now : std::min(now, at_the_earliest);
+  has_played_ |= is_news;
+  moved_at_ = now;
+  likely_ = place_ = place;
 }
 
 void PlaceEstimate::has_passed(Seconds place, Time at) {
@@ -66,8 +83,9 @@ void PlaceEstimate::hung_up(Time now) {
 
 void PlaceEstimate::is_at(Time now, Seconds place, Seconds length) {
   reports_ = true;
-  reached_at_ = now;
-  likely_ = place_ = std::min(place, length);
+  place = std::min(place, length);
+  hear(now, kSilence);
+  if (place != place_) move_to(now, place);
   finishes_at_ = place >= length - to_seconds(kLastMoments) ? now : kNever;
 }
 

@@ -11,7 +11,13 @@ namespace kvod::gateway::hls {
 class PlaceEstimate {
  public:
   PlaceEstimate(Time now, Seconds start)
-      : start_(start), place_(start), reached_at_(now), likely_(start), delivered_(start) {}
+      : start_(start),
+        place_(start),
+        reached_at_(now),
+        moved_at_(now),
+        likely_(start),
+        delivered_(start),
+        last_asked_(start) {}
 
   void asked(Time now, Seconds from, std::optional<Seconds> buffered);
   // A player with no reports has surely got that far, at that time or later.
@@ -32,19 +38,24 @@ class PlaceEstimate {
   bool is_in_last_moments(Time now) const;  // to leave now is to have finished
 
  private:
+  void hear(Time now, Duration silence);
+  void move_to(Time now, Seconds place);
   void play_until(Time now);
 
   Seconds start_;
   Seconds place_;
   Time reached_at_;
+  Time moved_at_;   // when it was told
   Seconds likely_;  // if it has not paused
   Seconds delivered_;
+  Seconds last_asked_;
   Time delivered_at_;
   std::optional<Time> playing_since_;
   Seconds stepped_back_ = 0;  // for a buffer that it may not have
   bool reports_ = false;
   std::optional<Seconds> first_asked_;
-  bool has_reported_ = false;
+  std::optional<Time> heard_at_;  // its last report
+  Time old_news_until_;
   bool has_played_ = false;
   bool looks_paused_ = false;
   Time finishes_at_ = kNever;

@@ -70,7 +70,7 @@ void Viewing::hung_up(Time now) {
 void Viewing::is_at(Time now, Seconds place) {
   estimate_.is_at(now, place, title_.timeline.length());
   chose_place_ = true;
-  came_back_ = false;
+  came_back_ &= !estimate_.has_played();
   advance(now);
 }
 

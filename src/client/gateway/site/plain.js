@@ -18,7 +18,7 @@ export class PlainPlayer {
     this.video.onerror = () => this.explain();
     this.video.onloadedmetadata = () => this.offerSubtitles(title);
     window.onpagehide = () => this.leave();
-    this.reporter = setInterval(() => this.tell('place'), REPORT_EVERY_MS);
+    this.reporter = setInterval(() => this.report(), REPORT_EVERY_MS);
     this.open(frame === null ? '' : '&start=0');
   }
 
@@ -57,10 +57,18 @@ export class PlainPlayer {
     if (!this.closed) showProblem(`${cause}. Reload to go on.`);
   }
 
+  // One at a time, or those that waited out a cut of the line would look like play.
+  async report() {
+    if (this.reporting) return;
+    this.reporting = true;
+    await this.tell('place');
+    this.reporting = false;
+  }
+
   // HLS has no way to say where the picture is.
   tell(news) {
     const place = this.video.played.length ? `?at=${this.video.currentTime.toFixed(3)}` : '';
-    if (this.folder) fetch(`${this.folder}${news}${place}`, { keepalive: true }).catch(() => {});
+    return this.folder && fetch(`${this.folder}${news}${place}`, { keepalive: true }).catch(() => {});
   }
 
   // A browser keeps its idle connections, which the gateway would take for a pause.
