@@ -72,12 +72,13 @@ def test_the_pause_for_a_slow_reader_cancels_no_skip(cluster, tmp_path):
     assert last.start - first.stop >= 79 * FPS
 
 
-def test_with_no_display_it_fails_and_moves_no_place(cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("player", ["ffplay", "mpv"])
+def test_with_no_display_it_fails_and_moves_no_place(cluster, tmp_path, monkeypatch, player):
     viewer = Watcher(cluster, 3, tmp_path / "seen.ts", "--start", 1000)
     viewer.await_notice("saved")
     viewer.quit()
     before = place_of(cluster, 3)["frame"]
-    (tmp_path / "ffplay").symlink_to(shutil.which("ffplay"))
+    (tmp_path / player).symlink_to(shutil.which(player))
     monkeypatch.setattr(cluster, "environment",
                         {"KVOD_CLUSTER": str(cluster.file), "PATH": str(tmp_path)})
     done = cluster.kvod("watch", TITLE, "--subscriber", 3, "--start", 2900, expect=1,

@@ -16,10 +16,11 @@
 namespace kvod::watch {
 namespace {
 
-// The box holds the lead, so a player's own buffer would only delay the remote control.
+// The box holds the lead, so a player's own buffer would only delay the remote control. mpv
+// opens its window first, so that with no display it reads nothing, and no frame counts as seen.
 const std::vector<std::vector<std::string>> kPlayers{
-    {"mpv", "--no-terminal", "--title=kvod", "--cache=no", "--demuxer-lavf-format=mpegts",
-     "--demuxer-lavf-analyzeduration=0.2", "-"},
+    {"mpv", "--no-terminal", "--title=kvod", "--force-window=immediate", "--cache=no",
+     "--demuxer-lavf-format=mpegts", "--demuxer-lavf-analyzeduration=0.2", "-"},
     {"ffplay", "-loglevel", "fatal", "-window_title", "kvod", "-autoexit", "-analyzeduration",
      "200000", "-f", "mpegts", "-"},
 };
