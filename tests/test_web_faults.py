@@ -11,7 +11,7 @@ import pytest
 from browsers import Page, asleep, chromium
 from film_checks import make_small_film
 from harness import wait_until
-from players import Cable, records_of, restart_gateway, save_place, stored_place
+from players import Cable, frozen, records_of, restart_gateway, save_place, stored_place
 from viewing import FPS, FRAMES, TITLE, Watcher, ingest_counter_film, token
 
 # Runs a line of script in the very task in which the page hears of an event.
@@ -26,6 +26,7 @@ KEEP_SOCKET = """
   const send = WebSocket.prototype.send;
   WebSocket.prototype.send = function (text) { window.socket = this; send.call(this, text); };
 """
+LONG_GONE = "const now = Date.now; Date.now = () => now() + 60000"
 
 
 @pytest.fixture(scope="module")
@@ -143,6 +144,27 @@ def test_a_tab_that_was_cut_off_gives_way_to_another_film_or_to_its_own_end(
     page.says(f"Paused: {news}")
 
 
+def test_a_tab_gives_way_to_a_film_that_its_own_token_does_not_open(cluster, page, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "Adult.mp4", 60))
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    secret = token(cluster, 25, "--allow", TITLE)
+    page.open_film(secret, ".start")
+    wait_until(lambda: page.frame() > FPS)
+    cable.cut()
+    page.says("Reconnecting")
+    cluster.spawn("watch", "Adult", "--subscriber", 25, "--start", 100, "--output", os.devnull,
+                  stdin=subprocess.PIPE)
+    wait_until(lambda: any(place["title"] == "Adult" and place["frame"] for place in
+                           cluster.json("subscriber", "show", 25)["positions"]))
+    assert "Adult" not in cluster.http("gateway:0", "/api/unfinished?others=1",
+                                       headers={"Authorization": f"Bearer {secret}"})[1]
+    time.sleep(10)
+    cable.cut()
+    cable.flowing.set()
+    page.says("Paused: another screen has been playing")
+
+
 def test_films_that_another_screen_played_earlier_do_not_pause_a_tab(cluster, page, tmp_path):
     cable = Cable(cluster)
     page = Page(page.driver, cable.site, page.folder)
@@ -258,6 +280,71 @@ def test_a_tab_that_can_no_longer_see_other_screens_waits_for_its_viewer(cluster
     page.press("#toggle", "playing")
 
 
+def test_a_tab_that_cannot_read_the_store_waits_for_it_or_for_its_viewer(cluster, page):
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    page.open_film(token(cluster, 21), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    cable.cut()
+    page.says("Reconnecting")
+    lost_at = page.frame()
+    page.driver.execute_script(LONG_GONE)
+    with frozen(cluster, "store"):
+        cable.cut()
+        cable.flowing.set()
+        wait_until(lambda: page.frame() > lost_at + FPS or "press Play" in page.text("#state")[0])
+        assert len(page.all("#notices .admitted")) == 1
+        page.shoot("store-down")
+        page.press("#toggle", "playing")
+    assert wait_until(lambda: max(0, page.frame() - lost_at)) < 30 * FPS
+    cluster.wait_until_healthy()
+
+
+def test_a_skip_while_a_tab_reconnects_is_later_than_what_another_screen_did(cluster, page):
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    page.open_film(token(cluster, 22), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    cable.cut()
+    page.says("Reconnecting")
+    lost_at = page.frame()
+    watch_elsewhere(cluster, 22)[0].quit()
+    # The skip's own connection fails. The clock then stands, however slow the machine.
+    page.driver.execute_script("""
+      const later = Date.now() + 60000;
+      Date.now = () => later;
+      const Real = WebSocket;
+      WebSocket = function () { WebSocket = Real; return new Real(`ws://${location.host}/none`); };
+      document.getElementById('later').click();""")
+    cable.flowing.set()
+    wait_until(lambda: page.frame() > lost_at + FPS or "Paused" in page.text("#state")[0])
+    assert lost_at + 10 * FPS <= page.frame() < 2000
+
+
+def test_a_reload_goes_on_with_a_renamed_film_and_by_name_once_that_is_purged(
+        cluster, page, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "Almanac.mp4", 120))
+    page.visit(f"/#token={token(cluster, 23)}")
+    wait_until(lambda: page.driver.refresh() or "Almanac" in wait_until(
+        lambda: page.text("#films h2")))
+    page.press(f"#films li:nth-child({page.text('#films h2').index('Almanac') + 1}) .start",
+               "playing")
+    cluster.kvod("titles", "rename", "Almanac", "Annals")
+    bearer = {"Authorization": f"Bearer {token(cluster, 23)}"}
+    wait_until(lambda: "Annals" in cluster.http("gateway:0", "/api/titles", headers=bearer)[1])
+    page.driver.refresh()
+    page.one("#player[data-state=playing], #player[data-state=closed]")
+    assert page.all("#notices .admitted")
+
+    cluster.kvod("ingest", make_small_film(tmp_path / "next.mp4", 30), "--name", "Almanac")
+    cluster.kvod("titles", "retire", "Annals")
+    cluster.kvod("titles", "purge", "Annals", "--force")
+    page.one("#player[data-state=closed]")
+    page.driver.refresh()
+    wait_until(lambda: page.text("#clock")[0].endswith("/ 0:00:30"))
+    page.one("#player[data-state=playing]")
+
+
 def test_a_renamed_film_goes_on_after_a_reconnection(cluster, page):
     page.open_film(token(cluster, 8), ".start")
     wait_until(lambda: page.frame() > FPS)
@@ -267,6 +354,28 @@ def test_a_renamed_film_goes_on_after_a_reconnection(cluster, page):
         wait_until(lambda: len(page.all("#notices .admitted")) == 2, 30)
         lost_at = page.frame()
         wait_until(lambda: page.frame() > lost_at + FPS)
+    finally:
+        cluster.kvod("titles", "rename", "Renamed", TITLE)
+
+
+def test_a_tab_gives_way_in_a_film_that_was_renamed_while_it_was_cut_off(cluster, page):
+    cable = Cable(cluster)
+    page = Page(page.driver, cable.site, page.folder)
+    page.open_film(token(cluster, 24, "--screens", 2), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    cable.cut()
+    page.says("Reconnecting")
+    other = token(cluster, 24, "--screens", 2, "--screen", 1)
+    save_place(cluster, 24, 2400, "--token", other)
+    cluster.kvod("titles", "rename", TITLE, "Renamed")
+    try:
+        wait_until(lambda: "Renamed" in cluster.http(
+            "gateway:0", "/api/unfinished", headers={"Authorization": f"Bearer {other}"})[1])
+        page.driver.execute_script(LONG_GONE)
+        cable.cut()
+        cable.flowing.set()
+        wait_until(lambda: page.text("#state") not in (["Reconnecting"], ["Starting"]))
+        assert page.text("#state") == ["Paused: this film went on at another screen"]
     finally:
         cluster.kvod("titles", "rename", "Renamed", TITLE)
 

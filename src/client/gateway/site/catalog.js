@@ -12,7 +12,8 @@ let closing = null; // of the last film, whose place the list must have
 let newestSearch = 0;
 
 // The film is in the tab's history, so Back, Forward and a reload all come to the right page.
-function showPage() {
+// Only a reload goes on with the same viewing, and so has its `pass`.
+function showPage(pass) {
   const { title, frame } = history.state || {};
   if (player) closing = player.close();
   byId('catalog').hidden = Boolean(title);
@@ -20,8 +21,8 @@ function showPage() {
   document.title = title ? `${title.name} – kvod` : 'kvod';
   byId('name').textContent = title ? title.name : '';
   byId('player').classList.toggle('plain', !HAS_DECODERS);
-  player = title ? new (HAS_DECODERS ? Player : PlainPlayer)(credential('token'), title, frame) : null;
-  if (title) history.replaceState({ title, frame: null }, '');
+  player = title ? new (HAS_DECODERS ? Player : PlainPlayer)(credential('token'), title, frame, pass) : null;
+  if (title) history.replaceState({ title, frame: null, pass }, '');
   else browse();
 }
 
@@ -98,5 +99,5 @@ byId('sign-in').onsubmit = (event) => {
   sessionStorage.setItem('token', byId('token').value.trim().replace(/^.*token=/, ''));
   browse();
 };
-window.onpopstate = showPage;
-showPage();
+window.onpopstate = () => showPage();
+showPage(history.state?.pass);

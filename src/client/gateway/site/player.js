@@ -26,7 +26,7 @@ function offer(select, options, apply) {
 }
 
 export class Player {
-  constructor(token, title, frame) {
+  constructor(token, title, frame, pass) {
     Object.assign(this, { title, dragging: false, muted: false, bookmarks: new Set(), gaps: [] });
     this.frameSeconds = title.length_s / title.frames;
     this.projector = new Projector(byId('picture'), 1000 * this.frameSeconds,
@@ -35,7 +35,7 @@ export class Player {
         this.viewing.shown(shown);
       },
       (error) => showProblem(`This browser cannot decode the film: ${error.message}`));
-    this.viewing = new Viewing(token, title, this.projector, this);
+    this.viewing = new Viewing(token, title, this.projector, this, pass);
     this.subtitles = new Subtitles(byId('cues'), (track) => this.viewing.askForSubtitles(track));
 
     byId('notices').replaceChildren();
@@ -113,16 +113,23 @@ export class Player {
     apply();
   }
 
-  showNotice({ event, text, frame, bookmarks }, resumed = false) {
+  showNotice({ event, text, frame, bookmarks, pass }, resumed = false) {
     const notices = byId('notices');
     notices.prepend(html('li', { class: event }, text));
     if (notices.children.length > MAX_NOTICES) notices.lastChild.remove();
 
+    if (event === 'admitted') history.replaceState({ ...history.state, pass }, '');
     if (event === 'admitted' && resumed) this.bookmarks = new Set(bookmarks);
     if (event === 'bookmarked') this.bookmarks.add(frame);
     if (event === 'bookmark_removed') this.bookmarks.delete(frame);
     if (event === 'gap') this.gaps = [...this.gaps.slice(-MAX_NOTICES), frame];
     if (['admitted', 'bookmarked', 'bookmark_removed', 'gap'].includes(event)) this.showMarks();
+  }
+
+  // The page had described an earlier one, whose length and tracks may differ. It begins again.
+  showNewMaster(title, frame) {
+    history.replaceState({ title, frame }, '');
+    dispatchEvent(new PopStateEvent('popstate'));
   }
 
   showState(state, label) {

@@ -1,6 +1,6 @@
 // One film as the viewer means it to go, across controls, its end and lost connections.
 
-import { Household } from './household.js';
+import { Household, UNKNOWN } from './household.js';
 import { Link } from './link.js';
 
 const PATIENCE_MS = 600; // before the viewer is told that something is late
@@ -15,8 +15,10 @@ const EFFECTS = ['playing', 'paused', 'scanning'];
 // `frame` is where the viewer is, and `seen` is on the screen; each is null until it is known.
 // A viewing that is paused or closed may have no link, and then only the viewer opens it again.
 export class Viewing {
-  constructor(token, title, projector, view) {
+  // `pass` is from before a reload.
+  constructor(token, title, projector, view, pass) {
     Object.assign(this, { token, title, projector, view, frame: null, seen: null, speed: 0, failures: 0 });
+    Object.assign(this, { pass, passIsOld: Boolean(pass) });
     Object.assign(this, { edits: [], unanswered: 0, gapAt: -Infinity, household: new Household(token, title) });
     this.watchdog = setInterval(() => this.check(), PATIENCE_MS / 3);
   }
@@ -27,7 +29,7 @@ export class Viewing {
     if (this.state !== 'opening') this.activeDate = Date.now();
     else if (frame !== this.target) this.dropBookmarks();
     this.hangUp();
-    Object.assign(this, { target: frame, next, resuming: resume, frozen: true });
+    Object.assign(this, { target: frame, next, resuming: resume, frozen: true, unsure: false });
     const { token, title, pass } = this;
     this.link = new Link({ token, title: title.name, pass, frame: resume ? null : frame }, {
       onFrame: (head, body) => this.frozen || this.projector.add(head, body),
@@ -51,13 +53,14 @@ export class Viewing {
       if (this.asked && this.asked.target === null) this.next = this.asked.line;
     }
     this.hangUp();
-    this.enter('opening', 'Reconnecting');
+    this.enter('opening', this.unsure ? 'Waiting for the service: press Play to go on now' : 'Reconnecting');
     // The random part keeps a restarted gateway's viewers from all coming at once.
     const delay = Math.min(2000, 250 * 2 ** this.failures++) * (0.5 + Math.random());
     const retry = this.retry = setTimeout(async () => {
       const news = Date.now() - this.activeDate > LONG_GONE_MS && await this.household.newsSince(this);
       if (this.retry !== retry) return;
-      if (news === null) this.reconnect();
+      this.unsure = news === UNKNOWN;
+      if (news === null || this.unsure) this.reconnect();
       else if (news) this.giveWay(news);
       else this.open(this.target, this.next);
     }, delay);
@@ -89,6 +92,7 @@ export class Viewing {
 
   // Whether the next toggle would pause. Until the first picture it may be half of a double click.
   get pausable() {
+    if (this.unsure) return false;
     return this.state === 'playing' || (this.state === 'opening' && this.seen !== null && this.next !== 'pause');
   }
 
@@ -116,6 +120,7 @@ export class Viewing {
   }
 
   jump(frame) {
+    this.activeDate = Date.now();
     if (this.idle || this.state === 'opening') this.open(frame);
     else this.control(`jump ${frame}`, frame);
   }
@@ -123,6 +128,7 @@ export class Viewing {
   skip(seconds) {
     const line = `skip ${seconds}`;
     if (this.state === 'opening' && this.target !== null) {
+      this.activeDate = Date.now();
       this.open(Math.max(0, this.target + this.framesIn(seconds)), this.next);
     } else if (!this.idle) this.control(line, this.frameAfter(seconds));
     else if (this.frame === null) this.open(null, line);
@@ -177,7 +183,9 @@ export class Viewing {
   // `target` is where it leads, in case the connection is lost before it takes effect.
   control(line, target = null) {
     this.activeDate = this.shownDate = Date.now();
-    if (this.state === 'opening') {
+    if (this.unsure) {
+      this.open(this.target, line);
+    } else if (this.state === 'opening') {
       this.next = line;
     } else {
       this.next = null;
@@ -211,10 +219,12 @@ export class Viewing {
   notice(notice) {
     const { event, text, frame } = notice;
     this.view.showNotice(notice, this.resuming);
-    if (event === 'admitted') {
-      this.pass = this.pass ?? notice.pass;
+    if (event === 'admitted' && notice.title && notice.title.id !== this.title.id) {
+      this.view.showNewMaster(notice.title, this.target);
+    } else if (event === 'admitted') {
+      this.pass = notice.pass;
       this.household.screens = notice.screens;
-      this.resuming = this.pausing = false;
+      this.resuming = this.pausing = this.passIsOld = false;
       this.failures = this.heldFrames = 0;
       this.shownDate = Date.now();
       if (this.target === null || this.target === frame) this.takeEffect({ event: 'playing', frame });
@@ -232,6 +242,10 @@ export class Viewing {
       this.enter('paused', 'No service');
     } else if (event === 'refused' && notice.may_pass && this.failures) {
       this.reconnect();
+    } else if (event === 'refused' && !notice.may_pass && this.passIsOld) {
+      // That viewing is over, but the name may be a new master's.
+      this.pass = this.passIsOld = false;
+      this.open(this.target, this.next);
     } else if (event === 'closed' || event === 'refused') {
       this.failures = 0;
       this.asked = null;

@@ -32,31 +32,6 @@ std::string checksum_of_poster(const Title& title) {
   return title.about.poster == 0 ? "" : fmt::format("{:016x}", title.about.poster);
 }
 
-nlohmann::json describe(const Title& title) {
-  auto described = nlohmann::json::array();
-  for (std::size_t track = 0; track < title.audio_tracks.size(); ++track) {
-    described.push_back(title.audio(track).described);
-  }
-  auto subtitles = nlohmann::json::array();
-  for (const auto& [language, forced, hearing_impaired] : title.subtitles) {
-    subtitles.push_back(
-        {{"language", language}, {"forced", forced}, {"hearing_impaired", hearing_impaired}});
-  }
-  const About& about = title.about;
-  return {{"name", title.name},
-          {"frames", title.timeline.frames},
-          {"length_s", title.timeline.length()},
-          {"audio_tracks", title.audio_tracks},
-          {"audio_described", described},
-          {"subtitles", subtitles},
-          {"series", about.series},
-          {"season", about.season},
-          {"episode", about.episode},
-          {"rating", about.rating},
-          {"summary", about.summary},
-          {"poster", checksum_of_poster(title)}};
-}
-
 // A screen that is there only for the list.
 struct Lister final : settop::Screen {
   explicit Lister(Channel& channel) : channel(channel) {}
@@ -76,6 +51,33 @@ struct Lister final : settop::Screen {
 };
 
 }  // namespace
+
+nlohmann::json describe(const Title& title) {
+  auto described = nlohmann::json::array();
+  for (std::size_t track = 0; track < title.audio_tracks.size(); ++track) {
+    described.push_back(title.audio(track).described);
+  }
+  auto subtitles = nlohmann::json::array();
+  for (const auto& [language, forced, hearing_impaired] : title.subtitles) {
+    subtitles.push_back(
+        {{"language", language}, {"forced", forced}, {"hearing_impaired", hearing_impaired}});
+  }
+  const About& about = title.about;
+  return {{"name", title.name},
+          {"id", fmt::format("{:016x}", raw(title.id))},
+          {"film", fmt::format("{:016x}", raw(title.viewings_id()))},
+          {"frames", title.timeline.frames},
+          {"length_s", title.timeline.length()},
+          {"audio_tracks", title.audio_tracks},
+          {"audio_described", described},
+          {"subtitles", subtitles},
+          {"series", about.series},
+          {"season", about.season},
+          {"episode", about.episode},
+          {"rating", about.rating},
+          {"summary", about.summary},
+          {"poster", checksum_of_poster(title)}};
+}
 
 Response list_titles(const Url& url, std::string_view authorization, const Services& services) {
   std::function<bool(const Title&)> is_shown;
@@ -98,28 +100,40 @@ Response list_titles(const Url& url, std::string_view authorization, const Servi
   return Response::of({{"total", matches.total}, {"titles", titles}});
 }
 
-boost::asio::awaitable<Response> list_unfinished(std::string_view authorization, Channel& channel,
-                                                 const Services& services) {
+boost::asio::awaitable<Response> list_unfinished(const Url& url, std::string_view authorization,
+                                                 Channel& channel, const Services& services) {
   const auto token = services.check_token(bearer(authorization));
   if (!token) co_return unauthorized(authorization, services);
   if (services.library.blocks(token->claim.subscriber)) co_return blocked();
+  if (!services.library.is_loaded()) {
+    co_return Response::say(HttpStatus::service_unavailable, Library::kNotLoaded);
+  }
   const auto lister = std::make_shared<Lister>(channel);
-  Tuner tuner(services.rack, {.token = *token}, lister, channel.get_executor());
+  auth::Token asking = *token;
+  if (url.query.contains("others") && asking.claim.terms) {
+    asking.claim.terms->rights.clear();
+    asking = auth::Token::issue(services.keys.get(), asking.claim);
+  }
+  Tuner tuner(services.rack, {.token = asking}, lister, channel.get_executor());
   tuner.list_unfinished();
   while (!lister->answered) co_await channel.sleep_until_woken();
   if (!lister->films) {
     co_return Response::say(HttpStatus::service_unavailable, "The list cannot be read now.");
   }
   auto titles = nlohmann::json::array();
+  auto other_ages = nlohmann::json::array();
   for (const box::Unfinished& film : *lister->films) {
+    const auto age = std::chrono::floor<std::chrono::seconds>(auth::wall_now() - film.saved_at);
     if (const auto title = services.library.find(film.title); title && could_play(*token, *title)) {
-      const auto age = std::chrono::floor<std::chrono::seconds>(auth::wall_now() - film.saved_at);
       titles.emplace_back(describe(*title))
           .update({{"position_s", film.position}, {"age_s", age.count()}});
+    } else {
+      other_ages.push_back(age.count());
     }
   }
   nlohmann::json answer;
   answer["titles"] = std::move(titles);
+  answer["other_ages_s"] = std::move(other_ages);
   co_return Response::of(answer);
 }
 

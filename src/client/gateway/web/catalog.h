@@ -1,18 +1,23 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "client/gateway/services.h"
 #include "client/gateway/url.h"
 #include "client/gateway/web/response.h"
 
 namespace kvod::gateway::web {
 
+nlohmann::json describe(const Title& title);
+
 // One page of the titles that match the URL's words. With a token, only those that it
 // could play now; with the admin password, all.
 Response list_titles(const Url& url, std::string_view authorization, const Services& services);
 
-// The films that the token's household has begun, newest first.
-boost::asio::awaitable<Response> list_unfinished(std::string_view authorization, Channel& channel,
-                                                 const Services& services);
+// The films that the token's household has begun, newest first. With `others` in the URL, those
+// that it could not play count too, but only their ages are given.
+boost::asio::awaitable<Response> list_unfinished(const Url& url, std::string_view authorization,
+                                                 Channel& channel, const Services& services);
 
 // It needs no token, since a page's images carry none. Its URL has the poster's checksum instead,
 // which only the lists give out.

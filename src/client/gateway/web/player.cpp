@@ -16,6 +16,7 @@
 #include "client/gateway/outbox.h"
 #include "client/gateway/pass.h"
 #include "client/gateway/tuner.h"
+#include "client/gateway/web/catalog.h"
 #include "client/gateway/web/feed.h"
 
 namespace kvod::gateway {
@@ -113,6 +114,7 @@ class Player final : public Outbox, public settop::Screen {
     auto admission = nlohmann::json::parse(notice.to_json());
     admission["pass"] = Pass::issue(services_.keys.get(), screen_, title_, serial_).to_string();
     admission["screens"] = screens_;
+    if (const auto title = services_.library.find(title_)) admission["title"] = describe(*title);
     send(admission.dump() + "\n");
   }
 

@@ -102,7 +102,7 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
   if (url->path == "/poster") co_return co_await poster(*url, services);
   if (url->path == "/api/titles") co_return list_titles(*url, authorization, services);
   if (url->path == "/api/unfinished") {
-    co_return co_await list_unfinished(authorization, channel, services);
+    co_return co_await list_unfinished(*url, authorization, channel, services);
   }
   if (url->path == "/api/console") co_return co_await console(*url, authorization, services);
   co_return file_at(url->path);
