@@ -27,9 +27,10 @@ def test_nobody_sees_a_node_die_as_boxes_start(tmp_path):
         assert report(tmp_path)["stalls"] == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a box jumps on a node whose link is narrow")
-def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path):
-    done = kvod("simulate", "--swarm", 1, "--first-seed", 850991, "--out", tmp_path, expect=None)
+@pytest.mark.xfail(raises=AssertionError, reason="a box starts on a node whose link is narrow")
+@pytest.mark.parametrize("evening", [850991, 870102])
+def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, evening):
+    done = kvod("simulate", "--swarm", 1, "--first-seed", evening, "--out", tmp_path, expect=None)
     assert "isolation:" not in done.stdout
 
 
@@ -77,4 +78,15 @@ def test_boxes_that_lie_leave_the_servers_room_for_a_failure(tmp_path):
 @pytest.mark.xfail(raises=AssertionError, reason="film is dropped before its repair is asked for")
 @pytest.mark.parametrize("evening", [840030, 860003])
 def test_a_cold_start_with_tiny_buffers_keeps_its_promises(tmp_path, evening):
+    kvod("simulate", "--swarm", 1, "--first-seed", evening, "--out", tmp_path)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a full node has no spare for repair")
+def test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall(tmp_path):
+    kvod("simulate", "--swarm", 1, "--first-seed", 880027, "--out", tmp_path)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="small servers are full, or nearly")
+@pytest.mark.parametrize("evening", [870082, 880009, 880077])
+def test_an_evening_on_small_servers_keeps_its_deadlines(tmp_path, evening):
     kvod("simulate", "--swarm", 1, "--first-seed", evening, "--out", tmp_path)

@@ -138,6 +138,12 @@ void Feeds::unsubscribe(ServerId server, Unsubscribe message) {
   if (servers_.is_up(server)) effects_.send(server, message);
 }
 
+// Even a stream that is held for nobody needs some buffer for the blocks that pass through.
+double Feeds::room_in(Seconds buffer) const {
+  constexpr Seconds kWorkingRoomPerFeed = 0.9;
+  return buffer / kWorkingRoomPerFeed - static_cast<double>(count());
+}
+
 Film* Feeds::film_of(FeedId feed) const {
   const auto found = films_.find(feed);
   return found == films_.end() ? nullptr : found->second;

@@ -118,7 +118,7 @@ void Keeper::fill(Film& film, Time now) {
   if (now < film.order_after) return;
 
   // A crowd's film is urgent. What is only for the flash leaves most of the room to newcomers.
-  const double spare = servers_.spare(film);
+  const double spare = std::min(servers_.spare(film), feeds_.room_in(limits_.synch_buffer));
   const double most =
       std::min(kMostFillStreams, film.whole ? running + spare / 8 : (running + spare) / 8);
   const BlockIndex each = film.timeline.block_from(kFillStream);

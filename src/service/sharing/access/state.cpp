@@ -11,8 +11,6 @@ constexpr Duration kRebootsYield = 2s;
 
 constexpr Seconds kWorthCorrecting = 0.25;
 constexpr double kMostDrift = 0.002;
-// Even a stream that is held for nobody needs this much buffer for the blocks that pass through.
-constexpr Seconds kWorkingRoomPerFeed = 0.9;
 
 }  // namespace
 
@@ -61,8 +59,7 @@ std::vector<Film*> AccessPolicy::State::films() {
 void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standing standing,
                                const Box& box, const Command& command) {
   if (Viewer* old = find(id)) close(now, *old);
-  if (!is_admitted(standing) &&
-      kWorkingRoomPerFeed * static_cast<Seconds>(feeds_.count()) > limits_.synch_buffer) {
+  if (!is_admitted(standing) && feeds_.room_in(limits_.synch_buffer) < 0) {
     return effects_.refused(now, id, "the service is full");
   }
   Film& film = film_of(title);
