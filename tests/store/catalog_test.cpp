@@ -114,6 +114,30 @@ TEST_F(CatalogTest, AMergeLeavesAnEditionThatWasPutBackOnViewAsItIs) {
   EXPECT_EQ(catalog_.find("Heat"), back);
 }
 
+TEST_F(CatalogTest, AnEditionThatIsPutBackOnViewKeepsItsNameButUndoesNoOtherChange) {
+  catalog_.publish(make_title(1, "Heat"));
+  catalog_.amend("Heat", [](Title& title) { title.labels = {"kids"}; });
+  catalog_.announce(make_title(2, "Heat"));
+  catalog_.introduce(make_title(2, "Heat"), TitleId{1});
+  const auto change = [](Title& title) {
+    title.labels = {"adult"};
+    title.window.closes = std::chrono::sys_days(std::chrono::year(2020) / 1 / 1);
+    title.about.poster = Catalog::checksum_of_poster("jpeg");
+    title.copies = 5;
+  };
+  const Title changed = catalog_.amend("Heat", change, "jpeg");
+  catalog_.rename("Heat", "Cold");
+  catalog_.retire("Cold");
+  catalog_.unretire(TitleId{1}, catalog_.read());
+  const Title back = catalog_.find("Heat").value();
+  EXPECT_EQ(back.id, TitleId{1});
+  EXPECT_EQ(back.labels, changed.labels);
+  EXPECT_EQ(back.window, changed.window);
+  EXPECT_EQ(back.copies, changed.copies);
+  EXPECT_EQ(back.about, changed.about);
+  EXPECT_EQ(catalog_.poster(back.id), "jpeg");
+}
+
 TEST_F(CatalogTest, AMergeLeavesATitleThatWasChangedBeforeItsOldEditionHadAVersion) {
   catalog_.publish(make_title(1, "Old name"));
   Client client(store_.config(), kPatience);

@@ -420,6 +420,7 @@ Title Catalog::unretire(TitleId id, const Directory& directory) {
   const Entry stored = read_listed(*client_, id);
   Title title = decode_title(stored.value);
   std::vector<Json> others_stay_retired;
+  std::vector<Json> besides;
   for (const auto& [other_id, other] : directory.titles()) {
     if (other.viewings_id() != title.viewings_id()) continue;
     const std::optional<Entry> now = client_->read(keys::of(other_id));
@@ -427,12 +428,16 @@ Title Catalog::unretire(TitleId id, const Directory& directory) {
     if (!other.retired || !decode_title(now->value).retired) {
       throw Error("'{}' is on view in its place: retire that first", other.name);
     }
-    outrank(title, decode_title(now->value));
+    const std::uint64_t own_poster = title.about.poster;
+    succeed(title, decode_title(now->value));
+    if (title.about.poster != own_poster) {
+      besides.assign(1, put_poster(id, poster(other_id).value_or("")));
+    }
     others_stay_retired.push_back(last_changed(one_key(now->key), now->revision));
   }
   title.retired = title.withdrawn = false;
   restate(title, Title::Part::kWithdrawn);
-  list_as(*client_, stored, title, std::move(others_stay_retired), {});
+  list_as(*client_, stored, title, std::move(others_stay_retired), std::move(besides));
   return title;
 }
 

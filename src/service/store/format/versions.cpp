@@ -71,11 +71,11 @@ void take_newer_parts(Title& title, const Title& other) {
   });
 }
 
-void outrank(Title& title, const Title& edition) {
-  for (std::size_t part = 0; part < Title::kParts; ++part) {
-    title.part_versions.at(part) =
-        std::max(title.part_versions.at(part), edition.part_versions.at(part));
+void succeed(Title& title, const Title& edition) {
+  for (const Part own : {Part::kName, Part::kOtherNames, Part::kRetired, Part::kWithdrawn}) {
+    title.version_of(own) = std::max(title.version_of(own), edition.version_of(own));
   }
+  take_newer_parts(title, edition);
   title.version_of(Part::kRetired) += 1;
 }
 

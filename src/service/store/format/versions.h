@@ -21,8 +21,9 @@ void give_first_version(Title& title, bool is_superseded);
 // Takes each part that was set later in `other`, which may be another edition of the film.
 void take_newer_parts(Title& title, const Title& other);
 
-// Has each part outrank the other edition's, as for a title that goes on view in its place.
-void outrank(Title& title, const Title& edition);
+// For a title that goes on view in the other edition's place. It keeps its names, and takes
+// whatever else was set later there.
+void succeed(Title& title, const Title& edition);
 
 // These take two copies of one title. Those that 2.0.0 last wrote have no version: then `second` is
 // believed, unless that would put the title back on view.
