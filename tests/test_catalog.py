@@ -12,16 +12,7 @@ import pytest
 
 from film_checks import make_film, make_small_film
 from harness import wait_until
-
-CLOSED = "2020-01-01T00:00:00Z"
-
-
-def editions(cluster, *names):
-    return [title for title in cluster.json("titles")["titles"] if title["name"] in names]
-
-
-def on_view(cluster, *names):
-    return [title for title in editions(cluster, *names) if not title["retired"]]
+from titles import CLOSED, editions, on_view
 
 
 def close_licence(cluster, name, folder, more=""):

@@ -174,3 +174,27 @@ def test_a_sidecar_that_is_delivered_after_the_upgrade_is_applied(tmp_path, posi
         os.utime(sidecar, (time.time(), time.time()))  # the kernel's own date for it is coarse
         cluster.kvod("ingest", sidecar.with_suffix(".mp4"))
         assert on_view(cluster)["Night Train"]["labels"] == ["kids"]
+
+
+def test_a_master_that_an_earlier_release_had_under_another_name_is_no_second_title(tmp_path):
+    unpack(SECOND_SAMPLE, tmp_path)
+    film = tmp_path / "library" / "news.ts"
+    with Cluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
+        assert "--name" in cluster.kvod("ingest", film, expect=1).stderr
+        cluster.kvod("ingest", film, "--name", TITLE)
+        assert cluster.json("ingest", film)["title"] == TITLE
+
+
+def test_a_film_that_an_earlier_release_retired_stays_so_when_its_master_changes(tmp_path):
+    unpack(SECOND_SAMPLE, tmp_path)
+    film = tmp_path / "library" / "reel7.mp4"
+    with Cluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
+        # This leaves its edition as that release's `titles retire` did.
+        cluster.kvod("ingest", make_small_film(tmp_path / "other.mp4", 1), "--name", "Night Train",
+                     "--replace")
+        cluster.kvod("titles", "retire", "Night Train")
+        cluster.kvod("ingest", film)
+        cluster.kvod("ingest", make_small_film(film, 2), expect=1)
+        assert len(on_view(cluster)) == 2

@@ -99,6 +99,13 @@ bool GuideEntry::has_a_new_sidecar_for(const Title& title) const {
   return title.provenance.sidecar != checksum_of_sidecar(as_noted);
 }
 
+// A part's version is the date of its last change.
+bool GuideEntry::is_older_than_the_sidecar_of(const Title& title) const {
+  const std::chrono::milliseconds applied(title.version_of(Title::Part::kSidecar));
+  return metadata_ && metadata_->written.time_since_epoch() < applied &&
+         has_a_new_sidecar_for(title);
+}
+
 bool GuideEntry::has_news_for(const Title& title) const {
   return has_a_new_sidecar_for(title) || has_new_labels_for(title);
 }

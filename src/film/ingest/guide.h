@@ -24,12 +24,14 @@ class GuideEntry {
       Title& title, std::optional<std::chrono::system_clock::time_point> restored = {}) const;
   // Whether the sidecar or the labels are not those that ingest last applied.
   bool has_news_for(const Title& title) const;
+  bool has_a_new_sidecar_for(const Title& title) const;
   bool has_new_labels_for(const Title& title) const;  // of the option
+  // Whether it differs from the one that ingest last applied, and was written before that.
+  bool is_older_than_the_sidecar_of(const Title& title) const;
 
   const std::string& poster() const { return poster_; }  // empty if it has none
 
  private:
-  bool has_a_new_sidecar_for(const Title& title) const;
   void apply_sidecar(Title& title) const;
   void apply_labels(Title& title) const;
 

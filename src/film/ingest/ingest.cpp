@@ -30,13 +30,17 @@ bool is_outdated(const Title& title, const Request& request, store::Catalog& cat
          then.stream_kbps > request.limits.stream_kbps;
 }
 
+void require_its_packages_checksum(const Request& request, const Source& source) {
+  if (request.metadata && !request.metadata->movie_md5.empty()) {
+    require_checksum(source, request.metadata->movie_md5);
+  }
+}
+
 Made make(const Request& request, const Limits& limits, const Source& source, TitleId id,
           const ScratchFile& asset, const std::function<void(double)>& progress) {
   Made made;
   try {
-    if (request.metadata && !request.metadata->movie_md5.empty()) {
-      require_checksum(source, request.metadata->movie_md5);
-    }
+    require_its_packages_checksum(request, source);
     made = make_asset(source, id, limits, asset.path(), [&](Seconds done) {
       if (source.estimated_length) progress(std::min(1.0, done / *source.estimated_length));
     });
@@ -57,6 +61,16 @@ Made make(const Request& request, const Limits& limits, const Source& source, Ti
 Outcome outcome_of(const Made& made) {
   return {made.title, made.why_transcoded.empty() ? Work::kCopied : Work::kTranscoded, made.changes,
           made.why_transcoded};
+}
+
+// The edition that replaced `earlier` from this same path, if that master is now to be put back.
+std::optional<Title> find_successor_to_undo(const Title& earlier, const Request& request,
+                                            Master& master, store::Catalog& catalog) {
+  if (!earlier.retired || !request.replace || request.name_is_chosen) return std::nullopt;
+  std::optional<Title> last = master.find_title_from_before_a_correction(
+      catalog, canonical(request.name), request.known_paths);
+  const bool succeeds_it = last && !last->retired && last->viewings_id() == earlier.viewings_id();
+  return succeeds_it ? last : std::nullopt;
 }
 
 // The title that the request concerns, if there is one, and whether it was made from this master.
@@ -81,7 +95,10 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
   // A retired film comes back only in place of one that it is meant for, by name or by path.
   const bool is_at_its_path = named && named->provenance.path == master.checksum_of_path();
   const bool may_displace = is_at_its_path || (named && request.name_is_chosen);
-  if (earlier && !(earlier->retired && may_displace)) return {earlier, true};
+  if (earlier && !(earlier->retired && may_displace)) {
+    const std::optional<Title> next = find_successor_to_undo(*earlier, request, master, catalog);
+    return {next ? next : earlier, !next};
+  }
   if (named && !request.replace) {
     throw Error("another film is called \"{}\": retire it, --replace it, or give this one a --name",
                 name);
@@ -96,9 +113,22 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
           old->name, old->retired ? "purge it" : "--replace it");
     }
     if (old && (!named || named->viewings_id() != old->viewings_id())) return {old, false};
+    if (const auto lost =
+            old ? std::nullopt : master.find_lost_namesake(catalog, name, request.known_paths)) {
+      throw Error(
+          "\"{}\" was made from a file of this name, which is no longer there: give this one a "
+          "--name, with --replace if it is that film",
+          lost->name);
+    }
+  }
+  if (is_at_its_path) return {named, false};
+  const std::optional<Title> moved = master.find_title_from_before_a_move(catalog);
+  if (named && moved && moved->viewings_id() != named->viewings_id()) {
+    throw Error(
+        R"("{}" was made from this master, and "{}" has its name: give the --name of the one that is meant)",
+        moved->name, named->name);
   }
   if (named) return {named, false};
-  const std::optional<Title> moved = master.find_title_from_before_a_move(catalog);
   // One master may be delivered twice, and the second's window must not land on the first.
   if (moved && guide.has_news_for(*moved)) {
     throw Error(
@@ -110,25 +140,38 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
   return {moved, moved.has_value()};
 }
 
-Outcome leave_as_it_is(const Title& title, const Request& request, const GuideEntry& guide,
-                       const Master& master, store::Catalog& catalog) {
-  if (title.retired && !title.withdrawn) {
-    if (title.provenance.ingest_revision > 0 && guide.has_news_for(title)) {
-      throw Error(
-          "another file has replaced this one as \"{}\", so its new sidecar or --label is not "
-          "applied: use `kvod titles describe`, and take this file out of the library",
-          title.name);
-    }
-    return {title,
-            Work::kAlreadyThere,
-            {"this edition is retired, and stays so, whatever its sidecar says now: unretire or "
-             "purge it, or "
-             "give its --name with --replace, and ingest again"}};
+// 2.0.0 did not note whether it was the operator who retired a title.
+bool was_replaced(const Title& title, const Request& request, Master& master,
+                  store::Catalog& catalog) {
+  if (!title.retired || title.withdrawn) return false;
+  return title.provenance.ingest_revision > 0 ||
+         !std::ranges::all_of(
+             master.current(request.known_paths, catalog).editions_of(title, catalog),
+             &Title::retired);
+}
+
+Outcome leave_replaced(const Title& title, const GuideEntry& guide) {
+  if (title.provenance.ingest_revision > 0 && guide.has_news_for(title)) {
+    throw Error(
+        "another file has replaced this one as \"{}\", so its new sidecar or --label is not "
+        "applied: use `kvod titles describe`, and take this file out of the library",
+        title.name);
   }
-  // 2.0.0 noted no path, and a library may move.
-  std::error_code gone;
-  const bool takes_the_path = title.provenance.path != master.checksum_of_path() &&
-                              !std::filesystem::exists(Receipt::of(title, catalog).path, gone);
+  return {title,
+          Work::kAlreadyThere,
+          {"this edition is retired, and stays so, whatever its sidecar says now: unretire or "
+           "purge it, or "
+           "give its --name with --replace, and ingest again"}};
+}
+
+Outcome leave_as_it_is(const Title& title, const Request& request, const Source& source,
+                       const GuideEntry& guide, const Master& master, store::Catalog& catalog) {
+  // The next package may have come before its movie.
+  if (guide.has_news_for(title) || !was_called(title, canonical(request.name))) {
+    require_its_packages_checksum(request, source);
+  }
+  const bool takes_the_path =
+      guide.has_a_new_sidecar_for(title) || master.is_new_home_of(title, catalog);
   const auto restored = title.version == 0 ? catalog.last_restore() : std::nullopt;
   std::vector<std::string> notes;
   const auto deliver = [&](Title& stored) {
@@ -170,16 +213,25 @@ std::optional<Outcome> ingest(const Request& request, const std::function<void(d
   catalog.require_whole();
   Master master(source.path);
   const auto [old, same] = find_forerunner(request, master, guide, catalog);
-  if (old && !same && old->retired && !old->withdrawn) {
+  if (old && was_replaced(*old, request, master, catalog)) {
+    if (same) return leave_replaced(*old, guide);
     throw Error(
         "\"{}\" came from this path, and has been replaced from another or retired: give the "
         "--name "
         "of the title to replace",
         old->name);
   }
+  // One master may lie in several deliveries, each with its own sidecar.
+  if (same && !request.name_is_chosen && old->provenance.path != master.checksum_of_path() &&
+      guide.is_older_than_the_sidecar_of(*old)) {
+    throw Error(
+        "\"{}\" has had a later sidecar from another path: take this delivery away, or apply its "
+        "sidecar with `kvod titles describe`",
+        old->name);
+  }
   if (old && (old->retired || (same && !(request.replace && is_outdated(*old, request, catalog)) &&
                                is_whole(*old, catalog, cluster)))) {
-    return leave_as_it_is(*old, request, guide, master, catalog);
+    return leave_as_it_is(*old, request, source, guide, master, catalog);
   }
   if (!request.disks_gone) require_disks(master.id(), old, catalog, cluster);
 

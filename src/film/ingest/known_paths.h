@@ -8,8 +8,8 @@
 
 namespace kvod::ingest {
 
-// The paths that titles were made from. Finding them reads the whole catalog, so the films of one
-// command share them.
+// The titles that were made from each path, have had each name, or are editions of each film.
+// Finding them reads the whole catalog, so the films of one command share them.
 class KnownPaths {
  public:
   explicit KnownPaths(store::Catalog& catalog);
@@ -18,10 +18,14 @@ class KnownPaths {
   bool hold_for(const std::filesystem::path& file) const;
   // As they are now.
   std::vector<Title> titles_from(std::uint64_t checksum_of_path, store::Catalog& catalog) const;
+  std::vector<Title> titles_ever_called(const std::string& name, store::Catalog& catalog) const;
+  std::vector<Title> editions_of(const Title& title, store::Catalog& catalog) const;
 
  private:
   std::chrono::system_clock::time_point read_at_ = std::chrono::system_clock::now();
-  std::multimap<std::uint64_t, TitleId> titles_;
+  std::multimap<std::uint64_t, TitleId> by_path_;
+  std::multimap<std::string, TitleId> by_name_;
+  std::multimap<TitleId, TitleId> by_film_;
 };
 
 }  // namespace kvod::ingest

@@ -8,6 +8,8 @@
 
 namespace kvod::ingest {
 
+bool was_called(const Title& title, const std::string& name);  // which must be canonical
+
 // A film file, as the catalog knows it again.
 class Master {
  public:
@@ -21,7 +23,11 @@ class Master {
   // if that is needed. The other half is random, as no two ingests make the same asset.
   TitleId id();
   bool is_source_of(const Title& title);
+  bool is_new_home_of(const Title& title, store::Catalog& catalog) const;
   bool gave_its_name_to(const Title& title, const std::string& name) const;
+
+  // Those that are `shared`, unless they may be out of date for this file.
+  const KnownPaths& current(const KnownPaths* shared, store::Catalog& catalog);
 
   // What an earlier ingest of it under this name has become, though that is now renamed or retired.
   // One on view comes first. Unless the operator `chose` the name, a title that this file had
@@ -34,7 +40,11 @@ class Master {
   // One that was made from another file at this path, unless each film there has a name of its own.
   std::optional<Title> find_title_from_before_a_correction(store::Catalog& catalog,
                                                            const std::string& name,
-                                                           const KnownPaths* paths) const;
+                                                           const KnownPaths* paths);
+  // One that had this name but has it no more, and whose master had this file name and is gone.
+  // This may be its correction, in a library that has moved or is mounted elsewhere.
+  std::optional<Title> find_lost_namesake(store::Catalog& catalog, const std::string& name,
+                                          const KnownPaths* paths);
 
  private:
   std::string stem() const;
@@ -44,6 +54,7 @@ class Master {
   std::string stamp_;
   std::optional<TitleId> id_;
   std::optional<std::vector<Title>> titles_;
+  std::optional<KnownPaths> own_paths_;
 };
 
 }  // namespace kvod::ingest
