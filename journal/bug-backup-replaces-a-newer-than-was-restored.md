@@ -8,8 +8,8 @@
 
 **Fix.** A restore notes the date of its backup's latest place. `backup` does not replace a file with a later one, unless this store made it.
 
-**Still open.** A file's age is that of its latest place. If that subscriber is forgotten and a later backup is restored, the earlier file seems the newer, and is not replaced. Nothing is lost, and no cure was tried.
+That first refused an older file too, if its latest place was of a subscriber who had since been forgotten. Places that the store's orders would erase no longer count. Those orders last a week, so it takes a week in which nobody saves to bring the refusal back.
 
 **Cost.** After a restore, each backup is read through once more, and leaves a key with its digest.
 
-**Test.** `test_a_newer_backup_outlasts_the_restore_of_an_older`.
+**Test.** `test_a_newer_backup_outlasts_the_restore_of_an_older`, and `test_an_older_backup_is_replaced_though_its_last_viewer_was_forgotten`.

@@ -17,8 +17,8 @@ STREAMING = ["server:0", "server:1", "server:2", "access:0", "access:1"]
 class Machines(Cluster):
     """A cluster whose nodes are started one by one, and stay off when they are killed."""
 
-    def __init__(self, folder):
-        super().__init__(folder)
+    def __init__(self, folder, *flags):
+        super().__init__(folder, *flags)
         self.stop()
         self.claim = self.claim_addresses()
         self.running = {}

@@ -1,5 +1,6 @@
 """Backups, the nodes' own files and changes of key lose nothing, and hide nothing."""
 
+import os
 import re
 import shutil
 import signal
@@ -8,7 +9,7 @@ import time
 
 import pytest
 
-from film_checks import make_small_film
+from film_checks import ffmpeg, make_small_film
 from harness import wait_until
 from machines import MEMBERS, STREAMING, Machines
 from viewing import Watcher, ingest_counter_film
@@ -134,7 +135,6 @@ def test_the_last_backup_of_the_positions_outlasts_a_restore_from_the_nodes(mach
         assert machines.json("backup", new)["positions"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=FileExistsError, reason="its latest place makes it newer")
 def test_an_older_backup_is_replaced_though_its_last_viewer_was_forgotten(machines, tmp_path):
     older, newer = tmp_path / "older", tmp_path / "newer"
     ingest_counter_film(machines)
@@ -146,10 +146,34 @@ def test_an_older_backup_is_replaced_though_its_last_viewer_was_forgotten(machin
     machines.kvod("backup", newer)
     machines.empty_the_store()
     machines.kvod("restore", newer)
-    backup = machines.kvod("backup", older, expect=None)
-    if "has later places" in backup.stderr:
-        raise FileExistsError(backup.stderr)
-    assert backup.returncode == 0
+    assert machines.json("backup", older)["positions"] == 0
+
+
+def test_a_backup_is_restored_while_a_generated_film_is_watched(tmp_path):
+    with Machines(tmp_path / "state", "--generated-titles", 2) as machines:
+        machines.add_film("real")
+        machines.await_copies_of_the_catalog("real")
+        machines.kvod("backup", tmp_path / "backup")
+        machines.empty_the_store()
+        machines.spawn("watch", "film-1", "--subscriber", 1, "--start", 0, "--output", os.devnull,
+                       stdin=subprocess.PIPE)
+        wait_until(lambda: any(key.startswith(b"record/") for key in machines.stored_keys()))
+        time.sleep(2)  # it saves at its first picture
+        machines.kvod("restore", tmp_path / "backup")
+
+
+def test_a_poster_that_was_taken_away_since_the_backup_stays_away(machines, tmp_path):
+    film = make_small_film(tmp_path / "film.mp4", 1)
+    ffmpeg("-i", film, "-frames:v", 1, tmp_path / "poster.png")
+    film.with_suffix(".toml").write_text('poster = "poster.png"')
+    machines.kvod("ingest", film)
+    machines.kvod("backup", tmp_path / "backup")
+    film.with_suffix(".toml").write_text('summary = "It has no poster."')
+    machines.kvod("ingest", film)
+    machines.await_copies_of_the_catalog("It has no poster.")
+    machines.empty_the_store()
+    machines.kvod("restore", tmp_path / "backup")
+    machines.kvod("export", "film", "--poster", "--output", tmp_path / "poster.jpg", expect=1)
 
 
 def test_a_newer_backup_outlasts_the_restore_of_an_older(machines, tmp_path):

@@ -26,7 +26,9 @@ std::string read_attached(const store::StoreConfig& store, const std::string& na
   const std::optional<Title> title = catalog.find(name);
   if (!title) throw Error("no title is called \"{}\"", name);
   const auto content = track ? catalog.subtitles(title->id, *track) : catalog.poster(title->id);
-  if (!content) throw Error("\"{}\" has no {}", name, track ? "such subtitles" : "poster");
+  // A restore may have brought back a poster that was taken away since.
+  if (!content || (!track && title->about.poster == 0))
+    throw Error("\"{}\" has no {}", name, track ? "such subtitles" : "poster");
   return *content;
 }
 

@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/core/crowd_subscribers.h"
 #include "base/core/darkness.h"
 #include "base/io/huge_heap.h"
@@ -61,7 +63,13 @@ std::string anchor_of(const Shell& shell, store::Viewing viewing) {
   if (const std::optional<int> crowd = crowd_of(viewing.subscriber)) {
     return keys::crowd_present(*crowd);
   }
-  if (shell.generated().find(viewing.title) != nullptr) return "";
+  const auto is_generated = [&](TitleId id) { return shell.generated().find(id) != nullptr; };
+  if (is_generated(viewing.title)) {
+    // The store never lists this one, but any that it should list shows whether it is whole.
+    const auto ids = std::views::keys(shell.directory().titles());
+    const auto listed = std::ranges::find_if_not(ids, is_generated);
+    return listed == ids.end() ? "" : keys::of(*listed);
+  }
   return shell.directory().purged.contains(viewing.title) ? keys::purged(viewing.title)
                                                           : keys::of(viewing.title);
 }

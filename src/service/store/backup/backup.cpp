@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
 
 #include "base/os/entropy.h"
@@ -32,6 +33,8 @@ bool is_of_the_catalog(const std::string& key) {
 // Takes entries in the order of a backup, where a pack comes after the keys that hide parts of it.
 class Tally {
  public:
+  explicit Tally(std::map<SubscriberId, Date> forgotten = {}) : forgotten_(std::move(forgotten)) {}
+
   void add(const std::string& key, const std::string& value) {
     if (keys::is_pack(key)) {
       for (const auto& [name, packed] : open_pack({key, value})) {
@@ -51,7 +54,10 @@ class Tally {
  private:
   void count(const std::string& key, const std::string& value) {
     if (key.starts_with(keys::kViewings)) {
-      const ViewingRecord record = decode_at(key, value, decode_viewing);
+      ViewingRecord record = decode_at(key, value, decode_viewing);
+      const auto until =
+          forgotten_.empty() ? forgotten_.end() : forgotten_.find(keys::subscriber_in(key));
+      if (until != forgotten_.end()) record.forget(until->second);
       contents_.positions += record.frame ? 1 : 0;
       contents_.bookmarks += record.bookmarks.size();
       latest_ = std::max(latest_, record.last_used());
@@ -66,15 +72,16 @@ class Tally {
     }
   }
 
+  std::map<SubscriberId, Date> forgotten_;  // what they had saved by then is not counted
   BackupContents contents_;
   Date latest_;
   std::string pack_;  // that the last loose keys belong to
   std::set<std::string> loose_;
 };
 
-Tally tally_of(const fs::path& file) {
+Tally tally_of(const fs::path& file, std::map<SubscriberId, Date> forgotten = {}) {
   read_archive(file, [](const auto&, const auto&) {});  // so that damage is reported as damage
-  Tally tally;
+  Tally tally(std::move(forgotten));
   read_archive(file, [&](const auto& key, const auto& value) { tally.add(key, value); });
   return tally;
 }
@@ -157,6 +164,17 @@ std::string note_of_backup(const std::string& digest) {
   return fmt::format("{}{:02x}", keys::kRebuilt, fmt::join(std::as_bytes(std::span(digest)), ""));
 }
 
+// Those of subscribers who have since been forgotten do not count, as no restore would keep them.
+bool has_places_after(Date date, const fs::path& file, Client& client) {
+  std::map<SubscriberId, Date> forgotten;
+  client.scan(keys::kOrders, 0, [&](const Entry& entry) {
+    if (const std::optional<Date> until = decode_orders(entry.value).forgotten) {
+      forgotten[SubscriberId{keys::id_in(entry.key)}] = *until;
+    }
+  });
+  return tally_of(file, std::move(forgotten)).latest() > date;
+}
+
 // With every node off, nothing else shows that the store has lost its data. A damaged file has no
 // claim to stay.
 void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
@@ -188,7 +206,7 @@ void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
         file.string());
   }
   const std::optional<Entry> restored = client.read(keys::kRestored);
-  if (restored && tally_of(file).latest() > decode_date(restored->value)) {
+  if (restored && has_places_after(decode_date(restored->value), file, client)) {
     throw Error(
         "{} has later places than the backup that was restored: name a new file or, if they are "
         "wanted, empty the store and restore it",
