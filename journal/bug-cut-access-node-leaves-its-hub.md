@@ -10,8 +10,8 @@
 
 A node that restarts during such a cut knows its peer from the cluster file for the first half minute, which is long enough to hear it.
 
-**Still open.** A tester showed that a lapsed node which is down at one of its peer's looks, every 30 s, is dropped, and only the store brings it back. The hub's account hears only listed peers. No cure has been tried: the account could note strangers, and the directory take back one that the cluster file lists. `test_an_access_node_that_was_also_down…` is expected to fail.
+A tester then showed that a lapsed node which was down at one of its peer's looks, every 30 s, was dropped until the store brought it back. So the hub's account notes whom it hears, listed or not, and a node takes back within a second any that its cluster file has.
 
 **Cost.** None.
 
-**Test.** `test_an_access_node_that_is_cut_from_the_store_still_takes_its_peers_viewers`. `Rack.ANewBoxAlsoAsksANodeOfTheClusterFileWhoseEntryHasLapsed` has the gateway's part.
+**Test.** `test_an_access_node_that_is_cut_from_the_store_still_takes_its_peers_viewers` and `test_an_access_node_that_was_also_down…`. `Rack.ANewBoxAlsoAsksANodeOfTheClusterFileWhoseEntryHasLapsed` has the gateway's part.

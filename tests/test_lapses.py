@@ -4,8 +4,6 @@ import os
 import time
 from pathlib import Path
 
-import pytest
-
 from harness import wait_until
 from machines import Machines
 from viewing import TITLE, Watcher
@@ -50,7 +48,6 @@ def test_an_access_node_that_is_cut_from_the_store_still_takes_its_peers_viewers
         assert watcher.press("jump 250", until="playing") == 250
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="only the store brings it back")
 def test_an_access_node_that_was_also_down_as_it_lapsed_takes_its_peers_viewers(tmp_path):
     with Machines(tmp_path / "state") as machines:
         machines.add_film(TITLE, seconds=60)
@@ -63,6 +60,4 @@ def test_an_access_node_that_was_also_down_as_it_lapsed_takes_its_peers_viewers(
         watcher = Watcher(machines, 1, Path(os.devnull), "--node", 0)
         time.sleep(3)
         machines.switch_off("access:0")
-        time.sleep(5)
-        if not any(notice["event"] == "moved" for notice in watcher.notices):
-            raise LookupError("the box knows of no peer")
+        watcher.await_notice("moved")

@@ -6,6 +6,7 @@ namespace kvod::daemon {
 namespace {
 
 constexpr Duration kTimeToEnrol = std::chrono::seconds(30);
+constexpr Duration kListenEvery = std::chrono::seconds(1);
 
 // Returns whether one of the `listed` nodes has only now lost its entry.
 template <typename Nodes>
@@ -26,9 +27,11 @@ bool expect_the_absent(const Nodes& listed, const Nodes& stored, Nodes& expected
 LiveDirectory::LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster)
     : loop_(loop),
       generated_(cluster::generated_spec(cluster)),
-      expected_(cluster.directory()),
+      in_file_(cluster.directory()),
+      expected_(in_file_),
       directory_(expected_),
-      stop_expecting_(loop, std::bind_front(&LiveDirectory::stop_expecting, this)) {
+      stop_expecting_(loop, std::bind_front(&LiveDirectory::stop_expecting, this)),
+      take_back_(loop, std::bind_front(&LiveDirectory::take_back_peers, this)) {
   for (const Title& title : generated_.titles()) directory_.put(title);
 }
 
@@ -58,6 +61,20 @@ void LiveDirectory::stop_expecting(Time now) {
   }
   if (!kept.servers.empty() || !kept.access_nodes.empty()) stop_expecting_.set(now + kTimeToEnrol);
   expected_ = std::move(kept);
+  merge();
+  if (service_ != nullptr) take_back_peers(now);
+}
+
+void LiveDirectory::take_back_peers(Time now) {
+  bool has_taken = false;
+  for (const auto& peer : in_file_.access_nodes) {
+    if (directory_.access_nodes.contains(peer.first)) continue;
+    take_back_.set(now + kListenEvery);
+    has_taken |=
+        service_->hears_peer(peer.first, now) && expected_.access_nodes.insert(peer).second;
+  }
+  if (!has_taken) return;
+  stop_expecting_.set(now + kTimeToEnrol);
   merge();
 }
 

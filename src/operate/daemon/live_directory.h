@@ -22,7 +22,8 @@ class LiveDirectory {
   // has been read, and after each change.
   void follow(const store::StoreConfig& store, std::function<void()> changed,
               const std::optional<store::Follower::Node>& node = {});
-  // A node may be cut from the store alone. It then stays for as long as it is heard.
+  // A node may be cut from the store alone. It then stays for as long as it is heard, and an
+  // access node of the cluster file comes back when it is heard again.
   void keep_what_is_heard_by(const Service& service) { service_ = &service; }
   Troubles troubles() const { return follower_ ? follower_->troubles() : Troubles(); }
 
@@ -32,10 +33,12 @@ class LiveDirectory {
 
  private:
   void stop_expecting(Time now);
+  void take_back_peers(Time now);
   void merge();
 
   io::Loop& loop_;
   media::GeneratedCatalog generated_;
+  Directory in_file_;
   Directory expected_;
   Directory stored_;
   Directory directory_;
@@ -43,6 +46,7 @@ class LiveDirectory {
   std::function<void()> changed_;
   const Service* service_ = nullptr;
   io::Timer stop_expecting_;
+  io::Timer take_back_;
   std::optional<store::Follower> follower_;
 };
 

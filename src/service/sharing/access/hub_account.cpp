@@ -34,7 +34,11 @@ void HubAccount::follow_limits() {
 
 void HubAccount::hear(const Occupancy& peer, Time now) {
   const auto found = peers_.find(peer.node);
-  if (found == peers_.end()) return;
+  if (found == peers_.end()) {
+    absl::erase_if(strangers_, [now](const auto& one) { return one.second + kSilentAfter <= now; });
+    strangers_[peer.node] = now;
+    return;
+  }
   Peer& known = found->second;
   // It may have only just started, and know nothing of this node.
   if (!known.told || now - 2 * kTellEvery > known.heard_at) tell_soon(now);
@@ -44,8 +48,11 @@ void HubAccount::hear(const Occupancy& peer, Time now) {
 }
 
 bool HubAccount::hears(AccessId peer, Time now) const {
-  const auto found = peers_.find(peer);
-  return found != peers_.end() && found->second.told && now - kSilentAfter < found->second.heard_at;
+  if (const auto found = peers_.find(peer); found != peers_.end()) {
+    return found->second.told && now - kSilentAfter < found->second.heard_at;
+  }
+  const auto found = strangers_.find(peer);
+  return found != strangers_.end() && now - kSilentAfter < found->second;
 }
 
 double HubAccount::away_from(AccessId home, const Occupancy& own) const {

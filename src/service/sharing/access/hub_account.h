@@ -43,7 +43,7 @@ class HubAccount {
   // The node has reached a server, through which its peers can be heard.
   void listen() { listens_ = true; }
   void hear(const Occupancy& peer, Time now);
-  bool hears(AccessId peer, Time now) const;
+  bool hears(AccessId peer, Time now) const;  // even one that the limits do not list
 
   // What a node's viewers take as guests of the others.
   double away_from(AccessId home, const Occupancy& own) const;
@@ -97,6 +97,7 @@ class HubAccount {
 
   const AccessLimits& limits_;
   absl::btree_map<AccessId, Peer> peers_;
+  absl::btree_map<AccessId, Time> strangers_;  // when each was last heard
   absl::btree_map<AccessId, Overlap> overlaps_;
   Occupancy told_;
   Time told_at_ = Time::min();
