@@ -41,6 +41,29 @@ def test_doctor_fails_an_etcd_that_the_store_would_refuse(tmp_path):
     assert finding["verdict"] == "failure" and "3.5.9" in finding["detail"]
 
 
+def test_doctor_checks_a_gateways_folder_and_certificate(tmp_path):
+    def verdicts():
+        doctor = subprocess.run([*APART, KVOD, "doctor", "--json", "--cluster", tmp_path],
+                                stdout=subprocess.PIPE, timeout=60)
+        return {one["check"]: one["verdict"] for one in json.loads(doctor.stdout)["findings"]
+                if one["subject"] == "gateway:0"}
+
+    def certify(key):
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=a",
+                        "-keyout", tmp_path / key, "-out", tmp_path / "site.pem"],
+                       check=True, capture_output=True)
+
+    write_cluster_file(tmp_path, "127.0.0.1")
+    with (tmp_path / "cluster.toml").open("a") as file:
+        file.write('\n[[gateway]]\nid = 0\naddress = "127.0.0.1"\nfolder = "gateway"\n'
+                   'certificate = "site.pem"\nprivate_key = "site.key"\n')
+    certify("site.key")
+    assert verdicts() == {"disk": "ok", "certificate": "ok"}
+    certify("another.key")
+    (tmp_path / "gateway").touch()
+    assert verdicts() == {"disk": "failure", "certificate": "failure"}
+
+
 def may_mount():
     return subprocess.run(["unshare", "-mn", "true"], capture_output=True).returncode == 0
 

@@ -9,6 +9,7 @@ from film_checks import make_small_film
 from harness import Cluster, wait_until
 from machines import MEMBERS, STREAMING, Machines
 from viewing import TITLE, Watcher
+from walled import Walled
 
 
 def holders(cluster, film):
@@ -53,6 +54,16 @@ def test_an_access_node_is_not_drained_onto_a_peer_without_room(tmp_path):
         assert "no room for its viewers" in cluster.kvod("drain", "access:0", expect=1).stderr
         cluster.kvod("budget", "access:1", 20)
         cluster.kvod("drain", "access:0")
+
+
+def test_a_drain_onto_a_peer_that_boxes_cannot_reach_is_undone(tmp_path):
+    with Walled(tmp_path) as cluster:
+        cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 180), "--name", TITLE)
+        cluster.drop(f"ip saddr 127.0.0.1 ip daddr {cluster.ip('access:1')} ip protocol udp")
+        Watcher(cluster, 1, Path(os.devnull), "--node", 0)
+        refusal = cluster.kvod("drain", "access:0", "--timeout-s", 4, expect=1).stderr
+        Watcher(cluster, 2, Path(os.devnull), "--node", 0)
+        assert "have not moved" in refusal
 
 
 def test_a_server_with_a_films_only_copy_is_not_drained(tmp_path):

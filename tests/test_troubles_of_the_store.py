@@ -49,6 +49,15 @@ def test_a_member_that_is_down(cluster):
     wait_until(lambda: faulty() == [0, 0, 0])
 
 
+def test_two_followers_that_are_cut_from_each_other(cluster):
+    one, two = (member for member in MEMBERS if not cluster.status(member)["leads"])
+    cluster.drop(f"ip saddr {cluster.ip(one)} ip daddr {cluster.ip(two)}")
+    cluster.assert_lasting(one, "member_cut_off", polls=2)
+    assert one in cluster.trouble(two, "member_cut_off")["sentence"]
+    cluster.drop()
+    cluster.assert_clears(one, "member_cut_off")
+
+
 def test_a_member_whose_disk_hangs(cluster):
     cluster.play_crowd(10, "audience.0.save_every_s=1")
     with cluster.tampering("store:1", "fdatasync", "delay_enter=300s"):

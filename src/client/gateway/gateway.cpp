@@ -6,11 +6,11 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <boost/asio/ssl/context.hpp>
 #include <csignal>
 
 #include "base/io/interfaces.h"
 #include "base/io/udp.h"
+#include "base/tls/certificate.h"
 #include "client/gateway/attachments.h"
 #include "client/gateway/hls/sessions.h"
 #include "client/gateway/listener.h"
@@ -51,22 +51,6 @@ std::size_t thread_count() { return std::clamp(core_count() / 2, 1, 4); }
 
 std::size_t most_cache_bytes() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE) / 2; }
 
-std::unique_ptr<boost::asio::ssl::context> load_certificate(const cluster::Node& node) try {
-  using boost::asio::ssl::context;
-  if (node.certificate.empty()) return nullptr;
-  auto tls = std::make_unique<context>(context::tls_server);
-  tls->set_options(context::no_tlsv1 | context::no_tlsv1_1);
-  tls->use_private_key_file(node.private_key, context::pem);
-  tls->use_certificate_chain_file(node.certificate);
-  if (SSL_CTX_check_private_key(tls->native_handle()) != 1) {
-    throw Error("{} is not the key of {}", node.private_key.string(), node.certificate.string());
-  }
-  return tls;
-} catch (const boost::system::system_error& error) {
-  throw Error("cannot serve HTTPS with {} and {}: {}", node.certificate.string(),
-              node.private_key.string(), error.what());
-}
-
 // The encoders are left out: their work waits its turn, and no moving picture waits for it.
 Pressure::Demand read_demand(const std::string& link, const Workers& encoders) {
   Pressure::Demand demand = os::read_thread_times();
@@ -89,7 +73,9 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   hls::Cache cache(kSpareCacheBytes);
   hls::Sessions sessions(cache);
   rtsp::PassBook passes(node.folder / "passes");
-  const auto tls = load_certificate(node);
+  const auto tls = node.certificate.empty()
+                       ? nullptr
+                       : tls::load_certificate(node.certificate, node.private_key);
   // Connections post to the rack as they die, and the rack's tasks hold their strands. So the
   // workers are ended while the rack lives, and destroyed only after it.
   Workers connections(thread_count());

@@ -7,6 +7,7 @@
 #include "base/io/interfaces.h"
 #include "base/io/socket.h"
 #include "base/os/descriptor.h"
+#include "base/tls/certificate.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/doctor.h"
 #include "service/store/member/etcd_process.h"
@@ -99,11 +100,21 @@ Finding check_disk(const Node& node) {
     const Seconds sync = time_syncs(folder);
     const double free = fs::space(folder).available / kGiB;
     const bool quick = node.name.role != Role::kStore || sync <= kSlowestSync;
-    const bool roomy = free >= (node.name.role == Role::kAccess ? 0.1 : 2);
+    const bool keeps_much = node.name.role == Role::kStore || node.name.role == Role::kServer;
+    const bool roomy = free >= (keeps_much ? 2 : 0.1);
     return {"disk", node.name.to_string(), warn_unless(quick && roomy),
             fmt::format("{:.1f} GiB free; a durable write takes {:.1f} ms", free, sync * 1000)};
   } catch (const std::runtime_error& error) {
     return {"disk", node.name.to_string(), Verdict::kFailure, error.what()};
+  }
+}
+
+Finding check_certificate(const Node& gateway) {
+  try {
+    tls::load_certificate(gateway.certificate, gateway.private_key);
+    return {"certificate", gateway.name.to_string(), Verdict::kOk, "readable, with its key"};
+  } catch (const Error& error) {
+    return {"certificate", gateway.name.to_string(), Verdict::kFailure, error.what()};
   }
 }
 
@@ -123,10 +134,8 @@ std::vector<Finding> check_machine(const Cluster& cluster, const std::vector<Nod
   if (count(Role::kAccess) > 0) findings.push_back(check_memory(cluster, count(Role::kAccess)));
   if (count(Role::kStore) > 0) findings.push_back(check_etcd());
   for (const Node& node : local) {
-    const Role role = node.name.role;
-    if (role == Role::kStore || role == Role::kServer || role == Role::kAccess) {
-      findings.push_back(check_disk(node));
-    }
+    if (node.name.role != Role::kRelay) findings.push_back(check_disk(node));
+    if (!node.certificate.empty()) findings.push_back(check_certificate(node));
     if (node.flash) findings.push_back(check_flash(cluster, node));
   }
   return findings;

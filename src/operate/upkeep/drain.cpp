@@ -25,13 +25,18 @@ constexpr std::string_view kDrainClaim = "\tdrain";
 constexpr Duration kPollEvery = std::chrono::milliseconds(200);
 constexpr Duration kReadCatalogEvery = std::chrono::seconds(2);
 
-void await(const std::function<bool()>& done, Seconds patience, const std::string& failure,
-           Duration every = kPollEvery) {
+bool comes_true(const std::function<bool()>& done, Seconds patience, Duration every = kPollEvery) {
   const Time give_up = io::Loop::now() + to_duration(patience);
   while (!done()) {
-    if (io::Loop::now() > give_up) throw Error("after {} s, {}", patience, failure);
+    if (io::Loop::now() > give_up) return false;
     std::this_thread::sleep_for(every);
   }
+  return true;
+}
+
+void await(const std::function<bool()>& done, Seconds patience, const std::string& failure,
+           Duration every = kPollEvery) {
+  if (!comes_true(done, patience, every)) throw Error("after {} s, {}", patience, failure);
 }
 
 std::size_t links_of(const Json& status) {
@@ -117,6 +122,22 @@ void require_room_at_peers(const cluster::AdminClient& admin, const std::vector<
             node.name.to_string()));
 }
 
+// Nothing shows beforehand that boxes can reach the peers. If they cannot, newcomers have no node
+// for as long as this one drains. It asks all its boxes to move within 10 s.
+void undo_unless_viewers_move(const cluster::AdminClient& admin, const Node& node, int viewers,
+                              Seconds patience) {
+  constexpr Seconds kMostMoveIn = 30;
+  const auto have_moved = [&] {
+    return 2 * admin.get(node, "/status").value("sessions", 0) <= viewers;
+  };
+  if (comes_true(have_moved, std::min(patience, kMostMoveIn))) return;
+  admin.post(node, "/undrain");
+  throw Error(
+      "most viewers of {} have not moved, so it no longer drains: check that boxes can reach its "
+      "peers; --force goes ahead",
+      node.name.to_string());
+}
+
 // The servers whose copies can be counted on. The store also lists those that died a while ago.
 std::set<ServerId> answering(const cluster::AdminClient& admin, const std::vector<Node>& servers) {
   const std::vector<Json> answers = ask_status(admin, servers);
@@ -186,6 +207,9 @@ Json drain(const cluster::Cluster& cluster, cluster::NodeName name, const DrainO
   const Time start = io::Loop::now();
   const Json before = admin.post(node, "/drain");
   turn.reset();
+  if (name.role == Role::kAccess && !options.force) {
+    undo_unless_viewers_move(admin, node, before.at("sessions"), options.patience);
+  }
   await([&] { return admin.get(node, "/status")["drained"].get<bool>(); }, options.patience,
         fmt::format("{} still has work; it goes on draining", name.to_string()));
   Json outcome{{"node", name.to_string()},

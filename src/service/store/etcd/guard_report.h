@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "service/store/store_config.h"
 
@@ -35,7 +36,8 @@ struct GuardReport {
   bool is_copy = false;  // its database came from another member, and has yet to match the third's
   bool witnessed = false;  // since etcd started, it has matched a database that is no copy
   bool takes_a_previous_key = false;
-  bool stalled = false;  // its etcd runs, but applies no writes
+  bool stalled = false;                   // its etcd runs, but applies no writes
+  std::vector<std::size_t> out_of_reach;  // the members whose guards have long not answered it
 
   std::string to_json() const;
 };

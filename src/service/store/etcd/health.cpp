@@ -75,6 +75,18 @@ std::string why_not_serving(const MemberHealth& member, const GuardReport& guard
                      guard.waits_for);
 }
 
+// Both must say so, since one that has just come back is missed for a moment longer.
+std::optional<std::size_t> cut_off_from(const std::vector<MemberHealth>& members,
+                                        std::size_t index) {
+  const auto misses = [&](std::size_t one, std::size_t other) {
+    return members[one].serves() && std::ranges::count(members[one].guard->out_of_reach, other) > 0;
+  };
+  for (std::size_t other = 0; other < members.size(); ++other) {
+    if (misses(index, other) && misses(other, index)) return other;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<MemberHealth> probe_members(const StoreConfig& config, Duration patience) {
@@ -120,6 +132,12 @@ Troubles troubles_of(const std::vector<MemberHealth>& members, std::size_t index
   const MemberHealth& member = members[index];
   if (!member.guard) return {{"member_down", advice_for_the_absent(members)}};
   if (!member.serves()) return {{"member_not_serving", why_not_serving(member, *member.guard)}};
+  if (const std::optional<std::size_t> other = cut_off_from(members, index)) {
+    return {{"member_cut_off",
+             fmt::format("it and store:{} cannot reach each other, so the store stops if the third "
+                         "member fails. Check the network and the firewalls between them",
+                         *other)}};
+  }
   const GuardReport& guard = *member.guard;
   if (guard.compactions_waiting == 0 && guard.compaction_s < kLongestCompaction) return {};
   return {

@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 
 constexpr const char* kPath = "/v1/standing";
 constexpr const char* kReceiptPath = "/v1/receipt";
+constexpr Duration kLongSilence = 5s;
 constexpr std::size_t kLongestRequest = 1024;
 constexpr std::size_t kThreads = 8;  // each open connection holds one
 
@@ -89,6 +90,7 @@ void RollCall::serve() {
     report_.database = std::move(database);
     report_.is_copy = is_copy;
     report_.stalled = stalled_;
+    report_.out_of_reach = out_of_reach_;
     report_.takes_a_previous_key = config_.secret.previous.has_value();
     response.set_content(report_.to_json(), "application/json");
   });
@@ -134,8 +136,17 @@ std::optional<Standing> RollCall::own_standing() const {
 
 Roll RollCall::ask_all() {
   Roll roll;
-  for (const std::size_t member : others(self_)) roll[member] = ask(guards_[member], patience_);
+  std::vector<std::size_t> out_of_reach;
+  for (const std::size_t member : others(self_)) {
+    const Time asked = std::chrono::steady_clock::now();
+    roll[member] = ask(guards_[member], patience_);
+    // From the end of one failure to the start of another, so a pause of this guard is no cut.
+    Time& since = silent_since_[member];
+    since = roll[member] ? kNever : std::min(since, std::chrono::steady_clock::now());
+    if (since < asked - kLongSilence) out_of_reach.push_back(member);
+  }
   const std::scoped_lock lock(mutex_);
+  out_of_reach_ = std::move(out_of_reach);
   roll[self_] = own_standing();
   return roll;
 }

@@ -59,12 +59,14 @@ class RollCall {
   const MemberFolder& folder_;
   std::vector<Connection> guards_;
   Duration patience_ = std::chrono::seconds(1);
+  std::array<Time, kMembers> silent_since_{kNever, kNever, kNever};
   std::mutex mutex_;
   Placement placement_;  // only the guard's own thread changes it
   Placement offered_;
   std::optional<Standing> standing_;
   std::array<Receipt, kMembers> receipts_;
   GuardReport report_;
+  std::vector<std::size_t> out_of_reach_;
   std::atomic<bool> stalled_ = false;
   std::atomic<bool> doubted_ = false;
   std::unique_ptr<httplib::SSLServer> server_;
