@@ -39,6 +39,7 @@ STORES = [f"store:{n}" for n in range(3)]
 BUSY_AFTER_S = 10
 # In a rolling restart a server may first finish two minutes of film that a node keeps.
 LENGTHS_S = {"rekey": 260, "packing": 170}
+STORM_EVERY_S = 15
 TOMORROW = Path(__file__).parent / "tomorrow.c"
 
 
@@ -210,9 +211,9 @@ class Shift:
 
     def play(self, out: Path) -> tuple[Record, list[Finding]]:
         older = os.environ["KVOD_OLDER"] if self.name == "upgrade" else KVOD
-        scenario = tomllib.loads(CROWD.read_text())
-        scenario["duration_s"] = LENGTHS_S.get(self.name, scenario["duration_s"])
+        scenario = tomllib.loads(text := crowd_for(self.name))
         with start_cluster(out, older) as cluster:
+            (out / CROWD.name).write_text(text)
             ingest_counter_film(cluster, FILM.name)
             cluster.kvod("export", FILM.name, "--force", "--output", out / "asset.ts")
             newer = copy.copy(cluster)
@@ -238,8 +239,8 @@ class Shift:
 
         operator = Operator(versions[0], clock, self.seed)
         hosts = [cluster.spawn(
-            "boxes", CROWD, "--start", start, "--host", host, "--hosts", len(versions),
-            "--ip", "127.0.0.1", "--out", cluster.folder, f"--set=duration_s={length}",
+            "boxes", cluster.folder / CROWD.name, "--start", start, "--host", host,
+            "--hosts", len(versions), "--ip", "127.0.0.1", "--out", cluster.folder,
             *settings(f"seed={self.seed}", f"catalog.files=['{counter_film()}']"),
             stdout=subprocess.DEVNULL)
             for host, cluster in enumerate(versions)]
@@ -251,6 +252,19 @@ class Shift:
             tapes = [tape for finished in evenings for tape in finished.result()]
         assert not any(host.wait(60) for host in hosts)
         return tapes, operator.faults
+
+
+def crowd_for(shift: str) -> str:
+    """A longer shift repeats the storms, so that they end no sooner before it does."""
+    text = CROWD.read_text()
+    usual = tomllib.loads(text)["duration_s"]
+    length = LENGTHS_S.get(shift, usual)
+    audiences, *storms = text.replace(f"duration_s = {usual}", f"duration_s = {length}").split(
+        "[[event]]")
+    count = len(storms) + math.ceil((length - usual) / STORM_EVERY_S)
+    return "[[event]]".join([audiences, *(
+        re.sub(r"at_s = \d+", f"at_s = {STORM_EVERY_S * (n + 1)}", storms[n % len(storms)])
+        for n in range(count))])
 
 
 def start_cluster(out: Path, program: str) -> Cluster:
