@@ -14,6 +14,9 @@
 
 **Still open.** With a limit of two or more, whether the oldest screen must stop depends on whether the others still play, and the node that knows may be among those that are still finding the store. A node cannot tell its own outage from the store's. Stopping the oldest at once brings back the displaced bystander, which is worse than 5 s of one screen too many.
 
+A second attempt cured a part. Such a report was confirmed 5 s after it was stored, though the doubt ends 5 s after the node has found the store. It now goes again at that moment, which takes no risk that a newcomer of that moment does not.
+The rest needs to know that some peer was in touch throughout, and nothing that a node hears says so: the members' clocks show only that the store ran, and the peers' renewals bear no date. A bit in the peers' occupancy would do, but changes the wire.
+
 **Cost.** Each box gets one more datagram at each loss and return of the store. When the whole store goes, it sends its first check-ins four times as fast, one to each peer.
 
-**Test.** `Household.ALimitOfOneHoldsAtOnce…`, `Household.ABoxSoonFindsTheOnePeer…`, and for what is open `Household.ExpectedToFailALimitOfTwo…`.
+**Test.** `Household.ALimitOfOneHoldsAtOnce…`, `Household.ALimitOfTwoHoldsAsSoonAs…`, `Household.ABoxSoonFindsTheOnePeer…`, and for what is open `Household.ExpectedToFailALimitOfTwo…`.

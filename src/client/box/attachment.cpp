@@ -139,6 +139,7 @@ void Attachment::receive(Time now, const wire::Status& status) {
   sends_away_ = status.go_elsewhere();
   full_ = status.full();
   slow_ = status.slow();
+  out_of_touch_ = status.out_of_touch();
   // The latest word counts, not the highest: a node that has restarted counts from nothing.
   granted_ = status.granted();
   follow(status);

@@ -50,6 +50,7 @@ class Attachment {
   bool slow() const { return slow_; }
   // It says that it is catching up, and that commands wait their turn.
   bool busy() const { return busy_; }
+  bool out_of_touch() const { return out_of_touch_; }  // with the store
   bool hears_multicast() const { return beacons_owed_ == 0; }
   const wire::Harm& harm_told() const { return harm_told_; }
   bool misses_beacon() const;  // and none has come since
@@ -90,6 +91,7 @@ class Attachment {
   bool slow_ = false;
   bool sends_away_ = false;
   bool busy_ = false;
+  bool out_of_touch_ = false;
 
   BeaconRecord beacons_;
   BeaconRecord answers_;

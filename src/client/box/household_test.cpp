@@ -255,6 +255,34 @@ TEST_F(Household, ExpectedToFailALimitOfTwoHoldsAtOnceAtANodeThatHasJustFoundThe
   EXPECT_EQ(oldest.ending, CloseReason::kDisplaced);
 }
 
+TEST_F(Household, ExpectedToFailTheLimitHoldsSoonAfterALoneCutOffSessionIsReported) {
+  nodes[0].reach_store(false);
+  Options its = options(0);
+  its.token = token({});
+  Home& older = watch(its, 0);
+  older.line_loss = [&](Address peer, ByteView) { return peer != nodes[0].address; };
+  run(20s);
+  switch_on(1, {}, 0, 10s);
+  ASSERT_EQ(older.box.state(), State::kPlaying);
+  nodes[0].reach_store(true);
+  run(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(older.ending, CloseReason::kDisplaced), "older.ending");
+  run(1min);
+  EXPECT_EQ(older.ending, CloseReason::kDisplaced);
+}
+
+TEST_F(Household, ALimitOfTwoHoldsAsSoonAsANodeHasHadTheStoreForFiveSeconds) {
+  const Home& oldest = switch_on(0, auth::Terms{0, 2});
+  const Home& second = switch_on(0, auth::Terms{1, 2});
+  nodes[1].reach_store(false);
+  run(5s);
+  nodes[1].reach_store(true);
+  run(4s);
+  switch_on(1, auth::Terms{2, 2}, 0, 3500ms);
+  EXPECT_EQ(oldest.ending, CloseReason::kDisplaced);
+  EXPECT_TRUE(plays(second));
+}
+
 TEST_F(Household, ABoxSoonFindsTheOnePeerThatIsInTouchWithTheStore) {
   add_node();
   add_node();
@@ -292,6 +320,34 @@ TEST_F(Household, ABoxStaysWithThePeerThatSpeaksForItThoughAnAnswerIsLost) {
   memory().stop_list.orders[kFamily].decide(true, {});
   run(1s);
   EXPECT_EQ(home.ending, CloseReason::kBlocked);
+}
+
+TEST_F(Household, ABoxThatMovesToACutNodeKeepsItsSeatAtThePeerThatItLeft) {
+  nodes[1].reach_store(false);
+  nodes[2].reach_store(false);
+  const Home& home = switch_on(1);
+  ASSERT_EQ(home.nodes.back(), AccessId{0});
+  for (const Time until = now + 30s; now < until && home.moves() == 0;) run(10ms);
+  ASSERT_EQ(home.moves(), 1);
+  for (const Time until = now + 5s; now < until; run(10ms)) {
+    ASSERT_EQ(records().at(0).end, SessionEnd::kNotYet);
+  }
+}
+
+TEST_F(Household, ABoxThatWasOffTheNetworkGivesWayToTheSessionThatBeganMeanwhile) {
+  for (const std::size_t next_node : {0, 1}) {
+    Home& laptop = switch_on(0);
+    laptop.stopped = true;
+    run(7s);
+    Home& television = switch_on(next_node, {}, 500, 6s);
+    laptop.stopped = false;
+    run(4s);
+    EXPECT_EQ(laptop.ending, CloseReason::kDisplaced);
+    EXPECT_TRUE(plays(television));
+    EXPECT_EQ(television.moves(), 0);
+    television.box.close(now);
+    run(3s);
+  }
 }
 
 // The first is the challenge, without which a node takes in nothing.

@@ -88,5 +88,37 @@ TEST_F(ModifiedBox, ExpectedToFailTwoThatClaimOneSessionAreOneScreenTooMany) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(screens, 1), "Which is: 2");
 }
 
+TEST_F(ModifiedBox, ExpectedToFailIsRecordedForWhatItWasSentWhateverItSays) {
+  Cheat cheat(*this);
+  for (int second = 0; second < 90; ++second) {
+    cheat.open(nodes[0], 77, 1000);
+    run(1s);
+  }
+  ASSERT_EQ(memory().reports().size(), 1);
+  const Seconds watched = to_seconds(memory().reports().begin()->second.watched);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(watched, 0), "watched");
+}
+
+TEST_F(ModifiedBox, ExpectedToFailDoesNotComeBackToARetiredTitleWithAnOldTicket) {
+  Cheat cheat(*this);
+  cheat.open(nodes[0], 77, 1000);
+  run(500ms);
+  ASSERT_FALSE(cheat.status.ticket().empty());
+  cheat.want.set_ticket(cheat.status.ticket());
+  wire::FromBox goodbye;
+  goodbye.mutable_leave()->set_session(77);
+  cheat.say(nodes[0], goodbye);
+  Title film = *directory.find(access::test::kFilm);
+  film.retired = true;
+  directory.put(film);
+  run(20min);
+  for (int tries = 0; tries < 2; ++tries) {
+    cheat.open(nodes[0], 77, 1000);
+    run(500ms);
+  }
+  const std::size_t sessions = nodes[0].status().sessions;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sessions, 0), "Which is: 1");
+}
+
 }  // namespace
 }  // namespace kvod::box::test

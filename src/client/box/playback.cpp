@@ -140,6 +140,7 @@ void Playback::follow_roaming(Time now) {
   if (node.address == node_.address) return;
   node_ = node;
   ++moves_;
+  if (roaming_->current().out_of_touch()) check_in_.set_needed(now, true);
   intake_.restart(now);
   if (admitted()) observer_.moved(now, node.id);
 }

@@ -56,9 +56,8 @@ bool Library::blocks(SubscriberId subscriber) const {
 
 std::optional<std::string> Library::why_not(const auth::Claim& claim, const Title& title) const {
   if (!is_current_) return std::nullopt;
-  if (blocks(claim.subscriber)) return "the account is blocked";
-  if (!access::opens(claim, title)) return "the token does not allow this title";
-  const auto refusal = access::check_window(title, auth::wall_now());
+  auto refusal = access::check_rights(claim, title, blocks(claim.subscriber));
+  if (!refusal) refusal = access::check_window(title, auth::wall_now());
   return refusal ? std::optional(refusal->text) : std::nullopt;
 }
 

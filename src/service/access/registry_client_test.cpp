@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "service/access/test_node.h"
 
 namespace kvod::access::test {
@@ -27,6 +29,17 @@ TEST_F(Registered, ABoxThatOnlyTheServersRememberIsNoNewcomer) {
   EXPECT_THAT(viewer(3, 100).status.refusal(), HasSubstr("full")) << "a refusal is no admission";
   EXPECT_TRUE(is_admitted(viewer(1, 100, 1100ms)));
   EXPECT_EQ(status().sessions_refused, 2);
+}
+
+TEST_F(Registered, ExpectedToFailABoxIsNoNewcomerThoughItsNodeAndEveryServerRestarted) {
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
+  for (Server& server : servers) server.stopped = true;
+  run(100ms);
+  for (const auto& [id, address] : directory.servers) servers.emplace_back(*this, id);
+  restart_and_fill();
+  const Box& rebooted = viewer(1, 100, 1100ms);
+  EXPECT_THAT(rebooted.status.refusal(), HasSubstr("full"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted(rebooted)), "is_admitted");
 }
 
 TEST_F(Registered, OneServersWordIsEnoughAndADeadOneOnlyDelaysARefusal) {

@@ -93,9 +93,11 @@ void Reporter::keep_up(Time now, Session& session) {
   if (session.stage != Stage::kAdmitted || now < session.on_trial_until) return;
   if (now < session.report_at) return;
   session.report_at = now + store::SessionReport::kEvery;
-  Unanswered* entry = enqueue(session.report, now);
-  if (std::exchange(session.reported, true) || entry == nullptr) return;
-  entry->needs_confirming = true;
+  if (std::exchange(session.reported, true)) {
+    enqueue(session.report, now);
+    return;
+  }
+  report_afresh(now, session);
   const bool is_new = session.standing == sharing::Standing::kNewcomer ||
                       session.standing == sharing::Standing::kRebooted;
   if (is_new) starting_.push_back(session.report.name.subscriber);
@@ -127,7 +129,12 @@ void Reporter::stand_in(Time now, store::SessionReport report, const Timeline& t
   const bool due = is_new || now >= guest.report_at || report.moves > guest.report.moves;
   guest.report = report;
   guest.heard = now;
-  if (!due || unanswered_.contains(report.name)) return;
+  // If the box has just left this node, the report that it is lost must not go.
+  const auto waiting = unanswered_.find(report.name);
+  const bool has_better =
+      waiting != unanswered_.end() &&
+      (waiting->second.report.is_final() || waiting->second.report.moves >= report.moves);
+  if (!due || has_better) return;
   guest.report_at = now + (is_new ? kConfirmAfter : Duration(store::SessionReport::kEvery));
   if (Unanswered* entry = enqueue(report, now)) {
     entry->confirms = !is_new;
@@ -177,10 +184,14 @@ void Reporter::answered(Time now, const store::SessionReport& told, bool confirm
   const auto found = unanswered_.find(told.name);
   if (found == unanswered_.end() || found->second.report != told) return;
   if (found->second.confirms && !confirming) return;  // a second answer to an earlier copy
-  if (found->second.needs_confirming && told.end == SessionEnd::kNotYet) {
-    found->second = {.report = told, .due = now + kConfirmAfter, .confirms = true};
-  } else {
+  Unanswered& entry = found->second;
+  if (!entry.needs_confirming || told.end != SessionEnd::kNotYet) {
     unanswered_.erase(found);
+  } else if (entry.tries == 1 && told.screens > 1 && now < in_doubt_until_) {
+    // It was tentative only for the outage before it, so it counts as begun when that doubt ends.
+    entry = {.report = told, .due = in_doubt_until_, .needs_confirming = true};
+  } else {
+    entry = {.report = told, .due = now + kConfirmAfter, .confirms = true};
   }
 }
 

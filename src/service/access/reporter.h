@@ -24,7 +24,8 @@ class Reporter {
                                         std::uint64_t session, std::string_view ticket);
   void follow(Time now, Session& session, const wire::Want& want) const;
   void keep_up(Time now, Session& session);
-  void report_afresh(Time now, const Session& session);  // to a store that was made anew
+  // To a store that does not know of it yet, or was made anew.
+  void report_afresh(Time now, const Session& session);
   // With no `stopped_by`, the box has gone, and it is not known here whether for good.
   void finish(Time now, const Session& session, std::optional<wire::RefusalCode> stopped_by);
   // For a session whose own node cannot reach the store.

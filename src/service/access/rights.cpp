@@ -16,13 +16,17 @@ bool opens(const auth::Claim& claim, const Title& title) {
   return std::ranges::any_of(title.labels, is_named) || is_named(canonical(title.name));
 }
 
+std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title, bool is_blocked) {
+  if (is_blocked) return Refusal{wire::BLOCKED, "the account is blocked"};
+  if (opens(claim, title)) return std::nullopt;
+  return Refusal{wire::NOT_ALLOWED, "the token does not allow this title"};
+}
+
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
                                     const Directory& directory, const store::StopList& stop_list) {
-  if (stop_list.blocks(claim.subscriber)) return Refusal{wire::BLOCKED, "the account is blocked"};
   const Title* successor = directory.find_by_viewings(title.viewings_id());
   const bool replaced = successor != nullptr && !successor->retired;
-  if (opens(claim, replaced ? *successor : title)) return std::nullopt;
-  return Refusal{wire::NOT_ALLOWED, "the token does not allow this title"};
+  return check_rights(claim, replaced ? *successor : title, stop_list.blocks(claim.subscriber));
 }
 
 std::optional<Refusal> check_purged(const Directory& directory, TitleId id) {
@@ -30,12 +34,12 @@ std::optional<Refusal> check_purged(const Directory& directory, TitleId id) {
   return Refusal{wire::TITLE_ERASED, "the title has been withdrawn"};
 }
 
+Refusal displaced() { return {wire::DISPLACED, "displaced by another screen of the household"}; }
+
 std::optional<Refusal> check_session(const store::SessionName& session,
                                      const store::StopList& stop_list) {
   if (stop_list.forgot(session)) return Refusal{wire::BLOCKED, "the account has been erased"};
-  if (stop_list.displaces(session)) {
-    return Refusal{wire::DISPLACED, "displaced by another screen of the household"};
-  }
+  if (stop_list.displaces(session)) return displaced();
   return std::nullopt;
 }
 

@@ -12,10 +12,13 @@ namespace kvod::access {
 
 bool opens(const auth::Claim& claim, const Title& title);
 
+// For a title that is on offer.
+std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title, bool is_blocked);
 // Labels are those of the title that has replaced this one, since only that can be given any.
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
                                     const Directory& directory, const store::StopList& stop_list);
 std::optional<Refusal> check_purged(const Directory& directory, TitleId id);
+Refusal displaced();
 // Whether it has been displaced, or its subscriber forgotten. Neither can be undone.
 std::optional<Refusal> check_session(const store::SessionName& session,
                                      const store::StopList& stop_list);

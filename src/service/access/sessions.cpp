@@ -76,8 +76,14 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
   if (const auto refusal = refusal_of(now, caller, title.id, name, admitted)) {
     return turn_away(caller, want.session(), refusal);
   }
+  // A box that comes back has no seat that the store could have taken from it.
+  const Session* live = find(caller.claim.screen_id());
+  if (has_ticket && want.has_current() && live != nullptr && live->admitted() &&
+      live->id != name.number && live->report.name.began > name.began) {
+    return turn_away(caller, want.session(), displaced());
+  }
   const AdmissionControl::Decision decision =
-      admission_.decide(now, caller, want, title, find(caller.claim.screen_id()), door);
+      admission_.decide(now, caller, want, title, live, door);
   if (std::holds_alternative<AdmissionControl::SendElsewhere>(decision)) {
     turn_away(caller, want.session(), std::nullopt);
   } else if (const auto* refusal = std::get_if<Refusal>(&decision)) {

@@ -10,6 +10,8 @@ using Seat = Household::Seat;
 
 // No report is this late. A session that began so far in its future was dated by a wrong clock.
 constexpr std::chrono::minutes kLatestReport{2};
+// Until then it may be a rebooted box, whose dead session was dated later by a wrong clock.
+constexpr std::chrono::seconds kSurelyBegun{4};
 constexpr std::size_t kMostSeats = 100;
 
 // When the next session of its own screen began, or else when the household became too many.
@@ -20,15 +22,15 @@ Date displaced_when(const std::vector<Seat>& seats, const Seat& seat, Date too_m
 }
 
 void displace_the_surplus(std::vector<Seat>& seats, std::vector<Seat>::iterator reporter,
-                          bool tentative, Date too_many_since) {
+                          bool tentative, bool is_back, Date too_many_since) {
   std::set<std::uint8_t> playing;
   std::size_t allowed = 0;
   for (auto seat = seats.rbegin(); seat != seats.rend(); ++seat) {
     if (seat->displaced) continue;
     if (playing.empty()) allowed = seat->screens;
     const bool surplus = playing.size() == allowed || !playing.insert(seat->screen).second;
-    seat->displaced =
-        surplus && &*seat < &*reporter && (!tentative || seat->screen == reporter->screen);
+    const bool is_older = &*seat < &*reporter && (!tentative || seat->screen == reporter->screen);
+    seat->displaced = surplus && (is_older || (&*seat == &*reporter && is_back && !tentative));
     if (seat->displaced) seat->displaced_at = displaced_when(seats, *seat, too_many_since);
   }
   if (seats.size() > kMostSeats) seats.erase(seats.begin());
@@ -45,6 +47,7 @@ void Household::hear(const SessionReport& report) {
     if (seat != seats.end()) seats.erase(seat);
     return;
   }
+  const bool is_back = seat == seats.end() && report.age > kSurelyBegun;
   if (seat == seats.end()) {
     // A node whose clock is days out dates a session afresh, and it must not displace itself.
     std::erase_if(seats, [&](const Seat& other) {
@@ -64,7 +67,8 @@ void Household::hear(const SessionReport& report) {
   seat->moves = report.moves;
   // So that most reports change nothing here, and cost the store no write.
   if (seat->until < report.date() + kLease / 2) seat->until = report.date() + kLease;
-  displace_the_surplus(seats, seat, report.tentative, for_newcomer ? newest : report.date());
+  displace_the_surplus(seats, seat, report.tentative, is_back,
+                       for_newcomer ? newest : report.date());
 }
 
 void Household::expire(Date now) {

@@ -11,6 +11,7 @@ namespace kvod::store {
 // Each screen has one seat, and the household as many as its newest token allows. Who gives way
 // depends on when the sessions began, and not on when their reports arrive. A report displaces only
 // sessions that are older than its own, so a dead one stops nobody, whatever clock dated it.
+// But a session that comes back, and finds its seat taken meanwhile, gives way at once.
 struct Household {
   // For a seat whose box and node have both died.
   static constexpr std::chrono::minutes kLease{10};
