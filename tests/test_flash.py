@@ -1,11 +1,15 @@
 """Operating flash at the access nodes."""
 
 import json
+import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
+from film_checks import make_small_film
 from harness import Cluster, wait_until
+from viewing import TITLE, Watcher
 
 
 class Site(Cluster):
@@ -114,3 +118,23 @@ def test_a_replaced_title_is_never_played_from_the_old_copy_and_a_new_drive_fill
     drive.unlink()
     wait_until(site.tracks)
     site.wait_until_healthy()
+
+
+def test_a_node_is_not_drained_while_only_its_flash_can_feed_its_viewers(tmp_path):
+    cluster = Cluster(tmp_path / "state", "--bitrate-kbps", 1000, "--servers", 1)
+    with cluster:
+        cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 20), "--name", TITLE)
+    text = cluster.file.read_text()
+    cluster.file.write_text(text.replace("[[access]]", "[[access]]\nflash = { size_gb = 0.1 }", 1))
+    cluster.start()
+    with cluster:
+        cluster.kvod("flash", "pin", TITLE)
+        wait_until(lambda: cluster.json("flash")["titles"][0]["nodes"] == ["access:0"])
+        for viewer in range(4):
+            watcher = Watcher(cluster, viewer, Path(os.devnull), "--node", 0, "--start", 50 * viewer)
+            watcher.press("pause", "paused")
+        cluster.kvod("budget", "server:0", 1)
+        wait_until(lambda: cluster.status("server:0")["load"]["capacity"] <= 1)
+        assert "no room for its viewers" in cluster.kvod("drain", "access:0", expect=1).stderr
+        cluster.kvod("budget", "server:0", 20)
+        cluster.kvod("drain", "access:0")

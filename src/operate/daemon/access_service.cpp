@@ -20,7 +20,7 @@
 namespace kvod::sharing {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AccessFigures, viewers, waiting_controls, reserved_streams,
                                    feeds, buffered, stream_worth, merges, merges_failed,
-                                   delayed_controls, free_for_controls)
+                                   delayed_controls, free_for_controls, only_on_flash)
 NLOHMANN_JSON_SERIALIZE_ENUM(Mode, {{Mode::kPlay, "play"},
                                     {Mode::kPause, "pause"},
                                     {Mode::kScan, "scan"}})

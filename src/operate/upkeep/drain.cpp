@@ -109,17 +109,19 @@ void require_room_at_peers(const cluster::AdminClient& admin, const std::vector<
                            const Node& node) {
   constexpr Seconds kStartsPassIn = 10;
   const Json::json_pointer reserved("/policy/reserved_streams");
+  const Json::json_pointer only_on_flash("/policy/only_on_flash");
   const auto fits = [&] {
     double free = 0;
     for (const Json& peer : ask_status(admin, peers)) {
       free += peer.value("capacity", 0.0) - peer.value(reserved, 0.0);
     }
-    return admin.get(node, "/status").value(reserved, 0.0) <= free;
+    const Json own = admin.get(node, "/status");
+    return own.value(reserved, 0.0) <= free && own.value(only_on_flash, 0.0) < 1;
   };
   await(fits, kStartsPassIn,
-        fmt::format(
-            "its peers have no room for its viewers, so {} is not drained; --force goes ahead",
-            node.name.to_string()));
+        fmt::format("its peers or the servers have no room for its viewers, so {} is not drained; "
+                    "--force goes ahead",
+                    node.name.to_string()));
 }
 
 // Nothing shows beforehand that boxes can reach the peers. If they cannot, newcomers have no node

@@ -220,6 +220,7 @@ AccessFigures AccessPolicy::figures(Time now) const {
           .free_for_controls = std::max(0.0, state_->requests_.room()),
           .free_in_fair_share = std::max(
               0.0, std::min(unleased, state_->plant_.free_in_fair_share(Priority::kControl))),
+          .only_on_flash = state_->servers_.short_of_backing_flash(),
           .feeds = state_->feeds_.count(),
           .buffered = state_->memory_.held(now),
           .stream_worth = state_->price_.stream_worth(),

@@ -107,6 +107,7 @@ struct AccessFigures {
   double away_streams = 0;        // that its own viewers will take when they are back
   double free_for_controls = 0;   // the streams that a control could still book on the plant
   double free_in_fair_share = 0;  // the same, if every peer were full
+  double only_on_flash = 0;  // streams that neither its peers' flash nor the servers could give
   std::size_t feeds = 0;
   Seconds buffered = 0;
   Seconds stream_worth = 0;  // the buffered seconds that the node would spend to save one stream

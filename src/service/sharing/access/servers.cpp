@@ -128,6 +128,12 @@ bool Servers::could_back_flash() const {
   return exposure_on_flash_ + 1 <= free || largest() == 0;
 }
 
+double Servers::short_of_backing_flash() const {
+  double unleased = 0;
+  for (const auto& [server, load] : loads_) unleased += std::max(0.0, load.capacity - load.lasting);
+  return std::max(0.0, exposure_on_flash_ - unleased);
+}
+
 double Servers::largest() const {
   double streams = 0;
   for (const auto& [server, load] : loads_) streams = std::max(streams, load.capacity);

@@ -37,6 +37,8 @@ class Servers {
   bool could_lose_one(int servers) const;
   // Whether they could take one more of the viewers who play from flash, if all needed them.
   bool could_back_flash() const;
+  // The streams that they would lack for those viewers, though they gave all that they have.
+  double short_of_backing_flash() const;
   // Whether an admitted viewer, at any node, waits for one of the film's holders.
   bool is_awaited(const Film& film, Time now) const;
 
