@@ -30,7 +30,8 @@ bool is_whole_key(std::string_view bytes) {
 
 std::optional<settop::Press> press_for(std::string_view key, box::State state, int speed,
                                        Seconds film_length) {
-  if (key == " ") return {{state == box::State::kPlaying ? Button::kPause : Button::kPlay}};
+  const bool out_of_play = state == box::State::kPaused || state == box::State::kScanning;
+  if (key == " ") return {{out_of_play ? Button::kPlay : Button::kPause}};
   if (key == "\x1B[D") return {{Button::kSkip, -10}};
   if (key == "\x1B[C") return {{Button::kSkip, 10}};
   if (key == "\x1B[B") return {{Button::kSkip, -60}};

@@ -14,5 +14,16 @@ TEST(Keyboard, AKeyEndsWithItsWholeEscapeSequence) {
   }
 }
 
+TEST(Keyboard, SpacePausesWhateverWouldPlayOnByItself) {
+  using box::State;
+  const auto space = [](State state) { return press_for(" ", state, 0, 100).value().button; };
+  for (const State state : {State::kStarting, State::kPlaying, State::kInterrupted}) {
+    EXPECT_EQ(space(state), settop::Press::Button::kPause);
+  }
+  for (const State state : {State::kPaused, State::kScanning}) {
+    EXPECT_EQ(space(state), settop::Press::Button::kPlay);
+  }
+}
+
 }  // namespace
 }  // namespace kvod::watch
