@@ -271,6 +271,16 @@ TEST_F(Household, ExpectedToFailTheLimitHoldsSoonAfterALoneCutOffSessionIsReport
   EXPECT_EQ(older.ending, CloseReason::kDisplaced);
 }
 
+// An open bug: only its node could have said that the dead one had gone.
+TEST_F(Household, ExpectedToFailAScreenThatLosesPowerWithItsNodeFreesItsPlace) {
+  const Home& oldest = switch_on(0, auth::Terms{0, 2});
+  switch_on(1, auth::Terms{1, 2}, 0, 4s).stopped = true;
+  nodes[1].stopped = true;
+  run(30s);
+  ASSERT_TRUE(plays(switch_on(0, auth::Terms{2, 2}, 0, 4s)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(oldest.ending, CloseReason::kDisplaced), "oldest.ending");
+}
+
 TEST_F(Household, ALimitOfTwoHoldsAsSoonAsANodeHasHadTheStoreForFiveSeconds) {
   const Home& oldest = switch_on(0, auth::Terms{0, 2});
   const Home& second = switch_on(0, auth::Terms{1, 2});

@@ -1,5 +1,6 @@
 #include "client/gateway/pass.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace kvod::gateway {
@@ -25,6 +26,20 @@ TEST(Pass, VouchesOnlyForItsOwnScreenAndTitleAndOnlyForAnEvening) {
   for (const char* text : {"", "1-2", "0-1-ab", "x-1-ab", "1-1-zz", "1-1-ab-"}) {
     EXPECT_FALSE(Pass::parse(text)) << text;
   }
+}
+
+// An open bug: a player cannot be given a new pass, and a key is dropped because it may have
+// leaked.
+TEST(Pass, ExpectedToFailOutlastsAChangeOfTheClusterKey) {
+  const auth::WallTime now(500'000h);
+  const ScreenId screen{SubscriberId{1}, 0};
+  const auth::Keys before = auth::Keys::from_seed(1);
+  const Pass pass = Pass::issue(before, screen, TitleId{7}, Pass::fresh_serial(now));
+  auth::Keys keys = before;
+  keys.cluster = {auth::Keys::from_seed(2).cluster.current, before.cluster.current};
+  ASSERT_TRUE(pass.holds(keys, screen, now));
+  keys.cluster.previous.reset();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pass.holds(keys, screen, now)), "pass.holds");
 }
 
 }  // namespace
