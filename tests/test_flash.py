@@ -131,8 +131,8 @@ def test_a_node_is_not_drained_while_only_its_flash_can_feed_its_viewers(tmp_pat
         cluster.kvod("flash", "pin", TITLE)
         wait_until(lambda: cluster.json("flash")["titles"][0]["nodes"] == ["access:0"])
         for viewer in range(4):
-            watcher = Watcher(cluster, viewer, Path(os.devnull), "--node", 0, "--start", 50 * viewer)
-            watcher.press("pause", "paused")
+            flags = ("--node", 0, "--start", 50 * viewer)
+            Watcher(cluster, viewer, Path(os.devnull), *flags).press("pause", "paused")
         cluster.kvod("budget", "server:0", 1)
         wait_until(lambda: cluster.status("server:0")["load"]["capacity"] <= 1)
         assert "no room for its viewers" in cluster.kvod("drain", "access:0", expect=1).stderr
