@@ -15,3 +15,6 @@ We take the cause to be repair that has only its lease, and no spare. That is wo
 | 880077 | Newcomers are admitted while jumps wait 21 s for full servers | It passes with no flash. A node does not hold back a newcomer whose film is on its drive for jumps that wait for servers, and the checker does not know what is on a drive |
 
 **Tests.** `test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall` and `test_an_evening_on_small_servers_keeps_its_deadlines`.
+
+**Not traced.** After the fixes that those evenings led to, 5 of 326 fresh ones fail. 890196 is [an early refusal on a tiny buffer](bug-evenings-that-still-fail.md), by its look. 890009, 890132 and 890280 have stalls or gaps around a narrowed link, and 890228 has one stall beside 62 liars.
+In variant 9107 of the audit's `grey` one viewer stalls for 0.7 s, while a node drops large packets and a server is cut off.
