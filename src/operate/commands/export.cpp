@@ -27,8 +27,9 @@ std::string read_attached(const store::StoreConfig& store, const std::string& na
   if (!title) throw Error("no title is called \"{}\"", name);
   const auto content = track ? catalog.subtitles(title->id, *track) : catalog.poster(title->id);
   // A restore may have brought back a poster that was taken away since.
-  if (!content || (!track && title->about.poster == 0))
+  if (!content || (!track && title->about.poster == 0)) {
     throw Error("\"{}\" has no {}", name, track ? "such subtitles" : "poster");
+  }
   return *content;
 }
 
