@@ -25,6 +25,8 @@ def test_the_number_of_threads_changes_nothing(tmp_path):
         for threads in ("1", "4")
     )
     assert one == four
+    groups = one["multicast_groups_peak"]["plant"]
+    assert groups == round(groups, 3), "later digits depend on the order of a hash map"
 
 
 def test_sharing_does_not_decay_in_an_hour(tmp_path):

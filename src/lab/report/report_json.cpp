@@ -78,7 +78,7 @@ void add_multicast(const Report& report, Json& json) {
   const Seconds measured = report.facts.duration - report.facts.measure_from;
   json["multicast_groups_peak"] = {
       {"core", figures.peak(tally.core_groups)},
-      {"plant", tally.plant_groups_peak ? Json(*tally.plant_groups_peak) : Json()}};
+      {"plant", tally.plant_groups_peak ? Json(rounded(*tally.plant_groups_peak)) : Json()}};
   json["multicast_joins_per_s"] = {
       {"core", figures.mean(tally.core_joins)},
       {"plant", Figures::known(tally.core_joins, static_cast<double>(most_joins) / measured)}};
