@@ -16,5 +16,5 @@ We take the cause to be repair that has only its lease, and no spare. That is wo
 
 **Tests.** `test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall` and `test_an_evening_on_small_servers_keeps_its_deadlines`.
 
-**Not traced.** After the fixes that those evenings led to, 5 of 326 fresh ones fail. 890196 is [an early refusal on a tiny buffer](bug-evenings-that-still-fail.md), by its look. 890009, 890132 and 890280 have stalls or gaps around a narrowed link, and 890228 has one stall beside 62 liars.
+**Not traced.** After the fixes that those evenings led to, 5 of 326 fresh ones fail. 890196 is [an early refusal on a tiny buffer](bug-evenings-that-still-fail.md), by its look. 890009, 890132 and 890280 have stalls or gaps around a narrowed link, and 890228 has one stall beside 62 liars. `test_an_evening_with_a_narrowed_link_keeps_its_promises` has those three. 880034 passed before those fixes, and we suspected them. But of 12 seeds of its scenario, 5 fail before them and 4 after. Its gaps come just over 5 s after [a lone node's return](bug-rush-on-a-lone-node.md).
 In variant 9107 of the audit's `grey` one viewer stalls for 0.7 s, while a node drops large packets and a server is cut off.

@@ -90,3 +90,9 @@ def test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall(tmp_path):
 @pytest.mark.parametrize("evening", [870082, 880009, 880077])
 def test_an_evening_on_small_servers_keeps_its_deadlines(tmp_path, evening):
     kvod("simulate", "--swarm", 1, "--first-seed", evening, "--out", tmp_path)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the causes have not been traced")
+@pytest.mark.parametrize("evening", [890009, 890132, 890280])
+def test_an_evening_with_a_narrowed_link_keeps_its_promises(tmp_path, evening):
+    kvod("simulate", "--swarm", 1, "--first-seed", evening, "--out", tmp_path)
