@@ -6,7 +6,7 @@
 
 **Cause.** Those releases noted no path, and not who had retired a title. Ingest took every retired one for a replaced edition, and a file with a known title's contents for a copy.
 
-**Fix.** Such a title counts as replaced only while another edition is on view. A file with its contents, which neither a name nor a path ties to it, is refused until `--name` says what it is. The title then notes the path.
+**Fix.** Such a title counts as replaced only if another edition is on view, or may be a later one. At first only the former counted, and a first master's sidecar then undid what had been set on its successor. A file with its contents, which neither a name nor a path ties to it, is refused until `--name` says what it is. The title then notes the path.
 
 **Cost.** One command for each film that had a `--name`, if it is of 1.0.0 or its file's date has changed.
 

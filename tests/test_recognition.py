@@ -1,9 +1,9 @@
 """Ingest takes no file for another's title, and makes no second title of one film."""
 
 import hashlib
-import os
 import shutil
-import time
+
+import pytest
 
 from film_checks import make_small_film
 from titles import CLOSED, editions, on_view
@@ -91,19 +91,72 @@ def test_a_master_that_has_moved_replaces_no_other_film_that_has_its_name(cluste
     assert [title["frames"] for title in editions(cluster, "Pilot")] == [25]
 
 
-def test_a_repeat_of_an_earlier_delivery_does_not_undo_a_later_one(cluster, tmp_path):
-    first, second = tmp_path / "first", tmp_path / "second"
-    first.mkdir()
-    make_small_film(first / "twice.mp4", 1)
-    (first / "twice.toml").write_text("licence_closes = 2999-01-01")
+def deliver(folder, name, *windows):
+    """One master in a folder for each licence end. All wait there before any is ingested."""
+    master = make_small_film(folder / f"{name}.mp4", 1)
+    deliveries = [folder / str(number) for number in range(len(windows))]
+    for delivery, closes in zip(deliveries, windows):
+        delivery.mkdir()
+        shutil.copy(master, delivery)
+        (delivery / f"{name}.toml").write_text(f"licence_closes = {closes}")
+    return deliveries
+
+
+def test_a_repeat_of_the_first_delivery_does_not_undo_a_later_one(cluster, tmp_path):
+    first, second = deliver(tmp_path, "twice", "2999-01-01", CLOSED)
     cluster.kvod("ingest", first)
-    shutil.copytree(first, second)
-    (second / "twice.toml").write_text(f"licence_closes = {CLOSED}")
-    os.utime(second / "twice.toml", (time.time(), time.time()))  # the kernel's own date is coarse
     cluster.kvod("ingest", second)
     assert "a later sidecar" in cluster.kvod("ingest", first, expect=1).stderr
     cluster.kvod("ingest", second)
     assert [title["licence_closes"] for title in editions(cluster, "twice")] == [CLOSED]
+
+
+class Undone(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=Undone, strict=True, reason="only the first and last paths are noted")
+def test_a_repeat_of_the_second_delivery_does_not_undo_a_third(cluster, tmp_path):
+    deliveries = deliver(tmp_path, "thrice", "2998-01-01", "2999-01-01", CLOSED)
+    for delivery in deliveries:
+        cluster.kvod("ingest", delivery)
+    cluster.kvod("ingest", deliveries[1], expect=None)
+    if editions(cluster, "thrice")[0]["licence_closes"] != CLOSED:
+        raise Undone
+
+
+def test_a_copy_of_the_library_does_not_put_a_retired_film_on_view(cluster, tmp_path):
+    for folder in "old", "new":
+        (tmp_path / folder).mkdir()
+    film = make_small_film(tmp_path / "old/reel3.mp4", 1)
+    cluster.kvod("ingest", film)
+    cluster.kvod("titles", "retire", "reel3")
+    shutil.copy(film, tmp_path / "new")
+    (tmp_path / "new/reel3.toml").write_text('title = "Three"')
+    assert "--name" in cluster.kvod("ingest", tmp_path / "new", expect=1).stderr
+
+
+def test_a_repeat_undoes_nothing_after_the_first_edition_is_unretired(cluster, tmp_path):
+    def go_back(name):
+        cluster.kvod("titles", "retire", name)
+        cluster.kvod("titles", "unretire", first["id"])
+
+    (tmp_path / "fix").mkdir()
+    film = make_small_film(tmp_path / "back.mp4", 1)
+    cluster.kvod("ingest", film, "--label", "kids")
+    [first] = editions(cluster, "back")
+    cluster.kvod("ingest", make_small_film(tmp_path / "fix/back.mp4", 2), "--replace",
+                 "--label", "basic")
+    go_back("back")
+    cluster.kvod("titles", "label", "back", "adult")
+    cluster.kvod("ingest", film, "--label", "kids")
+    assert on_view(cluster, "back")[0]["labels"] == ["adult"]
+
+    cluster.kvod("titles", "rename", "back", "Back")
+    cluster.kvod("ingest", "--replace", make_small_film(film, 3))
+    go_back("Back")
+    cluster.kvod("ingest", "--replace", film)
+    assert [title["id"] for title in on_view(cluster, "back", "Back")] == [first["id"]]
 
 
 def test_a_sidecar_reaches_a_retired_film_that_has_several_editions(cluster, tmp_path):

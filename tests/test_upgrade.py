@@ -186,15 +186,33 @@ def test_a_master_that_an_earlier_release_had_under_another_name_is_no_second_ti
         assert cluster.json("ingest", film)["title"] == TITLE
 
 
+def correct_and_retire(cluster, folder):
+    cluster.kvod("ingest", make_small_film(folder / "other.mp4", 1), "--name", "Night Train",
+                 "--replace")
+    cluster.kvod("titles", "label", "Night Train", "adult")
+    return cluster.json("titles", "retire", "Night Train")["titles"][0]["id"]
+
+
+def test_the_master_of_an_old_first_edition_undoes_nothing_of_a_later_one(tmp_path):
+    unpack(SECOND_SAMPLE, tmp_path)
+    with Cluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
+        last = correct_and_retire(cluster, tmp_path)
+        (tmp_path / "library" / "reel7.toml").write_text('labels = ["kids"]')
+        cluster.kvod("ingest", tmp_path / "library" / "reel7.mp4")
+        cluster.kvod("titles", "unretire", last)
+        assert on_view(cluster)["Night Train"]["labels"] == ["adult"]
+
+
 def test_a_film_that_an_earlier_release_retired_stays_so_when_its_master_changes(tmp_path):
     unpack(SECOND_SAMPLE, tmp_path)
     film = tmp_path / "library" / "reel7.mp4"
     with Cluster(tmp_path) as cluster:
         cluster.wait_until_healthy()
-        # This leaves its edition as that release's `titles retire` did.
-        cluster.kvod("ingest", make_small_film(tmp_path / "other.mp4", 1), "--name", "Night Train",
-                     "--replace")
-        cluster.kvod("titles", "retire", "Night Train")
+        last = correct_and_retire(cluster, tmp_path)
+        # This leaves the first edition as that release's `titles retire` did.
+        cluster.kvod("titles", "purge", last, "--force")
+        assert len(cluster.json("titles")["titles"]) == 3
         cluster.kvod("ingest", film)
         cluster.kvod("ingest", make_small_film(film, 2), expect=1)
         assert len(on_view(cluster)) == 2

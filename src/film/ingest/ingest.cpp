@@ -66,7 +66,8 @@ Outcome outcome_of(const Made& made) {
 // The edition that replaced `earlier` from this same path, if that master is now to be put back.
 std::optional<Title> find_successor_to_undo(const Title& earlier, const Request& request,
                                             Master& master, store::Catalog& catalog) {
-  if (!earlier.retired || !request.replace || request.name_is_chosen) return std::nullopt;
+  if (!earlier.retired || earlier.withdrawn) return std::nullopt;
+  if (!request.replace || request.name_is_chosen) return std::nullopt;
   std::optional<Title> last = master.find_title_from_before_a_correction(
       catalog, canonical(request.name), request.known_paths);
   const bool succeeds_it = last && !last->retired && last->viewings_id() == earlier.viewings_id();
@@ -144,10 +145,12 @@ std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Ma
 bool was_replaced(const Title& title, const Request& request, Master& master,
                   store::Catalog& catalog) {
   if (!title.retired || title.withdrawn) return false;
-  return title.provenance.ingest_revision > 0 ||
-         !std::ranges::all_of(
-             master.current(request.known_paths, catalog).editions_of(title, catalog),
-             &Title::retired);
+  if (title.provenance.ingest_revision > 0) return true;
+  const auto may_be_later = [&](const Title& other) {
+    return other.id != title.id && (!other.retired || other.id != other.viewings_id());
+  };
+  return std::ranges::any_of(
+      master.current(request.known_paths, catalog).editions_of(title, catalog), may_be_later);
 }
 
 Outcome leave_replaced(const Title& title, const GuideEntry& guide) {
@@ -223,7 +226,8 @@ std::optional<Outcome> ingest(const Request& request, const std::function<void(d
   }
   // One master may lie in several deliveries, each with its own sidecar.
   if (same && !request.name_is_chosen && old->provenance.path != master.checksum_of_path() &&
-      guide.is_older_than_the_sidecar_of(*old)) {
+      guide.is_older_than_the_sidecar_of(*old) &&
+      Receipt::of(*old, catalog).path == master.path()) {
     throw Error(
         "\"{}\" has had a later sidecar from another path: take this delivery away, or apply its "
         "sidecar with `kvod titles describe`",

@@ -157,8 +157,10 @@ std::optional<Title> Master::find_title_from_before_a_move(store::Catalog& catal
           "same title, or a new one if it is not",
           title.name);
     }
-    const bool is_ours =
-        without_date(receipt.stamp) == without_date(stamp_) && !is_still_there(receipt);
+    // A copy of the library must not put it on view again.
+    const bool is_retired_namesake = title.withdrawn && was_called(title, stem());
+    const bool is_ours = without_date(receipt.stamp) == without_date(stamp_) &&
+                         (!is_still_there(receipt) || is_retired_namesake);
     if (is_ours && is_likelier(title, earlier)) earlier = title;
   }
   return earlier;

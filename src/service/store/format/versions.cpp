@@ -75,7 +75,15 @@ void succeed(Title& title, const Title& edition) {
   for (const Part own : {Part::kName, Part::kOtherNames, Part::kRetired, Part::kWithdrawn}) {
     title.version_of(own) = std::max(title.version_of(own), edition.version_of(own));
   }
+  const Provenance noted = title.provenance;
   take_newer_parts(title, edition);
+  // Or the next ingest would take its own master's old sidecar and labels for new ones.
+  if (noted.path != edition.provenance.path) {
+    const auto delivered = [](auto& one) {
+      return std::tie(one.sidecar, one.knows_sidecar, one.labels, one.knows_labels);
+    };
+    delivered(title.provenance) = delivered(noted);
+  }
   title.version_of(Part::kRetired) += 1;
 }
 
