@@ -4,6 +4,8 @@
 
 **How it showed.** mpv was paused at 10 s for 45 s. If it then quit, 56 s was saved. If it played on, it skipped 38 s with no word.
 
+GStreamer was saved 26 s late in the same way, when a firewall began to drop its datagrams.
+
 **Cause.** mpv sends no `PAUSE`. It stops reading, and its host drops the datagrams but still answers on the control connection. Any request, `TEARDOWN` too, counted as a receipt for all that had been sent.
 
 **Fix.** A request is no receipt once a player's RTCP reports have stopped, which is after four times as many packets as lay between its last two.

@@ -11,6 +11,8 @@
 That left a rename, a replacement and an expiry. HLS and the page carry a [pass](a-pass-for-a-viewing.md), but an RTSP player brings back only the URL that it was first given.
 That URL names the gateway, so the gateway now keeps the pass, in its folder, for as long as the viewing is open. What it finds there at its start is good until the player has come back and left, or for the pass's 12 hours.
 
+At first a pass also held its URL to a title that the token no longer opened, though a new film had the name. A tester found that, and such a pass is now passed over.
+
 | Other option | Why not |
 |---|---|
 | Look a title up by its former names | It opens them to newcomers, picks the wrong film once a name is used again, and does nothing for an expiry |

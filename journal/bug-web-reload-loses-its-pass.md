@@ -6,7 +6,7 @@
 
 **Cause.** The [pass](a-pass-for-a-viewing.md) was only in the page's memory, so a reload was a newcomer. The title's description was kept, and never read again.
 
-**Fix.** The tab's history keeps it, beside the title. Back and Forward do not use it. If it is refused, as after 12 hours or a purge, the page asks by name, as it did before.
+**Fix.** The tab's history keeps it, beside the title. Back and Forward do not use it, and it goes when the viewing ends: at first a reload after the end played a retired film again. If it is refused, as after 12 hours or a purge, the page asks by name, as it did before.
 An admission describes its master, and a page that had another begins again with that.
 
 **Cost.** A reload goes on with a master that has been replaced. The player for plain HTTP still asks by name.

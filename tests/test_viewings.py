@@ -373,17 +373,32 @@ def test_an_rtsp_player_that_connects_again_goes_on(cluster, tmp_path, subscribe
     assert CableBox(url).ask("DESCRIBE") == 200
     with CableBox(url) as box:
         assert box.ask("PLAY") == 200
-    newcomer = CableBox(rtsp_url(cluster, 74, title=name))
-    status = newcomer.ask("SETUP", Transport="RTP/AVP/TCP")
-    assert (newcomer.ask("PLAY") if status == 200 else status) == 404
+        newcomer = CableBox(rtsp_url(cluster, 74, title=name))
+        status = newcomer.ask("SETUP", Transport="RTP/AVP/TCP")
+        assert (newcomer.ask("PLAY") if status == 200 else status) == 404
+
+
+def test_an_rtsp_pass_that_opens_nothing_does_not_hide_a_new_film_of_its_name(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "slot.mp4", 60))
+    site = rtsp_url(cluster, 77, title="slot").split("?")[0]
+    url = f"{site}?token={token(cluster, 77, '--allow', 'slot')}"
+    wait_until(lambda: CableBox(url).ask("DESCRIBE") == 200)
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=1-") == 200 and box.ask("PAUSE") == 200
+        restart_gateway(cluster)
+    cluster.kvod("titles", "rename", "slot", "last week")
+    cluster.kvod("ingest", make_small_film(tmp_path / "next.mp4", 20), "--name", "slot")
+    again = CableBox(url)
+    wait_until(lambda: again.ask("DESCRIBE") == 200 and b"npt=0-20.000" in again.body, 20)
 
 
 def test_an_rtsp_viewing_outlasts_a_restart_a_new_master_and_its_token_but_not_its_player(
         cluster, tmp_path):
     cluster.kvod("ingest", make_small_film(tmp_path / "edition.mp4", 60))
     wait_until(lambda: CableBox(rtsp_url(cluster, 75, title="edition")).ask("DESCRIBE") == 200)
-    secret = token(cluster, 75, "--hours", 0.003)
-    url = f"{rtsp_url(cluster, 75, title='edition').split('?')[0]}?token={secret}"
+    site = rtsp_url(cluster, 75, title="edition").split("?")[0]
+    secret = token(cluster, 75, "--hours", 0.006)
+    url = f"{site}?token={secret}"
     with CableBox(url) as box:
         assert box.ask("PLAY", Range="npt=1-") == 200 and box.ask("PAUSE") == 200
         cluster.kvod("ingest", make_small_film(tmp_path / "shorter.mp4", 20), "--name", "edition",
@@ -396,6 +411,27 @@ def test_an_rtsp_viewing_outlasts_a_restart_a_new_master_and_its_token_but_not_i
         assert box.ask("PLAY") == 200 and box.headers["Range"].endswith("-60.000")
         assert box.ask("TEARDOWN") == 200
     assert CableBox(url).ask("DESCRIBE") == 403
+
+
+class NotFinished(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=NotFinished, strict=False, reason="a closed connection is its leaving")
+def test_an_hls_player_behind_a_proxy_that_keeps_no_connection_finishes_its_film(cluster):
+    first = LAST - 9
+    player = Fetcher(hls_url(cluster, 76) + f"&start={first * 24 / FPS}")
+    began = time.monotonic()
+    for number in range(first, LAST + 1):
+        held_s = max(0, (number - first) * 24 / FPS - (time.monotonic() - began))
+        player.read(f"0-{number}.ts?CMCD=bl%3D{round(held_s * 1000)}")
+        player.connection.close()
+    while time.monotonic() < began + 10:
+        time.sleep(1)
+        player.read("steering.json")
+        player.connection.close()
+    if wait_until(lambda: records_of(cluster, 76))[0]["reason"] != "end":
+        raise NotFinished
 
 
 class StillAScreen(Exception):

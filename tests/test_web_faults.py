@@ -337,9 +337,12 @@ def test_a_reload_goes_on_with_a_renamed_film_and_by_name_once_that_is_purged(
     assert page.all("#notices .admitted")
 
     cluster.kvod("ingest", make_small_film(tmp_path / "next.mp4", 30), "--name", "Almanac")
+    with_pass = page.driver.execute_script("return history.state")
     cluster.kvod("titles", "retire", "Annals")
     cluster.kvod("titles", "purge", "Annals", "--force")
     page.one("#player[data-state=closed]")
+    assert with_pass["pass"] and not page.driver.execute_script("return history.state.pass")
+    page.driver.execute_script("history.replaceState(arguments[0], '')", with_pass)
     page.driver.refresh()
     wait_until(lambda: page.text("#clock")[0].endswith("/ 0:00:30"))
     page.one("#player[data-state=playing]")

@@ -137,8 +137,11 @@ class Connection final : public Outbox, public Session::Player {
     std::string key = PassBook::key_of(*url);
     auto pass = services_.passes.find_cut_off(key);
     auto title = pass ? services_.library.find(pass->title) : std::nullopt;
-    // No pass opens a title that has been purged, or whose licence has ended.
-    if (is_loaded && !(title && title->window.contains(auth::wall_now()))) pass.reset();
+    // If its title can no longer be opened, the URL means whatever has that name now.
+    const auto claimed = auth::Token::parse(url->parameter("token"));
+    const bool opens = title && claimed && !services_.library.why_not(claimed->claim, *title) &&
+                       title->window.contains(auth::wall_now());
+    if (is_loaded && !opens) pass.reset();
     const auto token = services_.check_token(url->parameter("token"), pass);
     if (!token) return refuse(kForbidden, services_.fault_of_token(url->parameter("token")));
     if (!is_loaded) return refuse(kUnavailable, Library::kNotLoaded);

@@ -118,7 +118,8 @@ export class Player {
     notices.prepend(html('li', { class: event }, text));
     if (notices.children.length > MAX_NOTICES) notices.lastChild.remove();
 
-    if (event === 'admitted') history.replaceState({ ...history.state, pass }, '');
+    // A viewing that is over has no pass, so a reload cannot begin a retired film again.
+    if (event === 'admitted' || event === 'closed') history.replaceState({ ...history.state, pass }, '');
     if (event === 'admitted' && resumed) this.bookmarks = new Set(bookmarks);
     if (event === 'bookmarked') this.bookmarks.add(frame);
     if (event === 'bookmark_removed') this.bookmarks.delete(frame);
