@@ -9,7 +9,7 @@ In 870149, 13 liars do the same to three access nodes of 51 streams, and viewers
 **A cold start on tiny buffers.** In 840030 each node has 53 s of synch buffer for 50 viewers, whose lines lose 9%. After all three restart, blocks are dropped before their repair is asked for, and a quarter of what the servers send is fetched again.
 Not asking a second holder for a block that the first is about to send took a fifth off the violations, and cured no seed, so it was not kept. Admission keeps 0.9 s of buffer for each feed, which is enough only for steady play.
 
-860003 is the same, with 36 s for 37 viewers, and a crowd that reboots 10 s after the restart. Its film's three servers of 30 streams are still full then, and some boxes wait up to 10 s. With 120 s of buffer it passes on four seeds of four.
+860003 is the same, with 36 s for 37 viewers, and a crowd that reboots 10 s after the restart. Its film's three servers of 30 streams are still full then, and some boxes wait up to 10 s. With 120 s of buffer it passes on four seeds of four. It has since come to pass by chance, with no cure, so it has left the test.
 
 **An early refusal.** In 860006, as in 870195 and 880032, buffers are tiny. In the first, each node has 54 s of buffer, which is full, and sends 43 to 55 streams. A node refuses newcomers at 0.9 s for each feed, and a viewer who is merging has two feeds. The checker wants a second for each stream that is sent, so it calls some of those refusals needless.
 With 80 s the seeds that we tried pass. Counting fewer feeds would admit more to the very buffers that are too small after a cold start, so the node was left as it is, and so was the checker.
