@@ -46,6 +46,9 @@ The third may be the node that its processors limit, and that is slow to adopt a
 | 16 | A limit of two was late twice, which is open. A block took 5.1 s, with two nodes of three just cut from the store. [A record had the wrong reason](bug-renewal-crosses-a-withdrawal.md). One false alarm |
 | 17 | Every rule kept |
 | 18 | The same wrong reason, before its cure |
+| 901, 902 | The limit was late 4 times, twice for [a box that went home to a cut node](bug-box-that-goes-home-to-a-cut-node-loses-its-seat.md). In 902 other tests shared the cores, and 12 openings were refused as busy |
+| 903, 904 | Starved by other tests: scores of refusals, and the limit late 2 and 3 times |
+| 905 | After the cures, the limit held. 66 openings were refused while compilers shared the cores, so no seed has yet kept every rule on this code |
 
 A first try failed because the audit rolled a member back to a disk of the store that it had since wiped. The member rightly waited for the operator.
 
@@ -67,7 +70,7 @@ A model that had written none of the changes read them all.
 | The RTSP probe of 60 frames, for 100 | Weaker | It has 100 |
 | The page's gap tests try again if the box was held | The old test was wrong, but the new one took that on trust | It checks that no frame was skipped |
 | The tests of lasting troubles | All their checks are back, with longer waits | The waits are as they were |
-| The audit's `rekey` of 260 s | Rightly longer, but its storms end at 75 s | Not mended |
+| The audit's `rekey` of 260 s | Rightly longer, but its storms end at 75 s | They go on to 225 s. It has not been run so |
 | The audit excused a stall by the viewer's next press | Laxer than the manual | Removed |
 | The audit's start on a lossy line, and refusals after a power cut | The old rules asked more than is promised | |
 | The households' last place may lag 5 frames, and goes with `forget`; their rollback | The old rules were wrong | |

@@ -60,4 +60,5 @@ def test_an_access_node_that_was_also_down_as_it_lapsed_takes_its_peers_viewers(
         watcher = Watcher(machines, 1, Path(os.devnull), "--node", 0)
         time.sleep(3)
         machines.switch_off("access:0")
-        watcher.await_notice("moved")
+        time.sleep(5)
+        assert any(notice["event"] == "moved" for notice in watcher.notices)

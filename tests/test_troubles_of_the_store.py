@@ -50,10 +50,15 @@ def test_a_member_that_is_down(cluster):
 
 
 def test_two_followers_that_are_cut_from_each_other(cluster):
-    one, two = (member for member in MEMBERS if not cluster.status(member)["leads"])
+    def followers():
+        nodes = cluster.json("status", expect=None)["nodes"]
+        names = [node["node"] for node in nodes if node.get("leads") is False]
+        return len(names) == 2 and names
+
+    one, two = wait_until(followers)
     cluster.drop(f"ip saddr {cluster.ip(one)} ip daddr {cluster.ip(two)}")
     cluster.assert_lasting(one, "member_cut_off", polls=2)
-    assert one in cluster.trouble(two, "member_cut_off")["sentence"]
+    assert one in wait_until(lambda: cluster.trouble(two, "member_cut_off"))["sentence"]
     cluster.drop()
     cluster.assert_clears(one, "member_cut_off")
 
