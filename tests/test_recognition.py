@@ -23,24 +23,43 @@ def test_a_copy_with_its_own_sidecar_is_a_second_title_whatever_its_file_name(cl
             CLOSED, None]
 
 
-def test_a_package_that_comes_before_its_movie_does_not_describe_the_last(cluster, tmp_path):
-    def announce(name, movie):
-        md5 = hashlib.md5(movie.read_bytes()).hexdigest()
-        (drop / "ADI.XML").write_text(
-            f'<ADI><Metadata><AMS Asset_Class="package"/></Metadata><Asset><Metadata>'
-            f'<AMS Asset_Class="title"/><App_Data Name="Title" Value="{name}"/></Metadata><Asset>'
-            f'<Metadata><AMS Asset_Class="movie"/><App_Data Name="Content_CheckSum" Value="{md5}"/>'
-            f'</Metadata><Content Value="movie.mp4"/></Asset></Asset></ADI>')
+class Undone(Exception):
+    pass
 
+
+def announce(drop, name, movie=None):
+    """Writes the package of `drop/movie.mp4`, with the checksum of `movie` if that is given."""
+    md5 = movie and hashlib.md5(movie.read_bytes()).hexdigest()
+    checksum = f'<App_Data Name="Content_CheckSum" Value="{md5}"/>' if md5 else ""
+    (drop / "ADI.XML").write_text(
+        f'<ADI><Metadata><AMS Asset_Class="package"/></Metadata><Asset><Metadata>'
+        f'<AMS Asset_Class="title"/><App_Data Name="Title" Value="{name}"/></Metadata><Asset>'
+        f'<Metadata><AMS Asset_Class="movie"/>{checksum}'
+        f'</Metadata><Content Value="movie.mp4"/></Asset></Asset></ADI>')
+
+
+def test_a_package_that_comes_before_its_movie_does_not_describe_the_last(cluster, tmp_path):
     drop = tmp_path / "drop"
     drop.mkdir()
-    announce("Aladdin", make_small_film(drop / "movie.mp4", 1))
+    announce(drop, "Aladdin", make_small_film(drop / "movie.mp4", 1))
     cluster.kvod("ingest", drop)
-    announce("Alien", make_small_film(tmp_path / "next.mp4", 2))
+    announce(drop, "Alien", make_small_film(tmp_path / "next.mp4", 2))
     assert "its checksum is" in cluster.kvod("ingest", "--replace", drop, expect=1).stderr
     shutil.copy(tmp_path / "next.mp4", drop / "movie.mp4")
     cluster.kvod("ingest", "--replace", drop)
     assert [title["frames"] for title in editions(cluster, "Aladdin", "Alien")] == [25, 50]
+
+
+@pytest.mark.xfail(raises=Undone, strict=True, reason="it looks like a correction of the last")
+def test_a_package_with_no_checksum_that_comes_early_does_not_replace_the_last(cluster, tmp_path):
+    make_small_film(tmp_path / "movie.mp4", 1)
+    for name in "Bambi", "Brazil":
+        announce(tmp_path, name)
+        cluster.kvod("ingest", tmp_path, expect=None)
+    make_small_film(tmp_path / "movie.mp4", 2)
+    cluster.kvod("ingest", "--replace", tmp_path, expect=None)
+    if [title["frames"] for title in on_view(cluster, "Bambi")] == [50]:
+        raise Undone
 
 
 def test_a_library_is_known_again_after_it_was_ingested_at_another_place(cluster, tmp_path):
@@ -109,10 +128,6 @@ def test_a_repeat_of_the_first_delivery_does_not_undo_a_later_one(cluster, tmp_p
     assert "a later sidecar" in cluster.kvod("ingest", first, expect=1).stderr
     cluster.kvod("ingest", second)
     assert [title["licence_closes"] for title in editions(cluster, "twice")] == [CLOSED]
-
-
-class Undone(Exception):
-    pass
 
 
 @pytest.mark.xfail(raises=Undone, strict=True, reason="only the first and last paths are noted")
