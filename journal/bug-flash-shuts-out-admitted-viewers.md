@@ -6,7 +6,7 @@
 
 **Cause.** [The cure that let such a title open](bugs.md) took only boxes with no picture. A box that is paused or interrupted still has one.
 
-**Fix.** A node that reaches no server takes any box that no peer would, for a title on its flash. It still takes none that is only trying it, so a box whose own node is dead as well waits for a server.
+**Fix.** A node that reaches no server takes any box that no peer would, for a title on its flash. It still takes none that is only trying it, so a box whose own node is dead as well waits for a server. That is open: `Flash.ExpectedToFail*`.
 
 **Cost.** None.
 

@@ -87,6 +87,11 @@ def test_servers_that_can_send_a_night_of_small_boxes_refuse_nobody(tmp_path):
     assert report(tmp_path)["sessions_refused"] == 0
 
 
+@open_bug("the other keeps its room for a failure")
+def test_controls_do_not_wait_beside_a_lossy_server_while_another_has_room(tmp_path):
+    scenario(tmp_path, "room-kept-twice-beside-a-lossy-server", [870053], {"refusal"})
+
+
 @open_bug("a box that flees is taken at its word")
 def test_boxes_that_lie_leave_the_servers_room_for_a_failure(tmp_path):
     scenario(tmp_path, "liars-fill-small-servers", range(830010, 830014),

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/history/reader.h"
 #include "lab/history/session.h"
@@ -105,6 +106,16 @@ TEST(Flash, ViewersGoOnWhenTheirNodesRestartBeforeTheServers) {
     EXPECT_EQ(after.back().gap_frames, after[22].gap_frames) << "5 s after the nodes are back";
     EXPECT_EQ(after.back().watching, 20);
   }
+}
+
+// An open bug: such a node takes no box that is only trying it, and the box waits for a sound one.
+TEST(Flash, ExpectedToFailANodeWithNoServerTakesADeadPeersViewers) {
+  const Scenario scenario = parse_scenario(
+      kEvening, {"cluster.servers=1", "duration_s=25", "audience.0.viewers=20",
+                 "fault=[{at_s=10, kind='kill', target='server:0'}," + fault("kill", 0, 60) + "]"});
+  const Scratch scratch;
+  const Report report = simulate(scenario, scratch.path());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.tally.gap_frames, 0), "gap_frames");
 }
 
 TEST(Flash, WhoeverWasLetInWithNoServerUpIsNotRefusedAfterARebootAndTheLossOfItsNode) {

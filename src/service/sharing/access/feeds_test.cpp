@@ -41,13 +41,9 @@ class Ordering : public testing::Test, AccessEffects {
   Feeds feeds{servers, *this};
   Film film{.id = TitleId{1}, .timeline = {.frames = 25 * 900}};
   std::vector<int> asked;
-  Outlook outlook;  // the latest that any server was told
 
  private:
-  void send(ServerId server, const ToServer& message) override {
-    if (const auto* said = std::get_if<Outlook>(&message)) outlook = *said;
-    if (std::holds_alternative<Subscribe>(message)) asked.push_back(raw(server));
-  }
+  void send(ServerId server, const ToServer& /*message*/) override { asked.push_back(raw(server)); }
   std::vector<ServerId> holders(TitleId /*title*/) const override {
     return {ServerId{0}, ServerId{1}, ServerId{2}};
   }
@@ -83,15 +79,6 @@ TEST_F(Ordering, ALossyServerIsBetterThanNone) {
               UnorderedElementsAre(0, 1, 2));
   EXPECT_THAT(asked_beside_a_lossy_server(Denied::Reason::kBusy, true),
               UnorderedElementsAre(0, 1, 2));
-}
-
-TEST_F(Ordering, ServersAreToldThatOneIsLackingWhileItLosesFilm) {
-  bring_up({0, 1, 2});
-  for (const bool trusted : {false, true}) {
-    servers.set_trust(ServerId{2}, trusted);
-    servers.tell(0, 3);
-    EXPECT_EQ(outlook.lacks_a_server, !trusted);
-  }
 }
 
 }  // namespace

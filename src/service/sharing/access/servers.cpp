@@ -222,10 +222,7 @@ void Servers::tell(Seconds stream_worth, int servers) {
   constexpr double kFewPaused = 0.2;
   // Nobody is turned away for long on old word, either way: a server answers this with its load.
   const bool bars = spare() < 1 || !could_lose_one(servers);
-  // The others have taken over from one that loses film, just as from one that is down.
-  const bool lacks_one =
-      (has_lost_one_ && std::ssize(loads_) < servers) ||
-      std::ranges::any_of(distrusted_, [this](ServerId server) { return is_up(server); });
+  const bool lacks_one = has_lost_one_ && std::ssize(loads_) < servers;
   for (const auto& [server, load] : loads_) {
     Outlook& told = told_[server];
     const double exposure = std::max(0.0, claims_[server].exposure);
