@@ -95,7 +95,7 @@ def test_controls_do_not_wait_beside_a_lossy_server_while_another_has_room(tmp_p
 @open_bug("a box that flees is taken at its word")
 def test_boxes_that_lie_leave_the_servers_room_for_a_failure(tmp_path):
     scenario(tmp_path, "liars-fill-small-servers", range(830010, 830014),
-             {"isolation", "resume"})
+             {"isolation", "resume", "silence"})
 
 
 @open_bug("film is dropped before its repair is asked for")

@@ -110,9 +110,12 @@ TEST(Flash, ViewersGoOnWhenTheirNodesRestartBeforeTheServers) {
 
 // An open bug: such a node takes no box that is only trying it, and the box waits for a sound one.
 TEST(Flash, ExpectedToFailANodeWithNoServerTakesADeadPeersViewers) {
+  std::string faults = fault("kill", 0, 60);
+  for (int server = 0; server < 3; ++server) {
+    faults += fmt::format(",{{at_s=10, kind='kill', target='server:{}'}}", server);
+  }
   const Scenario scenario = parse_scenario(
-      kEvening, {"cluster.servers=1", "duration_s=25", "audience.0.viewers=20",
-                 "fault=[{at_s=10, kind='kill', target='server:0'}," + fault("kill", 0, 60) + "]"});
+      kEvening, {"duration_s=35", "audience.0.viewers=20", "fault=[" + faults + "]"});
   const Scratch scratch;
   const Report report = simulate(scenario, scratch.path());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.tally.gap_frames, 0), "gap_frames");
