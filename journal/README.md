@@ -149,5 +149,6 @@ Pages use three commits as yardsticks: `89f1479`, the first on which a small Fri
 - [A sixth audit, and the leads](audit-sixth-round.md)
 - [Eased tests, looked at again](audit-eased-tests.md)
 - [Leads on the store, the catalog and films](leads-of-the-store-and-films.md)
+- [Leads of the gateway](leads-of-the-gateway.md)
 - [Leads of the box, the households and the operator's tools](leads-of-the-box-and-the-tools.md)
 - [What 2.0.0's manual contradicted or excused, and how each stands](audit-of-the-manual.md)

@@ -20,6 +20,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A backup replaced the only copy of later places](bug-backup-replaces-a-newer-than-was-restored.md)
 - [A hub with one large street and one small one refused viewers beside an idle peer](bug-big-street-small-street.md)
 - [A box joined its groups on the wrong interface](bug-box-joins-on-the-wrong-card.md)
+- [A box that went home to a node that was cut from the store lost its seat](bug-box-that-goes-home-to-a-cut-node-loses-its-seat.md)
 - [A box that heard no multicast went home to a node that flapped](bug-box-without-multicast-went-home-to-a-flapping-node.md)
 - [Boxes stayed with a node that brought them no film](bug-boxes-stayed-with-a-node-that-brought-no-film.md)
 - [Boxes went home to a node that failed only under load, or now and then](bug-boxes-went-home-to-a-node-that-failed-under-load.md)
@@ -29,11 +30,13 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A change of keys cut off the gateway's players, twice](bug-change-of-keys-cuts-off-gateway-players.md)
 - [Changes were allowed after a restore that heard no node](bug-changes-allowed-though-no-node-was-heard.md)
 - [A box could be restarted at a failover's priority without limit](bug-changing-word-on-multicast.md)
+- [`kvod check` let an outage excuse a silent scan](bug-check-excuses-a-silent-scan.md)
 - [`kvod check` passed long waits beside a crowd, and `kvod plan` judged none](bug-check-passes-waits-beside-a-crowd.md)
 - [A package's checksum was not verified](bug-checksum-not-verified.md)
 - [A viewer who sat through a restore lost their closing save](bug-closing-save-lost-after-a-restore.md)
 - [Some commands had no `--json`](bug-commands-without-json.md)
 - [Compaction stopped for good after a member was paused](bug-compaction-stops-after-a-pause.md)
+- [A congested street makes a small node shed the other streets](bug-congested-street-stops-the-others.md)
 - [A control that waited was dropped at the film's end](bug-control-lost-at-the-end.md)
 - [Controls spent the servers' room for an access node's failure](bug-controls-spend-the-servers-room.md)
 - [Waiting controls took the streams that a dead node had freed](bug-controls-take-a-dead-nodes-streams.md)
@@ -45,6 +48,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A damaged branch page escaped the audit](bug-damaged-branch-page-escapes-the-audit.md)
 - [Copies that had every byte between them did not mend](bug-damaged-copies-do-not-mend.md)
 - [A damaged member acknowledged saves that only it had made](bug-damaged-member-acknowledges-alone.md)
+- [A box that dies with its node keeps its screen for ten minutes](bug-dead-box-keeps-its-seat.md)
 - [When a drive died, its node went on believing that it held the film](bug-dead-drive-leaves-phantom-film.md)
 - [Eight stopped tabs locked a household out](bug-dead-players-lock-a-household-out.md)
 - [A member whose Raft was dead stopped a cold start](bug-dead-raft-at-a-cold-start.md)
@@ -53,22 +57,30 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A displaced player was recorded as having quit](bug-displaced-at-gateway-recorded-as-quit.md)
 - [A displaced session overwrote the new one's place](bug-displaced-session-overwrites-the-new-one.md)
 - [A displacement took back an acknowledged place](bug-displacement-takes-back-an-acknowledged-place.md)
+- [`doctor` passed a gateway that could not start](bug-doctor-passes-a-gateway-that-cannot-start.md)
 - [`doctor` passed what the nodes could not use](bug-doctor-passes-what-the-nodes-user-cannot-use.md)
 - [A drain could stop a node before a session's end was stored](bug-drain-drops-a-last-report.md)
 - [A drain went ahead beside peers that could not take its work](bug-drain-goes-ahead-beside-faulty-peers.md)
 - [A server with a film's only copy was called safe to stop](bug-drain-of-a-films-only-copy.md)
+- [`drain` sent viewers off a node's flash to servers that had no room](bug-drain-of-a-node-with-flash.md)
+- [A drain onto a peer that boxes could not reach shut out every newcomer](bug-drain-onto-a-peer-that-boxes-cannot-reach.md)
 - [Each election gave a dead server its whole time again](bug-election-restarts-gone-after.md)
 - [`labels = []` brought back a label that had been taken away](bug-empty-labels-bring-back-an-option.md)
 - [An empty member with an old cluster file waited for good](bug-empty-member-waits-for-good.md)
 - [An empty sidecar took the licence window away](bug-empty-sidecar-takes-the-window-away.md)
 - [The version of etcd was checked only when the guard started](bug-etcd-upgraded-under-a-running-member.md)
-- [Two evenings on tiny budgets still fail](bug-evenings-that-still-fail.md)
+- [Some evenings on tiny budgets still fail](bug-evenings-that-still-fail.md)
 - [A token that expired during a film ended it at the next reconnection](bug-expiry-ends-a-film-at-a-reconnection.md)
+- [After a restore, `export` gave a poster that had been taken away](bug-export-gives-a-removed-poster.md)
 - [A picture that had waited was fed where it had been](bug-fed-where-the-picture-had-been.md)
+- [A node refused newcomers while it filled its flash](bug-filling-flash-turns-newcomers-away.md)
+- [A node that returned ordered everything from one server](bug-first-server-is-asked-for-everything.md)
+- [A node with no server played its flash to newcomers, and not to its own viewers](bug-flash-shuts-out-admitted-viewers.md)
 - [A title on flash could not be opened while all its servers were down](bug-flash-title-needs-a-server-to-open.md)
 - [Some flipped bits were never mended, and could stop a cold start](bug-flipped-bit-in-applied-index-is-never-mended.md)
 - [One flipped bit in `placement` stopped the store](bug-flipped-bit-in-placement-stops-the-store.md)
 - [A flipped key, a restart and a copy left no way to choose](bug-flipped-key-and-a-restart.md)
+- [`status` passed while two store members could not reach each other](bug-followers-cut-from-each-other.md)
 - [`forget` missed a session that was out of touch](bug-forget-misses-a-session.md)
 - [A restore from the nodes retired a title again](bug-from-nodes-undoes-an-unretire.md)
 - [A gateway that had stood still undid a later place](bug-frozen-gateway-undoes-a-later-place.md)
@@ -76,12 +88,14 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [One full disk put two copies in one rack](bug-full-disk-two-copies-in-a-rack.md)
 - [A full node with no peer could not hide loss that began later](bug-full-node-cannot-hide-loss.md)
 - [Gaps went on for seconds after the servers were back](bug-full-node-never-catches-up.md)
+- [Small nodes and servers that are full still miss deadlines](bug-full-nodes-and-small-servers-are-late.md)
 - [Shift with an arrow jumped to a tenth of the film](bug-function-keys-jump.md)
 - [The gateway did not follow new access nodes](bug-gateway-dead-after-access-nodes-replaced.md)
 - [A running gateway did not follow the store's members to new addresses](bug-gateway-does-not-follow-store-moves.md)
 - [A gateway that restarted with the store down knew no blocks](bug-gateway-forgets-blocks.md)
 - [Small faults of the gateway](bug-gateway-small-leads.md)
 - [A gateway took 8 players of a household that may have 32](bug-gateway-takes-eight-screens.md)
+- [One viewer of a generated film blocked a restore](bug-generated-film-blocks-a-restore.md)
 - [A good token was thrown away beside a bad one](bug-good-token-lost-behind-a-bad-one.md)
 - [Half a JPEG was accepted as a poster](bug-half-a-poster-is-accepted.md)
 - [A crowd's pause kept the others' controls waiting on an idle node](bug-half-time-pause-blocks-controls.md)
@@ -91,6 +105,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [HLS gave another film that had taken the name](bug-hls-across-a-catalog-change.md)
 - [HLS with a start waited for a dead store](bug-hls-at-a-time-waits-for-a-dead-store.md)
 - [An HLS player that went straight on to the next episode left the last unfinished](bug-hls-autoplay-leaves-the-film-unfinished.md)
+- [Behind a proxy, an HLS player never finished its film](bug-hls-behind-a-proxy-never-finishes.md)
 - [Another site's HLS player that had left still counted as a screen](bug-hls-closed-page-keeps-its-screen.md)
 - [A browser that had left an HLS film still counted as a screen](bug-hls-closed-player-displaces-a-bystander.md)
 - [With CMCD, a place was saved that nobody reached](bug-hls-cmcd-saves-unseen-place.md)
@@ -113,6 +128,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [An HLS player played on with no session](bug-hls-plays-on-with-no-session.md)
 - [A rename or retirement ended HLS viewings](bug-hls-renamed-title-breaks-viewing.md)
 - [After a replacement, HLS gave the wrong part of the film](bug-hls-replaced-title-changes-under-player.md)
+- [A paused HLS player whose line came back undid another screen](bug-hls-report-waits-out-a-cut.md)
 - [After an HLS viewing began again, nothing behind the saved place was saved](bug-hls-rewind-after-a-break-is-never-saved.md)
 - [An HLS rewind at the very end hung](bug-hls-rewind-at-the-end-hangs.md)
 - [An HLS rewind near the end was a new opening](bug-hls-rewind-near-end-is-a-newcomer.md)
@@ -125,12 +141,13 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A member whose disk hung froze the nodes that followed through it](bug-hung-disk-freezes-the-nodes-view.md)
 - [An old tab reconnected and undid a newer place](bug-idle-tab-rewinds-the-place.md)
 - [An ingest into a lost store stranded half the positions](bug-ingest-into-a-lost-store-orphans-positions.md)
+- [Ingest took a file for another title's, or missed its own](bug-ingest-mistakes-one-file-for-another.md)
 - [Ingest purged a title that was playing from flash](bug-ingest-purges-a-watched-title.md)
-- [With no display, `watch` played unseen to the end](bug-watch-with-no-display.md)
 - [A record said `lost` though other nodes had heard the box close](bug-last-word-is-dropped-by-a-peer.md)
 - [A block came back after its unblock](bug-late-copy-undoes-block-or-unblock.md)
 - [An ingest while the disks were late lost the film](bug-late-disks-lose-a-film.md)
 - [A repeated removal undid a bookmark that had been set again](bug-late-edit-undoes-a-bookmark.md)
+- [A late node spent its time on messages, and sent no film](bug-late-node-sends-no-film.md)
 - [A removal that lay in a paused node took away a newer bookmark](bug-late-removal-after-many-edits.md)
 - [A pause that waited out a cut line undid a newer session](bug-late-save-undoes-a-newer-session.md)
 - [Pins of a later version were overwritten](bug-later-version-of-the-pins-is-overwritten.md)
@@ -176,6 +193,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [`--screen 010` meant screen 8](bug-numbers-are-misread.md)
 - [Sessions that a change of the billing key ended were told nothing](bug-old-billing-tokens-end-with-no-word.md)
 - [A press that waited out a cut line undid another screen's place](bug-old-press-undoes-a-later-save.md)
+- [After an upgrade, ingest put retired films on view and published others twice](bug-old-titles-are-not-known-again.md)
 - [A restore undid changes from before the upgrade](bug-old-titles-have-no-version.md)
 - [After an outage of the store, the save that had waited longest could win](bug-older-save-wins-after-a-store-outage.md)
 - [Films went on view without the window of their sidecar](bug-on-view-without-its-window.md)
@@ -190,6 +208,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A box that opened at the instant of a replace was told that the title was retired](bug-opening-at-a-replace-is-refused.md)
 - [A screen within its household's limit was displaced after an outage](bug-outage-displaces-a-bystander.md)
 - [A session that began while the store was down was recorded as lost](bug-outage-makes-records-lost.md)
+- [A paused HLS viewer could not finish a replaced film after a change of key](bug-pass-does-not-outlast-its-key.md)
 - [A viewing's pass named no screen](bug-pass-names-no-screen.md)
 - [A pass renewed itself for ever](bug-pass-renews-itself.md)
 - [A pass began a film again after its licence](bug-pass-starts-film-after-licence.md)
@@ -203,9 +222,11 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [Servers kept no room for viewers on flash that no other node had](bug-peer-without-flash-cannot-take-over.md)
 - [Servers kept no room for a title on flash if the peer had as many others](bug-peers-flash-counted-not-compared.md)
 - [A token could read and change the place in a title that it does not open](bug-place-of-a-forbidden-title-can-be-read-and-changed.md)
+- [Two plans of one scenario could differ in a last digit](bug-plan-differs-in-its-last-digit.md)
 - [HLS and RTSP viewers were not told of a gap](bug-players-skip-a-gap-in-silence.md)
 - [A link that only drops was never found narrow](bug-policer-was-never-found.md)
 - [A time zone that could not be loaded was read as UTC](bug-posix-time-zone.md)
+- [Disks that came late just after an ingest left no sign that they had held the film](bug-power-cut-just-after-an-ingest.md)
 - [The previous key was dropped beside a silent node, or a gateway that still needed it](bug-previous-key-dropped-beside-a-silent-node.md)
 - [A purge erased more than was named](bug-purge-erases-more-than-was-named.md)
 - [A purge left an edition from before a rename](bug-purge-leaves-an-edition.md)
@@ -213,6 +234,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [The viewer of a purged film was never stopped or told](bug-purged-film-never-ends.md)
 - [A box that rebooted was recorded as displaced](bug-rebooted-box-recorded-as-displaced.md)
 - [A rebooted box could not finish a title that had gone off view](bug-rebooted-box-refused-after-retire.md)
+- [Rebooted boxes waited too long for servers](bug-reboots-wait-for-servers-starts.md)
 - [A recording ended at a long stretch of damage](bug-recording-ends-at-long-damage.md)
 - [A refused opening cost another screen its last save](bug-refused-opening-fences-the-last-save.md)
 - [A refused opening stopped the screen's film](bug-refused-opening-stops-the-player.md)
@@ -255,15 +277,18 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A resume during a restore undid `forget` for good](bug-restore-undoes-forget.md)
 - [`retire` exited 0 and the film stayed on view](bug-retire-lost-in-a-replace.md)
 - [A retired title was judged by the labels of the one that it had replaced](bug-retired-successor-judged-by-old-labels.md)
+- [A box that came back drove out the session that had begun meanwhile](bug-returning-box-evicts-a-newer-session.md)
 - [Boxes that came back after a power cut spent the room for a failure](bug-returning-boxes-spend-failure-room.md)
 - [A line that came back undid the other screen](bug-returning-line-undoes-the-other-screen.md)
 - [A rewind that ran out in an outage undid another screen](bug-rewind-runs-out-in-an-outage.md)
+- [Controls waited beside a lossy server, though the other had room](bug-room-kept-twice-beside-a-lossy-server.md)
 - [Servers kept more room for a node's failure than they had](bug-room-larger-than-the-server.md)
 - [A second rotation discarded the key in use](bug-rotate-twice-discards-the-key.md)
 - [FFmpeg could not fall back to TCP](bug-rtsp-ffmpeg-cannot-fall-back-to-tcp.md)
 - [In ffplay, a skip within 12 s of a resume counted from the film's start](bug-rtsp-ffplay-early-skip.md)
 - [An RTSP jump saved the place that it left](bug-rtsp-jump-saves-the-old-place.md)
 - [Over RTSP, FFmpeg did not show a film's last frames](bug-rtsp-last-frame-unseen.md)
+- [A pause in mpv, by UDP, saved and skipped film that nobody saw](bug-rtsp-mpv-pauses-by-udp.md)
 - [A skip over RTSP lost the saved place](bug-rtsp-mpv-skip-after-resume.md)
 - [Two RTSP players displaced each other in turn](bug-rtsp-players-displace-each-other.md)
 - [An RTSP player that connected again was refused its film](bug-rtsp-reconnection-is-a-newcomer.md)
@@ -294,14 +319,17 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A sidecar could not take labels away](bug-sidecar-cannot-take-labels-away.md)
 - [A later sidecar took away the operator's labels](bug-sidecar-drops-the-operators-labels.md)
 - [A box that had slept undid an evening on another screen](bug-sleeping-box-undoes-an-evening.md)
+- [One household on a slow line made a quiet node give up its link](bug-slow-household-cripples-a-quiet-node.md)
 - [A line with a round trip of over 2.5 s saved nothing](bug-slow-line-saves-nothing.md)
 - [A member that was short of processors did not rejoin](bug-slow-member-never-rejoins.md)
 - [The pause for a slow reader cancelled the viewer's control](bug-slow-reader-cancels-control.md)
 - [A line that had been slow left the box's clock behind](bug-slow-start-backdates-the-session.md)
 - [In a box of 4 s, a scan of a film with 2 s groups never began](bug-small-box-cannot-scan.md)
+- [With boxes of 4 s, servers refuse viewers whom they could send to](bug-small-boxes-are-refused.md)
 - [Five small faults of `doctor`, `check` and the package](bug-small-leads-of-the-tools.md)
 - [With one small server, a large one's death barred every newcomer](bug-small-server-bars-newcomers.md)
 - [A small, full server lowered its own capacity with no fault](bug-small-server-finds-its-link-narrow.md)
+- [Space did not pause a box that was waiting for its service](bug-space-cannot-pause-in-an-outage.md)
 - [A running ingest took a newer window away](bug-stale-ingest-reopens-a-window.md)
 - [A node that had missed an unblock refused a resume](bug-stale-node-refuses-a-resume.md)
 - [Nodes that were out of touch were believed in the wrong order](bug-stale-nodes-disagree.md)
@@ -332,13 +360,16 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A test's unplugged player kept sending](bug-unplugged-player-kept-sending.md)
 - [One unreadable folder stopped the whole ingest](bug-unreadable-folder-stops-ingest.md)
 - [A value that could not be read was not named](bug-unreadable-value-is-not-named.md)
+- [An earlier edition came back with its old labels and licence window](bug-unretire-brings-back-old-rights.md)
 - [A film that 1.0.0 made wrongly could not be made again](bug-upgrade-cannot-ingest-a-wrong-film-again.md)
 - [A vanished player kept its screen](bug-vanished-player-displaces-a-bystander.md)
 - [A box that moved while its control waited lost its picture](bug-waiting-control-takes-the-pictures-feed.md)
 - [A box that had been refused got in at its next try, ahead of waiting controls](bug-want-crosses-its-refusal.md)
 - [`watch` could not renew a token with many rights](bug-watch-cuts-long-token.md)
+- [With no display, `watch` in mpv moved the saved place](bug-watch-mpv-with-no-display.md)
 - [`kvod watch` never exited behind a reader that was paused](bug-watch-never-exits-behind-a-paused-reader.md)
 - [`watch` saved film that its player never got](bug-watch-saves-film-never-shown.md)
+- [With no display, `watch` played unseen to the end](bug-watch-with-no-display.md)
 - [The page dropped actions in silence](bug-web-actions-dropped.md)
 - [A bookmark on a displaced tab took the film back](bug-web-bookmark-takes-the-film-back.md)
 - ["Continue watching" lacked films](bug-web-continue-watching.md)
@@ -347,14 +378,18 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [In full screen a gap went untold](bug-web-full-screen-hides-a-gap.md)
 - [A reconnection before the first picture erased the place](bug-web-reconnection-erases-the-place.md)
 - [After an orderly restart the page was a newcomer](bug-web-reconnection-is-a-newcomer.md)
+- [A reload ended a film that had been renamed](bug-web-reload-loses-its-pass.md)
 - [A reconnection ended a renamed or retired film](bug-web-renamed-title.md)
 - [Search missed plain spellings](bug-web-search-misses-plain-letters.md)
 - [After a seek and Pause, the picture and the saves disagreed](bug-web-seek-and-pause.md)
+- [A skip while the page reconnected did not count as the viewer's](bug-web-skip-while-reconnecting.md)
 - [With B-frames, the page skipped two frames after its gateway had stood still](bug-web-skips-two-frames-after-a-freeze.md)
 - [A tab whose line came back stopped the household's newer screen](bug-web-tab-comes-back-and-stops-the-tv.md)
+- [A tab that could not learn of other screens went on all the same](bug-web-tab-goes-on-blind.md)
 - [A tab that woke, or that had never started, stopped the household's newer screen](bug-web-tab-wakes-and-takes-the-place.md)
 - [Whole films were refused as cut short](bug-whole-films-refused.md)
 - [The line that said why a node exited was not JSON](bug-why-a-node-cannot-start-is-not-json.md)
 - [Nine more layouts lost the window](bug-window-still-lost.md)
 - [Quotes and dashes in a package became control characters](bug-windows-quotes-in-a-package.md)
 - [A peer that woke from a pause gave up the seat of a playing screen](bug-woken-peer-unseats-a-screen.md)
+- [Of several retired titles with one name, any was taken](bug-wrong-retired-title.md)

@@ -1,5 +1,6 @@
 """Disks that are late, shared or unfit, and servers that leave, cost no film."""
 
+import base64
 import os
 import re
 import signal
@@ -58,6 +59,25 @@ def test_an_ingest_while_the_disks_are_late_loses_nothing(tmp_path):
         wait_until(lambda: {(title["retired"], title["copies"]) for title
                             in machines.json("titles")["titles"]} == {(True, 3), (False, 0)})
         assert "the last of the film" in machines.kvod("titles", "purge", expect=1).stderr
+
+
+def test_a_disk_is_on_record_as_holding_a_film_by_the_time_that_it_is_listed(tmp_path):
+    with Machines(tmp_path / "state") as machines:
+        pids = [machines.running[server].pid for server in SERVERS]
+        for number in range(8):
+            machines.add_film(f"film-{number}", seconds=1 + number)
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            try:
+                disks = [base64.b64decode(value) for key, value in machines.stored_keys().items()
+                         if key.startswith(b"disk/")]
+            finally:
+                for pid in pids:
+                    os.kill(pid, signal.SIGCONT)
+            films = [int(file.stem, 16) for file in machines.folder.glob("server-0/*.asset")]
+            assert len(films) == number + 1
+            assert all(film.to_bytes(8, "little") in b"".join(disks) for film in films)
+            machines.wait_until_healthy()
 
 
 def test_servers_that_are_given_one_folder_say_so(tmp_path):

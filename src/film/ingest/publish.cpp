@@ -54,6 +54,17 @@ std::vector<ServerId> last_seen_on(TitleId film, store::Catalog& catalog) {
   }
 }
 
+// Until a disk is on record as holding it, a power cut would leave no sign that the film's disks
+// are only away. Servers note that within half a second.
+void await_record_on_a_disk(TitleId film, store::Catalog& catalog) {
+  const Time give_up = std::chrono::steady_clock::now() + 10s;
+  const auto holds_it = [&](const auto& disk) { return disk.second.films.contains(film); };
+  while (std::ranges::none_of(catalog.read_disks(), holds_it) &&
+         std::chrono::steady_clock::now() < give_up) {
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
 void place(TitleId title, const std::filesystem::path& asset, store::Catalog& catalog,
            const Destination& cluster) {
   // Servers that have lapsed, or have yet to enrol, must not make one copy seem enough.
@@ -70,6 +81,7 @@ void place(TitleId title, const std::filesystem::path& asset, store::Catalog& ca
   // The copies are safe already. This only lets the first viewers find all of them.
   await_servers(catalog,
                 [&](const Directory& now) { return now.copies_of(title).size() >= needed; });
+  await_record_on_a_disk(title, catalog);
 }
 
 }  // namespace
