@@ -35,17 +35,18 @@ Whole upgrades from 1.0.0 and 2.0.0 lost nothing, before these cures and after m
 
 ## Runs
 
-All were on a busy machine, and on builds of the last two hours. Only the last row is of the very last code.
+All were on a busy machine, and on builds of the last two hours. Only the five nodes and the last row are of the very last code.
 
 | What | Result |
 |---|---|
-| The scripts of the finds in 2.0.0 | 132 of 137 pass. Three speak the wire of 2.0.0 and cannot run, one timed out in its ingest, and one showed [a race](bug-power-cut-just-after-an-ingest.md) that was then cured. The rewind storm's script is counted below |
+| The scripts of the finds in 2.0.0 | 132 of 137 pass. Three speak the wire of 2.0.0 and cannot run, one timed out in its ingest, and one showed [a race](bug-power-cut-just-after-an-ingest.md) that was then cured. Those two pass on the last code. The rewind storm's script is counted below |
 | The storm of 6,000 and a kill | [Every promise kept in three runs of three](../docs/figures.md#a-storm-and-a-failure-on-real-processes). One more each showed how it fails at 7,600 and 9,000 viewers |
 | `tests/network-faults`, four cases at a time | 30 of 31. `street-goes-dark` could not admit its crowd beside the others, and passed alone |
 | Fresh evenings | 776 of 800, on four builds, and none with a wrong answer. The target of 1,000 in 1,000 is missed |
 | The audit's `full-and-ahead` and `grey`, 40 fresh variants each | 40 and 37 |
 | The audit's `households` | None of six seeds kept every rule. Two showed a bug that was then cured, and three were starved of processor time. On the last, two households were over a limit of two for too long during a rolling restart, which looks like the known issue. No finding that was read concerned a place, a bookmark, a block or a record |
-| friday-flash, match-night and cup-final, planned | Targets met, with the same figures as before these cures. friday-night met its targets before them |
+| friday-night, friday-flash, match-night and cup-final, planned | Targets met, with the same figures as before these cures |
+| Five access nodes on one core, once | No collapse. 4,794 frames of 618,000 were in gaps, all within 10 s of the pause |
 | power-back, openings, peer-down and the seven simulated targets | Met, after the first of these cures |
 | Tests that used to fail now and then, 30 times each | The disks, hls.js, HLS's packaging and GStreamer by TCP passed 30. GStreamer by UDP failed twice, at a load of about 100, for a cause that was not proved |
 | `make demo` in a minimal Debian 12 | Passes |
