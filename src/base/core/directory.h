@@ -34,6 +34,7 @@ class Directory {
   std::vector<const Title*> all_named(std::string_view name) const;  // the retired ones last
   // The title that now has the positions under this id: the one that replaced it, or else itself.
   const Title* find_by_viewings(TitleId viewings_id) const;
+  const Title* current_edition(FilmKey film) const { return find_by_viewings(film); }
   const std::unordered_map<TitleId, Title>& titles() const { return titles_; }
   std::vector<Title> on_offer() const;  // those that are not retired, in order of name
 

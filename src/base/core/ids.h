@@ -15,6 +15,9 @@ enum class StreamId : std::uint32_t {};  // unique within the node that sends it
 enum class FeedId : std::uint32_t {};    // an access node's subscription; unique within that node
 enum class ViewerId : std::uint32_t {};  // a session; unique within its access node
 
+// A film is stored under the id of its first asset, and keeps that key through every replacement.
+using FilmKey = TitleId;
+
 // One of a household's screens. It has one session at a time.
 using ScreenId = std::pair<SubscriberId, std::uint8_t>;
 

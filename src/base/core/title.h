@@ -158,6 +158,9 @@ struct Title {
   std::vector<SubtitleTrack> subtitles;
   About about;
   LicenceWindow window;
+  std::string film_id;               // given at ingest; a rename does not change it
+  std::vector<std::string> aliases;  // the film's earlier ids, which tokens may still name
+  FrameIndex place_shift = 0;        // a stored place plus this is a frame of this edition
   Provenance provenance;
   std::uint64_t version = 0;  // raised by every change, so that the newer of two copies is known
   std::array<std::uint64_t, kParts> part_versions{};  // in which each was last set
@@ -178,7 +181,8 @@ struct Title {
   std::size_t audio_streams() const { return streams_before_twin_of(audio_tracks.size()); }
 
   // Positions and bookmarks are stored under this, so that they outlive the asset.
-  TitleId viewings_id() const { return first_id == TitleId{} ? id : first_id; }
+  FilmKey film_key() const { return first_id == TitleId{} ? id : first_id; }
+  TitleId viewings_id() const { return film_key(); }
 
   bool operator==(const Title&) const = default;
 

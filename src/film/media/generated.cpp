@@ -87,6 +87,7 @@ Title make_title(const CatalogSpec& spec, int rank) {
   title.timeline.frames =
       std::max<FrameIndex>(1, std::llround(random.between(spec.shortest, spec.longest) * spec.fps));
   for (std::uint8_t& byte : title.key) byte = random.next();
+  title.film_id = title.name;
   if (rank <= std::ssize(spec.copies)) title.copies = spec.copies[rank - 1];
   return title;
 }

@@ -341,6 +341,7 @@ Title decode_title(std::string_view value) {
               .copies = Title::kUsualCopies + in.extra_copies() + in.copies_under_way(),
               .first_id = TitleId{in.first_id()},
               .labels = {in.labels().begin(), in.labels().end()},
+              .film_id = in.name(),
               .provenance = read_provenance(in),
               .version = in.version()};
   std::ranges::copy(in.key(), title.key.begin());
