@@ -20,7 +20,7 @@ include(cmake/library.cmake)
 if(KVOD_SANITIZE)
   include(cmake/sanitizers.cmake)
 else()
-  set(CMAKE_CXX_COMPILER_LAUNCHER ccache)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ccache CACHE STRING "What runs the compiler")
 endif()
 
 set(patterns src/CMakeLists.txt)
