@@ -132,6 +132,7 @@ def test_the_flags_of_tracks_are_kept(bench):
         "-metadata:s:a", "language=eng"))
     assert [track["disposition"]["visual_impaired"] for track in tracks(held)] == [0, 1]
     assert [track["described"] for track in listed(bench)["audio"]] == [False, True]
+    plain = {"commentary": False, "caption_service": ""}
     assert listed(bench)["subtitles"] == [
-        {"language": "fra", "forced": True, "hearing_impaired": False},
-        {"language": "und", "forced": False, "hearing_impaired": True}]
+        {"language": "fra", "forced": True, "hearing_impaired": False, **plain},
+        {"language": "und", "forced": False, "hearing_impaired": True, **plain}]

@@ -10,6 +10,7 @@
 #include "base/core/bytes.h"
 #include "base/core/ids.h"
 #include "base/core/time.h"
+#include "base/core/tracks.h"
 
 namespace kvod {
 
@@ -63,25 +64,6 @@ struct Timeline {
   static constexpr FrameIndex kMostBlocks = 1 << 26;
   static constexpr Seconds kShortestBlock = 0.001;
   static constexpr Seconds kLongestBlock = 60;
-};
-
-// The numbers are stored, and travel on the wire.
-enum class AudioCodec : std::uint8_t { kAac = 0, kAc3 = 1, kEac3 = 2 };
-
-struct AudioTraits {
-  AudioCodec codec = AudioCodec::kAac;
-  int channels = 0;        // 0 if that is not known
-  bool described = false;  // it says what is on the screen, for those who cannot see it
-
-  bool operator==(const AudioTraits&) const = default;
-};
-
-struct SubtitleTrack {
-  std::string language;
-  bool forced = false;  // shown unasked, as it translates only signs and foreign speech
-  bool hearing_impaired = false;
-
-  bool operator==(const SubtitleTrack&) const = default;
 };
 
 // What a guide says of a title. Whatever is empty or 0 is not known.
@@ -156,6 +138,7 @@ struct Title {
   std::vector<std::string> labels;        // by which a token may name it
   std::vector<AudioTraits> audio_traits;  // of each track, or of none in an older title
   std::vector<SubtitleTrack> subtitles;
+  CaptionServices captions;
   About about;
   LicenceWindow window;
   std::string film_id;               // given at ingest; a rename does not change it

@@ -40,8 +40,7 @@ Title title_of(const wire::Description& description) {
       .audio_tracks = {description.audio_tracks().begin(), description.audio_tracks().end()}};
   title.retired = description.retired();
   for (const wire::Description::Audio& track : description.audio_traits()) {
-    title.audio_traits.push_back(
-        {static_cast<AudioCodec>(track.codec()), track.channels(), track.described()});
+    title.audio_traits.push_back(AudioTraits::read(track));
   }
   return title;
 }

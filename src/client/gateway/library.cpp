@@ -95,7 +95,10 @@ std::optional<Title> Library::find_retired(std::string_view name) const {
 }
 
 Title Library::complete(Title title) const {
-  if (const std::optional<Title> listed = find(title.id)) title.subtitles = listed->subtitles;
+  if (const std::optional<Title> listed = find(title.id)) {
+    title.subtitles = listed->subtitles;
+    title.captions = listed->captions;
+  }
   return title;
 }
 

@@ -47,7 +47,7 @@ Made follow(const Film& film, const Recipe& recipe, TitleId id, double stream_kb
   for (const Track& track : film.tracks.sound) {
     const Recipe::Sound& sound = recipe.sound[title.audio_tracks.size()];
     title.audio_tracks.push_back(language_of(track));
-    title.audio_traits.push_back({sound.codec, sound.channels, is_described(track)});
+    title.audio_traits.push_back({sound.codec, sound.channels, role_of(track)});
   }
   for (const auto& [track, webvtt] : film.subtitles) {
     title.subtitles.push_back(track);

@@ -52,20 +52,24 @@ OrderedJson describe_audio(const Title& title) {
   constexpr std::array kCodecs{"aac", "ac3", "eac3"};
   OrderedJson tracks = OrderedJson::array();
   for (const std::string& language : title.audio_tracks) {
-    const auto [codec, channels, described] = title.audio(tracks.size());
+    const auto [codec, channels, role] = title.audio(tracks.size());
     tracks.push_back({{"language", language},
                       {"codec", kCodecs.at(static_cast<std::size_t>(codec))},
                       {"channels", channels},
-                      {"described", described}});
+                      {"described", role == AudioRole::kDescribed},
+                      {"role", role_name(role)}});
   }
   return tracks;
 }
 
 OrderedJson describe_subtitles(const Title& title) {
   OrderedJson tracks = OrderedJson::array();
-  for (const auto& [language, forced, hearing_impaired] : title.subtitles) {
-    tracks.push_back(
-        {{"language", language}, {"forced", forced}, {"hearing_impaired", hearing_impaired}});
+  for (const auto& [language, forced, hearing_impaired, commentary, service] : title.subtitles) {
+    tracks.push_back({{"language", language},
+                      {"forced", forced},
+                      {"hearing_impaired", hearing_impaired},
+                      {"commentary", commentary},
+                      {"caption_service", service}});
   }
   return tracks;
 }
@@ -95,6 +99,7 @@ void print_titles_json(const std::vector<Title>& titles, const Directory& direct
                     {"audio_tracks", title.audio_tracks},
                     {"audio", describe_audio(title)},
                     {"subtitles", describe_subtitles(title)},
+                    {"captions", title.captions.names()},
                     {"labels", title.labels},
                     {"series", title.about.series},
                     {"season", title.about.season},

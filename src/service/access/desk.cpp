@@ -84,10 +84,7 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
     description.set_rate_den(title->timeline.rate_den);
     for (const std::string& track : title->audio_tracks) description.add_audio_tracks(track);
     for (const AudioTraits& traits : title->audio_traits) {
-      wire::Description::Audio& track = *description.add_audio_traits();
-      track.set_codec(static_cast<std::uint32_t>(traits.codec));
-      track.set_channels(traits.channels);
-      track.set_described(traits.described);
+      traits.write(*description.add_audio_traits());
     }
   }
   *description.mutable_hub() = describe_hub(directory_, node_);

@@ -21,6 +21,23 @@ const char* name_of(AudioCodec codec) {
   return codec == AudioCodec::kAc3 ? "ac-3" : "ec-3";
 }
 
+// A player takes a track with AUTOSELECT unasked, by its language and characteristics (RFC 8216,
+// 4.3.4.1). Nothing in a player's settings asks for a commentary, or for no dialogue.
+bool may_be_taken_unasked(AudioRole role) {
+  return role != AudioRole::kCommentary && role != AudioRole::kNoDialogue;
+}
+
+const char* characteristics_of(AudioRole role) {
+  switch (role) {
+    case AudioRole::kDescribed:
+      return ",CHARACTERISTICS=\"public.accessibility.describes-video\"";
+    case AudioRole::kClearSpeech:
+      return ",CHARACTERISTICS=\"public.accessibility.enhances-speech-intelligibility\"";
+    default:
+      return "";
+  }
+}
+
 // The attributes that a group's members are told apart by.
 class Namer {
  public:
@@ -60,7 +77,7 @@ class MasterPlaylist {
   std::string text() const {
     std::string text = "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-INDEPENDENT-SEGMENTS\n" + start_.tag();
     text += fmt::format("#EXT-X-CONTENT-STEERING:SERVER-URI=\"{}/{}\"\n", folder_, kSteeringName);
-    text += subtitles() + variant(Sound::kAac);
+    text += subtitles() + captions() + variant(Sound::kAac);
     if (title_.audio_streams() > title_.audio_tracks.size()) text += variant(Sound::kOriginal);
     // A key frame can be most of its block.
     const Timeline& timeline = title_.timeline;
@@ -90,14 +107,16 @@ class MasterPlaylist {
     for (std::size_t track = 0; track < title_.audio_tracks.size(); ++track) {
       AudioTraits traits = title_.audio(track);
       const std::size_t stream = sound == Sound::kAac ? title_.aac_stream(track) : track;
-      if (stream != track) traits = {AudioCodec::kAac, 2, traits.described};
+      if (stream != track) traits = {AudioCodec::kAac, 2, traits.role};
       const Rendition rendition = rendition_of_audio(title_, stream);
       codecs.insert(name_of(traits.codec));
-      members += fmt::format(
-          "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"{}\",{},AUTOSELECT=YES", group,
-          namer.next(title_.audio_tracks[track], traits.described ? " (described)" : ""));
+      const std::string remark =
+          traits.role == AudioRole::kMain ? "" : fmt::format(" ({})", role_name(traits.role));
+      members += fmt::format("#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"{}\",{}", group,
+                             namer.next(title_.audio_tracks[track], remark));
+      if (track == 0 || may_be_taken_unasked(traits.role)) members += ",AUTOSELECT=YES";
       if (track == 0) members += ",DEFAULT=YES";
-      if (traits.described) members += ",CHARACTERISTICS=\"public.accessibility.describes-video\"";
+      members += characteristics_of(traits.role);
       if (traits.channels > 0) members += fmt::format(",CHANNELS=\"{}\"", traits.channels);
       if (rendition != kMainRendition) {
         members += "," + uri_attribute({Resource::Kind::kPlaylist, rendition});
@@ -106,10 +125,11 @@ class MasterPlaylist {
     }
     const bool has_choice = title_.audio_streams() > 1;
     return fmt::format(
-        "{}#EXT-X-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\",FRAME-RATE={:.3f}{}{}\n{}\n",
+        "{}#EXT-X-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\",FRAME-RATE={:.3f}{}{}{}\n{}\n",
         has_choice ? members : "", bandwidth_, absl::StrJoin(codecs, ","),
         1 / title_.timeline.time_of(1), has_choice ? fmt::format(",AUDIO=\"{}\"", group) : "",
-        title_.subtitles.empty() ? "" : ",SUBTITLES=\"text\"",
+        subtitles().empty() ? "" : ",SUBTITLES=\"text\"",
+        captions().empty() ? "" : ",CLOSED-CAPTIONS=\"cc\"",
         uri({Resource::Kind::kPlaylist, kMainRendition}));
   }
 
@@ -117,11 +137,15 @@ class MasterPlaylist {
     std::string members;
     Namer namer("Subtitles");
     for (Rendition track = 0; track < std::ssize(title_.subtitles); ++track) {
-      const auto& [language, forced, hearing_impaired] = title_.subtitles[track];
-      const std::string remark =
-          std::string(forced ? " (forced)" : "") + (hearing_impaired ? " (SDH)" : "");
-      members += fmt::format("#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"text\",{},AUTOSELECT=YES,",
+      const auto& [language, forced, hearing_impaired, commentary, service] =
+          title_.subtitles[track];
+      if (!service.empty()) continue;
+      const std::string remark = std::string(forced ? " (forced)" : "") +
+                                 (hearing_impaired ? " (SDH)" : "") +
+                                 (commentary ? " (commentary)" : "");
+      members += fmt::format("#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"text\",{},",
                              namer.next(language, remark));
+      if (!commentary) members += "AUTOSELECT=YES,";
       if (forced) members += "FORCED=YES,";
       if (hearing_impaired) {
         members +=
@@ -129,6 +153,17 @@ class MasterPlaylist {
             "public.accessibility.describes-music-and-sound\",";
       }
       members += uri_attribute({Resource::Kind::kSubtitlePlaylist, track}) + '\n';
+    }
+    return members;
+  }
+
+  // With none, the playlist does not say NONE: a title of 3.0.0 may have captions off the record.
+  std::string captions() const {
+    std::string members;
+    for (const std::string& service : title_.captions.names()) {
+      members += fmt::format(
+          "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"cc\",NAME=\"{0}\",INSTREAM-ID=\"{0}\"{1}\n",
+          service, members.empty() ? ",AUTOSELECT=YES" : "");
     }
     return members;
   }

@@ -27,7 +27,7 @@ TEST(Playlist, NamesALanguageAndKeepsItInsideItsQuotes) {
 TEST(Playlist, OffersDolbySoundAsASecondVariantWithTheSameTracks) {
   const Title title{.timeline = {.frames = 60},
                     .audio_tracks = {"ger", "ger", "ger"},
-                    .audio_traits = {{AudioCodec::kEac3, 6}, {.described = true}, {}}};
+                    .audio_traits = {{AudioCodec::kEac3, 6}, {.role = AudioRole::kDescribed}, {}}};
   const std::string text = master_playlist(title, 6000, "v", {});
   for (
       const char* part :

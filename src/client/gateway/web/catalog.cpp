@@ -54,13 +54,18 @@ struct Lister final : settop::Screen {
 
 nlohmann::json describe(const Title& title) {
   auto described = nlohmann::json::array();
+  auto roles = nlohmann::json::array();
   for (std::size_t track = 0; track < title.audio_tracks.size(); ++track) {
-    described.push_back(title.audio(track).described);
+    described.push_back(title.audio(track).role == AudioRole::kDescribed);
+    roles.push_back(role_name(title.audio(track).role));
   }
   auto subtitles = nlohmann::json::array();
-  for (const auto& [language, forced, hearing_impaired] : title.subtitles) {
-    subtitles.push_back(
-        {{"language", language}, {"forced", forced}, {"hearing_impaired", hearing_impaired}});
+  for (const auto& [language, forced, hearing_impaired, commentary, service] : title.subtitles) {
+    subtitles.push_back({{"language", language},
+                         {"forced", forced},
+                         {"hearing_impaired", hearing_impaired},
+                         {"commentary", commentary},
+                         {"caption_service", service}});
   }
   const About& about = title.about;
   return {{"name", title.name},
@@ -70,7 +75,9 @@ nlohmann::json describe(const Title& title) {
           {"length_s", title.timeline.length()},
           {"audio_tracks", title.audio_tracks},
           {"audio_described", described},
+          {"audio_roles", roles},
           {"subtitles", subtitles},
+          {"captions", title.captions.names()},
           {"series", about.series},
           {"season", about.season},
           {"episode", about.episode},

@@ -156,8 +156,9 @@ void set_subtitles(Film& film) {
            store::kMostAttachmentBytes);
       continue;
     }
-    film.subtitles.push_back({{stream->language, (stream->disposition & AV_DISPOSITION_FORCED) != 0,
-                               (stream->disposition & AV_DISPOSITION_HEARING_IMPAIRED) != 0},
+    const auto has = [&](int flag) { return (stream->disposition & flag) != 0; };
+    film.subtitles.push_back({{stream->language, has(AV_DISPOSITION_FORCED),
+                               has(AV_DISPOSITION_HEARING_IMPAIRED), has(AV_DISPOSITION_COMMENT)},
                               std::move(webvtt)});
   }
 }

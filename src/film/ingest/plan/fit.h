@@ -4,6 +4,7 @@
 
 #include "base/core/error.h"
 #include "base/core/title.h"
+#include "film/ingest/read/choices.h"
 
 // What a film must be like to travel as one stream.
 namespace kvod::ingest {
@@ -37,6 +38,8 @@ struct Limits {
   double stream_kbps = 0;
   Seconds longest_block = kLongestUsualBlock;
   std::optional<Forerunner> forerunner;
+  Choices choices;
+  std::optional<Seconds> run_time;  // that the film's package gives
 };
 
 // The film cannot be used as it is. Encoding it, or encoding it more tightly, may help.

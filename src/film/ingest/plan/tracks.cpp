@@ -8,10 +8,6 @@
 namespace kvod::ingest {
 namespace {
 
-constexpr int kNotTheFilmsOwnSound = AV_DISPOSITION_COMMENT | AV_DISPOSITION_VISUAL_IMPAIRED |
-                                     AV_DISPOSITION_HEARING_IMPAIRED | AV_DISPOSITION_DESCRIPTIONS |
-                                     AV_DISPOSITION_CLEAN_EFFECTS | AV_DISPOSITION_KARAOKE;
-
 Seconds duration_of(const Track& track) {
   Seconds total = 0;
   for (const Stream* stream : track) total += total_duration(stream->stamps);
@@ -94,7 +90,7 @@ void chain(std::vector<Track>& tracks,
   }
 }
 
-bool is_an_extra(const Track& track) { return (track[0]->disposition & kNotTheFilmsOwnSound) != 0; }
+bool is_an_extra(const Track& track) { return role_of(track) != AudioRole::kMain; }
 
 std::vector<Track> choose_sound(Survey& survey, const Track& picture) {
   std::vector<Track> tracks;
@@ -134,9 +130,15 @@ Tracks choose_tracks(Survey& survey) {
   return tracks;
 }
 
-bool is_described(const Track& track) {
-  return (track[0]->disposition & (AV_DISPOSITION_VISUAL_IMPAIRED | AV_DISPOSITION_DESCRIPTIONS)) !=
-         0;
+AudioRole role_of(const Track& track) {
+  const auto has = [&](int flags) { return (track[0]->disposition & flags) != 0; };
+  if (has(AV_DISPOSITION_VISUAL_IMPAIRED | AV_DISPOSITION_DESCRIPTIONS)) {
+    return AudioRole::kDescribed;
+  }
+  if (has(AV_DISPOSITION_COMMENT)) return AudioRole::kCommentary;
+  if (has(AV_DISPOSITION_HEARING_IMPAIRED)) return AudioRole::kClearSpeech;
+  return has(AV_DISPOSITION_CLEAN_EFFECTS | AV_DISPOSITION_KARAOKE) ? AudioRole::kNoDialogue
+                                                                    : AudioRole::kMain;
 }
 
 std::string language_of(const Track& track) {

@@ -17,7 +17,7 @@ struct Tracks {
 Tracks choose_tracks(Survey& survey);
 
 std::string language_of(const Track& track);
-bool is_described(const Track& track);
+AudioRole role_of(const Track& track);
 
 // When it begins and ends, by whichever clock its stamps are on.
 std::pair<Seconds, Seconds> extent_of(const Track& track);

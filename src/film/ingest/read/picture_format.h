@@ -3,13 +3,12 @@
 #include <cmath>
 #include <optional>
 
+#include "film/ingest/read/choices.h"
 #include "film/media/ts/libav.h"
 
 namespace kvod::ingest {
 
 namespace av = media::av;
-
-enum class Scan : std::uint8_t { kProgressive, kTopFirst, kBottomFirst };
 
 // What a container says of a picture track. The pictures themselves may say less, or otherwise.
 struct PictureTags {

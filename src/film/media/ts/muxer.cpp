@@ -10,6 +10,13 @@ AVStream& add_stream(AVFormatContext& format, AVCodecID codec) {
   return stream;
 }
 
+// ISO 13818-1's audio_type has no value for a commentary.
+int disposition_of(AudioRole role) {
+  if (role == AudioRole::kDescribed) return AV_DISPOSITION_VISUAL_IMPAIRED;
+  if (role == AudioRole::kClearSpeech) return AV_DISPOSITION_HEARING_IMPAIRED;
+  return role == AudioRole::kNoDialogue ? AV_DISPOSITION_CLEAN_EFFECTS : 0;
+}
+
 }  // namespace
 
 std::vector<AudioStream> audio_streams_of(const Title& title) {
@@ -17,8 +24,7 @@ std::vector<AudioStream> audio_streams_of(const Title& title) {
   for (std::size_t track = 0; track < title.audio_tracks.size(); ++track) {
     const AudioTraits traits = title.audio(track);
     streams[title.aac_stream(track)] = {
-        title.audio_tracks[track],
-        {AudioCodec::kAac, std::min(traits.channels, 2), traits.described}};
+        title.audio_tracks[track], {AudioCodec::kAac, std::min(traits.channels, 2), traits.role}};
     streams[track] = {title.audio_tracks[track], traits};
   }
   return streams;
@@ -36,7 +42,7 @@ Muxer::Muxer(std::span<const AudioStream> audio, int tables_version)
   add_stream(*format_, AV_CODEC_ID_H264);
   for (const auto& [language, traits] : audio) {
     AVStream& stream = add_stream(*format_, codec_id_of(traits.codec));
-    if (traits.described) stream.disposition = AV_DISPOSITION_VISUAL_IMPAIRED;
+    stream.disposition = disposition_of(traits.role);
     stream.codecpar->sample_rate = SoundFormat().sample_rate;  // required, but never written
     av_dict_set(&stream.metadata, "language", language.c_str(), 0);
   }

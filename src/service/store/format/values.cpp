@@ -72,28 +72,28 @@ ViewingRecord::Sitting read_sitting(const stored::Viewing::Sitting& in) {
 }
 
 void write_tracks(const Title& title, stored::Title& out) {
-  for (const AudioTraits& traits : title.audio_traits) {
-    stored::Title::Audio& track = *out.add_audio_traits();
-    track.set_codec(static_cast<std::uint32_t>(traits.codec));
-    track.set_channels(traits.channels);
-    track.set_described(traits.described);
-  }
+  for (const AudioTraits& traits : title.audio_traits) traits.write(*out.add_audio_traits());
   for (const SubtitleTrack& subtitles : title.subtitles) {
     stored::Title::Subtitles& track = *out.add_subtitles();
     track.set_language(subtitles.language);
     track.set_forced(subtitles.forced);
     track.set_hearing_impaired(subtitles.hearing_impaired);
+    track.set_commentary(subtitles.commentary);
+    track.set_caption_service(subtitles.caption_service);
   }
+  out.set_cea608(title.captions.cea608);
+  out.set_cea708(title.captions.cea708);
 }
 
 void read_tracks(const stored::Title& in, Title& title) {
   for (const stored::Title::Audio& track : in.audio_traits()) {
-    title.audio_traits.push_back(
-        {static_cast<AudioCodec>(track.codec()), track.channels(), track.described()});
+    title.audio_traits.push_back(AudioTraits::read(track));
   }
   for (const stored::Title::Subtitles& track : in.subtitles()) {
-    title.subtitles.push_back({track.language(), track.forced(), track.hearing_impaired()});
+    title.subtitles.push_back({track.language(), track.forced(), track.hearing_impaired(),
+                               track.commentary(), track.caption_service()});
   }
+  title.captions = {in.cea608(), in.cea708()};
 }
 
 void write_guide(const Title& title, stored::Title& out) {

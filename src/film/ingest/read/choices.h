@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace kvod::ingest {
+
+enum class Scan : std::uint8_t { kProgressive, kTopFirst, kBottomFirst };
+
+// What to do where a stretch of pictures is missing.
+enum class Gaps : std::uint8_t { kRefuse, kMark, kHide };
+
+// What the operator decides where a master is ambiguous, or is wrong about itself.
+struct Choices {
+  // One track of the film. The master's channels are counted from 0 through all its streams.
+  struct Sound {
+    std::vector<int> channels;  // mono; L R; L R C LFE Ls Rs; or those and Lrs Rrs
+    std::string language;       // if empty, the language of the first channel's stream
+
+    bool operator==(const Sound&) const = default;
+  };
+
+  std::optional<Scan> scan;
+  std::vector<Sound> sound;  // if empty, the tracks that the master describes
+  Gaps gaps = Gaps::kRefuse;
+
+  bool operator==(const Choices&) const = default;
+};
+
+}  // namespace kvod::ingest
