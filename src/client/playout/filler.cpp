@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "film/media/ts/muxer.h"
+#include "film/media/ts/slate.h"
 
 namespace kvod::playout {
 namespace {
@@ -14,15 +15,6 @@ namespace ts = media::ts;
 
 constexpr int kSlateWidth = 640;
 constexpr int kSlateHeight = 360;
-constexpr int kDot = 8;  // pixels a side
-constexpr std::array<std::string_view, 7> kLettering{
-    "##### ### #     #   #    #   # ###  ####  #### ### #   #  ####",
-    "#      #  #     ## ##    ## ##  #  #     #      #  ##  # #    ",
-    "#      #  #     # # #    # # #  #  #     #      #  ##  # #    ",
-    "####   #  #     # # #    # # #  #   ###   ###   #  # # # #  ##",
-    "#      #  #     #   #    #   #  #      #     #  #  #  ## #   #",
-    "#      #  #     #   #    #   #  #      #     #  #  #  ## #   #",
-    "#     ### ##### #   #    #   # ### ####  ####  ### #   #  ### "};
 
 // The encoder gives bare frames, and FFmpeg's ADTS muxer puts the header on them.
 Bytes with_adts_header(const AVCodecContext& encoder, AVPacket& packet) {
@@ -61,30 +53,6 @@ Bytes encode_silence(ts::SoundFormat format) {
                                           : av::to_bytes(*packet);
 }
 
-av::Owned<AVFrame> draw_slate() {
-  constexpr int kDark = 32;
-  constexpr int kLight = 235;
-  constexpr int kColorless = 128;
-  av::Owned<AVFrame> frame(av_frame_alloc());
-  frame->format = AV_PIX_FMT_YUV420P;
-  frame->width = kSlateWidth;
-  frame->height = kSlateHeight;
-  av::check(av_frame_get_buffer(frame.get(), 0), "draw the slate");
-  std::fill_n(frame->data[0], frame->linesize[0] * kSlateHeight, kDark);
-  for (const int plane : {1, 2}) {
-    std::fill_n(frame->data[plane], frame->linesize[plane] * kSlateHeight / 2, kColorless);
-  }
-  const auto width = static_cast<int>(kDot * kLettering[0].size());
-  const auto height = static_cast<int>(kDot * kLettering.size());
-  for (int y = 0; y < height; ++y) {
-    std::uint8_t* line = frame->data[0] + ((kSlateHeight - height) / 2 + y) * frame->linesize[0];
-    for (int x = 0; x < width; ++x) {
-      if (kLettering[y / kDot][x / kDot] == '#') line[(kSlateWidth - width) / 2 + x] = kLight;
-    }
-  }
-  return frame;
-}
-
 // Neighboring key frames must differ in their idr_pic_id, which x264 alternates.
 std::array<Bytes, 2> encode_slate() {
   const av::Owned<AVCodecContext> encoder(
@@ -98,7 +66,7 @@ std::array<Bytes, 2> encode_slate() {
   av::Options options{{"preset", "veryfast"}, {"tune", "zerolatency"}};
   av::check(avcodec_open2(encoder.get(), nullptr, options.get()), "open the slate's encoder");
 
-  const av::Owned<AVFrame> frame = draw_slate();
+  const av::Owned<AVFrame> frame = ts::draw_slate(kSlateWidth, kSlateHeight);
   const av::Owned<AVPacket> packet(av_packet_alloc());
   std::array<Bytes, 2> pictures;
   frame->pts = 0;
