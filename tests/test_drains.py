@@ -3,12 +3,13 @@
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 from film_checks import make_small_film
 from harness import Cluster, wait_until
 from machines import MEMBERS, STREAMING, Machines
-from viewing import TITLE, Watcher
+from viewing import TITLE, Watcher, sessions
 from walled import Walled
 
 
@@ -150,3 +151,21 @@ def test_the_previous_key_is_kept_for_a_silent_node_and_for_a_gateway(tmp_path):
         assert "access:1" in machines.kvod("keys", "--drop-previous", expect=1).stderr
         machines.switch_off("access:1")
         machines.kvod("keys", "--drop-previous", "--force")
+
+
+def test_boxes_on_their_way_home_are_listed_and_counted_once(tmp_path):
+    with Cluster(tmp_path / "state") as cluster:
+        cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 180), "--name", TITLE)
+        subscribers = list(range(1, 7))
+        for subscriber in subscribers:
+            Watcher(cluster, subscriber, Path(os.devnull), "--node", 0)
+        cluster.kvod("drain", "access:0", "--restart")
+
+        give_up = time.monotonic() + 60
+        nodes = set()
+        while nodes != {"access:0"}:  # with no rest, since a trial lasts under half a second
+            assert time.monotonic() < give_up
+            listed = sessions(cluster)
+            assert sorted(session["subscriber"] for session in listed) == subscribers
+            assert cluster.json("status", expect=None)["viewers"] == len(subscribers)
+            nodes = {session["node"] for session in listed}

@@ -205,6 +205,8 @@ class AccessService final : public Service {
     return {{"tracks", files}};
   }
 
+  std::vector<ScreenId> screens() const override { return node_.screens(); }
+
   Json sessions(SubscriberId subscriber, Time now) const override {
     Json sessions = Json::array();
     for (const auto& session : node_.sessions_of(subscriber, now)) {
@@ -228,6 +230,7 @@ class AccessService final : public Service {
             {"title_id", media::to_hex(viewer.title)},
             {"film_lost", is_lost(viewer.title)},
             {"no_picture", session.no_picture},
+            {"on_trial", session.on_trial},
             {"on_flash", node_.has_on_flash(viewer.title)},
             {"mode", viewer.mode},
             {"position", viewer.position},

@@ -96,8 +96,12 @@ void AdminServer::add_open_routes() {
 }
 
 void AdminServer::add_guarded_routes() {
-  http_->Get("/status", [this](const Request&, Response& response) {
-    reply(response, 200, ask(subject_.status));
+  http_->Get("/status", [this](const Request& request, Response& response) {
+    reply(response, 200, ask([this, with_screens = request.has_param("screens")](Time now) {
+            Json status = subject_.status(now);
+            if (with_screens) status["screens"] = subject_.service.screens();
+            return status;
+          }));
   });
   http_->Get("/title", [this](const Request& request, Response& response) {
     const Json view = ask([this, name = request.get_param_value("name"),

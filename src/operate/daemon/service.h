@@ -40,6 +40,7 @@ class Service {
   virtual Json title(const Title& title, Time now) const = 0;
   virtual Json flash() const { return Json::object(); }
   virtual Json sessions(SubscriberId, Time) const { return Json::array(); }
+  virtual std::vector<ScreenId> screens() const { return {}; }
 
   virtual Seconds buffered() const { return 0; }
   virtual std::vector<Seconds> take_merge_times() { return {}; }

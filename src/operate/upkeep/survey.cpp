@@ -1,6 +1,7 @@
 #include "operate/upkeep/survey.h"
 
 #include <future>
+#include <map>
 #include <set>
 
 #include "base/core/error.h"
@@ -104,21 +105,53 @@ std::string source_of(const Json& session) {
 Json gather_sessions(const cluster::Cluster& cluster, const std::string& path,
                      const cluster::AdminClient::Query& query) {
   const cluster::AdminClient admin(cluster::load_keys(cluster));
-  Json found{{"sessions", Json::array()}, {"unanswered", Json::array()}};
+  std::vector<Json> sessions;
+  std::vector<Json> unanswered;
   for (const Json& answer : ask_all(cluster.all(Role::kAccess), [&](const Node& node) {
          return admin.get(node, path, query);
        })) {
-    if (answer.contains("trouble")) found["unanswered"].push_back(answer["trouble"]);
+    if (answer.contains("trouble")) unanswered.push_back(answer["trouble"]);
     for (Json session : answer.value("sessions", Json::array())) {
       session["node"] = answer["node"];
       session["why"] = source_of(session);
-      found["sessions"].push_back(std::move(session));
+      sessions.push_back(std::move(session));
     }
   }
-  return found;
+  return {{"sessions", one_for_each_box(std::move(sessions))}, {"unanswered", unanswered}};
 }
 
 }  // namespace
+
+std::size_t count_viewers(std::vector<Json>& nodes) {
+  std::size_t sessions = 0;
+  std::vector<ScreenId> screens;
+  for (Json& node : nodes) {
+    sessions += node.value("sessions", 0);
+    for (const Json& screen : node["screens"]) screens.push_back(screen.get<ScreenId>());
+    node.erase("screens");
+  }
+  std::ranges::sort(screens);
+  const auto repeats = std::ranges::unique(screens);
+  return sessions - repeats.size();
+}
+
+// Nodes do not answer at one instant, so both may claim the box. Two boxes that claim one screen
+// are both kept, since the operator needs to see that.
+std::vector<Json> one_for_each_box(std::vector<Json> sessions) {
+  const auto serves = [](const Json& session) { return !session.value("on_trial", false); };
+  std::ranges::stable_partition(sessions, serves);
+  std::map<ScreenId, std::set<std::string>> boxes;
+  std::vector<Json> kept;
+  for (Json& session : sessions) {
+    auto& listed =
+        boxes[{session["subscriber"].get<SubscriberId>(), session["screen"].get<std::uint8_t>()}];
+    if ((serves(session) || listed.empty()) &&
+        listed.insert(session["box"].get<std::string>()).second) {
+      kept.push_back(std::move(session));
+    }
+  }
+  return kept;
+}
 
 std::vector<Json> ask_all(const std::vector<Node>& nodes,
                           const std::function<Json(const Node&)>& ask) {
@@ -149,7 +182,9 @@ Json survey(const cluster::Cluster& cluster) {
   std::erase_if(asked, [](const Node& node) { return node.name.role == Role::kRelay; });
   std::vector<Json> nodes = ask_all(asked, [&](const Node& node) -> Json {
     if (node.name.role == Role::kStore) return judged(status_of(cluster, members, node));
-    if (node.name.role != Role::kGateway) return judged(admin.get(node, "/status"));
+    if (node.name.role != Role::kGateway) {
+      return judged(admin.get(node, "/status", {{"screens", "1"}}));
+    }
     if (!cluster::is_healthy(node)) throw Error("does not answer");
     return judged({{"healthy", true}, {"troubles", cluster::ask_troubles(node)["troubles"]}});
   });
@@ -158,11 +193,10 @@ Json survey(const cluster::Cluster& cluster) {
                     std::back_inserter(nodes));
 
   bool healthy = true;
-  std::size_t viewers = 0;
+  const std::size_t viewers = count_viewers(nodes);
   std::map<std::string, double> streams;
   for (const Json& node : nodes) {
     healthy &= node["healthy"].get<bool>();
-    viewers += node.value("sessions", 0);
     streams[node.value("role", "")] += node.value("streams_sent", 0.0);
   }
   return {{"healthy", healthy},

@@ -28,7 +28,13 @@ struct KeyCensus {
 };
 KeyCensus take_key_census(const cluster::Cluster& cluster);
 
-// {sessions, unanswered}. A box that is moving has a session on two nodes.
+// A box that is moving has a session on two nodes, and is still one viewer. This counts the viewers
+// of the nodes' statuses, and takes their lists of `screens` out.
+std::size_t count_viewers(std::vector<Json>& nodes);
+// Of a moving box's sessions, keeps the one on the node that serves it.
+std::vector<Json> one_for_each_box(std::vector<Json> sessions);
+
+// {sessions, unanswered}
 Json sessions_of_subscriber(const cluster::Cluster& cluster, SubscriberId subscriber);
 Json sessions_of_title(const cluster::Cluster& cluster, const std::string& title);
 std::string sessions_text(const Json& found);

@@ -170,7 +170,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                        *viewer,
                        session->caller.claim.screen(),
                        policy_.feed_of(session->viewer),
-                       session->dark_from <= now};
+                       session->dark_from <= now,
+                       now < session->on_trial_until};
   }
 
   void follow(Time now, const flash::Ranking& ranking) {
@@ -362,6 +363,8 @@ Findings AccessNode::findings() const { return state_->gauges().findings(); }
 Status AccessNode::status(Time now) const { return state_->status(now); }
 Seconds AccessNode::buffered() const { return state_->buffer().held(); }
 std::vector<Seconds> AccessNode::take_merge_times() { return state_->policy().take_merge_times(); }
+
+std::vector<ScreenId> AccessNode::screens() const { return state_->sessions().screens(); }
 
 std::vector<SessionView> AccessNode::sessions_of(SubscriberId subscriber, Time now) const {
   std::vector<SessionView> views;

@@ -78,6 +78,7 @@ struct SessionView {
   std::uint8_t screen = 0;
   sharing::FeedView feed;
   bool no_picture = false;
+  bool on_trial = false;  // the box is trying this node, and has not left its last
 };
 
 struct TitleView {
@@ -120,6 +121,7 @@ class AccessNode final : public wire::Endpoint {
   Seconds buffered() const;  // as in Status, but cheap enough for every turn
   std::vector<SessionView> sessions_of(SubscriberId subscriber, Time now) const;
   TitleView view_of(TitleId title, Time now) const;
+  std::vector<ScreenId> screens() const;  // those that have a session here
   // The most watched titles, with their viewers, most first.
   std::vector<std::pair<TitleId, std::size_t>> top_titles(std::size_t count) const;
   // How long each merge took, from the resume, since the last call.

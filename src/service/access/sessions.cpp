@@ -463,6 +463,13 @@ std::map<TitleId, std::size_t> Sessions::count_by_title() const {
   return counts;
 }
 
+std::vector<ScreenId> Sessions::screens() const {
+  std::vector<ScreenId> screens;
+  screens.reserve(by_screen_.size());
+  for (const auto& [screen, session] : by_screen_) screens.push_back(screen);
+  return screens;
+}
+
 BoxFigures Sessions::figures() const {
   BoxFigures figures{.harm = harm_, .by_version = boxes_.count_rejected_versions()};
   figures.by_version[wire::kVersion] = sessions_.size();

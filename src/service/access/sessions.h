@@ -64,6 +64,7 @@ class Sessions {
   const Session* draw(Random& random) const;
   const Session& at(ViewerId viewer) const { return sessions_.at(viewer); }
   std::map<TitleId, std::size_t> count_by_title() const;
+  std::vector<ScreenId> screens() const;
   std::size_t size() const { return sessions_.size(); }
   const RefusalLog& refusals() const { return refusals_; }
   BoxFigures figures() const;
