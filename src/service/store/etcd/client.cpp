@@ -4,6 +4,7 @@
 #include <random>
 
 #include "service/store/etcd/claims.h"
+#include "service/store/etcd/watch_cursor.h"
 
 namespace kvod::store {
 namespace {
@@ -246,22 +247,20 @@ void Client::watch(std::string_view prefix, std::int64_t revision,
   request["start_revision"] = std::to_string(revision + 1);
   request["progress_notify"] = true;
   std::uint64_t term = 0;
+  WatchCursor cursor(revision);
   Freshness freshness(Client(config_, patience_, stop_));
   MemberLink& member = members_[current_];
   const auto on_line = [&](std::string_view line) {
     const Json result = parse_answer(line).value("result", Json::object());
     if (result.value("canceled", false)) throw Unanswered("the store ended a watch");
-    std::vector<Entry> changes;
-    for (const Json& event : result.value("events", Json::array())) {
-      changes.push_back(entry_in(event.at("kv")));
-    }
+    std::vector<Entry> changes = cursor.advance(result);
     if (!changes.empty()) on_changes(std::move(changes));
     // A member joins, at a new address too, only with a change of leader.
     const Json header = result.value("header", Json::object());
     const std::uint64_t now = number_in(header, "raft_term");
     if (std::exchange(term, now) != now) member.forget_verdict();
     check_soundness();
-    if (!result.value("created", false)) freshness.check(number_in(header, "revision"));
+    if (!result.value("created", false)) freshness.check(cursor.reached());
   };
   try {
     member.etcd().listen("/v3/watch", Json{{"create_request", request}}.dump(), kWatchSilence,
