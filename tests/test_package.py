@@ -107,13 +107,31 @@ def test_it_makes_room_for_a_neighbor_for_each_group_and_box(root):
     assert int(limits["gc_thresh3"]) >= 2 * int(limits["gc_thresh2"]) >= 2 * 70_000
 
 
-def test_a_purge_leaves_no_unit_to_start_at_the_next_boot(root, tmp_path):
+@pytest.fixture
+def control(root, tmp_path):
     [package] = root.parent.glob("kvod_*.deb")
     output_of("dpkg-deb", "--control", package, tmp_path / "control")
+    return tmp_path / "control"
+
+
+def test_an_install_gives_its_user_the_state_folder_that_the_doctor_checks(control, tmp_path):
+    """The commands that need root only say what they were asked."""
+    for command in "adduser", "chown":
+        (tmp_path / command).write_text(f'#!/bin/sh\necho {command} "$@"\n')
+        (tmp_path / command).chmod(0o755)
+    environment = {"DPKG_ROOT": tmp_path, "PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    state = tmp_path / "var/lib/kvod"
+    for _ in "install", "upgrade":
+        asked = output_of(control / "postinst", "configure", env=environment, text=True)
+        assert asked.startswith("adduser ") and asked.endswith(f"chown kvod:kvod {state}\n")
+        assert state.is_dir() and state.stat().st_mode & 0o777 == 0o750
+
+
+def test_a_purge_leaves_no_unit_to_start_at_the_next_boot(control, tmp_path):
     wants = tmp_path / "etc/systemd/system/multi-user.target.wants"
     wants.mkdir(parents=True)
     for unit in "kvod-store@0", "kvod-access@12", "ssh":
         (wants / f"{unit}.service").symlink_to(f"/lib/systemd/system/{unit}.service")
     for action, left in ("upgrade", 3), ("remove", 3), ("purge", 1):
-        output_of(tmp_path / "control/postrm", action, env={**os.environ, "DPKG_ROOT": tmp_path})
+        output_of(control / "postrm", action, env={**os.environ, "DPKG_ROOT": tmp_path})
         assert len(list(wants.iterdir())) == left
