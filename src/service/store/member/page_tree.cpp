@@ -1,5 +1,10 @@
 #include "service/store/member/page_tree.h"
 
+#include <unistd.h>
+
+#include <array>
+#include <bit>
+#include <cstddef>
 #include <cstring>
 #include <optional>
 #include <string>
@@ -30,8 +35,18 @@ struct LeafElement {
 };
 struct Meta {
   std::uint32_t magic, version, page_bytes, flags;
-  std::uint64_t root, sequence, free_list, pages, transaction;
+  std::uint64_t root, sequence, free_list, pages, transaction, checksum;
 };
+
+// The checksum is the 64-bit FNV-1a of all the fields before it.
+bool is_valid(const Meta& meta) {
+  const auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof meta>>(meta);
+  std::uint64_t sum = 0xCBF29CE484222325;
+  for (std::size_t at = 0; at < offsetof(Meta, checksum); ++at) {
+    sum = (sum ^ bytes[at]) * 0x100000001B3;
+  }
+  return sum == meta.checksum;
+}
 
 constexpr std::string_view kRecords = "key";  // the name of their bucket
 constexpr std::uint32_t kMostKeyBytes = 32768;
@@ -47,12 +62,14 @@ class Walk {
   // been none, and otherwise the walk goes on from the new root.
   bool run() {
     for (int resumption = 0; resumption < kMostResumptions; ++resumption) {
-      meta_ = newest_meta();
+      const std::optional<Meta> meta = newest_meta();
+      if (!meta || (resumption > 0 && meta->transaction == meta_.transaction)) return false;
+      meta_ = *meta;
       try {
         if (const std::uint64_t root = find_records(meta_.root, 0)) check(root, "", {}, 0);
         return true;
       } catch (const Error&) {
-        if (newest_meta().transaction == meta_.transaction) return false;
+        continue;
       }
     }
     return true;
@@ -66,10 +83,16 @@ class Walk {
     return fields;
   }
 
-  Meta newest_meta() const {
-    const auto first = read<Meta>(sizeof(PageHeader));
-    const auto second = read<Meta>(first.page_bytes + sizeof(PageHeader));
-    return first.transaction > second.transaction ? first : second;
+  // The one that bbolt uses: the newer of the two, unless its checksum fails, as after a torn
+  // write. A database's pages are as large as those of the machine that made it.
+  std::optional<Meta> newest_meta() const {
+    const auto valid_at = [this](std::uint64_t page_start) {
+      const auto meta = read<Meta>(page_start + sizeof(PageHeader));
+      return is_valid(meta) ? std::optional(meta) : std::nullopt;
+    };
+    const std::optional<Meta> first = valid_at(0);
+    const std::optional<Meta> second = valid_at(first ? first->page_bytes : sysconf(_SC_PAGESIZE));
+    return !first || (second && second->transaction > first->transaction) ? second : first;
   }
 
   PageHeader open(std::uint64_t page, int depth) const {
