@@ -49,14 +49,19 @@ def test_a_member_that_is_down(cluster):
     wait_until(lambda: faulty() == [0, 0, 0])
 
 
-def test_two_followers_that_are_cut_from_each_other(cluster):
+@pytest.mark.parametrize("cut", ["one way", "the port of Raft"])
+def test_two_followers_that_are_cut_from_each_other(cluster, cut):
     def followers():
         nodes = cluster.json("status", expect=None)["nodes"]
         names = [node["node"] for node in nodes if node.get("leads") is False]
         return len(names) == 2 and names
 
     one, two = wait_until(followers)
-    cluster.drop(f"ip saddr {cluster.ip(one)} ip daddr {cluster.ip(two)}")
+    if cut == "one way":
+        cluster.drop(f"ip saddr {cluster.ip(one)} ip daddr {cluster.ip(two)}")
+    else:
+        cluster.drop(*(f"ip saddr {cluster.ip(source)} ip daddr {cluster.ip(sink)} tcp dport 7401"
+                       for source, sink in ((one, two), (two, one))))
     cluster.assert_lasting(one, "member_cut_off", polls=2)
     assert one in wait_until(lambda: cluster.trouble(two, "member_cut_off"))["sentence"]
     cluster.drop()

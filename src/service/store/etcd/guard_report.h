@@ -37,7 +37,7 @@ struct GuardReport {
   bool witnessed = false;  // since etcd started, it has matched a database that is no copy
   bool takes_a_previous_key = false;
   bool stalled = false;                   // its etcd runs, but applies no writes
-  std::vector<std::size_t> out_of_reach;  // the members whose guards have long not answered it
+  std::vector<std::size_t> out_of_reach;  // members whose guard or etcd has long not answered it
 
   std::string to_json() const;
 };

@@ -22,6 +22,8 @@ using namespace std::chrono_literals;
 constexpr const char* kPath = "/v1/standing";
 constexpr const char* kReceiptPath = "/v1/receipt";
 constexpr Duration kLongSilence = 5s;
+// etcd closes a peer's connection that has been idle for 5 s, and a new one costs a handshake.
+constexpr Duration kBetweenPeerProbes = 2s;
 constexpr std::size_t kLongestRequest = 1024;
 constexpr std::size_t kThreads = 8;  // each open connection holds one
 
@@ -134,15 +136,33 @@ std::optional<Standing> RollCall::own_standing() const {
   return own;
 }
 
+// Two followers have no use for each other until the leader fails, so etcd shows no sign of a cut.
+bool RollCall::reaches_etcd_of(std::size_t member) {
+  const Time now = std::chrono::steady_clock::now();
+  if (now < peer_port_due_[member]) return true;
+  try {
+    peer_ports_[member].get("/version", patience_);
+  } catch (const Unanswered&) {
+    return false;
+  }
+  peer_port_due_[member] = now + kBetweenPeerProbes;
+  return true;
+}
+
 Roll RollCall::ask_all() {
+  const auto runs = [](const std::optional<Standing>& standing) {
+    return standing && standing->phase == Standing::Phase::kRunning;
+  };
   Roll roll;
   std::vector<std::size_t> out_of_reach;
   for (const std::size_t member : others(self_)) {
     const Time asked = std::chrono::steady_clock::now();
     roll[member] = ask(guards_[member], patience_);
+    const bool both_run = runs(standing_) && runs(roll[member]);
+    const bool reached = both_run ? reaches_etcd_of(member) : roll[member].has_value();
     // From the end of one failure to the start of another, so a pause of this guard is no cut.
     Time& since = silent_since_[member];
-    since = roll[member] ? kNever : std::min(since, std::chrono::steady_clock::now());
+    since = reached ? kNever : std::min(since, std::chrono::steady_clock::now());
     if (since < asked - kLongSilence) out_of_reach.push_back(member);
   }
   const std::scoped_lock lock(mutex_);
@@ -192,8 +212,10 @@ void RollCall::adopt(const Placement& placement) {
   config_.members = placement.members;
   config_.latest_move->hear(placement);
   guards_.clear();  // they outlast a request to stop, since the guard then leaves its seal
+  peer_ports_.clear();
   for (const Address& member : config_.members) {
     guards_.emplace_back(config_, guard_address(member));
+    peer_ports_.emplace_back(config_, peer_address(member));
   }
   const std::scoped_lock lock(mutex_);
   placement_ = placement;

@@ -52,12 +52,15 @@ class RollCall {
   void adopt(const Placement& placement);
   void offer_placement_to(std::size_t member);
   Roll ask_all();
+  bool reaches_etcd_of(std::size_t member);
   std::optional<Standing> own_standing() const;
 
   StoreConfig config_;
   std::size_t self_;
   const MemberFolder& folder_;
   std::vector<Connection> guards_;
+  std::vector<Connection> peer_ports_;
+  std::array<Time, kMembers> peer_port_due_{};
   Duration patience_ = std::chrono::seconds(1);
   std::array<Time, kMembers> silent_since_{kNever, kNever, kNever};
   std::mutex mutex_;
