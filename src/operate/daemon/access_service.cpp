@@ -1,7 +1,5 @@
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "base/core/crowd_subscribers.h"
 #include "base/core/darkness.h"
 #include "base/io/huge_heap.h"
@@ -63,12 +61,10 @@ std::string anchor_of(const Shell& shell, store::Viewing viewing) {
   if (const std::optional<int> crowd = crowd_of(viewing.subscriber)) {
     return keys::crowd_present(*crowd);
   }
-  const auto is_generated = [&](TitleId id) { return shell.generated().find(id) != nullptr; };
-  if (is_generated(viewing.title)) {
+  if (shell.generated().find(viewing.title) != nullptr) {
     // The store never lists this one, but any that it should list shows whether it is whole.
-    const auto ids = std::views::keys(shell.directory().titles());
-    const auto listed = std::ranges::find_if_not(ids, is_generated);
-    return listed == ids.end() ? "" : keys::of(*listed);
+    const auto& listed = shell.stored_directory().titles();
+    return listed.empty() ? "" : keys::of(listed.begin()->first);
   }
   return shell.directory().purged.contains(viewing.title) ? keys::purged(viewing.title)
                                                           : keys::of(viewing.title);

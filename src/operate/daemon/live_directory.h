@@ -28,6 +28,7 @@ class LiveDirectory {
   Troubles troubles() const { return follower_ ? follower_->troubles() : Troubles(); }
 
   const Directory& get() const { return directory_; }
+  const Directory& stored() const { return stored_; }  // only what the store lists, or should
   const media::GeneratedCatalog& generated() const { return generated_; }
   bool has_read_store() const { return has_read_store_; }
 

@@ -31,6 +31,7 @@ class Shell {
   wire::Network& network() { return harness_ ? harness_->network() : port_; }
   media::Shelf& disk(media::Shelf& own) { return harness_ ? harness_->wrap(own) : own; }
   const Directory& directory() const { return directory_.get(); }
+  const Directory& stored_directory() const { return directory_.stored(); }
   const media::GeneratedCatalog& generated() const { return directory_.generated(); }
 
  private:
