@@ -32,6 +32,13 @@ std::vector<const Title*> lost_films(ServerId server, const Directory& directory
   return lost;
 }
 
+void Keeper::follow(const Directory& directory) {
+  belonging_.clear();
+  for (const auto& [id, title] : directory.titles()) {
+    if (belongs_on(config_.self, directory, id)) belonging_.insert(id);
+  }
+}
+
 bool Keeper::tend(const Directory& directory, Time now, Throttle& throttle) {
   // Until this server has enrolled, the directory cannot say what belongs here.
   if (!directory.servers.contains(config_.self)) return false;
@@ -61,7 +68,7 @@ std::vector<TitleId> Keeper::drop_unlisted(const Directory& directory, Time now)
   for (const TitleId title : assets_.list()) {
     const bool listed = directory.find(title) != nullptr;
     const bool purged = !listed && directory.purged.contains(title);
-    if (belongs_on(config_.self, directory, title)) continue;
+    if (belonging_.contains(title)) continue;
     if (listed && is_among(config_.self, directory.holders(title))) continue;
     if (directory.titles().empty() && !purged) continue;  // the catalog awaits its restore
     const Time since = unwanted_since_.try_emplace(title, now).first->second;
@@ -99,8 +106,8 @@ bool Keeper::drop(TitleId title) {
 // Films that are down to their last copy come first, and then the most watched.
 std::vector<TitleId> Keeper::find_missing(const Directory& directory) const {
   std::multimap<std::tuple<bool, double, std::size_t>, TitleId> by_urgency;
-  for (const auto& [id, title] : directory.titles()) {
-    if (assets_.holds(id) || !belongs_on(config_.self, directory, id)) continue;
+  for (const TitleId id : belonging_) {
+    if (assets_.holds(id)) continue;
     const std::size_t copies = std::ranges::count_if(directory.copies_of(id), [&](ServerId server) {
       return !directory.inventories.at(server)->leaving;
     });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "film/replication/peer.h"
 #include "film/replication/replicator.h"
@@ -26,7 +27,10 @@ class Keeper {
 
   Keeper(const Config& config, media::AssetFolder& assets) : config_(config), assets_(assets) {}
 
-  // One round. `directory` names only titles that have assets. A film takes minutes to fetch,
+  // Works out which films belong here, so that no round walks the catalog. Call it after each
+  // change to the directory, which names only titles that have assets.
+  void follow(const Directory& directory);
+  // One round. A film takes minutes to fetch,
   // or to be verified before its surplus copy goes, and the directory may change meanwhile. So the
   // round ends with the first, and returns true.
   bool tend(const Directory& directory, Time now, Throttle& throttle);
@@ -50,6 +54,7 @@ class Keeper {
 
   Config config_;
   media::AssetFolder& assets_;
+  std::set<TitleId> belonging_;
   std::map<TitleId, Retry> retries_;
   std::map<TitleId, Time> unwanted_since_;
   mutable std::mutex mutex_;

@@ -57,6 +57,7 @@ class Replication : public ::testing::Test {
     Throttle unlimited;
     take_stock();
     for (auto& [id, server] : servers) {
+      server.keeper.follow(directory);
       if (server.service) server.keeper.tend(directory, now, unlimited);
     }
     take_stock();
@@ -306,6 +307,7 @@ TEST_F(Replication, ALastCopyIsCopiedFirstAndThenTheMostWatched) {
   Server& empty = servers.at(ServerId{0});
   for (const std::uint64_t next : {2, 3, 5, 1, 4}) {
     Throttle unlimited;
+    empty.keeper.follow(directory);
     empty.keeper.tend(directory, now, unlimited);
     EXPECT_TRUE(empty.assets.holds(TitleId{next})) << next;
   }
@@ -395,6 +397,7 @@ TEST_F(Replication, ARoundFetchesOneFilmSoThatABriefDirectoryFillsNoDisk) {
     brief.put({.id = title, .name = media::to_hex(title)});
   }
   Throttle unlimited;
+  server(4).keeper.follow(brief);
   server(4).keeper.tend(brief, now, unlimited);
   EXPECT_EQ(server(4).assets.list().size(), 1);
   server(4).keeper.tend(brief, now, unlimited);

@@ -79,16 +79,14 @@ void Peer::require(const httplib::Result& result, int status) const {
   if (result->status != status) throw Error("server {} refused: {}", name_, result->body);
 }
 
-Peers::Peers(const Directory& directory, const auth::Keys& keys) {
-  for (const auto& [server, address] : directory.servers) {
-    peers_.try_emplace(server, address, keys, server);
-  }
+Peer& Peers::operator[](ServerId server) {
+  return peers_.try_emplace(server, addresses_.at(server), keys_, server).first->second;
 }
 
 std::vector<Peer*> Peers::operator[](const std::vector<ServerId>& servers) {
   std::vector<Peer*> chosen;
   chosen.reserve(servers.size());
-  for (const ServerId server : servers) chosen.push_back(&peers_.at(server));
+  for (const ServerId server : servers) chosen.push_back(&(*this)[server]);
   return chosen;
 }
 

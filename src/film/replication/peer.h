@@ -40,15 +40,19 @@ class Peer {
   std::optional<std::string_view> silence_;  // why it gave no answer, once it has not
 };
 
-// A Peer for each server in a directory, for one round of work.
+// A Peer for each server in a directory, for one round of work. Each is made at its first use,
+// because deriving its certificates takes 2 ms.
 class Peers {
  public:
-  Peers(const Directory& directory, const auth::Keys& keys);
+  Peers(const Directory& directory, const auth::Keys& keys)
+      : addresses_(directory.servers), keys_(keys) {}
 
-  Peer& operator[](ServerId server) { return peers_.at(server); }
+  Peer& operator[](ServerId server);
   std::vector<Peer*> operator[](const std::vector<ServerId>& servers);
 
  private:
+  std::map<ServerId, Address> addresses_;
+  auth::Keys keys_;
   std::map<ServerId, Peer> peers_;
 };
 

@@ -91,6 +91,7 @@ class Replicator::Impl {
     if (news) {
       directory_ = *std::move(news);
       for (const Title& title : generated_.titles()) directory_.erase(title.id);
+      keeper_.follow(directory_);
     }
     return directory_;
   }
