@@ -14,7 +14,9 @@ DiskShelf::DiskShelf(ServerId self, const Directory& directory, AssetFolder& ass
 
 bool DiskShelf::holds(TitleId title) const {
   if (generated_.find(title) == nullptr) return assets_.holds(title);
-  return std::ranges::count(directory_.holders(title), self_) > 0;
+  const auto [known, is_new] = holds_generated_.try_emplace(title);
+  if (is_new) known->second = std::ranges::count(directory_.holders(title), self_) > 0;
+  return known->second;
 }
 
 void DiskShelf::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "base/core/directory.h"
 #include "film/media/asset_folder.h"
 #include "film/media/generated.h"
@@ -19,6 +21,8 @@ class DiskShelf final : public Shelf {
   DiskShelf(ServerId self, const Directory& directory, AssetFolder& assets,
             const GeneratedCatalog& generated, Post post);
 
+  void directory_changed() { holds_generated_.clear(); }
+
   bool holds(TitleId title) const override;
   void read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) override;
 
@@ -27,6 +31,8 @@ class DiskShelf final : public Shelf {
   const Directory& directory_;
   AssetFolder& assets_;
   const GeneratedCatalog& generated_;
+  // A server asks of each title in use at every beat, and an answer takes a ranking of all servers.
+  mutable std::unordered_map<TitleId, bool> holds_generated_;
   Post post_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   ReadPool pool_;  // last, so that its threads end first

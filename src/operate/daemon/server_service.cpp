@@ -38,7 +38,10 @@ class ServerService final : public Service {
     library_.set_leaving(false);
   }
   void set_budget(double streams) override { server_.set_budget(streams); }
-  void directory_changed() override { library_.directory_changed(); }
+  void directory_changed() override {
+    shelf_.directory_changed();
+    library_.directory_changed();
+  }
 
   Json status(Time) const override {
     const server::Status status = server_.status();
