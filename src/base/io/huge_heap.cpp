@@ -21,6 +21,14 @@ void* take_huge(extent_hooks_t* /*own*/, void* at, std::size_t bytes, std::size_
   return start;
 }
 
+// jemalloc's own hook may set up the calling thread's cache, which allocates under the lock that
+// the merge holds. A thread that has only ever freed would hang there, and every other after it.
+bool refuses_merge(extent_hooks_t* /*own*/, void* /*first*/, std::size_t /*first_bytes*/,
+                   void* /*second*/, std::size_t /*second_bytes*/, bool /*committed*/,
+                   unsigned /*arena*/) {
+  return false;
+}
+
 }  // namespace
 
 // jemalloc's own option for this is read only at the start, before the program knows its role.
@@ -33,7 +41,7 @@ void use_huge_pages_for_heap() {
   static extent_hooks_t hooks{.alloc = take_huge,
                               .commit = usual_hooks->commit,
                               .split = usual_hooks->split,
-                              .merge = usual_hooks->merge};
+                              .merge = refuses_merge};
   extent_hooks_t* own = &hooks;
   ensure(mallctl(kHooks, nullptr, nullptr, static_cast<void*>(&own), size) == 0,
          "jemalloc takes hooks");
