@@ -31,6 +31,7 @@ bool discard_news(const os::Descriptor& fd) {
   return any;
 }
 
+// One that has the very address comes before a loopback, which has every address of its subnet.
 std::vector<std::string> interfaces_with(std::uint32_t ip) {
   ifaddrs* list = nullptr;
   if (getifaddrs(&list) != 0) return {};
@@ -39,13 +40,18 @@ std::vector<std::string> interfaces_with(std::uint32_t ip) {
     return to_address(*reinterpret_cast<const sockaddr_in*>(address)).ip;
   };
   std::vector<std::string> names;
+  std::vector<std::string> loopbacks;
   for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
-    // A loopback interface has every address of its subnet.
-    const std::uint32_t mask =
-        (entry->ifa_flags & IFF_LOOPBACK) != 0 ? ip_of(entry->ifa_netmask) : ~0U;
-    if ((ip_of(entry->ifa_addr) & mask) == (ip & mask)) names.emplace_back(entry->ifa_name);
+    const std::uint32_t differing = ip_of(entry->ifa_addr) ^ ip;
+    if (differing == 0) {
+      names.emplace_back(entry->ifa_name);
+    } else if ((entry->ifa_flags & IFF_LOOPBACK) != 0 &&
+               (differing & ip_of(entry->ifa_netmask)) == 0) {
+      loopbacks.emplace_back(entry->ifa_name);
+    }
   }
+  names.insert(names.end(), loopbacks.begin(), loopbacks.end());
   return names;
 }
 
@@ -106,8 +112,11 @@ int Interfaces::index_toward(std::uint32_t source, std::uint32_t own_ip) {
   // A node on this machine sends where its address is, though the route to it is the loopback.
   int index = index_of("", source);
   if (index == kNone) index = route_to(source);
-  const auto is_it = [&](const std::string& name) { return index_of(name, 0) == index; };
-  if (own_ip != 0 && std::ranges::none_of(interfaces_with(own_ip), is_it)) {
+  const std::vector<std::string> with_source = interfaces_with(source);
+  const auto leads_there = [&](const std::string& name) {
+    return index_of(name, 0) == index || std::ranges::count(with_source, name) > 0;
+  };
+  if (own_ip != 0 && std::ranges::none_of(interfaces_with(own_ip), leads_there)) {
     index = index_of("", own_ip);
   }
   if (index != kNone) toward_[key] = index;

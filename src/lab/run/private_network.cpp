@@ -47,9 +47,18 @@ std::vector<std::uint32_t> run_of(std::uint32_t first, int count) {
   return ips;
 }
 
+// At each join and leave, Linux walks all of an interface's groups under one lock. So each node
+// sends its groups on an interface of its own, which leads nowhere and hands them back.
+void add_interfaces(std::string_view hop, const std::vector<std::uint32_t>& senders) {
+  for (std::size_t i = 0; i < senders.size(); ++i) {
+    run_tool(fmt::format("ip link add name {}{} mtu 65535 up type veth", hop, i));
+    run_tool(fmt::format("ip address add {} dev {}{}", Address{senders[i]}.host(), hop, i));
+  }
+}
+
 }  // namespace
 
-PrivateNetwork::PrivateNetwork() {
+PrivateNetwork::PrivateNetwork(const ClusterSpec& spec) {
   const uid_t user = geteuid();
   const gid_t group = getegid();
   os::checked(unshare(CLONE_NEWUSER | CLONE_NEWNET),
@@ -64,6 +73,8 @@ PrivateNetwork::PrivateNetwork() {
   write_setting("/proc/sys/net/ipv4/ip_forward", "1");
   bring_up();
   run_tool("ip address add 10.0.0.1/12 dev lo");
+  add_interfaces("core", run_of(kServers, spec.servers));
+  add_interfaces("plant", run_of(kAccessNodes, spec.access_nodes));
   for (int member = 0; member < ClusterSpec::kStoreMembers; ++member) add_store_member(member);
 }
 

@@ -9,13 +9,13 @@
 namespace kvod::lab {
 
 // A network of this process's own, made without root. Nothing sent in it reaches the machine's.
-// Every node has its own address on one loopback interface, which carries multicast cheaply. Store
+// Every node has its own local address, so the kernel carries multicast cheaply. Store
 // members each sit in a further namespace, because etcd cannot be told its source address, and
 // its connections could otherwise not be cut.
 class PrivateNetwork {
  public:
   // Moves this process, which must have only one thread, into new user and network namespaces.
-  PrivateNetwork();
+  explicit PrivateNetwork(const ClusterSpec& spec);
 
   static Machines machines(const ClusterSpec& spec, int relays);
   static std::vector<std::uint32_t> box_ips(int hosts);

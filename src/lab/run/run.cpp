@@ -123,7 +123,7 @@ bool run_on(const cluster::Cluster& cluster, const PrivateNetwork& network,
 }  // namespace
 
 bool run_scenario(const Scenario& scenario, const RunOptions& options) {
-  const PrivateNetwork network;
+  const PrivateNetwork network(scenario.cluster);
   const std::filesystem::path folder = options.out / "cluster-under-test";
   std::filesystem::remove_all(folder);
   cluster::Cluster cluster =
