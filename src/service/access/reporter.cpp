@@ -1,5 +1,7 @@
 #include "service/access/reporter.h"
 
+#include "base/core/backoff.h"
+
 namespace kvod::access {
 namespace {
 
@@ -9,7 +11,11 @@ using store::SessionEnd;
 // The boxes of a failed node must not take the store from the saves.
 constexpr Duration kBetweenRounds = 40ms;
 constexpr int kReportsInARound = 25;
-constexpr Duration kRepeat = 1s;
+// A slow store is sent less: no round begins while it owes this many answers.
+constexpr std::size_t kWindow = 75;
+constexpr Duration kTimeToAnswer = 1s;
+constexpr Backoff kRepeat{kTimeToAnswer, 4s};
+constexpr Duration kTidyEvery = 1s;
 constexpr std::size_t kMostUnanswered = 200'000;  // days of a neighborhood's sessions
 
 // For the box's last word, its next node or its successor to be heard first.
@@ -144,7 +150,7 @@ void Reporter::stand_in(Time now, store::SessionReport report, const Timeline& t
 
 // A box that lives on has counted a move, which makes this report void.
 void Reporter::give_up_silent_guests(Time now) {
-  tidy_at_ = now + kRepeat;
+  tidy_at_ = now + kTidyEvery;
   for (auto next = guests_.begin(); next != guests_.end();) {
     const auto here = next++;
     if (now < here->second.heard + kGuestSilence) continue;
@@ -160,7 +166,7 @@ void Reporter::pass_on(Time now, const auth::Claim& claim, const Title& title,
   store::SessionReport report = by_ticket(claim, title, closing.session(), closing.ticket());
   take_figures(report, boxes_.date(now), title.timeline, ending.tally(), ending.harm());
   report.end = ending.reached_end() ? SessionEnd::kEnd : end_for(ending.stopped_by());
-  enqueue(report, now + kRepeat);  // the box gives up in the end
+  enqueue(report, now + kTimeToAnswer);  // the box gives up in the end
   store_.report(report, [this, name = report.name, done = std::move(done)](Time then) {
     unanswered_.erase(name);
     done(then);
@@ -206,6 +212,8 @@ void Reporter::advance(Time now) {
   next_round_ = now + kBetweenRounds;
   if (now >= tidy_at_) give_up_silent_guests(now);
   if (store_.stop_list().stale) in_doubt_until_ = now + kConfirmAfter;
+  std::erase_if(in_flight_, [now](const auto& sent) { return now >= sent.second + kTimeToAnswer; });
+  if (in_flight_.size() >= kWindow) return;
   int room = kReportsInARound;
   // A household's reports go together, so that a session that has ended displaces nobody.
   for (; !starting_.empty() && room > kReportsInARound / 2; starting_.pop_front()) {
@@ -222,16 +230,22 @@ void Reporter::advance(Time now) {
 bool Reporter::send_if_due(Time now, Queue::iterator place) {
   Unanswered& entry = place->second;
   if (now < entry.due) return false;
-  entry.due = now + kRepeat;
+  // Repeats cost a store that is out of reach nothing, and it must have them soon after its return.
+  if (store_.stop_list().stale) entry.repeats = 0;
+  entry.due = now + kRepeat.ceiling(entry.repeats++);
   // After an outage, reports land in any order, and a session that has ended may still be seated.
   store::SessionReport report = entry.report;
   const bool in_doubt = ++entry.tries > 1 || (now < in_doubt_until_ && !entry.confirms);
   entry.needs_confirming |= in_doubt;
   // With one screen the other seats do not matter, unless this report may outlive its session.
   report.tentative = in_doubt && (report.screens > 1 || store_.stop_list().stale);
-  store_.report(report, [this, told = entry.report, confirming = entry.confirms](Time then) {
-    answered(then, told, confirming);
-  });
+  ++counters_["reports_sent"];
+  in_flight_[++sent_] = now;
+  store_.report(
+      report, [this, number = sent_, told = entry.report, confirming = entry.confirms](Time then) {
+        in_flight_.erase(number);
+        answered(then, told, confirming);
+      });
   if (entry.once) unanswered_.erase(place);
   return true;
 }

@@ -51,6 +51,7 @@ class Reporter {
     store::SessionReport report;
     Time due;
     int tries = 0;
+    int repeats = 0;  // since the store was last out of reach
     bool needs_confirming = false;
     bool confirms = false;  // an answered copy has gone before
     bool once = false;      // this node would not hear if the session ended meanwhile
@@ -67,8 +68,10 @@ class Reporter {
   const Boxes& boxes_;
   transport::Counters& counters_;
   Queue unanswered_;
-  store::SessionName go_on_at_;        // where the last round stopped
-  std::deque<SubscriberId> starting_;  // their reports may displace a screen, and so go first
+  std::uint64_t sent_ = 0;
+  std::map<std::uint64_t, Time> in_flight_;  // when each was sent, by its number
+  store::SessionName go_on_at_;              // where the last round stopped
+  std::deque<SubscriberId> starting_;        // their reports may displace a screen, and so go first
   std::map<store::SessionName, Guest> guests_;
   Time next_round_{};
   Time tidy_at_{};

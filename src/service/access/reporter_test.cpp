@@ -25,6 +25,7 @@ class Reporting : public testing::Test, wire::Network {
       for (const auto& task : std::exchange(tasks_, {})) task(now_);
     }
   }
+  std::uint64_t sent() { return counters_["reports_sent"]; }
   bool is_stored(std::uint64_t subscriber) const {
     return memory.reports().contains({SubscriberId{subscriber}, 1});
   }
@@ -55,8 +56,29 @@ TEST_F(Reporting, ANewSessionDoesNotWaitBehindTheGuestsOfAFailedPeer) {
 TEST_F(Reporting, EverySessionHasItsTurnThoughTheAnswersAreLost) {
   memory.answer_loss = 1;
   for (int guest = 1; guest <= 2000; ++guest) seat(guest, sharing::Standing::kAdmitted);
+  for (int round = 0; round < 1000 && sent() < 2000; ++round) run(40ms);
+  EXPECT_EQ(sent(), 2000) << "none is repeated before all have gone";
+  EXPECT_EQ(memory.reports().size(), 2000);
+}
+
+TEST_F(Reporting, AStoreThatAnswersHasTwoThousandGuestsWithinFourSeconds) {
+  for (int guest = 1; guest <= 2000; ++guest) seat(guest, sharing::Standing::kAdmitted);
   run(4s);
   EXPECT_EQ(memory.reports().size(), 2000);
+}
+
+TEST_F(Reporting, AStoreThatDoesNotAnswerIsSentAboutAsMuchAsOnAQuietEvening) {
+  memory.answer_loss = 1;
+  for (int guest = 1; guest <= 6000; ++guest) seat(guest, sharing::Standing::kAdmitted);
+  run(store::SessionReport::kEvery);
+  EXPECT_LT(sent(), 6000);
+}
+
+TEST_F(Reporting, RepeatsBackOff) {
+  memory.answer_loss = 1;
+  seat(1, sharing::Standing::kNewcomer);
+  run(14s);
+  EXPECT_EQ(sent(), 5) << "after 0, 1, 3, 7 and 11 s";
 }
 
 }  // namespace
