@@ -96,6 +96,9 @@ std::optional<int> Loop::wait(Time until) {
       task(now());
     }
   }
+  if (count == kEventsPerTurn) {
+    for (const Watch* watch : urgent_) watch->task_(now());
+  }
   return count;
 }
 
@@ -186,6 +189,7 @@ Watch::Watch(Loop& loop, int fd, Task task) : loop_(loop), fd_(fd), task_(std::m
 Watch::~Watch() {
   epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, fd_, nullptr);
   loop_.watches_[fd_] = nullptr;
+  std::erase(loop_.urgent_, this);
 }
 
 StopSignals::StopSignals(Loop& loop, Task task)

@@ -66,6 +66,7 @@ class Loop {
   std::vector<Task> posted_;     // under mutex_
   std::vector<Entry> timers_;    // a binary heap, soonest first
   std::vector<Watch*> watches_;  // by descriptor
+  std::vector<Watch*> urgent_;
   std::vector<Timer*> polled_;
 };
 
@@ -99,6 +100,9 @@ class Watch {
   Watch(Loop& loop, int fd, Task task);
   Watch(const Watch&) = delete;
   ~Watch();
+
+  // It is called in every turn, however many other descriptors wait. Its task must not end it.
+  void make_urgent() { loop_.urgent_.push_back(this); }
 
  private:
   friend class Loop;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/core/backoff.h"
 #include "protocol/wire/location.h"
 
 namespace kvod::box {
@@ -13,7 +14,7 @@ constexpr Duration kRepeat = 30ms;
 constexpr Duration kSlowRepeat = 250ms;
 constexpr Duration kPoll = 20ms;  // so that jitter leaves no break in the answers
 constexpr Duration kAnswerWait = 100ms;
-constexpr Duration kBusyRepeat = 500ms;
+constexpr Backoff kBusyRepeat{500ms, 2s};
 constexpr Duration kKeepAlive = 1s;
 // Short enough to find a node deaf, and move, before that node ends the session.
 constexpr Duration kPatientKeepAlive = 2s;
@@ -31,17 +32,23 @@ constexpr int kDeafAfter = 16;
 // a false alarm a box allows a longer silence for a while.
 constexpr Duration kSilenceAfterAlarm = 3 * kSilence;
 constexpr Duration kAlarmRemembered = 10s;
+// A box that is held up again and again must still find a dead node, so excuses are far apart.
+constexpr Duration kHeldUp = 250ms;
+constexpr Duration kLongestExcuse = 1500ms;
+constexpr Duration kExcusesApart = 3s;
 
 // A node that talks for so long with no beacon is alive, and its multicast does not come here.
 constexpr Duration kNoBeacon = 450ms;
+constexpr Duration kNoBeaconWhenBusy = 3 * kNoBeacon;  // a false alarm costs the node a start
 constexpr int kBeaconsToTrust = 20;
 
 }  // namespace
 
-Attachment::Attachment(Time now, Node node, std::uint32_t command, Uplink& uplink,
+Attachment::Attachment(Time now, Node node, std::uint32_t command, Uplink& uplink, Random& jitter,
                        bool hears_multicast)
     : node_(node),
       uplink_(uplink),
+      jitter_(jitter),
       groups_(uplink.network()),
       command_(command),
       demanded_(now),
@@ -50,10 +57,22 @@ Attachment::Attachment(Time now, Node node, std::uint32_t command, Uplink& uplin
       beacons_owed_(hears_multicast ? 0 : 1) {}
 
 void Attachment::demand(Time now, std::uint32_t command) {
+  notice_hold_up(now);
   command_ = command;
   demanded_ = now;
   standing_since_ = kNever;
   copies_owed_ = 2;
+  repeats_ = 0;
+}
+
+void Attachment::notice_hold_up(Time now) {
+  // A punctual box would have heard from the node by then, or asked.
+  const Duration held_up = now - std::max(heard_, sent_) - kSilenceAfterAlarm;
+  if (held_up < kHeldUp || now < excused_until_ + kExcusesApart) return;
+  excused_until_ = now + std::min(held_up, kLongestExcuse);
+  wary_until_ = now + kAlarmRemembered;
+  heard_ = now;
+  talks_since_ = kNever;
 }
 
 Time Attachment::want_due() const {
@@ -65,7 +84,7 @@ Time Attachment::want_due() const {
     interval = std::min(interval, std::clamp((sent_ - demanded_) / 8, kRepeat, kSlowRepeat));
   }
   if (polls_ && !beacons_.ever_heard()) interval = std::min(interval, kPoll);
-  if (busy_) interval = std::max(interval, kBusyRepeat);
+  if (busy_ || is_excused(sent_)) interval = std::max(interval, busy_repeat_);
   return std::min(sent_ + interval, std::max(silent_at(), sent_ + kRepeat));
 }
 
@@ -84,6 +103,7 @@ void Attachment::send(Time now, wire::Want want) {
     if (now >= silent_at()) ++probes_;
   }
   sent_ = now;
+  busy_repeat_ = kBusyRepeat.wait(granted() ? unanswered_ - 1 : busy_ ? repeats_++ : 0, jitter_);
 }
 
 void Attachment::say_goodbye(std::uint64_t session, bool fled) {
@@ -95,15 +115,18 @@ void Attachment::say_goodbye(std::uint64_t session, bool fled) {
 }
 
 void Attachment::heard(Time now) {
+  notice_hold_up(now);
   if (std::exchange(probes_, 0) > 0) wary_until_ = now + kAlarmRemembered;
   heard_ = now;
 }
 
 void Attachment::heard_talking(Time now) {
   // A box that was frozen finds its messages waiting, and its beacons perhaps behind them.
-  if (talks_since_ == kNever || now > heard_ + 2 * kSilenceAfterAlarm) talks_since_ = now;
+  if (now > heard_ + 2 * kSilenceAfterAlarm) talks_since_ = kNever;
   heard(now);
-  if (now < talks_since_ + kNoBeacon) return;
+  talks_since_ = std::min(talks_since_, now);
+  if (now < talks_since_ + (busy_ ? kNoBeaconWhenBusy : kNoBeacon)) return;
+  peers_busy_ = false;  // no beacon will say when that is over
   if (hears_multicast()) copies_owed_ = 2;
   beacons_owed_ = kBeaconsToTrust;
 }
@@ -148,6 +171,7 @@ void Attachment::receive(Time now, const wire::Status& status) {
 void Attachment::receive(Time now, const wire::Beacon& beacon) {
   serving_ = beacon.serving();
   busy_ = beacon.busy();
+  peers_busy_ = beacon.peers_busy();
   beacons_.heard(now);
   talks_since_ = kNever;
   if (beacons_owed_ == 1) copies_owed_ = 2;

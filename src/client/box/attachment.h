@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/random.h"
 #include "base/core/time.h"
 #include "client/box/beacon_record.h"
 #include "client/box/memberships.h"
@@ -13,7 +14,7 @@ namespace kvod::box {
 class Attachment {
  public:
   // Until its beacon has come or stayed away, it is as `hears_multicast` expects.
-  Attachment(Time now, Node node, std::uint32_t command, Uplink& uplink,
+  Attachment(Time now, Node node, std::uint32_t command, Uplink& uplink, Random& jitter,
              bool hears_multicast = true);
 
   // There is a new command, to be sent now and repeated until it is granted.
@@ -23,6 +24,10 @@ class Attachment {
   void set_pressed(bool pressed) { pressed_ = pressed; }
   // If it hears no beacon, it asks often, to see whether the node flaps.
   void poll_for_want_of_beacons() { polls_ = true; }
+  // Whatever has held the box up may have held up its node too, and all the other boxes. So the box
+  // then takes the node for busy, and holds nothing against it for a moment.
+  void notice_hold_up(Time now);
+  bool is_excused(Time now) const { return now < excused_until_; }
   Time want_due() const;
   void send(Time now, wire::Want want);
   void say_goodbye(std::uint64_t session, bool fled = false);
@@ -50,6 +55,8 @@ class Attachment {
   bool slow() const { return slow_; }
   // It says that it is catching up, and that commands wait their turn.
   bool busy() const { return busy_; }
+  // It says that its peers are no better off.
+  bool peers_busy() const { return peers_busy_; }
   bool out_of_touch() const { return out_of_touch_; }  // with the store
   bool hears_multicast() const { return beacons_owed_ == 0; }
   const wire::Harm& harm_told() const { return harm_told_; }
@@ -67,6 +74,7 @@ class Attachment {
 
   Node node_;
   Uplink& uplink_;
+  Random& jitter_;
   Memberships groups_;
   std::uint32_t groups_version_ = 0;
   std::optional<AccessId> standby_;
@@ -78,10 +86,13 @@ class Attachment {
   Time standing_since_ = kNever;
   Time sent_;
   int copies_owed_ = 2;  // to be sent at once
+  int repeats_ = 0;      // of the command, to a busy node
+  Duration busy_repeat_{};
 
   Time heard_;
   Time answered_at_ = kNever;
   Time wary_until_ = Time::min();
+  Time excused_until_ = Time::min();
   int probes_ = 0;      // Wants sent since it fell silent
   int unanswered_ = 0;  // Wants sent since its last answer
   std::uint32_t wants_heard_ = 0;
@@ -91,6 +102,7 @@ class Attachment {
   bool slow_ = false;
   bool sends_away_ = false;
   bool busy_ = false;
+  bool peers_busy_ = false;
   bool out_of_touch_ = false;
 
   BeaconRecord beacons_;

@@ -68,6 +68,10 @@ class Box::Impl {
 
   void open(Time now, std::string title, std::optional<FrameIndex> frame, Opening opening,
             Reopening reopening = {}) {
+    if (now < retry_at() && title == playback_->title().name) {
+      const Inquiry::Failure refusal = playback_->refusal().value_or(Inquiry::Failure{});
+      return refuse(now, refusal.code, refusal.reason);
+    }
     if (playback_) {
       past_ = counters();
       earlier_.push_back(playback_->take_saver());
@@ -179,6 +183,11 @@ class Box::Impl {
     return {past_.malformed + present.malformed, past_.strays + present.strays,
             past_.fetches + present.fetches,     past_.mended + present.mended,
             past_.fenced + present.fenced,       std::max(past_.buffer_peak, present.buffer_peak)};
+  }
+
+  Time retry_at() const {
+    const bool refused = playback_ && playback_->state() == State::kIdle && playback_->refusal();
+    return refused ? playback_->refusal().value_or(Inquiry::Failure{}).retry_at : Time{};
   }
 
   std::uint64_t rejected() const { return uplink_.rejected(); }
@@ -315,6 +324,8 @@ State Box::state() const {
 }
 
 bool Box::command_waits() const { return impl_->playback() && impl_->playback()->command_waits(); }
+
+Time Box::retry_at() const { return impl_->retry_at(); }
 
 bool Box::finished() const {
   if (impl_->saves_earlier()) return false;

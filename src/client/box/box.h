@@ -121,6 +121,9 @@ class Box final : public wire::Endpoint {
   bool command_waits() const;
   // Idle, and its last saves have been acknowledged or given up: it may be destroyed.
   bool finished() const;
+  // After a refusal by a busy cluster: when to open the title again. Until then the box itself
+  // repeats the refusal, and spares the cluster.
+  Time retry_at() const;
   const Title* title() const;           // null until it is described
   FrameIndex position(Time now) const;  // the frame on the screen
   Counters counters() const;

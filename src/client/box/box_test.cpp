@@ -222,7 +222,8 @@ TEST_F(BoxTest, InsistsOnABlockThatItsStreamHasPassedOver) {
 
 TEST_F(BoxTest, DoesNotKeepProbingANodeThatIsOnlyLate) {
   Uplink uplink(auth::Token::issue(keys, {}), 1, line);
-  Attachment attachment(now, {.address = kOther}, 0, uplink);
+  Random jitter(1);
+  Attachment attachment(now, {.address = kOther}, 0, uplink, jitter);
   wire::Beacon beacon;
   beacon.set_serving(true);
   int wants = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/core/backoff.h"
 #include "client/box/reception.h"
 
 namespace kvod::box {
@@ -20,7 +21,7 @@ class CircuitBreaker {
     if (harm_ == Duration{}) trips_ = 0;
     if (harm_ < kTripsAt) return false;
     harm_ = kTripsAt - kTrial;
-    rests_until_ = now + kFirstRest * (1 << std::min(trips_++, kMostDoublings));
+    rests_until_ = now + kRest.ceiling(trips_++);
     ++trips_in_all_;
     return true;
   }
@@ -36,8 +37,7 @@ class CircuitBreaker {
   static constexpr double kHopelessLoss = 0.25;
   static constexpr Duration kTripsAt = std::chrono::seconds(5);
   static constexpr Duration kTrial = std::chrono::seconds(1);
-  static constexpr Duration kFirstRest = std::chrono::seconds(3);
-  static constexpr int kMostDoublings = 3;
+  static constexpr Backoff kRest{std::chrono::seconds(3), std::chrono::seconds(24)};
   static constexpr Duration kLongestStep = std::chrono::seconds(1);
 
   Time updated_at_{};

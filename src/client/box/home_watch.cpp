@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/core/backoff.h"
 #include "client/box/timing.h"
 
 namespace kvod::box {
@@ -10,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLasting = 30s;  // a return that lasts so long has succeeded
-constexpr int kMostDoublings = 3;
+constexpr int kLongestWait = 8;     // times the first
 
 }  // namespace
 
@@ -37,7 +38,7 @@ void HomeWatch::not_taken_back(Time now) { wait(now, std::max(1, relapses_)); }
 void HomeWatch::wait(Time now, int doublings) {
   steady_since_ = now;
   steady_for_ = to_duration(random_.between(kSoonestHome, kLatestHome));
-  not_before_ = now + steady_for_ * (1 << std::min(doublings, kMostDoublings));
+  not_before_ = now + Backoff{steady_for_, kLongestWait * steady_for_}.ceiling(doublings);
 }
 
 }  // namespace kvod::box

@@ -13,6 +13,7 @@ class Inquiry {
   struct Failure {
     Refusal code{};
     std::string reason;
+    Time retry_at{};  // if a node has said that an earlier try would be refused too
   };
 
   struct Answer {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/core/random.h"
+#include "base/core/backoff.h"
 
 namespace kvod::box {
 namespace {
@@ -11,8 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // When no node can help, as with every copy of a film down, boxes must not chase round them.
-constexpr Duration kAfterRound = 50ms;
-constexpr int kMostDoublings = 5;
+constexpr Backoff kAfterRound{50ms, 1600ms};
 constexpr Duration kRetryWhenFull = 400ms;
 constexpr Duration kNewSearch = 10s;  // after so long with no try
 constexpr Duration kDistrust = 30s;
@@ -29,7 +28,9 @@ Node PeerRounds::next(Time now, const std::vector<Node>& peers, Preference prefe
   tried_.push_back(next.id);
   if (std::ranges::all_of(peers, was_tried)) {
     tried_.clear();
-    next_try_ = now + kAfterRound * (1 << std::min(rounds_++, kMostDoublings));
+    next_try_ = now + (preference.spread ? kAfterRound.wait(rounds_, jitter_)
+                                         : kAfterRound.ceiling(rounds_));
+    ++rounds_;
   }
   return next;
 }

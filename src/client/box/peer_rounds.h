@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/core/random.h"
 #include "base/core/time.h"
 #include "client/box/hub.h"
 
@@ -16,10 +17,11 @@ class PeerRounds {
   struct Preference {
     std::optional<AccessId> first;  // that the box's node has named
     std::optional<AccessId> last;
+    bool spread = false;  // time is short, so a crowd should not begin its next round together
   };
 
   // The order of the others depends on `seed`, so that boxes spread out.
-  explicit PeerRounds(std::uint64_t seed) : seed_(seed) {}
+  explicit PeerRounds(std::uint64_t seed) : seed_(seed), jitter_(seed) {}
 
   bool may_try(Time now) const { return now >= next_try_; }
   bool has_gone_round() const { return rounds_ > 0; }
@@ -36,6 +38,7 @@ class PeerRounds {
   bool is_distrusted(Time now, AccessId node) const;
 
   std::uint64_t seed_;
+  Random jitter_;
   std::vector<AccessId> tried_;  // in this round
   std::map<AccessId, Time> failed_at_;
   int rounds_ = 0;

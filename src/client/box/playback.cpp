@@ -13,6 +13,7 @@ constexpr std::size_t kMaxTicketBytes = 256;  // it must fit in every Want
 constexpr Duration kBusyFetch = std::chrono::milliseconds(250);
 constexpr Duration kQueuedFetch = std::chrono::seconds(1);
 constexpr Duration kNearlyDry = std::chrono::milliseconds(500);
+constexpr Duration kLongestRetry = std::chrono::minutes(1);
 constexpr Duration kBlankPatience = std::chrono::seconds(1);
 
 constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 5> kStops{
@@ -117,7 +118,11 @@ void Playback::receive(Time now, Address from, const wire::Status& status) {
   if (told.ByteSizeLong() > 0) harm_counted_ = told;
   follow_roaming(now);
   if (stage_ == Stage::kAsking && !status.refusal().empty() && !status.go_elsewhere()) {
-    if (!refusal_) refusal_ = {refusal_of(status.refusal_code()), status.refusal()};
+    if (!refusal_) {
+      refusal_ = {refusal_of(status.refusal_code()), status.refusal(),
+                  now + std::min<Duration>(std::chrono::milliseconds(status.retry_after_ms()),
+                                           kLongestRetry)};
+    }
     if (!ask_next_node(now)) refuse(now, *refusal_);
     return;
   }

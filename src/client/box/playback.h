@@ -68,6 +68,7 @@ class Playback {
   bool finished() const { return stage_ == Stage::kOver && saver_.idle(); }
   // The title went off view between its description and the admission. Nobody has been told.
   bool missed_title() const { return missed_title_; }
+  const std::optional<Inquiry::Failure>& refusal() const { return refusal_; }  // by a node
   const Title& title() const { return title_; }
   FrameIndex position(Time now) const { return playout_.on_screen(now); }
   auth::WallTime date(Time now) const;  // by the cluster's clock

@@ -2,15 +2,17 @@
 
 #include <algorithm>
 
+#include "base/core/backoff.h"
+
 namespace kvod::box {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kMaxDoublings = 5;
 constexpr Duration kCalm = 10s;  // with no trouble for so long, the past is forgiven
 // Each flight costs a server another start, which does not help if the servers are at fault.
-constexpr Duration kAfterFlight = 500ms;
+// It needs no jitter, since each box flees at a time that its own film sets.
+constexpr Backoff kAfterFlight{500ms, 16s};
 
 constexpr Duration kTimeToGrant = 2s;
 // A peer that cannot book a starving box soon is short of servers too. A place in its queue would
@@ -35,8 +37,6 @@ constexpr double kSameLoss = 0.05;   // the noise in a measure of loss
 // Enough film to judge a node by, and not just the first packets of blocks.
 bool is_proof(const Reception& film) { return film.blocks() >= kProof && film.best_share() > 0.5; }
 
-Duration doubled(Duration wait, int times) { return wait * (1 << std::min(times, kMaxDoublings)); }
-
 }  // namespace
 
 Roaming::Roaming(Time now, const Hub& hub, Node first, std::uint64_t session, Uplink& uplink,
@@ -45,7 +45,8 @@ Roaming::Roaming(Time now, const Hub& hub, Node first, std::uint64_t session, Up
       session_(session),
       uplink_(uplink),
       make_want_(std::move(make_want)),
-      current_(std::make_unique<Attachment>(now, first, command_, uplink)),
+      jitter_(session, 1),
+      current_(std::make_unique<Attachment>(now, first, command_, uplink, jitter_)),
       beacons_(uplink.network()),
       home_(now, session),
       peers_(session) {
@@ -113,6 +114,7 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
 
 void Roaming::advance(Time now, Condition condition) {
   condition_ = condition;
+  current_->notice_hold_up(now);
   current_->set_pressed(condition.pressed);
   const bool troubled = condition.starving || condition.nearly_dry || beacon_is_poor(now);
   if (troubled && std::exchange(troubled_at_, now) + kCalm < now) flights_ = choices_ = 0;
@@ -144,8 +146,12 @@ Roaming::Cause Roaming::cause(Time now) const {
     return node.address == current_->node().address;
   };
   if (std::ranges::all_of(hub_.nodes(), is_current)) return Cause::kNone;
+  if (current_->is_excused(now)) return Cause::kNone;
   if (current_->failed()) return Cause::kFailure;
-  if (current_->sends_away() || current_->full()) return Cause::kSentAway;
+  if (current_->sends_away()) return Cause::kSentAway;
+  // A move costs two nodes a start, so it is made only towards spare time.
+  if (current_->peers_busy()) return Cause::kNone;
+  if (current_->full()) return Cause::kSentAway;
   // A box that has only just started has no time to find out whether its node will recover.
   const bool at_risk = condition_.nearly_dry && current_->falters(now);
   if ((condition_.starving || at_risk) && now >= may_flee_at_) return Cause::kStarved;
@@ -164,8 +170,8 @@ bool Roaming::beacon_is_poor(Time now) const {
 void Roaming::begin_trial(Time now, Cause cause) {
   const Node node = cause == Cause::kHome ? *hub_.home() : next_peer(now);
   const bool hears_multicast = has_heard_beacon_ || current_->hears_multicast();
-  trial_ = {std::make_unique<Attachment>(now, node, command_, uplink_, hears_multicast), cause,
-            now};
+  trial_ = {std::make_unique<Attachment>(now, node, command_, uplink_, jitter_, hears_multicast),
+            cause, now};
   if (cause == Cause::kHome) trial_->candidate->poll_for_want_of_beacons();
   listen_to_beacons();
 }
@@ -173,7 +179,7 @@ void Roaming::begin_trial(Time now, Cause cause) {
 Node Roaming::next_peer(Time now) {
   std::vector<Node> peers = hub_.nodes();
   std::erase_if(peers, [&](const Node& peer) { return peer.address == current_->node().address; });
-  PeerRounds::Preference preference{.first = current_->standby()};
+  PeerRounds::Preference preference{.first = current_->standby(), .spread = current_->busy()};
   if (hub_.home() != nullptr && !home_.heard(now)) preference.last = hub_.home()->id;
   return peers_.next(now, peers, preference);
 }
@@ -252,7 +258,7 @@ void Roaming::conclude(Time now, Verdict verdict) {
   Trial trial = *std::exchange(trial_, std::nullopt);
   if (trial.cause == Cause::kStarved) space_flights(now, trial, verdict);
   if (trial.cause == Cause::kPoorBeacon) {
-    may_choose_at_ = now + doubled(kAfterFlight, ++choices_);
+    may_choose_at_ = now + kAfterFlight.ceiling(++choices_);
     // If a second node's film comes and its beacon does not, it is the box that hears none.
     if (trial.proven_at != kNever) has_heard_beacon_ = trial.candidate->beacons().ever_heard();
   }
@@ -295,9 +301,9 @@ void Roaming::space_flights(Time now, const Trial& trial, Verdict verdict) {
   if (has_fed(trial) && verdict == Verdict::kStay) {
     rescues_ = trial.began < rescued_at_ + kRelapse ? rescues_ + 1 : 1;
     rescued_at_ = now;
-    may_flee_at_ = now + kAfterFlight;
+    may_flee_at_ = now + kAfterFlight.first;
   } else {
-    may_flee_at_ = now + doubled(kAfterFlight, ++flights_) - kAfterFlight;
+    may_flee_at_ = now + kAfterFlight.ceiling(++flights_) - kAfterFlight.first;
   }
 }
 
@@ -317,6 +323,8 @@ void Roaming::send_want(Time now, Attachment& attachment) {
   wire::Want want = make_want_();
   want.set_homecoming(&attachment != current_.get() && is_by_choice(trial_->cause));
   want.set_on_trial(&attachment != current_.get());
+  want.set_starved(want.on_trial() && trial_->cause == Cause::kStarved && current_->busy() &&
+                   !current_->failed());
   want.set_sent_round(sent_round_ && !attachment.keeps_session());
   want.set_away(!is_home(attachment.node()));
   if (want.away() && hub_.home() != nullptr) want.set_home(raw(hub_.home()->id));

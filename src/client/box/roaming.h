@@ -87,6 +87,7 @@ class Roaming {
   std::uint64_t session_;
   Uplink& uplink_;
   std::function<wire::Want()> make_want_;
+  Random jitter_;
 
   std::uint32_t command_ = 1;
   Condition condition_;

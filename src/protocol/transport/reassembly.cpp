@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/core/backoff.h"
 #include "protocol/transport/parity.h"
 
 namespace kvod::transport {
@@ -172,8 +173,8 @@ Time Reassembler::ask_time(Time now, const Entry& entry) const {
   if (!urgent && entry.unanswered > 1 && entry.block.lacking() > kLongRun) {
     return entry.asked_at + kFragmentRetry;
   }
-  const int doublings = std::clamp(entry.unanswered - kPromptAsks + 1, 0, 8);
-  const Duration retry = std::min((round_trip_ + quiet) * (1 << doublings), kSlowestRetry);
+  const Duration retry =
+      Backoff{round_trip_ + quiet, kSlowestRetry}.ceiling(entry.unanswered - kPromptAsks + 1);
   return std::max(entry.asked_at + retry, entry.heard + quiet);
 }
 

@@ -22,7 +22,7 @@ inline constexpr std::size_t kPrefixBytes = 2;
 // The version, the kind and then `message`.
 inline Bytes framed(Kind kind, const google::protobuf::MessageLite& message) {
   Bytes datagram(kPrefixBytes + message.ByteSizeLong());
-  datagram[0] = kVersion;
+  datagram[0] = version_of(kind);
   datagram[1] = raw(kind);
   message.SerializeWithCachedSizesToArray(datagram.data() + kPrefixBytes);
   return datagram;

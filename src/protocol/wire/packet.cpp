@@ -25,7 +25,7 @@ std::optional<Kind> kind_of(ByteView datagram) {
   if (datagram.size() < 2) return std::nullopt;
   const Kind kind{datagram[1]};
   if (kind < Kind::kMedia || kind > Kind::kRelay) return std::nullopt;
-  if (datagram[0] != (kind == Kind::kMedia ? kMediaVersion : kVersion)) return std::nullopt;
+  if (datagram[0] != version_of(kind)) return std::nullopt;
   return kind;
 }
 

@@ -18,6 +18,9 @@ using namespace std::chrono_literals;
 constexpr std::size_t kDrainBeats = 200;
 constexpr Duration kDrainGrace = 3s;  // for the last box to move before the beacon moves it
 
+// The box has asked again since, or is about to. A queue of such requests would never get shorter.
+constexpr Duration kStaleRequest = 250ms;
+
 transport::Hop plant_of(const Config& config) {
   return {transport::Hop::Kind::kPlant, config.streams, config.bitrate_kbps, config.groups};
 }
@@ -68,9 +71,11 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     } else if (kind == wire::Kind::kLink) {
       links_.receive(now, from, datagram);
     } else if (kind == wire::Kind::kBeacon) {
-      upstream_.hear_beacon(from);
+      upstream_.hear_beacon(now, from);
     } else if (!wire::Rejection::may_answer(datagram)) {
       ++counters_["datagram_malformed"];
+    } else if (gauges_.pace() != Pace::kPunctual && now > boxes_.arrival(now) + kStaleRequest) {
+      ++counters_["requests_stale"];
     } else if (const auto received = boxes_.receive(now, from, datagram)) {
       answer(now, received->caller, received->message);
     }
@@ -203,22 +208,26 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   }
 
   void wake(Time now) {
-    if (now == now_) return;
     now_ = now;
     if (links_.check_for_pause(now)) {
       // The boxes have gone elsewhere, and sending what fell due meanwhile would be a burst.
       sessions_.forget_all(now);
       beacon_.restart();
     }
+    // Signs of life come before a backlog of datagrams, however long that is.
+    if (beat_at_ != Time{} && now >= beat_at_ + Beacon::kPeriod) {
+      beat(now);
+      links_.advance(now);
+    }
   }
 
   void beat(Time now) {
-    gauges_.review(now, now - std::exchange(beat_at_, now + Beacon::kPeriod));
-    sessions_.set_busy(cpu_.is_limited() || gauges_.processors().is_spent());
-    sessions_.set_full(gauges_.processors().is_full(sessions_.size()));
     links_.review(now, directory_);
+    gauges_.review(now, now - std::exchange(beat_at_, now + Beacon::kPeriod), links_.lateness());
+    sessions_.set_pace(gauges_.pace());
+    sessions_.set_full(gauges_.processors().is_full(sessions_.size()));
     upstream_.review_beacons(now);
-    health_.review(now, cpu_.is_late());
+    health_.review(now, cpu_.is_late() || gauges_.pace() == Pace::kCatchingUp);
     for (const auto& [server, address] : directory_.servers) {
       links_.call(now, raw(server), address);
       fetcher_.introduce(server, address);
@@ -227,9 +236,15 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       retire_at_ = std::min(retire_at_, now + kDrainGrace);
     }
     sessions_.set_cut_off(links_.count_up() == 0);
-    beacon_.announce(now, links_.count_up(), now >= retire_at_, sessions_.busy());
+    beacon_.announce(now, links_.count_up(), now >= retire_at_, short_of_time(now));
     if (flash_) flash_->review(now);
     buffer_.tidy(now);
+  }
+
+  Beacon::ShortOfTime short_of_time(Time now) const {
+    if (gauges_.pace() == Pace::kPunctual) return Beacon::ShortOfTime::kNobody;
+    return policy_.peers_have_time(now) ? Beacon::ShortOfTime::kThisNode
+                                        : Beacon::ShortOfTime::kItsPeersToo;
   }
 
   void answer(Time now, const auth::Caller& caller, const wire::FromBox& message) {

@@ -16,6 +16,7 @@ constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be 
 constexpr Duration kIgnoreReplaced = 2500ms;
 constexpr Duration kRefusalStands = 2500ms;
 constexpr Duration kLongestOpening = 30s;
+constexpr const char* kBusy = "the service is busy";
 
 TitleId registered_title(const Session& session) {
   return session.stage == Stage::kAdmitted ? session.title : TitleId{};
@@ -67,16 +68,22 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
     return refuse(closed->code, closed->text);
   }
   if (!known && want.refused_elsewhere()) return refuse(wire::NO_ROOM, "no earlier session here");
-  if (const auto sent = refused_.find(caller.claim.screen_id());
+  const ScreenId screen = caller.claim.screen_id();
+  if (const auto sent = refused_.find(screen);
       !known && sent != refused_.end() && sent->second.session == want.session()) {
+    if (waiting_room_.holds(screen, title.id)) return RepeatRefusal{sent->second.refusal};
     return refuse(sent->second.refusal.code, sent->second.refusal.text);
   }
 
   const bool homecoming = proven && want.homecoming();
   if (busy && (!known || homecoming)) {
     ++counters_["refused_when_busy"];
-    return refuse(wire::NO_ROOM, "the service is busy");
+    if (known || !waiting_room_.holds(screen, title.id)) return refuse(wire::NO_ROOM, kBusy);
+    Refusal refusal{wire::NO_ROOM, kBusy, waiting_room_.add(now, screen, title.id)};
+    refused_[screen] = {want.session(), refusal, now + kRefusalStands};
+    return refusal;
   }
+  waiting_room_.remove(screen);
   if (!known) return Accept{Standing::kNewcomer, Stage::kApplying};
   if (homecoming) return Accept{Standing::kHomecoming, Stage::kReturning};
   // What the servers know of the session that this one takes over holds good, and the box must not
@@ -163,8 +170,9 @@ void AdmissionControl::refuse_if_new(Time now, FinalRefusal refusal) {
   const auto done = [=, this, refusal = std::move(refusal)](Time then, Verdict verdict) {
     queries_.erase(screen);
     if (verdict == Verdict::kStranger) {
-      answers_.refusals.push_back(refusal);
-      refused_[screen] = {refusal.session, refusal.refusal, then + kRefusalStands};
+      Refusal& sent = answers_.refusals.emplace_back(refusal).refusal;
+      if (sent.text == kBusy) sent.retry_after = waiting_room_.add(then, screen, title);
+      refused_[screen] = {refusal.session, sent, then + kRefusalStands};
     }
     if (verdict != Verdict::kAdmitted) return;
     ++counters_["vouched_for"];
@@ -197,6 +205,7 @@ void AdmissionControl::tidy(Time now) {
   const auto has_lapsed = [now](const auto& entry) { return now >= entry.second.until; };
   absl::erase_if(queries_, has_lapsed);
   absl::erase_if(refused_, has_lapsed);
+  waiting_room_.tidy(now);
 }
 
 }  // namespace kvod::access

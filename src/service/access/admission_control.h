@@ -7,6 +7,7 @@
 #include "service/access/boxes.h"
 #include "service/access/registry_client.h"
 #include "service/access/session.h"
+#include "service/access/waiting_room.h"
 #include "service/store/session_store.h"
 
 namespace kvod::access {
@@ -21,7 +22,10 @@ class AdmissionControl {
     sharing::Standing standing{};
     Stage stage{};
   };
-  using Decision = std::variant<Ignore, SendElsewhere, Refusal, Accept>;
+  struct RepeatRefusal {
+    Refusal refusal;
+  };
+  using Decision = std::variant<Ignore, SendElsewhere, Refusal, RepeatRefusal, Accept>;
 
   enum class Door : std::uint8_t { kOpen, kBusy, kShut };
 
@@ -120,6 +124,7 @@ class AdmissionControl {
   absl::flat_hash_map<ScreenId, Past> past_;
   absl::flat_hash_map<ScreenId, Query> queries_;
   absl::flat_hash_map<ScreenId, Refused> refused_;
+  WaitingRoom waiting_room_;
   Answers answers_;
 };
 

@@ -11,7 +11,7 @@ constexpr Duration kSettle = std::chrono::milliseconds(300);
 
 }  // namespace
 
-void Beacon::announce(Time now, std::size_t servers_up, bool retired, bool busy) {
+void Beacon::announce(Time now, std::size_t servers_up, bool retired, ShortOfTime short_of_time) {
   const std::size_t servers = directory_.servers.size();
   warm_at_ = std::min(warm_at_, now + warm_up_);
   // Losing the only server says nothing against this node, and no other would do better.
@@ -28,7 +28,8 @@ void Beacon::announce(Time now, std::size_t servers_up, bool retired, bool busy)
   wire::Beacon beacon;
   beacon.set_node(raw(node_));
   beacon.set_serving(serving());
-  beacon.set_busy(busy);
+  beacon.set_busy(short_of_time != ShortOfTime::kNobody);
+  beacon.set_peers_busy(short_of_time == ShortOfTime::kItsPeersToo);
   network_.send(self->second.beacon, wire::framed(wire::Kind::kBeacon, beacon));
 }
 

@@ -14,8 +14,10 @@ class Beacon {
   Beacon(AccessId node, const Directory& directory, wire::Network& network, Duration warm_up)
       : node_(node), directory_(directory), network_(network), warm_up_(warm_up) {}
 
+  enum class ShortOfTime : std::uint8_t { kNobody, kThisNode, kItsPeersToo };
+
   // `retired`: it has drained.
-  void announce(Time now, std::size_t servers_up, bool retired, bool busy);
+  void announce(Time now, std::size_t servers_up, bool retired, ShortOfTime short_of_time);
   // Back to starting, as after a pause.
   void restart() {
     reached_at_ = kNever;

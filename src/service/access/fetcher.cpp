@@ -1,12 +1,13 @@
 #include "service/access/fetcher.h"
 
+#include "base/core/backoff.h"
+
 namespace kvod::access {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRetry = 80ms;
-constexpr int kMostDoublings = 3;
+constexpr Backoff kRetry{80ms, 640ms};
 constexpr Duration kLifetime = 500ms;  // unless somebody asks for the block again
 constexpr std::size_t kMaxMissing = 16'384;
 
@@ -152,11 +153,11 @@ void Fetcher::advance(Time now) {
       continue;
     }
     if (missing->first && missing->asked == kAsksForBlock) note_withheld(*missing->first, name);
-    const int doublings = std::min(missing->asked, kMostDoublings);
+    const Duration wait = kRetry.ceiling(missing->asked);
     const auto server = choose(name.title, missing->first, missing->asked++ / kAsksForBlock);
     const bool second_source = missing->first && server != missing->first;
     if (server) asks[*server].push_back(ask_for(name, {}, second_source));
-    agenda_.put(*missing, now + kRetry * (1 << doublings));
+    agenda_.put(*missing, now + wait);
   }
   for (const auto& [server, list] : asks) links_.ask(now, raw(server), list);
 }

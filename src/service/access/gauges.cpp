@@ -51,7 +51,15 @@ Findings Gauges::findings() const {
   return {link_.finding(), processors_.most_viewers()};
 }
 
-void Gauges::review(Time now, Duration lag) {
+Pace Gauges::judge_pace(Duration lateness) const {
+  // After so long a hold-up, boxes have begun to ask whether the node is alive.
+  constexpr Duration kNoticed = std::chrono::milliseconds(100);
+  if (cpu_.is_limited() || processors_.is_spent()) return Pace::kBusy;
+  const bool held_up = lateness >= kNoticed && sessions_.size() >= transport::CpuMeter::kCrowd;
+  return held_up ? Pace::kCatchingUp : Pace::kPunctual;
+}
+
+void Gauges::review(Time now, Duration lag, Duration lateness) {
   recall_findings(now);
   panel_.recruit();
   transport::LinkMeter::Use use = sender_.link_use();
@@ -60,8 +68,9 @@ void Gauges::review(Time now, Duration lag) {
   cpu_.note_lag(lag);
   if (cpu_.is_late()) {
     cpu_.lower({limits_.streams, policy_.figures(now).free_in_fair_share, sessions_.size(),
-                !limits_.peers.empty(), processors_.is_spent()});
+                policy_.peers_have_time(now), processors_.is_spent()});
   }
+  pace_ = judge_pace(lateness);
   orders.padding = std::min(orders.padding, processors_.allowance().with_starts);
   // The sender keeps the link's pace, since a late node must send much in each of its few turns.
   sender_.follow(orders);
@@ -69,6 +78,7 @@ void Gauges::review(Time now, Duration lag) {
   limits.streams = std::min(orders.capacity, cpu_.capacity());
   limits.impairment = std::max(0.0, config_.streams - limits.streams);
   limits.allowance = processors_.allowance();
+  limits.short_of_time = pace_ != Pace::kPunctual;
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

@@ -2,6 +2,7 @@
 
 #include "protocol/transport/measure/cpu_meter.h"
 #include "service/access/echo_panel.h"
+#include "service/access/pace.h"
 #include "service/access/processor_limit.h"
 
 namespace kvod::access {
@@ -17,7 +18,9 @@ class Gauges {
 
   void set_budget(double streams);
   // Every 50 ms or so. `lag`: how long after its time this call has come.
-  void review(Time now, Duration lag);
+  // `lateness`: the longest that the node has lately been held up.
+  void review(Time now, Duration lag, Duration lateness);
+  Pace pace() const { return pace_; }
   void note_strain(Time now, double strain);
   const ProcessorLimit& processors() const { return processors_; }
   EchoPanel& panel() { return panel_; }
@@ -31,6 +34,7 @@ class Gauges {
 
  private:
   void recall_findings(Time now);
+  Pace judge_pace(Duration lateness) const;
 
   Config config_;
   const Directory& directory_;
@@ -42,6 +46,7 @@ class Gauges {
   transport::LinkMeter link_;
   EchoPanel panel_;
   sharing::AccessLimits limits_;  // that policy was last given
+  Pace pace_ = Pace::kPunctual;
 };
 
 }  // namespace kvod::access

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "base/core/time.h"
+#include "base/core/backoff.h"
 
 namespace kvod::access {
 
@@ -15,8 +15,10 @@ class Probation {
   void note_flight(Time now, std::size_t sessions) {
     flights_ = 1 + flights_ * std::exp(-to_seconds(now - std::exchange(fled_at_, now)) / kFadesIn);
     if (flights_ < std::max(kFewest, kLeastShare * static_cast<double>(sessions))) return;
-    if (now >= until_) relapses_ = now < until_ + kLongest && until_ != Time{} ? relapses_ + 1 : 0;
-    until_ = now + std::min(kFirst * (1 << std::min(relapses_, 4)), kLongest);
+    if (now >= until_) {
+      relapses_ = now < until_ + kTerm.longest && until_ != Time{} ? relapses_ + 1 : 0;
+    }
+    until_ = now + kTerm.ceiling(relapses_);
   }
 
   bool holds(Time now) const { return now < until_; }
@@ -25,8 +27,7 @@ class Probation {
   static constexpr Seconds kFadesIn = 10;
   static constexpr double kFewest = 3.5;  // four, soon after each other
   static constexpr double kLeastShare = 0.02;
-  static constexpr Duration kFirst = std::chrono::seconds(10);
-  static constexpr Duration kLongest = std::chrono::minutes(2);
+  static constexpr Backoff kTerm{std::chrono::seconds(10), std::chrono::minutes(2)};
 
   double flights_ = 0;
   Time fled_at_{};

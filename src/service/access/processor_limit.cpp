@@ -86,6 +86,7 @@ void ProcessorLimit::review_crowd(Time now, Seconds elapsed, const Load& load) {
     // Those whom it has turned away are waiting to rush in, so it opens slowly.
     const double rate = surplus / kOpensOver;
     const bool wary = load.peers > 0 && peak_ > kRoomy;
+    most_viewers_ = std::max(most_viewers_, viewers);  // it has room beside those that it carries
     most_viewers_ *= std::exp((wary ? std::min(rate, kMostOpening) : rate) * elapsed);
     if (most_viewers_ > kFar * std::max(viewers, 1.0)) most_viewers_ = kNone;
   }

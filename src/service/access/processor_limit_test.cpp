@@ -59,6 +59,12 @@ TEST_F(Processors, LetNoCrowdInDuringALull) {
   EXPECT_TRUE(limit.is_full(110));
 }
 
+TEST_F(Processors, AreNotHeldToTheFewViewersThatTheyHadAsACrowdCameBack) {
+  bear(1, {.reserved = 300, .viewers = 300, .peers = 15, .late = true}, 1s);
+  bear(0.5, {.reserved = 3000, .viewers = 3000, .peers = 15}, 10s);
+  EXPECT_FALSE(limit.is_full(3000));
+}
+
 TEST_F(Processors, KeepThePlacesOfViewersWhoAreAway) {
   limit.recall(now, 100);
   bear(0.1, {.peers = 4}, 2s);

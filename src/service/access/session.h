@@ -46,6 +46,7 @@ Stage next_stage(Stage stage, Event event);
 struct Refusal {
   wire::RefusalCode code = wire::NO_ROOM;
   std::string text;
+  Duration retry_after{};  // zero if the node has no advice
 };
 
 // What a box says of itself, in every Want.

@@ -50,6 +50,9 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
     ++counters_["box_message_malformed"];
   } else if (session != nullptr) {
     follow(now, *session, want);
+  } else if (want.starved() && pace_ != Pace::kPunctual) {
+    ++counters_["guests_put_off"];  // a move would cost both nodes time, and gain the box none
+    turn_away(caller, want.session(), std::nullopt);
   } else {
     const bool shut =
         !accepting || (want.homecoming() &&
@@ -89,6 +92,8 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
   } else if (const auto* refusal = std::get_if<Refusal>(&decision)) {
     if (!want.homecoming()) refusals_.add(now, title.id, refusal->text);
     turn_away(caller, want.session(), *refusal);
+  } else if (const auto* repeat = std::get_if<AdmissionControl::RepeatRefusal>(&decision)) {
+    turn_away(caller, want.session(), repeat->refusal);
   } else if (const auto* accept = std::get_if<AdmissionControl::Accept>(&decision)) {
     if (accept->standing == Standing::kNewcomer && should_try_peer(now, want)) {
       return turn_away(caller, want.session(), std::nullopt);
@@ -361,7 +366,7 @@ void Sessions::attend(Time now, Session& session) {
     }
     return close(now, session, Ending::kRefused);
   }
-  const Time expires = session.heard + (busy() ? kSilenceWhenBusy : kSilence);
+  const Time expires = session.heard + (pace_ == Pace::kPunctual ? kSilence : kSilenceWhenBusy);
   if (now >= expires) {
     ++counters_["sessions_expired"];
     return close(now, session, Ending::kForgotten);
@@ -397,7 +402,7 @@ void Sessions::send_status(Time now, Session& session) {
                                              session.report.name.began.time_since_epoch().count()));
     status.set_key(title->key.data(), title->key.size());
   }
-  const Time again = now + (busy() ? kStatusRepeatWhenBusy : kStatusRepeat);
+  const Time again = now + (pace_ == Pace::kPunctual ? kStatusRepeat : kStatusRepeatWhenBusy);
   session.status_at = streams_.describe(now, session, status) ? kNever : again;
   boxes_.send(session.caller, message);
 }
@@ -411,6 +416,7 @@ void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id,
   if (why) {
     status.set_refusal_code(why->code);
     status.set_refusal(why->text);
+    status.set_retry_after_ms(static_cast<std::uint32_t>(why->retry_after / 1ms));
   } else {
     status.set_go_elsewhere(true);
     *status.mutable_hub() = standbys_.hub();

@@ -6,6 +6,7 @@
 
 #include "service/access/admission_control.h"
 #include "service/access/hub.h"
+#include "service/access/pace.h"
 #include "service/access/probation.h"
 #include "service/access/refusal_log.h"
 #include "service/access/reporter.h"
@@ -51,9 +52,9 @@ class Sessions {
   void advance(Time now);
   Time deadline() const { return agenda_.next(); }
 
+  void set_pace(Pace pace) { pace_ = pace; }
   // It takes no newcomer until it has caught up with the viewers that it has.
-  void set_busy(bool busy) { busy_ = busy; }
-  bool busy() const { return busy_; }
+  bool busy() const { return pace_ == Pace::kBusy; }
   // It takes no newcomer, but boxes may still come home.
   void set_full(bool full) { full_ = full; }
 
@@ -116,7 +117,7 @@ class Sessions {
   std::uint32_t viewers_numbered_ = 0;
   RefusalLog refusals_;
   Harm harm_;
-  bool busy_ = false;
+  Pace pace_ = Pace::kPunctual;
   bool full_ = false;
   bool cut_off_ = false;
   std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };

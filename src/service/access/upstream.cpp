@@ -44,22 +44,29 @@ void Upstream::note(Server& server, const sharing::Position& position) {
   while (news != server.news.end() && news->first.first == title) news = server.news.erase(news);
 }
 
-void Upstream::hear_beacon(Address from) {
+void Upstream::hear_beacon(Time now, Address from) {
   const auto id = by_address_.find(from);
   if (id == by_address_.end() || !servers_.contains(id->second)) return;
   Server& server = servers_.at(id->second);
+  server.quiet_since = now;
   server.beacons_missed = 0;
-  if (links_.may_rest(id->second)) listen(id->second, server, false);
+  if (links_.may_rest(id->second)) listen(now, id->second, server, false);
 }
 
-void Upstream::asked(Time /*now*/, PeerId id, const wire::link::Ask& ask) {
-  if (!ask.scan() && ask.packets().empty() && servers_.contains(id)) {
-    listen(id, servers_.at(id), true);
+// Beacons that a late server has yet to send, or this node to read, are not lost.
+bool Upstream::is_excused(Time now, PeerId id) const {
+  return now < servers_.at(id).quiet_since + links_.patience_with(id);
+}
+
+void Upstream::asked(Time now, PeerId id, const wire::link::Ask& ask) {
+  if (!ask.scan() && ask.packets().empty() && servers_.contains(id) && !is_excused(now, id)) {
+    listen(now, id, servers_.at(id), true);
   }
 }
 
-void Upstream::listen(PeerId id, Server& server, bool listening) {
+void Upstream::listen(Time now, PeerId id, Server& server, bool listening) {
   if (!server.beacon || std::exchange(server.listening, listening) == listening) return;
+  server.quiet_since = now;
   listening ? network_.join(*server.beacon, links_.address_of(id)) : network_.leave(*server.beacon);
 }
 
@@ -70,8 +77,10 @@ void Upstream::review_beacons(Time now) {
   const bool in_doubt =
       std::ranges::count(std::views::values(servers_), kDeafAfter / 2, &Server::beacons_missed) > 0;
   for (auto& [id, server] : servers_) {
-    if (in_doubt || !links_.may_rest(id)) listen(id, server, true);
-    if (server.listening && server.beacons_missed <= kDeafAfter) ++server.beacons_missed;
+    if (in_doubt || !links_.may_rest(id)) listen(now, id, server, true);
+    if (server.listening && server.beacons_missed <= kDeafAfter && !is_excused(now, id)) {
+      ++server.beacons_missed;
+    }
     const bool heard = server.beacons_missed <= kDeafAfter;
     if (!heard) ++unheard;
     if (std::exchange(server.heard, heard) == heard) continue;
@@ -103,7 +112,7 @@ void Upstream::link_up(Time now, PeerId server) {
 }
 
 void Upstream::link_down(Time now, PeerId server) {
-  listen(server, servers_.at(server), false);
+  listen(now, server, servers_.at(server), false);
   for (const auto& [group, joins] : servers_.at(server).joins) network_.leave(group);
   servers_.erase(server);
   registry_.lose(ServerId{server});
@@ -111,7 +120,7 @@ void Upstream::link_down(Time now, PeerId server) {
 }
 
 void Upstream::message(Time now, PeerId id, const wire::link::Message& message) {
-  if (message.has_membership()) return regroup(id, message.membership());
+  if (message.has_membership()) return regroup(now, id, message.membership());
   if (message.has_viewing_reply()) return registry_.hear(ServerId{id}, message.viewing_reply());
   if (message.has_avoid_title()) {
     return policy_.avoid(now, ServerId{id}, TitleId{message.avoid_title()});
@@ -137,8 +146,8 @@ void Upstream::message(Time now, PeerId id, const wire::link::Message& message) 
 // would wait for ever, and so would every newcomer to that part of the film.
 bool Upstream::is_stuck(Time now, PeerId id) {
   Server& server = servers_.at(id);
-  if (now < server.review_at) return false;
-  server.review_at = now + kReviewEvery;
+  if (now < server.reviewed_at + kReviewEvery + links_.patience_with(id)) return false;
+  server.reviewed_at = now;
   return std::ranges::any_of(server.feeds, [](auto& entry) {
     return !entry.second.granted && std::exchange(entry.second.overdue, true);
   });
@@ -163,13 +172,13 @@ void Upstream::clock_read(Time now, PeerId id, Seconds offset) {
   for (const wire::link::Message& each : again) message(now, id, each);
 }
 
-void Upstream::regroup(PeerId server, const wire::link::Membership& membership) {
+void Upstream::regroup(Time now, PeerId server, const wire::link::Membership& membership) {
   const Address group{membership.ip(), static_cast<std::uint16_t>(membership.port())};
   std::map<Address, int>& joins = servers_.at(server).joins;
   if (membership.beacon()) {
-    listen(server, servers_.at(server), false);
+    listen(now, server, servers_.at(server), false);
     servers_.at(server).beacon = group;
-    listen(server, servers_.at(server), true);
+    listen(now, server, servers_.at(server), true);
   } else if (membership.member()) {
     if (joins[group]++ == 0) network_.join(group, links_.address_of(server));
   } else if (joins.contains(group) && --joins[group] == 0) {

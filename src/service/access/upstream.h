@@ -29,7 +29,7 @@ class Upstream final : public transport::Links::Listener {
 
   // Each server multicasts a beacon, to show that its groups reach the node. If their link may
   // rest, the node listens only until it has heard one, and again when a block does not come.
-  void hear_beacon(Address from);
+  void hear_beacon(Time now, Address from);
   // Every 50 ms or so. Tells the servers and policy when that has changed.
   void review_beacons(Time now);
   Troubles troubles() const;
@@ -53,16 +53,18 @@ class Upstream final : public transport::Links::Listener {
     std::map<std::pair<TitleId, StreamId>, wire::link::Message> news;
     std::map<std::pair<TitleId, ViewerId>, sharing::Position> positions;
     std::map<Address, int> joins;
-    Time review_at{};
+    Time reviewed_at = Time::min();
     std::optional<Address> beacon;
     bool listening = false;
+    Time quiet_since = Time::min();  // its last beacon, or when the node began to listen
     int beacons_missed = 0;
     bool heard = true;
   };
 
   static void note(Server& server, const sharing::Position& position);
-  void listen(PeerId id, Server& server, bool listening);
-  void regroup(PeerId server, const wire::link::Membership& membership);
+  bool is_excused(Time now, PeerId id) const;
+  void listen(Time now, PeerId id, Server& server, bool listening);
+  void regroup(Time now, PeerId server, const wire::link::Membership& membership);
 
   transport::Links& links_;
   sharing::AccessPolicy& policy_;

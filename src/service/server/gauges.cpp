@@ -23,15 +23,16 @@ void Gauges::echoed(Time now, transport::Links::PeerId node, const transport::Li
   link_.hear_echo(now, echo.sent_at, echo.delay, delays_[node]);
 }
 
-void Gauges::advance(Time now, Duration lag) {
+void Gauges::advance(Time now, Duration lag, const transport::Links& links) {
   const transport::LinkMeter::Orders orders =
       link_.advance(now, sender_.link_use(), delays_.size());
   disk_.advance(now);
   cpu_.note_lag(lag);
   if (cpu_.is_late()) {
     const sharing::Load load = policy_.load();
+    // Servers do not hear each other. If the access nodes are late too, so are the other servers.
     cpu_.lower({load.capacity, load.for_newcomers, static_cast<std::size_t>(load.reserved),
-                directory_.servers.size() > 1});
+                directory_.servers.size() > 1 && !links.most_peers_are_late()});
   }
   sender_.follow(orders);
   const double streams =

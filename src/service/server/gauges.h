@@ -21,7 +21,7 @@ class Gauges {
   void echoed(Time now, transport::Links::PeerId node, const transport::Link::Echo& echo);
   void forget(transport::Links::PeerId node) { delays_.erase(node); }
   // `lag`: how long after its time this call has come.
-  void advance(Time now, Duration lag);
+  void advance(Time now, Duration lag, const transport::Links& links);
 
   double budget() const { return budget_; }
   Troubles troubles() const;

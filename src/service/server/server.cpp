@@ -192,7 +192,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
   }
 
   void beat(Time now) {
-    gauges_.advance(now, now - std::exchange(beat_at_, now + kBeat));
+    gauges_.advance(now, now - std::exchange(beat_at_, now + kBeat), links_);
     links_.review(now, directory_);
     blocks_.drop_stale(now);
     if (disk_.is_limited()) blocks_.exercise(now);

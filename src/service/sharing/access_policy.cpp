@@ -184,6 +184,10 @@ bool AccessPolicy::hears(AccessId peer, Time now) const {
   return state_->plant_.hub().hears(peer, now);
 }
 
+bool AccessPolicy::peers_have_time(Time now) const {
+  return state_->plant_.hub().peers_have_time(now);
+}
+
 bool AccessPolicy::crowded_out(ViewerId id) const {
   const Viewer* viewer = state_->find(id);
   return viewer != nullptr && viewer->request && viewer->request->crowded_out;

@@ -23,6 +23,7 @@ struct AccessLimits {
   bool restarted = false;       // so viewers may be about to come back
   double impairment = 0;        // the streams of its budget that it cannot carry for now
   capacity::Allowance allowance;
+  bool short_of_time = false;  // so better sharing can wait, and peers should send it nobody
 
   bool operator==(const AccessLimits&) const = default;
 };
@@ -169,6 +170,8 @@ class AccessPolicy {
   FeedView feed_of(ViewerId viewer) const;
   bool crowded_out(ViewerId viewer) const;
   bool hears(AccessId peer, Time now) const;
+  // Whether at least half of the peers that it hears have processor time to spare.
+  bool peers_have_time(Time now) const;
   std::vector<ViewerId> viewers_of(TitleId title) const;
   void for_each_viewer(const std::function<void(TitleId, Mode)>& visit) const;  // in any order
   // The blocks of a fill that have not yet fallen due.

@@ -92,6 +92,7 @@ struct Occupancy {
   double hub_had = 0;                 // the hub's capacity when it could last bear a failure
   FlashPage on_flash;
   double repair = 0;  // what a lone node's lines would take more if they became lossy; not told
+  bool short_of_time = false;
 };
 
 // Access nodes have no links with each other, so a server passes this on.

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <array>
 
+#include "base/core/backoff.h"
+#include "protocol/transport/measure/lateness.h"
+
 namespace kvod::transport {
 namespace {
 
@@ -10,7 +13,11 @@ using namespace std::chrono_literals;
 using wire::link::Frame;
 
 constexpr Duration kAckDelay = 4ms;
-constexpr Duration kResend = 20ms;
+constexpr Backoff kResend{20ms, 320ms};
+// A frame and its answer wait for a turn at each end, and the next turns may be longer than the
+// last.
+constexpr int kPatienceInHoldUps = 8;
+constexpr Duration kMostPatience = 3s - Link::kTimeout;
 // Once a heartbeat is overdue we probe fast, so that a burst of loss is not taken for a failure.
 constexpr Duration kOverdue = 120ms;
 constexpr Duration kProbe = 5ms;
@@ -25,6 +32,14 @@ constexpr std::size_t kFieldBytes = 3;       // a message's tag and length
 constexpr Duration kRoundTripAging = 20us;  // for each sample, so that a longer path is learnt
 
 Time time_of(std::int64_t nanoseconds) { return Time(Duration(nanoseconds)); }
+
+Duration lateness_of(const Frame& frame) {
+  return std::min<Duration>(std::chrono::milliseconds(frame.late_ms()), Lateness::kMost);
+}
+
+Duration patience_for(Duration lateness) {
+  return std::min(kPatienceInHoldUps * lateness, kMostPatience);
+}
 
 bool has_sane_times(const Frame& frame) {
   return std::ranges::all_of(std::array{frame.sent_ns(), frame.echo_ns(), frame.echo_held_ns()},
@@ -46,8 +61,9 @@ Link::Outcome Link::receive(Time now, Time arrived, Frame frame) {
   Outcome outcome;
   if (!has_sane_times(frame)) return outcome;
   // Only a frame that has lately heard this very incarnation can be trusted not to be an old one.
+  const Duration lately = kTimeout + patience_for(std::max(own_lateness_, lateness_of(frame)));
   const bool hears_us =
-      frame.peer_incarnation() == incarnation_ && time_of(frame.echo_ns()) > now - kTimeout;
+      frame.peer_incarnation() == incarnation_ && time_of(frame.echo_ns()) > now - lately;
   // A peer that counts a segment which we have yet to send would drop the true one as a repeat.
   if (up_ && (!carries(frame) || frame.received() > segments_sent_)) {
     rouse(now);
@@ -80,6 +96,7 @@ void Link::hear(Time now, Time arrived, const Frame& frame) {
   peer_sent_at_ = time_of(frame.sent_ns());
   heard_at_ = arrived;
   peer_rest_ = std::chrono::milliseconds(frame.rest_ms());
+  peer_lateness_ = lateness_of(frame);
   rouse(now + rest());
 }
 
@@ -105,6 +122,7 @@ void Link::accept(Time now, Frame frame, Outcome& outcome) {
   while (!unacknowledged_.empty() &&
          unacknowledged_.front().content.segment() <= frame.received()) {
     unacknowledged_.pop_front();
+    blind_resends_ = 0;
   }
   const std::uint64_t segment = frame.segment();
   if (segment == 0) return;
@@ -122,24 +140,30 @@ void Link::accept(Time now, Frame frame, Outcome& outcome) {
 
 Link::Outcome Link::advance(Time now) {
   Outcome outcome;
-  const bool blocked = !early_.empty() && now >= hole_since_ + kLongestHole;
+  const bool blocked = !early_.empty() && now >= hole_since_ + kLongestHole + patience();
   if (up_ && (now >= silent_since() + kTimeout || outbox_.size() > kMaxOutbox || blocked)) {
     reset();
     outcome.went_down = true;
   }
-  if (now >= resend_time()) {
-    // A peer that is overdue may be only late, and has all its other links' resends to read too.
-    const std::size_t burst = is_overdue(now) ? 1 : kResendBurst;
-    for (Segment& segment : unacknowledged_) {
-      if (outcome.resent++ == burst) break;
-      segment.sent_at = now;
-      outcome.frames.push_back(frame_of(now, segment));
-    }
-    outcome.resent = outcome.frames.size();
-  }
+  if (now >= resend_time()) resend(now, outcome);
   flush(now, outcome);
   if (now >= std::min(answer_at_, heartbeat_time())) outcome.frames.push_back(bare_frame(now));
   return outcome;
+}
+
+// A peer that is late, or overdue, has probably yet to read the segments, and has all its other
+// links' resends to read too.
+void Link::resend(Time now, Outcome& outcome) {
+  const bool lost = is_proven_lost(unacknowledged_.front());
+  const bool unread = is_overdue(now) || (!lost && lateness() > Duration::zero());
+  blind_resends_ = lost ? 0 : blind_resends_ + 1;
+  outcome.resent = std::min(unread ? 1 : kResendBurst, unacknowledged_.size());
+  for (std::size_t i = 0; i < outcome.resent; ++i) {
+    Segment& segment = unacknowledged_[i];
+    segment.sent_at = now;
+    segment.followed_at = kNever;
+    outcome.frames.push_back(frame_of(now, segment));
+  }
 }
 
 void Link::flush(Time now, Outcome& outcome) {
@@ -165,6 +189,10 @@ Frame Link::bare_frame(Time now) {
   frame.set_received(segments_received_);
   frame.set_rest_ms(std::chrono::floor<std::chrono::milliseconds>(own_rest_).count());
   frame.set_resting(now < rest_until_);
+  frame.set_late_ms(std::chrono::ceil<std::chrono::milliseconds>(own_lateness_).count());
+  if (!unacknowledged_.empty() && now > unacknowledged_.front().sent_at) {
+    unacknowledged_.front().followed_at = std::min(unacknowledged_.front().followed_at, now);
+  }
   spoke_at_ = now;
   answer_at_ = kNever;
   return frame;
@@ -178,10 +206,13 @@ Frame Link::frame_of(Time now, const Segment& segment) {
 }
 
 void Link::reset() {
-  const Duration rest = own_rest_;
-  *this = Link(random_);
-  own_rest_ = rest;
+  Link fresh(random_);
+  fresh.own_rest_ = own_rest_;
+  fresh.own_lateness_ = own_lateness_;
+  *this = std::move(fresh);
 }
+
+Duration Link::patience() const { return patience_for(lateness()); }
 
 void Link::allow_rest(Time now, Duration rest) {
   own_rest_ = rest;
@@ -192,14 +223,23 @@ void Link::doubt(Time now) { rouse(now + kHeartbeat - kOverdue); }
 
 bool Link::is_overdue(Time now) const { return up_ && now >= silent_since() + kOverdue; }
 
-// The end of a rest counts as the first heartbeat that may go unanswered.
-Time Link::silent_since() const { return std::max(progress_at_, rest_until_ - kHeartbeat); }
+// The end of a rest counts as the first heartbeat that may go unanswered. Silence that lateness
+// explains does not count.
+Time Link::silent_since() const {
+  return std::max(progress_at_, rest_until_ - kHeartbeat) + patience();
+}
 
 bool Link::can_flush() const { return !outbox_.empty() && unacknowledged_.size() < kWindow; }
 
 Time Link::resend_time() const {
   if (unacknowledged_.empty()) return kNever;
-  return unacknowledged_.front().sent_at + kResend + round_trip_;
+  const Segment& oldest = unacknowledged_.front();
+  const Time answer_due = oldest.sent_at + round_trip_;
+  // Between punctual ends no answer means a loss, and the timeout soon ends resends that are in
+  // vain.
+  if (lateness() == Duration::zero() || is_proven_lost(oldest)) return answer_due + kResend.first;
+  Random jitter(incarnation_ + oldest.content.segment(), blind_resends_);
+  return answer_due + kResend.beyond(lateness() / 2).wait(blind_resends_ - 1, jitter);
 }
 
 Time Link::heartbeat_time() const {

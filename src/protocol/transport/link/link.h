@@ -23,6 +23,9 @@ constexpr bool is_sane_time(std::int64_t nanoseconds) {
 //
 // If both ends allow it, the link rests after each sign of life: it has no heartbeat and cannot
 // time out, until the rest is over or an end has something to say.
+//
+// Late is not dead. Each frame says how late its sender has been running, and both ends then wait
+// longer in proportion, before they resend a segment and before they give the link up.
 class Link {
  public:
   static constexpr Duration kHeartbeat = std::chrono::milliseconds(50);
@@ -67,6 +70,11 @@ class Link {
   // Whether `frame` belongs to the link as it is up now.
   bool carries(const wire::link::Frame& frame) const;
 
+  void set_lateness(Duration own) { own_lateness_ = own; }
+  bool peer_is_late() const { return peer_lateness_ > Duration::zero(); }
+  // How much longer than usual anything from the peer may take. Zero between punctual ends.
+  Duration patience() const;
+
   void reset();
   // This process stood still for `pause`, which is no fault of the peer's.
   void forgive(Duration pause) {
@@ -83,14 +91,18 @@ class Link {
   struct Segment {
     wire::link::Frame content;
     Time sent_at;
+    Time followed_at = kNever;  // by a later frame, whose echo would prove this one lost
   };
 
   void hear(Time now, Time arrived, const wire::link::Frame& frame);
   std::optional<Echo> measure(Time now, Time arrived, const wire::link::Frame& frame);
   void accept(Time now, wire::link::Frame frame, Outcome& outcome);
+  void resend(Time now, Outcome& outcome);
   void flush(Time now, Outcome& outcome);
   wire::link::Frame frame_of(Time now, const Segment& segment);
   bool can_flush() const;
+  bool is_proven_lost(const Segment& segment) const { return echoed_ >= segment.followed_at; }
+  Duration lateness() const { return std::max(own_lateness_, peer_lateness_); }
   Time resend_time() const;
   Time heartbeat_time() const;
   Time silent_since() const;
@@ -112,11 +124,15 @@ class Link {
   Duration peer_rest_{};
   Time rest_until_;
 
+  Duration own_lateness_{};
+  Duration peer_lateness_{};
+
   Duration round_trip_{};  // the shortest of late
   Seconds offset_ = 0;
 
   std::deque<wire::link::Message> outbox_;
   std::deque<Segment> unacknowledged_;
+  int blind_resends_ = 0;  // in a row, with no sign that the peer has read what came before
   std::uint64_t segments_sent_ = 0;
   std::uint64_t segments_received_ = 0;
   std::map<std::uint64_t, wire::link::Frame> early_;

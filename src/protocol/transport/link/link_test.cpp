@@ -22,6 +22,7 @@ struct Pair {
     Duration skew{};
     bool mute = false;
     int downs = 0;
+    std::size_t resent = 0;
     std::vector<Link::Echo> echoes;
     std::vector<std::vector<std::uint32_t>> heard;  // for each time that it was up
   };
@@ -53,6 +54,7 @@ struct Pair {
   void take(int index, const Link::Outcome& outcome) {
     End& end = ends[index];
     if (outcome.went_down) ++end.downs;
+    end.resent += outcome.resent;
     if (outcome.echo) end.echoes.push_back(*outcome.echo);
     if (outcome.came_up) end.heard.emplace_back();
     for (const auto& message : outcome.messages) {
@@ -163,6 +165,42 @@ TEST(Link, BothEndsSeeACutInOneDirection) {
   pair.ends[1].mute = false;
   pair.run(100ms);
   EXPECT_TRUE(pair.up());
+}
+
+TEST(Link, APeerThatHasSaidItIsLateIsGivenLongerInProportion) {
+  for (const auto& [lateness, timeout] : {std::pair(0ms, 300ms), {50ms, 700ms}, {1000ms, 3000ms}}) {
+    Pair pair;
+    pair.ends[1].link.set_lateness(lateness);
+    pair.run(200ms);
+    pair.ends[1].mute = true;
+    pair.run(timeout - 2 * Link::kHeartbeat);
+    EXPECT_TRUE(pair.up());
+    pair.run(2 * Link::kHeartbeat + 10ms);
+    EXPECT_FALSE(pair.ends[0].link.up());
+  }
+}
+
+TEST(Link, ALatePeerIsNotBuriedInResends) {
+  Pair pair;
+  pair.ends[1].link.set_lateness(300ms);
+  pair.run(200ms);
+  pair.ends[1].mute = true;
+  for (const std::uint32_t number : count_to(5000)) pair.say(0, number);
+  pair.run(2s);
+  EXPECT_LT(pair.ends[0].resent, 10);
+  pair.ends[1].mute = false;
+  pair.run(100ms);
+  EXPECT_EQ(pair.ends[1].heard.front(), count_to(5000));
+}
+
+TEST(Link, ALossThatALatePeerHasShownIsMendedAtOnce) {
+  Pair pair;
+  pair.ends[1].link.set_lateness(1s);
+  pair.run(200ms);
+  pair.say(0, 7);
+  pair.ends[0].link.advance(pair.now);
+  pair.run(3 * Link::kHeartbeat);
+  EXPECT_EQ(pair.ends[1].heard.back().size(), 1);
 }
 
 TEST(Link, APeerThatRestartsAtOnceIsStillSeenToGoDown) {

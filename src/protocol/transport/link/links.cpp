@@ -11,8 +11,11 @@ using namespace std::chrono_literals;
 
 // A node with a link wakes for every heartbeat, so a longer silence was a pause of its own.
 constexpr Duration kLongestSleep = Link::kHeartbeat + 10ms;
-// By now every peer has timed out. After a shorter pause their own frames say which of them have.
+// By now every punctual peer has timed out. After a shorter pause, each link goes its own way.
 constexpr Duration kLongPause = 2 * Link::kTimeout;
+constexpr Duration kInDoubtFor = 1s;  // a peer that has given up says so at every heartbeat
+// A box's lead. By now every picture has stopped, so no stream is at a phase that anybody needs.
+constexpr Duration kHopelessPause = 2s;
 constexpr Duration kForgetAfter = 60s;
 
 // Up to this many peers cost little, and no link rests. Beyond, a link rests this long for each.
@@ -45,7 +48,28 @@ Links::Peer& Links::meet(Time now, PeerId id, Address address) {
   return peer;
 }
 
+void Links::note_lag(Time now, Duration lag) {
+  const Duration before = lateness();
+  lateness_.note(now, lag);
+  if (lateness() == before) return;
+  for (auto& [id, peer] : peers_) {
+    peer.link.set_lateness(lateness());
+    agenda_.put_no_later(peer, peer.link.deadline());
+  }
+}
+
+bool Links::most_peers_are_late() const {
+  const auto late = std::ranges::count_if(std::views::values(peers_), [](const Peer& peer) {
+    return peer.link.up() && peer.link.peer_is_late();
+  });
+  return 2 * static_cast<std::size_t>(late) > count_up_;
+}
+
 void Links::review(Time now, const Directory& directory) {
+  note_lag(now, now - std::min(now, std::exchange(review_due_, now + Link::kHeartbeat)));
+  if (standing_ == Standing::kInDoubt && now >= woke_at_ + kInDoubtFor) {
+    standing_ = Standing::kSound;
+  }
   const std::size_t most = std::max(directory.servers.size(), directory.access_nodes.size());
   const Duration rest = most > kFewPeers ? kRestForEach * static_cast<int>(most) : Duration{};
   if (rest == rest_ && (rests_fit_ || rest == Duration{})) return;
@@ -62,11 +86,24 @@ void Links::review(Time now, const Directory& directory) {
 
 bool Links::check_for_pause(Time now) {
   const Time before = std::exchange(running_at_, now);
-  if (before >= now - kLongestSleep || peers_.empty()) return false;
-  if (now - before < kLongPause) {
-    for (auto& [id, peer] : peers_) peer.link.forgive(now - before);
-    return false;
+  if (before < now - kLongestSleep && !peers_.empty()) {
+    const Duration pause = now - before;
+    for (auto& [id, peer] : peers_) peer.link.forgive(pause);
+    note_lag(now, pause - Link::kHeartbeat);
+    if (pause >= kHopelessPause) {
+      start_afresh(now);
+    } else if (pause >= kLongPause && standing_ != Standing::kGivenUp) {
+      standing_ = Standing::kInDoubt;
+      woke_at_ = now;
+    }
   }
+  if (standing_ != Standing::kGivenUp) return false;
+  standing_ = Standing::kSound;
+  return true;
+}
+
+void Links::start_afresh(Time now) {
+  standing_ = Standing::kGivenUp;
   ++counters_["woke_from_pause"];
   // All are reset before any is reported, so that nothing is moved to one that is about to fall.
   std::vector<Peer*> fallen;
@@ -75,7 +112,6 @@ bool Links::check_for_pause(Time now) {
     peer.link.reset();
   }
   for (Peer* peer : fallen) carry_out(now, *peer, {.went_down = true});
-  return true;
 }
 
 void Links::receive(Time now, Address from, ByteView datagram) {
@@ -86,6 +122,9 @@ void Links::receive(Time now, Address from, ByteView datagram) {
     return;
   }
   Peer& peer = meet(now, frame.sender(), from);
+  if (standing_ == Standing::kInDoubt && peer.link.up() && !peer.link.carries(frame)) {
+    start_afresh(now);
+  }
   if (!frame.asks().empty() && peer.link.carries(frame)) listener_.asks(now, peer.id, frame.asks());
   carry_out(now, peer, peer.link.receive(now, network_.arrival(now), std::move(frame)));
   if (peer.link.up()) listener_.clock_read(now, peer.id, offset_of(peer.id));

@@ -8,6 +8,7 @@
 #include "protocol/transport/agenda.h"
 #include "protocol/transport/counters.h"
 #include "protocol/transport/link/link.h"
+#include "protocol/transport/measure/lateness.h"
 #include "protocol/wire/network.h"
 
 namespace kvod::transport {
@@ -44,11 +45,11 @@ class Links {
   // Starts calling a peer. One that calls us needs no introduction, as it holds the cluster's key.
   void call(Time now, PeerId peer, Address address);
 
-  // Every 50 ms or so. Fits the rests to the cluster's size.
+  // Every 50 ms, and any delay counts as lateness. Fits the rests to the cluster's size.
   void review(Time now, const Directory& directory);
 
-  // Comes first whenever the node is given the time. True if the process has just woken from a
-  // pause so long that its peers have given it up; then every link has gone down.
+  // Comes first whenever the node is given the time. True, once, if the process has woken from a
+  // pause for which its peers have given it up; then every link has gone down.
   bool check_for_pause(Time now);
 
   void receive(Time now, Address from, ByteView datagram);
@@ -60,11 +61,19 @@ class Links {
 
   bool is_up(PeerId peer) const;
   bool may_rest(PeerId peer) const { return peers_.at(peer).link.may_rest(); }
+  Duration lateness() const { return lateness_.value(); }  // this node's own
+  Duration patience_with(PeerId peer) const { return peers_.at(peer).link.patience(); }
+  // Then it is not this node alone that is short of time.
+  bool most_peers_are_late() const;
   std::size_t count_up() const { return count_up_; }
   Address address_of(PeerId peer) const { return peers_.at(peer).address; }
   Seconds offset_of(PeerId peer) const;
 
  private:
+  // After a pause that outlasts a link's timeout. The peers may have stood still too, as when a
+  // whole machine does, and then nothing is lost. Their first frames say.
+  enum class Standing : std::uint8_t { kSound, kInDoubt, kGivenUp };
+
   struct Peer : Appointment {
     PeerId id;
     Address address;
@@ -74,6 +83,8 @@ class Links {
   };
 
   Peer& meet(Time now, PeerId id, Address address);
+  void note_lag(Time now, Duration lag);
+  void start_afresh(Time now);
   void carry_out(Time now, Peer& peer, Link::Outcome outcome);
   void deliver(Time now, PeerId peer, const wire::link::Message& message);
   void suspect(Time now, Peer& suspect);
@@ -94,6 +105,10 @@ class Links {
   bool rests_fit_ = true;  // the links that are up
   std::map<PeerId, Time> doubts_spread_;
   Time running_at_ = kNever;
+  Time review_due_ = kNever;
+  Lateness lateness_;
+  Standing standing_ = Standing::kSound;
+  Time woke_at_;
 };
 
 }  // namespace kvod::transport

@@ -47,6 +47,7 @@ void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
   out.set_paused(static_cast<float>(in.paused));
   out.set_absent(static_cast<float>(in.absent));
   out.set_hub_had(static_cast<float>(in.hub_had));
+  out.set_short_of_time(in.short_of_time);
   auto& page = *out.mutable_on_flash();
   page.set_first(in.on_flash.first);
   page.set_last(in.on_flash.last);
@@ -66,6 +67,7 @@ std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) 
   sharing::Occupancy out{AccessId{in.node()}, in.capacity(),   in.streams(), in.exposure(),
                          in.pool(),           in.scattering(), in.paused(),  in.absent()};
   out.hub_had = in.hub_had();
+  out.short_of_time = in.short_of_time();
   const auto& page = in.on_flash();
   if (std::cmp_greater(page.marks_size(), sharing::FlashPage::kMostTitles)) return std::nullopt;
   out.on_flash = {page.first(), page.last(), {page.marks().begin(), page.marks().end()}};

@@ -14,10 +14,8 @@ constexpr Duration kLate = 15ms;
 constexpr Duration kLongestLag = 60ms;
 constexpr int kSmoothing = 8;
 
-// With fewer, it is not they that hold the node up.
-constexpr std::size_t kCrowd = 100;
-// Streams for each of them. With a quarter of this, boxes that had starved took turns for so long
-// that they starved again.
+// Streams for each of the crowd. With a quarter of this, boxes that had starved took turns for so
+// long that they starved again.
 constexpr double kKeptFree = 0.2;
 
 // After a second of this, it sheds a fifth of its load in each further second, for three at most.
@@ -46,7 +44,9 @@ void CpuMeter::lower(const Load& load) {
   if (load.crowd < kCrowd && !load.strains_it) return;
   const double surplus = load.free - kKeptFree * static_cast<double>(load.crowd);
   capacity_ = load.streams - std::max(0.0, surplus);
-  if (load.has_peers && swamped_for_ > kShedFrom && swamped_for_ <= kShedUntil) capacity_ *= kShed;
+  if (load.peers_have_time && swamped_for_ > kShedFrom && swamped_for_ <= kShedUntil) {
+    capacity_ *= kShed;
+  }
   lowered_to_ = capacity_ = std::max(capacity_, 1.0);
 }
 

@@ -8,17 +8,20 @@ namespace kvod::transport {
 
 // Whether a node keeps up with its work, and so how many streams it may lease. A start costs as
 // much as seconds of normal play, and starts are leased from what is free. So a node that runs late
-// gives up nearly all that is free, and one that is swamped gives up leases too, if peers can take
-// them.
+// gives up nearly all that is free, and one that is swamped gives up leases too, if peers have the
+// time for them.
 class CpuMeter {
  public:
   struct Load {
     double streams = 0;     // that it may lease now
     double free = 0;        // of those
     std::size_t crowd = 0;  // its viewers, or a server's streams
-    bool has_peers = false;
+    bool peers_have_time = false;
     bool strains_it = false;  // it is known to be this load that holds the node up
   };
+
+  // With fewer viewers or streams, it is not they that hold a node up.
+  static constexpr std::size_t kCrowd = 100;
 
   // Every 50 ms or so: how long after its time that came.
   void note_lag(Duration lag);

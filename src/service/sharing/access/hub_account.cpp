@@ -55,6 +55,18 @@ bool HubAccount::hears(AccessId peer, Time now) const {
   return found != strangers_.end() && now - kSilentAfter < found->second;
 }
 
+// The few that have time would lose it at once, if all the others' boxes came.
+bool HubAccount::peers_have_time(Time now) const {
+  int heard = 0;
+  int with_time = 0;
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.told || !hears(id, now)) continue;
+    ++heard;
+    if (!peer.told->short_of_time) ++with_time;
+  }
+  return with_time > 0 && 2 * with_time >= heard;
+}
+
 double HubAccount::away_from(AccessId home, const Occupancy& own) const {
   const auto guests_at = [home](const Occupancy& node) {
     const auto found = node.guests.find(home);

@@ -44,6 +44,8 @@ class HubAccount {
   void listen() { listens_ = true; }
   void hear(const Occupancy& peer, Time now);
   bool hears(AccessId peer, Time now) const;  // even one that the limits do not list
+  bool peers_have_time(Time now) const;
+  void tell_soon(Time now);
 
   // What a node's viewers take as guests of the others.
   double away_from(AccessId home, const Occupancy& own) const;
@@ -93,7 +95,6 @@ class HubAccount {
   void follow_overlap(AccessId home, double at_home, const Occupancy& own, Time now);
   Entry entry_of(AccessId id, const Occupancy& node, const Occupancy& own, Priority priority) const;
   double part() const;
-  void tell_soon(Time now);
 
   const AccessLimits& limits_;
   absl::btree_map<AccessId, Peer> peers_;

@@ -34,7 +34,8 @@ Occupancy Plant::occupancy() const {
   Occupancy node{.node = limits_.id,
                  .capacity = usable + (limits_.peers.empty() ? 0 : limits_.impairment),
                  .streams = std::max(0.0, budget_.reserved() - guests_),
-                 .pool = budget_.pool_of(usable - fair_room())};
+                 .pool = budget_.pool_of(usable - fair_room()),
+                 .short_of_time = limits_.short_of_time};
   exposure_.describe(node);
   return node;
 }

@@ -1,5 +1,7 @@
 #include "service/sharing/access/state.h"
 
+#include "base/core/random.h"
+
 namespace kvod::sharing {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr Duration kRebootsYield = 2s;
 
 constexpr Seconds kWorthCorrecting = 0.25;
 constexpr double kMostDrift = 0.002;
+
+// A node that is short of time leaves its sharing as it is for this long, or up to three times so.
+constexpr Seconds kSharingWaits = 5;
 
 }  // namespace
 
@@ -116,7 +121,7 @@ void AccessPolicy::State::correct(Time now, Viewer& viewer, FrameIndex frame) {
   viewer.may_gain = may_gain - std::max(0.0, gain);
   starter_.set_course(viewer, Mode::kPlay, viewer.picture + gain, now);
   plant_.transport().show(rider_of(viewer.id), viewer.picture);
-  changed(*viewer.film, now);
+  may_share_better(*viewer.film, now, regroup_after(*viewer.film));
 }
 
 void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
@@ -214,6 +219,7 @@ void AccessPolicy::State::set_limits(Time now, const AccessLimits& limits) {
     }
   };
   if (rehoused) count_all(-1);
+  if (limits.short_of_time != limits_.short_of_time) plant_.hub().tell_soon(now);
   limits_ = limits;
   if (rehoused) count_all(1);
   plant_.set_limits();
@@ -332,14 +338,16 @@ void AccessPolicy::State::on(Time now, ServerId server, const StreamNews& news) 
   if (film == nullptr || feeds_.is_unicast()) return;
   // Another node's change matters less than one of this node's own.
   constexpr int kLater = 6;
-  if (Feeds::note(*film, server, news, now)) regroup_by(*film, now + kLater * regroup_after(*film));
+  if (Feeds::note(*film, server, news, now)) {
+    may_share_better(*film, now, kLater * regroup_after(*film));
+  }
 }
 
 void AccessPolicy::State::on(Time now, ServerId /*server*/, const Advice& advice) {
   Viewer* viewer = find(advice.viewer);
   if (viewer == nullptr || !viewer->plays()) return;
   viewer->leads = advice.leads;
-  changed(*viewer->film, now);
+  may_share_better(*viewer->film, now, regroup_after(*viewer->film));
 }
 
 void AccessPolicy::State::on(Time now, ServerId server, const Load& load) {
@@ -353,6 +361,15 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Occupancy& pee
 
 void AccessPolicy::State::changed(Film& film, Time now) {
   regroup_by(film, now + regroup_after(film));
+}
+
+// Nobody's film depends on this regrouping. Each title has its own delay, so that they do not all
+// fall due together.
+void AccessPolicy::State::may_share_better(Film& film, Time now, Duration within) {
+  if (limits_.short_of_time) {
+    within += to_duration(kSharingWaits * Random(raw(film.id), raw(limits_.id)).between(1, 3));
+  }
+  regroup_by(film, now + within);
 }
 
 void AccessPolicy::State::regroup_by(Film& film, Time at) {

@@ -47,6 +47,7 @@ class AccessPolicy::State {
   Film& film_of(const Title& title);
   std::vector<Film*> films();  // in an order that replays
   void changed(Film& film, Time now);
+  void may_share_better(Film& film, Time now, Duration within);
   void regroup_by(Film& film, Time at);
   void regroup(Film& film, Time now);
   void lose(Film& film, const Feed& feed, Time now);
