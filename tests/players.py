@@ -99,6 +99,13 @@ def restart_gateway(cluster, ending=signal.SIGTERM):
     wait_until(lambda: gateway_log(cluster).count("web site at") > starts)
 
 
+def configure_gateway(cluster, lines):
+    text = cluster.file.read_text()
+    cluster.file.write_text(text.replace("[[gateway]]", f"[[gateway]]\n{lines}"))
+    restart_gateway(cluster)
+    cluster.wait_until_healthy()
+
+
 class Cable:
     """A way to the gateway's web port that can stall."""
 
@@ -165,6 +172,48 @@ def frames_from_vlc(url, seconds, *options):
             return numbers_in(subprocess.check_output(decode, stdin=vlc.stdout, timeout=90))
         finally:
             vlc.kill()
+
+
+class Mpv:
+    def __init__(self, url, folder, *flags):
+        self.shot = folder / "shot.png"
+        self.socket, theirs = socket.socketpair()
+        self.process = subprocess.Popen(
+            ["mpv", "--no-config", "--no-terminal", "--vo=null", "--ao=null", "--cache=no", *flags,
+             f"--input-ipc-client=fd://{theirs.fileno()}", url], pass_fds=[theirs.fileno()])
+        theirs.close()
+        self.answers = map(json.loads, self.socket.makefile())
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.terminate()
+        self.process.wait()
+
+    def command(self, *words):
+        self.socket.sendall(json.dumps({"command": words}).encode() + b"\n")
+        return next(answer for answer in self.answers if "error" in answer)["error"] == "success"
+
+    def frame(self):
+        wait_until(lambda: self.command("screenshot-to-file", str(self.shot), "video"))
+        return decode_numbers("-i", self.shot)[0]
+
+
+def frames_from_mpv_across_a_pause(url, folder, transport):
+    """Every frame that it shows. It sends no PAUSE, and only stops reading."""
+    def shown():
+        return len(list(folder.glob("0*.png")))
+
+    with Mpv(url, folder, f"--rtsp-transport={transport}", "--vf=scale=160:90",
+             "--vo=image", "--vo-image-format=png", f"--vo-image-outdir={folder}") as mpv:
+        wait_until(lambda: shown() > FPS)
+        assert mpv.command("set_property", "pause", True)
+        time.sleep(15)
+        before = shown()
+        assert mpv.command("set_property", "pause", False)
+        wait_until(lambda: shown() > before + 16 * FPS)
+    return decode_numbers("-i", folder / "%08d.png", "-frames", before + 15 * FPS)
 
 
 class Libavformat:

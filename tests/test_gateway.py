@@ -114,10 +114,18 @@ def test_the_list_of_unfinished_films_waits_for_a_slow_store(cluster):
     assert (film["name"], round(film["position_s"] * FPS)) == (TITLE, place)
 
 
-def test_a_head_request_leaves_nothing_on_a_kept_connection(cluster):
+def test_a_head_request_is_a_get_with_no_body(cluster):
+    player = Fetcher(hls_url(cluster, 4))
+    segment = player.url.path.replace("index.m3u8", f"{player.folder}/0-0.ts")
+    for path, status in ("/health", 200), ("/", 200), ("/nothing", 404), (segment, 200):
+        player.connection.request("HEAD", path)
+        head = player.connection.getresponse()
+        assert (head.status, head.read()) == (status, b"")
+        player.connection.request("GET", path)
+        assert len(player.connection.getresponse().read()) == int(head.headers["Content-Length"])
     with connect(cluster) as peer:
-        peer.sendall(b"HEAD /health HTTP/1.1\r\n\r\n")
-        assert b"Connection: close" in peer.recv(1000)
+        peer.sendall(b"HEAD /health HTTP/1.1\r\nConnection: close\r\n\r\n")
+        assert peer.makefile("rb").read().endswith(b"\r\n\r\n")
 
 
 def test_players_show_every_frame_of_ingests_own_encoding(cluster, tmp_path):
@@ -128,6 +136,7 @@ def test_players_show_every_frame_of_ingests_own_encoding(cluster, tmp_path):
     url = hls_url(cluster, 7, title="old")
     wait_until(lambda: Fetcher(url).status == 200)
     assert decode_numbers("-i", url) == list(range(4 * FPS))
-    for subscriber, transport in (8, "tcp"), (9, "udp"):
+    # By default FFmpeg asks for UDP first, and logs the refusal as an error.
+    for subscriber, flags in (8, ["-rtsp_transport", "tcp"]), (9, ["-v", "fatal"]):
         url = rtsp_url(cluster, subscriber, title="old")
-        assert decode_numbers("-rtsp_transport", transport, "-i", url) == list(range(4 * FPS))
+        assert decode_numbers(*flags, "-i", url) == list(range(4 * FPS))

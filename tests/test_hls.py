@@ -14,8 +14,8 @@ import pytest
 
 from browsers import READ_PITCH, chromium, hls_js_in_chromium
 from harness import wait_until
-from players import (Fetcher, frames_from_vlc, hls_url, records_of, restart_gateway, save_place,
-                     saved_place)
+from players import (Fetcher, configure_gateway, frames_from_vlc, hls_url, records_of,
+                     restart_gateway, save_place, saved_place)
 from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, TONES_HZ, Watcher, decode_numbers,
                      ingest_counter_film, numbers_in, runs_of, sessions, share_a_stream, token)
 
@@ -219,10 +219,7 @@ def test_with_a_certificate_all_but_health_and_metrics_needs_https(cluster):
     subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=kvod",
                     "-addext", f"subjectAltName=IP:{host}", "-keyout", cluster.folder / "site.key",
                     "-out", certificate], check=True, capture_output=True)
-    cluster.file.write_text(cluster.file.read_text().replace(
-        "[[gateway]]", '[[gateway]]\ncertificate = "site.pem"\nprivate_key = "site.key"'))
-    restart_gateway(cluster)
-    cluster.wait_until_healthy()
+    configure_gateway(cluster, 'certificate = "site.pem"\nprivate_key = "site.key"')
 
     assert metric(cluster, "kvod_gateway_full{") == 0
     assert Fetcher(hls_url(cluster, 11)).master == "Use https:// here."

@@ -1,8 +1,6 @@
 import contextlib
-import json
 import os
 import signal
-import socket
 import struct
 import subprocess
 import time
@@ -12,7 +10,8 @@ import gi
 import pytest
 
 from harness import wait_until
-from players import CableBox, rtsp_url, save_place, saved_place, unplug
+from players import (CableBox, Mpv, frames_from_mpv_across_a_pause, rtsp_url, save_place,
+                     saved_place)
 from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, Watcher, decode_numbers,
                      ingest_counter_film, numbers_in, runs_of, sessions, share_a_stream,
                      token)
@@ -47,7 +46,7 @@ def mode_of_player(cluster):
     return [session["mode"] for session in sessions(cluster) if session["subscriber"] == PLAYER]
 
 
-@pytest.mark.parametrize("transport", ["udp", "tcp"])
+@pytest.mark.parametrize("transport", ["udp+tcp", "tcp"])
 def test_ffmpeg_seeks_and_plays_every_frame_from_there(cluster, url, neighbor, transport):
     command = ["ffmpeg", "-nostdin", "-v", "error", "-rtsp_transport", transport, "-ss", "40", "-i",
                url, "-vf", COUNTER_FILTER, "-flush_packets", "1", "-f", "rawvideo", "-"]
@@ -61,13 +60,7 @@ def test_ffmpeg_seeks_and_plays_every_frame_from_there(cluster, url, neighbor, t
     assert seen == list(range(40 * FPS, 50 * FPS))
 
 
-class StrayPictures(Exception):
-    pass
-
-
-@pytest.mark.parametrize("transport", [pytest.param("udp", marks=pytest.mark.xfail(
-    raises=StrayPictures, strict=False,
-    reason="GStreamer sometimes decodes datagrams that left before its PAUSE came")), "tcp"])
+@pytest.mark.parametrize("transport", ["udp+tcp", "tcp"])
 def test_gstreamer_seeks_and_pauses(cluster, url, neighbor, transport):
     Gst.init(None)
     pipeline = Gst.parse_launch(
@@ -92,35 +85,12 @@ def test_gstreamer_seeks_and_pauses(cluster, url, neighbor, transport):
         wait_until(lambda: seen[-1] > paused_at + 2 * FPS)
     finally:
         pipeline.set_state(Gst.State.NULL)
-    before, *between, after = runs_of(seen)
+    before, after = runs_of(seen)
     assert before.start == 0 and after.start == 36 * FPS
-    if between and transport == "udp" and sum(map(len, between)) <= FPS // 2:
-        raise StrayPictures(between)
-    assert not between
-
-
-class Mpv:
-    def __init__(self, url, folder, *flags):
-        self.shot = folder / "shot.png"
-        self.socket, theirs = socket.socketpair()
-        self.process = subprocess.Popen(
-            ["mpv", "--no-config", "--no-terminal", "--vo=null", "--ao=null", "--cache=no", *flags,
-             f"--input-ipc-client=fd://{theirs.fileno()}", url], pass_fds=[theirs.fileno()])
-        theirs.close()
-        self.answers = map(json.loads, self.socket.makefile())
-
-    def command(self, *words):
-        self.socket.sendall(json.dumps({"command": words}).encode() + b"\n")
-        return next(answer for answer in self.answers if "error" in answer)["error"] == "success"
-
-    def frame(self):
-        wait_until(lambda: self.command("screenshot-to-file", str(self.shot), "video"))
-        return decode_numbers("-i", self.shot)[0]
 
 
 def test_mpv_seeks_and_pauses(cluster, url, neighbor, tmp_path):
-    mpv = Mpv(url, tmp_path)
-    try:
+    with Mpv(url, tmp_path) as mpv:
         wait_until(lambda: FPS < mpv.frame() < 20 * FPS)
         assert mpv.command("seek", 36, "absolute")
         wait_until(lambda: 36 * FPS < mpv.frame() < 46 * FPS, 10)
@@ -131,31 +101,11 @@ def test_mpv_seeks_and_pauses(cluster, url, neighbor, tmp_path):
         assert mpv.frame() == paused_at
         assert mpv.command("set_property", "pause", False)
         assert wait_until(lambda: max(0, mpv.frame() - paused_at)) < 4 * FPS
-    finally:
-        mpv.process.terminate()
-        mpv.process.wait()
 
 
-class Skipped(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=Skipped, strict=False, reason="it sends no PAUSE, and stops reading")
-def test_mpv_by_udp_goes_on_from_where_it_paused(url, tmp_path):
-    mpv = Mpv(url, tmp_path, "--rtsp-transport=udp")
-    try:
-        wait_until(lambda: mpv.frame() > FPS)
-        assert mpv.command("set_property", "pause", True)
-        paused_at = mpv.frame()
-        time.sleep(10)
-        began = time.monotonic()
-        assert mpv.command("set_property", "pause", False)
-        wait_until(lambda: mpv.frame() > paused_at + 8 * FPS)
-        if time.monotonic() < began + 7:
-            raise Skipped
-    finally:
-        mpv.process.terminate()
-        mpv.process.wait()
+def test_mpv_that_asks_for_udp_first_goes_on_from_where_it_paused(url, tmp_path):
+    seen = frames_from_mpv_across_a_pause(url, tmp_path, "lavf")
+    assert seen == list(range(len(seen))) and len(seen) > 16 * FPS
 
 
 def test_scale_scans_both_ways(url, tmp_path):
@@ -219,6 +169,16 @@ def test_refusals(cluster, url):
         assert box.ask("PLAY", CSeq="one") == 400
 
 
+def test_udp_is_refused_and_a_player_that_offers_both_gets_tcp(url):
+    box = CableBox(url)
+    for kind in "RTP/AVP", "RTP/AVP/UDP", "MP2T/H2221/UDP", "RAW/RAW/UDP":
+        assert box.ask("SETUP", Transport=f"{kind};unicast;client_port=5000-5001") == 461
+        assert "TCP" in box.phrase
+    assert box.ask("SETUP", Transport="RTP/AVP;unicast;client_port=5000-5001,RTP/AVP/TCP") == 200
+    assert box.headers["Transport"].startswith("RTP/AVP/TCP")
+    box.__exit__()
+
+
 def test_a_film_is_described_only_to_those_who_may_watch_it(cluster, url):
     limited = CableBox(f"{url.split('?')[0]}?token={token(cluster, 102, '--allow', 'sport')}")
     assert limited.ask("DESCRIBE") == 403 and "does not allow" in limited.phrase
@@ -272,28 +232,22 @@ def first_frame_of_ffmpeg(url):
     return decode_numbers("-rtsp_transport", "tcp", "-i", url, "-t", 2)[0]
 
 
-def test_an_ffmpeg_that_reconnects_resumes_unless_the_url_says_where(cluster, url):
+def test_ffmpeg_starts_where_its_url_says(cluster, url):
     place = save_place(cluster, PLAYER, 1507)
-    assert first_frame_of_ffmpeg(url) == place
+    assert first_frame_of_ffmpeg(url) == 0
+    assert first_frame_of_ffmpeg(f"{url}&start=saved") == place
     assert first_frame_of_ffmpeg(f"{url}&start=0") == 0
     wait_until(lambda: not sessions(cluster))
     assert FPS < saved_place(cluster, PLAYER) < 20 * FPS
 
 
-class TakenForASkip(Exception):
-    pass
-
-
-@pytest.mark.parametrize("start", [10, pytest.param(10.48, marks=pytest.mark.xfail(
-    raises=TakenForASkip, reason="its requests are those of a skip"))])
+@pytest.mark.parametrize("start", [10, 10.48])
 def test_ffmpeg_starts_where_it_is_told_after_a_long_probe(cluster, url, start):
     save_place(cluster, PLAYER, 1507)
     seen = numbers_in(subprocess.check_output(
         ["ffmpeg", "-nostdin", "-v", "quiet", "-rtsp_transport", "tcp", "-fpsprobesize", "100",
          "-ss", str(start), "-i", url, "-vf", COUNTER_FILTER, "-frames", "1", "-f", "rawvideo",
          "-"], timeout=120))
-    if seen[0] > 1507:
-        raise TakenForASkip
     assert seen == [start * FPS]
 
 
@@ -306,41 +260,6 @@ def test_a_player_that_opens_at_0_unasked_leaves_the_saved_place_for_a_while(clu
     assert saved_place(cluster, PLAYER) == place
 
 
-@contextlib.contextmanager
-def playing_over_udp(url, kind="RTP/AVP"):
-    """As from behind a NAT: its datagrams come from another port than the one that it names."""
-    box = CableBox(url)
-    host = box.socket.getsockname()[0]
-    with socket.socket(type=socket.SOCK_DGRAM) as named, socket.socket(type=named.type) as seen:
-        for end in named, seen:
-            end.bind((host, 0))
-            end.settimeout(10)
-        port = named.getsockname()[1]
-        assert box.ask("SETUP", Transport=f"{kind};unicast;client_port={port}-{port}") == 200
-        server_port = int(box.headers["Transport"].split("server_port=")[1].split("-")[0])
-        seen.sendto(bytes(12), (box.socket.getpeername()[0], server_port))
-        assert box.ask("PLAY", Range="npt=24-") == 200
-        yield box, seen
-        box.__exit__()
-
-
-def test_udp_goes_to_the_port_that_a_nat_gave_the_player(url):
-    with playing_over_udp(url) as (_, film):
-        assert film.recv(2000)[12] == 0x47
-
-
-def test_a_cable_box_gets_bare_mpeg_ts_and_can_ask_where_it_is(url, tmp_path):
-    with playing_over_udp(url, "MP2T/H2221/UDP") as (box, film):
-        (tmp_path / "raw.ts").write_bytes(b"".join(film.recv(2000) for _ in range(200)))
-        assert box.ask("PAUSE") == 200
-        assert box.ask("GET_PARAMETER", "position\r\nscale\r\n") == 200
-    _, position, _, scale = box.body.split()
-    seen = decode_numbers("-threads", 1, "-i", tmp_path / "raw.ts", "-frames", 10)
-    assert seen == list(range(600, 610))
-    assert 610 <= float(position) * FPS < 900
-    assert scale == b"0"
-
-
 def test_sender_reports_count_what_was_sent(url):
     with CableBox(url) as box:
         assert box.ask("PLAY", Range="npt=24-") == 200
@@ -350,14 +269,3 @@ def test_sender_reports_count_what_was_sent(url):
     assert (kind, sent) == (200, len(box.film)) and 24 < timestamp / 90_000 < 30
     assert ntp_s - 2_208_988_800 == pytest.approx(time.time(), abs=10)
     assert box.reports[0][29] == 202 and len(box.reports[0]) == 28 + 4 * (box.reports[0][31] + 1)
-
-
-def test_an_unplugged_player_is_neither_played_to_nor_saved_further(cluster, url):
-    with playing_over_udp(url) as (box, _):
-        began = time.monotonic()
-        time.sleep(4)
-        unplug(box.socket)
-        seen_s = 24 + time.monotonic() - began
-        wait_until(lambda: mode_of_player(cluster) == ["pause"], 15)
-    wait_until(lambda: not sessions(cluster))
-    assert 25 < saved_place(cluster, PLAYER) / FPS < seen_s

@@ -156,10 +156,11 @@ def test_a_skip_counts_from_the_resumed_place_on_ffmpegs_clock(cluster):
     wait_until(lambda: len(records_of(cluster, 18)) == 2)
     assert stored_place(cluster, 18) / FPS == place
 
-    with contextlib.closing(Libavformat(rtsp_url(cluster, 18))) as ffplay:
-        ffplay.read_until(3)
-        ffplay.seek(13)
-        assert ffplay.read_until(0) == pytest.approx(place + 13, abs=1)
+    with contextlib.closing(Libavformat(rtsp_url(cluster, 18) + "&start=saved")) as ffplay:
+        assert ffplay.read_until(0) == pytest.approx(place, abs=1)
+        ffplay.read_until(place + 3)
+        ffplay.seek(round(place) + 13)
+        assert ffplay.read_until(0) == pytest.approx(round(place) + 13, abs=1)
 
 
 def test_a_refused_first_play_and_a_second_setup_leave_the_place_alone(cluster):

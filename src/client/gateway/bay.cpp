@@ -163,6 +163,7 @@ void Bay::install_box(Slot& slot) {
     throw Error("the gateway is full");
   }
   slot.options.access_nodes = rack_.access_nodes();
+  slot.options.hub = rack_.hub_;
   slot.set_top.emplace(udp_, rack_.cluster_, slot.options, slot);
   slot.spent = false;
   ++installed_;

@@ -84,7 +84,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   Workers store_reader(1);
   Attachments attachments(keys, store_reader.get_executor());
   const std::size_t bays = thread_count();
-  Rack rack(cluster, bays, incidents);
+  Rack rack(cluster, bays, incidents, node.hub);
   io::Loop loop;
   StoreWatch store_watch(node, loop.poster(), library, rack);
   const Services services{

@@ -6,8 +6,9 @@
 
 namespace kvod::gateway {
 
-Rack::Rack(const cluster::Cluster& cluster, std::size_t threads, Incidents& incidents)
-    : cluster_(cluster), incidents_(incidents) {
+Rack::Rack(const cluster::Cluster& cluster, std::size_t threads, Incidents& incidents,
+           std::string hub)
+    : cluster_(cluster), incidents_(incidents), hub_(std::move(hub)) {
   while (bays_.size() < threads) bays_.push_back(std::make_unique<Bay>(*this));
 }
 

@@ -36,7 +36,8 @@ class Rack {
     bool has_private_room() const { return has_room() && private_boxes < 500; }
   };
 
-  Rack(const cluster::Cluster& cluster, std::size_t threads, Incidents& incidents);
+  Rack(const cluster::Cluster& cluster, std::size_t threads, Incidents& incidents,
+       std::string hub = "");
   ~Rack();
 
   Load load() const { return {boxes_, private_boxes_, pressure_, short_of_memory_}; }
@@ -59,6 +60,7 @@ class Rack {
 
   const cluster::Cluster& cluster_;
   Incidents& incidents_;
+  const std::string hub_;  // of its boxes; empty for any
   std::atomic<std::size_t> boxes_ = 0;
   std::atomic<std::size_t> private_boxes_ = 0;
   std::atomic<std::size_t> interrupted_ = 0;

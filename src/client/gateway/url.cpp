@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <uriparser/Uri.h>
 
+#include "client/settop/remote.h"
+
 namespace kvod::gateway {
 namespace {
 
@@ -45,6 +47,12 @@ std::optional<Url> Url::parse(std::string_view text) {
 std::string Url::parameter(const std::string& name) const {
   const auto found = query.find(name);
   return found == query.end() ? "" : found->second;
+}
+
+std::optional<Cue> Cue::of(const Url& url) {
+  const std::string text = url.parameter("start");
+  const Cue cue{url.query.contains("start"), settop::parse_clock(text)};
+  return !cue.is_given || cue.time || text == "saved" ? std::optional(cue) : std::nullopt;
 }
 
 }  // namespace kvod::gateway

@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/core/time.h"
+
 namespace kvod::gateway {
 
 // A request's target, with its escapes undone.
@@ -15,6 +17,16 @@ struct Url {
   // Takes any bytes. Empty unless they are a URI reference (RFC 3986).
   static std::optional<Url> parse(std::string_view text);
   std::string parameter(const std::string& name) const;  // empty if absent
+};
+
+// Where the `start` of a URL asks for the film to begin.
+struct Cue {
+  static constexpr const char* kUsage = "start takes a time, such as 90 or 1:30, or the word saved";
+
+  bool is_given = false;
+  std::optional<Seconds> time;  // with none, the saved place
+
+  static std::optional<Cue> of(const Url& url);  // empty if it is malformed
 };
 
 }  // namespace kvod::gateway

@@ -13,9 +13,6 @@ namespace {
 namespace av = media::av;
 namespace ts = media::ts;
 
-constexpr int kSlateWidth = 640;
-constexpr int kSlateHeight = 360;
-
 // The encoder gives bare frames, and FFmpeg's ADTS muxer puts the header on them.
 Bytes with_adts_header(const AVCodecContext& encoder, AVPacket& packet) {
   Bytes adts;
@@ -54,19 +51,20 @@ Bytes encode_silence(ts::SoundFormat format) {
 }
 
 // Neighboring key frames must differ in their idr_pic_id, which x264 alternates.
-std::array<Bytes, 2> encode_slate() {
+std::array<Bytes, 2> encode_slate(const PictureShape& shape) {
   const av::Owned<AVCodecContext> encoder(
       avcodec_alloc_context3(avcodec_find_encoder_by_name("libx264")));
   encoder->pix_fmt = AV_PIX_FMT_YUV420P;
-  encoder->width = kSlateWidth;
-  encoder->height = kSlateHeight;
+  encoder->width = shape.width;
+  encoder->height = shape.height;
+  encoder->sample_aspect_ratio = {shape.pixel_aspect.first, shape.pixel_aspect.second};
   encoder->time_base = {1, 25};
   encoder->gop_size = 1;
   encoder->thread_count = 1;
   av::Options options{{"preset", "veryfast"}, {"tune", "zerolatency"}};
   av::check(avcodec_open2(encoder.get(), nullptr, options.get()), "open the slate's encoder");
 
-  const av::Owned<AVFrame> frame = ts::draw_slate(kSlateWidth, kSlateHeight);
+  const av::Owned<AVFrame> frame = ts::draw_slate(shape.width, shape.height);
   const av::Owned<AVPacket> packet(av_packet_alloc());
   std::array<Bytes, 2> pictures;
   frame->pts = 0;
@@ -90,8 +88,23 @@ ByteView silent_frame(ts::SoundFormat format) {
   return frame;
 }
 
-ByteView slate_picture(std::int64_t number) {
-  static const std::array<Bytes, 2> pictures = encode_slate();
+PictureShape PictureShape::of(ByteView key_frame) {
+  const av::Owned<AVCodecContext> decoder(
+      avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)));
+  av::check(avcodec_open2(decoder.get(), nullptr, nullptr), "open the H.264 decoder");
+  const int sent = avcodec_send_packet(decoder.get(), av::to_packet(key_frame).get());
+  if (sent < 0 || decoder->width == 0) return {};
+  const AVRational aspect = decoder->sample_aspect_ratio;
+  // x264 takes only even sizes, as does every film's own 4:2:0.
+  return {FFALIGN(decoder->width, 2), FFALIGN(decoder->height, 2), {aspect.num, aspect.den}};
+}
+
+ByteView slate_picture(std::int64_t number, const PictureShape& shape) {
+  static std::mutex mutex;
+  static std::map<PictureShape, std::array<Bytes, 2>> slates;
+  const std::scoped_lock lock(mutex);
+  std::array<Bytes, 2>& pictures = slates[shape];
+  if (pictures[0].empty()) pictures = encode_slate(shape);
   return pictures.at(number % 2);
 }
 

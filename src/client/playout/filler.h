@@ -9,7 +9,18 @@ namespace kvod::playout {
 // Throws Error if FFmpeg cannot encode that format.
 ByteView silent_frame(media::ts::SoundFormat format);
 
+// What a decoder must be set up afresh for, if it changes between two pictures.
+struct PictureShape {
+  int width = 640;
+  int height = 360;
+  std::pair<int, int> pixel_aspect{0, 1};  // not stated
+
+  // That of an H.264 key frame, or the default if it cannot be decoded.
+  static PictureShape of(ByteView key_frame);
+  auto operator<=>(const PictureShape&) const = default;
+};
+
 // An H.264 key frame that reads "FILM MISSING". Successive pictures need successive numbers.
-ByteView slate_picture(std::int64_t number);
+ByteView slate_picture(std::int64_t number, const PictureShape& shape = {});
 
 }  // namespace kvod::playout

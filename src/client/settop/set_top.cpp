@@ -14,27 +14,6 @@ namespace {
 
 using Button = Press::Button;
 
-// The home node, and then the rest of its hub.
-std::vector<Address> access_nodes(const cluster::Cluster& cluster, const SetTop::Options& options) {
-  const std::vector<cluster::Node> all =
-      options.access_nodes.empty() ? cluster.all(cluster::Role::kAccess) : options.access_nodes;
-  if (all.empty()) throw UsageError("{} lists no access node", cluster.file.string());
-  const cluster::Node& home = options.home
-                                  ? cluster.node({cluster::Role::kAccess, *options.home})
-                                  : all[mix(raw(options.token.claim.subscriber)) % all.size()];
-  std::vector<Address> hub;
-  for (const cluster::Node& node : all) {
-    if (node.hub == home.hub) hub.push_back(node.address);
-  }
-  std::ranges::rotate(hub, std::ranges::find(hub, home.address));
-  // One that the store no longer lists may only be cut from it, and is asked last.
-  for (const cluster::Node& node : cluster.all(cluster::Role::kAccess)) {
-    const bool is_missing = node.hub == home.hub && std::ranges::count(hub, node.address) == 0;
-    if (is_missing) hub.push_back(node.address);
-  }
-  return hub;
-}
-
 box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options& options) {
   return {.token = options.token.to_string(),
           .access_nodes = access_nodes(cluster, options),
@@ -64,6 +43,36 @@ std::string plant_interface(const cluster::Cluster& cluster) {
 }
 
 }  // namespace
+
+std::vector<Address> access_nodes(const cluster::Cluster& cluster, const SetTop::Options& options) {
+  const auto within_reach = [&](std::vector<cluster::Node> nodes) {
+    std::erase_if(nodes, [&](const cluster::Node& node) {
+      return !options.hub.empty() && node.hub != options.hub;
+    });
+    return nodes;
+  };
+  const std::vector<cluster::Node> filed = within_reach(cluster.all(cluster::Role::kAccess));
+  std::vector<cluster::Node> listed = within_reach(options.access_nodes);
+  if (listed.empty()) listed = filed;
+  if (listed.empty()) throw UsageError("{} lists no access node", cluster.file.string());
+  const cluster::Node& home =
+      options.home ? cluster.node({cluster::Role::kAccess, *options.home})
+                   : listed[mix(raw(options.token.claim.subscriber)) % listed.size()];
+  std::vector<Address> order;
+  const auto append = [&](const std::vector<cluster::Node>& nodes, bool of_home_hub) {
+    for (const cluster::Node& node : nodes) {
+      const bool is_missing = std::ranges::count(order, node.address) == 0;
+      if (is_missing && (node.hub == home.hub) == of_home_hub) order.push_back(node.address);
+    }
+  };
+  append(listed, true);
+  std::ranges::rotate(order, std::ranges::find(order, home.address));
+  // A node that the store no longer lists may only be cut from the store.
+  append(filed, true);
+  // A home that was only drawn by lot says nothing of which hub the box can reach.
+  if (!options.home) append(listed, false);
+  return order;
+}
 
 io::UdpOptions udp_options(const cluster::Cluster& cluster) {
   return {.join_interface = plant_interface(cluster),

@@ -23,6 +23,7 @@ class SetTop {
     bool waits_at_end = false;
     // If there are any, these are the access nodes, and not those of the cluster file.
     std::vector<cluster::Node> access_nodes;
+    std::string hub;  // if it is named, the box asks no access node of another
     // If set, it takes each block of play as it arrives, and the screen is shown runs with no
     // bytes. All such boxes of one Udp must have the same film, for they take turns to receive it.
     std::shared_ptr<BlockStore> block_store;
@@ -59,5 +60,8 @@ class SetTop {
   double scan_speed_ = 0;
   std::optional<Press> held_;
 };
+
+// The access nodes that such a box asks, in order: its home, and then the rest of that hub.
+std::vector<Address> access_nodes(const cluster::Cluster& cluster, const SetTop::Options& options);
 
 }  // namespace kvod::settop

@@ -59,13 +59,16 @@ struct Node {
     return {address.ip, static_cast<std::uint16_t>(address.port + 1)};
   }
   std::filesystem::path folder;   // absolute; all that the node keeps on disk
-  std::string hub;                // of an access node: its boxes reach only the nodes with the same
+  std::string hub;                // of an access node or gateway: its boxes reach only that hub
   std::string rack;               // of a server; may be empty
   std::optional<double> streams;  // its own budget, in place of its role's
   std::optional<Flash> flash;
   // Of a gateway that serves HTTPS: absolute, in PEM. Otherwise empty.
   std::filesystem::path certificate;
   std::filesystem::path private_key;
+  // Lets a gateway send RTSP's film by UDP, which some cable boxes need. It is off because RTP has
+  // no repair, so turn it on only for a network that loses nothing. See journal/rtsp-by-tcp.md.
+  bool rtsp_udp = false;
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).

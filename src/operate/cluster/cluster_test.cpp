@@ -103,6 +103,17 @@ TEST_F(ClusterTest, AccessNodesThatNameOneHubAreOneAnothersPeers) {
   EXPECT_THAT(directory.hub_of(AccessId{1}), testing::ElementsAre(AccessId{1}));
 }
 
+TEST_F(ClusterTest, AGatewayKeepsItsHubAndSendsRtspByUdpOnlyIfTold) {
+  save(read(fmt::format("{}{}{}", kStore, kServer, R"(
+      access = [{ id = 0, address = "10.0.2.1", hub = "east" }]
+      gateway = [{ id = 0, address = "10.0.3.1", hub = "east", rtsp_udp = true },
+                 { id = 1, address = "10.0.3.2" }])")));
+  const std::vector<Node> gateways = load(folder).all(Role::kGateway);
+  EXPECT_EQ(gateways[0].hub, "east");
+  EXPECT_TRUE(gateways[0].rtsp_udp);
+  EXPECT_FALSE(gateways[1].rtsp_udp);
+}
+
 TEST_F(ClusterTest, NamesTheKeyAndTheRule) {
   const std::pair<std::string_view, std::string_view> cases[] = {
       {"[budgets]\nserver_stream = 5", "budgets.server_stream: unknown key"},
@@ -121,6 +132,8 @@ TEST_F(ClusterTest, NamesTheKeyAndTheRule) {
       {"[[gateway]]\nid = 0\naddress = \"10.0.0.1:7402\"",
        "needs 10.0.0.1:7402, which store:0 has"},
       {"[[gateway]]\nid = 0\naddress = \"10.0.0.1:65535\"", "its port must be from 1 to 65534"},
+      {"[[gateway]]\nid = 0\naddress = \"10.0.3.1\"\nhub = \"west\"",
+       "no access node is in the hub \"west\" of gateway:0"},
       {"[budgets", "cluster.toml:5:"},
   };
   for (const auto& bad : cases) {

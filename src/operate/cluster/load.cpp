@@ -104,7 +104,8 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
     table.reject("address", fmt::format("its port must be from 1 to {}", 0x10000 - facts.ports));
   }
   Node node{name, *address, read_path(table, "folder", state, name.file_name())};
-  if (facts.role == Role::kAccess) node.hub = table.text("hub", "");
+  if (facts.role == Role::kAccess || facts.role == Role::kGateway) node.hub = table.text("hub", "");
+  if (facts.role == Role::kGateway) node.rtsp_udp = table.boolean("rtsp_udp", node.rtsp_udp);
   if (facts.role == Role::kAccess && table.has("flash")) {
     node.flash = read_flash(table.table("flash"), node);
   }
@@ -148,6 +149,13 @@ void check_roles(const Table& root, const Cluster& cluster) {
   if ((members.size() != 3 && members.size() != 1) ||
       members.back().name.id != members.size() - 1) {
     root.reject("store", "must have three members, with the ids 0, 1 and 2, or member 0 alone");
+  }
+  const std::vector<Node> access_nodes = cluster.all(Role::kAccess);
+  for (const Node& gateway : cluster.all(Role::kGateway)) {
+    if (!gateway.hub.empty() && std::ranges::count(access_nodes, gateway.hub, &Node::hub) == 0) {
+      root.reject("gateway", fmt::format("no access node is in the hub \"{}\" of {}", gateway.hub,
+                                         gateway.name.to_string()));
+    }
   }
 }
 

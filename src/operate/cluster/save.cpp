@@ -85,6 +85,7 @@ toml::table to_toml(const Cluster& cluster) {
                       {"address", node.address.to_string()},
                       {"folder", path_text(cluster, node.folder)}};
     if (!node.hub.empty()) entry.insert("hub", node.hub);
+    if (node.rtsp_udp) entry.insert("rtsp_udp", true);
     if (!node.rack.empty()) entry.insert("rack", node.rack);
     if (node.streams) entry.insert("streams", *node.streams);
     if (const auto& flash = node.flash) {

@@ -1,6 +1,5 @@
 #include "client/gateway/hls/stand_ins.h"
 
-#include "client/playout/filler.h"
 #include "film/media/frames.h"
 #include "film/media/ts/muxer.h"
 #include "film/media/ts/packet.h"
@@ -35,15 +34,25 @@ std::size_t renumber(std::span<std::uint8_t> packets, std::size_t first) {
 
 }  // namespace
 
+std::optional<playout::PictureShape> shape_of_block(ByteView plaintext) try {
+  const std::vector<ts::Frame> frames = ts::unwrap_block(plaintext);
+  if (frames.empty()) return std::nullopt;
+  return playout::PictureShape::of(frames[0].picture);
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 Bytes slate_block(const Title& title, BlockIndex block, const Encoding& encoding, Joins joins) {
   const Timeline& timeline = title.timeline;
   ts::Muxer muxer(ts::audio_streams_of(title));
+  const playout::PictureShape shape = encoding.shape.value_or(playout::PictureShape{});
   std::vector<Bytes> frames;
   std::size_t counter = joins.before;
   for (FrameIndex frame = timeline.first_frame(block); frame < frame_after(timeline, block);
        ++frame) {
     const ts::Ticks shown = ts::to_ticks(timeline.time_of(frame));
-    muxer.write_picture(shown, shown - encoding.decoded_early, playout::slate_picture(frame));
+    muxer.write_picture(shown, shown - encoding.decoded_early,
+                        playout::slate_picture(frame, shape));
     Bytes& packets = frames.emplace_back(muxer.take());
     counter += renumber(packets, counter + 1);
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/playout/filler.h"
 #include "film/media/ts/frame.h"
 
 // MPEG-TS with a film's own timestamps, for where the film has no picture or no sound.
@@ -11,6 +12,8 @@ namespace kvod::gateway::hls {
 struct Encoding {
   std::map<std::size_t, media::ts::SoundFormat> sounds;  // by audio stream
   media::ts::Ticks decoded_early = 0;
+  // A playlist is read once, and so cannot mark a slate as a discontinuity (RFC 8216, 4.3.2.3).
+  std::optional<playout::PictureShape> shape;
 };
 
 // The continuity counters of the pictures on either side. At a jump VLC throws good ones away.
@@ -18,6 +21,9 @@ struct Joins {
   std::uint8_t before = 0;
   std::optional<std::uint8_t> after;
 };
+
+// Empty if the block is damaged.
+std::optional<playout::PictureShape> shape_of_block(ByteView plaintext);
 
 // A block's plaintext, in which every picture is the slate. It has no sound.
 Bytes slate_block(const Title& title, BlockIndex block, const Encoding& encoding, Joins joins);

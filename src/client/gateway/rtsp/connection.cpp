@@ -63,9 +63,8 @@ class Connection final : public Outbox, public Session::Player {
         send(Response{kBadRequest}.to_string(0));
         co_return std::nullopt;
       }
-      if (!session_) continue;
       const auto* interleaved = std::get_if<Reader::Interleaved>(&message);
-      interleaved != nullptr ? session_->heard_rtcp(interleaved->packet) : session_->heard_answer();
+      if (session_ && interleaved != nullptr) session_->heard_rtcp(interleaved->packet);
     }
   }
 
@@ -154,13 +153,11 @@ class Connection final : public Outbox, public Session::Player {
                                          track >= title->audio_tracks.size())) {
       return refuse(kNotFound, "no such audio track");
     }
-    const auto start = settop::parse_clock(url->parameter("start"));
-    if (url->query.contains("start") && !start) {
-      return refuse(kBadRequest, "start takes a time, such as 90 or 1:30");
-    }
+    const auto cue = Cue::of(*url);
+    if (!cue) return refuse(kBadRequest, Cue::kUsage);
     const bool is_ffmpeg = request.header("user-agent").value_or("").starts_with("Lavf");
     return Session::Order{*token, std::move(*title), track,          request.target,
-                          start,  is_ffmpeg,         std::move(key), std::move(pass)};
+                          *cue,   is_ffmpeg,         std::move(key), std::move(pass)};
   }
 
   void describe(const Request& request) {
@@ -184,8 +181,12 @@ class Connection final : public Outbox, public Session::Player {
     }
     auto order = take_order(request);
     if (!order) return;
-    const auto transport = Transport::parse(request.header("transport").value_or(""));
-    if (!transport) return answer({kUnsupportedTransport});
+    const bool allows_udp = services_.node.rtsp_udp;
+    const auto transport = Transport::parse(request.header("transport").value_or(""), allows_udp);
+    if (!transport) {
+      return answer(Response::refusal(
+          kUnsupportedTransport, allows_udp ? "ask for unicast, by TCP or UDP" : "ask for TCP"));
+    }
 
     // FFmpeg starts over like this, by TCP, when no datagram has come.
     if (session_) end_session();
@@ -219,10 +220,6 @@ class Connection final : public Outbox, public Session::Player {
     awaiting_answer_ = false;
     answered_.cancel();
   }
-  void ping() override {
-    send(fmt::format("OPTIONS * RTSP/1.0\r\nCSeq: {}\r\nSession: {}\r\n\r\n", ++pings_,
-                     session_id_));
-  }
   void set_watching(bool watching) override { channel_->set_watching(watching); }
   void close_if_vanished() override { channel_->close_if_vanished(); }
   void abandon(std::string_view reason) override {
@@ -240,7 +237,6 @@ class Connection final : public Outbox, public Session::Player {
   Reader reader_;
   std::string session_id_;
   std::uint32_t sequence_ = 0;
-  std::uint32_t pings_ = 0;
   bool awaiting_answer_ = false;
   asio::steady_timer answered_;
   std::shared_ptr<Session> session_;

@@ -99,9 +99,10 @@ std::string Response::to_string(std::uint32_t sequence) const {
   return text + "\r\n" + body;
 }
 
-std::optional<Transport> Transport::parse(std::string_view header) {
+std::optional<Transport> Transport::parse(std::string_view header, bool allows_udp) {
   for (const std::string& offer : split(header, ',')) {
-    if (const auto transport = parse_offer(offer)) return transport;
+    const auto transport = parse_offer(offer);
+    if (transport && (transport->interleaved || allows_udp)) return transport;
   }
   return std::nullopt;
 }

@@ -63,8 +63,8 @@ struct Transport {
   std::uint16_t rtcp = 0;
   std::string raw;  // if it wants bare MPEG-TS over UDP, its name for that
 
-  // The first unicast one that the player offers.
-  static std::optional<Transport> parse(std::string_view header);
+  // The first unicast one that the player offers and may have.
+  static std::optional<Transport> parse(std::string_view header, bool allows_udp = true);
   bool operator==(const Transport&) const = default;
 };
 

@@ -40,10 +40,6 @@ Reader::Message Reader::next_request() {
   if (!awaiting_body_) {
     const auto head = head_bytes(std::string_view(input_).substr(0, kMaxRequestBytes));
     if (!head && input_.size() < kMaxRequestBytes) return NeedsMore{};
-    if (head && input_.starts_with("RTSP/")) {
-      input_.erase(0, *head);
-      return Reply{};
-    }
     if (head) awaiting_body_ = Request::parse(take_front(input_, *head));
     if (!awaiting_body_) return Malformed{};
   }

@@ -11,11 +11,10 @@ class Reader {
  public:
   struct NeedsMore {};
   struct Malformed {};  // nothing after it can be read
-  struct Reply {};      // to a request of ours
   struct Interleaved {
     std::string packet;
   };
-  using Message = std::variant<NeedsMore, Malformed, Reply, Interleaved, Request>;
+  using Message = std::variant<NeedsMore, Malformed, Interleaved, Request>;
 
   void add(std::string_view bytes) { input_ += bytes; }
   Message next();

@@ -24,18 +24,9 @@ constexpr Duration kCheckEveryInAScan = 30ms;  // which keeps the clock referenc
 constexpr Duration kReportEvery = 5s;
 // A host is asked after every second, so this allows for two answers that are lost.
 constexpr Duration kMostUnacknowledged = 4s;
-constexpr Seconds kLongestSkip = 65;   // players' keys go up to a minute
-constexpr FrameIndex kProbing = 36;    // FFmpeg reads some 22 frames before it does anything else
-constexpr Seconds kLongestProbe = 12;  // told to read more, it still stops at 5 s by default
+constexpr Seconds kLongestSkip = 65;  // players' keys go up to a minute
 constexpr Seconds kFirstTimestamp =
     static_cast<Seconds>(media::ts::Muxer::kDelay) / media::ts::kTicksPerSecond;
-
-// Most -ss are, and hardly any skip, since that is added to a running clock. With B-frames, FFmpeg
-// aims 3/23 s before its -ss.
-bool is_whole_seconds(Seconds asked) {
-  const auto is_whole = [](Seconds time) { return std::abs(std::remainder(time, 1)) < 0.0009; };
-  return asked > 0.5 && (is_whole(asked) || is_whole(asked + 3.0 / 23));
-}
 
 Status status_of(const settop::Notice& refusal) {
   if (refusal.refusal == box::Refusal::kNoSuchTitle) return kNotFound;
@@ -88,12 +79,9 @@ void Session::play(Range range, int scale) {
 
 // Stock players open every film with a range from 0, so that is not the viewer's choice.
 Range Session::opening_range(Range asked) {
-  place_chosen_ = asked.from.value_or(0) != 0 || order_.start;
-  if (asked.from.value_or(0) != 0) return asked;
-  // FFmpeg counts the time of a later seek from the first timestamp that it was sent.
-  clock_from_zero_ = order_.is_ffmpeg;
-  if (order_.start || order_.is_ffmpeg) return {order_.start};
-  return asked;
+  const bool names_a_time = asked.from.value_or(0) != 0;
+  place_chosen_ = names_a_time || !asked.from || order_.cue.is_given;
+  return names_a_time || !order_.cue.is_given ? asked : Range{order_.cue.time};
 }
 
 // Returns the time in the film that the player means.
@@ -101,14 +89,6 @@ Seconds Session::follow_seek(Seconds to) {
   // FFmpeg names a timestamp.
   if (order_.is_ffmpeg) to = std::max(0.0, to - kFirstTimestamp);
   const Seconds place = order_.title.timeline.time_of(shown_);
-  // FFmpeg was sent a clock from 0, and a skip counts from that. Its -ss comes after its probe.
-  if (std::exchange(clock_from_zero_, false) && has_probed_) {
-    const Seconds clock = playout_->clock();
-    const bool ends_long_probe = clock < kLongestProbe && is_whole_seconds(to);
-    if (!ends_long_probe && std::abs(to - clock) <= kLongestSkip) {
-      to = std::max(0.0, to + place - clock);
-    }
-  }
   // A viewer who skips on from a start that they never asked for has not given up their place.
   place_chosen_ |= to < place || to > place + kLongestSkip;
   return to;
@@ -215,7 +195,7 @@ void Session::take_lead_in(std::vector<Bytes> pictures) {
 }
 
 void Session::restart_film(FrameIndex frame) {
-  const Seconds start = clock_from_zero_ ? 0 : order_.title.timeline.time_of(frame);
+  const Seconds start = order_.title.timeline.time_of(frame);
   if (playout_) {
     receipts_.jumped_to(io::Loop::now(), frame);
     rtp_ahead_ = rtp_clock() - start;
@@ -282,11 +262,6 @@ void Session::show(const box::FrameRun& run) {
     const Time now = io::Loop::now();
     emit([&](playout::Playout& playout) { return playout.present(run); });
     receipts_.sent(run.last, {now, carrier_.control_bytes(), rtp_.packets()});
-    if (clock_from_zero_ && !has_probed_) frames_unpinged_ += run.last - run.first + 1;
-    if (frames_unpinged_ >= kProbing) {
-      frames_unpinged_ = 0;
-      player_.ping();
-    }
   });
 }
 
@@ -340,9 +315,6 @@ void Session::heard_request() {
   receipts_.player_spoke();
   follow_receipts();
 }
-
-// With -ss, FFmpeg sends its PAUSE before it reads the ping, however late it runs.
-void Session::heard_answer() { has_probed_ |= playout_ && !paused_; }
 
 void Session::heard_rtcp(std::string_view packet) {
   if (const auto packets = rtp_.packets_reported(packet)) receipts_.player_reported(*packets);

@@ -8,6 +8,7 @@
 #include "client/gateway/rtsp/rtp.h"
 #include "client/gateway/services.h"
 #include "client/gateway/tuner.h"
+#include "client/gateway/url.h"
 #include "client/playout/playout.h"
 
 namespace kvod::gateway::rtsp {
@@ -20,7 +21,6 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
    public:
     virtual ~Player() = default;
     virtual void answer(Response response) = 0;
-    virtual void ping() = 0;  // a request, which the player reads after the film so far
     virtual void set_watching(bool watching) = 0;
     virtual void close_if_vanished() = 0;
     virtual void abandon(std::string_view reason) = 0;
@@ -30,7 +30,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
     Title title;
     std::size_t audio_track = 0;
     std::string url;
-    std::optional<Seconds> start;  // what the URL says
+    Cue cue;
     bool is_ffmpeg = false;
     std::string key;           // in the book of passes
     std::optional<Pass> pass;  // of a viewing that the gateway's last run cut off
@@ -48,7 +48,6 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
 
   // Anything that the player sends on the control connection tells how far it has got.
   void heard_request();
-  void heard_answer();  // to a ping
   void heard_rtcp(std::string_view packet);
 
   void tune(const Title& title) override;
@@ -111,9 +110,6 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   bool flowing_ = false;   // not between the steps of a start
   bool place_chosen_ = true;
   std::optional<std::pair<FrameIndex, bool>> named_;  // to the box, and whether it was chosen
-  bool clock_from_zero_ = false;
-  FrameIndex frames_unpinged_ = 0;  // on that clock
-  bool has_probed_ = false;         // it has read on past the point at which it would obey -ss
   bool open_ = false;
   bool paused_ = false;
   bool holding_ = false;

@@ -136,14 +136,12 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   }
   order.token = *token;
   if (!in_folder) order.name.token = token->to_string();  // with no blanks, since URLs will have it
-  const auto start = settop::parse_clock(url.parameter("start"));
-  if (url.query.contains("start") && !start) {
-    co_return Response::say(HttpStatus::bad_request, "start takes a time, such as 90 or 1:30");
-  }
+  const auto cue = Cue::of(url);
+  if (!cue) co_return Response::say(HttpStatus::bad_request, Cue::kUsage);
   const auto capacity =
       hls::Capacity::of(request["User-Agent"], services.cluster.budgets.bitrate_kbps);
   const hls::Request asked{
-      *resource, start,     url.parameter("trim") == "1", buffer_length(url, request), capacity,
+      *resource, cue->time, url.parameter("trim") == "1", buffer_length(url, request), capacity,
       in_folder, resumed_at};
   hls::Answer answer = co_await await_answer(order, asked, channel, services);
   if (!answer.subtitles_of) co_return to_response(std::move(answer));

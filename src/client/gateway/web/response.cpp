@@ -47,7 +47,12 @@ Response Response::of(const nlohmann::json& json) {
 
 asio::awaitable<void> send(Channel& channel, Response response, bool keep_alive) {
   if (response.status == HttpStatus::bad_request) channel.count(Incident::kMalformed);
-  const std::string text = head_of(response, keep_alive) + response.text;
+  std::string text = head_of(response, keep_alive);
+  if (response.head_only) {
+    response.film.clear();
+  } else {
+    text += response.text;
+  }
   std::vector<asio::const_buffer> pieces(1, asio::buffer(text));
   for (const ByteView piece : response.film) pieces.emplace_back(piece.data(), piece.size());
   co_await asio::async_write(channel, pieces, all_at_once, asio::use_awaitable);

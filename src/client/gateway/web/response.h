@@ -22,6 +22,7 @@ struct Response {
   std::string cause;          // of a refusal or a gap, for the status line
   bool for_any_site = false;  // pages of other origins may read it
   bool immutable = false;     // its URL will never stand for anything else
+  bool head_only = false;     // the answer to a HEAD
 
   static Response of(const nlohmann::json& json);
   static Response say(HttpStatus status, const std::string& words) {

@@ -77,7 +77,9 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
   if (is_hls && request.method() == http::verb::options) {
     co_return Response{.type = "text/plain", .for_any_site = true};
   }
-  if (request.method() != http::verb::get) co_return say(http::status::not_implemented, "only GET");
+  if (request.method() != http::verb::get && request.method() != http::verb::head) {
+    co_return say(http::status::not_implemented, "only GET and HEAD");
+  }
   if (url->path == "/health") {
     if (services.library.is_loaded()) co_return say(http::status::ok, "ok");
     co_return say(http::status::service_unavailable, "waiting for the store");
@@ -134,9 +136,9 @@ asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& se
         !lacks_tls(*channel, services)) {
       co_return co_await serve_player(channel, std::move(request), services);
     }
-    // The answer to a HEAD has a body, which its peer would take for the next answer.
-    keep_alive = request.keep_alive() && request.method() != http::verb::head;
+    keep_alive = request.keep_alive();
     Response response = co_await route(request, *channel, services);
+    response.head_only = request.method() == http::verb::head;
     // A player may pause in the middle of a segment, and would not ask for the rest again.
     response.film.empty() ? channel->close_after(kTimeToAnswer) : channel->keep_open();
     co_await send(*channel, std::move(response), keep_alive);

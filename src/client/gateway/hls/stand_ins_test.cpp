@@ -1,0 +1,21 @@
+#include "client/gateway/hls/stand_ins.h"
+
+#include <gtest/gtest.h>
+
+#include "client/gateway/hls/package.h"
+
+namespace kvod::gateway::hls {
+namespace {
+
+TEST(StandIns, ASlateHasTheSizeAndTheAspectOfItsFilm) {
+  const Title title{TitleId{1}, "film", {.frames = 50, .frames_per_block = 5, .rate_num = 25}};
+  for (const playout::PictureShape& shape :
+       {playout::PictureShape{1920, 1080, {1, 1}}, {720, 576, {64, 45}}, {32, 18, {1, 1}}}) {
+    const Bytes film = slate_block(title, 0, {.shape = shape}, {});
+    const Bytes slate = slate_block(title, 1, Package::of(title, 0, film).value().encoding, {});
+    EXPECT_EQ(playout::PictureShape::of(media::ts::unwrap_block(slate).at(0).picture), shape);
+  }
+}
+
+}  // namespace
+}  // namespace kvod::gateway::hls
