@@ -17,10 +17,10 @@ endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/library.cmake)
+set(CMAKE_CXX_COMPILER_LAUNCHER ${PROJECT_SOURCE_DIR}/scripts/cached CACHE STRING
+    "What runs the compiler")
 if(KVOD_SANITIZE)
   include(cmake/sanitizers.cmake)
-else()
-  set(CMAKE_CXX_COMPILER_LAUNCHER ccache CACHE STRING "What runs the compiler")
 endif()
 
 set(patterns src/CMakeLists.txt)

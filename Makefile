@@ -1,37 +1,62 @@
 JOBS ?= $(shell nproc)
 HALF_THE_JOBS = $(shell echo $$((($(JOBS) + 1) / 2)))
+# A test that keeps time mostly waits. An eighth of the cores is left for bursts, so on two cores
+# such a test runs alone.
+TIMED_JOBS = $(shell echo $$(($(JOBS) > 1 ? $(JOBS) * 7 / 8 : 1)))
 FUZZ_SECONDS ?= 300
+SINCE ?= HEAD
 SANITIZED := build-address build-thread
-CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
-# Tests that keep time get half the cores, since clusters that all start at once take many more.
-TIMED_CTEST = ctest -j $$(( ($(JOBS) + 1) / 2 )) --output-on-failure --no-tests=error
+CTEST = ctest --output-on-failure --no-tests=error
 
 .PHONY: build build-tests $(SANITIZED) test audit fuzz lint format bench demo bundle deb clean
-.PHONY: packages test-packages quick fresh-machine box-on-arm ffmpeg-7
+.PHONY: packages test-packages quick changed fresh-machine box-on-arm ffmpeg-7 generated players
+.PHONY: untimed untimed-address untimed-thread timed
 
 build: packages
 	cmake -S . -B build -G Ninja -DBUILD_TESTING=OFF
 	cmake --build build -j $(JOBS)
 
-build-tests: test-packages
+generated: test-packages
 	cmake -S . -B build -G Ninja -DBUILD_TESTING=ON
+	cmake --build build -j $(JOBS) --target generated_headers own_code_only
+
+build-tests: generated
 	cmake --build build -j $(JOBS)
 
 $(SANITIZED): build-%: test-packages
 	cmake -S . -B $@ -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DKVOD_SANITIZE=$*
 	cmake --build $@ -j $(HALF_THE_JOBS)
 
-# The three builds go side by side, since each ends on a few long files. Then one ctest shares out
-# the cores among the tests of all three. Those that keep time run last, with nothing else at work.
+# The three builds and the lint go side by side, and each build's untimed tests follow it at once.
+# The tests that keep time run last, with nothing else at work. The property tests take their seed
+# from the sources, so a failure repeats.
+test: export RC_PARAMS ?= seed=$(firstword $(shell find src -type f | sort | xargs cat | cksum))
 test:
-	$(MAKE) -j 3 --no-print-directory lint $(SANITIZED)
+	$(MAKE) -j 5 -k --no-print-directory players lint untimed untimed-address untimed-thread; \
+	  untimed=$$?; $(MAKE) --no-print-directory timed && exit $$untimed
+
+untimed: build-tests
+	$(CTEST) -j $(JOBS) --test-dir build -LE real_time --output-junit untimed.xml
+
+untimed-address untimed-thread: untimed-%: build-%
+	$(CTEST) -j $(HALF_THE_JOBS) --test-dir build-$* -LE real_time --output-junit untimed.xml
+
+timed: build-tests $(SANITIZED) players
 	@mkdir -p build-all
 	@echo 'subdirs($(addprefix ../,build $(SANITIZED)))' >build-all/CTestTestfile.cmake
-	$(CTEST) --test-dir build-all -LE real_time; untimed=$$?; \
-	  $(TIMED_CTEST) --test-dir build-all -L real_time && exit $$untimed
+	$(CTEST) -j $(TIMED_JOBS) --test-dir build-all -L real_time --output-junit timed.xml
+
+# A timed test has no network, so it installs hls.js from npm's cache, which this fills.
+players: test-packages
+	@mkdir -p build/hls-player
+	cp tests/hls-player/package*.json build/hls-player
+	cd build/hls-player && npm ci --ignore-scripts --no-audit --prefer-offline
 
 quick: build-tests
-	$(CTEST) --test-dir build -L virtual_time
+	$(CTEST) -j $(JOBS) --test-dir build -L virtual_time
+
+changed: build-tests players
+	JOBS=$(TIMED_JOBS) scripts/test-changed $(SINCE)
 
 fresh-machine:
 	@echo debootstrap | scripts/install-packages -
@@ -69,7 +94,7 @@ deb: build
 	@scripts/install-packages packaging/packages.txt
 	packaging/debian/build build/kvod dist
 
-lint: build-tests
+lint: generated
 	JOBS=$(JOBS) scripts/lint
 
 format:

@@ -1,3 +1,5 @@
+add_custom_target(generated_headers)  # all that the linter needs of a build
+
 # Makes the current folder, with its FOLDERS, the library kvod_<name>, and their *_test.cpp files the
 # program <name>_test. USES lists all that the folder depends on; TEST_USES what only its tests do.
 function(kvod_library name)
@@ -17,13 +19,15 @@ function(kvod_library name)
   target_include_directories(kvod_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(kvod_${name} PUBLIC ${arg_USES})
   if(protos)
-    protobuf_generate(TARGET kvod_${name})
+    protobuf_generate(TARGET kvod_${name} OUT_VAR generated)
+    add_custom_target(${name}_messages DEPENDS ${generated})
+    add_dependencies(generated_headers ${name}_messages)
     target_include_directories(kvod_${name} SYSTEM PUBLIC
                                $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/src>)
     target_link_libraries(kvod_${name} PUBLIC protobuf::libprotobuf-lite)
   endif()
   if(KVOD_SANITIZE)
-    target_precompile_headers(kvod_${name} REUSE_FROM common_headers)
+    kvod_use_precompiled(kvod_${name} common_headers)
     if(name MATCHES "${compiled_whole}")
       set_target_properties(kvod_${name} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
     endif()

@@ -4,6 +4,7 @@ include(GoogleTest)
 
 # Suites that wait on the real clock, for sockets, threads or etcd.
 set(real_time_suites io real_store replication)
+set(real_time_launcher ${PROJECT_SOURCE_DIR}/scripts/timed-test)
 
 # The address build runs every unit suite, and the thread build those that start threads.
 set(address_suites ".")
@@ -16,7 +17,8 @@ foreach(shard RANGE 12 31)
   string(APPEND sanitized_filter :Shard/*/${shard})
 endforeach()
 
-# ctest starts the tests with the highest cost first. These suites have the longest.
+# ctest starts the tests with the highest cost first, and a cost is in seconds. These suites have
+# the longest unit tests.
 set(long_suites fuzz real_store simulate)
 
 if(KVOD_SANITIZE)
@@ -27,7 +29,8 @@ function(kvod_unit_tests name)
   cmake_parse_arguments(arg "" "" "SOURCES;USES" ${ARGN})
   add_executable(${name}_test EXCLUDE_FROM_ALL ${arg_SOURCES})
   target_link_libraries(${name}_test ${arg_USES} GTest::gmock_main)
-  target_compile_definitions(${name}_test PRIVATE KVOD_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  # Tests run in the root, since an absolute path would keep checkouts from sharing the cache.
+  target_compile_definitions(${name}_test PRIVATE KVOD_SOURCE_DIR=".")
 
   set(filter "*")
   if(KVOD_SANITIZE)
@@ -35,23 +38,24 @@ function(kvod_unit_tests name)
       return()
     endif()
     set(filter ${sanitized_filter})
-    target_precompile_headers(${name}_test REUSE_FROM test_headers)
+    kvod_use_precompiled(${name}_test test_headers)
   endif()
-  set(cores 1)
   set(label virtual_time)
   if(name IN_LIST real_time_suites)
-    set(cores 2)
     set(label real_time)
+    # CMake 3.25 has no other way to put a launcher before a discovered test.
+    set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR ${real_time_launcher})
   endif()
   set(cost 0)
   if(name IN_LIST long_suites)
-    set(cost 150)
+    set(cost 30)
   endif()
 
   set_target_properties(${name}_test PROPERTIES EXCLUDE_FROM_ALL OFF)
   gtest_discover_tests(${name}_test TEST_PREFIX ${test_prefix}${name}. TEST_FILTER ${filter}
                        DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES PROCESSORS ${cores} LABELS ${label} COST ${cost} TIMEOUT 600)
+                       WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+                       PROPERTIES LABELS ${label} COST ${cost} TIMEOUT 600)
 endfunction()
 
 # Runs a pytest file, in as many shares as asked. The claim of CORES keeps other tests away.
@@ -66,8 +70,10 @@ function(kvod_end_to_end_test name file)
       string(APPEND part .${share})
     endif()
     set(test ${test_prefix}end_to_end.${part})
-    add_test(NAME ${test} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${file}
-             --share=${share}/${arg_SHARES} --basetemp=${CMAKE_CURRENT_BINARY_DIR}/${part})
+    set(folder ${CMAKE_CURRENT_BINARY_DIR}/${part})
+    add_test(NAME ${test} COMMAND ${${arg_LABEL}_launcher}
+             /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -o xfail_strict=true ${file}
+             --share=${share}/${arg_SHARES} --basetemp=${folder} --junitxml=${folder}.xml)
     set_tests_properties(${test} PROPERTIES ENVIRONMENT KVOD=$<TARGET_FILE:kvod>
                          LABELS ${arg_LABEL} PROCESSORS ${arg_CORES} COST ${arg_COST} TIMEOUT 900
                          FAIL_REGULAR_EXPRESSION "[0-9]+ skipped")

@@ -5,16 +5,20 @@ import pytest
 
 from harness import Cluster
 from known_films import Bench
+from shares import deal
 
 
 def pytest_addoption(parser):
     parser.addoption("--share", default="1/1", metavar="K/N",
-                     help="run only the Kth of every N tests")
+                     help="run only the Kth of N shares of the tests")
 
 
 def pytest_collection_modifyitems(config, items):
     share, shares = map(int, config.getoption("share").split("/"))
-    items[:] = items[share - 1::shares]
+    named = {f"{item.path.stem}::{item.name}": item for item in items}
+    assert len(named) == len(items), "two tests of one file have the same name"
+    mine = deal(list(named), shares)[share - 1]
+    items[:] = [item for name, item in named.items() if name in mine]
 
 
 @pytest.hookimpl(trylast=True)
