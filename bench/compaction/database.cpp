@@ -170,15 +170,15 @@ void make_up_positions(const Contents& contents, Packer& packer, Date now) {
     for (auto index = subscriber; index < contents.positions; index += contents.subscribers) {
       const bool warm = index < contents.subscribers / 2;
       const auto saved_at = today - (warm ? 1h : 1000h);
-      const ViewingRecord record{.frame = 90'000,
-                                 .saved_at = saved_at,
-                                 .sittings = {{.session = mix(index),
-                                               .began = saved_at,
-                                               .closed = true,
-                                               .heard = saved_at,
-                                               .frame = 90'000,
-                                               .sequence = 500,
-                                               .date = saved_at}}};
+      ViewingRecord record;
+      record.save({.session = mix(index),
+                   .began = saved_at - 1h,
+                   .sequence = 500,
+                   .frame = 90'000,
+                   .date = saved_at,
+                   .closing = true,
+                   .touched = saved_at},
+                  saved_at);
       packer.add({keys::of(Viewing{SubscriberId{subscriber}, TitleId{mix(index)}}), encode(record)},
                  !warm && !contents.loose);
     }

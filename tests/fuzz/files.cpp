@@ -65,10 +65,10 @@ std::string mutated_value(Dice& dice, const std::string& value) {
 }
 
 std::string sample_viewing() {
-  return store::encode(store::ViewingRecord{.frame = 500,
-                                            .bookmarks = {1, 900},
-                                            .sittings = {{.session = 3, .frame = 500}},
-                                            .edits = {{1, {.session = 3}}}});
+  store::ViewingRecord record{.bookmarks = {1, 900}, .edits = {{1, {.session = 3}}}};
+  record.save({.session = 3, .frame = 500}, {});
+  record.save({.session = 4, .frame = 600, .evidence = Evidence::kFetched}, {});
+  return store::encode(record);
 }
 
 // Two pictures and a sound, cut from a real film.

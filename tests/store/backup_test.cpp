@@ -14,6 +14,7 @@
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
+#include "service/store/test_viewing.h"
 
 namespace kvod::store {
 namespace {
@@ -130,8 +131,8 @@ TEST_F(Backup, IsOfOneInstantWhileTheStoreChanges) {
   const auto set_all_to = [](Client& client, FrameIndex frame) {
     std::vector<Json> puts;
     for (std::uint64_t subscriber = 1; subscriber <= 50; ++subscriber) {
-      puts.push_back(put(keys::of(Viewing{SubscriberId{subscriber}, TitleId{1}}),
-                         encode(ViewingRecord{.frame = frame})));
+      puts.push_back(
+          put(keys::of(Viewing{SubscriberId{subscriber}, TitleId{1}}), encode(viewing_at(frame))));
     }
     client.commit(puts);
   };

@@ -100,13 +100,13 @@ TYPED_TEST_SUITE(Contract, Backends);
 
 TYPED_TEST(Contract, ResumesOnAnotherNodeFromWhatWasSaved) {
   const Recalled first = this->recall(0);
-  EXPECT_EQ(first.frame, std::nullopt);
+  EXPECT_EQ(first.places.frame(), std::nullopt);
   EXPECT_FALSE(first.left_open);
   EXPECT_EQ(this->save(0, position(1, 1, 0)), SaveOutcome::kCommitted);
   EXPECT_EQ(this->save(0, bookmark(1, 40)), SaveOutcome::kCommitted);
 
   const Recalled second = this->recall(1);
-  EXPECT_EQ(second.frame, 0);
+  EXPECT_EQ(second.places.frame(), 0);
   EXPECT_THAT(second.bookmarks, ElementsAre(40));
   EXPECT_TRUE(second.left_open);
 
@@ -115,13 +115,13 @@ TYPED_TEST(Contract, ResumesOnAnotherNodeFromWhatWasSaved) {
   const Date before = closing.date = this->date();
   this->save(1, closing);
   EXPECT_FALSE(this->recall(0).left_open);
-  EXPECT_THAT(this->list().at(0).saved_at,
+  EXPECT_THAT(this->list().at(0).places.summary()->reached,
               testing::AllOf(testing::Gt(before - 2s), testing::Lt(this->date() + 1s)));
 
   for (const Viewing other :
        {Viewing{SubscriberId{8}, TitleId{9}}, {SubscriberId{7}, TitleId{1}}}) {
     const Recalled unrelated = this->recall(0, other);
-    EXPECT_EQ(unrelated.frame, std::nullopt);
+    EXPECT_EQ(unrelated.places.frame(), std::nullopt);
     EXPECT_THAT(unrelated.bookmarks, IsEmpty());
   }
 }
@@ -129,30 +129,30 @@ TYPED_TEST(Contract, ResumesOnAnotherNodeFromWhatWasSaved) {
 TYPED_TEST(Contract, ALateSaveDoesNotUndoANewerOne) {
   this->save(1, position(1, 5, 500));
   EXPECT_EQ(this->save(0, position(1, 4, 900)), SaveOutcome::kCommitted);
-  EXPECT_EQ(this->recall(0).frame, 500);
+  EXPECT_EQ(this->recall(0).places.frame(), 500);
 
   std::vector<Save> racing;
   for (int sequence = 60; sequence > 5; --sequence) {
     racing.push_back(position(1, sequence, sequence));
   }
   EXPECT_THAT(this->save_all(0, racing), Each(SaveOutcome::kCommitted));
-  EXPECT_EQ(this->recall(1).frame, 60);
+  EXPECT_EQ(this->recall(1).places.frame(), 60);
 }
 
 TYPED_TEST(Contract, WhatWasDoneLaterOvertakesAnOldSessionOnEveryNode) {
   this->save(0, position(1, 8, 80));
   EXPECT_EQ(this->save(1, position(2, 1, 10)), SaveOutcome::kCommitted);
   // Node 0 has seen nothing of the new session, and this save alone would change nothing.
-  EXPECT_EQ(this->save(0, position(1, 8, 80)), SaveOutcome::kOvertaken);
-  EXPECT_EQ(this->save(0, position(1, 9, 90)), SaveOutcome::kOvertaken);
-  EXPECT_EQ(this->recall(1).frame, 10);
+  EXPECT_EQ(this->save(0, position(1, 8, 80)), SaveOutcome::kSuperseded);
+  EXPECT_EQ(this->save(0, position(1, 9, 90)), SaveOutcome::kSuperseded);
+  EXPECT_EQ(this->recall(1).places.frame(), 10);
 }
 
 TYPED_TEST(Contract, ARecallTakesNothingFromTheSessionThatPlays) {
   this->save(0, position(1, 1, 10));
   this->recall(1);
   EXPECT_EQ(this->save(0, position(1, 2, 20)), SaveOutcome::kCommitted);
-  EXPECT_EQ(this->recall(1).frame, 20);
+  EXPECT_EQ(this->recall(1).places.frame(), 20);
 }
 
 TYPED_TEST(Contract, BookmarksStayWithinTheirBound) {
@@ -167,7 +167,7 @@ TYPED_TEST(Contract, BookmarksStayWithinTheirBound) {
   const Recalled recalled = this->recall(1);
   ASSERT_THAT(recalled.bookmarks, SizeIs(kMaxBookmarks));
   EXPECT_TRUE(std::ranges::is_sorted(recalled.bookmarks));
-  EXPECT_EQ(recalled.frame, std::nullopt);
+  EXPECT_EQ(recalled.places.frame(), std::nullopt);
   EXPECT_EQ(this->save(0, bookmark(2, recalled.bookmarks[3])), SaveOutcome::kCommitted);
 }
 
@@ -175,7 +175,8 @@ TYPED_TEST(Contract, ListsASubscribersPositionsAndNobodyElses) {
   for (const Viewing viewing : {kViewing, {SubscriberId{0x70}, TitleId{9}}}) {
     this->save(0, {.viewing = viewing, .frame = 55});
   }
-  EXPECT_THAT(this->list(), ElementsAre(testing::Field(&Position::frame, 55)));
+  EXPECT_THAT(this->list(), ElementsAre(testing::Field(&Position::places,
+                                                       testing::Property(&Places::frame, 55))));
 }
 
 TYPED_TEST(Contract, EveryNodeHearsWhoIsDisplaced) {

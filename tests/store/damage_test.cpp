@@ -6,6 +6,7 @@
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
 #include "service/store/sessions/etcd_session_store.h"
+#include "service/store/test_viewing.h"
 
 namespace kvod::store {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 using testing::ElementsAre;
 
 constexpr Viewing kViewing{SubscriberId{0x4711}, TitleId{0xABC}};
-const ViewingRecord kRecord{.frame = 0x1122334455667788, .bookmarks = {7}};
+const ViewingRecord kRecord = viewing_at(0x1122334455667788, {}, {7});
 
 class Damage : public testing::Test {
  protected:
@@ -45,7 +46,7 @@ class Damage : public testing::Test {
       const auto stored =
           Client::of_member(store_.config(), member, kPatience).read(keys::of(kViewing));
       EXPECT_EQ(decode_viewing(stored.value().value).bookmarks, bookmarks) << member;
-      EXPECT_EQ(decode_viewing(stored.value().value).frame, kRecord.frame) << member;
+      EXPECT_EQ(decode_viewing(stored.value().value).places, kRecord.places) << member;
       EXPECT_EQ(store_.is_rebuilt(member), member == damaged) << member;
     }
   }

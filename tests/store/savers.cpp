@@ -43,7 +43,7 @@ class Savers::Box {
 
   void recalled(Time now, const Recalled& got) {
     all_.tally_.recall_waits.push_back(to_seconds(now - asked_));
-    all_.tally_.lost += got.frame == position_ && got.bookmarks == bookmarks_ ? 0 : 1;
+    all_.tally_.lost += got.places.frame() == position_ && got.bookmarks == bookmarks_ ? 0 : 1;
     recalled_ = true;
     saves_ = 0;
     go_on(now);

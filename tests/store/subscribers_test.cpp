@@ -11,6 +11,7 @@
 #include "service/store/sessions/pack.h"
 #include "service/store/sessions/stored_orders.h"
 #include "service/store/subscribers/expiry.h"
+#include "service/store/test_viewing.h"
 
 namespace kvod::store {
 namespace {
@@ -68,7 +69,7 @@ TEST_F(Keeping, ForgetsAllOfOneSubscriberButABlock) {
     for (const auto ago : {days(400), days(3), days(-1)}) {
       add_record(subscriber, raw(subscriber), ago);
     }
-    add_viewing(subscriber, 1, {.frame = 5});
+    add_viewing(subscriber, 1, viewing_at(5));
   }
   subscribers_.block(kAnn);
   const Forgotten forgotten = subscribers_.forget(kAnn);
@@ -140,7 +141,7 @@ TEST_F(Keeping, AnOrderToForgetErasesTheOldPartOfAViewingThatHasBeenUsedSince) {
   merge_orders(client_, kAnn, {.forgotten = now_ - 2h});
   await([&] { return subscribers_.read(kAnn).viewings.at(TitleId{1}).sittings.size() == 1; });
   const ViewingRecord left = subscribers_.read(kAnn).viewings.at(TitleId{1});
-  EXPECT_EQ(left.frame, 200);
+  EXPECT_EQ(left.places.frame(), 200);
   EXPECT_THAT(left.bookmarks, ElementsAre(200));
 }
 
@@ -165,7 +166,7 @@ TEST_F(Keeping, AnOrderThatCannotBeReadHoldsUpNoOther) {
 }
 
 TEST_F(Keeping, AResumeIsGivenNothingThatWaitsToBeForgotten) {
-  add_viewing(kAnn, 1, {.frame = 5, .bookmarks = {7}});
+  add_viewing(kAnn, 1, viewing_at(5, {}, {7}));
   client_.commit({put(keys::under(keys::kOrders, kAnn), encode(Orders{.forgotten = now_}))});
   io::Loop loop;
   EtcdSessionStore node(store_.config(), loop.poster());
@@ -173,7 +174,7 @@ TEST_F(Keeping, AResumeIsGivenNothingThatWaitsToBeForgotten) {
   std::optional<Recalled> recalled;
   node.recall({kAnn, TitleId{1}}, 0, [&](Time, const Recalled& found) { recalled = found; });
   run_until(loop, [&] { return recalled.has_value(); });
-  EXPECT_EQ(recalled.value_or(Recalled{5}).frame, std::nullopt);
+  EXPECT_EQ(recalled.value().places.frame(), std::nullopt);
   EXPECT_THAT(recalled.value_or(Recalled{}).bookmarks, IsEmpty());
 }
 
@@ -181,10 +182,10 @@ TEST_F(Keeping, AnOrderToForgetErasesWhatARestoreBringsBackInWhateverOrderTheyCo
   const auto today = std::chrono::floor<std::chrono::seconds>(now_);
   for (const SubscriberId subscriber : {kAnn, kBob}) {
     add_record(subscriber, 1, days(3));
-    add_viewing(subscriber, 1, {.frame = 5, .saved_at = today - days(3)});
+    add_viewing(subscriber, 1, viewing_at(5, today - days(3)));
   }
   add_record(kBob, 2, 1h);
-  add_viewing(kBob, 2, {.frame = 5, .saved_at = today});
+  add_viewing(kBob, 2, viewing_at(5, today));
   const Orders forget{.forgotten = now_ - days(1)};
   // The backup is made between the order and the erasure.
   client_.commit({put(keys::under(keys::kOrders, kAnn), encode(forget))});
@@ -226,19 +227,19 @@ TEST_F(Keeping, OldRecordsSeatsAndPositionsExpireButBookmarksStay) {
   EXPECT_EQ(count(keys::kHouseholds) + count(keys::kStopList), 0);
 
   const auto today = std::chrono::floor<std::chrono::seconds>(now_);
-  add_viewing(kAnn, 1, {.frame = 5, .saved_at = today - days(11)});
-  add_viewing(kAnn, 2, {.frame = 5, .saved_at = today - days(11), .bookmarks = {3}});
-  add_viewing(kAnn, 3, {.frame = 5, .saved_at = today - days(9)});
-  add_viewing(kAnn, 4, {.frame = 5});  // of the first release, which kept no dates
+  add_viewing(kAnn, 1, viewing_at(5, today - days(11)));
+  add_viewing(kAnn, 2, viewing_at(5, today - days(11), {3}));
+  add_viewing(kAnn, 3, viewing_at(5, today - days(9)));
+  add_viewing(kAnn, 4, viewing_at(5));  // of the first release, which kept no dates
   for (int slice = 0; slice < keys::kSlices; ++slice) {
     tidy_viewings(client_, slice, {.positions_days = 10}, now_);
   }
   const std::map<TitleId, ViewingRecord> kept = subscribers_.read(kAnn).viewings;
   EXPECT_FALSE(kept.contains(TitleId{1}));
-  EXPECT_EQ(kept.at(TitleId{2}).frame, std::nullopt);
+  EXPECT_EQ(kept.at(TitleId{2}).places.frame(), std::nullopt);
   EXPECT_THAT(kept.at(TitleId{2}).bookmarks, ElementsAre(3));
-  EXPECT_EQ(kept.at(TitleId{3}).frame, 5);
-  EXPECT_EQ(kept.at(TitleId{4}).saved_at, today);
+  EXPECT_EQ(kept.at(TitleId{3}).places.frame(), 5);
+  EXPECT_EQ(kept.at(TitleId{4}).places.summary()->saved, today);
 }
 
 class Packed : public Keeping {
@@ -271,7 +272,7 @@ class Packed : public Keeping {
   }
 
   std::chrono::sys_seconds today_ = std::chrono::floor<std::chrono::seconds>(now_);
-  ViewingRecord old_{.frame = 5, .saved_at = today_ - days(9), .bookmarks = {3}};
+  ViewingRecord old_ = viewing_at(5, today_ - days(9), {3});
   io::Loop loop_;
   EtcdSessionStore node_{store_.config(), loop_.poster()};
 };
@@ -282,15 +283,15 @@ TEST_F(Packed, ColdViewingsTakeOneKeyAndAreReadAsBefore) {
     puts.push_back(put(keys::of(Viewing{kAnn, TitleId{title}}), encode(old_)));
   }
   client_.commit(puts);
-  add_viewing(kAnn, 451, {.frame = 6, .saved_at = today_});
+  add_viewing(kAnn, 451, viewing_at(6, today_));
   const auto before = subscribers_.read(kAnn).viewings;
   pack();
   EXPECT_EQ(count(keys::kViewings), 2);
   EXPECT_EQ(subscribers_.read(kAnn).viewings, before);
   EXPECT_EQ(answer_to<std::vector<Position>>([&](auto done) { node_.list(kAnn, done); }).size(),
             451);
-  EXPECT_EQ(recall(7).frame, 5);
-  EXPECT_EQ(recall(999).frame, std::nullopt);
+  EXPECT_EQ(recall(7).places.frame(), 5);
+  EXPECT_EQ(recall(999).places.frame(), std::nullopt);
   EXPECT_EQ(count(keys::kViewings), 2);
 }
 
@@ -300,8 +301,8 @@ TEST_F(Packed, ASessionGoesOnAfterItsViewingWasPacked) {
     pack({}, days(1));
     ASSERT_FALSE(client_.read(keys::of(Viewing{kAnn, TitleId{1}})));
     EXPECT_EQ(save(1, now_, frame), SaveOutcome::kCommitted);
-    EXPECT_EQ(save(1, now_ - 1h, 99), SaveOutcome::kOvertaken);
-    EXPECT_EQ(subscribers_.read(kAnn).viewings.at(TitleId{1}).frame, frame);
+    EXPECT_EQ(save(1, now_ - 1h, 99), SaveOutcome::kSuperseded);
+    EXPECT_EQ(subscribers_.read(kAnn).viewings.at(TitleId{1}).places.frame(), frame);
   }
   EXPECT_THAT(recall(1).bookmarks, ElementsAre(3));
 }
@@ -313,7 +314,7 @@ TEST_F(Packed, ASessionFromBeforeAnErasureSavesNothingEvenBesideANewOne) {
   EXPECT_EQ(count(keys::kViewings), 0);
   EXPECT_EQ(save(1, date_now() + 1s, 30), SaveOutcome::kCommitted);
   EXPECT_EQ(save(1, now_ - 1h, 40), SaveOutcome::kBarred);
-  EXPECT_EQ(recall(1).frame, 30);
+  EXPECT_EQ(recall(1).places.frame(), 30);
 }
 
 TEST_F(Packed, NoSaveIsLostToAPackerThatNeverRests) {

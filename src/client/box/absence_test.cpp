@@ -86,7 +86,7 @@ TEST_F(Saves, ABoxThatPlaysOnByItselfYieldsToWhatWasDoneMeanwhile) {
   EXPECT_EQ(stored().frame, first.saves.back());
 }
 
-TEST_F(Saves, AScanThatWaitedOutACutLineHasItsWholeMinuteToo) {
+TEST_F(Saves, AScanThatWaitedOutACutLineCountsOnlyForItsScreen) {
   Home& first = switch_on(screen(0), 100);
   cut_line(first);
   run(20s);
@@ -111,7 +111,7 @@ TEST_F(Saves, ADistantPlayerThatPlaysOnByItselfYieldsToo) {
   cut_line(first, false);
   run(10s);
   ASSERT_EQ(first.box.state(), State::kPlaying);
-  first.box.reached({.frame = first.frames.back().second, .at = now});
+  first.box.reached({first.frames.back().second});
   first.box.close(now);
   run(1s);
   EXPECT_EQ(stored().frame, later);
@@ -132,19 +132,21 @@ TEST_F(Saves, AFrameThatIsNamedLateDatesFromWhenItCouldBeShown) {
   EXPECT_EQ(stored().frame, later);
 }
 
-TEST_F(Saves, APressThatWaitedOutACutLineDatesFromThePress) {
+TEST_F(Saves, APressThatWaitedOutACutLineCountsOnlyForItsScreen) {
   for (const bool other_screen_acts : {true, false}) {
     Home& tv = switch_on(screen(0), 100);
     cut_line(tv);
     run(20s);
     tv.box.jump(now, 700);
     run(3s);
-    const FrameIndex expected = other_screen_acts ? quit(switch_on(screen(1, 1), 5000)) : 700;
+    const FrameIndex expected =
+        other_screen_acts ? quit(switch_on(screen(1, 1), 5000)) : tv.saves.back();
     run(3s);
     cut_line(tv, false);
     run(5s);
     ASSERT_EQ(tv.effects.back().frame, 700);
     EXPECT_EQ(stored().frame, expected);
+    EXPECT_EQ(stored(0).frame, 700);
     tv.box.close(now);
     run(1s);
   }
@@ -164,13 +166,30 @@ class Returning : public Saves {
   FrameIndex others_place = 0;
 };
 
-TEST_F(Returning, ABoxIsNotToldThatASaveWhichYieldsIsStored) {
-  const std::size_t acknowledged = tv.saves_acknowledged;
+TEST_F(Returning, WhatABoxPlayedByItselfIsStoredForItsOwnScreen) {
   run(12s);
-  tv.box.close(now);
-  run(1s);
+  const FrameIndex last = quit(tv);
   EXPECT_EQ(stored().frame, others_place);
-  EXPECT_EQ(tv.saves_acknowledged, acknowledged);
+  EXPECT_EQ(stored(1).frame, others_place);
+  EXPECT_EQ(stored(0).frame, last);
+}
+
+TEST_F(Returning, AKeyThatChangesNothingShowsThatSomebodyWatches) {
+  tv.box.play(now);
+  const FrameIndex on_screen = tv.box.position(now);
+  EXPECT_EQ(stored().frame, on_screen);
+}
+
+TEST_F(Returning, AFilmThatABoxFinishedByItselfIsStillUnfinishedElsewhere) {
+  tv.box.close(now, CloseReason::kEnd);
+  run(1s);
+  EXPECT_EQ(stored(0).frame, 0);
+  Home& phone = homes.back();
+  phone.box.list_unfinished(now);
+  tv.box.list_unfinished(now);
+  run(1s);
+  EXPECT_EQ(phone.lists.at(0).value().at(0).frame, others_place);
+  EXPECT_TRUE(tv.lists.at(0).value().empty());
 }
 
 TEST_F(Returning, ABookmarkShowsThatSomebodyWatches) {
@@ -179,20 +198,45 @@ TEST_F(Returning, ABookmarkShowsThatSomebodyWatches) {
   EXPECT_EQ(stored().frame, tv.saves.back());
 }
 
-TEST_F(Returning, AMinuteOfPlayCountsLikeAnyOther) {
-  run(60s);
-  EXPECT_EQ(stored().frame, tv.saves.back());
+TEST_F(Returning, NoLengthOfPlayCountsUntilAKeyIsPressed) {
+  run(90s);
+  EXPECT_EQ(stored().frame, others_place);
+  EXPECT_EQ(stored(0).frame, tv.saves.back());
 }
 
-TEST_F(Saves, ABoxThatPlaysOnByItselfCountsAgainIfNothingWasDoneMeanwhile) {
+TEST_F(Saves, ABoxThatPlaysOnByItselfUndoesNothingThatIsDoneLater) {
   Home& first = switch_on(screen(0), 100);
   cut_line(first);
   run(20s);
   cut_line(first, false);
   run(5s);
-  quit(switch_on(screen(1, 1), 5000));
+  const FrameIndex later = quit(switch_on(screen(1, 1), 5000));
   run(11s);
-  EXPECT_EQ(stored().frame, first.saves.back());
+  EXPECT_EQ(stored().frame, later);
+}
+
+TEST_F(Saves, TheLastPictureBeforeAFreezeCountsForTheHousehold) {
+  Home& tv = switch_on(screen(0), 100, 5s);
+  const FrameIndex seen = tv.frames.back().second;
+  tv.stopped = true;
+  run(5s);
+  tv.stopped = false;
+  run(12s);
+  EXPECT_EQ(stored().frame, seen + 1);
+}
+
+TEST_F(Saves, ADistantPlayersControlsAreNoKeys) {
+  Options its = screen(0);
+  its.owner_names_place = true;
+  Home& gateway = switch_on(its, 100);
+  gateway.box.reached({110});
+  run(1s);
+  gateway.box.left_alone();
+  gateway.box.reached({150});
+  gateway.box.pause(now);
+  EXPECT_EQ(stored().frame, 110);
+  gateway.box.key_pressed(now);
+  EXPECT_EQ(stored().frame, 150);
 }
 
 TEST_F(Saves, ReconnectingMovesNoPlaceUntilTheViewerWatches) {
@@ -207,7 +251,8 @@ TEST_F(Saves, ReconnectingMovesNoPlaceUntilTheViewerWatches) {
   EXPECT_EQ(stored().frame, later);
   home.box.open(now, "film", 100, Opening::kReconnect);
   run(3s);
-  EXPECT_EQ(stored().frame, 150);
+  EXPECT_EQ(stored(0).frame, 150);
+  EXPECT_EQ(stored().frame, later);
 }
 
 }  // namespace

@@ -93,7 +93,6 @@ class Box::Impl {
     inquiry_.reset();
     if (!playback_) return;
     playback_->catch_up(now);
-    if (reason == CloseReason::kEnd) playback_->seen_to_the_end(now);
     playback_->close(now, reason);
     playback_->advance(now);
   }
@@ -299,9 +298,14 @@ void Box::remove_bookmark(Time now, FrameIndex frame) {
 void Box::list_unfinished(Time now) { impl_->list_unfinished(now); }
 void Box::renew_token(const std::string& token) { impl_->renew_token(token); }
 void Box::showing(Time now, FrameIndex frame) { impl_->control(&Playback::showing, now, frame); }
-void Box::reached(Place place) {
-  if (impl_->playback()) impl_->playback()->reached(place);
+void Box::reached(Place place, std::optional<Time> at) {
+  if (impl_->playback()) impl_->playback()->reached(place, at);
 }
+void Box::key_pressed(Time now) { impl_->control(&Playback::key_pressed, now); }
+void Box::left_alone() {
+  if (impl_->playback()) impl_->playback()->left_alone();
+}
+void Box::recall(Time now) { impl_->control(&Playback::recall, now); }
 void Box::delivered(FrameIndex frames) {
   if (impl_->playback()) impl_->playback()->delivered(frames);
 }

@@ -30,7 +30,8 @@ struct Options {
   bool borrows = false;      // from an owner that keeps the film of many; see Observer::has
   std::optional<Decoder> decoder;  // if there is one, the owner must call `showing`
   // For a player at a distance, with a buffer of unknown depth: the saved position is only ever
-  // what the owner has given to `reached`, and until then it stays what it was.
+  // what the owner has given to `reached`, and until then it stays what it was. Controls are the
+  // owner's own doing, so only `key_pressed` shows that a viewer is there.
   bool owner_names_place = false;
   // For a player that may be far behind: the box pauses at the last frame, and its owner closes it.
   bool waits_at_end = false;
@@ -49,7 +50,8 @@ struct Reopening {
 enum class Opening : std::uint8_t {
   kChosen,
   // The owner takes up a session that was lost, and the viewer may be long gone. No place is saved
-  // until a control other than pause takes effect, or the picture has gone on for 2 s.
+  // until a key other than pause is pressed, or the picture has gone on for 2 s. With no
+  // frame it goes on from the screen's own place.
   kReconnect,
 };
 
@@ -97,7 +99,7 @@ class Box final : public wire::Endpoint {
   void jump(Time now, FrameIndex to);  // a skip or jump plays on, even from a pause
   void bookmark(Time now);
   void remove_bookmark(Time now, FrameIndex frame);
-  // The reason goes on record. kEnd says that the viewer has seen the film, which then starts over.
+  // The reason goes on record. kEnd finishes the film, unless the owner names the place.
   void close(Time now, CloseReason reason = CloseReason::kQuit);
 
   // Asks for the "continue watching" list, in any state. Answered by `listed`.
@@ -109,8 +111,17 @@ class Box final : public wire::Endpoint {
   // With Options::decoder: this frame is on the screen now. Controls and saves act on the last one
   // named, and its clock paces the library's. One not presented since the last effect is ignored.
   void showing(Time now, FrameIndex frame);
-  // With Options::owner_names_place: what the next saves say. It changes nothing else.
-  void reached(Place place);
+  // With Options::owner_names_place: what the next saves say. It changes nothing else. `at` is when
+  // the player got there, if that was not just now.
+  void reached(Place place, std::optional<Time> at = {});
+  // A viewer is at the screen, so its place counts for the whole household. Every control says as
+  // much, unless the owner names the place.
+  void key_pressed(Time now);
+  // Play goes on by itself after a break that the box could not see. Until a key is pressed, the
+  // place counts only for this screen.
+  void left_alone();
+  // Asks the store for the places and bookmarks, once admitted. Answered by `recalled`.
+  void recall(Time now);
   // The owner has given its player this much film in all, which the record then counts as watched.
   void delivered(FrameIndex frames);
   // Forgets the film that it holds, for an owner that took the bytes from `inspect` and has lost

@@ -5,7 +5,9 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
+#include "base/core/place.h"
 #include "base/core/title.h"
 #include "protocol/wire/packet.h"
 
@@ -34,12 +36,18 @@ struct FrameRun {
   std::shared_ptr<const Bytes> block;  // all of its plaintext; null unless Options::keep_bytes
 };
 
-struct Place {
-  FrameIndex frame = 0;
-  bool keeps_later = false;  // if the position that the session found in the store is later
-  std::optional<Time> at;    // when the viewer got there, if that was not just now
-  bool keeps_any = false;    // it is saved only if the store has no position
-  bool backdated = false;    // the picture got there after `at`, with perhaps nobody watching
+// Where one of the household's screens has been in the film.
+struct ScreenPlace {
+  std::uint8_t screen = 0;
+  Place place;
+  std::chrono::sys_seconds reached_at{};
+};
+
+// What the store holds of the household in the film.
+struct Recalled {
+  std::optional<FrameIndex> frame;  // from which this screen resumes; 0 if the film was finished
+  std::vector<FrameIndex> bookmarks;
+  std::vector<ScreenPlace> others;  // the latest first
 };
 
 enum class SaveKind : std::uint8_t { kPosition, kBookmark, kBookmarkRemoval };
@@ -92,6 +100,8 @@ class Observer {
   // to be sent it, and tells its node so at the next control.
   virtual std::optional<BlockIndex> next_held(TitleId /*title*/, BlockIndex /*from*/) { return {}; }
 
+  // Answers Box::recall, and comes before `admitted` in every resume.
+  virtual void recalled(Time /*now*/, const Recalled& /*recalled*/) {}
   // Play begins at `frame`, with no command or effect. Bookmarks are the store's, on a resume.
   virtual void admitted(Time /*now*/, const Title& /*title*/, FrameIndex /*frame*/,
                         std::span<const FrameIndex> /*bookmarks*/, AccessId /*node*/) {}

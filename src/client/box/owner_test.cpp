@@ -18,7 +18,7 @@ TEST_F(Field, ABoxThatWaitsAtTheEndKeepsItsSessionUntilItsOwnerClosesIt) {
   run(2s);
   ASSERT_TRUE(home.unharmed());
   EXPECT_EQ(home.frames.front().second, 120);
-  home.box.reached({130});
+  home.box.reached({.frame = 130, .finished = true});
   home.box.close(now, CloseReason::kEnd);
   run(1s);
   EXPECT_EQ(home.ending, CloseReason::kEnd);
@@ -67,11 +67,10 @@ TEST_F(Field, ATitleIsNotReopenedAfterItsLicenceHasEnded) {
 
 TEST(PlaceKeeper, ClosingAFinishedFilmKeepsTheDateOfItsFinish) {
   PlaceKeeper keeper(kTimeline, true, Opening::kChosen);
-  keeper.name({});
+  keeper.name({.finished = true}, std::nullopt);
   keeper.advance(Time(1s));
-  keeper.name({.at = Time(100s)});
-  keeper.reach_end(Time(100s), 10);
-  EXPECT_EQ(keeper.choose({})->at, Time(1s));
+  keeper.name({.finished = true}, Time(100s));
+  EXPECT_EQ(keeper.choose({}, std::nullopt)->at, Time(1s));
 }
 
 TEST_F(Field, ARetiredTitleIsReopenedByItsIdOnlyWithATicket) {

@@ -6,50 +6,55 @@
 
 namespace kvod::box {
 
-// Which place a session may save, and from when it dates. Only the viewer moves the place.
+// A place to save, with what the store needs to rank it.
+struct Reached {
+  Place place;
+  Time at;
+  Time touched;  // the admission, or the viewer's last key
+  bool unattended = false;
+};
+
+// Which place a session saves, and whether a viewer is known to be at the screen.
 class PlaceKeeper {
  public:
   PlaceKeeper(const Timeline& timeline, bool owner_names_place, Opening opening);
 
-  void begin_at(FrameIndex frame) { first_ = frame; }
-  void viewer_acted() { idle_ = false; }
-  // After an interruption the box plays on by itself, and the viewer may have gone to another
-  // screen. So the place keeps its date, until they press something, the store shows that they have
-  // not gone, or it has played for so long that it is like any other screen.
-  void left_alone(Place picture) {
-    if (alone_since_) return;
-    alone_since_ = picture;
-    left_at_ = now_;
-  }
-  void attended() { alone_since_.reset(); }
+  void admitted(Time now, FrameIndex frame);
+  void key_pressed(Time now);
+  // The box goes on by itself, and its viewer may have gone to another screen.
+  void left_alone();
   // From now on the owner's word counts, and not the picture.
-  void name(Place place);
+  void name(Place place, std::optional<Time> at);
   // Dates a place that has just been named.
   void advance(Time now);
-  // The picture has come to the film's end, at `frame`.
-  void reach_end(Time now, FrameIndex frame);
 
+  bool is_attended() const { return viewer_ == Viewer::kPresent; }
+  bool is_reconnecting() const { return viewer_ == Viewer::kReconnecting; }
+  bool owner_names_place() const { return owner_names_place_; }
+  Time touched() const { return touched_; }
   // The owner has named a place that is yet to be saved.
-  bool has_news() const { return news_; }
-  bool has_leapt() const { return leapt_; }  // and that place is far from the one before
-  // What to save for a picture at this place, which has no time if nothing has been shown.
-  std::optional<Place> choose(Place picture);
-  // For a viewer who pauses or sets a bookmark before the first picture. It takes no other's place.
-  std::optional<Place> stand_in(FrameIndex frame) const;
+  bool has_news() const { return news_ != News::kNone; }
+  bool has_leapt() const { return news_ == News::kLeap; }  // far from the one before
+
+  // What to save for this picture, which was reached `at`, or has not been shown.
+  std::optional<Reached> choose(Place picture, std::optional<Time> at);
 
  private:
-  Place dated(Place place);
+  enum class Viewer : std::uint8_t {
+    kPresent,
+    kMayBeAway,
+    kReconnecting,  // and the picture has hardly moved, so there is nothing to save
+  };
+  enum class News : std::uint8_t { kNone, kStep, kLeap };
 
   Timeline timeline_;
   bool owner_names_place_;
-  std::optional<Place> named_;
-  bool news_ = false;
-  bool leapt_ = false;
-  bool idle_;
-  std::optional<Place> alone_since_;
-  Time left_at_;  // when it began to play by itself
-  Time now_;
+  Viewer viewer_;
+  Time touched_;
   FrameIndex first_ = 0;
+  std::optional<Place> named_;
+  Time named_at_;
+  News news_ = News::kNone;
 };
 
 }  // namespace kvod::box

@@ -173,14 +173,15 @@ class ForADistantPlayer : public Field {
 TEST_F(ForADistantPlayer, OnlyWhatTheOwnerNamesIsSaved) {
   EXPECT_EQ(saved_after(1000, Place{1010}), 1010);
   EXPECT_EQ(saved_after(0, std::nullopt), 1010);
-  EXPECT_EQ(saved_after(0, Place{200, true}), 1010);
   EXPECT_EQ(saved_after(0, Place{200}), 200);
-  EXPECT_EQ(saved_after(0, Place{250, true}), 250);
+  EXPECT_EQ(saved_after(0, Place{.frame = 250, .evidence = Evidence::kFetched}), 250);
+  EXPECT_EQ(memory().viewings().begin()->second.places.frame(), 200);
 }
 
-TEST_F(ForADistantPlayer, TheEndCountsOnlyIfThePlayerCameNearIt) {
-  EXPECT_EQ(saved_after(kTimeline.frames - 100, Place{1000}), 1000);
-  EXPECT_EQ(saved_after(kTimeline.frames - 100, Place{kTimeline.frames - 50}), 0);
+TEST_F(ForADistantPlayer, TheEndCountsOnlyIfTheOwnerSaysSo) {
+  const FrameIndex near_the_end = kTimeline.frames - 50;
+  EXPECT_EQ(saved_after(kTimeline.frames - 100, Place{near_the_end}), near_the_end);
+  EXPECT_EQ(saved_after(kTimeline.frames - 100, Place{near_the_end, true}), 0);
 }
 
 TEST_F(ForADistantPlayer, APlaceThatIsNamedDuringAPauseIsSavedOnce) {

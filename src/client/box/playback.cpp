@@ -52,14 +52,13 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
   if (setup.frame) {
     ask_admission(now, *setup.frame);
   } else {
-    saver_.recall(now);
+    recall(now);
   }
 }
 
 void Playback::ask_admission(Time now, FrameIndex frame) {
   stage_ = Stage::kAsking;
   playout_.cue(clamp(frame));
-  keeper_.begin_at(playout_.next());
   waiting_.add({.frame = playout_.next()}, numbers_);
   roaming_.emplace(now, hub_, node_, id_, uplink_, [this] { return make_want(); });
 }
@@ -89,8 +88,7 @@ void Playback::receive(Time now, Address from, const wire::ToBox& message) {
 }
 
 void Playback::receive(Time now, const wire::Recalled& recalled) {
-  if (stage_ != Stage::kRecalling) return;
-  saver_.end_recall();
+  if (!saver_.receive(now, recalled) || stage_ != Stage::kRecalling) return;
   if (recalled.refusal_code() != wire::NOT_REFUSED) {
     return refuse(now, {refusal_of(recalled.refusal_code()), recalled.refusal()});
   }
@@ -175,6 +173,7 @@ void Playback::admit(Time now, const wire::Status& status) {
   refusal_.reset();
   std::ranges::copy(status.key(), title_.key.begin());
   observer_.admitted(now, title_, playout_.next(), bookmarks_, roaming_->current().node().id);
+  keeper_.admitted(now, playout_.next());
   saver_.note_admission(now);
   playout_.expect_picture(now);
   pressed_at_ = now;

@@ -43,8 +43,10 @@ class Playback {
   void bookmark(Time now);
   void remove_bookmark(Time now, FrameIndex frame);
   void showing(Time now, FrameIndex frame);
-  void reached(Place place) { keeper_.name({clamp(place.frame), place.keeps_later, place.at}); }
-  void seen_to_the_end(Time now) { keeper_.name({.at = now}); }
+  void reached(Place place, std::optional<Time> at);
+  void key_pressed(Time now);
+  void left_alone() { keeper_.left_alone(); }
+  void recall(Time now) { saver_.recall(now, keeper_.is_reconnecting()); }
   void delivered(FrameIndex frames) { frames_delivered_ = frames; }
   void discard_film() { buffer_.clear(); }
   void close(Time now, CloseReason reason);
@@ -99,11 +101,11 @@ class Playback {
   bool withholds(Time now) const;
   FrameIndex origin() const;
   void follow_playout(Time now);
-  Time last_sign_of_viewer(Time now) const;
-  void note_control(Time now, const Command& command);
+  bool viewer_may_have_left(Time now) const;
+  void note_control(Time now);
   void notice_sleep(Time now);
   void save_stand_in(Time now);
-  void save_place(Time now, Place picture);
+  void save_place(Time now, Place picture, std::optional<Time> at);
   void reach_end(Time now);
   bool can_start(Time now) const;
   void mind_line(Time now);

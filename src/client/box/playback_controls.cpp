@@ -12,6 +12,7 @@ constexpr Duration kRenewal = std::chrono::seconds(2);
 constexpr Duration kStale = std::chrono::milliseconds(500);
 constexpr Duration kSaveAfterLeap = std::chrono::seconds(2);
 constexpr Duration kSameMoment = std::chrono::seconds(2);  // for the acts of two screens
+constexpr Duration kOutage = std::chrono::seconds(10);  // of a still picture, while a control waits
 constexpr BlockIndex kWorthAPatch = 4;
 constexpr Duration kTimeToBridge = std::chrono::milliseconds(700);  // after a control's grant
 
@@ -21,6 +22,7 @@ bool is_unannounced(const Command& command) { return command.automatic && comman
 }  // namespace
 
 void Playback::play(Time now) {
+  note_control(now);
   const auto* newest = waiting_.newest();
   const bool plays_anyway =
       newest != nullptr ? newest->command.kind != CommandKind::kScan : state() == State::kPlaying;
@@ -36,6 +38,14 @@ void Playback::play(Time now) {
 }
 
 void Playback::pause(Time now) {
+  // An owner that takes up a lost session pauses it again by itself.
+  if (!keeper_.is_reconnecting()) note_control(now);
+  // A pause needs no film, so a seek that waits for film takes the viewer to its target at once.
+  if (const std::optional<Command> seek = waiting_.seek()) {
+    playout_.stop(now);
+    playout_.move_to(now, seek->frame);
+    observer_.took_effect(now, *seek);
+  }
   if (playout_.phase() != Phase::kPaused || !waiting_.empty()) obey(now, CommandKind::kPause);
 }
 
@@ -46,6 +56,7 @@ void Playback::obey(Time now, CommandKind kind) {
 }
 
 void Playback::scan(Time now, int speed) {
+  note_control(now);
   const Timeline& timeline = title_.timeline;
   const FrameIndex nearest = clamp(origin() + (timeline.frames_per_block - 1) / 2);
   const FrameIndex key_frame = timeline.first_frame(timeline.block_of(nearest));
@@ -65,31 +76,46 @@ void Playback::skip(Time now, Seconds by) {
 FrameIndex Playback::origin() const { return waiting_.target().value_or(playout_.place()); }
 
 void Playback::jump(Time now, FrameIndex to) {
+  note_control(now);
   issue(now, {.kind = CommandKind::kSeek, .frame = clamp(to)});
 }
 
 void Playback::bookmark(Time now) {
-  keeper_.attended();
+  note_control(now);
   save_stand_in(now);
-  saver_.save(now, {position(now)}, SaveKind::kBookmark);
+  saver_.edit_bookmark(now, position(now), SaveKind::kBookmark);
 }
 
 void Playback::remove_bookmark(Time now, FrameIndex frame) {
+  note_control(now);
   // It may lie beyond the end of a master that has replaced a longer one.
-  if (frame >= 0) saver_.save(now, {frame}, SaveKind::kBookmarkRemoval);
+  if (frame >= 0) saver_.edit_bookmark(now, frame, SaveKind::kBookmarkRemoval);
 }
 
 void Playback::showing(Time now, FrameIndex frame) { playout_.showing(now, frame); }
 
+void Playback::reached(Place place, std::optional<Time> at) {
+  place.frame = clamp(place.frame);
+  keeper_.name(place, at);
+}
+
+void Playback::key_pressed(Time now) {
+  if (!keeper_.is_attended()) next_save_ = now;
+  keeper_.key_pressed(now);
+}
+
+void Playback::note_control(Time now) {
+  if (!keeper_.owner_names_place()) key_pressed(now);
+}
+
 void Playback::close(Time now, CloseReason reason) {
   if (stage_ == Stage::kOver) return;
   if (admitted()) {
-    // A film that was seen to its end starts over next time.
-    const bool seen = reason == CloseReason::kEnd && !playout_.in_gap();
-    const Place picture{.frame = seen ? 0 : position(now), .at = playout_.reached_at(now)};
-    if (seen) keeper_.reach_end(now, playout_.next());
+    const Place picture{.frame = position(now),
+                        .finished = reason == CloseReason::kEnd && !playout_.in_gap()};
+    const std::optional<Reached> last = keeper_.choose(picture, playout_.reached_at(now));
     playout_.stop(now);
-    saver_.close(now, keeper_.choose(picture), ending(reason));
+    saver_.close(now, last, ending(reason));
   }
   end();
   observer_.closed(now, reason);
@@ -140,58 +166,48 @@ void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
   current_number_ = number;
   if (command.id == 0 && playout_.phase() == Phase::kHeld) return playout_.go_on(now);
   const bool comes_back = command.automatic && playout_.phase() == Phase::kInterrupted;
-  if (comes_back) keeper_.left_alone({.frame = command.frame, .at = last_sign_of_viewer(now)});
+  const bool alone = viewer_may_have_left(now);
+  // An automatic command begins at the last picture that the viewer saw, which counts as before.
+  if (alone && !command.automatic) keeper_.left_alone();
   playout_.stop(now);
   if (is_unannounced(command)) command = announce(now, command);
   if (command.id != 0) {
     observer_.took_effect(now, command);
-    // A pause moves nothing, and there may be nobody watching where the box has gone by itself.
-    const bool chosen = !command.automatic && command.kind != CommandKind::kPause;
-    if (chosen) keeper_.viewer_acted();
-    if (!command.automatic) note_control(now, command);
+    const bool moves = !command.automatic && command.kind != CommandKind::kPause;
     if (command.kind == CommandKind::kPause) save_stand_in(now);
     if (!command.automatic || !options_.decoder) {
-      save_place(now, {.frame = command.frame, .at = chosen ? now : playout_.reached_at(now)});
+      save_place(now, {command.frame}, moves ? now : playout_.reached_at(now));
     } else if (comes_back) {
-      save_place(now, {.frame = position(now), .at = playout_.reached_at(now)});
+      save_place(now, {position(now)}, playout_.reached_at(now));
     }
   }
+  if (alone) keeper_.left_alone();
   playout_.begin(now, command);
 }
 
-Time Playback::last_sign_of_viewer(Time now) const {
-  return std::max(pressed_at_, playout_.reached_at(now).value_or(pressed_at_));
+// When a picture comes back, a viewer who has had none for long may be at another screen.
+bool Playback::viewer_may_have_left(Time now) const {
+  if (playout_.phase() == Phase::kInterrupted) return now > keeper_.touched() + kSameMoment;
+  return now > std::max(pressed_at_, playout_.reached_at(now).value_or(pressed_at_)) + kOutage;
 }
 
-// A viewer who has waited long before a still picture may have gone to another screen.
-void Playback::note_control(Time now, const Command& command) {
-  const Time last_sign = last_sign_of_viewer(now);
-  const bool late = now > last_sign + kSameMoment;
-  keeper_.attended();
-  if (late) keeper_.left_alone({.frame = command.frame, .at = last_sign});
-  saver_.note_control(late ? pressed_at_ : now);
-}
-
+// A viewer who pauses or sets a bookmark before the first picture is only taken to be there.
 void Playback::save_stand_in(Time now) {
-  if (playout_.reached_at(now)) return;
-  if (const auto place = keeper_.stand_in(position(now))) saver_.save(now, *place);
+  if (playout_.reached_at(now) || keeper_.owner_names_place()) return;
+  const Place estimate{.frame = position(now), .evidence = Evidence::kFetched};
+  if (const auto reached = keeper_.choose(estimate, now)) saver_.save(now, *reached);
 }
 
-void Playback::save_place(Time now, Place picture) {
-  const std::optional<Place> place = keeper_.choose(picture);
-  if (!place) return;
-  saver_.save(now, *place);
+void Playback::save_place(Time now, Place picture, std::optional<Time> at) {
+  const std::optional<Reached> reached = keeper_.choose(picture, at);
+  if (!reached) return;
+  saver_.save(now, *reached);
   next_save_ = now + to_duration(options_.save_every);
 }
 
-// A box that wakes plays on by itself. The store's answer to this save shows whether the viewer has
-// gone to another screen meanwhile.
+// A box that wakes plays on by itself.
 void Playback::notice_sleep(Time now) {
-  if (!saver_.clock().notice_sleep(now) || !admitted()) return;
-  const std::optional<Time> reached_at = playout_.reached_at(now);
-  if (!reached_at) return;
-  keeper_.left_alone({.frame = position(now), .at = std::min(*reached_at, now - Duration(1))});
-  save_place(now, {.frame = position(now), .at = reached_at});
+  if (saver_.clock().notice_sleep(now)) keeper_.left_alone();
 }
 
 void Playback::catch_up(Time now) {
@@ -199,7 +215,6 @@ void Playback::catch_up(Time now) {
   notice_sleep(now);
   if (!admitted()) return;
   keeper_.advance(now);
-  if (saver_.holds_place()) keeper_.attended();
   const Phase before = playout_.phase();
   playout_.advance(now);
   if (playout_.over() && waiting_.empty()) return reach_end(now);
@@ -271,7 +286,7 @@ void Playback::follow_playout(Time now) {
   const Duration sooner =
       keeper_.has_leapt() ? to_duration(options_.save_every) - kSaveAfterLeap : Duration();
   if (moves && now + std::max(sooner, Duration()) >= next_save_) {
-    save_place(now, {.frame = position(now), .at = playout_.reached_at(now)});
+    save_place(now, {position(now)}, playout_.reached_at(now));
   }
 }
 

@@ -45,6 +45,13 @@ void Playout::cue(FrameIndex frame) {
   if (screen_) screen_->place_at(frame);
 }
 
+void Playout::move_to(Time now, FrameIndex frame) {
+  frames_played_ = frames_played();
+  handed_over_ = 0;
+  cue(frame);
+  reached_at_ = now;
+}
+
 bool Playout::ready(Time now, const Command& command, const Reception& reception, Feed feed) const {
   const Timeline& timeline = course_.timeline;
   const BlockIndex first = timeline.block_of(command.frame);

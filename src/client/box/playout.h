@@ -35,6 +35,8 @@ class Playout {
           bool every_frame, std::optional<Decoder> decoder = {});
 
   void cue(FrameIndex frame);
+  // A picture that has been stopped goes on from this frame, which is now the viewer's place.
+  void move_to(Time now, FrameIndex frame);
   // The viewer is admitted, so a first frame that does not come is an interruption like any other.
   void expect_picture(Time now) { expected_since_ = now; }
   // Whether enough is held for the command to take effect: its first block, and the next either

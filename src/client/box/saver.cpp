@@ -2,14 +2,21 @@
 
 #include <algorithm>
 
+#include "base/core/backoff.h"
+
 namespace kvod::box {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRepeat = 100ms;
-constexpr Duration kSlowRepeat = 2s;
-constexpr Duration kNextNode = 500ms;
+// Waits double from the first, and all are longer by the time that the last answer took.
+constexpr Duration kFirstWait = 100ms;
+constexpr Duration kLongestWait = 2s;
+constexpr Duration kLongestUrgentWait =
+    800ms;  // a viewer awaits the answer, or the box is to go off
+constexpr Duration kLongestAnswerTime = 1s;
+constexpr int kTriesThroughOwnNode = 2;
+constexpr Duration kSlowLineAfter = 500ms;
 constexpr Duration kFirstPicture = 1s;
 constexpr Duration kLinger = 5s;
 constexpr std::size_t kMaxPending = 64;
@@ -17,16 +24,15 @@ constexpr std::size_t kMaxPending = 64;
 std::int64_t box_ms(Time now) { return now.time_since_epoch() / 1ms; }
 
 // Empty if it counts as saved.
-std::string_view why_not_saved(wire::Saved::Outcome outcome, const Place& place) {
+std::string_view why_not_saved(wire::Saved::Outcome outcome) {
   switch (outcome) {
     case wire::Saved::COMMITTED:
-      return "";
     case wire::Saved::OVERTAKEN:
-      return place.backdated ? "another screen's place is kept, until you press something" : "";
+      return "";
     case wire::Saved::TOO_MANY_BOOKMARKS:
       return "too many bookmarks";
-    case wire::Saved::NOT_FURTHER:
-      return "the place from before is kept";
+    case wire::Saved::NOT_KEPT:
+      return "a later viewing's place is kept, until you press something";
     case wire::Saved::TOO_LATE:
       return "the bookmarks have changed too much since";
     default:
@@ -39,10 +45,12 @@ std::string_view why_not_saved(wire::Saved::Outcome outcome, const Place& place)
 bool Saver::Pending::speaks_for(const Pending& earlier) const {
   if (earlier.sequence >= sequence) return false;
   if (kind != SaveKind::kPosition) {
-    return earlier.kind != SaveKind::kPosition && earlier.place.frame == place.frame;
+    return earlier.kind != SaveKind::kPosition &&
+           earlier.reached.place.frame == reached.place.frame;
   }
-  const bool as_sure = id != 0 && (!place.keeps_later || earlier.place.keeps_later) &&
-                       (!place.keeps_any || earlier.place.keeps_any);
+  // The store keeps estimates and unattended play beside the places that count for more.
+  const bool as_sure = id != 0 && (!reached.unattended || earlier.reached.unattended) &&
+                       (!reached.place.is_estimate() || earlier.reached.place.is_estimate());
   return earlier.kind == SaveKind::kPosition && (earlier.id == 0 || as_sure);
 }
 
@@ -54,6 +62,7 @@ Saver::Saver(StoreClock clock, std::uint64_t session, std::int64_t began_ms, Tit
       uplink_(uplink),
       observer_(observer),
       clock_(std::move(clock)),
+      random_(session),
       ids_(last_id) {}
 
 // The first picture's save says as much, so the store is mostly spared this one.
@@ -62,11 +71,9 @@ void Saver::note_admission(Time now) {
   saves_.back().attempts = {now + kFirstPicture, now + kFirstPicture};
 }
 
-void Saver::save(Time now, Place place, SaveKind kind) { add(now, place, kind); }
-
-void Saver::close(Time now, std::optional<Place> place, wire::Ending ending) {
+void Saver::close(Time now, std::optional<Reached> reached, wire::Ending ending) {
   ending_ = std::move(ending);
-  add(now, place, SaveKind::kPosition);
+  add(now, reached, SaveKind::kPosition);
   closing_sequence_ = sequence_;
   wind_up(now);
 }
@@ -76,9 +83,9 @@ void Saver::wind_up(Time now) {
   give_up_at_ = std::min(give_up_at_, now + kLinger);
 }
 
-void Saver::add(Time now, std::optional<Place> place, SaveKind kind) {
-  Pending save{++sequence_, place ? ++ids_ : 0, place.value_or(Place{}), kind, {now, now}};
-  save.place.at = save.place.at.value_or(now);
+void Saver::add(Time now, std::optional<Reached> reached, SaveKind kind) {
+  const Pending save{
+      ++sequence_, reached ? ++ids_ : 0, reached.value_or(Reached{{}, now, now}), kind, {now, now}};
   if (saves_.size() == kMaxPending) {
     auto oldest = std::ranges::find_if(
         saves_, [&](const Pending& one) { return save.speaks_for(one) || is_spoken_for(one); });
@@ -87,8 +94,7 @@ void Saver::add(Time now, std::optional<Place> place, SaveKind kind) {
     saves_.erase(oldest);
   }
   saves_.push_back(save);
-  if (place && kind == SaveKind::kPosition) holds_place_ = false;
-  if (place) observer_.saving(now, save.id, place->frame, kind);
+  if (reached) observer_.saving(now, save.id, reached->place.resume_frame(), kind);
 }
 
 bool Saver::is_spoken_for(const Pending& save) const {
@@ -99,24 +105,38 @@ bool Saver::is_spoken_for(const Pending& save) const {
 void Saver::receive(Time now, Address from, const wire::Saved& saved) {
   const auto found = std::ranges::find(saves_, saved.sequence(), &Pending::sequence);
   if (found == saves_.end() || saved.session() != session_) return;
+  const Time sent(
+      std::chrono::milliseconds(std::clamp<std::int64_t>(saved.box_ms(), 0, box_ms(now))));
   if (saved.outcome() == wire::Saved::OUT_OF_DATE) {
-    const std::int64_t sent_ms = std::clamp<std::int64_t>(saved.box_ms(), 0, box_ms(now));
-    clock_.correct(now, Time(std::chrono::milliseconds(sent_ms)), saved.date_ms());
+    clock_.correct(now, sent, saved.date_ms());
     if (!std::exchange(found->attempts.corrected, true)) send(now, *found, from);
     return;
   }
   if (saved.outcome() == wire::Saved::FENCED || saved.outcome() == wire::Saved::OVERTAKEN) {
     ++fenced_;
   }
-  if (found->id != 0 && found->kind == SaveKind::kPosition && !is_spoken_for(*found)) {
-    holds_place_ = saved.outcome() == wire::Saved::COMMITTED;
+  answer_time_ = std::min(now - sent, kLongestAnswerTime);
+  settle(now, *found, why_not_saved(saved.outcome()));
+}
+
+bool Saver::receive(Time now, const wire::Recalled& answer) {
+  if (!std::exchange(recalling_, std::nullopt)) return false;
+  if (answer.refusal_code() != wire::NOT_REFUSED) return true;
+  Recalled recalled{.bookmarks = {answer.bookmarks().begin(), answer.bookmarks().end()}};
+  if (answer.has_frame()) recalled.frame = answer.frame();
+  for (const wire::Recalled::Other& other : answer.others()) {
+    recalled.others.push_back(
+        {static_cast<std::uint8_t>(other.screen()),
+         {other.frame(), other.finished(), evidence_numbered(other.evidence())},
+         std::chrono::sys_seconds(std::chrono::seconds(other.reached_at()))});
   }
-  settle(now, *found, why_not_saved(saved.outcome(), found->place));
+  observer_.recalled(now, recalled);
+  return true;
 }
 
 // What a refused save spoke for is sent again.
 void Saver::settle(Time now, Pending answered, std::string_view why_not) {
-  const Time at = answered.place.at.value_or(now);
+  const Time at = answered.reached.at;
   if (why_not.empty() && answered.id != 0 && answered.kind == SaveKind::kPosition) {
     stored_place_ = {at, date_of(at)};
   }
@@ -139,14 +159,21 @@ std::int64_t Saver::date_of(Time at) const {
 }
 
 // An outage of the store is not made worse by repeats: they thin out as it goes on.
-Address Saver::attempt(Time now, Attempts& attempts, Address first,
-                       std::span<const Node> nodes) const {
-  const Duration waited = now - attempts.began;
-  attempts.next = now + std::clamp(waited / 6, kRepeat, kSlowRepeat);
+Address Saver::attempt(Time now, Attempts& attempts, Duration longest_wait, Address first,
+                       std::span<const Node> nodes) {
+  const int repeats = attempts.made++;
+  attempts.next =
+      now + Backoff{kFirstWait, longest_wait}.beyond(answer_time_).wait(repeats, random_);
   attempts.corrected = false;
-  if (waited < kNextNode) return first;
-  // Starting at the session's own place spreads a node's boxes over the others.
-  return nodes[(session_ / 2 + attempts.detours++) % nodes.size()].address;
+  if (repeats < kTriesThroughOwnNode) return first;
+  // Each round ends with the box's own node. Starting at the session's own place among the peers
+  // spreads a node's boxes over them.
+  std::vector<Address> peers;
+  for (const Node& node : nodes) {
+    if (node.address != first) peers.push_back(node.address);
+  }
+  const std::size_t turn = (repeats - kTriesThroughOwnNode) % (peers.size() + 1);
+  return turn == peers.size() ? first : peers[(session_ / 2 + turn) % peers.size()];
 }
 
 void Saver::advance(Time now, Address first, std::span<const Node> nodes) {
@@ -155,15 +182,17 @@ void Saver::advance(Time now, Address first, std::span<const Node> nodes) {
       tell(now, save, "the store did not answer");
     }
   }
-  if (recalling_ && now >= recalling_->next) {
+  if (recalling_ && now >= recalling_->attempts.next) {
     wire::FromBox message;
     message.mutable_recall()->set_session(session_);
     message.mutable_recall()->set_title(raw(title_));
-    uplink_.send(attempt(now, *recalling_, first, nodes), message);
+    message.mutable_recall()->set_own_place(recalling_->own_place);
+    uplink_.send(attempt(now, recalling_->attempts, kLongestUrgentWait, first, nodes), message);
   }
+  const Duration longest_wait = give_up_at_ == kNever ? kLongestWait : kLongestUrgentWait;
   for (Pending& save : saves_) {
     if (now < save.attempts.next || is_spoken_for(save)) continue;
-    send(now, save, attempt(now, save.attempts, first, nodes));
+    send(now, save, attempt(now, save.attempts, longest_wait, first, nodes));
   }
 }
 
@@ -175,13 +204,15 @@ void Saver::send(Time now, const Pending& save, Address node) {
   body.set_title(raw(title_));
   body.set_ticket(ticket_);
   body.set_sequence(save.sequence);
-  if (save.id != 0) body.set_frame(save.place.frame);
-  body.set_keeps_later(save.place.keeps_later);
-  body.set_date_ms(date_of(save.place.at.value_or(now)));
-  body.set_keeps_any(save.place.keeps_any);
-  if (pressed_at_) body.set_pressed_ms(date_of(*pressed_at_));
+  const auto& [place, at, touched, unattended] = save.reached;
+  if (save.id != 0) body.set_frame(place.frame);
+  body.set_finished(place.finished);
+  body.set_evidence(static_cast<std::uint32_t>(place.evidence));
+  body.set_unattended(unattended);
+  body.set_date_ms(date_of(at));
+  body.set_touched_ms(date_of(touched));
   // The first try allows nothing for the way, so a line that is quick again corrects the clock.
-  const bool slow = now - save.attempts.began >= kNextNode;
+  const bool slow = now - save.attempts.began >= kSlowLineAfter;
   body.set_sent_ms(slow ? clock_.date_of_arrival(now) : clock_.date_of(now));
   body.set_box_ms(box_ms(now));
   body.set_bookmark(save.kind != SaveKind::kPosition);
@@ -193,7 +224,7 @@ void Saver::send(Time now, const Pending& save, Address node) {
 
 Time Saver::deadline() const {
   Time next = saves_.empty() ? kNever : give_up_at_;
-  if (recalling_) next = std::min(next, recalling_->next);
+  if (recalling_) next = std::min(next, recalling_->attempts.next);
   for (const Pending& save : saves_) {
     if (save.attempts.next < next && !is_spoken_for(save)) next = save.attempts.next;
   }

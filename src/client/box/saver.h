@@ -4,7 +4,9 @@
 #include <span>
 #include <vector>
 
+#include "base/core/random.h"
 #include "client/box/observer.h"
+#include "client/box/place_keeper.h"
 #include "client/box/store_clock.h"
 #include "client/box/uplink.h"
 
@@ -18,19 +20,22 @@ class Saver {
   Saver(StoreClock clock, std::uint64_t session, std::int64_t began_ms, TitleId title,
         std::uint64_t last_id, Uplink& uplink, Observer& observer);
 
-  void recall(Time now) { recalling_ = {now, now}; }
-  void end_recall() { recalling_.reset(); }
+  void recall(Time now, bool own_place) { recalling_ = {own_place, {now, now}}; }
   void use_ticket(const std::string& ticket) { ticket_ = ticket; }
   // Says that the session is open, so that the box is no newcomer if it reboots.
   void note_admission(Time now);
-  void note_control(Time now) { pressed_at_ = now; }
-  void save(Time now, Place place, SaveKind kind = SaveKind::kPosition);
+  void save(Time now, const Reached& reached) { add(now, reached, SaveKind::kPosition); }
+  void edit_bookmark(Time now, FrameIndex frame, SaveKind kind) {
+    add(now, Reached{{frame}, now, now}, kind);
+  }
   // The last save, which is given up in the end.
-  void close(Time now, std::optional<Place> place, wire::Ending ending);
+  void close(Time now, std::optional<Reached> reached, wire::Ending ending);
   // Nothing more will be saved, and what waits is given up in the end.
   void wind_up(Time now);
 
   void receive(Time now, Address from, const wire::Saved& saved);
+  // False unless a recall was waiting for it.
+  bool receive(Time now, const wire::Recalled& answer);
   // Each request goes through `first`, and then through all of `nodes`.
   void advance(Time now, Address first, std::span<const Node> nodes);
   Time deadline() const;
@@ -38,8 +43,6 @@ class Saver {
   StoreClock& clock() { return clock_; }
   const StoreClock& clock() const { return clock_; }
   std::uint64_t last_id() const { return ids_; }
-  // The last place that it saved is the one that the store held then.
-  bool holds_place() const { return holds_place_; }
   bool idle() const { return saves_.empty(); }
   std::uint64_t fenced() const { return fenced_; }
 
@@ -47,30 +50,35 @@ class Saver {
   struct Attempts {
     Time began;
     Time next;
-    std::size_t detours = 0;
+    int made = 0;
     bool corrected = false;  // since it was last due
   };
   struct Pending {
     std::uint64_t sequence;
     std::uint64_t id;  // as the observer knows it; 0 if it has no place, and is not told of
-    Place place;
+    Reached reached;
     SaveKind kind;
     Attempts attempts;
 
     // Whether the store needs only this one of the two.
     bool speaks_for(const Pending& earlier) const;
   };
+  struct Recalling {
+    bool own_place;
+    Attempts attempts;
+  };
   struct Dated {
     Time at;
     std::int64_t date_ms;
   };
 
-  void add(Time now, std::optional<Place> place, SaveKind kind);
+  void add(Time now, std::optional<Reached> reached, SaveKind kind);
   void settle(Time now, Pending answered, std::string_view why_not);
   void tell(Time now, const Pending& save, std::string_view why_not);
   bool is_spoken_for(const Pending& save) const;
   std::int64_t date_of(Time at) const;
-  Address attempt(Time now, Attempts& attempts, Address first, std::span<const Node> nodes) const;
+  Address attempt(Time now, Attempts& attempts, Duration longest_wait, Address first,
+                  std::span<const Node> nodes);
   void send(Time now, const Pending& save, Address node);
 
   std::uint64_t session_;
@@ -83,9 +91,9 @@ class Saver {
   StoreClock clock_;
   // The last place that was stored keeps its date, however the box's clock has drifted since.
   std::optional<Dated> stored_place_;
-  bool holds_place_ = false;
-  std::optional<Time> pressed_at_;
-  std::optional<Attempts> recalling_;
+  Random random_;
+  Duration answer_time_{};  // of the last save
+  std::optional<Recalling> recalling_;
   std::uint64_t sequence_ = 0;
   std::uint64_t ids_;
   std::vector<Pending> saves_;  // oldest first

@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 
 class SaverTest : public testing::Test, public Observer, public wire::Network {
  protected:
-  void send(Address /*to*/, ByteView datagram) override {
+  void send(Address to, ByteView datagram) override {
+    sent_to.push_back(to);
     wire::parse(auth::Envelope::read(datagram)->open(token.signature, datagram).value(), sent);
   }
   void send(Address /*to*/, wire::Train /*train*/) override {}
@@ -19,13 +20,14 @@ class SaverTest : public testing::Test, public Observer, public wire::Network {
   auth::Token token = auth::Token::issue(auth::Keys::from_seed(1), {});
   Uplink uplink{token, 1, *this};
   wire::FromBox sent;
+  std::vector<Address> sent_to;
 };
 
 // The store's clock is the box's, and each way takes 900 ms.
 TEST_F(SaverTest, AllowsForTheWayBackOnASlowLine) {
   const std::array nodes{Node{.address = {1, 1}}};
   Saver saver({Time(10s), 9'100, nullptr}, 1, 9'100, TitleId{7}, 0, uplink, *this);
-  saver.save(Time(20s), {42});
+  saver.save(Time(20s), {{42}, Time(20s)});
   saver.advance(Time(20s), nodes[0].address, nodes);
   wire::Saved answer;
   answer.set_session(1);
@@ -42,8 +44,8 @@ TEST_F(SaverTest, TheLastSaveGoesOnToEndTheRecordThoughAnEarlierOneIsFenced) {
   const std::array nodes{Node{.address = {1, 1}}};
   const Time now(10s);
   Saver saver({now, 0, nullptr}, 1, 0, TitleId{7}, 0, uplink, *this);
-  saver.save(now, {42});
-  saver.close(now, Place{50}, {});
+  saver.save(now, {{42}});
+  saver.close(now, Reached{{50}}, {});
   wire::Saved fenced;
   fenced.set_session(1);
   fenced.set_outcome(wire::Saved::FENCED);
@@ -55,6 +57,29 @@ TEST_F(SaverTest, TheLastSaveGoesOnToEndTheRecordThoughAnEarlierOneIsFenced) {
     saver.receive(now, nodes[0].address, fenced);
   }
   EXPECT_TRUE(saver.idle());
+}
+
+TEST_F(SaverTest, RepeatsBackOffAndSoonGoThroughAPeer) {
+  const std::array nodes{Node{.address = {1, 1}}, Node{.address = {2, 1}}};
+  Saver saver({Time(), 0, nullptr}, 1, 0, TitleId{7}, 0, uplink, *this);
+  saver.save(Time(), {{42}});
+  while (saver.deadline() < Time(500ms)) saver.advance(saver.deadline(), nodes[0].address, nodes);
+  EXPECT_EQ(sent_to, (std::vector{nodes[0].address, nodes[0].address, nodes[1].address}));
+  while (saver.deadline() < Time(10s)) saver.advance(saver.deadline(), nodes[0].address, nodes);
+  EXPECT_LE(sent_to.size(), 11);
+}
+
+TEST_F(SaverTest, AStoreThatIsKnownToBeSlowGetsNoRepeatBeforeItsAnswerIsDue) {
+  const std::array nodes{Node{.address = {1, 1}}};
+  Saver saver({Time(), 0, nullptr}, 1, 0, TitleId{7}, 0, uplink, *this);
+  saver.save(Time(), {{42}});
+  wire::Saved answer;
+  answer.set_session(1);
+  answer.set_sequence(1);
+  saver.receive(Time(600ms), nodes[0].address, answer);
+  saver.save(Time(10s), {{292}});
+  saver.advance(Time(10s), nodes[0].address, nodes);
+  EXPECT_GT(saver.deadline(), Time(10'600ms));
 }
 
 }  // namespace

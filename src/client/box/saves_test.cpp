@@ -135,7 +135,7 @@ TEST_F(Saves, ANodeWhoseSavesAreNotStoredHasAFaultUntilOneIs) {
   EXPECT_FALSE(has_fault());
 }
 
-TEST_F(Saves, AScreenThatIsRefusedOrShowsNothingMovesNoPlace) {
+TEST_F(Saves, AScreenThatIsRefusedOrShowsNothingMovesNoOthersPlace) {
   Home& playing = switch_on(screen(0), 500, 3s);
   EXPECT_EQ(switch_on(screen(1, 0, 1s), std::nullopt).refusal, Refusal::kTokenExpired);
   Home& blank = watch(screen(2, 1), 2000);
@@ -147,7 +147,7 @@ TEST_F(Saves, AScreenThatIsRefusedOrShowsNothingMovesNoPlace) {
   blank.box.pause(now);
   blank.box.close(now);
   run(1s);
-  EXPECT_EQ(blank.saves_acknowledged, 0);
+  EXPECT_EQ(stored(0).frame, last);
   EXPECT_EQ(stored().frame, last);
 }
 
@@ -182,7 +182,8 @@ TEST_F(Saves, ASmallerPlanTakesBackNothingThatWasPlayedBeforeIt) {
       auth::Token::issue(keys, {kViewers, auth::WallTime(24h), auth::Terms{1, 1}}).to_string());
   run(10s);
   ASSERT_EQ(old.ending, CloseReason::kDisplaced);
-  EXPECT_EQ(stored().frame, old.saves.back());
+  EXPECT_EQ(stored(0).frame, old.saves.back());
+  EXPECT_EQ(stored().frame, old.saves.end()[-2]);
 }
 
 TEST_F(Saves, SavesOutrankThoseOfAnEarlierBootWithTheSameSessionNumber) {
@@ -323,6 +324,86 @@ TEST_F(Saves, SessionsThatSatThroughARestoreSaveOn) {
   memory().viewings() = backup;
   run(10s);
   EXPECT_EQ(stored().frame, playing.saves.back());
+}
+
+TEST_F(Saves, ARebootedBoxGoesOnFromItsOwnPlaceAndIsToldOfTheOthers) {
+  Home& tv = switch_on(screen(0), 2000);
+  tv.stopped = true;
+  run(3s);
+  const FrameIndex phones = quit(switch_on(screen(1, 1), 100));
+  Home& rebooted = switch_on(screen(0), std::nullopt);
+  EXPECT_EQ(rebooted.frames.front().second, 2000);
+  ASSERT_EQ(rebooted.recalls.at(0).others.size(), 1);
+  EXPECT_EQ(rebooted.recalls[0].others[0].screen, 1);
+  EXPECT_EQ(rebooted.recalls[0].others[0].place, Place{phones});
+  const FrameIndex last = quit(rebooted);
+  EXPECT_EQ(switch_on(screen(1), std::nullopt).frames.front().second, last);
+}
+
+TEST_F(Saves, AReconnectionGoesOnFromItsOwnPlaceThoughItsSessionClosed) {
+  Home& page = switch_on(screen(0), 2000);
+  const FrameIndex own = quit(page);
+  quit(switch_on(screen(1, 1), 100));
+  page.frames.clear();
+  page.box.open(now, "film", std::nullopt, Opening::kReconnect);
+  run(1s);
+  EXPECT_EQ(page.frames.front().second, own);
+}
+
+TEST_F(Saves, ABoxThatOpenedAtAFrameCanAskForTheBookmarksLater) {
+  Home& first = switch_on(screen(0), 2000);
+  first.box.bookmark(now);
+  const FrameIndex mark = quit(first);
+  memory().available = false;
+  Home& second = switch_on(screen(1), 0);
+  second.box.recall(now);
+  run(20s);
+  memory().available = true;
+  run(2s);
+  ASSERT_EQ(second.recalls.size(), 1);
+  EXPECT_THAT(second.recalls[0].bookmarks, ElementsAre(mark));
+  EXPECT_TRUE(second.unharmed());
+}
+
+TEST_F(Saves, PlacesAndBookmarksKeepTheirScenesInAnEditionThatIsCutDifferently) {
+  Home& home = switch_on(screen(0), 2000);
+  home.box.bookmark(now);
+  const FrameIndex mark = quit(home);
+  Title film = *directory.find(access::test::kFilm);
+  film.place_shift = -250;
+  directory.put(film);
+  Home& later = switch_on(screen(0), std::nullopt);
+  EXPECT_EQ(later.frames.front().second, mark - 250);
+  EXPECT_THAT(later.bookmarks, ElementsAre(mark - 250));
+  later.box.remove_bookmark(now, mark - 250);
+  const FrameIndex last = quit(later);
+  EXPECT_EQ(stored().frame, last + 250);
+  EXPECT_THAT(stored().bookmarks, IsEmpty());
+}
+
+TEST_F(Saves, APauseGoesToTheTargetOfASeekThatWaits) {
+  for (const bool behind_a_decoder : {false, true}) {
+    Options its = screen(0);
+    if (behind_a_decoder) its.decoder = Decoder{};
+    Home& home = switch_on(its, 100);
+    home.line_loss = loses_film;
+    home.box.jump(now, 5000);
+    run(200ms);
+    home.box.pause(now);
+    ASSERT_EQ(home.effects.size(), 2);
+    EXPECT_EQ(home.effects[0].kind, CommandKind::kSeek);
+    EXPECT_EQ(home.effects[1].frame, 5000);
+    EXPECT_EQ(home.box.state(), State::kPaused);
+    EXPECT_EQ(home.box.position(now), 5000);
+    EXPECT_EQ(stored().frame, 5000);
+
+    home.line_loss = {};
+    home.frames.clear();
+    home.box.play(now);
+    run(1s);
+    EXPECT_EQ(home.frames.front().second, 5000);
+    quit(home);
+  }
 }
 
 TEST_F(Saves, AScanIsSavedAsItGoes) {

@@ -102,6 +102,7 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
   std::optional<CloseReason> ending;
   std::vector<FrameIndex> bookmarks;  // on admission
   std::vector<std::optional<std::vector<Unfinished>>> lists;
+  std::vector<Recalled> recalls;
   int tokens_rejected = 0;
 
  private:
@@ -123,6 +124,7 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
   void listed(Time /*now*/, const std::optional<std::vector<Unfinished>>& films) override {
     lists.push_back(films);
   }
+  void recalled(Time /*now*/, const Recalled& answer) override { recalls.push_back(answer); }
   void token_rejected(Time /*now*/) override { ++tokens_rejected; }
   void line_failed(Time /*now*/, double /*loss*/, Duration /*rest*/) override { ++line_failures; }
   bool has(const wire::BlockName& name) override {

@@ -30,11 +30,15 @@ class Saves : public Field {
     home.line_loss = cut ? Loss(loses_all) : Loss();
     home.rewrite = [cut](Bytes& datagram) { datagram.back() ^= cut ? 1 : 0; };
   }
-  store::Recalled stored() {
-    store::MemoryStore::Client reader(memory());
-    store::Recalled found;
-    reader.recall({kViewers, access::test::kFilm}, 0, [&](Time, const auto& got) { found = got; });
+  // What an opening on that screen is given. No test has used the default one.
+  Recalled stored(std::uint8_t screen = 3) {
     run(100ms);
+    const store::ViewingRecord& record = memory().viewings()[{kViewers, access::test::kFilm}];
+    const store::Date date(std::chrono::floor<store::Date::duration>(now.time_since_epoch()));
+    Recalled found{.bookmarks = record.bookmarks};
+    if (const auto* saved = record.places.for_opening(screen, date)) {
+      found.frame = saved->place.resume_frame();
+    }
     return found;
   }
 };

@@ -22,7 +22,7 @@ class WaitingCommands {
     if (withheld()) entries_.pop_back();
     if (entries_.size() == kMaxEntries) entries_.erase(entries_.begin() + 1);
     entries_.push_back({command, number});
-    if (command.kind == CommandKind::kSeek) target_ = command.frame;
+    if (command.kind == CommandKind::kSeek) seek_ = command;
   }
   // The node is now asked for the one that was withheld.
   void ask(std::uint32_t number) { entries_.back().number = number; }
@@ -33,7 +33,7 @@ class WaitingCommands {
   }
   void clear() {
     replace();
-    target_.reset();
+    seek_.reset();
   }
 
   // Takes the node's latest word on what it serves. True if that is news.
@@ -51,8 +51,7 @@ class WaitingCommands {
     const Entry entry = entries_.front();
     entries_.erase(entries_.begin());
     granted_at_.reset();
-    const bool arrived = entry.command.kind == CommandKind::kSeek && entry.command.frame == target_;
-    if (arrived || empty()) target_.reset();
+    if (seek_ && (entry.command.id >= seek_->id || empty())) seek_.reset();
     return entry;
   }
 
@@ -65,7 +64,10 @@ class WaitingCommands {
     return entries_.size() > 1 ? &entries_.end()[-2] : nullptr;
   }
   // Where the viewer has last asked to go, until the picture is there.
-  std::optional<FrameIndex> target() const { return target_; }
+  std::optional<Command> seek() const { return seek_; }
+  std::optional<FrameIndex> target() const {
+    return seek_ ? std::optional(seek_->frame) : std::nullopt;
+  }
   const Entry* granted() const { return granted_at_ ? &entries_.front() : nullptr; }
   Time granted_at() const { return granted_at_.value_or(kNever); }
 
@@ -74,7 +76,7 @@ class WaitingCommands {
 
   std::vector<Entry> entries_;  // oldest first
   std::optional<Time> granted_at_;
-  std::optional<FrameIndex> target_;
+  std::optional<Command> seek_;
 };
 
 }  // namespace kvod::box

@@ -31,8 +31,8 @@ void Tuner::press(settop::Press press) {
 }
 
 void Tuner::reached(FrameIndex frame, bool chosen, std::optional<Time> at) {
-  const box::Place place{.frame = frame, .keeps_later = !chosen, .at = at};
-  run([place](Time, settop::SetTop& set_top) { set_top.reached(place); });
+  const Place place{frame, chosen && frame == 0, chosen ? Evidence::kReported : Evidence::kFetched};
+  run([place, at](Time, settop::SetTop& set_top) { set_top.reached(place, at); });
 }
 
 void Tuner::set_in_last_moments(bool is) {

@@ -19,6 +19,7 @@ class Narrator final : public box::Observer {
                 std::span<const FrameIndex> bookmarks, AccessId node) override;
   void refused_with(Time now, box::Refusal code, std::string_view reason) override;
   void moved(Time now, AccessId node) override;
+  void recalled(Time /*now*/, const box::Recalled& recalled) override { screen_.recall(recalled); }
   void listed(Time now, const std::optional<std::vector<box::Unfinished>>& films) override;
   void token_rejected(Time now) override;
   void closed(Time now, box::CloseReason reason) override;

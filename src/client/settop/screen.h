@@ -58,6 +58,7 @@ class Screen {
   virtual void tune(const Title& title) = 0;  // just before the notice of admission
   virtual void show(const box::FrameRun& run) = 0;
   virtual void tell(const Notice& notice) = 0;
+  virtual void recall(const box::Recalled& /*recalled*/) {}
   virtual void list(const std::optional<std::vector<box::Unfinished>>& /*films*/) {}
 };
 

@@ -153,6 +153,16 @@ void SetTop::list_unfinished(Time now) {
   port_.refresh();
 }
 
+void SetTop::key_pressed(Time now) {
+  box_.key_pressed(now);
+  port_.refresh();
+}
+
+void SetTop::recall(Time now) {
+  box_.recall(now);
+  port_.refresh();
+}
+
 void SetTop::showing(Time now, FrameIndex frame) {
   box_.showing(now, frame);
   port_.refresh();

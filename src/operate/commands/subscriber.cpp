@@ -18,16 +18,42 @@ namespace {
 using OrderedJson = nlohmann::ordered_json;
 using Account = store::Subscribers::Account;
 
+OrderedJson date_if_known(store::Date date) {
+  if (date == store::Date{}) return {};
+  return iso_date(std::chrono::floor<std::chrono::seconds>(date));
+}
+
+Place place_in(const Title* title, const store::SavedPlace& saved) {
+  return title != nullptr ? saved.in(*title) : saved.place;
+}
+
+OrderedJson describe_screens(const store::Places& places, const Title* title) {
+  constexpr std::array kEvidence{"shown", "reported", "fetched"};
+  OrderedJson screens = OrderedJson::array();
+  for (const store::SavedPlace* saved : places.choices()) {
+    screens.push_back({{"screen", saved->screen},
+                       {"frame", place_in(title, *saved).frame},
+                       {"finished", saved->place.finished},
+                       {"evidence", kEvidence.at(static_cast<std::size_t>(saved->place.evidence))},
+                       {"unattended", saved->unattended},
+                       {"reached_at", date_if_known(saved->reached)}});
+  }
+  return screens;
+}
+
 // A title that has been purged is known only by its id.
 OrderedJson describe_viewing(TitleId id, const store::ViewingRecord& record, const Title* title) {
-  const bool dated = record.frame && record.saved_at != std::chrono::sys_seconds{};
+  const store::SavedPlace* saved = record.places.summary();
+  std::optional<FrameIndex> frame;
+  if (saved != nullptr) frame = place_in(title, *saved).resume_frame();
   return {{"title", title != nullptr ? title->name : media::to_hex(id)},
-          {"frame", record.frame ? OrderedJson(*record.frame) : OrderedJson()},
-          {"position_s", record.frame && title != nullptr
-                             ? OrderedJson(title->timeline.time_of(*record.frame))
-                             : OrderedJson()},
-          {"saved_at", dated ? OrderedJson(iso_date(record.saved_at)) : OrderedJson()},
-          {"bookmarks", record.bookmarks}};
+          {"frame", frame ? OrderedJson(*frame) : OrderedJson()},
+          {"position_s", frame && title != nullptr ? OrderedJson(title->timeline.time_of(*frame))
+                                                   : OrderedJson()},
+          {"saved_at", frame ? date_if_known(saved->saved) : OrderedJson()},
+          {"bookmarks",
+           title != nullptr ? store::bookmarks_in(*title, record.bookmarks) : record.bookmarks},
+          {"screens", describe_screens(record.places, title)}};
 }
 
 OrderedJson describe_account(const cluster::Cluster& cluster, const Account& account) {
@@ -37,7 +63,7 @@ OrderedJson describe_account(const cluster::Cluster& cluster, const Account& acc
 
   std::vector<OrderedJson> positions;
   for (const auto& [id, record] : account.viewings) {
-    if (!record.frame && record.bookmarks.empty()) continue;
+    if (record.places.empty() && record.bookmarks.empty()) continue;
     positions.push_back(describe_viewing(id, record, directory.find_by_viewings(id)));
   }
   std::ranges::stable_sort(positions, std::greater(),

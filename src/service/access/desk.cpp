@@ -1,6 +1,7 @@
 #include "service/access/desk.h"
 
 #include "service/access/hub.h"
+#include "service/access/places.h"
 #include "service/access/rights.h"
 
 namespace kvod::access {
@@ -20,31 +21,6 @@ constexpr Duration kSavesFailAfter = std::chrono::seconds(10);  // far longer th
 constexpr std::chrono::milliseconds kMostBehind{1250};
 constexpr std::chrono::milliseconds kMostAhead{500};
 
-wire::Saved::Outcome to_wire(store::SaveOutcome outcome) {
-  switch (outcome) {
-    case store::SaveOutcome::kCommitted:
-      return wire::Saved::COMMITTED;
-    case store::SaveOutcome::kOvertaken:
-      return wire::Saved::OVERTAKEN;
-    case store::SaveOutcome::kNotFurther:
-      return wire::Saved::NOT_FURTHER;
-    case store::SaveOutcome::kTooManyBookmarks:
-      return wire::Saved::TOO_MANY_BOOKMARKS;
-    case store::SaveOutcome::kTooLate:
-      return wire::Saved::TOO_LATE;
-    default:
-      return wire::Saved::FENCED;
-  }
-}
-
-store::Save::Kind kind_of(const wire::Save& save) {
-  using enum store::Save::Kind;
-  if (!save.has_frame()) return kNoPlace;
-  if (save.bookmark()) return save.removes() ? kBookmarkRemoval : kBookmark;
-  if (save.keeps_any()) return kPositionIfNone;
-  return save.keeps_later() ? kPositionIfFurther : kPosition;
-}
-
 // A retired title too, unless another has replaced it, for a box that has rebooted in it.
 const Title* find_by_name(const Directory& directory, std::string_view name) {
   if (const Title* on_view = directory.find(name)) return on_view;
@@ -52,11 +28,6 @@ const Title* find_by_name(const Directory& directory, std::string_view name) {
     if (directory.find_by_viewings(retired->viewings_id()) == retired) return retired;
   }
   return nullptr;
-}
-
-// A box can name any date, and none may lie in the future.
-store::Date date_until(std::int64_t ms, store::Date latest) {
-  return std::min(store::Date(std::chrono::milliseconds(std::max<std::int64_t>(ms, 0))), latest);
 }
 
 }  // namespace
@@ -129,21 +100,27 @@ void Desk::list_unfinished(Time now, const auth::Caller& caller) {
     answer.mutable_unfinished();
     return boxes_.send(caller, answer);
   }
-  store_.list(caller.claim.subscriber, [=, this](Time, std::vector<store::Position> positions) {
-    std::ranges::stable_sort(positions, std::greater(), &store::Position::saved_at);
+  store_.list(caller.claim.subscriber, [=, this](Time then, const auto& positions) {
+    std::vector<std::pair<TitleId, const store::SavedPlace*>> places;
+    places.reserve(positions.size());
+    for (const store::Position& position : positions) {
+      places.emplace_back(position.title,
+                          position.places.for_opening(caller.claim.screen(), boxes_.date(then)));
+    }
+    std::ranges::stable_sort(places, std::greater(),
+                             [](const auto& place) { return place.second->reached; });
     wire::ToBox answer;
     auto& films = *answer.mutable_unfinished()->mutable_films();
-    for (const store::Position& position : positions) {
-      const Title* title = directory_.find_by_viewings(position.title);
-      if (position.frame == 0 || title == nullptr || title->retired) continue;
+    for (const auto& [id, saved] : places) {
+      const Title* title = directory_.current_edition(id);
+      if (title == nullptr || title->retired || saved->in(*title).resume_frame() == 0) continue;
       if (refusal_to_open(now, caller.claim, *title)) continue;
       wire::Unfinished::Film& film = *films.Add();
       film.set_title(title->name);
-      // A shorter master may have replaced the one that it was saved in.
-      film.set_frame(std::min(position.frame, title->timeline.frames - 1));
+      film.set_frame(saved->in(*title).frame);
       film.set_position_s(title->timeline.time_of(film.frame()));
       film.set_length_s(title->timeline.length());
-      film.set_saved_at(position.saved_at.time_since_epoch().count());
+      film.set_saved_at(saved->reached.time_since_epoch() / std::chrono::seconds(1));
       if (films.size() <= kMostUnfinished && answer.ByteSizeLong() <= auth::kMaxMessage) continue;
       films.RemoveLast();
       break;
@@ -170,14 +147,20 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
   const bool may_start =
       caller.claim.admits(boxes_.wall_time(now)) && !refusal_to_go_on(now, caller.claim, *title);
   const store::Viewing kept{viewing.subscriber, title->viewings_id()};
-  store_.recall(kept, caller.claim.screen(), [=, this](Time then, const store::Recalled& stored) {
+  const std::uint8_t screen = caller.claim.screen();
+  const bool goes_on = request.own_place();
+  store_.recall(kept, screen, [=, this](Time then, const store::Recalled& stored) {
     wire::ToBox answer = empty;
     wire::Recalled& recalled = *answer.mutable_recalled();
-    if (stored.frame) recalled.set_frame(*stored.frame);
-    recalled.mutable_bookmarks()->Add(stored.bookmarks.begin(), stored.bookmarks.end());
     if (may_start && stored.left_open &&
         std::chrono::abs(boxes_.date(then) - *stored.left_open) < kOpenFor) {
       recalled.set_ticket(boxes_.tickets().issue(viewing.subscriber, viewing.title, session));
+    }
+    const store::SavedPlace* place = goes_on ? stored.places.own(screen) : nullptr;
+    if (place == nullptr) place = stored.places.for_opening(screen, boxes_.date(then));
+    // The catalog may have changed while the store answered.
+    if (const Title* edition = directory_.find(viewing.title)) {
+      write_recalled(stored, place, *edition, answer);
     }
     boxes_.send(caller, answer);
   });
@@ -186,7 +169,7 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
 void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request) {
   const Title* title = find_title(request.title());
   if (title == nullptr || !attends(now, caller)) return;
-  const bool removes = kind_of(request) == store::Save::Kind::kBookmarkRemoval;
+  const bool removes = request.bookmark() && request.removes();
   if (request.frame() < 0 || (request.frame() > title->timeline.frames && !removes)) {
     ++counters_["box_message_malformed"];
     return;
@@ -196,6 +179,7 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
   wire::Saved& saved = *answer->mutable_saved();
   saved.set_session(request.session());
   saved.set_sequence(request.sequence());
+  saved.set_box_ms(request.box_ms());
 
   // A session that has been stopped still has its ticket, and saves its place by that.
   const bool admitted =
@@ -215,7 +199,6 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
     ++counters_["save_out_of_date"];
     saved.set_outcome(wire::Saved::OUT_OF_DATE);
     saved.set_date_ms(date->time_since_epoch().count());
-    saved.set_box_ms(request.box_ms());
     return boxes_.send(caller, *answer);
   }
 
@@ -231,26 +214,17 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
   last_save_at_ = now;
   if (!date) return;
 
-  const store::SessionName session{claim.subscriber, request.session(),
-                                   date_until(request.began_ms(), store::Date::max())};
-  const store::Save save{.viewing = {claim.subscriber, title->viewings_id()},
-                         .session = session.number,
-                         .began = session.began,
-                         .sequence = request.sequence(),
-                         .kind = kind_of(request),
-                         .frame = request.frame(),
-                         .date = date_until(request.date_ms(), *date),
-                         // Only one that was admitted is left open, for a reboot to be let in by.
-                         .closing = request.closing() || !admitted,
-                         .screen = claim.screen(),
-                         .displaced_at = store_.stop_list().displaced_at(session),
-                         .pressed = date_until(request.pressed_ms(), *date)};
+  store::Save save = read_save(request, claim.subscriber, claim.screen(), *title, *date);
+  // Only one that was admitted is left open, for a reboot to be let in by.
+  save.closing |= !admitted;
+  const bool unattended = request.unattended();
   store_.save(save, [=, this](Time then, store::SaveOutcome outcome) {
+    using enum store::SaveOutcome;
     unstored_since_ = kNever;
-    if (outcome == store::SaveOutcome::kOvertaken || outcome == store::SaveOutcome::kBarred) {
+    if (outcome == kOvertaken || outcome == kSuperseded || outcome == kBarred) {
       ++counters_["save_fenced"];
     }
-    answer->mutable_saved()->set_outcome(to_wire(outcome));
+    answer->mutable_saved()->set_outcome(wire_outcome(outcome, unattended));
     stored(then);
   });
 }

@@ -12,7 +12,7 @@ MemoryStore::MemoryStore(Schedule schedule, std::uint64_t seed)
 
 SaveOutcome MemoryStore::save(Time now, const Save& save) {
   const SaveOutcome outcome = records_[save.viewing].save(save, date_of(now));
-  if (outcome == SaveOutcome::kOvertaken) ++fenced_saves_;
+  if (outcome == SaveOutcome::kOvertaken || outcome == SaveOutcome::kSuperseded) ++fenced_saves_;
   return outcome;
 }
 
@@ -21,7 +21,7 @@ std::vector<Position> MemoryStore::list(SubscriberId subscriber) const {
   for (auto next = records_.lower_bound({subscriber});
        next != records_.end() && next->first.subscriber == subscriber; ++next) {
     const auto& [viewing, record] = *next;
-    if (record.frame) positions.push_back({viewing.title, *record.frame, record.reached_at()});
+    if (!record.places.empty()) positions.push_back({viewing.title, record.places});
   }
   return positions;
 }

@@ -27,7 +27,8 @@ class MemoryStoreFaults : public testing::Test {
     store_.answer_loss = 0;
     std::optional<FrameIndex> frame;
     MemoryStore::Client client(store_);
-    client.recall(kViewing, 1, [&](Time, const Recalled& recalled) { frame = recalled.frame; });
+    client.recall(kViewing, 1,
+                  [&](Time, const Recalled& recalled) { frame = recalled.places.frame(); });
     settle();
     return frame;
   }

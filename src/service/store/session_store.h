@@ -8,13 +8,14 @@
 
 #include "base/core/ids.h"
 #include "base/core/time.h"
+#include "service/store/places.h"
 #include "service/store/stop_list.h"
 
 namespace kvod::store {
 
 inline constexpr std::size_t kMaxBookmarks = 200;  // for each viewing; they fit one datagram
 
-// One subscriber's place in one film.
+// One household's places and bookmarks in one film.
 struct Viewing {
   SubscriberId subscriber{};
   TitleId title{};
@@ -23,7 +24,7 @@ struct Viewing {
 };
 
 struct Recalled {
-  std::optional<FrameIndex> frame;
+  Places places;
   std::vector<FrameIndex> bookmarks;
   // When the asking screen's newest session last saved, unless it has closed.
   std::optional<Date> left_open;
@@ -31,8 +32,7 @@ struct Recalled {
 
 struct Position {
   TitleId title{};
-  FrameIndex frame = 0;
-  std::chrono::sys_seconds saved_at{};  // as of when the viewer got there
+  Places places;
 };
 
 // It says whose it is and when the viewer acted, so it does not matter which node writes it, how
@@ -40,8 +40,6 @@ struct Position {
 struct Save {
   enum class Kind : std::uint8_t {
     kPosition,
-    kPositionIfFurther,  // unless the session has saved one, it gives way to a further frame
-    kPositionIfNone,     // the same, to any frame
     kBookmark,
     kBookmarkRemoval,
     kNoPlace,  // it says only that the session is open, or has closed
@@ -56,14 +54,17 @@ struct Save {
   Date date{};  // when the picture reached the frame, or the bookmark was edited
   bool closing = false;
   std::uint8_t screen = 0;
-  std::optional<Date> displaced_at;  // what it played from then on was not the viewer's doing
-  Date pressed{};                    // the viewer's last control, up to which it was, even so
+  // These are as in Place and SavedPlace.
+  bool finished = false;
+  Evidence evidence = Evidence::kShown;
+  bool unattended = false;
+  Date touched{};
 };
 
 enum class SaveOutcome : std::uint8_t {
-  kCommitted,  // or a later save of the same session is
-  kOvertaken,  // the store holds what another session did later
-  kNotFurther,
+  kCommitted,   // or a later save of the same session is
+  kOvertaken,   // the store holds what another session did later
+  kSuperseded,  // another session has this screen's place
   kTooManyBookmarks,
   kTooLate,  // the bookmark may have been removed since, and the store no longer knows
   kBarred,   // the subscriber has been forgotten since the session began

@@ -24,7 +24,7 @@ struct Session {
   std::uint64_t saves = 0;
 
   Save does(Kind kind, FrameIndex frame, Date date) {
-    return {{}, number, began, ++saves, kind, frame, date, false, screen};
+    return {{}, number, began, ++saves, kind, frame, date, false, screen, false, {}, false, began};
   }
 };
 
@@ -58,33 +58,6 @@ TEST(ViewingRecord, ABookmarkWhoseRemovalMayBeForgottenIsRefused) {
   EXPECT_THAT(record.bookmarks, ElementsAre(1));
 }
 
-TEST(ViewingRecord, WhatADisplacedSessionPlayedIsTakenBack) {
-  ViewingRecord record;
-  Session old{1};
-  Session fresh{2, kEvening + 60s};
-  record.save(fresh.does(Kind::kPosition, 5000, kEvening + 61s), kEvening + 61s);
-  const Save periodic = old.does(Kind::kPosition, 350, kEvening + 62s);
-  record.save(periodic, kEvening + 62s);
-  Save last = old.does(Kind::kPosition, 370, kEvening + 63s);
-  last.closing = true;
-  last.displaced_at = fresh.began;
-  EXPECT_EQ(record.save(last, kEvening + 63s), SaveOutcome::kOvertaken);
-  record.save(periodic, kEvening + 64s);
-  EXPECT_EQ(record.frame, 5000);
-  EXPECT_TRUE(record.recall(0).left_open);
-}
-
-TEST(ViewingRecord, ADisplacedSessionOutranksWhatWasDoneBeforeThat) {
-  ViewingRecord record;
-  Session playing{1};
-  record.save(Session{2, kEvening + 1min, 1}.does(Kind::kPosition, 9, kEvening + 2min),
-              kEvening + 2min);
-  Save last = playing.does(Kind::kPosition, 370, kEvening + 61min);
-  last.displaced_at = kEvening + 1h;
-  EXPECT_EQ(record.save(last, kEvening + 61min), SaveOutcome::kCommitted);
-  EXPECT_EQ(record.frame, 370);
-}
-
 TEST(ViewingRecord, ClocksThatWerePutBackHoldUpNoSave) {
   ViewingRecord record;
   Session before{1, kEvening + 24h};
@@ -92,10 +65,10 @@ TEST(ViewingRecord, ClocksThatWerePutBackHoldUpNoSave) {
   record.save(before.does(Kind::kBookmarkRemoval, 7, before.began), before.began);
   Session after{2};
   record.save(after.does(Kind::kNoPlace, 0, kEvening), kEvening);
-  EXPECT_EQ(record.frame, 10);
+  EXPECT_EQ(record.places.frame(), 10);
   record.save(after.does(Kind::kPosition, 20, kEvening), kEvening);
   record.save(after.does(Kind::kBookmark, 7, kEvening), kEvening);
-  EXPECT_EQ(record.frame, 20);
+  EXPECT_EQ(record.places.frame(), 20);
   EXPECT_THAT(record.bookmarks, ElementsAre(7));
 }
 
@@ -110,7 +83,7 @@ TEST(ViewingRecord, OneScreensCloseLeavesAnotherOpen) {
   record.save(opening, kEvening);
   EXPECT_TRUE(record.recall(0).left_open);
   EXPECT_FALSE(record.recall(1).left_open);
-  EXPECT_EQ(record.frame, std::nullopt);
+  EXPECT_EQ(record.places.frame(), std::nullopt);
 }
 
 // Sessions come and go on three screens. Each save reaches the store any number of times, at any
@@ -154,7 +127,7 @@ class Model : public testing::TestWithParam<int> {
       if (save.kind == Kind::kBookmarkRemoval) bookmarks.erase(save.frame);
     }
     const Recalled recalled = state_.record.recall(0);
-    EXPECT_EQ(recalled.frame, frame);
+    EXPECT_EQ(recalled.places.frame(), frame);
     EXPECT_THAT(recalled.bookmarks, testing::ElementsAreArray(bookmarks));
   }
 

@@ -28,8 +28,11 @@ TEST(Sample, KeysAndValuesOfVersionOneStillOpen) {
   std::map<std::string, std::string> entries;
   read_archive(kSample, [&](const auto& key, const auto& value) { entries[key] = value; });
 
-  EXPECT_EQ(decode_viewing(entries.at(keys::of(Viewing{SubscriberId{4711}, TitleId{0xABC}}))),
-            (ViewingRecord{.frame = 54321, .bookmarks = {0, 1500, 170000}, .sittings = {{}}}));
+  const ViewingRecord viewing =
+      decode_viewing(entries.at(keys::of(Viewing{SubscriberId{4711}, TitleId{0xABC}})));
+  EXPECT_EQ(viewing.places.frame(), 54321);
+  EXPECT_EQ(viewing.bookmarks, (std::vector<FrameIndex>{0, 1500, 170000}));
+  EXPECT_TRUE(viewing.recall(0).left_open);
   const Title title = decode_title(entries.at(keys::of(TitleId{0xABC})));
   EXPECT_EQ(title.name, "Amélie");
   EXPECT_EQ(title.timeline, (Timeline{180000, 12, 25, 1}));

@@ -58,7 +58,7 @@ class Tally {
       const auto until =
           forgotten_.empty() ? forgotten_.end() : forgotten_.find(keys::subscriber_in(key));
       if (until != forgotten_.end()) record.forget(until->second);
-      contents_.positions += record.frame ? 1 : 0;
+      contents_.positions += record.places.empty() ? 0 : 1;
       contents_.bookmarks += record.bookmarks.size();
       latest_ = std::max(latest_, record.last_used());
     } else if (key.starts_with(keys::kRecords)) {

@@ -44,33 +44,6 @@ SessionName read_name(const stored::SessionName& in) {
 std::int64_t to_ms(Date date) { return date.time_since_epoch().count(); }
 Date from_ms(std::int64_t ms) { return Date(Milliseconds(ms)); }
 
-void write_sitting(const ViewingRecord::Sitting& sitting, stored::Viewing::Sitting& out) {
-  out.set_session(sitting.session);
-  out.set_began(to_ms(sitting.began));
-  out.set_screen(sitting.screen);
-  out.set_closed(sitting.closed);
-  out.set_heard(to_ms(sitting.heard));
-  if (sitting.frame) out.set_frame(*sitting.frame);
-  out.set_sequence(sitting.sequence);
-  out.set_date(to_ms(sitting.date));
-  out.set_pressed(to_ms(sitting.pressed));
-  if (sitting.displaced_at) out.set_displaced_at(to_ms(*sitting.displaced_at));
-}
-
-ViewingRecord::Sitting read_sitting(const stored::Viewing::Sitting& in) {
-  ViewingRecord::Sitting sitting{.session = in.session(),
-                                 .began = from_ms(in.began()),
-                                 .screen = static_cast<std::uint8_t>(in.screen()),
-                                 .closed = in.closed(),
-                                 .heard = from_ms(in.heard()),
-                                 .sequence = in.sequence(),
-                                 .date = from_ms(in.date()),
-                                 .pressed = from_ms(in.pressed())};
-  if (in.has_frame()) sitting.frame = in.frame();
-  if (in.has_displaced_at()) sitting.displaced_at = from_ms(in.displaced_at());
-  return sitting;
-}
-
 void write_tracks(const Title& title, stored::Title& out) {
   for (const AudioTraits& traits : title.audio_traits) traits.write(*out.add_audio_traits());
   for (const SubtitleTrack& subtitles : title.subtitles) {
@@ -176,42 +149,6 @@ Entries decode_entries(std::string_view value) {
   Entries entries;
   for (const stored::Entries::Entry& entry : in.entries()) entries[entry.key()] = entry.value();
   return entries;
-}
-
-std::string encode(const ViewingRecord& record) {
-  stored::Viewing out;
-  if (record.frame) out.set_frame(*record.frame);
-  out.set_saved_at(record.saved_at.time_since_epoch().count());
-  out.mutable_bookmarks()->Add(record.bookmarks.begin(), record.bookmarks.end());
-  for (const auto& sitting : record.sittings) write_sitting(sitting, *out.add_sittings());
-  for (const auto& [bookmark, edit] : record.edits) {
-    stored::Viewing::Edit& entry = *out.add_edits();
-    entry.set_bookmark(bookmark);
-    entry.set_date(to_ms(edit.date));
-    entry.set_session(edit.session);
-    entry.set_began(to_ms(edit.began));
-    entry.set_sequence(edit.sequence);
-  }
-  out.set_removals_forgotten(to_ms(record.removals_forgotten));
-  return versioned(out);
-}
-
-ViewingRecord decode_viewing(std::string_view value) {
-  const auto in = parse<stored::Viewing>(value);
-  ViewingRecord record{.saved_at = std::chrono::sys_seconds(std::chrono::seconds(in.saved_at())),
-                       .bookmarks = {in.bookmarks().begin(), in.bookmarks().end()},
-                       .removals_forgotten = from_ms(in.removals_forgotten())};
-  if (in.has_frame()) record.frame = in.frame();
-  if (in.left_open()) {
-    record.sittings.push_back(
-        {.screen = static_cast<std::uint8_t>(in.screen()), .heard = record.saved_at});
-  }
-  for (const auto& sitting : in.sittings()) record.sittings.push_back(read_sitting(sitting));
-  for (const auto& edit : in.edits()) {
-    record.edits[edit.bookmark()] = {from_ms(edit.date()), edit.session(), from_ms(edit.began()),
-                                     edit.sequence()};
-  }
-  return record;
 }
 
 std::string encode(const SessionReport& report) {

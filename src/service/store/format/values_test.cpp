@@ -10,14 +10,21 @@ namespace {
 TEST(Values, EveryFlippedBitIsNoticed) {
   using namespace std::chrono_literals;
   const Date date(1'800'000'000s);
-  const ViewingRecord record{
-      .frame = 54321,
-      .saved_at = std::chrono::sys_days(std::chrono::days(20'000)),
-      .bookmarks = {0, 1500},
-      .sittings = {{33, date, 2, true, date + 1s, 54321, 9, date + 2s, date + 3s, date + 6s},
-                   {.session = 34}},
-      .edits = {{1500, {date + 4s, 33, date, 5}}},
-      .removals_forgotten = date + 5s};
+  ViewingRecord record{.sittings = {{2, {33, date, true, date + 1s}}, {3, {.session = 34}}},
+                       .bookmarks = {0, 1500},
+                       .edits = {{1500, {date + 4s, 33, date, 5}}},
+                       .removals_forgotten = date + 5s};
+  record.places.merge({{54321, true, Evidence::kReported},
+                       2,
+                       true,
+                       true,
+                       33,
+                       date,
+                       9,
+                       date + 2s,
+                       date + 3s,
+                       date + 6s});
+  record.places.merge({.place = {-7, false, Evidence::kFetched}, .screen = 2});
   const std::string sound = encode(record);
   EXPECT_EQ(decode_viewing(sound), record);
   for (std::size_t bit = 0; bit < 8 * sound.size(); ++bit) {

@@ -20,7 +20,7 @@ std::vector<Position> positions_in(const Json& result) {
   for (const auto& [key, value] : unpacked(entries_in(result.at("response_range")))) {
     const ViewingRecord record = decode_viewing(value);
     const TitleId title{keys::id_in(key)};
-    if (record.frame) positions.push_back({title, *record.frame, record.reached_at()});
+    if (!record.places.empty()) positions.push_back({title, record.places});
   }
   return positions;
 }

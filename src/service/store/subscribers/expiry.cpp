@@ -66,16 +66,15 @@ void tidy(Client& client, const Json& range, const Bundle::Decide& decide) {
 
 // Returns what is left of its value.
 std::string expire_position(const std::string& value, Date saved_before, Date now) {
-  ViewingRecord record = decode_viewing(value);
-  if (record.frame && record.saved_at == std::chrono::sys_seconds{}) {
-    record.saved_at = floor<std::chrono::seconds>(now);
-    return encode(record);
+  const ViewingRecord before = decode_viewing(value);
+  ViewingRecord record = before;
+  record.places = {};
+  for (SavedPlace place : before.places.all()) {
+    if (place.saved == Date{}) place.saved = now;
+    if (place.saved >= saved_before) record.places.merge(place);
   }
   if (record.bookmarks.empty() && record.last_used() < saved_before) return "";
-  if (!record.frame || record.saved_at >= saved_before) return value;
-  record.frame.reset();
-  for (ViewingRecord::Sitting& sitting : record.sittings) sitting.frame.reset();
-  return encode(record);
+  return record == before ? value : encode(record);
 }
 
 // All slices have their turn in a day, or in a tenth of the shortest time that anything is kept.

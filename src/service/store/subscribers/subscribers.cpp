@@ -69,6 +69,22 @@ Subscribers::Account Subscribers::read(SubscriberId subscriber) {
   return account;
 }
 
+bool Subscribers::anybody_has_place(TitleId film) {
+  const auto is_under_way = [](const SavedPlace* saved) {
+    return saved->place.resume_frame() != 0;
+  };
+  for (int slice = 0; slice < keys::kSlices; ++slice) {
+    for (const auto& [key, value] : unpacked(client_->read_all(keys_under(keys::slice(slice))))) {
+      if (keys::id_in(key) != raw(film)) continue;
+      const ViewingRecord record = decode_at(key, value, decode_viewing);
+      if (!record.bookmarks.empty() || std::ranges::any_of(record.places.choices(), is_under_way)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 void Subscribers::block(SubscriberId subscriber) {
   change_orders(*client_, subscriber, [](Orders& orders) { orders.decide(true, date_now()); });
 }

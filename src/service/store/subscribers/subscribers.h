@@ -31,6 +31,8 @@ class Subscribers {
   ~Subscribers();
 
   Account read(SubscriberId subscriber);
+  // Or a bookmark. It reads the viewings of all subscribers, until it finds one.
+  bool anybody_has_place(TitleId film);
   void block(SubscriberId subscriber);
   void unblock(SubscriberId subscriber);
   // Ends their sessions, and erases all but the orders.

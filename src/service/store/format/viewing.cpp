@@ -1,0 +1,145 @@
+// A viewing as it is stored, and as earlier releases stored it.
+#include <algorithm>
+
+#include "service/store/format/values.h"
+#include "service/store/format/viewing.pb.h"
+
+namespace kvod::store {
+namespace {
+
+using Stored = stored::Viewing;
+
+// A box may name any date as its session's beginning, so these wrap where they would overflow.
+std::int64_t ms_since(Date origin, Date date) {
+  return static_cast<std::int64_t>(static_cast<std::uint64_t>(date.time_since_epoch().count()) -
+                                   origin.time_since_epoch().count());
+}
+Date date_after(Date origin, std::int64_t ms) {
+  return Date(Date::duration(static_cast<std::uint64_t>(ms) + origin.time_since_epoch().count()));
+}
+
+Sitting sitting_of(const ViewingRecord& record, std::uint8_t screen) {
+  const auto found = record.sittings.find(screen);
+  return found == record.sittings.end() ? Sitting{} : found->second;
+}
+
+void write_place(const SavedPlace& saved, const Sitting& sitting, Stored::Place& out) {
+  out.set_screen(saved.screen);
+  if (saved.session != sitting.session || saved.began != sitting.began) {
+    out.mutable_session()->set_number(saved.session);
+    out.mutable_session()->set_began(ms_since({}, saved.began));
+  }
+  out.set_sequence(saved.sequence);
+  out.set_frame(saved.place.frame);
+  out.set_finished(saved.place.finished);
+  out.set_evidence(static_cast<std::uint32_t>(saved.place.evidence));
+  out.set_unattended(saved.unattended);
+  out.set_closed(saved.closed);
+  out.set_reached(ms_since(saved.began, saved.reached));
+  out.set_touched(ms_since(saved.began, saved.touched));
+  out.set_saved(ms_since(saved.began, saved.saved));
+}
+
+SavedPlace read_place(const Stored::Place& in, const ViewingRecord& record) {
+  const auto screen = static_cast<std::uint8_t>(in.screen());
+  const Sitting sitting = sitting_of(record, screen);
+  const Date began = in.has_session() ? date_after({}, in.session().began()) : sitting.began;
+  return {.place = {in.frame(), in.finished(), evidence_numbered(in.evidence())},
+          .screen = screen,
+          .unattended = in.unattended(),
+          .closed = in.closed(),
+          .session = in.has_session() ? in.session().number() : sitting.session,
+          .began = began,
+          .sequence = in.sequence(),
+          .reached = date_after(began, in.reached()),
+          .touched = date_after(began, in.touched()),
+          .saved = date_after(began, in.saved())};
+}
+
+// Release 3.0.0 ranked its sessions by this date, so the household's place stays the one it was.
+Date ranking_date(const Stored::EarlierSession& in) {
+  if (!in.has_displaced_at()) return date_after({}, in.date());
+  const Date before_displacement = date_after(date_after({}, in.displaced_at()), -1);
+  return std::min(date_after({}, in.date()),
+                  std::max(before_displacement, date_after({}, in.pressed())));
+}
+
+void read_session_of_3_0(const Stored::EarlierSession& in, ViewingRecord& record) {
+  const auto screen = static_cast<std::uint8_t>(in.screen());
+  const Sitting sitting{in.session(), date_after({}, in.began()), in.closed(),
+                        date_after({}, in.heard())};
+  if (sitting.began >= sitting_of(record, screen).began) record.sittings[screen] = sitting;
+  if (!in.has_frame()) return;
+  record.places.merge({.place = {.frame = in.frame(), .finished = in.frame() == 0},
+                       .screen = screen,
+                       .closed = in.closed(),
+                       .session = in.session(),
+                       .began = sitting.began,
+                       .sequence = in.sequence(),
+                       .reached = ranking_date(in),
+                       .saved = sitting.heard});
+}
+
+// Releases 1.0.0 and 2.0.0 kept one place, of no session.
+void read_place_of_2_0(const Stored& in, ViewingRecord& record) {
+  const auto screen = static_cast<std::uint8_t>(in.screen());
+  const Date saved{std::chrono::seconds(in.saved_at())};
+  if (in.left_open()) record.sittings.try_emplace(screen, Sitting{.heard = saved});
+  if (!in.has_frame() || !record.places.empty()) return;
+  record.places.merge({.place = {.frame = in.frame(), .finished = in.frame() == 0},
+                       .screen = screen,
+                       .closed = true,
+                       .began = saved,
+                       .reached = saved,
+                       .saved = saved});
+}
+
+}  // namespace
+
+std::string encode(const ViewingRecord& record) {
+  Stored out;
+  for (const SavedPlace& saved : record.places.all()) {
+    write_place(saved, sitting_of(record, saved.screen), *out.add_places());
+  }
+  for (const auto& [screen, sitting] : record.sittings) {
+    Stored::Sitting& entry = *out.add_sittings();
+    entry.set_screen(screen);
+    entry.set_session(sitting.session);
+    entry.set_began(ms_since({}, sitting.began));
+    entry.set_closed(sitting.closed);
+    entry.set_heard(ms_since(sitting.began, sitting.heard));
+  }
+  out.mutable_bookmarks()->Add(record.bookmarks.begin(), record.bookmarks.end());
+  for (const auto& [bookmark, edit] : record.edits) {
+    Stored::Edit& entry = *out.add_edits();
+    entry.set_bookmark(bookmark);
+    entry.set_date(ms_since({}, edit.date));
+    entry.set_session(edit.session);
+    entry.set_began(ms_since({}, edit.began));
+    entry.set_sequence(edit.sequence);
+  }
+  out.set_removals_forgotten(ms_since({}, record.removals_forgotten));
+  return versioned(out);
+}
+
+ViewingRecord decode_viewing(std::string_view value) {
+  Stored in;
+  parse_into(in, value);
+  ViewingRecord record{.bookmarks = {in.bookmarks().begin(), in.bookmarks().end()},
+                       .removals_forgotten = date_after({}, in.removals_forgotten())};
+  for (const Stored::Sitting& sitting : in.sittings()) {
+    const Date began = date_after({}, sitting.began());
+    record.sittings[static_cast<std::uint8_t>(sitting.screen())] = {
+        sitting.session(), began, sitting.closed(), date_after(began, sitting.heard())};
+  }
+  for (const Stored::Place& place : in.places()) record.places.merge(read_place(place, record));
+  for (const Stored::Edit& edit : in.edits()) {
+    record.edits[edit.bookmark()] = {date_after({}, edit.date()), edit.session(),
+                                     date_after({}, edit.began()), edit.sequence()};
+  }
+  for (const auto& session : in.earlier_sessions()) read_session_of_3_0(session, record);
+  read_place_of_2_0(in, record);
+  return record;
+}
+
+}  // namespace kvod::store
