@@ -14,7 +14,7 @@ import pytest
 from audit.shifts import TOMORROW
 from harness import wait_until
 from machines import Machines
-from viewing import FPS, TITLE, Watcher, decode_numbers, ingest_counter_film, runs_of, token
+from viewing import FPS, FRAMES, TITLE, Watcher, decode_numbers, ingest_counter_film, runs_of, token
 
 
 @pytest.fixture(scope="module")
@@ -48,6 +48,67 @@ def test_film_that_the_reader_never_got_is_not_saved(cluster):
     watch.stdout.close()
     assert watch.wait(60) == 0
     assert place_of(cluster, 1)["frame"] < FPS
+
+
+def test_film_that_lies_in_the_pipe_is_not_saved(cluster):
+    watch = cluster.spawn("watch", TITLE, "--subscriber", 12, "--start", 0, "--output", "-",
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    fcntl.fcntl(watch.stdout, fcntl.F_SETPIPE_SZ, 1 << 20)
+    assert watch.stdout.read(188)
+    time.sleep(3)
+    watch.stdout.close()
+    assert watch.wait(60) == 0
+    assert place_of(cluster, 12)["frame"] == 0
+
+
+def watch_in_mpv(cluster, folder, monkeypatch, subscriber, start, script=""):
+    (folder / "viewer.lua").write_text(script)
+    (folder / "mpv.conf").write_text(
+        f"vo=null\nao=null\ndemuxer-readahead-secs=60\nscript={folder}/viewer.lua\n")
+    monkeypatch.setitem(cluster.environment, "MPV_HOME", str(folder))
+    cluster.kvod("watch", TITLE, "--subscriber", subscriber, "--start", start,
+                 stdin=subprocess.DEVNULL)
+
+
+def test_mpv_that_is_paused_in_its_window_is_saved_at_its_picture(cluster, tmp_path, monkeypatch):
+    watch_in_mpv(cluster, tmp_path, monkeypatch, 13, 1000, f"""
+        mp.observe_property("time-pos", "number", function(_, time)
+            if not time or time < 2 or mp.get_property_bool("pause") then return end
+            mp.set_property_bool("pause", true)
+            mp.add_timeout(3, function()
+                mp.commandv("screenshot-to-file", "{tmp_path}/picture.png", "video")
+                mp.command("quit")
+            end)
+        end)""")
+    [on_screen] = decode_numbers("-i", tmp_path / "picture.png")
+    assert on_screen - 3 <= place_of(cluster, 13)["frame"] <= on_screen + 1
+
+
+def test_a_film_that_mpv_has_played_out_is_finished(cluster, tmp_path, monkeypatch):
+    watch_in_mpv(cluster, tmp_path, monkeypatch, 14, FRAMES - 2 * FPS)
+    assert [place["finished"] for place in place_of(cluster, 14)["screens"]] == [True]
+
+
+def test_a_tv_that_wakes_by_itself_leaves_the_phones_place(cluster, tmp_path):
+    def switch_on(screen, *flags):
+        return Watcher(cluster, 15, tmp_path / f"{screen}.ts", *flags,
+                       "--token", token(cluster, 15, "--screen", screen, "--screens", 2))
+
+    tv = switch_on(0, "--start", 100)
+    tv.await_notice("saved")
+    tv.process.send_signal(signal.SIGSTOP)
+    time.sleep(3)
+    phones = switch_on(1, "--start", 2000).quit()
+    since = len(tv.notices)
+    tv.process.send_signal(signal.SIGCONT)
+    woke_at = tv.await_notice("playing", since)["frame"]
+    wait_until(lambda: any(notice["event"] == "saved" and notice["frame"] > woke_at
+                           for notice in tv.notices))
+    tvs = tv.quit()
+    phone = switch_on(1)
+    phone.quit()
+    assert phone.admission["frame"] == phones
+    assert phone.admission["others"] == [{"screen": 0, "frame": tvs, "finished": False}]
 
 
 def test_it_exits_though_its_reader_stays_paused(cluster):

@@ -46,6 +46,11 @@ bool Narrator::inspect(const wire::BlockName& name, ByteView plaintext) {
   return true;
 }
 
+void Narrator::recalled(Time, const box::Recalled& recalled) {
+  others_ = recalled.others;
+  screen_.recall(recalled);
+}
+
 void Narrator::admitted(Time, const Title& title, FrameIndex frame,
                         std::span<const FrameIndex> bookmarks, AccessId node) {
   title_ = title;
@@ -55,7 +60,8 @@ void Narrator::admitted(Time, const Title& title, FrameIndex frame,
                 .text = fmt::format("Playing from {} of {}, through access node {}", clock(frame),
                                     clock(title_.timeline.frames), raw(node)),
                 .frame = frame,
-                .bookmarks = {bookmarks.begin(), bookmarks.end()}});
+                .bookmarks = {bookmarks.begin(), bookmarks.end()},
+ .others = std::exchange(others_, {})});
 }
 
 void Narrator::refused_with(Time, box::Refusal code, std::string_view reason) {

@@ -19,7 +19,7 @@ class Narrator final : public box::Observer {
                 std::span<const FrameIndex> bookmarks, AccessId node) override;
   void refused_with(Time now, box::Refusal code, std::string_view reason) override;
   void moved(Time now, AccessId node) override;
-  void recalled(Time /*now*/, const box::Recalled& recalled) override { screen_.recall(recalled); }
+  void recalled(Time now, const box::Recalled& recalled) override;
   void listed(Time now, const std::optional<std::vector<box::Unfinished>>& films) override;
   void token_rejected(Time now) override;
   void closed(Time now, box::CloseReason reason) override;
@@ -39,6 +39,7 @@ class Narrator final : public box::Observer {
   Screen& screen_;
   std::shared_ptr<BlockStore> store_;  // may be null
   Title title_;
+  std::vector<box::ScreenPlace> others_;
   FrameIndex shown_ = 0;
   std::map<std::uint64_t, Notice> saves_;  // what to say of each once it is acknowledged
 };

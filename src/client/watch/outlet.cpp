@@ -18,12 +18,15 @@ namespace {
 
 // The box holds the lead, so a player's own buffer would only delay the remote control. mpv
 // opens its window first, so that with no display it reads nothing, and no frame counts as seen.
-const std::vector<std::vector<std::string>> kPlayers{
-    {"mpv", "--no-terminal", "--title=kvod", "--force-window=immediate", "--cache=no",
-     "--demuxer-lavf-format=mpegts", "--demuxer-lavf-analyzeduration=0.2", "-"},
-    {"ffplay", "-loglevel", "fatal", "-window_title", "kvod", "-autoexit", "-analyzeduration",
-     "200000", "-f", "mpegts", "-"},
-};
+const std::vector<std::string> kMpv{
+    "mpv", "--no-terminal", "--title=kvod", "--force-window=immediate", "--cache=no", "--input-ipc-client=fd://3", "--rebase-start-time=no",
+     "--demuxer-lavf-format=mpegts", "--demuxer-lavf-analyzeduration=0.2", "-"};
+constexpr int kMpvsLink = 3;
+const std::vector<std::string> kFfplay{"ffplay", "-loglevel", "fatal", "-window_title", "kvod", "-autoexit", "-analyzeduration",
+     "200000", "-f", "mpegts", "-"};
+
+// mpv keeps its last few pictures back until more follow, so at a film's end it stops short.
+constexpr Duration kRunDryAfter = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -43,6 +46,7 @@ Outlet::Outlet(const std::string& path) {
   struct stat status{};
   os::checked(::fstat(file_.get(), &status), "examine the output");
   is_file_ = S_ISREG(status.st_mode);
+  is_pipe_ = S_ISFIFO(status.st_mode);
   replaces_file_ = is_file_ && path != "-";
 }
 
@@ -56,11 +60,12 @@ void Outlet::start_player() {
   ::setenv("SDL_VIDEODRIVER", "x11,wayland,kmsdrm", 0);  // NOLINT(concurrency-mt-unsafe)
   os::Pipe pipe = os::make_pipe();
   file_ = std::move(pipe.write_end);
-  for (const std::vector<std::string>& command : kPlayers) {
-    player_ = std::max(0, os::spawn(command, {{pipe.read_end.get(), STDIN_FILENO}}));
-    if (player_ != 0) return;
-  }
-  throw Error("neither mpv nor ffplay is installed; add one, or use --output");
+  const os::Redirect film{pipe.read_end.get(), STDIN_FILENO};
+  player_ = std::max(0, os::spawn(kMpv, {film, {mpv_.emplace().players_end(), kMpvsLink}}));
+  if (player_ != 0) return;
+  mpv_.reset();
+  player_ = std::max(0, os::spawn(kFfplay, {film}));
+  if (player_ == 0) throw Error("neither mpv nor ffplay is installed; add one, or use --output");
 }
 
 void Outlet::begin() {
@@ -105,12 +110,26 @@ bool Outlet::write(ByteView bytes) {
   return true;
 }
 
-bool Outlet::is_watched() {
-  if (player_ == 0 || watched_) return true;
+StreamPoint Outlet::reader_is_at(Time now) {
+  if (!is_pipe_) return {};
   const std::int64_t written = written_;
   int unread = 0;
-  os::checked(::ioctl(file_.get(), FIONREAD, &unread), "examine the player's pipe");
-  return watched_ = unread < written;
+  os::checked(::ioctl(file_.get(), FIONREAD, &unread), "examine the reader's pipe");
+  StreamPoint point{.bytes = written - unread};
+  if (!mpv_) return point;
+  const MpvLink::Picture picture = mpv_->read();
+  const std::pair progress(written, picture);
+  if (std::exchange(last_progress_, progress) != progress) progressed_at_ = now;
+  const bool has_run_dry = unread == 0 && !picture.paused && now >= progressed_at_ + kRunDryAfter;
+  if (!has_run_dry) point.clock = picture.clock;
+  return point;
+}
+
+bool Outlet::reader_has_gone() const {
+  pollfd output{file_.get(), 0, 0};
+  if (!is_pipe_ || ::poll(&output, 1, 0) <= 0) return false;
+  check_player();
+  return true;
 }
 
 void Outlet::switch_off() {

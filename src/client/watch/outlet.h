@@ -3,10 +3,13 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <optional>
 #include <string>
 
 #include "base/core/bytes.h"
 #include "base/os/descriptor.h"
+#include "client/watch/frames_in_flight.h"
+#include "client/watch/mpv_link.h"
 
 namespace kvod::watch {
 
@@ -25,8 +28,12 @@ class Outlet {
   void switch_off();
 
   bool is_file() const { return is_file_; }
-  // False until a player of its own has read something. One that finds no display never does.
-  bool is_watched();
+  std::int64_t written() const { return written_; }
+  // How far the reader has come, as far as its pipe and mpv tell. A player that finds no display
+  // reads nothing.
+  StreamPoint reader_is_at(Time now);
+  // Throws Error if the reader was a player of its own, which has failed.
+  bool reader_has_gone() const;
 
  private:
   void start_player();
@@ -35,11 +42,14 @@ class Outlet {
 
   os::Descriptor file_;
   bool is_file_ = false;
+  bool is_pipe_ = false;
   bool replaces_file_ = false;
   pid_t player_ = 0;
   std::atomic<std::int64_t> written_ = 0;
   std::atomic<bool> switched_off_ = false;
-  bool watched_ = false;
+  std::optional<MpvLink> mpv_;
+  std::pair<std::int64_t, MpvLink::Picture> last_progress_;
+  Time progressed_at_;
 };
 
 }  // namespace kvod::watch

@@ -21,6 +21,7 @@ void Projector::show(const box::FrameRun& run) {
 
 void Projector::enqueue(Queued queued) {
   const std::scoped_lock lock(mutex_);
+  if (queued.frame && queued.frame <= written_before_pause_) return;
   jobs_.push_back(std::move(queued));
   added_.notify_one();
 }
@@ -28,12 +29,29 @@ void Projector::enqueue(Queued queued) {
 void Projector::drop_frames() {
   const std::scoped_lock lock(mutex_);
   std::erase_if(jobs_, [](const Queued& queued) { return queued.frame.has_value(); });
-  frame_.reset();
 }
 
-std::optional<FrameIndex> Projector::frame() const {
+void Projector::forget_frames() {
   const std::scoped_lock lock(mutex_);
-  return frame_;
+  in_flight_ = {};
+  written_before_pause_.reset();
+}
+
+void Projector::go_on() {
+  const std::scoped_lock lock(mutex_);
+  written_before_pause_ = in_flight_.written();
+}
+
+std::optional<FrameIndex> Projector::seen(Time now) {
+  const StreamPoint reader = outlet_.reader_is_at(now);
+  const std::scoped_lock lock(mutex_);
+  in_flight_.reader_is_at(reader);
+  return in_flight_.seen();
+}
+
+std::optional<FrameIndex> Projector::stops_at(Time now) const {
+  const std::scoped_lock lock(mutex_);
+  return in_flight_.stops_at(now);
 }
 
 void Projector::stand_still(bool still) {
@@ -68,7 +86,7 @@ Projector::Job Projector::take(const std::stop_token& stop) {
   Queued next = std::move(jobs_.front());
   jobs_.pop_front();
   if (next.frame) {
-    frame_ = next.frame;
+    in_flight_.add(std::chrono::steady_clock::now(), *next.frame, {outlet_.written(), playout_.clock()});
     signals_.moved_on();
   }
   return std::move(next.job);

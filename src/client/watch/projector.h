@@ -29,8 +29,13 @@ class Projector {
   void add(Job job);
   void show(const box::FrameRun& run);
   void drop_frames();  // that it has not begun
-  // The last that it has begun to write, since frames were last dropped.
-  std::optional<FrameIndex> frame() const;
+  // The picture goes elsewhere, so the frames that were written are no longer the viewer's place.
+  void forget_frames();
+  // Play goes on after a pause from the frame that was seen. Those written since are not repeated.
+  void go_on();
+  // Of the frames since they were last forgotten, as in FramesInFlight.
+  std::optional<FrameIndex> seen(Time now);
+  std::optional<FrameIndex> stops_at(Time now) const;
   // While it stands still it begins nothing, so that a control acts on exactly that frame.
   void stand_still(bool still);
   bool is_behind() const;
@@ -50,8 +55,9 @@ class Projector {
   Signals signals_;
   mutable std::mutex mutex_;
   std::condition_variable_any added_;
-  std::deque<Queued> jobs_;  // under mutex_, like the next two
-  std::optional<FrameIndex> frame_;
+  std::deque<Queued> jobs_;  // under mutex_, like the next three
+  FramesInFlight in_flight_;
+  std::optional<FrameIndex> written_before_pause_;
   bool still_ = false;
   std::jthread thread_;
 };

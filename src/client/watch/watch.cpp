@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "base/core/timecode.h"
 #include "base/os/log.h"
 #include "client/watch/keyboard.h"
 #include "client/watch/projector.h"
@@ -15,6 +16,7 @@ using Button = settop::Press::Button;
 
 constexpr std::string_view kNewToken = "token ";
 constexpr Duration kLastSaveCheck = 20ms;
+constexpr Duration kReaderCheck = 100ms;
 
 // Whether the frames that the reader has yet to take are no longer wanted.
 bool breaks_off(const Notice& notice) {
@@ -59,6 +61,7 @@ class Viewing final : public settop::Screen {
       end(std::current_exception());
       return;
     }
+    follow_.set(io::Loop::now() + kReaderCheck);
     keyboard_.emplace([this](std::string input) {
       loop_.post([this, input = std::move(input)](Time now) { obey(now, input); });
     });
@@ -70,7 +73,7 @@ class Viewing final : public settop::Screen {
     projector_->show(run);
     if (!projector_->is_behind()) return;
     loop_.post([this](Time now) {
-      if (projector_->is_behind()) at_the_picture(now, [&] { set_top_.hold(now); });
+      if (projector_->is_behind()) at_the_picture(now, Picture::kOnScreen, [&] { set_top_.hold(now); });
     });
   }
 
@@ -80,12 +83,13 @@ class Viewing final : public settop::Screen {
       return;
     }
     os::log(fmt::format("{}\n", options_.json ? notice.to_json() : notice.text));
+    if (!options_.json) offer(notice.others);
     if (notice.kind == Notice::Kind::kScanning) scan_speed_ = notice.speed;
     if (notice.kind == Notice::Kind::kClosed) finish_.set(io::Loop::now());
     if (notice.close_reason > box::CloseReason::kQuit) {
       end(std::make_exception_ptr(Error("cannot go on with \"{}\"", options_.title)));
     }
-    if (projector_ && !outlet_.is_file() && breaks_off(notice)) projector_->drop_frames();
+    if (projector_ && !outlet_.is_file() && breaks_off(notice)) break_off(notice);
     // At the close there are no frames to hold for, but B-frames may be waiting to be written.
     if ((notice.kind == Notice::Kind::kGap || notice.kind == Notice::Kind::kClosed) && projector_) {
       const Duration length = to_duration(title_.timeline.time_of(notice.count));
@@ -94,21 +98,55 @@ class Viewing final : public settop::Screen {
   }
 
  private:
+  enum class Picture : std::uint8_t { kOnScreen, kWhereItStops };
+
+  void offer(const std::vector<box::ScreenPlace>& others) const {
+    for (const auto& [screen, place, reached_at] : others) {
+      if (place.resume_frame() == 0) continue;
+      os::log(fmt::format("Screen {} was at {}{}\n", screen, place.is_estimate() ? "about " : "",
+                          timecode(title_.timeline.time_of(place.frame))));
+    }
+  }
+
+  void break_off(const Notice& notice) {
+    projector_->drop_frames();
+    const bool pauses_play = notice.kind == Notice::Kind::kPaused && last_break_.kind != Notice::Kind::kScanning;
+    const bool ends_pause = notice.kind == Notice::Kind::kPlaying &&
+                            last_break_.kind == Notice::Kind::kPaused && last_break_.frame == notice.frame;
+    if (ends_pause) {
+      projector_->go_on();
+    } else if (!pauses_play) {
+      projector_->forget_frames();
+    }
+    last_break_ = notice;
+  }
+
   Projector::Signals projector_signals() {
     return {.moved_on = [this] { loop_.post([this](Time now) { name_picture(now); }); },
             .caught_up = [this] { loop_.post([this](Time now) { set_top_.release(now); }); },
             .ended = [this](const std::exception_ptr& failure) { end(failure); }};
   }
 
-  void name_picture(Time now) {
-    if (outlet_.is_file() || !outlet_.is_watched()) return;
-    if (const auto frame = projector_->frame()) set_top_.showing(now, *frame);
+  void name_picture(Time now, Picture which = Picture::kOnScreen) {
+    std::optional<FrameIndex> frame = projector_->seen(now);
+    if (which == Picture::kWhereItStops) frame = projector_->stops_at(now);
+    if (frame && !outlet_.is_file()) set_top_.showing(now, *frame);
   }
 
-  void at_the_picture(Time now, const std::function<void()>& control) {
+  // A reader moves on, or goes away, also while nothing is written.
+  void follow_reader(Time now) {
+    name_picture(now);
+    try {
+      outlet_.reader_has_gone() ? end(nullptr) : follow_.set(now + kReaderCheck);
+    } catch (const Error&) {
+      end(std::current_exception());
+    }
+  }
+
+  void at_the_picture(Time now, Picture which, const std::function<void()>& control) {
     if (!projector_) return control();
     projector_->stand_still(true);
-    name_picture(now);
+    name_picture(now, which);
     control();
     projector_->stand_still(false);
   }
@@ -120,7 +158,7 @@ class Viewing final : public settop::Screen {
   }
 
   void quit(Time now) {
-    at_the_picture(now, [&] { set_top_.press(now, {Button::kQuit}); });
+    at_the_picture(now, Picture::kOnScreen, [&] { set_top_.press(now, {Button::kQuit}); });
     outlet_.switch_off();
     finish_.set(now);
   }
@@ -149,7 +187,8 @@ class Viewing final : public settop::Screen {
     }
     if (!press) return;
     if (press->button == Button::kQuit) return quit(now);
-    at_the_picture(now, [&] { set_top_.press(now, *press); });
+    const Picture which = press->button == Button::kBookmark ? Picture::kOnScreen : Picture::kWhereItStops;
+    at_the_picture(now, which, [&] { set_top_.press(now, *press); });
   }
 
   void next_audio_track() {
@@ -173,7 +212,9 @@ class Viewing final : public settop::Screen {
   io::Udp udp_;
   settop::SetTop set_top_;
   io::Timer finish_{loop_, [this](Time now) { stop_once_saved(now); }};
+  io::Timer follow_{loop_, [this](Time now) { follow_reader(now); }};
   Title title_;
+  Notice last_break_;
   std::size_t audio_track_;
   int scan_speed_ = 0;
   std::once_flag failed_;
