@@ -46,6 +46,7 @@ struct ScreenPlace {
 // What the store holds of the household in the film.
 struct Recalled {
   std::optional<FrameIndex> frame;  // from which this screen resumes; 0 if the film was finished
+  Evidence evidence{};              // for that frame
   std::vector<FrameIndex> bookmarks;
   std::vector<ScreenPlace> others;  // the latest first
 };

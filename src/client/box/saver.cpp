@@ -122,7 +122,8 @@ void Saver::receive(Time now, Address from, const wire::Saved& saved) {
 bool Saver::receive(Time now, const wire::Recalled& answer) {
   if (!std::exchange(recalling_, std::nullopt)) return false;
   if (answer.refusal_code() != wire::NOT_REFUSED) return true;
-  Recalled recalled{.bookmarks = {answer.bookmarks().begin(), answer.bookmarks().end()}};
+  Recalled recalled{.evidence = evidence_numbered(answer.evidence()),
+                    .bookmarks = {answer.bookmarks().begin(), answer.bookmarks().end()}};
   if (answer.has_frame()) recalled.frame = answer.frame();
   for (const wire::Recalled::Other& other : answer.others()) {
     recalled.others.push_back(

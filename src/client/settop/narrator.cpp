@@ -61,7 +61,7 @@ void Narrator::admitted(Time, const Title& title, FrameIndex frame,
                                     clock(title_.timeline.frames), raw(node)),
                 .frame = frame,
                 .bookmarks = {bookmarks.begin(), bookmarks.end()},
- .others = std::exchange(others_, {})});
+                .others = std::exchange(others_, {})});
 }
 
 void Narrator::refused_with(Time, box::Refusal code, std::string_view reason) {

@@ -30,7 +30,8 @@ std::string Notice::to_json() const {
   nlohmann::ordered_json json{{"event", kind}, {"frame", frame}, {"text", text}};
   if (kind == Kind::kAdmitted) json["bookmarks"] = bookmarks;
   for (const auto& [screen, place, reached_at] : others) {
-    json["others"].push_back({{"screen", screen}, {"frame", place.frame}, {"finished", place.finished}});
+    json["others"].push_back(
+        {{"screen", screen}, {"frame", place.frame}, {"finished", place.finished}});
   }
   if (kind == Kind::kRefused) json["may_pass"] = may_pass();
   if (kind == Kind::kScanning) json["speed"] = speed;

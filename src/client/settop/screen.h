@@ -36,7 +36,7 @@ struct Notice {
   std::vector<FrameIndex> bookmarks;  // on admission
   std::optional<box::Refusal> refusal;
   std::optional<box::CloseReason> close_reason;
-  bool automatic = false;  // of an effect: the viewer pressed nothing
+  bool automatic = false;                // of an effect: the viewer pressed nothing
   std::vector<box::ScreenPlace> others;  // on admission after a resume
 
   bool may_pass() const;  // of a refusal: the same request may succeed later

@@ -19,7 +19,9 @@ struct StreamPoint {
 // The frames that have been written, and may still lie in the pipe or in the player.
 class FramesInFlight {
  public:
-  void add(Time now, FrameIndex frame, StreamPoint start) { unseen_.push_back({frame, start, now}); }
+  void add(Time now, FrameIndex frame, StreamPoint start) {
+    unseen_.push_back({frame, start, now});
+  }
 
   void reader_is_at(StreamPoint reader) {
     constexpr Seconds kRounding = 0.001;

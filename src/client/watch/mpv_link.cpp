@@ -27,10 +27,12 @@ MpvLink::MpvLink() {
 
 MpvLink::Picture MpvLink::read() {
   std::array<char, 4096> bytes{};
-  for (ssize_t size = 0; (size = ::recv(ours_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)) > 0;) {
+  for (ssize_t size = 0;
+       (size = ::recv(ours_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)) > 0;) {
     unread_.append(bytes.data(), size);
   }
-  for (std::size_t end = 0; (end = unread_.find('\n')) != std::string::npos; unread_.erase(0, end + 1)) {
+  for (std::size_t end = 0; (end = unread_.find('\n')) != std::string::npos;
+       unread_.erase(0, end + 1)) {
     nlohmann::json event = nlohmann::json::parse(unread_.substr(0, end), nullptr, false);
     if (!event.is_object()) continue;
     const nlohmann::json& value = event["data"];

@@ -18,12 +18,20 @@ namespace {
 
 // The box holds the lead, so a player's own buffer would only delay the remote control. mpv
 // opens its window first, so that with no display it reads nothing, and no frame counts as seen.
-const std::vector<std::string> kMpv{
-    "mpv", "--no-terminal", "--title=kvod", "--force-window=immediate", "--cache=no", "--input-ipc-client=fd://3", "--rebase-start-time=no",
-     "--demuxer-lavf-format=mpegts", "--demuxer-lavf-analyzeduration=0.2", "-"};
+const std::vector<std::string> kMpv{"mpv",
+                                    "--no-terminal",
+                                    "--title=kvod",
+                                    "--force-window=immediate",
+                                    "--cache=no",
+                                    "--input-ipc-client=fd://3",
+                                    "--rebase-start-time=no",
+                                    "--demuxer-lavf-format=mpegts",
+                                    "--demuxer-lavf-analyzeduration=0.2",
+                                    "-"};
 constexpr int kMpvsLink = 3;
-const std::vector<std::string> kFfplay{"ffplay", "-loglevel", "fatal", "-window_title", "kvod", "-autoexit", "-analyzeduration",
-     "200000", "-f", "mpegts", "-"};
+const std::vector<std::string> kFfplay{
+    "ffplay",           "-loglevel", "fatal", "-window_title", "kvod", "-autoexit",
+    "-analyzeduration", "200000",    "-f",    "mpegts",        "-"};
 
 // mpv keeps its last few pictures back until more follow, so at a film's end it stops short.
 constexpr Duration kRunDryAfter = std::chrono::seconds(1);

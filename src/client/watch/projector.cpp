@@ -86,7 +86,8 @@ Projector::Job Projector::take(const std::stop_token& stop) {
   Queued next = std::move(jobs_.front());
   jobs_.pop_front();
   if (next.frame) {
-    in_flight_.add(std::chrono::steady_clock::now(), *next.frame, {outlet_.written(), playout_.clock()});
+    in_flight_.add(std::chrono::steady_clock::now(), *next.frame,
+                   {outlet_.written(), playout_.clock()});
     signals_.moved_on();
   }
   return std::move(next.job);

@@ -73,7 +73,8 @@ class Viewing final : public settop::Screen {
     projector_->show(run);
     if (!projector_->is_behind()) return;
     loop_.post([this](Time now) {
-      if (projector_->is_behind()) at_the_picture(now, Picture::kOnScreen, [&] { set_top_.hold(now); });
+      if (projector_->is_behind())
+        at_the_picture(now, Picture::kOnScreen, [&] { set_top_.hold(now); });
     });
   }
 
@@ -110,9 +111,11 @@ class Viewing final : public settop::Screen {
 
   void break_off(const Notice& notice) {
     projector_->drop_frames();
-    const bool pauses_play = notice.kind == Notice::Kind::kPaused && last_break_.kind != Notice::Kind::kScanning;
+    const bool pauses_play =
+        notice.kind == Notice::Kind::kPaused && last_break_.kind != Notice::Kind::kScanning;
     const bool ends_pause = notice.kind == Notice::Kind::kPlaying &&
-                            last_break_.kind == Notice::Kind::kPaused && last_break_.frame == notice.frame;
+                            last_break_.kind == Notice::Kind::kPaused &&
+                            last_break_.frame == notice.frame;
     if (ends_pause) {
       projector_->go_on();
     } else if (!pauses_play) {
@@ -187,7 +190,8 @@ class Viewing final : public settop::Screen {
     }
     if (!press) return;
     if (press->button == Button::kQuit) return quit(now);
-    const Picture which = press->button == Button::kBookmark ? Picture::kOnScreen : Picture::kWhereItStops;
+    const Picture which =
+        press->button == Button::kBookmark ? Picture::kOnScreen : Picture::kWhereItStops;
     at_the_picture(now, which, [&] { set_top_.press(now, *press); });
   }
 

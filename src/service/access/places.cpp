@@ -68,6 +68,7 @@ void write_recalled(const store::Recalled& stored, const store::SavedPlace* chos
   wire::Recalled& recalled = *answer.mutable_recalled();
   if (chosen != nullptr) {
     recalled.set_frame(chosen->in(title).resume_frame());
+    recalled.set_evidence(static_cast<std::uint32_t>(chosen->place.evidence));
   }
   for (const FrameIndex bookmark : store::bookmarks_in(title, stored.bookmarks)) {
     recalled.add_bookmarks(bookmark);
