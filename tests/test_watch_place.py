@@ -187,7 +187,8 @@ class SilentTooLong(AssertionError):
     pass
 
 
-@pytest.mark.xfail(raises=SilentTooLong, reason="a box that is not run cannot name its gap")
+@pytest.mark.xfail(raises=SilentTooLong, strict=True,
+                   reason="a box that is not run cannot name its gap")
 def test_a_box_that_is_held_up_at_the_end_of_a_stall_names_its_gap_in_time(cluster, tmp_path):
     film = tmp_path / "seen.ts"
     viewer = Watcher(cluster, 6, film, "--start", 0)

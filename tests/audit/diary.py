@@ -38,6 +38,13 @@ class Sitting:
         return min(self.unplugged, self.gone, *(notice["t"] for notice in self.told("closed")))
 
     @property
+    def alone_from(self) -> float:
+        """What it played after an outage or a displacement may count only for its own screen."""
+        return min((notice["t"] for notice in self.notices
+                    if notice.get("automatic") or "displaced" in notice.get("text", "")),
+                   default=math.inf)
+
+    @property
     def reason(self) -> str:
         return next((reason for notice in self.told("closed") for word, reason in REASONS.items()
                      if word in notice["text"]), "lost")

@@ -8,6 +8,7 @@ from viewing import FPS
 from .diary import Diary, Sitting
 from .household_rules import LINGER_S, SOON_S
 from .record import Fault, Findings
+from .viewer import Notice
 
 CLOCK_S = 0.5
 
@@ -38,7 +39,7 @@ def check_bookmarks(diary: Diary, faults: list[Fault]) -> Findings:
 
 
 def check_positions(diary: Diary, faults: list[Fault]) -> Findings:
-    """A resume finds the place of the last acknowledged save, if no box could have saved since."""
+    """A box that reboots finds its own place, and any other the one that was reached last."""
     for sitting in diary.admitted():
         given = sitting.told("admitted")[0]["frame"]
         if given not in ({sitting.start} if sitting.start is not None
@@ -47,12 +48,34 @@ def check_positions(diary: Diary, faults: list[Fault]) -> Findings:
 
 
 def places_for(resume: Sitting, diary: Diary, faults: list[Fault]) -> set[int]:
+    def counted(sitting: Sitting) -> list[Notice]:
+        until = resume.opened
+        if sitting.screen != resume.screen:
+            until = min(until, sitting.alone_from)
+        return [n for n in sitting.told("saved")
+                if n["t"] < until and not undone(faults, n["t"], resume.began)]
+
     earlier = [s for s in diary.admitted()
                if diary.forgotten_by(resume.opened) <= s.opened < resume.opened]
-    saves = [[n for n in s.told("saved")
-              if n["t"] < resume.opened and not undone(faults, n["t"], resume.began)]
-             for s in earlier]
-    allowed = set() if any(saves) else {0}
+    own = [s for s in earlier if s.screen == resume.screen]
+    opened_anew = reached_last(resume, earlier, list(map(counted, earlier)))
+    if not any(map(counted, earlier)):
+        opened_anew.add(0)
+    if not own:
+        return opened_anew
+    rebooted = reached_last(resume, own, list(map(counted, own)))
+    closes, saves = own[-1].told("closed"), counted(own[-1])
+    if saves and not closes:
+        return rebooted
+    if saves and saves[-1]["t"] >= closes[0]["t"] and saves[-1]["frame"] == closes[0]["frame"]:
+        return opened_anew
+    # The store may or may not have heard the screen's last session, or its close.
+    return opened_anew | rebooted
+
+
+def reached_last(resume: Sitting, earlier: list[Sitting], saves: list[list[Notice]]) -> set[int]:
+    """The place of the last acknowledged save, or any that a box could have saved since."""
+    allowed: set[int] = set()
     for one, own in zip(earlier, saves):
         if any(max(n["t"] - SOON_S, other.began) > one.gone
                for other, others in zip(earlier, saves) for n in others):
