@@ -1,0 +1,60 @@
+# A place for each screen, with its evidence
+
+## The problem
+
+A household had one place in a film, and every save competed for it. Three failures were seen on real processes at `f88545f`:
+
+- mpv, paused 30 s before the end of an HLS film, filled its buffer. The gateway took that for finishing, and an acknowledged frame 2253 became 0.
+- A frozen TV woke with nobody there, and a minute later turned the phone's 2726 into 1804.
+- `kvod watch` saved film that still lay in its pipe, or in the player.
+
+Each earlier bug of this kind had got its own defence, and each defence guessed who should win and destroyed the loser:
+`keeps_later`, `keeps_any`, a minute of backdated saves, a 15 s guess at the credits, and a date of displacement that the household's seats had to work out for the store.
+
+## The rule
+
+Writing decides nothing. A screen has four slots (fact or estimate, attended or not), and a save competes only for its own.
+Each slot keeps the greatest save in one order, so the slots are the same for any order and number of arrivals.
+Which place counts is worked out on reading. A wrong choice there loses nothing, since the others are listed.
+
+## Options
+
+None of the losers was built. They fell to the cases named.
+
+| Question | Option | Why not, or why |
+|---|---|---|
+| What is stored | Every session, as before, up to 8 | The bound makes the result depend on the order of arrival, and lets a busy screen push out a quiet one |
+| | Three slots, with one for all estimates | An estimate's rank would fall when its session turns unattended, so the merge would depend on order |
+| | **Four slots** | The key is simply the two properties |
+| Two sessions on one screen | The later picture wins | The older session plays for up to 7 s before it is stopped, and its periodic save undoes the new one's |
+| | The newer session wins | A session that opens and closes in a second stops nobody. The older then plays for an hour, and none of it is kept |
+| | Keep the date of displacement | It ties places to the seats' clocks, and needs the loser's last save to arrive |
+| | **An opening or a key holds the screen for 10 s** | One term in the order. It needs only the promise that a screen too many stops in 7 s |
+| Unattended play, when no other screen has acted | Counts for the household, as it did | A TV left alone after an outage would finish the film for everybody |
+| | **Counts for its own screen** | The price: a viewer who sits through a 10 s outage, presses nothing for an hour and then moves to the phone is resumed at the outage, with the TV's place on offer |
+| Switching off | Is a key | Whoever finds the TV playing by itself and switches it off would move the phone's place |
+| An estimate, on another screen with no fact | Starts over | Nothing is protected by that, so it is used |
+| A replacement that is cut differently | Rewrite every place | Not atomic, wrong for viewers still in the old edition, and lossy on a rollback |
+| | **Store frames of the first edition** | One addition at the node |
+
+## A pause behind a seek
+
+A pause cleared the commands that waited, so a click on the bar and then Space saved the old place.
+The pause could wait for the seek's picture, but a pause is promised to be immediate, and on a full cluster the old scene would play on for seconds.
+So the seek takes effect at once with no frame, and the pause follows at its target. The screen keeps its old picture until play.
+
+## `kvod watch`
+
+The pipe says how much is unread, and mpv reports its clock over a socket that it inherits.
+Naming that frame for a pause too was the first plan. But nothing can empty a pipe, so the picture would run on and then repeat. A reader that keeps up is therefore paused at the last frame written, where its picture really stops.
+One that lags is paused at what it has seen, and the frames that it already has are not written again.
+ffplay says nothing, so what it has read counts as seen.
+
+## Repeats of a save
+
+By its constants, an unanswered save was sent 25 times in 10 s, every 100 ms at first. Now it is sent at most 11 times, in a test, and never again before the last answer's time has passed.
+The first repeat stays early, since one lost datagram in a hundred would otherwise set the 99th percentile of saves.
+
+## What is left
+
+A box of 3.0.0 does not say that it is unattended, and a node could only guess. It keeps its minute of backdating, which is why a save that another screen has passed is still answered `OVERTAKEN`.
