@@ -112,6 +112,8 @@ class Observer {
   }
   virtual void refused(Time /*now*/, std::string_view /*reason*/) {}
   virtual void moved(Time /*now*/, AccessId /*node*/) {}
+  // With Options::waits_at_end: the picture has come to the film's end, and stands there.
+  virtual void reached_end(Time /*now*/) {}
   virtual void closed(Time /*now*/, CloseReason /*reason*/) {}
 
   virtual void commanded(Time /*now*/, const Command& /*command*/) {}

@@ -233,6 +233,7 @@ void Playback::reach_end(Time now) {
   playout_.stop(now);
   playout_.cue(clamp(playout_.next()));
   if (waiting_.empty()) current_number_ = demand(now);
+  observer_.reached_end(now);
 }
 
 bool Playback::can_start(Time now) const {
