@@ -113,8 +113,9 @@ class Model : public testing::TestWithParam<int> {
   void deliver() {
     const std::size_t back = random_.next() % (random_.chance(0.7) ? 4 : sent_.size());
     const Save& save = sent_[sent_.size() - 1 - std::min(back, sent_.size() - 1)];
-    EXPECT_THAT(state_.record.save(save, now_),
-                testing::AnyOf(SaveOutcome::kCommitted, SaveOutcome::kOvertaken));
+    EXPECT_THAT(
+        state_.record.save(save, now_),
+        testing::AnyOf(SaveOutcome::kCommitted, SaveOutcome::kOvertaken, SaveOutcome::kSuperseded));
     state_.acts[save.date] = save;
   }
 
