@@ -55,5 +55,6 @@ def test_the_places_and_bookmarks_that_it_stored_open_whole(tmp_path):
             assert position.items() >= then["position"].items()
             assert {str(place["screen"]): place["frame"]
                     for place in position["screens"]} == then["screens"]
+            unused_screen = token(cluster, subscriber, "--screen", 9)
             wait_until(lambda: then["unfinished"] == cluster.kvod(
-                "watch", "--unfinished", "--token", token(cluster, subscriber, "--screen", 9)).stdout)
+                "watch", "--unfinished", "--token", unused_screen).stdout)

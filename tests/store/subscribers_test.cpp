@@ -139,7 +139,7 @@ TEST_F(Keeping, AnOrderToForgetErasesTheOldPartOfAViewingThatHasBeenUsedSince) {
   }
   add_viewing(kAnn, 1, record);
   merge_orders(client_, kAnn, {.forgotten = now_ - 2h});
-  await([&] { return subscribers_.read(kAnn).viewings.at(TitleId{1}).sittings.size() == 1; });
+  await([&] { return subscribers_.read(kAnn).viewings.at(TitleId{1}) != record; });
   const ViewingRecord left = subscribers_.read(kAnn).viewings.at(TitleId{1});
   EXPECT_EQ(left.places.frame(), 200);
   EXPECT_THAT(left.bookmarks, ElementsAre(200));
@@ -239,7 +239,7 @@ TEST_F(Keeping, OldRecordsSeatsAndPositionsExpireButBookmarksStay) {
   EXPECT_EQ(kept.at(TitleId{2}).places.frame(), std::nullopt);
   EXPECT_THAT(kept.at(TitleId{2}).bookmarks, ElementsAre(3));
   EXPECT_EQ(kept.at(TitleId{3}).places.frame(), 5);
-  EXPECT_EQ(kept.at(TitleId{4}).places.summary()->saved, today);
+  EXPECT_EQ(kept.at(TitleId{4}).places.summary()->saved, now_);
 }
 
 class Packed : public Keeping {

@@ -73,8 +73,8 @@ class Viewing final : public settop::Screen {
     projector_->show(run);
     if (!projector_->is_behind()) return;
     loop_.post([this](Time now) {
-      if (projector_->is_behind())
-        at_the_picture(now, Picture::kOnScreen, [&] { set_top_.hold(now); });
+      if (!projector_->is_behind()) return;
+      at_the_picture(now, Picture::kOnScreen, [&] { set_top_.hold(now); });
     });
   }
 
