@@ -1,16 +1,19 @@
-# The example box of release 3.0.0, built from that release's commit, for test_released_box.py.
+# The example box of release 3.0.0, for test_released_box.py. A clone may have no history, so the
+# release's sources are kept as a sample. This made it:
+#   git archive f88545f CMakeLists.txt cmake packaging/box-example src/base/{core,os} src/protocol \
+#       src/film/media src/client/box src/service/{capacity,sharing} ':!*_test.cpp' | xz -9
 if(KVOD_SANITIZE)
   return()
 endif()
 
-set(release f88545f176682ca479b912ec5f4e366adde646c0)
+set(sources ${PROJECT_SOURCE_DIR}/tests/samples/version-3.box-source.tar.xz)
 add_custom_command(
   OUTPUT build/box_example
-  COMMAND git -C ${PROJECT_SOURCE_DIR} archive --prefix=source/
-          --output=${CMAKE_CURRENT_BINARY_DIR}/source.tar ${release}
-          CMakeLists.txt cmake packaging/box-example src
-  COMMAND tar -xf source.tar
+  DEPENDS ${sources}
+  COMMAND tar -xf ${sources} --one-top-level=source
   COMMAND ${CMAKE_COMMAND} -S source -B build -G Ninja -DKVOD_BOX_ONLY=ON -DBUILD_TESTING=OFF
-  COMMAND ${CMAKE_COMMAND} --build build --target box_example -j 6
+          --log-level=WARNING
+  COMMAND ${CMAKE_COMMAND} -E env CCACHE_BASEDIR=${CMAKE_CURRENT_BINARY_DIR} CCACHE_NOHASHDIR=1
+          ${CMAKE_COMMAND} --build build --target box_example -j 6
   VERBATIM)
 add_custom_target(released_box ALL DEPENDS build/box_example)
