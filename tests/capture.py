@@ -1,4 +1,4 @@
-"""Prints each media packet that servers send on the loopback interface, until its input closes.
+"""Prints each media packet that servers send on any interface, until its input closes.
 
 It reads the packets as the kernel transmits them, and shares no code with the program.
 """
@@ -40,7 +40,6 @@ def main() -> None:
     wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))
     wire.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
     wire.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
-    wire.bind(("lo", 0))
     while wire in select.select([wire, sys.stdin.fileno()], [], [])[0]:
         frame, notes, _, address = wire.recvmsg(1 << 17, 64)
         if address[2] == socket.PACKET_OUTGOING:

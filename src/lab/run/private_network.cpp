@@ -51,7 +51,8 @@ std::vector<std::uint32_t> run_of(std::uint32_t first, int count) {
 // sends its groups on an interface of its own, which leads nowhere and hands them back.
 void add_interfaces(std::string_view hop, const std::vector<std::uint32_t>& senders) {
   for (std::size_t i = 0; i < senders.size(); ++i) {
-    run_tool(fmt::format("ip link add name {}{} mtu 65535 up type veth", hop, i));
+    run_tool(fmt::format("ip link add name {0}{1} up type veth peer name far-{0}{1}", hop, i));
+    run_tool(fmt::format("ip link set far-{}{} up", hop, i));
     run_tool(fmt::format("ip address add {} dev {}{}", Address{senders[i]}.host(), hop, i));
   }
 }
