@@ -17,7 +17,7 @@ using Data = GuardReport::Data;
 // short to get past them, and grows so that a store that is merely slow still serves.
 constexpr Duration kShortestDeadline = 300ms;
 constexpr Duration kLongestDeadline = 5s;
-constexpr Duration kTimeForEachByte = 3us;  // the gateway decodes about 1 MB a second
+constexpr Duration kTimeForEachByte = 6us;  // a busy member applies about 500 KB a second
 constexpr Duration kRestBetweenRounds = 50ms;
 constexpr Duration kUsualVerdictAge = 10s;  // each asking costs the guard a handshake
 constexpr Duration kVerdictAgeInDoubt = 1s;
@@ -54,7 +54,8 @@ class Freshness {
     }
     if (revision < goal_ || age < kBetweenFreshnessReads) return;
     asked_ = now;
-    goal_ = number_in(store_.call("/v3/kv/range", one_key("none")).at("header"), "revision");
+    const Json read = {{"success", Json::array({get(one_key("none"))})}};
+    goal_ = number_in(store_.call(EncodedRequest::kTransaction, read).at("header"), "revision");
   }
 
  private:
@@ -106,15 +107,15 @@ void Client::check_soundness() {
 }
 
 Json Client::call(std::string_view path, const Json& request) {
-  return call_until(Clock::now() + patience_, path, request.dump());
+  return call_until(Clock::now() + patience_, {path, request});
 }
 
-Json Client::call_until(Time give_up, std::string_view path, const std::string& body) {
+Json Client::call_until(Time give_up, const EncodedRequest& request) {
   for (std::size_t tries = 1;; ++tries) {
     const Time sent = Clock::now();
-    const Duration allowed = deadline_.for_bytes(body.size());
+    const Duration allowed = deadline_.for_bytes(request.body.size());
     try {
-      Json answer = members_[current_].post(path, body, allowed);
+      Json answer = members_[current_].post(request, allowed);
       deadline_.answered_in(Clock::now() - sent);
       silences_ = 0;
       check_soundness();
@@ -132,16 +133,17 @@ Json Client::call_until(Time give_up, std::string_view path, const std::string& 
 }
 
 Json Client::transact(const Json& request) {
-  const std::string body = request.dump();
+  const EncodedRequest encoded(EncodedRequest::kTransaction, request);
+  const std::size_t bytes = encoded.body.size();
   const Time give_up = Clock::now() + patience_;
   const auto may_go_on = [&] { return Clock::now() < give_up && rest(stop_, kRestBetweenRounds); };
   do {
-    Json answer = call_until(give_up, "/v3/kv/txn", body);
+    Json answer = call_until(give_up, encoded);
     if (pinned_ || members_.size() == 1) return answer;
     const Claims claims(request, answer);
     if (claims.expected().empty()) return answer;
-    Word word = seek_second_word(claims, body.size());
-    while (word == Word::kSilence && may_go_on()) word = seek_second_word(claims, body.size());
+    Word word = seek_second_word(claims, bytes);
+    while (word == Word::kSilence && may_go_on()) word = seek_second_word(claims, bytes);
     if (word == Word::kConfirmed) return answer;
     move_on();
   } while (may_go_on());
@@ -153,7 +155,7 @@ Json Client::question(std::size_t member, const Claims& claims, Duration allowed
   std::vector<Json> answers;
   try {
     for (const Json& reads : claims.questions()) {
-      answers.push_back(members_[member].post("/v3/kv/txn", reads.dump(), allowed));
+      answers.push_back(members_[member].post({EncodedRequest::kTransaction, reads}, allowed));
     }
   } catch (const Unanswered&) {
     throw;

@@ -62,7 +62,7 @@ class Client {
   };
   enum class Word : std::uint8_t { kConfirmed, kDenied, kSilence };
 
-  Json call_until(Time give_up, std::string_view path, const std::string& body);
+  Json call_until(Time give_up, const EncodedRequest& request);
   Json transact(const Json& request);
   Word seek_second_word(const Claims& claims, std::size_t bytes);
   Json question(std::size_t member, const Claims& claims, Duration allowed);

@@ -1,8 +1,10 @@
 #include "service/store/etcd/connection.h"
 
+#include <array>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <condition_variable>
@@ -10,6 +12,7 @@
 #include <optional>
 
 #include "base/tls/credentials.h"
+#include "service/store/etcd/grpc_session.h"
 #include "service/store/etcd/requests.h"
 
 namespace kvod::store {
@@ -22,6 +25,8 @@ using Clock = std::chrono::steady_clock;
 using Parser = http::response_parser<http::string_body>;
 
 constexpr std::uint64_t kMaxBodyBytes = 256 << 20;
+constexpr std::size_t kTlsRecordBytes = 16 << 10;
+constexpr std::array<unsigned char, 3> kHttp2{2, 'h', '2'};  // as TLS names it
 
 // Deriving the credentials costs more than a handshake, so connections share the last ones.
 std::shared_ptr<asio::ssl::context> tls_for(const StoreConfig& config) {
@@ -56,6 +61,7 @@ class Connection::Channel {
         stop_(std::move(stop)) {}
 
   void send(http::verb verb, std::string_view path, std::string body, Time deadline) {
+    ensure(!grpc_, "a connection speaks one protocol");
     if (!stream_) connect(deadline);
     http::request<http::string_body> request(verb, path, 11, std::move(body));
     request.set(http::field::host, address_.to_string());
@@ -88,10 +94,33 @@ class Connection::Channel {
     return receive_all(parser, until);
   }
 
+  std::string call(std::string_view method, std::string_view message, Time deadline) {
+    if (!stream_) {
+      grpc_ = std::make_unique<GrpcSession>(address_.to_string());
+      connect(deadline);
+    }
+    ensure(grpc_ != nullptr, "a connection speaks one protocol");
+    grpc_->begin(method, message);
+    while (grpc_->state() == GrpcSession::State::kCalling) {
+      if (const std::string output = grpc_->take_output(); !output.empty()) {
+        await(deadline,
+              [&](auto done) { asio::async_write(*stream_, asio::buffer(output), done); });
+      } else if (grpc_->state() == GrpcSession::State::kCalling) {
+        const asio::mutable_buffer room = buffer_.prepare(kTlsRecordBytes);
+        const std::size_t bytes =
+            await(deadline, [&](auto done) { stream_->async_read_some(room, done); });
+        grpc_->receive({static_cast<const char*>(room.data()), bytes});
+      }
+    }
+    if (grpc_->state() == GrpcSession::State::kBroken) fail("the call was broken off");
+    return grpc_->answer();
+  }
+
   bool is_open() const { return stream_.has_value(); }
 
   void close() {
     stream_.reset();
+    grpc_.reset();
     buffer_.clear();
   }
 
@@ -108,15 +137,21 @@ class Connection::Channel {
         (source_ip_ != 0 && socket.bind({asio::ip::address_v4(source_ip_), 0}, error))) {
       fail(error.message());
     }
+    if (grpc_) SSL_set_alpn_protos(stream_->native_handle(), kHttp2.data(), kHttp2.size());
     const tcp::endpoint remote(asio::ip::address_v4(address_.ip), address_.port);
     await(deadline, [&](auto done) { socket.async_connect(remote, done); });
     await(deadline, [&](auto done) { stream_->async_handshake(stream_->client, done); });
   }
 
+  // Returns how many bytes were moved.
   template <typename Start>
-  void await(Time deadline, Start start) {
+  std::size_t await(Time deadline, Start start) {
     std::optional<boost::system::error_code> result;
-    start([&result](boost::system::error_code error, auto...) { result = error; });
+    std::size_t moved = 0;
+    start([&](boost::system::error_code error, std::size_t bytes = 0) {
+      result = error;
+      moved = bytes;
+    });
     io_.restart();
     {
       const std::stop_callback interrupt(stop_, [this] { io_.stop(); });
@@ -129,6 +164,7 @@ class Connection::Channel {
       fail("no answer in time");
     }
     if (*result) fail(result->message());
+    return moved;
   }
 
   Address address_;
@@ -136,6 +172,7 @@ class Connection::Channel {
   asio::io_context io_{1};
   std::shared_ptr<asio::ssl::context> tls_;
   std::optional<asio::ssl::stream<tcp::socket>> stream_;
+  std::unique_ptr<GrpcSession> grpc_;  // null if the stream speaks plain HTTP
   boost::beast::flat_buffer buffer_;
   std::stop_token stop_;
 };
@@ -152,6 +189,10 @@ std::string Connection::get(std::string_view path, Duration deadline, std::strin
 
 std::string Connection::post(std::string_view path, std::string body, Duration deadline) {
   return channel_->exchange(http::verb::post, path, std::move(body), deadline);
+}
+
+std::string Connection::call(std::string_view method, std::string_view message, Duration deadline) {
+  return channel_->call(method, message, Clock::now() + deadline);
 }
 
 bool Connection::is_open() const { return channel_->is_open(); }

@@ -29,6 +29,8 @@ class Connection {
   // These return the answer's body. Any status but 200 is thrown, as by throw_refusal().
   std::string get(std::string_view path, Duration deadline, std::string body = {});
   std::string post(std::string_view path, std::string body, Duration deadline);
+  // A gRPC call. A connection that is used for these is used for nothing else.
+  std::string call(std::string_view method, std::string_view message, Duration deadline);
 
   // While it is, the same process answers.
   bool is_open() const;

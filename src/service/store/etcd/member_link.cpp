@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "service/store/etcd/kv_codec.h"
 #include "service/store/etcd/verdicts.h"
 
 namespace kvod::store {
@@ -15,23 +16,34 @@ constexpr Duration kBetweenDoubts = 5s;
 
 }  // namespace
 
+EncodedRequest::EncodedRequest(std::string_view path, const Json& request)
+    : path(path), body(path == kTransaction ? encode_transaction(request) : request.dump()) {}
+
 MemberLink::MemberLink(StoreConfig config, std::size_t member, std::stop_token stop)
     : config_(std::move(config)),
       member_(member),
       stop_(std::move(stop)),
       address_(config_.members[member]),
       etcd_(config_, address_, stop_),
+      grpc_(config_, address_, stop_),
       guard_deadline_(kGuardDeadline) {}
 
-Connection& MemberLink::etcd() {
+Connection& MemberLink::prepare(Connection& connection) {
   const Address latest = config_.latest_move->members_or(config_.members)[member_];
-  if (std::exchange(address_, latest) != latest) etcd_ = Connection(config_, latest, stop_);
-  if (!etcd_.is_open()) consulted_.reset();
-  return etcd_;
+  if (std::exchange(address_, latest) != latest) {
+    etcd_ = Connection(config_, latest, stop_);
+    grpc_ = Connection(config_, latest, stop_);
+  }
+  if (!connection.is_open()) consulted_.reset();
+  return connection;
 }
 
-Json MemberLink::post(std::string_view path, const std::string& body, Duration deadline) {
-  Json answer = parse_answer(etcd().post(path, body, deadline));
+Json MemberLink::post(const EncodedRequest& request, Duration deadline) {
+  if (request.path == EncodedRequest::kTransaction) {
+    return decode_transaction_result(
+        prepare(grpc_).call("/etcdserverpb.KV/Txn", request.body, deadline));
+  }
+  Json answer = parse_answer(etcd().post(request.path, request.body, deadline));
   if (!answer.contains("header") && !answer.contains("result")) {
     throw Unanswered("an answer has no header");
   }

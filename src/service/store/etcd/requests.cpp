@@ -13,11 +13,11 @@ constexpr int kOutOfRange = 11;
 
 constexpr std::size_t kMostQuoted = 200;
 
+}  // namespace
+
 std::string base64(std::string_view bytes) {
   return absl::Base64Escape({bytes.data(), bytes.size()});
 }
-
-}  // namespace
 
 Json one_key(std::string_view key) { return {{"key", base64(key)}}; }
 
@@ -77,8 +77,12 @@ void throw_refusal(unsigned http_status, std::string_view body) {
           ? answer["message"].get<std::string>()
           : fmt::format("HTTP status {}: {}", http_status,
                         absl::CEscape(std::string(body.substr(0, kMostQuoted))));
+  throw_refusal_by_code(answer["code"].is_number_integer() ? answer["code"].get<int>() : 0, reason);
+}
+
+void throw_refusal_by_code(int grpc_code, std::string_view reason) {
   if (reason.ends_with("has been compacted")) throw Compacted("the store refused: {}", reason);
-  if (answer["code"] == kInvalidArgument || answer["code"] == kOutOfRange) {
+  if (grpc_code == kInvalidArgument || grpc_code == kOutOfRange) {
     throw Error("the store refused: {}", reason);
   }
   throw Unanswered("{}", reason);

@@ -24,6 +24,8 @@ struct Entry {
   std::int64_t revision = 0;  // of its last change
 };
 
+std::string base64(std::string_view bytes);
+
 Json one_key(std::string_view key);
 Json keys_under(std::string_view prefix);
 Json keys_between(std::string_view from, std::string_view until);
@@ -48,6 +50,7 @@ class Compacted : public Error {
 
 // Throws Error if no member would answer otherwise, and Unanswered if another try may do.
 [[noreturn]] void throw_refusal(unsigned http_status, std::string_view body);
+[[noreturn]] void throw_refusal_by_code(int grpc_code, std::string_view reason);
 
 // An answer, or one line of a stream, where a failure comes too late to set the status.
 Json parse_answer(std::string_view body);
