@@ -7,8 +7,10 @@ if(KVOD_SANITIZE)
 endif()
 
 set(sources ${PROJECT_SOURCE_DIR}/tests/samples/version-3.box-source.tar.xz)
+# CMake would take a relative path for today's target of the same name.
+set(box ${CMAKE_CURRENT_BINARY_DIR}/build/box_example)
 add_custom_command(
-  OUTPUT build/box_example
+  OUTPUT ${box}
   DEPENDS ${sources}
   COMMAND tar -xf ${sources} --one-top-level=source
   COMMAND ${CMAKE_COMMAND} -S source -B build -G Ninja -DKVOD_BOX_ONLY=ON -DBUILD_TESTING=OFF
@@ -16,4 +18,4 @@ add_custom_command(
   COMMAND ${CMAKE_COMMAND} -E env CCACHE_BASEDIR=${CMAKE_CURRENT_BINARY_DIR} CCACHE_NOHASHDIR=1
           ${CMAKE_COMMAND} --build build --target box_example -j 6
   VERBATIM)
-add_custom_target(released_box ALL DEPENDS build/box_example)
+add_custom_target(released_box ALL DEPENDS ${box})
