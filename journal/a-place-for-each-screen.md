@@ -37,6 +37,19 @@ None of the losers was built. They fell to the cases named.
 | A replacement that is cut differently | Rewrite every place | Not atomic, wrong for viewers still in the old edition, and lossy on a rollback |
 | | **Store frames of the first edition** | One addition at the node |
 
+## The model
+
+`PlaceModel` sends the saves of three screens late, twice and out of order, and compares every opening with a model that keeps all saves. Each rule was also broken in `places.cpp`, by hand:
+
+| Break | Seeds that fail, of 20 |
+|---|---|
+| An estimate shares a fact's slot | 19 |
+| An estimate counts for other screens | 20 |
+| Unattended play shares the attended slot | 20 |
+| Unattended play counts for other screens | 20 |
+| A rebooted box opens like any other | 20 |
+| Screens share their slots | The first crashes |
+
 ## A pause behind a seek
 
 A pause cleared the commands that waited, so a click on the bar and then Space saved the old place.

@@ -28,12 +28,19 @@ def test_a_released_box_plays_moves_and_saves(tmp_path):
                      token(cluster, 1, "--screen", 1), TITLE], stdout=seen))
             return cluster.children[-1]
 
+        def serving():
+            [session] = cluster.json("sessions", 1, expect=None)["sessions"]
+            return session["node"]
+
         ingest_counter_film(cluster)
         start = Watcher(cluster, 1, tmp_path / "new.ts", "--start", 1000).quit()
         box = switch_on("access:0")
         wait_until(lambda: place()["screen"] == 1)
-        cluster.switch_off("access:0")
-        wait_until(lambda: place()["frame"] > start + 5 * FPS)
+        cluster.switch_off(serving())
+        before_the_move = place()["frame"]
+        wait_until(lambda: place()["frame"] > before_the_move + 5 * FPS)
+        wait_until(lambda: cluster.json("sessions", 1, expect=None)["sessions"])
+        peer = serving()
         box.terminate()
         assert box.wait(30) == 0
         [seen] = runs_of(decode_numbers("-i", tmp_path / "seen.ts")[:-FPS])
@@ -42,7 +49,7 @@ def test_a_released_box_plays_moves_and_saves(tmp_path):
         assert Watcher(cluster, 1, tmp_path / "new.ts").quit() >= seen[-1] + FPS
 
         Watcher(cluster, 1, tmp_path / "new.ts", "--start", FRAMES - 4 * FPS).quit()
-        assert switch_on("access:1").wait(30) == 0
+        assert switch_on(peer).wait(30) == 0
         assert place().items() >= {"screen": 1, "finished": True}.items()
         cluster.switch_off(*cluster.running)
 
