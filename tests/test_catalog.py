@@ -141,8 +141,10 @@ def test_a_sidecar_that_corrects_the_name_describes_the_title_that_is_there(clus
     assert cluster.json("ingest", film)["work"] == "already there"
 
     twin = Path(shutil.copy2(film, tmp_path / "second"))
-    twin.with_suffix(".toml").write_text('title = "Night Train, free"')
-    cluster.kvod("ingest", twin)
+    twin.with_suffix(".toml").write_text('title = "Night Train, free"\nlabels = ["free"]')
+    assert "a narrower licence" in cluster.kvod("ingest", twin, expect=1).stderr
+    cluster.kvod("ingest", twin, "--name", "Night Train, free")
+    cluster.kvod("ingest", tmp_path)
     assert [(title["name"], title["licence_closes"])
             for title in editions(cluster, "Night train", "Night Train", "Night Train, free")] == [
                 ("Night Train, free", None), ("Night train", CLOSED)]
@@ -159,8 +161,6 @@ def test_a_master_that_has_moved_and_has_a_new_name_is_no_second_title(cluster, 
 
     moved = moved.rename(tmp_path / "fourth (cut).mp4")
     moved.with_suffix(".toml").write_text(f"licence_closes = {CLOSED}")
-    assert "at another path" in cluster.kvod("ingest", moved, expect=1).stderr
-    cluster.kvod("ingest", moved, "--name", "The Fourth")
     cluster.kvod("ingest", moved)
     [title] = editions(cluster, "The Fourth", "fourth (1999)", "fourth (cut)")
     assert title["licence_closes"] == CLOSED
@@ -189,7 +189,7 @@ def test_a_replace_brings_no_retired_film_back_in_the_place_of_another(cluster, 
     assert editions(cluster, "Solaris") == before
 
 
-def test_a_lost_film_that_is_brought_back_by_name_is_still_known_by_its_path(cluster, tmp_path):
+def test_a_lost_film_that_is_brought_back_by_name_is_still_known_by_its_contents(cluster, tmp_path):
     film = make_small_film(tmp_path / "reel5.mp4", 1)
     film.with_suffix(".toml").write_text('title = "Fifth"')
     cluster.kvod("ingest", film)
@@ -216,7 +216,7 @@ def test_a_changed_master_is_no_new_title_without_replace(cluster, tmp_path, cha
     cluster.kvod("ingest", tmp_path)
     cluster.kvod("titles", change[0], name, *change[1:])
     make_small_film(tmp_path / f"{name}.mp4", 2)
-    assert "another file at this path" in cluster.kvod("ingest", tmp_path, expect=1).stderr
+    assert "--replace it" in cluster.kvod("ingest", tmp_path, expect=1).stderr
     assert not on_view(cluster, name)
 
 
@@ -226,7 +226,8 @@ def test_a_corrected_master_replaces_its_title_whatever_its_sidecar_calls_it(clu
     film.with_suffix(".toml").write_text('title = "Eight"')
     cluster.kvod("ingest", film)
     make_small_film(film, 2)
-    assert cluster.json("ingest", "--replace", film)["title"] == "r8"
+    assert cluster.json("ingest", "--replace", film)["title"] == "Eight"
+    assert [title["frames"] for title in on_view(cluster, "r8", "Eight")] == [50]
 
 
 def test_a_library_does_not_put_back_a_master_that_was_replaced_from_elsewhere(cluster, tmp_path):
@@ -238,12 +239,13 @@ def test_a_library_does_not_put_back_a_master_that_was_replaced_from_elsewhere(c
     assert cluster.json("ingest", "--replace", faulty)["work"] == "already there"
     assert on_view(cluster, "faulty")[0]["id"] == corrected
     faulty.with_suffix(".toml").write_text(f"licence_closes = {CLOSED}")
-    assert "is not applied" in cluster.kvod("ingest", faulty, expect=1).stderr
+    cluster.kvod("ingest", faulty)
+    [title] = on_view(cluster, "faulty")
+    assert (title["id"], title["licence_closes"]) == (corrected, CLOSED)
     cluster.kvod("titles", "rename", "faulty", "mended")
     assert cluster.json("ingest", "--replace", faulty, "--name", "mended")["duration_s"] < 1.5
     cluster.kvod("ingest", "--replace", tmp_path / "fix/faulty.mp4", "--name", "mended")
-    assert "--name" in cluster.kvod("ingest", "--replace", make_small_film(faulty, 3),
-                                    expect=1).stderr
+    assert [title["frames"] for title in on_view(cluster, "faulty", "mended")] == [50]
 
 
 def test_a_film_with_a_name_of_its_own_replaces_no_other_from_its_path(cluster, tmp_path):

@@ -193,3 +193,18 @@ def test_a_newer_backup_outlasts_the_restore_of_an_older(machines, tmp_path):
     watch(2)
     for _ in range(2):
         assert machines.json("backup", older)["positions"] == 1
+
+
+def test_no_film_is_called_lost_before_its_servers_have_reached_a_new_store(machines, tmp_path):
+    def state():
+        [title] = machines.json("titles")["titles"]
+        return title["state"], title["lost"]
+
+    machines.add_film("film", 1)
+    machines.kvod("backup", tmp_path / "backup")
+    machines.switch_off(*STREAMING)
+    machines.empty_the_store()
+    machines.kvod("restore", tmp_path / "backup")
+    assert state() == ("unknown", False)
+    machines.switch_on(*STREAMING)
+    wait_until(lambda: state() == ("on view", False))

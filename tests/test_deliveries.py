@@ -63,7 +63,9 @@ def poster_size(cluster, name, folder):
 
 
 def test_a_package_names_and_describes_its_film(cluster, tmp_path, monkeypatch):
-    monkeypatch.setitem(cluster.environment, "TZ", "America/Denver")
+    zoned = cluster.file.with_name("zoned.toml")
+    zoned.write_text('time_zone = "America/Denver"\n' + cluster.file.read_text())
+    monkeypatch.setitem(cluster.environment, "KVOD_CLUSTER", str(zoned))
     assert cluster.json("ingest", "--label", "basic", deliver(tmp_path / "in", "Night Train"))[
         "title"] == "Night Train"
     assert listed(cluster, "Night Train").items() >= {

@@ -80,7 +80,7 @@ def test_posters_and_subtitles_that_no_backup_has_come_back(machines, tmp_path):
         assert attached() == before
 
 
-def test_a_file_is_known_by_its_path_after_a_restore_from_the_nodes(machines, tmp_path):
+def test_a_file_is_known_by_its_contents_after_a_restore_from_the_nodes(machines, tmp_path):
     film = make_small_film(tmp_path / "movie.mp4", 1)
     film.with_suffix(".toml").write_text('title = "Nihgt Train"')
     machines.kvod("ingest", film)
@@ -90,8 +90,6 @@ def test_a_file_is_known_by_its_path_after_a_restore_from_the_nodes(machines, tm
     film.with_suffix(".toml").write_text('title = "Night Train"')
     assert machines.json("ingest", film)["work"] == "already there"
     moved = film.rename(tmp_path / "moved.mp4")
-    assert "may have moved" in machines.kvod("ingest", moved, expect=1).stderr
-    machines.kvod("ingest", moved, "--name", "Nihgt Train")
     assert machines.json("ingest", moved)["work"] == "already there"
 
 
@@ -186,7 +184,7 @@ class Operator:
             self.titles("retire", shown[0])
         elif kind == "purge":
             self.titles("purge", retired[0], "--force")
-        elif kind == "unretire":  # which is refused if it has several editions, or a successor
+        elif kind == "unretire":  # which is refused if several films have the name
             self.titles("unretire", retired[0], expect=None)
 
     def titles(self, *words, **options):

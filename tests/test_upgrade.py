@@ -4,7 +4,13 @@ Each sample is the folder of a `kvod up`, and is never to be made again: its clu
 films and three store members, a backup, and in facts.json what that program said of it all. The
 first is of commit 0885cc2, with a token that is good until 2037. The second is of feb41e4, and has
 its library: 0885cc2 ingested news.ts, which is interlaced, and half of match.ts, and then feb41e4
-ingested reel7.mp4 and renamed it.
+ingested reel7.mp4 and renamed it. The third is of f88545f, and has its library too:
+
+- a package with ids, whose licence was ended by hand;
+- reel.mp4, which was replaced from fix/, watched, renamed, labelled and rolled back;
+- terms.mp4, whose sidecar of january/ was superseded by that of june/;
+- disputed.mp4, which was replaced, labelled and retired;
+- one "Twin" that was retired, and another that is on view.
 """
 
 import json
@@ -21,6 +27,7 @@ from viewing import TITLE, Watcher
 
 SAMPLE = ROOT / "tests" / "samples" / "version-1.cluster.tar.xz"
 SECOND_SAMPLE = ROOT / "tests" / "samples" / "version-2.cluster.tar.xz"
+THIRD_SAMPLE = ROOT / "tests" / "samples" / "version-3.cluster.tar.xz"
 KEPT = "id", "name", "duration_s", "frames", "fps", "audio_tracks", "retired"
 
 
@@ -87,6 +94,45 @@ def test_a_cluster_of_the_second_release_goes_on(tmp_path, positions_from):
             facts["records"]).items()
         assert cluster.json("subscriber", "show", 2).items() >= facts["blocked"].items()
         assert_resumes_as_before(cluster, facts, tmp_path)
+
+
+@pytest.mark.parametrize("positions_from", ["members", "backup"])
+def test_a_cluster_of_the_third_release_goes_on_and_knows_its_library(tmp_path, positions_from):
+    def assert_nothing_has_changed():
+        now = {title["id"]: title for title in cluster.json("titles")["titles"]}
+        assert now.keys() == {title["id"] for title in facts["titles"]}
+        for then in facts["titles"]:
+            keys = ("frames", "retired") if then["retired"] else (
+                *KEPT, "labels", "licence_opens", "licence_closes", "summary", "poster")
+            assert [now[then["id"]][key] for key in keys] == [then[key] for key in keys]
+
+    facts = unpack(THIRD_SAMPLE, tmp_path, positions_from)
+    with Cluster(tmp_path) as cluster:
+        if positions_from == "backup":
+            assert cluster.json("restore", tmp_path / "backup") == facts["backup"]
+        cluster.wait_until_healthy()
+        assert_nothing_has_changed()
+        newcomer = Watcher(cluster, 2, tmp_path / "seen.ts")
+        newcomer.await_notice("saved")
+        newcomer.quit()
+        assert all(title["film_id"] == name for name, title in on_view(cluster).items())
+
+        # Once as it was, and once as a copy whose every file has a new date.
+        shutil.copytree(tmp_path / "library", tmp_path / "copy", copy_function=shutil.copy)
+        for folder in [*sorted(tmp_path.glob("copy/*")), *sorted(tmp_path.glob("library/*"))]:
+            cluster.kvod("ingest", folder)
+            assert_nothing_has_changed()
+        packaged = on_view(cluster)["Packaged"]
+        assert (packaged["film_id"], packaged["aliases"]) == ("example.com/PACK1", ["Packaged"])
+        assert "rolled back" in cluster.kvod("ingest", "--replace", tmp_path / "library/fix").stdout
+        assert cluster.json("backup", tmp_path / "backup") == facts["backup"] | {"positions": 2}
+        assert_resumes_as_before(cluster, facts, tmp_path)
+
+        assert "stays closed" in cluster.kvod("titles", "unretire", "disputed").stderr
+        assert on_view(cluster)["disputed"]["state"] == "expired"
+        cluster.kvod("titles", "describe", "disputed", tmp_path / "library/january/terms.toml")
+        assert on_view(cluster)["disputed"]["state"] == "on view"
+        cluster.wait_until_healthy()
 
 
 def test_the_films_of_earlier_releases_are_known_again_mended_and_brought_back(tmp_path):
@@ -168,12 +214,11 @@ def test_a_sidecar_that_is_delivered_after_the_upgrade_is_applied(tmp_path, posi
         if positions_from == "backup":
             cluster.kvod("restore", tmp_path / "backup")
         cluster.wait_until_healthy()
-        if positions_from == "members":
-            cluster.kvod("titles", "copies", "Night Train", 3)  # so that it surely has a version
         sidecar.write_text(sidecar.read_text().replace("basic", "kids"))
         os.utime(sidecar, (time.time(), time.time()))  # the kernel's own date for it is coarse
         cluster.kvod("ingest", sidecar.with_suffix(".mp4"))
-        assert on_view(cluster)["Night Train"]["labels"] == ["kids"]
+        # That release did not note whether the operator or a sidecar had set "basic".
+        assert on_view(cluster)["Night Train"]["labels"] == ["basic", "kids"]
 
 
 def test_a_master_that_an_earlier_release_had_under_another_name_is_no_second_title(tmp_path):
@@ -181,8 +226,6 @@ def test_a_master_that_an_earlier_release_had_under_another_name_is_no_second_ti
     film = tmp_path / "library" / "news.ts"
     with Cluster(tmp_path) as cluster:
         cluster.wait_until_healthy()
-        assert "--name" in cluster.kvod("ingest", film, expect=1).stderr
-        cluster.kvod("ingest", film, "--name", TITLE)
         assert cluster.json("ingest", film)["title"] == TITLE
 
 
@@ -195,10 +238,10 @@ def correct_and_retire(cluster, folder):
 
 def test_the_master_of_an_old_first_edition_undoes_nothing_of_a_later_one(tmp_path):
     unpack(SECOND_SAMPLE, tmp_path)
+    (tmp_path / "library" / "reel7.toml").write_text('labels = ["kids"]')
     with Cluster(tmp_path) as cluster:
         cluster.wait_until_healthy()
         last = correct_and_retire(cluster, tmp_path)
-        (tmp_path / "library" / "reel7.toml").write_text('labels = ["kids"]')
         cluster.kvod("ingest", tmp_path / "library" / "reel7.mp4")
         cluster.kvod("titles", "unretire", last)
         assert on_view(cluster)["Night Train"]["labels"] == ["adult"]

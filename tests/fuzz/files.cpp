@@ -15,7 +15,9 @@
 #include "mutate.h"
 #include "service/store/backup/archive.h"
 #include "service/store/backup/backup.h"
+#include "service/store/format/film_values.h"
 #include "service/store/format/keys.h"
+#include "service/store/format/test_old_title.h"
 #include "service/store/format/values.h"
 #include "targets.h"
 
@@ -150,9 +152,10 @@ bool transport_stream(Dice& dice) {
 bool backup_file(Dice& dice) {
   const TemporaryFolder folder;
   store::ArchiveWriter archive(folder / "backup");
-  const std::array<std::array<std::string, 2>, 2> entries{
+  const std::array<std::pair<std::string, std::string>, 3> entries{
       {{store::keys::of(store::Viewing{SubscriberId{1}, kTitle.id}), sample_viewing()},
-       {store::keys::of(kTitle.id), store::encode(kTitle)}}};
+       store::old_entry_of(kTitle),
+       {store::keys::film(kTitle.id), store::encode(store::Film::of(kTitle))}}};
   for (auto [key, value] : entries) {
     if (dice.one_in(8)) mutate_text(dice, key);
     archive.add(key, dice.one_in(2) ? mutated_value(dice, value) : value);
@@ -167,7 +170,8 @@ bool backup_file(Dice& dice) {
 }
 
 bool stored_value(Dice& dice) {
-  const std::array samples{store::encode(kTitle), sample_viewing(), store::encode(kTitle.id),
+  const std::array samples{store::encode(store::Film::of(kTitle)), sample_viewing(),
+                           store::encode(kTitle.id),
                            store::encode(Directory::AccessEntry{{1, 2}, {3, 4}})};
   const std::string value = mutated_value(dice, dice.pick(samples));
   accepted([&] { store::decode_name(value); });
@@ -176,7 +180,7 @@ bool stored_value(Dice& dice) {
     const store::ViewingRecord record = store::decode_viewing(value);
     ensure(store::decode_viewing(store::encode(record)) == record, "a viewing is kept as read");
   });
-  return accepted([&] { check(store::decode_title(value).timeline); });
+  return accepted([&] { check(store::decode_film(value).title().timeline); });
 }
 
 bool rtsp_request(Dice& dice) {

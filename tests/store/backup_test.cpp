@@ -13,6 +13,8 @@
 #include "service/store/catalog/follower.h"
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
+#include "service/store/format/old_titles.h"
+#include "service/store/format/test_old_title.h"
 #include "service/store/format/values.h"
 #include "service/store/test_viewing.h"
 
@@ -35,9 +37,9 @@ std::string text_of(const fs::path& file) {
 // Every entry, with titles as this version writes them.
 Entries contents_of(const fs::path& file) {
   Entries entries;
-  read_archive(file, [&](const std::string& key, const std::string& value) {
-    entries[key] = key.starts_with(keys::kTitles) ? encode(decode_title(value)) : value;
-  });
+  read_archive(file,
+               [&](const std::string& key, const std::string& value) { entries[key] = value; });
+  upgrade_titles(entries, TitleSource::kCopy, {});
   return entries;
 }
 
@@ -53,7 +55,7 @@ std::string kvod(const RealStore& store, std::vector<std::string> arguments, int
 
 std::map<std::string, std::string> dump(const RealStore& store) {
   std::map<std::string, std::string> entries;
-  for (const std::string_view prefix : {keys::kTitles, keys::kNames, keys::kViewings}) {
+  for (const std::string_view prefix : {keys::kFilms, keys::kIndex, keys::kViewings}) {
     Client(store.config(), kPatience).scan(prefix, 0, [&](const Entry& entry) {
       entries[entry.key] = entry.value;
     });
@@ -106,7 +108,7 @@ TEST_F(Backup, SixThousandOfTheLargestTitlesComeBackFromTheFileAndFromTheNodes) 
       title.about.poster = Catalog::checksum_of_poster(poster);
       client_.commit({put(keys::poster(title.id), encode_attachment(poster))});
     }
-    remembered[keys::of(title.id)] = encode(title);
+    remembered[keys::film(title.id)] = encode(Film::of(title));
   }
   Catalog(store_.config(), kPatience).publish(titles);
   EXPECT_EQ(back_up(store_.config(), file_).titles, titles.size());
@@ -165,11 +167,14 @@ TEST_F(Backup, OutlastsTheOldValuesThatItBeganWith) {
 TEST_F(Backup, AChangeFromBeforeTitlesHadVersionsOutlastsAnOlderBackup) {
   Title title = make_title(1, "A");
   title.retired = true;
-  client_.commit({put(keys::of(title.id), encode(title))});
+  const auto store_it = [&] {
+    const auto [key, value] = old_entry_of(title);
+    client_.commit({put(key, value)});
+  };
+  store_it();
   back_up(store_.config(), file_);
   title.retired = false;
-  client_.commit(
-      {put(keys::of(title.id), encode(title)), put(keys::of_name("A"), encode(title.id))});
+  store_it();
 
   Directory unused;
   const Follower::Node node{"access:0", store_.scratch("node")};
@@ -179,7 +184,7 @@ TEST_F(Backup, AChangeFromBeforeTitlesHadVersionsOutlastsAnOlderBackup) {
   };
   const auto has_a_version = [&] {
     const std::optional<Entries> kept = DirectoryFile(node.folder / "catalog", false).read();
-    return kept && decode_title(kept->at(keys::of(title.id))).version > 0;
+    return kept && decode_film(kept->at(keys::film(title.id))).version > 0;
   };
   auto follower = follow(store_);
   const Time give_up = std::chrono::steady_clock::now() + kPatience;
@@ -249,7 +254,8 @@ TEST_F(Backup, TitlesAreListedRetiredAndPurged) {
   };
   EXPECT_EQ(titles({})[0], Json::parse(R"({"id": "0000000000000abc", "name": "Amélie",
       "duration_s": 7200.0, "frames": 180000, "fps": 25.0, "audio_tracks": ["fra", "eng"],
-      "copies": 0, "copies_under_way": 0, "least_copies": 3, "servers": [], "lost": true,
+      "copies": 0, "copies_under_way": 0, "least_copies": 3, "servers": [], "lost": false,
+      "film_id": "Amélie", "aliases": [], "state": "unknown",
       "labels": [], "retired": false, "series": "", "season": 0, "episode": 0, "rating": "",
       "summary": "", "poster": false, "subtitles": [], "licence_opens": null, "licence_closes": null,
       "audio": [{"language": "fra", "codec": "aac", "channels": 0, "described": false},

@@ -5,10 +5,10 @@
 #include "real_store.h"
 #include "service/flash/pool/stored_popularity.h"
 #include "service/store/backup/backup.h"
-#include "service/store/backup/stored_catalog.h"
 #include "service/store/catalog/enrolment.h"
 #include "service/store/catalog/follower.h"
-#include "service/store/format/keys.h"
+#include "service/store/etcd/client.h"
+#include "service/store/format/test_old_title.h"
 
 namespace kvod::store {
 namespace {
@@ -24,6 +24,22 @@ class CatalogTest : public testing::Test {
  protected:
   void expect_refused(const Title& title, const char* reason) {
     EXPECT_THAT([&] { catalog_.publish(title); }, ThrowsMessage<Error>(HasSubstr(reason)));
+  }
+
+  void store_old_title(const Title& title) {
+    const auto [key, value] = old_entry_of(title);
+    Client(store_.config(), kPatience).commit({put(key, value)});
+  }
+
+  // As an ingest does. It calls `meanwhile` just before it commits.
+  void replace(
+      const Title& old, const Title& next, const std::function<void()>& meanwhile = [] {}) {
+    Catalog ingest(store_.config(), kPatience);
+    ingest.announce(next.id, old.film_id);
+    ingest.introduce(next.id, old.film_key(), [&](Film& film) {
+      meanwhile();
+      film.publish(Edition::of(next, 0));
+    });
   }
 
   RealStore store_{1};
@@ -45,7 +61,7 @@ TEST_F(CatalogTest, ANameBelongsToOneTitleUntilItIsRetired) {
   catalog_.publish(make_title(2, first.name));
   EXPECT_THAT(catalog_.read().titles(), SizeIs(2));
 
-  catalog_.purge(first.id);
+  catalog_.purge(first);
   EXPECT_THAT(catalog_.read().titles(), SizeIs(1));
   EXPECT_EQ(catalog_.find(first.name).value().id, TitleId{2});
 }
@@ -59,9 +75,9 @@ TEST_F(CatalogTest, ADecomposedNameIsFoundAsItIsTyped) {
 
 TEST_F(CatalogTest, AnAbandonedTitleIsNeverListedAndAListedOneNeverAbandoned) {
   const std::array titles{make_title(1, "Heat"), make_title(2, "Heat"), make_title(3, "Ran")};
-  for (const Title& title : titles) catalog_.announce(title);
+  for (const Title& title : titles) catalog_.announce(title.id, title.name);
   catalog_.publish(titles[1]);
-  catalog_.abandon_rivals_of(titles[1]);
+  catalog_.abandon_rivals_of("Heat");
   catalog_.abandon(titles[1].id);
   EXPECT_EQ(catalog_.read().purged, std::set{titles[0].id});
   catalog_.retire("Heat");
@@ -69,24 +85,18 @@ TEST_F(CatalogTest, AnAbandonedTitleIsNeverListedAndAListedOneNeverAbandoned) {
 }
 
 TEST_F(CatalogTest, ARetireThatRacesAReplaceTakesTheFilmOffView) {
-  Catalog ingest(store_.config(), kPatience);
   for (std::uint64_t round = 1; round <= 60; ++round) {
     const Title old = make_title(2 * round, std::to_string(round));
     const Title next = make_title(2 * round + 1, old.name);
     catalog_.publish(old);
-    catalog_.announce(next);
     // The replace commits just after this.
     std::future<Title> retired;
-    const auto retire_meanwhile = [&](Title&) {
+    const auto retire_meanwhile = [&] {
       if (retired.valid()) return;
       retired = std::async(std::launch::async, [&] { return catalog_.retire(old.name); });
       std::this_thread::sleep_for(round * 200us);
     };
-    try {
-      ingest.introduce(next, old.id, retire_meanwhile);
-    } catch (const Error& error) {
-      EXPECT_THAT(error.what(), HasSubstr("retired or replaced meanwhile"));
-    }
+    replace(old, next, retire_meanwhile);
     retired.get();
     ASSERT_EQ(catalog_.find(old.name), std::nullopt) << round;
   }
@@ -94,42 +104,41 @@ TEST_F(CatalogTest, ARetireThatRacesAReplaceTakesTheFilmOffView) {
 
 TEST_F(CatalogTest, AReplaceInheritsAChangeThatComesJustBeforeItCommits) {
   catalog_.publish(make_title(1, "Heat"));
-  catalog_.announce(make_title(2, "Heat"));
-  const auto label_meanwhile = [this](Title&) {
-    Catalog(store_.config(), kPatience).amend("Heat", [](Title& title) { title.labels = {"a"}; });
+  const auto label_meanwhile = [this] {
+    catalog_.amend("Heat", [](Film& film) {
+      if (film.labels().empty()) film.own_labels.set({"a"});
+    });
   };
-  catalog_.introduce(make_title(2, "Heat"), TitleId{1}, label_meanwhile);
+  replace(make_title(1, "Heat"), make_title(2, "Heat"), label_meanwhile);
   EXPECT_EQ(catalog_.find("Heat").value().id, TitleId{2});
   EXPECT_EQ(catalog_.find("Heat").value().labels, std::vector<std::string>{"a"});
 }
 
 TEST_F(CatalogTest, AMergeLeavesAnEditionThatWasPutBackOnViewAsItIs) {
   catalog_.publish(make_title(1, "Heat"));
-  catalog_.announce(make_title(2, "Heat"));
-  catalog_.introduce(make_title(2, "Heat"), TitleId{1});
-  catalog_.amend("Heat", [](Title& title) { title.labels = {"a"}; });
+  replace(make_title(1, "Heat"), make_title(2, "Heat"));
+  catalog_.amend("Heat", [](Film& film) { film.own_labels.set({"a"}); });
   catalog_.retire("Heat");
-  const Title back = catalog_.unretire(TitleId{1}, catalog_.read());
+  const Title back = catalog_.unretire(make_title(1, "Heat"));
   restore_from_nodes(store_.config(), {});
   EXPECT_EQ(catalog_.find("Heat"), back);
 }
 
-TEST_F(CatalogTest, AnEditionThatIsPutBackOnViewKeepsItsNameButUndoesNoOtherChange) {
+TEST_F(CatalogTest, AnEditionThatIsPutBackOnViewUndoesNoChange) {
   catalog_.publish(make_title(1, "Heat"));
-  catalog_.amend("Heat", [](Title& title) { title.labels = {"kids"}; });
-  catalog_.announce(make_title(2, "Heat"));
-  catalog_.introduce(make_title(2, "Heat"), TitleId{1});
-  const auto change = [](Title& title) {
-    title.labels = {"adult"};
-    title.window.closes = std::chrono::sys_days(std::chrono::year(2020) / 1 / 1);
-    title.about.poster = Catalog::checksum_of_poster("jpeg");
-    title.copies = 5;
+  catalog_.amend("Heat", [](Film& film) { film.own_labels.set({"kids"}); });
+  replace(make_title(1, "Heat"), make_title(2, "Heat"));
+  const auto change = [](Film& film) {
+    film.own_labels.set({"adult"});
+    film.window.set({.closes = std::chrono::sys_days(std::chrono::year(2020) / 1 / 1)});
+    film.about.set({.poster = Catalog::checksum_of_poster("jpeg")});
+    film.copies.set(5);
   };
-  const Title changed = catalog_.amend("Heat", change, "jpeg");
+  const Title changed = catalog_.amend("Heat", change, "jpeg").title();
   catalog_.rename("Heat", "Cold");
   catalog_.retire("Cold");
-  catalog_.unretire(TitleId{1}, catalog_.read());
-  const Title back = catalog_.find("Heat").value();
+  catalog_.unretire(make_title(1, "Heat"));
+  const Title back = catalog_.find("Cold").value();
   EXPECT_EQ(back.id, TitleId{1});
   EXPECT_EQ(back.labels, changed.labels);
   EXPECT_EQ(back.window, changed.window);
@@ -139,27 +148,34 @@ TEST_F(CatalogTest, AnEditionThatIsPutBackOnViewKeepsItsNameButUndoesNoOtherChan
 }
 
 TEST_F(CatalogTest, AMergeLeavesATitleThatWasChangedBeforeItsOldEditionHadAVersion) {
-  catalog_.publish(make_title(1, "Old name"));
-  Client client(store_.config(), kPatience);
   Title old = make_title(1, "Old name");
   old.retired = true;
-  client.commit({put(keys::of(old.id), encode(old)), erase(one_key(keys::of_name(old.name)))});
   Title next = make_title(2, "Heat");
   next.first_id = old.id;
-  catalog_.publish(next);
-  next = catalog_.amend("Heat", [](Title& title) { title.labels = {"a"}; });
-  give_first_versions(client);
+  store_old_title(old);
+  store_old_title(next);
+  next = catalog_.amend("Heat", [](Film& film) { film.own_labels.set({"a"}); }).title();
   restore_from_nodes(store_.config(), {});
   EXPECT_EQ(catalog_.find("Heat"), next);
+  EXPECT_THAT(catalog_.read().titles(), SizeIs(2));
+}
+
+TEST_F(CatalogTest, OldTitlesStayWhileANodeOfTheirReleaseRuns) {
+  store_old_title(make_title(1, "Heat"));
+  const Enrolment old_node(store_.config(), ServerId{3}, {kSomewhere}, 600s);
+  await([&] { return !catalog_.read().servers.empty(); });
+  EXPECT_THAT([&] { catalog_.retire("Heat"); }, ThrowsMessage<Error>(HasSubstr("server:3")));
+  EXPECT_THAT(Client(store_.config(), kPatience).read_all(keys_under(keys::kOldTitles)), SizeIs(1));
 }
 
 TEST_F(CatalogTest, ATitleIsNotPublishedIntoAStoreThatWasEmptiedSinceItWasAnnounced) {
   const Title title = make_title(1, "Heat");
-  catalog_.announce(title);
+  catalog_.announce(title.id, title.name);
   store_.kill(0);
   store_.wipe(0);
   store_.start_all();
-  EXPECT_THROW(catalog_.introduce(title, {}), Error);
+  EXPECT_THROW(catalog_.introduce(title.id, title.id, [&](Film& film) { film = Film::of(title); }),
+               Error);
   EXPECT_THAT(catalog_.read().titles(), SizeIs(0));
 }
 
@@ -233,7 +249,7 @@ TEST_F(Following, SeesTitlesComeAndGoAndKeepsThemThroughAnOutage) {
   store_.start_all();
   catalog_.retire("Heat");
   follow_until([&] { return directory_.find(TitleId{1})->retired; });
-  catalog_.purge(TitleId{1});
+  catalog_.purge(*directory_.find(TitleId{1}));
   follow_until([&] { return directory_.titles().empty(); });
 }
 

@@ -135,7 +135,8 @@ Title make_title(std::uint64_t id, std::string name) {
           .name = std::move(name),
           .timeline = {.frames = 1000, .frames_per_block = 15, .rate_num = 30000, .rate_den = 1001},
           .key = {1, 2, 3, static_cast<std::uint8_t>(id)},
-          .audio_tracks = {"eng", "fra"}};
+          .audio_tracks = {"eng", "fra"},
+          .film_id = std::to_string(id)};
 }
 
 }  // namespace kvod::store

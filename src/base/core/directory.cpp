@@ -9,35 +9,42 @@
 
 namespace kvod {
 
-const Title* Directory::find_by_viewings(TitleId viewings_id) const {
-  const auto successor = by_viewings_id_.find(viewings_id);
-  return successor == by_viewings_id_.end() ? nullptr : find(successor->second);
+const Title* Directory::current_edition(FilmKey film) const {
+  const auto rank = [](const Title* title) {
+    return std::pair(!title->retired, title->retired_at);
+  };
+  const Title* current = nullptr;
+  for (auto [next, last] = by_film_.equal_range(film); next != last; ++next) {
+    const Title* edition = find(next->second);
+    if (current == nullptr || rank(edition) >= rank(current)) current = edition;
+  }
+  return current;
 }
 
 void Directory::put(Title title) {
-  // Of two that are retired, the one that replaced the other was retired later.
-  const Title* other = find_by_viewings(title.viewings_id());
-  const bool is_latest =
-      !title.retired || other == nullptr || (other->retired && title.version > other->version);
-  if (is_latest) by_viewings_id_[title.viewings_id()] = title.id;
   Title& entry = titles_[title.id];  // in place: sessions point at it
-  unname(entry);
+  unlist(entry);
   entry = std::move(title);
   if (!entry.retired) by_name_[entry.name] = entry.id;
+  by_film_.emplace(entry.film_key(), entry.id);
   by_canonical_name_.emplace(canonical(entry.name), entry.id);
 }
 
 void Directory::erase(TitleId id) {
-  if (const Title* title = find(id)) unname(*title);
+  if (const Title* title = find(id)) unlist(*title);
   titles_.erase(id);
 }
 
-void Directory::unname(const Title& title) {
+void Directory::unlist(const Title& title) {
   const auto exact = by_name_.find(title.name);
   if (exact != by_name_.end() && exact->second == title.id) by_name_.erase(exact);
-  const auto [first, last] = by_canonical_name_.equal_range(canonical(title.name));
-  const auto own = std::find_if(first, last, [&](const auto& n) { return n.second == title.id; });
-  if (own != last) by_canonical_name_.erase(own);
+  const auto erase_own = [&](auto& index, const auto& key) {
+    const auto [first, last] = index.equal_range(key);
+    const auto own = std::find_if(first, last, [&](const auto& n) { return n.second == title.id; });
+    if (own != last) index.erase(own);
+  };
+  erase_own(by_canonical_name_, canonical(title.name));
+  erase_own(by_film_, title.film_key());
 }
 
 const Title* Directory::find(TitleId id) const {
@@ -58,7 +65,7 @@ std::vector<const Title*> Directory::all_named(std::string_view name) const {
     named.push_back(find(next->second));
   }
   const auto retired = std::ranges::stable_partition(named, std::logical_not(), &Title::retired);
-  std::ranges::stable_sort(retired, std::greater(), &Title::version);
+  std::ranges::stable_sort(retired, std::greater(), &Title::retired_at);
   return named;
 }
 

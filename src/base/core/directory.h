@@ -32,9 +32,8 @@ class Directory {
   // Names are found in any Unicode normal form.
   const Title* find(std::string_view name) const;                    // never a retired one
   std::vector<const Title*> all_named(std::string_view name) const;  // the retired ones last
-  // The title that now has the positions under this id: the one that replaced it, or else itself.
-  const Title* find_by_viewings(TitleId viewings_id) const;
-  const Title* current_edition(FilmKey film) const { return find_by_viewings(film); }
+  const Title* current_edition(FilmKey film) const;  // the one on view, or else the last that was
+  const Title* find_by_viewings(FilmKey film) const { return current_edition(film); }
   const std::unordered_map<TitleId, Title>& titles() const { return titles_; }
   std::vector<Title> on_offer() const;  // those that are not retired, in order of name
 
@@ -63,15 +62,16 @@ class Directory {
   std::map<ServerId, std::string> racks;  // a server with none is a rack of its own
   std::map<ServerId, std::shared_ptr<const Inventory>> inventories;
   std::map<AccessId, AccessEntry> access_nodes;
-  std::set<TitleId> purged;  // every title that was ever erased on purpose
+  std::set<TitleId> purged;     // every title that was ever erased on purpose
+  bool has_old_titles = false;  // the store still has them as an earlier release wrote them
 
  private:
   std::size_t copies_wanted(TitleId id) const;
-  void unname(const Title& title);
+  void unlist(const Title& title);
   std::vector<ServerId> best_of(TitleId id, std::vector<ServerId> some, std::size_t most) const;
 
   std::unordered_map<TitleId, Title> titles_;
-  std::map<TitleId, TitleId> by_viewings_id_;
+  std::multimap<FilmKey, TitleId> by_film_;
   std::map<std::string, TitleId, std::less<>> by_name_;
   std::multimap<std::string, TitleId> by_canonical_name_;  // the retired ones too
 };

@@ -34,8 +34,11 @@ class Placement : public ::testing::Test {
 // A box that has rebooted in a retired title asks for it by name, and gets the first of these.
 TEST(Directory, NamesTheTitleThatWasRetiredLastBeforeOlderOnes) {
   Directory directory;
-  for (const std::uint64_t version : {2, 3, 1}) {
-    directory.put({.id = TitleId{version}, .name = "film", .retired = true, .version = version});
+  for (const std::uint64_t id : {2, 3, 1}) {
+    directory.put({.id = TitleId{id},
+                   .name = "film",
+                   .retired = true,
+                   .retired_at = std::chrono::milliseconds(id)});
   }
   EXPECT_EQ(directory.all_named("film").front()->id, TitleId{3});
 }

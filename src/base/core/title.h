@@ -92,39 +92,10 @@ struct LicenceWindow {
   bool operator==(const LicenceWindow&) const = default;
 };
 
-// How a title came to be, by which a repeated ingest leaves alone what the operator has done since.
-struct Provenance {
-  std::uint32_t ingest_revision = 0;        // of the ingest that made its asset; 0 up to 2.0.0
-  std::uint64_t path = 0;                   // the checksum of its master's
-  std::vector<std::string> other_names;     // that it had before, or was delivered under
-  std::uint64_t sidecar = 0;                // the checksum of the last that ingest applied
-  std::uint64_t labels = 0;                 // the checksum of the last that ingest gave it
-  std::vector<std::string> sidecar_labels;  // those of its labels that go with their sidecar
-  // 2.0.0 noted neither checksum, so for its titles each is a guess until ingest next applies one.
-  bool knows_sidecar = false;
-  bool knows_labels = false;
-  std::chrono::sys_time<std::chrono::milliseconds> upgraded;  // when such a title got a version
-
-  bool operator==(const Provenance&) const = default;
-};
-
-// One entry of the catalog.
+// One edition of a film, as the catalog lists it. The id and the media are the edition's own. The
+// name, rights, window and copies are the film's, and so the same in all its editions.
 struct Title {
   static constexpr std::size_t kUsualCopies = 3;  // and the fewest
-
-  // What can change apart from the rest. The numbers are stored.
-  enum class Part : std::uint8_t {
-    kName,
-    kOtherNames,
-    kRetired,
-    kCopies,
-    kLabels,
-    kAbout,
-    kWindow,
-    kSidecar,
-    kWithdrawn
-  };
-  static constexpr std::size_t kParts = static_cast<std::size_t>(Part::kWithdrawn) + 1;
 
   TitleId id{};
   std::string name;
@@ -132,26 +103,18 @@ struct Title {
   Key key{};                              // opens its blocks; only admitted boxes are told it
   std::vector<std::string> audio_tracks;  // the language of each
   bool retired = false;                   // takes no new sessions
-  bool withdrawn = false;                 // retired by the operator, and not by a replace
   std::size_t copies = kUsualCopies;      // at least; demand may ask for more
-  TitleId first_id{};                     // of the first title in this place, if it replaces one
+  TitleId first_id{};                     // of the film's first edition, unless it is that
   std::vector<std::string> labels;        // by which a token may name it
   std::vector<AudioTraits> audio_traits;  // of each track, or of none in an older title
   std::vector<SubtitleTrack> subtitles;
   CaptionServices captions;
   About about;
   LicenceWindow window;
-  std::string film_id;               // given at ingest; a rename does not change it
-  std::vector<std::string> aliases;  // the film's earlier ids, which tokens may still name
-  FrameIndex place_shift = 0;        // a stored place plus this is a frame of this edition
-  Provenance provenance;
-  std::uint64_t version = 0;  // raised by every change, so that the newer of two copies is known
-  std::array<std::uint64_t, kParts> part_versions{};  // in which each was last set
-
-  std::uint64_t& version_of(Part part) { return part_versions.at(static_cast<std::size_t>(part)); }
-  std::uint64_t version_of(Part part) const {
-    return part_versions.at(static_cast<std::size_t>(part));
-  }
+  std::string film_id;                     // given at ingest; a rename does not change it
+  std::vector<std::string> aliases;        // the film's earlier ids, which tokens may still name
+  FrameIndex place_shift = 0;              // a stored place plus this is a frame of this edition
+  std::chrono::milliseconds retired_at{};  // since 1970, if it is retired
 
   AudioTraits audio(std::size_t track) const {
     return track < audio_traits.size() ? audio_traits[track] : AudioTraits{};

@@ -88,7 +88,7 @@ std::optional<Title> Library::find_retired(std::string_view name) const {
   const std::scoped_lock lock(mutex_);
   const Title* last = nullptr;
   for (const auto& [id, title] : titles_) {
-    const bool is_later = title.retired && (last == nullptr || title.version > last->version);
+    const bool is_later = title.retired && (last == nullptr || title.retired_at > last->retired_at);
     if (is_later && canonical(title.name) == wanted) last = &title;
   }
   return last != nullptr ? std::optional(*last) : std::nullopt;

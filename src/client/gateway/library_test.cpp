@@ -44,8 +44,10 @@ TEST(Library, OfRetiredTitlesWithOneNameFindsTheLastToBeRetired) {
   for (std::uint64_t last = 1; last <= 3; ++last) {
     Directory directory;
     for (std::uint64_t id = 1; id <= 3; ++id) {
-      directory.put(
-          {.id = TitleId{id}, .name = "film", .retired = true, .version = id == last ? 9 : id});
+      directory.put({.id = TitleId{id},
+                     .name = "film",
+                     .retired = true,
+                     .retired_at = std::chrono::milliseconds(id == last ? 9 : id)});
     }
     Library library;
     library.replace(directory);

@@ -6,7 +6,6 @@
 #include "base/core/error.h"
 #include "base/core/inventory.h"
 #include "service/store/catalog/catalog.h"
-#include "service/store/format/versions.h"
 
 namespace kvod::ingest {
 namespace {
@@ -33,10 +32,7 @@ Title set_copies(const Destination& cluster, const std::string& name, std::size_
                      cluster.servers);
   }
   store::Catalog catalog(cluster.store);
-  catalog.amend(name, [&](Title& title) {
-    title.copies = copies;
-    store::restate(title, Title::Part::kCopies);
-  });
+  catalog.amend(name, [&](store::Film& film) { film.copies.set(copies); });
   while (true) {
     const std::optional<Title> title = catalog.find(name);
     if (!title) throw Error("the catalog has no title named '{}'", name);

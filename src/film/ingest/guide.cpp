@@ -7,196 +7,224 @@
 
 #include "base/core/error.h"
 #include "film/ingest/delivery/poster.h"
-#include "service/store/format/versions.h"
+#include "film/media/file.h"
+#include "service/store/catalog/catalog.h"
 
 namespace kvod::ingest {
 namespace {
 
+using Labels = std::vector<std::string>;  // sorted
+using Record = store::Delivered::Record;
+
 // These are stored, so they must come out the same in every release. No text has a line break.
-std::uint64_t checksum_of_labels(const std::vector<std::string>& labels, std::uint64_t seed = 0) {
-  const std::string text = fmt::to_string(fmt::join(labels, "\n"));
+std::uint64_t checksum_of(const Labels& lines, std::uint64_t seed = 0) {
+  const std::string text = fmt::to_string(fmt::join(lines, "\n"));
   return XXH3_64bits_withSeed(text.data(), text.size(), seed) | 1;
 }
 
-// Its times count as they are written, or another time zone would make it a new sidecar. What is
-// noted of a title of 2.0.0 has only what they came to.
-std::uint64_t checksum_of_sidecar(const Metadata& said) {
-  const auto time = [&](std::optional<std::chrono::sys_seconds> date) {
-    return date && said.window_as_written.empty() ? std::to_string(date->time_since_epoch().count())
-                                                  : said.window_as_written;
-  };
+std::uint64_t checksum_of(const Metadata& said) {
   const auto& [series, season, episode, rating, summary, poster] = said.about;
   const std::string text =
       fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}\n{}\n{}", series, season, episode, rating, summary,
-                  poster, time(said.window.opens), time(said.window.closes), said.clears_labels);
-  return checksum_of_labels(said.labels, XXH3_64bits(text.data(), text.size()));
+                  poster, said.window.text(), said.window.text(), said.clears_labels);
+  return checksum_of(said.labels, XXH3_64bits(text.data(), text.size()));
 }
 
-// 2.0.0 did not note which labels came from a sidecar.
-bool are_untraced(const Title& title) {
-  return title.provenance.labels == 0 && title.provenance.sidecar_labels.empty();
+Labels without(const Labels& labels, const Labels& others) {
+  Labels rest;
+  std::ranges::set_difference(labels, others, std::back_inserter(rest));
+  return rest;
 }
 
-// 2.0.0 kept no record of what it applied. Until somebody overrules that, the title itself shows
-// it.
-void note_what_was_delivered(const Title& before, Title& title) {
-  Provenance& provenance = title.provenance;
-  if (provenance.labels == 0 && title.labels != before.labels) {
-    provenance.labels =
-        are_untraced(before) ? checksum_of_labels(before.labels) : checksum_of_labels({});
-  }
-  if (provenance.ingest_revision > 0 || provenance.sidecar != 0) return;
-  provenance.sidecar = checksum_of_sidecar(
-      {.about = before.about, .window = before.window, .labels = before.labels});
-}
-
-// Those that the title still has.
-void retain_sidecar_labels(Title& title) {
-  std::erase_if(title.provenance.sidecar_labels, [&](const std::string& label) {
-    return !std::ranges::binary_search(title.labels, label);
-  });
+std::string note_that_it_keeps(std::string_view what, std::string_view command) {
+  return fmt::format("it keeps its {}, which may have been set by hand: see `kvod titles {}`", what,
+                     command);
 }
 
 }  // namespace
 
-GuideEntry::GuideEntry(std::optional<Metadata> metadata, const std::vector<std::string>& labels)
-    : metadata_(std::move(metadata)),
-      options_labels_(store::Catalog::tidy_labels(labels)),
-      labels_(options_labels_) {
-  if (!metadata_) return;
-  metadata_->labels = store::Catalog::tidy_labels(metadata_->labels);
-  std::ranges::copy(metadata_->labels, std::back_inserter(labels_));
-  labels_ = store::Catalog::tidy_labels(labels_);
-  store::Catalog::check_about(metadata_->about);
-  if (const auto [opens, closes] = metadata_->window; opens && closes && *closes <= *opens) {
+GuideEntry::GuideEntry(std::optional<Metadata> sidecar, const Labels& labels,
+                       const std::string& zone)
+    : sidecar_(std::move(sidecar)), label_option_(store::Catalog::tidy_labels(labels)) {
+  if (!sidecar_) return;
+  sidecar_->labels = store::Catalog::tidy_labels(sidecar_->labels);
+  Labels all = label_option_;
+  std::ranges::copy(sidecar_->labels, std::back_inserter(all));
+  store::Catalog::tidy_labels(all);
+  store::Catalog::check_about(sidecar_->about);
+  window_ = sidecar_->window.in(zone);
+  if (window_.opens && window_.closes && *window_.closes <= *window_.opens) {
     throw Error("its licence window closes before it opens");
   }
-  if (!metadata_->poster.empty()) poster_ = make_poster(metadata_->poster);
-  metadata_->about.poster = store::Catalog::checksum_of_poster(poster_);
-}
-
-void GuideEntry::apply(Title& title) const {
-  const Title before = title;
-  apply_sidecar(title);
-  // This is the operator's own word, so it overrules the labels that they gave before.
-  if (!labels_.empty()) apply_labels(title);
-  store::restate(title, Title::Part::kAbout);
-  store::restate(title, Title::Part::kWindow);
-  if (!labels_.empty() || (metadata_ && metadata_->clears_labels)) {
-    store::restate(title, Title::Part::kLabels);
+  // The checksums take the poster's own file, since another FFmpeg may encode it to other bytes.
+  Metadata as_written = *sidecar_;
+  if (!sidecar_->poster.empty()) {
+    poster_ = make_poster(sidecar_->poster);
+    const media::File file(sidecar_->poster, media::File::Mode::kRead);
+    const Bytes bytes = file.read(0, file.size());
+    as_written.about.poster = XXH3_64bits(bytes.data(), bytes.size());
   }
-  note_what_was_delivered(before, title);
+  sidecar_->about.poster = store::Catalog::checksum_of_poster(poster_);
+  old_checksum_ = checksum_of(*sidecar_);
+  checksums_ = {.sidecar = checksum_of(as_written),
+                .about = checksum_of(Metadata{.about = as_written.about}),
+                .window = checksum_of(Metadata{.window = as_written.window}),
+                .labels = sidecar_->labels,
+                .revision = sidecar_->revision,
+                .qualifiers = qualifiers()};
 }
 
-// What was noted of a title of 2.0.0 has the labels of both sources in each checksum.
-bool GuideEntry::has_a_new_sidecar_for(const Title& title) const {
-  if (!metadata_) return false;
-  if (title.provenance.sidecar == checksum_of_sidecar(*metadata_)) return false;
-  Metadata as_noted = *metadata_;
-  as_noted.window_as_written.clear();
-  if (title.provenance.sidecar == checksum_of_sidecar(as_noted)) return false;
-  as_noted.labels = labels_;
-  return title.provenance.sidecar != checksum_of_sidecar(as_noted);
+store::Qualifiers GuideEntry::qualifiers() const {
+  if (!sidecar_) return {};
+  return {sidecar_->about.series, sidecar_->about.season, sidecar_->about.episode, sidecar_->year};
 }
 
-// A part's version is the date of its last change.
-bool GuideEntry::is_older_than_the_sidecar_of(const Title& title) const {
-  const std::chrono::milliseconds applied(title.version_of(Title::Part::kSidecar));
-  return metadata_ && metadata_->written.time_since_epoch() < applied &&
-         has_a_new_sidecar_for(title);
+bool GuideEntry::is_older_revision_for(const store::Film& film) const {
+  return !checksums_.revision.empty() && checksums_.revision < film.delivered.value.revision;
 }
 
-bool GuideEntry::has_news_for(const Title& title) const {
-  return has_a_new_sidecar_for(title) || has_new_labels_for(title);
+bool GuideEntry::has_no_new_sidecar_for(const store::Film& film) const {
+  return !sidecar_ || film.seen.contains(checksums_.sidecar);
 }
 
-bool GuideEntry::has_new_labels_for(const Title& title) const {
-  return !options_labels_.empty() && title.provenance.labels != checksum_of_labels(options_labels_);
+// 3.0.0 did not note a movie's checksum, so a package that has one may have changed in that alone.
+bool GuideEntry::is_package_seen_by(const store::Film& film) const {
+  if (!sidecar_ || sidecar_->package == 0) return false;
+  const store::Delivered& last = film.delivered.value;
+  return film.seen.contains(sidecar_->package) ||
+         (last.record != Record::kWhole && last.sidecar == old_checksum_ &&
+          sidecar_->movie_md5.empty());
 }
 
-void GuideEntry::deliver(Title& title) const {
-  Provenance& noted = title.provenance;
-  if (has_a_new_sidecar_for(title)) {
-    const std::vector<std::string> had = title.labels;
-    apply_sidecar(title);
-    // Whether the option's labels come back is for the option to say, below.
-    if (metadata_->clears_labels) {
-      std::erase_if(title.labels,
-                    [&](const std::string& label) { return std::ranges::count(had, label) == 0; });
-    }
-  }
-  if (metadata_) {
-    noted.sidecar = checksum_of_sidecar(*metadata_);
-    noted.knows_sidecar = true;
-  }
-  if (options_labels_.empty()) return;
-  const std::uint64_t last = std::exchange(noted.labels, checksum_of_labels(options_labels_));
-  if (last != noted.labels && last != checksum_of_labels(labels_)) apply_labels(title);
-  noted.knows_labels = true;
+bool GuideEntry::replaces_label_option_of(const store::Film& film) const {
+  const std::uint64_t last = film.delivered.value.label_option.value_or(0);
+  const std::uint64_t ours = checksum_of(label_option_);
+  return !label_option_.empty() && last != 0 && last != ours && !film.seen.contains(ours);
 }
 
-std::vector<std::string> GuideEntry::deliver_again(
-    Title& title, std::optional<std::chrono::system_clock::time_point> restored) const {
-  const Title before = title;
-  deliver(title);
-  const Provenance& noted = before.provenance;
-  if (before.version > 0 && noted.upgraded == decltype(noted.upgraded){}) return {};
-  const auto upgraded = before.version > 0
-                            ? std::optional<std::chrono::system_clock::time_point>(noted.upgraded)
-                            : restored;
-  const bool sidecar_may_be_old =
-      metadata_ && !noted.knows_sidecar && (!upgraded || metadata_->written < *upgraded);
-  const bool option_may_be_old = !options_labels_.empty() && !noted.knows_labels;
+bool GuideEntry::is_wider_than(const LicenceWindow& other) const {
+  return window_.opens < other.opens ||
+         (other.closes && (!window_.closes || window_.closes > other.closes));
+}
 
+bool GuideEntry::would_widen_window_of(const store::Film& film) const {
+  store::Film after = film;
+  deliver(after);
+  return after.window.value != film.window.value && is_wider_than(film.window.value);
+}
+
+std::vector<std::string> GuideEntry::deliver(store::Film& film) const {
   std::vector<std::string> notes;
-  const auto keep = [&]<typename Part>(Part Title::* part, std::string_view what) {
-    if (before.*part == Part{} || before.*part == title.*part) return;
-    title.*part = before.*part;
-    notes.push_back(fmt::format(
-        "it keeps its {}, which may have been set by hand since this was delivered: to change "
-        "that, use `kvod titles describe` or `kvod titles label`",
-        what));
-  };
-  if (sidecar_may_be_old) {
-    keep(&Title::about, "description");
-    keep(&Title::window, "licence window");
-  }
-  const bool sidecar_is_new = has_a_new_sidecar_for(before) && !sidecar_may_be_old;
-  if (!sidecar_is_new && (options_labels_.empty() || option_may_be_old)) {
-    keep(&Title::labels, "labels");
-    retain_sidecar_labels(title);
-  }
+  if (sidecar_) deliver_sidecar(film, notes);
+  if (!label_option_.empty()) deliver_label_option(film, notes);
   return notes;
 }
 
-void GuideEntry::apply_sidecar(Title& title) const {
-  if (!metadata_) return;
-  title.about = metadata_->about;
-  title.window = metadata_->window;
-  if (metadata_->clears_labels || (!metadata_->labels.empty() && are_untraced(title))) {
-    return apply_labels(title);
+void GuideEntry::deliver_sidecar(store::Film& film, std::vector<std::string>& notes) const {
+  const store::Delivered last = film.delivered.value;
+  const bool is_whole = last.record == Record::kWhole;
+  // Nothing but its date can tell a sidecar that an earlier release applied and did not note.
+  const bool predates_the_record =
+      last.recorded_since > 0 &&
+      sidecar_->written.time_since_epoch() < std::chrono::milliseconds(last.recorded_since);
+  const bool is_the_last = last.sidecar == (is_whole ? checksums_.sidecar : old_checksum_);
+  const bool is_new = (!last.revision.empty() && checksums_.revision > last.revision) ||
+                      !(film.seen.contains(checksums_.sidecar) || predates_the_record);
+  const bool may_widen =
+      last.record != Record::kIncomplete && film.window.value != store::Film::kClosedUntilDescribed;
+
+  if (is_older_revision_for(film)) {
+    notes.emplace_back("its package has had a later revision, so this one changes nothing");
+  } else if (is_the_last) {
+    note_sidecar(film);
+  } else if (predates_the_record && last.sidecar == 0) {
+    if (window_ != film.window.value) notes.push_back(note_that_it_keeps("window", "describe"));
+    if (!without(sidecar_->labels, film.labels()).empty()) {
+      notes.push_back(note_that_it_keeps("labels", "label"));
+    }
+    const Labels labels = film.labels();
+    film.own_labels.set(without(labels, sidecar_->labels));
+    film.sidecar_labels.set(without(labels, film.own_labels.value));
+    note_sidecar(film);
+  } else if (is_new && (may_widen || !is_wider_than(film.window.value))) {
+    apply_changes(film, notes);
+    note_sidecar(film);
+  } else {
+    notes.push_back(fmt::format(
+        "its sidecar {} been superseded, and changes nothing: `kvod titles describe` applies it",
+        film.seen.contains(checksums_.sidecar) ? "has" : "may have"));
   }
-  std::vector<std::string>& from_sidecar = title.provenance.sidecar_labels;
-  for (const std::string& label : std::exchange(from_sidecar, {})) std::erase(title.labels, label);
-  std::ranges::set_difference(metadata_->labels, title.labels, std::back_inserter(from_sidecar));
-  std::ranges::copy(from_sidecar, std::back_inserter(title.labels));
-  title.labels = store::Catalog::tidy_labels(title.labels);
 }
 
-void GuideEntry::apply_labels(Title& title) const {
-  title.labels = labels_;
-  title.provenance.sidecar_labels.clear();
-  std::ranges::set_difference(labels_, options_labels_,
-                              std::back_inserter(title.provenance.sidecar_labels));
+// A part that the operator has not overruled is set even to what it is, so that a restore cannot
+// put an earlier sidecar's in its place.
+void GuideEntry::apply_changes(store::Film& film, std::vector<std::string>& notes) const {
+  const store::Delivered& last = film.delivered.value;
+  if (checksums_.window != last.window || film.window.value == window_) {
+    film.window.set(window_);
+  } else {
+    notes.push_back(note_that_it_keeps("window", "describe"));
+  }
+  const About& about = film.about.value;
+  if (checksums_.about != last.about || about == sidecar_->about || about == About{}) {
+    film.about.set(sidecar_->about);
+  }
+  const Labels taken_away = without(last.labels, film.labels());
+  if (sidecar_->labels != last.labels || film.sidecar_labels.value == last.labels) {
+    film.sidecar_labels.set(without(sidecar_->labels, taken_away));
+  }
+  if (sidecar_->clears_labels) {
+    film.sidecar_labels.set({});
+    film.own_labels.set({});
+  }
+}
+
+void GuideEntry::note_sidecar(store::Film& film) const {
+  const store::Delivered& last = film.delivered.value;
+  store::Delivered next = checksums_;
+  next.revision = std::max(next.revision, last.revision);
+  next.label_option = last.label_option;
+  next.recorded_since = last.recorded_since;
+  film.seen.insert(next.sidecar);
+  if (last.sidecar != 0) film.seen.insert(last.sidecar);
+  if (next != last) film.delivered.set(next);
+}
+
+void GuideEntry::deliver_label_option(store::Film& film, std::vector<std::string>& notes) const {
+  store::Delivered delivered = film.delivered.value;
+  const std::uint64_t ours = checksum_of(label_option_);
+  const std::optional<std::uint64_t> last = std::exchange(delivered.label_option, ours);
+  if (last == ours) return;
+  const bool is_new = film.seen.insert(ours).second;
+  if (is_new) film.delivered.set(delivered);
+  if (is_new && last) {
+    film.seen.insert(*last);
+    film.own_labels.set(label_option_);
+  } else if (!without(label_option_, film.labels()).empty()) {
+    notes.push_back(note_that_it_keeps("labels", "label"));
+  }
+}
+
+void GuideEntry::describe(store::Film& film) const {
+  film.about.set(sidecar_->about);
+  film.window.set(window_);
+  film.sidecar_labels.set(sidecar_->labels);
+  store::Delivered delivered = film.delivered.value;
+  if (!sidecar_->labels.empty() || sidecar_->clears_labels) {
+    film.own_labels.set({});
+  } else {
+    delivered.labels.clear();  // the operator has said nothing against the next sidecar's
+  }
+  if (film.has_id(sidecar_->id))
+    delivered.revision = std::max(delivered.revision, sidecar_->revision);
+  if (delivered != film.delivered.value) film.delivered.set(delivered);
 }
 
 // To add a label one repeats the others, which does not make them one's own.
-void relabel(Title& title, std::vector<std::string> labels) {
-  const Title before = title;
-  title.labels = std::move(labels);
-  retain_sidecar_labels(title);
-  store::restate(title, Title::Part::kLabels);
-  note_what_was_delivered(before, title);
+void relabel(store::Film& film, const Labels& labels) {
+  const Labels only_delivered = without(film.sidecar_labels.value, film.own_labels.value);
+  film.own_labels.set(without(labels, only_delivered));
+  film.sidecar_labels.set(without(labels, without(labels, film.sidecar_labels.value)));
 }
 
 }  // namespace kvod::ingest

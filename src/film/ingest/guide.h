@@ -1,47 +1,49 @@
 #pragma once
 
 #include "film/ingest/delivery/metadata.h"
-#include "service/store/catalog/catalog.h"
 
 namespace kvod::ingest {
 
-// What the operator says of a title, checked and ready for the catalog. A sidecar takes the place
-// of all that an earlier one said. With no sidecar a title keeps that, and with no `labels` it
-// keeps those that did not come from one.
+// What a sidecar and --label say of a film, checked and ready for the catalog.
 class GuideEntry {
  public:
-  // Throws Error for anything that the catalog would not take.
-  GuideEntry(std::optional<Metadata> metadata, const std::vector<std::string>& labels);
+  GuideEntry() = default;
+  // Reads the poster. Throws Error for anything that the catalog would not take.
+  GuideEntry(std::optional<Metadata> sidecar, const std::vector<std::string>& labels,
+             const std::string& zone);
 
-  // As `kvod titles describe` does.
-  void apply(Title& title) const;
-  // As ingest does: what it has applied before is left out, since that may have been overruled.
-  void deliver(Title& title) const;
-  // The same, for a title that was there before. 2.0.0 did not note what it applied, so what may be
-  // that old replaces nothing that the title has. Returns a note for each such part. A title that a
-  // backup of 2.0.0 brought back has no date of upgrade, and goes by when it was `restored`.
-  std::vector<std::string> deliver_again(
-      Title& title, std::optional<std::chrono::system_clock::time_point> restored = {}) const;
-  // Whether the sidecar or the labels are not those that ingest last applied.
-  bool has_news_for(const Title& title) const;
-  bool has_a_new_sidecar_for(const Title& title) const;
-  bool has_new_labels_for(const Title& title) const;  // of the option
-  // Whether it differs from the one that ingest last applied, and was written before that.
-  bool is_older_than_the_sidecar_of(const Title& title) const;
+  // As ingest does. Whatever the film has seen before does nothing, and a new sidecar changes only
+  // the parts in which it differs from the last. Returns a note for each thing that is left out.
+  std::vector<std::string> deliver(store::Film& film) const;
+  // As `kvod titles describe` does: it is the operator's own word, and sets every part.
+  void describe(store::Film& film) const;
 
+  bool is_older_revision_for(const store::Film& film) const;
+  bool has_no_new_sidecar_for(const store::Film& film) const;
+  bool is_package_seen_by(const store::Film& film) const;
+  bool replaces_label_option_of(const store::Film& film) const;
+  bool would_widen_window_of(const store::Film& film) const;
+
+  const std::optional<Metadata>& sidecar() const { return sidecar_; }
+  store::Qualifiers qualifiers() const;
   const std::string& poster() const { return poster_; }  // empty if it has none
 
  private:
-  void apply_sidecar(Title& title) const;
-  void apply_labels(Title& title) const;
+  bool is_wider_than(const LicenceWindow& other) const;
+  void deliver_sidecar(store::Film& film, std::vector<std::string>& notes) const;
+  void apply_changes(store::Film& film, std::vector<std::string>& notes) const;
+  void note_sidecar(store::Film& film) const;
+  void deliver_label_option(store::Film& film, std::vector<std::string>& notes) const;
 
-  std::optional<Metadata> metadata_;
-  std::vector<std::string> options_labels_;
-  std::vector<std::string> labels_;  // those and the sidecar's
+  std::optional<Metadata> sidecar_;
+  LicenceWindow window_;
   std::string poster_;
+  std::vector<std::string> label_option_;
+  store::Delivered checksums_;
+  std::uint64_t old_checksum_ = 0;  // of the sidecar, as 3.0.0 noted it
 };
 
-// Takes labels that are tidy.
-void relabel(Title& title, std::vector<std::string> labels);
+// As `kvod titles label` does. Takes labels that are tidy.
+void relabel(store::Film& film, const std::vector<std::string>& labels);
 
 }  // namespace kvod::ingest

@@ -1,61 +1,44 @@
 #include "film/ingest/ingest.h"
 
-#include "base/core/unicode.h"
+#include <algorithm>
+#include <cmath>
+#include <random>
+
 #include "film/ingest/delivery/delivery.h"
-#include "film/ingest/guide.h"
-#include "film/ingest/master.h"
 #include "film/ingest/publish.h"
 #include "film/ingest/receipt.h"
 #include "film/ingest/scratch_file.h"
 #include "film/replication/refill.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/catalog/claim.h"
+#include "service/store/subscribers/subscribers.h"
 
 namespace kvod::ingest {
 namespace {
 
 // Raised whenever a release mends what ingest makes of a master, so that --replace makes it anew.
-constexpr std::uint32_t kIngestRevision = 1;
-
-// A store that was restored from the nodes alone has no subtitles.
-bool is_whole(const Title& title, store::Catalog& catalog, const Destination& cluster) {
-  return is_on_the_air(title.id, catalog.read_servers(), cluster.keys) &&
-         (title.subtitles.empty() || catalog.subtitles(title.id, 0));
-}
-
-// Whoever held a cluster key that has since been changed could read the title's own.
-bool is_outdated(const Title& title, const Request& request, store::Catalog& catalog) {
-  const Receipt then = Receipt::of(title, catalog);
-  return title.provenance.ingest_revision < kIngestRevision || then.keys != request.mark_of_keys ||
-         then.stream_kbps > request.limits.stream_kbps;
-}
+constexpr std::uint32_t kIngestRevision = 2;
+constexpr Seconds kSameLength = 0.25;  // two encodings of one cut differ by a few frames
+constexpr Seconds kHeadersError = 5;   // a header's length may be that of the sound
 
 void require_its_packages_checksum(const Request& request, const Source& source) {
-  if (request.metadata && !request.metadata->movie_md5.empty()) {
-    require_checksum(source, request.metadata->movie_md5);
-  }
+  const std::optional<Metadata>& sidecar = request.submission.guide.sidecar();
+  if (sidecar && !sidecar->movie_md5.empty()) require_checksum(source, sidecar->movie_md5);
 }
 
 Made make(const Request& request, const Limits& limits, const Source& source, TitleId id,
           const ScratchFile& asset, const std::function<void(double)>& progress) {
-  Made made;
   try {
     require_its_packages_checksum(request, source);
-    made = make_asset(source, id, limits, asset.path(), [&](Seconds done) {
+    Made made = make_asset(source, id, limits, asset.path(), [&](Seconds done) {
       if (source.estimated_length) progress(std::min(1.0, done / *source.estimated_length));
     });
+    require_unchanged(source);
+    return made;
   } catch (const std::exception&) {
     require_unchanged(source);  // which would be the true cause
     throw;
   }
-  if (!require_unchanged(source) && request.destination &&
-      !Master(source.path).is_source_of(made.title)) {
-    refuse_as_changed();
-  }
-  require_same_window(request.file, request.metadata);
-  made.title.name = canonical(request.name);
-  made.title.provenance.ingest_revision = kIngestRevision;
-  return made;
 }
 
 Outcome outcome_of(const Made& made) {
@@ -63,197 +46,213 @@ Outcome outcome_of(const Made& made) {
           made.why_transcoded};
 }
 
-// The edition that replaced `earlier` from this same path, if that master is now to be put back.
-std::optional<Title> find_successor_to_undo(const Title& earlier, const Request& request,
-                                            Master& master, store::Catalog& catalog) {
-  if (!earlier.retired || earlier.withdrawn) return std::nullopt;
-  if (!request.replace || request.name_is_chosen) return std::nullopt;
-  std::optional<Title> last = master.find_title_from_before_a_correction(
-      catalog, canonical(request.name), request.known_paths);
-  const bool succeeds_it = last && !last->retired && last->viewings_id() == earlier.viewings_id();
-  return succeeds_it ? last : std::nullopt;
-}
+// One delivery's way into the catalog.
+class Job {
+ public:
+  Job(const Request& request, Source source)
+      : request_(request),
+        cluster_(*request.destination),
+        source_(std::move(source)),
+        catalog_(cluster_.store),
+        submission_(request.submission) {
+    catalog_.prepare_to_change();
+    submission_.master = identify_master();
+    // The lower half is random, as no two ingests make the same asset.
+    submission_.asset = TitleId{submission_.master << 32 | std::random_device()() | 1};
+  }
 
-// The title that the request concerns, if there is one, and whether it was made from this master.
-std::pair<std::optional<Title>, bool> find_forerunner(const Request& request, Master& master,
-                                                      const GuideEntry& guide,
-                                                      store::Catalog& catalog) {
-  const std::string name = canonical(request.name);
-  const std::optional<Title> named = catalog.find(name);
-  if (named && ((!request.replace && Receipt::of(*named, catalog).stamp == master.stamp()) ||
-                master.is_source_of(*named))) {
-    return {named, true};
+  Outcome run(const std::function<void(double)>& progress) {
+    const std::vector<store::Film> films = related_films();
+    const Action action = decide(submission_, films);
+    if (action.kind == Action::Kind::kAdd) return add_edition(action, progress);
+    submission_.film = action.film.key;
+    if (action.kind == Action::Kind::kReplace ||
+        (action.kind == Action::Kind::kKeep && must_be_made_anew(action.film))) {
+      return add_edition(action, progress);
+    }
+    // A package may have come before its movie.
+    if (std::ranges::count(films, action.film) == 0)
+      require_its_packages_checksum(request_, source_);
+    return amend();
   }
-  const std::optional<Title> earlier =
-      master.find_earlier_title(catalog, name, request.name_is_chosen);
-  if (earlier && !master.gave_its_name_to(*earlier, name) && earlier->provenance.knows_labels &&
-      guide.has_new_labels_for(*earlier)) {
-    throw Error(
-        "\"{}\" was made from this file, with another --label: give that --name if it is the same "
-        "title, or a new one if it is not",
-        earlier->name);
+
+ private:
+  std::vector<std::string> names_and_id() const {
+    std::vector<std::string> all = submission_.names;
+    all.push_back(submission_.id);
+    return all;
   }
-  // A retired film comes back only in place of one that it is meant for, by name or by path.
-  const bool is_at_its_path = named && named->provenance.path == master.checksum_of_path();
-  const bool may_displace = is_at_its_path || (named && request.name_is_chosen);
-  if (earlier && !(earlier->retired && may_displace)) {
-    const std::optional<Title> next = find_successor_to_undo(*earlier, request, master, catalog);
-    return {next ? next : earlier, !next};
+
+  store::MasterHash identify_master() {
+    for (const store::Film& film : catalog_.find_films({submission_.id})) {
+      for (const auto& [id, edition] : film.editions) {
+        const Receipt receipt = Receipt::of(id, catalog_);
+        if (receipt.stamp == Receipt::stamp_of(source_)) return receipt.master;
+      }
+    }
+    const store::MasterHash hash = hash_master(source_.path);
+    require_unchanged(source_);
+    return hash;
   }
-  if (named && !request.replace) {
-    throw Error("another film is called \"{}\": retire it, --replace it, or give this one a --name",
-                name);
+
+  // Among thousands of films two may share the half of a hash that earlier releases kept.
+  std::vector<store::Film> related_films() {
+    std::vector<store::Film> films = catalog_.find_films(names_and_id(), submission_.master);
+    const std::string size = fmt::format("{} ", source_.state.bytes);
+    for (store::Film& film : films) {
+      for (const auto& [id, edition] : film.editions) {
+        if (edition.master != store::lower_half(submission_.master)) continue;
+        const std::string stamp = Receipt::of(id, catalog_).stamp;
+        if (!stamp.empty() && !stamp.starts_with(size)) film.masters.erase(edition.master);
+      }
+    }
+    return films;
   }
-  if (request.name_is_chosen) return {named, false};
-  if (!is_at_its_path) {
-    const std::optional<Title> old =
-        master.find_title_from_before_a_correction(catalog, name, request.known_paths);
-    if (old && !request.replace) {
+
+  // A store that was restored from the nodes alone may have no subtitles. Whoever held a cluster
+  // key that has since been changed could read the asset's own.
+  bool must_be_made_anew(const store::Film& film) {
+    const store::Edition& edition = film.latest();
+    const TitleId id = edition.asset.id;
+    if (!is_on_the_air(id, catalog_.read_servers(), cluster_.keys)) return true;
+    if (!edition.subtitles.empty() && !catalog_.subtitles(id, 0)) return true;
+    if (!submission_.replace) return false;
+    if (request_.limits.choices != Choices{}) return true;
+    const auto is_rejected_remake = [&](const auto& other) {
+      return other.first != id && other.second.rolled_back &&
+             other.second.is_from(submission_.master);
+    };
+    const Receipt then = Receipt::of(id, catalog_);
+    return std::ranges::none_of(film.editions, is_rejected_remake) &&
+           (edition.ingest_revision < kIngestRevision || then.keys != request_.mark_of_keys ||
+            then.stream_kbps > request_.limits.stream_kbps);
+  }
+
+  // Decides again at the moment of writing, by the film as it is then.
+  std::vector<std::string> deliver_to(store::Film& film) {
+    std::vector<store::Film> films = related_films();
+    std::erase_if(films, [&](const store::Film& other) { return other.key == film.key; });
+    if (!film.editions.empty()) films.push_back(film);
+    Action action = decide(submission_, films);
+    if (action.film.key != film.key) {
+      throw Error("\"{}\" has got this id or master meanwhile: ingest it again",
+                  action.film.name.value);
+    }
+    film = std::move(action.film);
+    return std::move(action.notes);
+  }
+
+  Outcome amend() {
+    std::vector<std::string> notes;
+    const auto deliver = [&](store::Film& film) {
+      const LicenceWindow before = film.window.value;
+      notes = deliver_to(film);
+      // The sidecar may have been read hours ago, and another ingest may have applied a newer one.
+      if (film.window.value != before)
+        require_same_window(request_.file, submission_.guide.sidecar());
+    };
+    const store::Film film = catalog_.amend(*submission_.film, deliver, submission_.guide.poster());
+    for (const auto& [id, edition] : film.editions) {
+      if (!edition.is_from(submission_.master)) continue;
+      Receipt receipt = Receipt::of(id, catalog_);
+      receipt.master = submission_.master;
+      const std::string stamp = Receipt::stamp_of(source_);
+      if (std::exchange(receipt.stamp, stamp) != stamp)
+        catalog_.rewrite_receipt(id, receipt.encode());
+    }
+    return {film.title(), Work::kAlreadyThere, std::move(notes)};
+  }
+
+  // Throws Error if a master of this length needs the operator's word, and has none.
+  FrameIndex place_shift(const store::Film& film, Seconds length, Seconds tolerance) const {
+    const store::Edition& old = film.latest();
+    if (old.is_from(submission_.master)) return old.place_shift;
+    if (const std::optional<Seconds> shift = request_.shift_places) {
+      return old.place_shift + std::llround(*shift / old.timeline.time_of(1));
+    }
+    for (const auto& [id, edition] : film.editions) {
+      if (edition.is_from(submission_.master)) return edition.place_shift;
+    }
+    if (std::abs(length - old.timeline.length()) > tolerance &&
+        store::Subscribers(cluster_.store).anybody_has_place(film.key)) {
       throw Error(
-          R"("{}" was made from another file at this path: {}, or give this one a new --name)",
-          old->name, old->retired ? "purge it" : "--replace it");
+          "it lasts {:.1f} s and \"{}\" {:.1f} s, in which viewers have places: give --places "
+          "keep, "
+          "or --places shift:SECONDS if its scenes come that much later",
+          length, film.name.value, old.timeline.length());
     }
-    if (old && (!named || named->viewings_id() != old->viewings_id())) return {old, false};
-    if (const auto lost =
-            old ? std::nullopt : master.find_lost_namesake(catalog, name, request.known_paths)) {
-      throw Error(
-          "\"{}\" was made from a file of this name, which is no longer there: give this one a "
-          "--name, with --replace if it is that film",
-          lost->name);
+    return old.place_shift;
+  }
+
+  Outcome add_edition(const Action& action, const std::function<void(double)>& progress) {
+    const auto old = submission_.film ? std::optional(action.film.title()) : std::nullopt;
+    if (!request_.disks_gone) require_disks(submission_.asset, old, catalog_, cluster_);
+    Limits limits = request_.limits;
+    if (old) limits.forerunner = {old->timeline, action.kind == Action::Kind::kKeep};
+    // So that a refusal does not take the hours of an encoding.
+    if (old && source_.declared_length)
+      place_shift(action.film, *source_.declared_length, kHeadersError);
+
+    const ScratchFile asset;
+    Made made = make(request_, limits, source_, submission_.asset, asset, progress);
+    if (!require_unchanged(source_) && hash_master(source_.path) != submission_.master) {
+      refuse_as_changed();
     }
-  }
-  if (is_at_its_path) return {named, false};
-  const std::optional<Title> moved = master.find_title_from_before_a_move(catalog);
-  if (named && moved && moved->viewings_id() != named->viewings_id()) {
-    throw Error(
-        R"("{}" was made from this master, and "{}" has its name: give the --name of the one that is meant)",
-        moved->name, named->name);
-  }
-  if (named) return {named, false};
-  // One master may be delivered twice, and the second's window must not land on the first.
-  if (moved && guide.has_news_for(*moved)) {
-    throw Error(
-        "\"{}\" was made from this master, at another path and with another sidecar or --label: "
-        "give that "
-        "--name if it is the same title, or a new one if it is not",
-        moved->name);
-  }
-  return {moved, moved.has_value()};
-}
+    store::Edition edition = store::Edition::of(made.title, submission_.master);
+    edition.ingest_revision = kIngestRevision;
+    if (old) edition.place_shift = place_shift(action.film, edition.timeline.length(), kSameLength);
 
-// 2.0.0 did not note whether it was the operator who retired a title.
-bool was_replaced(const Title& title, const Request& request, Master& master,
-                  store::Catalog& catalog) {
-  if (!title.retired || title.withdrawn) return false;
-  if (title.provenance.ingest_revision > 0) return true;
-  const auto may_be_later = [&](const Title& other) {
-    return other.id != title.id && (!other.retired || other.id != other.viewings_id());
-  };
-  return std::ranges::any_of(
-      master.current(request.known_paths, catalog).editions_of(title, catalog), may_be_later);
-}
+    std::vector<std::string> notes;
+    const auto deliver = [&](store::Film& film) {
+      if (old && (!film.is_on_view() || film.current.value != old->id)) {
+        throw Error("'{}' was retired or replaced meanwhile", old->name);
+      }
+      require_same_window(request_.file, submission_.guide.sidecar());  // copying takes long
+      notes = deliver_to(film);
+      film.publish(edition);
+    };
+    const auto list = [&] {
+      made.title =
+          catalog_
+              .introduce(submission_.asset, action.film.key, deliver, submission_.guide.poster())
+              .title();
+    };
+    const Receipt receipt{Receipt::stamp_of(source_), request_.mark_of_keys, limits.stream_kbps,
+                          submission_.master};
+    publish(submission_.asset, submission_.claim(), asset.path(),
+            {made.subtitles, receipt.encode()}, list, catalog_, cluster_);
+    std::ranges::move(notes, std::back_inserter(made.changes));
+    return outcome_of(made);
+  }
 
-Outcome leave_replaced(const Title& title, const GuideEntry& guide) {
-  if (title.provenance.ingest_revision > 0 && guide.has_news_for(title)) {
-    throw Error(
-        "another file has replaced this one as \"{}\", so its new sidecar or --label is not "
-        "applied: use `kvod titles describe`, and take this file out of the library",
-        title.name);
-  }
-  return {title,
-          Work::kAlreadyThere,
-          {"this edition is retired, and stays so, whatever its sidecar says now: unretire or "
-           "purge it, or "
-           "give its --name with --replace, and ingest again"}};
-}
-
-Outcome leave_as_it_is(const Title& title, const Request& request, const Source& source,
-                       const GuideEntry& guide, const Master& master, store::Catalog& catalog) {
-  // The next package may have come before its movie.
-  if (guide.has_news_for(title) || !was_called(title, canonical(request.name))) {
-    require_its_packages_checksum(request, source);
-  }
-  const bool takes_the_path =
-      guide.has_a_new_sidecar_for(title) || master.is_new_home_of(title, catalog);
-  const auto restored = title.version == 0 ? catalog.last_restore() : std::nullopt;
-  std::vector<std::string> notes;
-  const auto deliver = [&](Title& stored) {
-    if (stored.retired != title.retired) {
-      throw Error("'{}' was retired or replaced meanwhile", title.name);
-    }
-    const LicenceWindow before = stored.window;
-    if (takes_the_path) stored.provenance.path = master.checksum_of_path();
-    if (!request.name_is_chosen) store::add_other_name(stored, request.name);
-    notes = guide.deliver_again(stored, restored);
-    // The sidecar may have been read hours ago, and another ingest may have applied a newer one.
-    if (stored.window != before) require_same_window(request.file, request.metadata);
-  };
-  Title amended = catalog.amend(title.id, deliver, guide.poster());
-  if (amended.retired) {
-    notes.emplace_back(
-        "it is retired, and stays so: `kvod titles unretire` it, or purge it and ingest again");
-  }
-  return {std::move(amended), Work::kAlreadyThere, std::move(notes)};
-}
+  const Request& request_;
+  const Destination& cluster_;
+  Source source_;
+  store::Catalog catalog_;
+  Submission submission_;
+};
 
 }  // namespace
 
+std::string zone_of_licences(const Destination& cluster) {
+  if (!cluster.time_zone.empty()) return cluster.time_zone;
+  const std::string own = machines_zone();
+  const std::string stored = store::Catalog(cluster.store).settle_zone(is_zone(own) ? own : "");
+  return stored.empty() ? own : stored;
+}
+
 std::optional<Outcome> ingest(const Request& request, const std::function<void(double)>& progress) {
   const Source source = probe(request.file);
-  const std::string name = canonical(request.name);
-  store::Catalog::check_name(name);
-  const GuideEntry guide(request.metadata, request.labels);
-  const ScratchFile asset;
-  Limits limits = request.limits;
   if (!request.destination) {
-    return outcome_of(make(request, limits, source, TitleId{1}, asset, progress));
+    request.submission.require_no_protection();
+    Made made = make(request, request.limits, source, TitleId{1}, ScratchFile(), progress);
+    made.title.name = request.submission.unshared_name();
+    made.title.film_id = request.submission.claim();
+    return outcome_of(made);
   }
-
-  const Destination& cluster = *request.destination;
-  const store::Claim claim(cluster.store, name);
+  const store::Claim claim(request.destination->store, request.submission.claim());
   if (!claim.is_ours()) return std::nullopt;
-  store::Catalog catalog(cluster.store);
-  catalog.require_whole();
-  Master master(source.path);
-  const auto [old, same] = find_forerunner(request, master, guide, catalog);
-  if (old && was_replaced(*old, request, master, catalog)) {
-    if (same) return leave_replaced(*old, guide);
-    throw Error(
-        "\"{}\" came from this path, and has been replaced from another or retired: give the "
-        "--name "
-        "of the title to replace",
-        old->name);
-  }
-  // One master may lie in several deliveries, each with its own sidecar.
-  if (same && !request.name_is_chosen && old->provenance.path != master.checksum_of_path() &&
-      guide.is_older_than_the_sidecar_of(*old) &&
-      Receipt::of(*old, catalog).path == master.path()) {
-    throw Error(
-        "\"{}\" has had a later sidecar from another path: take this delivery away, or apply its "
-        "sidecar with `kvod titles describe`",
-        old->name);
-  }
-  if (old && (old->retired || (same && !(request.replace && is_outdated(*old, request, catalog)) &&
-                               is_whole(*old, catalog, cluster)))) {
-    return leave_as_it_is(*old, request, source, guide, master, catalog);
-  }
-  if (!request.disks_gone) require_disks(master.id(), old, catalog, cluster);
-
-  if (old) limits.forerunner = {old->timeline, same};
-  Made made = make(request, limits, source, master.id(), asset, progress);
-  made.title.provenance.path = master.checksum_of_path();
-  const Receipt receipt{master.stamp(), request.mark_of_keys, limits.stream_kbps, master.path()};
-  std::vector<std::string> notes;
-  const auto describe = [&](Title& next) {
-    require_same_window(request.file, request.metadata);  // the copies may have taken long
-    if (!old) return guide.deliver(next);
-    notes = guide.deliver_again(next);
-  };
-  made.title =
-      publish(made.title, asset.path(), {made.subtitles, receipt.encode()}, describe,
-              guide.poster(), old ? std::optional(old->id) : std::nullopt, catalog, cluster);
-  std::ranges::move(notes, std::back_inserter(made.changes));
-  return outcome_of(made);
+  return Job(request, source).run(progress);
 }
 
 void export_title(const Destination& cluster, std::string_view name,

@@ -114,26 +114,23 @@ void require_disks(TitleId title, const std::optional<Title>& old, store::Catalo
   }
 }
 
-Title publish(const Title& title, const std::filesystem::path& asset,
-              const store::Attachments& attachments, const std::function<void(Title&)>& describe,
-              std::string_view poster, std::optional<TitleId> old, store::Catalog& catalog,
-              const Destination& cluster) {
-  catalog.announce(title);
-  Title listed;
+void publish(TitleId id, const std::string& film_id, const std::filesystem::path& asset,
+             const store::Attachments& attachments, const std::function<void()>& list,
+             store::Catalog& catalog, const Destination& cluster) {
+  catalog.announce(id, film_id);
   try {
-    catalog.attach(title.id, attachments);
-    place(title.id, asset, catalog, cluster);
-    listed = catalog.introduce(title, old, describe, poster);
+    catalog.attach(id, attachments);
+    place(id, asset, catalog, cluster);
+    list();
   } catch (const Error& failure) {
     try {
-      catalog.abandon(title.id);
+      catalog.abandon(id);
     } catch (const Error&) {
       throw Error("{}; its copies will be deleted once it is ingested again", failure.what());
     }
     throw;
   }
-  catalog.abandon_rivals_of(title);
-  return listed;
+  catalog.abandon_rivals_of(film_id);
 }
 
 }  // namespace kvod::ingest

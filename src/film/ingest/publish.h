@@ -13,12 +13,10 @@ bool is_on_the_air(TitleId title, const Directory& directory, const auth::Keys& 
 void require_disks(TitleId title, const std::optional<Title>& old, store::Catalog& catalog,
                    const Destination& cluster);
 
-// Has three servers put the asset on disk, and then lists the title, instead of `old` if there is
-// one, as `describe` leaves it. Returns it as it is listed. Throws Error, and then the copies are
-// deleted.
-Title publish(const Title& title, const std::filesystem::path& asset,
-              const store::Attachments& attachments, const std::function<void(Title&)>& describe,
-              std::string_view poster, std::optional<TitleId> old, store::Catalog& catalog,
-              const Destination& cluster);
+// Has three servers put the asset on disk, and then calls `list`. Throws Error, and then the copies
+// are deleted. So are those of an earlier ingest under this `film_id`, if that was killed.
+void publish(TitleId id, const std::string& film_id, const std::filesystem::path& asset,
+             const store::Attachments& attachments, const std::function<void()>& list,
+             store::Catalog& catalog, const Destination& cluster);
 
 }  // namespace kvod::ingest

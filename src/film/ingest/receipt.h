@@ -5,20 +5,23 @@
 
 namespace kvod::ingest {
 
-// What a title's asset was made from and for. It is attached to the title as a line for each field.
-// One of 2.0.0 has only the stamp.
+// What an asset was made from and for. It is attached to the asset as a line for each field. One of
+// 2.0.0 has only a stamp, and one of 3.0.0 no hash.
 struct Receipt {
-  static Receipt of(const Title& title, store::Catalog& catalog);
-  static std::vector<Receipt> of_each(std::span<const Title> titles, store::Catalog& catalog);
+  static Receipt of(TitleId asset, store::Catalog& catalog);
   // Differs whenever the keys that open the store do, and tells nothing of them.
   static std::string mark_of(const Destination& cluster);
+  // Differs whenever the file may have other contents. In every release it begins with the size.
+  static std::string stamp_of(const Source& source);
 
   std::string encode() const;
 
-  std::string stamp;       // the master's
-  std::string keys;        // the mark of those that opened the store, where the title's key lies
+  std::string stamp;       // of the file in which the master was last seen
+  std::string keys;        // the mark of those that opened the store, where the asset's key lies
   double stream_kbps = 0;  // that it fits
-  std::string path;        // the master's
+  store::MasterHash master = 0;
 };
+
+store::MasterHash hash_master(const std::filesystem::path& path);  // reads the file through
 
 }  // namespace kvod::ingest

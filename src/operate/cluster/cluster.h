@@ -133,6 +133,7 @@ struct Cluster {
   bool reserve_buffer = false;  // access nodes take their memory before they serve
   bool gro = true;
   Seconds gone_after_s = 600;  // a node that is silent for this long gives up its films
+  std::string time_zone;       // of licences that give none; may be empty
   std::vector<Node> nodes;     // ordered by name
   store::Retention keep;
   GeneratedCatalog generated;

@@ -1,3 +1,5 @@
+#include <absl/time/time.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <limits>
@@ -187,6 +189,10 @@ Cluster read_cluster(Table root, const fs::path& file) {
   cluster.gro = root.boolean("gro", cluster.gro);
   cluster.reserve_buffer = root.boolean("reserve_buffer", cluster.reserve_buffer);
   cluster.gone_after_s = root.number("gone_after_s", 5, 1e6, cluster.gone_after_s);
+  cluster.time_zone = root.text("time_zone", "");
+  if (absl::TimeZone zone; root.has("time_zone") && !absl::LoadTimeZone(cluster.time_zone, &zone)) {
+    root.reject("time_zone", "must name a zone, such as America/Chicago");
+  }
   cluster.budgets = read_budgets(root.table("budgets"));
   cluster.keep = read_retention(root.table("keep"));
   cluster.generated = read_generated(root.table("generated"));

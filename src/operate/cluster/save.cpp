@@ -69,6 +69,7 @@ toml::table to_toml(const Cluster& cluster) {
                    {"core", to_toml(cluster.core)},
                    {"plant", to_toml(cluster.plant)}};
   if (cluster.receive_workers) root.insert("receive_workers", *cluster.receive_workers);
+  if (!cluster.time_zone.empty()) root.insert("time_zone", cluster.time_zone);
   if (cluster.keep != store::Retention{}) {
     root.insert("keep", toml::table{{"records_days", cluster.keep.records_days},
                                     {"positions_days", cluster.keep.positions_days}});

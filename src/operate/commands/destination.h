@@ -11,7 +11,7 @@ namespace kvod::commands {
 inline ingest::Destination connect_to(const cluster::Cluster& cluster) {
   std::signal(SIGPIPE, SIG_IGN);
   return {cluster::store_config(cluster), cluster::load_keys(cluster),
-          cluster.all(cluster::Role::kServer).size()};
+          cluster.all(cluster::Role::kServer).size(), cluster.time_zone};
 }
 
 }  // namespace kvod::commands

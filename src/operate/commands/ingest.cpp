@@ -1,5 +1,6 @@
 #include "film/ingest/ingest.h"
 
+#include <absl/strings/numbers.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -7,10 +8,9 @@
 #include <thread>
 
 #include "base/core/error.h"
-#include "base/core/unicode.h"
 #include "base/os/apart.h"
 #include "base/os/write_error.h"
-#include "film/ingest/delivery/delivery.h"
+#include "film/ingest/batch.h"
 #include "film/ingest/receipt.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/at_least.h"
@@ -24,13 +24,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-using FilesByName = std::map<std::string, std::vector<std::filesystem::path>>;
-
 struct IngestOptions {
   std::vector<std::filesystem::path> paths;
-  std::string name;
-  std::vector<std::string> labels;
-  bool replace = false;
+  ingest::Batch::Options batch;
+  std::optional<Seconds> shift_places;
   bool disks_gone = false;
   bool dry_run = false;
   bool json = false;
@@ -49,6 +46,7 @@ void print_outcome(const ingest::Request& request, const ingest::Outcome& outcom
   if (json) {
     print_json({{"file", request.file.string()},
                 {"title", title.name},
+                {"film_id", title.film_id},
                 {"duration_s", title.timeline.length()},
                 {"frames", title.timeline.frames},
                 {"audio_tracks", title.audio_tracks.size()},
@@ -68,13 +66,14 @@ void print_outcome(const ingest::Request& request, const ingest::Outcome& outcom
   }
 }
 
-// Which of two files would get the name is a matter of chance, so neither does.
-void require_own_name(const ingest::Request& request, const FilesByName& files) {
-  for (const std::filesystem::path& other : files.at(canonical(request.name))) {
-    if (other == request.file) continue;
-    throw Error("{} would be called \"{}\" too: ingest each alone, with a --name", other.string(),
-                request.name);
-  }
+Seconds parse_places(const std::string& text) {
+  constexpr std::string_view kShift = "shift:";
+  Seconds shift = 0;
+  const bool is_shift =
+      text.starts_with(kShift) && absl::SimpleAtod(text.substr(kShift.size()), &shift);
+  if (text == "keep" || (is_shift && std::abs(shift) <= ingest::kLongestFilm)) return shift;
+  throw UsageError("--places is keep, or shift:SECONDS of at most a day either way, not '{}'",
+                   text);
 }
 
 // These are exit codes too, which must differ from a sanitizer's.
@@ -86,19 +85,19 @@ Turn fail(const std::filesystem::path& file, std::string_view why, bool json) {
   return Turn::kFailed;
 }
 
-Turn ingest_one(const ingest::Request& request, const std::string& fault, const FilesByName& files,
-                bool json) {
+Turn ingest_one(ingest::Request request, const ingest::Delivery& delivery,
+                const ingest::Batch& batch, bool json) {
   const Duration between_reports = ::isatty(STDERR_FILENO) != 0 ? 2s : 30s;
   Time next_report = std::chrono::steady_clock::now() + between_reports;
   const auto report_progress = [&](double share) {
     const Time now = std::chrono::steady_clock::now();
     if (now < next_report) return;
     next_report = now + between_reports;
-    fmt::print(stderr, "{}: {:.0f}%\n", request.name, 100 * share);
+    fmt::print(stderr, "{}: {:.0f}%\n", request.submission.names[0], 100 * share);
   };
   try {
-    if (!fault.empty()) throw Error("{}", fault);
-    require_own_name(request, files);
+    request.submission = batch.submit(delivery);
+    if (delivery.metadata) request.limits.run_time = delivery.metadata->run_time;
     const std::optional<ingest::Outcome> outcome = ingest::ingest(request, report_progress);
     if (outcome) print_outcome(request, *outcome, json);
     return outcome ? Turn::kDone : Turn::kTaken;
@@ -128,53 +127,35 @@ std::vector<Turn> go_through(const std::vector<ingest::Delivery>& films,
   return turns;
 }
 
-// If the store does not answer, each film is refused with the reason.
-std::optional<ingest::KnownPaths> read_known_paths(const ingest::Destination& destination) {
-  try {
-    store::Catalog catalog(destination.store);
-    return ingest::KnownPaths(catalog);
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-}
-
 // One bad file does not stop the others. A film that another ingest has is tried until that one is
 // done with it or dead, so that success means that all are published.
 void ingest_all(const IngestOptions& options, double stream_kbps,
                 const std::optional<ingest::Destination>& destination) {
   ingest::Deliveries found = ingest::find_films(options.paths);
+  std::vector<ingest::Delivery>& films = found.films;
+  if (std::ranges::count(films, "", &ingest::Delivery::fault) > 1) {
+    if (!options.batch.name.empty()) throw UsageError("--name needs a single file");
+    if (!options.batch.id.empty()) throw UsageError("--id needs a single file");
+  }
+  ingest::Batch::Options for_all = options.batch;
+  try {
+    for_all.zone = destination ? ingest::zone_of_licences(*destination) : ingest::machines_zone();
+  } catch (const Error& trouble) {
+    for (ingest::Delivery& film : films) film.fault = trouble.what();
+  }
+  const ingest::Batch batch(found, for_all);
   for (const auto& [file, why] : found.passed_over) {
     fmt::print(stderr, "Passed over {}: {}\n", file.string(), why);
   }
-  std::vector<ingest::Delivery>& films = found.films;
-  if (!options.name.empty() && std::ranges::count(films, "", &ingest::Delivery::fault) > 1) {
-    throw UsageError("--name needs a single file");
-  }
-  const auto name_for = [&](const ingest::Delivery& film) {
-    if (!options.name.empty()) return options.name;
-    return film.metadata && !film.metadata->name.empty() ? film.metadata->name
-                                                         : film.file.stem().string();
-  };
-  FilesByName by_name;
-  for (const ingest::Delivery& film : films) {
-    if (film.fault.empty()) by_name[canonical(name_for(film))].push_back(film.file);
-  }
   const std::string mark_of_keys = destination ? ingest::Receipt::mark_of(*destination) : "";
-  const std::optional<ingest::KnownPaths> known_paths =
-      destination && films.size() > 1 ? read_known_paths(*destination) : std::nullopt;
   const auto take = [&](const ingest::Delivery& film) {
     const Turn turn = ingest_one({.file = film.file,
-                                  .name = name_for(film),
                                   .limits = {stream_kbps, options.longest_group},
                                   .destination = destination,
-                                  .metadata = film.metadata,
-                                  .labels = options.labels,
                                   .mark_of_keys = mark_of_keys,
-                                  .known_paths = known_paths ? &*known_paths : nullptr,
-                                  .name_is_chosen = !options.name.empty(),
-                                  .replace = options.replace,
+                                  .shift_places = options.shift_places,
                                   .disks_gone = options.disks_gone},
-                                 film.fault, by_name, options.json);
+                                 film, batch, options.json);
     if (std::fflush(stdout) != 0) os::cannot_write("standard output");
     return turn;
   };
@@ -202,13 +183,21 @@ void add_ingest(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("ingest", "Add films to a running cluster");
   auto options = std::make_shared<IngestOptions>();
   command.add_option("files", options->paths, "Film files, or folders of them")->required();
-  command.add_option("--name", options->name,
+  command.add_option("--name", options->batch.name,
                      "The title's name (default: its sidecar's, or the file's stem)");
   command
-      .add_option("--label", options->labels,
+      .add_option("--label", options->batch.labels,
                   "A label by which tokens may name it; repeat for more")
       ->allow_extra_args(false);
-  command.add_flag("--replace", options->replace, "Take the place of another film of that name");
+  command
+      .add_option("--id", options->batch.id, "The film's id (default: its sidecar's, or its name)")
+      ->check([](const std::string& id) -> std::string { return id.empty() ? "it is empty" : ""; });
+  command.add_flag("--replace", options->batch.replace, "Take the place of that film's master");
+  command.add_option_function<std::string>(
+      "--places",
+      [options](const std::string& text) { options->shift_places = parse_places(text); },
+      "What a master of another length does to viewers' places: keep, or shift:SECONDS");
+  command.add_flag("--clear", options->batch.clear, "Publish unprotected what asks for protection");
   command.add_flag("--disks-gone", options->disks_gone,
                    "The disks that servers are without will not come back");
   command

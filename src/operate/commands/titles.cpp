@@ -25,12 +25,29 @@ double fps_of(const Title& title) {
   return static_cast<double>(title.timeline.rate_num) / title.timeline.rate_den;
 }
 
+// What is known of the titles' copies.
+struct CopyReports {
+  // A store that is new knows nothing of a disk until its server has reached it.
+  CopyReports(const cluster::Cluster& cluster, store::Catalog& catalog, Directory known)
+      : directory(std::move(known)) {
+    const std::map<ServerId, store::DiskRecord> disks = catalog.read_disks();
+    for (const cluster::Node& server : cluster.all(cluster::Role::kServer)) {
+      const ServerId id{server.name.id};
+      is_complete &= directory.servers.contains(id) || disks.contains(id);
+    }
+  }
+
+  Directory directory;
+  bool is_complete = true;  // every server has reported
+};
+
 // A title's copies as the servers report them.
 struct Copies {
-  Copies(const Directory& directory, const Title& title) {
+  Copies(const CopyReports& reports, const Title& title) {
+    const Directory& directory = reports.directory;
     if (directory.find(title.id) == nullptr) return;  // just purged
     const std::vector<ServerId> whole = directory.copies_of(title.id);
-    lost = whole.empty() && !title.retired;
+    (reports.is_complete ? lost : unknown) = whole.empty() && !title.retired;
     if (whole.empty()) return;
     for (const ServerId server : directory.holders(title.id)) serving.push_back(raw(server));
     under_way = std::ranges::count_if(directory.keepers(title.id), [&](ServerId keeper) {
@@ -46,6 +63,7 @@ struct Copies {
   std::vector<std::uint32_t> serving;
   std::size_t under_way = 0;
   bool lost = false;
+  bool unknown = false;
 };
 
 OrderedJson describe_audio(const Title& title) {
@@ -83,16 +101,20 @@ const char* state_of(const Title& title, const Copies& copies) {
   const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
   if (title.retired) return "retired";
   if (copies.lost) return "lost";
+  if (copies.unknown) return "unknown";
   if (title.window.contains(now)) return "on view";
   return title.window.opens > now ? "coming" : "expired";
 }
 
-void print_titles_json(const std::vector<Title>& titles, const Directory& directory) {
+void print_titles_json(const std::vector<Title>& titles, const CopyReports& reports) {
   OrderedJson list = OrderedJson::array();
   for (const Title& title : titles) {
-    const Copies copies(directory, title);
+    const Copies copies(reports, title);
     list.push_back({{"id", media::to_hex(title.id)},
                     {"name", title.name},
+                    {"film_id", title.film_id},
+                    {"aliases", title.aliases},
+                    {"state", state_of(title, copies)},
                     {"duration_s", title.timeline.length()},
                     {"frames", title.timeline.frames},
                     {"fps", fps_of(title)},
@@ -119,11 +141,11 @@ void print_titles_json(const std::vector<Title>& titles, const Directory& direct
   print_json({{"titles", list}});
 }
 
-void print_table(const std::vector<Title>& titles, const Directory& directory) {
+void print_table(const std::vector<Title>& titles, const CopyReports& reports) {
   constexpr std::string_view kRow = "{:16}  {:>8}  {:7}  {:6}  {:11}  {}\n";
   fmt::print(kRow, "ID", "LENGTH", "STATE", "COPIES", "AUDIO", "NAME");
   for (const Title& title : titles) {
-    const Copies copies(directory, title);
+    const Copies copies(reports, title);
     fmt::print(kRow, media::to_hex(title.id), timecode(title.timeline.length()),
                state_of(title, copies), copies.to_string(),
                fmt::to_string(fmt::join(title.audio_tracks, ",")), title.name);
@@ -134,7 +156,7 @@ std::vector<Title> list_by_name(const Directory& directory) {
   std::vector<Title> titles;
   for (const auto& [id, title] : directory.titles()) titles.push_back(title);
   std::ranges::sort(titles, {}, [](const Title& title) {
-    return std::tuple(std::string_view(title.name), !title.retired, title.version, title.id);
+    return std::tuple(std::string_view(title.name), !title.retired, title.retired_at, title.id);
   });
   return titles;
 }
@@ -152,13 +174,15 @@ Title set_copies(const cluster::Cluster& cluster, const std::string& name, std::
 Title set_labels(store::Catalog& catalog, const std::string& name,
                  const std::vector<std::string>& labels) {
   const std::vector<std::string> tidy = store::Catalog::tidy_labels(labels);
-  return catalog.amend(name, [&](Title& title) { ingest::relabel(title, tidy); });
+  return catalog.amend(name, [&](store::Film& film) { ingest::relabel(film, tidy); }).title();
 }
 
 Title set_metadata(store::Catalog& catalog, const std::string& name,
-                   const std::filesystem::path& sidecar) {
-  const ingest::GuideEntry guide(ingest::read_sidecar(sidecar), {});
-  return catalog.amend(name, [&](Title& title) { guide.apply(title); }, guide.poster());
+                   const std::filesystem::path& sidecar, const std::string& zone) {
+  const ingest::GuideEntry guide(ingest::read_sidecar(sidecar), {}, zone);
+  return catalog.amend(
+                    name, [&](store::Film& film) { guide.describe(film); }, guide.poster())
+      .title();
 }
 
 // Enough of the directory to show these titles' copies, which spares reading all the others.
@@ -168,13 +192,18 @@ Directory directory_of(const std::vector<Title>& titles, store::Catalog& catalog
   return directory;
 }
 
-// Several retired titles may have one name, and then it takes the id.
+// A name stands for its film's last edition. If several films have the name, it takes an id.
 Title unretire(store::Catalog& catalog, const std::string& name_or_id) {
   const Directory directory = catalog.read();
   const std::vector<const Title*> titles = upkeep::find_retired_by(directory, name_or_id);
   if (titles.empty()) throw Error("no retired title is named '{}'", name_or_id);
-  if (titles.size() > 1) upkeep::ask_for_an_id(titles);
-  return catalog.unretire(titles.front()->id, directory);
+  Title title = catalog.unretire(*titles.front());
+  if (title.window == store::Film::kClosedUntilDescribed) {
+    fmt::print(
+        stderr,
+        "Its editions had different rights, so it stays closed until `kvod titles describe`\n");
+  }
+  return title;
 }
 
 }  // namespace
@@ -228,7 +257,8 @@ void add_titles(CLI::App& app) {
     } else if (*label) {
       changed = {set_labels(catalog, labelled->as<std::string>(), *labels)};
     } else if (*guide) {
-      changed = {set_metadata(catalog, described->as<std::string>(), sidecar->as<std::string>())};
+      changed = {set_metadata(catalog, described->as<std::string>(), sidecar->as<std::string>(),
+                              ingest::zone_of_licences(connect_to(cluster)))};
     } else if (*copies) {
       changed = {set_copies(cluster, copied->as<std::string>(), count->as<std::size_t>())};
     } else if (*purge) {
@@ -241,7 +271,7 @@ void add_titles(CLI::App& app) {
     const Directory directory =
         !changed ? catalog.read() : directory_of(*purge ? std::vector<Title>() : *changed, catalog);
     (*json ? print_titles_json : print_table)(changed ? *changed : list_by_name(directory),
-                                              directory);
+                                              CopyReports(cluster, catalog, directory));
     for (const std::string& refusal : refusals) fmt::print(stderr, "kvod: {}\n", refusal);
     if (!refusals.empty()) throw CLI::RuntimeError(1);
   });

@@ -61,13 +61,17 @@ std::string anchor_of(const Shell& shell, store::Viewing viewing) {
   if (const std::optional<int> crowd = crowd_of(viewing.subscriber)) {
     return keys::crowd_present(*crowd);
   }
+  const auto key_of = [&](FilmKey film) {
+    return shell.stored_directory().has_old_titles ? std::string(keys::kUpgraded)
+                                                   : keys::film(film);
+  };
   if (shell.generated().find(viewing.title) != nullptr) {
     // The store never lists this one, but any that it should list shows whether it is whole.
     const auto& listed = shell.stored_directory().titles();
-    return listed.empty() ? "" : keys::of(listed.begin()->first);
+    return listed.empty() ? "" : key_of(listed.begin()->second.film_key());
   }
   return shell.directory().purged.contains(viewing.title) ? keys::purged(viewing.title)
-                                                          : keys::of(viewing.title);
+                                                          : key_of(viewing.title);
 }
 
 Json json_of(const access::BoxFigures& boxes) {

@@ -12,7 +12,6 @@
 namespace kvod::upkeep {
 namespace {
 
-// The editions of one film go together. Different films that share a name do not.
 std::vector<const Title*> find_retired(const Directory& directory,
                                        const std::optional<std::string>& name) {
   if (!name) {
@@ -24,21 +23,6 @@ std::vector<const Title*> find_retired(const Directory& directory,
   }
   std::vector<const Title*> titles = find_retired_by(directory, *name);
   if (titles.empty()) throw Error("'{}' is on view: retire it first", *name);
-  const auto differs = [&](const Title* title) {
-    return title->viewings_id() != titles.front()->viewings_id();
-  };
-  if (std::ranges::any_of(titles, differs)) ask_for_an_id(titles);
-  const Title& named = *titles.front();
-  if (media::to_hex(named.id) == *name) return titles;
-  for (const auto& [id, title] : directory.titles()) {
-    const auto had_its_name = [&](const Title* later) {
-      return std::ranges::count(later->provenance.other_names, title.name) > 0;
-    };
-    if (title.retired && !differs(&title) && title.name != named.name &&
-        std::ranges::any_of(titles, had_its_name)) {
-      titles.push_back(&title);
-    }
-  }
   return titles;
 }
 
@@ -104,10 +88,10 @@ std::vector<const Title*> find_retired_by(const Directory& directory,
   }
   if (titles.empty()) throw Error("the catalog has no title named '{}'", name_or_id);
   std::erase_if(titles, [](const Title* title) { return !title->retired; });
-  return titles;
-}
-
-void ask_for_an_id(const std::vector<const Title*>& titles) {
+  const auto differs = [&](const Title* title) {
+    return title->film_key() != titles[0]->film_key();
+  };
+  if (std::ranges::none_of(titles, differs)) return titles;
   std::vector<std::string> ids;
   ids.reserve(titles.size());
   for (const Title* title : titles) ids.push_back(media::to_hex(title->id));
@@ -126,7 +110,7 @@ Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& n
   for (const Title* title : find_retired(directory, name)) {
     const std::string reason = force ? "" : reason_to_keep(*title, directory, nodes, admin);
     if (reason.empty()) {
-      catalog.purge(title->id);
+      catalog.purge(*title);
       done.erased.push_back(*title);
     } else {
       done.refusals.push_back(

@@ -19,9 +19,9 @@ struct Purge {
 // title has the name, or different films do.
 Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& name, bool force);
 
-// Throws Error if no title at all has that name or id.
+// The latest comes first. Throws Error if no title at all has that name or id, or if the retired
+// ones are of different films.
 std::vector<const Title*> find_retired_by(const Directory& directory,
                                           const std::string& name_or_id);
-[[noreturn]] void ask_for_an_id(const std::vector<const Title*>& titles);  // throws Error
 
 }  // namespace kvod::upkeep

@@ -54,7 +54,7 @@ bool bring_back_attachments(const Title& title, TitleId edition, store::Client& 
   };
   const auto is_whole_with = [&](store::Entries attached) {
     attached[store::keys::poster(title.id)] = attached[store::keys::poster(edition)];
-    store::put_back(client, title.id, attached);
+    store::put_back(client, title, attached);
     return is_whole();
   };
   return is_whole() || is_whole_with(store::read_attached(client, edition)) ||

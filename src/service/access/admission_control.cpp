@@ -100,7 +100,7 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
 const Title* AdmissionControl::new_successor_of(Time now, const Title& title) const {
   if (!title.retired) return nullptr;
   const Title* successor = directory_.find_by_viewings(title.viewings_id());
-  const std::chrono::milliseconds retired_at(title.version);
+  const std::chrono::milliseconds retired_at = title.retired_at;
   const bool is_recent = boxes_.wall_time(now).time_since_epoch() < retired_at + kLongestOpening;
   return is_recent ? successor : nullptr;
 }

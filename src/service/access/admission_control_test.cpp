@@ -108,9 +108,9 @@ TEST_F(Node, RefusesAnExpiredTokenAndARetiredTitle) {
 }
 
 TEST_F(Node, AnOpeningThatAReplaceOvertakesIsLetIn) {
-  const auto today = static_cast<std::uint64_t>(now.time_since_epoch() / 1ms);
+  const std::chrono::milliseconds today(now.time_since_epoch() / 1ms);
   directory.put(
-      {.id = kFilm, .name = "film", .timeline = kTimeline, .retired = true, .version = today});
+      {.id = kFilm, .name = "film", .timeline = kTimeline, .retired = true, .retired_at = today});
   directory.put({.id = TitleId{77}, .name = "film", .timeline = kTimeline, .first_id = kFilm});
   const Box& box = viewer(1, 0);
   EXPECT_EQ(box.status.refusal(), "");

@@ -6,6 +6,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <unicode/unistr.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <pugixml.hpp>
@@ -49,9 +50,48 @@ std::optional<Number> number(pugi::xml_node asset, Names names) {
   return absl::SimpleAtoi(first(asset, names), &value) ? std::optional(value) : std::nullopt;
 }
 
+std::string attribute_of(pugi::xml_node asset, const char* name) {
+  return std::string(
+      absl::StripAsciiWhitespace(asset.child("Metadata").child("AMS").attribute(name).value()));
+}
+
 bool has(pugi::xml_node asset, const char* attribute, const char* value) {
-  return absl::EqualsIgnoreCase(asset.child("Metadata").child("AMS").attribute(attribute).value(),
-                                value);
+  return absl::EqualsIgnoreCase(attribute_of(asset, attribute), value);
+}
+
+// An asset's id is unique only within its provider.
+std::string id_of_title(pugi::xml_node title) {
+  const std::string provider = attribute_of(title, "Provider_ID");
+  const std::string asset = attribute_of(title, "Asset_ID");
+  return provider.empty() || asset.empty() ? "" : provider + '/' + asset;
+}
+
+store::Revision revision_of(std::initializer_list<pugi::xml_node> assets) {
+  store::Revision revision;
+  bool has_any = false;
+  for (const pugi::xml_node asset : assets) {
+    for (const char* name : {"Version_Major", "Version_Minor"}) {
+      const std::string text = attribute_of(asset, name);
+      std::uint32_t& version = revision.emplace_back(0);
+      has_any |= !text.empty();
+      if (!text.empty() && !absl::SimpleAtoi(text, &version)) {
+        throw Error("its {} is '{}', which is no number", name, text);
+      }
+    }
+  }
+  return has_any ? revision : store::Revision();
+}
+
+// Some providers fill the field with zeros, or leave out its seconds.
+std::optional<Seconds> run_time_of(pugi::xml_node title) {
+  const std::vector<std::string> parts = absl::StrSplit(first(title, {"Run_Time"}), ':');
+  Seconds total = 0;
+  for (const std::string& part : parts) {
+    std::uint32_t count = 0;
+    if (!absl::SimpleAtoi(part, &count)) return std::nullopt;
+    total = 60 * total + count;
+  }
+  return parts.size() == 3 && total > 0 ? std::optional(total) : std::nullopt;
 }
 
 // A package may name only what lies in or under its own folder. Providers' systems often give a
@@ -80,26 +120,36 @@ std::string md5_of(pugi::xml_node asset) {
 
 // Series, seasons and episodes have several spellings among providers.
 Metadata read_title(pugi::xml_node title) {
-  return {.name = first(title, {"Title", "Title_Brief"}),
+  return {.id = id_of_title(title),
+          .name = first(title, {"Title", "Title_Brief"}),
           .about = {.series = first(title, {"Series_Name", "Series_Title"}),
                     .season = number<std::uint32_t>(title, {"Season_Number", "Season"}).value_or(0),
                     .episode =
                         number<std::uint32_t>(title, {"Episode_Number", "Episode_ID"}).value_or(0),
                     .rating = first(title, {"Rating"}),
                     .summary = first(title, {"Summary_Short", "Summary_Medium"})},
-          .labels = values(title, {"Category", "Genre", "Rating"})};
+          .year = number<std::uint32_t>(title, {"Year"}).value_or(0),
+          .labels = values(title, {"Category", "Genre", "Rating"}),
+          .run_time = run_time_of(title)};
 }
 
-// A window or a verb belongs on the title, and is obeyed on the package or a movie too.
+// A window, a verb or a call for protection is obeyed on the package, the title or a movie.
 void obey(pugi::xml_node asset, Metadata& metadata) {
   if (has(asset, "Verb", "DELETE")) {
     throw Error("it asks for a title's deletion: use `kvod titles retire`");
   }
   for (const std::string& time : values(asset, {"Licensing_Window_Start"})) {
-    open_no_sooner_than(time, metadata);
+    metadata.window.open_no_sooner_than(time);
   }
   for (const std::string& time : values(asset, {"Licensing_Window_End"})) {
-    close_no_later_than(time, metadata);
+    metadata.window.close_no_later_than(time);
+  }
+  for (const char* field : {"Encryption", "Copy_Protection"}) {
+    for (const std::string& value : values(asset, {field})) {
+      bool is_asked_for = true;  // some providers name a system in place of Y
+      if (absl::EqualsIgnoreCase(value, "none")) continue;
+      if (!absl::SimpleAtob(value, &is_asked_for) || is_asked_for) metadata.protection = field;
+    }
   }
 }
 
@@ -108,6 +158,7 @@ void read_package(pugi::xml_node root, const fs::path& folder, const Listing& be
                   Package& package) {
   std::vector<pugi::xml_node> titles;
   std::vector<pugi::xml_node> binding{root};
+  pugi::xml_node movie;
   fs::path poster;
   for (const pugi::xpath_node& found : root.select_nodes(".//Asset")) {
     const pugi::xml_node asset = found.node();
@@ -117,6 +168,7 @@ void read_package(pugi::xml_node root, const fs::path& folder, const Listing& be
       binding.push_back(asset);
     } else if (has(asset, "Asset_Class", "movie")) {
       binding.push_back(asset);
+      if (movie.empty()) movie = asset;
       if (content.empty()) continue;
       package.movies.push_back({content,
                                 number<std::uintmax_t>(asset, {"Content_FileSize"}).value_or(0),
@@ -134,6 +186,7 @@ void read_package(pugi::xml_node root, const fs::path& folder, const Listing& be
   if (titles.size() != 1) {
     throw Error("it has {} assets of the class title, not one", titles.size());
   }
+  package.metadata.revision = revision_of({titles[0], root, movie});
 }
 
 // Any version of ADI, with any prefix, or whatever else has a licence window.
@@ -182,6 +235,7 @@ std::optional<Package> read_adi(const fs::path& file, const Listing& beside) {
   } catch (const Error& error) {
     package.fault = error.what();
   }
+  package.metadata.package = XXH3_64bits(text.data(), text.size()) | 1;
   if (!root) package.fault = "it is not a package of ADI 1.1";
   if (!parsed) package.fault = unsound;
   if (input.size() > kMostBytes) {

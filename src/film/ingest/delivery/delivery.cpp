@@ -101,7 +101,7 @@ void require_same_window(const fs::path& film, const std::optional<Metadata>& fo
   sidecars.look_around(film);
   const std::optional<Metadata> now = sidecars.of(film);
   // A window that is not found again may have come through a link that lies elsewhere.
-  if (now && now->window != LicenceWindow() && (!found || now->window != found->window)) {
+  if (now && !now->window.empty() && (!found || now->window != found->window)) {
     throw Error("its licence window changed during its ingest: ingest it again");
   }
 }

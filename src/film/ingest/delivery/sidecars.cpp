@@ -124,7 +124,7 @@ std::optional<Metadata> Sidecars::of(const fs::path& film) const {
       found = next;
     } else if (next) {
       found->window = next->window;
-      found->window_as_written = next->window_as_written;
+      found->protection = next->protection;
       found->movie_md5 = next->movie_md5;
       found->written = std::max(found->written, next->written);
     }
@@ -132,7 +132,7 @@ std::optional<Metadata> Sidecars::of(const fs::path& film) const {
   };
   for (const fs::path& path : {place, target_of(film)}) {
     if (const auto metadata = from_package(path)) return take(metadata);
-    if (take(from_toml(path)) && found->window != LicenceWindow()) return found;
+    if (take(from_toml(path)) && !found->window.empty()) return found;
   }
   const std::optional<FileId> id = id_of(film);
   if (!id) return found;
@@ -140,9 +140,9 @@ std::optional<Metadata> Sidecars::of(const fs::path& film) const {
   if (const auto named = by_other_.find(place); named != by_other_.end()) {
     const Package& package = packages_.at(named->second);
     if (package.fault.empty()) {
-      return take(dated({.window = package.metadata.window,
-                         .window_as_written = package.metadata.window_as_written},
-                        named->second));
+      return take(
+          dated({.window = package.metadata.window, .protection = package.metadata.protection},
+                named->second));
     }
     throw Error("{} names it, and {}", named->second.filename().string(), package.fault);
   }

@@ -33,12 +33,15 @@ TEST(Sample, KeysAndValuesOfVersionOneStillOpen) {
   EXPECT_EQ(viewing.places.frame(), 54321);
   EXPECT_EQ(viewing.bookmarks, (std::vector<FrameIndex>{0, 1500, 170000}));
   EXPECT_TRUE(viewing.recall(0).left_open);
-  const Title title = decode_title(entries.at(keys::of(TitleId{0xABC})));
+  std::erase_if(entries,
+                [](const auto& entry) { return entry.first.starts_with(keys::kViewings); });
+  const std::map<TitleId, Title> titles = CatalogState::of_copy(entries).titles();
+  const Title& title = titles.at(TitleId{0xABC});
   EXPECT_EQ(title.name, "Amélie");
   EXPECT_EQ(title.timeline, (Timeline{180000, 12, 25, 1}));
   EXPECT_EQ(title.key, (Key{1, 2, 3}));
   EXPECT_THAT(title.audio_tracks, ElementsAre("fra", "eng"));
-  EXPECT_TRUE(decode_title(entries.at(keys::of(TitleId{0xDEF}))).retired);
+  EXPECT_TRUE(titles.at(TitleId{0xDEF}).retired);
 }
 
 class Archive : public testing::Test {

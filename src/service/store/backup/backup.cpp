@@ -66,9 +66,7 @@ class Tally {
     } else if (key.starts_with(keys::kAttached)) {
       decode_at(key, value, decode_attachment);
     } else if (is_of_the_catalog(key)) {
-      CatalogState one;
-      one.add(key, value);
-      contents_.titles += one.titles.size();
+      contents_.titles += CatalogState::of_copy({{key, value}}).titles().size();
     }
   }
 
@@ -179,13 +177,13 @@ bool has_places_after(Date date, const fs::path& file, Client& client) {
 // claim to stay.
 void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
   const CatalogState stored = read_catalog(client);
-  CatalogState saved;
+  Entries saved;
   bool has_subscribers = false;
   std::string digest;
   try {
     digest = read_archive(file, [&](const std::string& key, const std::string& value) {
       if (is_of_the_catalog(key)) {
-        saved.add(key, value);
+        saved.emplace(key, value);
       } else if (!key.starts_with(keys::kAttached)) {
         has_subscribers = true;
       }
@@ -193,7 +191,7 @@ void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
   } catch (const Error&) {
     return;
   }
-  if (const std::size_t lost = saved.lead_over(stored); lost > 0) {
+  if (const std::size_t lost = CatalogState::of_copy(saved).lead_over(stored); lost > 0) {
     throw Error(
         "{} has {} titles that the store lacks or has out of date: restore it, or name a new file",
         file.string(), lost);
@@ -216,9 +214,9 @@ void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
 
 // Marks an empty store as taking this backup, unless it is so marked already.
 void claim(Client& client, const std::string& digest) {
-  const std::vector<Json> empty{last_changed(one_key(keys::kRestoring), 0),
-                                last_changed(keys_under(keys::kTitles), 0),
-                                last_changed(keys_under(keys::kViewings), 0)};
+  const std::vector<Json> empty{
+      last_changed(one_key(keys::kRestoring), 0), last_changed(keys_under(keys::kFilms), 0),
+      last_changed(keys_under(keys::kOldTitles), 0), last_changed(keys_under(keys::kViewings), 0)};
   client.commit({when(empty, {put(keys::kRestoring, digest)})});
   const std::optional<Entry> mark = client.read(keys::kRestoring);
   if (!mark) throw Error("the store is not empty; a backup is restored only into an empty one");
@@ -244,7 +242,8 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   };
   for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys_under(keys::slice(slice)));
   for (const Json& range : find_record_ranges(client, config.keep)) add_all(range);
-  for (const std::string_view prefix : {keys::kOrders, keys::kTitles, keys::kPurged}) {
+  for (const std::string_view prefix :
+       {keys::kOrders, keys::kOldTitles, keys::kFilms, keys::kPurged, keys::kZone}) {
     add_all(keys_under(prefix));
   }
   for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys_under(keys::attached_in(slice)));
@@ -271,7 +270,7 @@ Restored restore(const StoreConfig& config, const fs::path& file,
   Run run(client, {has_value(keys::kRestoring, digest)});
 
   Batches& rest = run.writes();
-  CatalogState catalog;
+  Entries catalog;
   read_archive(file, [&](const std::string& key, const std::string& value) {
     if (key.starts_with(keys::kOrders)) {
       merge_orders(client, SubscriberId{keys::id_in(key)}, decode_orders(value));
@@ -283,12 +282,13 @@ Restored restore(const StoreConfig& config, const fs::path& file,
     } else if (!is_of_the_catalog(key)) {
       rest.add(put_if_absent(key, value), value.size());
     } else {
-      catalog.add(key, value);
+      catalog.emplace(key, value);
     }
   });
   rest.flush();
   carry_out_forgetting(client, config.keep, Marks::kAll);
-  Restored restored = restore_catalog(client, std::move(catalog), nodes, rest);
+  Restored restored =
+      restore_catalog(client, CatalogState::of_copy(std::move(catalog)), nodes, rest);
   restored.contents = tally.contents();
   if (last_step) last_step(restored.changes);
   // The marks of the runs that were interrupted go too.
@@ -306,7 +306,7 @@ Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::st
   // First, so that what others change meanwhile is not listed as the restore's doing.
   std::vector<std::string> unheard = await_offers(client, nodes);
   CatalogState stored = read_catalog(client);
-  if (stored.titles.empty()) run.writes().commit({put(keys::kRebuilt, "yes")});
+  if (stored.films.empty()) run.writes().commit({put(keys::kRebuilt, "yes")});
   Restored restored = restore_catalog(client, std::move(stored), {}, run.writes());
   run.finish();
   restored.unheard = std::move(unheard);

@@ -5,20 +5,25 @@
 #include <string>
 #include <vector>
 
-#include "base/core/title.h"
+#include "service/store/format/film_values.h"
 
 namespace kvod::store {
 
 // What one source says of the catalog.
 struct CatalogState {
-  std::map<TitleId, Title> titles;
-  std::set<TitleId> purged;
+  // Of a backup's entries, whichever release wrote them. Throws Error like add().
+  static CatalogState of_copy(Entries entries);
 
-  // Takes in an entry under keys::kTitles or keys::kPurged. Throws Error if it is damaged.
+  // Takes in a film, the mark of a purge or the time zone. Throws Error if it is damaged.
   void add(const std::string& key, const std::string& value);
 
-  // How many of its titles and purges `other` lacks, or has without some change.
+  std::map<TitleId, Title> titles() const;
+  // How many of its films and purges `other` lacks, or has without some change.
   std::size_t lead_over(const CatalogState& other) const;
+
+  std::map<FilmKey, Film> films;
+  std::set<TitleId> purged;
+  std::string zone;  // as it is stored; empty if there is none
 };
 
 // The names of the titles that are not as the backup has them.
@@ -29,13 +34,12 @@ struct CatalogChanges {
   std::vector<std::string> changed;  // in any other way
 };
 
-// Brings `older` up to date with `newer`. A purge holds, whoever tells of it, and of each other
-// title the newest of each part.
+// Brings `older` up to date with `newer`. A purge holds, whoever tells of it, and of each film the
+// newest of each part.
 void absorb(CatalogState& older, const CatalogState& newer);
 
-// The same, once every source is in. A title on view also takes what is newer in its other
-// editions. Of two that claim one name, or the same viewers' positions, the one that claimed it
-// last stays on view and the other is retired.
+// The same, once every source is in. Of two films that claim one name, the one that claimed it last
+// stays on view, and the other is retired. An id goes the same way.
 CatalogChanges merge(CatalogState& older, const CatalogState& newer);
 
 }  // namespace kvod::store

@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kBytesInAPart = 100'000;
 constexpr Duration kTimeToOffer = 15s;
+constexpr std::string_view kReadsFilms = "films";  // nodes up to 3.0.0 left their marks empty
 
 }  // namespace
 
@@ -40,7 +41,7 @@ void make_offer(Client& client, const std::string& node, const Entries& entries)
       client.commit({put(key, value)});
     }
   }
-  client.commit({put(std::string(keys::kHeard) + node, "")});
+  client.commit({put(std::string(keys::kHeard) + node, kReadsFilms)});
 }
 
 std::vector<std::string> await_offers(Client& client, std::vector<std::string> nodes) {
@@ -53,10 +54,28 @@ std::vector<std::string> await_offers(Client& client, std::vector<std::string> n
   return nodes;
 }
 
+void require_upgraded_nodes(Client& client) {
+  const Time give_up = std::chrono::steady_clock::now() + kTimeToOffer;
+  for (const auto& [prefix, role] :
+       {std::pair(keys::kServers, "server"), std::pair(keys::kAccessNodes, "access")}) {
+    for (const Entry& enrolled : client.read_all(keys_under(prefix))) {
+      const std::string node = fmt::format("{}:{}", role, keys::id_in(enrolled.key));
+      while (client.read(std::string(keys::kHeard) + node).value_or(Entry{}).value != kReadsFilms) {
+        if (std::chrono::steady_clock::now() < give_up && rest({}, 100ms)) continue;
+        throw Error("{} still has an earlier release, and would lose the catalog: upgrade it first",
+                    node);
+      }
+    }
+  }
+}
+
 Offers read_offers(Client& client) {
   Offers offers;
   client.scan(keys::kOffers, 0, [&](const Entry& part) {
-    for (const auto& [key, value] : decode_entries(part.value)) offers.catalog.add(key, value);
+    for (const auto& [key, value] : decode_entries(part.value)) {
+      // A node that offered old titles offers them again as films, once it is upgraded.
+      if (!key.starts_with(keys::kOldTitles)) offers.catalog.add(key, value);
+    }
     offers.keys.push_back(part.key);
   });
   return offers;
@@ -75,9 +94,7 @@ void require_whole_catalog(Client& client) {
   }
 }
 
-void note_that_a_node_is_awaited(Client& client) {
-  client.commit({put(keys::kUnheard, std::to_string(date_now().time_since_epoch().count()))});
-}
+void note_that_a_node_is_awaited(Client& client) { client.commit({put(keys::kUnheard, "yes")}); }
 
 void require_a_node_heard(Client& client) {
   if (!client.read(keys::kUnheard) || !client.read_all(keys_under(keys::kHeard)).empty()) return;

@@ -1,27 +1,31 @@
 #include "service/store/backup/stored_catalog.h"
 
-#include "service/store/backup/batches.h"
+#include "service/store/backup/offers.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/values.h"
-#include "service/store/format/versions.h"
+#include "service/store/format/old_titles.h"
 
 namespace kvod::store {
 namespace {
+
+bool has_old_titles(const Entries& entries) {
+  const auto first = entries.lower_bound(std::string(keys::kOldTitles));
+  return first != entries.end() && first->first.starts_with(keys::kOldTitles);
+}
 
 // The store's catalog at one instant, and the conditions that hold while a key is as it was then.
 struct Snapshot {
   explicit Snapshot(Client& client) {
     std::int64_t revision = 0;
-    for (const std::string_view prefix : {keys::kTitles, keys::kPurged, keys::kNames}) {
+    for (const std::string_view prefix :
+         {keys::kFilms, keys::kOldTitles, keys::kPurged, keys::kZone, keys::kIndex}) {
       revision = client.scan(prefix, revision, [&](const Entry& entry) {
         revisions[entry.key] = entry.revision;
-        if (prefix == keys::kNames) {
-          names[entry.key] = decode_name(entry.value);
-        } else {
-          catalog.add(entry.key, entry.value);
-        }
+        (prefix == keys::kIndex ? index : entries)[entry.key] = entry.value;
       });
     }
+    Entries upgraded = entries;
+    upgrade_stored_titles(client, upgraded);
+    for (const auto& [key, value] : upgraded) catalog.add(key, value);
   }
 
   Json unchanged(const std::string& key) const {
@@ -29,48 +33,71 @@ struct Snapshot {
     return last_changed(one_key(key), stored == revisions.end() ? 0 : stored->second);
   }
 
+  Entries entries;
+  Entries index;
   CatalogState catalog;
-  std::map<std::string, TitleId> names;  // by their keys
   std::map<std::string, std::int64_t> revisions;
 };
 
-// Returns whether there was any. Titles may have swapped names, so this is a step of its own.
-bool free_names(const Snapshot& stored, const CatalogState& wanted, Batches& batches) {
+bool has_entry(const Entries& entries, const std::string& key, const std::string& value) {
+  const auto entry = entries.find(key);
+  return entry != entries.end() && entry->second == value;
+}
+
+// Returns whether there was any. Films may have swapped names, so this is a step of its own.
+bool erase_stale_index(const Snapshot& stored, const CatalogState& wanted, Batches& batches) {
+  Entries index;
+  for (const auto& [key, film] : wanted.films) index.merge(index_of(film));
   bool any = false;
-  for (const auto& [key, id] : stored.names) {
-    const auto kept = wanted.titles.find(id);
-    const bool listed = kept != wanted.titles.end();
-    if (listed && !kept->second.retired && keys::of_name(kept->second.name) == key) continue;
-    batches.add(
-        when({stored.unchanged(key), stored.unchanged(keys::of(id))}, {erase(one_key(key))}), 0);
+  for (const auto& [key, owner] : stored.index) {
+    if (has_entry(index, key, owner)) continue;
+    batches.add(when({stored.unchanged(key), stored.unchanged(keys::film(decode_name(owner)))},
+                     {erase(one_key(key))}),
+                0);
     any = true;
   }
   return any;
 }
 
 // Likewise.
-bool write_titles(const Snapshot& stored, const CatalogState& wanted, Batches& batches) {
+bool write_purges(const Snapshot& stored, const CatalogState& wanted, Batches& batches) {
   bool any = false;
   for (const TitleId id : wanted.purged) {
-    if (stored.catalog.purged.contains(id) && !stored.catalog.titles.contains(id)) continue;
-    batches.add(when({}, {erase(one_key(keys::of(id))), put(keys::purged(id), encode(id)),
-                          erase(keys_under(keys::attached_to(id)))}),
-                0);
+    if (stored.catalog.purged.contains(id)) continue;
+    batches.add(
+        when({}, {put(keys::purged(id), encode(id)), erase(keys_under(keys::attached_to(id)))}), 0);
     any = true;
   }
-  for (const auto& [id, title] : wanted.titles) {
-    const std::string name = keys::of_name(title.name);
-    const auto had = stored.catalog.titles.find(id);
-    const bool is_there = had != stored.catalog.titles.end() && had->second == title;
-    if (is_there && (title.retired || stored.names.contains(name))) continue;
-    const std::string value = encode(title);
-    std::vector conditions{stored.unchanged(keys::of(id)), stored.unchanged(keys::purged(id))};
-    std::vector puts{put(keys::of(id), value)};
-    if (!title.retired) {
-      conditions.push_back(stored.unchanged(name));
-      puts.push_back(put(name, encode(id)));
+  for (const auto& [film_key, film] : stored.catalog.films) {
+    const std::string key = keys::film(film_key);
+    if (wanted.films.contains(film_key) || !stored.entries.contains(key)) continue;
+    batches.add(when({stored.unchanged(key)}, {erase(one_key(key))}), 0);
+    any = true;
+  }
+  return any;
+}
+
+// Likewise.
+bool write_films(const Snapshot& stored, const CatalogState& wanted, Batches& batches) {
+  bool any = false;
+  for (const auto& [film_key, film] : wanted.films) {
+    Entries missing = index_of(film);
+    std::erase_if(missing, [&](const auto& entry) { return stored.index.contains(entry.first); });
+    const std::string value = encode(film);
+    if (missing.empty() && has_entry(stored.entries, keys::film(film_key), value)) continue;
+    missing.emplace(keys::film(film_key), value);
+    std::vector<Json> conditions;
+    std::vector<Json> puts;
+    std::size_t bytes = 0;
+    for (const auto& [key, content] : missing) {
+      conditions.push_back(stored.unchanged(key));
+      puts.push_back(put(key, content));
+      bytes += 2 * key.size() + content.size();
     }
-    batches.add(when(std::move(conditions), std::move(puts)), value.size());
+    for (const auto& [id, edition] : film.editions) {
+      conditions.push_back(stored.unchanged(keys::purged(id)));
+    }
+    batches.add(when(std::move(conditions), std::move(puts)), bytes);
     any = true;
   }
   return any;
@@ -83,34 +110,26 @@ CatalogState read_catalog(Client& client) { return Snapshot(client).catalog; }
 void raise_catalog_to(Client& client, const CatalogState& catalog, Batches& batches) {
   for (bool more = true; more; batches.flush()) {
     const Snapshot stored(client);
+    if (has_old_titles(stored.entries)) require_upgraded_nodes(client);
     CatalogState wanted = catalog;
     merge(wanted, stored.catalog);
-    more = free_names(stored, wanted, batches) || write_titles(stored, wanted, batches);
+    more = erase_stale_index(stored, wanted, batches) || write_purges(stored, wanted, batches) ||
+           write_films(stored, wanted, batches);
   }
+  // The old titles go last, since they are the sign that an upgrade is unfinished.
+  std::vector last{erase(keys_under(keys::kOldTitles)), erase(keys_under(keys::kOldNames)),
+                   erase(one_key(keys::kUpgraded))};
+  if (!catalog.zone.empty()) last.push_back(put(keys::kZone, catalog.zone));
+  batches.commit(std::move(last));
 }
 
-// Every node tries this as it starts, so one that is beaten to a title looks again.
-void give_first_versions(Client& client) {
-  for (bool beaten = true; std::exchange(beaten, false);) {
-    const Snapshot stored(client);
-    for (const std::string_view mark : {keys::kRestoring, keys::kUnheard, keys::kRebuilt}) {
-      if (client.read(mark)) return;
-    }
-    std::set<TitleId> on_view;
-    for (const auto& [id, title] : stored.catalog.titles) {
-      if (!title.retired) on_view.insert(title.viewings_id());
-    }
-    Batches batches(client);
-    for (auto [id, title] : stored.catalog.titles) {
-      if (beaten) break;
-      if (title.version != 0) continue;
-      give_first_version(title, title.retired && on_view.contains(title.viewings_id()));
-      const std::string value = encode(title);
-      batches.add(when({stored.unchanged(keys::of(id))}, {put(keys::of(id), value)}), value.size(),
-                  [&](const Json& result) { beaten |= !held(result); });
-    }
-    batches.flush();
-  }
+void upgrade_stored_titles(Client& client, Entries& entries) {
+  if (!has_old_titles(entries)) return;
+  const Json mark = one_key(keys::kUpgraded);
+  const Json note = when({last_changed(mark, 0)}, {put(keys::kUpgraded, encode(date_now()))});
+  const Json unless_gone = when({last_changed(keys_under(keys::kOldTitles), 0)}, {}, {note});
+  const std::optional<Entry> noted = found(client.commit({unless_gone, get(mark)}).results.at(1));
+  upgrade_titles(entries, TitleSource::kLiveStore, noted ? decode_date(noted->value) : date_now());
 }
 
 }  // namespace kvod::store

@@ -8,12 +8,12 @@ namespace kvod::store {
 
 CatalogState read_catalog(Client& client);  // as of one instant
 
-// Merges the store's catalog into `catalog`, and makes it equal to the result. Whoever changes a
-// title meanwhile has the last word.
+// Merges the store's catalog into `catalog`, and makes it equal to the result, with no old
+// titles. Whoever changes a film meanwhile has the last word.
 void raise_catalog_to(Client& client, const CatalogState& catalog, Batches& batches);
 
-// Gives each title that 2.0.0 last wrote its first version, so that it wins over older copies of
-// itself. A store that a restore has filled is left alone, since it may have such a copy.
-void give_first_versions(Client& client);
+// Turns the old titles among entries that were read from the store into films. The store keeps its
+// old titles until the catalog is first changed, so that nodes can be upgraded one by one.
+void upgrade_stored_titles(Client& client, Entries& entries);
 
 }  // namespace kvod::store

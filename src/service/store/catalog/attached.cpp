@@ -1,6 +1,7 @@
 #include "service/store/catalog/attached.h"
 
 #include "service/store/catalog/catalog.h"
+#include "service/store/format/film_values.h"
 #include "service/store/format/keys.h"
 
 namespace kvod::store {
@@ -39,10 +40,12 @@ bool is_all_of(const Title& title, const Entries& attached) {
                               [](const auto& entry) { return entry.second.empty(); });
 }
 
-void put_back(Client& client, TitleId title, const Entries& attached) {
-  const std::optional<Entry> stored = client.read(keys::of(title));
+void put_back(Client& client, const Title& title, const Entries& attached) {
+  const std::optional<Entry> stored = client.read(keys::film(title.film_key()));
   if (!stored) return;
-  for (const auto& [key, value] : pick_for(decode_title(stored->value), attached)) {
+  const Film film = decode_film(stored->value);
+  if (!film.editions.contains(title.id)) return;
+  for (const auto& [key, value] : pick_for(film.title(film.editions.at(title.id)), attached)) {
     if (value.empty()) continue;
     client.commit(
         {when({last_changed(one_key(stored->key), stored->revision)}, {put(key, value)})});

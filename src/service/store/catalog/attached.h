@@ -13,6 +13,6 @@ Entries read_attached(Client& client, TitleId title);
 bool is_all_of(const Title& title, const Entries& attached);
 
 // Stores whatever of them belongs to the title as it is now.
-void put_back(Client& client, TitleId title, const Entries& attached);
+void put_back(Client& client, const Title& title, const Entries& attached);
 
 }  // namespace kvod::store

@@ -1,25 +1,23 @@
 #include "service/store/catalog/catalog.h"
 
-#include <absl/strings/numbers.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <set>
 
 #include "base/core/unicode.h"
-#include "service/store/backup/batches.h"
 #include "service/store/backup/offers.h"
+#include "service/store/backup/stored_catalog.h"
 #include "service/store/catalog/directory_entries.h"
-#include "service/store/etcd/client.h"
+#include "service/store/etcd/agreed_clock.h"
+#include "service/store/format/film_values.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/values.h"
-#include "service/store/format/versions.h"
-#include "service/store/session_report.h"
 
 namespace kvod::store {
 namespace {
 
-constexpr std::size_t kMostOtherNames = 16;
+constexpr std::size_t kMostIdBytes = 255;  // room for a name, and for what distinct_id() adds
+constexpr Duration kTimeToLearnDate = std::chrono::seconds(3);
 constexpr std::size_t kMostLabels = 32;
 constexpr std::size_t kMostSummaryBytes = 4096;  // ADI's medium one has 1,024 characters
 
@@ -38,163 +36,82 @@ void check_text(std::string_view what, const std::string& text,
   }
 }
 
-void check(std::span<const Title> titles) {
-  std::set<std::string_view> names;
-  for (const Title& title : titles) {
-    Catalog::check_name(title.name);
-    decode_title(encode(title));  // throws for what no daemon could read back
-    ensure(!title.retired, "a title is not retired when it is published");
-    if (!names.insert(title.name).second) throw Error("two titles are named '{}'", title.name);
-  }
-}
-
-// A title's value never comes back, so a late copy of a request finds this false.
-Json is_still(const Entry& stored) { return has_value(stored.key, stored.value); }
-
-Title as_retired(const Title& before, bool withdrawn) {
-  Title title = before;
-  title.retired = true;
-  title.withdrawn = withdrawn;
-  raise_version(before, title);
-  return title;
-}
-
 Json put_poster(TitleId id, std::string_view jpeg) {
   const std::string key = keys::poster(id);
   return jpeg.empty() ? erase(one_key(key)) : put(key, encode_attachment(jpeg));
 }
 
-void inherit(const Title& old, Title& title) {
-  const Provenance own = std::exchange(title.provenance, old.provenance);
-  title.provenance.ingest_revision = own.ingest_revision;
-  title.provenance.path = own.path;
-  add_other_name(title, std::exchange(title.name, old.name));
-  title.copies = old.copies;
-  title.first_id = old.viewings_id();
-  title.labels = old.labels;
-  title.about = old.about;
-  title.window = old.window;
-  title.version = old.version;
-  title.part_versions = old.part_versions;
-}
-
-// Lists the title under a name that has this value now: none, for a name that is free.
-Json publication(const Title& title, std::string_view named_now, std::vector<Json> besides) {
-  const std::string name = keys::of_name(title.name);
-  const std::string key = keys::of(title.id);
-  const Json purged = one_key(keys::purged(title.id));
-  besides.insert(besides.end(), {put(name, encode(title.id)), put(key, encode(title)),
-                                 erase(one_key(keys::arriving(title.id)))});
-  return when({has_value(name, named_now), last_changed(one_key(key), 0), last_changed(purged, 0)},
-              std::move(besides), {get(one_key(key))});
-}
-
 Json mark_purged(TitleId id) { return put(keys::purged(id), encode(id)); }
 Json detach_all(TitleId id) { return erase(keys_under(keys::attached_to(id))); }
 
-void write_attachment(Client& client, TitleId id, const std::string& key,
+Json is_absent(const std::string& key) { return last_changed(one_key(key), 0); }
+
+// `mark` is a key that shows the asset to be wanted.
+void write_attachment(Client& client, TitleId id, const std::string& mark, const std::string& key,
                       std::string_view content) {
   ensure(content.size() <= kMostAttachmentBytes, "ingest leaves out what the store cannot take");
   if (content.empty()) return;
-  client.commit({when({exists(keys::arriving(id)), last_changed(one_key(keys::purged(id)), 0)},
-                      {put(key, encode_attachment(content))})});
+  client.commit(
+      {when({exists(mark), is_absent(keys::purged(id))}, {put(key, encode_attachment(content))})});
 }
 
-std::optional<std::string> read_attachment(Client& client, const std::string& key) {
+std::optional<std::string> read_attachment(Client& client, std::string_view key) {
   const std::optional<Entry> stored = client.read(key);
   return stored ? std::optional(decode_attachment(stored->value)) : std::nullopt;
 }
 
-void check_published(const Title& title, const Json& result) {
-  if (held(result)) return;
-  const std::optional<Entry> same_id = found(inner_results(result).at(0));
-  if (!same_id) throw Error("the catalog already has a title named '{}'", title.name);
-  if (same_id->value == encode(title)) return;
-  const Title other = decode_title(same_id->value);
-  throw Error("the catalog already has this film, {} '{}'",
-              other.retired ? "retired and not yet purged, as" : "as", other.name);
-}
-
-// The prefix that all canonically equivalent spellings of a name share. In ASCII only K, ; and `
-// have equivalents: the Kelvin sign, the Greek question mark and the Greek varia.
-std::string_view sure_start(std::string_view name) {
-  const auto varies = [](unsigned char c) { return c >= 0x80 || c == 'K' || c == ';' || c == '`'; };
-  return {name.begin(), std::ranges::find_if(name, varies)};
-}
-
-// Ingest now stores names in their canonical form, but an older catalog may have any.
-std::optional<Entry> find_name(Client& client, std::string_view name) {
-  std::optional<Entry> named = client.read(keys::of_name(name));
-  if (named) return named;
-  const std::string wanted = canonical(name);
-  client.scan(keys::of_name(sure_start(wanted)), 0, [&](const Entry& entry) {
-    if (canonical(entry.key.substr(keys::kNames.size())) == wanted) named = entry;
-  });
-  return named;
-}
-
-// The entries of a name and of its title, as of one instant.
-std::optional<std::pair<Entry, Entry>> find_entries(Client& client, std::string_view name) {
-  while (const std::optional<Entry> named = find_name(client, name)) {
-    const std::string key = keys::of(decode_name(named->value));
-    const Json results = client.commit({get(one_key(named->key)), get(one_key(key))}).results;
-    if (found(results.at(0)).value_or(Entry{}).revision != named->revision) continue;
-    const std::optional<Entry> stored = found(results.at(1));
-    return stored ? std::optional(std::pair(*named, *stored)) : std::nullopt;
-  }
-  return std::nullopt;
-}
-
-std::pair<Entry, Entry> look_up(Client& client, std::string_view name) {
-  const auto entries = find_entries(client, name);
-  if (!entries) throw Error("the catalog has no title named '{}'", name);
-  return *entries;
-}
-
-Entry read_listed(Client& client, TitleId id) {
-  const std::optional<Entry> stored = client.read(keys::of(id));
-  if (!stored) throw Error("the title has been purged");
-  return *stored;
-}
-
-void require_free(Client& client, const Title& title) {
-  const std::optional<Entry> rival = find_name(client, title.name);
-  if (rival && decode_name(rival->value) != title.id) {
-    throw Error("the catalog already has a title named '{}'", title.name);
-  }
-}
-
-// Makes a stored title into `title`, under a name that is free.
-void list_as(Client& client, const Entry& stored, Title& title, std::vector<Json> conditions,
-             std::vector<Json> besides) {
-  require_free(client, title);
-  raise_version(decode_title(stored.value), title);
-  const std::string name = keys::of_name(title.name);
-  conditions.insert(conditions.end(), {has_value(name, ""), is_still(stored)});
-  besides.insert(besides.end(), {put(name, encode(title.id)), put(stored.key, encode(title))});
-  const Json attempt = when(std::move(conditions), std::move(besides));
-  if (held(client.commit({attempt}).results.at(0))) return;
-  // The conditions fail for a repeat of this request too.
-  const std::optional<Entry> named = client.read(name);
-  if (!named || decode_name(named->value) != title.id) {
-    throw Error("the catalog was changed meanwhile; try again");
-  }
+std::optional<Film> read_film(Client& client, FilmKey key) {
+  const std::optional<Entry> stored = client.read(keys::film(key));
+  return stored ? std::optional(decode_film(stored->value)) : std::nullopt;
 }
 
 Directory read_directory(Client& client, std::string_view prefix) {
+  Entries entries;
+  client.scan(prefix, 0, [&](Entry entry) { entries[entry.key] = std::move(entry.value); });
+  upgrade_stored_titles(client, entries);
   Directory directory;
-  client.scan(prefix, 0, [&](const Entry& entry) { apply(entry, directory); });
+  for (const auto& [key, value] : entries) apply({key, value}, directory);
   return directory;
+}
+
+// Ingest stores names in their canonical form, but an older catalog may have any.
+bool is_on_view_as(const Film& film, std::string_view name) {
+  return film.is_on_view() && canonical(film.name.value) == canonical(name);
+}
+
+void require_no_rival(Catalog& catalog, const Film& before, const Film& film) {
+  const std::string& name = film.name.value;
+  const std::string& id = film.identity.value.id;
+  const bool takes_a_name =
+      film.is_on_view() && !(before.is_on_view() && before.name.value == name);
+  if (!takes_a_name && before.has_id(id)) return;
+  for (const Film& other : catalog.find_films({canonical(name), id})) {
+    if (other.key == film.key) continue;
+    if (takes_a_name && is_on_view_as(other, name)) {
+      throw Error("the catalog already has a title named '{}'", name);
+    }
+    if (other.has_id(id)) throw Error("'{}' already has the id '{}'", other.name.value, id);
+  }
 }
 
 }  // namespace
 
+// One change of one film, with whatever else must happen in the same step.
+struct Catalog::Transaction {
+  Film before;
+  Film film;
+  std::vector<Json> conditions;
+  std::vector<Json> writes;
+};
+
 Catalog::Catalog(const StoreConfig& config, Duration patience)
-    : client_(std::make_unique<Client>(config, patience)) {}
+    : config_(config), client_(std::make_unique<Client>(config, patience)) {}
 
 Catalog::~Catalog() = default;
 
 void Catalog::check_name(const std::string& name) { check_text("a title's name", name); }
+
+void Catalog::check_id(const std::string& id) { check_text("a film's id", id, kMostIdBytes); }
 
 void Catalog::check_about(const About& about) {
   if (!about.series.empty()) check_text("a series' name", about.series);
@@ -206,6 +123,9 @@ std::vector<std::string> Catalog::tidy_labels(const std::vector<std::string>& la
   std::set<std::string> tidy;
   for (const std::string& label : labels) {
     check_text("a label", *tidy.insert(canonical(label)).first);
+    if (label.starts_with("film:")) {
+      throw Error("the label '{}' begins with film:, by which tokens name a single film", label);
+    }
   }
   if (tidy.size() > kMostLabels) throw Error("a title may have at most {} labels", kMostLabels);
   return {tidy.begin(), tidy.end()};
@@ -216,11 +136,25 @@ std::uint64_t Catalog::checksum_of_poster(std::string_view jpeg) {
 }
 
 void Catalog::publish(std::span<const Title> titles) {
-  check(titles);
   Batches batches(*client_);
   for (const Title& title : titles) {
-    batches.add(publication(title, "", {}), encode(title).size(),
-                [&title](const Json& result) { check_published(title, result); });
+    check_name(title.name);
+    const Film film = decode_film(encode(Film::of(title)));  // throws for what nobody could play
+    Entries entries = index_of(film);
+    entries.emplace(keys::film(film.key), encode(film));
+    std::vector conditions(1, is_absent(keys::purged(title.id)));
+    std::vector<Json> puts;
+    std::size_t bytes = 0;
+    for (const auto& [key, value] : entries) {
+      conditions.push_back(is_absent(key));
+      puts.push_back(put(key, value));
+      bytes += 2 * key.size() + value.size();
+    }
+    batches.add(when(conditions, puts), bytes, [this, film](const Json& result) {
+      if (held(result) || read_film(*client_, film.key) == film) return;
+      require_no_rival(*this, {}, film);
+      throw Error("the catalog already has this film, or has purged it");
+    });
   }
   batches.flush();
 }
@@ -231,94 +165,153 @@ void Catalog::require_whole(const std::vector<std::string>& nodes) {
   require_whole_catalog(*client_);
 }
 
-std::optional<std::chrono::system_clock::time_point> Catalog::last_restore() {
-  std::int64_t milliseconds = 0;
-  if (!absl::SimpleAtoi(client_->read(keys::kUnheard).value_or(Entry{}).value, &milliseconds)) {
-    return std::nullopt;
-  }
-  return Date(std::chrono::milliseconds(milliseconds));
+bool Catalog::has_old_titles() {
+  const Json none = when({last_changed(keys_under(keys::kOldTitles), 0)}, {});
+  return !held(client_->commit({none}).results.at(0));
 }
 
-Title Catalog::introduce(const Title& title, std::optional<TitleId> old, const Change& describe,
-                         std::string_view poster) {
+void Catalog::prepare_to_change() {
+  require_whole();
+  if (!has_old_titles()) return;
+  Batches batches(*client_);
+  raise_catalog_to(*client_, {}, batches);
+}
+
+std::string Catalog::settle_zone(const std::string& own) {
+  const std::string key(keys::kZone);
   while (true) {
-    if (const std::optional<Title> listed = find(title.id)) return *listed;
+    const std::optional<std::string> stored = read_attachment(*client_, key);
+    if (stored || own.empty()) return stored.value_or("");
     require_whole();
-    if (!client_->read(keys::arriving(title.id)) || client_->read(keys::purged(title.id))) {
-      if (find(title.id)) continue;  // by a late copy of our own request
+    client_->commit({when({is_absent(key)}, {put(key, encode_attachment(own))})});
+  }
+}
+
+// A film's value never comes back, so a late copy of a request finds its condition false.
+Catalog::Transaction Catalog::begin(FilmKey key) {
+  const std::optional<Entry> stored = client_->read(keys::film(key));
+  const Film film = stored ? decode_film(stored->value) : Film{.key = key};
+  Transaction transaction{.before = film, .film = film};
+  transaction.conditions.push_back(has_value(keys::film(key), stored ? stored->value : ""));
+  return transaction;
+}
+
+// Returns false if somebody else came first. Every node hears of each write to the catalog, so what
+// has not changed is not written.
+bool Catalog::commit(Transaction& transaction, std::string_view poster) {
+  auto& [before, film, conditions, writes] = transaction;
+  if (film != before) {
+    require_no_rival(*this, before, film);
+    const Date now = ask_date(config_, kTimeToLearnDate).value_or(date_now());
+    film.date_changes(before, now.time_since_epoch().count());
+    const std::string key = keys::film(film.key);
+    writes.push_back(film.editions.empty() ? erase(one_key(key)) : put(key, encode(film)));
+    Entries stale = index_of(before);
+    for (const auto& [index_key, value] : index_of(film)) {
+      if (stale.erase(index_key) > 0) continue;
+      conditions.push_back(is_absent(index_key));
+      writes.push_back(put(index_key, value));
+    }
+    for (const auto& [index_key, value] : stale) writes.push_back(erase(one_key(index_key)));
+  }
+  if (!film.editions.empty()) {
+    // The poster lies beside the latest edition, and moves on with that.
+    const TitleId latest = film.latest().asset.id;
+    const std::uint64_t wanted = film.about.value.poster;
+    std::string jpeg(wanted == 0 ? "" : poster);
+    if (checksum_of_poster(jpeg) != wanted && !before.editions.empty()) {
+      jpeg = this->poster(before.latest().asset.id).value_or("");
+    }
+    if (checksum_of_poster(jpeg) == wanted && this->poster(latest).value_or("") != jpeg) {
+      writes.push_back(put_poster(latest, jpeg));
+    }
+  }
+  return held(client_->commit({when(conditions, writes)}).results.at(0));
+}
+
+Film Catalog::introduce(TitleId asset, FilmKey film, const Change& change,
+                        std::string_view poster) {
+  // The upper half of an asset's id is the lower half of its master's hash.
+  const Json twins = keys_under(keys::made_from(raw(asset) >> 32));
+  while (true) {
+    prepare_to_change();
+    // Read before the film, since a late copy of our own request may yet list the asset.
+    const bool is_awaited =
+        client_->read(keys::arriving(asset)) && !client_->read(keys::purged(asset));
+    Transaction transaction = begin(film);
+    if (transaction.film.editions.contains(asset)) return transaction.film;
+    if (!is_awaited) {
       throw Error("another ingest has taken over, or the store was lost meanwhile; try again");
     }
-    Title next = title;
-    Title before = title;
-    std::vector conditions{exists(keys::arriving(title.id))};
-    std::vector<Json> besides;
-    std::string named_now;
-    std::string jpeg(poster);
-    if (old) {
-      const std::optional<Entry> stored = client_->read(keys::of(*old));
-      if (!stored || decode_title(stored->value).retired) {
-        if (find(title.id)) continue;
-        throw Error("'{}' was retired or replaced meanwhile", title.name);
-      }
-      before = as_retired(decode_title(stored->value), false);
-      inherit(before, next);
-      named_now = client_->read(keys::of_name(next.name)).value_or(Entry{}).value;
-      conditions.push_back(is_still(*stored));
-      besides.push_back(put(stored->key, encode(before)));
-    } else {
-      require_free(*client_, next);
-    }
-    if (describe) describe(next);
-    restate(next, Title::Part::kRetired);
-    raise_version(before, next);
-    check({&next, 1});
-    if (checksum_of_poster(jpeg) != next.about.poster) {
-      jpeg = old && next.about.poster != 0 ? this->poster(*old).value_or("") : "";
-    }
-    besides.push_back(put_poster(next.id, jpeg));
-    client_->commit(
-        {when(std::move(conditions), {publication(next, named_now, std::move(besides))})});
+    transaction.conditions.push_back(exists(keys::arriving(asset)));
+    transaction.conditions.push_back(is_absent(keys::purged(asset)));
+    if (client_->read_all(twins).empty()) transaction.conditions.push_back(last_changed(twins, 0));
+    transaction.writes.push_back(erase(one_key(keys::arriving(asset))));
+    change(transaction.film);
+    ensure(transaction.film.editions.contains(asset), "the change lists the asset");
+    if (commit(transaction, poster)) return transaction.film;
   }
 }
 
-void Catalog::announce(const Title& title) {
-  client_->commit({put(keys::arriving(title.id), encode(title))});
+void Catalog::announce(TitleId asset, const std::string& film_id) {
+  client_->commit({put(keys::arriving(asset), encode(Arrival{asset, film_id}))});
 }
 
 // A store that has lost the announcement may have lost the listing too.
-void Catalog::abandon(TitleId id) {
-  client_->commit({when({exists(keys::arriving(id)), last_changed(one_key(keys::of(id)), 0)},
-                        {mark_purged(id), detach_all(id)}),
-                   erase(one_key(keys::arriving(id)))});
+void Catalog::abandon(TitleId asset) {
+  client_->commit({when({exists(keys::arriving(asset)), is_absent(keys::listed(asset))},
+                        {mark_purged(asset), detach_all(asset)}),
+                   erase(one_key(keys::arriving(asset)))});
 }
 
-void Catalog::abandon_rivals_of(const Title& title) {
+void Catalog::abandon_rivals_of(const std::string& film_id) {
   client_->scan(keys::kArriving, 0, [&](const Entry& entry) {
-    const Title rival = decode_title(entry.value);
-    if (canonical(rival.name) == canonical(title.name)) abandon(rival.id);
+    const Arrival rival = decode_arrival(entry.value);
+    if (canonical(rival.film_id) == film_id) abandon(rival.asset);
   });
 }
 
+// The very spelling comes first, since an old catalog may have a title under each of two.
 std::optional<Title> Catalog::find(std::string_view name) {
-  const auto entries = find_entries(*client_, name);
-  return entries ? std::optional(decode_title(entries->second.value)) : std::nullopt;
+  std::optional<Title> title;
+  if (has_old_titles()) {
+    const Directory directory = read();
+    if (const Title* listed = directory.find(name)) title = *listed;
+    return title;
+  }
+  for (const Film& film : find_films({canonical(name)})) {
+    if (is_on_view_as(film, name) && (!title || film.name.value == name)) title = film.title();
+  }
+  return title;
 }
 
 std::optional<Title> Catalog::find(TitleId id) {
-  const std::optional<Entry> stored = client_->read(keys::of(id));
-  return stored ? std::optional(decode_title(stored->value)) : std::nullopt;
+  const std::optional<Entry> listed = client_->read(keys::listed(id));
+  const auto film = listed ? read_film(*client_, decode_name(listed->value)) : std::nullopt;
+  if (!film || !film->editions.contains(id)) return std::nullopt;
+  return film->title(film->editions.at(id));
 }
 
-std::vector<Title> Catalog::with_upper_half(std::uint32_t half) {
-  std::vector<Title> titles;
-  // An id in a key has no leading zeros.
-  client_->scan(half == 0 ? std::string(keys::kTitles) : keys::of(TitleId{half}), 0,
-                [&](const Entry& entry) {
-                  if (keys::id_in(entry.key) >> 32 == half) {
-                    titles.push_back(decode_title(entry.value));
-                  }
-                });
-  return titles;
+std::vector<Film> Catalog::find_films(const std::vector<std::string>& names,
+                                      std::optional<MasterHash> master) {
+  std::set<std::string> prefixes;
+  for (const std::string& name : names) prefixes.insert(keys::called(name));
+  if (master) prefixes.insert(keys::made_from(lower_half(*master)));
+  std::set<FilmKey> found_keys;
+  for (const std::string& prefix : prefixes) {
+    client_->scan(prefix, 0,
+                  [&](const Entry& entry) { found_keys.insert(decode_name(entry.value)); });
+  }
+  std::vector<Film> films;
+  Batches batches(*client_);
+  for (const FilmKey key : found_keys) {
+    batches.add(get(one_key(keys::film(key))), 0, [&](const Json& result) {
+      if (const std::optional<Entry> film = found(result))
+        films.push_back(decode_film(film->value));
+    });
+  }
+  batches.flush();
+  return films;
 }
 
 std::map<ServerId, DiskRecord> Catalog::read_disks() { return read_disk_records(*client_); }
@@ -334,130 +327,64 @@ std::optional<std::string> Catalog::subtitles(TitleId id, std::size_t track) {
   return read_attachment(*client_, keys::subtitles(id, track));
 }
 
+std::optional<std::string> Catalog::receipt(TitleId id) {
+  return read_attachment(*client_, keys::master_stamp(id));
+}
+
+void Catalog::rewrite_receipt(TitleId id, std::string_view receipt) {
+  write_attachment(*client_, id, keys::listed(id), keys::master_stamp(id), receipt);
+}
+
 void Catalog::attach(TitleId id, const Attachments& attachments) {
+  const std::string mark = keys::arriving(id);
   for (std::size_t track = 0; track < attachments.subtitles.size(); ++track) {
-    write_attachment(*client_, id, keys::subtitles(id, track), attachments.subtitles[track]);
+    write_attachment(*client_, id, mark, keys::subtitles(id, track), attachments.subtitles[track]);
   }
-  write_attachment(*client_, id, keys::master_stamp(id), attachments.master_stamp);
+  write_attachment(*client_, id, mark, keys::master_stamp(id), attachments.receipt);
 }
 
-std::vector<std::string> Catalog::master_stamps(std::span<const Title> titles) {
-  std::vector<std::string> stamps;
-  Batches batches(*client_);
-  for (const Title& title : titles) {
-    batches.add(get(one_key(keys::master_stamp(title.id))), 0, [&](const Json& result) {
-      const std::optional<Entry> stored = found(result);
-      stamps.push_back(stored ? decode_attachment(stored->value) : "");
-    });
-  }
-  batches.flush();
-  return stamps;
+Film Catalog::amend(std::string_view name, const Change& change, std::string_view poster) {
+  const std::optional<Title> title = find(name);
+  if (title) return amend(title->film_key(), change, poster);
+  require_whole();  // which would be the true cause
+  throw Error("the catalog has no title named '{}'", name);
 }
 
-Title Catalog::amend(std::string_view name, const Change& change, std::string_view poster) {
-  return amend_entry([&] { return look_up(*client_, name).second; }, change, poster);
-}
-
-Title Catalog::amend(TitleId id, const Change& change, std::string_view poster) {
-  return amend_entry([&] { return read_listed(*client_, id); }, change, poster);
-}
-
-// Every node hears of each write to the catalog, so what has not changed is not written.
-Title Catalog::amend_entry(const std::function<Entry()>& read, const Change& change,
-                           std::string_view poster) {
-  require_whole();
+Film Catalog::amend(FilmKey film, const Change& change, std::string_view poster) {
+  prepare_to_change();
   while (true) {
-    const Entry stored = read();
-    const Title before = decode_title(stored.value);
-    Title title = before;
-    change(title);
-    std::vector<Json> writes;
-    if (title != before) {
-      raise_version(before, title);
-      writes.push_back(put(stored.key, encode(title)));
-    }
-    const std::string_view jpeg = title.about.poster == 0 ? "" : poster;
-    if (title.about.poster == checksum_of_poster(jpeg) &&
-        this->poster(title.id).value_or("") != jpeg) {
-      writes.push_back(put_poster(title.id, jpeg));
-    }
-    const Json attempt = when({is_still(stored)}, std::move(writes));
-    if (held(client_->commit({attempt}).results.at(0))) return title;
+    Transaction transaction = begin(film);
+    if (transaction.film.editions.empty()) throw Error("the title has been purged");
+    change(transaction.film);
+    if (commit(transaction, poster)) return transaction.film;
   }
 }
 
 Title Catalog::retire(std::string_view name) {
-  require_whole();
-  while (true) {
-    const auto [named, stored] = look_up(*client_, name);
-    Title title = as_retired(decode_title(stored.value), true);
-    const Json attempt = when({last_changed(one_key(named.key), named.revision), is_still(stored)},
-                              {erase(one_key(named.key)), put(stored.key, encode(title))});
-    if (held(client_->commit({attempt}).results.at(0))) return title;
-    // The conditions fail for a repeat of this request too. A replace also retires the title, but
-    // leaves the film on view.
-    const std::optional<Title> after = find(title.id);
-    const std::optional<Title> successor = find(name);
-    const bool replaced = successor && successor->viewings_id() == title.viewings_id();
-    if (!replaced && (!after || after->retired)) return title;
-  }
+  return amend(name, [](Film& film) { film.retired.set(true); }).title();
 }
 
 Title Catalog::rename(std::string_view name, const std::string& new_name) {
   check_name(canonical(new_name));
-  require_whole();
-  const auto [named, stored] = look_up(*client_, name);
-  Title title = decode_title(stored.value);
-  if (title.name == canonical(new_name)) return title;
-  add_other_name(title, std::exchange(title.name, canonical(new_name)));
-  list_as(*client_, stored, title, {last_changed(one_key(named.key), named.revision)},
-          {erase(one_key(named.key))});
-  return title;
+  return amend(name, [&](Film& film) { film.name.set(canonical(new_name)); }).title();
 }
 
-Title Catalog::unretire(TitleId id, const Directory& directory) {
-  require_whole();
-  const Entry stored = read_listed(*client_, id);
-  Title title = decode_title(stored.value);
-  std::vector<Json> others_stay_retired;
-  std::vector<Json> besides;
-  for (const auto& [other_id, other] : directory.titles()) {
-    if (other.viewings_id() != title.viewings_id()) continue;
-    const std::optional<Entry> now = client_->read(keys::of(other_id));
-    if (!now) continue;
-    if (!other.retired || !decode_title(now->value).retired) {
-      throw Error("'{}' is on view in its place: retire that first", other.name);
+Title Catalog::unretire(const Title& edition) {
+  return amend(edition.film_key(), [&](Film& film) { film.unretire(edition.id); }).title();
+}
+
+void Catalog::purge(const Title& edition) {
+  prepare_to_change();
+  while (true) {
+    Transaction transaction = begin(edition.film_key());
+    Film& film = transaction.film;
+    if (film.is_on_view() && film.current.value == edition.id) {
+      throw Error("'{}' is on view: retire it first", film.name.value);
     }
-    const std::uint64_t own_poster = title.about.poster;
-    succeed(title, decode_title(now->value));
-    if (title.about.poster != own_poster) {
-      besides.assign(1, put_poster(id, poster(other_id).value_or("")));
-    }
-    others_stay_retired.push_back(last_changed(one_key(now->key), now->revision));
+    if (film.editions.erase(edition.id) == 0) return;
+    transaction.writes = {mark_purged(edition.id), detach_all(edition.id)};
+    commit(transaction, {});
   }
-  title.retired = title.withdrawn = false;
-  restate(title, Title::Part::kWithdrawn);
-  list_as(*client_, stored, title, std::move(others_stay_retired), std::move(besides));
-  return title;
-}
-
-void Catalog::purge(TitleId id) {
-  require_whole();
-  while (const std::optional<Entry> stored = client_->read(keys::of(id))) {
-    const Title title = decode_title(stored->value);
-    if (!title.retired) throw Error("'{}' is on view: retire it first", title.name);
-    client_->commit({when({is_still(*stored)},
-                          {erase(one_key(stored->key)), mark_purged(id), detach_all(id)})});
-  }
-}
-
-// The first is the one that a library has it under, so the limit takes the second.
-void add_other_name(Title& title, const std::string& name) {
-  std::vector<std::string>& names = title.provenance.other_names;
-  const std::string other = canonical(name);
-  if (other == canonical(title.name) || std::ranges::count(names, other) > 0) return;
-  if (names.size() == kMostOtherNames) names.erase(names.begin() + 1);
-  names.push_back(other);
 }
 
 }  // namespace kvod::store

@@ -8,95 +8,102 @@
 
 #include "base/core/directory.h"
 #include "service/store/catalog/disk_register.h"
+#include "service/store/film.h"
 #include "service/store/store_config.h"
 
 namespace kvod::store {
 
 class Client;
-struct Entry;
 
-// These lie apart from a title, so that nodes need not follow them, and go when it is purged.
+// These lie apart from a film, so that nodes need not follow them, and go when its edition is
+// purged.
 struct Attachments {
   std::vector<std::string> subtitles;  // WebVTT, in the film's time
-  std::string master_stamp;            // by which ingest knows its file again
+  std::string receipt;                 // ingest's note of what the asset was made from and for
 };
 
 // The catalog, for commands. Every call blocks, and throws Error if the store gives no answer
-// within `patience`. One thread at a time. Each change raises the title's version, is conditional
+// within `patience`. One thread at a time. Each change raises the film's version, is conditional
 // on the one that it read, and throws Error while the store has lost its catalog.
 class Catalog {
  public:
-  using Change = std::function<void(Title&)>;
+  using Change = std::function<void(Film&)>;  // must be harmless twice
 
   static constexpr std::size_t kMaxNameBytes = 200;
-  static void check_name(const std::string& name);  // throws Error unless a title may have it
-  static void check_about(const About& about);      // likewise
-  // Canonical, sorted and each once. Throws Error for one that could not be a name, or too many.
+  static void check_name(const std::string& name);  // throws Error unless a film may have it
+  static void check_id(const std::string& id);      // likewise, as is the next
+  static void check_about(const About& about);
+  // Canonical, sorted and each once. Throws Error for one that could not be a label, or too many.
   static std::vector<std::string> tidy_labels(const std::vector<std::string>& labels);
   static std::uint64_t checksum_of_poster(std::string_view jpeg);  // 0 for an empty one
 
   explicit Catalog(const StoreConfig& config, Duration patience = std::chrono::seconds(10));
   ~Catalog();
 
-  // Publishes each title whole or not at all. Throws Error if another title that is not retired
-  // has its name. Publishing the same id and name again is harmless.
+  // Lists each title as a film of its own, whole or not at all. Throws Error if another film has
+  // its name or id. Publishing the same title again is harmless.
   void publish(const Title& title) { publish({&title, 1}); }
   void publish(std::span<const Title> titles);
 
   // Throws Error while the store has lost its catalog, or is half restored. It first gives these
   // nodes time to say what they remember.
   void require_whole(const std::vector<std::string>& nodes = {});
+  // The same, and then turns the titles of earlier releases into films. Every change begins so.
+  void prepare_to_change();
 
-  std::optional<std::chrono::system_clock::time_point> last_restore();  // from a file
+  // The zone of licences that give none. If the catalog has none yet, it takes `own`, unless that
+  // is empty.
+  std::string settle_zone(const std::string& own);
 
-  // Says that copies of a title are being placed, so that they can be found if it is never listed.
-  void announce(const Title& title);
-  // Publishes an announced title, as `describe` and `poster` amend it, and returns that. With an
-  // `old` one, it first inherits that one's name, positions and all that the operator has said of
-  // it, and retires it in the same step. Throws Error if `old` is no longer on view.
-  Title introduce(const Title& title, std::optional<TitleId> old, const Change& describe = {},
-                  std::string_view poster = {});
-  // Unless the title is listed, sees to it that it never will be, and has its copies deleted.
-  void abandon(TitleId id);
-  // Abandons whatever else was announced under this title's name, as by an ingest that was killed.
-  void abandon_rivals_of(const Title& title);
+  // Says that copies of an asset are being placed, so that they can be found if it is never listed.
+  void announce(TitleId asset, const std::string& film_id);
+  // Like amend(), for a change that lists an announced asset. A film that is not there yet is
+  // given to `change` with only its key.
+  Film introduce(TitleId asset, FilmKey film, const Change& change, std::string_view poster = {});
+  // Unless the asset is listed, sees to it that it never will be, and has its copies deleted.
+  void abandon(TitleId asset);
+  // Abandons whatever else was announced under this id, as by an ingest that was killed.
+  void abandon_rivals_of(const std::string& film_id);
 
   // Names are found in any Unicode normal form.
   std::optional<Title> find(std::string_view name);  // never a retired one
   std::optional<Title> find(TitleId id);
-  std::vector<Title> with_upper_half(std::uint32_t half);  // of their ids
+  // The films that have or had one of these names or ids, or may have been made from this master.
+  // It follows prepare_to_change().
+  std::vector<Film> find_films(const std::vector<std::string>& names,
+                               std::optional<MasterHash> master = {});
   std::map<ServerId, DiskRecord> read_disks();
   Directory read();          // every title and node, as of one instant
   Directory read_servers();  // those alone
 
-  void attach(TitleId id, const Attachments& attachments);
+  void attach(TitleId id, const Attachments& attachments);  // to an announced asset
   std::optional<std::string> poster(TitleId id);
   std::optional<std::string> subtitles(TitleId id, std::size_t track);
-  std::vector<std::string> master_stamps(std::span<const Title> titles);  // empty for none
+  std::optional<std::string> receipt(TitleId id);
+  void rewrite_receipt(TitleId id, std::string_view receipt);
 
-  // Applies `change`, which must be harmless twice and keep the name and id, to the title as it is
-  // now. It stores `poster` too if the title then has its checksum. Returns the result. Throws
-  // Error if there is none such.
-  Title amend(std::string_view name, const Change& change, std::string_view poster = {});
-  Title amend(TitleId id, const Change& change, std::string_view poster = {});  // retired or not
-  // Sessions and positions go on as they were. Throws Error if the new name is taken.
+  // Applies `change` to the film as it is now, and returns the result. It stores `poster` too if
+  // the film then has its checksum. Throws Error if there is no such film, or the change takes
+  // another's name or id.
+  Film amend(std::string_view name, const Change& change, std::string_view poster = {});
+  Film amend(FilmKey film, const Change& change, std::string_view poster = {});  // retired or not
   Title rename(std::string_view name, const std::string& new_name);
-  // Takes no new sessions from now on, and frees the name. Throws Error if there is none such.
+  // Takes no new sessions from now on, and frees the name.
   Title retire(std::string_view name);
-  // Puts a retired title back on view. Throws Error if another has its name or, in `directory`, its
-  // positions.
-  Title unretire(TitleId id, const Directory& directory);
-  // Erases a title that is retired, and has the servers delete it.
-  void purge(TitleId id);
+  // Puts an edition back on view. Throws Error if another is on view in its place.
+  Title unretire(const Title& edition);
+  // Erases an edition that is retired, and has the servers delete it. A film goes with its last.
+  void purge(const Title& edition);
 
  private:
-  Title amend_entry(const std::function<Entry()>& read, const Change& change,
-                    std::string_view poster);
+  struct Transaction;
 
+  bool has_old_titles();
+  Transaction begin(FilmKey key);
+  bool commit(Transaction& transaction, std::string_view poster);
+
+  StoreConfig config_;
   std::unique_ptr<Client> client_;
 };
-
-// Notes that the title has had this name too, or was delivered under it.
-void add_other_name(Title& title, const std::string& name);
 
 }  // namespace kvod::store

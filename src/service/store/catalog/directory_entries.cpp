@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/core/error.h"
+#include "service/store/format/film_values.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/values.h"
 
 namespace kvod::store {
 namespace {
@@ -22,18 +22,21 @@ void put_server(Directory& directory, ServerId id, ServerEntry server) {
   directory.inventories[id] = std::make_shared<const Inventory>(std::move(server.inventory));
 }
 
+// A title leaves the directory only by the mark of its purge.
 void erase_from(Directory& directory, std::string_view key) {
   const std::uint64_t id = keys::id_in(key);
-  if (key.starts_with(keys::kTitles)) directory.erase(TitleId{id});
   if (key.starts_with(keys::kServers)) erase_server(directory, static_cast<ServerId>(id));
   if (key.starts_with(keys::kAccessNodes)) directory.access_nodes.erase(static_cast<AccessId>(id));
 }
 
 void put_into(Directory& directory, std::string_view key, std::string_view value) {
   const std::uint64_t id = keys::id_in(key);
-  if (key.starts_with(keys::kTitles) && !directory.purged.contains(TitleId{id})) {
-    directory.put(decode_title(value));
+  if (key.starts_with(keys::kFilms)) {
+    Film film = decode_film(value);
+    film.drop_editions(directory.purged);
+    for (const auto& [asset, edition] : film.editions) directory.put(film.title(edition));
   }
+  if (key.starts_with(keys::kOldTitles)) throw Error("a title of an earlier release is damaged");
   if (key.starts_with(keys::kPurged)) {
     const TitleId title = decode_name(value);
     directory.purged.insert(title);
@@ -50,6 +53,7 @@ void put_into(Directory& directory, std::string_view key, std::string_view value
 }  // namespace
 
 void apply(const Entry& entry, Directory& directory) {
+  if (entry.key == keys::kUpgraded) directory.has_old_titles = !entry.value.empty();
   if (entry.value.empty()) return erase_from(directory, entry.key);
   try {
     put_into(directory, entry.key, entry.value);

@@ -9,38 +9,12 @@
 #include "service/store/backup/stored_catalog.h"
 #include "service/store/catalog/directory_entries.h"
 #include "service/store/catalog/directory_file.h"
+#include "service/store/catalog/directory_memory.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/versions.h"
 
 namespace kvod::store {
 
 using namespace std::chrono_literals;
-
-namespace {
-
-// If the store's entry is a title that lacks a change which a node `remembers`, returns the value
-// that has both's.
-std::optional<std::string> bring_up_to_date(const Entry& entry, std::string_view remembers) {
-  if (!entry.key.starts_with(keys::kTitles) || entry.value == remembers) return std::nullopt;
-  try {
-    const Title stored = decode_title(entry.value);
-    const Title ours = decode_title(remembers);
-    if (!lacks_a_change_of(stored, ours)) return std::nullopt;
-    return encode(newest_of(ours, stored));
-  } catch (const Error&) {
-    return std::nullopt;  // whoever applies it reports that
-  }
-}
-
-bool lacks_a_version(const Entries::value_type& entry) {
-  try {
-    return entry.first.starts_with(keys::kTitles) && decode_title(entry.second).version == 0;
-  } catch (const Error&) {
-    return false;
-  }
-}
-
-}  // namespace
 
 // Reads everything, watches from there, and starts over when the watch is lost. Only differences
 // reach the daemon, so starting over costs it nothing.
@@ -69,8 +43,7 @@ class Follower::Reader {
       const bool remembers = !has_told_ && recall();
       try {
         const std::int64_t revision = read_all(client);
-        if (file_) make_offer(client, name_, unlisted_);
-        if (file_) version_old_titles(client);
+        if (file_) make_offer(client, name_, memory_.unlisted());
         warned = false;
         client.watch(keys::kDirectory, revision,
                      [this](std::vector<Entry> changes) { hear(std::move(changes)); });
@@ -83,21 +56,9 @@ class Follower::Reader {
     } while (rest(stop, 100ms));
   }
 
-  // A failure must not keep the node from following.
-  void version_old_titles(Client& client) {
-    try {
-      if (!has_versioned_ && std::ranges::any_of(known_, lacks_a_version)) {
-        give_first_versions(client);
-      }
-      has_versioned_ = true;
-    } catch (const Error& error) {
-      spdlog::warn("store: older titles have no versions yet: {}", error.what());
-    }
-  }
-
   bool recall() {
     std::optional<Entries> entries = file_ ? file_->read() : std::nullopt;
-    if (entries) known_ = std::move(*entries);
+    if (entries) memory_ = DirectoryMemory(std::move(*entries));
     return entries.has_value();
   }
 
@@ -106,77 +67,30 @@ class Follower::Reader {
     const std::int64_t revision = client.scan(keys::kDirectory, 0, [&](Entry entry) {
       stored.emplace(std::move(entry.key), std::move(entry.value));
     });
-    std::vector<Entry> changes;
-    unlisted_.clear();
-    unpurged_.clear();
-    for (const auto& [key, value] : known_) {
-      if (stored.contains(key)) continue;
-      if (key.starts_with(keys::kPurged) ||
-          (key.starts_with(keys::kTitles) &&
-           !stored.contains(keys::purged(TitleId{keys::id_in(key)})))) {
-        unlisted_.emplace(key, value);
-      } else {
-        changes.push_back({.key = key});
-      }
-    }
-    for (const auto& [key, value] : stored) {
-      const auto before = known_.find(key);
-      if (key.starts_with(keys::kTitles) &&
-          known_.contains(keys::purged(TitleId{keys::id_in(key)}))) {
-        unpurged_.insert(key);
-      } else if (before == known_.end() || before->second != value) {
-        if (before != known_.end()) unlisted_.insert(*before);  // until learn() has compared them
-        changes.push_back({key, value});
-      }
-    }
+    upgrade_stored_titles(client, stored);
+    std::vector<Entry> changes = memory_.compare(stored);
     if (!has_told_ || !changes.empty()) pass_on(std::move(changes));
-    count_unlisted();
+    unlisted_titles_ = memory_.lead();
     return revision;
   }
 
-  // A restore that has not heard this node writes what the backup has.
+  // An old title says nothing without the other editions of its film.
   void hear(std::vector<Entry> changes) {
-    std::erase_if(changes, [this](const Entry& change) {
-      const bool was_purged = change.key.starts_with(keys::kTitles) && !change.value.empty() &&
-                              unlisted_.contains(keys::purged(TitleId{keys::id_in(change.key)}));
-      if (was_purged) unpurged_.insert(change.key);
-      return was_purged;
-    });
+    for (const Entry& change : changes) {
+      if (change.key.starts_with(keys::kOldTitles) && !change.value.empty()) {
+        throw Error("an earlier release has changed a title, so the catalog is read again");
+      }
+    }
     pass_on(std::move(changes));
   }
 
-  // Puts into `change` whatever of the title only this node remembers.
-  void learn(Entry& change) {
-    if (const auto ours = unlisted_.extract(change.key)) {
-      if (std::optional<std::string> both = bring_up_to_date(change, ours.mapped())) {
-        unlisted_[change.key] = change.value = std::move(*both);
-      }
-    }
-    if (change.value.empty()) {
-      known_.erase(change.key);
-    } else if (is_intact(change.value)) {
-      known_[change.key] = change.value;
-    }
-    if (!change.key.starts_with(keys::kPurged)) return;
-    const std::string title = keys::of(TitleId{keys::id_in(change.key)});
-    known_.erase(title);
-    unlisted_.erase(title);
-    unpurged_.erase(title);
-  }
-
-  void count_unlisted() {
-    unlisted_titles_ = unpurged_.size() + std::ranges::count_if(unlisted_, [](const auto& entry) {
-                         return entry.first.starts_with(keys::kTitles);
-                       });
-  }
-
   void pass_on(std::vector<Entry> changes) {
-    for (Entry& change : changes) learn(change);
-    count_unlisted();
-    if (file_) file_->write_soon(known_);
+    memory_.learn(changes);
+    unlisted_titles_ = memory_.lead();
+    if (file_) file_->write_soon(memory_.known());
     if (!std::exchange(has_told_, true)) {
       changes.clear();
-      for (const auto& [key, value] : known_) changes.push_back({key, value});
+      for (const auto& [key, value] : memory_.known()) changes.push_back({key, value});
     }
     post_([&directory = directory_, weak = std::weak_ptr(changed_),
            changes = std::move(changes)](Time now) {
@@ -193,11 +107,8 @@ class Follower::Reader {
   std::string name_;
   bool reports_its_folder_;  // a server's folder is its disk, which has troubles of its own
   std::unique_ptr<DirectoryFile> file_;
-  Entries known_;
-  Entries unlisted_;                // those of them that the store has lost, or has out of date
-  std::set<std::string> unpurged_;  // the keys of titles that the store has, and that were purged
+  DirectoryMemory memory_;
   std::atomic<std::size_t> unlisted_titles_ = 0;
-  bool has_versioned_ = false;
   bool has_told_ = false;  // the daemon has had a whole directory
   std::jthread thread_;    // last, so that it ends before the rest is destroyed
 };

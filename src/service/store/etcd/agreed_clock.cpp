@@ -72,4 +72,13 @@ void AgreedClock::keep_asking(const std::stop_token& stop, const StoreConfig& co
   } while (rest(stop, agreed ? kAskDateEvery : kAskDateAgain));
 }
 
+std::optional<Date> ask_date(const StoreConfig& config, Duration patience) {
+  const AgreedClock clock(config);
+  const Time give_up = std::chrono::steady_clock::now() + patience;
+  for (Time now; (now = std::chrono::steady_clock::now()) < give_up; rest({}, 2ms)) {
+    if (const std::optional<Date> date = clock.date(now)) return date;
+  }
+  return std::nullopt;
+}
+
 }  // namespace kvod::store

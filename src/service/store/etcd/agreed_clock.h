@@ -37,4 +37,7 @@ class AgreedClock {
   std::jthread thread_;  // last, so that it ends before the rest is destroyed
 };
 
+// For a command. Empty if the members do not agree, or do not answer in time.
+std::optional<Date> ask_date(const StoreConfig& config, Duration patience);
+
 }  // namespace kvod::store

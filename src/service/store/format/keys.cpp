@@ -18,6 +18,10 @@ std::string apart(SubscriberId subscriber) {
 
 int slice_of(SubscriberId subscriber) { return static_cast<int>(mix(raw(subscriber)) % kSlices); }
 
+std::string hex_if_any(std::optional<FilmKey> key) {
+  return key ? fmt::format("{:x}", raw(*key)) : "";
+}
+
 }  // namespace
 
 std::string slice(int index) { return fmt::format("{}{:02x}/", kViewings, index); }
@@ -87,10 +91,9 @@ std::string pack_of(std::string_view key) {
                      slice_of(SubscriberId{id_in(subscribers)}));
 }
 
-std::string of(TitleId id) { return fmt::format("{}{:x}", kTitles, raw(id)); }
+std::string film(FilmKey key) { return fmt::format("{}{:x}", kFilms, raw(key)); }
 std::string of(ServerId id) { return fmt::format("{}{:x}", kServers, raw(id)); }
 std::string of(AccessId id) { return fmt::format("{}{:x}", kAccessNodes, raw(id)); }
-std::string of_name(std::string_view name) { return fmt::format("{}{}", kNames, name); }
 std::string claim(std::string_view name) { return fmt::format("claim/{}", name); }
 std::string arriving(TitleId id) { return fmt::format("{}{:x}", kArriving, raw(id)); }
 std::string purged(TitleId id) { return fmt::format("{}{:x}", kPurged, raw(id)); }
@@ -101,6 +104,17 @@ std::string master_stamp(TitleId id) { return attached_to(id) + "master"; }
 std::string poster(TitleId id) { return attached_to(id) + "poster"; }
 std::string subtitles(TitleId id, std::size_t track) {
   return fmt::format("{}subtitles/{:x}", attached_to(id), track);
+}
+
+std::string of_name(std::string_view name) { return fmt::format("{}name/{}", kIndex, name); }
+std::string of_film_id(std::string_view id) { return fmt::format("{}id/{}", kIndex, id); }
+std::string listed(TitleId asset) { return fmt::format("{}asset/{:x}", kIndex, raw(asset)); }
+// A name may hold a slash, but no tab.
+std::string called(std::string_view name_or_id, std::optional<FilmKey> film) {
+  return fmt::format("{}called/{}\t{}", kIndex, name_or_id, hex_if_any(film));
+}
+std::string made_from(std::uint32_t master, std::optional<FilmKey> film) {
+  return fmt::format("{}master/{:x}/{}", kIndex, master, hex_if_any(film));
 }
 
 std::string crowd(int number) { return fmt::format("crowd/{:02x}/", number); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,11 +13,16 @@
 namespace kvod::store::keys {
 
 inline constexpr std::string_view kDirectory = "directory/";  // all that daemons follow
-inline constexpr std::string_view kTitles = "directory/title/";
+inline constexpr std::string_view kFilms = "directory/film/";
+inline constexpr std::string_view kOldTitles = "directory/title/";  // see old_titles.h
+// When the old titles were first read as films. It goes with them.
+inline constexpr std::string_view kUpgraded = "directory/upgraded";
+inline constexpr std::string_view kZone = "directory/zone";       // of licences that give none
 inline constexpr std::string_view kPurged = "directory/purged/";  // titles that were erased
 inline constexpr std::string_view kServers = "directory/server/";
 inline constexpr std::string_view kAccessNodes = "directory/access/";
-inline constexpr std::string_view kNames = "name/";         // of the titles that are not retired
+inline constexpr std::string_view kIndex = "index/";        // by which commands find a film
+inline constexpr std::string_view kOldNames = "name/";      // the index of the old titles
 inline constexpr std::string_view kArriving = "arriving/";  // titles whose copies are being placed
 inline constexpr std::string_view kAttached = "attached/";  // posters and subtitles
 inline constexpr std::string_view kDisks = "disk/";         // what each server last had
@@ -72,10 +78,9 @@ bool is_pack(std::string_view key);
 std::string_view folder_of_pack(std::string_view pack);
 std::string pack_of(std::string_view key);  // empty if such a key is never packed
 
-std::string of(TitleId id);
+std::string film(FilmKey key);
 std::string of(ServerId id);
 std::string of(AccessId id);
-std::string of_name(std::string_view name);
 std::string purged(TitleId id);
 std::string claim(std::string_view name);  // on a lease, while it is being ingested
 std::string arriving(TitleId id);
@@ -84,6 +89,13 @@ std::string attached_to(TitleId id);
 std::string master_stamp(TitleId id);
 std::string poster(TitleId id);
 std::string subtitles(TitleId id, std::size_t track);
+
+// The index. The first three belong to one film each, and the rest are prefixes without a film.
+std::string of_name(std::string_view name);  // of a film on view
+std::string of_film_id(std::string_view id);
+std::string listed(TitleId asset);
+std::string called(std::string_view name_or_id, std::optional<FilmKey> film = {});
+std::string made_from(std::uint32_t master, std::optional<FilmKey> film = {});
 
 // A crowd's viewings lie apart, under a prefix that is erased when it leaves and is never backed
 // up.

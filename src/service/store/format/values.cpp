@@ -44,72 +44,6 @@ SessionName read_name(const stored::SessionName& in) {
 std::int64_t to_ms(Date date) { return date.time_since_epoch().count(); }
 Date from_ms(std::int64_t ms) { return Date(Milliseconds(ms)); }
 
-void write_tracks(const Title& title, stored::Title& out) {
-  for (const AudioTraits& traits : title.audio_traits) traits.write(*out.add_audio_traits());
-  for (const SubtitleTrack& subtitles : title.subtitles) {
-    stored::Title::Subtitles& track = *out.add_subtitles();
-    track.set_language(subtitles.language);
-    track.set_forced(subtitles.forced);
-    track.set_hearing_impaired(subtitles.hearing_impaired);
-    track.set_commentary(subtitles.commentary);
-    track.set_caption_service(subtitles.caption_service);
-  }
-  out.set_cea608(title.captions.cea608);
-  out.set_cea708(title.captions.cea708);
-}
-
-void read_tracks(const stored::Title& in, Title& title) {
-  for (const stored::Title::Audio& track : in.audio_traits()) {
-    title.audio_traits.push_back(AudioTraits::read(track));
-  }
-  for (const stored::Title::Subtitles& track : in.subtitles()) {
-    title.subtitles.push_back({track.language(), track.forced(), track.hearing_impaired(),
-                               track.commentary(), track.caption_service()});
-  }
-  title.captions = {in.cea608(), in.cea708()};
-}
-
-void write_guide(const Title& title, stored::Title& out) {
-  out.set_series(title.about.series);
-  out.set_season(title.about.season);
-  out.set_episode(title.about.episode);
-  out.set_rating(title.about.rating);
-  out.set_summary(title.about.summary);
-  out.set_poster(title.about.poster);
-  if (title.window.opens) out.set_opens(title.window.opens->time_since_epoch().count());
-  if (title.window.closes) out.set_closes(title.window.closes->time_since_epoch().count());
-}
-
-void read_guide(const stored::Title& in, Title& title) {
-  title.about = {in.series(), in.season(), in.episode(), in.rating(), in.summary(), in.poster()};
-  if (in.has_opens()) title.window.opens.emplace(std::chrono::seconds(in.opens()));
-  if (in.has_closes()) title.window.closes.emplace(std::chrono::seconds(in.closes()));
-}
-
-void write_provenance(const Provenance& provenance, stored::Title& out) {
-  out.set_ingest_revision(provenance.ingest_revision);
-  out.set_path_checksum(provenance.path);
-  for (const std::string& name : provenance.other_names) out.add_other_names(name);
-  out.set_sidecar_checksum(provenance.sidecar);
-  out.set_labels_checksum(provenance.labels);
-  for (const std::string& label : provenance.sidecar_labels) out.add_sidecar_labels(label);
-  out.set_knows_sidecar(provenance.knows_sidecar);
-  out.set_knows_labels(provenance.knows_labels);
-  out.set_upgraded(to_ms(provenance.upgraded));
-}
-
-Provenance read_provenance(const stored::Title& in) {
-  return {.ingest_revision = in.ingest_revision(),
-          .path = in.path_checksum(),
-          .other_names = {in.other_names().begin(), in.other_names().end()},
-          .sidecar = in.sidecar_checksum(),
-          .labels = in.labels_checksum(),
-          .sidecar_labels = {in.sidecar_labels().begin(), in.sidecar_labels().end()},
-          .knows_sidecar = in.knows_sidecar(),
-          .knows_labels = in.knows_labels(),
-          .upgraded = from_ms(in.upgraded())};
-}
-
 }  // namespace
 
 std::string versioned(const google::protobuf::MessageLite& message) {
@@ -236,57 +170,6 @@ std::string encode(Date date) {
 
 Date decode_date(std::string_view value) {
   return Date(Milliseconds(parse<stored::Date>(value).ms()));
-}
-
-std::string encode(const Title& title) {
-  stored::Title out;
-  out.set_id(raw(title.id));
-  out.set_name(title.name);
-  out.set_frames(title.timeline.frames);
-  out.set_frames_per_block(title.timeline.frames_per_block);
-  out.set_rate_num(title.timeline.rate_num);
-  out.set_rate_den(title.timeline.rate_den);
-  out.set_key(title.key.data(), title.key.size());
-  for (const std::string& language : title.audio_tracks) out.add_audio_tracks(language);
-  out.set_retired(title.retired);
-  out.set_withdrawn(title.withdrawn);
-  out.set_extra_copies(title.copies - Title::kUsualCopies);
-  out.set_first_id(raw(title.first_id));
-  for (const std::string& label : title.labels) out.add_labels(label);
-  write_tracks(title, out);
-  write_guide(title, out);
-  write_provenance(title.provenance, out);
-  out.set_version(title.version);
-  if (std::ranges::max(title.part_versions) > 0) {
-    out.mutable_part_versions()->Add(title.part_versions.begin(), title.part_versions.end());
-  }
-  return versioned(out);
-}
-
-Title decode_title(std::string_view value) {
-  const auto in = parse<stored::Title>(value);
-  const Timeline timeline{in.frames(), in.frames_per_block(), in.rate_num(), in.rate_den()};
-  if (in.id() == 0 || in.key().size() != sizeof(Key) || !timeline.is_sound()) {
-    throw Error("the title '{}' lacks an id, a key, frames or a frame rate", in.name());
-  }
-  Title title{.id = TitleId{in.id()},
-              .name = in.name(),
-              .timeline = timeline,
-              .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
-              .retired = in.retired(),
-              .withdrawn = in.withdrawn(),
-              .copies = Title::kUsualCopies + in.extra_copies() + in.copies_under_way(),
-              .first_id = TitleId{in.first_id()},
-              .labels = {in.labels().begin(), in.labels().end()},
-              .film_id = in.name(),
-              .provenance = read_provenance(in),
-              .version = in.version()};
-  std::ranges::copy(in.key(), title.key.begin());
-  std::copy_n(in.part_versions().begin(), std::min<int>(in.part_versions_size(), Title::kParts),
-              title.part_versions.begin());
-  read_tracks(in, title);
-  read_guide(in, title);
-  return title;
 }
 
 std::string encode_attachment(std::string_view content) {

@@ -33,9 +33,8 @@ std::string encode(const SessionReport& report);
 std::string encode(const Household& household);
 std::string encode(const Orders& orders);
 std::string encode(Date date);
-std::string encode(const Title& title);
 std::string encode_attachment(std::string_view content);
-std::string encode(TitleId named);  // under a name, and as the mark of a purge
+std::string encode(TitleId named);  // in the index, and as the mark of a purge
 std::string encode(const Directory::AccessEntry& node);
 std::string encode(const ServerEntry& server);
 
@@ -50,7 +49,6 @@ SessionReport decode_report(std::string_view value);
 Household decode_household(std::string_view value);
 Orders decode_orders(std::string_view value);
 Date decode_date(std::string_view value);
-Title decode_title(std::string_view value);
 std::string decode_attachment(std::string_view value);
 TitleId decode_name(std::string_view value);
 Directory::AccessEntry decode_node(std::string_view value);

@@ -24,11 +24,7 @@ constexpr std::size_t kReaders = 3;
 
 // Sessions are dated by it.
 Date agreed_date(const StoreConfig& config) {
-  const AgreedClock clock(config);
-  const Time give_up = std::chrono::steady_clock::now() + kPatience;
-  for (Time now; (now = std::chrono::steady_clock::now()) < give_up; rest({}, 10ms)) {
-    if (const std::optional<Date> date = clock.date(now)) return *date;
-  }
+  if (const std::optional<Date> date = ask_date(config, kPatience)) return *date;
   throw Error("the store's members do not agree on the date, or do not answer");
 }
 

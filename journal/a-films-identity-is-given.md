@@ -1,0 +1,64 @@
+# A film's identity is given
+
+## The problem
+
+Ingest worked out which title a file was from its path, its file name, its size and date, and whether an older path still existed. Six audits running found bugs there, and each cure added a case.
+At `f88545f` that was 1,545 lines, and these still exited 0:
+
+- In a drop folder, Brazil's movie went on view as Bambi, whichever of package and movie came first.
+- A repeat of the second of three deliveries, or of the first in a moved library, reopened an ended licence.
+- A repeat of `--replace` undid a rollback, and a correction in a copied library became a second title with no window.
+- Each edition had its own name, labels and window, so `unretire` undid a rename, and a replaced edition kept its old licence.
+
+The first three come from guessing a fact, and the last from keeping two copies of one. Every ADI package carries ids and versions, which were never read.
+
+## The rules
+
+1. A film is known by an id that it is given, and a master by its contents. `decide()` sees no path, size or date of a master, and does no I/O.
+2. The name, rights and window belong to the film. An edition holds only media.
+3. A film remembers every master, sidecar, package and `--label` that it has had, as checksums. Whatever it has had does nothing.
+
+## Options
+
+| Where the film lies | Why not, or why |
+|---|---|
+| As before, with each change copied to every edition | That is the two copies again, and the merge after a restore needed a pass of its own to bring editions into line |
+| A key for the film and one for each edition | A node could hold an edition without its film, and a replacement is three writes to merge |
+| **One value with the film and its editions** | Chosen. Every change is one conditional write, and a merge is part by part |
+
+`Title` is named in about 180 files. It stays, as the join of one edition with its film that the directory hands out, so no reader can see an edition with rights of its own. Renaming it would have changed no behavior.
+
+| How ingest finds a film | Why not, or why |
+|---|---|
+| Read the whole catalog for each file | A library of N films reads N squared values |
+| Read it once for each command | That was `KnownPaths`, which needed a rule for when it was out of date |
+| **Index keys, written with the film** | Chosen. They are a pure function of the film, so a restore or an upgrade makes them again |
+
+| A sidecar against the operator | Why not, or why |
+|---|---|
+| The later of the two wins whole, as before | A provider who mends a summary reopens a licence that the operator ended |
+| The operator always wins | No renewal would ever reach a film that was once described |
+| **A sidecar sets only what it changes** | Chosen. It needs the last sidecar's parts kept apart from what is in force |
+
+A master that was replaced and is put back looks just like a copy of an old library. Paths told them apart before. Now both do nothing without `--id` or `--name`, since a repeat that undoes a correction is the worse mistake.
+`--name` with a master that a provisional film has still makes a second title: it is the operator's word, and was the documented way.
+
+| Places under a master of another length | Why not, or why |
+|---|---|
+| Rewrite every place | It takes minutes on a large store, is not atomic, and is wrong for a viewer still in the old edition and after a rollback |
+| **Each edition has a shift** | Chosen. The store keeps frames of the first edition |
+
+## The upgrade
+
+Nodes, backups and commands turn old titles into films as they read them. The store itself is rewritten at the first change to the catalog, and only once every enrolled node has shown that it reads films.
+My first plan had the first upgraded node rewrite it, which would have emptied the catalog of every node that still ran 3.0.0.
+
+Old asset ids hold only 32 bits of their master's hash. Among 6,000 old and 6,000 new films, two share those with a chance of 0.8% (worked out, not run), so the size on the old receipt must agree too. New editions keep 64 bits.
+
+One date is still used. 2.0.0 noted no sidecar, and 3.0.0 only the last, so nothing else can tell their superseded sidecars from new ones. A sidecar that is older than the record does nothing.
+A copy has new dates, so until the film's own sidecar has been seen again, no other may widen its window. After that, a superseded sidecar of an earlier release with a new date passes for news.
+
+No checksum covers a key of the store (R45), and this upgrade does not change that: it rewrites only the catalog, and a flipped key can be anybody's place.
+
+## Results
+

@@ -1,0 +1,72 @@
+#include "film/ingest/batch.h"
+
+#include <algorithm>
+
+#include "base/core/error.h"
+#include "service/store/catalog/catalog.h"
+
+namespace kvod::ingest {
+namespace {
+
+void pass_over_older_revisions(Deliveries& found) {
+  std::map<std::string, store::Revision> latest;
+  const auto has_revision = [](const Delivery& film) {
+    return film.metadata && !film.metadata->id.empty() && !film.metadata->revision.empty();
+  };
+  for (const Delivery& film : found.films) {
+    if (!has_revision(film)) continue;
+    store::Revision& revision = latest[film.metadata->id];
+    revision = std::max(revision, film.metadata->revision);
+  }
+  std::erase_if(found.films, [&](const Delivery& film) {
+    if (!has_revision(film) || film.metadata->revision == latest[film.metadata->id]) return false;
+    found.passed_over.emplace_back(film.file, "its package has a later revision");
+    return true;
+  });
+}
+
+}  // namespace
+
+Batch::Batch(Deliveries& found, Options options) : options_(std::move(options)) {
+  pass_over_older_revisions(found);
+  for (const Delivery& film : found.films) {
+    if (!film.fault.empty()) continue;
+    const Submission submission =
+        Submission::of(film.file.stem().string(), film.metadata, options_.name, options_.id);
+    for (const std::string& name : submission.names) by_name_[name].push_back(film.file);
+    if (submission.origin == store::IdOrigin::kGiven)
+      by_given_id_[submission.id].push_back(film.file);
+    ids_.insert(submission.id);
+    has_windows_ |= film.metadata && !film.metadata->window.empty();
+  }
+}
+
+Submission Batch::submit(const Delivery& delivery) const {
+  if (!delivery.fault.empty()) throw Error("{}", delivery.fault);
+  Submission submission =
+      Submission::of(delivery.file.stem().string(), delivery.metadata, options_.name, options_.id);
+  store::Catalog::check_name(submission.names[0]);
+  store::Catalog::check_id(submission.id);
+  submission.guide = GuideEntry(delivery.metadata, options_.labels, options_.zone);
+  submission.replace = options_.replace;
+  submission.clear = options_.clear;
+  submission.ids_in_command = &ids_;
+  submission.others_have_windows = has_windows_;
+  for (const std::string& name : submission.names) {
+    if (by_name_.at(name).size() > 1) submission.shared_names.insert(name);
+  }
+
+  // Which of two files would get the id is a matter of chance, so neither does.
+  const bool is_given = submission.origin == store::IdOrigin::kGiven;
+  if (!is_given && submission.shared_names.size() < submission.names.size()) return submission;
+  for (const std::filesystem::path& other :
+       (is_given ? by_given_id_ : by_name_).at(submission.id)) {
+    if (other == delivery.file) continue;
+    throw Error("{} would {} \"{}\" too: ingest each alone{}", other.string(),
+                is_given ? "have the id" : "be called", submission.id,
+                is_given ? "" : ", with a --name");
+  }
+  return submission;
+}
+
+}  // namespace kvod::ingest

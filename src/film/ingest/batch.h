@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "film/ingest/decide.h"
+#include "film/ingest/delivery/delivery.h"
+
+namespace kvod::ingest {
+
+// The deliveries of one command, and what each has to know of the others.
+class Batch {
+ public:
+  struct Options {
+    std::string name;  // empty if it is not given, like the next
+    std::string id;
+    std::vector<std::string> labels;
+    std::string zone;  // of licences that give none
+    bool replace = false;
+    bool clear = false;  // publishes unprotected what asks for protection
+  };
+
+  // Passes over the packages that have a later revision among the others.
+  Batch(Deliveries& found, Options options);
+
+  // The result must not outlive this. Throws Error if the delivery is refused.
+  Submission submit(const Delivery& delivery) const;
+
+ private:
+  using Files = std::map<std::string, std::vector<std::filesystem::path>>;
+
+  Options options_;
+  Files by_name_;
+  Files by_given_id_;
+  std::set<std::string> ids_;
+  bool has_windows_ = false;
+};
+
+}  // namespace kvod::ingest

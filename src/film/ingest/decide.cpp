@@ -1,0 +1,340 @@
+#include "film/ingest/decide.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/core/error.h"
+#include "base/core/unicode.h"
+#include "service/store/catalog/catalog.h"
+
+namespace kvod::ingest {
+namespace {
+
+using store::Film;
+using store::IdOrigin;
+using NamedBy = Submission::NamedBy;
+using Films = std::vector<const Film*>;
+
+Films those(std::span<const Film> films, const auto& condition) {
+  Films chosen;
+  for (const Film& film : films) {
+    if (condition(film)) chosen.push_back(&film);
+  }
+  std::ranges::stable_partition(chosen, &Film::is_on_view);
+  return chosen;
+}
+
+bool is_provisional(const Film& film) { return film.identity.value.origin != IdOrigin::kGiven; }
+
+bool is_on_view_as(const Film& film, const std::string& name) {
+  return film.is_on_view() && canonical(film.name.value) == name;
+}
+
+bool answers_to(const Film& film, const std::string& name) {
+  return film.has_id(name) || film.delivered_as.contains(name) ||
+         canonical(film.name.value) == name;
+}
+
+// Another series' "Pilot", or a remake, is plainly another film.
+bool is_namesake(const Film& film, const Submission& submission) {
+  const store::Qualifiers ours = submission.guide.qualifiers();
+  const auto differs = [&]<typename Value>(Value store::Qualifiers::* field) {
+    const Value& theirs = film.delivered.value.qualifiers.*field;
+    return ours.*field != Value{} && theirs != Value{} && ours.*field != theirs;
+  };
+  return std::ranges::any_of(submission.names, std::bind_front(answers_to, std::cref(film))) &&
+         !differs(&store::Qualifiers::series) && !differs(&store::Qualifiers::season) &&
+         !differs(&store::Qualifiers::episode) && !differs(&store::Qualifiers::year);
+}
+
+// Whether a package's checksum, or the operator, says that these contents are the ones meant.
+bool is_vouched_for(const Submission& submission) {
+  const std::optional<Metadata>& sidecar = submission.guide.sidecar();
+  return submission.named_by == NamedBy::kIdOption || (sidecar && !sidecar->movie_md5.empty());
+}
+
+// A package may come before its movie, and so lie beside the movie of the last.
+bool belongs_to_another(const Film& twin, const Submission& submission) {
+  const std::optional<Metadata>& sidecar = submission.guide.sidecar();
+  return !is_provisional(twin) ||
+         (twin.identity.value.origin == IdOrigin::kPackageTitle && sidecar &&
+          sidecar->package != 0 && !is_namesake(twin, submission));
+}
+
+[[noreturn]] void ask_which(const Film& film, std::string_view doubt) {
+  throw Error(R"("{}" {}: give --id "{}" if this is that film, or a new --id or --name if not)",
+              film.name.value, doubt, film.identity.value.id);
+}
+
+// The film that was made from this master under another id, if it is now to be known by ours.
+const Film* find_by_contents(const Submission& submission, std::span<const Film> films) {
+  const GuideEntry& guide = submission.guide;
+  const bool is_bare = !guide.sidecar() && submission.origin != IdOrigin::kGiven;
+  Films twins = those(films, [&](const Film& film) {
+    if (!film.has_master(submission.master)) return false;
+    // A file was not renamed if the command has it under its old name too, with a sidecar alike.
+    const bool has_terms =
+        film.delivered.value.sidecar != 0 || film.window.value != LicenceWindow{};
+    const bool is_beside_it = submission.ids_in_command != nullptr && film.is_on_view() &&
+                              submission.ids_in_command->contains(film.identity.value.id) &&
+                              has_terms != is_bare;
+    const bool is_only_renamed =
+        submission.origin == IdOrigin::kFileName && guide.has_no_new_sidecar_for(film);
+    return !is_beside_it && (is_only_renamed || !belongs_to_another(film, submission));
+  });
+  if (twins.empty()) return nullptr;
+  const auto strangers = std::ranges::stable_partition(
+      twins, [&](const Film* twin) { return is_namesake(*twin, submission); });
+  if (strangers.size() < twins.size()) return twins[0];
+  if (twins.size() > 1 && !is_bare) ask_which(*twins[0], "is one of several with this master");
+  if (submission.origin != IdOrigin::kGiven && guide.would_widen_window_of(*twins[0])) {
+    ask_which(*twins[0], "has this master, and a narrower licence");
+  }
+  return twins[0];
+}
+
+const Film* find_by_given_id(const Submission& submission, std::span<const Film> films) {
+  for (const Film& film : films) {
+    if (film.has_id(submission.id)) return &film;
+  }
+  for (const Film& film : films) {  // which got this delivery under an --id
+    if (film.has_master(submission.master) && film.delivered_as.contains(submission.id))
+      return &film;
+  }
+  if (const Film* twin = find_by_contents(submission, films)) return twin;
+  if (submission.named_by == NamedBy::kIdOption) return nullptr;
+  // This may be a correction of a film that has not been told its id yet.
+  const Films namesakes = those(films, [&](const Film& film) {
+    return is_provisional(film) && is_namesake(film, submission);
+  });
+  if (namesakes.empty()) return nullptr;
+  if (submission.named_by == NamedBy::kDelivery) {
+    ask_which(*namesakes[0], "has this name and another master, and no id was given for it");
+  }
+  return submission.replace && is_on_view_as(*namesakes[0], submission.names[0]) ? namesakes[0]
+                                                                                 : nullptr;
+}
+
+const Film* find_by_name(const Submission& submission, std::span<const Film> films) {
+  const std::string& name = submission.id;
+  Films known = those(films, [&](const Film& film) {
+    return film.has_master(submission.master) && answers_to(film, name);
+  });
+  std::ranges::stable_partition(known, [&](const Film* film) { return film->has_id(name); });
+  if (!known.empty()) return known[0];
+
+  if (submission.named_by == NamedBy::kNameOption) {
+    Films named = those(films, [&](const Film& film) { return is_on_view_as(film, name); });
+    if (named.empty() && submission.replace) {
+      named = those(films,
+                    [&](const Film& film) { return film.has_id(name) || film.name.value == name; });
+    }
+    return named.empty() ? nullptr : named[0];
+  }
+  const Film* twin = find_by_contents(submission, films);
+  const Films namesakes =
+      those(films, [&](const Film& film) { return is_namesake(film, submission); });
+  if (namesakes.empty()) return twin;
+  if (twin != nullptr) ask_which(*twin, "has this master, and another film has this name");
+  // A rename gives a film no claim on a master that has another film's id.
+  const auto has_the_id = [&](const Film* film) {
+    return std::ranges::count(submission.names, film->identity.value.id) > 0;
+  };
+  const auto owner = std::ranges::find_if(namesakes, has_the_id);
+  for (const Film* other : namesakes) {
+    if (owner == namesakes.end() || (other != *owner && other->delivered_as.contains(name))) {
+      ask_which(*other, "has had this name, with another master");
+    }
+  }
+  return *owner;
+}
+
+const Film* identify(const Submission& submission, std::span<const Film> films) {
+  if (submission.film) {
+    const auto settled = std::ranges::find(films, *submission.film, &Film::key);
+    if (settled == films.end()) throw Error("its film was purged meanwhile");
+    return &*settled;
+  }
+  return (submission.origin == IdOrigin::kGiven ? find_by_given_id : find_by_name)(submission,
+                                                                                   films);
+}
+
+std::optional<std::string> free_name(const Submission& submission, std::span<const Film> films) {
+  for (const std::string& name : submission.names) {
+    const auto has_it = [&](const Film& film) { return is_on_view_as(film, name); };
+    if (!submission.shared_names.contains(name) && std::ranges::none_of(films, has_it)) return name;
+  }
+  return std::nullopt;
+}
+
+Film new_film(const Submission& submission, std::span<const Film> films) {
+  if (submission.others_have_windows && !submission.guide.sidecar() &&
+      submission.named_by == NamedBy::kDelivery) {
+    throw Error(
+        "it has no sidecar, though other films here have licence windows: wait for its sidecar, or "
+        "ingest it alone with a --name");
+  }
+  const std::optional<std::string> name = free_name(submission, films);
+  if (!name)
+    throw Error("another film is called \"{}\": give this one a --name", submission.names[0]);
+  std::string id = submission.origin == IdOrigin::kGiven ? submission.id : *name;
+  if (std::ranges::any_of(films, [&](const Film& film) { return film.has_id(id); })) {
+    id = store::distinct_id(id, submission.asset);
+  }
+  Film film{.key = submission.asset};
+  film.identity.set({id, submission.origin});
+  film.name.set(*name);
+  return film;
+}
+
+void take_over(const Submission& submission, std::span<const Film> films, Film& film) {
+  store::Identity identity = film.identity.value;
+  if (!is_provisional(film) || submission.origin == IdOrigin::kFileName) return;
+  const bool has_new_id =
+      submission.origin == IdOrigin::kGiven
+          ? !film.has_id(submission.id)
+          : submission.named_by == NamedBy::kDelivery && !answers_to(film, submission.id);
+  const auto has_it = [&](const Film& other) { return other.has_id(submission.id); };
+  if (has_new_id && std::ranges::none_of(films, has_it)) {
+    // A file's name only stands in until the film is given one.
+    const bool has_stand_in =
+        identity.origin == IdOrigin::kFileName && film.name.value == identity.id;
+    const std::optional<Metadata>& sidecar = submission.guide.sidecar();
+    if (has_stand_in && sidecar && !sidecar->name.empty()) {
+      film.name.set(free_name(submission, films).value_or(film.name.value));
+    }
+    identity.aliases.push_back(std::exchange(identity.id, submission.id));
+  } else if (identity.id != submission.id || submission.named_by == NamedBy::kIdOption) {
+    return;  // the option only points at the film
+  }
+  identity.origin = std::max(identity.origin, submission.origin);
+  if (identity != film.identity.value) film.identity.set(identity);
+}
+
+Action judge_master(const Submission& submission, const Film& film) {
+  const auto ignore = [&](std::string why) {
+    return Action{Action::Kind::kIgnore, film, {std::move(why)}};
+  };
+  const auto was_rolled_back = [&](const auto& each) {
+    return each.second.is_from(submission.master) && each.second.rolled_back;
+  };
+  const bool is_current = film.latest().is_from(submission.master);
+  const bool is_known = film.has_master(submission.master);
+  if (!is_current && submission.guide.is_older_revision_for(film))
+    return {Action::Kind::kIgnore, film};
+  if (!is_known && submission.named_by != NamedBy::kIdOption &&
+      submission.guide.is_package_seen_by(film)) {
+    throw Error(
+        R"(its package has not changed since it came with another movie, for "{}": wait for the new )"
+        R"(package or, if this is a correction, give --id "{}" --replace)",
+        film.name.value, film.identity.value.id);
+  }
+  if (!is_known && !submission.replace) {
+    throw Error(
+        R"(another film is called "{}", with the id "{}": --replace it, or give this one a new {})",
+        film.name.value, film.identity.value.id,
+        submission.origin == IdOrigin::kGiven ? "--id" : "--name");
+  }
+  if (!film.is_on_view()) {
+    return ignore(
+        "it is retired, and stays so: `kvod titles unretire` it, or purge it and ingest again");
+  }
+  if (is_current) return {Action::Kind::kKeep, film};
+  if (std::ranges::any_of(film.editions, was_rolled_back)) {
+    return ignore("this master was rolled back, and stays so: `kvod titles unretire` its edition");
+  }
+  if (is_known && (!submission.replace || submission.named_by == NamedBy::kDelivery)) {
+    return ignore(
+        fmt::format(R"(this master was replaced, and stays so without --id "{}" --replace)",
+                    film.identity.value.id));
+  }
+  return {Action::Kind::kReplace, film};
+}
+
+}  // namespace
+
+Submission Submission::of(const std::string& stem, const std::optional<Metadata>& sidecar,
+                          const std::string& name, const std::string& id) {
+  const Metadata said = sidecar.value_or(Metadata{});
+  Submission submission;
+  const auto take = [&](const std::string& text, IdOrigin origin, NamedBy by) {
+    if (text.empty()) return;
+    std::tie(submission.id, submission.origin, submission.named_by) =
+        std::tuple(canonical(text), origin, by);
+  };
+  take(stem, IdOrigin::kFileName, NamedBy::kDelivery);
+  take(said.name, said.package != 0 ? IdOrigin::kPackageTitle : IdOrigin::kName,
+       NamedBy::kDelivery);
+  const std::string title = name.empty() ? submission.id : canonical(name);
+  submission.own_id = said.id.empty() ? submission.id : canonical(said.id);
+  take(name, IdOrigin::kName, NamedBy::kNameOption);
+  take(said.id, IdOrigin::kGiven, submission.named_by);
+  take(id, IdOrigin::kGiven, NamedBy::kIdOption);
+
+  const auto offer = [&](bool is_known, const std::string& longer) {
+    const std::string text = canonical(longer);
+    if (is_known && name.empty() && text.size() <= store::Catalog::kMaxNameBytes)
+      submission.names.push_back(text);
+  };
+  const auto& [series, season, episode, rating, summary, poster] = said.about;
+  const std::string in_series = series.empty() ? title : fmt::format("{}: {}", series, title);
+  submission.names = {title};
+  offer(!series.empty(), in_series);
+  offer(episode != 0, fmt::format("{} (S{}E{})", in_series, season, episode));
+  offer(said.year != 0, fmt::format("{} ({})", in_series, said.year));
+  return submission;
+}
+
+const std::string& Submission::unshared_name() const {
+  for (const std::string& name : names) {
+    if (!shared_names.contains(name)) return name;
+  }
+  throw Error("another file would be called \"{}\" too: ingest each alone, with a --name",
+              names[0]);
+}
+
+void Submission::require_no_protection() const {
+  if (clear || !guide.sidecar() || guide.sidecar()->protection.empty()) return;
+  throw Error("its package asks for {}, which kvod cannot give: --clear publishes it unprotected",
+              guide.sidecar()->protection);
+}
+
+Action decide(const Submission& submission, std::span<const Film> films) {
+  const Film* film = identify(submission, films);
+  if (film == nullptr || !film->has_master(submission.master)) {
+    for (const Film& twin : films) {
+      if (twin.has_master(submission.master) && belongs_to_another(twin, submission) &&
+          !is_vouched_for(submission)) {
+        throw Error(
+            R"(it is the master of "{}", whose id is "{}": if it is meant all the same, give its --id)",
+            twin.name.value, twin.identity.value.id);
+      }
+    }
+  } else if (submission.origin != IdOrigin::kGiven && !submission.film &&
+             submission.named_by == NamedBy::kDelivery &&
+             std::ranges::count(submission.names, film->identity.value.id) == 0 &&
+             submission.guide.replaces_label_option_of(*film)) {
+    ask_which(*film, "has this master, with another --label");
+  }
+
+  Action action = film != nullptr ? judge_master(submission, *film)
+                                  : Action{Action::Kind::kAdd, new_film(submission, films)};
+  Film& next = action.film;
+  // A package that was once let in with --clear may be repeated without.
+  const bool is_published =
+      action.kind == Action::Kind::kAdd || action.kind == Action::Kind::kReplace;
+  if (is_published || !submission.guide.is_package_seen_by(next))
+    submission.require_no_protection();
+  if (film != nullptr) take_over(submission, films, next);
+  std::ranges::move(submission.guide.deliver(next), std::back_inserter(action.notes));
+  next.delivered_as.insert({submission.id, submission.own_id});
+  const std::optional<Metadata>& sidecar = submission.guide.sidecar();
+  if (sidecar && sidecar->package != 0 &&
+      (action.kind != Action::Kind::kIgnore || next.has_master(submission.master))) {
+    next.seen.insert(sidecar->package);
+  }
+  return action;
+}
+
+}  // namespace kvod::ingest

@@ -1,0 +1,126 @@
+#include <gmock/gmock.h>
+
+#include "film/ingest/test_catalog.h"
+
+namespace kvod::ingest {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using enum Action::Kind;
+
+Metadata package(const std::string& id, const std::string& name, std::uint32_t minor = 0) {
+  return {.id = id,
+          .name = name,
+          .package = std::hash<std::string>()(id + name) + minor,
+          .revision = {1, minor}};
+}
+
+class Decide : public testing::Test, protected TestCatalog {
+ protected:
+  std::string refusal(const File& file, const Options& options = Options()) {
+    try {
+      ingest(file, options);
+      return "";
+    } catch (const Error& error) {
+      return error.what();
+    }
+  }
+};
+
+TEST_F(Decide, InADropFolderNeitherAPackageNorAMovieMayComeAlone) {
+  for (const bool have_ids : {true, false}) {
+    state = {};
+    const Metadata bambi = package(have_ids ? "p/1" : "", "Bambi");
+    const Metadata brazil = package(have_ids ? "p/2" : "", "Brazil");
+    ingest({"movie", 1, bambi});
+    EXPECT_THAT(refusal({"movie", 1, brazil}, {.replace = true}), HasSubstr("master of \"Bambi\""));
+    EXPECT_THAT(refusal({"movie", 2, bambi}, {.replace = true}), HasSubstr("has not changed"));
+    EXPECT_EQ(ingest({"movie", 2, brazil}, {.replace = true}).kind, kAdd);
+    EXPECT_EQ(ingest({"movie", 3, bambi}, {.replace = true, .id = have_ids ? "p/1" : "Bambi"}).kind,
+              kReplace);
+  }
+}
+
+TEST_F(Decide, AChecksumOrTheOperatorLetsTwoFilmsShareAMaster) {
+  ingest({"a", 1, package("p/1", "A")});
+  Metadata second = package("p/2", "B");
+  EXPECT_THAT(refusal({"a", 1}, {.name = "C"}), HasSubstr("master of \"A\""));
+  second.movie_md5 = "0123";
+  EXPECT_EQ(ingest({"a", 1, second}).kind, kAdd);
+  EXPECT_EQ(ingest({"a", 1}, {.name = "C", .id = "p/3"}).kind, kAdd);
+}
+
+TEST_F(Decide, AnOlderRevisionThatWasNeverSeenDoesNothing) {
+  const store::Film before = ingest({"a", 2, closing_in(2020, package("p/1", "A", 10))}).film;
+  const Action older =
+      ingest({"a", 1, closing_in(2999, package("p/1", "A", 9))}, {.replace = true});
+  EXPECT_EQ(older.kind, kIgnore);
+  EXPECT_EQ(older.film.title(), before.title());
+}
+
+TEST_F(Decide, ALaterRevisionMayGoBackToEarlierTerms) {
+  const store::Film first = ingest({"a", 1, closing_in(2999, package("p/1", "A", 0))}).film;
+  ingest({"a", 1, closing_in(2020, package("p/1", "A", 1))});
+  EXPECT_EQ(ingest({"a", 1, closing_in(2999, package("p/1", "A", 2))}).film.title(), first.title());
+}
+
+TEST_F(Decide, AnAliasKeepsRightsButLetsNoMasterIn) {
+  ingest({"movie", 1});
+  const Title title = ingest({"movie", 1, package("p/1", "Brazil")}).film.title();
+  EXPECT_EQ(title.film_id, "p/1");
+  EXPECT_EQ(title.name, "Brazil");
+  EXPECT_THAT(title.aliases, ElementsAre("movie"));
+  EXPECT_THAT(refusal({"movie", 2}, {.replace = true}), HasSubstr("--id \"p/1\""));
+}
+
+TEST_F(Decide, ANewFilmUnderAFreedNameDoesNotGetTheOldOnesId) {
+  amend(ingest({"Dune", 1}).film.key, [](store::Film& film) { film.retired.set(true); });
+  EXPECT_FALSE(ingest({"b", 2}, {.name = "Dune"}).film.has_id("Dune"));
+  EXPECT_EQ(ingest({"b", 2}, {.name = "Dune"}).kind, kKeep);
+  EXPECT_THAT(refusal({"Dune", 3}, {.replace = true}), HasSubstr("--id"));
+  EXPECT_EQ(ingest({"Dune", 3}, {.replace = true, .name = "Dune"}).kind, kReplace);
+}
+
+TEST_F(Decide, AnotherSeriesPilotIsAnotherFilmEvenWithNoId) {
+  const auto pilot = [](const char* series) {
+    return Metadata{.name = "Pilot", .about = {.series = series}};
+  };
+  ingest({"1", 1, pilot("Harbour")});
+  EXPECT_EQ(ingest({"1", 2, pilot("Rails")}, {.replace = true}).film.name.value, "Rails: Pilot");
+  const Action correction = ingest({"1", 3, pilot("Rails")}, {.replace = true});
+  EXPECT_EQ(correction.kind, kReplace);
+  EXPECT_EQ(correction.film.name.value, "Rails: Pilot");
+  EXPECT_EQ(ingest({"1", 4, pilot("Harbour")}, {.replace = true}).film.name.value, "Pilot");
+}
+
+TEST_F(Decide, ACorrectionThatBringsTheFirstRealIdIsNoSecondTitle) {
+  ingest({"Dune", 1});
+  const File corrected{"a", 2, package("p/1", "Dune")};
+  EXPECT_THAT(refusal(corrected, {.replace = true}), HasSubstr("--id \"Dune\""));
+  EXPECT_EQ(ingest(corrected, {.replace = true, .id = "Dune"}).kind, kReplace);
+  EXPECT_EQ(ingest(corrected).film.identity.value.id, "p/1");
+  EXPECT_EQ(state.films.size(), 1);
+}
+
+TEST_F(Decide, ASidecarThatMendsItsSummaryUndoesNeitherWindowNorLabels) {
+  Metadata sidecar = closing_in(2999, {.about = {.summary = "By nihgt."}, .labels = {"kids"}});
+  const store::Film set_by_hand = amend(ingest({"a", 1, sidecar}).film.key, [](store::Film& film) {
+    GuideEntry(closing_in(2020, {.labels = {"adult"}}), {}, "UTC").describe(film);
+  });
+  sidecar.about.summary = "By night.";
+  const Title title = ingest({"a", 1, sidecar}).film.title();
+  EXPECT_EQ(title.about.summary, "By night.");
+  EXPECT_EQ(title.window, set_by_hand.window.value);
+  EXPECT_THAT(title.labels, ElementsAre("adult"));
+}
+
+TEST_F(Decide, NoSidecarOpensAFilmThatAwaitsItsDescription) {
+  amend(ingest({"a", 1}).film.key,
+        [](store::Film& film) { film.window.set(store::Film::kClosedUntilDescribed); });
+  EXPECT_EQ(ingest({"a", 1, closing_in(2999)}).film.window.value,
+            store::Film::kClosedUntilDescribed);
+}
+
+}  // namespace
+}  // namespace kvod::ingest

@@ -1,0 +1,203 @@
+// Plays a provider and an operator at random. The model knows only what each acknowledged command
+// was meant to do, and after every step the catalog must show just that.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "film/ingest/test_catalog.h"
+
+namespace kvod::ingest {
+namespace {
+
+class Headend {
+ public:
+  explicit Headend(std::uint64_t seed) : dice_(seed) {}
+
+  void step() {
+    if (works_.size() < 2 || one_in(25)) return deliver_new_film();
+    static constexpr std::array kSteps{
+        &Headend::repeat,        &Headend::repeat,         &Headend::repeat,
+        &Headend::deliver_terms, &Headend::deliver_master, &Headend::rename,
+        &Headend::describe,      &Headend::set_labels,     &Headend::retire_or_unretire,
+        &Headend::roll_back,     &Headend::purge,          &Headend::lose_the_store};
+    (this->*pick(kSteps))(pick(works_));
+    copies_.push_back(catalog_.state);
+  }
+
+  void check() const {
+    ASSERT_EQ(catalog_.state.films.size(), works_.size());
+    for (const Work& work : works_) {
+      const store::Film& film = catalog_.state.films.at(work.key);
+      ASSERT_EQ(film.latest().master, work.master);
+      ASSERT_EQ(film.is_on_view(), !work.retired);
+      for (const std::string& id : work.ids) ASSERT_TRUE(film.has_id(id)) << id;
+      for (const auto& [id, edition] : film.editions) {
+        const Title title = film.title(edition);
+        ASSERT_EQ(title.film_id, work.ids.back());
+        ASSERT_EQ(title.name, work.name);
+        ASSERT_EQ(title.window, work.window);
+        ASSERT_EQ(std::set(title.labels.begin(), title.labels.end()), work.labels());
+      }
+    }
+  }
+
+ private:
+  struct Command {
+    TestCatalog::File file;
+    std::vector<std::string> labels;
+  };
+  struct Work {
+    std::set<std::string> labels() const {
+      std::set all{delivered_label, own_label};
+      all.erase("");
+      return all;
+    }
+
+    FilmKey key{};
+    std::vector<Command> deliveries;
+    std::vector<std::string> ids;
+    std::string name;
+    store::MasterHash master = 0;
+    LicenceWindow window;
+    std::string delivered_label;
+    std::string own_label;
+    bool retired = false;
+  };
+
+  bool one_in(int count) { return dice_() % count == 0; }
+  template <typename List>
+  auto pick(List& list) -> decltype(list[0]) {
+    return list[dice_() % list.size()];
+  }
+  std::string fresh() { return "word " + std::to_string(++serial_); }
+
+  // A provider may go from no sidecar to TOML, and from either to packages, but never back.
+  void give_terms(Work& work, TestCatalog::File& file) {
+    Metadata sidecar = closing_in(2000 + ++serial_, file.sidecar.value_or(Metadata{}));
+    sidecar.labels = {work.delivered_label = fresh()};
+    if (sidecar.id.empty() && one_in(3)) work.ids.push_back(sidecar.id = fresh());
+    work.window = sidecar.window.in("UTC");
+    file.sidecar = sidecar;
+  }
+
+  void deliver(Work& work, Command command, bool replace) {
+    if (std::optional<Metadata>& sidecar = command.file.sidecar; sidecar && !sidecar->id.empty()) {
+      sidecar->package = ++serial_;
+      sidecar->revision = {1, static_cast<std::uint32_t>(serial_)};
+    }
+    if (one_in(4)) command.labels = {work.own_label = fresh()};
+    work.key =
+        catalog_.ingest(command.file, {.replace = replace, .labels = command.labels}).film.key;
+    work.deliveries.push_back(command);
+  }
+
+  void deliver_new_film() {
+    Work& work = works_.emplace_back();
+    TestCatalog::File file{work.name = fresh(), work.master = dice_()};
+    if (one_in(2)) give_terms(work, file);
+    if (work.ids.empty()) work.ids = {work.name};
+    deliver(work, {file}, one_in(2));
+  }
+
+  void deliver_terms(Work& work) {
+    Command command = work.deliveries.back();
+    give_terms(work, command.file);
+    deliver(work, command, one_in(2));
+  }
+
+  void deliver_master(Work& work) {
+    if (work.retired) return;
+    Command command = work.deliveries.back();
+    command.file.master = work.master = dice_();
+    deliver(work, command, true);
+  }
+
+  // A library's path reaches no decision, so a move shows only if it renames the files.
+  void repeat(Work& work) {
+    Command command = pick(work.deliveries);
+    if (one_in(3)) command.file.stem = fresh();
+    catalog_.ingest(command.file, {.replace = one_in(2), .labels = command.labels});
+  }
+
+  void rename(Work& work) {
+    catalog_.amend(work.key, [&](store::Film& film) { film.name.set(work.name = fresh()); });
+  }
+
+  void describe(Work& work) {
+    const Metadata sidecar = closing_in(2000 + ++serial_, {.labels = {fresh()}});
+    catalog_.amend(work.key,
+                   [&](store::Film& film) { GuideEntry(sidecar, {}, "UTC").describe(film); });
+    work.window = sidecar.window.in("UTC");
+    work.delivered_label = sidecar.labels[0];
+    work.own_label = "";
+  }
+
+  void set_labels(Work& work) {
+    work.delivered_label = "";
+    catalog_.amend(work.key, [&](store::Film& film) { relabel(film, {work.own_label = fresh()}); });
+  }
+
+  void retire_or_unretire(Work& work) {
+    work.retired = !work.retired && one_in(2);
+    catalog_.amend(work.key, [&](store::Film& film) {
+      work.retired ? film.retired.set(true) : film.unretire(film.current.value);
+    });
+  }
+
+  store::Edition any_edition(const Work& work) {
+    const auto& editions = catalog_.state.films.at(work.key).editions;
+    return std::next(editions.begin(), dice_() % editions.size())->second;
+  }
+
+  void roll_back(Work& work) {
+    const store::Edition edition = any_edition(work);
+    catalog_.amend(work.key, [](store::Film& film) { film.retired.set(true); });
+    catalog_.amend(work.key, [&](store::Film& film) { film.unretire(edition.asset.id); });
+    work.master = edition.master;
+    work.retired = false;
+  }
+
+  void purge(Work& work) {
+    const TitleId id = any_edition(work).asset.id;
+    if (id == catalog_.state.films.at(work.key).current.value) return;
+    catalog_.amend(work.key, [&](store::Film& film) { film.editions.erase(id); });
+    catalog_.state.purged.insert(id);
+  }
+
+  // Any backup is restored. The operator goes on from that, and then the nodes come back in any
+  // order, of which only one has heard of everything.
+  void lose_the_store(Work& work) {
+    if (copies_.empty()) return;
+    std::vector nodes{catalog_.state, pick(copies_), pick(copies_)};
+    std::ranges::shuffle(nodes, dice_);
+    catalog_.state = pick(copies_);
+    for (const store::CatalogState& node : nodes) {
+      static constexpr std::array kChanges{&Headend::rename, &Headend::describe,
+                                           &Headend::set_labels};
+      if (catalog_.state.films.contains(work.key) && one_in(2)) (this->*pick(kChanges))(work);
+      store::merge(catalog_.state, node);
+    }
+    for (const store::CatalogState& node : nodes) EXPECT_EQ(node.lead_over(catalog_.state), 0);
+  }
+
+  std::mt19937_64 dice_;
+  int serial_ = 0;
+  TestCatalog catalog_;
+  std::vector<Work> works_;
+  std::vector<store::CatalogState> copies_;
+};
+
+TEST(IdentityModel, NoAcknowledgedChangeIsEverUndone) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    Headend headend(seed);
+    for (int step = 0; step < 120; ++step) {
+      SCOPED_TRACE(testing::Message() << "seed " << seed << ", step " << step);
+      headend.step();
+      ASSERT_NO_FATAL_FAILURE(headend.check());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kvod::ingest

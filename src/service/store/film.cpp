@@ -1,0 +1,166 @@
+#include "service/store/film.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "base/core/error.h"
+
+namespace kvod::store {
+namespace {
+
+// Calls `visit` with each part of one film, and the same part of the other.
+void for_each_part(auto& film, const Film& other, const auto& visit) {
+  const auto ours = Film::parts(film);
+  const auto theirs = Film::parts(other);
+  [&]<std::size_t... kPart>(std::index_sequence<kPart...>) {
+    (visit(std::get<kPart>(ours), std::get<kPart>(theirs)), ...);
+  }(std::make_index_sequence<std::tuple_size_v<decltype(ours)>>());
+}
+
+}  // namespace
+
+Edition Edition::of(const Title& title, MasterHash master) {
+  return {.asset = {title.id, title.key},
+          .timeline = title.timeline,
+          .audio_tracks = title.audio_tracks,
+          .audio_traits = title.audio_traits,
+          .subtitles = title.subtitles,
+          .captions = title.captions,
+          .place_shift = title.place_shift,
+          .master = master};
+}
+
+std::string distinct_id(const std::string& name, FilmKey key) {
+  return fmt::format("{}#{:08x}", name, lower_half(raw(key)));
+}
+
+Film Film::of(const Title& title) {
+  return {.key = title.film_key(),
+          .editions = {{title.id, Edition::of(title, 0)}},
+          .identity = {{.id = title.film_id, .aliases = title.aliases}},
+          .name = {title.name},
+          .current = {title.id},
+          .retired = {title.retired},
+          .copies = {title.copies},
+          .about = {title.about},
+          .window = {title.window},
+          .own_labels = {title.labels}};
+}
+
+bool Film::has_id(std::string_view id) const {
+  return identity.value.id == id || std::ranges::count(identity.value.aliases, id) > 0;
+}
+
+bool Film::has_master(MasterHash hash) const {
+  return masters.contains(hash) || masters.contains(lower_half(hash));
+}
+
+std::vector<std::string> Film::labels() const {
+  std::vector<std::string> all;
+  std::ranges::set_union(sidecar_labels.value, own_labels.value, std::back_inserter(all));
+  return all;
+}
+
+const Edition& Film::latest() const {
+  ensure(!editions.empty(), "a film is erased with its last edition");
+  return std::ranges::max_element(editions, {},
+                                  [this](const auto& each) {
+                                    return std::pair(each.first == current.value,
+                                                     each.second.replaced_at);
+                                  })
+      ->second;
+}
+
+Title Film::title(const Edition& edition) const {
+  const TitleId id = edition.asset.id;
+  const bool is_latest = id == current.value || (!is_on_view() && id == latest().asset.id);
+  Title joined{.id = id,
+               .name = name.value,
+               .timeline = edition.timeline,
+               .key = edition.asset.key,
+               .audio_tracks = edition.audio_tracks,
+               .retired = retired.value || id != current.value,
+               .copies = copies.value,
+               .first_id = id == key ? TitleId{} : key,
+               .labels = labels(),
+               .audio_traits = edition.audio_traits,
+               .subtitles = edition.subtitles,
+               .captions = edition.captions,
+               .about = about.value,
+               .window = window.value,
+               .film_id = identity.value.id,
+               .aliases = identity.value.aliases,
+               .place_shift = edition.place_shift};
+  if (!is_latest) joined.about.poster = 0;  // the poster is stored beside the latest edition alone
+  if (joined.retired) {
+    joined.retired_at = std::chrono::milliseconds(
+        is_latest ? std::max(retired.version, current.version + 1) : edition.replaced_at);
+  }
+  return joined;
+}
+
+void Film::publish(const Edition& edition) {
+  editions.emplace(edition.asset.id, edition);
+  masters.insert(edition.master);
+  current.set(edition.asset.id);
+}
+
+void Film::unretire(TitleId edition) {
+  if (!editions.contains(edition)) throw Error("the title has been purged");
+  if (current.value != edition) {
+    if (is_on_view()) throw Error("'{}' is on view in its place: retire that first", name.value);
+    if (editions.contains(current.value)) editions.at(current.value).rolled_back = true;
+  }
+  current.set(edition);
+  retired.set(false);
+}
+
+// A store that was restored from an older state counts again from there. Following the date lets
+// the later of two such changes win.
+void Film::date_changes(const Film& before, Version now) {
+  version = std::max(before.version + 1, now);
+  for_each_part(*this, before, [this](auto& part, const auto& then) {
+    ensure(part.version != then.version || part == then, "a part is changed only by set()");
+    if (part.version != then.version) part.version = version;
+  });
+  const auto replaced = editions.find(before.current.value);
+  if (replaced != editions.end() && replaced->first != current.value) {
+    replaced->second.replaced_at = version;
+  }
+}
+
+void Film::merge(const Film& other) {
+  const bool stays_retired = retired.value && retired.version == other.retired.version;
+  const Versioned<TitleId> ours = current;
+  for_each_part(*this, other, [](auto& part, const auto& theirs) {
+    if (theirs.version >= part.version) part = theirs;
+  });
+  retired.value |= stays_retired;
+  if (ours.version == current.version && !other.editions.contains(ours.value)) current = ours;
+  for (const auto& [id, theirs] : other.editions) {
+    Edition& edition = editions.try_emplace(id, theirs).first->second;
+    edition.replaced_at = std::max(edition.replaced_at, theirs.replaced_at);
+    edition.rolled_back |= theirs.rolled_back;
+  }
+  delivered_as.insert(other.delivered_as.begin(), other.delivered_as.end());
+  masters.insert(other.masters.begin(), other.masters.end());
+  seen.insert(other.seen.begin(), other.seen.end());
+  version = std::max(version, other.version);
+}
+
+bool Film::lacks_a_change_of(const Film& other) const {
+  bool lacks = version < other.version;
+  for_each_part(*this, other, [&](const auto& part, const auto& theirs) {
+    lacks |= part.version < theirs.version;
+  });
+  return lacks || std::ranges::any_of(other.editions, [this](const auto& each) {
+           return !editions.contains(each.first);
+         });
+}
+
+void Film::drop_editions(const std::set<TitleId>& purged) {
+  std::erase_if(editions, [&](const auto& each) { return purged.contains(each.first); });
+}
+
+}  // namespace kvod::store

@@ -1,0 +1,177 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/core/title.h"
+
+// The catalog's record of a film. The name, rights and window belong to the film, and its editions
+// hold only media: see journal/a-films-identity-is-given.md.
+namespace kvod::store {
+
+// The date of a change in milliseconds, or one more than the last version if that is greater.
+using Version = std::uint64_t;
+
+// After a restore, two copies of a film may each have a change that the other lacks. So each part
+// has the version in which it was last set: see journal/a-version-for-each-title.md.
+template <typename Value>
+struct Versioned {
+  // An equal value counts too, so that it overrules a change that only an absent node remembers.
+  void set(Value next) {
+    value = std::move(next);
+    ++version;  // Film::date_changes() gives it the real one
+  }
+  bool operator==(const Versioned&) const = default;
+
+  Value value{};
+  Version version = 0;
+};
+
+// A hash of a master's contents. Releases up to 3.0.0 kept only the lower half.
+using MasterHash = std::uint64_t;
+inline std::uint32_t lower_half(MasterHash hash) { return static_cast<std::uint32_t>(hash); }
+
+// One sealed file on the servers.
+struct Asset {
+  TitleId id{};
+  Key key{};
+
+  bool operator==(const Asset&) const = default;
+};
+
+// What one ingest made of one master.
+struct Edition {
+  static Edition of(const Title& title, MasterHash master);
+  bool is_from(MasterHash hash) const { return master == hash || master == lower_half(hash); }
+  bool operator==(const Edition&) const = default;
+
+  Asset asset;
+  Timeline timeline;
+  std::vector<std::string> audio_tracks;  // as in Title, like the next four
+  std::vector<AudioTraits> audio_traits;
+  std::vector<SubtitleTrack> subtitles;
+  CaptionServices captions;
+  FrameIndex place_shift = 0;
+  MasterHash master = 0;
+  std::uint32_t ingest_revision = 0;  // 0 up to 2.0.0
+  Version replaced_at = 0;            // when another edition last took its place
+  bool rolled_back = false;           // the operator once put another edition in its place
+};
+
+// Where a film's id came from, weakest first. All but the last are provisional. The numbers are
+// stored.
+enum class IdOrigin : std::uint8_t {
+  kFileName = 0,
+  kName = 1,          // from the operator, a TOML sidecar or an earlier release
+  kPackageTitle = 2,  // from a package with no ids, or from a sidecar of an unknown kind
+  kGiven = 3,
+};
+
+struct Identity {
+  std::string id;
+  IdOrigin origin = IdOrigin::kName;
+  std::vector<std::string> aliases;  // earlier ids
+
+  bool operator==(const Identity&) const = default;
+};
+
+// For a film whose name is another's id already.
+std::string distinct_id(const std::string& name, FilmKey key);
+
+// What tells films of one name apart. Whatever is empty or 0 is not known.
+struct Qualifiers {
+  std::string series;
+  std::uint32_t season = 0;
+  std::uint32_t episode = 0;
+  std::uint32_t year = 0;
+
+  bool operator==(const Qualifiers&) const = default;
+};
+
+// The major and minor versions of a package's title, of itself and of its movie. Empty if it has
+// none.
+using Revision = std::vector<std::uint32_t>;
+
+// What ingest was last given, whatever the operator has set since. A new sidecar changes only the
+// parts in which it differs from this.
+struct Delivered {
+  // How much is known of the film's sidecars. The numbers are stored.
+  enum class Record : std::uint8_t {
+    kWhole = 0,
+    kOnlyChecksum = 1,  // 3.0.0 applied just one, and noted its checksum
+    kIncomplete = 2,    // an earlier release may have applied some that it did not note
+  };
+
+  std::uint64_t sidecar = 0;  // a checksum, like the next two; 0 if there was none
+  std::uint64_t about = 0;
+  std::uint64_t window = 0;
+  std::vector<std::string> labels;
+  Revision revision;
+  Qualifiers qualifiers;
+  std::optional<std::uint64_t> label_option = 0;  // a checksum; empty if that was not noted
+  Record record = Record::kWhole;
+  Version recorded_since = 0;  // a sidecar from before this date belongs to an earlier release
+
+  bool operator==(const Delivered&) const = default;
+};
+
+struct Film {
+  static Film of(const Title& title);  // with that one edition
+
+  // The window of a film whose old editions disagreed about its rights.
+  static constexpr LicenceWindow kClosedUntilDescribed{.closes = std::chrono::sys_seconds{}};
+
+  bool has_id(std::string_view id) const;  // or that alias
+  bool has_master(MasterHash hash) const;
+  bool is_on_view() const { return !retired.value && editions.contains(current.value); }
+  std::vector<std::string> labels() const;
+
+  // The current edition or, if that was purged, the last that was.
+  const Edition& latest() const;
+  Title title() const { return title(latest()); }
+  Title title(const Edition& edition) const;
+
+  void publish(const Edition& edition);  // in place of the current one
+  void unretire(TitleId edition);
+  // Gives a new version to the film, and to each part that was set since it was `before`.
+  void date_changes(const Film& before, Version now);
+
+  // Takes whatever is newer in another copy. Copies that 2.0.0 wrote have no dates: then `other` is
+  // believed, unless that would put the film back on view.
+  void merge(const Film& other);
+  bool lacks_a_change_of(const Film& other) const;
+  void drop_editions(const std::set<TitleId>& purged);
+
+  // In the order in which their versions are stored.
+  static auto parts(auto& film) {
+    return std::tie(film.identity, film.name, film.current, film.retired, film.copies, film.about,
+                    film.window, film.sidecar_labels, film.own_labels, film.delivered);
+  }
+
+  bool operator==(const Film&) const = default;
+
+  FilmKey key{};
+  std::map<TitleId, Edition> editions;
+  Versioned<Identity> identity;
+  Versioned<std::string> name;
+  Versioned<TitleId> current;
+  Versioned<bool> retired;
+  Versioned<std::size_t> copies{Title::kUsualCopies};
+  Versioned<About> about;
+  Versioned<LicenceWindow> window;
+  Versioned<std::vector<std::string>> sidecar_labels;  // sorted, like the operator's own
+  Versioned<std::vector<std::string>> own_labels;
+  Versioned<Delivered> delivered;
+  // These only grow, so that no repeat is taken for news.
+  std::set<std::string> delivered_as;  // names and ids
+  std::set<MasterHash> masters;        // those of purged editions too
+  std::set<std::uint64_t> seen;        // checksums of sidecars, packages and options
+  Version version = 0;
+};
+
+}  // namespace kvod::store

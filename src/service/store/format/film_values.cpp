@@ -1,0 +1,200 @@
+#include "service/store/format/film_values.h"
+
+#include <algorithm>
+
+#include "base/core/unicode.h"
+#include "service/store/format/film.pb.h"
+#include "service/store/format/keys.h"
+
+namespace kvod::store {
+namespace {
+
+void write_edition(const Edition& edition, stored::Edition& out) {
+  out.set_id(raw(edition.asset.id));
+  out.set_key(edition.asset.key.data(), edition.asset.key.size());
+  out.set_frames(edition.timeline.frames);
+  out.set_frames_per_block(edition.timeline.frames_per_block);
+  out.set_rate_num(edition.timeline.rate_num);
+  out.set_rate_den(edition.timeline.rate_den);
+  out.mutable_audio_tracks()->Add(edition.audio_tracks.begin(), edition.audio_tracks.end());
+  for (const AudioTraits& traits : edition.audio_traits) traits.write(*out.add_audio_traits());
+  for (const SubtitleTrack& subtitles : edition.subtitles) {
+    stored::Edition::Subtitles& track = *out.add_subtitles();
+    track.set_language(subtitles.language);
+    track.set_forced(subtitles.forced);
+    track.set_hearing_impaired(subtitles.hearing_impaired);
+    track.set_commentary(subtitles.commentary);
+    track.set_caption_service(subtitles.caption_service);
+  }
+  out.set_cea608(edition.captions.cea608);
+  out.set_cea708(edition.captions.cea708);
+  out.set_place_shift(edition.place_shift);
+  out.set_master(edition.master);
+  out.set_ingest_revision(edition.ingest_revision);
+  out.set_replaced_at(edition.replaced_at);
+  out.set_rolled_back(edition.rolled_back);
+}
+
+void write_description(const About& about, const LicenceWindow& window, stored::Description& out) {
+  out.set_series(about.series);
+  out.set_season(about.season);
+  out.set_episode(about.episode);
+  out.set_rating(about.rating);
+  out.set_summary(about.summary);
+  out.set_poster(about.poster);
+  if (window.opens) out.set_opens(window.opens->time_since_epoch().count());
+  if (window.closes) out.set_closes(window.closes->time_since_epoch().count());
+}
+
+void write_delivered(const Delivered& delivered, stored::Film::Delivered& out) {
+  out.set_sidecar(delivered.sidecar);
+  out.set_about(delivered.about);
+  out.set_window(delivered.window);
+  out.mutable_labels()->Add(delivered.labels.begin(), delivered.labels.end());
+  out.mutable_revision()->Add(delivered.revision.begin(), delivered.revision.end());
+  out.set_series(delivered.qualifiers.series);
+  out.set_season(delivered.qualifiers.season);
+  out.set_episode(delivered.qualifiers.episode);
+  out.set_year(delivered.qualifiers.year);
+  if (delivered.label_option) out.set_label_option(*delivered.label_option);
+  out.set_record(raw(delivered.record));
+  out.set_recorded_since(delivered.recorded_since);
+}
+
+Delivered read_delivered(const stored::Film::Delivered& in) {
+  return {.sidecar = in.sidecar(),
+          .about = in.about(),
+          .window = in.window(),
+          .labels = {in.labels().begin(), in.labels().end()},
+          .revision = {in.revision().begin(), in.revision().end()},
+          .qualifiers = {in.series(), in.season(), in.episode(), in.year()},
+          .label_option = in.has_label_option() ? std::optional(in.label_option()) : std::nullopt,
+          .record = static_cast<Delivered::Record>(in.record()),
+          .recorded_since = in.recorded_since()};
+}
+
+}  // namespace
+
+Edition read_edition(const stored::Edition& in) {
+  Edition edition{.asset = {TitleId{in.id()}},
+                  .timeline = {in.frames(), in.frames_per_block(), in.rate_num(), in.rate_den()},
+                  .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
+                  .captions = {in.cea608(), in.cea708()},
+                  .place_shift = in.place_shift(),
+                  .master = in.master(),
+                  .ingest_revision = in.ingest_revision(),
+                  .replaced_at = in.replaced_at(),
+                  .rolled_back = in.rolled_back()};
+  if (in.id() == 0 || in.key().size() != sizeof(Key) || !edition.timeline.is_sound()) {
+    throw Error("a title lacks an id, a key, frames or a frame rate");
+  }
+  std::ranges::copy(in.key(), edition.asset.key.begin());
+  for (const auto& track : in.audio_traits()) {
+    edition.audio_traits.push_back(AudioTraits::read(track));
+  }
+  for (const auto& track : in.subtitles()) {
+    edition.subtitles.push_back({track.language(), track.forced(), track.hearing_impaired(),
+                                 track.commentary(), track.caption_service()});
+  }
+  return edition;
+}
+
+void read_description(const stored::Description& in, Film& film) {
+  film.about.value = {in.series(), in.season(),  in.episode(),
+                      in.rating(), in.summary(), in.poster()};
+  if (in.has_opens()) film.window.value.opens.emplace(std::chrono::seconds(in.opens()));
+  if (in.has_closes()) film.window.value.closes.emplace(std::chrono::seconds(in.closes()));
+}
+
+std::string encode(const Film& film) {
+  stored::Film out;
+  const auto add_all = [](auto* field, const auto& values) {
+    field->Add(values.begin(), values.end());
+  };
+  out.set_key(raw(film.key));
+  for (const auto& [id, edition] : film.editions) write_edition(edition, *out.add_editions());
+  out.set_id(film.identity.value.id);
+  out.set_id_origin(raw(film.identity.value.origin));
+  add_all(out.mutable_aliases(), film.identity.value.aliases);
+  out.set_name(film.name.value);
+  out.set_current(raw(film.current.value));
+  out.set_retired(film.retired.value);
+  out.set_extra_copies(film.copies.value - Title::kUsualCopies);
+  write_description(film.about.value, film.window.value, *out.mutable_description());
+  add_all(out.mutable_sidecar_labels(), film.sidecar_labels.value);
+  add_all(out.mutable_own_labels(), film.own_labels.value);
+  write_delivered(film.delivered.value, *out.mutable_delivered());
+  add_all(out.mutable_delivered_as(), film.delivered_as);
+  add_all(out.mutable_masters(), film.masters);
+  add_all(out.mutable_seen(), film.seen);
+  out.set_version(film.version);
+  std::apply([&](const auto&... part) { (out.add_part_versions(part.version), ...); },
+             Film::parts(film));
+  return versioned(out);
+}
+
+Film decode_film(std::string_view value) {
+  stored::Film in;
+  parse_into(in, value);
+  Film film{.key = FilmKey{in.key()},
+            .identity = {{.id = in.id(),
+                          .origin = static_cast<IdOrigin>(in.id_origin()),
+                          .aliases = {in.aliases().begin(), in.aliases().end()}}},
+            .name = {in.name()},
+            .current = {TitleId{in.current()}},
+            .retired = {in.retired()},
+            .copies = {Title::kUsualCopies + in.extra_copies()},
+            .delivered = {read_delivered(in.delivered())},
+            .delivered_as = {in.delivered_as().begin(), in.delivered_as().end()},
+            .masters = {in.masters().begin(), in.masters().end()},
+            .seen = {in.seen().begin(), in.seen().end()},
+            .version = in.version()};
+  film.sidecar_labels.value.assign(in.sidecar_labels().begin(), in.sidecar_labels().end());
+  film.own_labels.value.assign(in.own_labels().begin(), in.own_labels().end());
+  read_description(in.description(), film);
+  for (const auto& edition : in.editions()) {
+    film.editions.emplace(TitleId{edition.id()}, read_edition(edition));
+  }
+  if (in.key() == 0 || film.editions.empty()) throw Error("a film lacks a key or an edition");
+  int next = 0;
+  const auto read_version = [&](auto& part) {
+    if (next < in.part_versions_size()) part.version = in.part_versions(next++);
+  };
+  std::apply([&](auto&... part) { (read_version(part), ...); }, Film::parts(film));
+  return film;
+}
+
+std::string encode(const Arrival& arrival) {
+  stored::Arrival out;
+  out.set_asset(raw(arrival.asset));
+  out.set_film_id(arrival.film_id);
+  return versioned(out);
+}
+
+Arrival decode_arrival(std::string_view value) {
+  stored::Arrival in;
+  parse_into(in, value);
+  return {TitleId{in.asset()}, in.film_id()};
+}
+
+Entries index_of(const Film& film) {
+  Entries index;
+  if (film.editions.empty()) return index;
+  const auto add = [&, value = encode(film.key)](std::string key) {
+    index.emplace(std::move(key), value);
+  };
+  std::vector<std::string> ids = film.identity.value.aliases;
+  ids.push_back(film.identity.value.id);
+  for (const std::string& id : ids) {
+    add(keys::of_film_id(id));
+    add(keys::called(id, film.key));
+  }
+  if (film.is_on_view()) add(keys::of_name(film.name.value));
+  add(keys::called(canonical(film.name.value), film.key));
+  for (const std::string& name : film.delivered_as) add(keys::called(name, film.key));
+  for (const MasterHash master : film.masters) add(keys::made_from(lower_half(master), film.key));
+  for (const auto& [id, edition] : film.editions) add(keys::listed(id));
+  return index;
+}
+
+}  // namespace kvod::store
