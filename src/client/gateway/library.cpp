@@ -4,7 +4,9 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
+#include <tuple>
 
 #include "base/core/unicode.h"
 #include "service/access/rights.h"
@@ -25,15 +27,43 @@ std::string as_typed(std::string_view text) {
                                             {"‘", "'"}});
 }
 
+// Each number follows the count of its digits, so that "part 2" sorts before "part 10".
+std::string with_numbers_in_order(std::string_view name) {
+  std::string key;
+  while (!name.empty()) {
+    const std::size_t digits = std::min(name.find_first_not_of("0123456789"), name.size());
+    if (digits > 1 && name[0] == '0') {
+      name.remove_prefix(1);
+      continue;
+    }
+    if (digits > 0) key += {'0', static_cast<char>(digits)};
+    key += name.substr(0, std::max<std::size_t>(digits, 1));
+    name.remove_prefix(std::max<std::size_t>(digits, 1));
+  }
+  return key;
+}
+
+// A series stands where its own name would.
+using Rank = std::tuple<std::string, std::uint32_t, std::uint32_t, std::string>;
+Rank rank_of(const Title& title) {
+  const About& about = title.about;
+  const std::string name = with_numbers_in_order(canonical(title.name));
+  if (about.series.empty()) return {name, 0, 0, ""};
+  return {with_numbers_in_order(canonical(about.series)), about.season, about.episode, name};
+}
+
 }  // namespace
 
 void Library::replace(const Directory& directory) {
   auto entries = std::make_shared<Entries>();
   for (Title& title : directory.on_offer()) {
-    entries->push_back(
+    entries->by_name.push_back(
         {canonical(title.name), as_typed(title.name + ' ' + title.about.series), std::move(title)});
   }
-  std::ranges::stable_sort(*entries, {}, &Entry::name);
+  std::ranges::stable_sort(entries->by_name, {}, &Entry::name);
+  std::multimap<Rank, const Entry*> ranked;
+  for (const Entry& entry : entries->by_name) ranked.emplace(rank_of(entry.title), &entry);
+  for (const auto& [rank, entry] : ranked) entries->as_listed.push_back(entry);
   auto titles = directory.titles();
   const std::scoped_lock lock(mutex_);
   entries_ = std::move(entries);
@@ -70,7 +100,7 @@ std::optional<Title> Library::find(std::string_view name) const {
   const auto entries = snapshot();
   if (!entries) return std::nullopt;
   // A catalog from before names were normalized may hold one in both its forms.
-  const auto same = std::ranges::equal_range(*entries, canonical(name), {}, &Entry::name);
+  const auto same = std::ranges::equal_range(entries->by_name, canonical(name), {}, &Entry::name);
   if (same.empty()) return std::nullopt;
   const auto exact =
       std::ranges::find_if(same, [&](const Entry& e) { return e.title.name == name; });
@@ -108,7 +138,8 @@ Library::Matches Library::search(std::string_view words, std::size_t skip, std::
   if (!entries) return {};
   const std::set<std::string> wanted = absl::StrSplit(as_typed(words), ' ', absl::SkipEmpty());
   Matches matches;
-  for (const Entry& entry : *entries) {
+  for (const Entry* listed : entries->as_listed) {
+    const Entry& entry = *listed;
     const auto is_in_name = [&](const std::string& word) {
       return entry.searchable.find(word) != std::string::npos;
     };

@@ -20,7 +20,7 @@ class Library {
 
   struct Matches {
     std::size_t total = 0;
-    std::vector<Title> page;  // by name
+    std::vector<Title> page;  // by name, but a series together and in its order
   };
 
   void replace(const Directory& directory);
@@ -46,7 +46,10 @@ class Library {
     std::string searchable;
     Title title;
   };
-  using Entries = std::vector<Entry>;
+  struct Entries {
+    std::vector<Entry> by_name;
+    std::vector<const Entry*> as_listed;
+  };
 
   std::shared_ptr<const Entries> snapshot() const;
 

@@ -34,6 +34,25 @@ TEST_F(LibraryTest, SearchTakesPlainLettersForStrokedOnesAndEitherApostrophe) {
   EXPECT_EQ(library.search("ocean's ore lodz", 0, 9).total, 1);
 }
 
+TEST_F(LibraryTest, ListsASeriesTogetherAndInItsOrder) {
+  const std::vector<std::pair<std::string, About>> in_order{{"Dock 2", {}},
+                                                            {"Dock 03", {}},
+                                                            {"Dock 10", {}},
+                                                            {"Tide", {"Harbour", 1, 2}},
+                                                            {"Anchor", {"Harbour", 1, 10}},
+                                                            {"Buoy", {"Harbour", 2, 1}},
+                                                            {"Island", {}}};
+  Directory directory;
+  for (std::uint64_t id = 0; const auto& [name, about] : in_order) {
+    directory.put({.id = TitleId{++id}, .name = name, .about = about});
+  }
+  library.replace(directory);
+  for (std::size_t place = 0; place < in_order.size(); ++place) {
+    EXPECT_EQ(library.search("", place, 1).page.at(0).name, in_order[place].first);
+    EXPECT_TRUE(library.find(in_order[place].first));
+  }
+}
+
 TEST_F(LibraryTest, FindsANameInEitherForm) {
   EXPECT_TRUE(library.find("Am\u00E9lie"));
   EXPECT_TRUE(library.find(kDecomposed));

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "film/media/ts/muxer.h"
+#include "film/media/webvtt.h"
 
 namespace kvod::gateway::hls {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 constexpr Seconds kShortestSegment = 0.9;
 constexpr const char* kKeyFramesName = "key";
 constexpr std::string_view kSubtitlesName = "text";
+constexpr SegmentIndex kSegmentsOfSubtitles = 4;
 
 std::optional<std::int32_t> parse_index(const std::string& text) {
   std::int32_t index = 0;
@@ -29,6 +31,17 @@ std::string head_of_playlist(Seconds longest_segment, SegmentIndex first) {
       "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-TARGETDURATION:{:.0f}\n"
       "#EXT-X-MEDIA-SEQUENCE:{}\n",
       std::max(1.0, std::ceil(longest_segment - 0.4)), first);
+}
+
+// Each file spans `span` of the picture's segments, from the first one on.
+std::string list_segments(const Segments& segments, Resource first, SegmentIndex span) {
+  std::string text;
+  for (Resource file = first; file.segment < segments.count(); file.segment += span) {
+    fmt::format_to(std::back_inserter(text), "#EXTINF:{:.6f},\n{}\n",
+                   segments.start_of(file.segment + span) - segments.start_of(file.segment),
+                   file.file_name());
+  }
+  return text + "#EXT-X-ENDLIST\n";
 }
 
 }  // namespace
@@ -55,10 +68,13 @@ std::optional<Resource> Resource::parse(std::string_view file_name) {
   if (file_name == "index.m3u8") return Resource{};
   const std::vector<std::string> parts =
       absl::StrSplit(std::string(file_name), absl::ByAnyChar("-."));
-  if (parts.size() == 2 && parts[0].starts_with(kSubtitlesName)) {
+  if (parts.size() > 1 && parts[0].starts_with(kSubtitlesName)) {
     const auto track = parse_index(parts[0].substr(kSubtitlesName.size()));
-    if (!track || (parts[1] != "vtt" && parts[1] != "m3u8")) return std::nullopt;
-    return Resource{parts[1] == "vtt" ? Kind::kSubtitles : Kind::kSubtitlePlaylist, *track};
+    if (!track || parts.size() > 3) return std::nullopt;
+    if (parts.size() == 2 && parts[1] == "m3u8") return Resource{Kind::kSubtitlePlaylist, *track};
+    const auto first = parts.size() == 2 ? kWholeTrack : parse_index(parts[1]);
+    if (!first || parts.back() != "vtt") return std::nullopt;
+    return Resource{Kind::kSubtitles, *track, *first};
   }
   const auto rendition = parts[0] == kKeyFramesName ? kKeyFrames : parse_index(parts[0]);
   if (!rendition) return std::nullopt;
@@ -76,7 +92,9 @@ std::string Resource::file_name() const {
     case Kind::kSubtitlePlaylist:
       return fmt::format("{}{}.m3u8", kSubtitlesName, rendition);
     case Kind::kSubtitles:
-      return fmt::format("{}{}.vtt", kSubtitlesName, rendition);
+      return segment == kWholeTrack
+                 ? fmt::format("{}{}.vtt", kSubtitlesName, rendition)
+                 : fmt::format("{}{}-{}.vtt", kSubtitlesName, rendition, segment);
     default:
       return "index.m3u8";
   }
@@ -84,7 +102,7 @@ std::string Resource::file_name() const {
 
 bool Resource::exists_in(const Title& title) const {
   if (kind == Kind::kSubtitlePlaylist || kind == Kind::kSubtitles) {
-    return rendition < std::ssize(title.subtitles);
+    return rendition < std::ssize(title.subtitles) && segment < Segments(title.timeline).count();
   }
   return (rendition <= kMainRendition || std::cmp_less(rendition, title.audio_streams())) &&
          segment < Segments(title.timeline).count();
@@ -100,26 +118,28 @@ std::string media_playlist(const Title& title, Rendition rendition, Start start)
   const SegmentIndex first = start.trim ? segments.at(start.position) : 0;
   std::string text = head_of_playlist(segments.usual_length(), first);
   if (rendition == kKeyFrames) text += "#EXT-X-I-FRAMES-ONLY\n";
-  text += start.tag();
-  for (SegmentIndex segment = first; segment < segments.count(); ++segment) {
-    fmt::format_to(std::back_inserter(text), "#EXTINF:{:.6f},\n{}\n",
-                   segments.start_of(segment + 1) - segments.start_of(segment),
-                   Resource{Resource::Kind::kSegment, rendition, segment}.file_name());
-  }
-  return text + "#EXT-X-ENDLIST\n";
+  return text + start.tag() +
+         list_segments(segments, {Resource::Kind::kSegment, rendition, first}, 1);
 }
 
-std::string subtitle_playlist(const Title& title, Rendition track) {
-  const Seconds length = title.timeline.length();
-  return fmt::format("{}#EXTINF:{:.6f},\n{}\n#EXT-X-ENDLIST\n", head_of_playlist(length, 0), length,
-                     Resource{Resource::Kind::kSubtitles, track}.file_name());
+std::string subtitle_playlist(const Title& title, Rendition track, Start start) {
+  const Segments segments(title.timeline);
+  const SegmentIndex first = start.trim ? segments.at(start.position) : 0;
+  return head_of_playlist(kSegmentsOfSubtitles * segments.usual_length(), first) + start.tag() +
+         list_segments(segments, {Resource::Kind::kSubtitles, track, first}, kSegmentsOfSubtitles);
 }
 
-// The header ties the cues' times to the picture's timestamps (RFC 8216, 3.5).
-std::string subtitle_segment(std::string_view webvtt) {
-  return fmt::format("WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:{},LOCAL:00:00:00.000{}",
-                     media::ts::Muxer::kDelay,
-                     webvtt.substr(std::min(webvtt.find('\n'), webvtt.size())));
+// RFC 8216, 3.5: the header ties the cues' times to the picture's timestamps, and a cue is whole in
+// every segment that it reaches into.
+std::string subtitle_segment(std::string_view webvtt, const Timeline& timeline,
+                             SegmentIndex first) {
+  const Segments segments(timeline);
+  const bool whole = first == kWholeTrack;
+  return fmt::format(
+      "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:{},LOCAL:00:00:00.000\n{}", media::ts::Muxer::kDelay,
+      media::cues_between(
+          webvtt, whole ? 0 : segments.start_of(first),
+          segments.start_of(whole ? segments.count() : first + kSegmentsOfSubtitles)));
 }
 
 }  // namespace kvod::gateway::hls

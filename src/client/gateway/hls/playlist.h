@@ -10,6 +10,7 @@ namespace kvod::gateway::hls {
 
 using SegmentIndex = std::int32_t;
 inline constexpr Rendition kKeyFrames = -1;  // the first picture of each segment, for trick play
+inline constexpr SegmentIndex kWholeTrack = -1;  // of subtitles, for a page's own <track>
 
 // A segment is about a second of whole blocks. A box has only 2 s in hand, so with longer ones a
 // player would have nothing in reserve.
@@ -36,9 +37,10 @@ struct Resource {
 
   Kind kind = Kind::kMaster;
   Rendition rendition = kMainRendition;  // or the track of subtitles
-  SegmentIndex segment = 0;
+  SegmentIndex segment = 0;              // of subtitles, the first that they span, or kWholeTrack
 
-  // From "index.m3u8", "0.m3u8", "key.m3u8", "0-17.ts", "text0.m3u8", "text0.vtt" and the like.
+  // From "index.m3u8", "0.m3u8", "key.m3u8", "0-17.ts", "text0.m3u8", "text0-16.vtt", "text0.vtt"
+  // and the like.
   static std::optional<Resource> parse(std::string_view file_name);
   std::string file_name() const;
   bool exists_in(const Title& title) const;
@@ -62,8 +64,10 @@ inline constexpr std::string_view kSteeringManifest =
 // `folder` leads from the master playlist to the viewing's other resources.
 std::string master_playlist(const Title& title, double kbps, std::string_view folder, Start start);
 std::string media_playlist(const Title& title, Rendition rendition, Start start);
-// A track of subtitles is one segment, as long as the film.
-std::string subtitle_playlist(const Title& title, Rendition track);
-std::string subtitle_segment(std::string_view webvtt);
+// A segment of subtitles spans four of the picture's. Given one as long as the film, VLC shows
+// nothing for as long as the part that it was told to skip.
+std::string subtitle_playlist(const Title& title, Rendition track, Start start);
+// The cues of a whole track that show in that segment.
+std::string subtitle_segment(std::string_view webvtt, const Timeline& timeline, SegmentIndex first);
 
 }  // namespace kvod::gateway::hls

@@ -42,16 +42,49 @@ TEST(Playlist, OffersDolbySoundAsASecondVariantWithTheSameTracks) {
   EXPECT_TRUE(Resource::parse("3.m3u8")->exists_in(title));
 }
 
-TEST(Playlist, GivesEachTrackOfSubtitlesAsOneSegment) {
-  const Title title{.timeline = {.frames = 60}, .subtitles = {{"eng"}, {"eng", true}}};
+TEST(Playlist, GivesSubtitlesInSegmentsOfFourSeconds) {
+  const Title title{.timeline = {.frames = 120}, .subtitles = {{"eng"}, {"eng", true}}};
   EXPECT_THAT(
       master_playlist(title, 6000, "v", {}),
       HasSubstr(R"-("English (forced)",LANGUAGE="en",AUTOSELECT=YES,FORCED=YES,URI="v/text1.)-"));
-  EXPECT_THAT(subtitle_playlist(title, 1), HasSubstr("#EXTINF:2.400000,\ntext1.vtt\n"));
-  EXPECT_EQ(subtitle_segment("WEBVTT\n\ncues"),
-            "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:18000,LOCAL:00:00:00.000\n\ncues");
+  EXPECT_THAT(
+      subtitle_playlist(title, 1, {}),
+      HasSubstr("#EXTINF:3.840000,\ntext1-0.vtt\n#EXTINF:0.960000,\ntext1-4.vtt\n#EXT-X-END"));
+  const std::string head = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:18000,LOCAL:00:00:00.000\n";
+  const std::string early = "\n00:00:01.000 --> 00:00:03.840\nearly\n";
+  const std::string across = "\n00:00:03.000 --> 00:00:04.000\nacross\n";
+  const std::string late = "\n00:00:03.840 --> 00:00:04.500\nlate\n";
+  const auto served = [&](const char* name) {
+    return subtitle_segment("WEBVTT\n" + early + across + late, title.timeline,
+                            Resource::parse(name)->segment);
+  };
+  EXPECT_EQ(served("text1-0.vtt"), head + early + across);
+  EXPECT_EQ(served("text1-4.vtt"), head + across + late);
+  EXPECT_EQ(served("text1.vtt"), head + early + across + late);
   EXPECT_TRUE(Resource::parse("text1.vtt")->exists_in(title));
   EXPECT_FALSE(Resource::parse("text2.m3u8")->exists_in(title));
+}
+
+TEST(Playlist, DeclaresCaptionsAndNotTheirCopyAsSubtitles) {
+  const Title title{.timeline = {.frames = 60},
+                    .subtitles = {{.caption_service = "CC3"}},
+                    .captions = {.cea608 = 4, .cea708 = 1}};
+  const std::string text = master_playlist(title, 6000, "v", {});
+  for (const char* words :
+       {R"(INSTREAM-ID="CC3")", R"(INSTREAM-ID="SERVICE1")", R"(,CLOSED-CAPTIONS="cc")"}) {
+    EXPECT_THAT(text, HasSubstr(words));
+  }
+  EXPECT_THAT(text, ::testing::Not(HasSubstr("SUBTITLES")));
+}
+
+TEST(Playlist, LetsNoPlayerTakeACommentaryUnasked) {
+  const Title title{.timeline = {.frames = 60},
+                    .audio_tracks = {"fra", "eng"},
+                    .audio_traits = {{}, {.role = AudioRole::kCommentary}},
+                    .subtitles = {{.language = "eng", .commentary = true}}};
+  const std::string text = master_playlist(title, 6000, "v", {});
+  EXPECT_THAT(text, HasSubstr(R"-("English (commentary)",LANGUAGE="en",URI="v/1.)-"));
+  EXPECT_THAT(text, HasSubstr(R"-("English (commentary)",LANGUAGE="en",URI="v/text0.)-"));
 }
 
 TEST(Resource, ReadsOnlyTheNamesThatPlaylistsGive) {

@@ -211,7 +211,7 @@ Answer Viewing::playlist(Time now, const Request& request) {
   const Seconds last = timeline.time_of(timeline.frames - 1);
   const Start start{std::min(request.start.value_or(estimate_.place()), last), request.trim};
   if (request.resource.kind == Kind::kSubtitlePlaylist) {
-    return {.text = subtitle_playlist(title_, request.resource.rendition)};
+    return {.text = subtitle_playlist(title_, request.resource.rendition, start)};
   }
   if (request.resource.kind == Kind::kPlaylist) {
     return {.text = media_playlist(title_, request.resource.rendition, start)};

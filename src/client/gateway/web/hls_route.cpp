@@ -147,10 +147,12 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   if (!answer.subtitles_of) co_return to_response(std::move(answer));
   const auto webvtt =
       co_await services.attachments.subtitles(*answer.subtitles_of, resource->rendition);
-  if (!webvtt) {
+  const std::optional<Title> title = services.library.find(*answer.subtitles_of);
+  if (!webvtt || !title) {
     co_return Response::say(HttpStatus::service_unavailable, "the store does not answer");
   }
-  co_return Response{.type = "text/vtt; charset=utf-8", .text = hls::subtitle_segment(*webvtt)};
+  co_return Response{.type = "text/vtt; charset=utf-8",
+                     .text = hls::subtitle_segment(*webvtt, title->timeline, resource->segment)};
 }
 
 }  // namespace kvod::gateway::web
