@@ -3,8 +3,8 @@
 
 # These have no deadline to keep, so they run while the machine is busy.
 set(untimed architecture audit_checks audit_households captions check damaged_masters flash_plan
-            ingest ingest_pictures ingest_timing ingest_tracks masters open_scenarios plan sidecars
-            token)
+            ingest ingest_frames ingest_pictures ingest_sound ingest_timing ingest_tracks masters
+            open_scenarios plan sidecars token)
 
 # A file is split into shares that run side by side, and the longest shares start first.
 set(share_s 120)

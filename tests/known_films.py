@@ -205,6 +205,16 @@ def reel(film, start, *arguments, pid=256):
                 "-tables_version", start % 32)
 
 
+def boxes_grown(data, path, extra):
+    """An MP4 whose index is last, with `extra` at the end of the innermost box of `path`."""
+    data, at = bytearray(data), data.rindex(b"moov") - 4
+    for name in path:
+        at = data.index(name, at + 4 * (name != b"moov")) - 4
+        size = int.from_bytes(data[at:at + 4], "big")
+        data[at:at + 4] = (size + len(extra)).to_bytes(4, "big")
+    return bytes(data[:at + size] + extra + data[at + size:])
+
+
 class Bench:
     """One test's folder, and its way to the cluster."""
 
@@ -214,14 +224,18 @@ class Bench:
     def __truediv__(self, name):
         return self.folder / name
 
-    def ingest(self, film):
+    def ingest(self, film, *choices):
         """What the cluster holds of the film."""
-        self.printed = self.cluster.json("ingest", "--name", self.folder.name, film)
+        self.printed = self.cluster.json("ingest", "--name", self.folder.name, *choices, film)
         self.cluster.kvod("export", "--output", self / "held.ts", self.folder.name)
         return self / "held.ts"
 
     def refusal(self, film):
         return self.cluster.json("ingest", "--name", self.folder.name, film, expect=1)["error"]
+
+    def listed(self):
+        titles = self.cluster.json("titles")["titles"]
+        return next(title for title in titles if title["name"] == self.folder.name)
 
     def named(self, words):
         return any(words in change for change in self.printed["changes"])

@@ -50,6 +50,8 @@ def test_captions_are_sent_once_whatever_becomes_of_their_pictures(bench, rate, 
     assert captions(film) == [WORDS]
     assert captions(bench.ingest(film)) == [WORDS]
     assert bench.printed["work"] == "transcoded"
+    assert bench.listed()["captions"] == ["CC1"]
+    assert [words for _, words in cues(bench)] == [WORDS]
 
 
 def cues(bench):
@@ -105,8 +107,7 @@ def test_a_name_flags_a_track_unless_it_denies_the_flag(bench, name, codec, tag)
     bench.ingest(make(bench / name, *counter(1), *tones(1, 400), "-i", bench / "a.srt", "-map", 0,
                       "-map", 1, "-map", 1, *named, "-metadata:s:a:1", f"{tag}=Audio Description",
                       *KEPT, *AAC, "-c:s", codec))
-    [title] = [each for each in bench.cluster.json("titles")["titles"]
-               if each["name"] == bench.folder.name]
+    title = bench.listed()
     assert [(each["forced"], each["hearing_impaired"]) for each in title["subtitles"]] == list(
         names.values())
     assert [each["described"] for each in title["audio"]] == [False, True]

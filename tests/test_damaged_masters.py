@@ -40,8 +40,8 @@ def master(folder, name, seconds=6):
                 *source(f"sine=d={seconds}:r=48000"), *MASTERS[name])
 
 
-def dry_run(film, expect=0):
-    return json.loads(kvod("ingest", "--dry-run", "--json", film, expect=expect).stdout)
+def dry_run(film, *choices, expect=0):
+    return json.loads(kvod("ingest", "--dry-run", "--json", *choices, film, expect=expect).stdout)
 
 
 @pytest.mark.parametrize("name", MASTERS)
@@ -96,7 +96,8 @@ def test_a_recording_goes_on_after_a_long_stretch_of_damage(tmp_path):
     data = bytearray(film.read_bytes())
     data[8_000_000:16_000_000] = bytes(8_000_000)
     film.write_bytes(data)
-    printed = dry_run(film)
+    assert "pictures are missing" in dry_run(film, expect=1)["error"]
+    printed = dry_run(film, "--gaps", "mark")
     assert printed["frames"] == 200
     assert any("bytes of damage" in each for each in printed["changes"])
 
@@ -123,13 +124,26 @@ def test_a_master_that_ends_in_raw_silence_is_whole(tmp_path, trailer):
     assert dry_run(film)["frames"] == 50
 
 
+@pytest.mark.parametrize("codec", ["pcm_u8", "pcm_alaw", "pcm_mulaw"])
+def test_zeros_are_not_the_silence_of_every_raw_sound(tmp_path, codec):
+    film = make(tmp_path / "a.mov", *source("testsrc2=s=160x96:d=2"), *source("anullsrc=d=2"),
+                "-c:a", codec, "-movflags", "frag_keyframe+empty_moov+skip_trailer")
+    assert dry_run(film)["frames"] == 50
+    film.write_bytes(film.read_bytes()[:-100_000] + bytes(100_000))
+    assert "cut short" in dry_run(film, expect=1)["error"]
+
+
 @pytest.mark.parametrize("fragment", [0, 1, 2, 3, -1, -2])
 def test_one_wrong_bit_in_a_fragments_time_does_not_lengthen_the_film(tmp_path, fragment):
     film = make(tmp_path / "a.mp4", *flashes(12), *beeps(12), *KEPT, "-g", 75, *AAC, *FRAGMENTS)
     data = bytearray(film.read_bytes())
     data[[found.start() for found in re.finditer(b"tfdt", data)][fragment] + 13] ^= 0x80
     film.write_bytes(data)
-    assert dry_run(film)["duration_s"] == pytest.approx(12, abs=0.2)
+    # After a late fragment of pictures, FFmpeg takes the next for old and drops it.
+    choices = ["--gaps", "mark"] if fragment == 2 else []
+    if choices:
+        assert "3.0 s of its pictures are missing" in dry_run(film, expect=1)["error"]
+    assert dry_run(film, *choices)["duration_s"] == pytest.approx(12, abs=0.2)
 
 
 def test_a_fragment_of_sound_with_a_wrong_time_is_put_in_its_place(bench):

@@ -5,8 +5,8 @@ import re
 import pytest
 
 from known_films import (BT709, HEVC, KEPT, PATCHES, RECODED, assert_frames, assert_shape,
-                         assert_true_colours, colours, counter, join, make, numbers, patches,
-                         pictures, reel, source)
+                         assert_true_colours, boxes_grown, colours, counter, join, make, numbers,
+                         patches, pictures, reel, source)
 
 
 def to_yuv(matrix, levels="tv", layout="yuv420p"):
@@ -61,16 +61,6 @@ def soft_pulldown(bench, seconds):
             number += 1
     raw.write_bytes(data)
     return raw
-
-
-def boxes_grown(data, path, extra):
-    """An MP4 whose index is last, with `extra` at the end of the innermost box of `path`."""
-    data, at = bytearray(data), data.rindex(b"moov") - 4
-    for name in path:
-        at = data.index(name, at + 4 * (name != b"moov")) - 4
-        size = int.from_bytes(data[at:at + 4], "big")
-        data[at:at + 4] = (size + len(extra)).to_bytes(4, "big")
-    return bytes(data[:at + size] + extra + data[at + size:])
 
 
 def dolby_vision_5(bench):
@@ -233,18 +223,6 @@ def test_fields_that_are_not_marked_as_such(bench):
     fields = source("testsrc2=s=352x288:r=50:d=2,interlace,setfield=prog")
     bench.ingest(make(bench / "a.mp4", *fields, *KEPT))
     assert bench.printed["frames"] == 100
-
-
-class Deinterlaced(Exception):
-    """A progressive film was taken for an interlaced one."""
-
-
-@pytest.mark.xfail(raises=Deinterlaced, strict=True, reason="noise zigzags as fields do")
-def test_noise_is_not_taken_for_fields(bench):
-    noisy = source("testsrc2=s=320x180:r=25:d=2,noise=alls=30:allf=t")
-    bench.ingest(make(bench / "a.mp4", *noisy, *KEPT))
-    if bench.named("deinterlaced"):
-        raise Deinterlaced
 
 
 def test_rolling_credits_are_not_taken_for_fields(bench):

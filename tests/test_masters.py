@@ -1,5 +1,7 @@
 """What ingest keeps of a master as it is: B-frames, Dolby sound and subtitles."""
 
+import json
+
 import pytest
 
 from film_checks import ffmpeg, picture_checksums
@@ -11,11 +13,6 @@ from known_films import (AAC, KEPT, RECODED, SIX, assert_in_step, beeps, counter
 def with_b_frames(group, more=""):
     return ["-c:v", "libx264", "-preset", "veryfast", "-pix_fmt", "yuv420p", "-x264-params",
             f"keyint={group}:scenecut=0:bframes=3:b-adapt=0{more}"]
-
-
-def listed(bench):
-    titles = bench.cluster.json("titles")["titles"]
-    return next(title for title in titles if title["name"] == bench.folder.name)
 
 
 @pytest.mark.parametrize("container, rate, group", [
@@ -131,8 +128,23 @@ def test_the_flags_of_tracks_are_kept(bench):
         "-metadata:s:s:0", "language=fr", "-metadata:s:s:1", "title=English (SDH)",
         "-metadata:s:a", "language=eng"))
     assert [track["disposition"]["visual_impaired"] for track in tracks(held)] == [0, 1]
-    assert [track["described"] for track in listed(bench)["audio"]] == [False, True]
+    assert [track["described"] for track in bench.listed()["audio"]] == [False, True]
     plain = {"commentary": False, "caption_service": ""}
-    assert listed(bench)["subtitles"] == [
+    assert bench.listed()["subtitles"] == [
         {"language": "fra", "forced": True, "hearing_impaired": False, **plain},
         {"language": "und", "forced": False, "hearing_impaired": True, **plain}]
+
+
+def test_a_file_servers_own_folders_hold_no_films(tmp_path):
+    film = make(tmp_path / "a.mp4", *counter(0.2), *KEPT).read_bytes()
+    own = ["#recycle", "Drama/@eaDir/a.mp4", "#snapshot", "@Recycle", "@Recently-Snapshot",
+           "$RECYCLE.BIN/S-1-5", "System Volume Information", "~snapshot", "__MACOSX"]
+    ordinary = ["#Alive", "@home", "Recycled", "Snapshot", "Trash"]
+    for number, folder in enumerate(own + ordinary):
+        (tmp_path / "share" / folder).mkdir(parents=True)
+        (tmp_path / "share" / folder / f"{number}.mp4").write_bytes(film)
+    done = kvod("ingest", "--dry-run", "--json", tmp_path / "share")
+    taken = sorted(int(json.loads(line)["title"]) for line in done.stdout.splitlines())
+    assert taken == list(range(len(own), len(own + ordinary)))
+    assert done.stderr.count("a file server's own") == len(own)
+    kvod("ingest", "--dry-run", tmp_path / "share" / "#recycle")

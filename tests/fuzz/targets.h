@@ -19,6 +19,8 @@ bool mangled_relay_traffic(Dice& dice);
 
 bool asset_file(Dice& dice);
 bool transport_stream(Dice& dice);
+bool master_header(Dice& dice);
+bool closed_captions(Dice& dice);
 bool backup_file(Dice& dice);
 bool stored_value(Dice& dice);
 bool rtsp_request(Dice& dice);
@@ -42,6 +44,8 @@ inline constexpr std::array kTargets{
     Target{"mangled_relay_traffic", mangled_relay_traffic, 300},
     Target{"asset_file", asset_file, 3000},
     Target{"transport_stream", transport_stream, 1500},
+    Target{"master_header", master_header, 20'000},
+    Target{"closed_captions", closed_captions, 2000},
     Target{"backup_file", backup_file, 300},
     Target{"stored_value", stored_value, 20'000},
     Target{"rtsp_request", rtsp_request, 20'000},

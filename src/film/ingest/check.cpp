@@ -111,7 +111,8 @@ void check_asset(const std::filesystem::path& asset, const Key& key, const Film&
 
   for (std::size_t track = 0; track < heard.size(); ++track) {
     const Recipe::Sound& sound = recipe.sound[track];
-    const Seconds due = sound_due(film.tracks.sound[sound.track], sound, timeline.length());
+    const Seconds due =
+        sound_due(film.tracks.sound[sound.track].streams(), sound, timeline.length());
     if (std::abs(heard[track] - due) > kSoundSlack + timeline.time_of(1)) {
       throw DoesNotFit("audio track {} of its asset has {:.1f} s of sound, not {:.1f} s", track,
                        heard[track], due);

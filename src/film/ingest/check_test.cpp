@@ -63,6 +63,20 @@ TEST_F(CheckTest, NoticesOnePictureThatDiffers) {
   EXPECT_THAT(complaint(), HasSubstr("picture 31 of its asset differs"));
 }
 
+TEST(RunTime, MayBeRoundedOrPassedButNotMissed) {
+  const auto changes = [](Seconds length, Seconds run_time) {
+    Film film{.length = length};
+    require_run_time(film, run_time);
+    return film.changes.size();
+  };
+  EXPECT_EQ(changes(5341, 5400), 0);
+  EXPECT_EQ(changes(18.2, 20), 0);
+  EXPECT_EQ(changes(5500, 5400), 1);
+  EXPECT_THROW(changes(5330, 5400), Error);
+  EXPECT_THROW(changes(30, 60), Error);
+  EXPECT_THROW(changes(17, 20), Error);
+}
+
 TEST_F(CheckTest, NoticesTheWrongShape) {
   recipe.format.pixel_aspect = 4.0 / 3;
   EXPECT_THAT(complaint(), HasSubstr("wrong size, shape or colours"));

@@ -44,11 +44,12 @@ Made follow(const Film& film, const Recipe& recipe, TitleId id, double stream_kb
             .changes = list_changes(film, recipe)};
   Title& title = made.title;
   ensure(RAND_bytes(title.key.data(), title.key.size()) == 1, "the system has randomness");
-  for (const Track& track : film.tracks.sound) {
+  for (const SoundTrack& track : film.tracks.sound) {
     const Recipe::Sound& sound = recipe.sound[title.audio_tracks.size()];
-    title.audio_tracks.push_back(language_of(track));
-    title.audio_traits.push_back({sound.codec, sound.channels, role_of(track)});
+    title.audio_tracks.push_back(track.language);
+    title.audio_traits.push_back({sound.codec, sound.channels, track.role});
   }
+  title.captions = film.captions;
   for (const auto& [track, webvtt] : film.subtitles) {
     title.subtitles.push_back(track);
     made.subtitles.push_back(webvtt);
@@ -96,7 +97,8 @@ Made make_asset(const Source& source, TitleId id, Limits limits, const std::file
   const Share share = [&](double done) { progress(done * source.estimated_length.value_or(0)); };
   limits.stream_kbps = std::min(limits.stream_kbps, std::floor(kMostKbps));
   Survey found = survey(source, between(0, kSurveyed, share));
-  Film film = find_film(found);
+  Film film = find_film(found, limits.choices);
+  if (limits.run_time) require_run_time(film, *limits.run_time);
   if (limits.forerunner) keep_rate_of(*limits.forerunner, film);
   try {
     return follow(film, copying(film, limits), id, limits.stream_kbps, asset, share);

@@ -17,6 +17,7 @@
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/destination.h"
+#include "operate/commands/ingest_choices.h"
 #include "operate/commands/print_json.h"
 
 namespace kvod::commands {
@@ -33,6 +34,7 @@ struct IngestOptions {
   bool json = false;
   double bitrate_kbps = cluster::Budgets().bitrate_kbps;
   Seconds longest_group = ingest::kLongestUsualBlock;
+  ingest::Choices choices;
   unsigned jobs = std::max(2U, std::thread::hardware_concurrency() / 8);
 };
 
@@ -150,7 +152,9 @@ void ingest_all(const IngestOptions& options, double stream_kbps,
   const std::string mark_of_keys = destination ? ingest::Receipt::mark_of(*destination) : "";
   const auto take = [&](const ingest::Delivery& film) {
     const Turn turn = ingest_one({.file = film.file,
-                                  .limits = {stream_kbps, options.longest_group},
+                                  .limits = {.stream_kbps = stream_kbps,
+                                             .longest_block = options.longest_group,
+                                             .choices = options.choices},
                                   .destination = destination,
                                   .mark_of_keys = mark_of_keys,
                                   .shift_places = options.shift_places,
@@ -206,6 +210,7 @@ void add_ingest(CLI::App& app) {
           "Seconds between key frames up to which a master is kept; longer ones slow its jumps")
       ->check(at_least(0) & CLI::Range(ingest::kShortestBlock, ingest::kLongestBlock))
       ->capture_default_str();
+  add_choices(command, options->choices);
   command.add_flag("--json", options->json, "Print one JSON object for each file");
   command.add_option("--jobs", options->jobs, "Films to work on at once")
       ->check(CLI::Range(1, 256))

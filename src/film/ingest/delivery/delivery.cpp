@@ -10,6 +10,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A server may have such a folder beside every film, so only the first of each name is told.
+void pass_over_once(const fs::path& folder, Deliveries& found) {
+  const auto is_namesake = [&](const auto& other) {
+    return other.first.filename() == folder.filename();
+  };
+  if (std::ranges::any_of(found.passed_over, is_namesake)) return;
+  found.passed_over.emplace_back(folder, "folders of that name are a file server's own");
+}
+
 // What cannot be entered goes into `found`, and stops nothing else.
 void list_files(const fs::path& folder, std::vector<fs::path>& files, Deliveries& found) {
   const Listing listing(folder);
@@ -20,7 +29,9 @@ void list_files(const fs::path& folder, std::vector<fs::path>& files, Deliveries
   for (const auto& [name, entry] : listing.entries()) {
     if (is_hidden(entry) || name == "lost+found") continue;
     std::error_code unreachable;
-    if (is_directory(symlink_status(entry, unreachable))) {
+    if (is_directory(entry, unreachable) && is_a_systems_own(entry)) {
+      pass_over_once(entry, found);
+    } else if (is_directory(symlink_status(entry, unreachable))) {
       list_files(entry, files, found);
     } else if (is_directory(entry, unreachable)) {
       found.passed_over.emplace_back(entry, "it is a link to a folder");

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <regex>
 #include <set>
 
 #include "base/core/unicode.h"
@@ -60,5 +61,18 @@ bool is_xml(const fs::path& file) {
 }
 
 bool is_hidden(const fs::path& file) { return file.filename().string().starts_with('.'); }
+
+bool is_a_systems_own(const fs::path& folder) {
+  static const std::regex kNames(
+      R"([#@$~_](recycle|recycled|recycle[. _-]?bin|trash|snapshots?))"     // most makers'
+      R"(|@(eadir|tmp|sharebin|sharesnap|syno.*))"                          // Synology
+      R"(|@(recently-snapshot|__thumb|transcode))"                          // QNAP
+      R"(|@gmt-[0-9.-]+|trashbox|(network )?recycle[. _-]?bin)"             // Samba, Buffalo
+      R"(|recycler|system volume information|dfsrprivate|found\.[0-9]{3})"  // Windows
+      R"(|__macosx|network trash folder|temporary items)");                 // macOS
+  // "Recycled" could be a film, but Windows writes its own in capitals.
+  return folder.filename() == "RECYCLED" ||
+         std::regex_match(Listing::loose(folder.filename()), kNames);
+}
 
 }  // namespace kvod::ingest

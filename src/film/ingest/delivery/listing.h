@@ -31,5 +31,7 @@ std::filesystem::path place_of(const std::filesystem::path& file);
 bool has_film_extension(const std::filesystem::path& file);
 bool is_xml(const std::filesystem::path& file);
 bool is_hidden(const std::filesystem::path& file);
+// Whether a file server or an operating system keeps deleted files, snapshots or previews there.
+bool is_a_systems_own(const std::filesystem::path& folder);
 
 }  // namespace kvod::ingest

@@ -4,6 +4,7 @@
 
 #include "film/ingest/read/filter.h"
 #include "film/ingest/read/strict_decoder.h"
+#include "film/ingest/read/turn.h"
 #include "film/ingest/write/encoder.h"
 #include "film/media/file.h"
 
@@ -36,13 +37,16 @@ bool has_its_end(ByteView bytes, AVCodecID codec) {
   return at < bytes.size() && !std::ranges::search(bytes.subspan(at), kEndOfImage).empty();
 }
 
-// The other decoders refuse a file by its first bytes. JPEG's searches all through it, so goes
-// last.
-av::Owned<AVFrame> read_image(const std::filesystem::path& image) {
+Bytes read_image(const std::filesystem::path& image) {
   if (!is_regular_file(image)) throw Error("there is no such file");
   const media::File file(image, media::File::Mode::kRead);
   if (file.size() > kMostSourceBytes) throw Error("it has over {} bytes", kMostSourceBytes);
-  const Bytes bytes = file.read(0, file.size());
+  return file.read(0, file.size());
+}
+
+// The other decoders refuse a file by its first bytes. JPEG's searches all through it, so goes
+// last.
+av::Owned<AVFrame> decode_image(ByteView bytes) {
   for (const AVCodecID codec :
        {AV_CODEC_ID_PNG, AV_CODEC_ID_BMP, AV_CODEC_ID_GIF, AV_CODEC_ID_WEBP, AV_CODEC_ID_MJPEG}) {
     const std::size_t complaints = av::complaints();
@@ -58,12 +62,14 @@ av::Owned<AVFrame> read_image(const std::filesystem::path& image) {
   throw Error("it is no whole JPEG, PNG, BMP, GIF or WebP image");
 }
 
-av::Owned<AVFrame> shrink(const AVFrame& image) {
-  const double scale = std::min({1.0, kMostWidth / image.width, kMostHeight / image.height});
+av::Owned<AVFrame> shrink(const AVFrame& image, Turn turn) {
+  const auto [width, height] =
+      turn.transpose ? std::pair(image.height, image.width) : std::pair(image.width, image.height);
+  const double scale = std::min({1.0, kMostWidth / width, kMostHeight / height});
   const auto scaled = [scale](int side) { return std::max(1L, std::lround(side * scale)); };
-  Filter filter(fmt::format("{},scale={}:{}:flags=area:out_range=pc,format=yuvj420p,buffersink",
+  Filter filter(fmt::format("{},scale={}:{}:flags=area:out_range=pc,format=yuvj420p{},buffersink",
                             Filter::source_of_pictures(image), scaled(image.width),
-                            scaled(image.height)));
+                            scaled(image.height), turn.filters()));
   filter.send(&image);
   filter.send(nullptr);
   av::Owned<AVFrame> frame = filter.receive();
@@ -90,7 +96,8 @@ std::string to_jpeg(AVFrame& frame, int quantizer) {
 
 std::string make_poster(const std::filesystem::path& image) {
   try {
-    const av::Owned<AVFrame> frame = shrink(*read_image(image));
+    const Bytes bytes = read_image(image);
+    const av::Owned<AVFrame> frame = shrink(*decode_image(bytes), Turn::by_exif(bytes));
     for (int quantizer = kFinestQuantizer;;
          quantizer = std::min(2 * quantizer, kCoarsestQuantizer)) {
       std::string jpeg = to_jpeg(*frame, quantizer);

@@ -1,6 +1,7 @@
 #include "film/ingest/plan/changes.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "film/ingest/plan/clock.h"
 
@@ -13,6 +14,10 @@ void add_once(Changes& changes, std::string change) {
 
 void list_formats(const Film& film, const PictureFormat& to, Changes& changes) {
   for (const Stream* stream : film.tracks.picture) {
+    if (const auto& crop = stream->pictures.tags.crop) {
+      add_once(changes,
+               fmt::format("cropped to {}x{}, as its container says", crop->width, crop->height));
+    }
     for (const auto& [from, time] : stream->pictures.formats) {
       if (from.is_hdr()) {
         add_once(changes, "tone-mapped HDR to SDR");
@@ -42,27 +47,30 @@ void list_motion(const Film& film, FrameIndex frames, Changes& changes) {
                                 pictures, frames, av_q2d(film.rate)));
 }
 
-void list_sound(const Film& film, const Track& track, const Recipe::Sound& to, Changes& changes) {
+void list_sound(const Film& film, const SoundTrack& track, const Recipe::Sound& to,
+                Changes& changes) {
   constexpr Seconds kWorthNaming = 1;
   constexpr Seconds kOutOfStep = 0.03;
   Seconds heard = 0;
-  for (const Stream* stream : track) {
-    heard += total_duration(stream->stamps);
-    if (to.copied) continue;
-    changes.push_back(fmt::format("encoded {} as AAC at {} kbit/s", stream->name, to.kbps));
+  for (const Stream* stream : track.feeds[0].streams) heard += total_duration(stream->stamps);
+  const std::string& name = track.streams()[0]->name;
+  const auto list_mixing = [&](const std::string& what, int channels) {
+    if (channels == to.channels) return;
+    changes.push_back(fmt::format("mixed {} from {} channels to {}", what, channels, to.channels));
+  };
+  if (track.is_routed()) list_mixing(name, std::popcount(track.speakers()));
+  for (const Stream* stream : to.copied ? Track() : track.streams()) {
+    add_once(changes, fmt::format("encoded {} as AAC at {} kbit/s", stream->name, to.kbps));
     if (const double drift = drift_of(stream->stamps); std::abs(drift) * film.length > kOutOfStep) {
       changes.push_back(
           fmt::format("stretched {} by {:+.3f}%, to keep it in step", stream->name, 100 * drift));
     }
-    for (const auto& [channels, time] : stream->sound.channels) {
-      if (channels == to.channels) continue;
-      changes.push_back(
-          fmt::format("mixed {} from {} channels to {}", stream->name, channels, to.channels));
-    }
+    if (track.is_routed()) continue;
+    for (const auto& [channels, time] : stream->sound.channels) list_mixing(stream->name, channels);
   }
   if (film.length - heard > kWorthNaming) {
     changes.push_back(fmt::format("left silence for the {:.1f} s in which {} has no sound",
-                                  film.length - heard, track[0]->name));
+                                  film.length - heard, name));
   }
 }
 
@@ -78,13 +86,13 @@ Changes list_changes(const Film& film, const Recipe& recipe) {
   }
   for (std::size_t number = 0; number < recipe.sound.size(); ++number) {
     const Recipe::Sound& sound = recipe.sound[number];
-    const Track& track = film.tracks.sound[sound.track];
+    const SoundTrack& track = film.tracks.sound[sound.track];
     if (number == sound.track) {
       list_sound(film, track, sound, changes);
     } else {
       changes.push_back(
           fmt::format("kept {}, with a twin in AAC at {} kbit/s for players that need it",
-                      track[0]->name, sound.kbps));
+                      track.streams()[0]->name, sound.kbps));
     }
   }
   return changes;

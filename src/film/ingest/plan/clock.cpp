@@ -204,7 +204,7 @@ class Reels {
 
   bool starts_again(const Stamp& before, const Stamp& after, std::span<Stamps* const> sound) const {
     return after.time < before.time - kJitter ||
-           (broadcast_ && after.time - before.end() > kLongestDropout &&
+           (broadcast_ && !after.after_loss && after.time - before.end() > kLongestDropout &&
             !is_bridged(before, after, sound));
   }
 

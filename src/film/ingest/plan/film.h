@@ -1,11 +1,9 @@
 #pragma once
 
+#include "film/ingest/plan/gaps.h"
 #include "film/ingest/plan/tracks.h"
 
 namespace kvod::ingest {
-
-// Sentences for the operator, each naming something that the asset lacks or has otherwise.
-using Changes = std::vector<std::string>;
 
 struct Subtitles {
   SubtitleTrack track;
@@ -19,11 +17,17 @@ struct Film {
   AVRational rate{};
   PictureFormat format;  // of the picture that matters most, before it is turned
   Turn turn;
+  double peak_nits = 0;   // to which HDR is tone-mapped, one for the whole film
+  std::vector<Gap> gaps;  // in which viewers are to see a slate
   std::vector<Subtitles> subtitles;
+  CaptionServices captions;
   Changes changes;
 };
 
 // The film points into the survey, whose stamps this rewrites. Throws Error if it cannot be shown.
-Film find_film(Survey& survey);
+Film find_film(Survey& survey, const Choices& choices = {});
+
+// Throws Error if the film is shorter than its package says.
+void require_run_time(Film& film, Seconds run_time);
 
 }  // namespace kvod::ingest

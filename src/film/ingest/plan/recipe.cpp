@@ -1,6 +1,7 @@
 #include "film/ingest/plan/recipe.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "film/media/ts/muxer.h"
 
@@ -29,9 +30,9 @@ static_assert(kEncoderBuffer < kLargestScanPicture);
 constexpr Seconds kMostSoundDrift = 0.015;
 
 // The most that the track has for longer than a damaged frame could claim it.
-int channels_kept(const Track& track) {
-  int most = 1;
-  for (const Stream* stream : track) {
+int channels_kept(const SoundTrack& track) {
+  int most = std::max(1, std::popcount(track.speakers()));
+  for (const Stream* stream : track.is_routed() ? Track() : track.streams()) {
     const Seconds enough = std::min(1.0, total_duration(stream->stamps) / 4);
     for (const auto& [channels, time] : stream->sound.channels) {
       if (time >= enough) most = std::max(most, channels);
@@ -41,10 +42,11 @@ int channels_kept(const Track& track) {
 }
 
 // Players take sound frame after frame, so only sound with no gap or drift stays in step uncut.
-bool sound_can_be_copied(const Track& track) {
-  const Stream& stream = *track[0];
-  if (track.size() > 1 || !stream.plain || stream.errors > 0 || stream.sound.channels.size() > 1 ||
-      stream.sound.sample_rates.size() > 1 || stream.stamps[0].time > kUsualBlock ||
+bool sound_can_be_copied(const SoundTrack& track) {
+  const Stream& stream = *track.streams()[0];
+  if (track.is_routed() || track.streams().size() > 1 || !stream.plain || stream.errors > 0 ||
+      stream.sound.channels.size() > 1 || stream.sound.sample_rates.size() > 1 ||
+      stream.stamps[0].time > kUsualBlock ||
       stream.sound.frame_samples != media::ts::SoundFormat{.codec = stream.sound.codec}.samples()) {
     return false;
   }
@@ -68,8 +70,8 @@ std::vector<Recipe::Sound> plan_sound(const Film& film, double stream_kbps, bool
                                       bool copy_dolby) {
   std::vector<Recipe::Sound> streams;
   std::vector<Recipe::Sound> twins;
-  for (const Track& track : film.tracks.sound) {
-    const Stream& source = *track[0];
+  for (const SoundTrack& track : film.tracks.sound) {
+    const Stream& source = *track.streams()[0];
     const bool dolby = source.sound.codec != AudioCodec::kAac;
     Recipe::Sound& sound = streams.emplace_back(
         Recipe::Sound{.track = streams.size(), .channels = channels_kept(track)});
@@ -124,8 +126,9 @@ void require_plain_pictures(const Film& film) {
   require(stream.plain, "it is not 8-bit 4:2:0 H.264 in Baseline, Main or High profile");
   require(film.tracks.picture.size() == 1 && stream.pictures.formats.size() == 1,
           "its format changes");
-  require(stream.errors == 0, "it has damage");
-  require(!stream.pictures.has_fields, "it is interlaced");
+  require(stream.errors == 0 && film.gaps.empty(), "it has damage");
+  require(!stream.pictures.has_fields && !stream.pictures.marks_fields, "it is interlaced");
+  require(!stream.pictures.tags.crop, "its container crops it");
   require(film.turn == Turn(), "it is not upright");
   require(!film.format.is_hdr() && !film.format.has_wide_gamut(), "its colours are beyond BT.709");
   require(shrink_to_hd(film.format) >= 1, "it is larger than HD");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "film/ingest/plan/channels.h"
 #include "film/ingest/plan/clock.h"
 #include "film/ingest/read/language.h"
 
@@ -110,20 +111,50 @@ std::vector<Track> choose_sound(Survey& survey, const Track& picture) {
              language_of(b) == kUnknownLanguage;
     });
   }
-  Seconds longest = 0;
-  for (const Track& track : tracks) longest = std::max(longest, duration_of(track));
-  std::ranges::stable_sort(tracks, std::greater(), [longest](const Track& track) {
-    return std::tuple(!is_an_extra(track), (track[0]->disposition & AV_DISPOSITION_DEFAULT) != 0,
-                      2 * duration_of(track) > longest);
-  });
   return tracks;
+}
+
+void put_the_films_own_first(std::vector<SoundTrack>& tracks) {
+  Seconds longest = 0;
+  for (const SoundTrack& track : tracks) {
+    longest = std::max(longest, duration_of(track.feeds[0].streams));
+  }
+  std::ranges::stable_sort(tracks, std::greater(), [longest](const SoundTrack& track) {
+    const Track& streams = track.feeds[0].streams;
+    return std::tuple(track.role == AudioRole::kMain, !track.silent,
+                      (streams[0]->disposition & AV_DISPOSITION_DEFAULT) != 0,
+                      2 * duration_of(streams) > longest);
+  });
 }
 
 }  // namespace
 
-Tracks choose_tracks(Survey& survey) {
+Track SoundTrack::streams() const {
+  Track all;
+  for (const Feed& feed : feeds) all.insert(all.end(), feed.streams.begin(), feed.streams.end());
+  return all;
+}
+
+std::uint64_t SoundTrack::speakers() const {
+  std::uint64_t mask = 0;
+  for (const Feed& feed : feeds) {
+    for (const Route& route : feed.routes) mask |= std::uint64_t{1} << route.speaker;
+  }
+  return mask;
+}
+
+const Stream& longest_of(const Track& track) {
+  return *std::ranges::max(track, {},
+                           [](const Stream* each) { return total_duration(each->stamps); });
+}
+
+Tracks choose_tracks(Survey& survey, const Choices& choices, Changes& changes) {
   Tracks tracks{choose_picture(survey)};
-  tracks.sound = choose_sound(survey, tracks.picture);
+  const std::vector<Track> sound = choose_sound(survey, tracks.picture);
+  for (const Track& track : sound)
+    tracks.heard.insert(tracks.heard.end(), track.begin(), track.end());
+  tracks.sound = arrange_channels(sound, choices.sound, changes);
+  if (choices.sound.empty()) put_the_films_own_first(tracks.sound);
   for (Stream& stream : survey.streams) {
     if (!stream.cues.empty()) tracks.subtitles.push_back(&stream);
   }

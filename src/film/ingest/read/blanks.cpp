@@ -39,6 +39,9 @@ Blanks find_blanks(const std::filesystem::path& path, const Input& input) {
     const Bytes bytes = file.read(offset, std::min<std::uint64_t>(kReadBytes, end - offset));
     for (std::size_t at = 0; at < bytes.size(); at += kBlockBytes) {
       const bool blank = is_blank(ByteView(bytes).subspan(at, kBlockBytes));
+      if (blank && blanks.at_the_end == 0) {
+        blanks.starts.push_back(static_cast<std::int64_t>(offset + at));
+      }
       blanks.bytes += blank ? kBlockBytes : 0;
       blanks.at_the_end = blank ? blanks.at_the_end + kBlockBytes : 0;
     }

@@ -9,6 +9,7 @@ namespace kvod::ingest {
 struct Blanks {
   std::uint64_t bytes = 0;
   std::uint64_t at_the_end = 0;
+  std::vector<std::int64_t> starts;  // of each stretch
 };
 
 bool is_zeros(ByteView bytes);

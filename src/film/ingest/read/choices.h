@@ -14,10 +14,13 @@ enum class Gaps : std::uint8_t { kRefuse, kMark, kHide };
 
 // What the operator decides where a master is ambiguous, or is wrong about itself.
 struct Choices {
-  // One track of the film. The master's channels are counted from 0 through all its streams.
+  // One track of the film. The master's channels are counted from 1 through all its streams.
   struct Sound {
     std::vector<int> channels;  // mono; L R; L R C LFE Ls Rs; or those and Lrs Rrs
     std::string language;       // if empty, the language of the first channel's stream
+
+    // From such as "1,2" or "3-8:eng". Throws UsageError.
+    static Sound parse(const std::string& text);
 
     bool operator==(const Sound&) const = default;
   };

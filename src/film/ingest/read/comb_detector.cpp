@@ -5,53 +5,71 @@
 namespace kvod::ingest {
 namespace {
 
-// FFmpeg's idet finds a field order in any sharp edge that moves two lines a frame, as in rolling
-// credits. Only fields make brightness zigzag down six lines in a row.
-bool has_teeth(const AVFrame& grey) {
-  constexpr int kLines = 6;
-  constexpr int kLeastStep = 8;
-  constexpr int kLeastTeeth = 8;
-  const std::ptrdiff_t stride = grey.linesize[0];
-  int teeth = 0;
-  for (int top = 0; top + kLines <= grey.height && teeth < kLeastTeeth; top += kLines) {
-    for (int x = 0; x < grey.width; ++x) {
-      const std::uint8_t* at = grey.data[0] + top * stride + x;
-      int sign = at[0] > at[stride] ? 1 : -1;
-      int lines = 1;
-      for (; lines < kLines && sign * (at[0] - at[stride]) > kLeastStep; ++lines, at += stride) {
-        sign = -sign;
-      }
-      if (lines == kLines) ++teeth;
+// How much the brightness zigzags down seven lines in a row, in the picture that has the even lines
+// of `top` and the odd lines of `bottom`. No edge makes such a zigzag, nor does small print.
+double combing(const AVFrame& top, const AVFrame& bottom) {
+  constexpr std::uint8_t kGrain = 6;
+  const auto excess = [](std::uint8_t a, std::uint8_t b) {
+    return static_cast<std::uint8_t>(std::max(a, b) - b);
+  };
+  std::int64_t total = 0;
+  for (std::ptrdiff_t row = 0; row + 6 < top.height; row += 2) {
+    const auto line = [row](const AVFrame& frame, int down) {
+      return frame.data[0] + (row + down) * frame.linesize[0];
+    };
+    const std::array lines{line(top, 0), line(bottom, 1), line(top, 2), line(bottom, 3),
+                           line(top, 4), line(bottom, 5), line(top, 6)};
+    unsigned sum = 0;
+    for (int x = 0, width = top.width; x < width; ++x) {
+      const auto least = [&](int a, int b) { return std::min(lines[a][x], lines[b][x]); };
+      const auto most = [&](int a, int b) { return std::max(lines[a][x], lines[b][x]); };
+      const std::uint8_t least_even = std::min(least(0, 2), least(4, 6));
+      const std::uint8_t most_even = std::max(most(0, 2), most(4, 6));
+      const std::uint8_t least_odd = std::min(least(1, 3), least(3, 5));
+      const std::uint8_t most_odd = std::max(most(1, 3), most(3, 5));
+      sum += excess(excess(least_even, most_odd) | excess(least_odd, most_even), kGrain);
     }
+    total += sum;
   }
-  return teeth >= kLeastTeeth;
+  return static_cast<double>(total);
+}
+
+// Two fields comb the more, the further apart they were taken. A progressive frame's own fields are
+// at one moment, and each is a whole frame from the other field of the frame before. An interlaced
+// frame's are half a frame apart, as one of them is from the frame before; the other is one and a
+// half. Noise and fine detail comb alike in all three pairs, and so show nothing.
+std::optional<Scan> scan_shown_by(const AVFrame& frame, const AVFrame& before) {
+  constexpr double kLeastCombing = 200;
+  constexpr double kLeastContrast = 1.5;
+  const double own = combing(frame, frame);
+  const double top_after = combing(frame, before);
+  const double bottom_after = combing(before, frame);
+  const auto [nearer, further] = std::minmax(top_after, bottom_after);
+  const auto exceeds = [](double a, double b) { return a > kLeastContrast * b + kLeastCombing; };
+  const double like_the_nearer =
+      std::max({nearer - (further - nearer) / 4, nearer / 2, kLeastCombing});
+  if (exceeds(further, nearer) && own > like_the_nearer) {
+    return top_after < bottom_after ? Scan::kTopFirst : Scan::kBottomFirst;
+  }
+  return exceeds(further, own) ? std::optional(Scan::kProgressive) : std::nullopt;
 }
 
 }  // namespace
 
 void CombDetector::add(const AVFrame& frame) {
-  if (std::string chain = Filter::source_of_pictures(frame) + ",format=gray,idet,buffersink";
+  if (std::string chain = Filter::source_of_pictures(frame) + ",format=gray,buffersink";
       chain != chain_) {
     filter_.emplace(chain);
     chain_ = std::move(chain);
+    last_.reset();
   }
-  ++frames_;
   filter_->send(&frame);
-  while (const av::Owned<AVFrame> judged = filter_->receive()) {
-    const AVDictionaryEntry* verdict =
-        av_dict_get(judged->metadata, "lavfi.idet.single.current_frame", nullptr, 0);
-    const std::string_view order = verdict != nullptr ? verdict->value : "";
-    if ((order == "tff" || order == "bff") && has_teeth(*judged)) {
-      ++(order == "tff" ? top_first_ : bottom_first_);
+  while (av::Owned<AVFrame> grey = filter_->receive()) {
+    if (const std::optional<Scan> scan = last_ ? scan_shown_by(*grey, *last_) : std::nullopt) {
+      ++evidence_.frames.at(static_cast<std::size_t>(*scan));
     }
+    last_ = std::move(grey);
   }
-}
-
-// Fine detail also looks combed, but in both orders alike. Telecine combs two frames in five.
-std::optional<Scan> CombDetector::field_order() const {
-  const auto [fewer, more] = std::minmax(top_first_, bottom_first_);
-  if (more < std::max<std::size_t>(10, frames_ / 4) || more < 10 * fewer) return std::nullopt;
-  return top_first_ > bottom_first_ ? Scan::kTopFirst : Scan::kBottomFirst;
 }
 
 }  // namespace kvod::ingest

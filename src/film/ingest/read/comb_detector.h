@@ -1,24 +1,31 @@
 #pragma once
 
+#include <array>
+
 #include "film/ingest/read/filter.h"
 #include "film/ingest/read/picture_format.h"
 
 namespace kvod::ingest {
 
-// Tells from the pictures themselves whether they are interlaced.
+// For each kind of scan, how many frames show it by their motion. A still frame shows none.
+struct ScanEvidence {
+  std::array<std::size_t, 3> frames{};
+
+  std::size_t of(Scan scan) const { return frames.at(static_cast<std::size_t>(scan)); }
+};
+
+// Tells from the pictures themselves whether their two fields were taken at one moment.
 class CombDetector {
  public:
   void add(const AVFrame& frame);
 
-  // Empty unless the evidence is plain.
-  std::optional<Scan> field_order() const;
+  const ScanEvidence& evidence() const { return evidence_; }
 
  private:
   std::string chain_;
   std::optional<Filter> filter_;
-  std::size_t frames_ = 0;
-  std::size_t top_first_ = 0;
-  std::size_t bottom_first_ = 0;
+  av::Owned<AVFrame> last_;
+  ScanEvidence evidence_;
 };
 
 }  // namespace kvod::ingest

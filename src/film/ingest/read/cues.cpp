@@ -9,7 +9,11 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <bit>
 #include <span>
+#include <unordered_map>
+
+#include "film/media/webvtt.h"
 
 namespace kvod::ingest {
 namespace {
@@ -107,11 +111,66 @@ std::string text_of(const char* event, bool is_ass, const Styles& italic_styles)
   return absl::StrJoin(absl::StrSplit(text, '\n', absl::SkipWhitespace()), "\n");
 }
 
-std::string webvtt_time(Seconds time) {
-  const std::int64_t ms = std::llround(time * 1000);
-  return fmt::format("{:02}:{:02}:{:02}.{:03}", ms / 3'600'000, ms / 60'000 % 60, ms / 1000 % 60,
-                     ms % 1000);
+Cues without_repeats(Cues cues) {
+  constexpr Seconds kRounding = 0.002;
+  std::ranges::stable_sort(cues, {}, [](const Cue& cue) { return cue.stamp.time; });
+  Cues kept;
+  std::unordered_map<std::string, std::size_t> last_with;
+  for (Cue& cue : cues) {
+    const auto [last, is_new] = last_with.try_emplace(
+        absl::StrReplaceAll(cue.text, {{"<i>", ""}, {"</i>", ""}}), kept.size());
+    if (!is_new && cue.stamp.time + kRounding < kept[last->second].stamp.end()) {
+      Stamp& shown = kept[last->second].stamp;
+      shown.duration = std::max(shown.duration, cue.stamp.end() - shown.time);
+    } else {
+      last->second = kept.size();
+      kept.push_back(std::move(cue));
+    }
+  }
+  return kept;
 }
+
+// FFmpeg's decoder of CEA-608. In real time it tells each change of the screen as it happens. That
+// would be a cue for every few letters of roll-up captions, so those are told a line at a time.
+class CaptionScreen {
+ public:
+  explicit CaptionScreen(bool real_time)
+      : real_time_(real_time),
+        codec_(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_EIA_608))) {
+    codec_->pkt_timebase = kMicroseconds;
+    av::Options options{{"real_time", real_time ? "1" : "0"}};
+    av::check(avcodec_open2(codec_.get(), nullptr, options.get()), "read its captions");
+  }
+
+  void type(Seconds now, std::uint8_t first, std::uint8_t second) {
+    const auto odd = [](std::uint8_t byte) {
+      return static_cast<std::uint8_t>(std::popcount(byte) % 2 == 0 ? byte | 0x80 : byte);
+    };
+    const av::Owned<AVPacket> packet = av::to_packet(Bytes{0xFC, odd(first), odd(second)});
+    packet->pts = std::llround(now * AV_TIME_BASE);
+    AVSubtitle screen{};
+    int changed = 0;
+    if (avcodec_decode_subtitle2(codec_.get(), &screen, &changed, packet.get()) < 0) return;
+    if (changed != 0) {
+      // The hard spaces only place a line on a television's grid.
+      const std::string event =
+          absl::StrReplaceAll(screen.rects[screen.num_rects - 1]->ass, {{"\\h", ""}});
+      Cue told{{seconds(screen.pts, kMicroseconds)}, text_of(event.c_str(), false, {})};
+      if (real_time_) told = std::exchange(shown_, {{now}, told.text});
+      told.stamp.duration = now - told.stamp.time;
+      if (!told.text.empty() && told.stamp.duration > 0) cues_.push_back(std::move(told));
+    }
+    avsubtitle_free(&screen);
+  }
+
+  Cues take_cues() { return std::move(cues_); }
+
+ private:
+  bool real_time_;
+  av::Owned<AVCodecContext> codec_;
+  Cue shown_;
+  Cues cues_;
+};
 
 }  // namespace
 
@@ -122,11 +181,11 @@ bool CueDecoder::reads(const AVStream& stream) {
          codec->type == AVMEDIA_TYPE_SUBTITLE && codec->id != AV_CODEC_ID_EIA_608;
 }
 
-CueDecoder::CueDecoder(const AVStream& stream)
-    : unit_(stream.time_base),
-      decoder_(stream),
-      is_ass_(stream.codecpar->codec_id == AV_CODEC_ID_ASS ||
-              stream.codecpar->codec_id == AV_CODEC_ID_SSA) {
+CueDecoder::CueDecoder(const Input& input, int index)
+    : unit_(input.stream(index).time_base),
+      decoder_(input, index),
+      is_ass_(input.stream(index).codecpar->codec_id == AV_CODEC_ID_ASS ||
+              input.stream(index).codecpar->codec_id == AV_CODEC_ID_SSA) {
   if (!decoder_.works()) return;
   const AVCodecContext& codec = decoder_.codec();
   italic_styles_ = italic_styles_in({reinterpret_cast<const char*>(codec.subtitle_header),
@@ -146,15 +205,35 @@ bool CueDecoder::decode(const AVPacket& packet, Cues& cues) {
   return true;
 }
 
+Cues cues_of_captions(std::span<const CaptionReader::Keystroke> keystrokes,
+                      const Stamps& pictures) {
+  constexpr std::uint8_t kCommand = 0x14;
+  enum Command : std::uint8_t { kErase = 0x2C, kCarriageReturn = 0x2D, kEndOfCaption = 0x2F };
+  constexpr Seconds kLatency = 0.21;  // after which the decoder tells of letters that were painted
+  const auto count = [&](Command command) {
+    return std::ranges::count_if(keystrokes, [command](const CaptionReader::Keystroke& each) {
+      return each.first == kCommand && each.second == command;
+    });
+  };
+  CaptionScreen screen(count(kCarriageReturn) <= count(kEndOfCaption));
+  Seconds last = 0;
+  for (const auto& [picture, first, second] : keystrokes) {
+    const Seconds now = pictures.at(picture).time;
+    if (now > last + kLatency) screen.type(last + kLatency, 0, 0);
+    screen.type(now, first, second);
+    last = now;
+  }
+  screen.type(pictures.back().end(), kCommand, kErase);
+  return screen.take_cues();
+}
+
 std::string to_webvtt(Cues cues, Seconds length) {
-  std::ranges::stable_sort(cues, {}, [](const Cue& cue) { return cue.stamp.time; });
   std::string webvtt = "WEBVTT\n";
-  for (const auto& [stamp, text] : cues) {
+  for (const auto& [stamp, text] : without_repeats(std::move(cues))) {
     const Seconds start = stamp.time;
     const Seconds end = stamp.end();
     if (end <= 0 || start >= length) continue;
-    webvtt += fmt::format("\n{} --> {}\n{}\n", webvtt_time(std::max(start, 0.0)),
-                          webvtt_time(std::min(end, length)), text);
+    webvtt += media::webvtt_cue(std::max(start, 0.0), std::min(end, length), text);
   }
   return webvtt;
 }

@@ -4,7 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "film/ingest/read/input.h"
+#include "film/ingest/read/caption_reader.h"
+#include "film/ingest/read/decoder.h"
 #include "film/ingest/read/stamp.h"
 
 namespace kvod::ingest {
@@ -19,7 +20,7 @@ using Cues = std::vector<Cue>;
 class CueDecoder {
  public:
   static bool reads(const AVStream& stream);
-  explicit CueDecoder(const AVStream& stream);
+  CueDecoder(const Input& input, int index);
 
   // False if the packet is damaged, or is not in UTF-8.
   bool decode(const AVPacket& packet, Cues& cues);
@@ -31,7 +32,11 @@ class CueDecoder {
   std::set<std::string> italic_styles_;
 };
 
-// The cues that show between 0 and `length`.
+// What a television would show for one channel of CEA-608, whose pictures have these stamps.
+Cues cues_of_captions(std::span<const CaptionReader::Keystroke> keystrokes, const Stamps& pictures);
+
+// The cues that show between 0 and `length`. Words that are on the screen already are not shown
+// again, though ASS may draw them several times, one layer over another.
 std::string to_webvtt(Cues cues, Seconds length);
 
 }  // namespace kvod::ingest

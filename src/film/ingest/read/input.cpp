@@ -1,8 +1,10 @@
 #include "film/ingest/read/input.h"
 
+#include <algorithm>
 #include <span>
 
 #include "film/ingest/read/libav_versions.h"
+#include "film/media/file.h"
 
 namespace kvod::ingest {
 namespace {
@@ -14,11 +16,10 @@ constexpr const char* kContainers =
     "yuv4mpegpipe";
 
 constexpr int kMostErrorsInARow = 100;  // a demuxer that fails so often is not moving on
-constexpr int kDecoderThreads = 6;
 
 }  // namespace
 
-Input::Input(const Part& part) {
+Input::Input(const Part& part) : path_(part.path) {
   const std::size_t complaints = av::complaints();
   AVFormatContext* format = nullptr;
   av::Options options{{"format_whitelist", kContainers},
@@ -39,7 +40,8 @@ Input::Input(const Part& part) {
   // These are noted now, as FFmpeg goes on to overwrite them with what the first picture says.
   for (const AVStream* stream : std::span(format->streams, format->nb_streams)) {
     const AVCodecParameters& codec = *stream->codecpar;
-    tags_[stream->index] = {.full_range = codec.color_range == AVCOL_RANGE_JPEG,
+    tags_[stream->index] = {.interlaced = codec.field_order > AV_FIELD_PROGRESSIVE,
+                            .full_range = codec.color_range == AVCOL_RANGE_JPEG,
                             .matrix = codec.color_space,
                             .primaries = codec.color_primaries,
                             .transfer = codec.color_trc};
@@ -76,6 +78,21 @@ av::Owned<AVPacket> Input::read() {
   return nullptr;
 }
 
+TrackHeader Input::header_of(int index) const {
+  const media::File file(path_, media::File::Mode::kRead);
+  const Contents contents{file.size(), [&](std::uint64_t offset, std::size_t bytes) {
+                            return file.read(offset, bytes);
+                          }};
+  const auto is_picture = [](const AVStream* each) {
+    return each->codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
+  };
+  if (is(kMp4)) return read_mp4_track(contents, stream(index).id);
+  if (!is_picture(&stream(index))) return {};
+  const auto before = std::ranges::count_if(std::span(format_->streams, index), is_picture);
+  if (is(kMatroska)) return read_matroska_picture(contents, static_cast<int>(before));
+  return is("mxf") && before == 0 ? read_mxf_picture(contents) : TrackHeader();
+}
+
 PictureTags Input::tags_of(int index) const {
   PictureTags tags = tags_.contains(index) ? tags_.at(index) : PictureTags();
   const AVStream& track = stream(index);
@@ -84,50 +101,23 @@ PictureTags Input::tags_of(int index) const {
   for (const AVRational aspect : {track.codecpar->sample_aspect_ratio, track.sample_aspect_ratio}) {
     if (aspect.num > 0 && aspect.den > 0) tags.pixel_aspect = av_q2d(aspect);
   }
+  const TrackHeader header = header_of(index);
+  tags.turn = header.turn;
+  const Rectangle& shown = header.shown;
+  if (!shown.crops(tags.width, tags.height)) return tags;
+  // A crop from an odd line or column would swap the fields, or part the colours from their pixels.
+  const int left = shown.left % 2;
+  const int top = shown.top % 2;
+  tags.width = shown.width - left;
+  tags.height = shown.height - top;
+  tags.crop = Rectangle{shown.left + left, shown.top + top, tags.width, tags.height};
+  if (header.shape) tags.pixel_aspect = *header.shape * shown.height / shown.width;
   return tags;
 }
 
 AVRational Input::declared_rate(int index) const {
   const AVRational rate = av_guess_frame_rate(format_.get(), &stream(index), nullptr);
   return rate.num > 0 && rate.den > 0 ? rate : AVRational{25, 1};
-}
-
-Decoder::Decoder(const AVStream& stream) {
-  const AVCodec* kind = avcodec_find_decoder(stream.codecpar->codec_id);
-  if (kind == nullptr) return;
-  codec_.reset(avcodec_alloc_context3(kind));
-  av::check(avcodec_parameters_to_context(codec_.get(), stream.codecpar), "set up a decoder");
-  pass_on_positions(*codec_);
-  codec_->pkt_timebase = stream.time_base;
-  codec_->thread_count = kind->type == AVMEDIA_TYPE_VIDEO ? kDecoderThreads : 1;
-  // A frame is to carry only what its own bitstream says.
-  codec_->sample_aspect_ratio = {0, 1};
-  codec_->color_range = AVCOL_RANGE_UNSPECIFIED;
-  codec_->colorspace = AVCOL_SPC_UNSPECIFIED;
-  codec_->color_primaries = AVCOL_PRI_UNSPECIFIED;
-  codec_->color_trc = AVCOL_TRC_UNSPECIFIED;
-  if (avcodec_open2(codec_.get(), kind, nullptr) < 0) codec_.reset();
-}
-
-void Decoder::send(const AVPacket* packet) {
-  if (works() && avcodec_send_packet(codec_.get(), packet) < 0) ++errors_;
-}
-
-av::Owned<AVFrame> Decoder::receive() {
-  av::Owned<AVFrame> frame(av_frame_alloc());
-  for (int tries = 0; works() && tries < kMostErrorsInARow; ++tries) {
-    const int result = avcodec_receive_frame(codec_.get(), frame.get());
-    if (result == AVERROR(EAGAIN) || result == AVERROR_EOF) break;
-    if (result < 0 || frame->decode_error_flags != 0) ++errors_;
-    if (result >= 0) return frame;
-  }
-  return nullptr;
-}
-
-bool Decoder::decode(const AVPacket& packet, AVSubtitle& subtitle) {
-  const av::Owned<AVPacket> copy(av_packet_clone(&packet));
-  int found = 0;
-  return works() && avcodec_decode_subtitle2(codec_.get(), &subtitle, &found, copy.get()) >= 0;
 }
 
 }  // namespace kvod::ingest

@@ -38,6 +38,7 @@ class Input {
 
   const AVFormatContext& format() const { return *format_; }
   AVStream& stream(int index) const { return *format_->streams[index]; }
+  TrackHeader header_of(int stream) const;
   PictureTags tags_of(int stream) const;
   AVRational declared_rate(int stream) const;
   bool is(std::string_view container) const { return container == format_->iformat->name; }
@@ -47,31 +48,11 @@ class Input {
   bool complained() const { return complained_; }
 
  private:
+  std::filesystem::path path_;
   av::Owned<AVFormatContext> format_;
   std::map<int, PictureTags> tags_;
   std::optional<int> only_;
   bool complained_ = false;
-};
-
-// Decodes one stream, and carries on past damage.
-class Decoder {
- public:
-  explicit Decoder(const AVStream& stream);
-
-  bool works() const { return codec_ != nullptr; }
-  const AVCodecContext& codec() const { return *codec_; }
-
-  // Null ends the stream. Take every frame before sending again.
-  void send(const AVPacket* packet);
-  av::Owned<AVFrame> receive();  // null if there is none for now
-  // For subtitles, instead of those two. The caller frees the result.
-  bool decode(const AVPacket& packet, AVSubtitle& subtitle);
-
-  std::int64_t errors() const { return errors_; }
-
- private:
-  av::Owned<AVCodecContext> codec_;
-  std::int64_t errors_ = 0;
 };
 
 }  // namespace kvod::ingest

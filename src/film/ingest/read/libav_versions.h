@@ -26,6 +26,7 @@ inline std::int64_t position_of(const AVFrame& frame) {
   return std::bit_cast<std::intptr_t>(frame.opaque);
 }
 inline std::int64_t duration_of(const AVFrame& frame) { return frame.duration; }
+inline void set_duration(AVFrame& frame, std::int64_t duration) { frame.duration = duration; }
 
 inline Scan scan_of(const AVFrame& frame) {
   if ((frame.flags & AV_FRAME_FLAG_INTERLACED) == 0) return Scan::kProgressive;
@@ -56,6 +57,7 @@ inline void pass_on_positions(AVCodecContext& /*decoder*/) {}
 inline void note_position(AVPacket& /*packet*/) {}
 inline std::int64_t position_of(const AVFrame& frame) { return frame.pkt_pos; }
 inline std::int64_t duration_of(const AVFrame& frame) { return frame.pkt_duration; }
+inline void set_duration(AVFrame& frame, std::int64_t duration) { frame.pkt_duration = duration; }
 
 inline Scan scan_of(const AVFrame& frame) {
   if (frame.interlaced_frame == 0) return Scan::kProgressive;

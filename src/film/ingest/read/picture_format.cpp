@@ -1,6 +1,7 @@
 #include "film/ingest/read/picture_format.h"
 
 extern "C" {
+#include <libavutil/imgutils.h>
 #include <libavutil/pixdesc.h>
 }
 #include <xxhash.h>
@@ -82,14 +83,20 @@ AVColorSpace usual_matrix(int width, int height) {
 
 std::uint64_t checksum_of(const AVFrame& frame) {
   std::uint64_t hash = 0;
-  for (int plane = 0; plane < 3; ++plane) {
-    const int shift = plane == 0 ? 0 : 1;
+  const auto pixels = static_cast<AVPixelFormat>(frame.format);
+  for (int plane = 0; plane < av_pix_fmt_count_planes(pixels); ++plane) {
+    const int shift = plane == 1 || plane == 2 ? av_pix_fmt_desc_get(pixels)->log2_chroma_h : 0;
+    const int bytes = av_image_get_linesize(pixels, frame.width, plane);
     for (std::ptrdiff_t row = 0; row < frame.height >> shift; ++row) {
-      hash = XXH3_64bits_withSeed(frame.data[plane] + row * frame.linesize[plane],
-                                  frame.width >> shift, hash);
+      hash = XXH3_64bits_withSeed(frame.data[plane] + row * frame.linesize[plane], bytes, hash);
     }
   }
   return hash;
+}
+
+ByteView captions_of(const AVFrame& frame) {
+  const AVFrameSideData* data = av_frame_get_side_data(&frame, AV_FRAME_DATA_A53_CC);
+  return data != nullptr ? ByteView(data->data, data->size) : ByteView();
 }
 
 }  // namespace kvod::ingest

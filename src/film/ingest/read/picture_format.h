@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "film/ingest/read/choices.h"
+#include "film/ingest/read/track_header.h"
 #include "film/media/ts/libav.h"
 
 namespace kvod::ingest {
@@ -12,9 +13,12 @@ namespace av = media::av;
 
 // What a container says of a picture track. The pictures themselves may say less, or otherwise.
 struct PictureTags {
-  int width = 0;
+  int width = 0;  // after the crop, like the next
   int height = 0;
+  std::optional<Rectangle> crop;
+  Turn turn;
   std::optional<double> pixel_aspect;
+  bool interlaced = false;
   bool full_range = false;
   AVColorSpace matrix = AVCOL_SPC_UNSPECIFIED;
   AVColorPrimaries primaries = AVCOL_PRI_UNSPECIFIED;
@@ -52,7 +56,10 @@ inline bool nearly_equal(double a, double b) { return std::abs(a / b - 1) < 0.01
 // The matrix that players assume for a picture of this size.
 AVColorSpace usual_matrix(int width, int height);
 
-// A hash of the samples of an 8-bit 4:2:0 picture.
+// A hash of the samples of a picture.
 std::uint64_t checksum_of(const AVFrame& frame);
+
+// The closed captions that ride on it, three bytes to a construct.
+ByteView captions_of(const AVFrame& frame);
 
 }  // namespace kvod::ingest

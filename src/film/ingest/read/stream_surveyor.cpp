@@ -2,6 +2,7 @@
 
 extern "C" {
 #include <libavutil/dovi_meta.h>
+#include <libavutil/mastering_display_metadata.h>
 }
 
 #include <algorithm>
@@ -14,6 +15,8 @@ extern "C" {
 
 namespace kvod::ingest {
 namespace {
+
+constexpr std::array kNameTags{"title", "name", "handler_name", "track_name"};
 
 std::string tag(const AVDictionary* tags, const char* key) {
   const AVDictionaryEntry* entry = av_dict_get(tags, key, nullptr, 0);
@@ -77,11 +80,52 @@ bool has_dolby_vision(const AVStream& stream, const AVFrame& frame) {
   return true;
 }
 
+// What a picture's metadata, or else its container's, gives as the brightest that the film gets.
+double peak_nits_of(const AVStream& stream, const AVFrame& frame) {
+  const auto find = [&](AVFrameSideDataType own, AVPacketSideDataType containers) {
+    const AVFrameSideData* data = av_frame_get_side_data(&frame, own);
+    return data != nullptr ? data->data : side_data_of(stream, containers);
+  };
+  const auto* content = reinterpret_cast<const AVContentLightMetadata*>(
+      find(AV_FRAME_DATA_CONTENT_LIGHT_LEVEL, AV_PKT_DATA_CONTENT_LIGHT_LEVEL));
+  if (content != nullptr && content->MaxCLL > 0) return content->MaxCLL;
+  const auto* display = reinterpret_cast<const AVMasteringDisplayMetadata*>(
+      find(AV_FRAME_DATA_MASTERING_DISPLAY_METADATA, AV_PKT_DATA_MASTERING_DISPLAY_METADATA));
+  return display != nullptr && display->has_luminance != 0 ? av_q2d(display->max_luminance) : 0;
+}
+
+// AC-3 has the kind of its service in each frame (bsmod), and MXF in its labels.
+int disposition_of(AVAudioServiceType service) {
+  switch (service) {
+    case AV_AUDIO_SERVICE_TYPE_EFFECTS:
+      return AV_DISPOSITION_CLEAN_EFFECTS;
+    case AV_AUDIO_SERVICE_TYPE_VISUALLY_IMPAIRED:
+      return AV_DISPOSITION_VISUAL_IMPAIRED;
+    case AV_AUDIO_SERVICE_TYPE_HEARING_IMPAIRED:
+      return AV_DISPOSITION_HEARING_IMPAIRED;
+    case AV_AUDIO_SERVICE_TYPE_COMMENTARY:
+      return AV_DISPOSITION_COMMENT;
+    case AV_AUDIO_SERVICE_TYPE_KARAOKE:
+      return AV_DISPOSITION_KARAOKE;
+    default:
+      return 0;
+  }
+}
+
+// MPEG-TS gives a language for each channel of dual mono, which FFmpeg joins as in "deu,eng".
+std::string second_language_in(std::string_view tag) {
+  const std::size_t comma = tag.find_first_of(",/+");
+  if (comma == tag.npos) return "";
+  const std::string second = language_code(tag.substr(comma + 1));
+  return second == language_code(tag) ? "" : second;
+}
+
 }  // namespace
 
 StreamSurveyor::StreamSurveyor(const Input& input, const Part& part, int index)
     : source_(input.stream(index)),
       stamps_are_late_(input.is("avi")),
+      is_from_a_studio_(input.is("mxf") || input.is(kMp4)),
       stream_{.part = part,
               .index = index,
               .type = source_.codecpar->codec_type,
@@ -90,17 +134,24 @@ StreamSurveyor::StreamSurveyor(const Input& input, const Part& part, int index)
               .programmes = programmes_of(input.format(), index),
               .plain = true} {
   stream_.name = name_of(source_, stream_.language);
-  for (const char* key : {"title", "name", "handler_name"}) {
+  for (const char* key : kNameTags) {
     stream_.disposition |= disposition_by_name(tag(source_.metadata, key));
   }
-  if (CueDecoder::reads(source_)) cue_decoder_.emplace(source_);
+  if (CueDecoder::reads(source_)) cue_decoder_.emplace(input, index);
+  if (stream_.type == AVMEDIA_TYPE_AUDIO) {
+    labels_ = input.header_of(index).speakers;
+    stream_.sound.second_language = second_language_in(tag(source_.metadata, "language"));
+    if (const auto* service = side_data_of(source_, AV_PKT_DATA_AUDIO_SERVICE_TYPE)) {
+      stream_.disposition |= disposition_of(*reinterpret_cast<const AVAudioServiceType*>(service));
+    }
+  }
   const bool moving_picture = stream_.type == AVMEDIA_TYPE_VIDEO &&
                               (stream_.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
   if (moving_picture) {
     stream_.pictures.tags = input.tags_of(index);
     stream_.pictures.declared_rate = input.declared_rate(index);
   }
-  if (moving_picture || stream_.type == AVMEDIA_TYPE_AUDIO) decoder_.emplace(source_);
+  if (moving_picture || stream_.type == AVMEDIA_TYPE_AUDIO) decoder_.emplace(input, index);
 }
 
 void StreamSurveyor::add(const AVPacket& packet) {
@@ -108,9 +159,9 @@ void StreamSurveyor::add(const AVPacket& packet) {
   stream_.bytes += packet.size;
   if (cue_decoder_ && !cue_decoder_->decode(packet, stream_.cues)) ++stream_.errors;
   if (!decoder_) return;
-  if (stream_.type == AVMEDIA_TYPE_VIDEO) {
-    stream_.pictures.keys.push_back((packet.flags & AV_PKT_FLAG_KEY) != 0);
-  }
+  if (stream_.type == AVMEDIA_TYPE_VIDEO) note_picture_packet(packet);
+  packet_is_dual_mono_ =
+      is_dual_mono(source_.codecpar->codec_id, {packet.data, packet.data + packet.size});
   if ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0) ++stream_.errors;
   decoder_->send(&packet);
   take_frames();
@@ -121,9 +172,26 @@ Stream StreamSurveyor::finish() {
     decoder_->send(nullptr);
     take_frames();
     stream_.errors = std::max(stream_.errors, decoder_->errors());
-    correct_scans();
+    stream_.pictures.scan_evidence = comb_detector_.evidence();
+  }
+  for (const std::int64_t position : losses_)
+    note_loss(stream_.stamps, stream_.part.begin + position);
+  if (first_key_ && !stream_.stamps.empty() && stream_.stamps[0].time > *first_key_) {
+    stream_.pictures.lost_at_the_start = stream_.stamps[0].time - *first_key_;
   }
   return std::move(stream_);
+}
+
+// A new reel begins with a key frame, whatever its clock says.
+void StreamSurveyor::note_picture_packet(const AVPacket& packet) {
+  constexpr Seconds kLeap = 1;
+  const bool key = (packet.flags & AV_PKT_FLAG_KEY) != 0;
+  stream_.pictures.keys.push_back(key);
+  if (packet.dts == AV_NOPTS_VALUE || (packet.flags & AV_PKT_FLAG_DISCARD) != 0) return;
+  const Seconds time = seconds(packet.dts, source_.time_base);
+  if (key && !first_key_) first_key_ = seconds(std::max(packet.pts, packet.dts), source_.time_base);
+  if (!key && last_sent_ && time > *last_sent_ + kLeap) losses_.push_back(packet.pos);
+  last_sent_ = time;
 }
 
 void StreamSurveyor::take_frames() {
@@ -133,6 +201,7 @@ void StreamSurveyor::take_frames() {
       duration = seconds(frame->nb_samples, {1, frame->sample_rate});
       note_sound(*frame, duration);
     } else {
+      if (stream_.stamps.empty()) note_first_picture(*frame);
       if (duration <= 0) duration = 1 / av_q2d(stream_.pictures.declared_rate);
       note_picture(*frame, duration);
     }
@@ -146,7 +215,6 @@ void StreamSurveyor::take_frames() {
 
 void StreamSurveyor::note_picture(const AVFrame& frame, Seconds duration) {
   Stream::Pictures& pictures = stream_.pictures;
-  if (stream_.stamps.empty()) note_first_picture(frame);
   const PictureFormat format = PictureFormat::of(frame, pictures.tags);
   auto known =
       std::ranges::find(pictures.formats, format, &std::pair<PictureFormat, Seconds>::first);
@@ -155,7 +223,7 @@ void StreamSurveyor::note_picture(const AVFrame& frame, Seconds duration) {
   pictures.retagged |= format != PictureFormat::of(frame);
 
   pictures.scans.push_back(scan_of(frame));
-  pictures.has_fields |= pictures.scans.back() != Scan::kProgressive;
+  pictures.marks_fields |= pictures.scans.back() != Scan::kProgressive;
   // Television is often encoded as if it were progressive, or with its fields in the wrong order.
   const double fps = av_q2d(pictures.declared_rate);
   if (frame.height <= 1088 && (nearly_equal(fps, 25) || nearly_equal(fps, 30))) {
@@ -163,7 +231,9 @@ void StreamSurveyor::note_picture(const AVFrame& frame, Seconds duration) {
   }
   pictures.held_back = std::max(pictures.held_back, decoder_->codec().has_b_frames);
   stream_.plain &= is_plain_h264(decoder_->codec(), frame);
-  if (stream_.plain) pictures.checksums.push_back(checksum_of(frame));
+  pictures.checksums.push_back(checksum_of(frame));
+  pictures.captions.add(stream_.stamps.size(), captions_of(frame));
+  pictures.peak_nits = std::max(pictures.peak_nits, peak_nits_of(source_, frame));
 }
 
 void StreamSurveyor::note_first_picture(const AVFrame& frame) {
@@ -172,6 +242,11 @@ void StreamSurveyor::note_first_picture(const AVFrame& frame) {
   std::optional<double>& aspect = pictures.tags.pixel_aspect;
   if (aspect && nearly_equal(*aspect, PictureFormat::of(frame).pixel_aspect)) aspect.reset();
 
+  if (decoder_->has_woven() && av_q2d(pictures.declared_rate) > 31) {
+    pictures.declared_rate = av_mul_q(pictures.declared_rate, {1, 2});
+  }
+
+  pictures.turn = pictures.tags.turn;
   if (const auto* matrix = side_data_of(source_, AV_PKT_DATA_DISPLAYMATRIX)) {
     pictures.turn = turn_of(matrix);
   } else if (const auto* own = av_frame_get_side_data(&frame, AV_FRAME_DATA_DISPLAYMATRIX)) {
@@ -182,11 +257,17 @@ void StreamSurveyor::note_first_picture(const AVFrame& frame) {
 
 void StreamSurveyor::note_sound(const AVFrame& frame, Seconds duration) {
   const int channels = frame.ch_layout.nb_channels;
-  if (stream_.stamps.empty()) stream_.sound.priming_packets = stream_.packets - 1;
+  if (stream_.stamps.empty()) note_first_sound(frame);
+  measure(frame, stream_.sound.meters[channels]);
   stream_.sound.channels[channels] += duration;
   stream_.sound.sample_rates.insert(frame.sample_rate);
   stream_.sound.frame_samples = std::max(stream_.sound.frame_samples, frame.nb_samples);
   const AVCodecContext& codec = decoder_->codec();
+  // HE-AAC makes two channels of a single one.
+  if (packet_is_dual_mono_ && channels == 2 &&
+      (codec.codec_id != AV_CODEC_ID_AAC || codec.profile == kAacLow)) {
+    stream_.sound.dual_mono += duration;
+  }
   if (codec.codec_id == AV_CODEC_ID_AC3 || codec.codec_id == AV_CODEC_ID_EAC3) {
     stream_.sound.codec = codec.codec_id == AV_CODEC_ID_AC3 ? AudioCodec::kAc3 : AudioCodec::kEac3;
   } else {
@@ -194,14 +275,33 @@ void StreamSurveyor::note_sound(const AVFrame& frame, Seconds duration) {
   }
 }
 
-void StreamSurveyor::correct_scans() {
-  std::vector<Scan>& scans = stream_.pictures.scans;
-  const std::optional<Scan> seen = comb_detector_.field_order();
-  if (!seen) return;
-  const bool flagged = std::exchange(stream_.pictures.has_fields, true);
-  for (Scan& scan : scans) {
-    if (!flagged || scan != Scan::kProgressive) scan = *seen;
+// A codec that compresses several channels together has its own order for them. Raw samples have
+// none, but outside a studio's containers they are in the order of WAVE.
+void StreamSurveyor::note_first_sound(const AVFrame& frame) {
+  Stream::Sound& sound = stream_.sound;
+  const AVCodecContext& codec = decoder_->codec();
+  const int channels = frame.ch_layout.nb_channels;
+  sound.priming_packets = stream_.packets - 1;
+  stream_.disposition |= disposition_of(codec.audio_service_type);
+  const bool raw = av_get_exact_bits_per_sample(codec.codec_id) > 0;
+  const bool lossy = (avcodec_descriptor_get(codec.codec_id)->props & AV_CODEC_PROP_LOSSY) != 0;
+  sound.discrete =
+      channels == 1 ? !lossy : (raw && is_from_a_studio_) || codec.codec_id == AV_CODEC_ID_S302M;
+  if (!raw && channels > 1) return;
+  if (std::ssize(labels_) != channels) {
+    labels_.clear();
+    for (int channel = 0; channel < channels; ++channel) {
+      labels_.push_back(av_channel_layout_channel_from_index(&frame.ch_layout, channel));
+    }
   }
+  const auto is_a_speaker = [](AVChannel label) { return label >= 0 && label < 64; };
+  if (channels == 1 && (labels_[0] == AV_CHAN_FRONT_CENTER || !is_a_speaker(labels_[0]))) {
+    for (const char* key : kNameTags) {
+      const AVChannel named = speaker_by_name(tag(source_.metadata, key));
+      if (is_a_speaker(named)) labels_[0] = named;
+    }
+  }
+  if (std::ranges::all_of(labels_, is_a_speaker)) sound.speakers = labels_;
 }
 
 }  // namespace kvod::ingest

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <set>
 
 #include "base/core/title.h"
+#include "film/ingest/read/caption_reader.h"
+#include "film/ingest/read/channel_meter.h"
+#include "film/ingest/read/comb_detector.h"
 #include "film/ingest/read/cues.h"
 #include "film/ingest/read/input.h"
 #include "film/ingest/read/stamp.h"
@@ -12,28 +16,24 @@
 
 namespace kvod::ingest {
 
-// How to turn a picture upright, in this order.
-struct Turn {
-  bool transpose = false;
-  bool mirror = false;
-  bool flip = false;
-
-  bool operator==(const Turn&) const = default;
-};
-
 // One stream of a file, as it proved to be when all of it was decoded.
 struct Stream {
   struct Pictures {
     std::vector<std::pair<PictureFormat, Seconds>> formats;  // and for how long each is used
     std::vector<Scan> scans;                                 // of each frame
-    std::vector<std::uint64_t> checksums;                    // of each frame, while `plain`
+    std::vector<std::uint64_t> checksums;                    // of each frame
     std::vector<bool> keys;                                  // whether each packet is a key frame
     int held_back = 0;  // the most pictures that a decoder holds, to put B-frames in order
     PictureTags tags;
     AVRational declared_rate{};
     Turn turn;
-    bool has_fields = false;
-    bool retagged = false;  // the container says something that the pictures do not
+    ScanEvidence scan_evidence;
+    CaptionReader captions;
+    double peak_nits = 0;           // the most that HDR's metadata gives anywhere, if any
+    Seconds lost_at_the_start = 0;  // from the first key frame to the first picture that decodes
+    bool marks_fields = false;      // its codec marks some pictures as interlaced
+    bool has_fields = false;        // some of `scans` are interlaced, once a plan has settled them
+    bool retagged = false;          // the container says something that the pictures do not
     bool dolby_vision = false;
   };
   struct Sound {
@@ -42,6 +42,16 @@ struct Stream {
     std::set<int> sample_rates;
     int frame_samples = 0;             // the most, as the first and last may be trimmed
     std::int64_t priming_packets = 0;  // before the first that is heard
+    std::map<int, std::vector<ChannelMeter>> meters;  // for each number of channels
+    std::vector<AVChannel> speakers;  // of each channel, if the container labels them all
+    bool discrete = false;            // only labels say how its channels belong together
+    Seconds dual_mono = 0;            // for how long its codec says that it is two programmes
+    std::string second_language;      // if the container gives two
+
+    int usual_channels() const {
+      return std::ranges::max_element(channels, {}, [](const auto& each) { return each.second; })
+          ->first;
+    }
   };
 
   Part part;

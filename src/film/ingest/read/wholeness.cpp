@@ -1,9 +1,5 @@
 #include "film/ingest/read/wholeness.h"
 
-extern "C" {
-#include <libavutil/pixdesc.h>
-}
-
 #include <algorithm>
 #include <utility>
 
@@ -29,10 +25,11 @@ bool is_a_picture(const Stream& stream) {
   throw Error("it is cut short: only {:.1f} s of its {:.1f} s can be read", length, declared);
 }
 
-// Zeros decode well as raw pictures, but in YCbCr they are a green that no film has.
-bool can_be_zeros(const Stream& stream) {
-  const AVPixFmtDescriptor& pixels = *av_pix_fmt_desc_get(stream.pictures.formats[0].first.pixels);
-  return pixels.nb_components < 3 || (pixels.flags & AV_PIX_FMT_FLAG_RGB) != 0;
+// In unsigned PCM, A-law and mu-law, zeros are a level far from silence.
+bool has_zeros_for_silence(AVCodecID codec) {
+  const std::string_view name = avcodec_get_name(codec);
+  return av_get_exact_bits_per_sample(codec) > 0 &&
+         (name.starts_with("pcm_s") || name.starts_with("pcm_f") || name.starts_with("adpcm_"));
 }
 
 // A fragmented MP4 is only as long as the fragments that are found.
@@ -50,7 +47,7 @@ void Wholeness::add(const AVPacket& packet, const Input& input) {
   bytes_ += packet.size;
   const AVStream& stream = input.stream(packet.stream_index);
   const bool zeros = is_zeros({packet.data, packet.data + packet.size});
-  const bool raw_sound = av_get_exact_bits_per_sample(stream.codecpar->codec_id) > 0;
+  const bool raw_sound = has_zeros_for_silence(stream.codecpar->codec_id);
   if (zeros && raw_sound) end_of_silence_ = std::max(end_of_silence_, packet.pos + packet.size);
   has_other_zeros_ |= zeros && !raw_sound;
   const std::int64_t time = std::max(packet.pts, packet.dts);
@@ -59,13 +56,11 @@ void Wholeness::add(const AVPacket& packet, const Input& input) {
   Seconds& last = ends_.try_emplace(packet.stream_index, end).first->second;
   if (stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO) {
     longest_step_ = std::max(longest_step_, end - last);
-    if (!zeros) filled_[packet.stream_index] = end;
   }
   last = std::max(last, end);
 }
 
-std::uint64_t Wholeness::judge(const Source& source, const Input& input,
-                               const Survey& found) const {
+std::uint64_t Wholeness::judge(const Source& source, const Input& input, Survey& found) const {
   Blanks blanks = find_blanks(source.path, input);
   const std::uint64_t size = file_size(source.path);
   // A film may end in silence, which is no sign of a cut. A short trailer may follow it.
@@ -84,8 +79,10 @@ std::uint64_t Wholeness::judge(const Source& source, const Input& input,
 
   // Stuffing, attachments and raw black pictures take room too, so time must be missing as well.
   Seconds shown = 0;
-  for (const Stream& stream : found.streams) {
-    if (is_a_picture(stream)) shown = std::max(shown, total_duration(stream.stamps));
+  for (Stream& stream : found.streams) {
+    if (!is_a_picture(stream)) continue;
+    shown = std::max(shown, total_duration(stream.stamps));
+    for (const std::int64_t start : blanks.starts) note_loss(stream.stamps, start);
   }
   const bool lacks_time = !declares_its_end(source, input) || 2 * shown < *source.declared_length;
   const bool unread = 2 * bytes_ < size;
@@ -118,9 +115,6 @@ void Wholeness::require_length(const Source& source, const Input& input, const S
     Seconds decoded = 0;
     for (const Stamp& stamp : stream.stamps) {
       decoded = std::isnan(stamp.time) ? decoded + stamp.duration : std::max(decoded, stamp.end());
-    }
-    if (is_a_picture(stream) && !can_be_zeros(stream) && filled_.contains(stream.index)) {
-      decoded = std::min(decoded, filled_.at(stream.index));
     }
     const Seconds held_back = (stream.pictures.held_back + 1) * stream.stamps.back().duration;
     const auto end = ends_.find(stream.index);

@@ -12,11 +12,10 @@ bool Captions::Construct::is_padding() const {
 }
 
 void Captions::take_from(AVFrame& picture) {
-  const AVFrameSideData* data = av_frame_get_side_data(&picture, AV_FRAME_DATA_A53_CC);
-  if (data == nullptr) return;
-  for (std::size_t at = 0; at + 3 <= data->size; at += 3) {
-    waiting_.push_back({seconds(picture.pts, kMicroseconds),
-                        {data->data[at], data->data[at + 1], data->data[at + 2]}});
+  const ByteView data = captions_of(picture);
+  for (std::size_t at = 0; at + 3 <= data.size(); at += 3) {
+    waiting_.push_back(
+        {seconds(picture.pts, kMicroseconds), {data[at], data[at + 1], data[at + 2]}});
   }
   av_frame_remove_side_data(&picture, AV_FRAME_DATA_A53_CC);
 }

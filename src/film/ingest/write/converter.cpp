@@ -13,7 +13,7 @@ av::Owned<AVFrame> Converter::Reader::decode() {
   av::Owned<AVFrame> frame = decoder ? decoder->receive() : nullptr;
   while (!frame) {
     const av::Owned<AVPacket> packet = input->read();
-    if (packet && !decoder) decoder.emplace(input->stream(stream->index));
+    if (packet && !decoder) decoder.emplace(*input, stream->index);
     if (decoder) {
       decoder->send(packet.get());
       frame = decoder->receive();

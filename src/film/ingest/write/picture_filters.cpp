@@ -17,8 +17,8 @@ std::pair<int, int> size_within(const PictureFormat& to, double shape) {
 }
 
 // swscale takes any layout of pixels to one that zimg knows, and zimg does the colours.
-std::string scale_and_recolour(const PictureFormat& from, const PictureFormat& to, int width,
-                               int height) {
+std::string scale_and_recolour(const PictureFormat& from, const PictureFormat& to, double peak_nits,
+                               int width, int height) {
   const bool rgb = from.matrix == AVCOL_SPC_RGB;
   std::string scale = fmt::format(
       "scale={}:{}:flags=bicubic+accurate_rnd:in_color_matrix=bt601:out_color_matrix=bt601:"
@@ -35,13 +35,15 @@ std::string scale_and_recolour(const PictureFormat& from, const PictureFormat& t
   const std::string write = fmt::format("p=1:t=1:m={}:r=tv,", int{to.matrix});
   if (!from.is_hdr()) return read + write;
   return read + fmt::format("p={}:t=linear:npl=100,", int{from.primaries}) +
-         "format=gbrpf32le,zscale=p=1,tonemap=hable:desat=0,zscale=" + write;
+         fmt::format("format=gbrpf32le,zscale=p=1,tonemap=hable:desat=0:peak={},zscale=",
+                     peak_nits / 100) +
+         write;
 }
 
 }  // namespace
 
-std::string picture_filters(const PictureFormat& to, AVFrame& frame, const Stream& stream,
-                            std::size_t number) {
+std::string picture_filters(const PictureFormat& to, double peak_nits, AVFrame& frame,
+                            const Stream& stream, std::size_t number) {
   const PictureFormat from = PictureFormat::of(frame, stream.pictures.tags);
   set_scan(frame, stream.pictures.scans[number]);
   std::string chain = Filter::source_of_pictures(frame);
@@ -50,12 +52,9 @@ std::string picture_filters(const PictureFormat& to, AVFrame& frame, const Strea
 
   const Turn turn = stream.pictures.turn;
   const auto [width, height] = size_within(to, turn.transpose ? 1 / from.shape() : from.shape());
-  chain += "," + (turn.transpose ? scale_and_recolour(from, to, height, width)
-                                 : scale_and_recolour(from, to, width, height));
-  chain += "format=yuv420p";
-  if (turn.transpose) chain += ",transpose=cclock_flip";
-  if (turn.mirror) chain += ",hflip";
-  if (turn.flip) chain += ",vflip";
+  chain += "," + (turn.transpose ? scale_and_recolour(from, to, peak_nits, height, width)
+                                 : scale_and_recolour(from, to, peak_nits, width, height));
+  chain += "format=yuv420p" + turn.filters();
   if (width != to.width || height != to.height) {
     chain += fmt::format(",pad={}:{}:-1:-1", to.width, to.height);
   }

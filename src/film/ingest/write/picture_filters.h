@@ -6,7 +6,7 @@ namespace kvod::ingest {
 
 // A Converter::Chain that makes a picture progressive and upright, and gives it the format `to`.
 // It marks the frame with the scan that the survey found.
-std::string picture_filters(const PictureFormat& to, AVFrame& frame, const Stream& stream,
-                            std::size_t number);
+std::string picture_filters(const PictureFormat& to, double peak_nits, AVFrame& frame,
+                            const Stream& stream, std::size_t number);
 
 }  // namespace kvod::ingest

@@ -7,6 +7,7 @@
 #include "film/ingest/write/converter.h"
 #include "film/ingest/write/encoder.h"
 #include "film/ingest/write/picture_filters.h"
+#include "film/media/ts/slate.h"
 
 namespace kvod::ingest {
 namespace {
@@ -108,11 +109,14 @@ class EncodedPictures : public Pictures {
  public:
   EncodedPictures(const Film& film, const Recipe& recipe)
       : timeline_(recipe.timeline),
-        converter_(film.tracks.picture,
-                   [this, &recipe](AVFrame& frame, const Stream& stream, std::size_t number) {
-                     captions_.take_from(frame);
-                     return picture_filters(recipe.format, frame, stream, number);
-                   }),
+        gaps_(film.gaps),
+        slate_(gaps_.empty() ? nullptr : ts::draw_slate(recipe.format.width, recipe.format.height)),
+        converter_(
+            film.tracks.picture,
+            [this, &film, &recipe](AVFrame& frame, const Stream& stream, std::size_t number) {
+              captions_.take_from(frame);
+              return picture_filters(recipe.format, film.peak_nits, frame, stream, number);
+            }),
         encoder_(open_x264(
             recipe, "faster",
             fmt::format("keyint={}:scenecut=0:bframes=0:vbv-maxrate={:.0f}:vbv-bufsize={:.0f}",
@@ -142,7 +146,10 @@ class EncodedPictures : public Pictures {
     if (is_due(kSlack)) shown_ = std::exchange(coming_, converter_.next());
     if (!shown_ && !coming_) throw Error("none of its pictures could be converted");
 
-    sent_.reset(av_frame_clone(shown_ ? shown_.get() : coming_.get()));
+    const Seconds middle = (static_cast<double>(number_) + 0.5) / av_q2d(encoder_->framerate);
+    while (!gaps_.empty() && gaps_[0].end < middle) gaps_ = gaps_.subspan(1);
+    const bool missing = !gaps_.empty() && gaps_[0].start < middle;
+    sent_.reset(av_frame_clone((missing ? slate_ : shown_ ? shown_ : coming_).get()));
     sent_->pts = number_++;
     sent_->pict_type = AV_PICTURE_TYPE_NONE;
     captions_.put_on(*sent_,
@@ -151,6 +158,8 @@ class EncodedPictures : public Pictures {
   }
 
   Timeline timeline_;
+  std::span<const Gap> gaps_;  // that are not yet past
+  av::Owned<AVFrame> slate_;
   Captions captions_;
   Converter converter_;
   av::Owned<AVCodecContext> encoder_;

@@ -16,6 +16,6 @@ class Sounds {
   virtual std::optional<Timed> next() = 0;  // empty at the end
 };
 
-std::unique_ptr<Sounds> make_sounds(const Track& track, const Recipe::Sound& recipe);
+std::unique_ptr<Sounds> make_sounds(const SoundTrack& track, const Recipe::Sound& recipe);
 
 }  // namespace kvod::ingest

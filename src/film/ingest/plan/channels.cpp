@@ -1,0 +1,323 @@
+#include "film/ingest/plan/channels.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "film/ingest/read/language.h"
+
+namespace kvod::ingest {
+namespace {
+
+// SMPTE 320 and ITU-R BR.1384 put 5.1 in this order, and stereo is its start.
+constexpr std::array kUsualOrder{AV_CHAN_FRONT_LEFT,    AV_CHAN_FRONT_RIGHT, AV_CHAN_FRONT_CENTER,
+                                 AV_CHAN_LOW_FREQUENCY, AV_CHAN_BACK_LEFT,   AV_CHAN_BACK_RIGHT,
+                                 AV_CHAN_SIDE_LEFT,     AV_CHAN_SIDE_RIGHT};
+constexpr std::size_t kSurround = 6;
+constexpr std::size_t kEffects = 3;
+
+struct Channel {
+  int number = 0;  // in the whole master, from 1
+  const Track* track = nullptr;
+  const Stream* stream = nullptr;  // the track's longest
+  int index = 0;                   // in the stream
+  const ChannelMeter* meter = nullptr;
+  AVChannel speaker = AV_CHAN_UNKNOWN;
+
+  int siblings() const { return stream->sound.usual_channels(); }
+  bool is_labelled() const { return speaker != AV_CHAN_UNKNOWN; }
+  // Writers call any lone channel "mono" and any two "stereo", so those labels say little.
+  bool is_plain() const {
+    return stream->sound.speakers == std::vector{AV_CHAN_FRONT_CENTER} ||
+           stream->sound.speakers == std::vector{AV_CHAN_FRONT_LEFT, AV_CHAN_FRONT_RIGHT};
+  }
+  bool is_unexplained() const {
+    return is_labelled() ? is_plain() : stream->sound.discrete || siblings() <= 2;
+  }
+  bool is_downmix() const {
+    return speaker == AV_CHAN_STEREO_LEFT || speaker == AV_CHAN_STEREO_RIGHT;
+  }
+  bool is_sound() const { return !meter->is_silent() && !meter->is_data(); }
+  bool may_join(const Channel& other) const {
+    const std::string language = language_of(*track);
+    const std::string others = language_of(*other.track);
+    return role_of(*track) == role_of(*other.track) &&
+           (language == others || language == kUnknownLanguage || others == kUnknownLanguage);
+  }
+};
+using Channels = std::span<const Channel>;
+
+std::vector<Channel> channels_of(const std::vector<Track>& tracks) {
+  std::vector<Channel> channels;
+  for (const Track& track : tracks) {
+    const Stream& stream = longest_of(track);
+    const Stream::Sound& sound = stream.sound;
+    const int count = sound.usual_channels();
+    for (int index = 0; index < count; ++index) {
+      channels.push_back(
+          {static_cast<int>(channels.size()) + 1, &track, &stream, index,
+           &sound.meters.at(count)[index],
+           std::ssize(sound.speakers) == count ? sound.speakers[index] : AV_CHAN_UNKNOWN});
+    }
+  }
+  return channels;
+}
+
+std::string name_of(Channels channels) {
+  std::vector<int> numbers;
+  for (const Channel& channel : channels) numbers.push_back(channel.number);
+  return fmt::format("audio channel{} {}", numbers.size() > 1 ? "s" : "", fmt::join(numbers, ","));
+}
+
+SoundTrack unfed(Channels channels) {
+  const auto named = std::ranges::find_if(
+      channels, [](const Channel& each) { return language_of(*each.track) != kUnknownLanguage; });
+  return {.language = named == channels.end() ? kUnknownLanguage : language_of(*named->track),
+          .role = role_of(*channels[0].track),
+          .silent = std::ranges::none_of(channels, &Channel::is_sound)};
+}
+
+SoundTrack routed(Channels channels, const std::function<AVChannel(std::size_t)>& speaker_of) {
+  SoundTrack track = unfed(channels);
+  for (std::size_t at = 0; at < channels.size(); ++at) {
+    auto feed = std::ranges::find(track.feeds, *channels[at].track, &SoundTrack::Feed::streams);
+    if (feed == track.feeds.end())
+      feed = track.feeds.insert(feed, {.streams = *channels[at].track});
+    feed->routes.push_back(
+        {channels[at].index, channels.size() == 1 ? AV_CHAN_FRONT_CENTER : speaker_of(at)});
+  }
+  return track;
+}
+
+SoundTrack in_usual_order(Channels channels) {
+  return routed(channels, [](std::size_t at) { return kUsualOrder.at(at); });
+}
+
+SoundTrack as_labelled(Channels channels) {
+  return routed(channels, [&](std::size_t at) {
+    const AVChannel speaker = channels[at].speaker;
+    if (!channels[at].is_downmix()) return speaker;
+    return speaker == AV_CHAN_STEREO_LEFT ? AV_CHAN_FRONT_LEFT : AV_CHAN_FRONT_RIGHT;
+  });
+}
+
+// Takes the master's channels from first to last. Each rule takes some from the front of the rest,
+// or says that it does not apply.
+class Arranger {
+ public:
+  Arranger(Channels channels, Changes& changes) : all_(channels), changes_(changes) {}
+
+  std::vector<SoundTrack> arrange() {
+    while (!rest_.empty()) {
+      if (take_data() || take_labelled() || take_surround() || take_two_programmes() ||
+          take_stream() || take_silence() || take_pair() || take_mono()) {
+        continue;
+      }
+      refuse();
+    }
+    const auto is_the_films = [](const SoundTrack& track) {
+      return !track.silent && track.role == AudioRole::kMain;
+    };
+    if (!data_.empty() && std::ranges::none_of(tracks_, is_the_films)) {
+      throw Error(
+          "its only sound, in {}, is data such as Dolby E and not PCM: use a master in which that "
+          "is decoded",
+          name_of(data_));
+    }
+    if (!data_.empty()) note("dropped {}: data such as Dolby E, and not PCM", data_);
+    if (!silence_.empty()) note("dropped {}: silent throughout", silence_);
+    return std::move(tracks_);
+  }
+
+ private:
+  void note(fmt::format_string<std::string> format, Channels channels) {
+    changes_.push_back(fmt::format(format, name_of(channels)));
+  }
+
+  Channels take(std::size_t count) {
+    return std::exchange(rest_, rest_.subspan(count)).first(count);
+  }
+
+  // The channels of the next stream, if none of them has been taken.
+  Channels next_stream() const {
+    return rest_[0].index == 0 ? rest_.first(rest_[0].siblings()) : Channels();
+  }
+
+  bool take_data() {
+    if (!rest_[0].meter->is_data()) return false;
+    data_.push_back(take(1)[0]);
+    return true;
+  }
+
+  bool take_silence() {
+    if (!rest_[0].meter->is_silent()) return false;
+    silence_.push_back(take(1)[0]);
+    return true;
+  }
+
+  // A mix goes on until a speaker comes again, and takes in no part of a further stream.
+  Channels next_labelled() const {
+    std::set<AVChannel> speakers;
+    std::size_t count = 0;
+    for (const Channel& next : rest_) {
+      if (!next.is_labelled() || next.meter->is_data() || !next.may_join(rest_[0]) ||
+          next.is_downmix() != rest_[0].is_downmix() || !speakers.insert(next.speaker).second) {
+        return rest_.first(next.stream == rest_[0].stream ? count : count - next.index);
+      }
+      ++count;
+    }
+    return rest_;
+  }
+
+  bool take_labelled() {
+    const auto has_front = [](Channels channels) {
+      return (as_labelled(channels).speakers() & AV_CH_LAYOUT_STEREO) == AV_CH_LAYOUT_STEREO;
+    };
+    const auto is_a_fragment = [&](const Channel& each) {
+      return !each.is_plain() &&
+             !has_front(all_.subspan(each.number - 1 - each.index, each.siblings()));
+    };
+    Channels mix = next_labelled();
+    // Streams that are each a mix in themselves stay apart.
+    if (std::ranges::none_of(mix, is_a_fragment)) {
+      if (mix.empty() || mix[0].is_plain()) return false;
+      mix = mix.first(std::ranges::count(mix, mix[0].stream, &Channel::stream));
+    }
+    if (!has_front(mix)) return false;
+    tracks_.push_back(as_labelled(take(mix.size())));
+    if (std::ssize(mix) != mix[0].siblings()) note("made one track of {}, as labelled", mix);
+    return true;
+  }
+
+  // Nothing but 5.1 has a fourth channel that holds only bass.
+  bool take_surround() {
+    if (rest_.size() < kSurround) return false;
+    const Channels six = rest_.first(kSurround);
+    const bool one_stream = next_stream().size() == kSurround;
+    for (std::size_t at = 0; at < kSurround; ++at) {
+      const Channel& channel = six[at];
+      const bool fits = at == kEffects ? channel.meter->is_only_bass() ||
+                                             (one_stream && channel.meter->is_silent())
+                                       : channel.is_sound() && !channel.meter->is_only_bass();
+      if (!fits || !channel.is_unexplained() || !channel.may_join(six[0])) return false;
+    }
+    tracks_.push_back(in_usual_order(take(kSurround)));
+    note("took {} as 5.1 in the usual order, since the fourth has nothing above the bass", six);
+    return true;
+  }
+
+  // Broadcasters also mark plain stereo as dual mono, so one mark alone must fit the sound.
+  bool take_two_programmes() {
+    const Channels pair = next_stream();
+    if (pair.size() != 2 || pair[1].meter->is_data()) return false;
+    const Stream::Sound& sound = pair[0].stream->sound;
+    const bool dual = sound.dual_mono >= std::min(1.0, sound.channels.at(2) / 2);
+    const bool bilingual = !sound.second_language.empty();
+    if (!dual && !bilingual) return false;
+    if (dual != bilingual && pair[0].meter->sounds_like(*pair[1].meter)) return false;
+    tracks_.push_back(in_usual_order(take(1)));
+    tracks_.push_back(in_usual_order(take(1)));
+    tracks_.back().language = bilingual ? sound.second_language : kUnknownLanguage;
+    note("made a track of each of {}, which are marked as two programmes", pair);
+    return true;
+  }
+
+  bool take_stream() {
+    const Channels channels = next_stream();
+    const auto is_data = [](const Channel& each) { return each.meter->is_data(); };
+    if (channels.empty() || std::ranges::any_of(channels, is_data)) return false;
+    const Channel& first = channels[0];
+    if (first.is_labelled() && !first.is_plain()) return false;
+    const bool is_all = channels.size() == 1 && all_.size() == 1;
+    if (first.stream->sound.discrete && channels.size() != 2 && !is_all) return false;
+    tracks_.push_back(unfed(take(channels.size())));
+    tracks_.back().feeds.push_back({*first.track});
+    return true;
+  }
+
+  // Those that the next channel could belong with, and itself.
+  std::vector<Channel> candidates() const {
+    std::vector<Channel> found;
+    std::ranges::copy_if(all_, std::back_inserter(found), [&](const Channel& each) {
+      const bool loose =
+          each.stream == rest_[0].stream ||
+          (each.siblings() == 1 && (each.stream->sound.discrete || !each.is_unexplained()));
+      return loose && each.is_sound() && each.may_join(rest_[0]);
+    });
+    return found;
+  }
+
+  // A stream of many channels may use only one pair, as IMX does.
+  bool take_pair() {
+    if (rest_.size() < 2) return false;
+    const Channels pair = rest_.first(2);
+    const std::vector<Channel> others = candidates();
+    if (std::ranges::count(others, pair[1].number, &Channel::number) == 0 ||
+        !std::ranges::all_of(pair, &Channel::is_unexplained)) {
+      return false;
+    }
+    const bool only_pair =
+        pair[0].stream == pair[1].stream && pair[0].index % 2 == 0 && others.size() == 2;
+    if (!only_pair && !pair[0].meter->sounds_like(*pair[1].meter)) return false;
+    tracks_.push_back(in_usual_order(take(2)));
+    note("took {} as left and right", pair);
+    return true;
+  }
+
+  bool take_mono() {
+    if (candidates().size() > 1) return false;
+    tracks_.push_back(in_usual_order(take(1)));
+    return true;
+  }
+
+  [[noreturn]] void refuse() const {
+    const int first = rest_[0].number;
+    throw Error(
+        "nothing says what {0} are for: give each track with --sound, as in --sound {1},{2} for "
+        "stereo, --sound 1-6 for 5.1 (L R C LFE Ls Rs), or --sound {1}:eng --sound {2}:fra",
+        name_of(candidates()), first, first + 1);
+  }
+
+  Channels all_;
+  Channels rest_ = all_;
+  Changes& changes_;
+  std::vector<SoundTrack> tracks_;
+  std::vector<Channel> data_;
+  std::vector<Channel> silence_;
+};
+
+std::vector<SoundTrack> as_chosen(const std::vector<Channel>& all,
+                                  const std::vector<Choices::Sound>& chosen, Changes& changes) {
+  std::vector<SoundTrack> tracks;
+  std::vector<Channel> unused = all;
+  for (const auto& [numbers, language] : chosen) {
+    std::vector<Channel> channels;
+    for (const int number : numbers) {
+      if (number > std::ssize(all)) {
+        throw Error("--sound names channel {}, but it has only {}", number, all.size());
+      }
+      channels.push_back(all.at(number - 1));
+      if (channels.back().meter->is_data()) {
+        throw Error("--sound names channel {}, which is data such as Dolby E and not PCM", number);
+      }
+      std::erase_if(unused, [number](const Channel& each) { return each.number == number; });
+    }
+    tracks.push_back(in_usual_order(channels));
+    if (!language.empty()) tracks.back().language = language;
+  }
+  if (!unused.empty()) changes.push_back(fmt::format("dropped {}: not chosen", name_of(unused)));
+  return tracks;
+}
+
+}  // namespace
+
+std::vector<SoundTrack> arrange_channels(const std::vector<Track>& tracks,
+                                         const std::vector<Choices::Sound>& chosen,
+                                         Changes& changes) {
+  const std::vector<Channel> channels = channels_of(tracks);
+  return chosen.empty() ? Arranger(channels, changes).arrange()
+                        : as_chosen(channels, chosen, changes);
+}
+
+}  // namespace kvod::ingest

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "film/ingest/plan/tracks.h"
+
+namespace kvod::ingest {
+
+struct Gap {
+  Seconds start = 0;
+  Seconds end = 0;
+
+  Seconds length() const { return end - start; }
+};
+
+// Where the film, on its own clock, lacks pictures that it should have, in order. None if they are
+// so few that a viewer loses nothing. A picture that is held on purpose, as a slide is, is no gap.
+std::vector<Gap> find_gaps(const Tracks& tracks, const Survey& survey);
+
+// Such as "6.2 s of its pictures are missing, first at 0:07".
+std::string describe(const std::vector<Gap>& gaps);
+
+}  // namespace kvod::ingest
