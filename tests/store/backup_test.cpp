@@ -258,8 +258,9 @@ TEST_F(Backup, TitlesAreListedRetiredAndPurged) {
       "film_id": "Amélie", "aliases": [], "state": "unknown",
       "labels": [], "retired": false, "series": "", "season": 0, "episode": 0, "rating": "",
       "summary": "", "poster": false, "subtitles": [], "licence_opens": null, "licence_closes": null,
-      "audio": [{"language": "fra", "codec": "aac", "channels": 0, "described": false},
-                {"language": "eng", "codec": "aac", "channels": 0, "described": false}]})"));
+      "captions": [], "audio": [
+        {"language": "fra", "codec": "aac", "channels": 0, "described": false, "role": "main"},
+        {"language": "eng", "codec": "aac", "channels": 0, "described": false, "role": "main"}]})"));
   EXPECT_THAT(kvod(store_, {"titles", "list"}), testing::ContainsRegex("2:00:00.*Amélie"));
   EXPECT_THAT(kvod(store_, {"titles", "retire", "Amelie"}, 1), HasSubstr("no title named"));
   EXPECT_EQ(titles({"retire", "Amélie"})[0]["retired"], true);
