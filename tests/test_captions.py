@@ -6,28 +6,8 @@ import re
 import pytest
 
 from film_checks import ffmpeg
-from known_films import (AAC, KEPT, RECODED, assert_in_step, beeps, counter, flashes, make, source,
-                         tones)
-
-WORDS = "THE NIGHT TRAIN IS LATE."
-
-
-def captioned(folder, rate, padding):
-    """H.264 with one caption of CEA-608, two bytes to a picture."""
-    plain = ffmpeg(*source(f"color=gray:s=320x240:r={rate}:d=3"), *KEPT, "-x264-params", "slices=1",
-                   "-f", "h264", "-")
-    data = b"\0\0" * 3 + b"\x14\x20" * 2 + b"\x14\x70" * 2 + WORDS.encode() + b"\x14\x2f" * 2
-    data += b"\0\0" * 30 + b"\x14\x2c" * 2
-    data = bytes(byte if byte.bit_count() % 2 else byte | 128 for byte in data.ljust(999, b"\0"))
-    with open(folder / "plain.h264", "wb") as out:
-        for unit in re.split(b"\0\0\0?\1", plain)[1:]:
-            if unit[0] & 31 in (1, 5):
-                message = (b"\xb5\x00\x31GA94\x03" + bytes([0x41 + padding]) + b"\xff\xfc"
-                           + data[:2] + b"\xfa\0\0" * padding + b"\xff")
-                data = data[2:]
-                out.write(b"\0\0\0\1\x06\x04" + bytes([len(message)]) + message + b"\x80")
-            out.write(b"\0\0\0\1" + unit)
-    return ["-r", rate, "-i", folder / "plain.h264"]
+from known_films import (AAC, CAPTION, KEPT, RECODED, assert_in_step, beeps, captioned, counter,
+                         flashes, make, source, tones)
 
 
 def captions(film):
@@ -47,11 +27,11 @@ FIELDS = ["-vf", "setfield=tff", "-flags", "+ilme+ildct"]
 ], ids=["fields-mpeg2", "fields-h264", "dropped", "repeated"])
 def test_captions_are_sent_once_whatever_becomes_of_their_pictures(bench, rate, options):
     film = make(bench / "a.ts", *captioned(bench.folder, rate, 19), *options, "-a53cc", 1)
-    assert captions(film) == [WORDS]
-    assert captions(bench.ingest(film)) == [WORDS]
+    assert captions(film) == [CAPTION]
+    assert captions(bench.ingest(film)) == [CAPTION]
     assert bench.printed["work"] == "transcoded"
     assert bench.listed()["captions"] == ["CC1"]
-    assert [words for _, words in cues(bench)] == [WORDS]
+    assert [words for _, words in cues(bench)] == [CAPTION]
 
 
 def cues(bench):
@@ -59,15 +39,16 @@ def cues(bench):
     return [(round(float(at)), words) for at, words in re.findall(r"00:00:(\S+) -->.*\n(.*)", text)]
 
 
-def test_notes_in_ass_stay_hidden_and_styles_give_italics(bench):
+@pytest.mark.parametrize("layers", [1, 3])
+def test_notes_in_ass_stay_hidden_and_styles_give_italics(bench, layers):
     lines = [("Default", "Hello.{remember to ask}"), ("Default", r"Good{*\c&HFF&}bye."),
              ("Thought", r"Late {\i0}again{\r}."), ("Default", r"Oh {\rThought}no{i0}.")]
     (bench / "a.ass").write_text(
         "[Script Info]\nScriptType: v4.00+\n[V4+ Styles]\nFormat: Name, Fontsize, Bold, Italic\n"
         "Style: Default,20,-1,0\nStyle: Thought,20,0,-1\n[Events]\n"
         "Format: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text\n"
-        + "".join(f"Dialogue: 0,0:00:0{n}.00,0:00:0{n}.50,{style},,0,0,0,,{text}\n"
-                  for n, (style, text) in enumerate(lines)))
+        + "".join(f"Dialogue: {layer},0:00:0{n}.00,0:00:0{n}.50,{style},,0,0,0,,{text}\n"
+                  for n, (style, text) in enumerate(lines) for layer in range(layers)))
     bench.ingest(make(bench / "a.mkv", *counter(4), "-i", bench / "a.ass", *KEPT, "-c:s", "copy"))
     assert [words for _, words in cues(bench)] == [
         "Hello.", "Goodbye.", "<i>Late </i>again<i>.</i>", "Oh <i>no</i><i>.</i>"]

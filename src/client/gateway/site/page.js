@@ -20,11 +20,6 @@ export function clock(seconds) {
   return `${Math.floor(whole / 3600)}:${pad(Math.floor(whole / 60) % 60)}:${pad(whole % 60)}`;
 }
 
-export function languageName(code, otherwise) {
-  const names = new Intl.DisplayNames(undefined, { type: 'language' });
-  return /^[a-z]{2,3}$/.test(code) && code !== 'und' ? names.of(code) : otherwise;
-}
-
 export function showProblem(text) {
   byId('problem').hidden = !text;
   byId('problem').textContent = text;

@@ -1,7 +1,8 @@
 // The browser's own HLS player, for where the page has no decoders: browsers offer them only over
 // HTTPS. It has no bookmarks or scans.
 
-import { byId, html, languageName, showProblem } from './page.js';
+import { byId, html, showProblem } from './page.js';
+import { subtitleNames } from './track_names.js';
 
 const RETRY_MS = 2000;
 const REPORT_EVERY_MS = 2000;
@@ -41,12 +42,13 @@ export class PlainPlayer {
   // Chromium's player ignores those in the playlist.
   offerSubtitles({ subtitles, audio_tracks: [spoken] }) {
     if (this.video.textTracks.length) return;
+    const names = subtitleNames({ subtitles });
     this.video.replaceChildren(...subtitles.map(({ language, forced, hearing_impaired: sounds }, track) =>
       html('track', {
         src: `${this.folder}text${track}.vtt`,
         srclang: language,
         kind: sounds ? 'captions' : 'subtitles',
-        label: languageName(language, 'Other') + (forced ? ' (forced)' : ''),
+        label: names[track],
         ...forced && [spoken, 'und'].includes(language) && { default: '' },
       })));
   }

@@ -1,8 +1,9 @@
 // The player's part of the page: the remote control, and what the box at the gateway reports.
 
-import { byId, clock, html, languageName, showProblem } from './page.js';
+import { byId, clock, html, showProblem } from './page.js';
 import { Projector } from './projector.js';
 import { Subtitles } from './subtitles.js';
+import { audioNames, subtitleNames } from './track_names.js';
 import { Viewing } from './viewing.js';
 
 const MAX_NOTICES = 100;
@@ -98,17 +99,15 @@ export class Player {
   }
 
   wireLanguages() {
-    const { audio_tracks: spoken, audio_described: described, subtitles } = this.title;
+    const { audio_tracks: spoken, subtitles } = this.title;
     const apply = () => {
       const audio = this.projector.audioTrack = byId('audio').selectedIndex;
       const chosen = Number(byId('subtitles').value);
       const forced = subtitles.findIndex((track) => track.forced && [spoken[audio], 'und'].includes(track.language));
       this.subtitles.choose(chosen >= 0 ? chosen : forced);
     };
-    offer(byId('audio'), spoken.map((code, track) =>
-      [track, languageName(code, `Audio ${track + 1}`) + (described[track] ? ', described' : '')]), apply);
-    const written = subtitles.map(({ language, hearing_impaired: sounds }, track) =>
-      [track, languageName(language, 'Other') + (sounds ? ' captions' : ' subtitles')]);
+    offer(byId('audio'), [...audioNames(this.title).entries()], apply);
+    const written = [...subtitleNames(this.title, ' subtitles').entries()];
     offer(byId('subtitles'), [[-1, 'No subtitles'], ...written.filter(([track]) => !subtitles[track].forced)], apply);
     apply();
   }
