@@ -30,6 +30,24 @@ def test_the_blanking_lines_of_imx_are_cropped(bench):
     assert_all_grey(bench.ingest(film), 720, 576, 16 / 9)
 
 
+@pytest.mark.parametrize("name, stored, shown, rate", [
+    ("a.mxf", 512, 486, "30000/1001"), ("a.mov", 608, 576, 25), ("a.mkv", 608, 576, 25)])
+def test_blanking_lines_are_cropped_in_other_wrappers(bench, name, stored, shown, rate):
+    film = make(bench / name, *source(
+        f"color=gray:s=720x{shown}:r={rate}:d=0.3,pad=720:{stored}:0:{stored - shown}:white"),
+        "-aspect", "4:3", "-c:v", "mpeg2video", "-q", 1, "-pix_fmt", "yuv422p")
+    assert_all_grey(bench.ingest(film), 720, shown, 4 / 3)
+
+
+def test_the_display_rectangle_of_any_mxf_is_heeded(bench):
+    data = make(bench / "a.mxf", *source("color=gray:s=320x160:d=0.4,pad=320:192:0:32:white"),
+                "-aspect", "16:9", "-c:v", "mpeg2video").read_bytes()
+    for tag, old, new in (0x3208, 192, 160), (0x320B, 0, 32):
+        data = data.replace(struct.pack(">HHI", tag, 4, old), struct.pack(">HHI", tag, 4, new))
+    (bench / "a.mxf").write_bytes(data)
+    assert_all_grey(bench.ingest(bench / "a.mxf"), 320, 160, 16 / 9)
+
+
 FRAMED = source("color=gray:s=256x128:d=0.4,pad=320:192:48:16:white")
 
 
@@ -107,14 +125,19 @@ def x265(parameters):
     return [*HEVC[:-1], f"{HEVC[-1]}:repeat-headers=1:{parameters}"]
 
 
-@pytest.mark.parametrize("name, order, rate", [("a.ts", "tff", 50), ("a.mp4", "bff", "60000/1001")])
-def test_the_fields_of_hevc_are_woven(bench, name, order, rate):
-    fields = f",interlace=lowpass=0:scan={order},separatefields,setsar=1"
+@pytest.mark.parametrize("name, order, rate, split", [
+    ("a.ts", "tff", 50, "separatefields,setsar=1"),
+    ("a.mp4", "bff", "60000/1001", "separatefields,setsar=1"),
+    ("a.mkv", "tff", 50, "separatefields,setsar=1/2"),
+    ("a.ts", "bff", 50, "null")])
+def test_the_fields_of_hevc_are_woven(bench, name, order, rate, split):
+    fields = f",interlace=lowpass=0:scan={order},{split}"
     film = make(bench / name, *counter(2, rate, more=fields), *x265(f"interlace={order}"))
     held = bench.ingest(film)
     assert pictures(held)[0]["height"] == 180
     assert_shape(held, 0, 16 / 9)
-    assert len(numbers(held)) == len(numbers(film)) and numbers(held)[2:96] == list(range(2, 96))
+    assert len(numbers(held)) == len(numbers(film)) * (2 if split == "null" else 1)
+    assert numbers(held)[2:96] == list(range(2, 96))
 
 
 @pytest.mark.parametrize("picture, options", [

@@ -59,10 +59,14 @@ def test_a_labelled_track_for_each_speaker(bench, speakers, pitches, wanted):
     assert bench.named("as labelled")
 
 
-def test_tracks_that_are_named_for_their_speakers(bench):
+@pytest.mark.parametrize("first, second, codec, wanted", [
+    ("Right", "L", "pcm_s24le", [STEREO]), ("FR", "FL", "flac", [STEREO]),
+    ("English 2.0 Right", "English 2.0 Left", "aac", [STEREO]),
+    ("FR", "EN", "aac", [[[500]], [[300]]])])
+def test_tracks_that_are_named_for_their_speakers(bench, first, second, codec, wanted):
     film = master(bench / "a.mkv", *monos(500, 300), options=[
-        "-metadata:s:a:0", "title=Right", "-metadata:s:a:1", "title=L"])
-    assert heard(bench.ingest(film)) == [STEREO]
+        "-c:a", codec, "-metadata:s:a:0", f"title={first}", "-metadata:s:a:1", f"title={second}"])
+    assert heard(bench.ingest(film)) == wanted
 
 
 def test_one_track_in_the_cinemas_order(bench):
@@ -88,6 +92,7 @@ def sides_with_speech():
     ("a.mxf", monos(*SIX, 0, 0), [SURROUND]),
     ("a.mov", monos(*SIX), [SURROUND]),
     ("a.mxf", [SIX], [SURROUND]),
+    ("a.mxf", [(*SIX[:3], 0, 0, 0)], [[*SURROUND[:3], [], [], []]]),
     ("a.mxf", [SIX[:2], SIX[2:4], SIX[4:]], [SURROUND]),
     ("a.mxf", [(300, 500, 0, 0)], [STEREO]),
     ("a.mxf", [*sides_with_speech(), *monos(0, 0)], [[[300, 700], [500, 700]]]),
@@ -139,6 +144,7 @@ BURSTS = "-c:a", "ac3", "-f", "spdif"
     ("a.mxf", BURSTS, "[1]channelsplit;[2]anull"),
     ("a.mxf", BURSTS, "[1][2]amerge"),
     ("a.ts", BURSTS, "[1][2]amerge"),
+    ("a.mov", (*BURSTS, "-spdif_flags", "be"), "[1]anull;[2]anull"),
     ("a.mov", ("-c:a", "dca", "-strict", -2, "-f", "dts"), "[1]anull;[2]anull"),
 ])
 def test_data_in_pcm_is_never_played(bench, name, coding, graph):
@@ -194,6 +200,7 @@ def test_dolby_sound_is_decoded_at_the_level_that_it_asks_for(bench, codec):
      "clear speech"),
     ("a.ts", ["-c:a", "ac3", "-audio_service_type:a:0", "co"], "commentary"),
     ("a.mkv", ["-c:a", "ac3", "-audio_service_type:a:0", "vi"], "described"),
+    ("a.ts", ["-metadata:s:a:0", "language=qad"], "described"),
 ])
 def test_a_tracks_role_is_kept(bench, name, options, role):
     film = master(bench / name, *monos(500, 300), options=[*KEPT, *AAC, *options])

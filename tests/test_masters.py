@@ -138,7 +138,8 @@ def test_the_flags_of_tracks_are_kept(bench):
 def test_a_file_servers_own_folders_hold_no_films(tmp_path):
     film = make(tmp_path / "a.mp4", *counter(0.2), *KEPT).read_bytes()
     own = ["#recycle", "Drama/@eaDir/a.mp4", "#snapshot", "@Recycle", "@Recently-Snapshot",
-           "$RECYCLE.BIN/S-1-5", "System Volume Information", "~snapshot", "__MACOSX"]
+           "$RECYCLE.BIN/S-1-5", "System Volume Information", "~snapshot", "__MACOSX",
+           "Drama/Plex Versions/Optimized for TV"]
     ordinary = ["#Alive", "@home", "Recycled", "Snapshot", "Trash"]
     for number, folder in enumerate(own + ordinary):
         (tmp_path / "share" / folder).mkdir(parents=True)

@@ -69,6 +69,7 @@ bool is_a_systems_own(const fs::path& folder) {
       R"(|@(recently-snapshot|__thumb|transcode))"                          // QNAP
       R"(|@gmt-[0-9.-]+|trashbox|(network )?recycle[. _-]?bin)"             // Samba, Buffalo
       R"(|recycler|system volume information|dfsrprivate|found\.[0-9]{3})"  // Windows
+      R"(|plex versions)"                                                   // Plex's smaller copies
       R"(|__macosx|network trash folder|temporary items)");                 // macOS
   // "Recycled" could be a film, but Windows writes its own in capitals.
   return folder.filename() == "RECYCLED" ||

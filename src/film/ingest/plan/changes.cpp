@@ -60,7 +60,9 @@ void list_sound(const Film& film, const SoundTrack& track, const Recipe::Sound& 
   };
   if (track.is_routed()) list_mixing(name, std::popcount(track.speakers()));
   for (const Stream* stream : to.copied ? Track() : track.streams()) {
-    add_once(changes, fmt::format("encoded {} as AAC at {} kbit/s", stream->name, to.kbps));
+    const std::string what =
+        track.feeds.size() > 1 ? "the track that begins with " + name : stream->name;
+    add_once(changes, fmt::format("encoded {} as AAC at {} kbit/s", what, to.kbps));
     if (const double drift = drift_of(stream->stamps); std::abs(drift) * film.length > kOutOfStep) {
       changes.push_back(
           fmt::format("stretched {} by {:+.3f}%, to keep it in step", stream->name, 100 * drift));

@@ -61,6 +61,13 @@ std::vector<Channel> channels_of(const std::vector<Track>& tracks) {
            std::ssize(sound.speakers) == count ? sound.speakers[index] : AV_CHAN_UNKNOWN});
     }
   }
+  // A name such as "FR" may be a language's, and is no speaker's if it is the only one.
+  const auto names_a_speaker = [](const Channel& each) {
+    return each.is_labelled() && !each.is_plain();
+  };
+  if (std::ranges::count_if(channels, names_a_speaker) == 1) {
+    std::ranges::find_if(channels, names_a_speaker)->speaker = AV_CHAN_UNKNOWN;
+  }
   return channels;
 }
 
@@ -197,10 +204,12 @@ class Arranger {
     const bool one_stream = next_stream().size() == kSurround;
     for (std::size_t at = 0; at < kSurround; ++at) {
       const Channel& channel = six[at];
-      const bool fits = at == kEffects ? channel.meter->is_only_bass() ||
-                                             (one_stream && channel.meter->is_silent())
-                                       : channel.is_sound() && !channel.meter->is_only_bass();
-      if (!fits || !channel.is_unexplained() || !channel.may_join(six[0])) return false;
+      const ChannelMeter& meter = *channel.meter;
+      const bool may_be_silent = at > kEffects || (at == kEffects && one_stream);
+      const bool fits =
+          meter.is_silent() ? may_be_silent : meter.is_only_bass() == (at == kEffects);
+      if (!fits || meter.is_data() || !channel.is_unexplained() || !channel.may_join(six[0]))
+        return false;
     }
     tracks_.push_back(in_usual_order(take(kSurround)));
     note("took {} as 5.1 in the usual order, since the fourth has nothing above the bass", six);
@@ -273,10 +282,12 @@ class Arranger {
 
   [[noreturn]] void refuse() const {
     const int first = rest_[0].number;
+    std::vector<Channel> doubtful = candidates();
+    std::erase_if(doubtful, [first](const Channel& each) { return each.number < first; });
     throw Error(
-        "nothing says what {0} are for: give each track with --sound, as in --sound {1},{2} for "
+        "nothing says the purpose of {0}: give each track with --sound, as in --sound {1},{2} for "
         "stereo, --sound 1-6 for 5.1 (L R C LFE Ls Rs), or --sound {1}:eng --sound {2}:fra",
-        name_of(candidates()), first, first + 1);
+        name_of(doubtful), first, first + 1);
   }
 
   Channels all_;

@@ -23,8 +23,10 @@ constexpr float word(std::uint32_t left_aligned) {
 }
 
 // SMPTE 337's two sync words, in 16, 20 and 24 bits. Each channel of a pair has one, after zeros.
+// The last two are the first two, wrapped with their bytes in the wrong order.
 constexpr std::array kSyncWords{word(0xF8720000), word(0x4E1F0000), word(0x6F872000),
-                                word(0x54E1F000), word(0x96F87200), word(0xA54E1F00)};
+                                word(0x54E1F000), word(0x96F87200), word(0xA54E1F00),
+                                word(0x72F80000), word(0x1F4E0000)};
 
 // DTS may also come bare, in words of 16 or 14 bits.
 bool is_dts_sync(float left, float right) {

@@ -16,6 +16,20 @@ namespace {
 // The decoder marks a top field as "top first", and a bottom field as "bottom first".
 bool is_field(const AVFrame& picture) { return scan_of(picture) != Scan::kProgressive; }
 
+// No interlaced television is narrower than 5:4, and no whole frame of film gets that wide when it
+// is given twice its lines.
+bool weaves_too_narrow(const AVFrame& picture, AVRational pixel_aspect) {
+  constexpr double kNarrowest = 1.22;
+  const double width = picture.width * (pixel_aspect.num > 0 ? av_q2d(pixel_aspect) : 1);
+  return width < kNarrowest * 2 * picture.height;
+}
+
+// x265 marks whatever it is given as fields, and FFmpeg gives it whole frames unless told not to.
+bool is_a_whole_frame(const AVFrame& picture) {
+  return weaves_too_narrow(picture, picture.sample_aspect_ratio) &&
+         weaves_too_narrow(picture, {1, 1});
+}
+
 bool are_a_pair(const AVFrame& first, const AVFrame& second) {
   return is_field(second) && scan_of(second) != scan_of(first) && first.width == second.width &&
          first.height == second.height && first.format == second.format;
@@ -52,6 +66,10 @@ FieldWeaver::Frame weave(const AVFrame& first, const AVFrame* second) {
   frame->height = 2 * first.height;
   av::check(av_frame_get_buffer(frame.get(), 0), "weave its fields");
   av::check(av_frame_copy_props(frame.get(), &first), "weave its fields");
+  // The shape of a pixel is to be the frame's, but some encoders give the field's.
+  if (weaves_too_narrow(first, first.sample_aspect_ratio)) {
+    frame->sample_aspect_ratio = av_mul_q(first.sample_aspect_ratio, {2, 1});
+  }
   const bool top_first = scan_of(first) == Scan::kTopFirst;
   copy_field(first, top_first, *frame);
   copy_field(second != nullptr ? *second : first, !top_first, *frame);
@@ -69,6 +87,11 @@ FieldWeaver::Frame weave(const AVFrame& first, const AVFrame* second) {
 FieldWeaver::Frame FieldWeaver::next(const std::function<Frame()>& decode, bool ended) {
   if (!waiting_) waiting_ = decode();
   if (!waiting_ || !is_field(*waiting_)) return std::exchange(waiting_, nullptr);
+  if (is_a_whole_frame(*waiting_)) {
+    if (!first_mark_) first_mark_ = scan_of(*waiting_);
+    set_scan(*waiting_, *first_mark_);
+    return std::exchange(waiting_, nullptr);
+  }
   Frame second = decode();
   if (!second && !ended) return nullptr;
   has_woven_ = true;

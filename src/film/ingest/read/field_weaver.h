@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "film/ingest/read/libav_versions.h"
 #include "film/media/ts/libav.h"
 
 namespace kvod::ingest {
@@ -18,6 +21,7 @@ class FieldWeaver {
  private:
   Frame waiting_;
   bool has_woven_ = false;
+  std::optional<Scan> first_mark_;
 };
 
 }  // namespace kvod::ingest

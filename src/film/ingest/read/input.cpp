@@ -17,6 +17,17 @@ constexpr const char* kContainers =
 
 constexpr int kMostErrorsInARow = 100;  // a demuxer that fails so often is not moving on
 
+// MPEG-2's studio profile has these two heights only to carry the blanking interval above a
+// television's picture (SMPTE 356), so they say as much in any container.
+Rectangle below_blanking(const AVCodecParameters& codec) {
+  if (codec.codec_id != AV_CODEC_ID_MPEG2VIDEO || codec.format != AV_PIX_FMT_YUV422P ||
+      codec.width != 720 || (codec.height != 608 && codec.height != 512)) {
+    return {};
+  }
+  const int lines = codec.height == 608 ? 576 : 486;
+  return {0, codec.height - lines, codec.width, lines};
+}
+
 }  // namespace
 
 Input::Input(const Part& part) : path_(part.path) {
@@ -101,8 +112,12 @@ PictureTags Input::tags_of(int index) const {
   for (const AVRational aspect : {track.codecpar->sample_aspect_ratio, track.sample_aspect_ratio}) {
     if (aspect.num > 0 && aspect.den > 0) tags.pixel_aspect = av_q2d(aspect);
   }
-  const TrackHeader header = header_of(index);
+  TrackHeader header = header_of(index);
   tags.turn = header.turn;
+  if (!header.shown.crops(tags.width, tags.height)) {
+    header.shown = below_blanking(*track.codecpar);
+    header.shape = tags.pixel_aspect.value_or(1) * tags.width / std::max(tags.height, 1);
+  }
   const Rectangle& shown = header.shown;
   if (!shown.crops(tags.width, tags.height)) return tags;
   // A crop from an odd line or column would swap the fields, or part the colours from their pixels.

@@ -139,6 +139,8 @@ StreamSurveyor::StreamSurveyor(const Input& input, const Part& part, int index)
   }
   if (CueDecoder::reads(source_)) cue_decoder_.emplace(input, index);
   if (stream_.type == AVMEDIA_TYPE_AUDIO) {
+    // DVB gives described sound this language, for receivers that read no other mark.
+    if (stream_.language == "qad") stream_.disposition |= AV_DISPOSITION_VISUAL_IMPAIRED;
     labels_ = input.header_of(index).speakers;
     stream_.sound.second_language = second_language_in(tag(source_.metadata, "language"));
     if (const auto* service = side_data_of(source_, AV_PKT_DATA_AUDIO_SERVICE_TYPE)) {

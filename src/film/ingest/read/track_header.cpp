@@ -272,10 +272,10 @@ TrackHeader read_matroska_picture(const Contents& file, int pictures_before) {
 
 // SMPTE 377-1, annex G.
 TrackHeader read_mxf_picture(const Contents& file) {
-  constexpr std::uint64_t kCdciDescriptor = 0x0D01010101012800;
-  constexpr std::uint64_t kRgbaDescriptor = 0x0D01010101012900;
+  constexpr std::uint64_t kMetadata = 0x0D010101;
   constexpr std::uint64_t kEssence = 0x0D010301;
   enum Tag : std::uint16_t {
+    kStoredHeight = 0x3202,
     kSampledLeft = 0x3206,
     kSampledTop = 0x3207,
     kDisplayHeight = 0x3208,
@@ -288,13 +288,14 @@ TrackHeader read_mxf_picture(const Contents& file) {
   constexpr int kSeparateFields = 1;
   constexpr int kSegmentedFrame = 4;
   const Tree packets(file, read_klv);
-  const Element descriptor = packets.child_if(packets.root(), [](const Element& each) {
-    return each.kind == kCdciDescriptor || each.kind == kRgbaDescriptor ||
-           each.kind >> 32 == kEssence;
+  const Tree tags(file, read_local_tag);
+  // Each codec may have its own kind of descriptor, and all of those have the stored size.
+  const Element descriptor = packets.child_if(packets.root(), [&](const Element& each) {
+    return each.kind >> 32 == kEssence ||
+           (each.kind >> 32 == kMetadata && tags.number(each, kStoredHeight) > 0);
   });
   if (descriptor.kind >> 32 == kEssence) return {};
 
-  const Tree tags(file, read_local_tag);
   const auto get = [&](Tag tag) {
     return pixels(static_cast<std::int32_t>(tags.number(descriptor, tag)));
   };

@@ -70,30 +70,27 @@ int disposition_by_name(std::string_view name) {
 }
 
 AVChannel speaker_by_name(std::string_view name) {
-  constexpr auto kNames =
-      std::to_array<std::pair<const char*, AVChannel>>({{" left surround ", AV_CHAN_BACK_LEFT},
-                                                        {" right surround ", AV_CHAN_BACK_RIGHT},
-                                                        {" surround left ", AV_CHAN_BACK_LEFT},
-                                                        {" surround right ", AV_CHAN_BACK_RIGHT},
-                                                        {" left total ", AV_CHAN_STEREO_LEFT},
-                                                        {" right total ", AV_CHAN_STEREO_RIGHT},
-                                                        {" ls ", AV_CHAN_BACK_LEFT},
-                                                        {" rs ", AV_CHAN_BACK_RIGHT},
-                                                        {" lt ", AV_CHAN_STEREO_LEFT},
-                                                        {" rt ", AV_CHAN_STEREO_RIGHT},
-                                                        {" left ", AV_CHAN_FRONT_LEFT},
-                                                        {" right ", AV_CHAN_FRONT_RIGHT},
-                                                        {" front left ", AV_CHAN_FRONT_LEFT},
-                                                        {" front right ", AV_CHAN_FRONT_RIGHT},
-                                                        {" l ", AV_CHAN_FRONT_LEFT},
-                                                        {" r ", AV_CHAN_FRONT_RIGHT},
-                                                        {" center ", AV_CHAN_FRONT_CENTER},
-                                                        {" centre ", AV_CHAN_FRONT_CENTER},
-                                                        {" c ", AV_CHAN_FRONT_CENTER},
-                                                        {" lfe ", AV_CHAN_LOW_FREQUENCY}});
+  // A name comes before any shorter one with which it ends.
+  static const std::vector<std::pair<AVChannel, std::vector<std::string>>> kNames{
+      {AV_CHAN_BACK_LEFT,
+       {"left rear surround", "left surround rear", "rear surround left", "left rear", "rear left",
+        "left back", "back left", "lrs", "lsr", "bl"}},
+      {AV_CHAN_BACK_RIGHT,
+       {"right rear surround", "right surround rear", "rear surround right", "right rear",
+        "rear right", "right back", "back right", "rrs", "rsr", "br"}},
+      {AV_CHAN_SIDE_LEFT, {"left surround", "surround left", "side left", "ls", "lss", "sl"}},
+      {AV_CHAN_SIDE_RIGHT, {"right surround", "surround right", "side right", "rs", "rss", "sr"}},
+      {AV_CHAN_STEREO_LEFT, {"left total", "lt"}},
+      {AV_CHAN_STEREO_RIGHT, {"right total", "rt"}},
+      {AV_CHAN_FRONT_LEFT, {"left", "left front", "l", "fl"}},
+      {AV_CHAN_FRONT_RIGHT, {"right", "right front", "r", "fr"}},
+      {AV_CHAN_FRONT_CENTER, {"center", "centre", "c", "fc"}},
+      {AV_CHAN_LOW_FREQUENCY, {"lfe", "subwoofer"}}};
   const std::string words = words_of(name);
-  for (const auto& [known, speaker] : kNames) {
-    if (words == known) return speaker;
+  for (const auto& [speaker, names] : kNames) {
+    for (const std::string& known : names) {
+      if (words.ends_with(' ' + known + ' ')) return speaker;
+    }
   }
   return AV_CHAN_UNKNOWN;
 }
