@@ -61,7 +61,7 @@ def test_ffmpeg_seeks_shares_a_stream_outlives_its_node_and_resumes(cluster):
     other.quit()
     wait_until(lambda: not sessions_of(cluster, 1))
     [record] = wait_until(lambda: cluster.kvod("records", "--subscriber", 1).stdout.splitlines())
-    assert json.loads(record)["watched_s"] >= 14
+    assert json.loads(record)["sent_s"] >= 14
     place = saved_place(cluster, 1)
     assert 50 * FPS < place < 80 * FPS
     assert place - SEGMENT_FRAMES < decode_numbers("-i", f"{url}&trim=1", "-t", 1)[0] <= place + FPS

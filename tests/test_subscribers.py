@@ -5,6 +5,7 @@ import hashlib
 import hmac
 import json
 import os
+import signal
 import struct
 import subprocess
 import threading
@@ -131,6 +132,18 @@ def test_a_block_ends_a_session_and_refuses_the_next_until_it_is_lifted(cluster)
     again.quit()
 
 
+def test_a_block_names_the_nodes_that_it_has_not_reached(tmp_path):
+    with Cluster(tmp_path, "--access-nodes", 2) as site:
+        assert site.json("subscriber", "block", 1)["unreached"] == []
+        site.signal("access:1", signal.SIGSTOP)
+        assert site.json("subscriber", "block", 2)["unreached"] == ["access:1"]
+        head, mark, tail = site.file.read_text().rpartition("[[access]]")
+        site.file.write_text(f'{head}{mark}\nhub = "apart"{tail}')
+        assert "not reached access:1" in site.kvod("subscriber", "block", 3, expect=1).stderr
+        assert site.json("subscriber", "show", 3)["blocked"]
+        site.signal("access:1", signal.SIGCONT)
+
+
 def test_a_household_shares_its_place_and_is_forgotten_while_it_watches(cluster):
     first = Screen(cluster, token(cluster, 4, "--screen", 0, "--screens", 2), "--start", 1000)
     first.press("bookmark")
@@ -183,6 +196,8 @@ def test_limits_and_records_hold_while_each_role_is_killed(cluster):
         lost = record["gap_frames"] / FPS
         assert record["watched_s"] + lost == pytest.approx(
             seconds, abs=10 if record["reason"] == "lost" else 0.1)
+        assert record["sent_s"] >= record["watched_s"]
+        assert (record["film_id"], record["hub"]) == (FILM, "")
     assert records(cluster, "--subscriber", 5, "--since", "2100-01-01") == []
 
 

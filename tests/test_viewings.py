@@ -48,7 +48,8 @@ def test_an_hls_record_counts_what_was_given_and_says_that_the_film_was_finished
     player.connection.close()
     wait_until(lambda: not is_watching(cluster, 2))
     [record] = wait_until(lambda: records_of(cluster, 2))
-    assert (record["watched_s"], record["reason"]) == (pytest.approx(4.8), "end")
+    assert (record["sent_s"], record["reason"]) == (pytest.approx(4.8), "end")
+    assert not {"watched_s", "stalls"} & set(record)
     wait_until(lambda: not stored_place(cluster, 2))
 
 

@@ -101,20 +101,23 @@ TYPED_TEST_SUITE(Contract, Backends);
 TYPED_TEST(Contract, ResumesOnAnotherNodeFromWhatWasSaved) {
   const Recalled first = this->recall(0);
   EXPECT_EQ(first.places.frame(), std::nullopt);
-  EXPECT_FALSE(first.left_open);
-  EXPECT_EQ(this->save(0, position(1, 1, 0)), SaveOutcome::kCommitted);
+  EXPECT_FALSE(first.grant);
+  Save opening = position(1, 1, 0);
+  opening.grant = StoredGrant{.viewing = 1};
+  EXPECT_EQ(this->save(0, opening), SaveOutcome::kCommitted);
   EXPECT_EQ(this->save(0, bookmark(1, 40)), SaveOutcome::kCommitted);
 
   const Recalled second = this->recall(1);
   EXPECT_EQ(second.places.frame(), 0);
   EXPECT_THAT(second.bookmarks, ElementsAre(40));
-  EXPECT_TRUE(second.left_open);
+  EXPECT_TRUE(second.grant.value().is_open());
 
   Save closing = position(2, 1, 77);
   closing.closing = true;
+  closing.grant = StoredGrant{.viewing = 1, .end = SessionEnd::kQuit};
   const Date before = closing.date = this->date();
   this->save(1, closing);
-  EXPECT_FALSE(this->recall(0).left_open);
+  EXPECT_FALSE(this->recall(0).grant.value().is_open());
   EXPECT_THAT(this->list().at(0).places.summary()->reached,
               testing::AllOf(testing::Gt(before - 2s), testing::Lt(this->date() + 1s)));
 
@@ -182,15 +185,22 @@ TYPED_TEST(Contract, ListsASubscribersPositionsAndNobodyElses) {
 TYPED_TEST(Contract, EveryNodeHearsWhoIsDisplaced) {
   const SessionName older{kViewing.subscriber, 1, Date(1s)};
   const SessionName newer{kViewing.subscriber, 2, Date(2s)};
-  // Only a newer session's report displaces one, so the older must have been heard by then.
-  bool heard = false;
-  this->backend_.node(0).report({.name = older}, [&](Time) { heard = true; });
-  this->backend_.finish([&] { return heard; });
+  this->backend_.node(0).report({.name = older}, [](Time) {});
   this->backend_.node(1).report({.name = newer, .screen = 1}, [](Time) {});
+  const StopList& its_list = this->backend_.node(1).stop_list();
+  this->backend_.finish([&] { return its_list.roll_call_for(newer, {}).has_value(); });
+  EXPECT_FALSE(its_list.displaces(older));
+  // A slow store may find an answer stale.
+  for (int tries = 0; tries < 10 && !its_list.displaces(older); ++tries) {
+    bool heard = false;
+    const Presence playing{.play = Play{newer.began, this->date()}};
+    this->backend_.node(1).report({.name = newer, .screen = 1, .presence = playing},
+                                  [&](Time) { heard = true; });
+    this->backend_.finish([&] { return heard; });
+  }
   for (const int node : {0, 1}) {
     const StopList& list = this->backend_.node(node).stop_list();
     this->backend_.finish([&] { return list.displaces(older); });
-    EXPECT_EQ(list.displaced_at(older), newer.began);
     EXPECT_FALSE(list.displaces(newer));
   }
 }

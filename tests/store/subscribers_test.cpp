@@ -11,6 +11,7 @@
 #include "service/store/sessions/pack.h"
 #include "service/store/sessions/stored_orders.h"
 #include "service/store/subscribers/expiry.h"
+#include "service/store/subscribers/record_ranges.h"
 #include "service/store/test_viewing.h"
 
 namespace kvod::store {
@@ -62,6 +63,44 @@ TEST_F(Keeping, ListsFinishedSessionsBySubscriberAndByTheirEnd) {
   EXPECT_THAT(listed(subscribers_), ElementsAre(2, 3, 4, 5, 7));
   EXPECT_THAT(listed(subscribers_, {kAnn}), ElementsAre(3, 5));
   EXPECT_THAT(listed(subscribers_, {.ended_since = now_ - 2h}), ElementsAre(3, 5, 7));
+}
+
+TEST_F(Keeping, FindsASessionOfAnyLengthByItsEndAndPassesOverHoursThatWereOverBefore) {
+  add_record(kAnn, 1, days(20));
+  add_record(kAnn, 2, days(10), days(9));
+  add_record(kBob, 3, days(8));
+  const Subscribers::Filter lately{.ended_since = now_ - days(2)};
+  EXPECT_THAT(listed(subscribers_, lately), ElementsAre(2));
+  pack_records(client_, {}, now_ - days(3));
+  add_record(kBob, 3, days(8), days(7));  // it has turned up again
+  EXPECT_THAT(listed(subscribers_, lately), ElementsAre(2, 3));
+  pack_records(client_, {}, now_);
+  EXPECT_THAT(listed(subscribers_, lately), ElementsAre(2, 3));
+  EXPECT_THAT(listed(subscribers_, {kAnn, lately.ended_since}), ElementsAre(2));
+  EXPECT_THAT(find_record_ranges(client_, {}, now_ + 1h), IsEmpty());
+}
+
+TEST_F(Keeping, AnOlderBackupBringsBackNobodyWhoWasForgottenHoweverLongAgo) {
+  for (const SubscriberId subscriber : {kAnn, kBob}) add_record(subscriber, raw(subscriber), 1h);
+  const std::filesystem::path file = store_.scratch("backup");
+  back_up(store_.config(), file);
+  subscribers_.forget(kAnn);
+  expire_orders(client_, now_ + days(8));
+  const auto [hash, tombstone] = *read_tombstones(client_).begin();
+
+  // An access node gives its orders back to a new store, before the restore or after.
+  for (const bool node_is_first : {true, false}) {
+    RealStore fresh{1};
+    Client client(fresh.start_all().config(), kPatience);
+    Subscribers restored(fresh.config());
+    if (node_is_first) merge_orders(client, hash, {.tombstone = tombstone});
+    restore(fresh.config(), file);
+    if (!node_is_first) {
+      merge_orders(client, hash, {.tombstone = tombstone});
+      await([&] { return listed(restored).size() == 1; });
+    }
+    EXPECT_THAT(listed(restored), ElementsAre(raw(kBob)));
+  }
 }
 
 TEST_F(Keeping, ForgetsAllOfOneSubscriberButABlock) {
@@ -125,7 +164,10 @@ TEST_F(Keeping, TheNumberOfOneWhoWasForgottenGoesAfterAWeek) {
   expire_orders(client_, now_ + days(6));
   EXPECT_EQ(count(keys::kForgotten) + count(keys::kStopList), 4);
   expire_orders(client_, now_ + days(8));
-  EXPECT_EQ(count(keys::kForgotten) + count(keys::kStopList), 1);
+  EXPECT_EQ(count(keys::kForgotten), 0);
+  EXPECT_EQ(read_tombstones(client_).size(), 2);
+  EXPECT_EQ(count(keys::kStopList), 3);
+  EXPECT_FALSE(client_.read(keys::under(keys::kOrders, kAnn)));
   EXPECT_TRUE(subscribers_.read(kBob).blocked_since);
 }
 
@@ -220,7 +262,7 @@ TEST_F(Keeping, OldRecordsSeatsAndPositionsExpireButBookmarksStay) {
   expire_records(client_, now_ - days(10));
   EXPECT_THAT(listed(subscribers_), ElementsAre(2));
 
-  const Household left{{{.until = now_ - 1s, .displaced = true}}};
+  const Household left{{{.until = now_ - 1s, .state = Household::State::kDisplaced}}};
   client_.commit(write_household(kAnn, {}, left));
   ASSERT_EQ(count(keys::kStopList), 1);
   expire_seats(client_, now_);

@@ -238,8 +238,7 @@ class Box::Impl {
     if (saves_earlier()) setup.last_save_id = earlier_.back().last_id();
     if (reopening_.title != TitleId{}) {
       if (setup.title.id != reopening_.title) return;
-      setup.id = reopening_.session;
-      setup.ticket = reopening_.ticket;
+      setup.ticket = reopening_.grant;
     }
     inquiry_.reset();
     playback_.emplace(now, std::move(setup), options_, hub_, uplink_, observer_);
@@ -308,6 +307,10 @@ void Box::left_alone() {
 void Box::recall(Time now) { impl_->control(&Playback::recall, now); }
 void Box::delivered(FrameIndex frames) {
   if (impl_->playback()) impl_->playback()->delivered(frames);
+}
+void Box::player_plays(Time now) { impl_->control(&Playback::player_plays, now); }
+void Box::player_reported(PlayerFigures figures) {
+  if (impl_->playback()) impl_->playback()->player_reported(figures);
 }
 void Box::discard_film() {
   if (impl_->playback()) impl_->playback()->discard_film();

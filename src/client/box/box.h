@@ -33,18 +33,19 @@ struct Options {
   // what the owner has given to `reached`, and until then it stays what it was. Controls are the
   // owner's own doing, so only `key_pressed` shows that a viewer is there.
   bool owner_names_place = false;
+  // For a player that may pause or vanish unseen: the screen counts against the household's limit
+  // only by the owner's calls of `player_plays`. The film's end then leaves the grant open.
+  bool owner_proves_play = false;
   // For a player that may be far behind: the box pauses at the last frame, and its owner closes it.
   bool waits_at_end = false;
   // All the time for which the owner's clock has stood still. Null if it never does.
   std::function<Duration()> time_asleep = time_suspended;
 };
 
-// How a viewer who was admitted to a title goes on with it, after that session has closed. Only an
-// owner with the cluster's key, such as the gateway, can make one.
+// How a viewing goes on in a new session, in this box or in another with the same screen's token.
 struct Reopening {
   TitleId title{};
-  std::uint64_t session = 0;  // new, and odd
-  std::string ticket;         // for that session; with none, the viewer is a newcomer
+  std::string grant;  // from Observer::granted; with none, the viewer is a newcomer
 };
 
 enum class Opening : std::uint8_t {
@@ -53,6 +54,12 @@ enum class Opening : std::uint8_t {
   // until a key other than pause is pressed, or the picture has gone on for 2 s. With no
   // frame it goes on from the screen's own place.
   kReconnect,
+};
+
+// What a player at a distance has said of this session, in all.
+struct PlayerFigures {
+  std::optional<FrameIndex> frames_watched;
+  std::optional<std::uint32_t> stalls;
 };
 
 enum class State : std::uint8_t {
@@ -122,8 +129,12 @@ class Box final : public wire::Endpoint {
   void left_alone();
   // Asks the store for the places and bookmarks, once admitted. Answered by `recalled`.
   void recall(Time now);
-  // The owner has given its player this much film in all, which the record then counts as watched.
+  // The owner has given its player this much film in all, which the record then counts as sent.
   void delivered(FrameIndex frames);
+  // With Options::owner_proves_play: the player has just shown that it is playing.
+  void player_plays(Time now);
+  // With Options::owner_names_place, the record has no other figures than these.
+  void player_reported(PlayerFigures figures);
   // Forgets the film that it holds, for an owner that took the bytes from `inspect` and has lost
   // them.
   void discard_film();

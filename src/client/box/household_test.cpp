@@ -1,6 +1,4 @@
 // Screens and viewing records, with real boxes on several nodes.
-#include <gtest/gtest-spi.h>
-
 #include "client/box/test_household.h"
 
 namespace kvod::box::test {
@@ -61,7 +59,7 @@ TEST_F(Household, WithNoStoreAllPlayAndTheLimitHoldsOnceItIsBack) {
   EXPECT_EQ(older.ending, CloseReason::kDisplaced);
   EXPECT_TRUE(plays(newer));
   ASSERT_THAT(records(), SizeIs(3));
-  EXPECT_NEAR(to_seconds(records()[2].watched), seen_by(brief), 2);
+  EXPECT_NEAR(to_seconds(records()[2].watched.value()), seen_by(brief), 2);
 }
 
 TEST_F(Household, TheLimitHoldsEvenIfTheOlderSessionIsReportedLast) {
@@ -91,8 +89,9 @@ TEST_F(Household, ASessionHasOneRecordThoughTwoNodesDieUnderIt) {
   EXPECT_EQ(record.end, SessionEnd::kQuit);
   EXPECT_EQ(record.screen, 3);
   EXPECT_EQ(record.title, "film");
-  EXPECT_NEAR(to_seconds(record.watched), 20, 1);
-  EXPECT_GT(before_the_scan_ended, record.watched / 40ms) << "a scan's pictures are not watching";
+  EXPECT_NEAR(to_seconds(record.watched.value()), 20, 1);
+  EXPECT_GT(before_the_scan_ended, record.watched.value() / 40ms)
+      << "a scan's pictures are not watching";
   EXPECT_NEAR(to_seconds(record.age), 33, 1.5);
 }
 
@@ -102,7 +101,7 @@ TEST_F(Household, ABoxThatLosesPowerIsRecordedToWithinSeconds) {
   run(5s);
   ASSERT_THAT(records(), SizeIs(1));
   EXPECT_EQ(records()[0].end, SessionEnd::kLost);
-  EXPECT_NEAR(to_seconds(records()[0].watched), seen_by(home), 2.5);
+  EXPECT_NEAR(to_seconds(records()[0].watched.value()), seen_by(home), 2.5);
 }
 
 TEST_F(Household, ASessionThatHasMovedIsNotTakenForFinished) {
@@ -243,19 +242,17 @@ TEST_F(Household, AReportThatLayInAFrozenStoreStopsNobodyForAScreenThatHasQuit) 
   EXPECT_TRUE(plays(television));
 }
 
-TEST_F(Household, ExpectedToFailALimitOfTwoHoldsAtOnceAtANodeThatHasJustFoundTheStore) {
+TEST_F(Household, ALimitOfTwoHoldsAtOnceAtANodeThatHasJustFoundTheStore) {
   const Home& oldest = switch_on(0, auth::Terms{0, 2});
   switch_on(0, auth::Terms{1, 2});
   nodes[1].reach_store(false);
   run(5s);
   nodes[1].reach_store(true);
   switch_on(1, auth::Terms{2, 2}, 0, 3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(oldest.ending, CloseReason::kDisplaced), "oldest.ending");
-  run(4500ms);
   EXPECT_EQ(oldest.ending, CloseReason::kDisplaced);
 }
 
-TEST_F(Household, ExpectedToFailTheLimitHoldsSoonAfterALoneCutOffSessionIsReported) {
+TEST_F(Household, TheLimitHoldsSoonAfterALoneCutOffSessionIsReported) {
   nodes[0].reach_store(false);
   Options its = options(0);
   its.token = token({});
@@ -265,20 +262,18 @@ TEST_F(Household, ExpectedToFailTheLimitHoldsSoonAfterALoneCutOffSessionIsReport
   switch_on(1, {}, 0, 10s);
   ASSERT_EQ(older.box.state(), State::kPlaying);
   nodes[0].reach_store(true);
-  run(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(older.ending, CloseReason::kDisplaced), "older.ending");
-  run(1min);
+  run(3s);
   EXPECT_EQ(older.ending, CloseReason::kDisplaced);
 }
 
-// An open bug: only its node could have said that the dead one had gone.
-TEST_F(Household, ExpectedToFailAScreenThatLosesPowerWithItsNodeFreesItsPlace) {
+TEST_F(Household, AScreenThatLosesPowerWithItsNodeFreesItsPlace) {
   const Home& oldest = switch_on(0, auth::Terms{0, 2});
   switch_on(1, auth::Terms{1, 2}, 0, 4s).stopped = true;
   nodes[1].stopped = true;
   run(30s);
   ASSERT_TRUE(plays(switch_on(0, auth::Terms{2, 2}, 0, 4s)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(oldest.ending, CloseReason::kDisplaced), "oldest.ending");
+  run(2min);
+  EXPECT_TRUE(plays(oldest));
 }
 
 TEST_F(Household, ALimitOfTwoHoldsAsSoonAsANodeHasHadTheStoreForFiveSeconds) {
@@ -387,7 +382,7 @@ TEST_F(Household, ACheckInThatLayInAPausedPeerDoesNotGiveUpTheSeat) {
   nodes[0].reach_store(false);
   run(3s);
   nodes[0].reach_store(true);
-  run(15s);
+  run(3s);
   switch_on(0, auth::Terms{1, 1}, 0, 3s);
   EXPECT_EQ(older.ending, CloseReason::kDisplaced);
 }
@@ -401,7 +396,7 @@ TEST_F(Household, ALastWordIsKeptByAnyNodeUntilTheStoreIsBack) {
   memory().available = true;
   run(3s);
   EXPECT_EQ(records().at(0).end, SessionEnd::kQuit);
-  EXPECT_NEAR(to_seconds(records().at(0).watched), seen_by(home), 0.1);
+  EXPECT_NEAR(to_seconds(records().at(0).watched.value()), seen_by(home), 0.1);
 }
 
 TEST_F(Household, ABoxThatDiesAtACutNodeFreesItsPlaceAndOneThatLivesKeepsIt) {

@@ -105,6 +105,10 @@ Refusal refusal_of(wire::RefusalCode code) {
       return Refusal::kTokenRejected;
     case wire::BLOCKED:
       return Refusal::kBlocked;
+    case wire::DISPLACED:
+      return Refusal::kDisplaced;
+    case wire::GRANT_ENDED:
+      return Refusal::kGrantEnded;
     default:
       return Refusal::kNoRoom;
   }

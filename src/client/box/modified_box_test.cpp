@@ -1,6 +1,4 @@
 // What a box with a good token can do by saying whatever it likes.
-#include <gtest/gtest-spi.h>
-
 #include "client/box/test_field.h"
 
 namespace kvod::box::test {
@@ -76,30 +74,28 @@ TEST_F(ModifiedBox, CannotBeginSessionsWithoutEnd) {
   EXPECT_THAT(cheat.status.refusal(), testing::HasSubstr("too many sessions"));
 }
 
-// An open bug: the store takes the two for one session that is moving.
-TEST_F(ModifiedBox, ExpectedToFailTwoThatClaimOneSessionAreOneScreenTooMany) {
+TEST_F(ModifiedBox, TwoThatClaimOneSessionAreOneScreenTooMany) {
   std::array<Cheat, 2> cheats{Cheat(*this), Cheat(*this)};
   for (int second = 0; second < 90; ++second) {
     for (const int one : {0, 1}) cheats[one].open(nodes[one], 77, 1000);
     run(1s);
   }
   const std::size_t screens = nodes[0].status().sessions + nodes[1].status().sessions;
-  ASSERT_GE(screens, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(screens, 1), "Which is: 2");
+  EXPECT_EQ(screens, 1);
 }
 
-TEST_F(ModifiedBox, ExpectedToFailIsRecordedForWhatItWasSentWhateverItSays) {
+TEST_F(ModifiedBox, IsRecordedForWhatItWasSentWhateverItSays) {
   Cheat cheat(*this);
   for (int second = 0; second < 90; ++second) {
     cheat.open(nodes[0], 77, 1000);
     run(1s);
   }
+  run(5s);
   ASSERT_EQ(memory().reports().size(), 1);
-  const Seconds watched = to_seconds(memory().reports().begin()->second.watched);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(watched, 0), "watched");
+  EXPECT_NEAR(to_seconds(memory().reports().begin()->second.sent()), 89, 1);
 }
 
-TEST_F(ModifiedBox, ExpectedToFailDoesNotComeBackToARetiredTitleWithAnOldTicket) {
+TEST_F(ModifiedBox, DoesNotComeBackToARetiredTitleWithAnOldTicket) {
   Cheat cheat(*this);
   cheat.open(nodes[0], 77, 1000);
   run(500ms);
@@ -111,13 +107,27 @@ TEST_F(ModifiedBox, ExpectedToFailDoesNotComeBackToARetiredTitleWithAnOldTicket)
   Title film = *directory.find(access::test::kFilm);
   film.retired = true;
   directory.put(film);
-  run(20min);
+  now += auth::Grant::kLasts;
+  run(2s);
   for (int tries = 0; tries < 2; ++tries) {
     cheat.open(nodes[0], 77, 1000);
     run(500ms);
   }
-  const std::size_t sessions = nodes[0].status().sessions;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sessions, 0), "Which is: 1");
+  EXPECT_EQ(nodes[0].status().sessions, 0);
+  EXPECT_EQ(cheat.status.refusal(), "the title is retired");
+}
+
+TEST_F(ModifiedBox, ThatSaysItsPlayerIsSilentCountsOnceItHasTakenMoreThanARefill) {
+  std::array<Cheat, 2> cheats{Cheat(*this), Cheat(*this)};
+  for (int second = 0; second < 100; ++second) {
+    for (const int one : {0, 1}) {
+      cheats[one].want.set_player_silent_ms(1'000'000);
+      cheats[one].open(nodes[one], 77 + one, 1000 + one);
+    }
+    run(1s);
+  }
+  EXPECT_EQ(cheats[0].status.refusal_code(), wire::DISPLACED);
+  EXPECT_EQ(nodes[0].status().sessions + nodes[1].status().sessions, 1);
 }
 
 }  // namespace

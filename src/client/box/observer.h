@@ -61,6 +61,8 @@ enum class CloseReason : std::uint8_t {
   kNotAllowed,     // the token no longer opens the title
   kTokenRejected,  // the cluster no longer takes the billing key that the token was made with
   kTitleErased,    // the operator has purged it
+  kGrantEnded,     // its 12 hours are over, and the title or the token admits no newcomer
+  kSuspended,      // by the owner, whose player may come back: the grant stays
 };
 
 // A film that the household has begun, on any of its screens.
@@ -83,6 +85,8 @@ enum class Refusal : std::uint8_t {
   kNoAnswer,       // from any node that could serve it
   kStoreDown,      // the saved place cannot be read; an opening at a given frame may work
   kBlocked,        // the operator has blocked the subscriber
+  kDisplaced,      // a reconnection: a later viewing has the screen
+  kGrantEnded,     // a reconnection: the viewing has ended
 };
 
 // What the viewer gets, in the order in which it happens. Unless Options::every_frame is set,
@@ -103,6 +107,9 @@ class Observer {
 
   // Answers Box::recall, and comes before `admitted` in every resume.
   virtual void recalled(Time /*now*/, const Recalled& /*recalled*/) {}
+  // What `Box::reopen` needs. It comes just before `admitted`, and whenever a node renews it. Any
+  // copy serves for the whole viewing.
+  virtual void granted(Time /*now*/, const std::string& /*grant*/) {}
   // Play begins at `frame`, with no command or effect. Bookmarks are the store's, on a resume.
   virtual void admitted(Time /*now*/, const Title& /*title*/, FrameIndex /*frame*/,
                         std::span<const FrameIndex> /*bookmarks*/, AccessId /*node*/) {}

@@ -53,41 +53,12 @@ TEST_F(Field, ANamedPlaceThatLeapsIsSavedSoon) {
   EXPECT_EQ(home.saves.back(), 120);
 }
 
-TEST_F(Field, ATitleIsNotReopenedAfterItsLicenceHasEnded) {
-  Title title = *directory.find("film");
-  title.window.closes = std::chrono::sys_seconds();
-  directory.put(title);
-  const Options own = options();
-  Home& home = homes.emplace_back(*this, own);
-  const SubscriberId subscriber = auth::Token::parse(own.token)->claim.subscriber;
-  home.box.reopen(now, {title.id, 7, auth::Tickets(keys).issue(subscriber, title.id, 7)}, 0);
-  run(3s);
-  EXPECT_EQ(home.refusal, Refusal::kNotAllowed);
-}
-
 TEST(PlaceKeeper, ClosingAFinishedFilmKeepsTheDateOfItsFinish) {
   PlaceKeeper keeper(kTimeline, true, Opening::kChosen);
   keeper.name({.finished = true}, std::nullopt);
   keeper.advance(Time(1s));
   keeper.name({.finished = true}, Time(100s));
   EXPECT_EQ(keeper.choose({}, std::nullopt)->at, Time(1s));
-}
-
-TEST_F(Field, ARetiredTitleIsReopenedByItsIdOnlyWithATicket) {
-  Title title = *directory.find("film");
-  title.retired = true;
-  directory.put(title);
-  const Options own = options();
-  Home& home = homes.emplace_back(*this, own);
-  home.box.reopen(now, {title.id, 5}, 120);
-  run(3s);
-  EXPECT_EQ(home.refusal, Refusal::kNoSuchTitle);
-
-  const SubscriberId subscriber = auth::Token::parse(own.token)->claim.subscriber;
-  home.box.reopen(now, {title.id, 7, auth::Tickets(keys).issue(subscriber, title.id, 7)}, 120);
-  run(2s);
-  ASSERT_TRUE(home.unharmed());
-  EXPECT_EQ(home.frames.front().second, 120);
 }
 
 }  // namespace

@@ -16,11 +16,12 @@ constexpr Duration kNearlyDry = std::chrono::milliseconds(500);
 constexpr Duration kLongestRetry = std::chrono::minutes(1);
 constexpr Duration kBlankPatience = std::chrono::seconds(1);
 
-constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 5> kStops{
+constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 6> kStops{
     {{wire::DISPLACED, CloseReason::kDisplaced},
      {wire::BLOCKED, CloseReason::kBlocked},
      {wire::KEY_WITHDRAWN, CloseReason::kTokenRejected},
      {wire::TITLE_ERASED, CloseReason::kTitleErased},
+     {wire::GRANT_ENDED, CloseReason::kGrantEnded},
      {wire::NOT_ALLOWED, CloseReason::kNotAllowed}}};
 
 wire::Mode mode_of(Phase phase) {
@@ -46,6 +47,10 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       saver_({now, setup.began_ms, options.time_asleep}, id_, setup.began_ms, title_.id,
              setup.last_save_id, uplink, observer),
       ticket_(std::move(setup.ticket)),
+      entry_(!ticket_.empty() ? Entry::kReopened
+             : setup.frame    ? Entry::kAtAFrame
+                              : Entry::kResumed),
+      reconnects_(setup.opening == Opening::kReconnect),
       give_up_at_(setup.give_up_at),
       began_ms_(setup.began_ms),
       now_(now) {
@@ -72,7 +77,7 @@ void Playback::receive(Time now, Address from, const wire::ToBox& message) {
     receive(now, from, message.status());
   } else if (message.has_checked_in() && message.checked_in().session() == id_) {
     check_in_.answered();
-    stop(now, message.checked_in().refusal_code(), message.checked_in().refusal());
+    stop(now, message.checked_in());
   } else if (message.has_recalled() && message.recalled().session() == id_) {
     receive(now, message.recalled());
   } else if (message.has_saved()) {
@@ -92,7 +97,7 @@ void Playback::receive(Time now, const wire::Recalled& recalled) {
   if (recalled.refusal_code() != wire::NOT_REFUSED) {
     return refuse(now, {refusal_of(recalled.refusal_code()), recalled.refusal()});
   }
-  if (!recalled.ticket().empty()) ticket_ = recalled.ticket();
+  if (entry_ != Entry::kReopened) ticket_ = recalled.ticket();
   unasked_ = hub_.nodes();
   bookmarks_.assign(recalled.bookmarks().begin(), recalled.bookmarks().end());
   ask_admission(now, recalled.frame());
@@ -106,9 +111,14 @@ bool Playback::stop(Time now, wire::RefusalCode code, const std::string& text) {
   return true;
 }
 
+bool Playback::stop(Time now, const wire::Status& status) {
+  return stop(now, status.exact_refusal_code(), status.refusal()) ||
+         stop(now, status.refusal_code(), status.refusal());
+}
+
 void Playback::receive(Time now, Address from, const wire::Status& status) {
   if (!roaming_ || !roaming_->deals_with(from)) return;
-  if (stop(now, status.refusal_code(), status.refusal())) return;
+  if (stop(now, status)) return;
   hub_.learn(status.hub(), from);
   if (!roaming_->receive(now, from, status)) return;
   check_in_.set_needed(now, status.out_of_touch());
@@ -130,12 +140,29 @@ void Playback::receive(Time now, Address from, const wire::Status& status) {
     intake_.restart(now);
   }
   if (status.has_line()) line_ = status.line();
-  // A ticket is the node's word. A rebooted box has one already, and waits only for the key.
-  if (!status.ticket().empty()) ticket_ = status.ticket();
-  saver_.use_ticket(ticket_);
+  if (!status.ticket().empty()) take_grant(now, status.ticket());
   if (stage_ == Stage::kAsking && !ticket_.empty() && status.key().size() == title_.key.size()) {
     admit(now, status);
   }
+}
+
+void Playback::take_grant(Time now, const std::string& grant) {
+  if (grant == ticket_) return;
+  ticket_ = grant;
+  if (saver_.has_ticket()) saver_.use_ticket(ticket_);
+  if (admitted()) observer_.granted(now, ticket_);
+}
+
+// Saves bring the grant to the store, and the last one ends the viewing record. A player that only
+// looks at a title must leave neither, so a new viewing waits for its first sign of play.
+void Playback::go_on_record(Time now) {
+  saver_.use_ticket(ticket_);
+  saver_.note_admission(now);
+}
+
+void Playback::player_plays(Time now) {
+  player_played_at_ = now;
+  if (!saver_.has_ticket()) go_on_record(now);
 }
 
 void Playback::follow_roaming(Time now) {
@@ -172,9 +199,10 @@ void Playback::admit(Time now, const wire::Status& status) {
   give_up_at_ = kNever;
   refusal_.reset();
   std::ranges::copy(status.key(), title_.key.begin());
+  observer_.granted(now, ticket_);
   observer_.admitted(now, title_, playout_.next(), bookmarks_, roaming_->current().node().id);
   keeper_.admitted(now, playout_.next());
-  saver_.note_admission(now);
+  if (!options_.owner_proves_play || entry_ == Entry::kReopened) go_on_record(now);
   playout_.expect_picture(now);
   pressed_at_ = now;
   for (const wire::BlockRef& block : std::exchange(sealed_, {})) keep(now, block);
@@ -368,6 +396,10 @@ wire::Tally Playback::tally() const {
   tally.set_moves(moves_ + check_in_.moves());
   tally.set_age_ms(saver_.clock().age(now_) / std::chrono::milliseconds(1));
   tally.set_frames_played(frames_delivered_.value_or(playout_.frames_played()));
+  if (!options_.owner_names_place) return tally;
+  wire::PlayerTally& player = *tally.mutable_player();
+  if (player_figures_.frames_watched) player.set_frames_watched(*player_figures_.frames_watched);
+  if (player_figures_.stalls) player.set_stalls(*player_figures_.stalls);
   return tally;
 }
 
@@ -389,6 +421,8 @@ wire::Ending Playback::ending(CloseReason reason) const {
   *ending.mutable_tally() = tally();
   *ending.mutable_harm() = harm();
   ending.set_reached_end(reason == CloseReason::kEnd);
+  ending.set_keeps_grant(reason == CloseReason::kSuspended ||
+                         (reason == CloseReason::kEnd && options_.owner_proves_play));
   for (const auto& [code, its_reason] : kStops) {
     if (reason == its_reason) ending.set_stopped_by(code);
   }
@@ -401,6 +435,13 @@ wire::Want Playback::make_want() const {
   want.set_session(id_);
   want.set_title(raw(title_.id));
   want.set_ticket(ticket_);
+  want.set_reconnects(!admitted() && reconnects_);
+  want.set_recalled(!admitted() && entry_ == Entry::kResumed);
+  if (options_.owner_proves_play) {
+    constexpr Duration kLongAgo = std::chrono::hours(1);
+    const Duration silent = player_played_at_ ? now_ - *player_played_at_ : kLongAgo;
+    want.set_player_silent_ms(std::min(silent, kLongAgo) / std::chrono::milliseconds(1));
+  }
   *want.mutable_tally() = tally();
   want.set_refused_elsewhere(refusal_.has_value());
   *want.mutable_line() = line_;

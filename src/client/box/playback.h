@@ -26,7 +26,7 @@ class Playback {
     std::optional<FrameIndex> frame;
     Time give_up_at = kNever;  // unless it is admitted
     std::int64_t began_ms = 0;
-    std::string ticket;  // if the owner vouches for the viewer
+    std::string ticket;  // the grant of a viewing that goes on
     Opening opening{};
     std::uint64_t last_save_id = 0;
   };
@@ -48,6 +48,8 @@ class Playback {
   void left_alone() { keeper_.left_alone(); }
   void recall(Time now) { saver_.recall(now, keeper_.is_reconnecting()); }
   void delivered(FrameIndex frames) { frames_delivered_ = frames; }
+  void player_plays(Time now);
+  void player_reported(PlayerFigures figures) { player_figures_ = figures; }
   void discard_film() { buffer_.clear(); }
   void close(Time now, CloseReason reason);
   // Ends the session, or its opening, if that is a refusal that does. Returns whether it is.
@@ -77,11 +79,16 @@ class Playback {
   Counters counters() const;
 
  private:
+  // How the session came by its first frame and its grant.
+  enum class Entry : std::uint8_t { kAtAFrame, kResumed, kReopened };
   enum class Stage : std::uint8_t { kRecalling, kAsking, kAdmitted, kOver };
 
   void ask_admission(Time now, FrameIndex frame);
   void receive(Time now, const wire::Recalled& recalled);
   void receive(Time now, Address from, const wire::Status& status);
+  bool stop(Time now, const wire::Status& status);
+  void take_grant(Time now, const std::string& grant);
+  void go_on_record(Time now);
   void follow_roaming(Time now);
   bool ask_next_node(Time now);
   void refuse(Time now, const Inquiry::Failure& failure);
@@ -143,6 +150,8 @@ class Playback {
   Stage stage_ = Stage::kRecalling;
   bool missed_title_ = false;
   std::string ticket_;
+  Entry entry_;
+  bool reconnects_;
   Time give_up_at_;
   std::vector<Node> unasked_;  // a resume counts as refused once every node has had its turn
   std::optional<Inquiry::Failure> refusal_;  // the first
@@ -160,6 +169,8 @@ class Playback {
   Time now_;
   std::uint32_t moves_ = 0;
   std::optional<FrameIndex> frames_delivered_;
+  std::optional<Time> player_played_at_;
+  PlayerFigures player_figures_;
   wire::LineRecord line_;
   wire::Harm harm_counted_;  // a node has answered since it was told
 

@@ -22,6 +22,7 @@ class Saver {
 
   void recall(Time now, bool own_place) { recalling_ = {own_place, {now, now}}; }
   void use_ticket(const std::string& ticket) { ticket_ = ticket; }
+  bool has_ticket() const { return !ticket_.empty(); }
   // Says that the session is open, so that the box is no newcomer if it reboots.
   void note_admission(Time now);
   void save(Time now, const Reached& reached) { add(now, reached, SaveKind::kPosition); }

@@ -169,19 +169,23 @@ TEST_F(Saves, AControlCountsThoughItsScreenIsLaterFoundToBeDisplaced) {
   run(1s);
   memory().available = true;
   run(15s);
-  ASSERT_EQ(old.ending, CloseReason::kDisplaced);
+  ASSERT_EQ(old.ending, std::nullopt) << "a paused box stops nobody";
+  old.box.close(now, CloseReason::kDisplaced);
+  run(1s);
   EXPECT_GE(stored().frame, 2000);
 }
 
 TEST_F(Saves, ASmallerPlanTakesBackNothingThatWasPlayedBeforeIt) {
-  const Home& old = switch_on(screen(0), 1000);
+  Home& old = switch_on(screen(0), 1000);
   Home& newer = switch_on(screen(1, 1), 100);
   newer.box.pause(now);
   run(15s);
   newer.box.renew_token(
       auth::Token::issue(keys, {kViewers, auth::WallTime(24h), auth::Terms{1, 1}}).to_string());
   run(10s);
-  ASSERT_EQ(old.ending, CloseReason::kDisplaced);
+  ASSERT_EQ(old.ending, std::nullopt) << "a paused box stops nobody";
+  old.box.close(now, CloseReason::kDisplaced);
+  run(1s);
   EXPECT_EQ(stored(0).frame, old.saves.back());
   EXPECT_EQ(stored().frame, old.saves.end()[-2]);
 }

@@ -30,13 +30,16 @@ class Node final : public access::test::Host {
  public:
   Node(Cluster& cluster, std::uint32_t id, store::MemoryStore& store, const std::string& hub,
        double streams)
-      : Host(cluster, {0x0A030001 + id, 1}), id_(id), streams_(streams), store_(store) {
+      : Host(cluster, {0x0A030001 + id, 1}), id_(id), streams_(streams), memory_(store) {
     cluster.directory.access_nodes[AccessId{id}] = {address, {0xEF010001 + id, 1}, hub};
     start();
   }
 
   // Afresh, with the cluster's present keys.
   void start() {
+    const bool reachable = !store_ || store_->reachable;
+    logic.reset();
+    store_.emplace(memory_).reachable = reachable;
     logic.emplace(access::Config{.id = AccessId{id_},
                                  .streams = streams_,
                                  .synch_buffer = 1000,
@@ -46,7 +49,7 @@ class Node final : public access::test::Host {
                                  .cluster_key = cluster.keys.cluster,
                                  .token_key = cluster.keys.billing,
                                  .seed = 100 + id_},
-                  cluster.directory, *this, store_);
+                  cluster.directory, *this, *store_);
     endpoint = &*logic;
   }
 
@@ -56,7 +59,7 @@ class Node final : public access::test::Host {
     if (to_server || !plant_loss || !plant_loss(to, datagram)) Host::send(to, datagram);
   }
   Time arrival(Time now) const override { return now - reads_late; }
-  void reach_store(bool reachable) { store_.reachable = reachable; }
+  void reach_store(bool reachable) { store_->reachable = reachable; }
   access::Status status() const { return logic->status(cluster.now); }
 
   Loss plant_loss;
@@ -66,7 +69,8 @@ class Node final : public access::test::Host {
  private:
   std::uint32_t id_;
   double streams_;
-  store::MemoryStore::Client store_;
+  store::MemoryStore& memory_;
+  std::optional<store::MemoryStore::Client> store_;
 };
 
 // A box, its line, and a record of what its viewer got.
@@ -104,6 +108,7 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
   std::vector<std::optional<std::vector<Unfinished>>> lists;
   std::vector<Recalled> recalls;
   int tokens_rejected = 0;
+  std::vector<std::string> grants;  // each copy that it was given
 
  private:
   void receive(Time now, Address from, ByteView datagram) override {
@@ -125,6 +130,7 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
     lists.push_back(films);
   }
   void recalled(Time /*now*/, const Recalled& answer) override { recalls.push_back(answer); }
+  void granted(Time /*now*/, const std::string& grant) override { grants.push_back(grant); }
   void token_rejected(Time /*now*/) override { ++tokens_rejected; }
   void line_failed(Time /*now*/, double /*loss*/, Duration /*rest*/) override { ++line_failures; }
   bool has(const wire::BlockName& name) override {

@@ -31,6 +31,19 @@ class Household : public Field {
     film.labels = std::move(labels);
     directory.put(film);
   }
+  void set_licensed(bool licensed) {
+    Title film = *directory.find(access::test::kFilm);
+    film.window.closes = licensed ? std::nullopt : std::optional(auth::WallTime());
+    directory.put(film);
+  }
+  // Both rounds at once, so no grant is signed anew before its key has gone.
+  void change_cluster_key() {
+    auth::rotate(keys.cluster);
+    keys.cluster.previous.reset();
+    for (access::test::Server& server : servers) server.stopped = true;
+    for (const auto& [id, address] : directory.servers) servers.emplace_back(*this, id);
+    for (Node& one : nodes) one.start();
+  }
   std::vector<store::SessionReport> records() {
     std::vector<store::SessionReport> all;
     for (const auto& [name, record] : memory().reports()) all.push_back(record);

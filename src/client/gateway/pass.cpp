@@ -10,6 +10,7 @@
 #include <boost/endian/arithmetic.hpp>
 
 #include "base/os/entropy.h"
+#include "protocol/auth/grant.h"
 #include "protocol/auth/primitives.h"
 
 namespace kvod::gateway {
@@ -66,9 +67,10 @@ bool Pass::holds(const auth::Keys& keys, ScreenId screen, auth::WallTime now) co
 }
 
 box::Reopening Pass::redeem(const auth::Keys& keys, ScreenId screen, auth::WallTime now) const {
-  box::Reopening reopening{title, os::fresh_seed() | 1};
+  box::Reopening reopening{title};
   if (holds(keys, screen, now)) {
-    reopening.ticket = auth::Tickets(keys).issue(screen.first, title, reopening.session);
+    const auth::Grant grant{title, serial, now, now + kPassLasts, 0, now + kPassLasts};
+    reopening.grant = auth::GrantSigner(keys).sign(grant, screen);
   }
   return reopening;
 }

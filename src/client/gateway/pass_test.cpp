@@ -3,6 +3,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "protocol/auth/grant.h"
+
 namespace kvod::gateway {
 namespace {
 
@@ -16,13 +18,12 @@ TEST(Pass, VouchesOnlyForItsOwnScreenAndTitleAndOnlyForAnEvening) {
   const Pass pass = Pass::parse(issued.to_string()).value();
 
   const box::Reopening reopening = pass.redeem(keys, own, now + 11h);
-  EXPECT_TRUE(
-      auth::Tickets(keys).verify(reopening.ticket, own.first, TitleId{7}, reopening.session));
-  EXPECT_EQ(pass.redeem(keys, own, now + 13h).ticket, "");
-  EXPECT_EQ(pass.redeem(keys, {SubscriberId{2}, 0}, now).ticket, "");
-  EXPECT_EQ(pass.redeem(keys, {own.first, 1}, now).ticket, "");
-  EXPECT_FALSE(auth::Tickets(keys).verify(pass.proof, own.first, pass.title, pass.serial));
-  EXPECT_EQ((Pass{TitleId{8}, pass.serial, pass.proof}.redeem(keys, own, now).ticket), "");
+  EXPECT_TRUE(auth::GrantSigner(keys).verify(reopening.grant, own, TitleId{7}));
+  EXPECT_EQ(pass.redeem(keys, own, now + 13h).grant, "");
+  EXPECT_EQ(pass.redeem(keys, {SubscriberId{2}, 0}, now).grant, "");
+  EXPECT_EQ(pass.redeem(keys, {own.first, 1}, now).grant, "");
+  EXPECT_FALSE(auth::GrantSigner(keys).verify(pass.proof, own, pass.title));
+  EXPECT_EQ((Pass{TitleId{8}, pass.serial, pass.proof}.redeem(keys, own, now).grant), "");
   for (const char* text : {"", "1-2", "0-1-ab", "x-1-ab", "1-1-zz", "1-1-ab-"}) {
     EXPECT_FALSE(Pass::parse(text)) << text;
   }

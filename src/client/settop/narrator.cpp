@@ -24,6 +24,8 @@ const char* words_for(box::CloseReason reason) {
       return "Stopped: the token does not allow this title";
     case box::CloseReason::kTokenRejected:
       return "Stopped: the token is no longer valid; ask your provider for a new one";
+    case box::CloseReason::kGrantEnded:
+      return "Stopped: this viewing's time is over, and the title or the token admits no new one";
     case box::CloseReason::kTitleErased:
       return "Stopped: the title has been withdrawn";
     default:

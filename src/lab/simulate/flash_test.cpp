@@ -134,8 +134,8 @@ audience = [
 ]
 )";
   int admitted = 0;
-  for (int step = 0; step < 10; ++step) {
-    const Seconds at = 8.05 + 0.03 * step;
+  for (int step = 0; step < 11; ++step) {
+    const Seconds at = 8.02 + 0.03 * step;
     SCOPED_TRACE(at);
     const std::string text = fmt::format(
         "{}event = [{{ at_s = {}, over_s = 0, audience = 'late', viewers = 1, control = {{ kind = "
@@ -153,7 +153,7 @@ audience = [
     EXPECT_TRUE(sessions.at(1).admitted);
   }
   EXPECT_GT(admitted, 0);
-  EXPECT_LT(admitted, 10) << "the timings have come to miss the admission";
+  EXPECT_LT(admitted, 11) << "the timings have come to miss the admission";
 }
 
 TEST(Flash, ADeadOrHungDrivesViewersMoveToAPeerAndStayThere) {

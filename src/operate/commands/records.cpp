@@ -1,4 +1,5 @@
 #include <absl/strings/numbers.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
@@ -11,6 +12,7 @@
 
 namespace kvod::store {
 NLOHMANN_JSON_SERIALIZE_ENUM(SessionEnd, {{SessionEnd::kLost, "lost"},
+                                          {SessionEnd::kSuspended, "lost"},
                                           {SessionEnd::kQuit, "quit"},
                                           {SessionEnd::kEnd, "end"},
                                           {SessionEnd::kDisplaced, "displaced"},
@@ -45,13 +47,20 @@ void print_record(const store::SessionReport& record) {
   const auto json = [](const nlohmann::json& value) {
     return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   };
-  fmt::print(
-      R"({{"subscriber":{},"screen":{},"title":{},"began":"{}","ended":"{}","watched_s":{:.3f},)"
-      R"("stalls":{},"gap_frames":{},"reason":{},"session":"{:016x}"}})"
-      "\n",
-      raw(record.name.subscriber), record.screen, json(record.title), iso_date(record.name.began),
-      iso_date(record.date()), to_seconds(record.watched), record.stalls, record.gap_frames,
-      json(record.end), record.name.number);
+  fmt::memory_buffer line;
+  const auto out = std::back_inserter(line);
+  fmt::format_to(out, R"({{"subscriber":{},"screen":{},"title":{},"began":"{}","ended":"{}")",
+                 raw(record.name.subscriber), record.screen, json(record.title),
+                 iso_date(record.name.began), iso_date(record.date()));
+  if (!record.film_id.empty()) {
+    fmt::format_to(out, R"(,"film_id":{},"hub":{},"sent_s":{:.3f})", json(record.film_id),
+                   json(record.hub), to_seconds(record.sent()));
+  }
+  if (record.watched) fmt::format_to(out, R"(,"watched_s":{:.3f})", to_seconds(*record.watched));
+  if (record.stalls) fmt::format_to(out, R"(,"stalls":{})", *record.stalls);
+  fmt::format_to(out, R"(,"gap_frames":{},"reason":{},"session":"{:016x}"}})", record.gap_frames,
+                 json(record.end), record.name.number);
+  fmt::print("{}\n", std::string_view(line.data(), line.size()));
 }
 
 }  // namespace

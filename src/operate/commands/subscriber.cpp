@@ -9,6 +9,7 @@
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/subscriber_options.h"
+#include "operate/upkeep/block.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/subscribers/subscribers.h"
 
@@ -112,10 +113,20 @@ Outcome show(const cluster::Cluster& cluster, store::Subscribers& store, Subscri
   return {account, account_text(account)};
 }
 
-Outcome block(const cluster::Cluster& /*cluster*/, store::Subscribers& store,
-              SubscriberId subscriber) {
+Outcome block(const cluster::Cluster& cluster, store::Subscribers& store, SubscriberId subscriber) {
   store.block(subscriber);
-  return {{{"blocked", true}}, "is blocked"};
+  const auto [unreached, holds] = upkeep::await_block(cluster, subscriber);
+  const std::string names = fmt::to_string(fmt::join(unreached, ", "));
+  if (!holds) {
+    throw Error(
+        "the block is stored, but has not reached {}, where the subscriber can watch until the "
+        "store is in reach again",
+        names);
+  }
+  return {{{"blocked", true}, {"unreached", unreached}},
+          unreached.empty()
+              ? "is blocked"
+              : fmt::format("is blocked, at {} only by way of the hub's other nodes", names)};
 }
 
 Outcome unblock(const cluster::Cluster& /*cluster*/, store::Subscribers& store,

@@ -206,6 +206,9 @@ class AccessService final : public Service {
   }
 
   std::vector<ScreenId> screens() const override { return node_.screens(); }
+  bool blocks(SubscriberId subscriber) const override {
+    return store_.stop_list().blocks(subscriber);
+  }
 
   Json sessions(SubscriberId subscriber, Time now) const override {
     Json sessions = Json::array();

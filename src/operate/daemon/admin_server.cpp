@@ -120,9 +120,10 @@ void AdminServer::add_guarded_routes() {
     if (!number) {
       return refuse(response, 400, "subscriber must be a whole number");
     }
-    const Json sessions = ask(
-        [this, number](Time now) { return subject_.service.sessions(SubscriberId{*number}, now); });
-    reply(response, 200, {{"sessions", sessions}});
+    reply(response, 200, ask([this, subscriber = SubscriberId{*number}](Time now) {
+            return Json{{"sessions", subject_.service.sessions(subscriber, now)},
+                        {"blocked", subject_.service.blocks(subscriber)}};
+          }));
   });
   const auto add_order = [this](const char* path, const char* doing, auto obey) {
     http_->Post(path, [=, this](const Request& request, Response& response) {

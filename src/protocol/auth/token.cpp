@@ -25,9 +25,6 @@ struct ClaimLayout {
 
 constexpr std::size_t kShortestToken = sizeof(ClaimLayout) + sizeof(Key);
 
-using Admission = std::array<boost::endian::big_uint64_t, 4>;
-using TicketDate = boost::endian::big_int64_t;
-
 Bytes lay_out(const Claim& claim) {
   const ClaimLayout layout{claim.terms ? kWithTerms : kWithoutTerms, raw(claim.subscriber),
                            claim.expires.time_since_epoch().count()};
@@ -105,29 +102,6 @@ bool Token::is_genuine(const Keys& keys) const {
   return std::ranges::any_of(keys.billing.all(), [&](const Key& billing) {
     return secrets_equal(signature, issue(billing, claim).signature);
   });
-}
-
-std::string Tickets::issue(SubscriberId subscriber, TitleId title, std::uint64_t session,
-                           std::int64_t began_ms) const {
-  const Admission admitted{raw(subscriber), raw(title), session,
-                           static_cast<std::uint64_t>(began_ms)};
-  const TicketDate date = began_ms;
-  std::string ticket(date.data(), date.data() + sizeof date);
-  std::ranges::copy(macs_of(keys_, layout_bytes(admitted)), std::back_inserter(ticket));
-  return ticket;
-}
-
-bool Tickets::verify(std::string_view ticket, SubscriberId subscriber, TitleId title,
-                     std::uint64_t session) const {
-  if (ticket.size() < sizeof(TicketDate)) return false;
-  const Admission admitted{raw(subscriber), raw(title), session,
-                           static_cast<std::uint64_t>(began_ms(ticket))};
-  return any_mac_holds(keys_, layout_bytes(admitted), bytes_of(ticket).subspan(sizeof(TicketDate)));
-}
-
-std::int64_t Tickets::began_ms(std::string_view ticket) {
-  return ticket.size() < sizeof(TicketDate) ? 0
-                                            : boost::endian::load_big_s64(bytes_of(ticket).data());
 }
 
 }  // namespace kvod::auth

@@ -40,7 +40,7 @@ struct Terms {
 
 // What the billing system vouches for.
 struct Claim {
-  // Longer than any film with its pauses, and than the error of a clock in the wrong time zone.
+  // Longer than any grant outlasts its token, so that a session that has ended can still save.
   static constexpr std::chrono::hours kGrace{48};
 
   SubscriberId subscriber{};
@@ -53,7 +53,7 @@ struct Claim {
 
   // Whether a newcomer may be admitted.
   bool admits(WallTime now) const { return now < expires; }
-  // Whether a ticket, a save or a recall is honoured. A session already held needs no clock.
+  // Whether a save or a recall is honoured.
   bool continues(WallTime now) const { return now - kGrace < expires; }
 
   bool operator==(const Claim&) const = default;
@@ -72,27 +72,6 @@ struct Token {
   static std::optional<Token> parse(std::string_view text);
   std::string to_string() const;
   bool is_genuine(const Keys& keys) const;
-};
-
-// A ticket shows any access node that a session was admitted, if it shares a key with the issuer.
-// One from the node that admitted it has the date that names its viewing record too.
-class Tickets {
- public:
-  explicit Tickets(const Keys& keys) : keys_(keys.derive("ticket")) {}
-
-  std::string issue(SubscriberId subscriber, TitleId title, std::uint64_t session,
-                    std::int64_t began_ms = 0) const;
-  bool verify(std::string_view ticket, SubscriberId subscriber, TitleId title,
-              std::uint64_t session) const;
-  static std::int64_t began_ms(std::string_view ticket);  // 0 if it has no date
-  // While a key is being changed, a ticket must be renewed to outlast the previous one.
-  bool is_due_for_renewal(std::string_view ticket, SubscriberId subscriber, TitleId title,
-                          std::uint64_t session) const {
-    return keys_.previous && ticket != issue(subscriber, title, session, began_ms(ticket));
-  }
-
- private:
-  KeyRing keys_;
 };
 
 }  // namespace kvod::auth

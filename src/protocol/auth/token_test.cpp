@@ -10,6 +10,7 @@
 #include "base/core/crowd_subscribers.h"
 #include "base/core/error.h"
 #include "base/core/random.h"
+#include "protocol/auth/grant.h"
 
 namespace kvod::auth {
 namespace {
@@ -62,15 +63,24 @@ TEST(Claim, StopsAdmittingAtExpiryButLetsASessionGoOn) {
   EXPECT_FALSE(kClaim.continues(kClaim.expires + Claim::kGrace));
 }
 
-TEST(Tickets, NameOneSessionOfOneSubscriberOnOneTitle) {
-  const std::string ticket = Tickets(kKeys).issue(SubscriberId{1}, TitleId{2}, 3);
-  const Tickets elsewhere(kKeys);
-  EXPECT_TRUE(elsewhere.verify(ticket, SubscriberId{1}, TitleId{2}, 3));
-  EXPECT_FALSE(elsewhere.verify(ticket, SubscriberId{9}, TitleId{2}, 3));
-  EXPECT_FALSE(elsewhere.verify(ticket, SubscriberId{1}, TitleId{9}, 3));
-  EXPECT_FALSE(elsewhere.verify(ticket, SubscriberId{1}, TitleId{2}, 9));
-  EXPECT_FALSE(elsewhere.verify("", SubscriberId{1}, TitleId{2}, 3));
-  EXPECT_FALSE(Tickets(Keys::from_seed(2)).verify(ticket, SubscriberId{1}, TitleId{2}, 3));
+constexpr ScreenId kScreen{SubscriberId{1}, 4};
+constexpr Grant::Date kEvening{500'000h};
+constexpr Grant kGrant{TitleId{2}, 3, kEvening, kEvening + 12h, 5, kEvening + 1h};
+
+TEST(Grant, HoldsForOneScreenAndTitleAndOnlyUnchanged) {
+  const std::string bytes = GrantSigner(kKeys).sign(kGrant, kScreen);
+  const GrantSigner elsewhere(kKeys);
+  EXPECT_EQ(elsewhere.verify(bytes, kScreen, TitleId{2}), kGrant);
+  EXPECT_FALSE(elsewhere.verify(bytes, {SubscriberId{9}, 4}, TitleId{2}));
+  EXPECT_FALSE(elsewhere.verify(bytes, {SubscriberId{1}, 9}, TitleId{2}));
+  EXPECT_FALSE(elsewhere.verify(bytes, kScreen, TitleId{9}));
+  EXPECT_FALSE(GrantSigner(Keys::from_seed(2)).verify(bytes, kScreen, TitleId{2}));
+  for (std::size_t at = 0; at < bytes.size(); ++at) {
+    std::string changed = bytes;
+    changed[at] ^= static_cast<char>(0x80);
+    EXPECT_FALSE(elsewhere.verify(changed, kScreen, TitleId{2})) << at;
+    EXPECT_FALSE(elsewhere.verify(bytes.substr(0, at), kScreen, TitleId{2})) << at;
+  }
 }
 
 TEST(LinkSigner, RefusesAnyChangeAndAnyOtherCluster) {
@@ -110,8 +120,8 @@ TEST(Rotation, NodesTrustEachOtherExactlyWhileTheyShareAKey) {
       Bytes datagram{1, 2, 3};
       LinkSigner(theirs).sign(datagram);
       EXPECT_EQ(LinkSigner(ours).verify(datagram).value_or(ByteView()).size(), shared ? 3 : 0);
-      const std::string ticket = Tickets(theirs).issue(kClaim.subscriber, TitleId{1}, 2);
-      EXPECT_EQ(Tickets(ours).verify(ticket, kClaim.subscriber, TitleId{1}, 2), shared);
+      const std::string grant = GrantSigner(theirs).sign(kGrant, kScreen);
+      EXPECT_EQ(GrantSigner(ours).verify(grant, kScreen, kGrant.title).has_value(), shared);
     }
   }
 }

@@ -52,7 +52,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         sender_(plant_of(config), directory, network, supply_, *this, counters_),
         policy_(limits_of(config, directory), sender_, *this),
         boxes_(config, store, network, counters_),
-        reporter_(store, boxes_, counters_),
+        reporter_(config.id, directory, store, boxes_, counters_),
         desk_(config.id, directory, store, reporter_, registry_, boxes_, counters_),
         sessions_(config, directory, boxes_, reporter_, store, registry_, policy_, sender_,
                   counters_),

@@ -75,8 +75,7 @@ TEST_F(Node, AReorderedWantDoesNotUndoALaterCommand) {
 TEST_F(FullNode, CountsNoRefusalWhenItPutsOffAHomecoming) {
   for (const std::uint64_t subscriber : {1, 2, 3}) {
     Box& box = add_box(subscriber);
-    box.want.set_ticket(
-        auth::Tickets(keys).issue(SubscriberId{subscriber}, kFilm, box.want.session()));
+    give_grant(box, subscriber);
     box.want.set_homecoming(true);
     box.play(static_cast<BlockIndex>(500 * subscriber));
     run(4s);
@@ -88,8 +87,7 @@ TEST_F(FullNode, CountsNoRefusalWhenItPutsOffAHomecoming) {
 TEST_F(FullNode, TellsAnAdmittedBoxForAsLongAsItHasNoStreamForIt) {
   const auto adopt = [&](std::uint64_t subscriber, BlockIndex block) -> Box& {
     Box& box = add_box(subscriber);
-    box.want.set_ticket(
-        auth::Tickets(keys).issue(SubscriberId{subscriber}, kFilm, box.want.session()));
+    give_grant(box, subscriber);
     box.play(block);
     run(2s);
     return box;

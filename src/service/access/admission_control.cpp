@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 using sharing::Standing;
 using Verdict = RegistryClient::Verdict;
 
-constexpr Duration kVouchedFor = 10s;  // the box repeats itself well within it
+constexpr Duration kFindingKeptFor = 10s;  // the box repeats itself well within it
 constexpr Duration kLinger = 60s;
 constexpr Duration kLingerForSearch = 10s;
 constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be back
@@ -43,30 +43,34 @@ AdmissionControl::Decision AdmissionControl::decide(Time now, const auth::Caller
     ++counters_["sessions_throttled"];
     return Refusal{wire::NO_ROOM, "this screen has begun too many sessions; wait a minute"};
   }
-  if (want.ticket().empty() && awaits_answer(caller.claim.screen_id())) return Ignore{};
   return judge(now, caller, want, title, live, door == Door::kBusy);
 }
 
 AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller& caller,
                                                    const wire::Want& want, const Title& title,
                                                    const Session* live, bool busy) {
-  const bool proven = is_proven(now, caller, want);
-  const bool known = proven || takes_over(now, caller, live);
+  const std::optional<GrantEvidence> evidence = gather_evidence(now, caller.claim, want, title);
+  if (!evidence) return Ignore{};
+  const store::Date date = boxes_.date(now);
+  const GrantFinding finding =
+      find_grant(want, caller.claim.subscriber, *evidence, store_.stop_list(), date);
+  const auto* held = std::get_if<auth::Grant>(&finding);
+  const auto* ended = std::get_if<Refusal>(&finding);
+  const bool proven = held != nullptr;
+  if (proven && evidence->verified) ++counters_[want.homecoming() ? "homecomings" : "adoptions"];
   const auto refuse = [&](wire::RefusalCode code, const std::string& text) -> Decision {
-    if (proven) return Refusal{code, text};
-    refuse_if_new(now, {caller, want.session(), title.id, {code, text}});
+    if (proven || !evidence->token_admits) return Refusal{code, text};
+    refuse_if_new(now, {caller, want.session(), title.id, {code, text}, want.recalled()});
     return Ignore{};
   };
-  // Only a ticket outlasts the token: taking over must not be a way to go on starting films.
-  if ((!proven || want.ticket().empty()) && !caller.claim.admits(boxes_.wall_time(now))) {
-    return Refusal{wire::TOKEN_EXPIRED, "the token has expired"};
+  const std::optional<Refusal> barred = check_newcomer(now, caller.claim, title);
+  if (ended != nullptr && (want.reconnects() || (barred && want.has_current()))) return *ended;
+  // A box that is playing heeds only a code that ends its session.
+  if (barred && !proven) {
+    return refuse(want.has_current() ? wire::GRANT_ENDED : barred->code, barred->text);
   }
-  const Title* successor = new_successor_of(now, title);
-  const Title& listed = successor != nullptr ? *successor : title;
-  if (!proven && listed.retired) return refuse(wire::NO_SUCH_TITLE, "the title is retired");
-  if (const auto closed = proven ? std::nullopt : check_window(listed, boxes_.date(now))) {
-    return refuse(closed->code, closed->text);
-  }
+  const auth::Grant grant = grant_for(want, held, !barred, date);
+  const bool known = proven || takes_over(now, caller, live);
   if (!known && want.refused_elsewhere()) return refuse(wire::NO_ROOM, "no earlier session here");
   const ScreenId screen = caller.claim.screen_id();
   if (const auto sent = refused_.find(screen);
@@ -84,16 +88,26 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
     return refusal;
   }
   waiting_room_.remove(screen);
-  if (!known) return Accept{Standing::kNewcomer, Stage::kApplying};
-  if (homecoming) return Accept{Standing::kHomecoming, Stage::kReturning};
+  if (!known) return Accept{Standing::kNewcomer, Stage::kApplying, grant};
+  if (homecoming) return Accept{Standing::kHomecoming, Stage::kReturning, grant};
   // What the servers know of the session that this one takes over holds good, and the box must not
   // wait for them while they are down: it would go and be refused.
   const bool registered = proven || was_registered(caller.claim.screen_id(), title.id, live);
   return Accept{want.has_current() ? Standing::kAdmitted : Standing::kRebooted,
-                registered ? Stage::kAdmitted : Stage::kTakingOver};
+                registered ? Stage::kAdmitted : Stage::kTakingOver, grant};
 }
 
-// Whether others than this node know of its admission: it has a ticket, or a server's word.
+std::optional<Refusal> AdmissionControl::check_newcomer(Time now, const auth::Claim& claim,
+                                                        const Title& title) const {
+  if (!claim.admits(boxes_.wall_time(now))) {
+    return Refusal{wire::TOKEN_EXPIRED, "the token has expired"};
+  }
+  const Title* successor = new_successor_of(now, title);
+  const Title& listed = successor != nullptr ? *successor : title;
+  if (listed.retired) return Refusal{wire::NO_SUCH_TITLE, "the title is retired"};
+  return check_window(listed, boxes_.date(now));
+}
+
 // A box that was told a title's id just before it was replaced is let in on the word of the new
 // one. A title's version is the date of its last change, which for a retired one was the
 // retirement.
@@ -105,21 +119,31 @@ const Title* AdmissionControl::new_successor_of(Time now, const Title& title) co
   return is_recent ? successor : nullptr;
 }
 
-bool AdmissionControl::is_proven(Time now, const auth::Caller& caller, const wire::Want& want) {
-  if (!caller.claim.continues(boxes_.wall_time(now))) return false;
-  const TitleId title{want.title()};
-  if (boxes_.tickets().verify(want.ticket(), caller.claim.subscriber, title, want.session())) {
-    ++counters_[want.homecoming() ? "homecomings" : "adoptions"];
-    return true;
+// A session that moves shows its own grant, and waits for nobody. For any other grant the store is
+// asked, which knows whether that has ended, and whether one of a dropped key is genuine.
+std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const auth::Claim& claim,
+                                                               const wire::Want& want,
+                                                               const Title& title) {
+  const ScreenId screen = claim.screen_id();
+  GrantEvidence evidence{.verified = boxes_.signer().verify(want.ticket(), screen, title.id),
+                         .token_admits = claim.admits(boxes_.wall_time(now))};
+  if (evidence.verified && evidence.verified->session == want.session()) return evidence;
+  if (awaits_answer(screen)) return std::nullopt;
+  if (const auto query = queries_.extract(screen); query && query.mapped().title == title.id) {
+    evidence.stored = query.mapped().found;
+    return evidence;
   }
-  if (!want.ticket().empty()) ++counters_["ticket_rejected"];
-  const auto query = queries_.find(caller.claim.screen_id());
-  if (query == queries_.end() || !query->second.vouched) return false;
-  return queries_.extract(query).mapped().title == title;
+  if (want.ticket().empty()) return evidence;
+  if (!evidence.verified) ++counters_["ticket_rejected"];
+  queries_[screen] = {title.id};
+  lookup_.ask(now, screen, title.film_key(),
+              [=, this, id = title.id](Time then, const auto& found) {
+                queries_[screen] = {id, found, then + kFindingKeptFor};
+              });
+  return std::nullopt;
 }
 
 bool AdmissionControl::takes_over(Time now, const auth::Caller& caller, const Session* live) {
-  if (!caller.claim.continues(boxes_.wall_time(now))) return false;
   const auto past = past_.find(caller.claim.screen_id());
   const bool known = (live != nullptr && live->admitted()) ||
                      (past != past_.end() && now < past->second.admitted_until);
@@ -133,20 +157,20 @@ bool AdmissionControl::was_registered(ScreenId screen, TitleId title, const Sess
 
 bool AdmissionControl::awaits_answer(ScreenId screen) const {
   const auto found = queries_.find(screen);
-  return found != queries_.end() && !found->second.vouched;
+  return found != queries_.end() && found->second.until == kNever;
 }
 
 void AdmissionControl::register_session(Time now, const Session& session) {
-  const auto done = [this, viewer = session.viewer](Time, Verdict verdict) {
+  const auto done = [this, viewer = session.viewer](Time, Verdict verdict, store::Date) {
     answers_.registrations.push_back({viewer, verdict == Verdict::kAdmitted});
   };
-  registry_.tell_admitted(now, session.caller.claim.screen_id(), session.title, session.id, done);
+  registry_.tell_admitted(now, session.caller.claim.screen_id(), session.grant, done);
   if (session.stage == Stage::kRegistering && !registry_.reaches_a_holder(session.title)) {
     register_in_store(now, session);
   }
 }
 
-// A title on flash needs no server. The store vouches for a viewing that has been left open.
+// A title on flash needs no server. The store then holds the grant in their place.
 void AdmissionControl::register_in_store(Time now, const Session& session) {
   const Title* title = directory_.find(session.title);
   const std::optional<store::Date> date = store_.agreed_date(now);
@@ -156,29 +180,58 @@ void AdmissionControl::register_in_store(Time now, const Session& session) {
                             .began = session.report.name.began,
                             .kind = store::Save::Kind::kNoPlace,
                             .date = *date,
-                            .screen = session.caller.claim.screen()};
+                            .screen = session.caller.claim.screen(),
+                            .grant = to_stored(session.grant)};
   store_.save(opening, [this, viewer = session.viewer](Time, store::SaveOutcome outcome) {
     answers_.registrations.push_back({viewer, outcome == store::SaveOutcome::kCommitted});
   });
 }
 
-void AdmissionControl::refuse_if_new(Time now, FinalRefusal refusal) {
-  const TitleId title = refusal.title;
+void AdmissionControl::refuse_if_new(Time now, const FinalRefusal& refusal) {
   const ScreenId screen = refusal.caller.claim.screen_id();
   if (awaits_answer(screen)) return;
-  queries_[screen] = {title};
-  const auto done = [=, this, refusal = std::move(refusal)](Time then, Verdict verdict) {
-    queries_.erase(screen);
-    if (verdict == Verdict::kStranger) {
-      Refusal& sent = answers_.refusals.emplace_back(refusal).refusal;
-      if (sent.text == kBusy) sent.retry_after = waiting_room_.add(then, screen, title);
-      refused_[screen] = {refusal.session, sent, then + kRefusalStands};
-    }
-    if (verdict != Verdict::kAdmitted) return;
-    ++counters_["vouched_for"];
-    queries_[screen] = {title, true, then + kVouchedFor};
+  queries_[screen] = {refusal.title};
+  const auto from_store = [=, this](Time then, const std::optional<store::StoredGrant>& found) {
+    if (!vouch(then, refusal, found)) make_final(then, refusal);
   };
-  registry_.ask(now, screen, title, done);
+  registry_.ask(now, screen, refusal.title,
+                [=, this](Time then, Verdict verdict, store::Date ends) {
+                  if (verdict == Verdict::kAdmitted && vouch(then, refusal, from_a_server(ends))) {
+                    return;
+                  }
+                  const Title* title = directory_.find(refusal.title);
+                  if (verdict == Verdict::kUnheard) {
+                    queries_.erase(screen);
+                  } else if (refusal.recalled || title == nullptr) {
+                    make_final(then, refusal);
+                  } else {
+                    lookup_.ask(then, screen, title->film_key(), from_store);
+                  }
+                });
+}
+
+bool AdmissionControl::vouch(Time now, const FinalRefusal& refusal,
+                             const std::optional<store::StoredGrant>& found) {
+  const ScreenId screen = refusal.caller.claim.screen_id();
+  if (!found || !is_in_force(*found, screen.first, store_.stop_list(), boxes_.date(now))) {
+    return false;
+  }
+  ++counters_["vouched_for"];
+  queries_[screen] = {refusal.title, found, now + kFindingKeptFor};
+  return true;
+}
+
+void AdmissionControl::make_final(Time now, const FinalRefusal& refusal) {
+  const ScreenId screen = refusal.caller.claim.screen_id();
+  queries_.erase(screen);
+  Refusal& sent = answers_.refusals.emplace_back(refusal).refusal;
+  if (sent.text == kBusy) sent.retry_after = waiting_room_.add(now, screen, refusal.title);
+  refused_[screen] = {refusal.session, sent, now + kRefusalStands};
+}
+
+AdmissionControl::Answers AdmissionControl::take_answers(Time now) {
+  lookup_.advance(now);
+  return std::exchange(answers_, {});
 }
 
 void AdmissionControl::remember(Time now, const Session& session, Ending ending) {

@@ -5,6 +5,8 @@
 #include <variant>
 
 #include "service/access/boxes.h"
+#include "service/access/grant_lookup.h"
+#include "service/access/grants.h"
 #include "service/access/registry_client.h"
 #include "service/access/session.h"
 #include "service/access/waiting_room.h"
@@ -21,6 +23,7 @@ class AdmissionControl {
   struct Accept {
     sharing::Standing standing{};
     Stage stage{};
+    auth::Grant grant;
   };
   struct RepeatRefusal {
     Refusal refusal;
@@ -46,6 +49,7 @@ class AdmissionControl {
     std::uint64_t session = 0;
     TitleId title{};
     Refusal refusal;
+    bool recalled = false;  // the box has asked the store for its grant, in vain
   };
   struct Answers {
     std::vector<Registration> registrations;
@@ -65,10 +69,13 @@ class AdmissionControl {
                   const Session* live, Door door);
   // Tells the title's servers that the session is admitted, or the store if none of them is up.
   void register_session(Time now, const Session& session);
-  // The box may have rebooted before the store heard of it, so the servers are asked first. Unless
+  // The box may have rebooted, so the servers and the store are first asked for its grant. Unless
   // the refusal becomes final the box hears nothing, and its next Want is judged afresh.
-  void refuse_if_new(Time now, FinalRefusal refusal);
-  Answers take_answers() { return std::exchange(answers_, {}); }
+  void refuse_if_new(Time now, const FinalRefusal& refusal);
+  Answers take_answers(Time now);
+  // Why the token and the title would admit no newcomer now, whatever the room.
+  std::optional<Refusal> check_newcomer(Time now, const auth::Claim& claim,
+                                        const Title& title) const;
 
   void remember(Time now, const Session& session, Ending ending);
   void tidy(Time now);
@@ -92,11 +99,11 @@ class AdmissionControl {
     }
   };
 
-  // One who would be refused as a newcomer, and what the servers have said.
+  // A search for a screen's grant, and what it has found.
   struct Query {
     TitleId title{};
-    bool vouched = false;  // otherwise they have yet to answer
-    Time until = kNever;
+    std::optional<store::StoredGrant> found;
+    Time until = kNever;  // while the search goes on
   };
 
   // A refusal that has been sent. The Wants that crossed it get the same answer: if one were
@@ -111,7 +118,12 @@ class AdmissionControl {
                  const Session* live, bool busy);
   const Title* new_successor_of(Time now, const Title& title) const;
   void register_in_store(Time now, const Session& session);
-  bool is_proven(Time now, const auth::Caller& caller, const wire::Want& want);
+  // Empty while somebody is being asked.
+  std::optional<GrantEvidence> gather_evidence(Time now, const auth::Claim& claim,
+                                               const wire::Want& want, const Title& title);
+  // Whether that is in force, in which case the screen's next Want gets it.
+  bool vouch(Time now, const FinalRefusal& refusal, const std::optional<store::StoredGrant>& found);
+  void make_final(Time now, const FinalRefusal& refusal);
   bool takes_over(Time now, const auth::Caller& caller, const Session* live);
   bool was_registered(ScreenId screen, TitleId title, const Session* live) const;
   bool awaits_answer(ScreenId screen) const;
@@ -121,6 +133,7 @@ class AdmissionControl {
   RegistryClient& registry_;
   store::SessionStore& store_;
   transport::Counters& counters_;
+  GrantLookup lookup_{store_};
   absl::flat_hash_map<ScreenId, Past> past_;
   absl::flat_hash_map<ScreenId, Query> queries_;
   absl::flat_hash_map<ScreenId, Refused> refused_;

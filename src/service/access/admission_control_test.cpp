@@ -10,12 +10,11 @@ TEST_F(FullNode, RefusesANewcomerAndAForgedTicketButAdoptsARealOne) {
   viewer(1, 100);
   EXPECT_THAT(viewer(2, 900).status.refusal(), testing::HasSubstr("full"));
 
-  const auth::Tickets tickets(keys);
   Box& forger = add_box(3);
-  forger.want.set_ticket(tickets.issue(SubscriberId{4}, kFilm, forger.want.session()));
+  give_grant(forger, 4);
   forger.play(1500);
   Box& stray = add_box(4);
-  stray.want.set_ticket(tickets.issue(SubscriberId{4}, kFilm, stray.want.session()));
+  give_grant(stray, 4);
   stray.play(2000);
   run(2s);
   EXPECT_THAT(forger.blocks, IsEmpty());
@@ -59,6 +58,17 @@ TEST_F(FullNode, JudgesATokenByTheDateAsItIsNow) {
   EXPECT_THAT(viewer(1, 100).status.refusal(), testing::HasSubstr("expired"));
   clock_error = 0;
   EXPECT_THAT(viewer(2, 100, 1s).blocks, testing::Not(IsEmpty()));
+}
+
+TEST_F(FullNode, JudgesATokenByTheStoresClock) {
+  stores_date = store::Date(1s);
+  clock_error = 1e6;
+  start_node();
+  run(1s);
+  EXPECT_THAT(viewer(1, 100, 1s).blocks, testing::Not(IsEmpty()));
+  stores_date = store::Date(2h);
+  clock_error = 0;
+  EXPECT_THAT(viewer(2, 100).status.refusal(), testing::HasSubstr("expired"));
 }
 
 TEST_F(FullNode, JudgesALicenceByTheStoresClock) {
@@ -120,6 +130,7 @@ TEST_F(Node, AnOpeningThatAReplaceOvertakesIsLetIn) {
 }
 
 TEST_F(Node, AViewingLeftOpenIsNoWayToStartAFilmOnAnExpiredToken) {
+  stored.grant = store::StoredGrant{.ends = store::Date(12h)};
   const auto resume = [&](std::uint64_t subscriber) -> Box& {
     Box& box = add_box(subscriber);
     box.recall();
@@ -139,7 +150,7 @@ TEST_F(Node, AViewingLeftOpenIsNoWayToStartAFilmOnAnExpiredToken) {
 TEST_F(FullNode, AViewingLeftOpenLongAgoIsNoWayPastAdmission) {
   viewer(1, 100);
   const auto resume = [&](std::uint64_t subscriber, std::chrono::seconds unplugged_for) -> Box& {
-    stored.left_open = store::Date(-unplugged_for);
+    stored.grant = store::StoredGrant{.ends = store::Date(12h - unplugged_for)};
     Box& box = add_box(subscriber);
     box.recall();
     run(50ms);

@@ -19,7 +19,7 @@ Boxes::Boxes(const Config& config, const store::SessionStore& store, wire::Netwo
     : store_(store),
       network_(network),
       gate_(keys_of(config), Random(config.seed, raw(config.id)).next(), network),
-      tickets_(keys_of(config)),
+      signer_(keys_of(config)),
       date_(config.date),
       counters_(counters) {}
 
@@ -72,10 +72,6 @@ void Boxes::send(const auth::Caller& caller, const wire::ToBox& message) {
 store::Date Boxes::date(Time now) const {
   if (const std::optional<store::Date> agreed = store_.agreed_date(now)) return *agreed;
   return store::Date(std::chrono::milliseconds(static_cast<std::int64_t>(1000 * date_(now))));
-}
-
-auth::WallTime Boxes::wall_time(Time now) const {
-  return auth::WallTime(std::chrono::seconds(static_cast<std::int64_t>(date_(now))));
 }
 
 }  // namespace kvod::access

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/auth/gate.h"
+#include "protocol/auth/grant.h"
 #include "protocol/wire/location.h"
 #include "protocol/wire/rejection.h"
 #include "protocol/wire/session.pb.h"
@@ -32,9 +33,9 @@ class Boxes {
   Time arrival(Time now) const { return network_.arrival(now); }
   Time departure(Time now) const { return network_.departure(now); }
 
-  auth::WallTime wall_time(Time now) const;
   store::Date date(Time now) const;  // the store's, or until that is known the node's own
-  const auth::Tickets& tickets() const { return tickets_; }
+  auth::WallTime wall_time(Time now) const { return floor<std::chrono::seconds>(date(now)); }
+  const auth::GrantSigner& signer() const { return signer_; }
   const auth::Gate::Counters& refusals() const { return gate_.counters(); }
   // The boxes of each other version that have been heard in the last minute or two.
   std::map<int, std::size_t> count_rejected_versions() const;
@@ -46,7 +47,7 @@ class Boxes {
   const store::SessionStore& store_;
   wire::Network& network_;
   auth::Gate gate_;
-  auth::Tickets tickets_;
+  auth::GrantSigner signer_;
   std::function<Seconds(Time)> date_;
   transport::Counters& counters_;
   // Each one's version, in this minute and in the one before.

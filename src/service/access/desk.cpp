@@ -1,5 +1,6 @@
 #include "service/access/desk.h"
 
+#include "service/access/grants.h"
 #include "service/access/hub.h"
 #include "service/access/places.h"
 #include "service/access/rights.h"
@@ -11,8 +12,6 @@ namespace {
 constexpr double kRequestsPerSecond = 50;
 constexpr double kRequestBurst = 100;
 constexpr Duration kTidyEvery = std::chrono::seconds(10);
-// A box that was unplugged for longer is a newcomer again. The servers forget it as soon.
-constexpr std::chrono::hours kOpenFor{6};
 constexpr int kMostUnfinished = 20;
 constexpr Duration kSavesFailAfter = std::chrono::seconds(10);  // far longer than an election
 
@@ -39,10 +38,7 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
   description.set_title(request.title());
   const Title* title = request.id() != 0 ? directory_.find(TitleId{request.id()})
                                          : find_by_name(directory_, request.title());
-  std::optional<Refusal> refusal = refusal_to_describe(now, caller.claim, title);
-  // An opening by id brings a fresh ticket, so admission would not hold it to the licence.
-  if (!refusal && request.id() != 0) refusal = refusal_to_open(now, caller.claim, *title);
-  if (refusal) {
+  if (const auto refusal = refusal_to_describe(now, caller.claim, title)) {
     description.set_refusal_code(refusal->code);
     description.set_refusal(refusal->text);
   } else {
@@ -74,15 +70,8 @@ std::optional<Refusal> Desk::refusal_to_describe(Time now, const auth::Claim& cl
     return Refusal{wire::TOKEN_EXPIRED, "the token has expired"};
   }
   if (title == nullptr) return Refusal{wire::NO_SUCH_TITLE, "no such title"};
-  return refusal_to_go_on(now, claim, *title);
-}
-
-// A box that was watching when the licence ended may finish, and admission tells it from others.
-std::optional<Refusal> Desk::refusal_to_go_on(Time now, const auth::Claim& claim,
-                                              const Title& title) const {
-  const bool has_ended = title.window.closes && *title.window.closes <= boxes_.date(now);
-  return has_ended ? check_rights(claim, title, directory_, store_.stop_list())
-                   : refusal_to_open(now, claim, title);
+  // The licence is left to admission, which tells a box that holds a grant from a newcomer.
+  return check_rights(claim, *title, directory_, store_.stop_list());
 }
 
 std::optional<Refusal> Desk::refusal_to_open(Time now, const auth::Claim& claim,
@@ -143,18 +132,19 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
     return boxes_.send(caller, empty);
   }
   const store::Viewing viewing{caller.claim.subscriber, title->id};
-  // A box can leave any viewing open, so a ticket for that must not outlast the token.
-  const bool may_start =
-      caller.claim.admits(boxes_.wall_time(now)) && !refusal_to_go_on(now, caller.claim, *title);
+  // Only a grant that the box itself holds outlasts the token.
+  const bool may_start = caller.claim.admits(boxes_.wall_time(now));
   const store::Viewing kept{viewing.subscriber, title->viewings_id()};
   const std::uint8_t screen = caller.claim.screen();
   const bool goes_on = request.own_place();
   store_.recall(kept, screen, [=, this](Time then, const store::Recalled& stored) {
     wire::ToBox answer = empty;
     wire::Recalled& recalled = *answer.mutable_recalled();
-    if (may_start && stored.left_open &&
-        std::chrono::abs(boxes_.date(then) - *stored.left_open) < kOpenFor) {
-      recalled.set_ticket(boxes_.tickets().issue(viewing.subscriber, viewing.title, session));
+    const std::optional<store::StoredGrant>& held = stored.grant;
+    if (may_start && held &&
+        is_in_force(*held, viewing.subscriber, store_.stop_list(), boxes_.date(then))) {
+      const auth::Grant grant{viewing.title, session, held->opened, held->ends, session};
+      recalled.set_ticket(boxes_.signer().sign(grant, caller.claim.screen_id()));
     }
     const store::SavedPlace* place = goes_on ? stored.places.own(screen) : nullptr;
     if (place == nullptr) place = stored.places.for_opening(screen, boxes_.date(then));
@@ -181,9 +171,9 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
   saved.set_sequence(request.sequence());
   saved.set_box_ms(request.box_ms());
 
-  // A session that has been stopped still has its ticket, and saves its place by that.
-  const bool admitted =
-      boxes_.tickets().verify(request.ticket(), claim.subscriber, title->id, request.session());
+  // A session that has been stopped still has its grant, and saves its place by that.
+  const auto grant = boxes_.signer().verify(request.ticket(), claim.screen_id(), title->id);
+  const bool admitted = grant && grant->was_given_to(request.session());
   if (!admitted && check_rights(claim, *title, directory_, store_.stop_list())) {
     ++counters_["save_fenced"];
     saved.set_outcome(wire::Saved::FENCED);
@@ -203,20 +193,18 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
   }
 
   // The last save ends the viewing record too, and the box repeats it until both are stored.
-  const bool ends_record =
-      request.closing() && admitted && auth::Tickets::began_ms(request.ticket()) != 0;
+  const bool ends_record = request.closing() && admitted;
   const auto stored = [=, this, left = std::make_shared<int>(ends_record ? 2 : 1)](Time) {
     if (--*left == 0) boxes_.send(caller, *answer);
   };
-  if (ends_record) reporter_.pass_on(now, claim, *title, request, stored);
+  if (ends_record) reporter_.pass_on(now, claim, *title, *grant, request.ending(), stored);
   if (now >= last_save_at_ + kTroubleLingers) unstored_since_ = kNever;
   unstored_since_ = std::min(unstored_since_, now);
   last_save_at_ = now;
   if (!date) return;
 
   store::Save save = read_save(request, claim.subscriber, claim.screen(), *title, *date);
-  // Only one that was admitted is left open, for a reboot to be let in by.
-  save.closing |= !admitted;
+  if (admitted) save.grant = to_stored(*grant, end_of_grant(request));
   const bool unattended = request.unattended();
   store_.save(save, [=, this](Time then, store::SaveOutcome outcome) {
     using enum store::SaveOutcome;

@@ -35,8 +35,6 @@ class Desk {
                                              const Title* title);
   std::optional<Refusal> refusal_to_open(Time now, const auth::Claim& claim,
                                          const Title& title) const;
-  std::optional<Refusal> refusal_to_go_on(Time now, const auth::Claim& claim,
-                                          const Title& title) const;
   bool attends(Time now, const auth::Caller& caller);
   bool within_allowance(Time now, const auth::Caller& caller);
   const Title* find_title(std::uint64_t id);

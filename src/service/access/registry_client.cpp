@@ -25,10 +25,10 @@ bool ends_wait(std::vector<ServerId>& awaited, ServerId server) {
 
 }  // namespace
 
-void RegistryClient::tell_admitted(Time now, ScreenId screen, TitleId title, std::uint64_t session,
-                                   Done done) {
-  const auto question =
-      pose(now, viewing_of(Viewing::ADMITTED, screen, title, session), std::move(done));
+void RegistryClient::tell_admitted(Time now, ScreenId screen, const auth::Grant& grant, Done done) {
+  Viewing viewing = viewing_of(Viewing::ADMITTED, screen, grant.title, grant.session);
+  viewing.set_ends_ms(grant.ends.time_since_epoch().count());
+  const auto question = pose(now, std::move(viewing), std::move(done));
   // Losing them all settles nothing: a node that is cut off sends the box elsewhere meanwhile.
   question->second.awaited.clear();
 }
@@ -70,6 +70,7 @@ void RegistryClient::hear(ServerId server, const wire::link::ViewingReply& reply
   if (found == open_.end()) return;
   Question& question = found->second;
   question.verdict = reply.admitted() ? Verdict::kAdmitted : Verdict::kStranger;
+  question.grant_ends = auth::Grant::Date(std::chrono::milliseconds(reply.ends_ms()));
   if (reply.admitted() || ends_wait(question.awaited, server)) settle(found);
 }
 
@@ -86,7 +87,9 @@ void RegistryClient::settle(Questions::iterator question) {
 
 void RegistryClient::advance(Time now) {
   while (!open_.empty() && open_.begin()->second.until <= now) settle(open_.begin());
-  for (const Question& question : std::exchange(settled_, {})) question.done(now, question.verdict);
+  for (const Question& question : std::exchange(settled_, {})) {
+    question.done(now, question.verdict, question.grant_ends);
+  }
 }
 
 Time RegistryClient::deadline() const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/core/directory.h"
+#include "protocol/auth/grant.h"
 #include "protocol/transport/link/links.h"
 
 namespace kvod::access {
@@ -18,13 +19,13 @@ class RegistryClient {
     kStranger,  // all who answered deny it, or there is nobody to ask
     kUnheard,   // none of those who were asked has answered
   };
-  // Called once, from `advance`.
-  using Done = std::function<void(Time, Verdict)>;
+  // Called once, from `advance`. The date is the end of the grant that `ask` has found.
+  using Done = std::function<void(Time, Verdict, auth::Grant::Date)>;
 
   RegistryClient(const Directory& directory, transport::Links& links)
       : directory_(directory), links_(links) {}
 
-  void tell_admitted(Time now, ScreenId screen, TitleId title, std::uint64_t session, Done done);
+  void tell_admitted(Time now, ScreenId screen, const auth::Grant& grant, Done done);
   void tell_closed(ScreenId screen, TitleId title, std::uint64_t session);
   void ask(Time now, ScreenId screen, TitleId title, Done done);
   bool reaches_a_holder(TitleId title) const;
@@ -39,6 +40,7 @@ class RegistryClient {
   struct Question {
     std::vector<ServerId> awaited;
     Verdict verdict = Verdict::kUnheard;  // so far
+    auth::Grant::Date grant_ends{};
     Time until;
     Done done;
   };

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "service/access/test_node.h"
 
 namespace kvod::access::test {
@@ -31,15 +29,14 @@ TEST_F(Registered, ABoxThatOnlyTheServersRememberIsNoNewcomer) {
   EXPECT_EQ(status().sessions_refused, 2);
 }
 
-TEST_F(Registered, ExpectedToFailABoxIsNoNewcomerThoughItsNodeAndEveryServerRestarted) {
+TEST_F(Registered, ABoxIsNoNewcomerThoughItsNodeAndEveryServerRestarted) {
   ASSERT_TRUE(is_admitted(viewer(1, 100)));
+  stored.grant = store::StoredGrant{.ends = store::Date(12h)};
   for (Server& server : servers) server.stopped = true;
   run(100ms);
   for (const auto& [id, address] : directory.servers) servers.emplace_back(*this, id);
   restart_and_fill();
-  const Box& rebooted = viewer(1, 100, 1100ms);
-  EXPECT_THAT(rebooted.status.refusal(), HasSubstr("full"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted(rebooted)), "is_admitted");
+  EXPECT_TRUE(is_admitted(viewer(1, 100, 1100ms)));
 }
 
 TEST_F(Registered, OneServersWordIsEnoughAndADeadOneOnlyDelaysARefusal) {

@@ -1,6 +1,7 @@
 #include "service/access/reporter.h"
 
 #include "base/core/backoff.h"
+#include "service/access/grants.h"
 
 namespace kvod::access {
 namespace {
@@ -20,40 +21,27 @@ constexpr std::size_t kMostUnanswered = 200'000;  // days of a neighborhood's se
 
 // For the box's last word, its next node or its successor to be heard first.
 constexpr Duration kTimeToTurnUp = 2s;
-constexpr Duration kConfirmAfter = 5s;  // by then a box that has died is known to be lost
+// A player that only looks at a title leaves no record.
+constexpr Duration kLongestProbe = 10s;
 constexpr Duration kLongestTrial = 5s;
 constexpr Duration kGuestSilence = 4500ms;  // a box checks in every 2 s
 
-// A date outside these is no node's.
-constexpr std::chrono::days kLongestSession{30};
 constexpr std::chrono::days kWorstClock{1};
+constexpr Duration kAnswerAgain = 500ms;
 
-SessionEnd end_for(wire::RefusalCode code) {
-  switch (code) {
-    case wire::NOT_ALLOWED:
-    case wire::KEY_WITHDRAWN:
-    case wire::TITLE_ERASED:
-      return SessionEnd::kNotAllowed;
-    case wire::BLOCKED:
-      return SessionEnd::kBlocked;
-    case wire::DISPLACED:
-      return SessionEnd::kDisplaced;
-    default:
-      return SessionEnd::kQuit;
-  }
+std::chrono::milliseconds length_of(FrameIndex frames, const Timeline& timeline) {
+  return std::chrono::round<std::chrono::milliseconds>(
+      std::chrono::duration<Seconds>(timeline.time_of(frames)));
 }
 
-store::SessionReport blank_report(const auth::Claim& claim, const Title& title,
-                                  std::uint64_t session, store::Date began) {
-  return {.name = {claim.subscriber, session, began},
-          .screen = claim.screen(),
-          .screens = claim.screens(),
-          .title = title.name};
+void count_sent(store::SessionReport& report, Duration sent) {
+  report.sent_by_stay[report.presence.arrived] = floor<std::chrono::milliseconds>(sent);
 }
 
 void take_figures(store::SessionReport& report, store::Date date, const Timeline& timeline,
                   const wire::Tally& tally, const wire::Harm& harm) {
-  store::SessionReport news = report;
+  store::SessionReport news{
+      .name = report.name, .screen = report.screen, .screens = report.screens};
   news.moves = tally.moves();
   // A node that was paused reads the box's word late.
   news.age = date - report.name.began;
@@ -61,27 +49,30 @@ void take_figures(store::SessionReport& report, store::Date date, const Timeline
     const auto most = static_cast<std::uint64_t>(std::max(0ms, news.age + kWorstClock).count());
     news.age = std::chrono::milliseconds(std::min(tally.age_ms(), most));
   }
-  news.watched = std::chrono::round<std::chrono::milliseconds>(
-      std::chrono::duration<Seconds>(timeline.time_of(tally.frames_played())));
-  news.stalls = harm.stalls();
+  news.received = length_of(tally.frames_played(), timeline);
+  if (!tally.has_player()) {
+    news.watched = news.received;
+    news.stalls = harm.stalls();
+  }
+  const wire::PlayerTally& player = tally.player();
+  if (player.has_frames_watched()) news.watched = length_of(player.frames_watched(), timeline);
+  if (player.has_stalls()) news.stalls = player.stalls();
   news.gap_frames = harm.gap_frames();
   report.merge(news);
 }
 
 }  // namespace
 
-store::SessionReport Reporter::begin(Time now, const auth::Claim& claim, const Title& title,
-                                     std::uint64_t session, const wire::Tally& tally) const {
-  const store::Date date = boxes_.date(now);
-  const store::Date told{std::chrono::milliseconds(tally.began_ms())};
-  const bool possible = told > date - kLongestSession && told < date + kWorstClock;
-  return blank_report(claim, title, session, possible ? told : date);
-}
-
-store::SessionReport Reporter::by_ticket(const auth::Claim& claim, const Title& title,
-                                         std::uint64_t session, std::string_view ticket) {
-  const store::Date began{std::chrono::milliseconds(auth::Tickets::began_ms(ticket))};
-  return blank_report(claim, title, session, began);
+store::SessionReport Reporter::begin(const auth::Claim& claim, const Title& title,
+                                     const auth::Grant& grant) const {
+  const auto own = directory_.access_nodes.find(node_);
+  return {.name = {claim.subscriber, grant.session, grant.began},
+          .screen = claim.screen(),
+          .screens = claim.screens(),
+          .title = title.name,
+          .film_id = title.film_id,
+          .hub = own == directory_.access_nodes.end() ? "" : own->second.hub,
+          .presence = {.opened = grant.opened}};
 }
 
 void Reporter::follow(Time now, Session& session, const wire::Want& want) const {
@@ -93,25 +84,37 @@ void Reporter::follow(Time now, Session& session, const wire::Want& want) const 
   session.on_trial_until = std::min(session.on_trial_until, now + kLongestTrial);
   report.screens = session.caller.claim.screens();
   take_figures(report, boxes_.date(now), session.timeline, want.tally(), want.harm());
+  session.meter.hear(now, boxes_.date(boxes_.arrival(now)), want);
+  report.presence.play = session.meter.play();
+  count_sent(report, session.meter.sent(now));
 }
 
 void Reporter::keep_up(Time now, Session& session) {
   if (session.stage != Stage::kAdmitted || now < session.on_trial_until) return;
+  if (session.reported) answer_roll_call(now, session.report, session.answered_with);
   if (now < session.report_at) return;
+  const bool starts = !session.reported && (session.standing == sharing::Standing::kNewcomer ||
+                                            session.standing == sharing::Standing::kRebooted);
+  if (starts && !session.meter.play() && session.meter.sent(now) < kLongestProbe) return;
   session.report_at = now + store::SessionReport::kEvery;
-  if (std::exchange(session.reported, true)) {
-    enqueue(session.report, now);
-    return;
-  }
-  report_afresh(now, session);
-  const bool is_new = session.standing == sharing::Standing::kNewcomer ||
-                      session.standing == sharing::Standing::kRebooted;
-  if (is_new) starting_.push_back(session.report.name.subscriber);
+  session.reported = true;
+  enqueue(session.report, now);
+  if (starts) urgent_.push_back(session.report.name);
+}
+
+void Reporter::answer_roll_call(Time now, const store::SessionReport& report,
+                                store::Date& answered_with) {
+  const std::optional<store::Play>& play = report.presence.play;
+  const auto called = store_.stop_list().roll_call_for(report.name, report.presence.node);
+  if (!called || !play || play->until < *called) return;
+  if (answered_with >= *called && play->until < answered_with + kAnswerAgain) return;
+  answered_with = play->until;
+  enqueue(report, now);
+  urgent_.push_back(report.name);
 }
 
 void Reporter::report_afresh(Time now, const Session& session) {
-  Unanswered* entry = session.reported ? enqueue(session.report, now) : nullptr;
-  if (entry != nullptr) entry->needs_confirming = true;
+  if (session.reported) enqueue(session.report, now);
 }
 
 void Reporter::finish(Time now, const Session& session,
@@ -123,6 +126,7 @@ void Reporter::finish(Time now, const Session& session,
       stopped_by && *stopped_by != wire::DISPLACED && *stopped_by != wire::KEY_WITHDRAWN;
   store::SessionReport report = session.report;
   report.end = stopped ? end_for(*stopped_by) : SessionEnd::kLost;
+  count_sent(report, session.meter.sent(session.heard));
   const bool long_silent = now >= session.heard + 2 * kTimeToTurnUp;
   enqueue(report, stopped || long_silent ? now : now + kTimeToTurnUp);
 }
@@ -133,19 +137,14 @@ void Reporter::stand_in(Time now, store::SessionReport report, const Timeline& t
   const auto [found, is_new] = guests_.try_emplace(report.name);
   Guest& guest = found->second;
   const bool due = is_new || now >= guest.report_at || report.moves > guest.report.moves;
+  guest.meter.hear(now, boxes_.date(boxes_.arrival(now)), want);
+  report.presence.play = guest.meter.play();
   guest.report = report;
   guest.heard = now;
-  // If the box has just left this node, the report that it is lost must not go.
-  const auto waiting = unanswered_.find(report.name);
-  const bool has_better =
-      waiting != unanswered_.end() &&
-      (waiting->second.report.is_final() || waiting->second.report.moves >= report.moves);
-  if (!due || has_better) return;
-  guest.report_at = now + (is_new ? kConfirmAfter : Duration(store::SessionReport::kEvery));
-  if (Unanswered* entry = enqueue(report, now)) {
-    entry->confirms = !is_new;
-    entry->once = true;
-  }
+  answer_roll_call(now, report, guest.answered_with);
+  if (!due) return;
+  guest.report_at = now + store::SessionReport::kEvery;
+  enqueue(report, now);
 }
 
 // A box that lives on has counted a move, which makes this report void.
@@ -161,14 +160,15 @@ void Reporter::give_up_silent_guests(Time now) {
 }
 
 void Reporter::pass_on(Time now, const auth::Claim& claim, const Title& title,
-                       const wire::Save& closing, std::function<void(Time)> done) {
-  const wire::Ending& ending = closing.ending();
-  store::SessionReport report = by_ticket(claim, title, closing.session(), closing.ticket());
+                       const auth::Grant& grant, const wire::Ending& ending,
+                       std::function<void(Time)> done) {
+  store::SessionReport report = begin(claim, title, grant);
   take_figures(report, boxes_.date(now), title.timeline, ending.tally(), ending.harm());
-  report.end = ending.reached_end() ? SessionEnd::kEnd : end_for(ending.stopped_by());
-  enqueue(report, now + kTimeToAnswer);  // the box gives up in the end
-  store_.report(report, [this, name = report.name, done = std::move(done)](Time then) {
-    unanswered_.erase(name);
+  report.end = end_for(ending);
+  // The box gives up in the end. This node's own last report goes with the box's, in one write.
+  if (const Unanswered* entry = enqueue(report, now + kTimeToAnswer)) report = entry->report;
+  store_.report(report, [this, report, done = std::move(done)](Time then) {
+    answered(report);
     done(then);
   });
 }
@@ -180,25 +180,14 @@ Reporter::Unanswered* Reporter::enqueue(const store::SessionReport& report, Time
   }
   Unanswered& entry = unanswered_[report.name];
   entry.report.merge(report);
+  entry.report.presence = report.presence;
   entry.due = due;
-  entry.once = false;
   return &entry;
 }
 
-// An older session's report may be stored after this one, which then displaces it by coming again.
-void Reporter::answered(Time now, const store::SessionReport& told, bool confirming) {
+void Reporter::answered(const store::SessionReport& told) {
   const auto found = unanswered_.find(told.name);
-  if (found == unanswered_.end() || found->second.report != told) return;
-  if (found->second.confirms && !confirming) return;  // a second answer to an earlier copy
-  Unanswered& entry = found->second;
-  if (!entry.needs_confirming || told.end != SessionEnd::kNotYet) {
-    unanswered_.erase(found);
-  } else if (entry.tries == 1 && told.screens > 1 && now < in_doubt_until_) {
-    // It was tentative only for the outage before it, so it counts as begun when that doubt ends.
-    entry = {.report = told, .due = in_doubt_until_, .needs_confirming = true};
-  } else {
-    entry = {.report = told, .due = now + kConfirmAfter, .confirms = true};
-  }
+  if (found != unanswered_.end() && found->second.report == told) unanswered_.erase(found);
 }
 
 bool Reporter::is_settled() const {
@@ -211,16 +200,12 @@ void Reporter::advance(Time now) {
   if (now < next_round_) return;
   next_round_ = now + kBetweenRounds;
   if (now >= tidy_at_) give_up_silent_guests(now);
-  if (store_.stop_list().stale) in_doubt_until_ = now + kConfirmAfter;
   std::erase_if(in_flight_, [now](const auto& sent) { return now >= sent.second + kTimeToAnswer; });
   if (in_flight_.size() >= kWindow) return;
   int room = kReportsInARound;
-  // A household's reports go together, so that a session that has ended displaces nobody.
-  for (; !starting_.empty() && room > kReportsInARound / 2; starting_.pop_front()) {
-    auto next = unanswered_.lower_bound({starting_.front()});
-    while (room > 0 && next != unanswered_.end() && next->first.subscriber == starting_.front()) {
-      room -= send_if_due(now, next++) ? 1 : 0;
-    }
+  for (; !urgent_.empty() && room > kReportsInARound / 2; urgent_.pop_front()) {
+    const auto found = unanswered_.find(urgent_.front());
+    if (found != unanswered_.end() && send_if_due(now, found)) --room;
   }
   auto next = unanswered_.lower_bound(go_on_at_);
   while (room > 0 && next != unanswered_.end()) room -= send_if_due(now, next++) ? 1 : 0;
@@ -233,20 +218,15 @@ bool Reporter::send_if_due(Time now, Queue::iterator place) {
   // Repeats cost a store that is out of reach nothing, and it must have them soon after its return.
   if (store_.stop_list().stale) entry.repeats = 0;
   entry.due = now + kRepeat.ceiling(entry.repeats++);
-  // After an outage, reports land in any order, and a session that has ended may still be seated.
+  // A store that is out of reach may hold the report for long, so it is given no proof of play.
   store::SessionReport report = entry.report;
-  const bool in_doubt = ++entry.tries > 1 || (now < in_doubt_until_ && !entry.confirms);
-  entry.needs_confirming |= in_doubt;
-  // With one screen the other seats do not matter, unless this report may outlive its session.
-  report.tentative = in_doubt && (report.screens > 1 || store_.stop_list().stale);
+  if (store_.stop_list().stale) report.presence.play.reset();
   ++counters_["reports_sent"];
   in_flight_[++sent_] = now;
-  store_.report(
-      report, [this, number = sent_, told = entry.report, confirming = entry.confirms](Time then) {
-        in_flight_.erase(number);
-        answered(then, told, confirming);
-      });
-  if (entry.once) unanswered_.erase(place);
+  store_.report(report, [this, number = sent_, told = entry.report](Time) {
+    in_flight_.erase(number);
+    answered(told);
+  });
   return true;
 }
 

@@ -8,20 +8,19 @@
 
 namespace kvod::access {
 
-// Tells the store of each session: when it comes here, every minute, and when it goes. That makes
-// its viewing record, and holds its household to its screens. No session waits for any of this.
+// Tells the store of each session: when it comes here, every minute, when its household's roll is
+// called, and when it goes. That makes its viewing record, and holds its household to its screens.
+// No session waits for any of this.
 class Reporter {
  public:
-  Reporter(store::SessionStore& store, const Boxes& boxes, transport::Counters& counters)
-      : store_(store), boxes_(boxes), counters_(counters) {}
+  Reporter(AccessId node, const Directory& directory, store::SessionStore& store,
+           const Boxes& boxes, transport::Counters& counters)
+      : node_(node), directory_(directory), store_(store), boxes_(boxes), counters_(counters) {}
 
-  // What is known of a session before any of its figures.
-  store::SessionReport begin(Time now, const auth::Claim& claim, const Title& title,
-                             std::uint64_t session, const wire::Tally& tally) const;
-  // The same, for a session that is not here. The date is the ticket's, or a box could leave a
-  // record with each message.
-  static store::SessionReport by_ticket(const auth::Claim& claim, const Title& title,
-                                        std::uint64_t session, std::string_view ticket);
+  // What is known of a session before any of its figures. The grant names it, or a box could leave
+  // a record with each message.
+  store::SessionReport begin(const auth::Claim& claim, const Title& title,
+                             const auth::Grant& grant) const;
   void follow(Time now, Session& session, const wire::Want& want) const;
   void keep_up(Time now, Session& session);
   // To a store that does not know of it yet, or was made anew.
@@ -32,8 +31,8 @@ class Reporter {
   void stand_in(Time now, store::SessionReport report, const Timeline& timeline,
                 const wire::Want& want);
   // The box's own last word, which it repeats until the store has it.
-  void pass_on(Time now, const auth::Claim& claim, const Title& title, const wire::Save& closing,
-               std::function<void(Time)> done);
+  void pass_on(Time now, const auth::Claim& claim, const Title& title, const auth::Grant& grant,
+               const wire::Ending& ending, std::function<void(Time)> done);
 
   void advance(Time now);  // needs no deadline: a node wakes for each beacon
   // Whether the store has all reports that end a session, or is out of reach.
@@ -45,25 +44,26 @@ class Reporter {
     store::SessionReport report;
     Time heard;
     Time report_at;
+    PlayMeter meter;
+    store::Date answered_with{};
   };
 
   struct Unanswered {
     store::SessionReport report;
     Time due;
-    int tries = 0;
     int repeats = 0;  // since the store was last out of reach
-    bool needs_confirming = false;
-    bool confirms = false;  // an answered copy has gone before
-    bool once = false;      // this node would not hear if the session ended meanwhile
   };
 
   using Queue = std::map<store::SessionName, Unanswered>;
 
   bool send_if_due(Time now, Queue::iterator place);
   void give_up_silent_guests(Time now);
-  void answered(Time now, const store::SessionReport& told, bool confirming);
+  void answer_roll_call(Time now, const store::SessionReport& report, store::Date& answered_with);
+  void answered(const store::SessionReport& told);
   Unanswered* enqueue(const store::SessionReport& report, Time due);  // null if there is no room
 
+  AccessId node_;
+  const Directory& directory_;
   store::SessionStore& store_;
   const Boxes& boxes_;
   transport::Counters& counters_;
@@ -71,11 +71,10 @@ class Reporter {
   std::uint64_t sent_ = 0;
   std::map<std::uint64_t, Time> in_flight_;  // when each was sent, by its number
   store::SessionName go_on_at_;              // where the last round stopped
-  std::deque<SubscriberId> starting_;        // their reports may displace a screen, and so go first
+  std::deque<store::SessionName> urgent_;    // these reports may displace a screen, and so go first
   std::map<store::SessionName, Guest> guests_;
   Time next_round_{};
   Time tidy_at_{};
-  Time in_doubt_until_{};
 };
 
 }  // namespace kvod::access

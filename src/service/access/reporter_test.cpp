@@ -17,6 +17,9 @@ class Reporting : public testing::Test, wire::Network {
     session.standing = standing;
     session.on_trial_until = {};
     session.report.name = {SubscriberId{subscriber}, 1};
+    wire::Want want;
+    want.mutable_next();
+    session.meter.hear(now_, {}, want);
     reporter_.keep_up(now_, session);
   }
   void run(Duration length) {
@@ -43,7 +46,8 @@ class Reporting : public testing::Test, wire::Network {
   store::MemoryStore::Client client_{memory};
   transport::Counters counters_;
   Boxes boxes_{Config{}, client_, *this, counters_};
-  Reporter reporter_{client_, boxes_, counters_};
+  Directory directory_;
+  Reporter reporter_{AccessId{0}, directory_, client_, boxes_, counters_};
 };
 
 TEST_F(Reporting, ANewSessionDoesNotWaitBehindTheGuestsOfAFailedPeer) {

@@ -37,9 +37,10 @@ std::optional<Refusal> check_purged(const Directory& directory, TitleId id) {
 Refusal displaced() { return {wire::DISPLACED, "displaced by another screen of the household"}; }
 
 std::optional<Refusal> check_session(const store::SessionName& session,
+                                     std::optional<AccessId> node,
                                      const store::StopList& stop_list) {
   if (stop_list.forgot(session)) return Refusal{wire::BLOCKED, "the account has been erased"};
-  if (stop_list.displaces(session)) return displaced();
+  if (stop_list.displaces(session, node)) return displaced();
   return std::nullopt;
 }
 

@@ -21,6 +21,7 @@ std::optional<Refusal> check_purged(const Directory& directory, TitleId id);
 Refusal displaced();
 // Whether it has been displaced, or its subscriber forgotten. Neither can be undone.
 std::optional<Refusal> check_session(const store::SessionName& session,
+                                     std::optional<AccessId> node,
                                      const store::StopList& stop_list);
 // Whether a session may begin. One that has begun may finish, as it may in a retired title.
 std::optional<Refusal> check_window(const Title& title, store::Date date);

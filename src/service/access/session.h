@@ -4,10 +4,12 @@
 
 #include "base/core/title.h"
 #include "protocol/auth/gate.h"
+#include "protocol/auth/grant.h"
 #include "protocol/transport/agenda.h"
 #include "protocol/transport/meters.h"
 #include "protocol/wire/session.pb.h"
 #include "service/access/box_figures.h"
+#include "service/access/play_meter.h"
 #include "service/sharing/access_policy.h"
 #include "service/store/session_report.h"
 
@@ -28,8 +30,8 @@ struct HeldWant {
 //   a box with proof:                                                            kAdmitted
 //   any of them:             --refused-----------------------------------------> kRefused
 //
-// Only in kAdmitted does the box hear of a grant or get its ticket and key, so another machine
-// knows of an admission before the box does.
+// Only in kAdmitted does the box hear that a command is granted, or get its grant and the title's
+// key, so another machine knows of an admission before the box does.
 enum class Stage : std::uint8_t {
   kApplying,     // policy has yet to find room
   kRegistering,  // there is room, and a server is being told
@@ -74,12 +76,16 @@ struct Session : transport::Appointment {
   Stage stage = Stage::kApplying;
   sharing::Standing standing{};  // on which it came
   Refusal refusal;               // in kRefused
+  bool recalled = false;         // see Want
   bool lacks_credentials = false;
-  bool ticket_outdated = false;
+  auth::Grant grant;
+  std::string signed_grant;
+  bool shows_grant = false;  // as it is signed here
   bool sent_away = false;
   bool came_though_shunned = false;  // so it has fared worse at a peer
 
   std::uint32_t command = 0;  // the newest seen
+  wire::Mode mode{};          // of the newest that policy has been told
   std::uint32_t granted = 0;
   std::optional<HeldWant> request;
   Time status_at = kNever;
@@ -91,7 +97,9 @@ struct Session : transport::Appointment {
   Time heard_multicast;     // when it last said so
   Harm harm;                // as far as it has been counted
 
+  PlayMeter meter;
   store::SessionReport report;
+  store::Date answered_with{};  // the last sign of play that was sent to a roll call
   Time report_at{};
   bool reported = false;
   Time on_trial_until = kNever;  // until then another node speaks for it

@@ -18,6 +18,24 @@ constexpr Duration kTidyEvery = 1s;
 constexpr Duration kLatestCheckIn = 500ms;
 constexpr Duration kBetweenNews = 50us;  // that is for every box
 constexpr Duration kLongDeaf = 10s;      // more than a pause of the node, or a slow join, explains
+constexpr Duration kHouseholdsEvery = 250ms;
+// Long before its end, so that a box which is out of touch for a while still has time in hand.
+constexpr std::chrono::hours kExtendGrantBefore{1};
+
+// A box of 3.0.0 passes over a code that it does not know, and would go on asking.
+void write_refusal(const Refusal& refusal, wire::Status& status) {
+  const bool is_new_code = refusal.code == wire::GRANT_ENDED;
+  status.set_refusal_code(is_new_code ? wire::NOT_ALLOWED : refusal.code);
+  if (is_new_code) status.set_exact_refusal_code(refusal.code);
+  status.set_refusal(refusal.text);
+}
+
+// Of two sessions on one screen, one that only goes on gives way to a later opening.
+bool gives_way(const wire::Want& want, const auth::Grant& grant, const Session* live) {
+  return (want.has_current() || want.reconnects()) && live != nullptr && live->admitted() &&
+         live->id != want.session() &&
+         std::tie(live->grant.opened, live->grant.began) > std::tie(grant.opened, grant.began);
+}
 
 }  // namespace
 
@@ -25,7 +43,8 @@ Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxe
                    Reporter& reporter, store::SessionStore& store, RegistryClient& registry,
                    sharing::AccessPolicy& policy, transport::Sender& sender,
                    transport::Counters& counters)
-    : directory_(directory),
+    : node_(config.id),
+      directory_(directory),
       boxes_(boxes),
       reporter_(reporter),
       store_(store),
@@ -70,19 +89,17 @@ bool Sessions::should_try_peer(Time now, const wire::Want& newcomer) const {
 
 void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& want,
                      const Title& title, Door door) {
-  const store::SessionName name =
-      reporter_.begin(now, caller.claim, title, want.session(), want.tally()).name;
-  const bool has_ticket =
-      boxes_.tickets().verify(want.ticket(), name.subscriber, title.id, name.number);
-  const store::Date admitted{
-      std::chrono::milliseconds(has_ticket ? auth::Tickets::began_ms(want.ticket()) : 0)};
-  if (const auto refusal = refusal_of(now, caller, title.id, name, admitted)) {
+  const ScreenId screen = caller.claim.screen_id();
+  const auto shown = boxes_.signer().verify(want.ticket(), screen, title.id);
+  const auth::Grant claimed = grant_for(want, shown ? &*shown : nullptr, true, boxes_.date(now));
+  const store::SessionName name{screen.first, claimed.session, claimed.began};
+  const store::Date admitted = shown ? shown->began : store::Date{};
+  if (const auto refusal = refusal_of(now, caller, title.id, name, node_, admitted)) {
     return turn_away(caller, want.session(), refusal);
   }
   // A box that comes back has no seat that the store could have taken from it.
-  const Session* live = find(caller.claim.screen_id());
-  if (has_ticket && want.has_current() && live != nullptr && live->admitted() &&
-      live->id != name.number && live->report.name.began > name.began) {
+  const Session* live = find(screen);
+  if (shown && gives_way(want, claimed, live)) {
     return turn_away(caller, want.session(), displaced());
   }
   const AdmissionControl::Decision decision =
@@ -108,7 +125,7 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
 }
 
 Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want,
-                        const Title& title, AdmissionControl::Accept accept) {
+                        const Title& title, const AdmissionControl::Accept& accept) {
   const ScreenId screen = caller.claim.screen_id();
   const ViewerId viewer{++viewers_numbered_};
   Session& session = sessions_[viewer];
@@ -126,10 +143,13 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.caller = caller;
   session.title = title.id;
   session.timeline = title.timeline;
-  session.ticket_outdated = boxes_.tickets().is_due_for_renewal(
-      want.ticket(), session.caller.claim.subscriber, session.title, session.id);
+  session.grant = accept.grant;
+  session.signed_grant = boxes_.signer().sign(session.grant, screen);
+  session.recalled = want.recalled();
   session.traits = traits_of(want, usual_memory_);
-  session.report = reporter_.begin(now, caller.claim, title, session.id, want.tally());
+  session.report = reporter_.begin(caller.claim, title, session.grant);
+  session.report.presence.node = node_;
+  session.report.presence.arrived = boxes_.date(now);
   session.heard = session.heard_multicast = now;
   session.stage = accept.stage;
   session.standing = accept.standing;
@@ -152,6 +172,7 @@ void Sessions::step(Time now, Session& session, Event event) {
 void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
   Session& session = sessions_.at(viewer);
   const bool first = std::exchange(session.granted, command) == 0;
+  session.meter.feed(now, session.mode);
   if (first && session.standing != Standing::kNewcomer) streams_.share_line(now, session);
   step(now, session, Event::kGranted);
 }
@@ -169,17 +190,13 @@ void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& 
   if (now > boxes_.arrival(now) + kLatestCheckIn) return;
   const Title* title = directory_.find(TitleId{want.title()});
   if (title == nullptr) return;
-  if (auth::Tickets::began_ms(want.ticket()) == 0) return;
-  if (!boxes_.tickets().verify(want.ticket(), caller.claim.subscriber, title->id, want.session())) {
-    return;
-  }
-  const store::SessionReport report =
-      Reporter::by_ticket(caller.claim, *title, want.session(), want.ticket());
+  const auto grant = boxes_.signer().verify(want.ticket(), caller.claim.screen_id(), title->id);
+  if (!grant || !grant->was_given_to(want.session())) return;
+  const store::SessionReport report = reporter_.begin(caller.claim, *title, *grant);
   wire::ToBox answer;
   answer.mutable_checked_in()->set_session(want.session());
-  if (const auto refusal = refusal_of(now, caller, title->id, report.name, report.name.began)) {
-    answer.mutable_checked_in()->set_refusal_code(refusal->code);
-    answer.mutable_checked_in()->set_refusal(refusal->text);
+  if (const auto refusal = refusal_of(now, caller, title->id, report.name, {}, report.name.began)) {
+    write_refusal(*refusal, *answer.mutable_checked_in());
   } else {
     if (store_.stop_list().stale) return;
     reporter_.stand_in(now, report, title->timeline, want);
@@ -214,7 +231,7 @@ void Sessions::report_shunned(Time now) {
   }
 }
 
-// It needs its ticket first, or the peer would take it for a newcomer.
+// The box needs its grant first, or the peer would take it for a newcomer.
 bool Sessions::is_shunned(const Session& session) const {
   return !session.traits.home && !session.lacks_credentials && !session.came_though_shunned &&
          shuns_(session.title);
@@ -246,10 +263,9 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   ++session.wants_heard;
   report_soon(now, session);
   if (session.stage == Stage::kRefused) return;
-  // A rebooted box has a ticket from the store, but no key until it has shown a frame.
+  // A rebooted box has a grant from the store, but no key until it has shown a frame.
   session.lacks_credentials = want.ticket().empty() || !want.has_current();
-  session.ticket_outdated = boxes_.tickets().is_due_for_renewal(
-      want.ticket(), session.caller.claim.subscriber, session.title, session.id);
+  session.shows_grant = want.ticket() == session.signed_grant;
   note_traits(now, session, traits_of(want, usual_memory_));
   session.hub_seen = want.hub_seen();
   count_harm(session, want, harm_);
@@ -271,6 +287,7 @@ void Sessions::tell_policy(Time now, Session& session) {
   const wire::Want& want = request.want;
   if (!request.is_arrival) {
     session.controls.spend(now, 1);
+    session.mode = latest_of(want).mode();
     return streams_.control(now, session, want);
   }
   const Title* title = directory_.find(session.title);
@@ -281,6 +298,7 @@ void Sessions::tell_policy(Time now, Session& session) {
   // The picture that is going on comes first, and a command that waits is then a request too.
   const wire::Command& first = want.has_current() ? want.current() : want.next();
   session.command = first.number();
+  session.mode = first.mode();
   streams_.open(now, session, *title, first);
   follow(now, session, want);
 }
@@ -288,6 +306,7 @@ void Sessions::tell_policy(Time now, Session& session) {
 void Sessions::advance(Time now) {
   if (now >= tidy_at_) tidy(now);
   follow_store(now);
+  if (now >= households_at_) follow_households(now);
   take_answers(now);
   while (Session* session = agenda_.take(now)) attend(now, *session);
 }
@@ -303,6 +322,24 @@ void Sessions::follow_store(Time now) {
   for (auto& [viewer, session] : sessions_) report_soon(turn += kBetweenNews, session);
 }
 
+// A box answers a Status that it has not asked for, so a roll call need not wait for a keep-alive.
+void Sessions::follow_households(Time now) {
+  households_at_ = now + kHouseholdsEvery;
+  const store::Date date = boxes_.date(now);
+  for (const auto& [subscriber, household] : store_.stop_list().households) {
+    const bool is_calling = household.roll_call > date - store::Household::kRollCallLasts;
+    for (const store::Household::Seat& seat : household.seats) {
+      if (!seat.is_stopped() && !is_calling) continue;
+      const auto found = by_screen_.find(ScreenId(subscriber, seat.screen));
+      if (found == by_screen_.end() || !seat.is_of(found->second->report.name, node_)) continue;
+      Session& session = *found->second;
+      const std::optional<store::Play>& play = session.meter.play();
+      if (is_calling && (!play || play->until < household.roll_call)) report_soon(now, session);
+      agenda_.put_no_later(session, now);
+    }
+  }
+}
+
 void Sessions::tidy(Time now) {
   tidy_at_ = now + kTidyEvery;
   admission_.tidy(now);
@@ -311,7 +348,7 @@ void Sessions::tidy(Time now) {
 }
 
 void Sessions::take_answers(Time now) {
-  const auto [registrations, refusals] = admission_.take_answers();
+  const auto [registrations, refusals] = admission_.take_answers(now);
   for (const auto& [viewer, heard] : registrations) {
     Session* session = find(viewer);
     if (session == nullptr || session->stage == Stage::kAdmitted) continue;
@@ -319,7 +356,7 @@ void Sessions::take_answers(Time now) {
     if (!heard) session->refusal = {wire::NO_ROOM, "no server can start this title now"};
     step(now, *session, heard ? Event::kRegistered : Event::kUnheard);
   }
-  for (const auto& [caller, id, title, refusal] : refusals) {
+  for (const auto& [caller, id, title, refusal, recalled] : refusals) {
     const Session* live = find(caller.claim.screen_id());
     if (live != nullptr && live->id == id) continue;
     refusals_.add(now, title, refusal.text);
@@ -329,12 +366,13 @@ void Sessions::take_answers(Time now) {
 
 std::optional<Refusal> Sessions::refusal_of(Time now, const auth::Caller& caller, TitleId id,
                                             const store::SessionName& session,
+                                            std::optional<AccessId> node,
                                             store::Date admitted) const {
   if (boxes_.is_withdrawn(caller)) {
     return Refusal{wire::KEY_WITHDRAWN, "the token's billing key has been withdrawn"};
   }
   const store::StopList& list = store_.stop_list();
-  if (auto refusal = check_session(session, list)) return refusal;
+  if (auto refusal = check_session(session, node, list)) return refusal;
   const Title* title = directory_.find(id);
   if (title == nullptr) return check_purged(directory_, id);
   // The node that admitted it may have heard of an unblock or a label that this one has not.
@@ -344,9 +382,24 @@ std::optional<Refusal> Sessions::refusal_of(Time now, const auth::Caller& caller
   return check_rights(caller.claim, *title, directory_, list);
 }
 
+// Returns why the session must stop, once its grant has run out.
+std::optional<Refusal> Sessions::extend_grant(Time now, Session& session) {
+  const store::Date date = boxes_.date(now);
+  if (date < session.grant.ends - kExtendGrantBefore) return std::nullopt;
+  const auth::Claim& claim = session.caller.claim;
+  const Title* title = directory_.find(session.title);
+  if (title == nullptr || admission_.check_newcomer(now, claim, *title)) {
+    return date < session.grant.ends ? std::nullopt : std::optional(grant_expired());
+  }
+  session.grant.ends = date + auth::Grant::kLasts;
+  session.signed_grant = boxes_.signer().sign(session.grant, claim.screen_id());
+  return std::nullopt;
+}
+
 bool Sessions::stop_if_forbidden(Time now, Session& session) {
-  const std::optional<Refusal> refusal = refusal_of(now, session.caller, session.title,
-                                                    session.report.name, session.report.name.began);
+  const store::SessionName& name = session.report.name;
+  auto refusal = refusal_of(now, session.caller, session.title, name, node_, name.began);
+  if (!refusal) refusal = extend_grant(now, session);
   if (!refusal) return false;
   ++counters_["sessions_stopped"];
   turn_away(session.caller, session.id, refusal);
@@ -358,7 +411,8 @@ void Sessions::attend(Time now, Session& session) {
   if (stop_if_forbidden(now, session)) return;
   if (session.stage == Stage::kRefused) {
     if (session.standing == Standing::kNewcomer) {
-      admission_.refuse_if_new(now, {session.caller, session.id, session.title, session.refusal});
+      admission_.refuse_if_new(
+          now, {session.caller, session.id, session.title, session.refusal, session.recalled});
     } else {
       // Otherwise a homecoming was only put off.
       if (session.lacks_credentials) refusals_.add(now, session.title, session.refusal.text);
@@ -395,11 +449,9 @@ void Sessions::send_status(Time now, Session& session) {
   status.set_out_of_touch(store_.stop_list().stale);
   if (session.standby) status.set_standby(raw(*session.standby));
   if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();
-  const bool owed = admitted && (session.lacks_credentials || session.ticket_outdated);
+  const bool owed = admitted && (session.lacks_credentials || !session.shows_grant);
   if (const Title* title = owed ? directory_.find(session.title) : nullptr) {
-    status.set_ticket(boxes_.tickets().issue(session.caller.claim.subscriber, session.title,
-                                             session.id,
-                                             session.report.name.began.time_since_epoch().count()));
+    status.set_ticket(session.signed_grant);
     status.set_key(title->key.data(), title->key.size());
   }
   const Time again = now + (pace_ == Pace::kPunctual ? kStatusRepeat : kStatusRepeatWhenBusy);
@@ -414,8 +466,7 @@ void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id,
   wire::Status& status = *message.mutable_status();
   status.set_session(id);
   if (why) {
-    status.set_refusal_code(why->code);
-    status.set_refusal(why->text);
+    write_refusal(*why, status);
     status.set_retry_after_ms(static_cast<std::uint32_t>(why->retry_after / 1ms));
   } else {
     status.set_go_elsewhere(true);

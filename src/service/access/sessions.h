@@ -77,12 +77,14 @@ class Sessions {
   void begin(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
              AdmissionControl::Door door);
   Session& open(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
-                AdmissionControl::Accept accept);
+                const AdmissionControl::Accept& accept);
   void step(Time now, Session& session, Event event);
   void close(Time now, Session& session, Ending ending,
              std::optional<wire::RefusalCode> stopped_by = {});
   std::optional<Refusal> refusal_of(Time now, const auth::Caller& caller, TitleId id,
-                                    const store::SessionName& session, store::Date admitted) const;
+                                    const store::SessionName& session, std::optional<AccessId> node,
+                                    store::Date admitted) const;
+  std::optional<Refusal> extend_grant(Time now, Session& session);
   bool stop_if_forbidden(Time now, Session& session);
 
   void follow(Time now, Session& session, const wire::Want& want);
@@ -92,6 +94,7 @@ class Sessions {
   void take_answers(Time now);
   void tidy(Time now);
   void follow_store(Time now);
+  void follow_households(Time now);
   void attend(Time now, Session& session);
   bool is_shunned(const Session& session) const;
   bool waits_in_vain(const Session& session) const;
@@ -100,6 +103,7 @@ class Sessions {
   void turn_away(const auth::Caller& caller, std::uint64_t id, const std::optional<Refusal>& why);
   Session* find(ViewerId viewer);
 
+  AccessId node_;
   const Directory& directory_;
   Boxes& boxes_;
   Reporter& reporter_;
@@ -123,6 +127,7 @@ class Sessions {
   std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };
   std::function<bool(TitleId)> shuns_ = [](TitleId) { return false; };
   Time tidy_at_{};
+  Time households_at_{};
   std::uint32_t stores_found_ = 0;
   bool out_of_touch_ = false;  // as the boxes have been told
 };

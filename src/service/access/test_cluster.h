@@ -5,6 +5,7 @@
 
 #include "film/media/seal.h"
 #include "protocol/auth/channel.h"
+#include "protocol/auth/grant.h"
 #include "protocol/wire/location.h"
 #include "protocol/wire/message.h"
 #include "protocol/wire/session.pb.h"
@@ -183,6 +184,13 @@ class Cluster : store::SessionStore {
     run(wait);
     return box;
   }
+  // As if another node had just admitted the box's session for that subscriber.
+  void give_grant(Box& box, std::uint64_t subscriber) const {
+    const store::Date date(floor<std::chrono::milliseconds>(now.time_since_epoch()));
+    const std::uint64_t session = box.want.session();
+    const auth::Grant grant{kFilm, session, date, date + auth::Grant::kLasts, session, date};
+    box.want.set_ticket(auth::GrantSigner(keys).sign(grant, {SubscriberId{subscriber}, 0}));
+  }
   std::uint64_t events(std::string_view name) const { return status().events[name]; }
   Status status() const { return node->status(now); }
 
@@ -202,7 +210,7 @@ class Cluster : store::SessionStore {
   std::deque<Server> servers;
   std::optional<AccessNode> node;
   std::deque<Box> boxes;
-  store::Recalled stored{.left_open = store::Date{}};  // the answer to every recall
+  store::Recalled stored;  // the answer to every recall
 
  private:
   std::optional<store::Date> agreed_date(Time /*now*/) const override { return stores_date; }

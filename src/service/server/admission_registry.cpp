@@ -15,7 +15,7 @@ std::optional<wire::link::ViewingReply> AdmissionRegistry::hear(Time now, const 
   const TitleId title{viewing.title()};
   if (viewing.state() == Viewing::ADMITTED &&
       (admissions_.size() < kMaxViewings || admissions_.contains(screen))) {
-    admissions_[screen] = {title, viewing.session(), now + kMemory};
+    admissions_[screen] = {title, viewing.session(), now + kMemory, viewing.ends_ms()};
   }
   const auto found = admissions_.find(screen);
   const bool known = found != admissions_.end() && found->second.title == title;
@@ -27,6 +27,7 @@ std::optional<wire::link::ViewingReply> AdmissionRegistry::hear(Time now, const 
   wire::link::ViewingReply reply;
   reply.set_question(viewing.question());
   reply.set_admitted(known);
+  if (known && viewing.state() == Viewing::QUERY) reply.set_ends_ms(found->second.ends_ms);
   return reply;
 }
 

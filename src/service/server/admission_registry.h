@@ -6,6 +6,7 @@
 
 #include "base/core/ids.h"
 #include "base/core/time.h"
+#include "protocol/auth/grant.h"
 #include "protocol/wire/link.pb.h"
 
 namespace kvod::server {
@@ -14,8 +15,8 @@ namespace kvod::server {
 // rebooted box to be no newcomer, when the store never heard of it and its access node has failed.
 class AdmissionRegistry {
  public:
-  // Longer than a film, since the store may be out of reach for all of one.
-  static constexpr Duration kMemory = std::chrono::hours(6);
+  // The store may be out of reach for all of a grant.
+  static constexpr Duration kMemory = auth::Grant::kLasts;
   static constexpr std::size_t kMaxViewings = 1'000'000;
 
   // The answer, if one is due.
@@ -26,6 +27,7 @@ class AdmissionRegistry {
     TitleId title{};
     std::uint64_t session = 0;
     Time until;
+    std::int64_t ends_ms = 0;  // for an access node to judge, which knows the date
   };
 
   void forget_old(Time now);

@@ -1,84 +1,162 @@
 #include "service/store/household.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
+#include <tuple>
 
 namespace kvod::store {
 namespace {
 
 using Seat = Household::Seat;
+using enum Household::State;
 
-// No report is this late. A session that began so far in its future was dated by a wrong clock.
-constexpr std::chrono::minutes kLatestReport{2};
-// Until then it may be a rebooted box, whose dead session was dated later by a wrong clock.
-constexpr std::chrono::seconds kSurelyBegun{4};
+// A box that moves has left its old node well within this.
+constexpr std::chrono::seconds kLongestMove{15};
+// Its last message to the old node can arrive just after its first to the new one.
+constexpr std::chrono::seconds kLongestOverlap{1};
 constexpr std::size_t kMostSeats = 100;
 
-// When the next session of its own screen began, or else when the household became too many.
-Date displaced_when(const std::vector<Seat>& seats, const Seat& seat, Date too_many_since) {
-  const auto next = std::ranges::find_if(
-      seats, [&](const Seat& other) { return &other > &seat && other.screen == seat.screen; });
-  return next != seats.end() ? next->session.began : too_many_since;
+// The seats that count against the limit, and that limit.
+struct Roll {
+  explicit Roll(const std::vector<Seat>& seats) {
+    for (const Seat& seat : seats) {
+      if (seat.is_stopped()) continue;
+      sessions.push_back(seat.session);
+      screens.insert(seat.screen);
+      allowed = seat.screens;
+    }
+  }
+  bool has_too_many() const { return sessions.size() > std::min(allowed, screens.size()); }
+  bool operator==(const Roll&) const = default;
+
+  std::vector<SessionName> sessions;
+  std::set<std::uint8_t> screens;
+  std::size_t allowed = 0;
+};
+
+// Only the node that has the session can say that it is lost.
+void vacate(std::vector<Seat>& seats, const SessionReport& report) {
+  std::erase_if(seats, [&](const Seat& seat) {
+    const bool from_its_node =
+        report.presence.node && seat.is_of(report.name, report.presence.node);
+    return seat.session == report.name && !seat.is_stopped() &&
+           (report.is_final() || (from_its_node && report.presence.arrived >= seat.arrived));
+  });
 }
 
-void displace_the_surplus(std::vector<Seat>& seats, std::vector<Seat>::iterator reporter,
-                          bool tentative, bool is_back, Date too_many_since) {
-  std::set<std::uint8_t> playing;
-  std::size_t allowed = 0;
-  for (auto seat = seats.rbegin(); seat != seats.rend(); ++seat) {
-    if (seat->displaced) continue;
-    if (playing.empty()) allowed = seat->screens;
-    const bool surplus = playing.size() == allowed || !playing.insert(seat->screen).second;
-    const bool is_older = &*seat < &*reporter && (!tentative || seat->screen == reporter->screen);
-    seat->displaced = surplus && (is_older || (&*seat == &*reporter && is_back && !tentative));
-    if (seat->displaced) seat->displaced_at = displaced_when(seats, *seat, too_many_since);
+Seat& add_seat(std::vector<Seat>& seats, const SessionReport& report, Date now) {
+  // A clock that is ahead must not make a session newer than those that follow it.
+  const Seat seat{report.name, report.screen, report.screens,
+                  std::min(report.presence.opened, now)};
+  const auto order = [](const Seat& one) { return std::pair(one.opened, one.session.began); };
+  if (seats.size() >= kMostSeats) seats.erase(seats.begin());
+  return *seats.insert(std::ranges::lower_bound(seats, order(seat), {}, order), seat);
+}
+
+// A session that moves takes its seat along. A node that goes on hearing it play long afterwards
+// gets a second seat for it. Null for a late report from before the move.
+Seat* find_or_add_seat(std::vector<Seat>& seats, const SessionReport& report, Date now) {
+  const Presence& presence = report.presence;
+  const auto own = std::ranges::find_if(
+      seats, [&](const Seat& seat) { return seat.is_of(report.name, presence.node); });
+  if (own != seats.end()) return own->is_stopped() ? nullptr : &*own;
+  const auto elsewhere = std::ranges::find_if(
+      seats, [&](const Seat& seat) { return seat.session == report.name && !seat.is_stopped(); });
+  if (elsewhere != seats.end()) {
+    if (presence.arrived > elsewhere->arrived) return &*elsewhere;
+    if (!presence.play || presence.play->until < elsewhere->arrived + kLongestMove) return nullptr;
   }
-  if (seats.size() > kMostSeats) seats.erase(seats.begin());
+  return &add_seat(seats, report, now);
+}
+
+void renew(Seat& seat, const SessionReport& report, Date now) {
+  seat.screens = report.screens;
+  if (report.presence.node) seat.node = report.presence.node;
+  seat.arrived = std::max(seat.arrived, report.presence.arrived);
+  // So that most reports change nothing here, and cost the store no write.
+  if (seat.until < now + Household::kLease / 2) seat.until = now + Household::kLease;
+}
+
+void call_the_roll(Household& household, Date date) {
+  household.roll_call = Roll(household.seats).has_too_many() ? std::optional(date) : std::nullopt;
+  for (Seat& seat : household.seats) {
+    if (seat.state == kAnswered) seat.state = kUnproven;
+  }
+}
+
+// The one that is stopped need not have answered: if it is dead, stopping it harms nobody.
+void stop_the_surplus(std::vector<Seat>& seats) {
+  const std::size_t allowed = Roll(seats).allowed;
+  std::map<std::uint8_t, SessionName> playing;
+  for (std::size_t index = seats.size(); index-- > 0;) {
+    Seat& seat = seats[index];
+    if (seat.is_stopped()) continue;
+    const auto newer = playing.find(seat.screen);
+    if (newer != playing.end() && newer->second == seat.session) {
+      if (seat.state == kAnswered) seat.state = kDuplicate;
+    } else if (newer != playing.end() || playing.size() == allowed) {
+      seat.state = kDisplaced;
+    } else if (seat.state == kAnswered) {
+      playing[seat.screen] = seat.session;
+    }
+  }
 }
 
 }  // namespace
 
-void Household::hear(const SessionReport& report) {
-  expire(report.date());
-  auto seat = std::ranges::find(seats, report.name, &Seat::session);
-  if (seat != seats.end() && seat->displaced) return;
-  if (seat != seats.end() && report.moves < seat->moves && !report.is_final()) return;
-  if (report.end != SessionEnd::kNotYet) {
-    if (seat != seats.end()) seats.erase(seat);
-    return;
+void Household::hear(const SessionReport& report, Date now) {
+  expire(now);
+  if (stops(report.name, report.presence.node)) return;
+  const Roll before(seats);
+  Seat* seat = nullptr;
+  if (report.end == SessionEnd::kNotYet) {
+    seat = find_or_add_seat(seats, report, now);
+  } else {
+    vacate(seats, report);
   }
-  const bool is_back = seat == seats.end() && report.age > kSurelyBegun;
-  if (seat == seats.end()) {
-    // A node whose clock is days out dates a session afresh, and it must not displace itself.
-    std::erase_if(seats, [&](const Seat& other) {
-      return other.session.number == report.name.number && other.screen == report.screen;
-    });
-    const auto newer = std::ranges::find_if(seats, [&](const Seat& other) {
-      const Date began = other.session.began;
-      return began > report.name.began && began < report.date() + kLatestReport;
-    });
-    seat = seats.insert(newer, {report.name, report.screen});
+  if (seat != nullptr) renew(*seat, report, now);
+
+  const std::optional<Play> play = seat != nullptr ? report.presence.play : std::nullopt;
+  const bool is_fresh = play && std::chrono::abs(now - play->until) <= kFresh;
+  // Dated so that the report which causes a roll call is its first answer.
+  const Date call_at = is_fresh ? play->until : now;
+  if (Roll(seats) != before || !roll_call) call_the_roll(*this, call_at);
+  if (!roll_call || !play || seat->state == kAnswered) return;
+  // Answers count together only if all were playing at one moment, and a recent one.
+  if (play->since > *roll_call || std::chrono::abs(now - *roll_call) > kRollCallLasts) {
+    call_the_roll(*this, call_at);
   }
-  // Unless a session has just begun, what has changed is the limit, or the store has come back.
-  const Date newest = seats.back().session.began;
-  const bool for_newcomer =
-      report.screens >= seat->screens && report.date() < newest + kLatestReport;
-  seat->screens = report.screens;
-  seat->moves = report.moves;
-  // So that most reports change nothing here, and cost the store no write.
-  if (seat->until < report.date() + kLease / 2) seat->until = report.date() + kLease;
-  displace_the_surplus(seats, seat, report.tentative, is_back,
-                       for_newcomer ? newest : report.date());
+  const bool has_twin = std::ranges::count(seats, report.name, &Seat::session) > 1;
+  if (!is_fresh || play->until < (has_twin ? *roll_call + kLongestOverlap : *roll_call)) return;
+  seat->state = kAnswered;
+  stop_the_surplus(seats);
+  if (!Roll(seats).has_too_many()) call_the_roll(*this, now);
 }
 
 void Household::expire(Date now) {
-  std::erase_if(seats, [now](const Seat& seat) { return seat.until <= now; });
+  const auto has_lapsed = [now](const Seat& seat) { return seat.until <= now; };
+  if (std::erase_if(seats, has_lapsed) > 0) call_the_roll(*this, now);
 }
 
-Household Household::displaced() const {
-  Household some;
-  std::ranges::copy_if(seats, std::back_inserter(some.seats), &Seat::displaced);
-  return some;
+bool Household::stops(const SessionName& session, std::optional<AccessId> node) const {
+  return std::ranges::any_of(seats, [&](const Seat& seat) {
+    return seat.session == session &&
+           (seat.state == kDisplaced || (seat.state == kDuplicate && seat.node == node));
+  });
+}
+
+bool Household::awaits_answer(const SessionName& session, std::optional<AccessId> node) const {
+  return roll_call && std::ranges::any_of(seats, [&](const Seat& seat) {
+           return seat.is_of(session, node) && seat.state == kUnproven;
+         });
+}
+
+Household Household::for_stop_list() const {
+  if (roll_call) return *this;
+  Household stopped;
+  std::ranges::copy_if(seats, std::back_inserter(stopped.seats), &Seat::is_stopped);
+  return stopped;
 }
 
 }  // namespace kvod::store

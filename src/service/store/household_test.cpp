@@ -13,17 +13,22 @@ using testing::IsEmpty;
 
 constexpr Date kEvening{500'000h};
 
-SessionReport on_screen(std::uint8_t screen, std::uint8_t screens, std::chrono::seconds began) {
-  return {.name = {SubscriberId{1}, screen, kEvening + began},
-          .screen = screen,
-          .screens = screens,
-          .age = 100s - began};
+constexpr Date kNow = kEvening + 100s;
+
+SessionReport on_screen(std::uint8_t screen, std::uint8_t screens, std::chrono::seconds began,
+                        std::optional<Date> heard_playing = kNow) {
+  SessionReport report{.name = {SubscriberId{1}, screen, kEvening + began},
+                       .screen = screen,
+                       .screens = screens,
+                       .presence = {kEvening + began, AccessId{0}, kEvening + began}};
+  if (heard_playing) report.presence.play = {kEvening, *heard_playing};
+  return report;
 }
 
 std::vector<int> playing(const Household& household) {
   std::vector<int> screens;
   for (const Household::Seat& seat : household.seats) {
-    if (!seat.displaced) screens.push_back(seat.screen);
+    if (!seat.is_stopped()) screens.push_back(seat.screen);
   }
   return screens;
 }
@@ -32,8 +37,8 @@ TEST(Seats, GoToTheNewestInWhateverOrderTheReportsCome) {
   std::vector<int> order{0, 1, 2, 3};
   do {
     Household household;
-    for (const int screen : order) household.hear(on_screen(screen, 2, screen * 1s));
-    for (const int screen : order) household.hear(on_screen(screen, 2, screen * 1s));
+    for (const int screen : order) household.hear(on_screen(screen, 2, screen * 1s), kNow);
+    for (const int screen : order) household.hear(on_screen(screen, 2, screen * 1s), kNow);
     EXPECT_THAT(playing(household), ElementsAre(2, 3));
   } while (std::ranges::next_permutation(order).found);
 }
@@ -41,20 +46,19 @@ TEST(Seats, GoToTheNewestInWhateverOrderTheReportsCome) {
 TEST(Seats, AreNotFreedByANodeThatTheBoxHasLeft) {
   SessionReport moved = on_screen(0, 1, 0s);
   SessionReport lost = moved;
-  moved.moves = 1;
+  moved.presence.node = AccessId{1};
+  moved.presence.arrived += 1s;
   lost.end = SessionEnd::kLost;
   Household household;
-  household.hear(moved);
-  household.hear(lost);
+  household.hear(moved, kNow);
+  household.hear(lost, kNow);
   EXPECT_THAT(playing(household), ElementsAre(0));
 }
 
 TEST(Seats, AreNotKeptByASessionFromTheFutureOrOneLongSilent) {
-  SessionReport misdated = on_screen(0, 1, 3600s);
-  misdated.age = 0s;
   Household household;
-  household.hear(misdated);
-  household.hear(on_screen(1, 1, 0s));
+  household.hear(on_screen(0, 1, 3600s), kEvening);
+  household.hear(on_screen(1, 1, 1s), kNow);
   EXPECT_THAT(playing(household), ElementsAre(1));
   household.expire(kEvening + 2h);
   EXPECT_THAT(household.seats, IsEmpty());
@@ -62,16 +66,76 @@ TEST(Seats, AreNotKeptByASessionFromTheFutureOrOneLongSilent) {
 
 TEST(Seats, AreNotTakenFromARebootedBoxByItsDeadSessionWhateverTheClocks) {
   for (const std::chrono::seconds error : {-3600s, -90s, -30s, -1s, 1s, 3600s}) {
-    const SessionReport dead{.name = {SubscriberId{1}, 1, kEvening + error}};
-    const SessionReport rebooted{.name = {SubscriberId{1}, 2, kEvening}};
+    const SessionReport dead = on_screen(0, 1, error);
+    const SessionReport rebooted = on_screen(0, 1, 0s);
     Household household;
-    household.hear(dead);
-    household.hear(rebooted);
-    household.hear(rebooted);
-    for (const Household::Seat& seat : household.displaced().seats) {
-      EXPECT_EQ(seat.session, dead.name);
+    household.hear(dead, kNow);
+    household.hear(rebooted, kNow);
+    household.hear(rebooted, kNow);
+    EXPECT_FALSE(household.stops(rebooted.name, AccessId{0}));
+  }
+}
+
+TEST(RollCall, TakesNoSignOfPlayThatIsOldOrFromBeforeIt) {
+  Household household;
+  household.hear(on_screen(0, 1, 0s), kNow);
+  household.hear(on_screen(1, 1, 1s, kNow - 3s), kNow);
+  household.hear(on_screen(1, 1, 1s, kNow - 1s), kNow);
+  EXPECT_THAT(playing(household), ElementsAre(0, 1));
+  household.hear(on_screen(1, 1, 1s, kNow + 1s), kNow + 1s);
+  EXPECT_THAT(playing(household), ElementsAre(1));
+  EXPECT_FALSE(household.roll_call);
+}
+
+TEST(RollCall, DoesNotAddUpAnswersThatAreFarApartOrOfScreensThatTookTurns) {
+  for (const Play second : {Play{kEvening, kNow + 6s}, Play{kNow + 1s, kNow + 2s}}) {
+    Household household;
+    for (const int screen : {0, 1, 2}) household.hear(on_screen(screen, 2, screen * 1s), kNow);
+    SessionReport late = on_screen(1, 2, 1s);
+    late.presence.play = second;
+    household.hear(late, second.until);
+    EXPECT_THAT(playing(household), ElementsAre(0, 1, 2));
+    household.hear(on_screen(2, 2, 2s, second.until), second.until);
+    EXPECT_THAT(playing(household), ElementsAre(1, 2));
+  }
+}
+
+TEST(RollCall, TakesOneSessionForTwoOnlyIfBothNodesGoOnHearingIt) {
+  SessionReport home = on_screen(0, 1, 0s);
+  SessionReport peer = home;
+  peer.presence.node = AccessId{1};
+  peer.presence.arrived += 50s;
+  Household household;
+  for (const Date date : {kNow, kNow + 50ms, kNow + 2s}) {
+    EXPECT_FALSE(household.stops(home.name, AccessId{0}));
+    home.presence.play = peer.presence.play = Play{kEvening, date};
+    household.hear(peer, date);
+    household.hear(home, date);
+  }
+  EXPECT_TRUE(household.stops(home.name, AccessId{0}));
+  EXPECT_FALSE(household.stops(home.name, AccessId{1}));
+}
+
+TEST(RollCall, CostsNoWriteWhileAPausedScreenKeepsItOpen) {
+  Household household;
+  for (const int screen : {0, 1, 2, 0}) household.hear(on_screen(screen, 2, screen * 1s), kNow);
+  const Household settled = household;
+  ASSERT_TRUE(settled.roll_call);
+  for (Date date = kNow + 1min; date < kNow + 5min; date += 1min) {
+    for (const int screen : {0, 2}) household.hear(on_screen(screen, 2, screen * 1s, date), date);
+  }
+  EXPECT_EQ(household, settled);
+}
+
+TEST(Reports, AddUpWhatEveryNodeHasSentInBoundedRoom) {
+  SessionReport record;
+  for (int stay = 0; stay < 100; ++stay) {
+    for (const auto sent : {2s, 3s, 2s}) {
+      record.merge({.sent_by_stay = {{kEvening + stay * 1min, sent}}});
     }
   }
+  EXPECT_EQ(record.sent(), 300s);
+  EXPECT_LT(record.sent_by_stay.size(), 20);
 }
 
 TEST(Reports, MakeOneRecordInAnyOrderAndHoweverOften) {

@@ -26,14 +26,14 @@ std::vector<Position> MemoryStore::list(SubscriberId subscriber) const {
   return positions;
 }
 
-void MemoryStore::report(const SessionReport& report) {
+void MemoryStore::report(Time now, const SessionReport& report) {
   const SubscriberId subscriber = report.name.subscriber;
   reports_[report.name].merge(report);
   Household& household = households_[subscriber];
-  household.hear(report);
-  Household displaced = household.displaced();
-  stop_list.displaced.erase(subscriber);
-  if (!displaced.seats.empty()) stop_list.displaced[subscriber] = std::move(displaced);
+  household.hear(report, date_of(now));
+  Household listed = household.for_stop_list();
+  stop_list.households.erase(subscriber);
+  if (!listed.seats.empty()) stop_list.households[subscriber] = std::move(listed);
   if (household.seats.empty()) households_.erase(subscriber);
 }
 
@@ -77,8 +77,8 @@ void MemoryStore::Client::list(SubscriberId subscriber,
 }
 
 void MemoryStore::Client::report(const SessionReport& report, std::function<void(Time)> done) {
-  const auto commit = [=](MemoryStore& store, Time) {
-    store.report(report);
+  const auto commit = [=](MemoryStore& store, Time now) {
+    store.report(now, report);
     return true;
   };
   submit(store_.random_for_reports_, commit,

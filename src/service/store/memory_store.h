@@ -34,6 +34,7 @@ class MemoryStore {
 
   void lose_sessions() {
     households_.clear();
+    stop_list.households.clear();
     ++stop_list.stores_found;
   }
 
@@ -42,7 +43,7 @@ class MemoryStore {
  private:
   SaveOutcome save(Time now, const Save& save);
   std::vector<Position> list(SubscriberId subscriber) const;
-  void report(const SessionReport& report);
+  void report(Time now, const SessionReport& report);
 
   Schedule schedule_;
   Random random_;

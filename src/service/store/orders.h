@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <tuple>
 
@@ -14,14 +15,26 @@ struct Orders {
   // By then no node holds anything of a session that began before the subscriber was forgotten.
   static constexpr std::chrono::days kForgottenFor{7};
 
+  // What stays for ever of somebody who was forgotten, so that no backup brings them back. It lies
+  // among the orders, under a keyed hash of their number, so nodes and backups keep it too.
+  struct Tombstone {
+    Date forgotten{};
+    std::array<std::uint8_t, 16> hash_key{};
+
+    auto operator<=>(const Tombstone&) const = default;
+  };
+
   Date decided{};  // when they were last blocked or unblocked
   std::optional<Date> blocked_since;
   std::optional<Date> forgotten;
+  std::optional<Date> last_blocked;  // it outlasts the unblock, which brings no grant back
+  std::optional<Tombstone> tombstone;
 
   // An order outranks the last one, whatever its giver's clock says.
   void decide(bool block, Date now) {
     decided = std::max(now, decided + Date::duration(1));
     blocked_since = block ? std::optional(blocked_since.value_or(now)) : std::nullopt;
+    if (block) last_blocked = now;
   }
 
   void merge(const Orders& other) {
@@ -30,13 +43,15 @@ struct Orders {
       blocked_since = other.blocked_since;
     }
     forgotten = std::max(forgotten, other.forgotten);
+    last_blocked = std::max(last_blocked, other.last_blocked);
+    tombstone = std::max(tombstone, other.tombstone);
   }
 
   // The store then keeps the number of somebody who was forgotten only for a block, or a later
   // order.
   void expire(Date now) {
     if (!forgotten || now < *forgotten + kForgottenFor) return;
-    if (!blocked_since && decided <= *forgotten) decided = {};
+    if (!blocked_since && decided <= *forgotten) *this = {};
     forgotten.reset();
   }
 

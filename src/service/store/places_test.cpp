@@ -34,6 +34,7 @@ struct Player : Save {
     ++sequence;
     frame = its_frame;
     date = when;
+    grant = {session, began, began + 12h, began, closing ? SessionEnd::kQuit : SessionEnd::kNotYet};
     return static_cast<const Save&>(*this);
   }
 };
@@ -91,7 +92,7 @@ TEST_F(PlaceRules, TheLastSecondsOfASessionDoNotUndoTheNextOnItsScreen) {
   EXPECT_EQ(store(old.reaches(370, kFriday + 1h)), SaveOutcome::kSuperseded);
   EXPECT_EQ(opens_at(kTv), 5000);
   EXPECT_EQ(opens_at(kPhone), 5000);
-  EXPECT_TRUE(record.recall(kTv).left_open);
+  EXPECT_TRUE(record.recall(kTv).grant.value().is_open());
 }
 
 TEST_F(PlaceRules, ASessionThatWasNeverStoppedTakesItsScreenBack) {

@@ -2,6 +2,8 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 
 #include "base/core/ids.h"
@@ -38,6 +40,25 @@ enum class SessionEnd : std::uint8_t {
   kDisplaced = 4,
   kBlocked = 5,
   kNotAllowed = 6,
+  kSuspended = 7,  // its owner no longer hears the player, which may come back in a new session
+};
+
+// A stretch of play that a node has heard of at first hand.
+struct Play {
+  Date since{};
+  Date until{};  // the latest sign
+
+  bool operator==(const Play&) const = default;
+};
+
+// What a report tells the session's household. None of this is in the viewing record.
+struct Presence {
+  Date opened{};                 // the viewing
+  std::optional<AccessId> node;  // that serves it; unknown to a peer that reports for that node
+  Date arrived{};                // at that node
+  std::optional<Play> play;
+
+  bool operator==(const Presence&) const = default;
 };
 
 // All that is known of one session. Every figure counts from its beginning, so it does not matter
@@ -49,14 +70,22 @@ struct SessionReport {
   std::uint8_t screen = 0;
   std::uint8_t screens = 1;  // that its token allows the household
   std::string title;
+  std::string film_id;  // empty in a record of 3.0.0 or earlier, which has no hub or `sent` either
+  std::string hub;
   std::uint32_t moves = 0;          // from node to node
   std::chrono::milliseconds age{};  // by the box's own clock
-  std::chrono::milliseconds watched{};
-  std::uint32_t stalls = 0;
+  // These two are unknown if the box feeds a player that has not reported them.
+  std::optional<std::chrono::milliseconds> watched;
+  std::optional<std::uint32_t> stalls;
   std::uint32_t gap_frames = 0;
   SessionEnd end = SessionEnd::kNotYet;
-  bool tentative = false;  // it displaces no other screen, and will come again; this is not stored
+  // The film that each node has sent, by the date at which the session arrived there.
+  std::map<Date, std::chrono::milliseconds> sent_by_stay;
+  std::chrono::milliseconds received{};  // as the box says
+  Presence presence;
 
+  // A node that dies takes its last count with it, so the box's own count is the floor.
+  std::chrono::milliseconds sent() const;
   Date date() const { return name.began + age; }
   bool is_final() const { return end > SessionEnd::kLost; }
   void merge(const SessionReport& other);

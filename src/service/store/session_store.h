@@ -10,6 +10,7 @@
 #include "base/core/time.h"
 #include "service/store/places.h"
 #include "service/store/stop_list.h"
+#include "service/store/stored_grant.h"
 
 namespace kvod::store {
 
@@ -26,8 +27,7 @@ struct Viewing {
 struct Recalled {
   Places places;
   std::vector<FrameIndex> bookmarks;
-  // When the asking screen's newest session last saved, unless it has closed.
-  std::optional<Date> left_open;
+  std::optional<StoredGrant> grant;  // the asking screen's latest
 };
 
 struct Position {
@@ -42,7 +42,7 @@ struct Save {
     kPosition,
     kBookmark,
     kBookmarkRemoval,
-    kNoPlace,  // it says only that the session is open, or has closed
+    kNoPlace,  // it brings only the grant
   };
 
   Viewing viewing;
@@ -59,6 +59,7 @@ struct Save {
   Evidence evidence = Evidence::kShown;
   bool unattended = false;
   Date touched{};
+  std::optional<StoredGrant> grant;  // if the session was admitted
 };
 
 enum class SaveOutcome : std::uint8_t {

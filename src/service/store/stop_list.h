@@ -14,10 +14,10 @@ namespace kvod::store {
 // waits for the store to learn that they may.
 struct StopList {
   std::map<SubscriberId, Orders> orders;
-  std::map<SubscriberId, Household> displaced;
-  bool stale = false;               // the store is out of reach, and may know better
-  std::optional<Time> stale_since;  // unless it has never been reached
-  std::uint32_t stores_found = 0;   // a new one knows of no session
+  std::map<SubscriberId, Household> households;  // see Household::for_stop_list
+  bool stale = false;                            // the store is out of reach, and may know better
+  std::optional<Time> stale_since;               // unless it has never been reached
+  std::uint32_t stores_found = 0;                // a new one knows of no session
 
   bool blocks(SubscriberId subscriber) const {
     const auto found = orders.find(subscriber);
@@ -38,13 +38,23 @@ struct StopList {
     const auto found = orders.find(session.subscriber);
     return found != orders.end() && found->second.forgotten >= session.began;
   }
-  bool displaces(const SessionName& session) const { return displaced_at(session).has_value(); }
-  std::optional<Date> displaced_at(const SessionName& session) const {
-    const auto found = displaced.find(session.subscriber);
-    if (found == displaced.end()) return std::nullopt;
-    const std::vector<Household::Seat>& seats = found->second.seats;
-    const auto seat = std::ranges::find(seats, session, &Household::Seat::session);
-    return seat == seats.end() ? std::nullopt : std::optional(seat->displaced_at);
+  // Whether a block or `forget` has ended the grants that were issued by that date.
+  bool has_revoked(SubscriberId subscriber, Date issued) const {
+    const auto found = orders.find(subscriber);
+    return found != orders.end() &&
+           std::max(found->second.last_blocked, found->second.forgotten) >= issued;
+  }
+  bool displaces(const SessionName& session, std::optional<AccessId> node = {}) const {
+    const auto found = households.find(session.subscriber);
+    return found != households.end() && found->second.stops(session, node);
+  }
+  // The date of the roll call that the session has yet to answer.
+  std::optional<Date> roll_call_for(const SessionName& session,
+                                    std::optional<AccessId> node) const {
+    const auto found = households.find(session.subscriber);
+    const bool awaited =
+        !stale && found != households.end() && found->second.awaits_answer(session, node);
+    return awaited ? found->second.roll_call : std::nullopt;
   }
 };
 

@@ -79,22 +79,21 @@ SaveOutcome save_place(Places& places, const Save& save, Date now) {
 }  // namespace
 
 Recalled ViewingRecord::recall(std::uint8_t screen) const {
-  const auto sitting = sittings.find(screen);
-  return {places, bookmarks,
-          sitting == sittings.end() ? std::nullopt : sitting->second.left_open()};
+  const auto grant = grants.find(screen);
+  return {places, bookmarks, grant == grants.end() ? std::nullopt : std::optional(grant->second)};
 }
 
 SaveOutcome ViewingRecord::save(const Save& save, Date now) {
   if (save.kind == Kind::kBookmark || save.kind == Kind::kBookmarkRemoval) {
     return edit_bookmark(*this, save, now);
   }
-  sittings[save.screen].note(save, now);
+  if (save.grant) grants[save.screen].merge(*save.grant, now);
   return save.kind == Kind::kPosition ? save_place(places, save, now) : SaveOutcome::kCommitted;
 }
 
 void ViewingRecord::forget(Date until) {
   places.erase_if([&](const SavedPlace& saved) { return saved.began <= until; });
-  std::erase_if(sittings, [&](const auto& sitting) { return sitting.second.began <= until; });
+  std::erase_if(grants, [&](const auto& grant) { return grant.second.session_began <= until; });
   std::erase_if(edits, [&](const auto& edit) { return edit.second.began <= until; });
   std::erase_if(bookmarks, [&](FrameIndex bookmark) { return !edits.contains(bookmark); });
   if (removals_forgotten <= until) removals_forgotten = {};
@@ -103,7 +102,7 @@ void ViewingRecord::forget(Date until) {
 Date ViewingRecord::last_used() const {
   Date used;
   for (const SavedPlace& saved : places.all()) used = std::max(used, saved.saved);
-  for (const auto& [screen, sitting] : sittings) used = std::max(used, sitting.heard);
+  for (const auto& [screen, grant] : grants) used = std::max(used, grant.session_began);
   for (const auto& [bookmark, edit] : edits) used = std::max(used, edit.date);
   return used;
 }

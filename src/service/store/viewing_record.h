@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "service/store/session_store.h"
-#include "service/store/sitting.h"
 
 namespace kvod::store {
 
@@ -23,8 +22,8 @@ struct ViewingRecord {
   };
 
   Places places;
-  std::map<std::uint8_t, Sitting> sittings;  // by screen
-  std::vector<FrameIndex> bookmarks;         // sorted
+  std::map<std::uint8_t, StoredGrant> grants;  // by screen
+  std::vector<FrameIndex> bookmarks;           // sorted
   std::map<FrameIndex, Edit> edits;
   Date removals_forgotten{};  // the latest that `edits` has had no room for
 

@@ -24,7 +24,13 @@ struct Session {
   std::uint64_t saves = 0;
 
   Save does(Kind kind, FrameIndex frame, Date date) {
-    return {{}, number, began, ++saves, kind, frame, date, false, screen, false, {}, false, began};
+    return {{},     number,
+            began,  ++saves,
+            kind,   frame,
+            date,   false,
+            screen, false,
+            {},     false,
+            began,  StoredGrant{number, began, began + 12h, began}};
   }
 };
 
@@ -78,11 +84,11 @@ TEST(ViewingRecord, OneScreensCloseLeavesAnotherOpen) {
   const Save opening = bedroom.does(Kind::kNoPlace, 0, kEvening);
   record.save(Session{1}.does(Kind::kNoPlace, 0, kEvening), kEvening);
   Save last = bedroom.does(Kind::kNoPlace, 0, kEvening);
-  last.closing = true;
+  last.grant.value().end = SessionEnd::kQuit;
   record.save(last, kEvening);
   record.save(opening, kEvening);
-  EXPECT_TRUE(record.recall(0).left_open);
-  EXPECT_FALSE(record.recall(1).left_open);
+  EXPECT_TRUE(record.recall(0).grant.value().is_open());
+  EXPECT_FALSE(record.recall(1).grant.value().is_open());
   EXPECT_EQ(record.places.frame(), std::nullopt);
 }
 

@@ -153,7 +153,7 @@ class Player final : public Outbox, public settop::Screen {
     if (opening->pass) {
       const auto reopening = opening->pass->redeem(services_.keys.get(), screen_, auth::wall_now());
       // A viewing that goes on keeps its date, or each pass would buy a later one.
-      if (!reopening.ticket.empty()) serial_ = opening->pass->serial;
+      if (!reopening.grant.empty()) serial_ = opening->pass->serial;
       film = reopening;
     }
     tuner_->open(std::move(film), opening->frame);

@@ -32,7 +32,7 @@ TEST(Sample, KeysAndValuesOfVersionOneStillOpen) {
       decode_viewing(entries.at(keys::of(Viewing{SubscriberId{4711}, TitleId{0xABC}})));
   EXPECT_EQ(viewing.places.frame(), 54321);
   EXPECT_EQ(viewing.bookmarks, (std::vector<FrameIndex>{0, 1500, 170000}));
-  EXPECT_TRUE(viewing.recall(0).left_open);
+  EXPECT_TRUE(viewing.recall(0).grant.value().is_open());
   std::erase_if(entries,
                 [](const auto& entry) { return entry.first.starts_with(keys::kViewings); });
   const std::map<TitleId, Title> titles = CatalogState::of_copy(entries).titles();

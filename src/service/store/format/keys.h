@@ -30,10 +30,14 @@ inline constexpr std::string_view kRenewed = "renewed/";  // written as each ser
 inline constexpr std::string_view kViewings = "viewing/";
 inline constexpr std::string_view kHouseholds = "household/";  // that have a session going
 inline constexpr std::string_view kRecords = "record/";
+// For each hour of records, a date by which all that are packed had ended.
+inline constexpr std::string_view kPackedUntil = "packed-until/";
 inline constexpr std::string_view kStopList = "stop/";  // all that access nodes follow besides
 inline constexpr std::string_view kOrders = "stop/blocked/";
 inline constexpr std::string_view kDisplaced = "stop/displaced/";
 inline constexpr std::string_view kForgotten = "forgotten/";
+// A tombstone has come back to the store, which may hold what it stands for.
+inline constexpr std::string_view kTombstoneCame = "tombstone-came";
 inline constexpr std::string_view kStoreName = "found";  // differs in a store that is made anew
 inline constexpr std::string_view kClocks = "clock/";    // of the members
 inline constexpr std::string_view kOffers = "offer/";  // titles that nodes know and the store lacks

@@ -31,19 +31,6 @@ Message parse(std::string_view value) {
 
 using Milliseconds = std::chrono::milliseconds;
 
-void write_name(const SessionName& name, stored::SessionName& out) {
-  out.set_subscriber(raw(name.subscriber));
-  out.set_number(name.number);
-  out.set_began(name.began.time_since_epoch().count());
-}
-
-SessionName read_name(const stored::SessionName& in) {
-  return {SubscriberId{in.subscriber()}, in.number(), Date(Milliseconds(in.began()))};
-}
-
-std::int64_t to_ms(Date date) { return date.time_since_epoch().count(); }
-Date from_ms(std::int64_t ms) { return Date(Milliseconds(ms)); }
-
 }  // namespace
 
 std::string versioned(const google::protobuf::MessageLite& message) {
@@ -83,83 +70,6 @@ Entries decode_entries(std::string_view value) {
   Entries entries;
   for (const stored::Entries::Entry& entry : in.entries()) entries[entry.key()] = entry.value();
   return entries;
-}
-
-std::string encode(const SessionReport& report) {
-  stored::Report out;
-  write_name(report.name, *out.mutable_name());
-  out.set_screen(report.screen);
-  out.set_screens(report.screens);
-  out.set_title(report.title);
-  out.set_moves(report.moves);
-  out.set_age_ms(report.age.count());
-  out.set_watched_ms(report.watched.count());
-  out.set_stalls(report.stalls);
-  out.set_gap_frames(report.gap_frames);
-  out.set_end(raw(report.end));
-  return versioned(out);
-}
-
-SessionReport decode_report(std::string_view value) {
-  const auto in = parse<stored::Report>(value);
-  return {.name = read_name(in.name()),
-          .screen = static_cast<std::uint8_t>(in.screen()),
-          .screens = static_cast<std::uint8_t>(in.screens()),
-          .title = in.title(),
-          .moves = in.moves(),
-          .age = Milliseconds(in.age_ms()),
-          .watched = Milliseconds(in.watched_ms()),
-          .stalls = in.stalls(),
-          .gap_frames = in.gap_frames(),
-          .end = static_cast<SessionEnd>(in.end())};
-}
-
-std::string encode(const Household& household) {
-  stored::Household out;
-  for (const Household::Seat& seat : household.seats) {
-    stored::Household::Seat& entry = *out.add_seats();
-    write_name(seat.session, *entry.mutable_session());
-    entry.set_screen(seat.screen);
-    entry.set_screens(seat.screens);
-    entry.set_moves(seat.moves);
-    entry.set_until(seat.until.time_since_epoch().count());
-    entry.set_displaced(seat.displaced);
-    entry.set_displaced_at(to_ms(seat.displaced_at));
-  }
-  return versioned(out);
-}
-
-Household decode_household(std::string_view value) {
-  const auto in = parse<stored::Household>(value);
-  Household household;
-  for (const stored::Household::Seat& seat : in.seats()) {
-    household.seats.push_back({.session = read_name(seat.session()),
-                               .screen = static_cast<std::uint8_t>(seat.screen()),
-                               .screens = static_cast<std::uint8_t>(seat.screens()),
-                               .moves = seat.moves(),
-                               .until = Date(Milliseconds(seat.until())),
-                               .displaced = seat.displaced(),
-                               .displaced_at = from_ms(seat.displaced_at())});
-  }
-  return household;
-}
-
-std::string encode(const Orders& orders) {
-  stored::Orders out;
-  out.set_decided(orders.decided.time_since_epoch().count());
-  if (const auto since = orders.blocked_since) {
-    out.set_blocked_since(since->time_since_epoch().count());
-  }
-  if (orders.forgotten) out.set_forgotten(orders.forgotten->time_since_epoch().count());
-  return versioned(out);
-}
-
-Orders decode_orders(std::string_view value) {
-  const auto in = parse<stored::Orders>(value);
-  Orders orders{Date(Milliseconds(in.has_decided() ? in.decided() : in.blocked_since()))};
-  if (in.has_blocked_since()) orders.blocked_since.emplace(Milliseconds(in.blocked_since()));
-  if (in.has_forgotten()) orders.forgotten.emplace(Milliseconds(in.forgotten()));
-  return orders;
 }
 
 std::string encode(Date date) {

@@ -10,10 +10,11 @@ namespace {
 TEST(Values, EveryFlippedBitIsNoticed) {
   using namespace std::chrono_literals;
   const Date date(1'800'000'000s);
-  ViewingRecord record{.sittings = {{2, {33, date, true, date + 1s}}, {3, {.session = 34}}},
-                       .bookmarks = {0, 1500},
-                       .edits = {{1500, {date + 4s, 33, date, 5}}},
-                       .removals_forgotten = date + 5s};
+  ViewingRecord record{
+      .grants = {{2, {33, date - 1h, date + 1s, date, SessionEnd::kQuit}}, {3, {.viewing = 34}}},
+      .bookmarks = {0, 1500},
+      .edits = {{1500, {date + 4s, 33, date, 5}}},
+      .removals_forgotten = date + 5s};
   record.places.merge({{54321, true, Evidence::kReported},
                        2,
                        true,

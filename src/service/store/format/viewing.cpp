@@ -18,14 +18,17 @@ Date date_after(Date origin, std::int64_t ms) {
   return Date(Date::duration(static_cast<std::uint64_t>(ms) + origin.time_since_epoch().count()));
 }
 
-Sitting sitting_of(const ViewingRecord& record, std::uint8_t screen) {
-  const auto found = record.sittings.find(screen);
-  return found == record.sittings.end() ? Sitting{} : found->second;
+// Releases up to 3.0.0 let a box back in for this long after its last save.
+constexpr std::int64_t kLeftOpenMs = std::chrono::hours(6) / std::chrono::milliseconds(1);
+
+StoredGrant grant_of(const ViewingRecord& record, std::uint8_t screen) {
+  const auto found = record.grants.find(screen);
+  return found == record.grants.end() ? StoredGrant{} : found->second;
 }
 
-void write_place(const SavedPlace& saved, const Sitting& sitting, Stored::Place& out) {
+void write_place(const SavedPlace& saved, const StoredGrant& grant, Stored::Place& out) {
   out.set_screen(saved.screen);
-  if (saved.session != sitting.session || saved.began != sitting.began) {
+  if (saved.session != grant.viewing || saved.began != grant.session_began) {
     out.mutable_session()->set_number(saved.session);
     out.mutable_session()->set_began(ms_since({}, saved.began));
   }
@@ -42,13 +45,13 @@ void write_place(const SavedPlace& saved, const Sitting& sitting, Stored::Place&
 
 SavedPlace read_place(const Stored::Place& in, const ViewingRecord& record) {
   const auto screen = static_cast<std::uint8_t>(in.screen());
-  const Sitting sitting = sitting_of(record, screen);
-  const Date began = in.has_session() ? date_after({}, in.session().began()) : sitting.began;
+  const StoredGrant grant = grant_of(record, screen);
+  const Date began = in.has_session() ? date_after({}, in.session().began()) : grant.session_began;
   return {.place = {in.frame(), in.finished(), evidence_numbered(in.evidence())},
           .screen = screen,
           .unattended = in.unattended(),
           .closed = in.closed(),
-          .session = in.has_session() ? in.session().number() : sitting.session,
+          .session = in.has_session() ? in.session().number() : grant.viewing,
           .began = began,
           .sequence = in.sequence(),
           .reached = date_after(began, in.reached()),
@@ -66,25 +69,31 @@ Date ranking_date(const Stored::EarlierSession& in) {
 
 void read_session_of_3_0(const Stored::EarlierSession& in, ViewingRecord& record) {
   const auto screen = static_cast<std::uint8_t>(in.screen());
-  const Sitting sitting{in.session(), date_after({}, in.began()), in.closed(),
-                        date_after({}, in.heard())};
-  if (sitting.began >= sitting_of(record, screen).began) record.sittings[screen] = sitting;
+  const Date began = date_after({}, in.began());
+  const Date heard = date_after({}, in.heard());
+  if (began >= grant_of(record, screen).session_began) {
+    record.grants[screen] = {in.session(), began, date_after(heard, kLeftOpenMs), began,
+                             in.closed() ? SessionEnd::kQuit : SessionEnd::kNotYet};
+  }
   if (!in.has_frame()) return;
   record.places.merge({.place = {.frame = in.frame(), .finished = in.frame() == 0},
                        .screen = screen,
                        .closed = in.closed(),
                        .session = in.session(),
-                       .began = sitting.began,
+                       .began = began,
                        .sequence = in.sequence(),
                        .reached = ranking_date(in),
-                       .saved = sitting.heard});
+                       .saved = heard});
 }
 
 // Releases 1.0.0 and 2.0.0 kept one place, of no session.
 void read_place_of_2_0(const Stored& in, ViewingRecord& record) {
   const auto screen = static_cast<std::uint8_t>(in.screen());
   const Date saved{std::chrono::seconds(in.saved_at())};
-  if (in.left_open()) record.sittings.try_emplace(screen, Sitting{.heard = saved});
+  if (in.left_open()) {
+    record.grants.try_emplace(
+        screen, StoredGrant{.ends = date_after(saved, kLeftOpenMs), .session_began = saved});
+  }
   if (!in.has_frame() || !record.places.empty()) return;
   record.places.merge({.place = {.frame = in.frame(), .finished = in.frame() == 0},
                        .screen = screen,
@@ -99,15 +108,16 @@ void read_place_of_2_0(const Stored& in, ViewingRecord& record) {
 std::string encode(const ViewingRecord& record) {
   Stored out;
   for (const SavedPlace& saved : record.places.all()) {
-    write_place(saved, sitting_of(record, saved.screen), *out.add_places());
+    write_place(saved, grant_of(record, saved.screen), *out.add_places());
   }
-  for (const auto& [screen, sitting] : record.sittings) {
-    Stored::Sitting& entry = *out.add_sittings();
+  for (const auto& [screen, grant] : record.grants) {
+    Stored::Grant& entry = *out.add_grants();
     entry.set_screen(screen);
-    entry.set_session(sitting.session);
-    entry.set_began(ms_since({}, sitting.began));
-    entry.set_closed(sitting.closed);
-    entry.set_heard(ms_since(sitting.began, sitting.heard));
+    entry.set_viewing(grant.viewing);
+    entry.set_session_began(ms_since({}, grant.session_began));
+    entry.set_end(raw(grant.end));
+    entry.set_ends(ms_since(grant.session_began, grant.ends));
+    entry.set_opened(ms_since(grant.session_began, grant.opened));
   }
   out.mutable_bookmarks()->Add(record.bookmarks.begin(), record.bookmarks.end());
   for (const auto& [bookmark, edit] : record.edits) {
@@ -127,10 +137,11 @@ ViewingRecord decode_viewing(std::string_view value) {
   parse_into(in, value);
   ViewingRecord record{.bookmarks = {in.bookmarks().begin(), in.bookmarks().end()},
                        .removals_forgotten = date_after({}, in.removals_forgotten())};
-  for (const Stored::Sitting& sitting : in.sittings()) {
-    const Date began = date_after({}, sitting.began());
-    record.sittings[static_cast<std::uint8_t>(sitting.screen())] = {
-        sitting.session(), began, sitting.closed(), date_after(began, sitting.heard())};
+  for (const Stored::Grant& grant : in.grants()) {
+    const Date began = date_after({}, grant.session_began());
+    record.grants[static_cast<std::uint8_t>(grant.screen())] = {
+        grant.viewing(), date_after(began, grant.opened()), date_after(began, grant.ends()), began,
+        static_cast<SessionEnd>(grant.end())};
   }
   for (const Stored::Place& place : in.places()) record.places.merge(read_place(place, record));
   for (const Stored::Edit& edit : in.edits()) {

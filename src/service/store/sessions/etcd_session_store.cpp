@@ -231,8 +231,8 @@ void EtcdSessionStore::report(const SessionReport& report, std::function<void(Ti
     record.merge(report);
     return half_done;
   };
-  const auto seat = [=](Household& household) {
-    household.hear(report);
+  const auto seat = [=, this](Household& household) {
+    household.hear(report, clock_.date(Clock::now()).value_or(date_now()));
     return half_done;
   };
   const SubscriberId subscriber = report.name.subscriber;

@@ -13,8 +13,8 @@ std::vector<Json> write_household(SubscriberId subscriber, const Household& befo
   };
   std::vector<Json> operations{set(keys::household(subscriber), after)};
   // A crowd must leave nothing behind, and none of its boxes shares a subscriber.
-  if (after.displaced() != before.displaced() && !crowd_of(subscriber)) {
-    operations.push_back(set(keys::under(keys::kDisplaced, subscriber), after.displaced()));
+  if (after.for_stop_list() != before.for_stop_list() && !crowd_of(subscriber)) {
+    operations.push_back(set(keys::under(keys::kDisplaced, subscriber), after.for_stop_list()));
   }
   return operations;
 }

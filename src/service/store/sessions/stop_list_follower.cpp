@@ -27,7 +27,7 @@ void enter(const Entry& entry, Value (*decode)(std::string_view),
 void enter(const std::vector<Entry>& entries, StopList& list) {
   for (const Entry& entry : entries) {
     if (entry.key.starts_with(keys::kOrders)) enter(entry, decode_orders, list.orders);
-    if (entry.key.starts_with(keys::kDisplaced)) enter(entry, decode_household, list.displaced);
+    if (entry.key.starts_with(keys::kDisplaced)) enter(entry, decode_household, list.households);
   }
 }
 

@@ -1,5 +1,9 @@
 #include "service/store/sessions/stored_orders.h"
 
+#include <sodium.h>
+
+#include <boost/endian/conversion.hpp>
+
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
 
@@ -12,6 +16,16 @@ std::string read_value(Client& client, SubscriberId subscriber) {
 
 Orders orders_in(const std::string& value) {
   return value.empty() ? Orders{} : decode_orders(value);
+}
+
+// All share one key, so that a restore hashes each number once.
+Orders::Tombstone blank_tombstone(Client& client) {
+  const auto others = read_tombstones(client);
+  if (!others.empty()) return others.begin()->second;
+  Orders::Tombstone first;
+  ensure(sodium_init() >= 0, "libsodium starts");
+  crypto_shorthash_keygen(first.hash_key.data());
+  return first;
 }
 
 }  // namespace
@@ -45,14 +59,40 @@ Orders merge_orders(Client& client, SubscriberId subscriber, const Orders& known
     stored.merge(known);
     merged = stored;
   });
+  if (known.tombstone) client.commit({put(keys::kTombstoneCame, "yes")});
   return merged;
+}
+
+SubscriberId hashed(SubscriberId subscriber, const Orders::Tombstone& tombstone) {
+  const std::string number = std::to_string(raw(subscriber));
+  std::array<std::uint8_t, crypto_shorthash_BYTES> hash;
+  crypto_shorthash(hash.data(), reinterpret_cast<const std::uint8_t*>(number.data()), number.size(),
+                   tombstone.hash_key.data());
+  return SubscriberId{boost::endian::load_big_u64(hash.data())};
+}
+
+std::map<SubscriberId, Orders::Tombstone> read_tombstones(Client& client) {
+  std::map<SubscriberId, Orders::Tombstone> tombstones;
+  client.scan(keys::kOrders, 0, [&](const Entry& entry) {
+    if (!is_intact(entry.value)) return;
+    if (const auto tombstone = decode_orders(entry.value).tombstone) {
+      tombstones[SubscriberId{keys::id_in(entry.key)}] = *tombstone;
+    }
+  });
+  return tombstones;
 }
 
 // The marks are not left to leases, which start afresh at each election.
 void expire_orders(Client& client, Date now) {
+  std::optional<Orders::Tombstone> tombstone;
   for (const Entry& mark : client.read_all(keys_under(keys::kForgotten))) {
-    if (now < Date(Date::duration(keys::id_in(mark.key))) + Orders::kForgottenFor) continue;
+    const Date forgotten(Date::duration(keys::id_in(mark.key)));
+    if (now < forgotten + Orders::kForgottenFor) continue;
     const SubscriberId subscriber = keys::subscriber_in(mark.key);
+    if (!tombstone) tombstone = blank_tombstone(client);
+    tombstone->forgotten = forgotten;
+    change_orders(client, hashed(subscriber, *tombstone),
+                  [&](Orders& orders) { orders.merge({.tombstone = tombstone}); });
     change_orders(client, subscriber, [now](Orders& orders) { orders.expire(now); });
     client.commit({erase(one_key(mark.key))});
   }

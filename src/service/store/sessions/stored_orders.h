@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "service/store/etcd/client.h"
 #include "service/store/orders.h"
@@ -17,6 +18,11 @@ void change_orders(Client& client, SubscriberId subscriber,
 // Adds what a node or a backup knows. Returns what the store then has.
 Orders merge_orders(Client& client, SubscriberId subscriber, const Orders& known);
 
+// The number under which a tombstone with that key lies.
+SubscriberId hashed(SubscriberId subscriber, const Orders::Tombstone& tombstone);
+std::map<SubscriberId, Orders::Tombstone> read_tombstones(Client& client);
+
+// Replaces each order to forget that has had its week by a tombstone.
 void expire_orders(Client& client, Date now);
 
 }  // namespace kvod::store

@@ -94,15 +94,17 @@ void expire_records(Client& client, Date began_before) {
     const std::vector<Entry> some =
         entries_in(client.look_up({get(oldest)}).at(0).at("response_range"));
     if (some.empty()) return;
-    client.commit({erase(keys_between(some.front().key, some.back().key + '\0'))});
+    client.commit(
+        {erase(keys_between(some.front().key, some.back().key + '\0')),
+         erase(keys_between(keys::kPackedUntil, std::string(keys::kPackedUntil) + until))});
   } while (rest({}, kRest));
 }
 
 void pack_records(Client& client, Retention keep, Date now) {
-  for (const Json& hour : find_unpacked_hours(client, keep, now - kColdAfter)) {
-    tidy(client, hour, [](const std::string&, const std::string& value) {
-      decode_report(value);
-      return Bundle::Fate{value, true};
+  for (const std::string& folder : find_unpacked_hours(client, keep, now - kColdAfter)) {
+    raise_packed_until(client, folder, now);
+    tidy(client, keys_under(folder), [now](const std::string&, const std::string& value) {
+      return Bundle::Fate{value, decode_report(value).date() <= now};
     });
   }
 }

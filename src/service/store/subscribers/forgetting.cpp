@@ -6,6 +6,7 @@
 
 #include "service/store/format/keys.h"
 #include "service/store/sessions/pack.h"
+#include "service/store/sessions/stored_orders.h"
 #include "service/store/subscribers/record_ranges.h"
 
 namespace kvod::store {
@@ -35,11 +36,43 @@ std::size_t erase_from(Client& client, const std::function<std::vector<Entry>()>
   return erased.size();
 }
 
+std::set<SubscriberId> find_all_subscribers(Client& client, Retention keep) {
+  std::vector<Json> ranges = find_record_ranges(client, keep);
+  for (int slice = 0; slice < keys::kSlices; ++slice) {
+    ranges.push_back(keys_under(keys::slice(slice)));
+  }
+  std::set<SubscriberId> subscribers;
+  for (const Json& range : ranges) {
+    for (const auto& [key, value] : unpacked(client.read_all(range))) {
+      subscribers.insert(keys::subscriber_in(key));
+    }
+  }
+  return subscribers;
+}
+
+// A hash cannot be undone, so this reads the whole store. Only a restore calls for it.
+void erase_the_buried(Client& client, Retention keep) {
+  const std::map<SubscriberId, Orders::Tombstone> tombstones = read_tombstones(client);
+  if (tombstones.empty()) return;
+  std::set<Orders::Tombstone> hash_keys;
+  for (const auto& [hash, tombstone] : tombstones) {
+    hash_keys.insert({.hash_key = tombstone.hash_key});
+  }
+  for (const SubscriberId subscriber : find_all_subscribers(client, keep)) {
+    for (const Orders::Tombstone& hash_key : hash_keys) {
+      const auto found = tombstones.find(hashed(subscriber, hash_key));
+      if (found != tombstones.end()) {
+        erase_subscriber(client, keep, subscriber, found->second.forgotten);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Forgotten erase_subscriber(Client& client, Retention keep, SubscriberId subscriber, Date until) {
   const auto viewings = [&] { return client.read_all(keys_under(keys::viewings_of(subscriber))); };
-  const auto records = [&] { return read_records_near(client, keep, {}, subscriber); };
+  const auto records = [&] { return read_records_near(client, keep, subscriber); };
   const auto of_viewing = [&](const std::string& /*key*/, const std::string& value) {
     const ViewingRecord before = decode_viewing(value);
     ViewingRecord after = before;
@@ -63,6 +96,11 @@ void carry_out_forgetting(Client& client, Retention keep, Marks which) {
                      Date(Date::duration(keys::id_in(mark.key))));
     client.commit({when({has_value(mark.key, mark.value)}, {put(mark.key, encode(date_now()))})});
   }
+  const std::optional<Entry> came = client.read(keys::kTombstoneCame);
+  if (came || which == Marks::kAll) erase_the_buried(client, keep);
+  if (!came) return;
+  client.commit(
+      {when({last_changed(one_key(came->key), came->revision)}, {erase(one_key(came->key))})});
 }
 
 void run_forgetting(const StoreConfig& config, const std::stop_token& stop) {

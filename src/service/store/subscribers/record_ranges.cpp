@@ -1,6 +1,9 @@
 #include "service/store/subscribers/record_ranges.h"
 
+#include <set>
+
 #include "service/store/format/keys.h"
+#include "service/store/format/values.h"
 
 namespace kvod::store {
 namespace {
@@ -13,16 +16,15 @@ keys::Hour hour_of(Date date) { return std::chrono::floor<std::chrono::hours>(da
 
 // The hours that are kept, and a range on either side for whatever is outside them.
 struct Span {
-  Span(Retention keep, std::optional<Date> from) {
+  explicit Span(Retention keep) {
     const keys::Hour end = hour_of(date_now()) + 2h;
-    const keys::Hour oldest = hour_of(days_before(date_now(), keep.records_days));
-    const keys::Hour first = from ? std::clamp(hour_of(*from), oldest, end) : oldest;
-    if (first == oldest) before = keys_between(keys::kRecords, keys::records_in(first));
+    const keys::Hour first = hour_of(days_before(date_now(), keep.records_days));
+    before = keys_between(keys::kRecords, keys::records_in(first));
     for (keys::Hour hour = first; hour < end; hour += 1h) hours.push_back(hour);
     after = keys_between(keys::records_in(end), keys::records_in(keys::Hour::max()));
   }
 
-  std::optional<Json> before;
+  Json before;
   std::vector<keys::Hour> hours;
   Json after;
 };
@@ -54,37 +56,62 @@ std::vector<std::size_t> which_have_keys(Client& client, std::vector<Json> range
   return occupied;
 }
 
+// In this order, a record that is packed meanwhile is seen loose, or has raised its hour's date.
+std::set<std::string> find_hours_over_before(Client& client, Retention keep, Date date) {
+  const std::vector<std::string> unpacked = find_unpacked_hours(client, keep, date);
+  std::set<std::string> folders;
+  client.scan(keys::kPackedUntil, 0, [&](const Entry& entry) {
+    std::string folder = entry.key.substr(keys::kPackedUntil.size());
+    if (folder < keys::records_in(hour_of(date)) && is_intact(entry.value) &&
+        decode_date(entry.value) < date) {
+      folders.insert(std::move(folder));
+    }
+  });
+  for (const std::string& folder : unpacked) folders.erase(folder);
+  return folders;
+}
+
 }  // namespace
 
-std::vector<Json> find_record_ranges(Client& client, Retention keep, std::optional<Date> from) {
-  const Span span(keep, from);
+std::vector<Json> find_record_ranges(Client& client, Retention keep, std::optional<Date> since) {
+  const Span span(keep);
+  const auto over = since ? find_hours_over_before(client, keep, *since) : std::set<std::string>();
   std::vector<Json> all;
-  if (span.before) all.push_back(*span.before);
-  for (const keys::Hour hour : span.hours) all.push_back(keys_under(keys::records_in(hour)));
+  all.push_back(span.before);
+  for (const keys::Hour hour : span.hours) {
+    const std::string folder = keys::records_in(hour);
+    if (!over.contains(folder)) all.push_back(keys_under(folder));
+  }
   all.push_back(span.after);
   std::vector<Json> occupied;
   for (const std::size_t index : which_have_keys(client, all)) occupied.push_back(all[index]);
   return occupied;
 }
 
-std::vector<Json> find_unpacked_hours(Client& client, Retention keep, Date until) {
+std::vector<std::string> find_unpacked_hours(Client& client, Retention keep, Date until) {
   std::vector<std::string> folders;
   std::vector<Json> loose;
-  for (const keys::Hour hour : Span(keep, {}).hours) {
+  for (const keys::Hour hour : Span(keep).hours) {
     if (hour >= hour_of(until)) break;
     const std::string& folder = folders.emplace_back(keys::records_in(hour));
     loose.push_back(keys_between(folder, folder + keys::kPackMark));
   }
-  std::vector<Json> hours;
-  for (const std::size_t index : which_have_keys(client, loose)) {
-    hours.push_back(keys_under(folders[index]));
-  }
-  return hours;
+  std::vector<std::string> unpacked;
+  for (const std::size_t index : which_have_keys(client, loose)) unpacked.push_back(folders[index]);
+  return unpacked;
 }
 
-std::vector<Entry> read_records_near(Client& client, Retention keep, std::optional<Date> from,
-                                     SubscriberId subscriber) {
-  const Span span(keep, from);
+void raise_packed_until(Client& client, const std::string& folder, Date date) {
+  const std::string key = std::string(keys::kPackedUntil) + folder;
+  while (true) {
+    const std::string value = client.read(key).value_or(Entry{}).value;
+    if (!value.empty() && is_intact(value) && decode_date(value) >= date) return;
+    client.commit({when({has_value(key, value)}, {put(key, encode(date))})});
+  }
+}
+
+std::vector<Entry> read_records_near(Client& client, Retention keep, SubscriberId subscriber) {
+  const Span span(keep);
   std::vector<Entry> entries;
   const auto add = [&](std::vector<Entry> more) {
     std::ranges::move(more, std::back_inserter(entries));
@@ -96,7 +123,7 @@ std::vector<Entry> read_records_near(Client& client, Retention keep, std::option
     ranges.insert(ranges.end(), {keys_under(own), one_key(pack.empty() ? own : pack)});
   }
   read_each(client, ranges, [&](std::size_t, const Json& answer) { add(entries_in(answer)); });
-  if (span.before) add(client.read_all(*span.before));
+  add(client.read_all(span.before));
   add(client.read_all(span.after));
   return entries;
 }

@@ -54,8 +54,8 @@ Subscribers::Account Subscribers::read(SubscriberId subscriber) {
   account.blocked_since = read_orders(*client_, subscriber).blocked_since;
   if (const auto stored = client_->read(keys::household(subscriber))) {
     Household household = decode_household(stored->value);
-    household.expire(date_now());
-    std::erase_if(household.seats, std::mem_fn(&Household::Seat::displaced));
+    household.expire(agreed_date(config_));
+    std::erase_if(household.seats, std::mem_fn(&Household::Seat::is_stopped));
     account.playing = std::move(household.seats);
   }
   const Json viewings = keys_under(keys::viewings_of(subscriber));
@@ -82,11 +82,13 @@ bool Subscribers::anybody_has_place(TitleId film) {
 }
 
 void Subscribers::block(SubscriberId subscriber) {
-  change_orders(*client_, subscriber, [](Orders& orders) { orders.decide(true, date_now()); });
+  const Date date = agreed_date(config_);
+  change_orders(*client_, subscriber, [date](Orders& orders) { orders.decide(true, date); });
 }
 
 void Subscribers::unblock(SubscriberId subscriber) {
-  change_orders(*client_, subscriber, [](Orders& orders) { orders.decide(false, date_now()); });
+  const Date date = agreed_date(config_);
+  change_orders(*client_, subscriber, [date](Orders& orders) { orders.decide(false, date); });
 }
 
 // The order ends each session that has begun, and bars what it still has on its way. So no session
@@ -109,7 +111,7 @@ Forgotten Subscribers::forget(SubscriberId subscriber) {
 
 void Subscribers::visit_records(const Filter& filter,
                                 const std::function<void(const SessionReport&)>& visit) {
-  const Date now = date_now();
+  const Date now = agreed_date(config_);
   visit_all(filter, [&](SessionReport record) {
     if (record.name.began < days_before(now, config_.keep.records_days)) return;
     if (record.end == SessionEnd::kNotYet) {
@@ -123,16 +125,15 @@ void Subscribers::visit_records(const Filter& filter,
 void Subscribers::visit_all(const Filter& filter,
                             const std::function<void(const SessionReport&)>& visit) {
   const auto& [subscriber, since] = filter;
-  const auto from = since ? std::optional<Date>(*since - Filter::kLongestSession) : std::nullopt;
   if (subscriber) {
-    const std::vector<Entry> stored = read_records_near(*client_, config_.keep, from, *subscriber);
+    const std::vector<Entry> stored = read_records_near(*client_, config_.keep, *subscriber);
     std::ranges::for_each(records_in(stored, filter), std::cref(visit));
     return;
   }
   const auto read_records = [&](Client& reader, const Json& range) {
     return records_in(reader.read_all(range), filter);
   };
-  const std::vector<Json> ranges = find_record_ranges(*client_, config_.keep, from);
+  const std::vector<Json> ranges = find_record_ranges(*client_, config_.keep, since);
   std::deque<Client> readers;
   std::vector<std::future<std::vector<SessionReport>>> reads;
   for (std::size_t next = 0; next < ranges.size(); ++next) {

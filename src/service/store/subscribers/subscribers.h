@@ -20,9 +20,6 @@ class Subscribers {
     std::map<TitleId, ViewingRecord> viewings;
   };
   struct Filter {
-    // No longer session is looked for, lest every record be read for last night's.
-    static constexpr std::chrono::hours kLongestSession{48};
-
     std::optional<SubscriberId> subscriber;
     std::optional<Date> ended_since;
   };

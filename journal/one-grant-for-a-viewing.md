@@ -1,0 +1,34 @@
+# One grant for each viewing
+
+Four things proved that a viewer was no newcomer, each with its own life: a node's ticket (no end), the gateway's pass (12 hours), a viewing "left open"
+in the store (6 hours from the last save), and the servers' registry (6 hours from the last admission). Each known bug lay between two of them.
+
+| Bug, at 3.0.0 | Cause |
+|---|---|
+| A stock box that rebooted got back into a film whose licence had ended, for ever | Each return was a save and an admission, which started both 6 hours again |
+| A modified box came back with an old ticket | A ticket had no end |
+| A gateway's player was refused once the licence had ended | A pass made fresh tickets, so `Describe` checked the window in admission's place |
+| The same after a change of the cluster key | A URL cannot be given a new pass |
+| A rebooted box was refused if its node and every holder had restarted | An opening at a frame never asked the store |
+| 48 hours after its token a session played on, but saved nothing | Nothing ended it |
+
+**The rule:** there is one grant, with one end date. The box, the servers and the store hold copies of it, and no copy can move that date.
+Only a node does, and only when `check_newcomer` finds nothing against the title and the token.
+
+## Choices
+
+| Question | Options | Chosen |
+|---|---|---|
+| Where does the store keep it? | A key of its own: a write at each start and each close. The household's seat: that goes 4 s after a power cut, just when it is needed. Beside the screen's place | The last. Saves carry it, so it adds no write, and a resume reads it in the recall that it makes anyway |
+| Which key signs it? | The billing key would outlast a change of the cluster key with no reading at all, but then billing could open a film past its licence | The cluster key. A grant that does not verify is looked up in the store |
+| When is the store asked? | Always: a failover would then wait for it. After the admission: a viewer who was displaced would get the key and some film at each try | Before the admission, but only for a grant that is not this session's own, and for 0.5 s at most |
+| Who can end it? | Any close. But a page that reconnects displaces its own earlier session, whose last save would end the viewing | Only the viewing's latest session |
+| A rebooted box with an expired token? | Admit it by the stored grant; refuse it | Refuse it, as before. Only a grant that the box itself shows outlasts the token |
+
+A grant is 58 bytes, where a ticket was 24. It travels in the same field, which boxes of 3.0.0 treat as opaque. Those pass over a refusal code that they do not know,
+so a grant's end goes to them as `NOT_ALLOWED`, with the exact code in a new field. A ticket of 3.0.0 needs no code of its own: bytes that cannot be read are taken to
+name the session that shows them, and a viewing that 3.0.0 left open is read as that session's grant.
+
+## What remains
+
+While the store is out of reach, a signed grant counts even if it has been closed. To refuse would stop admitted viewers during an outage, and a modified box need not close anyway.

@@ -1,0 +1,226 @@
+// What a viewing's grant outlasts, what ends it, and which screens count as playing.
+#include "client/box/test_household.h"
+
+namespace kvod::box::test {
+namespace {
+
+using access::test::kFilm;
+using store::SessionEnd;
+
+class Viewing : public Household {
+ protected:
+  Options for_a_player(std::size_t node, auth::Terms terms = {}) {
+    Options its = options(node);
+    its.token = token(std::move(terms), token_life);
+    its.owner_proves_play = its.owner_names_place = true;
+    return its;
+  }
+  void play_for(Home& player, Duration length) {
+    for (const Time until = now + length; now < until; run(1s)) player.box.player_plays(now);
+  }
+  // Returns the first copy of its grant, as a URL would keep it.
+  std::string play_and_close(CloseReason reason) {
+    Home& player = watch(for_a_player(0));
+    play_for(player, 4s);
+    player.box.close(now, reason);
+    run(1s);
+    return player.grants.at(0);
+  }
+  Home& come_back(const std::string& grant, Opening opening = Opening::kReconnect) {
+    Home& player = homes.emplace_back(*this, for_a_player(1));
+    player.box.reopen(now, {kFilm, grant}, 120, opening);
+    run(3s);
+    return player;
+  }
+  // As far as any clock can tell, with every process held up meanwhile.
+  void wait(Duration length) {
+    now += length;
+    run(5s);
+  }
+
+  Duration token_life = 1000h;
+};
+
+TEST_F(Viewing, OutlastsALicenceARetirementARenameAndItsToken) {
+  token_life = 1min;
+  const std::string grant = play_and_close(CloseReason::kSuspended);
+  set_licensed(false);
+  Title film = *directory.find(kFilm);
+  film.retired = true;
+  film.name = "renamed";
+  directory.put(film);
+  Home& stranger = homes.emplace_back(*this, options());
+  stranger.box.reopen(now, {kFilm, grant}, 120);
+  run(3s);
+  EXPECT_EQ(stranger.refusal, Refusal::kNoSuchTitle);
+  wait(11h);
+  const Home& player = come_back(grant);
+  ASSERT_TRUE(plays(player));
+  EXPECT_EQ(player.frames.front().second, 120);
+}
+
+TEST_F(Viewing, OutlastsItsClusterKeyOnlyIfTheStoreHoldsIt) {
+  const std::string grant = play_and_close(CloseReason::kSuspended);
+  auth::Grant made_up = auth::Grant::read(grant).value();
+  ++made_up.viewing;
+  const std::string forged = auth::GrantSigner(keys).sign(made_up, {kFamily, 1});
+  set_licensed(false);
+  change_cluster_key();
+  run(2s);
+  EXPECT_TRUE(plays(come_back(grant)));
+  Home& forger = homes.emplace_back(*this, for_a_player(1, {1, 2}));
+  forger.box.reopen(now, {kFilm, forged}, 0);
+  run(3s);
+  EXPECT_EQ(forger.refusal, Refusal::kNotAllowed);
+}
+
+TEST_F(Viewing, GoesOnWhileTheStoreIsSilent) {
+  const std::string grant = play_and_close(CloseReason::kSuspended);
+  set_licensed(false);
+  store_answers = false;
+  EXPECT_TRUE(plays(come_back(grant)));
+}
+
+TEST_F(Viewing, EndsAtACloseButNotWhenAPlayerReachesTheEnd) {
+  const std::string closed = play_and_close(CloseReason::kQuit);
+  EXPECT_EQ(come_back(closed).refusal, Refusal::kGrantEnded);
+  set_licensed(false);
+  EXPECT_EQ(come_back(closed, Opening::kChosen).refusal, Refusal::kNotAllowed);
+  set_licensed(true);
+  const std::string finished = play_and_close(CloseReason::kEnd);
+  set_licensed(false);
+  EXPECT_TRUE(plays(come_back(finished)));
+}
+
+TEST_F(Viewing, EndsAtABlockOrAForgetThatItNeverHeardOf) {
+  store::Orders& orders = memory().stop_list.orders[kFamily];
+  for (const bool forgets : {false, true}) {
+    set_licensed(true);
+    const std::string grant = play_and_close(CloseReason::kSuspended);
+    const store::Date date(floor<std::chrono::milliseconds>(now.time_since_epoch()));
+    orders.decide(!forgets, date);
+    orders.decide(false, date);
+    if (forgets) orders.forgotten = date;
+    set_licensed(false);
+    run(1s);
+    EXPECT_EQ(come_back(grant).refusal, Refusal::kGrantEnded);
+    EXPECT_EQ(switch_on(2).refusal, Refusal::kNotAllowed);
+    EXPECT_EQ(switch_on(2, {}, std::nullopt).refusal, Refusal::kNotAllowed);
+  }
+}
+
+TEST_F(Viewing, ThatComesBackUnaskedTakesNoScreenAndStaysDisplaced) {
+  const std::string grant = play_and_close(CloseReason::kSuspended);
+  const Home& television = switch_on(2, auth::Terms{1, 1});
+  Home& player = come_back(grant);
+  play_for(player, 3s);
+  EXPECT_EQ(player.ending, CloseReason::kDisplaced);
+  EXPECT_EQ(come_back(grant).refusal, Refusal::kDisplaced);
+  EXPECT_TRUE(plays(television));
+}
+
+TEST_F(Viewing, IsNotEndedByItsOwnEarlierSession) {
+  Home& earlier = watch(for_a_player(0));
+  play_for(earlier, 4s);
+  set_licensed(false);
+  Home& later = come_back(earlier.grants.at(0));
+  play_for(later, 4s);
+  ASSERT_EQ(earlier.ending, CloseReason::kDisplaced);
+  later.box.close(now, CloseReason::kSuspended);
+  run(1s);
+  EXPECT_TRUE(plays(come_back(earlier.grants.at(0))));
+}
+
+TEST_F(Viewing, IsMadeNoLongerByReboots) {
+  switch_on(0).stopped = true;
+  set_licensed(false);
+  const std::array<std::optional<FrameIndex>, 2> starts{std::nullopt, 0};
+  for (const auto start : starts) {
+    wait(5h);
+    Home& rebooted = switch_on(1, {}, start);
+    EXPECT_TRUE(plays(rebooted));
+    rebooted.stopped = true;
+  }
+  wait(2h);
+  for (const auto start : starts) EXPECT_EQ(switch_on(2, {}, start).refusal, Refusal::kNotAllowed);
+}
+
+TEST_F(Viewing, IsExtendedWhileANewcomerWouldBeAdmittedAndThenEndsAloud) {
+  Home& home = switch_on(0);  // its token lasts 24 hours
+  home.box.pause(now);
+  run(1s);
+  for (int hour = 0; hour < 30; ++hour) wait(1h);
+  EXPECT_EQ(home.box.state(), State::kPaused);
+  const auto left = auth::Grant::read(home.grants.back()).value().ends.time_since_epoch();
+  wait(left - now.time_since_epoch() - 10s);
+  EXPECT_EQ(home.box.state(), State::kPaused);
+  run(8s);
+  EXPECT_LT(now, Time(24h + auth::Grant::kLasts));
+  EXPECT_EQ(home.ending, CloseReason::kGrantEnded);
+  EXPECT_EQ(home.saves_acknowledged, home.saves.size());
+  EXPECT_EQ(records().at(0).end, SessionEnd::kNotAllowed);
+}
+
+TEST_F(Viewing, APlayerThatIsPausedOrGoneStopsNobodyUntilItPlaysAgain) {
+  const Home& oldest = switch_on(0, auth::Terms{0, 2});
+  Home& player = watch(for_a_player(1, {1, 2}));
+  play_for(player, 4s);
+  const Home& third = switch_on(2, auth::Terms{2, 2}, 0, 30s);
+  EXPECT_TRUE(plays(oldest));
+  play_for(player, 3s);
+  EXPECT_EQ(oldest.ending, CloseReason::kDisplaced);
+  EXPECT_TRUE(plays(third));
+}
+
+TEST_F(Viewing, PlayersThatFetchInFitsStillFillTheirHousehold) {
+  const Home& oldest = switch_on(0, auth::Terms{0, 2});
+  const std::array players{&watch(for_a_player(1, {1, 2})), &watch(for_a_player(2, {2, 2}))};
+  for (int fit = 0; fit < 5; ++fit) {
+    run(4s);
+    players[fit % 2]->box.player_plays(now);
+  }
+  EXPECT_EQ(oldest.ending, CloseReason::kDisplaced);
+}
+
+TEST_F(Viewing, APausedBoxStopsNobodyUntilItPlaysAgain) {
+  const Home& oldest = switch_on(0, auth::Terms{0, 2});
+  Home& paused = switch_on(1, auth::Terms{1, 2});
+  paused.box.pause(now);
+  run(200ms);
+  switch_on(2, auth::Terms{2, 2}, 0, 70s);
+  EXPECT_TRUE(plays(oldest));
+  paused.box.play(now);
+  run(2s);
+  EXPECT_EQ(oldest.ending, CloseReason::kDisplaced);
+}
+
+TEST_F(Viewing, ANewTokenWithFewerScreensTakesEffectAtOnce) {
+  const Home& older = switch_on(0, auth::Terms{0, 2});
+  switch_on(1, auth::Terms{1, 2}, 0, 15s).box.renew_token(token(auth::Terms{1, 1}));
+  run(3s);
+  EXPECT_EQ(older.ending, CloseReason::kDisplaced);
+}
+
+TEST_F(Viewing, APlayersRecordHasOnlyWhatIsKnown) {
+  Home& looker = watch(for_a_player(0));
+  run(3s);
+  looker.box.close(now);
+  run(5s);
+  EXPECT_THAT(records(), testing::IsEmpty());
+
+  play_and_close(CloseReason::kSuspended);
+  EXPECT_EQ(records().at(0).watched, std::nullopt);
+  EXPECT_EQ(records().at(0).stalls, std::nullopt);
+  EXPECT_NEAR(to_seconds(records().at(0).sent()), 4, 0.2);
+
+  Home& reporting = watch(for_a_player(0));
+  play_for(reporting, 4s);
+  reporting.box.player_reported({.frames_watched = 50, .stalls = 5});
+  reporting.box.close(now);
+  run(1s);
+  EXPECT_EQ(records().at(1).watched, 2s);
+  EXPECT_EQ(records().at(1).stalls, 5);
+}
+
+}  // namespace
+}  // namespace kvod::box::test

@@ -1,0 +1,43 @@
+#include "service/access/play_meter.h"
+
+namespace kvod::access {
+namespace {
+
+// A player that fetches in fits is still playing between them.
+constexpr std::chrono::seconds kLongestLull{15};
+
+}  // namespace
+
+void PlayMeter::feed(Time now, wire::Mode mode) {
+  sent_ = sent(now);
+  fed_ = fed(now);
+  mode_ = mode;
+  mode_since_ = now;
+}
+
+Duration PlayMeter::sent(Time now) const {
+  return sent_ + (mode_ == wire::PLAY && now > mode_since_ ? now - mode_since_ : Duration());
+}
+
+Duration PlayMeter::fed(Time now) const {
+  return fed_ + (mode_ != wire::PAUSE ? now - mode_since_ : Duration());
+}
+
+void PlayMeter::hear(Time now, store::Date arrived, const wire::Want& want) {
+  const bool is_paused = !want.has_player_silent_ms() && mode_ == wire::PAUSE && !want.has_next() &&
+                         want.current().mode() == wire::PAUSE;
+  // A box that is only trying this node plays at another, if at all.
+  const std::chrono::milliseconds silent = is_paused || want.on_trial()
+                                               ? kLongestLull
+                                               : std::chrono::milliseconds(want.player_silent_ms());
+  if (silent < kLongestLull) fed_at_last_sign_ = std::max(fed_at_last_sign_, fed(now) - silent);
+  store::Date sign = arrived;
+  if (fed(now) - fed_at_last_sign_ <= kLongestRefill || mode_ == wire::PAUSE) {
+    if (silent >= kLongestLull) return play_.reset();
+    sign -= silent;
+  }
+  if (!play_ || sign > play_->until + kLongestLull) play_ = {sign, sign};
+  play_->until = std::max(play_->until, sign);
+}
+
+}  // namespace kvod::access

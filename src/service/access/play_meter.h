@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "base/core/time.h"
+#include "protocol/wire/session.pb.h"
+#include "service/store/session_report.h"
+
+namespace kvod::access {
+
+// What a node knows of one session at first hand: the film that it has sent, and whether the screen
+// plays. Film goes at the speed of play, so the first is the time for which the session was fed.
+class PlayMeter {
+ public:
+  // A session that takes more film than this with no sign of play counts as playing. A paused
+  // hls.js fills 60 MB, which is 80 s at 6 Mbit/s.
+  static constexpr std::chrono::seconds kLongestRefill{90};
+
+  // The node has granted a command of this mode.
+  void feed(Time now, wire::Mode mode);
+  // The Want reached the node at `arrived`.
+  void hear(Time now, store::Date arrived, const wire::Want& want);
+
+  Duration sent(Time now) const;
+  const std::optional<store::Play>& play() const { return play_; }
+
+ private:
+  Duration fed(Time now) const;
+
+  wire::Mode mode_ = wire::PAUSE;
+  Time mode_since_{};
+  Duration sent_{};  // until `mode_since_`, like the next
+  Duration fed_{};   // scans too
+  Duration fed_at_last_sign_{};
+  std::optional<store::Play> play_;
+};
+
+}  // namespace kvod::access
