@@ -84,6 +84,7 @@ def test_a_billing_system_can_sell_a_label_from_the_manual(cluster):
         return base64.urlsafe_b64encode(claim + signature).rstrip(b"=").decode()
 
     Screen(cluster, made("premium", "kids")).quit()
+    Screen(cluster, made(f"film:{FILM}")).quit()
     Screen(cluster, made()).quit()
     assert "does not allow this title" in refusal(cluster, made("premium"))
 
@@ -98,10 +99,24 @@ def test_leading_zeros_name_the_same_subscriber_in_every_command(cluster):
 
 
 def test_a_rental_opens_its_title_and_ends_under_a_token_that_does_not(cluster):
-    screen = Screen(cluster, token(cluster, 2, "--allow", "other", "Cafe\u0301"))
+    screen = Screen(cluster, token(cluster, 2, "--allow", "other", "--film", "Cafe\u0301"))
     screen.press(f"token {token(cluster, 2, '--allow', 'other')}")
     assert "does not allow this title" in screen.ends(1)["text"]
     assert [one["reason"] for one in records(cluster, "--subscriber", 2)] == ["not_allowed"]
+
+
+def test_a_right_is_to_a_label_or_a_film_and_never_to_a_name(cluster):
+    add_film(cluster, "Kids", "--label", "adult", "--id", "studio/7", seconds=170)
+    for right in ("--allow", "Kids"), ("--film", "Kids"), ("--allow", "studio/7"):
+        assert "does not allow this title" in refusal(cluster, token(cluster, 120, *right), "Kids")
+    Screen(cluster, token(cluster, 120, "--allow", "film:studio/7"), title="Kids").quit()
+    screen = Screen(cluster, token(cluster, 120, "--film", "studio/7"), title="Kids")
+    cluster.kvod("titles", "rename", "Kids", "Grown-ups")
+    renamed_at = time.monotonic()
+    wait_until(lambda: screen.hears("saved")["at"] > renamed_at + 4)
+    screen.quit()
+    assert [(one["film_id"], one["reason"]) for one in records(cluster, "--subscriber", 120)
+            ] == 2 * [("studio/7", "quit")]
 
 
 def test_a_word_in_brackets_is_a_word(cluster):
@@ -247,6 +262,9 @@ def test_positions_and_records_expire_by_the_cluster_file(tmp_path):
     (["token", 1, "--screen", 256], "--screen"),
     (["token", 1, "--allow", *range(33)], "at most 32"),
     (["token", "--allow", "kids", 1234], "number first"),
+    (["token", "--film", "Dune", 1234], "number first"),
+    (["token", 1, "--allow", *range(32), "--film", "Dune"], "at most 32"),
+    (["token", 1, "--allow", "film:"], "film:ID"),
     (["subscriber", "block", "1e3"], "not a subscriber's number"),
     (["subscriber", "forget"], "required"),
     (["records", "--since", "yesterday"], "2027-01-31"),

@@ -381,14 +381,15 @@ def test_an_rtsp_player_that_connects_again_goes_on(cluster, tmp_path, subscribe
 
 
 def test_an_rtsp_pass_that_opens_nothing_does_not_hide_a_new_film_of_its_name(cluster, tmp_path):
-    cluster.kvod("ingest", make_small_film(tmp_path / "slot.mp4", 60))
+    cluster.kvod("ingest", make_small_film(tmp_path / "slot.mp4", 60), "--label", "this week")
     site = rtsp_url(cluster, 77, title="slot").split("?")[0]
-    url = f"{site}?token={token(cluster, 77, '--allow', 'slot')}"
+    url = f"{site}?token={token(cluster, 77, '--allow', 'this week')}"
     wait_until(lambda: CableBox(url).ask("DESCRIBE") == 200)
     with CableBox(url) as box:
         assert box.ask("PLAY", Range="npt=1-") == 200 and box.ask("PAUSE") == 200
         restart_gateway(cluster)
     cluster.kvod("titles", "rename", "slot", "last week")
+    cluster.kvod("titles", "label", "last week", "archive")
     cluster.kvod("ingest", make_small_film(tmp_path / "next.mp4", 20), "--name", "slot")
     again = CableBox(url)
     wait_until(lambda: again.ask("DESCRIBE") == 200 and b"npt=0-20.000" in again.body, 20)

@@ -150,7 +150,7 @@ def test_with_no_display_it_fails_and_moves_no_place(cluster, tmp_path, monkeypa
 
 def test_it_takes_the_longest_token_and_refuses_a_longer_line(cluster):
     labels = [word for n in range(31) for word in ("--allow", f"label-{n}")]
-    longest = token(cluster, 4, *labels, "--allow", TITLE)
+    longest = token(cluster, 4, *labels, "--film", TITLE)
     watch = cluster.spawn("watch", TITLE, "--subscriber", 4, "--output", os.devnull, text=True,
                           stdin=subprocess.PIPE, stderr=subprocess.PIPE)
     assert watch.stderr.readline().startswith("Playing")

@@ -148,7 +148,7 @@ def test_a_tab_gives_way_to_a_film_that_its_own_token_does_not_open(cluster, pag
     cluster.kvod("ingest", make_small_film(tmp_path / "Adult.mp4", 60))
     cable = Cable(cluster)
     page = Page(page.driver, cable.site, page.folder)
-    secret = token(cluster, 25, "--allow", TITLE)
+    secret = token(cluster, 25, "--film", TITLE)
     page.open_film(secret, ".start")
     wait_until(lambda: page.frame() > FPS)
     cable.cut()

@@ -11,17 +11,38 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Optional;
 
-TEST_F(Household, ATokenOpensOnlyTheTitlesAndLabelsThatItNames) {
+TEST_F(Household, ATokenOpensOnlyTheFilmsAndLabelsThatItNames) {
   label_film({"basic", "kids"});
   EXPECT_EQ(switch_on(0, allowing({"premium", "another film"})).refusal, Refusal::kNotAllowed);
   EXPECT_THAT(records(), IsEmpty());
   EXPECT_TRUE(plays(switch_on(0, allowing({"premium", "kids"}))));
-  EXPECT_TRUE(plays(switch_on(1, allowing({"film"}))));
+  EXPECT_TRUE(plays(switch_on(1, allowing({"film:studio/1"}))));
+}
+
+TEST_F(Household, NoNameOrIdPassesForALabelNorALabelForAnId) {
+  label_film({"adult", "film:other"});
+  for (const char* right : {"film", "film:film", "studio/1", "film:adult", "film:other"}) {
+    EXPECT_EQ(switch_on(0, allowing({right})).refusal, Refusal::kNotAllowed) << right;
+  }
+}
+
+TEST_F(Household, ARentalOutlastsARenameAndANewId) {
+  const Home& home = switch_on(0, allowing({"film:studio/1"}));
+  Title film = *directory.find(access::test::kFilm);
+  film.name = "renamed";
+  film.aliases = {std::exchange(film.film_id, "studio/2")};
+  directory.put(film);
+  run(5s);
+  EXPECT_TRUE(plays(home));
+  film.aliases.clear();
+  directory.put(film);
+  run(3s);
+  EXPECT_EQ(home.ending, CloseReason::kNotAllowed);
 }
 
 TEST_F(Household, ATokenWithTheMostRightsPlaysOnALossyLine) {
   std::vector<std::string> names(auth::Terms::kMostRights, "other");
-  names.back() = "film";
+  names.back() = "film:studio/1";
   Home& home = switch_on(0, allowing(names));
   home.line_loss = loses(0.1);
   run(20s);
@@ -69,7 +90,7 @@ TEST_F(Household, ABlockedBoxThatDoesNotListenIsServedNoMore) {
 }
 
 TEST_F(Household, APlayingBoxTakesANewTokenAndSurvivesABadOne) {
-  Home& home = switch_on(0, allowing({"film"}));
+  Home& home = switch_on(0, allowing({"film:studio/1"}));
   const auth::Claim claim{kFamily, auth::WallTime(48h)};
   home.box.renew_token(auth::Token::issue(auth::Keys::from_seed(2), claim).to_string());
   run(5s);
@@ -220,7 +241,7 @@ TEST_F(Household, ANodeThatIsCutFromTheStoreLetsNobodyPastABlock) {
 TEST_F(Household, AGoodTokenIsNotLostBesideABadOne) {
   const std::string bad =
       auth::Token::issue(auth::Keys::from_seed(2), {kFamily, auth::WallTime(48h)}).to_string();
-  Home& home = switch_on(0, allowing({"film", "old"}));
+  Home& home = switch_on(0, allowing({"film:studio/1", "old"}));
   for (const bool bad_first : {true, false}) {
     const std::string label = bad_first ? "first" : "second";
     const std::string good = token(allowing({label, "old"}));

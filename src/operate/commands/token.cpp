@@ -15,16 +15,22 @@
 namespace kvod::commands {
 namespace {
 
-std::optional<auth::Terms> terms_of(int screen, int screens,
-                                    const std::vector<std::string>& allowed) {
+std::optional<auth::Terms> terms_of(int screen, int screens, const std::vector<std::string>& labels,
+                                    const std::vector<std::string>& films) {
   auth::Terms terms{static_cast<std::uint8_t>(screen), static_cast<std::uint8_t>(screens)};
-  if (allowed.size() > auth::Terms::kMostRights) {
-    throw UsageError("--allow takes at most {} names; give the titles a label",
+  if (labels.size() + films.size() > auth::Terms::kMostRights) {
+    throw UsageError("a token holds at most {} labels and films; give the films a label",
                      auth::Terms::kMostRights);
   }
-  for (const std::string& name : allowed) {
-    if (name.empty()) throw UsageError("--allow needs a title's name or a label");
-    terms.rights.push_back(auth::Terms::right_to(canonical(name)));
+  for (const std::string& label : labels) {
+    if (label.empty() || label == auth::Terms::kFilm) {
+      throw UsageError("--allow needs a label, or film:ID");
+    }
+    terms.rights.push_back(auth::Terms::right_to(canonical(label)));
+  }
+  for (const std::string& id : films) {
+    if (id.empty()) throw UsageError("--film needs a film's id, which `kvod titles --json` shows");
+    terms.rights.push_back(auth::Terms::right_to_film(canonical(id)));
   }
   if (terms == auth::Terms{}) return std::nullopt;
   return terms;
@@ -38,7 +44,8 @@ void add_token(CLI::App& app) {
     double hours = 24;
     int screen = 0;
     int screens = 1;
-    std::vector<std::string> allowed;
+    std::vector<std::string> labels;
+    std::vector<std::string> films;
     bool admin = false;
     bool json = false;
   };
@@ -56,20 +63,24 @@ void add_token(CLI::App& app) {
   command->add_option("--screens", arguments->screens, "How many of them may play at once")
       ->check(CLI::Range(1, auth::Terms::kMostScreens))
       ->capture_default_str();
-  command->add_option("--allow", arguments->allowed, "Open only titles with these labels or names");
+  command->add_option("--allow", arguments->labels, "Open only titles with these labels");
+  command->add_option("--film", arguments->films,
+                      "Open only the films with these ids, and those of --allow");
   command->add_flag("--admin", arguments->admin, "Print the admin password instead")
       ->excludes(subscriber);
   command->add_flag("--json", arguments->json, "Print JSON");
 
   command->callback([arguments, subscriber, load = add_cluster_option(*command)] {
-    if (!arguments->allowed.empty() && !*subscriber) {
-      throw UsageError("--allow takes every word after it, so give the subscriber's number first");
+    if ((!arguments->labels.empty() || !arguments->films.empty()) && !*subscriber) {
+      throw UsageError(
+          "--allow and --film take every word after them, so give the subscriber's number first");
     }
     const auth::Keys keys = cluster::load_keys(load());
     const auto life =
         std::chrono::floor<std::chrono::seconds>(to_duration(arguments->hours * 3600));
-    const auth::Claim claim{SubscriberId{arguments->subscriber}, auth::wall_now() + life,
-                            terms_of(arguments->screen, arguments->screens, arguments->allowed)};
+    const auth::Claim claim{
+        SubscriberId{arguments->subscriber}, auth::wall_now() + life,
+        terms_of(arguments->screen, arguments->screens, arguments->labels, arguments->films)};
     const std::string token =
         arguments->admin ? auth::admin_password(keys) : auth::Token::issue(keys, claim).to_string();
     fmt::print("{}\n", arguments->json ? nlohmann::json{{"token", token}}.dump() : token);

@@ -23,14 +23,18 @@ struct Terms {
   using Right = std::array<std::uint8_t, 8>;
   static constexpr std::size_t kMostRights = 32;  // they travel in each of a box's datagrams
   static constexpr int kMostScreens = 32;
+  static constexpr std::string_view kFilm = "film:";  // no label may begin with this
   static constexpr std::size_t kMostBytes = 2 + kMostRights * sizeof(Right);
 
   std::uint8_t screen = 0;
   std::uint8_t screens = 1;   // of the household, that may play at once
   std::vector<Right> rights;  // with none, it opens every title
 
-  // To a title or a label, named in its canonical form.
+  // To a label, or to `film:ID`. Labels and ids are in their canonical form.
   static Right right_to(std::string_view name);
+  static Right right_to_film(std::string_view id) {
+    return right_to(std::string(kFilm).append(id));
+  }
 
   static std::optional<Terms> parse(ByteView bytes);
   Bytes to_bytes() const;

@@ -10,10 +10,19 @@ namespace kvod::access {
 
 bool opens(const auth::Claim& claim, const Title& title) {
   if (!claim.terms || claim.terms->rights.empty()) return true;
-  const auto is_named = [&](std::string_view name) {
-    return std::ranges::count(claim.terms->rights, auth::Terms::right_to(name)) > 0;
+  using auth::Terms;
+  const auto holds = [&](Terms::Right right) {
+    return std::ranges::count(claim.terms->rights, right) > 0;
   };
-  return std::ranges::any_of(title.labels, is_named) || is_named(canonical(title.name));
+  // An earlier release may have stored a label that looks like the right to another film.
+  const auto allows_label = [&](std::string_view label) {
+    return !label.starts_with(Terms::kFilm) && holds(Terms::right_to(label));
+  };
+  const auto allows_film = [&](std::string_view id) {
+    return holds(Terms::right_to_film(canonical(id)));
+  };
+  return std::ranges::any_of(title.labels, allows_label) || allows_film(title.film_id) ||
+         std::ranges::any_of(title.aliases, allows_film);
 }
 
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title, bool is_blocked) {

@@ -142,7 +142,8 @@ class Cluster : store::SessionStore {
  public:
   explicit Cluster(double node_streams = 100, bool restarted = false)
       : node_streams(node_streams), restarted(restarted), node_host(*this, kNodeAddress) {
-    directory.put({.id = kFilm, .name = "film", .timeline = kTimeline, .key = {42}});
+    directory.put(
+        {.id = kFilm, .name = "film", .timeline = kTimeline, .key = {42}, .film_id = "studio/1"});
     directory.access_nodes[AccessId{0}] = {kNodeAddress, kBeaconGroup};
     for (const std::uint32_t id : {0, 1}) directory.servers[ServerId{id}] = {0x0A010001 + id, 1};
     for (const auto& [id, address] : directory.servers) servers.emplace_back(*this, id);
