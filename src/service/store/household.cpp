@@ -117,12 +117,12 @@ void Household::hear(const SessionReport& report, Date now) {
   }
   if (seat != nullptr) renew(*seat, report, now);
 
-  const std::optional<Play> play = seat != nullptr ? report.presence.play : std::nullopt;
-  const bool is_fresh = play && std::chrono::abs(now - play->until) <= kFresh;
+  const std::optional<Play>& play = report.presence.play;
+  const bool is_fresh = seat != nullptr && play && std::chrono::abs(now - play->until) <= kFresh;
   // Dated so that the report which causes a roll call is its first answer.
   const Date call_at = is_fresh ? play->until : now;
   if (Roll(seats) != before || !roll_call) call_the_roll(*this, call_at);
-  if (!roll_call || !play || seat->state == kAnswered) return;
+  if (!roll_call || seat == nullptr || !play || seat->state == kAnswered) return;
   // Answers count together only if all were playing at one moment, and a recent one.
   if (play->since > *roll_call || std::chrono::abs(now - *roll_call) > kRollCallLasts) {
     call_the_roll(*this, call_at);
