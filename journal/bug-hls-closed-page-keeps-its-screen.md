@@ -11,7 +11,7 @@ So the playlist asks for content steering, with one pathway. hls.js then reads a
 The test is `test_a_page_with_a_full_buffer_keeps_its_screen_until_it_is_closed` in tests/test_hls.py.
 
 **Still open.** A player that ignores steering, as Chromium's own does on another site's page. Its paused and its closed page send the same, which is nothing.
-`test_a_player_that_ignores_steering_and_leaves_with_a_full_buffer_frees_its_screen` is expected to fail.
+Since [one session class](one-session-for-every-player.md), such a page keeps its session but stops no other screen.
 
 **Cost.** One more request every 4 s from such a player. A paused tab that its browser freezes loses its viewing after 20 s, and begins it again when it plays.
 

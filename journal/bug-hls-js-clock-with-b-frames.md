@@ -17,4 +17,4 @@
 
 The shorter segment would make the clock depend on where play began, and every playlist wait for a block of film, since a title does not say how early it decodes. So it was left out.
 
-**Still open.** `test_with_b_frames_the_clock_of_hls_js_is_the_films` in tests/test_languages.py is expected to fail.
+The script that came with [one session class](one-session-for-every-player.md) subtracts the delay.

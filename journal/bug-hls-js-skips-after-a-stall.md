@@ -10,7 +10,7 @@ Found by a model, running the tests: `test_hls_js_resumes_seeks_and_outlives_its
 
 On an overloaded machine the test also failed, in 2 of those runs, because the browser did not report its first eight pictures. It now asks the browser where play began, and allows one frame where it allowed five.
 
-`test_hls_js_as_it_comes_skips_nothing_when_the_gateway_restarts` keeps the gap controller, and is expected to fail when hls.js nudges.
+The script that came with [one session class](one-session-for-every-player.md) sets the nudge to 0.
 
 **Why no server can cure it.** In hls.js 1.7.5, `_tryFixBufferStall` nudges if the video is waiting, has two buffered ranges, and holds over 0.1 s. The ranges come from the viewer's seek. Every stall ends with such a moment, since Chromium goes on only some time after it has film.
 Only the poll's timing decides, and no lead outlasts every outage. The page can prevent it, with `gapController: null`.

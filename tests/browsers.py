@@ -173,6 +173,8 @@ class Page:
 PLAY_WITH_HLS_JS = f"""
   const video = document.body.appendChild(document.createElement('video'));
   video.controls = true;
+  // Chromium calls a host with only loopback offline, and hls.js then retries nothing.
+  Object.defineProperty(navigator, 'onLine', {{value: true}});
   const hls = new Hls(arguments[1]);
   Object.assign(window, {{video, hls, seen: [], failures: []}});
   hls.on(Hls.Events.ERROR, (_, error) => error.fatal && failures.push(error.details));
@@ -186,6 +188,7 @@ PLAY_WITH_HLS_JS = f"""
     picture.close();
     video.requestVideoFrameCallback(note);
   }});
+  window.reporter = window.reportToKvod?.(video, hls);
   if (arguments[1].native) {{
     Object.assign(video, {{crossOrigin: 'anonymous', src: arguments[0]}});
   }} else {{
@@ -211,8 +214,13 @@ class HlsJs:
         self.driver, self.library, self.site = driver, library, site
         self.run = driver.execute_script
 
-    def play(self, url, **settings):
+    def play(self, url, reports=False, **settings):
+        """With `reports`, the page has the gateway's report.js."""
         self.driver.get(self.site)
+        if reports:
+            self.run("document.head.appendChild(document.createElement('script')).src ="
+                     " new URL('/report.js', arguments[0])", url)
+            wait_until(lambda: self.run("return 'reportToKvod' in window"))
         self.run(self.library)
         self.run(PLAY_WITH_HLS_JS, url, settings)
 

@@ -22,14 +22,16 @@ from harness import wait_until
 from viewing import COUNTER_FILTER, FPS, TITLE, Watcher, decode_numbers, numbers_in, token
 
 
-def hls_url(cluster, subscriber, scheme="http", title=TITLE):
+def hls_url(cluster, subscriber, scheme="http", title=TITLE, secret=None):
     site = f"{scheme}://{cluster.nodes['gateway:0']['second_address']}"
-    return f"{site}/hls/{urllib.parse.quote(title)}/index.m3u8?token={token(cluster, subscriber)}"
+    secret = secret or token(cluster, subscriber)
+    return f"{site}/hls/{urllib.parse.quote(title)}/index.m3u8?token={secret}"
 
 
-def rtsp_url(cluster, subscriber, title=TITLE):
+def rtsp_url(cluster, subscriber, title=TITLE, secret=None):
     address = cluster.nodes["gateway:0"]["address"]
-    return f"rtsp://{address}/{urllib.parse.quote(title)}?token={token(cluster, subscriber)}"
+    secret = secret or token(cluster, subscriber)
+    return f"rtsp://{address}/{urllib.parse.quote(title)}?token={secret}"
 
 
 def connect(cluster, port="second_address"):
@@ -60,6 +62,14 @@ def stored_place(cluster, subscriber):
     """As the operator sees it, which opens no session. None if the household has none."""
     positions = cluster.json("subscriber", "show", subscriber)["positions"]
     return positions[0]["frame"] if positions else None
+
+
+def unfinished(cluster, secret, query=""):
+    """The names in a screen's list of films to continue."""
+    status, text = cluster.http("gateway:0", f"/api/unfinished{query}",
+                                headers={"Authorization": f"Bearer {secret}"})
+    assert status == 200, text
+    return [title["name"] for title in json.loads(text)["titles"]]
 
 
 def records_of(cluster, subscriber):

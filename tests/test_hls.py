@@ -6,6 +6,7 @@ import signal
 import ssl
 import subprocess
 import time
+import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,8 +15,8 @@ import pytest
 
 from browsers import READ_PITCH, chromium, hls_js_in_chromium
 from harness import wait_until
-from players import (Fetcher, configure_gateway, frames_from_vlc, hls_url, records_of,
-                     restart_gateway, save_place, saved_place)
+from players import (Fetcher, configure_gateway, frames_from_vlc, frozen, hls_url, records_of,
+                     restart_gateway, save_place, saved_place, stored_place)
 from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, TONES_HZ, Watcher, decode_numbers,
                      ingest_counter_film, numbers_in, runs_of, sessions, share_a_stream, token)
 
@@ -112,25 +113,33 @@ def test_hls_js_resumes_seeks_and_outlives_its_node_and_the_gateway(cluster, hls
         wait_until(lambda: abs(hls_js.run(READ_PITCH) - tone) < 50)
 
 
-class Nudged(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=Nudged, strict=False, reason="hls.js sometimes moves on after a stall")
-def test_hls_js_as_it_comes_skips_nothing_when_the_gateway_restarts(cluster, hls_js):
-    hls_js.play(hls_url(cluster, 13) + "&start=60")
-    hls_js.run("window.nudges = 0; hls.on(Hls.Events.ERROR, (_, {details}) =>"
-               "  { nudges += details == 'bufferNudgeOnStall' })")
+def test_hls_js_with_the_script_skips_nothing_when_the_gateway_restarts(cluster, hls_js):
+    hls_js.play(hls_url(cluster, 13) + "&start=60", reports=True)
     hls_js.watch_past(61 * FPS)
     hls_js.run("video.currentTime = 20")
     wait_until(lambda: hls_js.run("return seen.at(-1)?.[0] < 1000"))
     hls_js.watch_past(21 * FPS)
     restart_gateway(cluster, signal.SIGKILL)
     hls_js.watch_past((hls_js.run("return video.buffered.end(0)") + 2) * FPS)
-    ranges = hls_js.run("return video.played.length")
-    if ranges > 2 and hls_js.run("return nudges"):
-        raise Nudged
-    assert ranges == 2
+    assert hls_js.run("return video.played.length") == 2
+
+
+def test_the_script_reports_a_stall_a_pause_that_loads_nothing_and_the_leaving(cluster, hls_js):
+    hls_js.play(hls_url(cluster, 15) + "&start=70", reports=True, maxMaxBufferLength=2)
+    hls_js.watch_past(72 * FPS)
+    with frozen(cluster, "gateway"):
+        wait_until(lambda: hls_js.run("return video.readyState < video.HAVE_FUTURE_DATA"))
+    hls_js.watch_past((hls_js.run("return video.currentTime") + 3) * FPS)
+    paused_at = hls_js.run("video.pause(); hls.stopLoad(); return video.currentTime")
+    time.sleep(25)  # a page that says nothing has gone after 20 s
+    assert sessions_of(cluster, 15) and not records_of(cluster, 15)
+    segment = hls_js.run("return hls.levels[0].details.fragments[0].url")
+    hls_js.driver.get("about:blank")
+    [record] = wait_until(lambda: records_of(cluster, 15))
+    assert record["stalls"] >= 1 and record["watched_s"] == pytest.approx(paused_at - 70, abs=2)
+    assert stored_place(cluster, 15) == pytest.approx(paused_at * FPS, abs=2)
+    with pytest.raises(urllib.error.HTTPError, match="403"):
+        urllib.request.urlopen(segment)
 
 
 def test_a_paused_player_that_reports_its_buffer_is_saved_where_it_stopped(cluster, hls_js):

@@ -124,17 +124,12 @@ def test_without_https_the_page_resumes_in_the_browsers_own_player(cluster, page
         "return [...plain.textTracks[2].cues ?? []].map(({text}) => text)")) == ["EXIT"]
 
 
-class ClockAhead(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=ClockAhead, strict=True, reason="hls.js counts from the first decoding")
-def test_with_b_frames_the_clock_of_hls_js_is_the_films(cluster, tmp_path):
+def test_with_b_frames_the_script_gives_hls_js_the_films_clock(cluster, tmp_path):
     with hls_js_in_chromium(tmp_path) as hls_js:
-        hls_js.play(hls_url(cluster, 14) + "&start=8")
+        hls_js.play(hls_url(cluster, 14) + "&start=8", reports=True)
         number, by_time = wait_until(lambda: hls_js.run("return seen.at(-1)"))
-    if by_time > number:
-        raise ClockAhead
+        ahead_s = hls_js.run("video.pause(); return video.currentTime - reporter.filmTime()")
+    assert by_time - round(ahead_s * FPS) == number < by_time
 
 
 def test_hls_js_takes_the_aac_twin_and_times_subtitles_by_the_picture(cluster, tmp_path):

@@ -1,6 +1,8 @@
 """An HLS or RTSP viewing keeps its film, its place, its session and its record."""
 
+import base64
 import contextlib
+import itertools
 import json
 import signal
 import time
@@ -11,7 +13,8 @@ import pytest
 from film_checks import ffmpeg, ffprobe, make_film, make_small_film
 from harness import wait_until
 from players import (CableBox, Fetcher, Libavformat, PageSocket, connect, frozen, hls_url,
-                     records_of, restart_gateway, rtsp_url, save_place, stored_place, unplug)
+                     records_of, restart_gateway, rtsp_url, save_place, stored_place, unfinished,
+                     unplug)
 from viewing import (FPS, FRAMES, TITLE, counter_film, decode_numbers, ingest_counter_film,
                      sessions, token)
 
@@ -42,20 +45,21 @@ def test_hls_keeps_its_session_at_the_end_and_serves_nothing_without_one(cluster
     assert player.get(f"{player.folder}/0-{LAST}.ts")[0] == 403
 
 
-def test_an_hls_record_counts_what_was_given_and_says_that_the_film_was_finished(cluster):
+def test_an_hls_record_counts_what_was_given_and_claims_nothing_that_no_player_said(cluster):
     player = Fetcher(hls_url(cluster, 2) + "&start=48")
     player.read(*segments([50, 51, 52, LAST - 1, LAST]))
     player.connection.close()
     wait_until(lambda: not is_watching(cluster, 2))
     [record] = wait_until(lambda: records_of(cluster, 2))
-    assert (record["sent_s"], record["reason"]) == (pytest.approx(4.8), "end")
+    # The box plays on for up to 10 s beyond each request.
+    assert 4.8 <= record["sent_s"] < 4.8 + 10 and record["reason"] == "lost"
     assert not {"watched_s", "stalls"} & set(record)
     wait_until(lambda: not stored_place(cluster, 2))
 
 
 def test_an_hls_player_that_goes_straight_on_to_another_film_has_finished_the_first(cluster):
     player = Fetcher(hls_url(cluster, 71) + "&start=116")
-    player.read(*segments(range(LAST - 3, LAST + 1)))
+    player.read(*segments(range(LAST - 3, LAST + 1)), "place?at=119.9")
     assert Fetcher(hls_url(cluster, 71) + "&start=0").status == 200
     assert wait_until(lambda: records_of(cluster, 71))[0]["reason"] == "end"
     wait_until(lambda: not stored_place(cluster, 71))
@@ -256,21 +260,27 @@ def test_an_hls_player_that_is_closed_in_a_pause_is_saved_where_it_paused(cluste
     assert (stored_place(cluster, 17) or 0) < FPS
 
 
-def test_a_pass_buys_no_later_pass_and_a_false_one_is_not_signed(cluster):
-    def admitted_with(shown):
+def test_a_pass_buys_no_later_pass_and_a_false_one_is_not_signed(cluster, tmp_path):
+    def open_with(shown):
         with contextlib.closing(PageSocket(cluster)) as page:
-            page.send(json.dumps({"token": token(cluster, 61), "title": TITLE, "frame": 0,
+            page.send(json.dumps({"token": token(cluster, 61), "title": "leaving", "frame": 0,
                                   "pass": shown}))
-            notice = page.receive()
-        assert notice["event"] == "admitted"
-        wait_until(lambda: not is_watching(cluster, 61))
-        return notice["pass"]
+            return page.receive().get("pass")
 
-    first = admitted_with(None)
-    assert admitted_with(first) == first
-    title, serial, proof = first.split("-")
-    later = f"{int(serial, 16) + (3600 << 32):x}"
-    assert admitted_with(f"{title}-{later}-{proof}").split("-")[1] != later
+    def grant_in(text):
+        return bytearray(base64.urlsafe_b64decode(text.split(".")[1] + "=="))
+
+    ends = slice(22, 28)  # as auth::Grant is laid out
+    cluster.kvod("ingest", make_small_film(tmp_path / "leaving.mp4", 30))
+    first = wait_until(lambda: open_with(None))
+    cluster.kvod("titles", "retire", "leaving")
+    newcomers = itertools.count(6100)
+    wait_until(lambda: Fetcher(hls_url(cluster, next(newcomers), title="leaving")).status == 404)
+    grant = grant_in(first)
+    assert grant_in(open_with(first))[ends] == grant[ends]
+    grant[ends] = (int.from_bytes(grant[ends], "big") + 3_600_000).to_bytes(6, "big")
+    false = f"{first.split('.')[0]}.{base64.urlsafe_b64encode(grant).decode()}"
+    assert grant_in(open_with(false))[ends] == grant_in(first)[ends]
 
 
 def test_each_screen_of_a_large_household_has_a_player(cluster):
@@ -307,7 +317,7 @@ def test_a_viewing_whose_token_has_expired_goes_on_after_a_restart(cluster):
     restart_gateway(cluster)
     player.connection.close()
     assert player.read("0-1.ts") and Fetcher(url).status == 403
-    shown = player.folder.split(".")[1].split("~")[0]
+    shown = player.folder.split("~")[0]
     for answer, own in ("admitted", shown), ("refused", shown[:-2]):
         with contextlib.closing(PageSocket(cluster)) as page:
             page.send(json.dumps({"token": secret, "title": TITLE, "pass": own}))
@@ -390,7 +400,8 @@ def test_an_rtsp_pass_that_opens_nothing_does_not_hide_a_new_film_of_its_name(cl
         restart_gateway(cluster)
     cluster.kvod("titles", "rename", "slot", "last week")
     cluster.kvod("titles", "label", "last week", "archive")
-    cluster.kvod("ingest", make_small_film(tmp_path / "next.mp4", 20), "--name", "slot")
+    cluster.kvod("ingest", make_small_film(tmp_path / "next.mp4", 20), "--name", "slot",
+                 "--label", "this week")
     again = CableBox(url)
     wait_until(lambda: again.ask("DESCRIBE") == 200 and b"npt=0-20.000" in again.body, 20)
 
@@ -405,7 +416,7 @@ def test_an_rtsp_viewing_outlasts_a_restart_a_new_master_and_its_token_but_not_i
     with CableBox(url) as box:
         assert box.ask("PLAY", Range="npt=1-") == 200 and box.ask("PAUSE") == 200
         cluster.kvod("ingest", make_small_film(tmp_path / "shorter.mp4", 20), "--name", "edition",
-                     "--replace")
+                     "--replace", "--places", "keep")
         restart_gateway(cluster)
     wait_until(lambda: cluster.http("gateway:0", "/api/titles",
                                     headers={"Authorization": f"Bearer {secret}"})[0] == 401)
@@ -416,11 +427,6 @@ def test_an_rtsp_viewing_outlasts_a_restart_a_new_master_and_its_token_but_not_i
     assert CableBox(url).ask("DESCRIBE") == 403
 
 
-class NotFinished(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=NotFinished, strict=False, reason="a closed connection is its leaving")
 def test_an_hls_player_behind_a_proxy_that_keeps_no_connection_finishes_its_film(cluster):
     first = LAST - 9
     player = Fetcher(hls_url(cluster, 76) + f"&start={first * 24 / FPS}")
@@ -433,18 +439,5 @@ def test_an_hls_player_behind_a_proxy_that_keeps_no_connection_finishes_its_film
         time.sleep(1)
         player.read("steering.json")
         player.connection.close()
-    if wait_until(lambda: records_of(cluster, 76))[0]["reason"] != "end":
-        raise NotFinished
-
-
-class StillAScreen(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=StillAScreen, strict=True, reason="it cannot be told from a pause")
-def test_a_player_that_ignores_steering_and_leaves_with_a_full_buffer_frees_its_screen(cluster):
-    kept_by_the_browser = Fetcher(hls_url(cluster, 68))
-    kept_by_the_browser.read("0-0.ts")
-    time.sleep(13)
-    if is_watching(cluster, 68):
-        raise StillAScreen
+    assert wait_until(lambda: records_of(cluster, 76))[0]["reason"] == "end"
+    assert unfinished(cluster, token(cluster, 76)) == []

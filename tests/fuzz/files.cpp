@@ -4,7 +4,9 @@
 #include <fstream>
 
 #include "base/core/error.h"
+#include "client/gateway/hls/cmcd.h"
 #include "client/gateway/hls/package.h"
+#include "client/gateway/pass.h"
 #include "client/gateway/rtsp/message.h"
 #include "client/gateway/url.h"
 #include "client/playout/playout.h"
@@ -181,6 +183,24 @@ bool stored_value(Dice& dice) {
     ensure(store::decode_viewing(store::encode(record)) == record, "a viewing is kept as read");
   });
   return accepted([&] { check(store::decode_film(value).title().timeline); });
+}
+
+bool hls_request(Dice& dice) {
+  static const auth::Keys keys = auth::Keys::from_seed(1);
+  static const gateway::Pass issued{auth::Token::issue(keys, {SubscriberId{7}}), "the grant"};
+  std::string folder = issued.to_string();
+  mutate_text(dice, folder);
+  const gateway::Pass pass = gateway::Pass::parse(folder, keys).value_or(issued);
+  ensure(pass.grant == issued.grant && pass.token.claim == issued.token.claim,
+         "a pass cannot be altered");
+
+  std::string cmcd = R"(bl=(21300;v 900;a),bs,cid="a\",b",ot=av,v=2)";
+  do {
+    mutate_text(dice, cmcd);
+  } while (dice.one_in(2));
+  const std::optional<Seconds> buffered = gateway::hls::Cmcd::parse(cmcd).buffered;
+  ensure(buffered.value_or(0) >= 0, "a player holds no less than nothing");
+  return buffered.has_value();
 }
 
 bool rtsp_request(Dice& dice) {

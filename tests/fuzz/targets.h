@@ -24,6 +24,7 @@ bool closed_captions(Dice& dice);
 bool backup_file(Dice& dice);
 bool stored_value(Dice& dice);
 bool rtsp_request(Dice& dice);
+bool hls_request(Dice& dice);
 
 // A whole connection to the gateway, from a peer with no good token.
 bool rtsp_stranger(Dice& dice);
@@ -49,6 +50,7 @@ inline constexpr std::array kTargets{
     Target{"backup_file", backup_file, 300},
     Target{"stored_value", stored_value, 20'000},
     Target{"rtsp_request", rtsp_request, 20'000},
+    Target{"hls_request", hls_request, 20'000},
     Target{"rtsp_stranger", rtsp_stranger, 10'000},
     Target{"web_stranger", web_stranger, 10'000},
 };

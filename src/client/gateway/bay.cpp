@@ -27,6 +27,12 @@ bool Slot::is_unanswered(Time now) const {
          set_top->box().title() == nullptr && now > opened_at + kLongestInquiry;
 }
 
+void Slot::recall(const box::Recalled& recalled) {
+  forward(*this, [recalled](Screen& to) { to.recall(recalled); });
+}
+void Slot::grant(const std::string& grant) {
+  forward(*this, [grant](Screen& to) { to.grant(grant); });
+}
 void Slot::tune(const Title& title) {
   forward(*this, [title](Screen& to) { to.tune(title); });
 }
@@ -76,9 +82,9 @@ void Bay::add(std::shared_ptr<Slot> slot) {
   if (!shutting_down_) slots_.emplace(subscriber, std::move(slot));
 }
 
-bool Bay::provide_box(Slot& slot) try {
+bool Bay::provide_box(Slot& slot, bool is_newcomer) try {
   if (shutting_down_) throw Error("the gateway is stopping");
-  if (!slot.set_top) install_box(slot);
+  if (!slot.set_top) install_box(slot, is_newcomer);
   return true;
 } catch (const Error& error) {
   rack_.incidents_.count(Incident::kRefused);
@@ -88,8 +94,8 @@ bool Bay::provide_box(Slot& slot) try {
   return false;
 }
 
-void Bay::open(Time now, std::shared_ptr<Slot> slot, Film film, std::optional<FrameIndex> frame) {
-  Opening opening{std::move(slot), std::move(film), frame};
+void Bay::open(Time now, std::shared_ptr<Slot> slot, Deck::Tuning tuning) {
+  Opening opening{std::move(slot), std::move(tuning)};
   if (opening.slot->set_top) return start(now, opening);
   newcomers_.push_back(std::move(opening));
   take_newcomers(now);
@@ -104,20 +110,23 @@ void Bay::take_newcomers(Time now) {
 
 void Bay::start(Time now, const Opening& opening) {
   Slot& slot = *opening.slot;
-  if (slot.abandoned || !provide_box(slot)) return;
+  if (slot.abandoned || !provide_box(slot, !opening.tuning.has_grant())) return;
   slot.opening = ++openings_;
+  const auto& [film, frame, cause] = opening.tuning;
+  slot.cause = cause;
   slot.opened_at = now;
   slot.replaced = false;
   // A film that is playing goes on, for this opening may be refused.
   displace_rivals(now, slot, true);
-  if (const auto* name = std::get_if<std::string>(&opening.film)) {
-    slot.set_top->open(now, *name, opening.frame);
+  if (const auto* name = std::get_if<std::string>(&film)) {
+    slot.set_top->open(now, *name, frame, cause);
   } else {
-    slot.set_top->reopen(now, std::get<box::Reopening>(opening.film), opening.frame);
+    slot.set_top->reopen(now, std::get<box::Reopening>(film), frame, cause);
   }
 }
 
 void Bay::displace_rivals(Time now, const Slot& slot, bool spare_admitted) {
+  if (slot.cause != box::Opening::kChosen) return;
   for (auto [rival, end] = slots_.equal_range(slot.subscriber()); rival != end; ++rival) {
     Slot& other = *rival->second;
     if (!other.set_top || other.opening >= slot.opening ||
@@ -126,8 +135,8 @@ void Bay::displace_rivals(Time now, const Slot& slot, bool spare_admitted) {
       continue;
     }
     other.replaced = true;
-    other.set_top->close(
-        now, other.in_last_moments ? box::CloseReason::kEnd : box::CloseReason::kDisplaced);
+    other.set_top->close(now,
+                         other.saw_the_end ? box::CloseReason::kEnd : box::CloseReason::kDisplaced);
   }
 }
 
@@ -144,13 +153,13 @@ void Bay::take_listers(Time now) {
       const Slot& other = *own->second;
       if (other.abandoned && other.set_top && !other.set_top->box().finished()) return false;
     }
-    slot->listing = provide_box(*slot);
+    slot->listing = provide_box(*slot, false);
     if (slot->listing) slot->set_top->list_unfinished(now);
     return true;
   });
 }
 
-void Bay::install_box(Slot& slot) {
+void Bay::install_box(Slot& slot, bool is_newcomer) {
   std::size_t older = 0;
   for (auto own = slots_.lower_bound(slot.subscriber()); own->second.get() != &slot; ++own) {
     if (!own->second->spent) ++older;
@@ -159,11 +168,12 @@ void Bay::install_box(Slot& slot) {
     throw Error("you have too many players open");
   }
   const Rack::Load load = rack_.load();
-  if (!(slot.keeps_film() ? load.has_private_room() : load.has_room())) {
+  if (is_newcomer && !(slot.keeps_film() ? load.has_private_room() : load.has_room())) {
     throw Error("the gateway is full");
   }
   slot.options.access_nodes = rack_.access_nodes();
   slot.options.hub = rack_.hub_;
+  slot.options.owner_proves_play = true;
   slot.set_top.emplace(udp_, rack_.cluster_, slot.options, slot);
   slot.spent = false;
   ++installed_;
@@ -175,7 +185,7 @@ void Bay::abandon(Time now, Slot& slot) {
   slot.abandoned = true;
   slot.listing = false;
   slot.player.reset();
-  if (slot.set_top) slot.set_top->close(now, box::CloseReason::kQuit);
+  if (slot.set_top) slot.set_top->close(now, box::CloseReason::kSuspended);
 }
 
 void Bay::sweep(Time now) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <thread>
 
+#include "client/gateway/deck.h"
 #include "client/gateway/rack.h"
 #include "client/settop/set_top.h"
 
@@ -22,6 +23,8 @@ struct Slot final : settop::Screen {
 
   bool is_unanswered(Time now) const;
 
+  void grant(const std::string& grant) override;
+  void recall(const box::Recalled& recalled) override;
   void tune(const Title& title) override;
   void show(const box::FrameRun& run) override;
   void tell(const settop::Notice& notice) override;
@@ -36,11 +39,12 @@ struct Slot final : settop::Screen {
   boost::asio::any_io_executor strand;
   std::optional<settop::SetTop> set_top;
   std::uint64_t opening = 0;  // the number of its last, among those of its bay
+  box::Opening cause{};
+  bool saw_the_end = false;  // so the next film on its screen follows it, and does not displace it
   Time opened_at;
   bool listing = false;   // its box has been asked for the list, and so is not idle
   bool replaced = false;  // by a newer player on its screen, since it last opened a film
   bool spent = false;     // its film has stopped, and its box is gone
-  bool in_last_moments = false;
   bool abandoned = false;
 };
 
@@ -57,24 +61,24 @@ class Bay {
 
   // On its own thread.
   void add(std::shared_ptr<Slot> slot);
-  void open(Time now, std::shared_ptr<Slot> slot, Film film, std::optional<FrameIndex> frame);
+  void open(Time now, std::shared_ptr<Slot> slot, Deck::Tuning tuning);
   void list_unfinished(Time now, std::shared_ptr<Slot> slot);
-  // Stops the players of the slot's screen that opened before it did.
+  // Stops the players of the slot's screen that opened before it did, if a viewer opened it.
   void displace_rivals(Time now, const Slot& slot, bool spare_admitted);
   void abandon(Time now, Slot& slot);
 
  private:
   struct Opening {
     std::shared_ptr<Slot> slot;
-    Film film;
-    std::optional<FrameIndex> frame;
+    Deck::Tuning tuning;
   };
 
   void take_newcomers(Time now);
   void start(Time now, const Opening& opening);
   void take_listers(Time now);
-  bool provide_box(Slot& slot);  // or else tells the player why not
-  void install_box(Slot& slot);  // throws Error, with words for the viewer
+  // Only a newcomer needs the gateway to have room.
+  bool provide_box(Slot& slot, bool is_newcomer);  // or else tells the player why not
+  void install_box(Slot& slot, bool is_newcomer);  // throws Error, with words for the viewer
   void sweep(Time now);
 
   Rack& rack_;

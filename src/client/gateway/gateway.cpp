@@ -102,7 +102,8 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
       errands.get_executor(),
       encoders.get_executor(),
       tls.get(),
-      [&] { return joined({store_watch.troubles(), rack.troubles(io::Loop::now())}); }};
+      [&] { return joined({store_watch.troubles(), rack.troubles(io::Loop::now())}); },
+      [&] { return store_watch.date(io::Loop::now()); }};
   const absl::Cleanup end_connections = [&] {
     for (Workers* workers : {&connections, &errands, &encoders, &store_reader}) workers->halt();
     for (Workers* workers : {&store_reader, &encoders, &errands, &connections}) workers->shutdown();
@@ -138,7 +139,6 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   spdlog::info("RTSP at {}, web site at {}", node.address.to_string(),
                node.second_address().to_string());
   loop.run();
-  passes.close();
   rack.shut_down();
 }
 

@@ -84,10 +84,11 @@ bool Library::blocks(SubscriberId subscriber) const {
   return std::ranges::binary_search(blocked_, subscriber);
 }
 
-std::optional<std::string> Library::why_not(const auth::Claim& claim, const Title& title) const {
+std::optional<std::string> Library::why_not(const auth::Claim& claim, const Title& title,
+                                            auth::WallTime now) const {
   if (!is_current_) return std::nullopt;
   auto refusal = access::check_rights(claim, title, blocks(claim.subscriber));
-  if (!refusal) refusal = access::check_window(title, auth::wall_now());
+  if (!refusal) refusal = access::check_window(title, now);
   return refusal ? std::optional(refusal->text) : std::nullopt;
 }
 

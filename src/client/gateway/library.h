@@ -28,7 +28,8 @@ class Library {
   bool blocks(SubscriberId subscriber) const;
   // Why an access node would refuse a newcomer that title, if the gateway is in touch with the
   // store. An old copy must not refuse one whom a node would admit.
-  std::optional<std::string> why_not(const auth::Claim& claim, const Title& title) const;
+  std::optional<std::string> why_not(const auth::Claim& claim, const Title& title,
+                                     auth::WallTime now) const;
 
   bool is_loaded() const { return snapshot() != nullptr; }
   std::optional<Title> find(std::string_view name) const;

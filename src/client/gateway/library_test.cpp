@@ -80,10 +80,10 @@ TEST(Library, RefusesNobodyOnTheWordOfAnOldCopy) {
   list.orders[claim.subscriber].blocked_since.emplace();
   Library library;
   library.replace(list);
-  EXPECT_EQ(library.why_not(claim, {}), "the account is blocked");
+  EXPECT_EQ(library.why_not(claim, {}, {}), "the account is blocked");
   list.stale = true;
   library.replace(list);
-  EXPECT_EQ(library.why_not(claim, {}), std::nullopt);
+  EXPECT_EQ(library.why_not(claim, {}, {}), std::nullopt);
 }
 
 }  // namespace

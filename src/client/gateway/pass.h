@@ -1,27 +1,21 @@
 #pragma once
 
-#include "client/box/box.h"
 #include "protocol/auth/token.h"
 
 namespace kvod::gateway {
 
-// Shows that one screen was admitted to one title. A player keeps it, and so goes on with the
-// same film, and as no newcomer, after its session has closed or the gateway has restarted.
+// The billing key that a token was made with. Empty if the token is false, or that key withdrawn.
+std::optional<Key> billing_key_of(const auth::Token& token, const auth::Keys& keys);
+
+// A viewing's grant in the form that a player keeps, with which any gateway can take the viewing up
+// again. The text holds the token's claim but not its signature, so it opens nothing else. It is
+// sealed with that signature, and so depends on the billing key and not on the cluster key.
 struct Pass {
-  TitleId title{};
-  std::uint64_t serial = 0;  // names the viewing, and says when it began
-  std::string proof;
+  auth::Token token;
+  std::string grant;
 
-  static std::uint64_t fresh_serial(auth::WallTime now);
-  static Pass issue(const auth::Keys& keys, ScreenId screen, TitleId title, std::uint64_t serial);
-  static std::optional<Pass> parse(std::string_view text);
-  std::string to_string() const;  // hexadecimal digits and hyphens
-
-  bool is_current(auth::WallTime now) const;  // for half a day
-  // Not if it is false, another screen's, or no longer current.
-  bool holds(const auth::Keys& keys, ScreenId screen, auth::WallTime now) const;
-  // For one new session. Unless the pass holds, it is a newcomer's.
-  box::Reopening redeem(const auth::Keys& keys, ScreenId screen, auth::WallTime now) const;
+  static std::optional<Pass> parse(std::string_view text, const auth::Keys& keys);  // if genuine
+  std::string to_string() const;  // fit for the path of a URL
 };
 
 }  // namespace kvod::gateway

@@ -3,21 +3,16 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <variant>
 #include <vector>
 
 #include "base/core/directory.h"
 #include "base/core/trouble.h"
-#include "client/box/box.h"
 #include "client/gateway/incidents.h"
 #include "operate/cluster/cluster.h"
 
 namespace kvod::gateway {
 
 class Bay;
-
-// What a player opens: a title by its name, or again the one that it was watching.
-using Film = std::variant<std::string, box::Reopening>;
 
 // The gateway's set-top boxes, one for each player, spread over threads by subscriber. Those
 // threads never wait for a player, so no player can disturb another's box.

@@ -30,13 +30,33 @@ TEST(Rack, RefusesANewcomerUnderPressureOrShortOfMemory) {
   for (const auto& [pressure, short_of_memory] : {std::pair{0.9, false}, {0.1, true}}) {
     rack.note_strain(pressure, short_of_memory);
     const auto player = std::make_shared<Player>();
-    Tuner tuner(rack, {}, player, strand.get_executor());
-    tuner.open("film", 0);
+    Tuner tuner(rack);
+    tuner.plug({}, player, strand.get_executor());
+    tuner.open({"film", 0});
     strand.run_one();
     EXPECT_EQ(player->told.refusal, box::Refusal::kNoRoom);
     EXPECT_EQ(player->told.text, "the gateway is full");
   }
   EXPECT_EQ(incidents.totals()["refused"], 2);
+}
+
+TEST(Rack, HasABoxForAViewerWithAGrantAndForAListThoughItIsFull) {
+  boost::asio::io_context strand;
+  const boost::asio::ip::udp::socket node(strand, {boost::asio::ip::address_v4::loopback(), 0});
+  cluster::Cluster cluster;
+  cluster.nodes.push_back(
+      {.name = {cluster::Role::kAccess, 0}, .address = {0x7F000001, node.local_endpoint().port()}});
+  Incidents incidents;
+  Rack rack(cluster, 1, incidents);
+  rack.note_strain(0.9, true);
+  const auto player = std::make_shared<Player>();
+  Tuner viewer(rack);
+  Tuner lister(rack);
+  for (Tuner* tuner : {&viewer, &lister}) tuner->plug({}, player, strand.get_executor());
+  viewer.open({box::Reopening{TitleId{1}, "grant"}, 0});
+  lister.list_unfinished();
+  while (rack.load().boxes < 2 && incidents.totals()["refused"] == 0) std::this_thread::yield();
+  EXPECT_EQ(incidents.totals()["refused"], 0);
 }
 
 TEST(Rack, LetsACrowdInSlowlyEnoughToFeelItsPressure) {
@@ -53,7 +73,8 @@ TEST(Rack, LetsACrowdInSlowlyEnoughToFeelItsPressure) {
   std::deque<Tuner> crowd;
   for (std::uint64_t number = 0; number < 500; ++number) {
     const settop::SetTop::Options options{.token = {.claim = {SubscriberId{number}}}};
-    crowd.emplace_back(rack, options, player, strand.get_executor()).open("film", 0);
+    crowd.emplace_back(rack).plug(options, player, strand.get_executor());
+    crowd.back().open({"film", 0});
   }
   while (rack.load().boxes < 30) std::this_thread::yield();
   std::this_thread::sleep_for(std::chrono::milliseconds(200));
@@ -73,8 +94,9 @@ TEST(Rack, ANewBoxAsksTheAccessNodesOfTheDirectory) {
   rack.note_access_nodes(directory);
   bool asked = false;
   node.async_wait(node.wait_read, [&](auto /*failure*/) { asked = true; });
-  Tuner tuner(rack, {}, std::make_shared<Player>(), strand.get_executor());
-  tuner.open("film", 0);
+  Tuner tuner(rack);
+  tuner.plug({}, std::make_shared<Player>(), strand.get_executor());
+  tuner.open({"film", 0});
   strand.run_one_for(std::chrono::seconds(10));
   EXPECT_TRUE(asked);
 }
@@ -94,8 +116,9 @@ TEST(Rack, ANewBoxAlsoAsksANodeOfTheClusterFileWhoseEntryHasLapsed) {
   rack.note_access_nodes(directory);
   bool asked = false;
   lapsed.async_wait(lapsed.wait_read, [&](auto /*failure*/) { asked = true; });
-  Tuner tuner(rack, {}, std::make_shared<Player>(), strand.get_executor());
-  tuner.open("film", 0);
+  Tuner tuner(rack);
+  tuner.plug({}, std::make_shared<Player>(), strand.get_executor());
+  tuner.open({"film", 0});
   strand.run_for(std::chrono::seconds(10));
   EXPECT_TRUE(asked);
 }

@@ -8,7 +8,6 @@
 #include "client/gateway/incidents.h"
 #include "client/gateway/library.h"
 #include "client/gateway/lobby.h"
-#include "client/gateway/pass.h"
 #include "operate/cluster/cluster.h"
 #include "protocol/auth/token.h"
 
@@ -44,19 +43,12 @@ struct Services {
   boost::asio::any_io_executor encoders;     // for work that takes a processor for long
   boost::asio::ssl::context* tls = nullptr;  // of the web port, if it has a certificate
   std::function<Troubles()> troubles;        // anybody may read them
+  std::function<auth::WallTime()> date = auth::wall_now;  // by the store's clock
 
-  // Empty unless `text` is a genuine token that has not expired, or whose pass shows that its
-  // viewing began before it did.
-  std::optional<auth::Token> check_token(std::string_view text,
-                                         const std::optional<Pass>& pass = {}) const {
+  // Empty unless `text` is a genuine token that has not expired.
+  std::optional<auth::Token> check_token(std::string_view text) const {
     auto token = auth::Token::parse(text);
-    const auth::WallTime now = auth::wall_now();
-    const auth::Keys current = keys.get();
-    if (token && token->is_genuine(current) &&
-        (token->claim.admits(now) || (pass && token->claim.continues(now) &&
-                                      pass->holds(current, token->claim.screen_id(), now)))) {
-      return token;
-    }
+    if (token && token->is_genuine(keys.get()) && token->claim.admits(date())) return token;
     incidents.count(Incident::kBadToken);
     return std::nullopt;
   }

@@ -2,6 +2,7 @@
 
 #include "service/store/catalog/directory_file.h"
 #include "service/store/catalog/follower.h"
+#include "service/store/etcd/agreed_clock.h"
 #include "service/store/etcd/reachability.h"
 #include "service/store/sessions/stop_list_follower.h"
 
@@ -10,6 +11,7 @@ namespace kvod::gateway {
 struct StoreWatch::Followers {
   Followers(const store::StoreConfig& config, StoreWatch& watch)
       : reachability(config),
+        clock(config),
         catalog(config, directory, watch.post_,
                 [this, &watch](Time) {
                   watch.rack_.note_access_nodes(directory);
@@ -23,6 +25,7 @@ struct StoreWatch::Followers {
                   [&watch](const store::StopList& list) { watch.library_.replace(list); }) {}
 
   store::Reachability reachability;
+  store::AgreedClock clock;
   Directory directory;
   store::Follower catalog;
   store::DirectoryFile orders;
@@ -42,6 +45,16 @@ void StoreWatch::connect(const store::StoreConfig& config) {
   // The new ones start from the files that the old ones leave.
   replace(nullptr);
   replace(std::make_unique<Followers>(config, *this));
+}
+
+auth::WallTime StoreWatch::date(Time now) const {
+  const std::scoped_lock lock(mutex_);
+  if (const auto heard = followers_ ? followers_->clock.date(now) : std::nullopt) {
+    date_offset_ = heard->time_since_epoch() - now.time_since_epoch();
+  }
+  if (!date_offset_) return auth::wall_now();
+  return auth::WallTime(
+      std::chrono::floor<std::chrono::seconds>(now.time_since_epoch() + *date_offset_));
 }
 
 Troubles StoreWatch::troubles() const {

@@ -4,43 +4,44 @@
 
 namespace kvod::gateway {
 
-Tuner::Tuner(Rack& rack, settop::SetTop::Options options, std::weak_ptr<settop::Screen> player,
-             boost::asio::any_io_executor strand)
-    : bay_(rack.bay_of(options.token.claim.subscriber)),
-      slot_(
-          std::make_shared<Slot>(bay_, std::move(options), std::move(player), std::move(strand))) {
-  bay_.post([&bay = bay_, slot = slot_](Time) { bay.add(slot); });
+void Tuner::plug(settop::SetTop::Options options, std::weak_ptr<settop::Screen> player,
+                 boost::asio::any_io_executor strand) {
+  ensure(!slot_, "a tuner has one slot at a time");
+  Bay& bay = rack_.bay_of(options.token.claim.subscriber);
+  slot_ = std::make_shared<Slot>(bay, std::move(options), std::move(player), std::move(strand));
+  bay.post([slot = slot_](Time) { slot->bay.add(slot); });
 }
 
-Tuner::~Tuner() {
-  bay_.post([&bay = bay_, slot = slot_](Time now) { bay.abandon(now, *slot); });
+void Tuner::unplug() {
+  if (const std::shared_ptr<Slot> slot = std::exchange(slot_, nullptr)) {
+    slot->bay.post([slot](Time now) { slot->bay.abandon(now, *slot); });
+  }
 }
 
-void Tuner::open(Film film, std::optional<FrameIndex> frame) {
-  bay_.post([&bay = bay_, slot = slot_, film = std::move(film), frame](Time now) {
-    bay.open(now, slot, film, frame);
-  });
+void Tuner::open(Tuning tuning) {
+  if (!slot_) return;
+  slot_->bay.post(
+      [slot = slot_, tuning = std::move(tuning)](Time now) { slot->bay.open(now, slot, tuning); });
 }
 
 void Tuner::list_unfinished() {
-  bay_.post([&bay = bay_, slot = slot_](Time now) { bay.list_unfinished(now, slot); });
+  if (slot_) slot_->bay.post([slot = slot_](Time now) { slot->bay.list_unfinished(now, slot); });
 }
 
 void Tuner::press(settop::Press press) {
   run([press](Time now, settop::SetTop& set_top) { set_top.press(now, press); });
 }
 
-void Tuner::reached(FrameIndex frame, bool chosen, std::optional<Time> at) {
-  const Place place{frame, chosen && frame == 0, chosen ? Evidence::kReported : Evidence::kFetched};
-  run([place, at](Time, settop::SetTop& set_top) { set_top.reached(place, at); });
-}
-
-void Tuner::set_in_last_moments(bool is) {
-  bay_.post([slot = slot_, is](Time) { slot->in_last_moments = is; });
+void Tuner::call(Call call) {
+  run([call, slot = slot_](Time now, settop::SetTop& set_top) {
+    if (const auto* reached = std::get_if<Reached>(&call)) slot->saw_the_end = reached->saw_the_end;
+    set_top.use_box([&](box::Box& box) { apply(now, call, box); });
+  });
 }
 
 void Tuner::run(std::function<void(Time, settop::SetTop&)> task) {
-  bay_.post([slot = slot_, task = std::move(task)](Time now) {
+  if (!slot_) return;
+  slot_->bay.post([slot = slot_, task = std::move(task)](Time now) {
     if (slot->set_top && !slot->abandoned) task(now, *slot->set_top);
   });
 }

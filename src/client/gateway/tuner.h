@@ -3,6 +3,7 @@
 #include <boost/asio/any_io_executor.hpp>
 #include <memory>
 
+#include "client/gateway/deck.h"
 #include "client/gateway/rack.h"
 #include "client/settop/set_top.h"
 
@@ -11,29 +12,28 @@ namespace kvod::gateway {
 struct Slot;
 
 // A player's handle on its box in the rack. Calls go to the box's thread, and the box's output
-// comes back on the player's strand. Destroying it saves the place and closes the session.
-class Tuner {
+// comes back on the player's strand. While it is unplugged, they do nothing.
+class Tuner final : public Deck {
  public:
-  Tuner(Rack& rack, settop::SetTop::Options options, std::weak_ptr<settop::Screen> player,
-        boost::asio::any_io_executor strand);
+  explicit Tuner(Rack& rack) : rack_(rack) {}
   Tuner(const Tuner&) = delete;
-  ~Tuner();
+  ~Tuner() override { unplug(); }
 
-  // Its admission stops the screen's older players. A full rack answers with a refusal.
-  void open(Film film, std::optional<FrameIndex> frame);
+  void plug(settop::SetTop::Options options, std::weak_ptr<settop::Screen> player,
+            boost::asio::any_io_executor strand);
+  void unplug();  // saves the place, and suspends the session
+  bool is_plugged() const { return slot_ != nullptr; }
+
+  // A chosen opening's admission stops the screen's older players. A full rack refuses newcomers.
+  void open(Tuning tuning) override;
   void list_unfinished();  // answered by the list, or by a refusal
 
-  // These do nothing unless a film is open.
-  void press(settop::Press press);
-  // The player is known to have got this far. Unless the viewer chose where it began, that does not
-  // replace a later place that is saved: the player may only be one that cannot resume.
-  void reached(FrameIndex frame, bool chosen, std::optional<Time> at = {});
-  // While it is, a player that gives way to a newer one has finished its film, as at an autoplay.
-  void set_in_last_moments(bool is);
+  void press(settop::Press press) override;
+  void call(Call call) override;
   void run(std::function<void(Time, settop::SetTop&)> task);
 
  private:
-  Bay& bay_;
+  Rack& rack_;
   std::shared_ptr<Slot> slot_;
 };
 

@@ -70,6 +70,12 @@ void Narrator::refused_with(Time, box::Refusal code, std::string_view reason) {
   screen_.tell({.kind = Kind::kRefused, .text = std::string(reason), .refusal = code});
 }
 
+void Narrator::granted(Time, const std::string& grant) { screen_.grant(grant); }
+
+void Narrator::reached_end(Time) {
+  screen_.tell({Kind::kEnded, words_for(box::CloseReason::kEnd), shown_});
+}
+
 void Narrator::moved(Time, AccessId node) {
   screen_.tell({Kind::kMoved, fmt::format("Moved to access node {}", raw(node)), shown_});
 }

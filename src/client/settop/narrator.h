@@ -18,6 +18,8 @@ class Narrator final : public box::Observer {
   void admitted(Time now, const Title& title, FrameIndex frame,
                 std::span<const FrameIndex> bookmarks, AccessId node) override;
   void refused_with(Time now, box::Refusal code, std::string_view reason) override;
+  void granted(Time now, const std::string& grant) override;
+  void reached_end(Time now) override;
   void moved(Time now, AccessId node) override;
   void recalled(Time now, const box::Recalled& recalled) override;
   void listed(Time now, const std::optional<std::vector<box::Unfinished>>& films) override;

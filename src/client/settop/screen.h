@@ -26,6 +26,7 @@ struct Notice {
     kClosed,
     kBookmarkRemoved,
     kTokenRejected,
+    kEnded,  // a box that waits at the film's end has got there
   };
 
   Kind kind{};
@@ -59,6 +60,7 @@ class Screen {
   virtual void tune(const Title& title) = 0;  // just before the notice of admission
   virtual void show(const box::FrameRun& run) = 0;
   virtual void tell(const Notice& notice) = 0;
+  virtual void grant(const std::string& /*grant*/) {}  // before `tune`, and at each renewal
   virtual void recall(const box::Recalled& /*recalled*/) {}
   virtual void list(const std::optional<std::vector<box::Unfinished>>& /*films*/) {}
 };

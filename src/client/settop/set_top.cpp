@@ -24,6 +24,7 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
           .borrows = options.block_store != nullptr,
           .decoder = options.decoder,
           .owner_names_place = options.owner_names_place,
+          .owner_proves_play = options.owner_proves_play,
           .waits_at_end = options.waits_at_end};
 }
 
@@ -160,6 +161,11 @@ void SetTop::key_pressed(Time now) {
 
 void SetTop::recall(Time now) {
   box_.recall(now);
+  port_.refresh();
+}
+
+void SetTop::use_box(const std::function<void(box::Box&)>& call) {
+  call(box_);
   port_.refresh();
 }
 

@@ -20,6 +20,7 @@ class SetTop {
     std::optional<line::Impairment> line;  // emulated, in both directions
     std::optional<box::Decoder> decoder;
     bool owner_names_place = false;
+    bool owner_proves_play = false;
     bool waits_at_end = false;
     // If there are any, these are the access nodes, and not those of the cluster file.
     std::vector<cluster::Node> access_nodes;
@@ -42,10 +43,9 @@ class SetTop {
   void key_pressed(Time now);
   void left_alone() { box_.left_alone(); }
   void recall(Time now);
-  void delivered(FrameIndex frames) { box_.delivered(frames); }
   void list_unfinished(Time now);
   void renew_token(const std::string& token) { box_.renew_token(token); }
-  void discard_film() { box_.discard_film(); }
+  void use_box(const std::function<void(box::Box&)>& call);  // for what has no button
 
   // Pauses for a screen that has fallen behind, so that it misses nothing. `release` goes on as
   // before, unless the viewer has pressed something since. It would cancel a control that waits, so

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/gateway/hls/cache.h"
+#include "client/gateway/hls/cmcd.h"
 #include "client/gateway/hls/player_buffer.h"
 #include "client/gateway/hls/playlist.h"
 
@@ -28,11 +29,22 @@ struct Request {
   Resource resource;
   std::optional<Seconds> start;
   bool trim = false;
-  std::optional<Seconds> buffered;  // by the player's own account
+  Cmcd cmcd;
   Capacity capacity;
   bool in_folder = false;                // by its URL
   std::optional<FrameIndex> resumed_at;  // the same: the saved place when the viewing began
+  bool head_only = false;                // so the player is given no film
   std::weak_ptr<Reply> reply;            // it expires if the player hangs up
+};
+
+// What a page with report.js says.
+struct PageReport {
+  enum class Key : std::uint8_t { kNone, kSeek, kOther };
+
+  std::optional<Seconds> place;
+  Key key = Key::kNone;                 // that the viewer has pressed since the last report
+  std::optional<std::uint32_t> stalls;  // that began since then; none if the picture has had film
+  bool leaves = false;
 };
 
 }  // namespace kvod::gateway::hls

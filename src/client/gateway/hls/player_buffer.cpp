@@ -6,11 +6,9 @@ namespace kvod::gateway::hls {
 
 // These are the players' defaults, with the segments that they have in flight.
 Capacity Capacity::of(std::string_view user_agent, double kbps) {
-  if (user_agent.starts_with("Lavf/")) return {.length = 6, .skips_errors = true};
+  if (user_agent.starts_with("Lavf/")) return {.length = 6};
   if (user_agent.starts_with("VLC/")) return {.length = 35};
-  if (user_agent.starts_with("libmpv")) {
-    return {.bytes = std::size_t{160} << 20, .skips_errors = true};
-  }
+  if (user_agent.starts_with("libmpv")) return {.bytes = std::size_t{160} << 20};
   // hls.js fills 60 MB at the playlist's rate, up to ten minutes.
   return {.length = std::clamp(8 * 60'000 / kbps, 60.0, 600.0) + 2};
 }

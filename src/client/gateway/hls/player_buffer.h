@@ -11,7 +11,6 @@ namespace kvod::gateway::hls {
 struct Capacity {
   Seconds length = 0;
   std::size_t bytes = 0;
-  bool skips_errors = false;  // it goes on to the next segment, as fast as they fail
 
   // `kbps` is the rate that the playlist names.
   static Capacity of(std::string_view user_agent, double kbps);

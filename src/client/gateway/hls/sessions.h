@@ -20,30 +20,19 @@ namespace kvod::gateway::hls {
 // Safe to use from any thread; it outlives the threads that it is given.
 class Sessions {
  public:
-  struct Name {
-    std::string token;
-    std::uint64_t serial = 0;  // of its pass
-
-    auto operator<=>(const Name&) const = default;
-  };
-
-  // What a URL says of its viewing. All but the master playlist's have a folder: the token, a dot,
-  // and the pass.
+  // What a URL says of its viewing. The master playlist's has a token and a title. The others have
+  // a folder, which is the viewing's pass.
   struct Order {
-    Name name;
-    auth::Token token;
-    std::string title;  // counts only until there is a pass
-    std::optional<Pass> pass;
+    Pass pass;  // with no grant for a new viewing
+    std::string title;
   };
 
   explicit Sessions(Cache& cache) : cache_(cache) {}
 
   const Cache& cache() const { return cache_; }
-  bool contains(const Name& name) const;
-  // For a player that can say where it is, that it is still there, and that it has gone.
-  void note_place(const Name& name, Seconds place);
-  void note_heartbeat(const Name& name);
-  void leave(const Name& name, std::optional<Seconds> place);
+  bool hear(const Pass& pass,
+            const PageReport&
+                report);  // false if it has no session here now  // if that viewing is under way
   // Begins the viewing if it is not under way. The token must have been checked.
   void ask(const Order& order, Request request, const std::shared_ptr<Channel>& channel,
            const Services& services);
@@ -51,11 +40,9 @@ class Sessions {
  private:
   class Session;
 
-  std::shared_ptr<Session> find(const Name& name) const;
-
   Cache& cache_;
   mutable std::mutex mutex_;
-  std::map<Name, std::weak_ptr<Session>> sessions_;
+  std::map<std::string, std::weak_ptr<Session>> sessions_;  // by the grant in their URLs
 };
 
 }  // namespace kvod::gateway::hls

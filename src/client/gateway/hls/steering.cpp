@@ -15,10 +15,10 @@ constexpr Seconds kMostHeld = 60;
 
 }  // namespace
 
-Steering::Steering(const Title& title, FrameIndex frame, Remote& remote, Cache& cache)
+Steering::Steering(const Title& title, FrameIndex frame, Deck& deck, Cache& cache)
     : title_(title.id),
       timeline_(title.timeline),
-      remote_(remote),
+      deck_(deck),
       cache_(cache),
       clock_(frame),
       received_(timeline_.blocks()) {}
@@ -63,7 +63,7 @@ void Steering::jump(BlockIndex block) {
   jumping_ = true;
   paused_ = false;
   passed_over_at_.reset();
-  remote_.press({Button::kJump, static_cast<double>(clock_)});
+  deck_.press({Button::kJump, static_cast<double>(clock_)});
 }
 
 void Steering::bring(Time now, BlockIndex block, Seconds reach) {
@@ -72,7 +72,7 @@ void Steering::bring(Time now, BlockIndex block, Seconds reach) {
   if (!find(block) && (received_[block] || block < timeline_.block_of(clock_) ||
                        (went_back_ && is_passed_over(now, block)))) {
     set_paused(true);
-    remote_.discard_film();
+    deck_.call(Deck::Signal::kDiscardFilm);
     received_.assign(received_.size(), false);
     jump(block);
   } else if (timeline_.start_of(block) > clock() + reach || is_stuck_before(block)) {
@@ -108,7 +108,7 @@ void Steering::release_before(BlockIndex block) {
 
 void Steering::set_paused(bool paused) {
   if (std::exchange(paused_, paused) != paused) {
-    remote_.press({paused ? Button::kPause : Button::kPlay});
+    deck_.press({paused ? Button::kPause : Button::kPlay});
   }
 }
 

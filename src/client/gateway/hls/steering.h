@@ -2,30 +2,16 @@
 
 #include <absl/container/btree_map.h>
 
+#include "client/gateway/deck.h"
 #include "client/gateway/hls/cache.h"
-#include "client/settop/remote.h"
-#include "client/settop/screen.h"
 
 namespace kvod::gateway::hls {
-
-// A viewing's box, which is on another thread.
-class Remote {
- public:
-  virtual ~Remote() = default;
-  virtual std::optional<Timeline> timeline() const = 0;  // by the catalog, for an opening
-  virtual void open(std::optional<FrameIndex> frame) = 0;
-  virtual void press(settop::Press press) = 0;
-  virtual void discard_film() = 0;
-  virtual void reached(FrameIndex frame, bool chosen, std::optional<Time> at) = 0;
-  virtual void set_in_last_moments(bool is) = 0;
-  virtual void delivered(FrameIndex frames) = 0;  // in all
-};
 
 // Makes an open box bring the blocks that a player asks for. As long as the player asks for them in
 // order the box simply plays, and so shares streams like any other.
 class Steering {
  public:
-  Steering(const Title& title, FrameIndex frame, Remote& remote, Cache& cache);
+  Steering(const Title& title, FrameIndex frame, Deck& deck, Cache& cache);
 
   // From the box.
   void arrived(Time now, BlockIndex block, Cache::Ref package);
@@ -58,7 +44,7 @@ class Steering {
 
   TitleId title_;
   Timeline timeline_;
-  Remote& remote_;
+  Deck& deck_;
   Cache& cache_;
 
   FrameIndex clock_;  // where the box is, or is about to be

@@ -25,21 +25,25 @@ inline Bytes any_block() {
 }
 
 // Plays a block each half second with 2 s in hand, and is never sent twice what it has.
-class HlsViewing : public ::testing::Test, Remote {
+class HlsViewing : public ::testing::Test, Deck, settop::Screen {
  protected:
+  HlsViewing() { viewing.expect(kFilm.timeline); }
+
   void run(Duration length) {
     for (const Time until = now + length; now < until; now += 500ms) {
       if (opening && store_down && !first_frame) {
         if (now - Time() >= 15s) {
-          tell({.kind = Kind::kRefused, .refusal = box::Refusal::kStoreDown});
+          box_says({.kind = Kind::kRefused, .refusal = box::Refusal::kStoreDown});
         }
       } else if (std::exchange(opening, false)) {
-        viewing.tune(kFilm, "folder");
+        if (!first_frame) session.recall({stored});
+        session.tune(kFilm);
         at = static_cast<BlockIndex>(first_frame.value_or(stored) / 5);
-        tell({.kind = Kind::kAdmitted, .frame = at * FrameIndex{5}});
+        box_says({.kind = Kind::kAdmitted, .frame = at * FrameIndex{5}});
       }
       if (!opening && !paused && !outage) play();
-      viewing.advance(now);
+      if (!store_down && std::exchange(recalling, false)) session.recall({stored});
+      stays = viewing.tick(now, connected);
     }
   }
 
@@ -49,8 +53,9 @@ class HlsViewing : public ::testing::Test, Remote {
         std::make_shared<Request::Reply>([&](Answer given) { answer = std::move(given); });
     viewing.ask(now, {.resource = resource,
                       .start = start,
-                      .buffered = buffered,
+                      .cmcd = {buffered, std::exchange(starved, false)},
                       .capacity = Capacity::of(player, 6000),
+                      .in_folder = resource.kind != Resource::Kind::kMaster,
                       .resumed_at = resumed_at,
                       .reply = reply});
     for (const Time until = now + patience; !answer && now < until;) run(500ms);
@@ -71,7 +76,9 @@ class HlsViewing : public ::testing::Test, Remote {
                 Outcome::kOk);
     }
   }
-  void tell(const settop::Notice& notice) { viewing.tell(now, notice); }
+  void tell(const settop::Notice& notice) override { viewing.tell(now, notice); }
+  void box_says(const settop::Notice& notice) { session.tell(notice); }
+  void says(Seconds picture) { viewing.hear(now, {picture}); }
 
   Time now;
   std::optional<Seconds> start;          // in the URL
@@ -79,7 +86,11 @@ class HlsViewing : public ::testing::Test, Remote {
   std::string player = "Mozilla/5.0";    // which holds up to 82 s
   Duration patience = 1min;
   Cache cache{0};
-  Viewing viewing{6000, *this, cache};
+  PlayerSession session{{"film"}, *this, *this};
+  Viewing viewing{6000, session, *this, cache};
+  bool connected = true;
+  bool starved = false;
+  bool stays = true;
 
   FrameIndex stored = 0;
   std::set<BlockIndex> lost;
@@ -90,10 +101,15 @@ class HlsViewing : public ::testing::Test, Remote {
   bool paused = false;
   int jumps = 0;
   Seconds place = -1;
-  bool chosen = false;
+  Place named;
   Time dated;
+  bool attended = true;
+  int signs_of_play = 0;
+  std::optional<PlayerReported> figures;
+  std::optional<box::CloseReason> closed;
 
   bool opening = false;
+  bool recalling = false;
   bool starting = false;
   BlockIndex at = 0;
   std::set<BlockIndex> has;
@@ -105,20 +121,23 @@ class HlsViewing : public ::testing::Test, Remote {
       viewing.arrived(now, kFilm.id, block, cache.put(kFilm, block, any_block()));
     }
     if (starting && !has.contains(at)) return;
-    if (std::exchange(starting, false)) tell({.kind = Kind::kPlaying, .frame = at * FrameIndex{5}});
+    if (std::exchange(starting, false)) {
+      box_says({.kind = Kind::kPlaying, .frame = at * FrameIndex{5}});
+    }
     if (at == kFilm.timeline.blocks()) return;
     const FrameIndex frame = at++ * FrameIndex{5};
     if (has.contains(at - 1)) return viewing.presented(now, frame + 4);
-    tell({.kind = Kind::kGap, .frame = frame, .count = 5});
+    box_says({.kind = Kind::kGap, .frame = frame, .count = 5});
   }
 
-  std::optional<Timeline> timeline() const override { return kFilm.timeline; }
-  void open(std::optional<FrameIndex> frame) override {
+  void tune(const Title& title) override { viewing.tune(title, "folder"); }
+  void show(const box::FrameRun& /*run*/) override {}
+
+  void open(Tuning tuning) override {
     opening = true;
-    first_frame = frame;
+    first_frame = tuning.frame;
+    attended = tuning.opening == box::Opening::kChosen;
   }
-  void set_in_last_moments(bool) override {}
-  void delivered(FrameIndex frames) override { watched = frames; }
   void press(settop::Press press) override {
     paused = press.button == Button::kPause;
     if (press.button != Button::kJump) return;
@@ -126,12 +145,24 @@ class HlsViewing : public ::testing::Test, Remote {
     starting = true;
     at = static_cast<BlockIndex>(press.amount) / 5;
   }
-  void discard_film() override { has.clear(); }
-  void reached(FrameIndex frame, bool by_choice, std::optional<Time> since) override {
-    dated = since.value_or(now);
-    place = kFilm.timeline.time_of(frame);
-    chosen = by_choice;
+  void call(Call call) override {
+    std::visit([this](const auto& what) { obey(what); }, call);
   }
+  void obey(Signal signal) {
+    if (signal == Signal::kDiscardFilm) has.clear();
+    if (signal == Signal::kPlayerPlays) ++signs_of_play;
+    recalling |= signal == Signal::kRecall;
+    attended = signal == Signal::kKeyPressed || (attended && signal != Signal::kLeftAlone);
+  }
+  void obey(const Reached& reached) {
+    named = reached.place;
+    place = kFilm.timeline.time_of(named.frame);
+    dated = reached.at;
+  }
+  void obey(Showing /*showing*/) {}
+  void obey(Delivered delivered) { watched = delivered.frames; }
+  void obey(PlayerReported totals) { figures = totals; }
+  void obey(box::CloseReason reason) { closed = reason; }
 };
 
 }  // namespace kvod::gateway::hls::viewing_test

@@ -6,6 +6,7 @@ namespace kvod::gateway::hls::viewing_test {
 namespace {
 
 TEST_F(HlsViewing, APlayerThatStopsAskingIsPausedAndItsBufferIsNotTakenForSeen) {
+  get({});
   EXPECT_EQ(fetch(0, 100), Outcome::kOk);
   run(20s);
   EXPECT_TRUE(paused);
@@ -19,7 +20,7 @@ TEST_F(HlsViewing, APlayerWithNoReportsIsSavedOnlyAtWhatNoLongerFitsInItsBuffer)
   stored = 1000;
   get({});
   EXPECT_EQ(fetch(100, 140), Outcome::kOk);  // it may have been paused all along
-  viewing.hung_up(now);
+  connected = false;
   run(8s);
   EXPECT_EQ(place, 100);
   player = "libmpv";
@@ -31,6 +32,7 @@ TEST_F(HlsViewing, APlayerWithNoReportsIsSavedOnlyAtWhatNoLongerFitsInItsBuffer)
 }
 
 TEST_F(HlsViewing, APlayerWithNoReportsThatSeeksIntoWhatItHoldsIsNotSavedAtTheEndOfThat) {
+  get({});
   EXPECT_EQ(fetch(0, 1), Outcome::kOk);
   EXPECT_EQ(fetch(100, 140), Outcome::kOk);
   EXPECT_EQ(fetch(300, 303), Outcome::kOk);
@@ -41,38 +43,41 @@ TEST_F(HlsViewing, APlayerWithNoReportsThatSeeksIntoWhatItHoldsIsNotSavedAtTheEn
 
 TEST_F(HlsViewing, APlayerThatHangsUpOrReportsItsBufferIsSavedWhereItWas) {
   player = "Lavf/59.27.100";
+  get({});
   EXPECT_EQ(fetch(0, 100), Outcome::kOk);
-  viewing.hung_up(now);
+  connected = false;
   run(8s);
   EXPECT_EQ(place, 94);
+  EXPECT_EQ(named.evidence, Evidence::kFetched);
   get({Resource::Kind::kSegment, 0, 100}, 20);
   run(20s);
-  EXPECT_EQ(place, 80);
+  EXPECT_EQ(named, (Place{800, false, Evidence::kReported}));
 }
 
 TEST_F(HlsViewing, APlayerThatIgnoresTheSavedPlaceHasNotChosenAnother) {
   stored = 1000;
   get({});
   EXPECT_EQ(fetch(0, 10), Outcome::kOk);
-  EXPECT_FALSE(chosen);
+  EXPECT_EQ(place, -1);
 }
 
 TEST_F(HlsViewing, AViewingBeginsAgainWithTheStoreDownAndClaimsNoPlaceThatIsOnlyBuffered) {
   store_down = true;
   patience = 5s;
   EXPECT_EQ(fetch(200, 203), Outcome::kOk);
-  EXPECT_LT(place, 125);
-  EXPECT_FALSE(chosen);
+  EXPECT_EQ(place, -1);
 }
 
 TEST_F(HlsViewing, APlayerThatIgnoresTheStartInItsUrlHasNotChosenTheFilmsStart) {
   start = 100;
+  stored = 2000;
   get({});
   EXPECT_EQ(fetch(0, 50), Outcome::kOk);
-  EXPECT_FALSE(chosen);
+  EXPECT_EQ(place, -1);
 }
 
 TEST_F(HlsViewing, ASeekBackIntoWhatThePlayerHoldsIsSavedThere) {
+  get({});
   report(0, 34, 2, 0);
   report(90, 94, 90);
   report(34, 38, 2);
@@ -81,27 +86,29 @@ TEST_F(HlsViewing, ASeekBackIntoWhatThePlayerHoldsIsSavedThere) {
 
 TEST_F(HlsViewing, APlayerHasFinishedOnceItHasStayedForAsLongAsWhatItHeld) {
   stored = 5600;
+  get({});
   report(560, 585, 560, 0);
   report(585, 600, 560);
   run(15s);
-  EXPECT_FALSE(viewing.has_finished());
+  EXPECT_FALSE(named.finished);
   EXPECT_NEAR(place, 574, 2);
   run(15s);
-  EXPECT_TRUE(viewing.has_finished());
-  EXPECT_EQ(place, 0);
+  EXPECT_TRUE(named.finished);
+  EXPECT_EQ(named.evidence, Evidence::kFetched);
 
   EXPECT_EQ(fetch(100, 103), Outcome::kOk);
-  EXPECT_FALSE(viewing.has_finished());
+  EXPECT_FALSE(named.finished);
   EXPECT_NEAR(place, 100, 1);
 }
 
 TEST_F(HlsViewing, APlayerThatLeavesWithTheEndInItsBufferHasNotFinished) {
   stored = 5600;
+  get({});
   report(560, 585, 560, 0);
   report(585, 600, 560);
-  viewing.hung_up(now);
+  connected = false;
   run(1min);
-  EXPECT_FALSE(viewing.has_finished());
+  EXPECT_FALSE(named.finished);
 }
 
 TEST_F(HlsViewing, APlayerThatFetchedTheEndInAPauseHasNotFinished) {
@@ -109,91 +116,74 @@ TEST_F(HlsViewing, APlayerThatFetchedTheEndInAPauseHasNotFinished) {
   get({});
   report(580, 600, 580, 0);
   run(1min);
-  EXPECT_FALSE(viewing.has_finished());
+  EXPECT_FALSE(named.finished);
   EXPECT_EQ(place, 580);
 }
 
 TEST_F(HlsViewing, AShortPauseDoesNotKeepAPlayerWithNoReportsFromFinishing) {
   stored = 5500;
+  get({});
   EXPECT_EQ(fetch(550, 580), Outcome::kOk);
   run(8s);
   EXPECT_EQ(fetch(580, 600), Outcome::kOk);
   run(3s);
-  viewing.hung_up(now);
+  connected = false;
   run(1s);
-  EXPECT_TRUE(viewing.has_finished());
+  EXPECT_TRUE(named.finished);
 }
 
 TEST_F(HlsViewing, APlayerThatHeldLittleInItsPauseHasFinishedIfItEndsWithTheFilm) {
   stored = 4000;
   player = "libmpv";
+  get({});
   EXPECT_EQ(fetch(400, 580), Outcome::kOk);
   run(20s);
   EXPECT_EQ(fetch(580, 600), Outcome::kOk);
   run(3s);
-  viewing.hung_up(now);
+  connected = false;
   run(1s);
-  EXPECT_TRUE(viewing.has_finished());
+  EXPECT_TRUE(named.finished);
+  session.suspend();
+  EXPECT_EQ(closed, box::CloseReason::kSuspended);
 }
 
 // Its requests are those of a player that has played to the end.
-TEST_F(HlsViewing, ExpectedToFailAPlayerWithNoReportsThatFetchedTheEndInAPauseHasNotFinished) {
+TEST_F(HlsViewing, APlayerWithNoReportsThatFetchedTheEndInAPauseKeepsItsFrame) {
   stored = 5400;
+  get({});
   EXPECT_EQ(fetch(540, 600), Outcome::kOk);
   run(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(viewing.has_finished()), "has_finished");
+  EXPECT_EQ(named, (Place{5400, true, Evidence::kFetched}));
 }
 
 // Its requests are those of a player that has been paused from the start.
 TEST_F(HlsViewing, ExpectedToFailAPlayerWithNoReportsThatPlaysIsSavedWithinSecondsOfItsPicture) {
   get({});
   EXPECT_EQ(fetch(0, 60), Outcome::kOk);
-  viewing.hung_up(now);
+  connected = false;
   run(8s);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(place, 50), "place");
 }
 
-TEST_F(HlsViewing, APlayerThatIsUnblockedIsNotSavedAtItsBuffersEnd) {
-  get({});
-  report(0, 40, 0, 0);
-  tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
-  now += 6s;
-  has.clear();
-  EXPECT_EQ(fetch(40, 43), Outcome::kOk);
-  EXPECT_EQ(place, 0);
-}
-
-TEST_F(HlsViewing, APlayerWithNoReportsThatIsUnblockedIsNotSavedAtItsBuffersEndEither) {
-  resumed_at = stored = 1000;
-  get({});
-  EXPECT_EQ(fetch(100, 140), Outcome::kOk);
-  tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
-  now += 6s;
-  has.clear();
-  EXPECT_EQ(fetch(140, 143), Outcome::kOk);
-  EXPECT_EQ(place, 100);
-}
-
-TEST_F(HlsViewing, APlayerThatMayHaveSkippedWhileTheGatewayWasAwayIsSavedOnlyAfterAMinute) {
+TEST_F(HlsViewing, APlayerThatMayHaveSkippedWhileTheGatewayWasAwayLeavesOnlyAnEstimate) {
   player = "Lavf/59.27.100";
   resumed_at = 100;
   stored = 300;
-  EXPECT_EQ(fetch(200, 260), Outcome::kOk);
-  EXPECT_EQ(place, -1);
-  EXPECT_EQ(fetch(260, 270), Outcome::kOk);
-  EXPECT_EQ(place, 264);
+  EXPECT_EQ(fetch(200, 270), Outcome::kOk);
+  EXPECT_EQ(named, (Place{2640, false, Evidence::kFetched}));
+  EXPECT_FALSE(attended);
 }
 
 TEST_F(HlsViewing, APlayerThatComesBackShortOfTheSavedPlaceHasNotChosenAnother) {
   stored = 2000;
   EXPECT_EQ(fetch(11, 15), Outcome::kOk);
-  EXPECT_FALSE(chosen);
+  EXPECT_EQ(place, -1);
 }
 
 TEST_F(HlsViewing, APlayerThatNeverMovedTheSavedPlaceLeavesItAfterABreakToo) {
   resumed_at = stored = 2000;
   report(11, 20, 9);
-  EXPECT_FALSE(chosen);
+  EXPECT_EQ(place, -1);
 }
 
 TEST_F(HlsViewing, ARewindAfterABreakIsSavedOnceThePlayerHasPlayed) {
@@ -201,9 +191,8 @@ TEST_F(HlsViewing, ARewindAfterABreakIsSavedOnceThePlayerHasPlayed) {
   stored = 2000;
   player = "Lavf/59.27.100";
   EXPECT_EQ(fetch(40, 45), Outcome::kOk);
-  EXPECT_FALSE(chosen);
+  EXPECT_EQ(place, -1);
   EXPECT_EQ(fetch(45, 50), Outcome::kOk);
-  EXPECT_TRUE(chosen);
   EXPECT_EQ(place, 44);
 }
 
@@ -213,7 +202,7 @@ TEST_F(HlsViewing, APlayerThatComesBackInAPauseSavesNothingUntilItPlays) {
   report(40, 50, 20, 0);
   EXPECT_EQ(place, -1);
   report(50, 55, 20);
-  EXPECT_TRUE(chosen);
+  EXPECT_TRUE(attended);
   EXPECT_NEAR(place, 23, 2);
 }
 
@@ -224,7 +213,6 @@ TEST_F(HlsViewing, APlayerWithNoReportsThatComesBackSavesNothingUntilItHasSurely
   EXPECT_EQ(place, -1);
   EXPECT_EQ(fetch(280, 290), Outcome::kOk);
   EXPECT_EQ(place, 290 - 82);
-  EXPECT_TRUE(chosen);
 }
 
 TEST_F(HlsViewing, FillingABufferInAPauseIsNoLaterAct) {
@@ -246,21 +234,21 @@ TEST_F(HlsViewing, FillingABufferInAPauseIsNoLaterAct) {
 TEST_F(HlsViewing, APlayerThatComesBackFarBeyondAStalePlaceIsNotSavedAtItsBuffersEnd) {
   resumed_at = stored = 1000;
   EXPECT_EQ(fetch(190, 195), Outcome::kOk);  // its picture is at 110 s, and it holds 80 s
-  EXPECT_NEAR(place, 112, 3);
+  EXPECT_EQ(place, -1);
   EXPECT_EQ(fetch(400, 403), Outcome::kOk);
   EXPECT_NEAR(place, 400, 1);
 }
 
-TEST_F(HlsViewing, ALongSeekAsTheFirstRequestAfterABreakIsSavedNoEarlierThanPlayWouldBe) {
+TEST_F(HlsViewing, ALongSeekAsTheFirstRequestAfterABreakIsSavedOnceThePlayerHasSurelyPlayed) {
   resumed_at = stored = 1000;
-  EXPECT_EQ(fetch(400, 410), Outcome::kOk);
-  EXPECT_EQ(place, 410 - 82);
+  EXPECT_EQ(fetch(400, 490), Outcome::kOk);
+  EXPECT_EQ(place, 490 - 82);
 }
 
 TEST_F(HlsViewing, APlayerThatSaysWhereItIsIsSavedThere) {
   get({});
   EXPECT_EQ(fetch(0, 20), Outcome::kOk);
-  viewing.is_at(now, 9);
+  says(9);
   EXPECT_EQ(fetch(20, 40), Outcome::kOk);
   run(20s);
   EXPECT_EQ(place, 9);
@@ -271,18 +259,20 @@ TEST_F(HlsViewing, AReportThatWaitedForAFrozenGatewayIsNoLaterAct) {
   report(0, 20, 0);
   const Time frozen_at = now;
   now += 15s;
-  viewing.is_at(now, 21);
-  viewing.left(now, 22);
-  EXPECT_EQ(place, 22);
-  EXPECT_LE(dated, frozen_at);
+  says(place + 1);
+  const Seconds left_at = place + 1;
+  viewing.hear(now, {.place = left_at, .leaves = true});
+  EXPECT_EQ(place, left_at);
+  EXPECT_LE(dated, frozen_at + 2s);
 }
 
 TEST_F(HlsViewing, LeavingAfterALongPauseIsNoLaterAct) {
   get({});
   EXPECT_EQ(fetch(0, 20), Outcome::kOk);
   run(2min);
-  viewing.left(now, 9);
+  viewing.hear(now, {.place = 9, .leaves = true});
   EXPECT_EQ(place, 9);
+  EXPECT_EQ(closed, box::CloseReason::kQuit);
   EXPECT_LT(dated, now - 100s);
 }
 
@@ -304,17 +294,17 @@ TEST_F(HlsViewing, WhatAPlayerReportsAfterItsLineWasCutIsNoLaterAct) {
 TEST_F(HlsViewing, WhatThePageSaysAfterItsLineWasCutIsNoLaterAct) {
   get({});
   EXPECT_EQ(fetch(0, 20), Outcome::kOk);
-  viewing.is_at(now, 9);
+  says(9);
   const Time cut_at = now;
   run(17s);
   for (const Seconds said : {10, 12, 12, 12, 12}) {
-    viewing.is_at(now, said);
+    says(said);
     run(2s);
   }
   EXPECT_EQ(place, 12);
   EXPECT_LT(dated, cut_at + 4s);
-  viewing.is_at(now, 14);
-  EXPECT_EQ(dated, now);
+  says(14);
+  EXPECT_GE(dated, now - 2s);
 }
 
 TEST_F(HlsViewing, APageThatComesBackInAPauseSavesNothingUntilItPlays) {
@@ -322,13 +312,50 @@ TEST_F(HlsViewing, APageThatComesBackInAPauseSavesNothingUntilItPlays) {
   stored = 2000;  // by another screen
   EXPECT_EQ(fetch(40, 42), Outcome::kOk);
   for (const Seconds said : {20, 22, 22, 22, 22}) {
-    viewing.is_at(now, said);
+    says(said);
     run(2s);
   }
   EXPECT_EQ(place, -1);
-  viewing.is_at(now, 24);
+  says(24);
   EXPECT_EQ(place, 24);
-  EXPECT_TRUE(chosen);
+  EXPECT_FALSE(attended);
+  viewing.hear(now, {24, PageReport::Key::kOther});
+  EXPECT_TRUE(attended);
+}
+
+TEST_F(HlsViewing, APlayerThatFetchesInFitsAfterAPauseIsDatedAsItPlays) {
+  get({});
+  report(0, 20, 0);
+  const Seconds paused_at = place;
+  report(20, 36, paused_at, 0);
+  run(45s);
+  const Time resumed = now;
+  for (SegmentIndex segment = 36; segment < 60; segment += 8) {
+    run(resumed + 1s * (segment - 28) - now);
+    report(segment, segment + 8, paused_at + to_seconds(now - resumed));
+  }
+  EXPECT_GT(dated, now - 3s);
+  EXPECT_TRUE(attended);
+}
+
+TEST_F(HlsViewing, WhatPlaysOnAfterALongStallIsUnattendedUntilTheViewerSeeks) {
+  get({});
+  report(0, 20, 0);
+  run(17s);
+  starved = true;
+  report(20, 40, 20);
+  EXPECT_FALSE(attended);
+  report(100, 101, 100);
+  EXPECT_TRUE(attended);
+}
+
+TEST_F(HlsViewing, APageThatSaysItHasSeenTheEndHasFinishedForAFact) {
+  start = 595;
+  get({});
+  EXPECT_EQ(fetch(595, 600), Outcome::kOk);
+  viewing.hear(now, {.place = 600, .leaves = true});
+  EXPECT_EQ(named, (Place{5999, true, Evidence::kReported}));
+  EXPECT_EQ(closed, box::CloseReason::kEnd);
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "client/gateway/hls/test_viewing.h"
 #include "client/playout/filler.h"
 
@@ -29,7 +27,7 @@ TEST_F(HlsViewing, AStepBackBringsAgainWhatTheCacheHasDropped) {
   EXPECT_EQ(fetch(0, 20), Outcome::kOk);
   patience = 2s;
   EXPECT_EQ(fetch(10, 15), Outcome::kOk);
-  EXPECT_TRUE(chosen);
+  EXPECT_TRUE(attended);
   EXPECT_EQ(place, 10);
 }
 
@@ -103,35 +101,28 @@ TEST_F(HlsViewing, AStartInTheUrlIsWhereTheBoxOpens) {
   EXPECT_FALSE(has.contains(0));
 }
 
-TEST_F(HlsViewing, APlayerThatWasBlockedIsAdmittedAgainIfTheClusterAgrees) {
-  EXPECT_EQ(fetch(0, 3), Outcome::kOk);
-  tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
-  EXPECT_EQ(fetch(3, 4), Outcome::kForbidden);
+TEST_F(HlsViewing, ABlockEndsTheViewingForGood) {
+  get({});
+  EXPECT_EQ(fetch(0, 40), Outcome::kOk);
+  box_says({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
   now += 6s;
-  has.clear();
-  EXPECT_EQ(fetch(3, 4), Outcome::kOk);
+  EXPECT_EQ(fetch(40, 43), Outcome::kForbidden);
+  EXPECT_FALSE(opening);
+  EXPECT_EQ(place, 0);
 }
 
 TEST_F(HlsViewing, APlayerThatSkipsWhatItIsRefusedIsNotLetInFurtherOn) {
   player = "Lavf/59.27.100";
   EXPECT_EQ(fetch(0, 3), Outcome::kOk);
-  tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
+  box_says({.kind = Kind::kClosed, .close_reason = box::CloseReason::kBlocked});
   for (SegmentIndex segment = 3; segment < 100; ++segment, now += 100ms) {
     ASSERT_EQ(fetch(segment, segment + 1), Outcome::kForbidden);
   }
 }
 
-// Its request is that of a viewer who has sought.
-TEST_F(HlsViewing, ExpectedToFailAPlayerThatHasSkippedWhileTheGatewayWasAwayIsTold) {
-  player = "Lavf/59.27.100";
-  stored = 300;
-  const Outcome outcome = fetch(200, 201);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kOk), "outcome");
-}
-
 TEST_F(HlsViewing, APurgedTitleIsNotFound) {
   EXPECT_EQ(fetch(0, 3), Outcome::kOk);
-  tell({.kind = Kind::kClosed, .close_reason = box::CloseReason::kTitleErased});
+  box_says({.kind = Kind::kClosed, .close_reason = box::CloseReason::kTitleErased});
   EXPECT_EQ(fetch(3, 4), Outcome::kNotFound);
 }
 
@@ -141,15 +132,55 @@ TEST_F(HlsViewing, ARequestThatWasAbandonedDoesNotSteer) {
   EXPECT_FALSE(get({Resource::Kind::kSegment, 0, 5}));
   patience = 2s;
   EXPECT_EQ(fetch(300, 310), Outcome::kOk);
-  EXPECT_FALSE(viewing.has_walked_away());
   EXPECT_EQ(jumps, 1);
+  run(1min);
+  EXPECT_TRUE(stays);
 }
 
-// An opening stops the household's newer screen, but a player that is given no film cannot show
-// that it plays.
-TEST_F(HlsViewing, ExpectedToFailAPlayerThatComesBackInAPauseTakesNoScreen) {
-  report(40, 45, 20, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(viewing.is_admitted()), "is_admitted");
+TEST_F(HlsViewing, APlayerThatComesBackInAPauseTakesNoScreen) {
+  report(40, 80, 20, 0);
+  EXPECT_EQ(signs_of_play, 0);
+  report(80, 85, 20);
+  EXPECT_GT(signs_of_play, 0);
+}
+
+TEST_F(HlsViewing, APlayerWithNoReportsThatComesBackTakesAScreenOnceItHasTakenMoreThanItHolds) {
+  EXPECT_EQ(fetch(40, 122), Outcome::kOk);
+  EXPECT_EQ(signs_of_play, 0);
+  EXPECT_EQ(fetch(122, 123), Outcome::kOk);
+  EXPECT_EQ(signs_of_play, 1);
+}
+
+TEST_F(HlsViewing, ANewViewingTakesAScreenAtItsFirstSegment) {
+  get({});
+  get({Resource::Kind::kPlaylist});
+  run(5s);
+  EXPECT_EQ(signs_of_play, 0);
+  report(0, 1, 0);
+  EXPECT_EQ(signs_of_play, 1);
+}
+
+TEST_F(HlsViewing, ARecordHasOnlyTheFiguresThatThePlayerReported) {
+  get({});
+  EXPECT_EQ(fetch(0, 10), Outcome::kOk);
+  EXPECT_FALSE(figures);
+  report(10, 20, 8);
+  starved = true;
+  report(300, 312, 300);
+  EXPECT_EQ(figures.value().stalls, 1);
+  EXPECT_NEAR(kFilm.timeline.time_of(figures->frames_watched), 19, 2);
+}
+
+TEST_F(HlsViewing, HeartbeatsKeepAPausedViewingThoughNoConnectionStays) {
+  get({});
+  connected = false;
+  for (int beat = 0; beat < 20; ++beat) {
+    viewing.hear(now, {});
+    run(4s);
+    ASSERT_TRUE(stays);
+  }
+  run(8s);
+  EXPECT_FALSE(stays);
 }
 
 }  // namespace

@@ -12,6 +12,8 @@
 #include "client/gateway/rtsp/reader.h"
 #include "client/gateway/rtsp/session.h"
 #include "client/gateway/url.h"
+#include "protocol/auth/grant.h"
+#include "service/access/rights.h"
 
 namespace kvod::gateway::rtsp {
 namespace {
@@ -112,8 +114,12 @@ class Connection final : public Outbox, public Session::Player {
       answer({kSessionNotFound});
     } else if (method == "PLAY") {
       play(request);
+    } else if (method == "PAUSE") {
+      session_->pause();
+      answer({});
     } else {
-      method == "PAUSE" ? session_->pause() : end_session();
+      session_->tear_down();
+      end_session();
       answer({});
     }
   }
@@ -132,19 +138,22 @@ class Connection final : public Outbox, public Session::Player {
     };
     const auto url = Url::parse(request.target);
     if (!url) return refuse(kBadRequest, "malformed URL");
+    const std::string text = url->parameter("token");
+    const auth::Keys keys = services_.keys.get();
+    auto token = auth::Token::parse(text);
+    std::string key = token && token->is_genuine(keys) ? PassBook::key_of(*token, url->path) : "";
+    std::string grant =
+        key.empty() ? ""
+                    : services_.passes.find(key, token->claim.screen_id(), keys, services_.date());
+    const auto granted = auth::Grant::read(grant);
     const bool is_loaded = services_.library.is_loaded();
-    std::string key = PassBook::key_of(*url);
-    auto pass = services_.passes.find_cut_off(key);
-    auto title = pass ? services_.library.find(pass->title) : std::nullopt;
-    // If its title can no longer be opened, the URL means whatever has that name now.
-    const auto claimed = auth::Token::parse(url->parameter("token"));
-    const bool opens = title && claimed && !services_.library.why_not(claimed->claim, *title) &&
-                       title->window.contains(auth::wall_now());
-    if (is_loaded && !opens) pass.reset();
-    const auto token = services_.check_token(url->parameter("token"), pass);
-    if (!token) return refuse(kForbidden, services_.fault_of_token(url->parameter("token")));
+    auto title = granted ? services_.library.find(granted->title) : std::nullopt;
+    // If the token no longer opens that title, the URL means whatever has its name now.
+    if (is_loaded && !(title && access::opens(token->claim, *title))) grant.clear();
+    if (grant.empty()) token = services_.check_token(text);
+    if (!token) return refuse(kForbidden, services_.fault_of_token(text));
     if (!is_loaded) return refuse(kUnavailable, Library::kNotLoaded);
-    if (!pass) title = services_.library.find(url->path.substr(1));
+    if (grant.empty()) title = services_.library.find(url->path.substr(1));
     // A node lets a viewer who was cut off finish it, and refuses any other at the PLAY.
     if (!title) title = services_.library.find_retired(url->path.substr(1));
     if (!title) return refuse(kNotFound, "no such title");
@@ -155,15 +164,23 @@ class Connection final : public Outbox, public Session::Player {
     }
     const auto cue = Cue::of(*url);
     if (!cue) return refuse(kBadRequest, Cue::kUsage);
-    const bool is_ffmpeg = request.header("user-agent").value_or("").starts_with("Lavf");
-    return Session::Order{*token, std::move(*title), track,          request.target,
-                          *cue,   is_ffmpeg,         std::move(key), std::move(pass)};
+    std::string name = grant.empty() ? title->name : url->path.substr(1);
+    return Session::Order{.token = *token,
+                          .title = std::move(*title),
+                          .audio_track = track,
+                          .url = request.target,
+                          .cue = *cue,
+                          .user_agent = request.header("user-agent").value_or(""),
+                          .key = std::move(key),
+                          .film = {std::move(name), std::move(grant)}};
   }
 
   void describe(const Request& request) {
     const auto order = take_order(request);
     if (!order) return;
-    if (const auto why = services_.library.why_not(order->token.claim, order->title)) {
+    const auto why = services_.library.why_not(order->token.claim, order->title, services_.date());
+    if (why &&
+        (order->film.grant.empty() || services_.library.blocks(order->token.claim.subscriber))) {
       return answer(Response::refusal(kForbidden, *why));
     }
     // The control URL is absolute, since players append a relative one after the query.
@@ -193,9 +210,9 @@ class Connection final : public Outbox, public Session::Player {
     session_id_ = fmt::format("{:016x}", os::fresh_seed());
     Carrier carrier(*transport, channel_->socket(), *this);
     const std::string agreed = carrier.describe();
-    session_ = std::make_shared<Session>(std::move(*order), std::move(carrier), *this,
+    session_ = std::make_shared<Session>(std::move(*order), std::move(carrier), *this, services_,
                                          channel_->get_executor());
-    session_->attach(services_);
+    session_->attach();
     channel_->keep_open();
     answer({kOk, {{"Transport", agreed}}});
   }

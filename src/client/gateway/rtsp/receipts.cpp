@@ -27,7 +27,8 @@ void Receipts::reach(const Entry& entry) {
   reached_at_ = std::max(reached_at_, entry.so_far.at);
 }
 
-void Receipts::host_acknowledged(Time at, std::uint64_t control_bytes) {
+bool Receipts::host_acknowledged(Time at, std::uint64_t control_bytes) {
+  const std::size_t were_on_the_way = on_the_way_.size();
   for (; !on_the_way_.empty(); on_the_way_.pop_front()) {
     const Sent& sent = on_the_way_.front().so_far;
     if (sent.at > at + kKernelTick || sent.control_bytes > control_bytes) break;
@@ -35,6 +36,7 @@ void Receipts::host_acknowledged(Time at, std::uint64_t control_bytes) {
     at_the_host_.push_back(on_the_way_.front());
   }
   if (!player_reports_) player_spoke();
+  return on_the_way_.size() < were_on_the_way;
 }
 
 void Receipts::player_reported(std::uint64_t packets) {

@@ -27,7 +27,7 @@ class Receipts {
   // The player speaks RTCP, and its film goes by UDP. Until it reports some, a firewall may be
   // dropping it all, whatever its host acknowledges.
   void expect_reports() { expects_reports_ = true; }
-  void host_acknowledged(Time at, std::uint64_t control_bytes);
+  bool host_acknowledged(Time at, std::uint64_t control_bytes);  // true if that covers more film
   void player_reported(std::uint64_t packets);
   void player_spoke();
 

@@ -25,6 +25,8 @@ constexpr Duration kReportEvery = 5s;
 // A host is asked after every second, so this allows for two answers that are lost.
 constexpr Duration kMostUnacknowledged = 4s;
 constexpr Seconds kLongestSkip = 65;  // players' keys go up to a minute
+// Receipts come late, so a player that is this near when the film ends has had it all.
+constexpr Seconds kLatestReceipt = 15;
 constexpr Seconds kFirstTimestamp =
     static_cast<Seconds>(media::ts::Muxer::kDelay) / media::ts::kTicksPerSecond;
 
@@ -36,61 +38,50 @@ Status status_of(const settop::Notice& refusal) {
 
 }  // namespace
 
-Session::Session(Order order, Carrier carrier, Player& player,
+Session::Session(Order order, Carrier carrier, Player& player, const Services& services,
                  const boost::asio::any_io_executor& strand)
     : order_(std::move(order)),
       carrier_(std::move(carrier)),
       player_(player),
       next_check_(strand),
+      services_(services),
+      tuner_(services.rack),
+      session_(order_.film, tuner_, *this),
       rtp_(std::random_device()()) {}
 
-Session::~Session() {
-  set_open(false);
-  if (!tuner_ || !receipts_.nothing_got_through()) return;
-  tuner_->run([](Time, settop::SetTop& set_top) { set_top.delivered(0); });
-}
-
-void Session::attach(const Services& services) {
-  services_ = &services;
-  tuner_.emplace(services.rack,
-                 settop::SetTop::Options{.token = order_.token, .owner_names_place = true},
-                 weak_from_this(), next_check_.get_executor());
+void Session::attach() {
+  tuner_.plug({.token = order_.token, .owner_names_place = true, .waits_at_end = true},
+              std::shared_ptr<Screen>(shared_from_this(), &session_), next_check_.get_executor());
   keep_checking();
 }
 
 void Session::play(Range range, int scale) {
   goodbye_.reset();
-  if (!pass_) {
-    range = opening_range(range);
-  } else if (range.from) {
-    range.from = follow_seek(*range.from);
-  }
-  place_chosen_ |= scale < 0;
-  const bool same_course = open_ && !range.from && scale == scale_;
+  // Stock players open every film with a range from 0, so that is not the viewer's choice.
+  const bool is_first = !session_.has_been_admitted();
+  const bool is_unasked = is_first && range.from == 0 && !order_.cue.is_given;
+  if (is_first && range.from.value_or(0) == 0 && order_.cue.is_given) range.from = order_.cue.time;
+  if (!is_first && range.from) range.from = follow_seek(*range.from);
+  scale < 0 ? session_.sought(io::Loop::now()) : session_.key_pressed();
+  const bool same_course = session_.is_open() && !range.from && scale == scale_;
   if (same_course && !paused_) return confirm(shown_);
 
   wanted_ = Wanted{.scale = scale, .afresh = !same_course};
   // The store has 0 for a film that has ended.
-  if (pass_ && !open_ && scale < 0) wanted_->frame = key_frame_before(shown_);
+  if (!is_first && !session_.is_open() && scale < 0) wanted_->frame = key_frame_before(shown_);
   // Players expect the key frame before, and skip to the exact time themselves.
   if (range.from) wanted_->frame = key_frame_before(order_.title.timeline.frame_at(*range.from));
   request();
-}
-
-// Stock players open every film with a range from 0, so that is not the viewer's choice.
-Range Session::opening_range(Range asked) {
-  const bool names_a_time = asked.from.value_or(0) != 0;
-  place_chosen_ = names_a_time || !asked.from || order_.cue.is_given;
-  return names_a_time || !order_.cue.is_given ? asked : Range{order_.cue.time};
+  if (is_unasked) session_.began_unasked();
 }
 
 // Returns the time in the film that the player means.
 Seconds Session::follow_seek(Seconds to) {
   // FFmpeg names a timestamp.
-  if (order_.is_ffmpeg) to = std::max(0.0, to - kFirstTimestamp);
+  if (order_.user_agent.starts_with("Lavf")) to = std::max(0.0, to - kFirstTimestamp);
   const Seconds place = order_.title.timeline.time_of(shown_);
   // A viewer who skips on from a start that they never asked for has not given up their place.
-  place_chosen_ |= to < place || to > place + kLongestSkip;
+  if (to < place || to > place + kLongestSkip) session_.sought(io::Loop::now());
   return to;
 }
 
@@ -102,7 +93,15 @@ FrameIndex Session::key_frame_before(FrameIndex frame) const {
 void Session::pause() {
   paused_ = true;
   carrier_.expect_new_ports();
-  tuner_->press({Button::kPause});
+  session_.key_pressed();
+  tuner_.press({Button::kPause});
+}
+
+// FFmpeg also tears a session down to start over by TCP, when no datagram has come.
+void Session::tear_down() {
+  if (!session_.has_been_admitted() || receipts_.nothing_got_through()) return;
+  session_.quit();
+  services_.passes.drop(order_.key, session_.grant());
 }
 
 std::string Session::parameters(const std::string& names) const {
@@ -111,7 +110,7 @@ std::string Session::parameters(const std::string& names) const {
     if (absl::EqualsIgnoreCase(name, "position")) {
       answer += fmt::format("position: {:.3f}\r\n", order_.title.timeline.time_of(shown_));
     } else if (absl::EqualsIgnoreCase(name, "scale")) {
-      answer += fmt::format("scale: {}\r\n", paused_ || !open_ ? 0 : scale_);
+      answer += fmt::format("scale: {}\r\n", paused_ || !session_.is_open() ? 0 : scale_);
     }
   }
   return answer;
@@ -121,20 +120,14 @@ std::string Session::parameters(const std::string& names) const {
 void Session::request() {
   const std::optional<FrameIndex> frame = wanted_->frame;
   const int scale = wanted_->scale;
-  Tuner& tuner = *tuner_;
-  const std::optional<Pass>& pass = pass_ ? pass_ : order_.pass;
-  if (!open_ && !pass) {
-    tuner.open(order_.title.name, frame);
-  } else if (!open_) {
-    tuner.open(
-        pass->redeem(services_->keys.get(), order_.token.claim.screen_id(), auth::wall_now()),
-        frame);
+  if (!session_.is_open()) {
+    session_.open(io::Loop::now(), frame, box::Opening::kChosen);
   } else if (frame) {
-    tuner.press({Button::kJump, static_cast<double>(*frame)});
+    tuner_.press({Button::kJump, static_cast<double>(*frame)});
   } else if (scale == 1) {
-    tuner.press({Button::kPlay});
+    tuner_.press({Button::kPlay});
   } else {
-    tuner.press({Button::kScan, static_cast<double>(scale)});
+    tuner_.press({Button::kScan, static_cast<double>(scale)});
   }
 }
 
@@ -146,7 +139,7 @@ void Session::started(FrameIndex frame, int scale) {
   if (scale != wanted_->scale) {
     flowing_ = false;
     wanted_->frame.reset();  // the position is right; now for the speed
-    tuner_->press({Button::kPause});
+    tuner_.press({Button::kPause});
     return request();
   }
   if (afresh && frame != key_frame_before(frame) && wanted_->lead_in.empty()) {
@@ -166,10 +159,10 @@ void Session::started(FrameIndex frame, int scale) {
 void Session::encode_lead_in(const box::FrameRun& run) {
   wanted_->stage = Wanted::LeadIn::kEncoding;
   if (run.first != wanted_->frame) return take_lead_in({});
-  tuner_->press({Button::kPause});
-  boost::asio::post(services_->encoders, [weak = weak_from_this(), run,
-                                          timeline = order_.title.timeline,
-                                          strand = next_check_.get_executor()] {
+  tuner_.press({Button::kPause});
+  boost::asio::post(services_.encoders, [weak = weak_from_this(), run,
+                                         timeline = order_.title.timeline,
+                                         strand = next_check_.get_executor()] {
     if (weak.expired()) return;
     std::vector<Bytes> pictures;
     try {
@@ -206,7 +199,6 @@ void Session::restart_film(FrameIndex frame) {
   }
   playout_->lead_in(std::move(wanted_->lead_in));
   kept_.clear();
-  named_.reset();
   flowing_ = true;
   shown_ = frame;
 }
@@ -237,16 +229,9 @@ void Session::emit(Make make) {
 
 // A title may have been given a new master since the player asked about it.
 void Session::tune(const Title& title) {
-  if (pass_) return;
   order_.title = title;
   if (order_.audio_track >= title.audio_tracks.size()) order_.audio_track = 0;
-  const auth::Keys keys = services_->keys.get();
-  const ScreenId screen = order_.token.claim.screen_id();
-  const auth::WallTime now = auth::wall_now();
-  // A viewing that goes on keeps its date, or each pass would buy a later one.
-  const bool goes_on = order_.pass && order_.pass->holds(keys, screen, now);
-  pass_ =
-      Pass::issue(keys, screen, title.id, goes_on ? order_.pass->serial : Pass::fresh_serial(now));
+  services_.passes.keep(order_.key, session_.grant(), services_.date());
 }
 
 // Film that followed the answer to a PAUSE would outlive the flush of a player that is seeking.
@@ -266,9 +251,8 @@ void Session::show(const box::FrameRun& run) {
 }
 
 void Session::tell(const settop::Notice& notice) {
-  if (notice.kind == Kind::kAdmitted) set_open(true);
-  if (notice.kind == Kind::kClosed) set_open(false);
-  player_.set_watching(open_);
+  if (notice.kind == Kind::kAdmitted) session_.takes_film();
+  player_.set_watching(session_.is_open());
   if (notice.kind == Kind::kAdmitted || notice.kind == Kind::kPlaying ||
       notice.kind == Kind::kScanning) {
     started(notice.frame, notice.speed);
@@ -279,20 +263,36 @@ void Session::tell(const settop::Notice& notice) {
     send_or_keep([this, count = notice.count] {
       emit([&](playout::Playout& playout) { return playout.show_slate(count); });
     });
+  } else if (notice.kind == Kind::kEnded && !wanted_) {
+    send_or_keep([this] { reach_end(); });
   } else if (notice.kind == Kind::kClosed) {
     closed(notice);
   }
 }
 
-void Session::set_open(bool open) {
-  if (std::exchange(open_, open) == open || !pass_) return;
-  open ? services_->passes.begin(order_.key, *pass_) : services_->passes.end(order_.key, *pass_);
+void Session::reach_end() {
+  const Timeline& timeline = order_.title.timeline;
+  const Seconds missed =
+      timeline.length() - timeline.time_of(scale_ > 1 ? shown_ : receipts_.reached().value_or(0));
+  if (missed <= kLatestReceipt) name_place(timeline.frames - 1, true, io::Loop::now());
+  session_.suspend();
+}
+
+// A player says when it pauses, so what it has received is what it has shown. But mpv says nothing,
+// and reads on into a cache of minutes.
+void Session::name_place(FrameIndex frame, bool finished, Time at) {
+  const bool pauses_unheard = order_.user_agent.starts_with("libmpv");
+  session_.reached({frame, finished, pauses_unheard ? Evidence::kFetched : Evidence::kReported},
+                   at);
 }
 
 void Session::closed(const settop::Notice& notice) {
   if (!wanted_ && !paused_) emit([](playout::Playout& playout) { return playout.finish(); });
   flowing_ = false;
-  if (wanted_ && notice.close_reason == box::CloseReason::kEnd) {
+  services_.passes.drop(order_.key, session_.grant());
+  const bool has_ended = notice.close_reason == box::CloseReason::kEnd ||
+                         notice.close_reason == box::CloseReason::kSuspended;
+  if (wanted_ && has_ended) {
     wanted_->frame = wanted_->frame.value_or(key_frame_before(shown_));  // it ended under a PLAY
     if (wanted_->stage != Wanted::LeadIn::kEncoding) request();
     return;
@@ -325,7 +325,7 @@ std::string Session::report() const {
 }
 
 void Session::keep_time() {
-  if (!open_ || !flowing_ || paused_ || holding_) return;
+  if (!session_.is_open() || !flowing_ || paused_ || held_since_) return;
   const Time now = io::Loop::now();
   if (scale_ != 1) emit([&](playout::Playout& playout) { return playout.keep_time(now); });
   if (now < next_report_) return;
@@ -352,28 +352,26 @@ void Session::read_receipts() {
     heard_rtcp(packet);
   }
   if (const auto newest = carrier_.acknowledgement(io::Loop::now())) {
-    receipts_.host_acknowledged(newest->at, newest->control_bytes);
+    if (receipts_.host_acknowledged(newest->at, newest->control_bytes)) session_.takes_film();
   }
 }
 
 // The film waits for a player that is too far behind or has gone, until it has had all of it.
 void Session::follow_receipts() {
-  if (!open_) return;
+  if (!session_.is_open()) return;
   // Until a new session's film flows, the receipts are of the last one's.
   if (const auto frame = receipts_.reached(); frame && flowing_) {
-    const std::pair place(*frame, place_chosen_);
-    if (std::exchange(named_, place) != place) {
-      tuner_->reached(*frame, place_chosen_, receipts_.reached_at());
-    }
+    name_place(*frame, false, receipts_.reached_at());
   }
   const Duration behind = receipts_.unacknowledged_for(io::Loop::now());
   if (paused_ || behind > kMostUnacknowledged) player_.close_if_vanished();
   // The pause would call off a control that waits.
   if (behind > kMostUnacknowledged && !wanted_) {
-    holding_ = true;
-    tuner_->run([](Time now, settop::SetTop& set_top) { set_top.hold(now); });
-  } else if (behind == Duration::zero() && std::exchange(holding_, false)) {
-    tuner_->run([](Time now, settop::SetTop& set_top) { set_top.release(now); });
+    held_since_ = held_since_.value_or(io::Loop::now() - behind);
+    tuner_.run([](Time now, settop::SetTop& set_top) { set_top.hold(now); });
+  } else if (behind == Duration::zero() && held_since_) {
+    session_.went_without_film(io::Loop::now() - *std::exchange(held_since_, std::nullopt));
+    tuner_.run([](Time now, settop::SetTop& set_top) { set_top.release(now); });
   }
 }
 

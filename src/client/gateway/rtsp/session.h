@@ -2,7 +2,7 @@
 
 #include <boost/asio/steady_timer.hpp>
 
-#include "client/gateway/pass.h"
+#include "client/gateway/player_session.h"
 #include "client/gateway/rtsp/carrier.h"
 #include "client/gateway/rtsp/receipts.h"
 #include "client/gateway/rtsp/rtp.h"
@@ -31,18 +31,19 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
     std::size_t audio_track = 0;
     std::string url;
     Cue cue;
-    bool is_ffmpeg = false;
-    std::string key;           // in the book of passes
-    std::optional<Pass> pass;  // of a viewing that the gateway's last run cut off
+    std::string user_agent;
+    std::string key;  // in the book of passes
+    PlayerSession::Order film;
   };
 
-  Session(Order order, Carrier carrier, Player& player, const boost::asio::any_io_executor& strand);
-  ~Session() override;
-  void attach(const Services& services);
+  Session(Order order, Carrier carrier, Player& player, const Services& services,
+          const boost::asio::any_io_executor& strand);
+  void attach();
 
   // Answered once the picture has started, so that the answer can say exactly where.
   void play(Range range, int scale);
   void pause();
+  void tear_down();
   // Answers a GET_PARAMETER that has these names, one a line.
   std::string parameters(const std::string& names) const;
 
@@ -69,7 +70,6 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
     Time due;
   };
 
-  Range opening_range(Range asked);
   Seconds follow_seek(Seconds to);
   FrameIndex key_frame_before(FrameIndex frame) const;
   void request();
@@ -77,7 +77,8 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   void encode_lead_in(const box::FrameRun& run);
   void take_lead_in(std::vector<Bytes> pictures);
   void restart_film(FrameIndex frame);
-  void set_open(bool open);
+  void reach_end();
+  void name_place(FrameIndex frame, bool finished, Time at);
   void closed(const settop::Notice& notice);
   void say_goodbye();
   void send_or_keep(std::function<void()> send);
@@ -96,9 +97,9 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   Carrier carrier_;
   Player& player_;
   boost::asio::steady_timer next_check_;
-  std::optional<Tuner> tuner_;
-  const Services* services_ = nullptr;
-  std::optional<Pass> pass_;  // once it has been admitted
+  const Services& services_;
+  Tuner tuner_;
+  PlayerSession session_;
   RtpStream rtp_;
   Receipts receipts_;
   std::optional<playout::Playout> playout_;
@@ -108,11 +109,8 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   std::vector<std::function<void()>> kept_;  // film that the box presented before it had paused
   Seconds rtp_ahead_ = 0;  // of the film's clock: RTP's runs on through a seek (RFC 2326, B)
   bool flowing_ = false;   // not between the steps of a start
-  bool place_chosen_ = true;
-  std::optional<std::pair<FrameIndex, bool>> named_;  // to the box, and whether it was chosen
-  bool open_ = false;
   bool paused_ = false;
-  bool holding_ = false;
+  std::optional<Time> held_since_;  // for a player that has fallen behind
   int scale_ = 1;
   FrameIndex shown_ = 0;
 };

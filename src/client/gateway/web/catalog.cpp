@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/gateway/attachments.h"
+#include "client/gateway/pass.h"
 #include "client/gateway/tuner.h"
 #include "service/access/rights.h"
 
@@ -24,8 +25,8 @@ Response unauthorized(std::string_view authorization, const Services& services) 
 
 Response blocked() { return Response::say(HttpStatus::forbidden, "the account is blocked"); }
 
-bool could_play(const auth::Token& token, const Title& title) {
-  return access::opens(token.claim, title) && title.window.contains(auth::wall_now());
+bool could_play(const auth::Token& token, auth::WallTime now, const Title& title) {
+  return access::opens(token.claim, title) && title.window.contains(now);
 }
 
 std::string checksum_of_poster(const Title& title) {
@@ -92,7 +93,7 @@ Response list_titles(const Url& url, std::string_view authorization, const Servi
     const auto token = services.check_token(bearer(authorization));
     if (!token) return unauthorized(authorization, services);
     if (services.library.blocks(token->claim.subscriber)) return blocked();
-    is_shown = std::bind_front(could_play, *token);
+    is_shown = std::bind_front(could_play, *token, services.date());
   }
   if (!services.library.is_loaded()) {
     return Response::say(HttpStatus::service_unavailable, Library::kNotLoaded);
@@ -119,9 +120,12 @@ boost::asio::awaitable<Response> list_unfinished(const Url& url, std::string_vie
   auth::Token asking = *token;
   if (url.query.contains("others") && asking.claim.terms) {
     asking.claim.terms->rights.clear();
-    asking = auth::Token::issue(services.keys.get(), asking.claim);
+    // While the billing key is being changed, the access nodes may have only the token's own.
+    asking = auth::Token::issue(billing_key_of(*token, services.keys.get()).value_or(Key{}),
+                                asking.claim);
   }
-  Tuner tuner(services.rack, {.token = asking}, lister, channel.get_executor());
+  Tuner tuner(services.rack);
+  tuner.plug({.token = asking}, lister, channel.get_executor());
   tuner.list_unfinished();
   while (!lister->answered) co_await channel.sleep_until_woken();
   if (!lister->films) {
@@ -129,9 +133,11 @@ boost::asio::awaitable<Response> list_unfinished(const Url& url, std::string_vie
   }
   auto titles = nlohmann::json::array();
   auto other_ages = nlohmann::json::array();
+  const auth::WallTime now = services.date();
   for (const box::Unfinished& film : *lister->films) {
-    const auto age = std::chrono::floor<std::chrono::seconds>(auth::wall_now() - film.saved_at);
-    if (const auto title = services.library.find(film.title); title && could_play(*token, *title)) {
+    const auto age = std::chrono::floor<std::chrono::seconds>(now - film.saved_at);
+    if (const auto title = services.library.find(film.title);
+        title && could_play(*token, now, *title)) {
       titles.emplace_back(describe(*title))
           .update({{"position_s", film.position}, {"age_s", age.count()}});
     } else {

@@ -17,6 +17,8 @@ namespace asio = boost::asio;
 using namespace std::chrono_literals;
 using Outcome = hls::Answer::Outcome;
 
+constexpr std::string_view kPlaylistType = "application/vnd.apple.mpegurl";
+
 // A title may have slashes in it, so a path is taken apart from its end.
 std::string take_last(std::string& path) {
   const std::size_t slash = path.rfind('/');
@@ -25,16 +27,33 @@ std::string take_last(std::string& path) {
   return last;
 }
 
-// The key "bl" of CMCD (CTA-5004), in milliseconds.
-std::optional<Seconds> buffer_length(const Url& url, const Request& request) {
-  const std::string keys = url.parameter("CMCD") + ',' + std::string(request["CMCD-Request"]);
-  for (const auto key : absl::StrSplit(keys, ',')) {
-    std::uint32_t length = 0;
-    if (key.substr(0, 3) == "bl=" && absl::SimpleAtoi(key.substr(3), &length)) {
-      return length / 1000.0;
-    }
+hls::Cmcd cmcd_of(const Url& url, const Request& request) {
+  return hls::Cmcd::parse(url.parameter("CMCD") + ',' + std::string(request["CMCD-Request"]) + ',' +
+                          std::string(request["CMCD-Status"]));
+}
+
+hls::PageReport page_report_of(const Url& url, bool leaves) {
+  using Key = hls::PageReport::Key;
+  constexpr std::uint32_t kMostStalls = 1000;  // so that no sum of reports overflows
+  hls::PageReport report{.place = settop::parse_clock(url.parameter("at")), .leaves = leaves};
+  if (url.query.contains("key")) {
+    report.key = url.parameter("key") == "seek" ? Key::kSeek : Key::kOther;
   }
-  return std::nullopt;
+  if (std::uint32_t stalls = 0; absl::SimpleAtoi(url.parameter("stalls"), &stalls)) {
+    report.stalls = std::min(stalls, kMostStalls);
+  }
+  return report;
+}
+
+// A HEAD must change nothing (RFC 9110, 9.2.1), so it begins no viewing.
+Response head_of_master_playlist(const hls::Sessions::Order& order, const Services& services) {
+  if (!services.library.is_loaded()) {
+    return Response::say(HttpStatus::service_unavailable, Library::kNotLoaded);
+  }
+  const std::optional<Title> title = services.library.find(order.title);
+  if (!title) return Response::say(HttpStatus::not_found, "no such title");
+  const auto why_not = services.library.why_not(order.pass.token.claim, *title, services.date());
+  return why_not ? Response::say(HttpStatus::forbidden, *why_not) : Response{.type = kPlaylistType};
 }
 
 HttpStatus status_of(Outcome outcome) {
@@ -56,7 +75,7 @@ Response to_response(hls::Answer answer) {
     return Response::say(status_of(answer.outcome), answer.text);
   }
   std::string cause = gap ? std::exchange(answer.text, "") : "";
-  return {.type = answer.film.empty() ? "application/vnd.apple.mpegurl" : "video/mp2t",
+  return {.type = answer.film.empty() ? kPlaylistType : "video/mp2t",
           .text = std::move(answer.text),
           .film = std::move(answer.film),
           .owner = std::make_shared<std::vector<hls::Cache::Ref>>(std::move(answer.packages)),
@@ -101,48 +120,41 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   const bool in_folder =
       is_news || resource->kind != hls::Resource::Kind::kMaster || url.query.contains("again");
   std::optional<FrameIndex> resumed_at;
-  if (!in_folder) {
-    order.name = {url.parameter("token"), Pass::fresh_serial(auth::wall_now())};
-  } else {
+  if (in_folder) {
     const auto [folder, resume] = std::pair<std::string, std::string>(
         absl::StrSplit(take_last(order.title), hls::kResumeMark));
     if (FrameIndex frame = 0; absl::SimpleAtoi(resume, &frame)) resumed_at = frame;
-    const std::size_t dot = folder.rfind('.');
-    order.pass = Pass::parse(folder.substr(dot + 1));
-    order.name = {folder.substr(0, dot), order.pass ? order.pass->serial : 0};
+    const auto pass = Pass::parse(folder, services.keys.get());
+    if (!pass) {
+      channel.count(Incident::kBadToken);
+      co_return Response::say(HttpStatus::forbidden,
+                              "this viewing's token is not valid; load the film again");
+    }
+    order = {*pass};
+  } else if (const auto token = services.check_token(url.parameter("token"))) {
+    order.pass.token = *token;
+  } else {
+    co_return Response::say(HttpStatus::forbidden, services.fault_of_token(url.parameter("token")));
   }
-
-  // A viewing goes on after its token has expired.
-  const std::string& secret = order.name.token;
-  const bool under_way = services.hls.contains(order.name);
-  const auto token =
-      under_way ? auth::Token::parse(secret) : services.check_token(secret, order.pass);
-  if (!token) co_return Response::say(HttpStatus::forbidden, services.fault_of_token(secret));
-  if (in_folder && !order.pass) {
-    co_return Response::say(HttpStatus::not_found, "no such viewing; load the film again");
-  }
+  const bool is_heard =
+      is_news && services.hls.hear(order.pass, page_report_of(url, file == "leave"));
   if (file == hls::kSteeringName) {
-    services.hls.note_heartbeat(order.name);
     co_return Response{.type = "application/json", .text = std::string(hls::kSteeringManifest)};
   }
-  if (is_news) {
-    const auto place = settop::parse_clock(url.parameter("at"));
-    if (file == "leave") {
-      services.hls.leave(order.name, place);
-    } else if (place) {
-      services.hls.note_place(order.name, *place);
-    }
-    co_return Response::say(HttpStatus::ok, "ok");
-  }
-  order.token = *token;
-  if (!in_folder) order.name.token = token->to_string();  // with no blanks, since URLs will have it
+  if (is_news) co_return Response::say(HttpStatus::ok, is_heard ? "ok" : "no session");
   const auto cue = Cue::of(url);
   if (!cue) co_return Response::say(HttpStatus::bad_request, Cue::kUsage);
   const auto capacity =
       hls::Capacity::of(request["User-Agent"], services.cluster.budgets.bitrate_kbps);
-  const hls::Request asked{
-      *resource, cue->time, url.parameter("trim") == "1", buffer_length(url, request), capacity,
-      in_folder, resumed_at};
+  const hls::Request asked{.resource = *resource,
+                           .start = cue->time,
+                           .trim = url.parameter("trim") == "1",
+                           .cmcd = cmcd_of(url, request),
+                           .capacity = capacity,
+                           .in_folder = in_folder,
+                           .resumed_at = resumed_at,
+                           .head_only = request.method() == boost::beast::http::verb::head};
+  if (asked.head_only && !in_folder) co_return head_of_master_playlist(order, services);
   hls::Answer answer = co_await await_answer(order, asked, channel, services);
   if (!answer.subtitles_of) co_return to_response(std::move(answer));
   const auto webvtt =

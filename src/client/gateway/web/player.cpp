@@ -15,6 +15,7 @@
 #include "client/gateway/attachments.h"
 #include "client/gateway/outbox.h"
 #include "client/gateway/pass.h"
+#include "client/gateway/player_session.h"
 #include "client/gateway/tuner.h"
 #include "client/gateway/web/catalog.h"
 #include "client/gateway/web/feed.h"
@@ -40,8 +41,7 @@ using settop::Notice;
 constexpr std::size_t kMaxMessageBytes = 4096;
 constexpr std::string_view kSubtitles = "subtitles ";
 constexpr Duration kTimeToOpen = 10s;
-// It is pinged halfway. Until then, a page that has vanished counts as one of its household's
-// screens.
+// A page that has vanished keeps its box for this long. It is pinged halfway.
 constexpr Duration kLongestSilence = 20s;
 // The page's own cushion, and a round trip of up to a third of a second.
 constexpr box::Decoder kPageDecoder{.delay = 0.5, .capacity = 2};
@@ -50,7 +50,8 @@ struct Opening {
   std::string token;
   std::string title;
   std::optional<FrameIndex> frame;
-  std::optional<Pass> pass;  // of a page that connects again
+  std::string pass;  // of a page that connects again
+  box::Opening cause = box::Opening::kChosen;
 };
 
 // The parser's own errors quote the text, and so would put the token in the log.
@@ -59,18 +60,22 @@ std::optional<Opening> parse_opening(const std::string& text) {
   if (!json.is_object() || !json["token"].is_string() || !json["title"].is_string()) return {};
   Opening opening{json["token"], json["title"]};
   if (json["frame"].is_number_integer()) opening.frame = json["frame"].get<FrameIndex>();
-  if (json["pass"].is_string()) opening.pass = Pass::parse(json["pass"].get<std::string>());
+  if (json["pass"].is_string()) opening.pass = json["pass"];
+  if (json["reconnect"] == true) opening.cause = box::Opening::kReconnect;
   return opening;
 }
 
 class Player final : public Outbox, public settop::Screen {
  public:
   Player(std::shared_ptr<Channel> channel, const Services& services)
-      : channel_(std::move(channel)), socket_(*channel_), services_(services) {}
+      : channel_(std::move(channel)),
+        socket_(*channel_),
+        services_(services),
+        tuner_(services.rack) {}
 
   asio::awaitable<void> run(Request upgrade) {
     const absl::Cleanup close_box = [this] {
-      tuner_.reset();
+      tuner_.unplug();
       channel_->set_watching(false);
       channel_->close_after(kTimeToOpen);
     };
@@ -96,7 +101,7 @@ class Player final : public Outbox, public settop::Screen {
       for (std::string& message : feed_->present(run)) send(std::move(message));
     } catch (const Error& error) {
       feed_.reset();
-      if (tuner_) tuner_->press({settop::Press::Button::kQuit});
+      session_->quit();
       tell({Notice::Kind::kRefused, error.what()});
     }
   }
@@ -110,12 +115,17 @@ class Player final : public Outbox, public settop::Screen {
     const bool effect =
         notice.kind == kPlaying || notice.kind == kPaused || notice.kind == kScanning;
     if (feed_ && effect && !notice.automatic) feed_->start_afresh();
-    if (notice.kind != kAdmitted) return send(notice.to_json() + "\n");
-    auto admission = nlohmann::json::parse(notice.to_json());
-    admission["pass"] = Pass::issue(services_.keys.get(), screen_, title_, serial_).to_string();
-    admission["screens"] = screens_;
-    if (const auto title = services_.library.find(title_)) admission["title"] = describe(*title);
-    send(admission.dump() + "\n");
+    auto told = nlohmann::json::parse(notice.to_json());
+    if (session_ && session_->is_open() &&
+        std::exchange(pass_.grant, session_->grant()) != session_->grant()) {
+      told["pass"] = pass_.to_string();
+    }
+    if (notice.kind == kAdmitted) {
+      session_->takes_film();
+      told["screens"] = pass_.token.claim.screens();
+      if (const auto title = services_.library.find(title_)) told["title"] = describe(*title);
+    }
+    send(told.dump() + "\n");
   }
 
  private:
@@ -139,24 +149,22 @@ class Player final : public Outbox, public settop::Screen {
   bool open(const std::string& text) {
     const auto opening = parse_opening(text);
     if (!opening) return refuse_as_malformed();
-    const auto token = services_.check_token(opening->token, opening->pass);
+    // A viewing goes on after its token has expired.
+    const std::optional<Pass> pass = Pass::parse(opening->pass, services_.keys.get());
+    auto token = auth::Token::parse(opening->token);
+    const bool goes_on = pass && token && token->is_genuine(services_.keys.get()) &&
+                         token->claim.screen_id() == pass->token.claim.screen_id();
+    if (!goes_on) token = services_.check_token(opening->token);
     if (!token) return refuse(services_.fault_of_token(opening->token));
 
     channel_->keep_open();
-    tuner_.emplace(services_.rack,
-                   settop::SetTop::Options{.token = *token, .decoder = kPageDecoder},
-                   std::static_pointer_cast<Player>(shared_from_this()), channel_->get_executor());
-    screen_ = token->claim.screen_id();
-    screens_ = token->claim.screens();
-    Film film = opening->title;
-    serial_ = Pass::fresh_serial(auth::wall_now());
-    if (opening->pass) {
-      const auto reopening = opening->pass->redeem(services_.keys.get(), screen_, auth::wall_now());
-      // A viewing that goes on keeps its date, or each pass would buy a later one.
-      if (!reopening.grant.empty()) serial_ = opening->pass->serial;
-      film = reopening;
-    }
-    tuner_->open(std::move(film), opening->frame);
+    pass_.token = *token;
+    session_.emplace(
+        goes_on ? PlayerSession::Order{.grant = pass->grant} : PlayerSession::Order{opening->title},
+        tuner_, *this);
+    tuner_.plug({.token = *token, .decoder = kPageDecoder},
+                std::shared_ptr<Screen>(shared_from_this(), &*session_), channel_->get_executor());
+    session_->open(io::Loop::now(), opening->frame, opening->cause);
     return true;
   }
 
@@ -174,10 +182,8 @@ class Player final : public Outbox, public settop::Screen {
       return true;
     }
     const auto press = line.empty() ? std::nullopt : std::optional(settop::Press::parse(line));
-    tuner_->run([frame, press](Time now, settop::SetTop& set_top) {
-      if (frame >= 0) set_top.showing(now, frame);
-      if (press) set_top.press(now, *press);
-    });
+    if (frame >= 0) session_->shows(frame);
+    if (press) tuner_.press(*press);
     return true;
   } catch (const UsageError&) {
     return refuse_as_malformed();
@@ -198,12 +204,11 @@ class Player final : public Outbox, public settop::Screen {
   std::shared_ptr<Channel> channel_;
   beast::websocket::stream<Channel&, false> socket_;
   const Services& services_;
-  std::optional<Tuner> tuner_;
+  Tuner tuner_;
+  std::optional<PlayerSession> session_;
   std::optional<Feed> feed_;
-  ScreenId screen_{};
-  int screens_ = 1;
+  Pass pass_;  // as the page has it
   TitleId title_{};
-  std::uint64_t serial_ = 0;  // of its pass
   bool reading_subtitles_ = false;
 };
 

@@ -19,11 +19,12 @@ std::string head_of(const Response& response, bool keep_alive) {
   const std::string phrase =
       reason_phrase(boost::beast::http::obsolete_reason(response.status), response.cause);
   std::string head = fmt::format(
-      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n"
+      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nConnection: {}\r\n"
       "Cache-Control: {}\r\nX-Content-Type-Options: nosniff\r\n",
-      static_cast<int>(response.status), phrase, response.type, length,
-      keep_alive ? "keep-alive" : "close",
+      static_cast<int>(response.status), phrase, response.type, keep_alive ? "keep-alive" : "close",
       response.immutable ? "max-age=31536000, immutable" : "no-store");
+  // The answer to a HEAD need not know its length.
+  if (length > 0 || !response.head_only) head += fmt::format("Content-Length: {}\r\n", length);
   head += response.for_any_site
               ? "Access-Control-Allow-Origin: *\r\nAccess-Control-Allow-Headers: *\r\n"
               : "Content-Security-Policy: default-src 'self'; img-src 'self' data:; "

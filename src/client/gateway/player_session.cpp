@@ -1,0 +1,167 @@
+#include "client/gateway/player_session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/core/error.h"
+#include "protocol/auth/grant.h"
+
+namespace kvod::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+using Signal = Deck::Signal;
+
+// Reports are rounded and take time to arrive, so a moving picture seems to stand for this long.
+constexpr Duration kLongestLag = 2500ms;
+// Time enough for a viewer with no picture to have gone to another screen.
+constexpr Duration kLongOutage = 10s;
+constexpr Duration kLongAgo = 1h;
+
+}  // namespace
+
+void PlayerSession::open(Time now, std::optional<FrameIndex> frame, box::Opening opening) {
+  ensure(!is_open(), "a player's session is closed before it opens again");
+  const bool is_chosen = opening == box::Opening::kChosen;
+  const Time known_at = is_chosen ? now : now - kLongAgo;
+  sitting_ = {
+      .may_only_refill = !is_chosen, .reached_at = known_at, .heard_at = {known_at, known_at}};
+  tuning_ = {.frame = frame, .opening = opening};
+  tune_in();
+}
+
+void PlayerSession::tune_in() {
+  stage_ = Stage::kOpening;
+  tuning_.film = order_.title;
+  if (const auto granted = auth::Grant::read(order_.grant)) {
+    tuning_.film = box::Reopening{granted->title, order_.grant};
+  }
+  deck_.open(tuning_);
+}
+
+void PlayerSession::quit() {
+  deck_.call(sitting_.saw_the_end ? box::CloseReason::kEnd : box::CloseReason::kQuit);
+}
+
+void PlayerSession::suspend() {
+  deck_.call(sitting_.saw_the_end ? box::CloseReason::kEnd : box::CloseReason::kSuspended);
+}
+
+void PlayerSession::key_pressed() {
+  sitting_.may_only_refill = false;
+  deck_.call(Signal::kKeyPressed);
+}
+
+void PlayerSession::sought(Time now) {
+  sitting_.spares_saved = false;
+  sitting_.named.reset();
+  sitting_.reported.reset();
+  sitting_.reached_at = now;
+  sitting_.lull = Lull::kNone;
+  key_pressed();
+}
+
+void PlayerSession::began_unasked(std::optional<FrameIndex> found) {
+  sitting_.spares_saved = true;
+  sitting_.found = found;
+  if (!sitting_.saved) deck_.call(Signal::kRecall);
+}
+
+void PlayerSession::shows(FrameIndex frame) {
+  deck_.call(Deck::Showing{frame});
+  if (std::exchange(sitting_.shown, frame).value_or(frame) != frame) plays();
+}
+
+void PlayerSession::reports(Time now, const Report& report) {
+  if (!is_open()) return;
+  const Seconds place = std::clamp(report.place, 0.0, timeline_->length());
+  const Seconds played = follow_picture(now, place);
+  const Duration still_for = now - sitting_.reached_at - to_duration(played);
+  if (still_for > kLongestLag) {
+    follow_lull(still_for, report.buffer);
+  } else if (played > 0) {
+    if (std::exchange(sitting_.lull, Lull::kNone) == Lull::kPause) key_pressed();
+    plays();
+  }
+  sitting_.stalls += report.stalls;
+  deck_.call(Deck::PlayerReported{timeline_->frame_at(sitting_.watched), sitting_.stalls});
+  reached({std::min(timeline_->frame_at(place), timeline_->frames - 1),
+           place >= timeline_->length() - kLastMoments, Evidence::kReported},
+          sitting_.reached_at);
+}
+
+// A report may have waited long on its way, so its arrival dates nothing. But the last report was
+// made after the one before it had arrived, and the picture has played on from there. Returns by
+// how much.
+Seconds PlayerSession::follow_picture(Time now, Seconds place) {
+  const Seconds moved = place - std::exchange(sitting_.reported, place).value_or(place);
+  const Time set_off_at = std::max(sitting_.reached_at, sitting_.heard_at[0]);
+  sitting_.heard_at = {sitting_.heard_at[1], now};
+  if (moved == 0) return 0;
+  const Seconds played = std::clamp(moved, 0.0, to_seconds(now - set_off_at));
+  sitting_.reached_at = std::min(now, set_off_at + to_duration(played));
+  sitting_.watched += played;
+  return played;
+}
+
+// A picture that stands with film in hand has been paused, and only a key will move it again.
+void PlayerSession::follow_lull(Duration still_for, Report::Buffer buffer) {
+  if (buffer == Report::Buffer::kDry) {
+    sitting_.lull = Lull::kOutage;
+    went_without_film(still_for);
+  } else if (buffer == Report::Buffer::kFed && sitting_.lull == Lull::kNone) {
+    sitting_.lull = Lull::kPause;
+  }
+}
+
+void PlayerSession::reached(Place place, Time at) {
+  if (!is_open() || sitting_.may_only_refill || is_short_of_saved_place(place)) return;
+  sitting_.saw_the_end = place.finished && (!place.is_estimate() || sitting_.reported);
+  if (std::exchange(sitting_.named, place) == place) return;
+  deck_.call(Deck::Reached{place, at, sitting_.saw_the_end});
+}
+
+bool PlayerSession::is_short_of_saved_place(Place place) const {
+  if (!sitting_.spares_saved || place.finished) return false;
+  if (!sitting_.saved) return true;
+  return place.frame < sitting_.saved && sitting_.found.value_or(*sitting_.saved) == sitting_.saved;
+}
+
+void PlayerSession::plays() {
+  sitting_.may_only_refill = false;
+  deck_.call(Signal::kPlayerPlays);
+}
+
+void PlayerSession::takes_film() {
+  if (!sitting_.may_only_refill) plays();
+}
+
+void PlayerSession::went_without_film(Duration length) {
+  if (length >= kLongOutage) deck_.call(Signal::kLeftAlone);
+}
+
+void PlayerSession::recall(const box::Recalled& recalled) {
+  if (!sitting_.saved) sitting_.saved = recalled.frame.value_or(0);
+  player_.recall(recalled);
+}
+
+void PlayerSession::tune(const Title& title) {
+  timeline_ = title.timeline;
+  // The name may come to mean another master, in which the player's frames would be wrong.
+  order_.title.clear();
+  player_.tune(title);
+}
+
+void PlayerSession::tell(const settop::Notice& notice) {
+  using enum settop::Notice::Kind;
+  const bool has_spent_grant = notice.kind == kRefused && !notice.may_pass() && tuning_.has_grant();
+  if (has_spent_grant && !order_.title.empty()) {
+    order_.grant.clear();
+    return tune_in();
+  }
+  if (notice.kind == kAdmitted) stage_ = Stage::kOpen;
+  if (notice.kind == kRefused || notice.kind == kClosed) stage_ = Stage::kShut;
+  player_.tell(notice);
+}
+
+}  // namespace kvod::gateway

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <array>
+
+#include "client/gateway/deck.h"
+#include "client/settop/screen.h"
+
+namespace kvod::gateway {
+
+// One player's viewing of one film, whether by HLS, RTSP or the page. The protocol says what it has
+// seen the player do, and this class alone decides what that proves to the cluster:
+//
+// - A place is saved with its evidence, and is dated no later than is certain.
+// - A screen counts against its household only while there are fresh signs that it plays.
+// - The viewing has one grant, which only the viewer's own leaving gives up.
+// - What plays on by itself after an outage counts for this screen alone, until a key is pressed.
+//
+// It stands between the box and the protocol's own Screen, and has no thread, socket or clock.
+class PlayerSession final : public settop::Screen {
+ public:
+  enum class Stage : std::uint8_t { kShut, kOpening, kOpen };
+  struct Order {
+    std::string title;  // the name to open, if there is no grant or the grant is refused
+    std::string grant;  // of a viewing that goes on
+  };
+  // A player's own word of where its picture is. A player sends one at a time.
+  struct Report {
+    enum class Buffer : std::uint8_t { kUnknown, kFed, kDry };
+
+    Seconds place = 0;
+    Buffer buffer = Buffer::kUnknown;
+    std::uint32_t stalls = 0;  // since the last report
+  };
+
+  // A player that has got this near to the end has seen the film.
+  static constexpr Seconds kLastMoments = 2;
+
+  PlayerSession(Order order, Deck& deck, settop::Screen& player)
+      : order_(std::move(order)), deck_(deck), player_(player) {}
+
+  void open(Time now, std::optional<FrameIndex> frame, box::Opening opening);
+  void quit();     // the viewer has left
+  void suspend();  // the player may come back
+
+  // What the viewer did.
+  void key_pressed();
+  void sought(Time now);
+  // The player starts where no viewer chose to. A later saved place stays until the player passes
+  // it or the viewer seeks, unless that place is no longer the one that was `found` earlier.
+  void began_unasked(std::optional<FrameIndex> found = {});
+
+  // What the player did.
+  void shows(FrameIndex frame);
+  void reports(Time now, const Report& report);
+  void reached(Place place, Time at);  // by the protocol's own reckoning
+  void plays();
+  void takes_film();  // which a player that has come back by itself may do in a pause
+  void went_without_film(Duration length);
+
+  // From the box.
+  void grant(const std::string& grant) override { order_.grant = grant; }
+  void recall(const box::Recalled& recalled) override;
+  void tune(const Title& title) override;
+  void show(const box::FrameRun& run) override { player_.show(run); }
+  void tell(const settop::Notice& notice) override;
+
+  Stage stage() const { return stage_; }
+  bool is_open() const { return stage_ == Stage::kOpen; }
+  bool has_been_admitted() const { return timeline_.has_value(); }
+  const std::string& grant() const { return order_.grant; }
+
+ private:
+  // Why the picture has stood still.
+  enum class Lull : std::uint8_t { kNone, kPause, kOutage };
+
+  // What has been learned since the box last opened.
+  struct Sitting {
+    bool may_only_refill = false;  // the player came back by itself, and has not been seen to play
+    bool saw_the_end = false;
+    std::optional<FrameIndex> saved;  // in the store, once that has answered
+    bool spares_saved = false;
+    std::optional<FrameIndex> found;
+    std::optional<Place> named;
+    std::optional<FrameIndex> shown;
+
+    std::optional<Seconds> reported;  // since the last seek
+    Time reached_at;                  // at the earliest
+    std::array<Time, 2> heard_at;     // the last two reports, the earlier first
+    Lull lull = Lull::kNone;
+    Seconds watched = 0;
+    std::uint32_t stalls = 0;
+  };
+
+  void tune_in();
+  Seconds follow_picture(Time now, Seconds place);
+  void follow_lull(Duration still_for, Report::Buffer buffer);
+  bool is_short_of_saved_place(Place place) const;
+
+  Order order_;
+  Deck& deck_;
+  settop::Screen& player_;
+  Stage stage_ = Stage::kShut;
+  Deck::Tuning tuning_;  // the last
+  std::optional<Timeline> timeline_;
+  Sitting sitting_;
+};
+
+}  // namespace kvod::gateway

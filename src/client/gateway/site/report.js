@@ -1,0 +1,99 @@
+// Tells a kvod gateway where an HLS player's picture is, what its viewer presses, and when they
+// leave. HLS itself has no way to say any of that. Any page may load this file, and then calls
+//
+//   reportToKvod(video, hls);
+//
+// before the film starts. The result has `filmTime()`, the picture's place in seconds, and `leave()`.
+// For a browser's own player, `hls` is null and `playlist` is any URL in the viewing's folder.
+window.reportToKvod = (video, hls, playlist = null) => {
+  const REPORT_EVERY_MS = 1000;
+  const LEAST_SEEK_S = 0.5; // a player makes smaller ones by itself
+  const KEY_LASTS_MS = 10000; // by then the viewer may have gone to another screen
+  const listening = new AbortController();
+  const on = (target, name, act) => target.addEventListener(name, act, { signal: listening.signal });
+  let pressed = null;
+  let stalls = 0;
+  let stallsHeard = 0;
+  let clock = null; // the video's, when it last played
+  let decodingDelay = 0;
+  let stalled = false;
+  let reporting = false;
+
+  const filmTime = () => Math.max(0, video.currentTime - decodingDelay);
+  const freshKey = () => pressed && Date.now() < pressed.at + KEY_LASTS_MS && pressed.key;
+
+  // What no session heard, as just after the gateway's restart, is told again in the next report.
+  async function send(name) {
+    if (!playlist) return;
+    const told = { pressed, stalls };
+    const query = new URLSearchParams();
+    // A video that is being taken down has forgotten its time.
+    const time = video.played.length ? video.currentTime : clock;
+    if (time !== null) query.set('at', Math.max(0, time - decodingDelay).toFixed(3));
+    if (stalled || stalls > stallsHeard) query.set('stalls', stalls - stallsHeard);
+    if (freshKey()) query.set('key', freshKey());
+    const answer = await fetch(new URL(`${name}?${query}`, playlist), { keepalive: true })
+      .then((response) => response.text()).catch(() => '');
+    if (answer.trim() === 'ok') heard(told);
+  }
+
+  function heard(told) {
+    stallsHeard = told.stalls;
+    if (pressed === told.pressed) pressed = null;
+  }
+
+  // One at a time, which is how the gateway dates a report that was held up on its way.
+  function report() {
+    if (reporting || !playlist) return;
+    reporting = true;
+    send('place').then(() => { reporting = false; });
+  }
+
+  function endViewing() {
+    send('leave');
+    playlist = clock = null;
+  }
+
+  const reporter = setInterval(report, REPORT_EVERY_MS);
+  function leave() {
+    endViewing();
+    clearInterval(reporter);
+    listening.abort();
+  }
+
+  function press(key) {
+    if (clock === null || video.ended) return;
+    pressed = { key: freshKey() === 'seek' ? 'seek' : key, at: Date.now() };
+    report();
+  }
+
+  on(video, 'play', () => press('play'));
+  on(video, 'pause', () => press('pause'));
+  on(video, 'seeking', () => Math.abs(video.currentTime - clock) >= LEAST_SEEK_S && press('seek'));
+  on(video, 'timeupdate', () => {
+    if (video.played.length && !video.seeking) clock = video.currentTime;
+  });
+  on(video, 'waiting', () => {
+    if (stalled || clock === null || video.seeking) return;
+    stalled = true;
+    stalls += 1;
+  });
+  on(video, 'canplay', () => { stalled = false; });
+  // A page that the browser keeps for its Back button may play on.
+  on(window, 'pagehide', ({ persisted }) => persisted ? send('place') : leave());
+
+  if (hls) {
+    const { Events } = hls.constructor;
+    // After a stall hls.js would skip this much, in case the film has a hole. kvod's have none.
+    hls.config.nudgeOffset = 0;
+    hls.on(Events.MANIFEST_LOADING, endViewing);
+    hls.on(Events.DESTROYING, leave);
+    // hls.js counts time from the first picture's decoding, which B-frames put before its showing.
+    hls.on(Events.FRAG_BUFFERED, (_, { frag }) => {
+      const pictures = frag.elementaryStreams.video;
+      if (pictures) decodingDelay = pictures.startPTS - pictures.startDTS;
+      playlist = frag.url;
+    });
+  }
+  return { filmTime, leave };
+};
