@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from film_checks import make_small_film
 from harness import Cluster, kvod, wait_until
 from known_films import KEPT, counter, ffprobe, make, source
 
@@ -43,7 +44,7 @@ PACKAGE = """<?xml version="1.0" encoding="ISO-8859-1"?>
 
 def deliver(folder, name, opens="2020-01-01", closes="2999-12-31"):
     folder.mkdir(exist_ok=True)
-    film = make(folder / "kvc0001.ts", *counter(1), *KEPT)
+    film = make(folder / "kvc0001.ts", *counter(1), *KEPT, "-metadata", f"title={name}")
     (folder / "trailer.ts").write_bytes(film.read_bytes())
     make(folder / "art.bmp", *source("testsrc2=s=1000x1000"), "-frames:v", 1)
     text = PACKAGE.format(name=name, opens=opens, closes=closes, size=film.stat().st_size)
@@ -187,8 +188,8 @@ def test_a_backup_holds_posters_and_windows(cluster, tmp_path):
 
 def test_several_ingests_do_each_film_of_a_folder_once(cluster, tmp_path):
     names = [f"shared-{number}" for number in range(6)]
-    for number, name in enumerate(names):
-        make(tmp_path / f"{name}.mp4", *counter(1, first=number), *KEPT)
+    for name in names:
+        make_small_film(tmp_path / f"{name}.mp4", 1)
     ingests = [cluster.spawn("ingest", "--json", tmp_path, stdout=subprocess.PIPE)
                for _ in range(3)]
     lines = [json.loads(line) for each in ingests for line in each.communicate()[0].splitlines()]
@@ -197,7 +198,7 @@ def test_several_ingests_do_each_film_of_a_folder_once(cluster, tmp_path):
 
 
 def test_an_ingest_takes_over_the_film_of_one_that_dies(cluster, tmp_path):
-    film = make(tmp_path / "orphan.mp4", *counter(1), *KEPT)
+    film = make_small_film(tmp_path / "orphan.mp4", 1)
     held = cluster.status("server:0")["films"]["held"]
     cluster.signal("server:2", signal.SIGSTOP)
     try:

@@ -262,7 +262,8 @@ def test_films_of_one_name_get_their_year_or_series(cluster, tmp_path):
         cluster.kvod("ingest", package(tmp_path / series, "Opener", series, Series_Name=series))
     cluster.kvod("ingest", tmp_path, "--replace")
     names = ["Dune (1984)", "Dune (2021)", "Opener", "Rails: Opener"]
-    assert [title["name"] for title in editions(cluster, *names, "Dune", "Harbour: Opener")] == names
+    listed = editions(cluster, *names, "Dune", "Harbour: Opener")
+    assert [title["name"] for title in listed] == names
 
 
 @pytest.mark.parametrize("field", ["Encryption", "Copy_Protection"])

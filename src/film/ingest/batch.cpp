@@ -34,8 +34,9 @@ Batch::Batch(Deliveries& found, Options options) : options_(std::move(options)) 
     const Submission submission =
         Submission::of(film.file.stem().string(), film.metadata, options_.name, options_.id);
     for (const std::string& name : submission.names) by_name_[name].push_back(film.file);
-    if (submission.origin == store::IdOrigin::kGiven)
+    if (submission.origin == store::IdOrigin::kGiven) {
       by_given_id_[submission.id].push_back(film.file);
+    }
     ids_.insert(submission.id);
     has_windows_ |= film.metadata && !film.metadata->window.empty();
   }

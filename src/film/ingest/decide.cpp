@@ -99,8 +99,9 @@ const Film* find_by_given_id(const Submission& submission, std::span<const Film>
     if (film.has_id(submission.id)) return &film;
   }
   for (const Film& film : films) {  // which got this delivery under an --id
-    if (film.has_master(submission.master) && film.delivered_as.contains(submission.id))
+    if (film.has_master(submission.master) && film.delivered_as.contains(submission.id)) {
       return &film;
+    }
   }
   if (const Film* twin = find_by_contents(submission, films)) return twin;
   if (submission.named_by == NamedBy::kIdOption) return nullptr;
@@ -176,8 +177,9 @@ Film new_film(const Submission& submission, std::span<const Film> films) {
         "ingest it alone with a --name");
   }
   const std::optional<std::string> name = free_name(submission, films);
-  if (!name)
+  if (!name) {
     throw Error("another film is called \"{}\": give this one a --name", submission.names[0]);
+  }
   std::string id = submission.origin == IdOrigin::kGiven ? submission.id : *name;
   if (std::ranges::any_of(films, [&](const Film& film) { return film.has_id(id); })) {
     id = store::distinct_id(id, submission.asset);
@@ -221,8 +223,9 @@ Action judge_master(const Submission& submission, const Film& film) {
   };
   const bool is_current = film.latest().is_from(submission.master);
   const bool is_known = film.has_master(submission.master);
-  if (!is_current && submission.guide.is_older_revision_for(film))
+  if (!is_current && submission.guide.is_older_revision_for(film)) {
     return {Action::Kind::kIgnore, film};
+  }
   if (!is_known && submission.named_by != NamedBy::kIdOption &&
       submission.guide.is_package_seen_by(film)) {
     throw Error(
@@ -274,8 +277,9 @@ Submission Submission::of(const std::string& stem, const std::optional<Metadata>
 
   const auto offer = [&](bool is_known, const std::string& longer) {
     const std::string text = canonical(longer);
-    if (is_known && name.empty() && text.size() <= store::Catalog::kMaxNameBytes)
+    if (is_known && name.empty() && text.size() <= store::Catalog::kMaxNameBytes) {
       submission.names.push_back(text);
+    }
   };
   const auto& [series, season, episode, rating, summary, poster] = said.about;
   const std::string in_series = series.empty() ? title : fmt::format("{}: {}", series, title);
@@ -324,8 +328,9 @@ Action decide(const Submission& submission, std::span<const Film> films) {
   // A package that was once let in with --clear may be repeated without.
   const bool is_published =
       action.kind == Action::Kind::kAdd || action.kind == Action::Kind::kReplace;
-  if (is_published || !submission.guide.is_package_seen_by(next))
+  if (is_published || !submission.guide.is_package_seen_by(next)) {
     submission.require_no_protection();
+  }
   if (film != nullptr) take_over(submission, films, next);
   std::ranges::move(submission.guide.deliver(next), std::back_inserter(action.notes));
   next.delivered_as.insert({submission.id, submission.own_id});

@@ -215,8 +215,9 @@ void GuideEntry::describe(store::Film& film) const {
   } else {
     delivered.labels.clear();  // the operator has said nothing against the next sidecar's
   }
-  if (film.has_id(sidecar_->id))
+  if (film.has_id(sidecar_->id)) {
     delivered.revision = std::max(delivered.revision, sidecar_->revision);
+  }
   if (delivered != film.delivered.value) film.delivered.set(delivered);
 }
 

@@ -71,8 +71,9 @@ class Job {
       return add_edition(action, progress);
     }
     // A package may have come before its movie.
-    if (std::ranges::count(films, action.film) == 0)
+    if (std::ranges::count(films, action.film) == 0) {
       require_its_packages_checksum(request_, source_);
+    }
     return amend();
   }
 
@@ -148,8 +149,9 @@ class Job {
       const LicenceWindow before = film.window.value;
       notes = deliver_to(film);
       // The sidecar may have been read hours ago, and another ingest may have applied a newer one.
-      if (film.window.value != before)
+      if (film.window.value != before || !notes.empty()) {
         require_same_window(request_.file, submission_.guide.sidecar());
+      }
     };
     const store::Film film = catalog_.amend(*submission_.film, deliver, submission_.guide.poster());
     for (const auto& [id, edition] : film.editions) {
@@ -157,8 +159,9 @@ class Job {
       Receipt receipt = Receipt::of(id, catalog_);
       receipt.master = submission_.master;
       const std::string stamp = Receipt::stamp_of(source_);
-      if (std::exchange(receipt.stamp, stamp) != stamp)
+      if (std::exchange(receipt.stamp, stamp) != stamp) {
         catalog_.rewrite_receipt(id, receipt.encode());
+      }
     }
     return {film.title(), Work::kAlreadyThere, std::move(notes)};
   }
@@ -190,8 +193,9 @@ class Job {
     Limits limits = request_.limits;
     if (old) limits.forerunner = {old->timeline, action.kind == Action::Kind::kKeep};
     // So that a refusal does not take the hours of an encoding.
-    if (old && source_.declared_length)
+    if (old && source_.declared_length) {
       place_shift(action.film, *source_.declared_length, kHeadersError);
+    }
 
     const ScratchFile asset;
     Made made = make(request_, limits, source_, submission_.asset, asset, progress);

@@ -70,8 +70,9 @@ LicenceWindow WrittenWindow::in(const std::string& zone) const {
 
 std::string WrittenWindow::text() const {
   std::string all;
-  for (const auto& [edge, time] : bounds_)
+  for (const auto& [edge, time] : bounds_) {
     all += (edge == Edge::kOpens ? " from " : " until ") + time;
+  }
   return all;
 }
 

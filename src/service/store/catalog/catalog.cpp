@@ -306,8 +306,9 @@ std::vector<Film> Catalog::find_films(const std::vector<std::string>& names,
   Batches batches(*client_);
   for (const FilmKey key : found_keys) {
     batches.add(get(one_key(keys::film(key))), 0, [&](const Json& result) {
-      if (const std::optional<Entry> film = found(result))
+      if (const std::optional<Entry> film = found(result)) {
         films.push_back(decode_film(film->value));
+      }
     });
   }
   batches.flush();
