@@ -58,7 +58,5 @@ Old asset ids hold only 32 bits of their master's hash. Among 6,000 old and 6,00
 One date is still used. 2.0.0 noted no sidecar, and 3.0.0 only the last, so nothing else can tell their superseded sidecars from new ones. A sidecar that is older than the record does nothing.
 A copy has new dates, so until the film's own sidecar has been seen again, no other may widen its window. After that, a superseded sidecar of an earlier release with a new date passes for news.
 
-No checksum covers a key of the store (R45), and this upgrade does not change that: it rewrites only the catalog, and a flipped key can be anybody's place.
-
 ## Results
 

@@ -9,9 +9,19 @@
 **Fix.** The sound member's index is evidence too, if its database has matched an independent one since it started. So when two sides have one write, with the same revision and value, under different keys, the side with such a witness is right.
 The rule is that narrow because a witnessed member can still go wrong in other ways, as by misjudging a condition.
 
-**What it leaves.** If the sound member restarts too, an operator must still choose. We looked for evidence that outlasts a restart. A stored hash is void at the next compaction, and the logs and the copy's old database each lack some keys.
-Only a checksum of the key in each value would do. Conditions compare whole values, so that means rewriting every stored one.
+**After a cold start.** If the sound member restarted too, an operator still had to choose. We looked for evidence that outlasts a restart. A stored hash is void at the next compaction, and the logs and the copy's old database each lack some keys.
+Only a checksum of the key in each value will do. Conditions compare whole values, so we first thought that every stored one must be rewritten. That was wrong: a value can say by itself whether it has such a mark.
 
-**Cost.** None.
+| Where the mark lies | Why not, or why (reasoned; only the last was built) |
+|---|---|
+| After the value, stripped on reading | A condition cannot know whether the stored value has one. Comparing with a range would double the conditions of every save |
+| In the value's checksum, under a new version | It costs no bytes, but nodes of 3.0.0 could read no new value during a rolling upgrade |
+| **In a field that older programs pass over** | Chosen. Writes, conditions and reads XOR the key's CRC into it, so no other code sees it, and a condition always gives the stored bytes |
 
-**Test.** `FlippedKey.AndItsCopyAreMendedByTheMemberThatRanThroughout`, and `FlippedKey.ExpectedToFailAndItsCopyAreMendedAfterAColdStartToo`.
+The mark counts only between two members that have one write under different keys. A node of 3.0.0 may copy a value to another key, so a wrong mark alone proves nothing.
+
+**What it leaves.** A value that 3.0.0 wrote has no mark until it is next changed. If its key flips before a cold start, an operator must choose.
+
+**Cost.** Six bytes in each value.
+
+**Test.** `FlippedKey.*` and `KeyMark.*`.

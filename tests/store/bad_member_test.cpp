@@ -1,5 +1,5 @@
 // One member that is damaged or hangs, and whose guard has not found that out by itself.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <csignal>
 #include <thread>
@@ -24,7 +24,8 @@ class OneBadMember : public testing::Test {
   std::int64_t store(const std::string& key, const std::string& value) {
     const std::int64_t revision = client_.commit({put(key, value)}).revision;
     for (const std::size_t member : {0, 1, 2}) {
-      await([&] { return !places_of(store_.database(member), value).empty(); });
+      await(
+          [&] { return !places_of(store_.database(member), toggle_key_mark(key, value)).empty(); });
     }
     return revision;
   }
@@ -74,6 +75,7 @@ class OneBadMember : public testing::Test {
 
   const std::string key_ = keys::of(Viewing{SubscriberId{0x4711}, TitleId{0xABC}});
   const std::string value_ = encode_attachment("a place and its bookmarks");
+  const std::string stored_value_ = toggle_key_mark(key_, value_);
   RealStore store_;
   Client client_{store_.start_all().config(), kPatience};
 };
@@ -93,7 +95,7 @@ TEST_P(Copy, OfADamagedLeaderDoesNotOutvoteTheSoundMember) {
   const std::size_t sound = (leader + 2) % 3;
   away == Away::kStopped ? store_.stop(absent) : store_.pause(absent);
   write_much();
-  flip_last_byte_of(store_.database(leader), flip == Flip::kInAKey ? key_ : value_);
+  flip_last_byte_of(store_.database(leader), flip == Flip::kInAKey ? key_ : stored_value_);
   away == Away::kStopped ? store_.start(absent) : store_.wake(absent);
 
   await([&] { return store_.is_rebuilt(leader) || store_.is_rebuilt(sound); });
@@ -111,8 +113,8 @@ INSTANTIATE_TEST_SUITE_P(Spread, Copy,
 class FlippedKey : public OneBadMember {
  protected:
   // Member 0 restarts before any check, which leaves its index no trace, and member 2 has a copy.
-  FlippedKey() {
-    store(key_, value_);
+  void flip_and_copy(const std::string& value) {
+    store(key_, value);
     store_.kill(2);
     store_.stop(0);
     flip_last_byte_of(store_.database(0), key_);
@@ -121,28 +123,26 @@ class FlippedKey : public OneBadMember {
     fs::rename(copy, store_.database(2));  // as etcd puts in place the one that a leader sends
   }
 
-  bool is_mended_within(Duration patience) {
+  void expect_mended(const std::string& value) {
     for (const std::size_t member : {0, 1, 2}) store_.start(member);
-    const Time give_up = io::Loop::now() + patience;
-    await([&] { return store_.is_rebuilt(0) || io::Loop::now() > give_up; });
-    return store_.is_rebuilt(0);
+    await([&] { return store_.is_rebuilt(0); });
+    await([&] { return held_by(2, key_) == value; });
+    store_.start_all();
+    EXPECT_FALSE(store_.is_rebuilt(1));
+    for (const std::size_t member : {0, 1, 2}) EXPECT_EQ(held_by(member, key_), value) << member;
   }
 };
 
 TEST_F(FlippedKey, AndItsCopyAreMendedByTheMemberThatRanThroughout) {
-  ASSERT_TRUE(is_mended_within(90s));
-  await([&] { return held_by(2, key_) == value_; });
-  store_.start_all();
-  EXPECT_FALSE(store_.is_rebuilt(1));
-  for (const std::size_t member : {0, 1, 2}) EXPECT_EQ(held_by(member, key_), value_) << member;
+  const std::string unmarked = "a value with no mark of its key, like those of 3.0.0";
+  flip_and_copy(unmarked);
+  expect_mended(unmarked);
 }
 
-// No checksum covers a key, so once the sound member has restarted too, an operator must choose.
-TEST_F(FlippedKey, ExpectedToFailAndItsCopyAreMendedAfterAColdStartToo) {
+TEST_F(FlippedKey, AndItsCopyAreMendedAfterAColdStartToo) {
+  flip_and_copy(value_);
   store_.kill(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_mended_within(15s)), "is_mended_within");
-  EXPECT_FALSE(store_.is_rebuilt(1));
-  EXPECT_EQ(held_by(1, key_), value_);
+  expect_mended(value_);
 }
 
 TEST_F(OneBadMember, WhoseRaftIsDeadAtAColdStartLeavesItToTheOtherTwo) {
@@ -182,7 +182,7 @@ TEST_F(OneBadMember, ThatIsKnownToBeDamagedLosesItsClientsWhileTheOtherServes) {
   store(key_, value_);
   Client client = client_of(0);
   store_.kill(2);
-  flip_last_byte_of(store_.database(0), value_);
+  flip_last_byte_of(store_.database(0), stored_value_);
   await([&] { return report_of(0).data == Data::kDamaged; });
   EXPECT_TRUE(
       held(client.commit({when({has_value(key_, value_)}, {put("new", "saved")})}).results.at(0)));
@@ -194,7 +194,7 @@ TEST_F(OneBadMember, WithADamagedRecordIsToldFromTheOtherWithNoThirdToAsk) {
   const std::string key = keys::of(SessionName{SubscriberId{7}, 1, date_now()});
   store(key, value_);
   store_.kill(2);
-  flip_last_byte_of(store_.database(0), value_);
+  flip_last_byte_of(store_.database(0), toggle_key_mark(key, value_));
   await([&] { return report_of(0).data == Data::kDamaged; });
   EXPECT_EQ(client_.read(key).value().value, value_);
 }

@@ -16,12 +16,21 @@ using testing::ElementsAre;
 constexpr Viewing kViewing{SubscriberId{0x4711}, TitleId{0xABC}};
 const ViewingRecord kRecord = viewing_at(0x1122334455667788, {}, {7});
 
+std::string as_stored(const std::string& value) {
+  return toggle_key_mark(keys::of(kViewing), value);
+}
+
+std::string half_of_the_stored_record() {
+  const std::string stored = as_stored(encode(kRecord));
+  return stored.substr(0, stored.size() / 2);
+}
+
 class Damage : public testing::Test {
  protected:
   void store(const std::string& value) {
     Client(store_.start_all().config(), kPatience).commit({put(keys::of(kViewing), value)});
     for (const std::size_t member : {0, 1, 2}) {
-      await([&] { return !places_of(store_.database(member), value).empty(); });
+      await([&] { return !places_of(store_.database(member), as_stored(value)).empty(); });
     }
   }
 
@@ -79,7 +88,7 @@ class Damage : public testing::Test {
 
 TEST_F(Damage, InAValueOfAStoppedMember) {
   store(encode(kRecord));
-  restart_with_a_flip_in(encode(kRecord).substr(0, 12));
+  restart_with_a_flip_in(half_of_the_stored_record());
   expect_bookmarks_to_reach_all(1);
 }
 
@@ -100,7 +109,7 @@ TEST_F(Damage, InAKey) {
 TEST_F(Damage, InARunningLeader) {
   store(encode(kRecord));
   const std::size_t leader = store_.leader();
-  flip(leader, encode(kRecord).substr(0, 12));
+  flip(leader, half_of_the_stored_record());
   expect_bookmarks_to_reach_all(leader);
 }
 
@@ -115,7 +124,7 @@ TEST_F(Damage, InTheMemberThatStartsFirstAfterAPowerCut) {
 TEST_F(Damage, WithNoThirdMemberToAskIsPlacedByTheChecksum) {
   store(encode(kRecord));
   store_.kill(2);
-  flip(0, encode(kRecord).substr(0, 12));
+  flip(0, half_of_the_stored_record());
   await([&] {
     return !probe_members(store_.config())[0].is_sound() && probe_members(store_.config())[0].guard;
   });

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "service/store/etcd/connection.h"
+#include "service/store/format/values.h"
 
 namespace kvod::store {
 namespace {
@@ -35,7 +36,7 @@ Json get(Json range) { return {{"request_range", std::move(range)}}; }
 
 Json put(std::string_view key, std::string_view value, std::int64_t lease) {
   Json pair = one_key(key);
-  pair["value"] = base64(value);
+  pair["value"] = base64(toggle_key_mark(key, value));
   if (lease != 0) pair["lease"] = std::to_string(lease);
   return {{"request_put", std::move(pair)}};
 }
@@ -65,7 +66,7 @@ Json has_value(std::string_view key, std::string_view value) {
   if (value.empty()) return last_changed(one_key(key), 0);
   Json condition = one_key(key);
   condition["target"] = "VALUE";
-  condition["value"] = base64(value);
+  condition["value"] = base64(toggle_key_mark(key, value));
   return condition;
 }
 
@@ -108,7 +109,9 @@ std::uint64_t number_in(const Json& object, const char* field) {
 }
 
 Entry entry_in(const Json& pair) {
-  return {bytes_in(pair, "key"), bytes_in(pair, "value"),
+  std::string key = bytes_in(pair, "key");
+  std::string value = toggle_key_mark(key, bytes_in(pair, "value"));
+  return {std::move(key), std::move(value),
           static_cast<std::int64_t>(number_in(pair, "mod_revision"))};
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/endian/arithmetic.hpp>
+#include <boost/endian/conversion.hpp>
 
 #include "base/core/error.h"
 #include "service/store/format/values.pb.h"
@@ -16,9 +17,30 @@ using Checksum = boost::endian::little_uint32_t;
 
 constexpr char kWithoutChecksum = 1;
 
+// The version, and the tag of the key's mark. That is the fixed32 field 2047 of any message, so
+// earlier releases pass over it.
+constexpr std::string_view kBeforeKeyMark = "\x02\xFD\x7F";
+static_assert(kBeforeKeyMark.front() == kFormatVersion);
+constexpr std::string_view kBlankKeyMark("\0\0\0\0", sizeof(Checksum));
+
+bool has_key_mark(std::string_view value) {
+  return value.starts_with(kBeforeKeyMark) &&
+         value.size() >= kBeforeKeyMark.size() + kBlankKeyMark.size() + sizeof(Checksum);
+}
+
+std::uint32_t crc32c(std::string_view bytes) {
+  // ISA-L only reads them.
+  return ~crc32_iscsi(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())),
+                      static_cast<int>(bytes.size()), ~0U);
+}
+
+void xor_into(std::string& value, std::size_t at, std::uint32_t bits) {
+  auto* const bytes = reinterpret_cast<unsigned char*>(&value[at]);
+  boost::endian::store_little_u32(bytes, boost::endian::load_little_u32(bytes) ^ bits);
+}
+
 std::string with_checksum(std::string bytes) {
-  const Checksum checksum = ~crc32_iscsi(reinterpret_cast<unsigned char*>(bytes.data()),
-                                         static_cast<int>(bytes.size()), ~0U);
+  const Checksum checksum = crc32c(bytes);
   return bytes.append(reinterpret_cast<const char*>(checksum.data()), sizeof checksum);
 }
 
@@ -34,7 +56,22 @@ using Milliseconds = std::chrono::milliseconds;
 }  // namespace
 
 std::string versioned(const google::protobuf::MessageLite& message) {
-  return with_checksum(kFormatVersion + message.SerializeAsString());
+  std::string value = std::string(kBeforeKeyMark).append(kBlankKeyMark);
+  message.AppendToString(&value);
+  return with_checksum(std::move(value));
+}
+
+std::string toggle_key_mark(std::string_view key, std::string_view value) {
+  std::string toggled(value);
+  if (!has_key_mark(value)) return toggled;
+  const std::size_t summed = value.size() - sizeof(Checksum);
+  xor_into(toggled, kBeforeKeyMark.size(), crc32c(key));
+  xor_into(toggled, summed, crc32c(value.substr(0, summed)) ^ crc32c({toggled.data(), summed}));
+  return toggled;
+}
+
+bool is_misfiled(std::string_view value) {
+  return has_key_mark(value) && !value.substr(kBeforeKeyMark.size()).starts_with(kBlankKeyMark);
 }
 
 void parse_into(google::protobuf::MessageLite& message, std::string_view value) {

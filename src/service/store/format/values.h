@@ -41,6 +41,13 @@ std::string encode(const ServerEntry& server);
 // Whether the value's checksum holds, as far as it has one.
 bool is_intact(std::string_view value);
 
+// In the store a value bears a mark of its key, by which a flipped key shows. Everywhere else the
+// mark is blank. This turns either form into the other, and leaves a damaged value damaged. It does
+// not change a value of 3.0.0 or earlier, which has no mark.
+std::string toggle_key_mark(std::string_view key, std::string_view value);
+// Whether a value that was read from the store had been written under another key.
+bool is_misfiled(std::string_view value);
+
 // These throw Error for a value of another version, or a damaged one.
 void parse_into(google::protobuf::MessageLite& message, std::string_view value);
 Entries decode_entries(std::string_view value);

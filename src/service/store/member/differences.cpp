@@ -1,6 +1,7 @@
 #include "service/store/member/differences.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "service/store/etcd/client.h"
@@ -100,18 +101,22 @@ class Comparison {
     found_.any = true;
     found_.own_is_faulty |= is_faulty(ours, theirs);
     found_.other_is_faulty |= is_faulty(theirs, ours);
-    if (theirs.empty()) note_unmatched(ours[0], only_own_, only_others_);
-    if (ours.empty()) note_unmatched(theirs[0], only_others_, only_own_);
+    if (theirs.empty()) note_unmatched(ours[0], only_own_);
+    if (ours.empty()) note_unmatched(theirs[0], only_others_);
   }
 
-  // A record's revision, the length of its key, and the hash of its value.
-  using Records = std::set<std::tuple<std::int64_t, std::size_t, std::size_t>>;
+  // A record's revision, the length of its key, and the hash of its value as that is stored.
+  using Record = std::tuple<std::int64_t, std::size_t, std::size_t>;
+  using Records = std::map<Record, bool>;  // whether each is misfiled
 
-  void note_unmatched(const Entry& entry, Records& these, const Records& those) {
-    const auto record =
-        these.emplace(entry.revision, entry.key.size(), std::hash<std::string>()(entry.value))
-            .first;
-    found_.in_a_records_key |= those.contains(*record);
+  void note_unmatched(const Entry& entry, Records& records) {
+    const Record record(entry.revision, entry.key.size(),
+                        std::hash<std::string>()(toggle_key_mark(entry.key, entry.value)));
+    records[record] = is_misfiled(entry.value);
+    if (!only_own_.contains(record) || !only_others_.contains(record)) return;
+    found_.in_a_records_key = true;
+    found_.own_is_faulty |= only_own_[record] && !only_others_[record];
+    found_.other_is_faulty |= only_others_[record] && !only_own_[record];
   }
 
   Client own_;

@@ -9,8 +9,8 @@ namespace kvod::store {
 // What a reading of every key on two members shows.
 struct Differences {
   bool any = false;  // in keys or values; etcd's own notes on them are not compared
-  // It has a value that fails its checksum where the other's passes, or a key that its own index
-  // does not know.
+  // It has a value that fails its checksum where the other's passes, a key that its own index
+  // does not know, or one that fails its value's mark where the other's passes.
   bool own_is_faulty = false;
   bool other_is_faulty = false;
   bool in_a_records_key = false;  // both have one write, with its value, but under different keys
