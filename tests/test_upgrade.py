@@ -44,6 +44,15 @@ def on_view(cluster):
     return {title["name"]: title for title in titles if not title["retired"]}
 
 
+def with_fields_of(then, now):
+    """`now` without the fields that were added since, at any depth."""
+    if isinstance(then, dict):
+        return {key: with_fields_of(value, now[key]) for key, value in then.items()}
+    if isinstance(then, list):
+        return [with_fields_of(*pair) for pair in zip(then, now, strict=True)]
+    return now
+
+
 def assert_resumes_as_before(cluster, facts, folder):
     viewer = Watcher(cluster, 1, folder / "seen.ts")
     assert viewer.admission["frame"] == facts["position"]
@@ -84,7 +93,7 @@ def test_a_cluster_of_the_second_release_goes_on(tmp_path, positions_from):
         cluster.wait_until_healthy()
         assert cluster.json("backup", tmp_path / "backup") == facts["backup"]
         for now, then in zip(on_view(cluster).values(), facts["titles"], strict=True):
-            assert now.items() >= then.items()
+            assert with_fields_of(then, now) == then
         cluster.kvod("export", "Night Train", "--output", tmp_path / "whole.ts")
         assert picture_checksums(tmp_path / "whole.ts") == facts["pictures"]
         cluster.kvod("export", "Night Train", "--poster", "--output", tmp_path / "poster.jpg")
@@ -192,7 +201,7 @@ def test_a_repeat_leaves_a_window_that_was_set_before_the_upgrade(tmp_path):
     with Cluster(tmp_path) as cluster:
         cluster.wait_until_healthy()
         cluster.kvod("ingest", sidecar.with_suffix(".mp4"))
-        assert on_view(cluster)["Night Train"].items() >= before.items()
+        assert with_fields_of(before, on_view(cluster)["Night Train"]) == before
 
 
 def test_a_corrected_master_leaves_a_label_that_was_set_before_the_upgrade(tmp_path):
