@@ -189,7 +189,7 @@ The testers and those who mended the bugs were models. [The README](../README.md
 - [A node that was cut from one film's servers kept its paused viewers](bug-node-without-holders-kept-its-boxes.md)
 - [Nodes destroyed files called `catalog` and `label`](bug-nodes-erase-other-peoples-files.md)
 - [Access nodes that were short of processor time collapsed together](bug-nodes-short-of-time-collapse-together.md)
-- [A noisy progressive film was taken for interlaced](bug-noise-is-taken-for-fields.md)
+- [A noisy progressive film was taken for interlaced](heeding-a-master.md#fields)
 - [`--screen 010` meant screen 8](bug-numbers-are-misread.md)
 - [Sessions that a change of the billing key ended were told nothing](bug-old-billing-tokens-end-with-no-word.md)
 - [A press that waited out a cut line undid another screen's place](bug-old-press-undoes-a-later-save.md)

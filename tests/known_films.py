@@ -218,12 +218,12 @@ def boxes_grown(data, path, extra):
 CAPTION = "THE NIGHT TRAIN IS LATE."
 
 
-def captioned(folder, rate, padding, seconds=3):
+def captioned(folder, rate, padding, seconds=3, frames_shown=30):
     """H.264 with one caption of CEA-608, two bytes to a picture."""
     plain = ffmpeg(*source(f"color=gray:s=320x240:r={rate}:d={seconds}"), *KEPT, "-x264-params",
                    "slices=1", "-f", "h264", "-")
     data = b"\0\0" * 3 + b"\x14\x20" * 2 + b"\x14\x70" * 2 + CAPTION.encode() + b"\x14\x2f" * 2
-    data += b"\0\0" * 30 + b"\x14\x2c" * 2
+    data += b"\0\0" * frames_shown + b"\x14\x2c" * 2
     data = bytes(byte if byte.bit_count() % 2 else byte | 128 for byte in data.ljust(999, b"\0"))
     with open(folder / "plain.h264", "wb") as out:
         for unit in re.split(b"\0\0\0?\1", plain)[1:]:

@@ -1,6 +1,7 @@
 """A master that is not all there is refused, and a whole one is not."""
 
 import contextlib
+import hashlib
 import json
 import os
 import random
@@ -29,10 +30,6 @@ MASTERS = {
     "a.ts": [*KEPT, *AAC],
     "a.mpg": [],
 }
-
-
-class Published(Exception):
-    """Ingest took a master that is not the one that was sent."""
 
 
 def master(folder, name, seconds=6):
@@ -73,12 +70,19 @@ def test_a_master_that_is_mostly_damage_is_refused(tmp_path, name, fill):
     assert re.search("damaged|cut short", dry_run(film, expect=1)["error"])
 
 
-@pytest.mark.xfail(raises=Published, strict=True,
-                   reason="nothing in such a file tells it from a whole film")
-@pytest.mark.parametrize("harm", ["cut", "changed"])
-def test_a_master_with_harm_that_leaves_no_trace_is_refused(tmp_path, harm):
+@pytest.mark.parametrize("harm, words", [
+    ("cut", "Run_Time is 6 s"), ("changed", "its checksum is")])
+def test_harm_that_leaves_no_trace_in_a_master_is_shown_by_its_package(tmp_path, harm, words):
     film = master(tmp_path, "a.ts" if harm == "cut" else "raw.mov")
     data = bytearray(film.read_bytes())
+    name, value = (("Run_Time", "00:00:06") if harm == "cut"
+                   else ("Content_CheckSum", hashlib.md5(data).hexdigest()))
+    field = f'<App_Data Name="{name}" Value="{value}"/>'
+    (tmp_path / "ADI.XML").write_text(
+        f'<ADI><Asset><Metadata><AMS Asset_Class="title"/>{field}</Metadata><Asset><Metadata><AMS '
+        f'Asset_Class="movie"/>{field}</Metadata><Content Value="{film.name}"/>'
+        '</Asset></Asset></ADI>')
+    assert dry_run(film)["frames"] == 150
     starts = [int(packet["pos"]) for packet in ffprobe(film, "-show_packets")["packets"]
               if packet["codec_type"] == "video" and "K" in packet["flags"]]
     middle = starts[len(starts) // 2]
@@ -87,8 +91,7 @@ def test_a_master_with_harm_that_leaves_no_trace_is_refused(tmp_path, harm):
     else:
         data[middle + 1000] ^= 0x10
     film.write_bytes(data)
-    if "error" not in dry_run(film, expect=None):
-        raise Published
+    assert words in dry_run(film, expect=1)["error"]
 
 
 def test_a_recording_goes_on_after_a_long_stretch_of_damage(tmp_path):

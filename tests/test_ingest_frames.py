@@ -1,4 +1,4 @@
-"""Ingest shows all of each picture that is meant to be seen, and tells of those that are missing."""
+"""Ingest shows all of each picture that is meant to be seen, and tells of missing ones."""
 
 import struct
 import zlib
@@ -26,7 +26,8 @@ def test_the_blanking_lines_of_imx_are_cropped(bench):
     rates = [word for name in ("-b:v", "-minrate", "-maxrate") for word in (name, "30M")]
     film = make(bench / "a.mxf", *source("color=gray:s=720x576:d=0.4,pad=720:608:0:32:white"),
                 "-aspect", "16:9", "-pix_fmt", "yuv422p", "-g", 0, "-flags", "+ildct+low_delay",
-                "-top", 1, *rates, "-bufsize", "1.2M", "-rc_init_occupancy", "1.2M", "-f", "mxf_d10")
+                "-top", 1, *rates, "-bufsize", "1.2M", "-rc_init_occupancy", "1.2M",
+                "-f", "mxf_d10")
     assert_all_grey(bench.ingest(film), 720, 576, 16 / 9)
 
 
@@ -164,7 +165,8 @@ def test_a_master_that_is_partly_combed_and_not_marked_so_needs_a_choice(bench, 
 def test_hdr_has_one_curve_whatever_the_peaks_of_its_reels(bench):
     grey = source("color=0x949494:s=64x64:d=0.4,format=yuv420p10le")
     reels = [make(bench / f"{peak}.hevc", *grey, *x265(
-        f"bframes=0:transfer=smpte2084:colorprim=bt2020:max-cll={peak},0")) for peak in (250, 0, 4000)]
+        f"bframes=0:transfer=smpte2084:colorprim=bt2020:max-cll={peak},0"))
+        for peak in (250, 0, 4000)]
     film = make(bench / "a.mp4", "-r", 25, "-i", join(bench / "a.hevc", *reels), "-c", "copy")
     levels = [picture[0] for picture in greys(bench.ingest(film), 1, 1)]
     assert len(levels) == 30 and 160 < min(levels) and max(levels) <= min(levels) + 1
@@ -201,7 +203,8 @@ def test_pictures_that_were_lost_before_the_file_was_made(bench, name, sound):
     film = make(bench / name, *counter(8, more=",select='not(between(n,50,99))'"), *sound,
                 "-fps_mode", "vfr", *KEPT)
     assert "2.0 s of its pictures are missing, first at 0:02" in bench.refusal(film)
-    assert numbers(bench.ingest(film, "--gaps", "hide")) == [*range(50), *[49] * 50, *range(100, 200)]
+    held = bench.ingest(film, "--gaps", "hide")
+    assert numbers(held) == [*range(50), *[49] * 50, *range(100, 200)]
 
 
 def test_slides_are_not_missing_pictures(bench):

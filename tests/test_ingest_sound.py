@@ -9,6 +9,7 @@ from film_checks import ffmpeg
 from harness import kvod
 from known_films import AAC, KEPT, SIX, assert_in_step, beeps, counter, flashes, loudness, make
 from known_films import source, tones, tracks
+from players import Fetcher, hls_url
 
 STUDIO = ["-c:v", "mpeg2video", "-c:a", "pcm_s24le"]
 PITCHES = *SIX, 1700, 1900
@@ -125,7 +126,8 @@ def test_mono_tracks_in_two_languages_stay_apart(bench):
 
 
 @pytest.mark.parametrize("choice, code, words", [
-    ("0", 2, "from 1"), ("1-3", 2, "1, 2, 6 or 8"), ("1:12", 2, "no language"), ("2,3", 1, "only 2")])
+    ("0", 2, "from 1"), ("1-3", 2, "1, 2, 6 or 8"), ("1:12", 2, "no language"),
+    ("2,3", 1, "only 2")])
 def test_an_impossible_choice_is_refused(tmp_path, choice, code, words):
     film = master(tmp_path / "a.mxf", (300, 500))
     assert words in kvod("ingest", "--dry-run", "--sound", choice, film, expect=code).stderr
@@ -191,6 +193,15 @@ def test_dolby_sound_is_decoded_at_the_level_that_it_asks_for(bench, codec):
     held = bench.ingest(film)
     assert tracks(held)[0]["codec_name"] == "aac"
     assert loudness(channels(held)[0], 300, 1) == pytest.approx(0.25, abs=0.02)
+
+
+def test_a_twin_is_as_loud_as_a_television_plays_its_original(bench):
+    film = master(bench / "a.ts", (300, 500), options=["-c:a", "ac3", "-dialnorm", -25])
+    assert tracks(bench.ingest(film))[0]["codec_name"] == "ac3"
+    twin = bench / "twin.ts"
+    twin.write_bytes(Fetcher(hls_url(bench.cluster, 1, title=bench.folder.name)).read("0-0.ts"))
+    assert tracks(twin)[0]["codec_name"] == "aac"
+    assert loudness(channels(twin)[0], 300, 0.2) == pytest.approx(0.5, abs=0.03)
 
 
 @pytest.mark.parametrize("name, options, role", [

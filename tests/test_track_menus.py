@@ -16,13 +16,14 @@ from viewing import TITLE, token
 @pytest.fixture(scope="module")
 def page(cluster):
     master = make(cluster.folder / "film.mkv", "-i", make(
-        cluster.folder / "pictures.mp4", *captioned(cluster.folder, "25", 0, 19), "-c", "copy"),
+        cluster.folder / "pictures.mp4", *captioned(cluster.folder, "25", 0, 19, 999), "-c", "copy"),
         *tones(19, 300, 500), "-map", 0, *["-map", 1] * 3, "-c:v", "copy", *AAC,
         "-metadata:s:a", "language=eng", "-metadata:s:a:0", "language=fra",
         "-disposition:a:1", "comment", "-metadata:s:a:2", "title=Cast commentary")
     cluster.kvod("ingest", master, "--name", TITLE)
     with chromium() as driver:
-        page = Page(driver, f"http://{cluster.nodes['gateway:0']['second_address']}", cluster.folder)
+        host = cluster.nodes["gateway:0"]["second_address"]
+        page = Page(driver, f"http://{host}", cluster.folder)
         page.open_film(token(cluster, 1), ".start")
         yield page
 
@@ -34,10 +35,8 @@ def test_the_page_names_each_track_and_shows_closed_captions(page):
     assert wait_until(lambda: entries("#audio")) == [
         "French", "English, commentary", "English, commentary 2"]
     assert entries("#subtitles") == ["No subtitles", "Closed captions (CC1)"]
-    wait_until(page.frame)
-    page.press("#toggle", "paused")
-    page.seek(35)
     Select(page.one("#subtitles")).select_by_index(1)
+    page.seek(25)
     wait_until(lambda: page.text("#cues p") == [CAPTION])
 
 

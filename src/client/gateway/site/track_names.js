@@ -20,7 +20,8 @@ export function audioNames({ audio_tracks: languages, audio_roles: roles }) {
 
 // `plain` follows the language of ordinary subtitles, in a menu that has no heading.
 export function subtitleNames({ subtitles }, plain = '') {
-  return distinct(subtitles.map(({ language, forced, hearing_impaired: sounds, commentary, caption_service: service }) => {
+  return distinct(subtitles.map((track) => {
+    const { language, forced, hearing_impaired: sounds, commentary, caption_service: service } = track;
     if (service) return `Closed captions (${service})`;
     return (languageName(language) || 'Other') + (sounds ? ' captions' : plain)
       + (commentary ? ', commentary' : '') + (forced ? ' (forced)' : '');

@@ -89,8 +89,9 @@ SoundTrack routed(Channels channels, const std::function<AVChannel(std::size_t)>
   SoundTrack track = unfed(channels);
   for (std::size_t at = 0; at < channels.size(); ++at) {
     auto feed = std::ranges::find(track.feeds, *channels[at].track, &SoundTrack::Feed::streams);
-    if (feed == track.feeds.end())
+    if (feed == track.feeds.end()) {
       feed = track.feeds.insert(feed, {.streams = *channels[at].track});
+    }
     feed->routes.push_back(
         {channels[at].index, channels.size() == 1 ? AV_CHAN_FRONT_CENTER : speaker_of(at)});
   }
@@ -208,8 +209,9 @@ class Arranger {
       const bool may_be_silent = at > kEffects || (at == kEffects && one_stream);
       const bool fits =
           meter.is_silent() ? may_be_silent : meter.is_only_bass() == (at == kEffects);
-      if (!fits || meter.is_data() || !channel.is_unexplained() || !channel.may_join(six[0]))
+      if (!fits || meter.is_data() || !channel.is_unexplained() || !channel.may_join(six[0])) {
         return false;
+      }
     }
     tracks_.push_back(in_usual_order(take(kSurround)));
     note("took {} as 5.1 in the usual order, since the fourth has nothing above the bass", six);

@@ -151,8 +151,9 @@ const Stream& longest_of(const Track& track) {
 Tracks choose_tracks(Survey& survey, const Choices& choices, Changes& changes) {
   Tracks tracks{choose_picture(survey)};
   const std::vector<Track> sound = choose_sound(survey, tracks.picture);
-  for (const Track& track : sound)
+  for (const Track& track : sound) {
     tracks.heard.insert(tracks.heard.end(), track.begin(), track.end());
+  }
   tracks.sound = arrange_channels(sound, choices.sound, changes);
   if (choices.sound.empty()) put_the_films_own_first(tracks.sound);
   for (Stream& stream : survey.streams) {

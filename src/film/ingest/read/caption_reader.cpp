@@ -35,8 +35,9 @@ void CaptionReader::add_608(std::size_t field, Keystroke keystroke) {
   bool& is_captioning = is_captioning_.at(*channel);
   if (first == 0x14) {
     // Pop-on, roll-up and paint-on captions; and then the two commands for pages of text.
-    if (second == 0x20 || (second >= 0x25 && second <= 0x27) || second == 0x29)
+    if (second == 0x20 || (second >= 0x25 && second <= 0x27) || second == 0x29) {
       is_captioning = true;
+    }
     if (second == 0x2A || second == 0x2B) is_captioning = false;
   }
   if (!is_captioning) return;

@@ -176,8 +176,9 @@ Stream StreamSurveyor::finish() {
     stream_.errors = std::max(stream_.errors, decoder_->errors());
     stream_.pictures.scan_evidence = comb_detector_.evidence();
   }
-  for (const std::int64_t position : losses_)
+  for (const std::int64_t position : losses_) {
     note_loss(stream_.stamps, stream_.part.begin + position);
+  }
   if (first_key_ && !stream_.stamps.empty() && stream_.stamps[0].time > *first_key_) {
     stream_.pictures.lost_at_the_start = stream_.stamps[0].time - *first_key_;
   }
