@@ -16,7 +16,7 @@ from viewing import TITLE, token
 @pytest.fixture(scope="module")
 def page(cluster):
     master = make(cluster.folder / "film.mkv", "-i", make(
-        cluster.folder / "pictures.mp4", *captioned(cluster.folder, "25", 0, 19, 999), "-c", "copy"),
+        cluster.folder / "silent.mp4", *captioned(cluster.folder, "25", 0, 19, 999), "-c", "copy"),
         *tones(19, 300, 500), "-map", 0, *["-map", 1] * 3, "-c:v", "copy", *AAC,
         "-metadata:s:a", "language=eng", "-metadata:s:a:0", "language=fra",
         "-disposition:a:1", "comment", "-metadata:s:a:2", "title=Cast commentary")
