@@ -27,7 +27,8 @@ void Reachability::keep_trying(const std::stop_token& stop, const StoreConfig& c
   for (Duration pause{}; rest(stop, pause);) {
     Troubles found;
     try {
-      if (client.read(keys::kRestoring)) {
+      // Every node asks, so this must not be a write to the log.
+      if (store::found(client.look_up({get(one_key(keys::kRestoring))}).at(0))) {
         found.push_back({"restore_unfinished",
                          "a restore has not finished, so backups and changes to the catalog are "
                          "refused. If it has stopped, repeat it"});
