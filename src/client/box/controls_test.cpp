@@ -120,6 +120,41 @@ TEST_F(Pressing, ARewindThatRunsOutInAnOutageEndsIfThatIsShortAndIsInterruptedIf
   }
 }
 
+TEST_F(Pressing, AnOpeningWithNoFilmSaysOnceWithinTwoSecondsThatItWaits) {
+  Home& served = watch(options(), 500);
+  Home& home = watch(options(), 500);
+  home.line_loss = [](Address, ByteView datagram) { return is_film(datagram); };
+  for (const Duration time : {2s, 15s}) {
+    run(time);
+    EXPECT_EQ(home.waits, std::vector<FrameIndex>{500});
+  }
+  EXPECT_TRUE(served.waits.empty());
+}
+
+TEST_F(Pressing, AJumpThatOutlastsTheFilmSaysThatItWaits) {
+  Home& home = watching(3600);
+  home.box.jump(now, directory.find("film")->timeline.frames - 50);
+  run(1s);
+  home.line_loss = loses_all;
+  home.box.jump(now, 100);
+  run(2s);
+  run(home.frames.back().first + 2s - now);
+  EXPECT_EQ(home.waits, std::vector<FrameIndex>{100});
+}
+
+TEST_F(Pressing, EachPlayThatWaitsAfterAPauseSaysSoButThePauseDoesNot) {
+  Home& home = watching(3000);
+  for (const std::size_t waits : {0U, 1U}) {
+    home.box.pause(now);
+    home.line_loss = loses_all;
+    run(3s);
+    EXPECT_EQ(home.waits.size(), waits);
+    home.box.play(now);
+    run(2s);
+    EXPECT_EQ(home.waits.size(), waits + 1);
+  }
+}
+
 TEST_F(Pressing, AScanStartsFromTheSkipBeforeIt) {
   Home& home = watching(3000);
   home.box.skip(now, -60);

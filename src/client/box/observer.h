@@ -131,6 +131,9 @@ class Observer {
                    std::string_view /*reason*/) {}
   // Comes when the stall ends: `frame` was due `held` ago.
   virtual void stalled(Time /*now*/, FrameIndex /*frame*/, Duration /*held*/) {}
+  // A picture has been asked for, and for 1.5 s there has been neither one nor a gap. It comes once
+  // for each wait, which ends with a picture, a pause or an interruption.
+  virtual void waiting(Time /*now*/, FrameIndex /*frame*/) {}
   virtual void interrupted(Time /*now*/) {}
   // The line loses this share of its packets, too many for a picture. The box rests it for a while.
   virtual void line_failed(Time /*now*/, double /*loss*/, Duration /*rest*/) {}

@@ -302,6 +302,7 @@ void Playback::advance(Time now) {
   if (roaming_ && options_.borrows) borrow_ahead();
   if (admitted()) follow_playout(now);
   if (admitted()) mind_line(now);
+  if (admitted()) mind_blank(now);
   if (roaming_) {
     fetch(now);
     roaming_->advance(now, {.starving = starving(now),
@@ -322,7 +323,7 @@ void Playback::advance(Time now) {
   if (!roaming_) return;
   deadline_ =
       std::min({deadline_, playout_.deadline(), breaker_.rests_until(), check_in_.deadline(),
-                intake_.starving(now) ? kNever : intake_.starves_at()});
+                blank_.deadline(), intake_.starving(now) ? kNever : intake_.starves_at()});
   if (waiting_.withheld()) deadline_ = std::min(deadline_, withhold_until_);
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/box/blank_watch.h"
 #include "client/box/box.h"
 #include "client/box/check_in.h"
 #include "client/box/circuit_breaker.h"
@@ -116,6 +117,7 @@ class Playback {
   void reach_end(Time now);
   bool can_start(Time now) const;
   void mind_line(Time now);
+  void mind_blank(Time now);
   bool node_is_astray(Time now) const;
   bool starving(Time now) const;
   bool nearly_dry(Time now) const;
@@ -146,6 +148,7 @@ class Playback {
   std::optional<Roaming> roaming_;
   CheckIn check_in_{hub_, id_, uplink_};
   CircuitBreaker breaker_;
+  BlankWatch blank_;
 
   Stage stage_ = Stage::kRecalling;
   bool missed_title_ = false;

@@ -260,6 +260,16 @@ void Playback::mind_line(Time now) {
   observer_.line_failed(now, reception.loss(), breaker_.rests_until() - now);
 }
 
+// Play and scans name their own gaps, and an interruption has been told.
+void Playback::mind_blank(Time now) {
+  const Phase phase = playout_.phase();
+  const bool speaks_for_itself =
+      phase == Phase::kPlaying || phase == Phase::kScanning || phase == Phase::kInterrupted;
+  if (blank_.update(now, !waiting_.empty() && !speaks_for_itself)) {
+    observer_.waiting(now, waiting_.newest()->command.frame);
+  }
+}
+
 void Playback::follow_playout(Time now) {
   if (const auto* granted = waiting_.granted()) {
     if (can_start(now)) {

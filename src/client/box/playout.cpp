@@ -24,6 +24,7 @@ constexpr Duration kStallBudget = 1800ms;
 constexpr Duration kStallWindow = 10200ms;
 constexpr Duration kLongStall = 450ms;
 constexpr Duration kScanSilence = 1500ms;
+constexpr Duration kScanLag = 1s;  // the most that a scan may trail its speed
 constexpr Duration kInterruption = 10s;
 
 // An owner that is later than this was frozen, and what fell due meanwhile was never on a screen.
@@ -206,7 +207,8 @@ bool Playout::rebuffers(Time now) const {
   return after < course_.timeline.frames && block_with(after) == nullptr;
 }
 
-// A late picture is shown until a later one can be, so the scan keeps its speed.
+// A late picture is shown until a later one can be, so the scan keeps its speed. One that is too
+// late for that is left out, unless it is the last.
 void Playout::scan(Time now) {
   scanned_at_ = now;
   if (now < held_until_) return;
@@ -217,6 +219,7 @@ void Playout::scan(Time now) {
   };
   const auto called_off = [this] { return gap_since_ && held_until_ != Time{}; };
   for (int number = due; number >= next_picture_ && !called_off(); --number) {
+    if (number < last && now > course_.picture_due(number) + kScanLag) break;
     if (const ClientBuffer::Slot* slot = buffer_.whole(course_.picture(number))) {
       next_ = frame_of(number);
       present(*slot, next_, next_, now, now);

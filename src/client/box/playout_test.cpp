@@ -111,6 +111,18 @@ TEST_F(PlayoutTest, AScanKeepsItsSpeedPastALostPicture) {
   EXPECT_THAT(log, ElementsAre("120-120 at 0", "168-168 at 240", "264-264 at 720"));
 }
 
+TEST_F(PlayoutTest, AScanLeavesOutAPictureThatIsOverASecondLateUnlessItIsTheLast) {
+  hold(wire::Track::kScan, {87});
+  playout.begin(now, {1, CommandKind::kScan, 1044, 8});
+  run_until(1300ms);
+  hold(wire::Track::kScan, {91});
+  EXPECT_THAT(log, ElementsAre("1044-1044 at 0"));
+  hold(wire::Track::kScan, {95});
+  run_until(2500ms);
+  hold(wire::Track::kScan, {99});
+  EXPECT_THAT(log, ElementsAre("1044-1044 at 0", "1140-1140 at 1300", "1188-1188 at 2500"));
+}
+
 TEST_F(PlayoutTest, ARewindEndsOnTheFirstFrame) {
   hold(wire::Track::kScan, {6, 2, 0});
   playout.begin(now, {1, CommandKind::kScan, 72, -8});

@@ -95,6 +95,7 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
 
   std::deque<std::pair<Time, FrameIndex>> frames;
   std::vector<Command> effects;
+  std::vector<FrameIndex> waits;
   std::vector<FrameIndex> saves;
   std::size_t saves_acknowledged = 0;
   std::vector<AccessId> nodes;  // that have served it, in order
@@ -152,6 +153,7 @@ class Home final : public access::test::Host, Observer, wire::Endpoint {
     lost_frames += count;
   }
   void stalled(Time /*now*/, FrameIndex /*frame*/, Duration /*held*/) override { ++stalls; }
+  void waiting(Time /*now*/, FrameIndex frame) override { waits.push_back(frame); }
   void interrupted(Time /*now*/) override { ++interruptions; }
   void saving(Time /*now*/, std::uint64_t /*id*/, FrameIndex frame, SaveKind /*kind*/) override {
     saves.push_back(frame);

@@ -129,6 +129,10 @@ void Narrator::stalled(Time, FrameIndex frame, Duration held) {
                 frame});
 }
 
+void Narrator::waiting(Time, FrameIndex frame) {
+  screen_.tell({Kind::kWaiting, "Waiting for the film at " + clock(frame), frame});
+}
+
 void Narrator::interrupted(Time) {
   screen_.tell({Kind::kInterrupted, "No service; play goes on when it is back", shown_});
 }

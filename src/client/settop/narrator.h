@@ -30,6 +30,7 @@ class Narrator final : public box::Observer {
   void gap(Time now, FrameIndex first, FrameIndex count, std::string_view reason) override;
   void stalled(Time now, FrameIndex frame, Duration held) override;
   void line_failed(Time now, double loss, Duration rest) override;
+  void waiting(Time now, FrameIndex frame) override;
   void interrupted(Time now) override;
   void saving(Time now, std::uint64_t id, FrameIndex frame, box::SaveKind kind) override;
   void saved(Time now, std::uint64_t id) override;

@@ -12,6 +12,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Notice::Kind, {{Notice::Kind::kAdmitted, "admitted"
                                             {Notice::Kind::kMoved, "moved"},
                                             {Notice::Kind::kGap, "gap"},
                                             {Notice::Kind::kStall, "stall"},
+                                            {Notice::Kind::kWaiting, "waiting"},
                                             {Notice::Kind::kInterrupted, "interrupted"},
                                             {Notice::Kind::kSaved, "saved"},
                                             {Notice::Kind::kBookmarked, "bookmarked"},

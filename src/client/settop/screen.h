@@ -27,6 +27,7 @@ struct Notice {
     kBookmarkRemoved,
     kTokenRejected,
     kEnded,  // a box that waits at the film's end has got there
+    kWaiting,
   };
 
   Kind kind{};
