@@ -13,7 +13,8 @@ namespace kvod::io {
 namespace {
 
 // Few enough that timers are not kept waiting behind busy sockets.
-constexpr int kEventsPerTurn = 32;
+constexpr int kEventsPerPoll = 32;
+constexpr Duration kLongestReading = std::chrono::milliseconds(25);
 
 os::Descriptor make_event() {
   return os::Descriptor(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd"));
@@ -62,6 +63,9 @@ void Loop::post(Task task) {
   posted_.push_back(std::move(task));
 }
 
+// Sockets that wait get as much time as the rest of the last turn took. With a fixed number for
+// each turn, slow turns would leave film unread, and the requests to send it again would keep them
+// slow.
 void Loop::turn() {
   for (Timer* timer : polled_) timer->set(timer->deadline_());
   const Time due = next_timer();
@@ -71,7 +75,16 @@ void Loop::turn() {
     events = wait(due);
     woke_ = now();
   }
+  if (!events) return;
+  const bool is_behind = *events == kEventsPerPoll;
+  const Time until = polled_at_ + rest_of_turn_;
+  while (events == kEventsPerPoll && now() < until) events = wait(Time());
+  const Time read_at = now();
+  if (is_behind) {
+    for (const Watch* watch : urgent_) watch->task_(now());
+  }
   if (events) run_timers();
+  rest_of_turn_ = std::min(now() - read_at, kLongestReading);
 }
 
 // How many events it handled, or none if it was interrupted. A process that wakes from a pause so
@@ -80,8 +93,8 @@ std::optional<int> Loop::wait(Time until) {
   const Time start = now();
   const Duration left = until > start ? until - start : Duration(0);
   const timespec timeout{left.count() / std::nano::den, left.count() % std::nano::den};
-  std::array<epoll_event, kEventsPerTurn> events;
-  const int count = epoll_pwait2(epoll_.get(), events.data(), kEventsPerTurn,
+  std::array<epoll_event, kEventsPerPoll> events;
+  const int count = epoll_pwait2(epoll_.get(), events.data(), kEventsPerPoll,
                                  until == kNever ? nullptr : &timeout, nullptr);
   if (count < 0 && errno == EINTR) return std::nullopt;
   os::checked(count, "wait for events");
@@ -95,9 +108,6 @@ std::optional<int> Loop::wait(Time until) {
       const Task task = watches_[fd]->task_;  // a copy, since it may end its own watch
       task(now());
     }
-  }
-  if (count == kEventsPerTurn) {
-    for (const Watch* watch : urgent_) watch->task_(now());
   }
   return count;
 }

@@ -61,6 +61,7 @@ class Loop {
   os::Descriptor wakeup_;
   Time woke_;
   Time polled_at_;
+  Duration rest_of_turn_{};  // what the urgent watches and the timers last took
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
   std::vector<Task> posted_;     // under mutex_

@@ -1,6 +1,7 @@
 #include "base/io/loop.h"
 
 #include <gtest/gtest.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -84,6 +85,26 @@ TEST(Loop, WhatCameDuringALongTurnIsHandledBeforeTheTimerThatWaitsForIt) {
     std::this_thread::sleep_for(2ms);
   });
   loop.run();
+}
+
+TEST(Loop, SlowTurnsDoNotLeaveMostSocketsUnread) {
+  constexpr int kSockets = 320;
+  Loop loop;
+  std::deque<os::Descriptor> sockets;
+  std::deque<Watch> watches;
+  int reads = 0;
+  for (int i = 0; i < kSockets; ++i) {
+    watches.emplace_back(loop, sockets.emplace_back(eventfd(1, 0)).get(), [&](Time) { ++reads; });
+  }
+  std::vector<int> reads_by_turn;
+  Timer slow(loop, [&](Time now) {
+    std::this_thread::sleep_for(10ms);
+    reads_by_turn.push_back(std::exchange(reads, 0));
+    reads_by_turn.size() < 20 ? slow.set(now) : loop.stop();
+  });
+  slow.set(Loop::now());
+  loop.run();
+  EXPECT_GE(std::ranges::max(reads_by_turn), kSockets);
 }
 
 TEST(Loop, ATimerStuckInThePastDoesNotStarveOtherWork) {
