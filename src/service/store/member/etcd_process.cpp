@@ -1,6 +1,7 @@
 #include "service/store/member/etcd_process.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -81,9 +82,19 @@ std::function<void(std::string)> etcd_line_logger() {
   };
 }
 
+// Go's collector takes every core that it is allowed, whoever else needs them.
+int cores_for_etcd() {
+  constexpr int kMostCores = 4;
+  cpu_set_t allowed;
+  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return kMostCores;
+  return std::min(CPU_COUNT(&allowed), kMostCores);
+}
+
 pid_t spawn(const std::vector<std::string>& arguments, int output = STDOUT_FILENO) {
   const std::vector<char*> argv = os::argv_of(arguments);
-  char* no_environment = nullptr;  // ETCD_* and proxy variables would change what it does
+  // Nothing is inherited, as ETCD_* and proxy variables would change what it does.
+  const std::vector<std::string> settings{fmt::format("GOMAXPROCS={}", cores_for_etcd())};
+  const std::vector<char*> environment = os::argv_of(settings);
 
   const int log = os::log_descriptor(etcd_line_logger());
   const pid_t parent = getpid();
@@ -97,7 +108,7 @@ pid_t spawn(const std::vector<std::string>& arguments, int output = STDOUT_FILEN
   dup2(log, STDERR_FILENO);
   close_range(3, ~0U, 0);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() == parent) execvpe(argv[0], argv.data(), &no_environment);
+  if (getppid() == parent) execvpe(argv[0], argv.data(), environment.data());
   _exit(kCannotRun);
 }
 

@@ -19,8 +19,11 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-// etcd's cost is mostly for each transaction, so a busy node waits this long between batches.
+// etcd's cost is mostly for each transaction, so a node waits between batches, and the longer the
+// more it has to save.
 constexpr Duration kBatchEvery = 50ms;
+constexpr Duration kWaitForEachKey = 1ms;
+constexpr Duration kBusyBatchEvery = 100ms;
 // Small, so that even with every node's batch full, each is answered before its boxes ask again.
 constexpr std::size_t kBatchKeys = 128;
 constexpr std::size_t kMaxWaiting = 20'000;
@@ -108,7 +111,8 @@ class EtcdSessionStore::Batcher {
     BatchWriter::Batch batch;
     bool failing = false;
     while (fill(batch, stop)) {
-      const Time next = Clock::now() + kBatchEvery;
+      const Time next = Clock::now() + std::min(kBatchEvery + std::ssize(batch) * kWaitForEachKey,
+                                                kBusyBatchEvery);
       const bool full = batch.size() == kBatchKeys;
       try {
         deliver(writer.commit(batch));
