@@ -1,5 +1,6 @@
 #include "operate/daemon/film_library.h"
 
+#include "base/core/lookouts.h"
 #include "film/replication/keeper.h"
 
 namespace kvod::daemon {
@@ -30,7 +31,6 @@ FilmLibrary::FilmLibrary(Shell& shell, media::AssetFolder& assets, const server:
                  to_duration(shell.cluster.gone_after_s)),
       disks_(shell.store, ServerId{shell.node.name.id}, record_of(assets.census())),
       attachments_(shell.store, assets),
-      silences_(shell.store),
       reviewing_(shell.loop(), [this](Time now) { review(now); }) {
   review(io::Loop::now());
 }
@@ -39,6 +39,11 @@ FilmLibrary::FilmLibrary(Shell& shell, media::AssetFolder& assets, const server:
 void FilmLibrary::directory_changed() {
   replicator_.follow(shell_.directory());
   attachments_.follow(shell_.directory());
+  if (!is_lookout(shell_.directory(), ServerId{shell_.node.name.id})) {
+    silences_.reset();
+  } else if (!silences_) {
+    silences_.emplace(shell_.store);
+  }
   lost_.clear();
   for (const Title* title :
        replication::lost_films(ServerId{shell_.node.name.id}, shell_.directory())) {

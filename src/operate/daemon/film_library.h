@@ -41,7 +41,7 @@ class FilmLibrary {
   store::Enrolment enrolment_;
   store::DiskRegister disks_;
   AttachmentKeeper attachments_;
-  store::SilenceWatch silences_;
+  std::optional<store::SilenceWatch> silences_;  // of a lookout
   io::Timer reviewing_;
 };
 

@@ -18,6 +18,7 @@ MemberWatch::MemberWatch(const store::StoreConfig& config)
       thread_([this, config](const std::stop_token& stop) { keep_asking(stop, config); }) {}
 
 std::map<std::string, bool> MemberWatch::faulty() const {
+  if (!on_duty_) return {};
   const std::lock_guard lock(mutex_);
   std::map<std::string, bool> named;
   for (std::uint32_t id = 0; id < faulty_.size(); ++id) {
@@ -28,6 +29,7 @@ std::map<std::string, bool> MemberWatch::faulty() const {
 
 void MemberWatch::keep_asking(const std::stop_token& stop, store::StoreConfig config) {
   while (store::rest(stop, kAskMembersEvery)) {
+    if (!on_duty_) continue;
     try {
       const std::vector<store::MemberHealth> members = store::find_members(config);
       const std::lock_guard lock(mutex_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <string>
@@ -16,12 +17,16 @@ class MemberWatch {
  public:
   explicit MemberWatch(const store::StoreConfig& config);
 
+  // Off duty it asks nobody, and reports on nobody.
+  void set_on_duty(bool on_duty) { on_duty_ = on_duty; }
+
   // By the member's name: whether it has a fault. None has until they have been asked.
   std::map<std::string, bool> faulty() const;
 
  private:
   void keep_asking(const std::stop_token& stop, store::StoreConfig config);
 
+  std::atomic<bool> on_duty_ = true;
   mutable std::mutex mutex_;
   std::vector<bool> faulty_;
   std::jthread thread_;  // last, so that it ends first

@@ -1,5 +1,6 @@
 #include <cmath>
 
+#include "base/core/lookouts.h"
 #include "film/media/disk_shelf.h"
 #include "operate/daemon/daemon.h"
 #include "operate/daemon/film_library.h"
@@ -28,7 +29,8 @@ class ServerService final : public Service {
                  .restarted = true},
                 shell.directory(), shell.network(), shell.disk(shelf_)),
         library_(shell, assets_, server_),
-        members_(shell.store) {}
+        members_(shell.store),
+        directory_(shell.directory()) {}
 
   wire::Endpoint& endpoint() override { return server_; }
   void drain(Time now) override { server_.drain(now); }
@@ -41,6 +43,7 @@ class ServerService final : public Service {
   void directory_changed() override {
     shelf_.directory_changed();
     library_.directory_changed();
+    members_.set_on_duty(is_lookout(directory_, id_));
   }
 
   Json status(Time) const override {
@@ -102,6 +105,7 @@ class ServerService final : public Service {
   server::Server server_;
   FilmLibrary library_;
   MemberWatch members_;
+  const Directory& directory_;
   mutable Time alone_since_ = kNever;
 };
 
