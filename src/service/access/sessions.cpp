@@ -16,8 +16,11 @@ constexpr Duration kStatusRepeat = 40ms;
 constexpr Duration kStatusRepeatWhenBusy = 500ms;
 constexpr Duration kTidyEvery = 1s;
 constexpr Duration kLatestCheckIn = 500ms;
-constexpr Duration kBetweenNews = 50us;  // that is for every box
-constexpr Duration kLongDeaf = 10s;      // more than a pause of the node, or a slow join, explains
+// Each box answers news, so news for all of them is spread out, or it would make the node late.
+constexpr Duration kNewsSpreadOver = 1s;
+constexpr Duration kLeastBetweenNews = 50us;
+constexpr Duration kMostBetweenNews = 250us;
+constexpr Duration kLongDeaf = 10s;  // more than a pause of the node, or a slow join, explains
 constexpr Duration kHouseholdsEvery = 250ms;
 // Long before its end, so that a box which is out of touch for a while still has time in hand.
 constexpr std::chrono::hours kExtendGrantBefore{1};
@@ -319,7 +322,9 @@ void Sessions::follow_store(Time now) {
   // Until a box hears that this node is out of touch, it asks no peer for blocks.
   if (std::exchange(out_of_touch_, list.stale) == list.stale) return;
   Time turn = now;
-  for (auto& [viewer, session] : sessions_) report_soon(turn += kBetweenNews, session);
+  const Duration between = std::clamp(kNewsSpreadOver / (std::ssize(sessions_) + 1),
+                                      kLeastBetweenNews, kMostBetweenNews);
+  for (auto& [viewer, session] : sessions_) report_soon(turn += between, session);
 }
 
 // A box answers a Status that it has not asked for, so a roll call need not wait for a keep-alive.
