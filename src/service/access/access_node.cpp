@@ -256,7 +256,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       case wire::FromBox::kRecall:
         return desk_.recall(now, caller, message.recall());
       case wire::FromBox::kSave:
-        return desk_.save(now, caller, message.save());
+        return desk_.save(now, caller, message.save(),
+                          sessions().find(caller.claim.screen_id()) != nullptr);
       case wire::FromBox::kWant:
         return sessions_.want(now, caller, message.want(), accepts(now, message.want()));
       case wire::FromBox::kCheckIn:

@@ -156,7 +156,7 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
   });
 }
 
-void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request) {
+void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request, bool plays_here) {
   const Title* title = find_title(request.title());
   if (title == nullptr || !attends(now, caller)) return;
   const bool removes = request.bookmark() && request.removes();
@@ -205,6 +205,7 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request)
 
   store::Save save = read_save(request, claim.subscriber, claim.screen(), *title, *date);
   if (admitted) save.grant = to_stored(*grant, end_of_grant(request));
+  save.is_relayed = !plays_here && !request.closing();
   const bool unattended = request.unattended();
   store_.save(save, [=, this](Time then, store::SaveOutcome outcome) {
     using enum store::SaveOutcome;

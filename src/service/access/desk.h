@@ -26,7 +26,7 @@ class Desk {
   void describe(Time now, const auth::Caller& caller, const wire::Describe& request);
   void list_unfinished(Time now, const auth::Caller& caller);
   void recall(Time now, const auth::Caller& caller, const wire::Recall& request);
-  void save(Time now, const auth::Caller& caller, const wire::Save& request);
+  void save(Time now, const auth::Caller& caller, const wire::Save& request, bool plays_here);
 
   Troubles troubles(Time now) const;
 

@@ -60,6 +60,7 @@ struct Save {
   bool unattended = false;
   Date touched{};
   std::optional<StoredGrant> grant;  // if the session was admitted
+  bool is_relayed = false;  // the session plays through another node, which has been asked too
 };
 
 enum class SaveOutcome : std::uint8_t {

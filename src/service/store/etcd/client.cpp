@@ -95,7 +95,9 @@ Client Client::of_member(const StoreConfig& config, std::size_t member, Duration
 }
 
 void Client::move_on() {
-  if (!pinned_) current_ = (current_ + 1) % members_.size();
+  if (pinned_) return;
+  current_ = (current_ + 1) % members_.size();
+  witness_ = (current_ + 1) % members_.size();  // the one that has just failed is asked last
 }
 
 void Client::check_soundness() {

@@ -3,14 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
-#include <deque>
 #include <mutex>
 #include <thread>
 
 #include "base/core/crowd_subscribers.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
-#include "service/store/sessions/batch_writer.h"
+#include "service/store/sessions/backlog.h"
 #include "service/store/sessions/households.h"
 
 namespace kvod::store {
@@ -18,19 +17,14 @@ namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
+using Lane = Backlog::Lane;
 
 // etcd's cost is mostly for each transaction, so a node waits between batches, and the longer the
 // more it has to save.
 constexpr Duration kBatchEvery = 50ms;
 constexpr Duration kWaitForEachKey = 1ms;
 constexpr Duration kBusyBatchEvery = 100ms;
-// Small, so that even with every node's batch full, each is answered before its boxes ask again.
-constexpr std::size_t kBatchKeys = 128;
-constexpr std::size_t kMaxWaiting = 20'000;
-constexpr Duration kBoxAsksAgain = 500ms;
 constexpr Duration kPatience = 3s;
-
-static_assert(kBatchKeys < kMaxOperations);
 
 std::vector<Json> overwrite(const std::string& key, const std::string& /*before*/,
                             const std::string& after) {
@@ -79,32 +73,21 @@ class EtcdSessionStore::Batcher {
       : post_(std::move(post)),
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
-  enum class Lane : std::uint8_t { kWrites, kResumes };
-
   void submit(std::string key, BatchWriter::Kind kind, std::string anchor,
-              BatchWriter::Request request, Lane lane = Lane::kWrites) {
+              BatchWriter::Request request, Lane lane = Lane::kOthers) {
     const std::scoped_lock lock(mutex_);
-    Queue& waiting = lane == Lane::kResumes ? resumes_ : writes_;
-    if (waiting.size() >= kMaxWaiting) drop_oldest(waiting);
-    waiting.push_back({std::move(key), kind, std::move(anchor), std::move(request), Clock::now()});
-    if (waiting.size() == 1) arrived_.notify_one();
+    if (backlog_.empty()) arrived_.notify_one();
+    backlog_.add(lane, {std::move(key), kind, std::move(anchor), std::move(request), Clock::now()});
   }
 
   Counters counters() {
     const std::scoped_lock lock(mutex_);
-    return counters_;
+    Counters counters = counters_;
+    counters.dropped += backlog_.dropped();
+    return counters;
   }
 
  private:
-  struct Request {
-    std::string key;
-    BatchWriter::Kind kind;
-    std::string anchor;
-    BatchWriter::Request request;
-    Time arrived;
-  };
-  using Queue = std::deque<Request>;
-
   void run(const StoreConfig& config, const std::stop_token& stop) {
     Client client(config, kPatience, stop);
     BatchWriter writer(client);
@@ -113,7 +96,7 @@ class EtcdSessionStore::Batcher {
     while (fill(batch, stop)) {
       const Time next = Clock::now() + std::min(kBatchEvery + std::ssize(batch) * kWaitForEachKey,
                                                 kBusyBatchEvery);
-      const bool full = batch.size() == kBatchKeys;
+      const bool full = batch.size() == Backlog::kBatchKeys;
       try {
         deliver(writer.commit(batch));
         // Most stale guesses are of a viewer who is just starting, and is waiting for this.
@@ -128,40 +111,13 @@ class EtcdSessionStore::Batcher {
     }
   }
 
-  // Waits until there is work, and returns false when it is time to stop. The newest go first:
-  // after an outage the older ones have been asked again elsewhere, and serving those copies too
-  // would keep the store overloaded for good. A viewer waits for a resume, and not for a save, so
-  // resumes have first call on half of a batch.
+  // Waits until there is work, and returns false when it is time to stop.
   bool fill(BatchWriter::Batch& batch, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    arrived_.wait(lock, stop,
-                  [&] { return !batch.empty() || !writes_.empty() || !resumes_.empty(); });
-    take_newest(resumes_, batch, std::min(kBatchKeys, batch.size() + kBatchKeys / 2));
-    take_newest(writes_, batch, kBatchKeys);
-    take_newest(resumes_, batch, kBatchKeys);
-    const Time stale = Clock::now() - kBoxAsksAgain;
-    for (Queue* waiting : {&writes_, &resumes_}) {
-      while (!waiting->empty() && waiting->front().arrived < stale) drop_oldest(*waiting);
-    }
+    arrived_.wait(lock, stop, [&] { return !batch.empty() || !backlog_.empty(); });
+    backlog_.fill(Clock::now(), batch);
     ++counters_.batches;
     return !stop.stop_requested();
-  }
-
-  // A key's writes stay in their order, and its resumes come after them.
-  void take_newest(Queue& waiting, BatchWriter::Batch& batch, std::size_t most_keys) {
-    for (; !waiting.empty() && batch.size() < most_keys; waiting.pop_back()) {
-      Request& newest = waiting.back();
-      BatchWriter::Requests& requests = batch[newest.key];
-      requests.kind = newest.kind;
-      requests.anchor = std::move(newest.anchor);
-      requests.queue.insert(&waiting == &resumes_ ? requests.queue.end() : requests.queue.begin(),
-                            std::move(newest.request));
-    }
-  }
-
-  void drop_oldest(Queue& waiting) {
-    waiting.pop_front();
-    ++counters_.dropped;
   }
 
   void deliver(std::vector<BatchWriter::Answer> answers) {
@@ -184,8 +140,7 @@ class EtcdSessionStore::Batcher {
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::mutex mutex_;
   std::condition_variable_any arrived_;
-  Queue writes_;
-  Queue resumes_;
+  Backlog backlog_;
   Counters counters_;
   std::jthread thread_;  // last, so that it ends before the rest is destroyed
 };
@@ -212,7 +167,7 @@ void EtcdSessionStore::recall(Viewing viewing, std::uint8_t screen,
     return [done, recalled = record.recall(screen)](Time now) { done(now, recalled); };
   };
   batcher_->submit(keys::of(viewing), kViewing, anchor_of(viewing), {edit(decode_viewing, recall)},
-                   Batcher::Lane::kResumes);
+                   Lane::kResumes);
 }
 
 void EtcdSessionStore::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
@@ -223,7 +178,8 @@ void EtcdSessionStore::save(const Save& save, std::function<void(Time, SaveOutco
   const auto barred = [done](Time now) { done(now, SaveOutcome::kBarred); };
   batcher_->submit(
       keys::of(save.viewing), kViewing, anchor_of(save.viewing),
-      {edit(decode_viewing, apply), if_forgotten(save.viewing.subscriber, save.began, barred)});
+      {edit(decode_viewing, apply), if_forgotten(save.viewing.subscriber, save.began, barred)},
+      save.is_relayed ? Lane::kOthers : Lane::kOwed);
 }
 
 void EtcdSessionStore::report(const SessionReport& report, std::function<void(Time)> done) {
@@ -243,9 +199,11 @@ void EtcdSessionStore::report(const SessionReport& report, std::function<void(Ti
   const std::optional<int> crowd = crowd_of(subscriber);
   const std::string anchor = crowd ? keys::crowd_present(*crowd) : "";
   const BatchWriter::Bar bar = if_forgotten(subscriber, report.name.began, half_done);
-  batcher_->submit(keys::of(report.name), kRecord, anchor, {edit(decode_report, merge), bar});
+  // A closing save is answered only once its last report is stored.
+  const Lane lane = report.is_final() ? Lane::kOwed : Lane::kOthers;
+  batcher_->submit(keys::of(report.name), kRecord, anchor, {edit(decode_report, merge), bar}, lane);
   batcher_->submit(keys::household(subscriber), kHousehold, anchor,
-                   {edit(decode_household, seat), bar});
+                   {edit(decode_household, seat), bar}, lane);
 }
 
 EtcdSessionStore::Counters EtcdSessionStore::counters() const { return batcher_->counters(); }

@@ -1,0 +1,59 @@
+#include "service/store/sessions/backlog.h"
+
+#include <gtest/gtest.h>
+
+namespace kvod::store {
+namespace {
+
+using namespace std::chrono_literals;
+using enum Backlog::Lane;
+
+class BacklogTest : public testing::Test {
+ protected:
+  void add(Backlog::Lane lane, const std::string& name, int keys, Duration at, char mark = '.') {
+    const auto append = [mark](std::string& value) {
+      value += mark;
+      return BatchWriter::Answer();
+    };
+    for (int key = 0; key < keys; ++key) {
+      backlog.add(lane, {name + std::to_string(key), {}, "", {append}, Time(at)});
+    }
+  }
+  BatchWriter::Batch next_batch(Duration at) {
+    BatchWriter::Batch batch;
+    backlog.fill(Time(at), batch);
+    return batch;
+  }
+
+  Backlog backlog;
+};
+
+TEST_F(BacklogTest, WhatIsOwedOutlastsAnElectionAndGoesOnceOldestFirst) {
+  add(kOwed, "own", 1000, 0ms, 'a');
+  add(kOwed, "own", 1000, 200ms, 'b');
+  add(kOthers, "copy", 2000, 1400ms);
+  add(kResumes, "own", 1, 1400ms, 'c');
+
+  BatchWriter::Batch batch = next_batch(1500ms);
+  std::string value;
+  for (const BatchWriter::Request& request : batch.at("own0").queue) request.change(value);
+  EXPECT_EQ(value, "abc");
+  EXPECT_TRUE(batch.contains("own100"));
+  EXPECT_TRUE(batch.contains("copy1999"));
+
+  for (int more = 0; more < 8; ++more) batch = next_batch(1800ms);
+  EXPECT_TRUE(batch.contains("own999"));
+  EXPECT_EQ(batch.size(), Backlog::kBatchKeys);
+  EXPECT_EQ(backlog.dropped(), 0);
+}
+
+TEST_F(BacklogTest, ALongOutageLeavesNothingToMakeUp) {
+  add(kOwed, "own", 30'000, 0s);
+  EXPECT_EQ(backlog.dropped(), 10'000);
+  EXPECT_TRUE(next_batch(4s).empty());
+  EXPECT_TRUE(backlog.empty());
+  EXPECT_EQ(backlog.dropped(), 30'000);
+}
+
+}  // namespace
+}  // namespace kvod::store
