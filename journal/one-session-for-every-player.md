@@ -46,6 +46,9 @@ RTSP's and the page's sockets are not in it: a few lines make their calls of `Pl
 Its first form asked for three screens in play before one of two could be stopped, and failed on most seeds. That was the model's error: [a paused oldest session gives way](a-roll-call-for-screens.md) to two newer ones that play.
 Its first sabotage of grants only withheld the grant, and broke nothing that it was meant to, since the store knew the viewing anyway. The film is now renamed too.
 
+Of 216 further seeds, 15 then failed. In most that were read, the model had not counted a pause as a key. One was a real fault: a seek that `report.js` told a gateway with no session yet was lost,
+so the rest of that film counted as unattended. The gateway now says whether a session heard a report, and the script repeats a key for 10 s. All 216 pass.
+
 ## A false lead
 
 Once timed tests had network namespaces of their own, hls.js never came back after a gateway's restart, which looked like a fault of the new reconnection.

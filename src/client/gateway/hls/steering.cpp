@@ -34,8 +34,9 @@ void Steering::presented(FrameIndex frame) {
   if (!jumping_) clock_ = frame;
 }
 
+// A jump that a pause has cut short takes effect too, but with no film.
 void Steering::started_at(FrameIndex frame) {
-  if (frame == clock_) jumping_ = false;
+  if (frame == clock_ && received_[timeline_.block_of(frame)]) jumping_ = false;
 }
 
 // If later film has not been coming, it is an outage, and the block will be asked for again.

@@ -41,6 +41,9 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
         at = static_cast<BlockIndex>(first_frame.value_or(stored) / 5);
         box_says({.kind = Kind::kAdmitted, .frame = at * FrameIndex{5}});
       }
+      if (const auto frame = std::exchange(seek_cut_short_, std::nullopt)) {
+        box_says({.kind = Kind::kPlaying, .frame = *frame});
+      }
       if (!opening && !paused && !outage) play();
       if (!store_down && std::exchange(recalling, false)) session.recall({stored});
       stays = viewing.tick(now, connected);
@@ -140,6 +143,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   }
   void press(settop::Press press) override {
     paused = press.button == Button::kPause;
+    if (paused && std::exchange(starting, false)) seek_cut_short_ = at * FrameIndex{5};
     if (press.button != Button::kJump) return;
     ++jumps;
     starting = true;
@@ -163,6 +167,8 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   void obey(Delivered delivered) { watched = delivered.frames; }
   void obey(PlayerReported totals) { figures = totals; }
   void obey(box::CloseReason reason) { closed = reason; }
+
+  std::optional<FrameIndex> seek_cut_short_;  // by a pause, so it takes effect with no film
 };
 
 }  // namespace kvod::gateway::hls::viewing_test
