@@ -46,6 +46,7 @@ The six clips are 2 s at 320x180: `testsrc2` clean and at two levels of noise, a
 
 A stretch of over 0.5 s is refused. `--gaps mark` puts the slate in its place, so every player shows it with no new message on the wire.
 A pause in the timestamps is not enough, since slide shows have those: it takes damage, a break in the sound, or a film that otherwise keeps one rate.
+At first, few pauses counted as one rate. That refused a sound film that runs at 30 and then 6 a second and holds one picture, so every step is now held against the whole film's median.
 Nothing in a cleanly cut MPEG-TS shows the cut, so its length is held against its package's `Run_Time`.
 
 ## Wrong guesses

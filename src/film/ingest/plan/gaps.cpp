@@ -42,6 +42,16 @@ Seconds median_step(std::span<const Picture> pictures) {
   return steps.empty() ? 0 : steps[(steps.size() - 1) / 2];
 }
 
+bool keeps_one_rate(std::span<const Picture> pictures) {
+  const Seconds usual = median_step(pictures);
+  double uneven = 0;
+  for (std::size_t at = 1; at < pictures.size(); ++at) {
+    const Seconds step = pictures[at].time - pictures[at - 1].time;
+    if (std::max(step, usual) > kLongestEvenStep * std::min(step, usual)) ++uneven;
+  }
+  return uneven <= kMostUnevenShare * static_cast<double>(pictures.size());
+}
+
 // The rate may change within a film, so a step is held against the slower of its two sides.
 std::vector<Pause> pauses_in(std::span<const Picture> pictures) {
   std::vector<Pause> pauses;
@@ -90,8 +100,7 @@ std::vector<Gap> find_gaps(const Tracks& tracks, const Survey& survey) {
   const std::vector<Gap> breaks = breaks_in_sound(tracks);
   const bool damaged =
       survey.skipped_bytes > 0 || std::ranges::any_of(tracks.picture, &Stream::errors);
-  const bool has_one_rate =
-      static_cast<double>(pauses.size()) <= kMostUnevenShare * static_cast<double>(pictures.size());
+  const bool has_one_rate = keeps_one_rate(pictures);
 
   std::vector<Gap> gaps;
   // A recording begins wherever it was started, and may take a while to have a whole picture.
