@@ -6,7 +6,7 @@ from .diary import Diary, Sitting
 from .record import Fault, Findings
 
 SOON_S = 5  # the manual says "about 2 s"
-LINGER_S = 4 + SOON_S  # a screen that loses power still counts for 4 s
+LINGER_S = 4 + SOON_S  # a screen that loses power is missed after 4 s
 CATCH_UP_S = 10  # after the store's return
 ELECTION_S = 5  # from the start of its members to its return
 BOX_PATIENCE_S = 15
@@ -56,12 +56,12 @@ def seems_stopped(diary: Diary, faults: list[Fault], sitting: Sitting) -> bool:
 
 
 def check_stopped(diary: Diary, faults: list[Fault]) -> Findings:
-    """Only newer sessions displace one, and only a block or an erasure stops one as blocked."""
+    """Only newer sessions that play at once displace one, and only an order blocks one."""
     for sitting in diary.admitted():
         newer = [s for s in diary.admitted() if sitting.opened < s.opened < sitting.ended]
         crowded = any(
             last.screen == sitting.screen or diary.limit <= len({
-                s.screen for s in newer if s.opened <= last.opened < counts_until(s)})
+                s.screen for s in newer if s.opened <= last.opened < s.ended + 1})
             for last in newer)
         causes = {"displaced": crowded, "blocked": seems_stopped(diary, faults, sitting),
                   "not_allowed": may_lack_a_key(faults, sitting)}
@@ -70,10 +70,6 @@ def check_stopped(diary: Diary, faults: list[Fault]) -> Findings:
             yield diary.finding("screens", sitting.ended, what)
         if sitting.reason == "lost" and sitting.unplugged == math.inf:
             yield diary.finding("exit", sitting.ended, f"a box went with {sitting.notices[-1]}")
-
-
-def counts_until(sitting: Sitting) -> float:
-    return sitting.ended + (LINGER_S if sitting.reason == "lost" else 1)
 
 
 def check_blocks(diary: Diary, faults: list[Fault]) -> Findings:
