@@ -14,3 +14,5 @@ opened a film named Kids and labelled `adult`. A rename threw out a viewer who h
 
 The cost is one step of the upgrade. An old title's id is its name, so billing must issue `film:NAME` beside each name, a token's lifetime ahead.
 An old label that begins with `film:` opens nothing, since the right to another film would otherwise open its title.
+
+Two testers' scripts put a bare name in a token: `watch-cuts-long-token` and `name-in-brackets-opens-another-title`. Each passes once that word names the film.

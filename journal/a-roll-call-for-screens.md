@@ -6,6 +6,7 @@ did the same, and six flags had grown around that: `tentative`, `is_back`, `conf
 
 **The rule:** too many seats only open a roll call. A node answers for a session when it hears it playing after the call. A session is stopped when enough *newer* ones have answered.
 All six flags went, and so did the seat's count of moves: a stale seat now harms nobody, so nothing has to keep it from arising.
+The code did not shrink: with the new meter of play, which also counts what was sent, it went from 614 lines to 850.
 
 | Option | Verdict |
 |---|---|
