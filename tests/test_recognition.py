@@ -217,6 +217,28 @@ def test_only_the_latest_revision_of_a_package_counts(cluster, tmp_path):
     assert [title["licence_closes"] for title in editions(cluster, "Revised")] == [CLOSED]
 
 
+@pytest.mark.parametrize(("name", "old", "new"), [
+    ("Deleted", 'Asset_Class="title"', 'Asset_Class="title" Verb="DELETE"'),
+    ("Shortened", '<Content Value="movie.mp4"/>', "")], ids=["deleted", "with no movie"])
+def test_a_later_revision_counts_though_it_is_refused(cluster, tmp_path, name, old, new):
+    package(tmp_path / "a", name, name)
+    later = package(tmp_path / "b", name, name, minor=1, Licensing_Window_End=CLOSED) / "ADI.XML"
+    later.write_text(later.read_text().replace(old, new))
+    assert "a later revision" in cluster.kvod("ingest", tmp_path, expect=1).stderr
+    assert not editions(cluster, name)
+
+
+def test_files_that_swap_names_do_not_replace_each_other(cluster, tmp_path):
+    first = make_small_film(tmp_path / "part1.mp4", 1)
+    second = make_small_film(tmp_path / "part2.mp4", 2)
+    cluster.kvod("ingest", tmp_path)
+    aside = first.rename(tmp_path / "aside")
+    second.rename(first)
+    aside.rename(second)
+    assert 'master of "part1"' in cluster.kvod("ingest", "--replace", tmp_path, expect=1).stderr
+    assert [title["frames"] for title in editions(cluster, "part1", "part2")] == [25, 50]
+
+
 def test_a_sidecars_id_takes_a_film_over_and_follows_it(cluster, tmp_path):
     film = make_small_film(tmp_path / "reel1.mp4", 1)
     cluster.kvod("ingest", film)

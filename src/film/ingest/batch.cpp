@@ -1,34 +1,11 @@
 #include "film/ingest/batch.h"
 
-#include <algorithm>
-
 #include "base/core/error.h"
 #include "service/store/catalog/catalog.h"
 
 namespace kvod::ingest {
-namespace {
 
-void pass_over_older_revisions(Deliveries& found) {
-  std::map<std::string, store::Revision> latest;
-  const auto has_revision = [](const Delivery& film) {
-    return film.metadata && !film.metadata->id.empty() && !film.metadata->revision.empty();
-  };
-  for (const Delivery& film : found.films) {
-    if (!has_revision(film)) continue;
-    store::Revision& revision = latest[film.metadata->id];
-    revision = std::max(revision, film.metadata->revision);
-  }
-  std::erase_if(found.films, [&](const Delivery& film) {
-    if (!has_revision(film) || film.metadata->revision == latest[film.metadata->id]) return false;
-    found.passed_over.emplace_back(film.file, "its package has a later revision");
-    return true;
-  });
-}
-
-}  // namespace
-
-Batch::Batch(Deliveries& found, Options options) : options_(std::move(options)) {
-  pass_over_older_revisions(found);
+Batch::Batch(const Deliveries& found, Options options) : options_(std::move(options)) {
   for (const Delivery& film : found.films) {
     if (!film.fault.empty()) continue;
     const Submission submission =

@@ -19,8 +19,7 @@ class Batch {
     bool clear = false;  // publishes unprotected what asks for protection
   };
 
-  // Passes over the packages that have a later revision among the others.
-  Batch(Deliveries& found, Options options);
+  Batch(const Deliveries& found, Options options);
 
   // The result must not outlive this. Throws Error if the delivery is refused.
   Submission submit(const Delivery& delivery) const;

@@ -307,9 +307,11 @@ void Submission::require_no_protection() const {
 Action decide(const Submission& submission, std::span<const Film> films) {
   const Film* film = identify(submission, films);
   if (film == nullptr || !film->has_master(submission.master)) {
+    const bool replaces_by_name_alone = film != nullptr && submission.origin != IdOrigin::kGiven &&
+                                        submission.named_by == NamedBy::kDelivery;
     for (const Film& twin : films) {
-      if (twin.has_master(submission.master) && belongs_to_another(twin, submission) &&
-          !is_vouched_for(submission)) {
+      if (twin.has_master(submission.master) && !is_vouched_for(submission) &&
+          (replaces_by_name_alone || belongs_to_another(twin, submission))) {
         throw Error(
             R"(it is the master of "{}", whose id is "{}": if it is meant all the same, give its --id)",
             twin.name.value, twin.identity.value.id);

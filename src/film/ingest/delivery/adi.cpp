@@ -180,13 +180,15 @@ void read_package(pugi::xml_node root, const fs::path& folder, const Listing& be
       package.others.push_back(content);
     }
   }
-  if (!titles.empty()) package.metadata = read_title(titles[0]);
+  if (!titles.empty()) {
+    package.metadata = read_title(titles[0]);
+    package.metadata.revision = revision_of({titles[0], root, movie});
+  }
   package.metadata.poster = poster;
   for (const pugi::xml_node asset : binding) obey(asset, package.metadata);
   if (titles.size() != 1) {
     throw Error("it has {} assets of the class title, not one", titles.size());
   }
-  package.metadata.revision = revision_of({titles[0], root, movie});
 }
 
 // Any version of ADI, with any prefix, or whatever else has a licence window.

@@ -76,6 +76,21 @@ void drop_other_names(Deliveries& found, const Sidecars& sidecars) {
   });
 }
 
+// A later revision counts even if it is refused itself, as it may have withdrawn the film.
+void drop_older_revisions(Deliveries& found, const Sidecars& sidecars) {
+  std::map<std::string, store::Revision> latest;
+  for (const Delivery& film : found.films) {
+    const Metadata said = sidecars.package_of(film.file).metadata;
+    if (!said.id.empty()) latest[said.id] = std::max(latest[said.id], said.revision);
+  }
+  std::erase_if(found.films, [&](const Delivery& film) {
+    const Metadata said = sidecars.package_of(film.file).metadata;
+    if (said.revision.empty() || said.revision >= latest[said.id]) return false;
+    found.passed_over.emplace_back(film.file, "its package has a later revision");
+    return true;
+  });
+}
+
 }  // namespace
 
 Deliveries find_films(const std::vector<fs::path>& paths) {
@@ -104,6 +119,7 @@ Deliveries find_films(const std::vector<fs::path>& paths) {
     }
   }
   drop_other_names(found, sidecars);
+  drop_older_revisions(found, sidecars);
   return found;
 }
 

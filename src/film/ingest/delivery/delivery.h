@@ -21,7 +21,7 @@ struct Deliveries {
 // Files stand for themselves, and a package for its movie. A folder stands for the films at any
 // depth in it, in order of path: the packages' movies, and the files that are not hidden, have a
 // film's extension, and belong to no package. A folder that has none, or cannot be read, is a
-// delivery with a fault.
+// delivery with a fault. Of one package, only the latest revision counts.
 Deliveries find_films(const std::vector<std::filesystem::path>& paths);
 
 // Looks for a film's sidecar again, as one may have come or changed since it was `found`. Throws

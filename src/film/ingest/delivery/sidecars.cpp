@@ -283,6 +283,15 @@ fs::path Sidecars::movie_of(const fs::path& file) const {
                                                                   : found->second.movies[0].file;
 }
 
+Package Sidecars::package_of(const fs::path& file) const {
+  for (const fs::path& path : {place_of(file), target_of(file)}) {
+    const auto named = by_movie_.find(path);
+    const auto package = packages_.find(named == by_movie_.end() ? path : named->second);
+    if (package != packages_.end()) return package->second;
+  }
+  return {};
+}
+
 bool Sidecars::has_its_own(const fs::path& film) const {
   const fs::path place = place_of(film);
   return by_movie_.contains(place) || !like_its_toml(place).empty();

@@ -25,6 +25,8 @@ class Sidecars {
   bool is_further_movie(const std::filesystem::path& file) const;
   // A sound package's first movie, and any other file itself.
   std::filesystem::path movie_of(const std::filesystem::path& file) const;
+  // The package that this file is, or is a movie of, sound or not. Empty if there is none.
+  Package package_of(const std::filesystem::path& file) const;
   // Whether a sidecar names it by this path, rather than through a link.
   bool has_its_own(const std::filesystem::path& film) const;
 
