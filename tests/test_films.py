@@ -201,19 +201,19 @@ def test_the_copies_of_an_ingest_that_was_killed_go_when_it_is_repeated(cluster,
     wait_until(lambda: not unlisted_files(cluster))
 
 
-def test_two_files_never_race_for_a_name(cluster, film, short, tmp_path):
-    for place, source in ("A/café", film), ("B/cafe\u0301", short), ("B/single", short):
+def test_two_files_never_race_for_a_name(cluster, tmp_path):
+    for place in "A/café", "B/cafe\u0301", "B/single":
         (tmp_path / place).parent.mkdir(exist_ok=True)
-        shutil.copy(source, tmp_path / f"{place}.mp4")
+        make_small_film(tmp_path / f"{place}.mp4", 1)
     refusals = cluster.kvod("ingest", tmp_path, tmp_path / "B", expect=1).stderr
     assert refusals.count("would be called") == 2
     assert titles(cluster).keys() & {"café", "cafe\u0301", "single"} == {"single"}
 
 
-def test_a_name_from_macos_is_watched_and_retired_as_it_is_typed(cluster, short, tmp_path):
+def test_a_name_from_macos_is_watched_and_retired_as_it_is_typed(cluster, tmp_path):
     typed = "Amélie"
     saved = unicodedata.normalize("NFD", typed)
-    cluster.kvod("ingest", shutil.copy(short, tmp_path / f"{saved}.mp4"))
+    cluster.kvod("ingest", make_small_film(tmp_path / f"{saved}.mp4", 1))
     assert plays(cluster, typed) and plays(cluster, saved)
     cluster.kvod("titles", "retire", typed)
     cluster.kvod("titles", "purge", saved, "--force")

@@ -164,7 +164,7 @@ def test_a_folder_is_ingested_past_a_bad_file_and_a_repeat_does_nothing(cluster,
 
 
 def test_an_ingest_killed_between_copies_publishes_nothing_and_can_be_repeated(cluster, tmp_path):
-    film = make_film(tmp_path / "interrupted.mp4")
+    film = make_film(tmp_path / "interrupted.mp4", "-metadata", "title=interrupted")
     held = cluster.status("server:0")["films"]["held"]
     cluster.signal("server:2", signal.SIGSTOP)
     try:

@@ -129,7 +129,8 @@ def test_a_fourth_copy_is_used_only_once_it_is_made_and_then_serves_alone(tmp_pa
         cluster.kvod("titles", "copies", "hit", 3)
         assert copies() == (3, 0)
 
-        flop = cluster.json("ingest", make_film(tmp_path / "flop.mp4"))["title"]
+        other = make_film(tmp_path / "flop.mp4", "-metadata", "title=flop")
+        flop = cluster.json("ingest", other)["title"]
         holders = cluster.json("titles")["titles"][0]["servers"]
         [fourth] = set(servers) - {f"server:{id}" for id in holders}
         cluster.signal(fourth, signal.SIGSTOP)
