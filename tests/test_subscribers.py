@@ -223,7 +223,7 @@ def test_a_title_is_replaced_renamed_and_unretired_with_no_break_and_no_lost_pla
     screen = Screen(cluster, secret, "--start", 100, title="draft")
     screen.press("pause")
     add_film(cluster, "draft", seconds=70, expect=1)
-    add_film(cluster, "draft", "--replace", seconds=70)
+    add_film(cluster, "draft", "--replace", "--places", "keep", seconds=70)
     screen.press("jump 700")
     screen.hears("playing")
     left_at = screen.quit()
@@ -232,8 +232,10 @@ def test_a_title_is_replaced_renamed_and_unretired_with_no_break_and_no_lost_pla
     assert "already has" in cluster.kvod("titles", "rename", "draft", FILM, expect=1).stderr
     [final] = cluster.json("titles", "rename", "draft", "final")["titles"]
     assert (final["frames"], final["labels"]) == (70 * FPS, ["kids"])
-    assert "in its place" in cluster.kvod("titles", "unretire", "draft", expect=1).stderr
-    cluster.kvod("titles", "purge", "draft")
+    [old] = [title["id"] for title in cluster.json("titles")["titles"]
+             if title["name"] == "final" and title["retired"]]
+    assert "in its place" in cluster.kvod("titles", "unretire", old, expect=1).stderr
+    cluster.kvod("titles", "purge", "final")
     cluster.kvod("titles", "retire", "final")
     cluster.kvod("titles", "unretire", "final")
     assert cluster.json("watch", "--unfinished", "--token", secret)["title"] == "final"
