@@ -227,7 +227,8 @@ void Playout::scan(Time now) {
       last_picture_at_ = now;
     }
   }
-  if (next_picture_ <= due && now >= last_picture_at_ + kScanSilence) {
+  const bool all_named = called_off() && last_picture_at_ >= course_.picture_due(last);
+  if (!all_named && next_picture_ <= due && now >= last_picture_at_ + kScanSilence) {
     if (!gap_since_) gap_since_ = now;
     report_gap(now, frame_of(due), 1, course_.picture(due));
     next_picture_ = std::min(due + 1, last);

@@ -77,6 +77,14 @@ TEST_F(PlayoutTest, ARewindThatWaitsAtTheStartAccountsForItsFrameOnce) {
   EXPECT_THAT(log, ElementsAre("0-0 at 0"));
 }
 
+TEST_F(PlayoutTest, ARewindThatWasCalledOffNamesItsLastGapOnce) {
+  hold(wire::Track::kScan, {10});
+  playout.begin(now, {1, CommandKind::kScan, 120, -8});
+  playout.hold();
+  run_until(8s);
+  EXPECT_THAT(log, ElementsAre("120-120 at 0", "gap 0-0"));
+}
+
 TEST_F(PlayoutTest, ALateBlockPutsTheClockBack) {
   hold(wire::Track::kPlay, {0});
   playout.begin(now, {});
