@@ -62,6 +62,7 @@ The pipe says how much is unread, and mpv reports its clock over a socket that i
 Naming that frame for a pause too was the first plan. But nothing can empty a pipe, so the picture would run on and then repeat. A reader that keeps up is therefore paused at the last frame written, where its picture really stops.
 One that lags is paused at what it has seen, and the frames that it already has are not written again.
 ffplay says nothing, so what it has read counts as seen.
+The notice `closed` went on naming the last frame handed over. On a starved machine it said 1502 while 1501 was saved, so it now names the picture too.
 
 ## Repeats of a save
 

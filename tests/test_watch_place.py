@@ -52,13 +52,15 @@ def test_film_that_the_reader_never_got_is_not_saved(cluster):
 
 def test_film_that_lies_in_the_pipe_is_not_saved(cluster):
     watch = cluster.spawn("watch", TITLE, "--subscriber", 12, "--start", 0, "--output", "-",
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+                          "--json", stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE, bufsize=0)
     fcntl.fcntl(watch.stdout, fcntl.F_SETPIPE_SZ, 1 << 20)
     assert watch.stdout.read(188)
     time.sleep(3)
     watch.stdout.close()
     assert watch.wait(60) == 0
     assert place_of(cluster, 12)["frame"] == 0
+    assert b'"event":"closed","frame":0,' in watch.stderr.read()
 
 
 def watch_in_mpv(cluster, folder, monkeypatch, subscriber, start, script=""):

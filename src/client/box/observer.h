@@ -121,6 +121,8 @@ class Observer {
   virtual void moved(Time /*now*/, AccessId /*node*/) {}
   // With Options::waits_at_end: the picture has come to the film's end, and stands there.
   virtual void reached_end(Time /*now*/) {}
+  // Just before an admitted session is closed. Behind a decoder, later frames were never seen.
+  virtual void stopped_at(Time /*now*/, FrameIndex /*picture*/) {}
   virtual void closed(Time /*now*/, CloseReason /*reason*/) {}
 
   virtual void commanded(Time /*now*/, const Command& /*command*/) {}

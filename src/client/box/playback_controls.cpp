@@ -116,6 +116,7 @@ void Playback::close(Time now, CloseReason reason) {
     const std::optional<Reached> last = keeper_.choose(picture, playout_.reached_at(now));
     playout_.stop(now);
     saver_.close(now, last, ending(reason));
+    observer_.stopped_at(now, picture.frame);
   }
   end();
   observer_.closed(now, reason);

@@ -24,6 +24,7 @@ class Narrator final : public box::Observer {
   void recalled(Time now, const box::Recalled& recalled) override;
   void listed(Time now, const std::optional<std::vector<box::Unfinished>>& films) override;
   void token_rejected(Time now) override;
+  void stopped_at(Time /*now*/, FrameIndex picture) override { shown_ = picture; }
   void closed(Time now, box::CloseReason reason) override;
   void took_effect(Time now, const box::Command& command) override;
   void presented(const box::FrameRun& run) override;
