@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Waits double from the first, and all are longer by the time that the last answer took.
+// Waits double. The first is also longer by the time that the last answer took.
 constexpr Duration kFirstWait = 100ms;
 constexpr Duration kLongestWait = 2s;
 constexpr Duration kLongestUrgentWait =
@@ -163,8 +163,8 @@ std::int64_t Saver::date_of(Time at) const {
 Address Saver::attempt(Time now, Attempts& attempts, Duration longest_wait, Address first,
                        std::span<const Node> nodes) {
   const int repeats = attempts.made++;
-  attempts.next =
-      now + Backoff{kFirstWait, longest_wait}.beyond(answer_time_).wait(repeats, random_);
+  const Backoff backoff{kFirstWait, longest_wait};
+  attempts.next = now + backoff.beyond(repeats == 0 ? answer_time_ : 0s).wait(repeats, random_);
   attempts.corrected = false;
   if (repeats < kTriesThroughOwnNode) return first;
   // Each round ends with the box's own node. Starting at the session's own place among the peers
@@ -178,6 +178,12 @@ Address Saver::attempt(Time now, Attempts& attempts, Duration longest_wait, Addr
 }
 
 void Saver::advance(Time now, Address first, std::span<const Node> nodes) {
+  // Tries through a node that the box has left say nothing of the store.
+  if (std::exchange(own_node_, first) != first) {
+    for (Pending& save : saves_) {
+      if (save.attempts.made > 0) save.attempts = {.began = save.attempts.began, .next = now};
+    }
+  }
   if (now >= give_up_at_) {
     for (const Pending& save : std::exchange(saves_, {})) {
       tell(now, save, "the store did not answer");

@@ -93,6 +93,7 @@ class Saver {
   // The last place that was stored keeps its date, however the box's clock has drifted since.
   std::optional<Dated> stored_place_;
   Random random_;
+  Address own_node_;
   Duration answer_time_{};  // of the last save
   std::optional<Recalling> recalling_;
   std::uint64_t sequence_ = 0;

@@ -80,6 +80,19 @@ TEST_F(SaverTest, AStoreThatIsKnownToBeSlowGetsNoRepeatBeforeItsAnswerIsDue) {
   saver.save(Time(10s), {{292}});
   saver.advance(Time(10s), nodes[0].address, nodes);
   EXPECT_GT(saver.deadline(), Time(10'600ms));
+  // One slow answer must not make a few lost packets cost seconds.
+  for (int lost = 0; lost < 2; ++lost) saver.advance(saver.deadline(), nodes[0].address, nodes);
+  EXPECT_LE(saver.deadline(), Time(11'500ms));
+}
+
+TEST_F(SaverTest, ASaveGoesAtOnceToTheNodeThatTheBoxHasMovedTo) {
+  const std::array nodes{Node{.address = {1, 1}}, Node{.address = {2, 1}}};
+  Saver saver({Time(), 0, nullptr}, 1, 0, TitleId{7}, 0, uplink, *this);
+  saver.save(Time(), {{42}});
+  while (saver.deadline() <= Time(1s)) saver.advance(saver.deadline(), nodes[0].address, nodes);
+  sent_to.clear();
+  saver.advance(Time(1s), nodes[1].address, nodes);
+  EXPECT_EQ(sent_to, std::vector{nodes[1].address});
 }
 
 }  // namespace
