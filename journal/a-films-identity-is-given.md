@@ -60,3 +60,26 @@ A copy has new dates, so until the film's own sidecar has been seen again, no ot
 
 ## Results
 
+The five scripts that showed these bugs on real processes pass, and so do the 34 earlier ones about the catalog and ingest, one of them as a copy.
+`repeat-undoes-the-operator.py` sets itself up from a folder in which only one film has a window, and ingest now refuses the others on purpose, since their sidecars may be on their way. The copy differs only in first ingesting each file alone.
+
+The model test plays 200 seeds of 120 steps. With the memory of sidecars taken out it fails at seed 1, and with that of replaced masters at seed 2.
+
+A model that had not written the code then tried it on real processes, and found two bugs. Both lie between the files of one command, which the model test does not play.
+
+| Find | Cure |
+|---|---|
+| Two files that had swapped names replaced each other under `--replace` | A name alone never lets one film's master replace another's |
+| A folder with a package and its later `DELETE` put the film on view, though the command failed | A later revision counts even if it is refused itself |
+
+**The code did not shrink as planned.** The aim was under half of 1,545 lines.
+
+| Part | Lines |
+|---|---|
+| Which film a delivery is, and what it does: `decide`, `batch`, `receipt` | 579 |
+| What its sidecar changes: `guide` | 280 |
+| Making and publishing it: `ingest` | 328 |
+| The film's record, and its merge after a restore | 505 |
+| Reading old titles | 176 |
+
+That is 1,868 in all. Paths and dates are gone, but provisional ids, revisions, names with a year and the upgrade took their room. Requiring a real id would delete much of `decide`, but then a folder of plain films would not ingest.
