@@ -47,12 +47,21 @@ Its first form asked for three screens in play before one of two could be stoppe
 Its first sabotage of grants only withheld the grant, and broke nothing that it was meant to, since the store knew the viewing anyway. The film is now renamed too.
 
 Of 216 further seeds, 15 then failed. In most that were read, the model had not counted a pause as a key. One was a real fault: a seek that `report.js` told a gateway with no session yet was lost,
-so the rest of that film counted as unattended. The gateway now says whether a session heard a report, and the script repeats a key for 10 s. All 216 pass.
+so the rest of that film counted as unattended. The gateway now says whether a session heard a report, and the script repeats a key for 10 s. All 216 pass, and so did 288 more.
 
 ## A false lead
 
 Once timed tests had network namespaces of their own, hls.js never came back after a gateway's restart, which looked like a fault of the new reconnection.
 Its events showed one error and no second request. Chromium calls a host with only loopback offline, and hls.js then retries nothing.
+
+## Testers' scripts that a rule reverses
+
+Each passes in a copy that differs only as shown.
+
+| Script | Change | Because |
+|---|---|---|
+| `hls-plays-on-with-no-session`, `hls-film-from-the-cache-is-not-recorded`, `hls-serves-after-its-end-whatever-the-rights` | `sent_s` for `watched_s` | [A record states only what is known](records-state-what-is-known.md) |
+| `refused-opening-stops-the-player` | `--film film` for `--allow film` | A title's name opens nothing |
 
 ## What has no cure
 

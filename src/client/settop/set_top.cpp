@@ -154,16 +154,6 @@ void SetTop::list_unfinished(Time now) {
   port_.refresh();
 }
 
-void SetTop::key_pressed(Time now) {
-  box_.key_pressed(now);
-  port_.refresh();
-}
-
-void SetTop::recall(Time now) {
-  box_.recall(now);
-  port_.refresh();
-}
-
 void SetTop::use_box(const std::function<void(box::Box&)>& call) {
   call(box_);
   port_.refresh();

@@ -39,10 +39,6 @@ class SetTop {
   void close(Time now, box::CloseReason reason);
   void press(Time now, Press press);
   void showing(Time now, FrameIndex frame);  // needs Options::decoder
-  void reached(Place place, std::optional<Time> at = {}) { box_.reached(place, at); }
-  void key_pressed(Time now);
-  void left_alone() { box_.left_alone(); }
-  void recall(Time now);
   void list_unfinished(Time now);
   void renew_token(const std::string& token) { box_.renew_token(token); }
   void use_box(const std::function<void(box::Box&)>& call);  // for what has no button
