@@ -5,11 +5,11 @@ How kvod came to be as it is. A page tells of the code as it was then, so where 
 | For | Read |
 |---|---|
 | A design decision: the problem, what was tried, what failed, and why we chose as we did | Its subject, below. Within a subject, start at the top |
-| A bug: who found it, how it showed, its cause, its fix and its test | [The list of bugs](bugs.md), which has a `bug-*.md` page for each |
-| The bugs that are still open | [The README](../README.md#known-issues) |
+| A bug: who found it, how it showed, its cause, its fix and its test | [The list of bugs](bugs.md), which has a `bug-*.md` page for each. Bugs that one rule cures share that rule's page, below |
+| The bugs that are still open | [The page of known issues](../docs/known-issues.md) |
 | How the promises were checked, and what that found | [The audits](#audits) |
 
-Pages use three commits as yardsticks: `89f1479`, the first on which a small Friday night ran end to end; `0885cc2`, which is 1.0.0; and `feb41e4`, which is 2.0.0.
+Pages use four commits as yardsticks: `89f1479`, the first on which a small Friday night ran end to end; `0885cc2`, which is 1.0.0; `feb41e4`, which is 2.0.0; and `f88545f`, which is 3.0.0.
 
 ## Who shares a stream
 
@@ -82,12 +82,16 @@ Pages use three commits as yardsticks: `89f1479`, the first on which a small Fri
 - [The page keeps its own player](the-page-keeps-its-own-player.md)
 - [A pass for a viewing](a-pass-for-a-viewing.md)
 - [A slate for a gap](a-slate-for-a-gap.md)
+- [RTSP goes by TCP, on the film's own clock](rtsp-by-tcp.md)
+- [One session class for every player](one-session-for-every-player.md)
 
 ## Ingest, copies and flash
 
 - [Fitting a real film into one stream](fitting-a-film-into-one-stream.md)
 - [Reading a film before believing it](reading-a-film-before-believing-it.md)
 - [Keeping a master as it is](keeping-a-master.md)
+- [Ingest heeds what a master says, and asks where it is ambiguous](heeding-a-master.md)
+- [A film's identity is given](a-films-identity-is-given.md)
 - [One way to mend a copy](mending-copies-by-block.md)
 - [More copies for a blockbuster](copies-for-a-blockbuster.md)
 - [Servers say what they have](servers-say-what-they-have.md)
@@ -107,6 +111,8 @@ Pages use three commits as yardsticks: `89f1479`, the first on which a small Fri
 - [A version for each title](a-version-for-each-title.md)
 - [Saves are ordered by when the viewer acted](saves-by-date.md)
 - [Every answer is the word of two members](store-second-word.md)
+- [A place for each screen, with its evidence](a-place-for-each-screen.md)
+- [A watch is as far as its last change](a-watch-is-as-far-as-its-last-change.md)
 
 ## Subscribers and keys
 
@@ -114,6 +120,16 @@ Pages use three commits as yardsticks: `89f1479`, the first on which a small Fri
 - [Changing a key one node at a time](changing-a-key.md)
 - [Households and records: let everybody in, then stop the surplus](households-and-records.md)
 - [Orders that merge](orders-that-merge.md)
+- [A right is to a label or a film](a-right-is-to-a-label-or-a-film.md)
+- [One grant for each viewing](one-grant-for-a-viewing.md)
+- [A screen is stopped only on fresh proof](a-roll-call-for-screens.md)
+- [A record states only what is known](records-state-what-is-known.md)
+- [What a block, an erasure and a listener can reach](blocks-erasures-and-listeners.md)
+
+## The operator's tools
+
+- [A moving box is one viewer](a-moving-box-is-one-viewer.md)
+- [A check goes the way of the thing that it checks](checks-that-go-the-real-way.md)
 
 ## Scale
 
@@ -122,6 +138,7 @@ Pages use three commits as yardsticks: `89f1479`, the first on which a small Fri
 - [Ten Fridays](ten-fridays.md)
 - [Seventy thousand boxes on one machine](seventy-thousand-on-one-machine.md)
 - [What broke on the way to a thousand machines](going-up-in-steps.md)
+- [Friday on real processes again](friday-on-real-processes.md)
 
 ## Testing
 

@@ -1,7 +1,7 @@
 # What 2.0.0's manual contradicted or excused, and how each stands
 
 A model listed 13 places where the documents of 2.0.0 contradicted each other, and 29 where they promised less than the service should, or excused a failure.
-Another went through them for 3.0.0, by reading the manual, the source and the bugs' pages. It ran no fault for this. *Open* means that [the README](../README.md#known-issues) lists it.
+Another went through them for 3.0.0, by reading the manual, the source and the bugs' pages. It ran no fault for this. *Open* means that [the page of known issues](../docs/known-issues.md) lists it.
 
 ## Contradictions
 

@@ -1,7 +1,7 @@
 # A sixth audit, and the leads
 
 All testers were models that had written none of the code, and worked on real processes. [The list of bugs](bugs.md) has a page for each find that was worked on, and
-[the README](../README.md#known-issues) those that are open.
+[the page of known issues](../docs/known-issues.md) those that are open.
 
 ## What was found
 

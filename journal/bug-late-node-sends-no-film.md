@@ -1,6 +1,6 @@
 # A late node spent its time on messages, and sent no film
 
-**Found by:** A model, running the brief's storm once more after other cures.
+**Found by:** A model, running Friday's storm once more after other cures.
 
 **How it showed.** 6,000 of 6,400 viewers went back on real processes, and one of three access nodes was killed. In three runs of four on one seed, both survivors went to 100% of a core and stayed there. All 6,400 viewers had gaps, and two million frames were lost by the end of the run. The nodes' own history showed that for nine seconds they sent no film at all.
 

@@ -1,7 +1,8 @@
 # The bugs
 
 One page for each bug of 2.0.0, or of a cure for one: who found it, how it showed, its cause, the cures that failed, and its test.
-The testers and those who mended the bugs were models. [The README](../README.md#known-issues) lists those that are still open.
+The bugs of 3.0.0 were cured by rules, and each is on its rule's page in [the index](README.md).
+The testers and those who mended the bugs were models. [The page of known issues](../docs/known-issues.md) lists those that are still open.
 
 - [A decoder that crashed would end the whole ingest](bug-a-crash-ends-every-ingest.md)
 - [A player that could not resume replaced a later place](bug-a-player-that-cannot-resume-loses-the-place.md)
