@@ -158,6 +158,15 @@ class Page:
             assert len(runs_of(self.shown())) == 1 or len(self.all("#notices .gap")) > gaps
         raise AssertionError("the page never kept up with its film")
 
+    @contextlib.contextmanager
+    def on_a_phone(self):
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+            "width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": True})
+        try:
+            yield
+        finally:
+            self.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
     def all_in_view(self):
         return self.driver.execute_script("""
           const parts = document.querySelectorAll(

@@ -1,33 +1,38 @@
 // The list of films, and the way into the player.
 
-import { byId, clock, credential, fetchJson, html, showProblem } from './page.js';
+import { byId, clock, credential, fetchJson, html, remember, showProblem, signInBy } from './page.js';
 import { PlainPlayer } from './plain.js';
 import { Player } from './player.js';
+import { ignoreStrayRepeats } from './presses.js';
 
 const CLOSING_PATIENCE_MS = 1000;
+const RETRY_MS = 3000;
 const HAS_DECODERS = 'VideoDecoder' in window && 'AudioDecoder' in window;
 
 let player = null;
 let closing = null; // of the last film, whose place the list must have
-let newestSearch = 0;
+
+const sleep = (ms) => new Promise((resolve) => { setTimeout(resolve, ms); });
 
 // The film is in the tab's history, so Back, Forward and a reload all come to the right page.
 // Only a reload goes on with the same viewing, and so has its `pass`.
 function showPage(pass) {
-  const { title, frame } = history.state || {};
+  const entry = { ...history.state, pass };
+  const { title } = entry;
   if (player) closing = player.close();
+  if (!title && document.fullscreenElement) document.exitFullscreen();
   byId('catalog').hidden = Boolean(title);
   byId('player').hidden = !title;
   document.title = title ? `${title.name} – kvod` : 'kvod';
   byId('name').textContent = title ? title.name : '';
   byId('player').classList.toggle('plain', !HAS_DECODERS);
-  player = title ? new (HAS_DECODERS ? Player : PlainPlayer)(credential('token'), title, frame, pass) : null;
-  if (title) history.replaceState({ title, frame: null, pass }, '');
-  else browse();
+  if (title) remember({ frame: null, pass });
+  showProblem('');
+  player = title ? new (HAS_DECODERS ? Player : PlainPlayer)(credential('token'), entry) : null;
+  if (!title) browse();
 }
 
 function watch(title, frame) {
-  showProblem('');
   history.pushState({ title, frame }, '');
   showPage();
 }
@@ -38,7 +43,9 @@ function poster({ name, poster: checksum, summary }) {
   frame.style.setProperty('--hue', [...name].reduce((sum, letter) => (sum * 31 + letter.codePointAt(0)) % 360, 0));
   if (!checksum) return frame;
   const src = `/poster?title=${encodeURIComponent(name)}&checksum=${checksum}`;
-  frame.append(html('img', { loading: 'lazy', alt: '', src }));
+  const image = frame.appendChild(html('img', { loading: 'lazy', alt: '', src }));
+  let wait = RETRY_MS; // it grows, since an image does not say whether it is gone for good
+  image.onerror = () => sleep(wait *= 2).then(() => image.isConnected && image.setAttribute('src', src));
   return frame;
 }
 
@@ -59,45 +66,73 @@ function card(title) {
     html('div', { class: 'buttons' }, start, resume));
 }
 
-async function search(skip) {
-  const thisSearch = ++newestSearch;
-  const films = byId('films');
-  try {
-    const found = await fetchJson('/api/titles', { q: byId('search').value, skip }, credential('token'));
-    if (thisSearch !== newestSearch) return;
-    if (skip === 0) films.replaceChildren();
-    films.append(...found.titles.map(card));
-    byId('total').textContent = found.total || 'none found';
-    byId('more').hidden = films.children.length >= found.total;
-    byId('sign-in').hidden = true;
-    showProblem('');
-  } catch (error) {
-    if (error.refused) films.replaceChildren();
-    byId('sign-in').hidden = !error.unauthorized;
-    showProblem(error.message);
-  }
+// Returns a function that loads one part of the page, and tries again until the answer is the part or
+// a refusal. A later call, or a film, ends the tries of an earlier one.
+function loader(load, show, showFailure) {
+  let newest = 0;
+  return async (...query) => {
+    const call = ++newest;
+    const isWanted = () => call === newest && !player;
+    while (isWanted()) {
+      try {
+        const answer = await load(...query);
+        if (isWanted()) show(answer, ...query);
+        return;
+      } catch (error) {
+        if (isWanted()) showFailure(error);
+        if (error.refused) return;
+      }
+      await sleep(RETRY_MS * (0.5 + Math.random())); // or a gateway's pages would all come at once
+    }
+  };
 }
 
-// The catalog works without this list, and has its own way to say what is wrong.
-async function showUnfinished() {
-  await Promise.race([closing, new Promise((resolve) => { setTimeout(resolve, CLOSING_PATIENCE_MS); })]);
-  const { titles } = await fetchJson('/api/unfinished', {}, credential('token')).catch(() => ({ titles: [] }));
+const search = loader(
+  (skip) => fetchJson('/api/titles', { q: byId('search').value, skip }, credential('token')),
+  ({ titles, total }, skip) => {
+    if (skip === 0) byId('films').replaceChildren();
+    byId('films').append(...titles.map(card));
+    byId('total').textContent = total || 'none found';
+    byId('more').hidden = byId('films').children.length >= total;
+    byId('sign-in').hidden = true;
+    showProblem('');
+  },
+  (error) => {
+    if (error.refused) byId('films').replaceChildren();
+    byId('sign-in').hidden = !error.unauthorized;
+    showProblem(error.message);
+  });
+
+function showUnfinished(titles, failed = false) {
   byId('unfinished').replaceChildren(...titles.map(card));
-  byId('begun').hidden = titles.length === 0;
+  byId('unread').hidden = !failed;
+  byId('begun').hidden = titles.length === 0 && !failed;
 }
+
+const listUnfinished = loader(
+  async () => {
+    await Promise.race([closing, sleep(CLOSING_PATIENCE_MS)]);
+    return fetchJson('/api/unfinished', {}, credential('token'));
+  },
+  ({ titles }) => showUnfinished(titles),
+  (error) => showUnfinished([], !error.refused)); // the search says why it was refused
 
 function browse() {
   search(0);
-  showUnfinished();
+  listUnfinished();
 }
 
+ignoreStrayRepeats();
 byId('search').oninput = () => search(0);
 byId('more').onclick = () => search(byId('films').children.length);
-byId('back').onclick = () => history.back();
-byId('sign-in').onsubmit = (event) => {
-  event.preventDefault();
-  sessionStorage.setItem('token', byId('token').value.trim().replace(/^.*token=/, ''));
-  browse();
-};
+// A link to the page's own address would reload it, with the film still in its history entry.
+for (const way of document.querySelectorAll('#back, a[href="/"]')) {
+  way.onclick = (event) => {
+    if (!player || event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    history.back();
+  };
+}
+signInBy(byId('sign-in'), 'token', browse);
 window.onpopstate = () => showPage();
 showPage(history.state?.pass);

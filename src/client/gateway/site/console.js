@@ -1,13 +1,14 @@
 // The operator's view, drawn again from the nodes' own status every second.
 
 import { drawLanes } from './lanes.js';
-import { byId, credential, fetchJson, html, showProblem, svg } from './page.js';
+import { byId, credential, fetchJson, html, showProblem, signInBy, svg } from './page.js';
 
 const REFRESH_MS = 1000;
 const TREND_POINTS = 180;
 const RATE_WINDOW_S = 10;
 const STALE_AFTER_S = 4;
 const RESTART_SHOWN_S = 600;
+const LEAD_TO_TAKE_OVER = 1.1; // or two titles that are level would take turns in the picture
 
 const trend = [];
 const pasts = new Map();
@@ -74,9 +75,10 @@ function drawTrend() {
   const step = 10 ** Math.floor(Math.log10(highest / 4));
   const top = 4 * step * Math.ceil(highest / 4 / step);
   const y = (value) => 210 - 200 * value / top;
-  const x = (index) => 50 + 505 * index / Math.max(30, trend.length - 1);
+  const right = byId('trend').clientWidth - 5;
+  const x = (index) => 50 + (right - 50) * index / Math.max(30, trend.length - 1);
   const grid = [0, 1, 2, 3, 4].map((quarter) => top * quarter / 4).flatMap((value) => [
-    svg('line', { x1: 50, x2: 555, y1: y(value), y2: y(value) }),
+    svg('line', { x1: 50, x2: right, y1: y(value), y2: y(value) }),
     svg('text', { x: 42, y: y(value) + 4, 'text-anchor': 'end' }, number(value))]);
   const lines = Object.keys(trend[0]).map((series) => svg('polyline', {
     class: series, points: trend.map((point, index) => `${x(index)},${y(point[series])}`).join(' '),
@@ -108,7 +110,8 @@ function offerTitles(access) {
     viewers.set(title.name, (viewers.get(title.name) || 0) + title.viewers);
   }
   const names = [...viewers.keys()].sort((a, b) => viewers.get(b) - viewers.get(a));
-  if (!viewers.has(mostWatched)) mostWatched = names[0] || '';
+  const holdsItsLead = LEAD_TO_TAKE_OVER * viewers.get(mostWatched) >= viewers.get(names[0]);
+  if (!holdsItsLead) mostWatched = names[0] || '';
   byId('chosen').placeholder = mostWatched || 'a title';
   if (document.activeElement === byId('chosen')) return;
   byId('popular').replaceChildren(...names.map((name) => html('option', { value: name })));
@@ -122,12 +125,13 @@ async function refresh() {
   const servers = answering.filter((node) => node.role === 'server');
   const access = answering.filter((node) => node.role === 'access');
   const now = {
-    viewers: sum(access, (node) => node.sessions),
+    viewers: survey.viewers,
     streams: sum(servers, (node) => node.streams),
     interaction: sum(servers, (node) => node.interaction_streams),
   };
   if (trend.push(now) > TREND_POINTS) trend.shift();
 
+  byId('console').hidden = false;
   drawTiles(servers, access, now);
   drawTrend();
   byId('nodes').replaceChildren(...survey.nodes.map(nodeRow));
@@ -143,11 +147,16 @@ function markStale() {
   byId('stale').textContent = `These figures are ${Math.round(age)} s old.`;
 }
 
-function keepRefreshing() {
-  refresh()
-    .then(() => showProblem(''), (error) => showProblem(error.message))
-    .finally(() => setTimeout(keepRefreshing, REFRESH_MS));
+async function keepRefreshing() {
+  const error = await refresh().catch((failure) => failure);
+  showProblem(error?.message ?? '');
+  byId('sign-in').hidden = !error?.unauthorized;
+  if (!error?.unauthorized) setTimeout(keepRefreshing, REFRESH_MS);
 }
 
+signInBy(byId('sign-in'), 'admin', () => {
+  byId('sign-in').hidden = true;
+  keepRefreshing();
+});
 keepRefreshing();
 setInterval(markStale, REFRESH_MS);

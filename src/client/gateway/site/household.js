@@ -2,7 +2,6 @@
 
 import { fetchJson } from './page.js';
 
-const PATIENCE_MS = 30000;
 const AGE_ROUNDING_S = 2;
 const OWN_SAVE_LAG_S = 5; // this page's last place may be dated a little after its last picture
 const CREDITS_S = 20; // a page that is cut off in them may itself have finished the film
@@ -16,7 +15,7 @@ export class Household {
   }
 
   list(path, query) {
-    return fetchJson(path, query, this.token, AbortSignal.timeout(PATIENCE_MS));
+    return fetchJson(path, query, this.token);
   }
 
   // Why the viewing should not go on by itself, or false, or UNKNOWN.

@@ -5,7 +5,9 @@
 import { byId, clock, svg } from './page.js';
 
 const LEFT = 70;
-const RIGHT = 1210;
+const RIGHT_MARGIN = 20;
+const TICK_SPACING = 110;
+const MOST_TICKS = 6;
 const SPLIT_LANE_Y = 16;
 const LANE_YS = [60, 88, 116, 144, 172];
 const UNFED_LANE_Y = 204;
@@ -15,6 +17,7 @@ const MAX_DOTS = 1500;
 const dots = new Map();
 const laneY = new Map();
 const laneKey = ({ server, stream }) => `${server}/${stream}`;
+const dotKey = ({ subscriber, screen }) => `${subscriber}/${screen}`;
 
 function kindOf(session) {
   if (session.mode !== 'play') return session.mode;
@@ -24,7 +27,9 @@ function kindOf(session) {
 function gather(answers) {
   const views = answers.filter((view) => !view.trouble);
   const all = (part) => views.flatMap((view) => view[part] || []);
-  const sessions = all('sessions');
+  // A box that is moving has a session on two nodes. The one that serves it comes last, and is kept.
+  const byBox = all('sessions').sort((a, b) => b.on_trial - a.on_trial).map((session) => [dotKey(session), session]);
+  const sessions = [...new Map(byBox).values()];
   const ridden = new Set(sessions.map(laneKey));
   const streams = views
     .flatMap((view) => (view.streams || [])
@@ -45,13 +50,14 @@ function assignLanes(streams) {
   }
 }
 
-function drawBackdrop({ length, streams, rings }, x) {
+function drawBackdrop({ length, streams, rings }, x, right) {
   const parts = [
     svg('text', { y: SPLIT_LANE_Y + 4 }, 'split off'), svg('text', { y: LANE_YS[0] + 4 }, 'streams'),
     svg('text', { y: UNFED_LANE_Y + 4 }, 'no stream'),
-    ...[SPLIT_LANE_Y, ...LANE_YS, UNFED_LANE_Y].map((y) => svg('line', { x1: LEFT, x2: RIGHT, y1: y, y2: y }))];
-  for (let sixth = 0; length && sixth <= 6; sixth++) {
-    const at = length * sixth / 6;
+    ...[SPLIT_LANE_Y, ...LANE_YS, UNFED_LANE_Y].map((y) => svg('line', { x1: LEFT, x2: right, y1: y, y2: y }))];
+  const ticks = Math.min(MOST_TICKS, Math.ceil((right - LEFT) / TICK_SPACING));
+  for (let tick = 0; length && tick <= ticks; tick++) {
+    const at = length * tick / ticks;
     parts.push(svg('text', { x: x(at), y: AXIS_Y, 'text-anchor': 'middle' }, clock(at)));
   }
   for (const ring of rings.filter((held) => laneY.has(laneKey(held)))) {
@@ -72,27 +78,30 @@ function moveDots(sessions, x) {
   const stride = Math.ceil(sessions.length / MAX_DOTS);
   const gone = new Set(dots.keys());
   for (const session of sessions.filter(({ subscriber }) => subscriber % stride === 0)) {
-    if (!gone.delete(session.box) && !dots.has(session.box)) {
+    const key = dotKey(session);
+    if (!gone.delete(key) && !dots.has(key)) {
       const dot = svg('circle', { r: 4 }, svg('title', {}, `subscriber ${session.subscriber}`));
-      dots.set(session.box, byId('viewers').appendChild(dot));
+      dots.set(key, byId('viewers').appendChild(dot));
     }
     const kind = kindOf(session);
     const y = kind === 'riding' ? laneY.get(laneKey(session)) || UNFED_LANE_Y : SPLIT_LANE_Y;
-    dots.get(session.box).setAttribute('class', kind);
-    dots.get(session.box).style.transform = `translate(${x(session.position)}px, ${y}px)`;
+    dots.get(key).setAttribute('class', kind);
+    dots.get(key).style.transform = `translate(${x(session.position)}px, ${y}px)`;
   }
-  for (const box of gone) {
-    dots.get(box).remove();
-    dots.delete(box);
+  for (const key of gone) {
+    dots.get(key).remove();
+    dots.delete(key);
   }
   return stride;
 }
 
 export function drawLanes(name, views, answered) {
   const view = gather(views);
-  const x = (position) => LEFT + (RIGHT - LEFT) * Math.min(1, position / (view.length || 1));
+  // It is drawn in the screen's own pixels, so that its words are as large on a phone.
+  const right = byId('lanes').clientWidth - RIGHT_MARGIN;
+  const x = (position) => LEFT + (right - LEFT) * Math.min(1, position / (view.length || 1));
   assignLanes(view.streams);
-  drawBackdrop(view, x);
+  drawBackdrop(view, x, right);
   const stride = moveDots(view.sessions, x);
   const split = view.sessions.filter((session) => kindOf(session) !== 'riding').length;
   let caption = `${name}: ${view.sessions.length} watching, ${split} split off. `

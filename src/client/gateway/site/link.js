@@ -31,8 +31,8 @@ export class Link {
   }
 
   // Settles once the gateway has heard of it, or the connection has failed.
-  close() {
-    this.press('');
+  close(lastLine) {
+    this.press(lastLine);
     clearInterval(this.reporter);
     this.socket.onmessage = this.socket.onclose = null;
     if (this.socket.readyState === WebSocket.CLOSED) return Promise.resolve();

@@ -1,5 +1,7 @@
 // What both pages use.
 
+const PATIENCE_MS = 30000;
+
 export const byId = (id) => document.getElementById(id);
 
 function fill(node, attributes, children) {
@@ -37,10 +39,26 @@ export function credential(name) {
   return (sessionStorage.getItem(name) || '').replace(/[^!-~]/g, '');
 }
 
-export async function fetchJson(path, query, secret, signal) {
+// The form's one field takes the credential, or a whole link that has it.
+export function signInBy(form, name, then) {
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    sessionStorage.setItem(name, form.querySelector('input').value.trim().split(`${name}=`).at(-1));
+    form.reset();
+    then();
+  };
+}
+
+// Notes in the tab's history how the film stands, which is how a reload or Forward finds it.
+export function remember(changes) {
+  const entry = { ...history.state, ...changes };
+  if (JSON.stringify(entry) !== JSON.stringify(history.state)) history.replaceState(entry, '');
+}
+
+export async function fetchJson(path, query, secret) {
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
     headers: { Authorization: `Bearer ${secret}` },
-    signal,
+    signal: AbortSignal.timeout(PATIENCE_MS),
   }).catch(() => {
     throw new Error('The gateway does not answer.');
   });

@@ -1,14 +1,14 @@
 // The browser's own HLS player, for where the page has no decoders: browsers offer them only over
 // HTTPS. It has no bookmarks or scans.
 
-import { byId, html, showProblem } from './page.js';
+import { byId, html, remember, showProblem } from './page.js';
 import { subtitleNames } from './track_names.js';
 
 const RETRY_MS = 2000;
 const REPORT_EVERY_MS = 2000;
 
 export class PlainPlayer {
-  constructor(token, title, frame) {
+  constructor(token, { title, frame, rest }) {
     this.video = byId('plain');
     this.url = `/hls/${encodeURIComponent(title.name)}/index.m3u8?token=${encodeURIComponent(token)}`;
     if (!this.video.canPlayType('application/vnd.apple.mpegurl')) {
@@ -17,6 +17,8 @@ export class PlainPlayer {
     }
     this.video.onplaying = () => showProblem('');
     this.video.onerror = () => this.explain();
+    this.video.autoplay = !rest;
+    this.video.onplay = this.video.onpause = () => remember({ rest: this.video.paused });
     this.video.onloadedmetadata = () => this.offerSubtitles(title);
     window.onpagehide = () => this.leave();
     this.reporter = setInterval(() => this.report(), REPORT_EVERY_MS);
@@ -81,7 +83,7 @@ export class PlainPlayer {
 
   close() {
     this.closed = true;
-    this.video.onerror = window.onpagehide = null;
+    this.video.onerror = this.video.onplay = this.video.onpause = window.onpagehide = null;
     clearTimeout(this.retry);
     clearInterval(this.reporter);
     this.leave();

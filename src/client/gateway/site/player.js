@@ -1,15 +1,15 @@
 // The player's part of the page: the remote control, and what the box at the gateway reports.
 
-import { byId, clock, html, showProblem } from './page.js';
+import { listenToKeys } from './keys.js';
+import { MissedFilm } from './missed.js';
+import { byId, clock, html, remember, showProblem } from './page.js';
 import { Projector } from './projector.js';
+import { keepStill, showStill } from './still.js';
 import { Subtitles } from './subtitles.js';
 import { audioNames, subtitleNames } from './track_names.js';
 import { Viewing } from './viewing.js';
 
 const MAX_NOTICES = 100;
-const KEYS = {
-  ' ': 'toggle', ArrowLeft: 'earlier', ArrowRight: 'later', r: 'rewind', f: 'forward', b: 'bookmark', m: 'mute',
-};
 
 // The choice outlasts the film, if the next has one of the same name.
 function offer(select, options, apply) {
@@ -27,33 +27,49 @@ function offer(select, options, apply) {
 }
 
 export class Player {
-  constructor(token, title, frame, pass) {
-    Object.assign(this, { title, dragging: false, muted: false, bookmarks: new Set(), gaps: [] });
+  // The second argument is the film's entry in the tab's history.
+  constructor(token, { title, frame, pass, rest, bookmarks }) {
+    Object.assign(this, { title, dragging: false, muted: false, bookmarks: new Set(bookmarks), gaps: [] });
+    this.closed = new AbortController();
     this.frameSeconds = title.length_s / title.frames;
     this.projector = new Projector(byId('picture'), 1000 * this.frameSeconds,
       (shown) => {
         this.showPosition(shown);
+        this.missed.shown(shown);
         this.viewing.shown(shown);
       },
       (error) => showProblem(`This browser cannot decode the film: ${error.message}`));
     this.viewing = new Viewing(token, title, this.projector, this, pass);
     this.subtitles = new Subtitles(byId('cues'), (track) => this.viewing.askForSubtitles(track));
+    this.missed = new MissedFilm(byId('missed'), this.frameSeconds, (back) => this.viewing.jump(back));
 
     byId('notices').replaceChildren();
+    byId('unrecalled').hidden = true;
     byId('seek').max = title.frames - 1;
-    this.showPosition(0);
+    this.showPosition(rest?.frame ?? 0);
     this.showMarks();
     this.wireRemote();
+    this.wireBar();
     this.wireSound();
     this.wireLanguages();
-    this.viewing.open(frame);
+    addEventListener('pagehide', () => keepStill(byId('picture'), this.nameOfPicture), { signal: this.closed.signal });
+    if (rest) {
+      this.viewing.restAt(rest);
+      showStill(byId('picture'), this.nameOfPicture, () => this.viewing.idle && !this.closed.signal.aborted);
+    } else {
+      this.viewing.open(frame);
+    }
+  }
+
+  get nameOfPicture() {
+    return `${this.title.id} ${byId('picture').dataset.frame}`;
   }
 
   close() {
     this.viewing.close();
     this.projector.close();
     this.subtitles.close();
-    document.onkeydown = null;
+    this.closed.abort();
     return this.viewing.closing;
   }
 
@@ -68,18 +84,19 @@ export class Player {
     byId('full').hidden = !document.fullscreenEnabled;
     byId('full').onclick = () =>
       (document.fullscreenElement ? document.exitFullscreen() : byId('stage').requestFullscreen());
-    byId('seek').oninput = () => { this.dragging = true; };
-    byId('seek').onpointerup = byId('seek').onblur = () => { this.dragging = false; };
-    byId('seek').onchange = () => {
-      this.dragging = false;
-      viewing.jump(Number(byId('seek').value));
+    listenToKeys(this.closed.signal);
+  }
+
+  wireBar() {
+    const bar = byId('seek');
+    bar.oninput = () => {
+      this.dragging = true;
+      this.showClock(Number(bar.value));
     };
-    document.onkeydown = (event) => {
-      if (!KEYS[event.key] || event.ctrlKey || event.metaKey || event.altKey) return;
-      if (event.target.matches('#volume') && event.key.startsWith('Arrow')) return;
-      if (event.target.matches('select') && event.key !== ' ') return;
-      event.preventDefault();
-      byId(KEYS[event.key]).click();
+    bar.onpointerup = bar.onblur = () => { this.dragging = false; };
+    bar.onchange = () => {
+      this.dragging = false;
+      this.viewing.jump(Number(bar.value));
     };
   }
 
@@ -112,18 +129,23 @@ export class Player {
     apply();
   }
 
-  showNotice({ event, text, frame, bookmarks, pass }, resumed = false) {
+  showNotice({ event, text, frame }) {
     const notices = byId('notices');
     notices.prepend(html('li', { class: event }, text));
     if (notices.children.length > MAX_NOTICES) notices.lastChild.remove();
 
-    // A viewing that is over has no pass, so a reload cannot begin a retired film again.
-    if (event === 'admitted' || event === 'closed') history.replaceState({ ...history.state, pass }, '');
-    if (event === 'admitted' && resumed) this.bookmarks = new Set(bookmarks);
     if (event === 'bookmarked') this.bookmarks.add(frame);
     if (event === 'bookmark_removed') this.bookmarks.delete(frame);
     if (event === 'gap') this.gaps = [...this.gaps.slice(-MAX_NOTICES), frame];
-    if (['admitted', 'bookmarked', 'bookmark_removed', 'gap'].includes(event)) this.showMarks();
+    if (event === 'gap' && this.viewing.state !== 'scanning') this.missed.noteGap(frame);
+    if (['bookmarked', 'bookmark_removed', 'gap'].includes(event)) this.showMarks();
+  }
+
+  // Null while the store has yet to answer.
+  showStoredBookmarks(frames) {
+    byId('unrecalled').hidden = Boolean(frames);
+    if (frames) this.bookmarks = new Set(frames);
+    this.showMarks();
   }
 
   // The page had described an earlier one, whose length and tracks may differ. It begins again.
@@ -133,6 +155,7 @@ export class Player {
   }
 
   showState(state, label) {
+    remember({ rest: this.viewing.rest });
     const action = this.viewing.pausable ? 'Pause' : 'Play';
     if (byId('toggle').textContent !== action) byId('toggle').textContent = action;
     if (byId('player').dataset.state === state && byId('state').textContent === label) return;
@@ -144,16 +167,22 @@ export class Player {
   showPosition(frame) {
     byId('picture').dataset.frame = frame;
     this.subtitles.showAt((frame + 0.5) * this.frameSeconds);
-    byId('clock').textContent = `${clock(frame * this.frameSeconds)} / ${clock(this.title.length_s)}`;
     this.showBar(frame);
   }
 
   showBar(frame) {
-    if (!this.dragging) byId('seek').value = frame;
+    if (this.dragging) return;
+    byId('seek').value = frame;
+    this.showClock(frame);
+  }
+
+  showClock(frame) {
+    byId('clock').textContent = `${clock(frame * this.frameSeconds)} / ${clock(this.title.length_s)}`;
   }
 
   showMarks() {
     const bookmarks = [...this.bookmarks].sort((a, b) => a - b);
+    remember({ bookmarks });
     const mark = (kind) => (frame) => {
       const tick = html('i', { class: kind });
       tick.style.left = `${100 * frame / this.title.frames}%`;

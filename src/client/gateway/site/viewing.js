@@ -2,6 +2,7 @@
 
 import { Household, UNKNOWN } from './household.js';
 import { Link } from './link.js';
+import { remember } from './page.js';
 
 const PATIENCE_MS = 600; // before the viewer is told that something is late
 const STORE_PATIENCE_MS = 5000;
@@ -14,11 +15,12 @@ const EFFECTS = ['playing', 'paused', 'scanning'];
 // `state` is opening, playing, paused, scanning or closed. `view` is told of every change.
 // `frame` is where the viewer is, and `seen` is on the screen; each is null until it is known.
 // A viewing that is paused or closed may have no link, and then only the viewer opens it again.
+// `pressed` holds from a press of the viewer's until its picture: any other opening is a reconnection.
 export class Viewing {
   // `pass` is from before a reload.
   constructor(token, title, projector, view, pass) {
     Object.assign(this, { token, title, projector, view, frame: null, seen: null, speed: 0, failures: 0 });
-    Object.assign(this, { pass, passIsOld: Boolean(pass) });
+    Object.assign(this, { pass, passIsOld: Boolean(pass), pressed: true });
     Object.assign(this, { edits: [], unanswered: 0, gapAt: -Infinity, household: new Household(token, title) });
     this.watchdog = setInterval(() => this.check(), PATIENCE_MS / 3);
   }
@@ -31,13 +33,27 @@ export class Viewing {
     this.hangUp();
     Object.assign(this, { target: frame, next, resuming: resume, frozen: true, unsure: false });
     const { token, title, pass } = this;
-    this.link = new Link({ token, title: title.name, pass, frame: resume ? null : frame }, {
+    this.link = new Link({ token, title: title.name, pass, frame: resume ? null : frame, reconnect: !this.pressed }, {
       onFrame: (head, body) => this.frozen || this.projector.add(head, body),
       onSubtitles: (track, webvtt) => this.view.subtitles.add(track, webvtt),
       onNotice: (notice) => this.notice(notice),
       onLost: () => this.lose(),
     });
     this.enter('opening', this.failures ? 'Reconnecting' : 'Starting');
+  }
+
+  // Where the film has come to rest, or null if the viewer means it to move.
+  get rest() {
+    const { state, asked } = this;
+    const frame = state === 'opening' ? this.target : asked?.target ?? this.frame;
+    if (state === 'closed') return { state, frame };
+    const paused = this.next === 'pause' || this.idle || (state === 'paused' && !asked && !this.interrupted);
+    return paused ? { state: 'paused', frame } : null;
+  }
+
+  restAt({ state, frame }) {
+    this.frame = frame;
+    this.enter(state, state === 'paused' ? 'Paused' : 'Stopped: press Play to watch');
   }
 
   // A new session could displace another screen and undo its place, so a paused film asks for none.
@@ -72,9 +88,9 @@ export class Viewing {
     this.enter('paused', `Paused: ${news}`);
   }
 
-  hangUp() {
+  hangUp(lastLine = '') {
     clearTimeout(this.retry);
-    if (this.link) this.closing = this.link.close();
+    if (this.link) this.closing = this.link.close(lastLine);
     this.link = this.asked = this.retry = null;
     this.projector.drop();
     if (this.unanswered > 0) this.notSaved('The connection was lost, so the change of bookmarks may not be saved');
@@ -83,20 +99,21 @@ export class Viewing {
 
   close() {
     clearInterval(this.watchdog);
-    this.hangUp();
+    this.hangUp('quit');
   }
 
   get idle() {
     return this.state === 'closed' || (this.state === 'paused' && !this.link);
   }
 
-  // Whether the next toggle would pause. Until the first picture it may be half of a double click.
+  // Whether the next toggle would pause. Until the first picture there is nothing to hold.
   get pausable() {
     if (this.unsure) return false;
     return this.state === 'playing' || (this.state === 'opening' && this.seen !== null && this.next !== 'pause');
   }
 
   toggle() {
+    this.pressed = true;
     if (this.idle) this.open(this.state === 'closed' ? null : this.frame);
     else if (this.state === 'playing') this.pause();
     else if (this.pausable) this.control('pause');
@@ -104,8 +121,11 @@ export class Viewing {
     else this.control('play');
   }
 
-  // The picture stops now, however long the gateway takes to hear of it.
+  // The picture stops now, however long the gateway takes to hear of it. A seek that waits is kept:
+  // the box pauses at its target, and so does the page if the box never hears of either.
   pause() {
+    this.frame = this.asked?.target ?? this.frame;
+    this.view.showBar(this.frame);
     this.frozen = this.pausing = true;
     this.asked = null;
     this.projector.drop();
@@ -116,16 +136,18 @@ export class Viewing {
   // The box is on its way to show the frame of a pause, and need not stop there after all.
   playOn() {
     this.next = null;
-    if (!this.asked) this.enter('playing', '');
+    this.enter('playing', '');
   }
 
   jump(frame) {
+    this.pressed = true;
     this.activeDate = Date.now();
     if (this.idle || this.state === 'opening') this.open(frame);
     else this.control(`jump ${frame}`, frame);
   }
 
   skip(seconds) {
+    this.pressed = true;
     const line = `skip ${seconds}`;
     if (this.state === 'opening' && this.target !== null) {
       this.activeDate = Date.now();
@@ -136,6 +158,7 @@ export class Viewing {
   }
 
   scan(direction) {
+    this.pressed = true;
     const line = `scan ${direction * Math.min(32, Math.max(4, 2 * this.speed * direction))}`;
     if (this.idle) this.open(this.frameAfter(this.state === 'closed' ? -2 : 0), line);
     else this.control(line);
@@ -200,6 +223,7 @@ export class Viewing {
     this.noteActivity();
     if (!this.link) return;
     this.link.frame = frame;
+    if (!this.asked) this.pressed = false;
     this.sendEdits();
     const next = this.next;
     this.next = null;
@@ -217,12 +241,19 @@ export class Viewing {
   }
 
   notice(notice) {
-    const { event, text, frame } = notice;
-    this.view.showNotice(notice, this.resuming);
+    const { event, text, frame, pass } = notice;
+    if (event === 'recalled') {
+      this.view.showStoredBookmarks(notice.bookmarks);
+      return;
+    }
+    this.view.showNotice(notice);
+    this.pass = pass ?? this.pass;
+    // A viewing that is over has no pass, so a reload cannot begin a retired film again.
+    if (pass || event === 'closed') remember({ pass });
     if (event === 'admitted' && notice.title && notice.title.id !== this.title.id) {
       this.view.showNewMaster(notice.title, this.target);
     } else if (event === 'admitted') {
-      this.pass = notice.pass;
+      this.view.showStoredBookmarks(this.resuming ? notice.bookmarks : null);
       this.household.screens = notice.screens;
       this.resuming = this.pausing = this.passIsOld = false;
       this.failures = this.heldFrames = 0;

@@ -1,0 +1,31 @@
+// The keyboard as a remote control. A control that the viewer has tabbed to keeps the keys that work
+// it. One that was clicked gives the focus back, so the keys do the same whatever was clicked last.
+
+import { byId } from './page.js';
+
+const BUTTONS = {
+  ' ': 'toggle', ArrowLeft: 'earlier', ArrowRight: 'later', r: 'rewind', f: 'forward', b: 'bookmark', m: 'mute',
+};
+
+const isArrow = (key) => key.startsWith('Arrow');
+
+function keepsKey(control, key) {
+  if (control.matches('select')) return !isArrow(key); // up and down choose
+  if (control.matches('#volume')) return isArrow(key);
+  return control.matches('button') && key === ' ';
+}
+
+export function listenToKeys(signal) {
+  let clicked = null;
+  const listen = (type, listener) => document.addEventListener(type, listener, { signal });
+  listen('pointerdown', ({ target }) => { clicked = target.closest('button, input, select'); });
+  listen('click', () => clicked?.matches('select') || clicked?.blur()); // a list would close
+  listen('change', () => clicked?.blur());
+  listen('keydown', (event) => {
+    const { key, target } = event;
+    clicked = null;
+    if (!BUTTONS[key] || event.ctrlKey || event.metaKey || event.altKey || keepsKey(target, key)) return;
+    event.preventDefault();
+    if (!event.repeat || isArrow(key)) byId(BUTTONS[key]).click();
+  });
+}
