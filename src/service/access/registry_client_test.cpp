@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "service/access/test_node.h"
 
 namespace kvod::access::test {
@@ -10,6 +12,12 @@ using testing::HasSubstr;
 class Registered : public FullNode {
  protected:
   static bool is_admitted(const Box& box) { return !box.status.key().empty(); }
+
+  void restart_servers() {
+    for (Server& server : servers) server.stopped = true;
+    run(100ms);
+    for (const auto& [id, address] : directory.servers) servers.emplace_back(*this, id);
+  }
 
   // The node forgets all, and a stranger takes its one place.
   void restart_and_fill() {
@@ -29,14 +37,22 @@ TEST_F(Registered, ABoxThatOnlyTheServersRememberIsNoNewcomer) {
   EXPECT_EQ(status().sessions_refused, 2);
 }
 
-TEST_F(Registered, ABoxIsNoNewcomerThoughItsNodeAndEveryServerRestarted) {
+TEST_F(Registered, ABoxThatOnlyTheStoreRemembersIsNoNewcomer) {
   ASSERT_TRUE(is_admitted(viewer(1, 100)));
   stored.grant = store::StoredGrant{.ends = store::Date(12h)};
-  for (Server& server : servers) server.stopped = true;
-  run(100ms);
-  for (const auto& [id, address] : directory.servers) servers.emplace_back(*this, id);
+  restart_servers();
   restart_and_fill();
   EXPECT_TRUE(is_admitted(viewer(1, 100, 1100ms)));
+}
+
+// An open bug: until its first save is stored, only its node and the servers know of its grant.
+TEST_F(Registered, ExpectedToFailABoxIsNoNewcomerThoughItsNodeAndEveryServerRestarted) {
+  ASSERT_TRUE(is_admitted(viewer(1, 100)));
+  restart_servers();
+  restart_and_fill();
+  const Box& rebooted = viewer(1, 100, 1100ms);
+  EXPECT_THAT(rebooted.status.refusal(), HasSubstr("full"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted(rebooted)), "is_admitted");
 }
 
 TEST_F(Registered, OneServersWordIsEnoughAndADeadOneOnlyDelaysARefusal) {

@@ -60,7 +60,8 @@ TEST_F(Reporting, ANewSessionDoesNotWaitBehindTheGuestsOfAFailedPeer) {
 TEST_F(Reporting, EverySessionHasItsTurnThoughTheAnswersAreLost) {
   memory.answer_loss = 1;
   for (int guest = 1; guest <= 2000; ++guest) seat(guest, sharing::Standing::kAdmitted);
-  for (int round = 0; round < 1000 && sent() < 2000; ++round) run(40ms);
+  // With no answers, the window lets 75 go each second.
+  for (Duration waited{}; waited < 27s && sent() < 2000; waited += 40ms) run(40ms);
   EXPECT_EQ(sent(), 2000) << "none is repeated before all have gone";
   EXPECT_EQ(memory.reports().size(), 2000);
 }

@@ -259,11 +259,10 @@ TEST_F(HlsViewing, AReportThatWaitedForAFrozenGatewayIsNoLaterAct) {
   report(0, 20, 0);
   const Time frozen_at = now;
   now += 15s;
-  says(place + 1);
-  const Seconds left_at = place + 1;
-  viewing.hear(now, {.place = left_at, .leaves = true});
-  EXPECT_EQ(place, left_at);
-  EXPECT_LE(dated, frozen_at + 2s);
+  says(21);
+  viewing.hear(now, {.place = 22, .leaves = true});
+  EXPECT_EQ(place, 22);
+  EXPECT_EQ(dated, frozen_at + 4s) << "which is as soon as play could have got there";
 }
 
 TEST_F(HlsViewing, LeavingAfterALongPauseIsNoLaterAct) {
@@ -304,7 +303,7 @@ TEST_F(HlsViewing, WhatThePageSaysAfterItsLineWasCutIsNoLaterAct) {
   EXPECT_EQ(place, 12);
   EXPECT_LT(dated, cut_at + 4s);
   says(14);
-  EXPECT_GE(dated, now - 2s);
+  EXPECT_EQ(dated, now - 2s) << "the last report of the pause may have been that old";
 }
 
 TEST_F(HlsViewing, APageThatComesBackInAPauseSavesNothingUntilItPlays) {
