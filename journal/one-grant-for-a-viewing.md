@@ -32,3 +32,8 @@ name the session that shows them, and a viewing that 3.0.0 left open is read as 
 ## What remains
 
 While the store is out of reach, a signed grant counts even if it has been closed. To refuse would stop admitted viewers during an outage, and a modified box need not close anyway.
+
+## What the audit found
+
+In `households-4401`, a box was displaced by a second one with the same screen's token, and a key was pressed on it just before it stopped. So its closing save held the screen's place.
+The second box then rebooted, was taken for a new opening, and got another screen's place. The grant knows the screen's latest session, so a close by an older one no longer counts.

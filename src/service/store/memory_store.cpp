@@ -21,7 +21,7 @@ std::vector<Position> MemoryStore::list(SubscriberId subscriber) const {
   for (auto next = records_.lower_bound({subscriber});
        next != records_.end() && next->first.subscriber == subscriber; ++next) {
     const auto& [viewing, record] = *next;
-    if (!record.places.empty()) positions.push_back({viewing.title, record.places});
+    if (!record.places.empty()) positions.push_back({viewing.title, record.current_places()});
   }
   return positions;
 }

@@ -89,6 +89,14 @@ void Places::redate_those_after(Date impossible, Date instead) {
   }
 }
 
+void Places::reopen(std::uint8_t screen, Date open_since) {
+  for (SavedPlace& saved : slots_) {
+    if (saved.screen == screen && saved.began < open_since && open_since < saved.saved) {
+      saved.closed = false;
+    }
+  }
+}
+
 const SavedPlace* Places::own(std::uint8_t screen) const {
   return last_of(slots_, is_superseded,
                  [screen](const SavedPlace& saved) { return saved.screen == screen; });

@@ -45,6 +45,8 @@ class Places {
   void merge(const SavedPlace& place);
   // After the members' clocks were put back, a date in the future would win until its time came.
   void redate_those_after(Date impossible, Date instead);
+  // The screen has had an open session since then, so a later close was that of an older session.
+  void reopen(std::uint8_t screen, Date open_since);
   template <typename Predicate>
   void erase_if(Predicate goes) {
     std::erase_if(slots_, goes);

@@ -78,9 +78,18 @@ SaveOutcome save_place(Places& places, const Save& save, Date now) {
 
 }  // namespace
 
+Places ViewingRecord::current_places() const {
+  Places current = places;
+  for (const auto& [screen, grant] : grants) {
+    if (grant.is_open()) current.reopen(screen, grant.session_began);
+  }
+  return current;
+}
+
 Recalled ViewingRecord::recall(std::uint8_t screen) const {
   const auto grant = grants.find(screen);
-  return {places, bookmarks, grant == grants.end() ? std::nullopt : std::optional(grant->second)};
+  return {current_places(), bookmarks,
+          grant == grants.end() ? std::nullopt : std::optional(grant->second)};
 }
 
 SaveOutcome ViewingRecord::save(const Save& save, Date now) {

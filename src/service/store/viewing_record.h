@@ -27,6 +27,8 @@ struct ViewingRecord {
   std::map<FrameIndex, Edit> edits;
   Date removals_forgotten{};  // the latest that `edits` has had no room for
 
+  // For readers: only a screen's latest session can close its place.
+  Places current_places() const;
   Recalled recall(std::uint8_t screen) const;
   // `now` must be read after the record was, so that nothing in it is rightly dated later.
   SaveOutcome save(const Save& save, Date now);

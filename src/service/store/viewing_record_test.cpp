@@ -92,6 +92,23 @@ TEST(ViewingRecord, OneScreensCloseLeavesAnotherOpen) {
   EXPECT_EQ(record.places.frame(), std::nullopt);
 }
 
+TEST(ViewingRecord, TheCloseOfADisplacedSessionDoesNotHideTheRebootOfItsSuccessor) {
+  const auto after_a_reboot = [](Date closed) {
+    ViewingRecord record;
+    Save last = Session{1}.does(Kind::kPosition, 100, closed);
+    last.closing = true;
+    last.touched = closed;
+    last.grant.value().end = SessionEnd::kDisplaced;
+    const Date now = kEvening + 1min;
+    record.save(Session{2, kEvening + 20s}.does(Kind::kNoPlace, 0, kEvening + 20s), now);
+    record.save(last, closed);
+    record.save(Session{3, kEvening, 1}.does(Kind::kPosition, 900, now), now);
+    return record.recall(0).places.for_opening(0, now)->place.frame;
+  };
+  EXPECT_EQ(after_a_reboot(kEvening + 22s), 100);
+  EXPECT_EQ(after_a_reboot(kEvening + 18s), 900) << "the successor was a new opening";
+}
+
 // Sessions come and go on three screens. Each save reaches the store any number of times, at any
 // later moment, while the store is backed up, restored and erased. The model keeps every act that
 // the store was told of, and has neither numbers nor limits.

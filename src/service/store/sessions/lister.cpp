@@ -20,7 +20,7 @@ std::vector<Position> positions_in(const Json& result) {
   for (const auto& [key, value] : unpacked(entries_in(result.at("response_range")))) {
     const ViewingRecord record = decode_viewing(value);
     const TitleId title{keys::id_in(key)};
-    if (!record.places.empty()) positions.push_back({title, record.places});
+    if (!record.places.empty()) positions.push_back({title, record.current_places()});
   }
   return positions;
 }
