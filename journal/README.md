@@ -84,6 +84,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A slate for a gap](a-slate-for-a-gap.md)
 - [RTSP goes by TCP, on the film's own clock](rtsp-by-tcp.md)
 - [One session class for every player](one-session-for-every-player.md)
+- [The page does what its viewer meant](the-page-does-what-its-viewer-meant.md)
 
 ## Ingest, copies and flash
 
