@@ -37,3 +37,4 @@ While the store is out of reach, a signed grant counts even if it has been close
 
 In `households-4401`, a box was displaced by a second one with the same screen's token, and a key was pressed on it just before it stopped. So its closing save held the screen's place.
 The second box then rebooted, was taken for a new opening, and got another screen's place. The grant knows the screen's latest session, so a close by an older one no longer counts.
+Seeds 4403 and 4405 kept every rule, before that cure. Seed 4401 was run again after it, on three cores and a less optimized build. Every place was right, but two openings were refused as "busy".
