@@ -1,8 +1,8 @@
 JOBS ?= $(shell nproc)
 HALF_THE_JOBS = $(shell echo $$((($(JOBS) + 1) / 2)))
-# A test that keeps time mostly waits. An eighth of the cores is left for bursts, so on two cores
+# A test that keeps time mostly waits. A quarter of the cores is left for bursts, so on two cores
 # such a test runs alone.
-TIMED_JOBS = $(shell echo $$(($(JOBS) > 1 ? $(JOBS) * 7 / 8 : 1)))
+TIMED_JOBS = $(shell echo $$(($(JOBS) > 1 ? $(JOBS) * 3 / 4 : 1)))
 FUZZ_SECONDS ?= 300
 SINCE ?= HEAD
 SANITIZED := build-address build-thread

@@ -70,7 +70,8 @@ function(kvod_end_to_end_test name file)
       string(APPEND part .${share})
     endif()
     set(test ${test_prefix}end_to_end.${part})
-    set(folder ${CMAKE_CURRENT_BINARY_DIR}/${part})
+    # pytest empties this folder, so its name must be one that no folder of sources has.
+    set(folder ${CMAKE_CURRENT_BINARY_DIR}/${name}.${share})
     add_test(NAME ${test} COMMAND ${${arg_LABEL}_launcher}
              /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -o xfail_strict=true ${file}
              --share=${share}/${arg_SHARES} --basetemp=${folder} --junitxml=${folder}.xml)
