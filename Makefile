@@ -1,8 +1,8 @@
 JOBS ?= $(shell nproc)
 HALF_THE_JOBS = $(shell echo $$((($(JOBS) + 1) / 2)))
-# A test that keeps time mostly waits. A quarter of the cores is left for bursts, so on two cores
-# such a test runs alone.
-TIMED_JOBS = $(shell echo $$(($(JOBS) > 1 ? $(JOBS) * 3 / 4 : 1)))
+# A test that keeps time takes about one core on average, and several in bursts. So three cores in
+# eight are left free, and on two cores such a test runs alone.
+TIMED_JOBS = $(shell echo $$(($(JOBS) > 1 ? $(JOBS) * 5 / 8 : 1)))
 FUZZ_SECONDS ?= 300
 SINCE ?= HEAD
 SANITIZED := build-address build-thread

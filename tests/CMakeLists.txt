@@ -6,6 +6,9 @@ set(untimed architecture audit_checks audit_households captions check damaged_ma
             ingest ingest_frames ingest_pictures ingest_sound ingest_timing ingest_tracks masters
             open_scenarios plan sidecars token)
 
+# These run several clusters at once, or a crowd. Their tests may share one run, so they stay whole.
+set(wide hosts storm)
+
 # A file is split into shares that run side by side, and the longest shares start first.
 set(share_s 120)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS times.txt)
@@ -32,11 +35,15 @@ foreach(suite IN LISTS suites)
   if(name IN_LIST untimed)
     set(label untimed)
     set(cores 2)
-  elseif(KVOD_SANITIZE OR name STREQUAL "storm")
+  elseif(KVOD_SANITIZE OR name IN_LIST wide)
     # These keep time only with cores to spare. Wide claims must start first, since ctest gives
     # each core that comes free to any test that fits.
     set(cores 4)
     set(cost 1000)
+    set(shares 1)
+  elseif(name STREQUAL "run")  # each test starts ten nodes or more
+    set(cores 2)
+    set(cost 500)
   endif()
   kvod_end_to_end_test(${name} ${suite} LABEL ${label} CORES ${cores} COST ${cost} SHARES ${shares})
 endforeach()
