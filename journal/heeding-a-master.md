@@ -22,7 +22,12 @@ A track is made of channels, whatever streams they came in.
 | Always refuse | Not built. FFmpeg's MXF has no labels at all, so plain 5.1 in it would need an option |
 | **Decide on proof, or else refuse** | A fourth channel with nothing but bass proves 5.1. Two channels that nearly always correlate are a pair |
 
-The price is that two unlabelled mono tracks with nothing in common, such as two test tones, are refused though they may be meant as stereo.
+The price is that two unlabelled mono tracks of MXF or MOV with nothing in common, such as two test tones, are refused though they may be meant as stereo.
+Matroska offers its tracks as alternatives, so there two such are two tracks. To refuse those as well turned an ordinary film away.
+
+At first any stereo stream passed for a whole mix. An independent test then gave 5.1 as three pairs with a silent LFE, and it played with no dialogue.
+Now every mix that is only presumed is held against the channels beside it. A silent LFE across streams is refused and not taken for 5.1, since stereo, mono and a second stereo look the same.
+Still taken wrongly, with no labels or names: L C R LFE Ls Rs, a mix of three or four channels with no LFE that begins with a stereo stream, and 5.0 in compressed streams.
 
 Data in PCM is dropped and not decoded: FFmpeg cannot make Dolby E, so a decoder's path would have no test. A master with no other sound is refused.
 
@@ -45,8 +50,10 @@ The six clips are 2 s at 320x180: `testsrc2` clean and at two levels of noise, a
 ## Missing pictures
 
 A stretch of over 0.5 s is refused. `--gaps mark` puts the slate in its place, so every player shows it with no new message on the wire.
-A pause in the timestamps is not enough, since slide shows have those: it takes damage, a break in the sound, or a film that otherwise keeps one rate.
-At first, few pauses counted as one rate. That refused a sound film that runs at 30 and then 6 a second and holds one picture, so every step is now held against the whole film's median.
+A pause in the timestamps is not enough, since slide shows have those: it takes damage, a break in the sound, or motion that breaks off.
+At first a film whose steps were over 2% uneven was excused every pause. So a master that lacked 6 s passed if it also dropped one frame in 30.
+Now each pause is held against the 12 pictures on either side. A sound film that runs at 6 a second, holds a picture for 9 more and goes on at 30 is why a change of rate excuses that many.
+Timestamps cannot tell a still screen from a loss. So a recorded screen that moves more than it stands needs `--gaps hide`, and a film of which only brief scraps are left passes for slides.
 Nothing in a cleanly cut MPEG-TS shows the cut, so its length is held against its package's `Run_Time`.
 
 ## Wrong guesses

@@ -207,6 +207,28 @@ def test_pictures_that_were_lost_before_the_file_was_made(bench, name, sound):
     assert numbers(held) == [*range(50), *[49] * 50, *range(100, 200)]
 
 
+@pytest.mark.parametrize("rate, kept", [
+    (25, "not(between(t,5,11))*mod(n+1,30)"),
+    (25, "not(between(t,5,11))*mod(n,3)"),
+    (25, "not(between(t,5,11))*gt(random(0),0.5)"),
+    (50, "lt(t,5)+gt(t,11)*mod(n,2)"),
+    (25, "not(between(t,5,6))*(lt(t,10)+not(mod(n,5)))"),
+    (25, "lt(mod(t,2),1.2)"),
+    (25, "not(between(t,1,19))"),
+    (10, "not(between(t,5,5.9))"),
+])
+def test_other_unevenness_excuses_no_missing_stretch(bench, rate, kept):
+    film = make(bench / "a.mkv", *counter(20, rate, more=f",select='{kept}'"), *tones(20, 400),
+                "-fps_mode", "vfr", *KEPT)
+    assert "pictures are missing" in bench.refusal(film)
+
+
+def test_slides_with_moving_transitions_are_not_missing_pictures(bench):
+    slides = counter(13, more=",select='lt(mod(n,100),25)'")
+    held = bench.ingest(make(bench / "a.mkv", *slides, *tones(13, 400), "-fps_mode", "vfr", *KEPT))
+    assert numbers(held)[:101] == [*range(25), *[24] * 75, 100]
+
+
 def test_slides_are_not_missing_pictures(bench):
     slides = counter(8, more=",select='eq(n,0)+eq(n,10)+eq(n,20)+eq(n,150)+eq(n,199)'")
     held = bench.ingest(make(bench / "a.mkv", *slides, *tones(8, 400), "-fps_mode", "vfr", *KEPT))

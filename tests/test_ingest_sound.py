@@ -70,6 +70,59 @@ def test_tracks_that_are_named_for_their_speakers(bench, first, second, codec, w
     assert heard(bench.ingest(film)) == wanted
 
 
+def in_order(order):
+    """The streams of 5.1 that is laid out as in "L+R C+0", where 0 is a silent channel."""
+    pitches = dict(zip("L R C LFE Ls Rs Lt Rt 0".split(), (*PITCHES, 0)))
+    return [tuple(pitches[name] for name in stream.split("+")) for stream in order.split()]
+
+
+@pytest.mark.parametrize("order, names, codec", [
+    ("L+R Ls+Rs C+LFE", ["L/R", "Ls/Rs", "C/LFE"], "pcm_s16le"),
+    ("L+C R+Ls Rs+LFE", ["English L+C", "English R+Ls", "English Rs+LFE (5.1)"], "flac"),
+    ("L+C+R+Ls+Rs+LFE", ["5.1 (L, C, R, Ls, Rs, LFE)"], "pcm_s16le"),
+    ("L C R LFE Ls Rs", [f"{each} channel" for each in "Left Center Right LFE Ls Rs".split()],
+     "pcm_s16le"),
+    ("L C R LFE Ls Rs", [f"{each} (5.1 English)" for each in
+                         ("Front L", "C", "Front R", "LFE", "Surround L", "R surround")], "aac"),
+])
+def test_a_name_gives_the_speakers_of_all_its_channels(bench, order, names, codec):
+    titles = [word for at, name in enumerate(names)
+              for word in (f"-metadata:s:a:{at}", f"title={name}")]
+    film = master(bench / "a.mkv", *in_order(order), options=["-c:a", codec, *titles])
+    assert heard(bench.ingest(film)) == [SURROUND]
+
+
+@pytest.mark.parametrize("name", ["Lt/Rt", "Stereo L/R", "Read by C. L. Moore", "The Right Stuff"])
+def test_other_names_leave_stereo_as_it_is(bench, name):
+    held = bench.ingest(master(bench / "a.mkv", (300, 500), options=[
+        "-c:a", "ac3", "-metadata:s:a", f"title={name}"]))
+    assert heard(held) == [STEREO] and tracks(held)[0]["codec_name"] == "ac3"
+
+
+@pytest.mark.parametrize("name, codec, order", [
+    ("a.mxf", "pcm_s24le", "L+R C+0 Ls+Rs"),
+    ("a.mxf", "pcm_s24le", "L+R Ls+Rs C+LFE"),
+    ("a.mxf", "pcm_s24le", "L+R Ls+Rs C+LFE Lt+Rt"),
+    ("a.mxf", "pcm_s24le", "L+R C+0 0+0"),
+    ("a.mxf", "pcm_s24le", "L+R C+LFE"),
+    ("a.mov", "pcm_s24le", "L+R C Ls+Rs"),
+    ("a.ts", "s302m", "L+R C+0 Ls+Rs"),
+    ("a.ts", "mp2", "L+R C+0 Ls+Rs"),
+    ("a.mp4", "aac", "L C R Ls Rs LFE"),
+    ("a.mp4", "aac", "L R C 0 Ls Rs 0 0"),
+    ("a.mkv", "flac", "L+C R+Ls Rs+LFE"),
+    ("a.mkv", "flac", "L+C+R+Ls+Rs+LFE"),
+    ("a.mkv", "pcm_s16le", "L+C+R+Ls+Rs+LFE"),
+    ("a.mkv", "pcm_s16le", "L+C+R+Ls+Rs+0"),
+    ("a.mkv", "pcm_s16le", "Lt+Rt+L+R+C+LFE+Ls+Rs"),
+    ("a.mkv", "pcm_s16le", "L+R+C"),
+    ("a.mkv", "pcm_s16le", "L R C"),
+])
+def test_what_may_be_a_part_of_a_mix_is_not_played_as_all_of_it(tmp_path, name, codec, order):
+    film = master(tmp_path / name, *in_order(order), options=["-c:a", codec, "-strict", -2])
+    assert "--sound" in kvod("ingest", "--dry-run", film, expect=1).stderr
+
+
 def test_one_track_in_the_cinemas_order(bench):
     film = master(bench / "a.mov", tones(2, 300, 700, 500, 1100, 1300, 90, layout="5.1"))
     data = bytearray(film.read_bytes())
@@ -89,7 +142,22 @@ def sides_with_speech():
             for pitch in (300, 500)]
 
 
+def mix_with_speech(pitch):
+    sides = "|".join(f"0.1*sin(2*PI*{side}*t)+0.2*sin(2*PI*{pitch}*t)" for side in (300, 500))
+    return source(f"aevalsrc='{sides}':s=48000:d=2")
+
+
 @pytest.mark.parametrize("name, streams, wanted", [
+    ("a.mxf", [mix_with_speech(pitch) for pitch in (700, 1100, 1300)],
+     [[[300, pitch], [500, pitch]] for pitch in (700, 1100, 1300)]),
+    ("a.mxf", [mix_with_speech(700), *in_order("L+R C+LFE Ls+Rs")],
+     [[[300, 700], [500, 700]], SURROUND]),
+    ("a.mxf", [(1700, 1900), SIX], [[[1700], [1900]], SURROUND]),
+    ("a.mxf", in_order("L+R C+LFE Ls+Rs Lt+Rt"), [SURROUND, [[1700], [1900]]]),
+    ("a.mxf", in_order("L+R Lt+Rt 0+0 0+0"), [STEREO, [[1700], [1900]], [[], []], [[], []]]),
+    ("a.mkv", [SIX], [SURROUND]),
+    ("a.mkv", monos(300, 500), [[[300]], [[500]]]),
+    ("a.mkv", sides_with_speech(), [[[300, 700], [500, 700]]]),
     ("a.mxf", monos(*SIX, 0, 0), [SURROUND]),
     ("a.mov", monos(*SIX), [SURROUND]),
     ("a.mxf", [SIX], [SURROUND]),

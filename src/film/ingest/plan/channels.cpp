@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 
 #include "film/ingest/read/language.h"
 
@@ -15,7 +16,10 @@ constexpr std::array kUsualOrder{AV_CHAN_FRONT_LEFT,    AV_CHAN_FRONT_RIGHT, AV_
                                  AV_CHAN_LOW_FREQUENCY, AV_CHAN_BACK_LEFT,   AV_CHAN_BACK_RIGHT,
                                  AV_CHAN_SIDE_LEFT,     AV_CHAN_SIDE_RIGHT};
 constexpr std::size_t kSurround = 6;
+constexpr std::size_t kCentre = 2;
 constexpr std::size_t kEffects = 3;
+
+using Form = Stream::Sound::Form;
 
 struct Channel {
   int number = 0;  // in the whole master, from 1
@@ -27,18 +31,19 @@ struct Channel {
 
   int siblings() const { return stream->sound.usual_channels(); }
   bool is_labelled() const { return speaker != AV_CHAN_UNKNOWN; }
-  // Writers call any lone channel "mono" and any two "stereo", so those labels say little.
-  bool is_plain() const {
-    return stream->sound.speakers == std::vector{AV_CHAN_FRONT_CENTER} ||
-           stream->sound.speakers == std::vector{AV_CHAN_FRONT_LEFT, AV_CHAN_FRONT_RIGHT};
+  bool is_plain() const { return stream->sound.has_plain_labels(); }
+  bool is(Form form) const { return stream->sound.form == form; }
+  bool is_discrete() const {
+    return is(Form::kDiscrete) || (is(Form::kLossless) && siblings() == 1);
   }
   bool is_unexplained() const {
-    return is_labelled() ? is_plain() : stream->sound.discrete || siblings() <= 2;
+    return is_labelled() ? is_plain() : is_discrete() || siblings() <= 2;
   }
   bool is_downmix() const {
     return speaker == AV_CHAN_STEREO_LEFT || speaker == AV_CHAN_STEREO_RIGHT;
   }
   bool is_sound() const { return !meter->is_silent() && !meter->is_data(); }
+  bool is_full_range() const { return is_sound() && !meter->is_only_bass(); }
   bool may_join(const Channel& other) const {
     const std::string language = language_of(*track);
     const std::string others = language_of(*other.track);
@@ -110,6 +115,19 @@ SoundTrack as_labelled(Channels channels) {
   });
 }
 
+std::size_t count_sound(Channels channels) {
+  return std::ranges::count_if(channels, &Channel::is_sound);
+}
+
+// Whether they are enough to have a centre, and one of them looks like a surround mix's channel of
+// effects. That has only bass, or is silent and is not one of a spare pair.
+bool show_surround(Channels channels) {
+  const auto is_bass = [](const Channel& each) { return each.meter->is_only_bass(); };
+  const std::size_t heard = count_sound(channels);
+  return heard > kCentre && std::ranges::any_of(channels, &Channel::is_full_range) &&
+         (std::ranges::any_of(channels, is_bass) || (channels.size() - heard) % 2 == 1);
+}
+
 // Takes the master's channels from first to last. Each rule takes some from the front of the rest,
 // or says that it does not apply.
 class Arranger {
@@ -122,8 +140,11 @@ class Arranger {
           take_stream() || take_silence() || take_pair() || take_mono()) {
         continue;
       }
-      refuse();
+      std::vector<Channel> doubtful = candidates();
+      std::erase_if(doubtful, [&](const Channel& each) { return each.number < rest_[0].number; });
+      refuse(doubtful);
     }
+    for (const Channels mix : presumed_) require_whole(mix);
     const auto is_the_films = [](const SoundTrack& track) {
       return !track.silent && track.role == AudioRole::kMain;
     };
@@ -145,6 +166,28 @@ class Arranger {
 
   Channels take(std::size_t count) {
     return std::exchange(rest_, rest_.subspan(count)).first(count);
+  }
+
+  // Takes one or two channels for a whole mix, which no label says that they are.
+  Channels presume(std::size_t count) { return presumed_.emplace_back(take(count)); }
+
+  std::vector<Channel> presumed_beside(const Channel& channel) const {
+    std::vector<Channel> found;
+    for (const Channels mix : presumed_) {
+      if (mix[0].may_join(channel)) found.insert(found.end(), mix.begin(), mix.end());
+    }
+    return found;
+  }
+
+  // A surround mix may be spread over streams in any order, and a part of it has no dialogue. So
+  // no channels beside this mix may show one. Where a studio's are enough for one, even with no
+  // effects, this mix must prove to be stereo.
+  void require_whole(Channels mix) const {
+    if (count_sound(mix) == 0) return;
+    const std::vector<Channel> peers = presumed_beside(mix[0]);
+    const bool needs_proof = !mix[0].is(Form::kCompressed) && count_sound(peers) >= kSurround - 1;
+    const bool is_stereo = mix.size() == 2 && mix[0].meter->sounds_like(*mix[1].meter);
+    if (show_surround(peers) || (needs_proof && !is_stereo)) refuse(peers);
   }
 
   // The channels of the next stream, if none of them has been taken.
@@ -213,6 +256,13 @@ class Arranger {
         return false;
       }
     }
+    // Channels before these may be their true front, unless they have the dialogue too.
+    std::vector<Channel> before = presumed_beside(six[0]);
+    std::erase_if(before, std::not_fn(&Channel::is_sound));
+    if (!one_stream && !before.empty() && !before[0].meter->carries(*six[kCentre].meter)) {
+      before.insert(before.end(), six.begin(), six.end());
+      refuse(before);
+    }
     tracks_.push_back(in_usual_order(take(kSurround)));
     note("took {} as 5.1 in the usual order, since the fourth has nothing above the bass", six);
     return true;
@@ -241,8 +291,14 @@ class Arranger {
     const Channel& first = channels[0];
     if (first.is_labelled() && !first.is_plain()) return false;
     const bool is_all = channels.size() == 1 && all_.size() == 1;
-    if (first.stream->sound.discrete && channels.size() != 2 && !is_all) return false;
-    tracks_.push_back(unfed(take(channels.size())));
+    if (first.is_discrete() && channels.size() != 2 && !is_all) return false;
+    // The order of a codec or of WAVE does not hold if the effects are plainly elsewhere.
+    if (channels.size() >= kSurround && channels[kEffects].is_full_range() &&
+        show_surround(channels)) {
+      refuse(channels);
+    }
+    tracks_.push_back(
+        unfed(channels.size() > 2 ? take(channels.size()) : presume(channels.size())));
     tracks_.back().feeds.push_back({*first.track});
     return true;
   }
@@ -251,9 +307,8 @@ class Arranger {
   std::vector<Channel> candidates() const {
     std::vector<Channel> found;
     std::ranges::copy_if(all_, std::back_inserter(found), [&](const Channel& each) {
-      const bool loose =
-          each.stream == rest_[0].stream ||
-          (each.siblings() == 1 && (each.stream->sound.discrete || !each.is_unexplained()));
+      const bool loose = each.stream == rest_[0].stream ||
+                         (each.siblings() == 1 && (each.is_discrete() || !each.is_unexplained()));
       return loose && each.is_sound() && each.may_join(rest_[0]);
     });
     return found;
@@ -271,21 +326,25 @@ class Arranger {
     const bool only_pair =
         pair[0].stream == pair[1].stream && pair[0].index % 2 == 0 && others.size() == 2;
     if (!only_pair && !pair[0].meter->sounds_like(*pair[1].meter)) return false;
-    tracks_.push_back(in_usual_order(take(2)));
+    tracks_.push_back(in_usual_order(presume(2)));
     note("took {} as left and right", pair);
     return true;
   }
 
+  // A player's container offers its streams as alternatives. Two of them that are no pair have no
+  // centre to lose, so it is believed.
   bool take_mono() {
-    if (candidates().size() > 1) return false;
-    tracks_.push_back(in_usual_order(take(1)));
+    const std::vector<Channel> others = candidates();
+    const auto is_an_alternative = [](const Channel& each) {
+      return each.is(Form::kLossless) && each.siblings() == 1 && each.is_unexplained();
+    };
+    if (others.size() > (std::ranges::all_of(others, is_an_alternative) ? 2U : 1U)) return false;
+    tracks_.push_back(in_usual_order(presume(1)));
     return true;
   }
 
-  [[noreturn]] void refuse() const {
-    const int first = rest_[0].number;
-    std::vector<Channel> doubtful = candidates();
-    std::erase_if(doubtful, [first](const Channel& each) { return each.number < first; });
+  [[noreturn]] static void refuse(Channels doubtful) {
+    const int first = doubtful[0].number;
     throw Error(
         "nothing says the purpose of {0}: give each track with --sound, as in --sound {1},{2} for "
         "stereo, --sound 1-6 for 5.1 (L R C LFE Ls Rs), or --sound {1}:eng --sound {2}:fra",
@@ -296,6 +355,7 @@ class Arranger {
   Channels rest_ = all_;
   Changes& changes_;
   std::vector<SoundTrack> tracks_;
+  std::vector<Channels> presumed_;
   std::vector<Channel> data_;
   std::vector<Channel> silence_;
 };

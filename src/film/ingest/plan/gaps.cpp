@@ -7,9 +7,9 @@ namespace {
 
 constexpr Seconds kLongestBlink = 0.5;  // what one lost packet costs, up to the next key frame
 constexpr double kMostBlinkingShare = 0.01;
-constexpr double kLongestEvenStep = 1.6;  // pulldown shows a frame for two fields or three
-constexpr double kMostUnevenShare = 0.02;
-constexpr std::size_t kNeighbours = 12;
+constexpr double kLongestEvenStep = 1.6;   // pulldown shows a frame for two fields or three
+constexpr Seconds kLongestTransition = 2;  // from one slide to the next
+constexpr std::size_t kNeighbours = 12;    // the pictures by which a rate is known
 
 struct Picture {
   Seconds time = 0;
@@ -19,8 +19,10 @@ struct Picture {
 // A time with no picture, in which those around it would have had some.
 struct Pause {
   Gap gap;
-  bool changes = false;  // the picture after it is not the one before it
+  bool breaks_motion = false;  // moving pictures stop for a stretch, and go on with another
 };
+
+bool is_a_stretch(const Gap& gap) { return gap.length() > kLongestBlink; }
 
 std::vector<Picture> in_order(const Track& track) {
   std::vector<Picture> pictures;
@@ -42,28 +44,35 @@ Seconds median_step(std::span<const Picture> pictures) {
   return steps.empty() ? 0 : steps[(steps.size() - 1) / 2];
 }
 
-bool keeps_one_rate(std::span<const Picture> pictures) {
-  const Seconds usual = median_step(pictures);
-  double uneven = 0;
+// Slides and recorded screens stand still again and again, for most of their length, and move only
+// briefly in between.
+bool is_a_slide_show(std::span<const Picture> pictures) {
+  int holds = 0;
+  Seconds still = 0;
+  Seconds moving = 0;
   for (std::size_t at = 1; at < pictures.size(); ++at) {
-    const Seconds step = pictures[at].time - pictures[at - 1].time;
-    if (std::max(step, usual) > kLongestEvenStep * std::min(step, usual)) ++uneven;
+    const Gap step{pictures[at - 1].time, pictures[at].time};
+    if (is_a_stretch(step)) ++holds;
+    (is_a_stretch(step) ? still : moving) += step.length();
   }
-  return uneven <= kMostUnevenShare * static_cast<double>(pictures.size());
+  return holds > 1 && moving < std::min(still, holds * kLongestTransition);
 }
 
-// The rate may change within a film, so a step is held against the slower of its two sides.
+// The rate may change within a film, so a step is held against the slower of its two sides. Just
+// where it changes, it is unknown for as many pictures as it takes to know a rate.
 std::vector<Pause> pauses_in(std::span<const Picture> pictures) {
   std::vector<Pause> pauses;
   for (std::size_t at = 1; at < pictures.size(); ++at) {
-    const Seconds usual =
-        std::max(median_step(pictures.first(at).last(std::min(at, kNeighbours))),
-                 median_step(pictures.subspan(at, std::min(pictures.size() - at, kNeighbours))));
+    const auto [brief, usual] = std::minmax(
+        {median_step(pictures.first(at).last(std::min(at, kNeighbours))),
+         median_step(pictures.subspan(at, std::min(pictures.size() - at, kNeighbours)))});
     const Picture& before = pictures[at - 1];
     const Picture& after = pictures[at];
-    if (usual > 0 && after.time - before.time > kLongestEvenStep * usual) {
-      pauses.push_back({{before.time + usual, after.time}, before.checksum != after.checksum});
-    }
+    if (usual <= 0 || after.time - before.time <= kLongestEvenStep * usual) continue;
+    const Gap gap{before.time + usual, after.time};
+    const Seconds unknown = usual > kLongestEvenStep * brief ? kNeighbours * usual : 0;
+    const bool moves = usual <= kLongestBlink && before.checksum != after.checksum;
+    pauses.push_back({gap, moves && is_a_stretch(gap) && gap.length() > unknown});
   }
   return pauses;
 }
@@ -90,8 +99,6 @@ Seconds total_length(const std::vector<Gap>& gaps) {
   return total;
 }
 
-bool is_a_stretch(const Gap& gap) { return gap.length() > kLongestBlink; }
-
 }  // namespace
 
 std::vector<Gap> find_gaps(const Tracks& tracks, const Survey& survey) {
@@ -100,7 +107,7 @@ std::vector<Gap> find_gaps(const Tracks& tracks, const Survey& survey) {
   const std::vector<Gap> breaks = breaks_in_sound(tracks);
   const bool damaged =
       survey.skipped_bytes > 0 || std::ranges::any_of(tracks.picture, &Stream::errors);
-  const bool has_one_rate = keeps_one_rate(pictures);
+  const bool slides = is_a_slide_show(pictures);
 
   std::vector<Gap> gaps;
   // A recording begins wherever it was started, and may take a while to have a whole picture.
@@ -109,10 +116,10 @@ std::vector<Gap> find_gaps(const Tracks& tracks, const Survey& survey) {
       damaged && !survey.broadcast && lost > kLongestBlink) {
     gaps.push_back({first.stamps[0].time - lost, first.stamps[0].time});
   }
-  for (const auto& [gap, changes] : pauses) {
+  for (const auto& [gap, breaks_motion] : pauses) {
     const auto silence = std::ranges::upper_bound(breaks, gap.start, {}, &Gap::end);
     const bool lacks_sound = silence != breaks.end() && silence->start < gap.end;
-    if (damaged || lacks_sound || (has_one_rate && changes && is_a_stretch(gap))) {
+    if (damaged || lacks_sound || (breaks_motion && !slides)) {
       gaps.push_back(gap);
     }
   }

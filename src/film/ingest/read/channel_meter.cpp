@@ -4,14 +4,16 @@
 #include <array>
 #include <cmath>
 #include <numbers>
+#include <numeric>
 #include <utility>
 
 namespace kvod::ingest {
 namespace {
 
-constexpr float kSilence = 1e-3F;       // -60 dB, which dither stays under
-constexpr double kHighestBassHz = 150;  // effects are cut off at 120
-constexpr int kTraceStep = 479;         // a prime, so that no test tone is in step with it
+constexpr float kSilence = 1e-3F;          // -60 dB, which dither stays under
+constexpr double kHighestBassHz = 150;     // effects are cut off at 120
+constexpr int kTraceStep = 479;            // a prime, so that no test tone is in step with it
+constexpr double kLeastCorrelation = 0.3;  // a mix has more, or it would thin out in mono
 
 // Sound may pass through any value once, but bursts keep coming, a frame of the codec apart.
 constexpr int kEnoughBursts = 4;
@@ -64,6 +66,11 @@ std::vector<float> samples_of(const AVFrame& frame, int channel) {
   }
 }
 
+double dot_product(std::span<const float> a, std::span<const float> b) {
+  a = a.first(std::min(a.size(), b.size()));
+  return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
+}
+
 }  // namespace
 
 void ChannelMeter::add(std::span<const float> samples, int sample_rate) {
@@ -103,26 +110,26 @@ bool ChannelMeter::is_only_bass() const {
 bool ChannelMeter::is_data() const { return bursts_in_a_row_ >= kEnoughBursts; }
 
 bool ChannelMeter::sounds_like(const ChannelMeter& other) const {
-  constexpr std::size_t kStretch = 400;      // 4 s, in which chance gives a correlation of 0.05
-  constexpr double kLeastCorrelation = 0.3;  // a mix has more, or it would thin out in mono
+  constexpr std::size_t kStretch = 400;  // 4 s, in which chance gives a correlation of 0.05
   const std::size_t length = std::min(trace_.size(), other.trace_.size());
   const std::size_t stretch = std::clamp<std::size_t>(length, 1, kStretch);
   int heard = 0;
   int alike = 0;
   for (std::size_t first = 0; first + stretch <= length; first += stretch) {
-    double own = 0;
-    double others = 0;
-    double common = 0;
-    for (std::size_t at = first; at < first + stretch; ++at) {
-      own += double{trace_[at]} * trace_[at];
-      others += double{other.trace_[at]} * other.trace_[at];
-      common += double{trace_[at]} * other.trace_[at];
-    }
-    if (own + others < static_cast<double>(stretch) * kSilence * kSilence) continue;
+    const auto own = std::span(trace_).subspan(first, stretch);
+    const auto others = std::span(other.trace_).subspan(first, stretch);
+    const double energy = dot_product(own, own) + dot_product(others, others);
+    if (energy < static_cast<double>(stretch) * kSilence * kSilence) continue;
     ++heard;
-    if (common > kLeastCorrelation * (own + others) / 2) ++alike;
+    if (dot_product(own, others) > kLeastCorrelation * energy / 2) ++alike;
   }
   return heard > 0 && 10 * alike >= 9 * heard;
+}
+
+bool ChannelMeter::carries(const ChannelMeter& other) const {
+  return dot_product(trace_, other.trace_) >
+         kLeastCorrelation *
+             std::sqrt(dot_product(trace_, trace_) * dot_product(other.trace_, other.trace_));
 }
 
 void measure(const AVFrame& frame, std::vector<ChannelMeter>& meters) {

@@ -20,6 +20,8 @@ class ChannelMeter {
   // Whether the two have much of their sound in common nearly all the time. The sides of a stereo
   // mix do, and two languages do not while anybody speaks.
   bool sounds_like(const ChannelMeter& other) const;
+  // Whether the other's sound is mixed into this one's, as a centre's is into each side of stereo.
+  bool carries(const ChannelMeter& other) const;
 
  private:
   std::int64_t samples_ = 0;

@@ -279,7 +279,8 @@ void StreamSurveyor::note_sound(const AVFrame& frame, Seconds duration) {
 }
 
 // A codec that compresses several channels together has its own order for them. Raw samples have
-// none, but outside a studio's containers they are in the order of WAVE.
+// none, but outside a studio's containers they are in the order of WAVE. That leaves three or four
+// in doubt, since the third may be the centre, the bass or a surround.
 void StreamSurveyor::note_first_sound(const AVFrame& frame) {
   Stream::Sound& sound = stream_.sound;
   const AVCodecContext& codec = decoder_->codec();
@@ -288,23 +289,26 @@ void StreamSurveyor::note_first_sound(const AVFrame& frame) {
   stream_.disposition |= disposition_of(codec.audio_service_type);
   const bool raw = av_get_exact_bits_per_sample(codec.codec_id) > 0;
   const bool lossy = (avcodec_descriptor_get(codec.codec_id)->props & AV_CODEC_PROP_LOSSY) != 0;
-  sound.discrete =
-      channels == 1 ? !lossy : (raw && is_from_a_studio_) || codec.codec_id == AV_CODEC_ID_S302M;
-  if (!raw && channels > 1) return;
-  if (std::ssize(labels_) != channels) {
+  using enum Stream::Sound::Form;
+  const bool discrete = codec.codec_id == AV_CODEC_ID_S302M ||
+                        (raw && (is_from_a_studio_ || channels == 3 || channels == 4));
+  sound.form = discrete ? kDiscrete : lossy ? kCompressed : kLossless;
+  if (!raw && channels > 2) return;
+  if (!raw && channels == 2) {
+    labels_.clear();
+  } else if (std::ssize(labels_) != channels) {
     labels_.clear();
     for (int channel = 0; channel < channels; ++channel) {
       labels_.push_back(av_channel_layout_channel_from_index(&frame.ch_layout, channel));
     }
   }
   const auto is_a_speaker = [](AVChannel label) { return label >= 0 && label < 64; };
-  if (channels == 1 && (labels_[0] == AV_CHAN_FRONT_CENTER || !is_a_speaker(labels_[0]))) {
-    for (const char* key : kNameTags) {
-      const AVChannel named = speaker_by_name(tag(source_.metadata, key));
-      if (is_a_speaker(named)) labels_[0] = named;
-    }
-  }
   if (std::ranges::all_of(labels_, is_a_speaker)) sound.speakers = labels_;
+  if (!sound.speakers.empty() && !sound.has_plain_labels()) return;
+  for (const char* key : kNameTags) {
+    std::vector<AVChannel> named = speakers_by_name(tag(source_.metadata, key));
+    if (std::ssize(named) == channels) sound.speakers = std::move(named);
+  }
 }
 
 }  // namespace kvod::ingest

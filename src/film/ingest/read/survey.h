@@ -37,6 +37,12 @@ struct Stream {
     bool dolby_vision = false;
   };
   struct Sound {
+    enum class Form : std::uint8_t {
+      kCompressed,  // made for players, to which each stream is a mix
+      kLossless,    // in a player's container, but perhaps copied there from a studio's
+      kDiscrete,    // only labels say how its channels belong together
+    };
+
     AudioCodec codec = AudioCodec::kAac;  // if it is `plain`
     std::map<int, Seconds> channels;      // for how long it has each number of them
     std::set<int> sample_rates;
@@ -44,10 +50,15 @@ struct Stream {
     std::int64_t priming_packets = 0;  // before the first that is heard
     std::map<int, std::vector<ChannelMeter>> meters;  // for each number of channels
     std::vector<AVChannel> speakers;  // of each channel, if the container labels them all
-    bool discrete = false;            // only labels say how its channels belong together
-    Seconds dual_mono = 0;            // for how long its codec says that it is two programmes
-    std::string second_language;      // if the container gives two
+    Form form = Form::kCompressed;
+    Seconds dual_mono = 0;        // for how long its codec says that it is two programmes
+    std::string second_language;  // if the container gives two
 
+    // Writers call any lone channel "mono" and any two "stereo", so those labels say little.
+    bool has_plain_labels() const {
+      return speakers == std::vector{AV_CHAN_FRONT_CENTER} ||
+             speakers == std::vector{AV_CHAN_FRONT_LEFT, AV_CHAN_FRONT_RIGHT};
+    }
     int usual_channels() const {
       return std::ranges::max_element(channels, {}, [](const auto& each) { return each.second; })
           ->first;

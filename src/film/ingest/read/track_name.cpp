@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -27,6 +29,18 @@ std::string words_of(std::string_view name) {
     last = letter;
   }
   return words + ' ';
+}
+
+// Each with a space after it. Sides are spelled out, and words that tell no speakers apart go.
+std::string words_for_speakers(std::string_view name) {
+  static const std::map<std::string, std::string> kSpellings{
+      {"l", "left "}, {"r", "right "}, {"0", ""}, {"front", ""}, {"channel", ""}, {"channels", ""}};
+  const std::vector<std::string> all = absl::StrSplit(words_of(name), ' ', absl::SkipEmpty());
+  std::string words;
+  for (const std::string& word : all) {
+    words += kSpellings.contains(word) ? kSpellings.at(word) : word + ' ';
+  }
+  return words;
 }
 
 }  // namespace
@@ -69,8 +83,8 @@ int disposition_by_name(std::string_view name) {
   return disposition;
 }
 
-AVChannel speaker_by_name(std::string_view name) {
-  // A name comes before any shorter one with which it ends.
+std::vector<AVChannel> speakers_by_name(std::string_view name) {
+  // A name comes before any shorter one with which it begins.
   static const std::vector<std::pair<AVChannel, std::vector<std::string>>> kNames{
       {AV_CHAN_BACK_LEFT,
        {"left rear surround", "left surround rear", "rear surround left", "left rear", "rear left",
@@ -82,17 +96,33 @@ AVChannel speaker_by_name(std::string_view name) {
       {AV_CHAN_SIDE_RIGHT, {"right surround", "surround right", "side right", "rs", "rss", "sr"}},
       {AV_CHAN_STEREO_LEFT, {"left total", "lt"}},
       {AV_CHAN_STEREO_RIGHT, {"right total", "rt"}},
-      {AV_CHAN_FRONT_LEFT, {"left", "left front", "l", "fl"}},
-      {AV_CHAN_FRONT_RIGHT, {"right", "right front", "r", "fr"}},
+      {AV_CHAN_FRONT_LEFT, {"left", "fl"}},
+      {AV_CHAN_FRONT_RIGHT, {"right", "fr"}},
       {AV_CHAN_FRONT_CENTER, {"center", "centre", "c", "fc"}},
       {AV_CHAN_LOW_FREQUENCY, {"lfe", "subwoofer"}}};
-  const std::string words = words_of(name);
-  for (const auto& [speaker, names] : kNames) {
-    for (const std::string& known : names) {
-      if (words.ends_with(' ' + known + ' ')) return speaker;
+  const std::string words = words_for_speakers(name);
+  absl::string_view rest = words;
+  const auto take_speaker = [&rest] {
+    for (const auto& [speaker, names] : kNames) {
+      for (const std::string& known : names) {
+        if (absl::ConsumePrefix(&rest, known + ' ')) return speaker;
+      }
+    }
+    return AV_CHAN_UNKNOWN;
+  };
+  std::vector<AVChannel> speakers;
+  while (!rest.empty()) {
+    if (const AVChannel speaker = take_speaker(); speaker == AV_CHAN_UNKNOWN) {
+      if (speakers.size() > 1) return {};
+      rest.remove_prefix(rest.find(' ') + 1);
+    } else if (std::ranges::count(speakers, speaker) == 0) {
+      speakers.push_back(speaker);
     }
   }
-  return AV_CHAN_UNKNOWN;
+  if (speakers == std::vector{AV_CHAN_STEREO_LEFT, AV_CHAN_STEREO_RIGHT}) {
+    return {AV_CHAN_FRONT_LEFT, AV_CHAN_FRONT_RIGHT};
+  }
+  return speakers;
 }
 
 }  // namespace kvod::ingest

@@ -5,14 +5,15 @@ extern "C" {
 }
 
 #include <string_view>
+#include <vector>
 
 namespace kvod::ingest {
 
 // Many files say what a track is for only in its name. Returns FFmpeg's flags of disposition.
 int disposition_by_name(std::string_view name);
 
-// For a track of one channel whose name ends with a speaker's, such as "Ls" or "English 5.1
-// Centre".
-AVChannel speaker_by_name(std::string_view name);
+// The speakers that a name gives, in order, as "Left channel" and "English 5.1 C/LFE" do. Several
+// count only at its end, so that a person's initials do not. "Lt/Rt" is plain stereo.
+std::vector<AVChannel> speakers_by_name(std::string_view name);
 
 }  // namespace kvod::ingest
