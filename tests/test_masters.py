@@ -44,8 +44,9 @@ def test_other_b_frames_are_encoded_in_order_and_it_says_why(bench, name, option
 
 def test_longer_groups_are_kept_if_the_operator_says_so(bench):
     film = make(bench / "a.mp4", *counter(5), *with_b_frames(50))
-    assert bench.cluster.json("ingest", "--longest-group", 2, film)["work"] == "copied"
-    bench.cluster.kvod("watch", "a", "--start", 63, "--output", bench / "seen.ts")
+    bench.ingest(film, "--longest-group", 2)
+    assert bench.printed["work"] == "copied"
+    bench.cluster.kvod("watch", bench.folder.name, "--start", 63, "--output", bench / "seen.ts")
     assert numbers(bench / "seen.ts") == list(range(63, 125))
     kvod("ingest", "--dry-run", "--longest-group", 3, film, expect=2)
 
