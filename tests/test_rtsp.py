@@ -260,6 +260,15 @@ def test_a_player_that_opens_at_0_unasked_leaves_the_saved_place_for_a_while(clu
     assert saved_place(cluster, PLAYER) == place
 
 
+def test_a_player_that_opens_at_0_unasked_is_saved_once_it_passes_the_saved_place(cluster, url):
+    place = save_place(cluster, PLAYER, FPS)
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=0.000-") == 200
+        box.watch(place / FPS + 4)
+    wait_until(lambda: not sessions(cluster))
+    assert saved_place(cluster, PLAYER) > place + FPS
+
+
 def test_sender_reports_count_what_was_sent(url):
     with CableBox(url) as box:
         assert box.ask("PLAY", Range="npt=24-") == 200

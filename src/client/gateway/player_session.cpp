@@ -64,7 +64,12 @@ void PlayerSession::sought(Time now) {
 void PlayerSession::began_unasked(std::optional<FrameIndex> found) {
   sitting_.spares_saved = true;
   sitting_.found = found;
-  if (!sitting_.saved) deck_.call(Signal::kRecall);
+  recall_place_to_spare();
+}
+
+// A box heeds no call until it is admitted.
+void PlayerSession::recall_place_to_spare() {
+  if (is_open() && sitting_.spares_saved && !sitting_.saved) deck_.call(Signal::kRecall);
 }
 
 void PlayerSession::shows(FrameIndex frame) {
@@ -142,7 +147,8 @@ void PlayerSession::went_without_film(Duration length) {
 
 void PlayerSession::recall(const box::Recalled& recalled) {
   if (!sitting_.saved) sitting_.saved = recalled.frame.value_or(0);
-  player_.recall(recalled);
+  // A player's first news is its admission, which has the bookmarks, or its refusal.
+  if (is_open()) player_.recall(recalled);
 }
 
 void PlayerSession::tune(const Title& title) {
@@ -159,7 +165,10 @@ void PlayerSession::tell(const settop::Notice& notice) {
     order_.grant.clear();
     return tune_in();
   }
-  if (notice.kind == kAdmitted) stage_ = Stage::kOpen;
+  if (notice.kind == kAdmitted) {
+    stage_ = Stage::kOpen;
+    recall_place_to_spare();
+  }
   if (notice.kind == kRefused || notice.kind == kClosed) stage_ = Stage::kShut;
   player_.tell(notice);
 }

@@ -67,6 +67,7 @@ class PlayerSession final : public settop::Screen {
   Stage stage() const { return stage_; }
   bool is_open() const { return stage_ == Stage::kOpen; }
   bool has_been_admitted() const { return timeline_.has_value(); }
+  bool has_recalled() const { return sitting_.saved.has_value(); }
   const std::string& grant() const { return order_.grant; }
 
  private:
@@ -92,6 +93,7 @@ class PlayerSession final : public settop::Screen {
   };
 
   void tune_in();
+  void recall_place_to_spare();
   Seconds follow_picture(Time now, Seconds place);
   void follow_lull(Duration still_for, Report::Buffer buffer);
   bool is_short_of_saved_place(Place place) const;

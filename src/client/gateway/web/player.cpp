@@ -107,7 +107,6 @@ class Player final : public Outbox, public settop::Screen {
   }
 
   void recall(const box::Recalled& recalled) override {
-    has_bookmarks_ = true;
     send(nlohmann::json{{"event", "recalled"}, {"bookmarks", recalled.bookmarks}}.dump() + "\n");
   }
 
@@ -127,7 +126,7 @@ class Player final : public Outbox, public settop::Screen {
     }
     if (notice.kind == kAdmitted) {
       session_->takes_film();
-      if (!has_bookmarks_) tuner_.call(Deck::Signal::kRecall);
+      if (!session_->has_recalled()) tuner_.call(Deck::Signal::kRecall);
       told["screens"] = pass_.token.claim.screens();
       if (const auto title = services_.library.find(title_)) told["title"] = describe(*title);
     }
@@ -215,7 +214,6 @@ class Player final : public Outbox, public settop::Screen {
   std::optional<Feed> feed_;
   Pass pass_;  // as the page has it
   TitleId title_{};
-  bool has_bookmarks_ = false;  // an opening at a frame does not wait for the store
   bool reading_subtitles_ = false;
 };
 
