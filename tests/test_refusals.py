@@ -4,6 +4,7 @@ import contextlib
 import json
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -70,8 +71,11 @@ def test_a_viewer_who_is_stopped_is_told_why(cluster):
         409, "Stopped: displaced by a newer player with the same token")
     with CableBox(urls(cluster, "film", token(cluster, 4, "--screen", 1))[1]) as box:
         assert box.ask("PLAY") == 200
-        assert words_that_stop_hls(second) == (
-            409, "Stopped: displaced by another screen of your household")
+        with ThreadPoolExecutor() as pool:
+            words = pool.submit(words_that_stop_hls, second)
+            while not words.done():  # a player that takes no film stops nobody
+                box.read_packet()
+        assert words.result() == (409, "Stopped: displaced by another screen of your household")
         cluster.kvod("subscriber", "block", 4)
         while not box.ended:
             box.read_packet()
