@@ -29,7 +29,27 @@ A grant is 58 bytes, where a ticket was 24. It travels in the same field, which 
 so a grant's end goes to them as `NOT_ALLOWED`, with the exact code in a new field. A ticket of 3.0.0 needs no code of its own: bytes that cannot be read are taken to
 name the session that shows them, and a viewing that 3.0.0 left open is read as that session's grant.
 
+## Ends that a keeper did not hear
+
+An independent test on real processes got two viewers back into a film whose licence had ended. In both, a copy of the grant had outlived the viewing.
+None of the losing options was built.
+
+| Case | Option | Why not, or why |
+|---|---|---|
+| A server was paused for 3 s and missed the close | Repeat the close until each holder has it | The node that owes it may restart |
+| | Ignore the servers once a resume has found no open grant | They exist for the session that the store has not heard of |
+| | **A server names its session's date, and the store outranks it from that date on** | One more read, only when a server says yes |
+| A box lost power, and its screen then watched another film | End the grant when its seat is displaced | The seat goes 4 s after the power, long before a box has booted |
+| | Keep each screen's current film under a key of its own | A write at each start, and a second read at each resume |
+| | **Read the household's places in its other films** | No write. It is read only where no newcomer would be admitted |
+
+So on a cluster that is merely full, a screen in the second case still counts as no newcomer to its first film.
+
 ## What remains
+
+A box that reboots before its first save is a newcomer if its node and every holder of its title have restarted too. All that knew of it was in their memory.
+The only cure is a write to some disk before the box is told, and a start never waits for a write. A write that nobody waits for would double the store's work at each start,
+and would gain only the time until the first picture, whose save carries the grant. With the store down it would gain nothing.
 
 While the store is out of reach, a signed grant counts even if it has been closed. To refuse would stop admitted viewers during an outage, and a modified box need not close anyway.
 

@@ -92,6 +92,42 @@ TEST_F(Viewing, EndsAtACloseButNotWhenAPlayerReachesTheEnd) {
   EXPECT_TRUE(plays(come_back(finished)));
 }
 
+TEST_F(Viewing, EndsAtACloseThatAServerMissed) {
+  Home& home = switch_on(0);
+  servers[1].stopped = true;
+  run(3s);
+  home.box.close(now);
+  run(1s);
+  servers[1].stopped = false;
+  run(5s);
+  set_licensed(false);
+  EXPECT_EQ(switch_on(0).refusal, Refusal::kNotAllowed);
+  EXPECT_EQ(switch_on(1, {}, std::nullopt).refusal, Refusal::kNotAllowed);
+}
+
+TEST_F(Viewing, OfADeadBoxEndsWhenItsOwnScreenGoesOnToAnotherFilm) {
+  const auto watch_another_film_on = [this](std::uint8_t screen) {
+    Options its = options(1);
+    its.token = token(auth::Terms{screen, 2});
+    Home& home = open_another_film(its);
+    run(3s);
+    home.box.close(now);
+    run(1s);
+  };
+  const auth::Terms television{0, 2};
+  switch_on(0, television).stopped = true;
+  set_licensed(false);
+  watch_another_film_on(1);
+  Home& rebooted = switch_on(0, television, std::nullopt);
+  EXPECT_TRUE(plays(rebooted));
+  rebooted.stopped = true;
+  run(30s);
+  watch_another_film_on(0);
+  EXPECT_EQ(switch_on(2, television).refusal, Refusal::kNotAllowed);
+  EXPECT_EQ(switch_on(0, television, std::nullopt).refusal, Refusal::kNotAllowed);
+  EXPECT_EQ(come_back(rebooted.grants.back()).refusal, Refusal::kDisplaced);
+}
+
 TEST_F(Viewing, EndsAtABlockOrAForgetThatItNeverHeardOf) {
   store::Orders& orders = memory().stop_list.orders[kFamily];
   for (const bool forgets : {false, true}) {

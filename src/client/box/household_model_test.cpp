@@ -30,12 +30,13 @@ enum class Sabotage : std::uint8_t {
 class Evening : public Household {
  public:
   Evening(std::uint64_t seed, Sabotage sabotage)
-      : random_(seed), sabotage_(sabotage), limit_(1 + seed % 3) {}
+      : random_(seed), asides_(seed, 1), sabotage_(sabotage), limit_(1 + seed % 3) {}
 
   // Returns what was wrong.
   std::vector<std::string> play(int acts) {
     while (acts-- > 0 && wrongs_.empty()) {
       act();
+      if (asides_.chance(0.15)) act_aside();
       for (auto steps = 2 + random_.below(40); steps > 0; --steps) step();
     }
     return wrongs_;
@@ -49,7 +50,8 @@ class Evening : public Household {
     Time seen_on;
     std::optional<Duration> outnumbered_at;  // by `calm_`
     Duration played_outnumbered{};
-    bool closed_in_calm = false;  // so that the store and the servers have heard
+    bool closed_in_calm = false;  // so that the store has heard
+    bool only_the_store_knows_its_end = false;
 
     bool is_on() const { return !home->stopped && home->box.state() != State::kIdle; }
     bool is_playing() const {
@@ -79,6 +81,38 @@ class Evening : public Household {
     }
   }
 
+  // The newest set's viewing ends in a way that somebody who keeps its grant does not hear of.
+  void act_aside() {
+    if (sets_.empty() || sets_.back().home->nodes.empty() || now < calm_from_) return;
+    Set& set = sets_.back();
+    set.is_on() ? close_behind_a_servers_back(set) : go_on_to_another_film(set);
+  }
+
+  void close_behind_a_servers_back(Set& set) {
+    servers.back().stopped = true;
+    pass(3s);
+    set.home->box.close(now);
+    pass(2s);
+    servers.back().stopped = false;
+    set.only_the_store_knows_its_end = true;
+  }
+
+  // Only while no set is on, since the checks count the screens of one film.
+  void go_on_to_another_film(Set& set) {
+    if (std::ranges::any_of(sets_, &Set::is_on)) return;
+    Options its = options(asides_.below(nodes.size()));
+    its.token = token(auth::Terms{set.screen, limit_}, 10'000h);
+    Home& home = open_another_film(its);
+    pass(3s);
+    home.box.close(now);
+    pass(1s);
+    set.only_the_store_knows_its_end |= home.saves_acknowledged > 0;
+  }
+
+  void pass(Duration length) {
+    for (const Time until = now + length; now < until;) step();
+  }
+
   void use_a_set(std::uint64_t deed) {
     std::vector<Home*> on;
     for (const Set& set : sets_) {
@@ -98,6 +132,9 @@ class Evening : public Household {
   // Whether the screen's grant is open, if the rule leaves no doubt.
   std::optional<bool> has_grant(const Set* last) const {
     if (last == nullptr || now > last->grant_ends + 1min) return false;
+    if (last->only_the_store_knows_its_end) {
+      return now >= calm_from_ ? std::optional(false) : std::nullopt;
+    }
     if (last->home->ending) return last->closed_in_calm ? std::optional(false) : std::nullopt;
     return last->home->saves_acknowledged > 0 ? std::optional(true) : std::nullopt;
   }
@@ -155,7 +192,9 @@ class Evening : public Household {
   void break_a_rule() {
     const store::Date date(floor<std::chrono::milliseconds>(now.time_since_epoch()));
     for (auto& [viewing, record] : memory().viewings()) {
-      if (sabotage_ == Sabotage::kGrantsAreLost) record.grants.clear();
+      if (sabotage_ == Sabotage::kGrantsAreLost) {
+        std::erase_if(record.grants, [](const auto& grant) { return grant.second.is_open(); });
+      }
       if (sabotage_ != Sabotage::kGrantsNeverEnd) continue;
       for (auto& [screen, grant] : record.grants) grant.ends = date + auth::Grant::kLasts;
     }
@@ -176,6 +215,7 @@ class Evening : public Household {
   }
 
   Random random_;
+  Random asides_;
   Sabotage sabotage_;
   std::uint8_t limit_;
   store::MemoryStore::Client saboteur_{memory()};

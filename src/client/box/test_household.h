@@ -36,6 +36,12 @@ class Household : public Field {
     film.window.closes = licensed ? std::nullopt : std::optional(auth::WallTime());
     directory.put(film);
   }
+  Home& open_another_film(Options its) {
+    directory.put({.id = TitleId{8}, .name = "another", .timeline = kTimeline});
+    Home& home = homes.emplace_back(*this, std::move(its));
+    home.box.open(now, "another", 0);
+    return home;
+  }
   // Both rounds at once, so no grant is signed anew before its key has gone.
   void change_cluster_key() {
     auth::rotate(keys.cluster);

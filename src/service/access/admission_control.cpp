@@ -7,6 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using sharing::Standing;
+using Scope = GrantLookup::Scope;
 using Verdict = RegistryClient::Verdict;
 
 constexpr Duration kFindingKeptFor = 10s;  // the box repeats itself well within it
@@ -127,7 +128,11 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
   const ScreenId screen = claim.screen_id();
   GrantEvidence evidence{.verified = boxes_.signer().verify(want.ticket(), screen, title.id),
                          .token_admits = claim.admits(boxes_.wall_time(now))};
-  if (evidence.verified && evidence.verified->session == want.session()) return evidence;
+  const GrantLookup::Search search = search_for(now, claim, title);
+  if (const auto& shown = evidence.verified; shown && shown->session == want.session()) {
+    // The copy that a resume gets ahead of its admission comes from a reading of this film alone.
+    if (shown->was_given_to(want.session()) || search.scope == Scope::kThisFilm) return evidence;
+  }
   if (awaits_answer(screen)) return std::nullopt;
   if (const auto query = queries_.extract(screen); query && query.mapped().title == title.id) {
     evidence.stored = query.mapped().found;
@@ -136,11 +141,17 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
   if (want.ticket().empty()) return evidence;
   if (!evidence.verified) ++counters_["ticket_rejected"];
   queries_[screen] = {title.id};
-  lookup_.ask(now, screen, title.film_key(),
-              [=, this, id = title.id](Time then, const auto& found) {
-                queries_[screen] = {id, found, then + kFindingKeptFor};
-              });
+  lookup_.ask(now, search, [=, this, id = title.id](Time then, const auto& found) {
+    queries_[screen] = {id, found, then + kFindingKeptFor};
+  });
   return std::nullopt;
+}
+
+// The dearer search is made only where nothing but a grant could admit the screen.
+GrantLookup::Search AdmissionControl::search_for(Time now, const auth::Claim& claim,
+                                                 const Title& title) const {
+  return {claim.screen_id(), title.film_key(),
+          check_newcomer(now, claim, title) ? Scope::kEveryFilm : Scope::kThisFilm};
 }
 
 bool AdmissionControl::takes_over(Time now, const auth::Caller& caller, const Session* live) {
@@ -161,7 +172,7 @@ bool AdmissionControl::awaits_answer(ScreenId screen) const {
 }
 
 void AdmissionControl::register_session(Time now, const Session& session) {
-  const auto done = [this, viewer = session.viewer](Time, Verdict verdict, store::Date) {
+  const auto done = [this, viewer = session.viewer](Time, Verdict verdict, const auto&) {
     answers_.registrations.push_back({viewer, verdict == Verdict::kAdmitted});
   };
   registry_.tell_admitted(now, session.caller.claim.screen_id(), session.grant, done);
@@ -191,23 +202,27 @@ void AdmissionControl::refuse_if_new(Time now, const FinalRefusal& refusal) {
   const ScreenId screen = refusal.caller.claim.screen_id();
   if (awaits_answer(screen)) return;
   queries_[screen] = {refusal.title};
-  const auto from_store = [=, this](Time then, const std::optional<store::StoredGrant>& found) {
-    if (!vouch(then, refusal, found)) make_final(then, refusal);
-  };
   registry_.ask(now, screen, refusal.title,
-                [=, this](Time then, Verdict verdict, store::Date ends) {
-                  if (verdict == Verdict::kAdmitted && vouch(then, refusal, from_a_server(ends))) {
-                    return;
-                  }
-                  const Title* title = directory_.find(refusal.title);
+                [=, this](Time then, Verdict verdict, const store::StoredGrant& grant) {
                   if (verdict == Verdict::kUnheard) {
                     queries_.erase(screen);
-                  } else if (refusal.recalled || title == nullptr) {
-                    make_final(then, refusal);
                   } else {
-                    lookup_.ask(then, screen, title->film_key(), from_store);
+                    ask_store(then, refusal,
+                              verdict == Verdict::kAdmitted ? std::optional(grant) : std::nullopt);
                   }
                 });
+}
+
+// A server may have missed the close, so the store is asked about its word too.
+void AdmissionControl::ask_store(Time now, const FinalRefusal& refusal,
+                                 const std::optional<store::StoredGrant>& registered) {
+  const Title* title = directory_.find(refusal.title);
+  if (title == nullptr || (refusal.recalled && !registered)) return make_final(now, refusal);
+  GrantLookup::Search search = search_for(now, refusal.caller.claim, *title);
+  search.found = registered;
+  lookup_.ask(now, search, [=, this](Time then, const std::optional<store::StoredGrant>& found) {
+    if (!vouch(then, refusal, found)) make_final(then, refusal);
+  });
 }
 
 bool AdmissionControl::vouch(Time now, const FinalRefusal& refusal,

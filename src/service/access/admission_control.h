@@ -121,6 +121,9 @@ class AdmissionControl {
   // Empty while somebody is being asked.
   std::optional<GrantEvidence> gather_evidence(Time now, const auth::Claim& claim,
                                                const wire::Want& want, const Title& title);
+  GrantLookup::Search search_for(Time now, const auth::Claim& claim, const Title& title) const;
+  void ask_store(Time now, const FinalRefusal& refusal,
+                 const std::optional<store::StoredGrant>& registered);
   // Whether that is in force, in which case the screen's next Want gets it.
   bool vouch(Time now, const FinalRefusal& refusal, const std::optional<store::StoredGrant>& found);
   void make_final(Time now, const FinalRefusal& refusal);

@@ -12,19 +12,34 @@ namespace kvod::access {
 // down.
 class GrantLookup {
  public:
-  // Called once, later. It gets nothing if the store has no grant, or has not answered in time.
+  // A grant ends when its screen goes on to another film. A box that was dead by then has not said
+  // so, and only the household's other films show it. Reading those costs far more.
+  enum class Scope : std::uint8_t { kThisFilm, kEveryFilm };
+  struct Search {
+    ScreenId screen;
+    TitleId film{};
+    Scope scope{};
+    // A server's word, which stands unless the store knows of that session or a later one.
+    std::optional<store::StoredGrant> found;
+  };
+  // Called once, later, with what has been found by then.
   using Done = std::function<void(Time, const std::optional<store::StoredGrant>&)>;
 
   explicit GrantLookup(store::SessionStore& store) : store_(store) {}
 
-  void ask(Time now, ScreenId screen, TitleId film, Done done);
+  void ask(Time now, const Search& search, Done done);
   void advance(Time now);  // needs no deadline: a node wakes for each beacon
 
  private:
   struct Question {
     Time asked;
+    Search search;
     Done done;
   };
+
+  void hear(Time now, std::uint64_t number, const store::Recalled& recalled);
+  void hear(Time now, std::uint64_t number, const std::vector<store::Position>& positions);
+  void settle(Time now, std::uint64_t number);
 
   store::SessionStore& store_;
   std::map<std::uint64_t, Question> open_;  // by number, so the oldest is first

@@ -95,10 +95,6 @@ Refusal grant_expired() {
           fmt::format("this viewing's {} hours are over", auth::Grant::kLasts.count())};
 }
 
-store::StoredGrant from_a_server(store::Date ends) {
-  return {.opened = ends - auth::Grant::kLasts, .ends = ends, .session_began = store::Date::max()};
-}
-
 store::StoredGrant to_stored(const auth::Grant& grant, SessionEnd end) {
   return {.viewing = grant.viewing,
           .opened = grant.opened,

@@ -35,7 +35,6 @@ bool is_in_force(const store::StoredGrant& grant, SubscriberId subscriber,
                  const store::StopList& stop_list, store::Date date);
 
 Refusal grant_expired();
-store::StoredGrant from_a_server(store::Date ends);  // which knows no more than this
 store::StoredGrant to_stored(const auth::Grant& grant, store::SessionEnd end = {});
 store::SessionEnd end_for(wire::RefusalCode stopped_by);
 store::SessionEnd end_for(const wire::Ending& ending);

@@ -18,6 +18,12 @@ Viewing viewing_of(Viewing::State state, ScreenId screen, TitleId title, std::ui
   return message;
 }
 
+store::StoredGrant grant_in(const wire::link::ViewingReply& reply) {
+  const store::Date began{std::chrono::milliseconds(reply.began_ms())};
+  const store::Date ends{std::chrono::milliseconds(reply.ends_ms())};
+  return {.opened = ends - auth::Grant::kLasts, .ends = ends, .session_began = began};
+}
+
 // Takes `server` off the list, and says whether that has emptied it.
 bool ends_wait(std::vector<ServerId>& awaited, ServerId server) {
   return std::erase(awaited, server) > 0 && awaited.empty();
@@ -27,6 +33,7 @@ bool ends_wait(std::vector<ServerId>& awaited, ServerId server) {
 
 void RegistryClient::tell_admitted(Time now, ScreenId screen, const auth::Grant& grant, Done done) {
   Viewing viewing = viewing_of(Viewing::ADMITTED, screen, grant.title, grant.session);
+  viewing.set_began_ms(grant.began.time_since_epoch().count());
   viewing.set_ends_ms(grant.ends.time_since_epoch().count());
   const auto question = pose(now, std::move(viewing), std::move(done));
   // Losing them all settles nothing: a node that is cut off sends the box elsewhere meanwhile.
@@ -70,7 +77,7 @@ void RegistryClient::hear(ServerId server, const wire::link::ViewingReply& reply
   if (found == open_.end()) return;
   Question& question = found->second;
   question.verdict = reply.admitted() ? Verdict::kAdmitted : Verdict::kStranger;
-  question.grant_ends = auth::Grant::Date(std::chrono::milliseconds(reply.ends_ms()));
+  question.grant = grant_in(reply);
   if (reply.admitted() || ends_wait(question.awaited, server)) settle(found);
 }
 
@@ -88,7 +95,7 @@ void RegistryClient::settle(Questions::iterator question) {
 void RegistryClient::advance(Time now) {
   while (!open_.empty() && open_.begin()->second.until <= now) settle(open_.begin());
   for (const Question& question : std::exchange(settled_, {})) {
-    question.done(now, question.verdict, question.grant_ends);
+    question.done(now, question.verdict, question.grant);
   }
 }
 

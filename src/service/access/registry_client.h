@@ -7,6 +7,7 @@
 #include "base/core/directory.h"
 #include "protocol/auth/grant.h"
 #include "protocol/transport/link/links.h"
+#include "service/store/stored_grant.h"
 
 namespace kvod::access {
 
@@ -19,8 +20,8 @@ class RegistryClient {
     kStranger,  // all who answered deny it, or there is nobody to ask
     kUnheard,   // none of those who were asked has answered
   };
-  // Called once, from `advance`. The date is the end of the grant that `ask` has found.
-  using Done = std::function<void(Time, Verdict, auth::Grant::Date)>;
+  // Called once, from `advance`. The grant is what `ask` has found, if the verdict is kAdmitted.
+  using Done = std::function<void(Time, Verdict, const store::StoredGrant&)>;
 
   RegistryClient(const Directory& directory, transport::Links& links)
       : directory_(directory), links_(links) {}
@@ -40,7 +41,7 @@ class RegistryClient {
   struct Question {
     std::vector<ServerId> awaited;
     Verdict verdict = Verdict::kUnheard;  // so far
-    auth::Grant::Date grant_ends{};
+    store::StoredGrant grant;
     Time until;
     Done done;
   };

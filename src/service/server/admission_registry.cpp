@@ -15,7 +15,8 @@ std::optional<wire::link::ViewingReply> AdmissionRegistry::hear(Time now, const 
   const TitleId title{viewing.title()};
   if (viewing.state() == Viewing::ADMITTED &&
       (admissions_.size() < kMaxViewings || admissions_.contains(screen))) {
-    admissions_[screen] = {title, viewing.session(), now + kMemory, viewing.ends_ms()};
+    admissions_[screen] = {title, viewing.session(), now + kMemory, viewing.began_ms(),
+                           viewing.ends_ms()};
   }
   const auto found = admissions_.find(screen);
   const bool known = found != admissions_.end() && found->second.title == title;
@@ -27,7 +28,10 @@ std::optional<wire::link::ViewingReply> AdmissionRegistry::hear(Time now, const 
   wire::link::ViewingReply reply;
   reply.set_question(viewing.question());
   reply.set_admitted(known);
-  if (known && viewing.state() == Viewing::QUERY) reply.set_ends_ms(found->second.ends_ms);
+  if (known && viewing.state() == Viewing::QUERY) {
+    reply.set_began_ms(found->second.began_ms);
+    reply.set_ends_ms(found->second.ends_ms);
+  }
   return reply;
 }
 

@@ -27,7 +27,9 @@ class AdmissionRegistry {
     TitleId title{};
     std::uint64_t session = 0;
     Time until;
-    std::int64_t ends_ms = 0;  // for an access node to judge, which knows the date
+    // These are for an access node to judge, which knows the date and can ask the store.
+    std::int64_t began_ms = 0;
+    std::int64_t ends_ms = 0;
   };
 
   void forget_old(Time now);
