@@ -142,6 +142,19 @@ def test_the_script_reports_a_stall_a_pause_that_loads_nothing_and_the_leaving(c
         urllib.request.urlopen(segment)
 
 
+@pytest.mark.parametrize("subscriber, start", [(31, ""), (32, "&start=60.3")])
+def test_the_script_reports_the_films_time_from_a_trimmed_playlist(
+        cluster, hls_js, subscriber, start):
+    place = save_place(cluster, subscriber, 1507)
+    hls_js.play(f"{hls_url(cluster, subscriber)}{start}&trim=1", reports=True)
+    cut = wait_until(lambda: hls_js.run("return hls.levels[0]?.details?.startSN")) * SEGMENT_FRAMES
+    hls_js.watch_past(place + 2 * FPS, reordered=-cut)
+    paused_at = hls_js.run("video.pause(); return video.currentTime")
+    hls_js.driver.get("about:blank")
+    wait_until(lambda: len(records_of(cluster, subscriber)) == 2)
+    assert stored_place(cluster, subscriber) == pytest.approx(cut + paused_at * FPS, abs=2)
+
+
 def test_a_paused_player_that_reports_its_buffer_is_saved_where_it_stopped(cluster, hls_js):
     hls_js.play(hls_url(cluster, 6) + "&start=40", cmcd={}, maxMaxBufferLength=12)
     hls_js.watch_past(43 * FPS)

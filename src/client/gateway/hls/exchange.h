@@ -20,8 +20,10 @@ struct Answer {
   std::optional<TitleId> subtitles_of;  // the player may have the track that it asked for
 };
 
-// It may follow a viewing's folder, and is followed by `Request::resumed_at`.
-inline constexpr char kResumeMark = '~';
+// A viewing's folder is PASS[~RESUMED[~CUT]]. RESUMED is `Request::resumed_at`, or empty. CUT is
+// the film that its playlists leave out, in milliseconds, which report.js adds to the player's
+// clock.
+inline constexpr char kFolderMark = '~';
 
 struct Request {
   using Reply = std::function<void(Answer)>;

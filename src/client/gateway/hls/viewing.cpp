@@ -198,9 +198,13 @@ Answer Viewing::playlist(const Request& request) {
   }
   if (request.in_folder) return {.text = master_playlist(title_, kbps_, ".", start)};
   tracker_->is_sent_to(start.position);
-  const std::string folder = request.start ? folder_
-                                           : fmt::format("{}{}{}", folder_, kResumeMark,
-                                                         timeline.frame_at(start.position));
+  std::string folder = folder_;
+  if (!request.start || start.trim) folder += kFolderMark;
+  if (!request.start) folder += std::to_string(timeline.frame_at(start.position));
+  if (start.trim) {
+    const Seconds cut = segments_->start_of(segments_->at(start.position));
+    folder += fmt::format("{}{:.0f}", kFolderMark, 1000 * cut);
+  }
   return {.text = master_playlist(title_, kbps_, folder, start)};
 }
 

@@ -19,7 +19,10 @@ window.reportToKvod = (video, hls, playlist = null) => {
   let stalled = false;
   let reporting = false;
 
-  const filmTime = () => Math.max(0, video.currentTime - decodingDelay);
+  // A player's clock starts at 0 in a trimmed playlist, whose folder says how much was cut off.
+  const cutOff = () => (String(playlist).match(/~\d*~(\d+)\/[^/]*$/)?.[1] ?? 0) / 1000;
+  const inFilm = (time) => cutOff() + Math.max(0, time - decodingDelay);
+  const filmTime = () => inFilm(video.currentTime);
   const freshKey = () => pressed && Date.now() < pressed.at + KEY_LASTS_MS && pressed.key;
 
   // What no session heard, as just after the gateway's restart, is told again in the next report.
@@ -29,7 +32,7 @@ window.reportToKvod = (video, hls, playlist = null) => {
     const query = new URLSearchParams();
     // A video that is being taken down has forgotten its time.
     const time = video.played.length ? video.currentTime : clock;
-    if (time !== null) query.set('at', Math.max(0, time - decodingDelay).toFixed(3));
+    if (time !== null) query.set('at', inFilm(time).toFixed(3));
     if (stalled || stalls > stallsHeard) query.set('stalls', stalls - stallsHeard);
     if (freshKey()) query.set('key', freshKey());
     const answer = await fetch(new URL(`${name}?${query}`, playlist), { keepalive: true })

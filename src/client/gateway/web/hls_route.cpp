@@ -122,7 +122,7 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   std::optional<FrameIndex> resumed_at;
   if (in_folder) {
     const auto [folder, resume] = std::pair<std::string, std::string>(
-        absl::StrSplit(take_last(order.title), hls::kResumeMark));
+        absl::StrSplit(take_last(order.title), hls::kFolderMark));
     if (FrameIndex frame = 0; absl::SimpleAtoi(resume, &frame)) resumed_at = frame;
     const auto pass = Pass::parse(folder, services.keys.get());
     if (!pass) {
