@@ -19,7 +19,7 @@ Which place counts is worked out on reading. A wrong choice there loses nothing,
 
 ## Options
 
-None of the losers was built. They fell to the cases named.
+Only one of the losers was built. They fell to the cases named.
 
 | Question | Option | Why not, or why |
 |---|---|---|
@@ -31,8 +31,11 @@ None of the losers was built. They fell to the cases named.
 | | Keep the date of displacement | It ties places to the seats' clocks, and needs the loser's last save to arrive |
 | | **An opening or a key holds the screen for 10 s** | One term in the order. It needs only the promise that a screen too many stops in 7 s |
 | Unattended play, when no other screen has acted | Counts for the household, as it did | A TV left alone after an outage would finish the film for everybody |
-| | **Counts for its own screen** | The price: a viewer who sits through a 10 s outage, presses nothing for an hour and then moves to the phone is resumed at the outage, with the TV's place on offer |
+| | **Counts for its own screen** | The price: a viewer who sits through a 10 s outage, presses nothing for an hour and then moves to the phone with the TV still on is resumed at the outage, with the TV's place on offer |
 | Switching off | Is a key | Whoever finds the TV playing by itself and switches it off would move the phone's place |
+| | Counts for nothing | Built first. On real processes a box was held up for 3 s at frame 51, its viewer quit at 425, and the phone resumed at 51 |
+| | The box saves it as attended, dated when attendance lapsed | After a gateway's restart the lapse lies in an earlier session, whose date the new box does not know |
+| | **On reading, it takes the rank of its screen's last attended place** | It needs no clock, and yields to whatever another screen has reached since |
 | An estimate, on another screen with no fact | Starts over | Nothing is protected by that, so it is used |
 | A replacement that is cut differently | Rewrite every place | Not atomic, wrong for viewers still in the old edition, and lossy on a rollback |
 | | **Store frames of the first edition** | One addition at the node |

@@ -11,7 +11,8 @@ import pytest
 from browsers import Page, asleep, chromium
 from film_checks import make_small_film
 from harness import wait_until
-from players import Cable, frozen, records_of, restart_gateway, save_place, stored_place
+from players import (Cable, frozen, records_of, restart_gateway, save_place, saved_place,
+                     stored_place)
 from viewing import FPS, FRAMES, TITLE, Watcher, ingest_counter_film, token
 
 # Runs a line of script in the very task in which the page hears of an event.
@@ -65,6 +66,18 @@ def test_a_paused_tab_waits_for_its_viewer_before_it_connects_again(cluster, pag
     assert len(page.all("#notices .admitted")) == 1 and page.text("#state") == ["Paused"]
     page.press("#toggle", "playing")
     assert wait_until(lambda: max(0, page.frame() - paused_at)) < 10 * FPS
+
+
+def test_closing_a_tab_that_came_back_by_itself_gives_the_household_its_place(cluster, page):
+    page.open_film(token(cluster, 41, "--screen", 1), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    restart_gateway(cluster)
+    wait_until(lambda: len(page.all("#notices .admitted")) == 2)
+    left_after = wait_until(page.frame) + 4 * FPS
+    wait_until(lambda: page.frame() > left_after + FPS)
+    page.driver.get("about:blank")
+    wait_until(lambda: len(records_of(cluster, 41)) == 2)
+    assert saved_place(cluster, 41) > left_after
 
 
 def test_a_playing_tab_that_was_cut_off_gives_way_to_another_screen(cluster, page):

@@ -225,6 +225,37 @@ TEST_F(Saves, TheLastPictureBeforeAFreezeCountsForTheHousehold) {
   EXPECT_EQ(stored().frame, seen + 1);
 }
 
+TEST_F(Saves, AQuitAfterAFreezeCountsUnlessAnotherScreenHasPlayedSince) {
+  for (const bool another_plays : {false, true}) {
+    quit(switch_on(screen(1, 1), 3000));
+    Home& tv = switch_on(screen(0), 100, 2s);
+    tv.stopped = true;
+    run(3s);
+    tv.stopped = false;
+    run(5s);
+    const FrameIndex others = another_plays ? quit(switch_on(screen(1, 1), 5000)) : 0;
+    run(15s);
+    const FrameIndex left_at = quit(tv);
+    EXPECT_EQ(stored(0).frame, left_at);
+    EXPECT_EQ(stored(1).frame, another_plays ? others : left_at);
+    EXPECT_EQ(stored().frame, another_plays ? others : left_at);
+  }
+}
+
+TEST_F(Saves, ASessionThatCameBackByItselfCountsOnlyIfItsViewerEndsIt) {
+  for (const bool viewer_leaves : {false, true}) {
+    Home& tab = switch_on(screen(0), 100, 15s);
+    tab.box.close(now, CloseReason::kSuspended);
+    const FrameIndex cut_off_at = tab.saves.back();
+    tab.box.open(now, "film", cut_off_at, Opening::kReconnect);
+    run(15s);
+    if (viewer_leaves) tab.box.viewer_leaves();
+    tab.box.close(now, CloseReason::kSuspended);
+    ASSERT_GT(tab.saves.back(), cut_off_at);
+    EXPECT_EQ(stored().frame, viewer_leaves ? tab.saves.back() : cut_off_at);
+  }
+}
+
 TEST_F(Saves, ADistantPlayersControlsAreNoKeys) {
   Options its = screen(0);
   its.owner_names_place = true;

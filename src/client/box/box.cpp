@@ -304,6 +304,9 @@ void Box::key_pressed(Time now) { impl_->control(&Playback::key_pressed, now); }
 void Box::left_alone() {
   if (impl_->playback()) impl_->playback()->left_alone();
 }
+void Box::viewer_leaves() {
+  if (impl_->playback()) impl_->playback()->viewer_leaves();
+}
 void Box::recall(Time now) { impl_->control(&Playback::recall, now); }
 void Box::delivered(FrameIndex frames) {
   if (impl_->playback()) impl_->playback()->delivered(frames);

@@ -127,6 +127,8 @@ class Box final : public wire::Endpoint {
   // Play goes on by itself after a break that the box could not see. Until a key is pressed, the
   // place counts only for this screen.
   void left_alone();
+  // The close that follows is the viewer's own act, as one with CloseReason::kQuit always is.
+  void viewer_leaves();
   // Asks the store for the places and bookmarks, once admitted. Answered by `recalled`.
   void recall(Time now);
   // The owner has given its player this much film in all, which the record then counts as sent.

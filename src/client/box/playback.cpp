@@ -422,6 +422,7 @@ wire::Ending Playback::ending(CloseReason reason) const {
   *ending.mutable_tally() = tally();
   *ending.mutable_harm() = harm();
   ending.set_reached_end(reason == CloseReason::kEnd);
+  ending.set_viewer_left(reason == CloseReason::kQuit || viewer_leaves_);
   ending.set_keeps_grant(reason == CloseReason::kSuspended ||
                          (reason == CloseReason::kEnd && options_.owner_proves_play));
   for (const auto& [code, its_reason] : kStops) {

@@ -47,6 +47,7 @@ class Playback {
   void reached(Place place, std::optional<Time> at);
   void key_pressed(Time now);
   void left_alone() { keeper_.left_alone(); }
+  void viewer_leaves() { viewer_leaves_ = true; }
   void recall(Time now) { saver_.recall(now, keeper_.is_reconnecting()); }
   void delivered(FrameIndex frames) { frames_delivered_ = frames; }
   void player_plays(Time now);
@@ -155,6 +156,7 @@ class Playback {
   std::string ticket_;
   Entry entry_;
   bool reconnects_;
+  bool viewer_leaves_ = false;
   Time give_up_at_;
   std::vector<Node> unasked_;  // a resume counts as refused once every node has had its turn
   std::optional<Inquiry::Failure> refusal_;  // the first

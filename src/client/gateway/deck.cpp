@@ -10,6 +10,8 @@ struct Caller {
         return box.key_pressed(now);
       case Deck::Signal::kLeftAlone:
         return box.left_alone();
+      case Deck::Signal::kViewerLeaves:
+        return box.viewer_leaves();
       case Deck::Signal::kPlayerPlays:
         return box.player_plays(now);
       case Deck::Signal::kRecall:

@@ -19,7 +19,14 @@ class Deck {
   };
 
   // Each of these stands for the call of box::Box that has its name.
-  enum class Signal : std::uint8_t { kKeyPressed, kLeftAlone, kPlayerPlays, kRecall, kDiscardFilm };
+  enum class Signal : std::uint8_t {
+    kKeyPressed,
+    kLeftAlone,
+    kViewerLeaves,
+    kPlayerPlays,
+    kRecall,
+    kDiscardFilm
+  };
   struct Reached {
     Place place;
     Time at;

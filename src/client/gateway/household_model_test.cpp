@@ -164,11 +164,24 @@ class Evening : public box::test::Household {
     press(screen, {Button::kJump, static_cast<double>(kTimeline.frame_at(100 * (1 + jumps_)))});
   }
 
+  // Its place takes the rank of the screen's attended play. A paused player may have no session to
+  // say so through.
+  static void let_the_quit_count(Screen& screen) {
+    const Device& device = *screen.device;
+    std::vector<Moment> moved;
+    for (Moment& moment : screen.trail) {
+      if (!moment.may_count || !device.picture) continue;
+      (device.mode == Mode::kPlaying ? moment : moved.emplace_back(moment)).place = *device.picture;
+    }
+    screen.trail.insert(screen.trail.begin(), moved.begin(), moved.end());
+  }
+
   void quit(Screen& screen) {
     say(screen, "quits");
     Device& device = *screen.device;
     const bool ends_grant =
         device.mode == Mode::kPlaying && dynamic_cast<PushedPlayer*>(&device) != nullptr;
+    let_the_quit_count(screen);
     device.mode = Mode::kOff;
     device.quit();
     screen.closed = device.is_box();

@@ -40,6 +40,7 @@ void PlayerSession::tune_in() {
 }
 
 void PlayerSession::quit() {
+  viewer_leaves();
   deck_.call(sitting_.saw_the_end ? box::CloseReason::kEnd : box::CloseReason::kQuit);
 }
 

@@ -45,6 +45,7 @@ class PlayerSession final : public settop::Screen {
   // What the viewer did.
   void key_pressed();
   void sought(Time now);
+  void viewer_leaves() { deck_.call(Deck::Signal::kViewerLeaves); }
   // The player starts where no viewer chose to. A later saved place stays until the player passes
   // it or the viewer seeks, unless that place is no longer the one that was `found` earlier.
   void began_unasked(std::optional<FrameIndex> found = {});

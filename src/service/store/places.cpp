@@ -92,7 +92,7 @@ void Places::redate_those_after(Date impossible, Date instead) {
 void Places::reopen(std::uint8_t screen, Date open_since) {
   for (SavedPlace& saved : slots_) {
     if (saved.screen == screen && saved.began < open_since && open_since < saved.saved) {
-      saved.closed = false;
+      saved.parting = Parting::kNone;
     }
   }
 }
@@ -109,12 +109,16 @@ const SavedPlace* Places::last_fact(std::uint8_t screen) const {
 }
 
 const SavedPlace* Places::reached_last(std::uint8_t screen) const {
-  return last_reached(slots_, own(screen));
+  const SavedPlace* last = last_reached(slots_, own(screen));
+  if (last == nullptr || !counts_for_household(*last)) return last;
+  const SavedPlace* left = last_fact(last->screen);
+  return left->parting == Parting::kViewerLeft ? left : last;
 }
 
 const SavedPlace* Places::for_opening(std::uint8_t screen, Date now) const {
   const SavedPlace* left = own(screen);
-  const bool rebooted = left != nullptr && !left->closed && now < left->saved + kRebootsWithin;
+  const bool rebooted =
+      left != nullptr && left->parting == Parting::kNone && now < left->saved + kRebootsWithin;
   return rebooted ? left : reached_last(screen);
 }
 

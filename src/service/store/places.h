@@ -10,12 +10,19 @@
 
 namespace kvod::store {
 
+// Whether a save was its session's last. These numbers are stored.
+enum class Parting : std::uint8_t {
+  kNone = 0,
+  kClosed = 1,
+  kViewerLeft = 2,  // by an act of their own, so somebody was at the screen
+};
+
 // A place, as one session of one screen saved it.
 struct SavedPlace {
   Place place;  // its frame is of the film's first edition, like a stored bookmark
   std::uint8_t screen = 0;
   bool unattended = false;  // the box got there by itself, perhaps with nobody watching
-  bool closed = false;      // by the session's last save
+  Parting parting = Parting::kNone;
   std::uint64_t session = 0;
   Date began{};
   std::uint64_t sequence = 0;
@@ -56,6 +63,7 @@ class Places {
   const SavedPlace* own(std::uint8_t screen) const;
   // Where a new opening on a screen goes: to the place that was reached last, of its own and the
   // attended facts of other screens. With none of those, any other is better than starting over.
+  // Where a viewer left after unattended play takes the rank of that screen's last attended fact.
   const SavedPlace* reached_last(std::uint8_t screen) const;
   // The same, but a box that has rebooted goes on from its own place.
   const SavedPlace* for_opening(std::uint8_t screen, Date now) const;

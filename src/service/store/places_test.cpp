@@ -144,6 +144,8 @@ class Evening {
     }
     player.finished = random_.chance(0.05);
     player.closing = random_.chance(0.3);
+    player.viewer_left = player.closing && sent_.size() % 3 != 0;
+    player.unattended |= player.closing && sent_.size() % 2 != 0;
     sent_.push_back(player.reaches(std::ssize(sent_) + 1, now_));
   }
 
@@ -170,6 +172,11 @@ class Evening {
       chosen = last([&](const Save& save) {
         return save.screen == screen || (is_fact(save) && !save.unattended);
       });
+      if (chosen != nullptr && is_fact(chosen->save)) {
+        const Arrived* latest = last(
+            [&](const Save& save) { return save.screen == chosen->save.screen && is_fact(save); });
+        if (latest->save.viewer_left) chosen = latest;
+      }
     }
     if (chosen == nullptr) chosen = last(is_fact);
     if (chosen == nullptr) chosen = last([](const Save&) { return true; });
@@ -202,6 +209,7 @@ TEST_P(PlaceModel, FailsWhenARuleIsBroken) {
   EXPECT_FALSE(passes([](Save& save) { save.unattended = false; }));
   EXPECT_FALSE(passes([](Save& save) { save.closing = true; }));
   EXPECT_FALSE(passes([](Save& save) { save.closing = false; }));
+  EXPECT_FALSE(passes([](Save& save) { save.viewer_left = false; }));
 }
 
 // Here sessions overlap on one screen too.

@@ -58,6 +58,7 @@ struct Save {
   bool finished = false;
   Evidence evidence = Evidence::kShown;
   bool unattended = false;
+  bool viewer_left = false;  // with `closing`
   Date touched{};
   std::optional<StoredGrant> grant;  // if the session was admitted
   bool is_relayed = false;  // the session plays through another node, which has been asked too

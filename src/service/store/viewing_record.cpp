@@ -61,10 +61,11 @@ SaveOutcome edit_bookmark(ViewingRecord& record, const Save& save, Date now) {
 
 SaveOutcome save_place(Places& places, const Save& save, Date now) {
   places.redate_those_after(now + kFuture, save.date - 1ms);
+  const Parting close = save.viewer_left ? Parting::kViewerLeft : Parting::kClosed;
   places.merge({.place = {save.frame, save.finished, save.evidence},
                 .screen = save.screen,
                 .unattended = save.unattended,
-                .closed = save.closing,
+                .parting = save.closing ? close : Parting::kNone,
                 .session = save.session,
                 .began = save.began,
                 .sequence = save.sequence,

@@ -75,6 +75,10 @@ class Player final : public Outbox, public settop::Screen {
 
   asio::awaitable<void> run(Request upgrade) {
     const absl::Cleanup close_box = [this] {
+      // A browser says this when its tab is closed or reloaded. The grant stays for the reload.
+      if (session_ && socket_.reason().code == beast::websocket::close_code::going_away) {
+        session_->viewer_leaves();
+      }
       tuner_.unplug();
       channel_->set_watching(false);
       channel_->close_after(kTimeToOpen);

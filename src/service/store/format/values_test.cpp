@@ -23,7 +23,7 @@ TEST(Values, EveryFlippedBitIsNoticed) {
   record.places.merge({{54321, true, Evidence::kReported},
                        2,
                        true,
-                       true,
+                       Parting::kViewerLeft,
                        33,
                        date,
                        9,

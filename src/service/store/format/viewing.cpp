@@ -37,7 +37,7 @@ void write_place(const SavedPlace& saved, const StoredGrant& grant, Stored::Plac
   out.set_finished(saved.place.finished);
   out.set_evidence(static_cast<std::uint32_t>(saved.place.evidence));
   out.set_unattended(saved.unattended);
-  out.set_closed(saved.closed);
+  out.set_parting(raw(saved.parting));
   out.set_reached(ms_since(saved.began, saved.reached));
   out.set_touched(ms_since(saved.began, saved.touched));
   out.set_saved(ms_since(saved.began, saved.saved));
@@ -50,7 +50,8 @@ SavedPlace read_place(const Stored::Place& in, const ViewingRecord& record) {
   return {.place = {in.frame(), in.finished(), evidence_numbered(in.evidence())},
           .screen = screen,
           .unattended = in.unattended(),
-          .closed = in.closed(),
+          .parting = static_cast<Parting>(
+              std::min<std::uint32_t>(in.parting(), raw(Parting::kViewerLeft))),
           .session = in.has_session() ? in.session().number() : grant.viewing,
           .began = began,
           .sequence = in.sequence(),
@@ -78,7 +79,7 @@ void read_session_of_3_0(const Stored::EarlierSession& in, ViewingRecord& record
   if (!in.has_frame()) return;
   record.places.merge({.place = {.frame = in.frame(), .finished = in.frame() == 0},
                        .screen = screen,
-                       .closed = in.closed(),
+                       .parting = in.closed() ? Parting::kClosed : Parting::kNone,
                        .session = in.session(),
                        .began = began,
                        .sequence = in.sequence(),
@@ -97,7 +98,7 @@ void read_place_of_2_0(const Stored& in, ViewingRecord& record) {
   if (!in.has_frame() || !record.places.empty()) return;
   record.places.merge({.place = {.frame = in.frame(), .finished = in.frame() == 0},
                        .screen = screen,
-                       .closed = true,
+                       .parting = Parting::kClosed,
                        .began = saved,
                        .reached = saved,
                        .saved = saved});
