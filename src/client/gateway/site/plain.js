@@ -2,10 +2,10 @@
 // HTTPS. It has no bookmarks or scans.
 
 import { byId, html, remember, showProblem } from './page.js';
+import './report.js';
 import { subtitleNames } from './track_names.js';
 
 const RETRY_MS = 2000;
-const REPORT_EVERY_MS = 2000;
 
 export class PlainPlayer {
   constructor(token, { title, frame, rest }) {
@@ -20,8 +20,6 @@ export class PlainPlayer {
     this.video.autoplay = !rest;
     this.video.onplay = this.video.onpause = () => remember({ rest: this.video.paused });
     this.video.onloadedmetadata = () => this.offerSubtitles(title);
-    window.onpagehide = () => this.leave();
-    this.reporter = setInterval(() => this.report(), REPORT_EVERY_MS);
     this.open(frame === null ? '' : '&start=0');
   }
 
@@ -34,6 +32,7 @@ export class PlainPlayer {
     if (answer.ok) {
       const [, start] = text.match(/TIME-OFFSET=([\d.]+)/) || [null, 0];
       this.folder = new URL(text.match(/^(\S+\/)0\.m3u8/m)[1], answer.url);
+      this.reporter = window.reportToKvod(this.video, null, this.folder);
       this.video.src = `${this.folder}index.m3u8?again=1${query}#t=${start}`;
     } else {
       showProblem(text);
@@ -61,32 +60,11 @@ export class PlainPlayer {
     if (!this.closed) showProblem(`${cause}. Reload to go on.`);
   }
 
-  // One at a time, or those that waited out a cut of the line would look like play.
-  async report() {
-    if (this.reporting) return;
-    this.reporting = true;
-    await this.tell('place');
-    this.reporting = false;
-  }
-
-  // HLS has no way to say where the picture is.
-  tell(news) {
-    const place = this.video.played.length ? `?at=${this.video.currentTime.toFixed(3)}` : '';
-    return this.folder && fetch(`${this.folder}${news}${place}`, { keepalive: true }).catch(() => {});
-  }
-
-  // A browser keeps its idle connections, which the gateway would take for a pause.
-  leave() {
-    this.tell('leave');
-    this.folder = null;
-  }
-
   close() {
     this.closed = true;
-    this.video.onerror = this.video.onplay = this.video.onpause = window.onpagehide = null;
+    this.video.onerror = this.video.onplay = this.video.onpause = null;
     clearTimeout(this.retry);
-    clearInterval(this.reporter);
-    this.leave();
+    this.reporter?.leave();
     this.video.replaceChildren();
     this.video.removeAttribute('src');
     this.video.load();
