@@ -85,7 +85,9 @@ class Evening : public Household {
   void act_aside() {
     if (sets_.empty() || sets_.back().home->nodes.empty() || now < calm_from_) return;
     Set& set = sets_.back();
-    set.is_on() ? close_behind_a_servers_back(set) : go_on_to_another_film(set);
+    set.is_on() && asides_.chance(0.5) ? close_behind_a_servers_back(set)
+                                       : go_on_to_another_film(set);
+    switch_a_set_on(set.screen);
   }
 
   void close_behind_a_servers_back(Set& set) {
@@ -97,9 +99,9 @@ class Evening : public Household {
     set.only_the_store_knows_its_end = true;
   }
 
-  // Only while no set is on, since the checks count the screens of one film.
+  // After a power cut of every set, since the checks count the screens of one film.
   void go_on_to_another_film(Set& set) {
-    if (std::ranges::any_of(sets_, &Set::is_on)) return;
+    for (Set& any : sets_) any.home->stopped = true;
     Options its = options(asides_.below(nodes.size()));
     its.token = token(auth::Terms{set.screen, limit_}, 10'000h);
     Home& home = open_another_film(its);

@@ -56,6 +56,11 @@ class Evening : public box::test::Household {
     for (int step = 0; step < kSteps && broken.empty(); ++step) {
       take_a_step(screens_[draw(screens_.size())]);
       pass(kSavedWithin + 2s);
+      for (Screen& screen : screens_) {
+        const bool plays_by_itself =
+            screen.device->mode == Mode::kPlaying && !screen.may_be_attended;
+        if (plays_by_itself && draw(3) == 0) change_rooms(screen);
+      }
     }
   }
 
@@ -89,6 +94,17 @@ class Evening : public box::test::Household {
     }
     if (choice < 11) return jump(screen);
     choice < 14 ? quit(screen) : lose_power(screen);
+  }
+
+  // A viewer who has sat through an outage quits, and goes to another screen.
+  void change_rooms(Screen& left) {
+    quit(left);
+    pass(kSavedWithin);
+    const auto next = std::ranges::find_if(screens_, [&](const Screen& screen) {
+      return &screen != &left && screen.device->mode == Mode::kOff;
+    });
+    if (next != screens_.end()) switch_on(*next);
+    pass(kSavedWithin + 2s);
   }
 
   void switch_on(Screen& screen) {
@@ -181,7 +197,7 @@ class Evening : public box::test::Household {
     Device& device = *screen.device;
     const bool ends_grant =
         device.mode == Mode::kPlaying && dynamic_cast<PushedPlayer*>(&device) != nullptr;
-    let_the_quit_count(screen);
+    if (device.says_when_it_leaves()) let_the_quit_count(screen);
     device.mode = Mode::kOff;
     device.quit();
     screen.closed = device.is_box();

@@ -135,6 +135,7 @@ class Device : public settop::Screen {
   virtual bool is_box() const { return true; }
   virtual bool says_where_it_is() const { return true; }
   virtual bool seek_would_be_seen() const { return true; }
+  virtual bool says_when_it_leaves() const { return true; }
   // Whether the cluster may fairly take it for a screen that plays.
   virtual bool seems_to_play() const { return mode == Mode::kPlaying; }
 
@@ -295,6 +296,7 @@ class HlsPlayer final : public Player, settop::BlockStore {
   bool says_where_it_is() const override { return says_ != Says::kNothing; }
   // The first request of a new session follows no other.
   bool seek_would_be_seen() const override { return says_ == Says::kPlace || viewing_; }
+  bool says_when_it_leaves() const override { return says_ == Says::kPlace; }
   bool seems_to_play() const override {
     const bool fills_unexplained =
         says_ == Says::kNothing && mode == Mode::kPaused && reply_ && !only_refills();
