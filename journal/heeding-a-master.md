@@ -27,7 +27,7 @@ Matroska offers its tracks as alternatives, so there two such are two tracks. To
 
 At first any stereo stream passed for a whole mix. An independent test then gave 5.1 as three pairs with a silent LFE, and it played with no dialogue.
 Now every mix that is only presumed is held against the channels beside it. A silent LFE across streams is refused and not taken for 5.1, since stereo, mono and a second stereo look the same.
-Still taken wrongly, with no labels or names: L C R LFE Ls Rs, a mix of three or four channels with no LFE that begins with a stereo stream, and 5.0 in compressed streams.
+Still taken wrongly, with no labels or names: L C R LFE Ls Rs whose correlations do not show it, a mix of three or four channels with no LFE that begins with a stereo stream, and 5.0 in compressed streams.
 
 Data in PCM is dropped and not decoded: FFmpeg cannot make Dolby E, so a decoder's path would have no test. A master with no other sound is refused.
 

@@ -123,6 +123,15 @@ def test_what_may_be_a_part_of_a_mix_is_not_played_as_all_of_it(tmp_path, name, 
     assert "--sound" in kvod("ingest", "--dry-run", film, expect=1).stderr
 
 
+@pytest.mark.parametrize("name, order", [("a.mxf", "L C L LFE Ls Rs"),
+                                         ("a.mxf", "L+C+L+0+0+0"),
+                                         ("a.mkv", "L+C+L+LFE+Ls+Rs")])
+def test_sides_that_are_first_and_third_are_not_in_the_usual_order(tmp_path, name, order):
+    """Left and right have the same music, and the centre between them has none of it."""
+    film = master(tmp_path / name, *in_order(order))
+    assert "--sound" in kvod("ingest", "--dry-run", film, expect=1).stderr
+
+
 def test_one_track_in_the_cinemas_order(bench):
     film = master(bench / "a.mov", tones(2, 300, 700, 500, 1100, 1300, 90, layout="5.1"))
     data = bytearray(film.read_bytes())

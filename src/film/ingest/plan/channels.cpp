@@ -128,6 +128,15 @@ bool show_surround(Channels channels) {
          (std::ranges::any_of(channels, is_bass) || (channels.size() - heard) % 2 == 1);
 }
 
+// Whether the sound of six or more channels shows that their effects are not the fourth, or that
+// their centre lies between the sides, as in the cinema.
+bool belie_usual_order(Channels channels) {
+  const ChannelMeter& left = *channels[0].meter;
+  return (channels[kEffects].is_full_range() && show_surround(channels)) ||
+         (left.carries(*channels[kCentre].meter) && !left.carries(*channels[1].meter) &&
+          !channels[1].meter->carries(*channels[kCentre].meter));
+}
+
 // Takes the master's channels from first to last. Each rule takes some from the front of the rest,
 // or says that it does not apply.
 class Arranger {
@@ -256,6 +265,7 @@ class Arranger {
         return false;
       }
     }
+    if (belie_usual_order(six)) refuse(six);
     // Channels before these may be their true front, unless they have the dialogue too.
     std::vector<Channel> before = presumed_beside(six[0]);
     std::erase_if(before, std::not_fn(&Channel::is_sound));
@@ -292,11 +302,7 @@ class Arranger {
     if (first.is_labelled() && !first.is_plain()) return false;
     const bool is_all = channels.size() == 1 && all_.size() == 1;
     if (first.is_discrete() && channels.size() != 2 && !is_all) return false;
-    // The order of a codec or of WAVE does not hold if the effects are plainly elsewhere.
-    if (channels.size() >= kSurround && channels[kEffects].is_full_range() &&
-        show_surround(channels)) {
-      refuse(channels);
-    }
+    if (channels.size() >= kSurround && belie_usual_order(channels)) refuse(channels);
     tracks_.push_back(
         unfed(channels.size() > 2 ? take(channels.size()) : presume(channels.size())));
     tracks_.back().feeds.push_back({*first.track});
