@@ -132,6 +132,13 @@ def test_sides_that_are_first_and_third_are_not_in_the_usual_order(tmp_path, nam
     assert "--sound" in kvod("ingest", "--dry-run", film, expect=1).stderr
 
 
+@pytest.mark.xfail(reason="its streams look like alternatives", raises=AssertionError)
+@pytest.mark.parametrize("codec, order", [("pcm_s24le", "L+R C"), ("aac", "L R C Ls Rs")])
+def test_a_spread_mix_with_no_effects_is_refused(tmp_path, codec, order):
+    film = master(tmp_path / "a.mov", *in_order(order), options=["-c:a", codec])
+    assert "--sound" in kvod("ingest", "--dry-run", film, expect=1).stderr
+
+
 def test_one_track_in_the_cinemas_order(bench):
     film = master(bench / "a.mov", tones(2, 300, 700, 500, 1100, 1300, 90, layout="5.1"))
     data = bytearray(film.read_bytes())
