@@ -262,6 +262,17 @@ TEST_F(OneBadMember, ThatIsShortOfProcessorsRejoinsAllTheSame) {
   EXPECT_EQ(held_by(2, key_), value_);
 }
 
+TEST_F(OneBadMember, ThatIsSlowToResumeStopsNoOther) {
+  store(key_, value_);
+  const pid_t etcd = store_.etcd_pid(1);
+  store_.kill(2);
+  store_.stop(0);
+  store_.start(2);
+  const cluster::Process slow = start_with_a_slow_guard(store_, 0, 600ms);
+  EXPECT_EQ(held_by(0, key_), value_);
+  EXPECT_EQ(store_.etcd_pid(1), etcd);
+}
+
 TEST_F(OneBadMember, WhoseLogHangsLosesItsWatchersAndIsReported) {
   make_audits_rare();  // and its guard more patient
   const std::size_t member = (store_.leader() + 1) % 3;

@@ -306,7 +306,8 @@ class Guard {
       last_commit_ = std::max(last_commit_, monitor.last_commit());
       damaged_ |= monitor.found_damage();
       if (damaged_ && both_others_run(roll, self_)) return;
-      if (should_stand_down(roll, self_)) {
+      // A member may claim its start and use up its seal while the roll is called, so look again.
+      if (should_stand_down(roll, self_) && should_stand_down(call_roll(), self_)) {
         spdlog::warn("store: both other members have stopped; stopping too, to compare logs");
         if (!pulse.has_applied()) ++false_starts_;
         return;

@@ -14,6 +14,13 @@ bool both_are(Phase phase, const Roll& roll, std::size_t self) {
       others(self), [&](std::size_t other) { return roll[other] && roll[other]->phase == phase; });
 }
 
+bool vouches_for(const Roll& roll, std::size_t witness, std::size_t member) {
+  const Standing& own = *roll[member];
+  return roll[witness] && roll[witness]->phase == Phase::kRunning && own.seated && !own.failing &&
+         own.log.has_had_leader() && !own.seal.empty() &&
+         roll[witness]->receipts[member].seal == own.seal;
+}
+
 std::uint64_t cluster_of(const RaftLog& log) { return log.has_had_leader() ? log.cluster : 0; }
 
 Move compare_logs(const Roll& roll, std::size_t self) {
@@ -72,14 +79,11 @@ Move next_move(const Roll& roll, std::size_t self, bool rejoining_failed) {
   }
   const Move rejoin{Move::Kind::kRejoin, "it has caught up with the other members, which run"};
   if (both_others_run(roll, self) && !rejoining_failed) return rejoin;
-  const Standing& own = *roll[self];
   for (const std::size_t other : others(self)) {
-    if (roll[other] && roll[other]->phase == Phase::kRunning && own.seated && !own.failing &&
-        own.log.has_had_leader() && roll[other]->receipts[self].seal == own.seal &&
-        !own.seal.empty()) {
+    if (vouches_for(roll, other, self)) {
       return {.kind = Move::Kind::kResume,
               .reason = "a member that runs knows that its disk is as it left it",
-              .cluster = own.log.cluster,
+              .cluster = roll[self]->log.cluster,
               .source = other};
     }
   }
@@ -98,7 +102,7 @@ bool both_others_run(const Roll& roll, std::size_t self) {
 bool should_stand_down(const Roll& roll, std::size_t self) {
   return both_are(Phase::kWaiting, roll, self) &&
          std::ranges::none_of(others(self), [&](std::size_t other) {
-           return roll[other]->ticket == roll[self]->invites;
+           return roll[other]->ticket == roll[self]->invites || vouches_for(roll, self, other);
          });
 }
 

@@ -82,6 +82,7 @@ Move next_move(const Roll& roll, std::size_t self, bool rejoining_failed = false
 bool both_others_run(const Roll& roll, std::size_t self);
 
 // For one whose etcd is: the others wait to compare logs, and cannot while this one's may grow.
+// One that it has invited, or vouches for, is instead about to make a quorum with it.
 bool should_stand_down(const Roll& roll, std::size_t self);
 
 // For one whose etcd has long applied nothing. Its Raft may be dead, or its

@@ -113,6 +113,16 @@ TEST(Rejoin, OnlyARunningMembersReceiptForThisVeryDiskLetsItResume) {
   EXPECT_EQ(next_move(roll, 0).kind, Kind::kWait);
 }
 
+TEST(Rejoin, AMemberKeepsRunningForOneThatItVouchesFor) {
+  Roll roll{waiting(1, {5, 80}), running(2), waiting(3, {5, 70})};
+  roll[0]->seal = "this disk";
+  EXPECT_TRUE(should_stand_down(roll, 1));
+  roll[1]->receipts[0].seal = "this disk";
+  EXPECT_FALSE(should_stand_down(roll, 1));
+  roll[0]->failing = true;
+  EXPECT_TRUE(should_stand_down(roll, 1));
+}
+
 TEST(Rejoin, AMemberFallsBackOnItsSealIfTheOthersRunButTakeNoWrite) {
   Roll roll{waiting(1, {5, 80}), running(2), running(3)};
   roll[0]->seal = "this disk";
