@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -73,6 +74,13 @@ def test_a_member_whose_disk_hangs(cluster):
     with cluster.tampering("store:1", "fdatasync", "delay_enter=300s"):
         cluster.assert_lasting("store:1", "member_not_serving")
     cluster.assert_clears("store:1", "member_not_serving")
+
+
+def test_a_member_that_is_slow_to_answer_is_not_called_down(cluster):
+    with cluster.tampering("store:1", "getpeername", "delay_exit=600ms"):  # once for each request
+        wait_until(lambda: "TracerPid:\t0" not in
+                   Path(f"/proc/{cluster.pid('store:1')}/status").read_text())
+        assert not cluster.trouble("store:1", "member_down")
 
 
 def test_a_store_that_has_lost_its_catalog_and_a_restore_that_is_cut_short(cluster, tmp_path):

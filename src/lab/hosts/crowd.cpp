@@ -14,6 +14,7 @@
 #include "operate/upkeep/survey.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/catalog/crowd_visit.h"
+#include "service/store/etcd/health.h"
 
 namespace kvod::lab {
 namespace {
@@ -74,7 +75,8 @@ class Surveyor {
 
  private:
   double survey(Seconds t) {
-    const json answers = upkeep::survey(cluster_);
+    // A silent member of the store must not cost the next second its record.
+    const json answers = upkeep::survey(cluster_, store::kQuickProbe);
     for (const json& status : answers.at("nodes")) {
       json& last = statuses_.try_emplace(status.at("node"), json::object()).first->second;
       if (std::optional<history::Usage> usage = usage_between(last, status)) {

@@ -10,7 +10,7 @@ namespace {
 
 httplib::Client& impatient(httplib::Client& client) {
   client.set_connection_timeout(2);
-  client.set_read_timeout(3);
+  client.set_read_timeout(kTimeToAnswer);
   client.set_write_timeout(1);
   return client;
 }

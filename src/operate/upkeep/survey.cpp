@@ -6,7 +6,6 @@
 
 #include "base/core/error.h"
 #include "base/core/timecode.h"
-#include "operate/cluster/admin_client.h"
 #include "operate/cluster/credentials.h"
 #include "service/store/etcd/health.h"
 
@@ -171,10 +170,10 @@ std::vector<Json> ask_all(const std::vector<Node>& nodes,
   return answers;
 }
 
-Json survey(const cluster::Cluster& cluster) {
+Json survey(const cluster::Cluster& cluster, Duration member_patience) {
   const cluster::AdminClient admin(cluster::load_keys(cluster));
   store::StoreConfig config = cluster::store_config(cluster);
-  const std::vector<store::MemberHealth> members = store::find_members(config);
+  const std::vector<store::MemberHealth> members = store::find_members(config, member_patience);
   std::vector<Node> asked = cluster.nodes;
   for (Node& node : asked) {
     if (node.name.role == Role::kStore) node.address = config.members[node.name.id];

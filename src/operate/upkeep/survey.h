@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/core/ids.h"
+#include "operate/cluster/admin_client.h"
 #include "operate/cluster/cluster.h"
 
 // Questions put to every node at once. Each answer is JSON, with a function that makes prose of it.
@@ -17,8 +18,9 @@ std::vector<Json> ask_all(const std::vector<cluster::Node>& nodes,
                           const std::function<Json(const cluster::Node&)>& ask);
 
 // {healthy, viewers, server_streams, plant_streams, nodes}. A node that does not answer is listed
-// as unhealthy, with the reason.
-Json survey(const cluster::Cluster& cluster);
+// as unhealthy, with the reason. By default a member of the store has as long as any other node,
+// or a busy one would be called down.
+Json survey(const cluster::Cluster& cluster, Duration member_patience = cluster::kTimeToAnswer);
 std::string survey_text(const Json& survey);
 
 // Who may not have the new cluster key. A relay shares no key with any other node.

@@ -100,12 +100,12 @@ std::vector<MemberHealth> probe_members(const StoreConfig& config, Duration pati
   return members;
 }
 
-std::vector<MemberHealth> find_members(StoreConfig& config) {
-  std::vector<MemberHealth> members = probe_members(config);
+std::vector<MemberHealth> find_members(StoreConfig& config, Duration patience) {
+  std::vector<MemberHealth> members = probe_members(config, patience);
   const std::optional<Placement> placement = newest_placement(members);
   if (!placement || placement->members == config.members) return members;
   config.members = placement->members;
-  return probe_members(config);
+  return probe_members(config, patience);
 }
 
 std::optional<Placement> newest_placement(const std::vector<MemberHealth>& members) {

@@ -23,11 +23,12 @@ struct MemberHealth {
   bool serves() const { return answers && is_sound() && !guard->stalled; }
 };
 
-// Asks every member at once, and blocks for at most about a second.
-std::vector<MemberHealth> probe_members(const StoreConfig& config,
-                                        Duration patience = std::chrono::milliseconds(500));
+inline constexpr Duration kQuickProbe = std::chrono::milliseconds(500);
+
+// Asks every member at once, and blocks for about `patience` at most.
+std::vector<MemberHealth> probe_members(const StoreConfig& config, Duration patience = kQuickProbe);
 // The same, but where the guards say that the members are, which it puts in `config`.
-std::vector<MemberHealth> find_members(StoreConfig& config);
+std::vector<MemberHealth> find_members(StoreConfig& config, Duration patience = kQuickProbe);
 std::optional<Placement> newest_placement(const std::vector<MemberHealth>& members);
 std::optional<std::size_t> leader_among(const std::vector<MemberHealth>& members);
 std::optional<std::size_t> find_leader(const StoreConfig& config);
