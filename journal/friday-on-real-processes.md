@@ -3,6 +3,8 @@
 **The problem.** Nobody had run friday-thin since 1.0.0. 3.0.0 fell at about 16,000 viewers and stayed down: a mean of 23,758 viewers, 2.6 million refusals and 17.9 million frames in gaps.
 This page is about what each viewer costs. [A node that runs late](a-node-that-runs-late.md) is about overload that feeds itself. All figures are run, once each.
 
+With all of it, the ramp carries 60,500 viewers with no gap, where 3.0.0 ended with 16,000 to 34,000. [The figures](../docs/figures.md) have those six runs.
+
 ## Accidents
 
 Each gain is of a trial patch by itself, on 15 cores of a busy machine, at 4,000 viewers unless it says otherwise.
