@@ -72,6 +72,21 @@ A model that had not written the code then tried it on real processes, and found
 | Two files that had swapped names replaced each other under `--replace` | A name alone never lets one film's master replace another's |
 | A folder with a package and its later `DELETE` put the film on view, though the command failed | A later revision counts even if it is refused itself |
 
+A second such test found three more, all of which exited 0. The model test had played neither early sidecars nor migrated films. It now plays both, and mended summaries.
+
+| Find | Cure |
+|---|---|
+| The next film's TOML took over the last film, so a token for `kids` opened Brazil. Only packages were guarded | Only a film's first sidecar may call it something else, whatever its kind. The id origin that told the kinds apart is gone |
+| A package that 3.0.0 had ingested with `--name` became a second title, with an open licence | A sidecar that the film has had is its own, under any name. A checksum lets a package take a provisional film over, and no longer makes a second |
+| A mended summary reopened a migrated film's licence, since 3.0.0 kept one checksum for the whole sidecar | A part whose version is later than the sidecar's is the operator's, and stays |
+
+The first cure has a price: nothing tells an early sidecar from a corrected title or year, so a correction needs `--id` once.
+My first cure for the third let such a sidecar narrow the window. The model test failed at seed 1, where that undid a licence that the operator had extended. To pass over it could leave an ended licence open, so it is refused.
+
+Tests of the neighboring cases found four more: a remake's early sidecar, which differs only in its year; a first sidecar with no window, which reopened a licence; `labels = []`, which cleared the operator's labels at every change; and a label that came back after `titles describe` and `titles label`.
+
+One guess is left. Earlier releases did not note a sidecar's title. So under a title that the film lacks, a sidecar with the noted terms counts as its own only if it has a summary, its movie's checksum or a date before the record.
+
 **The code did not shrink as planned.** The aim was under half of 1,545 lines.
 
 | Part | Lines |

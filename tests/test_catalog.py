@@ -138,11 +138,13 @@ def test_a_sidecar_that_corrects_the_name_describes_the_title_that_is_there(clus
     cluster.kvod("ingest", film)
     film.with_suffix(".toml").write_text(f'title = "Night Train"\nlicence_closes = {CLOSED}')
     os.utime(film)
+    assert '--id "Night train"' in cluster.kvod("ingest", film, expect=1).stderr
+    assert cluster.json("ingest", film, "--id", "Night train")["work"] == "already there"
     assert cluster.json("ingest", film)["work"] == "already there"
 
     twin = Path(shutil.copy2(film, tmp_path / "second"))
     twin.with_suffix(".toml").write_text('title = "Night Train, free"\nlabels = ["free"]')
-    assert "a narrower licence" in cluster.kvod("ingest", twin, expect=1).stderr
+    assert 'master of "Night train"' in cluster.kvod("ingest", twin, expect=1).stderr
     cluster.kvod("ingest", twin, "--name", "Night Train, free")
     cluster.kvod("ingest", tmp_path)
     assert [(title["name"], title["licence_closes"])
@@ -196,7 +198,8 @@ def test_a_lost_film_that_is_brought_back_by_name_is_still_known_by_its_contents
     lose(cluster, "Fifth")
     cluster.kvod("ingest", film, "--name", "Fifth")
     film.with_suffix(".toml").write_text(f'title = "The Fifth"\nlicence_closes = {CLOSED}')
-    cluster.kvod("ingest", film)
+    assert 'master of "Fifth"' in cluster.kvod("ingest", film, expect=1).stderr
+    cluster.kvod("ingest", film, "--id", "Fifth")
     assert [title["licence_closes"] for title in on_view(cluster, "Fifth", "The Fifth")] == [CLOSED]
 
 

@@ -54,6 +54,8 @@ def test_a_package_that_comes_before_its_movie_does_not_describe_the_last(cluste
     announce(drop, "Aladdin", make_small_film(drop / "movie.mp4", 1))
     cluster.kvod("ingest", drop)
     announce(drop, "Alien", make_small_film(tmp_path / "next.mp4", 2))
+    assert 'master of "Aladdin"' in cluster.kvod("ingest", "--replace", drop, expect=1).stderr
+    announce(drop, "Alien", tmp_path / "next.mp4", asset="ALIE1")
     assert "its checksum is" in cluster.kvod("ingest", "--replace", drop, expect=1).stderr
     shutil.copy(tmp_path / "next.mp4", drop / "movie.mp4")
     cluster.kvod("ingest", "--replace", drop)
@@ -68,6 +70,18 @@ def test_a_package_with_no_checksum_that_comes_early_does_not_replace_the_last(c
     make_small_film(tmp_path / "movie.mp4", 2)
     cluster.kvod("ingest", "--replace", tmp_path, expect=None)
     assert [title["frames"] for title in editions(cluster, "Bambi", "Brazil")] == [25, 50]
+
+
+def test_a_toml_sidecar_that_comes_before_its_movie_does_not_describe_the_last(cluster, tmp_path):
+    film, sidecar = make_small_film(tmp_path / "movie.mp4", 1), tmp_path / "movie.toml"
+    sidecar.write_text('title = "Psycho"\nlabels = ["adult"]')
+    cluster.kvod("ingest", tmp_path)
+    sidecar.write_text('title = "Dumbo"\nlabels = ["kids"]')
+    assert 'master of "Psycho"' in cluster.kvod("ingest", tmp_path, expect=1).stderr
+    cluster.kvod("ingest", make_small_film(film, 2))
+    assert [(title["film_id"], title["frames"], title["labels"])
+            for title in editions(cluster, "Dumbo", "Psycho")] == [
+                ("Dumbo", 50, ["kids"]), ("Psycho", 25, ["adult"])]
 
 
 def test_a_library_is_known_again_after_it_was_ingested_at_another_place(cluster, tmp_path):

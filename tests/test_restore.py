@@ -88,7 +88,8 @@ def test_a_file_is_known_by_its_contents_after_a_restore_from_the_nodes(machines
     machines.empty_the_store()
     machines.kvod("restore", "--from-nodes")
     film.with_suffix(".toml").write_text('title = "Night Train"')
-    assert machines.json("ingest", film)["work"] == "already there"
+    assert 'master of "Nihgt Train"' in machines.kvod("ingest", film, expect=1).stderr
+    assert machines.json("ingest", film, "--id", "Nihgt Train")["work"] == "already there"
     moved = film.rename(tmp_path / "moved.mp4")
     assert machines.json("ingest", moved)["work"] == "already there"
 

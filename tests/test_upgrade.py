@@ -144,6 +144,21 @@ def test_a_cluster_of_the_third_release_goes_on_and_knows_its_library(tmp_path, 
         cluster.wait_until_healthy()
 
 
+def test_a_mended_summary_undoes_nothing_that_was_set_by_hand_in_the_third_release(tmp_path):
+    unpack(THIRD_SAMPLE, tmp_path)
+    package = tmp_path / "library/package/ADI.XML"
+    package.write_text(package.read_text().replace("In a box.", "In a crate."))
+    with Cluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
+        os.utime(package, (2**32, 2**32))  # later than the sample, whatever this machine's date
+        assert '--id "Packaged"' in cluster.kvod("ingest", package.parent, expect=1).stderr
+        cluster.kvod("ingest", package.with_name("movie.mp4"), "--id", "Packaged")
+        cluster.kvod("ingest", package.parent)
+        title = on_view(cluster)["Packaged"]
+        assert [title[key] for key in ("film_id", "summary", "labels", "state")] == [
+            "example.com/PACK1", "In a crate.", ["archive"], "expired"]
+
+
 def test_the_films_of_earlier_releases_are_known_again_mended_and_brought_back(tmp_path):
     facts = unpack(SECOND_SAMPLE, tmp_path)
     library = tmp_path / "library"

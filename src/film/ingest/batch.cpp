@@ -1,5 +1,7 @@
 #include "film/ingest/batch.h"
 
+#include <algorithm>
+
 #include "base/core/error.h"
 #include "service/store/catalog/catalog.h"
 
@@ -14,7 +16,6 @@ Batch::Batch(const Deliveries& found, Options options) : options_(std::move(opti
     if (submission.origin == store::IdOrigin::kGiven) {
       by_given_id_[submission.id].push_back(film.file);
     }
-    ids_.insert(submission.id);
     has_windows_ |= film.metadata && !film.metadata->window.empty();
   }
 }
@@ -28,15 +29,17 @@ Submission Batch::submit(const Delivery& delivery) const {
   submission.guide = GuideEntry(delivery.metadata, options_.labels, options_.zone);
   submission.replace = options_.replace;
   submission.clear = options_.clear;
-  submission.ids_in_command = &ids_;
   submission.others_have_windows = has_windows_;
-  for (const std::string& name : submission.names) {
-    if (by_name_.at(name).size() > 1) submission.shared_names.insert(name);
-  }
+  submission.another_is_called = [this, file = delivery.file](const std::string& name) {
+    const auto found = by_name_.find(name);
+    return found != by_name_.end() && found->second != std::vector{file};
+  };
 
   // Which of two files would get the id is a matter of chance, so neither does.
   const bool is_given = submission.origin == store::IdOrigin::kGiven;
-  if (!is_given && submission.shared_names.size() < submission.names.size()) return submission;
+  if (!is_given && !std::ranges::all_of(submission.names, submission.another_is_called)) {
+    return submission;
+  }
   for (const std::filesystem::path& other :
        (is_given ? by_given_id_ : by_name_).at(submission.id)) {
     if (other == delivery.file) continue;

@@ -30,7 +30,6 @@ class Batch {
   Options options_;
   Files by_name_;
   Files by_given_id_;
-  std::set<std::string> ids_;
   bool has_windows_ = false;
 };
 

@@ -38,28 +38,36 @@ bool answers_to(const Film& film, const std::string& name) {
 
 // Another series' "Pilot", or a remake, is plainly another film.
 bool is_namesake(const Film& film, const Submission& submission) {
-  const store::Qualifiers ours = submission.guide.qualifiers();
-  const auto differs = [&]<typename Value>(Value store::Qualifiers::* field) {
-    const Value& theirs = film.delivered.value.qualifiers.*field;
-    return ours.*field != Value{} && theirs != Value{} && ours.*field != theirs;
-  };
   return std::ranges::any_of(submission.names, std::bind_front(answers_to, std::cref(film))) &&
-         !differs(&store::Qualifiers::series) && !differs(&store::Qualifiers::season) &&
-         !differs(&store::Qualifiers::episode) && !differs(&store::Qualifiers::year);
+         !submission.guide.contradicts(film);
 }
 
-// Whether a package's checksum, or the operator, says that these contents are the ones meant.
-bool is_vouched_for(const Submission& submission) {
-  const std::optional<Metadata>& sidecar = submission.guide.sidecar();
-  return submission.named_by == NamedBy::kIdOption || (sidecar && !sidecar->movie_md5.empty());
+bool has_checksum(const Submission& submission) {
+  return submission.guide.sidecar() && !submission.guide.sidecar()->movie_md5.empty();
 }
 
-// A package may come before its movie, and so lie beside the movie of the last.
-bool belongs_to_another(const Film& twin, const Submission& submission) {
-  const std::optional<Metadata>& sidecar = submission.guide.sidecar();
-  return !is_provisional(twin) ||
-         (twin.identity.value.origin == IdOrigin::kPackageTitle && sidecar &&
-          sidecar->package != 0 && !is_namesake(twin, submission));
+// A file's name only stands in until the film is given one.
+bool has_stand_in_name(const Film& film) {
+  return film.identity.value.origin == IdOrigin::kFileName &&
+         film.name.value == film.identity.value.id;
+}
+
+// A sidecar may come before its movie, and so lie beside the movie of the last. Nothing tells that
+// from a corrected title or year, so only its first sidecar may call a named film something else.
+bool describes_another(const Film& film, const Submission& submission) {
+  const GuideEntry& guide = submission.guide;
+  if (!guide.sidecar() || guide.is_sidecar_seen_by(film)) return false;
+  const store::Delivered& last = film.delivered.value;
+  const bool had_sidecar = last.sidecar != 0 || last.record != store::Delivered::Record::kWhole;
+  return guide.contradicts(film) ||
+         (had_sidecar && !has_stand_in_name(film) && !is_namesake(film, submission));
+}
+
+// A file was not renamed if the command has it under its old name too, with a sidecar alike.
+bool is_delivered_beside(const Film& twin, const Submission& submission) {
+  const bool has_terms = twin.delivered.value.sidecar != 0 || twin.window.value != LicenceWindow{};
+  return twin.is_on_view() && has_terms == submission.guide.sidecar().has_value() &&
+         submission.another_is_called(twin.identity.value.id) && !is_namesake(twin, submission);
 }
 
 [[noreturn]] void ask_which(const Film& film, std::string_view doubt) {
@@ -67,41 +75,52 @@ bool belongs_to_another(const Film& twin, const Submission& submission) {
               film.name.value, doubt, film.identity.value.id);
 }
 
-// The film that was made from this master under another id, if it is now to be known by ours.
-const Film* find_by_contents(const Submission& submission, std::span<const Film> films) {
+// What a delivery has in common with a film that was made from its master, weakest first.
+enum class Match : std::uint8_t { kAnotherFilm, kContents, kSidecar, kName, kId };
+
+Match match(const Film& twin, const Submission& submission) {
   const GuideEntry& guide = submission.guide;
-  const bool is_bare = !guide.sidecar() && submission.origin != IdOrigin::kGiven;
-  Films twins = those(films, [&](const Film& film) {
-    if (!film.has_master(submission.master)) return false;
-    // A file was not renamed if the command has it under its old name too, with a sidecar alike.
-    const bool has_terms =
-        film.delivered.value.sidecar != 0 || film.window.value != LicenceWindow{};
-    const bool is_beside_it = submission.ids_in_command != nullptr && film.is_on_view() &&
-                              submission.ids_in_command->contains(film.identity.value.id) &&
-                              has_terms != is_bare;
-    const bool is_only_renamed =
-        submission.origin == IdOrigin::kFileName && guide.has_no_new_sidecar_for(film);
-    return !is_beside_it && (is_only_renamed || !belongs_to_another(film, submission));
-  });
-  if (twins.empty()) return nullptr;
-  const auto strangers = std::ranges::stable_partition(
-      twins, [&](const Film* twin) { return is_namesake(*twin, submission); });
-  if (strangers.size() < twins.size()) return twins[0];
-  if (twins.size() > 1 && !is_bare) ask_which(*twins[0], "is one of several with this master");
-  if (submission.origin != IdOrigin::kGiven && guide.would_widen_window_of(*twins[0])) {
-    ask_which(*twins[0], "has this master, and a narrower licence");
+  if (submission.origin == IdOrigin::kGiven) {
+    if (twin.delivered_as.contains(submission.id)) return Match::kId;
+    if (!is_provisional(twin)) return Match::kAnotherFilm;
+    // A package with its movie's checksum cannot have come early.
+    const bool is_proven = has_checksum(submission) && submission.named_by == NamedBy::kDelivery;
+    if (describes_another(twin, submission) && !is_proven) return Match::kAnotherFilm;
+  } else {
+    const bool is_named_by_hand = submission.named_by == NamedBy::kNameOption;
+    if (describes_another(twin, submission) && !is_named_by_hand) return Match::kAnotherFilm;
+    if (twin.has_id(submission.id)) return Match::kId;
+    if (answers_to(twin, submission.id)) return Match::kName;
+    const bool is_only_renamed = !guide.sidecar() || guide.is_sidecar_seen_by(twin);
+    if (is_named_by_hand || !(is_provisional(twin) || is_only_renamed)) return Match::kAnotherFilm;
   }
-  return twins[0];
+  if (is_delivered_beside(twin, submission)) return Match::kAnotherFilm;
+  if (is_namesake(twin, submission)) return Match::kName;
+  return guide.is_sidecar_seen_by(twin) ? Match::kSidecar : Match::kContents;
+}
+
+const Film* find_by_contents(const Submission& submission, std::span<const Film> films) {
+  for (const Match best : {Match::kId, Match::kName, Match::kSidecar, Match::kContents}) {
+    const Films twins = those(films, [&](const Film& film) {
+      return film.has_master(submission.master) && match(film, submission) == best;
+    });
+    if (twins.empty()) continue;
+    if (best >= Match::kName) return twins[0];
+    if (twins.size() > 1 && (submission.guide.sidecar() || submission.origin == IdOrigin::kGiven)) {
+      ask_which(*twins[0], "is one of several with this master");
+    }
+    if (submission.named_by == NamedBy::kDelivery &&
+        submission.guide.would_widen_window_of(*twins[0])) {
+      ask_which(*twins[0], "has this master, and a narrower licence");
+    }
+    return twins[0];
+  }
+  return nullptr;
 }
 
 const Film* find_by_given_id(const Submission& submission, std::span<const Film> films) {
   for (const Film& film : films) {
     if (film.has_id(submission.id)) return &film;
-  }
-  for (const Film& film : films) {  // which got this delivery under an --id
-    if (film.has_master(submission.master) && film.delivered_as.contains(submission.id)) {
-      return &film;
-    }
   }
   if (const Film* twin = find_by_contents(submission, films)) return twin;
   if (submission.named_by == NamedBy::kIdOption) return nullptr;
@@ -119,11 +138,8 @@ const Film* find_by_given_id(const Submission& submission, std::span<const Film>
 
 const Film* find_by_name(const Submission& submission, std::span<const Film> films) {
   const std::string& name = submission.id;
-  Films known = those(films, [&](const Film& film) {
-    return film.has_master(submission.master) && answers_to(film, name);
-  });
-  std::ranges::stable_partition(known, [&](const Film* film) { return film->has_id(name); });
-  if (!known.empty()) return known[0];
+  const Film* twin = find_by_contents(submission, films);
+  if (twin != nullptr && match(*twin, submission) >= Match::kName) return twin;
 
   if (submission.named_by == NamedBy::kNameOption) {
     Films named = those(films, [&](const Film& film) { return is_on_view_as(film, name); });
@@ -133,11 +149,9 @@ const Film* find_by_name(const Submission& submission, std::span<const Film> fil
     }
     return named.empty() ? nullptr : named[0];
   }
-  const Film* twin = find_by_contents(submission, films);
   const Films namesakes =
       those(films, [&](const Film& film) { return is_namesake(film, submission); });
   if (namesakes.empty()) return twin;
-  if (twin != nullptr) ask_which(*twin, "has this master, and another film has this name");
   // A rename gives a film no claim on a master that has another film's id.
   const auto has_the_id = [&](const Film* film) {
     return std::ranges::count(submission.names, film->identity.value.id) > 0;
@@ -161,10 +175,23 @@ const Film* identify(const Submission& submission, std::span<const Film> films) 
                                                                                    films);
 }
 
+// Whether the master of `twin` is meant for `film` too or, if that is null, for a new film.
+bool may_share_master(const Film& twin, const Submission& submission, const Film* film) {
+  if (submission.named_by == NamedBy::kIdOption) return true;
+  if (!is_provisional(twin)) return has_checksum(submission);
+  if (submission.named_by == NamedBy::kNameOption) return true;
+  if (film != nullptr) {
+    return has_checksum(submission) ||
+           (submission.origin == IdOrigin::kGiven && !describes_another(twin, submission));
+  }
+  return is_delivered_beside(twin, submission) &&
+         (has_checksum(submission) || !describes_another(twin, submission));
+}
+
 std::optional<std::string> free_name(const Submission& submission, std::span<const Film> films) {
   for (const std::string& name : submission.names) {
     const auto has_it = [&](const Film& film) { return is_on_view_as(film, name); };
-    if (!submission.shared_names.contains(name) && std::ranges::none_of(films, has_it)) return name;
+    if (!submission.another_is_called(name) && std::ranges::none_of(films, has_it)) return name;
   }
   return std::nullopt;
 }
@@ -199,11 +226,8 @@ void take_over(const Submission& submission, std::span<const Film> films, Film& 
           : submission.named_by == NamedBy::kDelivery && !answers_to(film, submission.id);
   const auto has_it = [&](const Film& other) { return other.has_id(submission.id); };
   if (has_new_id && std::ranges::none_of(films, has_it)) {
-    // A file's name only stands in until the film is given one.
-    const bool has_stand_in =
-        identity.origin == IdOrigin::kFileName && film.name.value == identity.id;
     const std::optional<Metadata>& sidecar = submission.guide.sidecar();
-    if (has_stand_in && sidecar && !sidecar->name.empty()) {
+    if (has_stand_in_name(film) && sidecar && !sidecar->name.empty()) {
       film.name.set(free_name(submission, films).value_or(film.name.value));
     }
     identity.aliases.push_back(std::exchange(identity.id, submission.id));
@@ -267,8 +291,7 @@ Submission Submission::of(const std::string& stem, const std::optional<Metadata>
         std::tuple(canonical(text), origin, by);
   };
   take(stem, IdOrigin::kFileName, NamedBy::kDelivery);
-  take(said.name, said.package != 0 ? IdOrigin::kPackageTitle : IdOrigin::kName,
-       NamedBy::kDelivery);
+  take(said.name, IdOrigin::kName, NamedBy::kDelivery);
   const std::string title = name.empty() ? submission.id : canonical(name);
   submission.own_id = said.id.empty() ? submission.id : canonical(said.id);
   take(name, IdOrigin::kName, NamedBy::kNameOption);
@@ -292,7 +315,7 @@ Submission Submission::of(const std::string& stem, const std::optional<Metadata>
 
 const std::string& Submission::unshared_name() const {
   for (const std::string& name : names) {
-    if (!shared_names.contains(name)) return name;
+    if (!another_is_called(name)) return name;
   }
   throw Error("another file would be called \"{}\" too: ingest each alone, with a --name",
               names[0]);
@@ -307,15 +330,12 @@ void Submission::require_no_protection() const {
 Action decide(const Submission& submission, std::span<const Film> films) {
   const Film* film = identify(submission, films);
   if (film == nullptr || !film->has_master(submission.master)) {
-    const bool replaces_by_name_alone = film != nullptr && submission.origin != IdOrigin::kGiven &&
-                                        submission.named_by == NamedBy::kDelivery;
     for (const Film& twin : films) {
-      if (twin.has_master(submission.master) && !is_vouched_for(submission) &&
-          (replaces_by_name_alone || belongs_to_another(twin, submission))) {
-        throw Error(
-            R"(it is the master of "{}", whose id is "{}": if it is meant all the same, give its --id)",
-            twin.name.value, twin.identity.value.id);
-      }
+      if (!twin.has_master(submission.master) || may_share_master(twin, submission, film)) continue;
+      throw Error(
+          R"(it is the master of "{}": wait for its own movie, or give --id "{}" if this is that )"
+          R"(film, or its own --id if they share a master)",
+          twin.name.value, twin.identity.value.id);
     }
   } else if (submission.origin != IdOrigin::kGiven && !submission.film &&
              submission.named_by == NamedBy::kDelivery &&
@@ -332,6 +352,14 @@ Action decide(const Submission& submission, std::span<const Film> films) {
       action.kind == Action::Kind::kAdd || action.kind == Action::Kind::kReplace;
   if (is_published || !submission.guide.is_package_seen_by(next)) {
     submission.require_no_protection();
+  }
+  // To apply it might undo the operator, and to pass over it might leave an ended licence open.
+  if (submission.named_by != NamedBy::kIdOption &&
+      submission.guide.may_narrow_description_of(next)) {
+    throw Error(
+        R"("{}" was described by hand, and its sidecar has changed in ways that are not known: apply )"
+        R"(it with `kvod titles describe`, or give --id "{}" once to keep your window and labels)",
+        next.name.value, next.identity.value.id);
   }
   if (film != nullptr) take_over(submission, films, next);
   std::ranges::move(submission.guide.deliver(next), std::back_inserter(action.notes));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "film/ingest/guide.h"
@@ -35,8 +36,9 @@ struct Submission {
   std::optional<FilmKey> film;  // once that is settled, as a rename may come during the encoding
 
   // Of the command's other deliveries.
-  std::set<std::string> shared_names;  // those of `names` that another has too
-  const std::set<std::string>* ids_in_command = nullptr;
+  std::function<bool(const std::string&)> another_is_called = [](const std::string&) {
+    return false;
+  };
   bool others_have_windows = false;
 };
 

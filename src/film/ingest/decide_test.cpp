@@ -42,6 +42,110 @@ TEST_F(Decide, InADropFolderNeitherAPackageNorAMovieMayComeAlone) {
   }
 }
 
+TEST_F(Decide, NoKindOfSidecarThatComesEarlyDescribesTheLastFilm) {
+  const Metadata dune{.name = "Dune", .year = 1984, .labels = {"adult"}};
+  const Metadata pilot{.name = "Pilot", .about = {.series = "Harbour"}};
+  const std::vector<std::pair<Metadata, Metadata>> pairs{
+      {dune, {.name = "Bambi", .labels = {"kids"}}},
+      {dune, {.name = "Bambi", .labels = {"adult"}}},
+      {dune, {.name = "Dune", .year = 2021, .labels = {"adult"}}},
+      {dune, {.id = "house/2", .labels = {"kids"}}},
+      {dune, {.labels = {"kids"}}},
+      {dune, package("p/2", "Bambi")},
+      {package("", "Dune"), {.name = "Bambi"}},
+      {pilot, {.name = "Pilot", .about = {.series = "Rails"}}}};
+  for (const auto& [last, early] : pairs) {
+    state = {};
+    const store::Film before = ingest({"movie", 1, last}).film;
+    EXPECT_THAT(refusal({"movie", 1, early}), HasSubstr("it is the master of"));
+    EXPECT_EQ(ingest({"movie", 2, early}, {.replace = true}).kind, kAdd);
+    EXPECT_THAT(refusal({"movie", 1, early}, {.replace = true}), HasSubstr("it is the master of"));
+    EXPECT_EQ(state.films.at(before.key), before);
+  }
+}
+
+TEST_F(Decide, ACorrectedTitleOrYearNeedsTheIdOnlyOnce) {
+  const File first{"a", 1, Metadata{.name = "Dnue", .year = 1948}};
+  const File corrected{"a", 1, closing_in(2020, {.name = "Dune", .year = 1984})};
+  ingest(first);
+  EXPECT_THAT(refusal(corrected), HasSubstr("--id \"Dnue\""));
+  const Title title = ingest(corrected, {.id = "Dnue"}).film.title();
+  EXPECT_TRUE(title.window.closes);
+  for (const File& file : {corrected, first, corrected}) {
+    EXPECT_EQ(ingest(file).film.title(), title);
+  }
+}
+
+TEST_F(Decide, AMigratedFilmThatWasNamedByHandKnowsItsOwnPackage) {
+  for (const char* id : {"p/1", ""}) {
+    for (const char* md5 : {"0123", ""}) {
+      state = {};
+      Metadata dune = written_now(package(id, "Dune"));
+      dune.movie_md5 = md5;
+      migrate(ingest({"movie", 1, dune}, {.name = "Dune 1984"}).film.key);
+      EXPECT_THAT(refusal({"movie", 1, written_now(package("p/2", "Bambi"))}),
+                  HasSubstr("it is the master of"));
+      EXPECT_EQ(ingest({"movie", 1, dune}).kind, kKeep);
+      EXPECT_THAT(state.films.begin()->second.title().aliases, ElementsAre("Dune 1984"));
+    }
+  }
+}
+
+TEST_F(Decide, ANewSidecarAsksBeforeItNarrowsWhatWasDescribedBeforeTheUpgrade) {
+  const Metadata first = closing_in(2999, {.labels = {"hd"}});
+  const FilmKey key = ingest({"a", 1, first}).film.key;
+  amend(key,
+        [&](store::Film& film) { GuideEntry(closing_in(2500, first), {}, "UTC").describe(film); });
+  migrate(key);
+  const Metadata ended = written_now(closing_in(2020, first));
+  EXPECT_THAT(refusal({"a", 1, ended}), HasSubstr("described by hand"));
+  EXPECT_THAT(refusal({"a", 1, written_now(closing_in(2999))}), HasSubstr("described by hand"));
+  const store::CatalogState refused = state;
+  EXPECT_EQ(ingest({"a", 1, ended}, {.id = "a"}).film.title(), refused.films.at(key).title());
+  EXPECT_EQ(ingest({"a", 1, ended}).film.title(), refused.films.at(key).title());
+  state = refused;
+  ingest({"a", 1, first});
+  EXPECT_EQ(ingest({"a", 1, ended}).film.window.value, ended.window.in("UTC"));
+}
+
+TEST_F(Decide, ANewSidecarSetsAllOfAMigratedFilmThatNobodyOverruled) {
+  migrate(
+      ingest({"a", 1, closing_in(2020, {.about = {.summary = "A"}, .labels = {"hd"}})}).film.key);
+  const Title title = ingest({"a", 1, written_now({.labels = {"kids"}})}).film.title();
+  EXPECT_EQ(title.window, LicenceWindow());
+  EXPECT_EQ(title.about, About());
+  EXPECT_THAT(title.labels, ElementsAre("kids"));
+}
+
+TEST_F(Decide, AFirstSidecarWithNoWindowReopensNoLicence) {
+  const store::Film ended = amend(ingest({"a", 1}).film.key, [](store::Film& film) {
+    GuideEntry(closing_in(2020), {}, "UTC").describe(film);
+  });
+  EXPECT_EQ(ingest({"a", 1, Metadata{.labels = {"hd"}}}).film.window, ended.window);
+}
+
+TEST_F(Decide, AnEmptyListOfLabelsClearsTheOperatorsOnlyOnce) {
+  Metadata sidecar{.clears_labels = true};
+  amend(ingest({"a", 1, sidecar}).film.key, [](store::Film& film) { relabel(film, {"own"}); });
+  sidecar.about.summary = "By night.";
+  EXPECT_THAT(ingest({"a", 1, sidecar}).film.labels(), ElementsAre("own"));
+}
+
+TEST_F(Decide, ALabelThatADescriptionDroppedComesBackUnlessTheOperatorTookItAway) {
+  const auto end_licence = [](store::Film& film) {
+    GuideEntry(closing_in(2020), {}, "UTC").describe(film);
+  };
+  for (const bool is_labelled_first : {true, false}) {
+    state = {};
+    const Metadata sidecar{.labels = {"basic", "kids"}};
+    const FilmKey key = ingest({"a", 1, sidecar}).film.key;
+    if (!is_labelled_first) amend(key, end_licence);
+    amend(key, [](store::Film& film) { relabel(film, {"basic"}); });
+    if (is_labelled_first) amend(key, end_licence);
+    EXPECT_THAT(ingest({"a", 1, closing_in(2999, sidecar)}).film.labels(), ElementsAre("basic"));
+  }
+}
+
 TEST_F(Decide, AChecksumOrTheOperatorLetsTwoFilmsShareAMaster) {
   ingest({"a", 1, package("p/1", "A")});
   Metadata second = package("p/2", "B");

@@ -36,6 +36,20 @@ Labels without(const Labels& labels, const Labels& others) {
   return rest;
 }
 
+bool closes_sooner(const LicenceWindow& one, const LicenceWindow& other) {
+  return one.closes && (!other.closes || one.closes < other.closes);
+}
+
+bool is_within(const LicenceWindow& inner, const LicenceWindow& outer) {
+  return inner.opens >= outer.opens && !closes_sooner(outer, inner);
+}
+
+// An earlier release kept a sidecar's parts only in the title itself. Once the operator has set a
+// part, nothing tells whether a new sidecar changes it.
+bool hides_what_was_delivered(const auto& part, const store::Delivered& last) {
+  return last.record != Record::kWhole && part.version > last.recorded_since;
+}
+
 std::string note_that_it_keeps(std::string_view what, std::string_view command) {
   return fmt::format("it keeps its {}, which may have been set by hand: see `kvod titles {}`", what,
                      command);
@@ -66,25 +80,50 @@ GuideEntry::GuideEntry(std::optional<Metadata> sidecar, const Labels& labels,
   }
   sidecar_->about.poster = store::Catalog::checksum_of_poster(poster_);
   old_checksum_ = checksum_of(*sidecar_);
+  const About& about = as_written.about;
+  const WrittenWindow& window = as_written.window;
   checksums_ = {.sidecar = checksum_of(as_written),
-                .about = checksum_of(Metadata{.about = as_written.about}),
-                .window = checksum_of(Metadata{.window = as_written.window}),
+                .about = about == About{} ? 0 : checksum_of(Metadata{.about = about}),
+                .window = window.empty() ? 0 : checksum_of(Metadata{.window = window}),
                 .labels = sidecar_->labels,
+                .clears_labels = sidecar_->clears_labels,
                 .revision = sidecar_->revision,
-                .qualifiers = qualifiers()};
+                .qualifiers = {about.series, about.season, about.episode, sidecar_->year}};
+  titled_checksum_ =
+      checksum_of({sidecar_->name, std::to_string(sidecar_->year)}, checksums_.sidecar);
 }
 
-store::Qualifiers GuideEntry::qualifiers() const {
-  if (!sidecar_) return {};
-  return {sidecar_->about.series, sidecar_->about.season, sidecar_->about.episode, sidecar_->year};
+bool GuideEntry::contradicts(const store::Film& film) const {
+  using store::Qualifiers;
+  const auto differs = [&]<typename Value>(Value Qualifiers::* field) {
+    const Value& ours = checksums_.qualifiers.*field;
+    const Value& theirs = film.delivered.value.qualifiers.*field;
+    return ours != Value{} && theirs != Value{} && ours != theirs;
+  };
+  return differs(&Qualifiers::series) || differs(&Qualifiers::season) ||
+         differs(&Qualifiers::episode) || differs(&Qualifiers::year);
+}
+
+// Nothing but its date can tell a sidecar that an earlier release applied and did not note.
+bool GuideEntry::predates(const store::Delivered& record) const {
+  return record.recorded_since > 0 &&
+         sidecar_->written.time_since_epoch() < std::chrono::milliseconds(record.recorded_since);
 }
 
 bool GuideEntry::is_older_revision_for(const store::Film& film) const {
   return !checksums_.revision.empty() && checksums_.revision < film.delivered.value.revision;
 }
 
-bool GuideEntry::has_no_new_sidecar_for(const store::Film& film) const {
-  return !sidecar_ || film.seen.contains(checksums_.sidecar);
+bool GuideEntry::is_sidecar_seen_by(const store::Film& film) const {
+  if (!sidecar_) return false;
+  if (film.seen.contains(titled_checksum_)) return true;
+  const store::Delivered& last = film.delivered.value;
+  if (last.record == Record::kWhole) return predates(last) && film.seen.contains(old_checksum_);
+  // Earlier releases did not note a sidecar's title, and two films may well have the same terms.
+  const bool is_alike = last.sidecar != 0 ? last.sidecar == old_checksum_
+                                          : predates(last) || film.about.value == sidecar_->about;
+  return is_alike && (predates(last) || sidecar_->name.empty() ||
+                      !sidecar_->about.summary.empty() || !sidecar_->movie_md5.empty());
 }
 
 // 3.0.0 did not note a movie's checksum, so a package that has one may have changed in that alone.
@@ -102,15 +141,10 @@ bool GuideEntry::replaces_label_option_of(const store::Film& film) const {
   return !label_option_.empty() && last != 0 && last != ours && !film.seen.contains(ours);
 }
 
-bool GuideEntry::is_wider_than(const LicenceWindow& other) const {
-  return window_.opens < other.opens ||
-         (other.closes && (!window_.closes || window_.closes > other.closes));
-}
-
 bool GuideEntry::would_widen_window_of(const store::Film& film) const {
   store::Film after = film;
   deliver(after);
-  return after.window.value != film.window.value && is_wider_than(film.window.value);
+  return !is_within(after.window.value, film.window.value);
 }
 
 std::vector<std::string> GuideEntry::deliver(store::Film& film) const {
@@ -120,62 +154,86 @@ std::vector<std::string> GuideEntry::deliver(store::Film& film) const {
   return notes;
 }
 
-void GuideEntry::deliver_sidecar(store::Film& film, std::vector<std::string>& notes) const {
-  const store::Delivered last = film.delivered.value;
-  const bool is_whole = last.record == Record::kWhole;
-  // Nothing but its date can tell a sidecar that an earlier release applied and did not note.
-  const bool predates_the_record =
-      last.recorded_since > 0 &&
-      sidecar_->written.time_since_epoch() < std::chrono::milliseconds(last.recorded_since);
-  const bool is_the_last = last.sidecar == (is_whole ? checksums_.sidecar : old_checksum_);
+GuideEntry::Standing GuideEntry::standing_with(const store::Film& film) const {
+  const store::Delivered& last = film.delivered.value;
+  if (is_older_revision_for(film)) return Standing::kOlderRevision;
+  if (last.sidecar == (last.record == Record::kWhole ? checksums_.sidecar : old_checksum_)) {
+    return Standing::kLast;
+  }
+  if (predates(last) && last.sidecar == 0) return Standing::kNeverNoted;
   const bool is_new = (!last.revision.empty() && checksums_.revision > last.revision) ||
-                      !(film.seen.contains(checksums_.sidecar) || predates_the_record);
+                      !(film.seen.contains(checksums_.sidecar) || predates(last));
   const bool may_widen =
       last.record != Record::kIncomplete && film.window.value != store::Film::kClosedUntilDescribed;
+  return is_new && (may_widen || is_within(window_, film.window.value)) ? Standing::kNew
+                                                                        : Standing::kSuperseded;
+}
 
-  if (is_older_revision_for(film)) {
-    notes.emplace_back("its package has had a later revision, so this one changes nothing");
-  } else if (is_the_last) {
-    note_sidecar(film);
-  } else if (predates_the_record && last.sidecar == 0) {
-    if (window_ != film.window.value) notes.push_back(note_that_it_keeps("window", "describe"));
-    if (!without(sidecar_->labels, film.labels()).empty()) {
-      notes.push_back(note_that_it_keeps("labels", "label"));
+bool GuideEntry::may_narrow_description_of(const store::Film& film) const {
+  const LicenceWindow& window = film.window.value;
+  return sidecar_ && standing_with(film) == Standing::kNew &&
+         hides_what_was_delivered(film.window, film.delivered.value) &&
+         (closes_sooner(window_, window) || (window.opens && window_.opens > window.opens) ||
+          !without(film.sidecar_labels.value, sidecar_->labels).empty());
+}
+
+void GuideEntry::deliver_sidecar(store::Film& film, std::vector<std::string>& notes) const {
+  film.seen.insert(titled_checksum_);
+  switch (standing_with(film)) {
+    case Standing::kOlderRevision:
+      notes.emplace_back("its package has had a later revision, so this one changes nothing");
+      return;
+    case Standing::kSuperseded:
+      notes.push_back(fmt::format(
+          "its sidecar {} been superseded, and changes nothing: `kvod titles describe` applies it",
+          film.seen.contains(checksums_.sidecar) ? "has" : "may have"));
+      return;
+    case Standing::kLast:
+      return note_sidecar(film);
+    case Standing::kNeverNoted: {
+      const Labels labels = film.labels();
+      film.own_labels.set(without(labels, sidecar_->labels));
+      film.sidecar_labels.set(without(labels, film.own_labels.value));
+      break;
     }
-    const Labels labels = film.labels();
-    film.own_labels.set(without(labels, sidecar_->labels));
-    film.sidecar_labels.set(without(labels, film.own_labels.value));
-    note_sidecar(film);
-  } else if (is_new && (may_widen || !is_wider_than(film.window.value))) {
-    apply_changes(film, notes);
-    note_sidecar(film);
-  } else {
-    notes.push_back(fmt::format(
-        "its sidecar {} been superseded, and changes nothing: `kvod titles describe` applies it",
-        film.seen.contains(checksums_.sidecar) ? "has" : "may have"));
+    case Standing::kNew:
+      apply_labels(film);  // first, as it reads the window's version
+      apply_window_and_about(film);
+  }
+  note_sidecar(film);
+  if (window_ != film.window.value) notes.push_back(note_that_it_keeps("window", "describe"));
+  if (!without(sidecar_->labels, film.labels()).empty()) {
+    notes.push_back(note_that_it_keeps("labels", "label"));
   }
 }
 
 // A part that the operator has not overruled is set even to what it is, so that a restore cannot
 // put an earlier sidecar's in its place.
-void GuideEntry::apply_changes(store::Film& film, std::vector<std::string>& notes) const {
+void GuideEntry::apply_window_and_about(store::Film& film) const {
   const store::Delivered& last = film.delivered.value;
-  if (checksums_.window != last.window || film.window.value == window_) {
-    film.window.set(window_);
-  } else {
-    notes.push_back(note_that_it_keeps("window", "describe"));
-  }
+  const bool is_whole = last.record == Record::kWhole;
+  const bool changes_window =
+      is_whole ? checksums_.window != last.window : !hides_what_was_delivered(film.window, last);
+  if (changes_window || film.window.value == window_) film.window.set(window_);
   const About& about = film.about.value;
-  if (checksums_.about != last.about || about == sidecar_->about || about == About{}) {
+  if (!is_whole || checksums_.about != last.about || about == sidecar_->about || about == About{}) {
     film.about.set(sidecar_->about);
   }
-  const Labels taken_away = without(last.labels, film.labels());
-  if (sidecar_->labels != last.labels || film.sidecar_labels.value == last.labels) {
-    film.sidecar_labels.set(without(sidecar_->labels, taken_away));
-  }
-  if (sidecar_->clears_labels) {
-    film.sidecar_labels.set({});
-    film.own_labels.set({});
+}
+
+void GuideEntry::apply_labels(store::Film& film) const {
+  const store::Delivered& last = film.delivered.value;
+  if (hides_what_was_delivered(film.window, last)) return;  // as `titles describe` sets labels too
+  const Labels& ours = sidecar_->labels;
+  const Labels& lapsed = film.lapsed_labels.value;
+  const bool is_in_doubt = hides_what_was_delivered(film.own_labels, last);
+  const Labels taken_away =
+      without(without(is_in_doubt ? ours : last.labels, film.labels()), lapsed);
+  const bool clears = sidecar_->clears_labels && !last.clears_labels && !is_in_doubt;
+  if (clears) film.own_labels.set({});
+  if (clears || ours != last.labels || film.sidecar_labels.value == ours || !lapsed.empty()) {
+    film.sidecar_labels.set(without(ours, taken_away));
+    film.lapsed_labels.set({});
   }
 }
 
@@ -208,13 +266,16 @@ void GuideEntry::deliver_label_option(store::Film& film, std::vector<std::string
 void GuideEntry::describe(store::Film& film) const {
   film.about.set(sidecar_->about);
   film.window.set(window_);
-  film.sidecar_labels.set(sidecar_->labels);
-  store::Delivered delivered = film.delivered.value;
+  Labels lapsed;
   if (!sidecar_->labels.empty() || sidecar_->clears_labels) {
     film.own_labels.set({});
   } else {
-    delivered.labels.clear();  // the operator has said nothing against the next sidecar's
+    std::ranges::set_union(film.lapsed_labels.value, film.sidecar_labels.value,
+                           std::back_inserter(lapsed));
   }
+  film.lapsed_labels.set(lapsed);
+  film.sidecar_labels.set(sidecar_->labels);
+  store::Delivered delivered = film.delivered.value;
   if (film.has_id(sidecar_->id)) {
     delivered.revision = std::max(delivered.revision, sidecar_->revision);
   }
@@ -226,6 +287,7 @@ void relabel(store::Film& film, const Labels& labels) {
   const Labels only_delivered = without(film.sidecar_labels.value, film.own_labels.value);
   film.own_labels.set(without(labels, only_delivered));
   film.sidecar_labels.set(without(labels, without(labels, film.sidecar_labels.value)));
+  film.lapsed_labels.set({});
 }
 
 }  // namespace kvod::ingest

@@ -19,19 +19,27 @@ class GuideEntry {
   void describe(store::Film& film) const;
 
   bool is_older_revision_for(const store::Film& film) const;
-  bool has_no_new_sidecar_for(const store::Film& film) const;
+  bool is_sidecar_seen_by(const store::Film& film) const;  // with this title and year
+  bool contradicts(const store::Film& film) const;         // in its series, episode or year
   bool is_package_seen_by(const store::Film& film) const;
   bool replaces_label_option_of(const store::Film& film) const;
   bool would_widen_window_of(const store::Film& film) const;
+  // Whether it allows less than `titles describe` did, where an earlier release's record cannot
+  // tell if that is news.
+  bool may_narrow_description_of(const store::Film& film) const;
 
   const std::optional<Metadata>& sidecar() const { return sidecar_; }
-  store::Qualifiers qualifiers() const;
   const std::string& poster() const { return poster_; }  // empty if it has none
 
  private:
-  bool is_wider_than(const LicenceWindow& other) const;
+  // Where the sidecar stands among those of a film. 2.0.0 applied them, and noted none.
+  enum class Standing : std::uint8_t { kOlderRevision, kSuperseded, kNeverNoted, kLast, kNew };
+
+  Standing standing_with(const store::Film& film) const;
+  bool predates(const store::Delivered& record) const;
   void deliver_sidecar(store::Film& film, std::vector<std::string>& notes) const;
-  void apply_changes(store::Film& film, std::vector<std::string>& notes) const;
+  void apply_window_and_about(store::Film& film) const;
+  void apply_labels(store::Film& film) const;
   void note_sidecar(store::Film& film) const;
   void deliver_label_option(store::Film& film, std::vector<std::string>& notes) const;
 
@@ -40,7 +48,8 @@ class GuideEntry {
   std::string poster_;
   std::vector<std::string> label_option_;
   store::Delivered checksums_;
-  std::uint64_t old_checksum_ = 0;  // of the sidecar, as 3.0.0 noted it
+  std::uint64_t old_checksum_ = 0;     // of the sidecar, as 3.0.0 noted it
+  std::uint64_t titled_checksum_ = 0;  // of the sidecar, with its title and year
 };
 
 // As `kvod titles label` does. Takes labels that are tidy.

@@ -16,11 +16,20 @@ class Headend {
 
   void step() {
     if (works_.size() < 2 || one_in(25)) return deliver_new_film();
-    static constexpr std::array kSteps{
-        &Headend::repeat,        &Headend::repeat,         &Headend::repeat,
-        &Headend::deliver_terms, &Headend::deliver_master, &Headend::rename,
-        &Headend::describe,      &Headend::set_labels,     &Headend::retire_or_unretire,
-        &Headend::roll_back,     &Headend::purge,          &Headend::lose_the_store};
+    static constexpr std::array kSteps{&Headend::repeat,
+                                       &Headend::repeat,
+                                       &Headend::repeat,
+                                       &Headend::deliver_terms,
+                                       &Headend::deliver_master,
+                                       &Headend::rename,
+                                       &Headend::describe,
+                                       &Headend::set_labels,
+                                       &Headend::retire_or_unretire,
+                                       &Headend::roll_back,
+                                       &Headend::purge,
+                                       &Headend::lose_the_store,
+                                       &Headend::mend_summary,
+                                       &Headend::deliver_early_sidecar};
     (this->*pick(kSteps))(pick(works_));
     copies_.push_back(catalog_.state);
   }
@@ -29,7 +38,7 @@ class Headend {
     ASSERT_EQ(catalog_.state.films.size(), works_.size());
     for (const Work& work : works_) {
       const store::Film& film = catalog_.state.films.at(work.key);
-      ASSERT_EQ(film.latest().master, work.master);
+      ASSERT_TRUE(film.latest().is_from(work.master));
       ASSERT_EQ(film.is_on_view(), !work.retired);
       for (const std::string& id : work.ids) ASSERT_TRUE(film.has_id(id)) << id;
       for (const auto& [id, edition] : film.editions) {
@@ -37,6 +46,7 @@ class Headend {
         ASSERT_EQ(title.film_id, work.ids.back());
         ASSERT_EQ(title.name, work.name);
         ASSERT_EQ(title.window, work.window);
+        ASSERT_EQ(title.about.summary, work.summary);
         ASSERT_EQ(std::set(title.labels.begin(), title.labels.end()), work.labels());
       }
     }
@@ -58,6 +68,7 @@ class Headend {
     std::vector<Command> deliveries;
     std::vector<std::string> ids;
     std::string name;
+    std::string summary;
     store::MasterHash master = 0;
     LicenceWindow window;
     std::string delivered_label;
@@ -76,19 +87,28 @@ class Headend {
   void give_terms(Work& work, TestCatalog::File& file) {
     Metadata sidecar = closing_in(2000 + ++serial_, file.sidecar.value_or(Metadata{}));
     sidecar.labels = {work.delivered_label = fresh()};
-    if (sidecar.id.empty() && one_in(3)) work.ids.push_back(sidecar.id = fresh());
+    sidecar.about.summary = work.summary = fresh();
+    if (sidecar.id.empty() && one_in(3)) sidecar.id = fresh();
+    if (!file.sidecar && one_in(2)) sidecar.name = file.stem;
     work.window = sidecar.window.in("UTC");
-    file.sidecar = sidecar;
+    file.sidecar = catalog_.written_now(sidecar);
   }
 
-  void deliver(Work& work, Command command, bool replace) {
+  void ingest(Work& work, const Command& command, TestCatalog::Options options) {
+    options.labels = command.labels;
+    work.key = catalog_.ingest(command.file, options).film.key;
+    const std::string id = command.file.sidecar.value_or(Metadata{}).id;
+    if (!id.empty()) work.ids.push_back(id);
+  }
+
+  void deliver(Work& work, Command command, bool replace, const std::string& name = {}) {
     if (std::optional<Metadata>& sidecar = command.file.sidecar; sidecar && !sidecar->id.empty()) {
       sidecar->package = ++serial_;
+      sidecar->movie_md5 = one_in(2) ? std::to_string(command.file.master) : "";
       sidecar->revision = {1, static_cast<std::uint32_t>(serial_)};
     }
     if (one_in(4)) command.labels = {work.own_label = fresh()};
-    work.key =
-        catalog_.ingest(command.file, {.replace = replace, .labels = command.labels}).film.key;
+    ingest(work, command, {.replace = replace, .name = name});
     work.deliveries.push_back(command);
   }
 
@@ -96,8 +116,55 @@ class Headend {
     Work& work = works_.emplace_back();
     TestCatalog::File file{work.name = fresh(), work.master = dice_()};
     if (one_in(2)) give_terms(work, file);
-    if (work.ids.empty()) work.ids = {work.name};
+    if (one_in(3)) return deliver_before_the_upgrade(work, file);
+    if (!file.sidecar || file.sidecar->id.empty()) work.ids = {work.name};
     deliver(work, {file}, one_in(2));
+  }
+
+  // 3.0.0 noted no title of a sidecar that came with a --name, so that one is ingested again first,
+  // as the upgrade's steps say.
+  void deliver_before_the_upgrade(Work& work, const TestCatalog::File& file) {
+    const bool is_named_by_hand = file.sidecar && !file.sidecar->id.empty() && one_in(2);
+    deliver(work, {file}, false, is_named_by_hand ? work.name = fresh() : "");
+    const bool is_described_before = one_in(2);
+    const bool is_described_after = one_in(4);
+    if (is_described_before) describe(work);
+    if (one_in(2)) set_labels(work);
+    catalog_.migrate(work.key);
+    work.ids = {work.name};
+    if (is_described_after) describe(work);
+    if (one_in(4)) set_labels(work);
+    if (one_in(2)) deliver_early_sidecar(work);
+    if (is_named_by_hand || one_in(2)) return repeat(work);
+    try {
+      mend_summary(work);
+    } catch (const Error& refusal) {
+      EXPECT_TRUE(is_described_before || is_described_after) << refusal.what();
+      repeat(work);
+      mend_summary(work);
+    }
+  }
+
+  void mend_summary(Work& work) {
+    Command command = work.deliveries.back();
+    if (!command.file.sidecar) return;
+    command.file.sidecar = catalog_.written_now(*command.file.sidecar);
+    command.file.sidecar->about.summary = fresh();
+    ingest(work, command, {.replace = one_in(2)});
+    work.summary = command.file.sidecar->about.summary;
+    work.deliveries.push_back(command);
+  }
+
+  // The next film's sidecar lies beside this one's master. Rightly it takes over a film that has
+  // had no sidecar, or has no name but its file's.
+  void deliver_early_sidecar(Work& work) {
+    const auto& [stem, master, last] = work.deliveries.back().file;
+    if (!last || (last->name.empty() && last->id.empty() && work.name == stem)) return;
+    TestCatalog::File file = pick(work.deliveries).file;
+    file.sidecar = catalog_.written_now(closing_in(1999, {.name = fresh(), .labels = {fresh()}}));
+    if (one_in(2)) file.sidecar->id = fresh();
+    if (one_in(2)) file.sidecar->package = ++serial_;
+    EXPECT_THROW(catalog_.ingest(file, {.replace = one_in(2)}), Error);
   }
 
   void deliver_terms(Work& work) {
@@ -117,7 +184,7 @@ class Headend {
   void repeat(Work& work) {
     Command command = pick(work.deliveries);
     if (one_in(3)) command.file.stem = fresh();
-    catalog_.ingest(command.file, {.replace = one_in(2), .labels = command.labels});
+    ingest(work, command, {.replace = one_in(2)});
   }
 
   void rename(Work& work) {
@@ -125,12 +192,13 @@ class Headend {
   }
 
   void describe(Work& work) {
-    const Metadata sidecar = closing_in(2000 + ++serial_, {.labels = {fresh()}});
+    const std::string label = fresh();
+    const Metadata sidecar = closing_in((one_in(2) ? 1980 : 2000) + ++serial_, {.labels = {label}});
     catalog_.amend(work.key,
                    [&](store::Film& film) { GuideEntry(sidecar, {}, "UTC").describe(film); });
     work.window = sidecar.window.in("UTC");
     work.delivered_label = sidecar.labels[0];
-    work.own_label = "";
+    work.own_label = work.summary = "";
   }
 
   void set_labels(Work& work) {

@@ -2,6 +2,8 @@
 
 #include "film/ingest/decide.h"
 #include "service/store/backup/catalog_merge.h"
+#include "service/store/format/old_titles.h"
+#include "service/store/format/test_old_title.h"
 
 namespace kvod::ingest {
 
@@ -25,7 +27,7 @@ class TestCatalog {
     Submission submission = Submission::of(file.stem, file.sidecar, options.name, options.id);
     submission.guide = GuideEntry(file.sidecar, options.labels, "UTC");
     submission.master = file.master;
-    submission.asset = TitleId{++clock_};
+    submission.asset = TitleId{file.master << 32 | ++clock_};
     submission.replace = options.replace;
     std::vector<store::Film> films;
     films.reserve(state.films.size());
@@ -47,6 +49,18 @@ class TestCatalog {
     change(film);
     if (film != before) film.date_changes(before, ++clock_);
     return film = store::decode_film(store::encode(film));
+  }
+
+  // Leaves of a film with one edition only what 3.0.0 would have stored.
+  void migrate(FilmKey key) {
+    store::Entries entries{store::third_release_entry_of(state.films.at(key))};
+    store::upgrade_titles(entries, store::TitleSource::kLiveStore, {});
+    state.films.at(key) = store::decode_film(entries.begin()->second);
+  }
+
+  Metadata written_now(Metadata sidecar) {
+    sidecar.written = decltype(sidecar.written)(std::chrono::milliseconds(++clock_));
+    return sidecar;
   }
 
   store::CatalogState state;

@@ -67,9 +67,8 @@ struct Edition {
 // stored.
 enum class IdOrigin : std::uint8_t {
   kFileName = 0,
-  kName = 1,          // from the operator, a TOML sidecar or an earlier release
-  kPackageTitle = 2,  // from a package with no ids, or from a sidecar of an unknown kind
-  kGiven = 3,
+  kName = 1,  // from the operator, a sidecar's title or an earlier release
+  kGiven = 2,
 };
 
 struct Identity {
@@ -107,10 +106,12 @@ struct Delivered {
     kIncomplete = 2,    // an earlier release may have applied some that it did not note
   };
 
-  std::uint64_t sidecar = 0;  // a checksum, like the next two; 0 if there was none
+  std::uint64_t sidecar =
+      0;  // a checksum, like the next two; 0 if there was none, or it is not known
   std::uint64_t about = 0;
   std::uint64_t window = 0;
   std::vector<std::string> labels;
+  bool clears_labels = false;
   Revision revision;
   Qualifiers qualifiers;
   std::optional<std::uint64_t> label_option = 0;  // a checksum; empty if that was not noted
@@ -150,7 +151,8 @@ struct Film {
   // In the order in which their versions are stored.
   static auto parts(auto& film) {
     return std::tie(film.identity, film.name, film.current, film.retired, film.copies, film.about,
-                    film.window, film.sidecar_labels, film.own_labels, film.delivered);
+                    film.window, film.sidecar_labels, film.own_labels, film.delivered,
+                    film.lapsed_labels);
   }
 
   bool operator==(const Film&) const = default;
@@ -167,6 +169,8 @@ struct Film {
   Versioned<std::vector<std::string>> sidecar_labels;  // sorted, like the operator's own
   Versioned<std::vector<std::string>> own_labels;
   Versioned<Delivered> delivered;
+  // A sidecar's labels that `titles describe` dropped, though it said nothing of labels.
+  Versioned<std::vector<std::string>> lapsed_labels;
   // These only grow, so that no repeat is taken for news.
   std::set<std::string> delivered_as;  // names and ids
   std::set<MasterHash> masters;        // those of purged editions too

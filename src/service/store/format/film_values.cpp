@@ -51,6 +51,7 @@ void write_delivered(const Delivered& delivered, stored::Film::Delivered& out) {
   out.set_about(delivered.about);
   out.set_window(delivered.window);
   out.mutable_labels()->Add(delivered.labels.begin(), delivered.labels.end());
+  out.set_clears_labels(delivered.clears_labels);
   out.mutable_revision()->Add(delivered.revision.begin(), delivered.revision.end());
   out.set_series(delivered.qualifiers.series);
   out.set_season(delivered.qualifiers.season);
@@ -66,6 +67,7 @@ Delivered read_delivered(const stored::Film::Delivered& in) {
           .about = in.about(),
           .window = in.window(),
           .labels = {in.labels().begin(), in.labels().end()},
+          .clears_labels = in.clears_labels(),
           .revision = {in.revision().begin(), in.revision().end()},
           .qualifiers = {in.series(), in.season(), in.episode(), in.year()},
           .label_option = in.has_label_option() ? std::optional(in.label_option()) : std::nullopt,
@@ -123,6 +125,7 @@ std::string encode(const Film& film) {
   write_description(film.about.value, film.window.value, *out.mutable_description());
   add_all(out.mutable_sidecar_labels(), film.sidecar_labels.value);
   add_all(out.mutable_own_labels(), film.own_labels.value);
+  add_all(out.mutable_lapsed_labels(), film.lapsed_labels.value);
   write_delivered(film.delivered.value, *out.mutable_delivered());
   add_all(out.mutable_delivered_as(), film.delivered_as);
   add_all(out.mutable_masters(), film.masters);
@@ -151,6 +154,7 @@ Film decode_film(std::string_view value) {
             .version = in.version()};
   film.sidecar_labels.value.assign(in.sidecar_labels().begin(), in.sidecar_labels().end());
   film.own_labels.value.assign(in.own_labels().begin(), in.own_labels().end());
+  film.lapsed_labels.value.assign(in.lapsed_labels().begin(), in.lapsed_labels().end());
   read_description(in.description(), film);
   for (const auto& edition : in.editions()) {
     film.editions.emplace(TitleId{edition.id()}, read_edition(edition));

@@ -88,8 +88,7 @@ Film read_old_title(std::string_view value, TitleSource source, Date upgraded) {
     (is_delivered ? film.sidecar_labels : film.own_labels).value.push_back(label);
   }
   film.delivered.value = old_deliveries(old, film, upgraded);
-  film.identity.value = {canonical(old.name()),
-                         old.knows_sidecar() ? IdOrigin::kPackageTitle : IdOrigin::kName};
+  film.identity.value = {canonical(old.name()), IdOrigin::kName};
   return film;
 }
 
