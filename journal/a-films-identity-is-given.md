@@ -91,10 +91,10 @@ One guess is left. Earlier releases did not note a sidecar's title. So under a t
 
 | Part | Lines |
 |---|---|
-| Which film a delivery is, and what it does: `decide`, `batch`, `receipt` | 579 |
-| What its sidecar changes: `guide` | 280 |
+| Which film a delivery is, and what it does: `decide`, `batch`, `receipt` | 611 |
+| What its sidecar changes: `guide` | 351 |
 | Making and publishing it: `ingest` | 328 |
-| The film's record, and its merge after a restore | 505 |
-| Reading old titles | 176 |
+| The film's record, and its merge after a restore | 509 |
+| Reading old titles | 175 |
 
-That is 1,868 in all. Paths and dates are gone, but provisional ids, revisions, names with a year and the upgrade took their room. Requiring a real id would delete much of `decide`, but then a folder of plain films would not ingest.
+That is 1,974 in all. Paths and dates are gone, but provisional ids, revisions, names with a year and the upgrade took their room. Requiring a real id would delete much of `decide`, but then a folder of plain films would not ingest.
