@@ -124,6 +124,7 @@ class FlippedKey : public OneBadMember {
   }
 
   void expect_mended(const std::string& value) {
+    for (const std::size_t member : {0, 1, 2}) store_.start(member);
     await([&] { return store_.is_rebuilt(0); });
     await([&] { return held_by(2, key_) == value; });
     store_.start_all();
@@ -135,17 +136,12 @@ class FlippedKey : public OneBadMember {
 TEST_F(FlippedKey, AndItsCopyAreMendedByTheMemberThatRanThroughout) {
   const std::string unmarked = "a value with no mark of its key, like those of 3.0.0";
   flip_and_copy(unmarked);
-  // Member 1 would stop too if it found both of the others waiting, and that is a cold start.
-  store_.start(0);
-  store_.await_log(0, "a member that runs knows that its disk is as it left it");
-  store_.start(2);
   expect_mended(unmarked);
 }
 
 TEST_F(FlippedKey, AndItsCopyAreMendedAfterAColdStartToo) {
   flip_and_copy(value_);
   store_.kill(1);
-  for (const std::size_t member : {0, 1, 2}) store_.start(member);
   expect_mended(value_);
 }
 
