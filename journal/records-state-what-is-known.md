@@ -17,6 +17,9 @@ An hls.js viewer who stalled five times was recorded with no stall, and a paused
 A node that dies loses up to a minute of its count, so the box's own count is the floor. A box can raise its own bill that way, and never lower it.
 The node's last count goes to the store in one report with the box's last word, so no write is added.
 
+On real processes, a node that was cut off for 2.3 s made sessions of 10 s into records of 15 s. It counted on while its boxes played at a peer and tried it again, or until a late `Leave`.
+A node now counts only up to the box's last `Want`, and leaves out up to 10 s in which the box was only trying it. To cap the sum at the session's length would not have helped a viewer who had paused.
+
 ## Finding records by their end
 
 Records lie under the hour in which they began, because every node must write one session to one key.

@@ -237,6 +237,25 @@ TEST_F(Viewing, ANewTokenWithFewerScreensTakesEffectAtOnce) {
   EXPECT_EQ(older.ending, CloseReason::kDisplaced);
 }
 
+TEST_F(Viewing, ItsRecordCountsNoSecondTwiceThoughItsNodeWasCutOff) {
+  for (Duration cut = 300ms; cut < 5s; cut += 400ms) {
+    Home& home = switch_on(0);
+    home.box.pause(now);
+    run(10s);
+    home.box.play(now);
+    run(2s);
+    nodes[0].stopped = true;
+    nodes[0].rewrite = [](Bytes& datagram) { datagram.assign(1, 0); };
+    for (const Time until = now + cut; now < until; run(1ms)) nodes[0].endpoint->advance(now);
+    nodes[0].rewrite = [](Bytes&) {};
+    nodes[0].stopped = false;
+    run(20s);
+    home.box.close(now);
+    run(10s);
+    EXPECT_NEAR(to_seconds(records().back().sent()), seen_by(home), 1) << to_seconds(cut);
+  }
+}
+
 TEST_F(Viewing, APlayersRecordHasOnlyWhatIsKnown) {
   Home& looker = watch(for_a_player(0));
   run(3s);

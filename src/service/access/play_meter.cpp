@@ -9,14 +9,18 @@ constexpr std::chrono::seconds kLongestLull{15};
 }  // namespace
 
 void PlayMeter::feed(Time now, wire::Mode mode) {
-  sent_ = sent(now);
+  played_ = played(now);
   fed_ = fed(now);
   mode_ = mode;
   mode_since_ = now;
 }
 
 Duration PlayMeter::sent(Time now) const {
-  return sent_ + (mode_ == wire::PLAY && now > mode_since_ ? now - mode_since_ : Duration());
+  return played(now) - std::min(elsewhere_, kMostElsewhere);
+}
+
+Duration PlayMeter::played(Time now) const {
+  return played_ + (mode_ == wire::PLAY && now > mode_since_ ? now - mode_since_ : Duration());
 }
 
 Duration PlayMeter::fed(Time now) const {
@@ -24,6 +28,8 @@ Duration PlayMeter::fed(Time now) const {
 }
 
 void PlayMeter::hear(Time now, store::Date arrived, const wire::Want& want) {
+  if (want.on_trial()) elsewhere_ += played(now) - played_at_last_want_;
+  played_at_last_want_ = played(now);
   const bool is_paused = !want.has_player_silent_ms() && mode_ == wire::PAUSE && !want.has_next() &&
                          want.current().mode() == wire::PAUSE;
   // A box that is only trying this node plays at another, if at all.

@@ -16,6 +16,10 @@ class PlayMeter {
   // hls.js fills 60 MB, which is 80 s at 6 Mbit/s.
   static constexpr std::chrono::seconds kLongestRefill{90};
 
+  // A box that is trying this node plays at another, which counts that film. Its word for this is
+  // taken for no longer in all, since a modified box could say so for ever.
+  static constexpr Duration kMostElsewhere = std::chrono::seconds(10);
+
   // The node has granted a command of this mode.
   void feed(Time now, wire::Mode mode);
   // The Want reached the node at `arrived`.
@@ -25,13 +29,16 @@ class PlayMeter {
   const std::optional<store::Play>& play() const { return play_; }
 
  private:
+  Duration played(Time now) const;
   Duration fed(Time now) const;
 
   wire::Mode mode_ = wire::PAUSE;
   Time mode_since_{};
-  Duration sent_{};  // until `mode_since_`, like the next
-  Duration fed_{};   // scans too
+  Duration played_{};  // until `mode_since_`, like the next
+  Duration fed_{};     // scans too
   Duration fed_at_last_sign_{};
+  Duration played_at_last_want_{};
+  Duration elsewhere_{};
   std::optional<store::Play> play_;
 };
 

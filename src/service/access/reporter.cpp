@@ -126,7 +126,6 @@ void Reporter::finish(Time now, const Session& session,
       stopped_by && *stopped_by != wire::DISPLACED && *stopped_by != wire::KEY_WITHDRAWN;
   store::SessionReport report = session.report;
   report.end = stopped ? end_for(*stopped_by) : SessionEnd::kLost;
-  count_sent(report, session.meter.sent(session.heard));
   const bool long_silent = now >= session.heard + 2 * kTimeToTurnUp;
   enqueue(report, stopped || long_silent ? now : now + kTimeToTurnUp);
 }
