@@ -333,8 +333,8 @@ Action decide(const Submission& submission, std::span<const Film> films) {
     for (const Film& twin : films) {
       if (!twin.has_master(submission.master) || may_share_master(twin, submission, film)) continue;
       throw Error(
-          R"(it is the master of "{}": wait for its own movie, or give --id "{}" if this is that )"
-          R"(film, or its own --id if they share a master)",
+          R"(it is the master of "{}", which seems to be another film: wait for its own movie, )"
+          R"(give --id "{}" if it is that film, or give its own --id if they share a master)",
           twin.name.value, twin.identity.value.id);
     }
   } else if (submission.origin != IdOrigin::kGiven && !submission.film &&
