@@ -37,8 +37,9 @@ struct ClusterSpec {
   double access_streams = 4200;
   Seconds synch_buffer = 183000;
   Seconds box_buffer = 44;
-  Seconds flash = 0;  // of film, on each access node
-  int hub_size = 0;   // 0: all the access nodes are one hub
+  Seconds flash = 0;                // of film, on each access node
+  int hub_size = 0;                 // 0: all the access nodes are one hub
+  std::optional<double> cpu_speed;  // of each simulated node; absent: infinite
 
   // Boxes reach only the nodes that are in the same hub as their home.
   int hub_of(int access_node) const { return hub_size > 0 ? access_node / hub_size : 0; }
@@ -121,6 +122,7 @@ enum class FaultKind : std::uint8_t {
   kNoMulticast,
   kSlowDisk,
   kFlash,
+  kSlowCpu,
 };
 std::string_view name_of(FaultKind kind);
 bool is_of_network(FaultKind kind);
@@ -138,6 +140,7 @@ struct FaultSpec {
   double loss = 0;                 // lossy
   std::size_t mtu = 0;             // mtu: the largest IP packet that passes
   Seconds read_time = 0;           // slow-disk
+  double speed = 1;                // slow-cpu: of what the target had
 
   // What a network fault that begins then does to its target's link.
   line::LinkFault on_link(Time since) const;

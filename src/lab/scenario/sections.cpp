@@ -15,9 +15,9 @@ using config::Table;
 
 constexpr std::array<std::string_view, 6> kControlKinds = {"pause", "scan",     "skip",
                                                            "jump",  "bookmark", "reboot"};
-constexpr std::array<std::string_view, 11> kFaultKinds = {
+constexpr std::array<std::string_view, 12> kFaultKinds = {
     "kill",  "pause", "cut",          "wipe",      "rollback", "narrow",
-    "lossy", "mtu",   "no-multicast", "slow-disk", "flash"};
+    "lossy", "mtu",   "no-multicast", "slow-disk", "flash",    "slow-cpu"};
 constexpr std::array<std::string_view, 4> kMisconductKinds = {"vanish", "false-positions",
                                                               "unconfirmed-groups", "greedy-fetch"};
 constexpr Seconds kShortestFlap = 0.01;
@@ -152,7 +152,9 @@ void check_target(const Table& table, const ClusterSpec& cluster, const FaultSpe
   if (fault.kind == kSlowDisk && fault.role != Role::kServer && !has_flash) {
     table.reject("target", "must be a server, or an access node with flash");
   }
-  if ((fault.kind == kNarrow || fault.kind == kNoMulticast) && fault.role == Role::kStore) {
+  if (fault.kind == kSlowCpu && !cluster.cpu_speed) table.reject("kind", "needs cluster.cpu_speed");
+  if ((fault.kind == kNarrow || fault.kind == kNoMulticast || fault.kind == kSlowCpu) &&
+      fault.role == Role::kStore) {
     table.reject("target", "must be a server or an access node");
   }
 }
@@ -189,13 +191,15 @@ void read_severity(Table& table, FaultSpec& fault) {
                                   {"share", kNarrow},
                                   {"loss", kLossy},
                                   {"bytes", kMtu},
-                                  {"read_ms", kSlowDisk}}) {
+                                  {"read_ms", kSlowDisk},
+                                  {"speed", kSlowCpu}}) {
     if (table.has(key) && fault.kind != kind) {
       table.reject(key, fmt::format("is only for the kind \"{}\"", name_of(kind)));
     }
   }
   fault.one_way = table.boolean("one_way", false);
   if (fault.kind == kNarrow) fault.share = table.number("share", 0, 1000);
+  if (fault.kind == kSlowCpu) fault.speed = table.number("speed", 0.001, 1);
   if (fault.kind == kLossy) fault.loss = table.number("loss", 0, 1);
   if (fault.kind == kMtu) fault.mtu = table.integer("bytes", kLeastMtu, 65'535);
   if (fault.kind == kSlowDisk) {

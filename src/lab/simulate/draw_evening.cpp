@@ -156,14 +156,6 @@ class Evening : public Drawing {
                            R"({ kind = "pause", for_s = [45, 47] })", R"({ kind = "reboot" })"}));
   }
 
-  void strike(int at, int lasts, std::string_view kind, std::string_view target) {
-    section("[[fault]]");
-    put("at_s", at);
-    put("for_s", lasts);
-    put_text("kind", kind);
-    put_text("target", target);
-  }
-
   // These two return how long it lasts.
   int cold_start(int at) {
     const int lasts = between(1, 8);

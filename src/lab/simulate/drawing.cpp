@@ -11,6 +11,14 @@ void Drawing::oddities() {
   if (chance(0.2)) put("join_ms", between(10, 100));
 }
 
+void Drawing::strike(int at, double lasts, std::string_view kind, std::string_view target) {
+  section("[[fault]]");
+  put("at_s", at);
+  put("for_s", lasts);
+  put_text("kind", kind);
+  put_text("target", target);
+}
+
 void Drawing::controls() {
   text_ += "controls = [\n";
   for (const char* control :

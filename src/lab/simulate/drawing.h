@@ -41,6 +41,8 @@ class Drawing {
   void oddities();
   // Of an audience: every kind, with drawn weights.
   void controls();
+  // Begins a fault, whose other keys may follow.
+  void strike(int at, double lasts, std::string_view kind, std::string_view target);
 
  private:
   Random random_;

@@ -16,6 +16,20 @@ ByteView Port::Parcel::operator[](std::size_t index) const {
   return train.block->datagram(train.slots.empty() ? index : train.slots[index]);
 }
 
+Lane Port::Parcel::lane() const {
+  const std::optional<wire::Kind> kind = wire::kind_of(datagram);
+  if (kind == wire::Kind::kLink) return Lane::kLinks;
+  return kind == wire::Kind::kSession ? Lane::kBoxes : Lane::kFilm;
+}
+
+void Port::charge(const Parcel& parcel, std::size_t datagrams) {
+  Cpu* const cpu = host_.cpu();
+  if (cpu == nullptr) return;
+  const Time now = fabric_.scheduler_.now();
+  parcel.train.block ? cpu->charge_packets(now, *parcel.train.block, datagrams)
+                     : cpu->charge_message(now);
+}
+
 void Port::send(Address to, ByteView datagram) {
   ensure(datagram.size() <= wire::kMaxDatagram, "a datagram fits the MTU");
   const auto parcel = std::make_shared<Parcel>(address_);
@@ -31,6 +45,7 @@ void Port::send(Address to, wire::Train train) {
 // A line's queue must meet batches in the order in which they reach it, whoever sent them. So one
 // that has to wait for its link waits here. Nodes queue nothing that they hear.
 void Port::dispatch(Address to, const std::shared_ptr<const Parcel>& parcel) {
+  charge(*parcel, parcel->count());
   const auto found = fabric_.ports_.find(to);
   Port* const receiver = found == fabric_.ports_.end() ? nullptr : found->second;
   const std::optional<Role> role =
@@ -65,14 +80,17 @@ void Port::fan_out(Address group, const Flight& flight) {
 
 void Port::carry(Port& receiver, const Flight& flight, bool multicast) {
   for (const auto& [at, datagrams] : receiver.arrive(flight.batch, role_, multicast)) {
-    fabric_.scheduler_.at(at, [&host = receiver.host_, parcel = flight.parcel, first = flight.first,
-                               arriving = datagrams] {
-      host.run([&host, parcel, first, arriving](Time now) {
-        for (wire::Mask left = arriving; left != 0; left &= left - 1) {
-          host.endpoint().receive(now, parcel->from, (*parcel)[first + std::countr_zero(left)]);
-        }
-      });
-    });
+    fabric_.scheduler_.at(
+        at, [&receiver, parcel = flight.parcel, first = flight.first, arriving = datagrams] {
+          auto read = [&receiver, parcel, first, arriving](Time now) {
+            receiver.charge(*parcel, std::popcount(arriving));
+            wire::Endpoint& endpoint = receiver.host_.endpoint();
+            for (wire::Mask left = arriving; left != 0; left &= left - 1) {
+              endpoint.receive(now, parcel->from, (*parcel)[first + std::countr_zero(left)]);
+            }
+          };
+          receiver.host_.run(std::move(read), parcel->lane());
+        });
   }
 }
 

@@ -47,6 +47,7 @@ class Port : public wire::Network {
   void join(Address group, Address source) override;
   void leave(Address group) override;
   void leave_all();
+  Time arrival(Time now) const override { return host_.arrival().value_or(now); }
 
   // The payload that it has sent since the last call, whether or not its link had room.
   Traffic take_traffic() { return std::exchange(traffic_, {}); }
@@ -71,6 +72,7 @@ class Port : public wire::Network {
     std::size_t count() const { return train.block ? train.packets() : 1; }
     std::size_t bytes_each() const { return (*this)[0].size(); }
     ByteView operator[](std::size_t index) const;
+    Lane lane() const;
   };
   // The batch of a parcel that begins with its datagram `first`.
   struct Flight {
@@ -79,6 +81,7 @@ class Port : public wire::Network {
     line::Batch batch;
   };
 
+  void charge(const Parcel& parcel, std::size_t datagrams);
   void dispatch(Address to, const std::shared_ptr<const Parcel>& parcel);
   void fan_out(Address group, const Flight& flight);
   void carry(Port& receiver, const Flight& flight, bool multicast);

@@ -76,6 +76,10 @@ Faults::Undo Faults::strike_node(const FaultSpec& fault, Node& node) {
     std::multiset<Seconds>& reads = node.disk().slow_reads;
     return [&reads, slow = reads.insert(fault.read_time)] { reads.erase(slow); };
   }
+  if (fault.kind == FaultKind::kSlowCpu) {
+    std::multiset<double>& shares = node.host().cpu()->shares_left;
+    return [&shares, share = shares.insert(fault.speed)] { shares.erase(share); };
+  }
   if (fault.kind == FaultKind::kFlash) {
     node.flash()->die();
     return [&node] { node.flash()->replace(); };

@@ -34,6 +34,7 @@ void Host::stop() {
   endpoint_ = nullptr;
   ++life_;
   backlog_.clear();
+  if (cpu_) cpu_->drop_jobs();
 }
 
 void Host::wake() {
@@ -46,16 +47,34 @@ void Host::wake() {
 // it.
 void Host::settle() {
   if (after_each_turn) after_each_turn();
-  const Time due = std::max(clock_.true_time_of(endpoint_->deadline()), scheduler_.now());
+  Time due = std::max(clock_.true_time_of(endpoint_->deadline()), scheduler_.now());
+  if (cpu_) due = std::max(cpu_->has_jobs() ? scheduler_.now() : due, cpu_->free_at());
   if (due >= alarm_) return;
   alarm_ = due;
   scheduler_.at(due, [this] { ring(); });
+}
+
+void Host::queue(Lane lane, Task task) {
+  if (endpoint_ == nullptr) return;
+  cpu_->queue(lane, {scheduler_.now(), std::move(task)});
+  if (running()) settle();
+}
+
+bool Host::do_next_job() {
+  const std::optional<Cpu::Job> job = cpu_->next_job(scheduler_.now());
+  if (cpu_->take_skipped()) endpoint_->overwhelmed(now());
+  if (!job) return false;
+  arrival_ = clock_.read(job->arrived);
+  job->task(now());
+  arrival_.reset();
+  return true;
 }
 
 void Host::ring() {
   if (scheduler_.now() != alarm_) return;
   alarm_ = kNever;
   if (!running()) return;
+  if (cpu_ && (scheduler_.now() < cpu_->free_at() || do_next_job())) return settle();
   rings_ = std::exchange(rung_, scheduler_.now()) == scheduler_.now() ? rings_ + 1 : 0;
   if (rings_ == kMaxRingsAtOnce) {
     throw std::logic_error(fmt::format("{} spins at {:.6f} s: its deadline does not move on",

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "lab/scenario/node_name.h"
+#include "lab/simulate/cpu.h"
 #include "lab/simulate/scheduler.h"
 #include "protocol/wire/network.h"
 
@@ -18,7 +19,8 @@ struct Clock {
   Time true_time_of(Time reading) const;  // the earliest at which it reads so much
 };
 
-// A machine that runs one endpoint on its own clock. It can be stopped, and paused.
+// A machine that runs one endpoint on its own clock. It can be stopped, and paused. Its work takes
+// no time, unless it is given a processor.
 class Host {
  public:
   using Task = std::function<void(Time)>;
@@ -28,6 +30,9 @@ class Host {
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
+  void limit_speed(double speed) { cpu_ = std::make_unique<Cpu>(name_.role, speed); }
+  Cpu* cpu() { return cpu_.get(); }
+
   void start(wire::Endpoint& endpoint);
   void stop();
   // While it is paused, tasks wait, and datagrams too until the socket's buffer is full.
@@ -36,11 +41,15 @@ class Host {
 
   bool running() const { return endpoint_ != nullptr && pauses_ == 0; }
   Time now() const { return clock_.read(scheduler_.now()); }
+  // When the job in hand began to wait for the processor.
+  std::optional<Time> arrival() const { return arrival_; }
 
-  // Does the task with the endpoint now, or on waking, or never if the host has stopped.
+  // Does the task with the endpoint as soon as it can, or never if the host has stopped.
   template <typename Work>
-  void run(Work work) {
-    if (running()) [[likely]] {
+  void run(Work work, Lane lane = Lane::kCompletions) {
+    if (cpu_) {
+      queue(lane, std::move(work));
+    } else if (running()) [[likely]] {
       work(now());
       settle();
     } else if (endpoint_ != nullptr && backlog_.size() < kMaxBacklog) {
@@ -53,7 +62,7 @@ class Host {
     return [this, life = life_, done = std::move(done)](const Results&... results) {
       if (life != life_) return;
       Task task = [=](Time now) { done(now, results...); };
-      running() ? run(std::move(task)) : backlog_.push_back(std::move(task));
+      running() || cpu_ ? run(std::move(task)) : backlog_.push_back(std::move(task));
     };
   }
 
@@ -66,6 +75,8 @@ class Host {
 
   void settle();
   void ring();
+  void queue(Lane lane, Task task);
+  bool do_next_job();
 
   Scheduler& scheduler_;
   NodeName name_;
@@ -74,6 +85,8 @@ class Host {
   std::uint64_t life_ = 0;
   int pauses_ = 0;
   std::vector<Task> backlog_;
+  std::unique_ptr<Cpu> cpu_;
+  std::optional<Time> arrival_;
 
   Time alarm_ = kNever;  // in true time
   Time rung_{};

@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint16_t kPort = 7400;
 constexpr std::uint32_t kGroupsEach = 4096;
 constexpr std::uint32_t kFirstGroup = 0xE1000100;
+constexpr Duration kWeighEvery = std::chrono::milliseconds(100);
 
 // No two clocks agree, and the worst are twice as bad as an ordinary crystal.
 constexpr Seconds kMaxSkew = 86'400;
@@ -87,6 +88,7 @@ class AccessNode final : public Node, private store::SessionStore {
         timer_(world.scheduler, Random(world.scenario.seed, index)),
         drive_(world.films, host_, timer_) {
     host_.after_each_turn = [this] { usage_.buffer = std::max(usage_.buffer, node_->buffered()); };
+    if (host_.cpu() != nullptr) weigh({});
   }
 
   void wipe() override { drive_.wipe(); }
@@ -99,7 +101,7 @@ class AccessNode final : public Node, private store::SessionStore {
   }
 
   void follow(const flash::Ranking& ranking) override {
-    if (host_.running()) host_.run([&](Time now) { node_->follow(now, ranking); });
+    if (host_.running()) host_.run([this, ranking](Time now) { node_->follow(now, ranking); });
   }
 
   void reach_store(bool reachable) override {
@@ -108,6 +110,16 @@ class AccessNode final : public Node, private store::SessionStore {
   }
 
  private:
+  // Tells the node its strain from now on, as its daemon would.
+  void weigh(Duration busy_before) {
+    world_.scheduler.after(kWeighEvery, [this, busy_before] {
+      const Duration busy = host_.cpu()->busy_so_far(world_.scheduler.now());
+      const double strain = to_seconds(busy - busy_before) / to_seconds(kWeighEvery);
+      if (host_.running()) host_.run([this, strain](Time now) { node_->note_strain(now, strain); });
+      weigh(busy);
+    });
+  }
+
   void boot(std::uint64_t seed, bool restarted) override {
     const Scenario& scenario = world_.scenario;
     const access::Config config{
@@ -224,7 +236,9 @@ Node::Node(World& world, NodeName name)
       host_(world.scheduler, name, draw_clock(random_)),
       port_(world.fabric, host_, address_of(name), link_of(world.scenario, name.role),
             Random(random_.next())),
-      usage_{.node = name, .feedback = 0} {}
+      usage_{.node = name, .feedback = 0} {
+  if (const auto speed = world.scenario.cluster.cpu_speed) host_.limit_speed(*speed);
+}
 
 void Node::kill() {
   if (kills_++ > 0) return;
@@ -254,6 +268,10 @@ history::Usage Node::take_usage(Seconds second) {
   if (name_.role == Role::kServer &&
       history::is_near_a_servers_fault(second, world_.scenario.faults)) {
     usage.titles.emplace(titles.begin(), titles.end());
+  }
+  if (const Cpu* cpu = host_.cpu()) {
+    const Duration busy = cpu->busy_so_far(world_.scheduler.now());
+    usage.cpu_cores = to_seconds(busy - std::exchange(busy_reported_, busy));
   }
   usage.t = second;
   last_streams_ = usage.streams;

@@ -81,6 +81,7 @@ class Node {
  private:
   int kills_ = 1;
   double last_streams_ = 0;
+  Duration busy_reported_{};
   std::map<std::string, std::uint64_t> totals_;
 };
 

@@ -61,7 +61,8 @@ Trial try_scenario(const std::string& text, const std::filesystem::path& dir) {
     });
     trial.counters = report.counters;
     trial.wrong = has_wrong_answer(report.verdict);
-    if (!report.verdict.passed()) trial.failure = report.verdict.to_string();
+    const bool excused = scenario.cluster.cpu_speed && !trial.wrong;
+    if (!report.verdict.passed() && !excused) trial.failure = report.verdict.to_string();
   } catch (const std::logic_error& mistake) {
     trial.failure = fmt::format("this did not hold: {}\n", mistake.what());
     trial.wrong = true;

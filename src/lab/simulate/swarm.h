@@ -14,6 +14,8 @@ using Drawer = std::string (*)(std::uint64_t seed);
 std::string draw_evening(std::uint64_t seed);
 // A few dozen restless viewers, with failures that overlap.
 std::string draw_turmoil(std::uint64_t seed);
+// Hundreds of viewers on finite processors, which slow down, or all stop at once.
+std::string draw_overload(std::uint64_t seed);
 
 struct Trial {
   std::uint64_t seed = 0;
@@ -27,6 +29,8 @@ struct Trial {
 
 // Simulates a scenario file's text in `dir`. It fails if a promise is broken, if the logic finds a
 // mistake of its own, or if play has not settled by the end though all has long been well.
+// Finite processors may make viewers wait, so with those a promise counts only if an answer is
+// wrong.
 Trial try_scenario(const std::string& text, const std::filesystem::path& dir);
 
 // Tries `count` seeds on all cores. Each that fails leaves its scenario and history in

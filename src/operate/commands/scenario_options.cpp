@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include "base/core/error.h"
 #include "base/os/write_error.h"
 #include "lab/hosts/tool.h"
 #include "lab/report/report_json.h"
@@ -30,6 +31,9 @@ void ScenarioOptions::add_to(CLI::App& command) {
 
 lab::Scenario ScenarioOptions::load() const {
   lab::Scenario scenario = lab::load_scenario(file, settings);
+  if (scenario.cluster.cpu_speed && !simulates) {
+    throw UsageError("cluster.cpu_speed: only `kvod simulate` can set the speed of a processor");
+  }
   if (!targets.empty()) lab::require_targets(targets, scenario.name);
   create_directories(out);
   if (::access(out.c_str(), W_OK) != 0) os::cannot_write(out.string());

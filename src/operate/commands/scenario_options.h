@@ -18,6 +18,7 @@ struct ScenarioOptions {
   std::vector<std::string> settings;
   std::filesystem::path targets;
   bool json = false;
+  bool simulates = false;
 
   // `command` keeps pointers into this object.
   void add_to(CLI::App& command);

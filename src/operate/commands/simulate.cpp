@@ -16,10 +16,10 @@ namespace kvod::commands {
 namespace {
 
 struct Options {
-  ScenarioOptions scenario;
+  ScenarioOptions scenario{.simulates = true};
   std::uint64_t swarm = 0;
   std::uint64_t first_seed = 1;
-  bool turmoil = false;
+  lab::simulate::Drawer draw = lab::simulate::draw_evening;
 };
 
 void simulate_one(const ScenarioOptions& options) {
@@ -41,17 +41,17 @@ void simulate_swarm(const Options& options) {
   std::uint64_t wrong = 0;
   std::uint64_t undersized = 0;
   std::map<std::string, std::uint64_t> reached;
-  const auto draw = options.turmoil ? lab::simulate::draw_turmoil : lab::simulate::draw_evening;
-  lab::simulate::swarm(draw, options.first_seed, options.swarm, out, [&](const auto& trial) {
-    for (const auto& [path, count] : trial.counters) reached[path] += count > 0 ? 1 : 0;
-    if (trial.failure.empty()) return;
-    failed.push_back(trial.seed);
-    wrong += trial.wrong ? 1 : 0;
-    undersized += trial.undersized ? 1 : 0;
-    fmt::print(json ? stderr : stdout,
-               "Seed {0} failed; its scenario and history are in {1}/seed-{0}\n{2}\n", trial.seed,
-               out.string(), trial.failure);
-  });
+  lab::simulate::swarm(
+      options.draw, options.first_seed, options.swarm, out, [&](const auto& trial) {
+        for (const auto& [path, count] : trial.counters) reached[path] += count > 0 ? 1 : 0;
+        if (trial.failure.empty()) return;
+        failed.push_back(trial.seed);
+        wrong += trial.wrong ? 1 : 0;
+        undersized += trial.undersized ? 1 : 0;
+        fmt::print(json ? stderr : stdout,
+                   "Seed {0} failed; its scenario and history are in {1}/seed-{0}\n{2}\n",
+                   trial.seed, out.string(), trial.failure);
+      });
   const std::uint64_t passed = options.swarm - failed.size();
   if (json) {
     print_json({{"passed", passed},
@@ -88,8 +88,15 @@ void add_simulate(CLI::App& app) {
       ->capture_default_str()
       ->check(CLI::Range(0LL, 1LL << 62))
       ->needs(swarm);
-  command.add_flag("--turmoil", options->turmoil, "Draw small scenarios whose failures overlap")
-      ->needs(swarm);
+  const auto add_kind = [&](const char* flag, lab::simulate::Drawer draw, const char* help) {
+    return command.add_flag_callback(
+                      flag, [options, draw] { options->draw = draw; }, help)
+        ->needs(swarm);
+  };
+  CLI::Option* turmoil = add_kind("--turmoil", lab::simulate::draw_turmoil,
+                                  "Draw small scenarios whose failures overlap");
+  add_kind("--overload", lab::simulate::draw_overload, "Draw processors that slow down or stop")
+      ->excludes(turmoil);
   command.callback([options] {
     if (options->swarm > 0) return simulate_swarm(*options);
     if (options->scenario.file.empty()) throw UsageError("give a SCENARIO, or --swarm N");

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <set>
+
+#include "lab/scenario/node_name.h"
+#include "protocol/wire/network.h"
+
+namespace kvod::lab::simulate {
+
+// Where work waits for a node's thread. A daemon has a socket or a queue for each.
+enum class Lane : std::uint8_t { kCompletions, kLinks, kBoxes, kFilm, kTimers };
+
+// The one thread of a node's logic. It is charged for each message and block, and starts no job
+// until it has paid for the last. It serves the lanes in turn, as a daemon's loop does.
+class Cpu {
+ public:
+  struct Job {
+    Time arrived;  // like every time here, by the true clock
+    std::function<void(Time)> task;
+  };
+
+  // `speed`: as a share of that of the core on which the costs were measured.
+  Cpu(Role role, double speed) : role_(role), speed_(speed) {}
+
+  // While several faults slow it, the worst counts.
+  std::multiset<double> shares_left;
+
+  void charge_message(Time now);
+  void charge_packets(Time now, const wire::Block& block, std::size_t packets);
+  Time free_at() const { return free_at_; }
+  Duration busy_so_far(Time now) const { return charged_ - (std::max(free_at_, now) - now); }
+
+  // A full socket drops it.
+  void queue(Lane lane, Job job);
+  bool has_jobs() const;
+  // Absent at the end of a turn, which is the time for timers.
+  std::optional<Job> next_job(Time now);
+  // Whether it has skipped a backlog of boxes' messages since the last call.
+  bool take_skipped() { return std::exchange(skipped_, false); }
+  void drop_jobs() { lanes_ = {}; }
+
+ private:
+  void charge(Time now, Seconds cost);
+  void review_boxes_backlog(Time now);
+
+  Role role_;
+  double speed_;
+  Time free_at_{};
+  Duration charged_{};
+
+  std::array<std::deque<Job>, raw(Lane::kTimers)> lanes_;
+  Lane serving_ = Lane::kCompletions;
+  std::size_t served_ = 0;  // of that lane, in this turn
+  Time behind_since_ = kNever;
+  bool skipped_ = false;
+};
+
+}  // namespace kvod::lab::simulate

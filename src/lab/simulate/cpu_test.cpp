@@ -1,0 +1,112 @@
+// Whole clusters on finite processors.
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "lab/report/report_json.h"
+#include "lab/simulate/simulate.h"
+#include "lab/simulate/swarm.h"
+#include "lab/simulate/test_support.h"
+
+namespace kvod::lab::simulate {
+namespace {
+
+// Each access node is as busy as a real one with 3,000 viewers.
+constexpr std::string_view kThreeNeighborhoods = R"(
+duration_s = 50
+measure_from_s = 20
+cluster = { servers = 3, access_nodes = 3, server_streams = 500, access_streams = 400, synch_buffer_s = 2000, cpu_speed = 0.04 }
+catalog = { titles = 300, bitrate_kbps = 60 }
+audience = [{ viewers = 360, arrive_s = [0, 18], start = { at_s = [0, 3000] } }]
+)";
+
+class FiniteCpus : public testing::Test {
+ protected:
+  static constexpr int kViewers = 360;
+
+  void strike(std::string_view target, std::string_view keys) {
+    faults_ += fmt::format("{{ at_s = 25, target = '{}', {} }},", target, keys);
+  }
+
+  void strike_all(std::string_view keys) {
+    for (const char* role : {"server", "access"}) {
+      for (const int index : {0, 1, 2}) strike(fmt::format("{}:{}", role, index), keys);
+    }
+  }
+
+  Report run(std::vector<std::string> settings = {}) {
+    settings.push_back(fmt::format("fault=[{}]", faults_));
+    after_ = {{}};
+    return simulate(parse_scenario(std::string(kThreeNeighborhoods), settings), scratch_.path(),
+                    [this](Seconds, const Progress& progress) { after_.push_back(progress); });
+  }
+
+  void expect_all_to_play_from(std::size_t second) const {
+    EXPECT_EQ(after_.back().gap_frames, after_[second].gap_frames);
+    const auto due = static_cast<double>((after_.size() - 1 - second) * 25 * kViewers);
+    EXPECT_NEAR(after_.back().frames - after_[second].frames, due, due / 100);
+  }
+
+  Scratch scratch_;
+  std::string faults_;
+  std::vector<Progress> after_;  // so many seconds
+};
+
+TEST_F(FiniteCpus, TwiceAsFastAreHalfAsBusy) {
+  const auto cores_at = [this](const std::string& speed) {
+    const Report report = run({"duration_s=25", "cluster.cpu_speed=" + speed});
+    EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+    return report_json(report)["cpu_cores"];
+  };
+  const auto slow = cores_at("0.04");
+  const auto fast = cores_at("0.08");
+  for (const char* role : {"servers", "access"}) {
+    EXPECT_NEAR(slow[role].get<double>() / fast[role].get<double>(), 2, 0.2) << role;
+  }
+}
+
+TEST_F(FiniteCpus, KeepTheirLinksThroughAShortStopOfEveryNode) {
+  strike_all("kind = 'pause', for_s = 1");
+  EXPECT_EQ(run().counters["access.link_down"], 0);
+  expect_all_to_play_from(26 + 15);
+}
+
+TEST_F(FiniteCpus, RecoverFromALongStopOfEveryNode) {
+  strike_all("kind = 'pause', for_s = 5");
+  run();
+  expect_all_to_play_from(30 + 15);
+}
+
+TEST_F(FiniteCpus, RecoverOnceAllHaveTheirSpeedBack) {
+  strike_all("kind = 'slow-cpu', speed = 0.1, for_s = 5");
+  run();
+  EXPECT_GT(after_.back().stalls, after_[25].stalls) << "they were not short of time";
+  expect_all_to_play_from(30 + 15);
+}
+
+TEST_F(FiniteCpus, OneSlowNodeAmongIdlePeersIsLeft) {
+  strike("access:0", "kind = 'slow-cpu', speed = 0.1");
+  EXPECT_GT(run().counters["access.adoptions"], kViewers / 3 / 2);
+  expect_all_to_play_from(25 + 15);
+}
+
+TEST_F(FiniteCpus, ReplayByteForByte) {
+  strike_all("kind = 'slow-cpu', speed = 0.1");
+  run({"duration_s=28"});
+  const std::string first = scratch_.history_text();
+  run({"duration_s=28"});
+  EXPECT_TRUE(scratch_.history_text() == first);
+}
+
+class OverloadSwarm : public testing::TestWithParam<int> {};
+
+TEST_P(OverloadSwarm, GivesNoWrongAnswerAndSettles) {
+  const Scratch scratch;
+  EXPECT_EQ(try_scenario(draw_overload(GetParam()), scratch.path()).failure, "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, OverloadSwarm, testing::Range(1, 17));
+
+}  // namespace
+}  // namespace kvod::lab::simulate
