@@ -15,8 +15,12 @@ std::shared_ptr<Socket> Joiner::join(Socket socket, std::function<void(const Soc
   std::shared_ptr<Socket> lent(owner.get(), [this, last = owner](Socket*) mutable {
     loop_.post([closed_there = std::move(last)](Time) {});
   });
-  loop_.post([owner, wanted = std::weak_ptr(lent), join = std::move(join)](Time) {
+  ++waiting_;
+  loop_.post([this, asked_at = Loop::now(), owner, wanted = std::weak_ptr(lent),
+              join = std::move(join)](Time) {
+    reached_ = asked_at;
     if (!wanted.expired()) join(*owner);
+    --waiting_;
   });
   return lent;
 }

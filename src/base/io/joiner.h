@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <thread>
@@ -18,8 +19,12 @@ class Joiner {
   // Soon calls `join` with the socket, on its own thread. The socket is closed soon after the last
   // copy of the result goes, on any thread, which must be while the joiner lives.
   std::shared_ptr<Socket> join(Socket socket, std::function<void(const Socket&)> join);
+  // It has made every join that was asked for before this time. kNever if none waits.
+  Time behind_since() const { return waiting_ > 0 ? reached_.load() : kNever; }
 
  private:
+  std::atomic<int> waiting_ = 0;
+  std::atomic<Time> reached_{};  // when the join that it last took up was asked for
   Loop loop_;
   std::jthread thread_;
 };

@@ -98,6 +98,7 @@ std::optional<int> Loop::wait(Time until) {
                                  until == kNever ? nullptr : &timeout, nullptr);
   if (count < 0 && errno == EINTR) return std::nullopt;
   os::checked(count, "wait for events");
+  behind_since_ = count < kEventsPerPoll ? kNever : std::min(behind_since_, start);
   polled_at_ = now();
 
   for (int i = 0; i < count; ++i) {

@@ -31,6 +31,8 @@ class Loop {
   // Until `stop`. It can be run again afterwards. A task's exception comes out here.
   void run();
   void stop();
+  // Since when every poll has left descriptors waiting, or kNever.
+  Time behind_since() const { return behind_since_; }
   void post(Task task);
   // `post` as a value, for libraries that cannot depend on this one.
   std::function<void(Task)> poster() {
@@ -61,6 +63,7 @@ class Loop {
   os::Descriptor wakeup_;
   Time woke_;
   Time polled_at_;
+  Time behind_since_ = kNever;
   Duration rest_of_turn_{};  // what the urgent watches and the timers last took
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;

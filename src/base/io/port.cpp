@@ -40,6 +40,11 @@ void Port::join(Address group, Address source) { state_->udp.join({group, source
 void Port::leave(Address group) { state_->udp.leave(group, *state_); }
 Time Port::arrival(Time now) const { return state_->arrived.value_or(now); }
 
+Time Port::caught_up_at(Time now) const {
+  const Udp::State& udp = state_->udp;
+  return std::min({now, udp.loop.behind_since(), udp.joiner ? udp.joiner->behind_since() : kNever});
+}
+
 Port::State::State(Udp::State& udp, Address address)
     : udp(udp),
       lanes(std::make_shared<std::vector<Socket>>(open_lanes(address, udp.options))),

@@ -116,6 +116,7 @@ class Port final : public wire::Network {
   void leave(Address group) override;
   Time arrival(Time now) const override;
   Time departure(Time /*now*/) const override { return Loop::now(); }
+  Time caught_up_at(Time now) const override;
 
  private:
   friend class Udp;

@@ -18,6 +18,7 @@ class EmulatedPort : public wire::Network, private wire::Inlet {
   void leave(Address group) final;
   Time arrival(Time now) const final { return port_.arrival(now); }
   Time departure(Time now) const final { return port_.departure(now); }
+  Time caught_up_at(Time now) const final { return port_.caught_up_at(now); }
 
   std::uint64_t take_joins() { return std::exchange(joins_, 0); }
 

@@ -41,6 +41,7 @@ void Cpu::charge(Time now, Seconds cost) {
 
 void Cpu::queue(Lane lane, Job job) {
   std::deque<Job>& jobs = lanes_.at(raw(lane));
+  if (jobs.empty()) filled_at_.at(raw(lane)) = job.arrived;
   if (lane == Lane::kCompletions || jobs.size() < scaled(kJobsInASocket, speed_)) {
     jobs.push_back(std::move(job));
   }
@@ -69,10 +70,10 @@ std::optional<Cpu::Job> Cpu::next_job(Time now) {
 // A daemon that cannot empty its boxes' socket keeps only the newest messages.
 void Cpu::review_boxes_backlog(Time now) {
   std::deque<Job>& jobs = lanes_.at(raw(Lane::kBoxes));
-  behind_since_ = jobs.empty() ? kNever : std::min(behind_since_, now);
-  if (behind_since_ > now - kLongestBehind) return;
+  boxes_left_since_ = jobs.empty() ? kNever : std::min(boxes_left_since_, now);
+  if (boxes_left_since_ > now - kLongestBehind) return;
   while (jobs.size() > scaled(kJobsInATurn, speed_)) jobs.pop_front();
-  behind_since_ = kNever;
+  boxes_left_since_ = kNever;
   skipped_ = true;
 }
 

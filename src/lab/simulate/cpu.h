@@ -37,6 +37,10 @@ class Cpu {
   // A full socket drops it.
   void queue(Lane lane, Job job);
   bool has_jobs() const;
+  // Since when the lane has never been empty, or kNever.
+  Time behind_since(Lane lane) const {
+    return lanes_.at(raw(lane)).empty() ? kNever : filled_at_.at(raw(lane));
+  }
   // Absent at the end of a turn, which is the time for timers.
   std::optional<Job> next_job(Time now);
   // Whether it has skipped a backlog of boxes' messages since the last call.
@@ -53,9 +57,10 @@ class Cpu {
   Duration charged_{};
 
   std::array<std::deque<Job>, raw(Lane::kTimers)> lanes_;
+  std::array<Time, raw(Lane::kTimers)> filled_at_{};
   Lane serving_ = Lane::kCompletions;
   std::size_t served_ = 0;  // of that lane, in this turn
-  Time behind_since_ = kNever;
+  Time boxes_left_since_ = kNever;
   bool skipped_ = false;
 };
 

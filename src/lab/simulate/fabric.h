@@ -48,6 +48,7 @@ class Port : public wire::Network {
   void leave(Address group) override;
   void leave_all();
   Time arrival(Time now) const override { return host_.arrival().value_or(now); }
+  Time caught_up_at(Time /*now*/) const override { return host_.caught_up_at(); }
 
   // The payload that it has sent since the last call, whether or not its link had room.
   Traffic take_traffic() { return std::exchange(traffic_, {}); }

@@ -43,6 +43,10 @@ class Host {
   Time now() const { return clock_.read(scheduler_.now()); }
   // When the job in hand began to wait for the processor.
   std::optional<Time> arrival() const { return arrival_; }
+  // When no film last waited for the processor.
+  Time caught_up_at() const {
+    return clock_.read(std::min(scheduler_.now(), cpu_ ? cpu_->behind_since(Lane::kFilm) : kNever));
+  }
 
   // Does the task with the endpoint as soon as it can, or never if the host has stopped.
   template <typename Work>

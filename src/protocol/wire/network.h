@@ -67,6 +67,9 @@ class Network {
   // sent next will leave it.
   virtual Time arrival(Time now) const { return now; }
   virtual Time departure(Time now) const { return now; }
+  // The joins that were asked for before this time have been made, and what had arrived by then has
+  // been read. A group's silence since then proves nothing.
+  virtual Time caught_up_at(Time now) const { return now; }
 };
 
 // Logic that touches no socket, disk, clock or unseeded randomness. One thread drives it. The

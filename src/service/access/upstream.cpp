@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "protocol/transport/link/messages.h"
+#include "service/access/beacon.h"
 
 namespace kvod::access {
 namespace {
@@ -53,9 +54,12 @@ void Upstream::hear_beacon(Time now, Address from) {
   if (links_.may_rest(id->second)) listen(now, id->second, server, false);
 }
 
-// Beacons that a late server has yet to send, or this node to read, are not lost.
+// Beacons that a late server has yet to send are not lost. Nor are those that this node has yet to
+// read, or whose group it has yet to join, however punctual its timers are.
 bool Upstream::is_excused(Time now, PeerId id) const {
-  return now < servers_.at(id).quiet_since + links_.patience_with(id);
+  const Server& server = servers_.at(id);
+  return now < server.quiet_since + links_.patience_with(id) ||
+         network_.caught_up_at(now) < server.quiet_since + server.beacons_missed * Beacon::kPeriod;
 }
 
 void Upstream::asked(Time now, PeerId id, const wire::link::Ask& ask) {
@@ -84,6 +88,7 @@ void Upstream::review_beacons(Time now) {
     const bool heard = server.beacons_missed <= kDeafAfter;
     if (!heard) ++unheard;
     if (std::exchange(server.heard, heard) == heard) continue;
+    if (!heard) ++counters_["multicast_lost"];
     wire::link::Message message;
     message.set_hears_groups(heard);
     links_.send(id, std::move(message));
