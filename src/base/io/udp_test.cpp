@@ -4,10 +4,12 @@
 
 #include <deque>
 #include <filesystem>
+#include <latch>
 #include <numeric>
 #include <thread>
 
 #include "base/io/block_pool.h"
+#include "base/io/joiner.h"
 #include "base/io/receiver.h"
 #include "base/io/test_support.h"
 #include "service/relay/relay.h"
@@ -203,6 +205,34 @@ TEST_F(UdpTest, AJoinWorkerJoinsSoonAndClosesWhatIsLeft) {
   member.port.leave(group(sender));
   run_until([&] { return open_files() == files; });
   EXPECT_EQ(aside.counters().join_failures, 0);
+}
+
+TEST_F(UdpTest, APortHasNotCaughtUpWhileGroupsLieUnread) {
+  constexpr std::uint32_t kGroups = 100;
+  Listener sender(udp);
+  Listener member(udp);
+  for (std::uint32_t index = 0; index < kGroups; ++index) {
+    member.port.join(group(sender, index), sender.port.address());
+    sender.port.send(group(sender, index), hello);
+  }
+  const auto is_behind = [&] {
+    const Time now = Loop::now();
+    return member.port.caught_up_at(now) < now;
+  };
+  bool was_behind = false;
+  member.on_receive = [&] { was_behind = was_behind || is_behind(); };
+  run_until([&] { return member.heard.size() == kGroups && !is_behind(); });
+  EXPECT_TRUE(was_behind);
+}
+
+TEST_F(UdpTest, AJoinerIsBehindUntilItHasJoined) {
+  std::latch kernels_lock(1);
+  Joiner joiner;
+  const auto socket =
+      joiner.join({.fd = os::Descriptor()}, [&](const Socket&) { kernels_lock.wait(); });
+  EXPECT_LE(joiner.behind_since(), Loop::now());
+  kernels_lock.count_down();
+  run_until([&] { return joiner.behind_since() == kNever; });
 }
 
 TEST_F(UdpTest, HearsHundredsOfGroupsAndOnlyThoseJoined) {

@@ -114,6 +114,26 @@ TEST_F(LateCluster, OnlyANodeThatIsShortOfTimeDropsStaleRequests) {
   EXPECT_GT(in_all("requests_stale"), 0);
 }
 
+TEST_F(LateCluster, MulticastIsTakenForLostOnlyByANodeThatHasCaughtUp) {
+  seat(0, 1);
+  nodes[0].groups.clear();
+  nodes[0].behind_since = now;
+  run(5s);
+  EXPECT_EQ(in_all("multicast_lost"), 0);
+  nodes[0].behind_since = kNever;
+  run(600ms);
+  EXPECT_EQ(in_all("multicast_lost"), servers.size());
+}
+
+TEST_F(LateCluster, ANodeThatKeepsItsTimersButReadsLateIsPatientWithItsLinks) {
+  nodes[0].reads_late = 200ms;
+  run(1s);
+  for (auto& server : servers) server.stopped = true;
+  run(500ms);
+  EXPECT_EQ(nodes[0].status().events["link_down"], 0);
+  EXPECT_EQ(nodes[1].status().events["link_down"], servers.size());
+}
+
 TEST_F(LateCluster, ARefusedBoxAsksNothingUntilItsTimeToRetry) {
   seat(0, 40);
   strain(1, 2s);

@@ -59,11 +59,13 @@ class Node final : public access::test::Host {
     if (to_server || !plant_loss || !plant_loss(to, datagram)) Host::send(to, datagram);
   }
   Time arrival(Time now) const override { return now - reads_late; }
+  Time caught_up_at(Time now) const override { return std::min(now, behind_since); }
   void reach_store(bool reachable) { store_->reachable = reachable; }
   access::Status status() const { return logic->status(cluster.now); }
 
   Loss plant_loss;
   Duration reads_late{};
+  Time behind_since = kNever;  // with its groups
   std::optional<access::AccessNode> logic;
 
  private:

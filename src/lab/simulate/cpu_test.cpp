@@ -107,6 +107,8 @@ TEST_P(OverloadSwarm, GivesNoWrongAnswerAndSettles) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, OverloadSwarm, testing::Range(1, 17));
+// In these, links fell again and again because their frames lay unread.
+INSTANTIATE_TEST_SUITE_P(OldBug, OverloadSwarm, testing::Values(24, 26, 54));
 
 }  // namespace
 }  // namespace kvod::lab::simulate

@@ -66,7 +66,8 @@ bool Links::most_peers_are_late() const {
 }
 
 void Links::review(Time now, const Directory& directory) {
-  note_lag(now, now - std::min(now, std::exchange(review_due_, now + Link::kHeartbeat)));
+  const Duration overdue = now - std::min(now, std::exchange(review_due_, now + Link::kHeartbeat));
+  note_lag(now, std::max(overdue, std::exchange(longest_unread_, {})));
   if (standing_ == Standing::kInDoubt && now >= woke_at_ + kInDoubtFor) {
     standing_ = Standing::kSound;
   }
@@ -121,6 +122,8 @@ void Links::receive(Time now, Address from, ByteView datagram) {
     ++counters_["link_rejected"];
     return;
   }
+  // A node may keep its timers and still be slow to read what its peers send.
+  longest_unread_ = std::max(longest_unread_, now - network_.arrival(now));
   Peer& peer = meet(now, frame.sender(), from);
   if (standing_ == Standing::kInDoubt && peer.link.up() && !peer.link.carries(frame)) {
     start_afresh(now);

@@ -106,6 +106,7 @@ class Links {
   std::map<PeerId, Time> doubts_spread_;
   Time running_at_ = kNever;
   Time review_due_ = kNever;
+  Duration longest_unread_{};  // of the frames since the last review
   Lateness lateness_;
   Standing standing_ = Standing::kSound;
   Time woke_at_;
