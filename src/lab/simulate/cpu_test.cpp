@@ -85,11 +85,15 @@ TEST_F(FiniteCpus, RecoverOnceAllHaveTheirSpeedBack) {
   expect_all_to_play_from(30 + 15);
 }
 
-TEST_F(FiniteCpus, OneSlowNodeAmongIdlePeersIsLeft) {
-  strike("access:0", "kind = 'slow-cpu', speed = 0.1");
-  EXPECT_GT(run().counters["access.adoptions"], kViewers / 3 / 2);
-  expect_all_to_play_from(25 + 15);
+class OneSlowNode : public FiniteCpus, public testing::WithParamInterface<double> {};
+
+TEST_P(OneSlowNode, AmongIdlePeersIsLeftWithNoGap) {
+  strike("access:0", fmt::format("kind = 'slow-cpu', speed = {}", GetParam()));
+  EXPECT_GE(run().counters["access.adoptions"], kViewers / 3);
+  expect_all_to_play_from(25);
 }
+
+INSTANTIATE_TEST_SUITE_P(AtSpeed, OneSlowNode, testing::Values(0.05, 0.1, 0.2, 0.3));
 
 TEST_F(FiniteCpus, ReplayByteForByte) {
   strike_all("kind = 'slow-cpu', speed = 0.1");

@@ -117,7 +117,7 @@ class Viewer::State {
   Time next_action() const {
     const Seconds due = seat_.due();
     if (finished_ || due == Seat::kNotDue || last_viewer_lingers()) return kNever;
-    return stage_.origin + to_duration(due);
+    return std::max(stage_.origin + to_duration(due), rig_ ? rig_->box.retry_at() : Time{});
   }
 
   Time next_misdeed() const {

@@ -6,6 +6,7 @@
 #include "service/access/desk.h"
 #include "service/access/gauges.h"
 #include "service/access/sessions.h"
+#include "service/access/straggler.h"
 #include "service/access/supply.h"
 #include "service/access/upstream.h"
 
@@ -236,7 +237,12 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       retire_at_ = std::min(retire_at_, now + kDrainGrace);
     }
     sessions_.set_cut_off(links_.count_up() == 0);
-    beacon_.announce(now, links_.count_up(), now >= retire_at_, short_of_time(now));
+    const Beacon::ShortOfTime who = short_of_time(now);
+    straggler_.review(now, std::max(links_.lateness(), upstream_.backlog(now)),
+                      who == Beacon::ShortOfTime::kThisNode && !links_.most_peers_are_late());
+    if (beacon_.serving() && straggler_.stands_aside(now)) ++counters_["stood_aside"];
+    beacon_.announce(now, links_.count_up(), now >= retire_at_ || straggler_.stands_aside(now),
+                     who);
     if (flash_) flash_->review(now);
     buffer_.tidy(now);
   }
@@ -333,6 +339,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   Sessions sessions_;
   Gauges gauges_;
   Beacon beacon_;
+  Straggler straggler_;
 
   Time now_ = kNever;
   Time beat_at_{};

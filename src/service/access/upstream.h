@@ -32,6 +32,8 @@ class Upstream final : public transport::Links::Listener {
   void hear_beacon(Time now, Address from);
   // Every 50 ms or so. Tells the servers and policy when that has changed.
   void review_beacons(Time now);
+  // For how long the node has not caught up with its groups.
+  Duration backlog(Time now) const { return now - network_.caught_up_at(now); }
   Troubles troubles() const;
 
   void link_up(Time now, PeerId server) override;
