@@ -49,6 +49,7 @@ access::Config config_of(const Shell& shell, NodeFlash* flash, const access::Fin
 
 Json trouble_of(const access::Status& status) {
   if (status.draining) return "draining";
+  if (status.stands_aside) return "too slow, so its boxes go to its peers";
   return status.serving ? Json() : Json("hears too few servers");
 }
 

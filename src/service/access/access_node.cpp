@@ -129,6 +129,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     const transport::Sender::Census census = sender_.census();
     Status status{
         .serving = beacon_.serving(),
+        .stands_aside = straggler_.stands_aside(now),
         .draining = draining(),
         .drained = draining() && sessions_.size() == 0 && reporter_.is_settled() &&
                    !boxes_.awaits_leave(now),

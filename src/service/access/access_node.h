@@ -46,6 +46,7 @@ struct Config {
 
 struct Status {
   bool serving = false;  // as the beacon says
+  bool stands_aside = false;
   bool draining = false;
   bool drained = false;  // no session is left, nor anything that it owes one
   bool busy = false;     // it is short of processor time, and takes no newcomer
