@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 constexpr int kBitrateKbps = 100;
 constexpr Seconds kFilmLength = 300;
 constexpr Seconds kBoxBuffer = 10;
-constexpr double kStreams = 100;
+constexpr Rate kStreams = from_streams(100);
 
 GroupRange groups_of(const Wires::Host& host) {
   return {{0xEF000000 + 1000 * (host.address.ip & 0xFF), 1}, 100};
@@ -51,7 +51,7 @@ SmallCluster::SmallCluster()
     host.endpoint = &servers_.emplace_back(config, directory_, host, static_cast<Shelf&>(*this));
   }
   const access::Config config{.streams = kStreams,
-                              .synch_buffer = 200,
+                              .synch_buffer = from_stream_seconds(200),
                               .box_buffer = kBoxBuffer,
                               .bitrate_kbps = kBitrateKbps,
                               .groups = groups_of(node_host),

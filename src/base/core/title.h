@@ -11,6 +11,7 @@
 #include "base/core/ids.h"
 #include "base/core/time.h"
 #include "base/core/tracks.h"
+#include "base/core/units.h"
 
 namespace kvod {
 
@@ -115,6 +116,7 @@ struct Title {
   std::vector<std::string> aliases;        // the film's earlier ids, which tokens may still name
   FrameIndex place_shift = 0;              // a stored place plus this is a frame of this edition
   std::chrono::milliseconds retired_at{};  // since 1970, if it is retired
+  Rate rate = kOneStream;                  // what one viewer's play of its asset takes
 
   AudioTraits audio(std::size_t track) const {
     return track < audio_traits.size() ? audio_traits[track] : AudioTraits{};

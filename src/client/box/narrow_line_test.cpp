@@ -22,9 +22,9 @@ class NarrowLine : public Field {
         return is_film(datagram) && loss(from, datagram);
       };
     }
-    double least = nodes[0].status().budget;
+    double least = to_streams(nodes[0].status().budget);
     for (int second = 0; second < 10; ++second, run(1s)) {
-      least = std::min(least, nodes[0].status().capacity);
+      least = std::min(least, to_streams(nodes[0].status().capacity));
     }
     return least;
   }
@@ -36,7 +36,7 @@ class NarrowLine : public Field {
 TEST_F(NarrowLine, OfManyBoxesIsNotTakenForTheirNodesLink) {
   const Home& neighbor = watch(options());
   for (std::uint16_t port = 1; port <= 20; ++port) join_crowd(options(), {0x0A050001, port});
-  EXPECT_EQ(congest_crowd(), nodes[0].status().budget);
+  EXPECT_EQ(congest_crowd(), to_streams(nodes[0].status().budget));
   EXPECT_TRUE(neighbor.unharmed());
 }
 
@@ -48,7 +48,7 @@ TEST_F(NarrowLine, OfOneHouseholdIsNotThoughItsNodeHasNoOtherViewer) {
     own.token = auth::Token::issue(keys, claim).to_string();
     join_crowd(std::move(own), {0x0A050001, static_cast<std::uint16_t>(1 + screen)});
   }
-  EXPECT_EQ(congest_crowd(), nodes[0].status().budget);
+  EXPECT_EQ(congest_crowd(), to_streams(nodes[0].status().budget));
 }
 
 // An open bug: the few whose echoes are prompt are outvoted, as boxes that lie must be.
@@ -56,7 +56,7 @@ TEST_F(NarrowLine, ExpectedToFailOfAStreetThatHasMostOfTheViewersIsNotEither) {
   for (int neighbors = 0; neighbors < 2; ++neighbors) watch(options());
   for (std::uint32_t home = 1; home <= 14; ++home) join_crowd(options(), {0x0A050000 + home, 1});
   const double least = congest_crowd();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(least, nodes[0].status().budget), "least");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(least, to_streams(nodes[0].status().budget)), "least");
 }
 
 }  // namespace

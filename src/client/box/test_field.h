@@ -41,8 +41,8 @@ class Node final : public access::test::Host {
     logic.reset();
     store_.emplace(memory_).reachable = reachable;
     logic.emplace(access::Config{.id = AccessId{id_},
-                                 .streams = streams_,
-                                 .synch_buffer = 1000,
+                                 .streams = from_streams(streams_),
+                                 .synch_buffer = from_stream_seconds(1000),
                                  .box_buffer = 8,
                                  .bitrate_kbps = access::test::kBitrateKbps,
                                  .groups = {{0xEF020000 + 1000 * id_, 1}, 100},

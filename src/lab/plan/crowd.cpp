@@ -151,7 +151,7 @@ sharing::Box Crowd::box_of(const Viewer& viewer, int node, Seconds now) const {
   const int home = viewer.seat.visit().home;
   const double loss = line.loss + line.shared_loss;
   const double packets = (now - viewer.known_since) * plant_.packets_per_s();
-  return {.buffer = memory_of(viewer),
+  return {.buffer = from_stream_seconds(memory_of(viewer)),
           .hears_groups = line.multicast,
           .home = node == home ? std::nullopt : std::optional(AccessId(home)),
           .repair_share = capacity::repair_share(packets * loss / (1 - loss), packets)};

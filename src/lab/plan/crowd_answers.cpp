@@ -63,7 +63,8 @@ void Crowd::on_granted(Nodes& nodes, Viewer& viewer, const Event& event) {
 
 // Whether a command has long been waiting for the newcomer's servers, or for its nearly full node.
 bool Crowd::jumps_the_queue(const Nodes& nodes, const Viewer& newcomer, Seconds now) const {
-  const double reserved = nodes.access(newcomer.node).figures(to_time(now)).reserved_streams;
+  const double reserved =
+      to_streams(nodes.access(newcomer.node).figures(to_time(now)).reserved_streams);
   const bool node_full = reserved > kNearlyFull * audience_.scenario().cluster.access_streams;
   return std::any_of(waiting_.begin(), waiting_.lower_bound({now - kLongestFairWait, nullptr}),
                      [&](const auto& command) {
@@ -135,7 +136,7 @@ Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) 
   // However little is spare, a lease brings the first blocks at normal speed.
   queued = std::min(queued, 2 * block);
   // The picture starts once its block is whole, and the next is forecast to come in time.
-  const Seconds on_the_line = block / sharing::kLineStreams;
+  const Seconds on_the_line = bytes_in(block, title_of(viewer).rate) / sharing::kUsualLine;
   const Seconds left = block - std::fmod(viewer.motion.position, block);
   const Seconds film =
       from_server(1) + on_the_line + std::max(0.0, on_the_line + kForecastMargin - left);

@@ -2,16 +2,16 @@
 
 namespace kvod::lab::plan {
 
-Flash::Flash(Seconds capacity, const Directory& directory, sharing::AccessPolicy& policy,
+Flash::Flash(ByteCount capacity, const Directory& directory, sharing::AccessPolicy& policy,
              const Contents& contents, Time now)
     : stock(capacity, directory, policy, [](flash::TrackId /*erased*/) {}), policy_(policy) {
   for (const auto& [id, size] : contents) stock.add(now, id, size);
 }
 
-Seconds Flash::advance(Time now) {
-  Seconds written = 0;
+ByteCount Flash::advance(Time now) {
+  ByteCount written;
   for (const auto& [id, fill] : std::map(stock.fills())) {
-    const Seconds size = flash::usual_size(fill.title.timeline, id.track);
+    const ByteCount size = flash::usual_size(fill.title, id.track);
     const BlockSet sent = fill.missing - policy_.unfilled(id.title, id.track);
     written += size * sent.size() / fill.title.timeline.blocks();
     stock.received(now, id, sent);

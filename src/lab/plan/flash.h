@@ -7,13 +7,13 @@ namespace kvod::lab::plan {
 // One node's flash, with no blocks: what policy has had sent is taken to have been written.
 class Flash {
  public:
-  using Contents = std::map<flash::TrackId, Seconds>;
+  using Contents = std::map<flash::TrackId, ByteCount>;
 
-  Flash(Seconds capacity, const Directory& directory, sharing::AccessPolicy& policy,
+  Flash(ByteCount capacity, const Directory& directory, sharing::AccessPolicy& policy,
         const Contents& contents, Time now);
 
   // Once a second. Returns the film that it has written in that time.
-  Seconds advance(Time now);
+  ByteCount advance(Time now);
 
   flash::Stock stock;
 

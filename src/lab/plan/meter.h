@@ -44,9 +44,9 @@ class Meter : public sharing::Streams {
   void ride(Time now, StreamId id, sharing::RiderId rider, const BlockSet& blocks) override;
   void close(Time now, StreamId id) override;
   void drop(Time now, sharing::RiderId rider) override;
-  void lease_start(Time /*now*/, sharing::RiderId /*rider*/, double /*rate*/,
+  void lease_start(Time /*now*/, sharing::RiderId /*rider*/, Rate /*rate*/,
                    Time /*until*/) override {}
-  void lease_asks(Time /*now*/, sharing::RiderId /*rider*/, double /*rate*/) override {}
+  void lease_asks(Time /*now*/, sharing::RiderId /*rider*/, Rate /*rate*/) override {}
   void show(sharing::RiderId /*viewer*/, Phase /*picture*/) override {}
 
   void add_scan(TitleId title, Seconds from, Seconds until);

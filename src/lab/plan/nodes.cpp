@@ -15,8 +15,8 @@ Nodes::Nodes(const Scenario& scenario, const Directory& directory, flash::Popula
       ranking_(popularity_.rank(directory)) {
   Flash::Contents contents;
   for (const flash::TrackId id :
-       flash::best_contents(ranking_, scenario.cluster.flash, directory)) {
-    contents[id] = flash::usual_size(directory.find(id.title)->timeline, id.track);
+       flash::best_contents(ranking_, from_stream_seconds(scenario.cluster.flash), directory)) {
+    contents[id] = flash::usual_size(*directory.find(id.title), id.track);
   }
   for (const auto& [id, title] : directory.titles()) holders_[id] = directory.holders(id);
   for (int index = 0; index < scenario.cluster.servers; ++index) {
@@ -66,8 +66,9 @@ Seconds Nodes::queue_burst(NodeName name, Seconds film, Seconds now) {
   const ClusterSpec& cluster = scenario_.cluster;
   const double spare =
       name.role == Role::kServer
-          ? cluster.server_streams - servers_[name.index]->policy->load().reserved
-          : cluster.access_streams - access(name.index).figures(to_time(now)).reserved_streams;
+          ? cluster.server_streams - to_streams(servers_[name.index]->policy->load().reserved)
+          : cluster.access_streams -
+                to_streams(access(name.index).figures(to_time(now)).reserved_streams);
   Node& node = node_of(name);
   const Seconds starts = std::max(now, node.bursting_until);
   node.bursting_until = starts + film / std::max(spare, 1.0);
@@ -101,14 +102,16 @@ void Nodes::start(NodeName name, Seconds now) {
   node_of(name).up = true;
   if (name.role == Role::kServer) {
     Server& server = *servers_[name.index];
-    server.policy.emplace(sharing::ServerLimits{cluster.server_streams, cluster.servers},
-                          server.meter, server);
+    server.policy.emplace(
+        sharing::ServerLimits{from_streams(cluster.server_streams), cluster.servers}, server.meter,
+        server);
     for (const auto& node : access_) connect(name.index, node->index, now);
     return;
   }
   Access& node = *access_[name.index];
   node.last = {};
-  sharing::AccessLimits limits{cluster.access_streams, cluster.synch_buffer, cluster.access_nodes,
+  sharing::AccessLimits limits{from_streams(cluster.access_streams),
+                               from_stream_seconds(cluster.synch_buffer), cluster.access_nodes,
                                cluster.servers, AccessId(name.index)};
   for (const int peer : hub_of(name.index)) {
     if (peer != name.index) limits.peers.push_back(AccessId(peer));

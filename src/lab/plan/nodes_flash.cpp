@@ -10,8 +10,8 @@ namespace kvod::lab::plan {
 void Nodes::mount_flash(int index, Seconds now) {
   Access& node = *access_[index];
   if (scenario_.cluster.flash == 0 || node.drive_is_dead) return;
-  node.flash.emplace(scenario_.cluster.flash, directory_, *node.policy, node.on_drive,
-                     to_time(now));
+  node.flash.emplace(from_stream_seconds(scenario_.cluster.flash), directory_, *node.policy,
+                     node.on_drive, to_time(now));
 }
 
 void Nodes::lose_drive(int index, Seconds now) {
@@ -19,7 +19,7 @@ void Nodes::lose_drive(int index, Seconds now) {
   if (node.flash) {
     node.on_drive = node.flash->stock.held();
     node.flash->stock.serve_at_most(to_time(now), 0);
-    node.flash->stock.restart(to_time(now), 0, 0);
+    node.flash->stock.restart(to_time(now), {}, 0);
   }
   node.flash.reset();
   node.drive_is_dead = true;
@@ -48,7 +48,7 @@ void Nodes::tend_flash(Seconds now) {
   }
   tbb::parallel_for_each(access_, [&](const std::unique_ptr<Access>& node) {
     if (!node->flash) return;
-    node->usage.back().flash_written = node->flash->advance(to_time(now));
+    node->usage.back().flash_written = to_stream_seconds(node->flash->advance(to_time(now)));
     if (std::fmod(now, flash::Stock::kFollowEvery) != 0) return;
     node->flash->stock.count_viewers(to_time(now));
     node->flash->stock.follow(to_time(now), ranking_);

@@ -13,7 +13,7 @@ void Nodes::sample(Seconds now) {
   for (const auto& server : servers_) {
     history::Usage& usage = server->usage.emplace_back(history::Usage{.reserved = 0});
     if (!server->up) continue;
-    const double reserved = usage.reserved.emplace(server->policy->load().reserved);
+    const double reserved = usage.reserved.emplace(to_streams(server->policy->load().reserved));
     if (measured) server->most_reserved = std::max(server->most_reserved, reserved);
     all_reserved += reserved;
   }
@@ -22,7 +22,7 @@ void Nodes::sample(Seconds now) {
     history::Usage& usage = node->usage.emplace_back();
     if (!node->up) continue;
     const sharing::AccessFigures figures = node->policy->figures(to_time(now));
-    usage.buffer = figures.buffered;
+    usage.buffer = to_stream_seconds(figures.buffered);
     usage.merges = figures.merges - node->last.merges;
     usage.merges_failed = figures.merges_failed - node->last.merges_failed;
     usage.merge_times = node->policy->take_merge_times();
@@ -32,7 +32,7 @@ void Nodes::sample(Seconds now) {
       usage.merge_times = {};
       continue;
     }
-    node->most_reserved = std::max(node->most_reserved, figures.reserved_streams);
+    node->most_reserved = std::max(node->most_reserved, to_streams(figures.reserved_streams));
     node->most_feeds = std::max(node->most_feeds, figures.feeds);
   }
   tend_flash(now);

@@ -49,7 +49,7 @@ std::optional<SizingPoint> size_for(Scenario scenario, const Prices& prices, int
   }
   const double reserved = report.counters.at("server_reserved_total_max");
   const auto admits = [&](int servers) {
-    return sharing::server_ceiling({server_streams, servers}) * servers;
+    return to_streams(sharing::server_ceiling({from_streams(server_streams), servers})) * servers;
   };
   int servers = 2;
   while (admits(servers) < reserved) ++servers;

@@ -54,8 +54,8 @@ void preload_flash(const Audience& audience, const cluster::Cluster& cluster) {
   const std::vector<Title>& catalog = audience.catalog();
   Directory directory;
   for (const Title& title : catalog) directory.put(title);
-  const flash::Ranking contents =
-      flash::best_contents(popularity.rank(directory), scenario.cluster.flash, directory);
+  const flash::Ranking contents = flash::best_contents(
+      popularity.rank(directory), from_stream_seconds(scenario.cluster.flash), directory);
   if (contents.empty()) return;
 
   say("Writing {} tracks to flash", contents.size());

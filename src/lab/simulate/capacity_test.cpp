@@ -37,7 +37,8 @@ void expect_all_play_on(std::string_view victim, const Rigger& shrink_the_others
 
 TEST(UnequalBudgets, ALargeAccessNodeAdmitsNoMoreThanItsSmallPeerCouldCarry) {
   const auto shrink = [](Nodes& nodes) {
-    dynamic_cast<access::AccessNode&>(nodes.access[1]->host().endpoint()).set_budget(60);
+    dynamic_cast<access::AccessNode&>(nodes.access[1]->host().endpoint())
+        .set_budget(from_streams(60));
   };
   expect_all_play_on("access:0", shrink, 40);
 }
@@ -45,7 +46,8 @@ TEST(UnequalBudgets, ALargeAccessNodeAdmitsNoMoreThanItsSmallPeerCouldCarry) {
 TEST(UnequalBudgets, ALargeServerIsGivenNoMoreThanTheSmallOnesCouldCarry) {
   const auto shrink = [](Nodes& nodes) {
     for (const int index : {1, 2}) {
-      dynamic_cast<server::Server&>(nodes.servers[index]->host().endpoint()).set_budget(30);
+      dynamic_cast<server::Server&>(nodes.servers[index]->host().endpoint())
+          .set_budget(from_streams(30));
     }
   };
   expect_all_play_on("server:0", shrink, 35);
@@ -64,7 +66,7 @@ audience = [
 fault = [{ at_s = 22, kind = "kill", target = "server:0" }]
 )";
   const auto shrink = [](Nodes& nodes) {
-    dynamic_cast<server::Server&>(nodes.servers[2]->host().endpoint()).set_budget(30);
+    dynamic_cast<server::Server&>(nodes.servers[2]->host().endpoint()).set_budget(from_streams(30));
   };
   const Scratch scratch;
   Progress last;

@@ -1,7 +1,5 @@
 #include "lab/simulate/flash_drive.h"
 
-#include <limits>
-
 namespace kvod::lab::simulate {
 
 using flash::TrackId;
@@ -34,7 +32,7 @@ void FlashDrive::read(wire::BlockName name, std::function<void(Time, wire::Block
 }
 
 void FlashDrive::survey(std::function<void(Time, Survey)> done) {
-  Survey survey{.trouble = trouble(), .room = std::numeric_limits<Seconds>::infinity()};
+  Survey survey{.trouble = trouble(), .room = ByteCount::unlimited()};
   if (deaths_ == 0) {
     std::ranges::set_difference(reported_, whole_, std::back_inserter(survey.lost));
     for (const TrackId id : whole_) {
@@ -54,7 +52,7 @@ void FlashDrive::write(wire::BlockRef block, const Key& /*key*/,
 }
 
 void FlashDrive::finish(TrackId id, BlockIndex blocks,
-                        std::function<void(Time, Seconds, std::string)> done) {
+                        std::function<void(Time, ByteCount, std::string)> done) {
   const auto draft = drafts_.extract(id);
   const std::string why = draft && draft.mapped().size() == blocks ? trouble() : "it lacks a block";
   if (why.empty()) {
@@ -71,8 +69,8 @@ void FlashDrive::erase(TrackId id) {
   drafts_.erase(id);
 }
 
-Seconds FlashDrive::size_of(TrackId id) const {
-  return flash::usual_size(films_.find(id.title)->timeline, id.track);
+ByteCount FlashDrive::size_of(TrackId id) const {
+  return flash::usual_size(*films_.find(id.title), id.track);
 }
 
 }  // namespace kvod::lab::simulate

@@ -26,13 +26,13 @@ class FlashDrive final : public flash::Drive {
   void write(wire::BlockRef block, const Key& key,
              std::function<void(Time, bool, std::string)> done) override;
   void finish(flash::TrackId id, BlockIndex blocks,
-              std::function<void(Time, Seconds, std::string)> done) override;
+              std::function<void(Time, ByteCount, std::string)> done) override;
   void erase(flash::TrackId id) override;
   void record(const Wear& wear) override { wear_ = wear; }
 
  private:
   std::string trouble() const { return deaths_ > 0 ? "the drive is dead" : ""; }
-  Seconds size_of(flash::TrackId id) const;
+  ByteCount size_of(flash::TrackId id) const;
 
   const media::GeneratedCatalog& films_;
   Host& host_;

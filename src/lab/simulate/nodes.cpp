@@ -54,7 +54,7 @@ class ServerNode final : public Node {
   void boot(std::uint64_t seed, bool restarted) override {
     const Scenario& scenario = world_.scenario;
     const server::Config config{.id = id(),
-                                .streams = scenario.cluster.server_streams,
+                                .streams = from_streams(scenario.cluster.server_streams),
                                 .bitrate_kbps = static_cast<double>(scenario.catalog.bitrate_kbps),
                                 .groups = stream_groups(name_),
                                 .cluster_key = world_.keys.cluster,
@@ -68,9 +68,9 @@ class ServerNode final : public Node {
   void collect() override {
     const server::Status status = server_->status();
     *usage_.feedback += static_cast<double>(growth("feedback", status.feedback_datagrams));
-    usage_.reserved = status.load.reserved;
-    usage_.filling = status.load.filling;
-    usage_.room = status.load.for_newcomers;
+    usage_.reserved = to_streams(status.load.reserved);
+    usage_.filling = to_streams(status.load.filling);
+    usage_.room = to_streams(status.load.for_newcomers);
     usage_.groups = static_cast<double>(status.shared_streams);
     for (const auto& [event, total] : status.events) count(event, total);
   }
@@ -87,7 +87,9 @@ class AccessNode final : public Node, private store::SessionStore {
         client_(world.store),
         timer_(world.scheduler, Random(world.scenario.seed, index)),
         drive_(world.films, host_, timer_) {
-    host_.after_each_turn = [this] { usage_.buffer = std::max(usage_.buffer, node_->buffered()); };
+    host_.after_each_turn = [this] {
+      usage_.buffer = std::max(usage_.buffer, to_stream_seconds(node_->buffered()));
+    };
     if (host_.cpu() != nullptr) weigh({});
   }
 
@@ -122,18 +124,18 @@ class AccessNode final : public Node, private store::SessionStore {
 
   void boot(std::uint64_t seed, bool restarted) override {
     const Scenario& scenario = world_.scenario;
-    const access::Config config{
-        .id = static_cast<AccessId>(name_.index),
-        .streams = scenario.cluster.access_streams,
-        .synch_buffer = scenario.cluster.synch_buffer,
-        .box_buffer = scenario.cluster.box_buffer,
-        .bitrate_kbps = static_cast<double>(scenario.catalog.bitrate_kbps),
-        .groups = stream_groups(name_),
-        .cluster_key = world_.keys.cluster,
-        .token_key = world_.keys.billing,
-        .seed = seed,
-        .restarted = restarted,
-        .flash = {scenario.cluster.flash > 0 ? &drive_ : nullptr, &drive_, scenario.cluster.flash}};
+    const access::Config config{.id = static_cast<AccessId>(name_.index),
+                                .streams = from_streams(scenario.cluster.access_streams),
+                                .synch_buffer = from_stream_seconds(scenario.cluster.synch_buffer),
+                                .box_buffer = scenario.cluster.box_buffer,
+                                .bitrate_kbps = static_cast<double>(scenario.catalog.bitrate_kbps),
+                                .groups = stream_groups(name_),
+                                .cluster_key = world_.keys.cluster,
+                                .token_key = world_.keys.billing,
+                                .seed = seed,
+                                .restarted = restarted,
+                                .flash = {scenario.cluster.flash > 0 ? &drive_ : nullptr, &drive_,
+                                          from_stream_seconds(scenario.cluster.flash)}};
     drive_.remount();
     counted_ = {};
     host_.start(node_.emplace(config, world_.directory, port_, static_cast<SessionStore&>(*this)));
@@ -146,7 +148,7 @@ class AccessNode final : public Node, private store::SessionStore {
     *usage_.feedback += static_cast<double>(growth("feedback", status.feedback_datagrams));
     const sharing::AccessFigures& figures = status.policy;
     usage_.groups = static_cast<double>(status.shared_streams);
-    usage_.room = figures.free_for_controls;
+    usage_.room = to_streams(figures.free_for_controls);
     if (std::exchange(longest_turn_, figures.longest_turn) < figures.longest_turn) {
       usage_.turn_ms = 1000 * figures.longest_turn;
       double& longest = world_.counters["longest_turn_ms"];
@@ -157,8 +159,8 @@ class AccessNode final : public Node, private store::SessionStore {
     usage_.merges_failed += count("merges_failed", figures.merges_failed);
     if (status.flash) {
       const flash::Status before = std::exchange(counted_, *status.flash);
-      usage_.flash_read_streams += counted_.read - before.read;
-      usage_.flash_written += counted_.written - before.written;
+      usage_.flash_read_streams += to_stream_seconds(counted_.read - before.read);
+      usage_.flash_written += to_stream_seconds(counted_.written - before.written);
     }
     count("delayed_controls", figures.delayed_controls);
     for (const auto& [event, total] : status.events) count(event, total);

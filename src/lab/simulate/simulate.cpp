@@ -73,8 +73,9 @@ class Simulation {
   void preload_flash() {
     world_.popularity = learn_the_past(audience_);
     const Directory& directory = world_.directory;
-    for (const flash::TrackId id : flash::best_contents(world_.popularity.rank(directory),
-                                                        world_.scenario.cluster.flash, directory)) {
+    const ByteCount drive = from_stream_seconds(world_.scenario.cluster.flash);
+    for (const flash::TrackId id :
+         flash::best_contents(world_.popularity.rank(directory), drive, directory)) {
       for (const auto& node : nodes_.access) node->flash()->preload(id);
     }
   }

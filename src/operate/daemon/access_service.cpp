@@ -16,9 +16,6 @@
 #include "service/store/sessions/etcd_session_store.h"
 
 namespace kvod::sharing {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AccessFigures, viewers, waiting_controls, reserved_streams,
-                                   feeds, buffered, stream_worth, merges, merges_failed,
-                                   delayed_controls, free_for_controls, only_on_flash)
 NLOHMANN_JSON_SERIALIZE_ENUM(Mode, {{Mode::kPlay, "play"},
                                     {Mode::kPause, "pause"},
                                     {Mode::kScan, "scan"}})
@@ -33,8 +30,8 @@ access::Config config_of(const Shell& shell, NodeFlash* flash, const access::Fin
   const cluster::Budgets& budgets = shell.cluster.budgets;
   return {
       .id = AccessId{shell.node.name.id},
-      .streams = budgets.access_streams,
-      .synch_buffer = budgets.synch_buffer_s,
+      .streams = from_streams(budgets.access_streams),
+      .synch_buffer = from_stream_seconds(budgets.synch_buffer_s),
       .box_buffer = budgets.box_buffer_s,
       .bitrate_kbps = budgets.bitrate_kbps,
       .groups = shell.cluster.groups(shell.node.name),
@@ -45,6 +42,20 @@ access::Config config_of(const Shell& shell, NodeFlash* flash, const access::Fin
       .restarted = true,
       .findings = findings,
       .flash = flash != nullptr ? flash->config() : flash::Config{}};
+}
+
+Json figures_of(const sharing::AccessFigures& policy) {
+  return {{"viewers", policy.viewers},
+          {"waiting_controls", policy.waiting_controls},
+          {"reserved_streams", to_streams(policy.reserved_streams)},
+          {"feeds", policy.feeds},
+          {"buffered", to_stream_seconds(policy.buffered)},
+          {"stream_worth", policy.stream_worth},
+          {"merges", policy.merges},
+          {"merges_failed", policy.merges_failed},
+          {"delayed_controls", policy.delayed_controls},
+          {"free_for_controls", to_streams(policy.free_for_controls)},
+          {"only_on_flash", to_streams(policy.only_on_flash)}};
 }
 
 Json trouble_of(const access::Status& status) {
@@ -133,45 +144,46 @@ class AccessService final : public Service {
     }
   }
   void undrain() override { node_.undrain(); }
-  void set_budget(double streams) override { node_.set_budget(streams); }
+  void set_budget(double streams) override { node_.set_budget(from_streams(streams)); }
   void note_strain(Time now, double share) override {
     node_.note_strain(now, share);
     findings_.keep(now, node_.findings());
   }
-  Seconds buffered() const override { return node_.buffered(); }
+  Seconds buffered() const override { return to_stream_seconds(node_.buffered()); }
   std::vector<Seconds> take_merge_times() override { return node_.take_merge_times(); }
 
   Json status(Time now) const override {
     const access::Status status = node_.status(now);
     const store::EtcdSessionStore::Counters saves = store_.counters();
     const cluster::Budgets& budgets = shell_.cluster.budgets;
-    return {{"trouble", trouble_of(status)},
-            {"serving", status.serving},
-            {"draining", status.draining},
-            {"busy", status.busy},
-            {"lag_s", status.lag},
-            {"drained", status.drained},
-            {"budget", {{"streams", status.budget}, {"buffer_s", budgets.synch_buffer_s}}},
-            {"capacity", status.capacity},
-            {"servers_up", status.servers_up},
-            {"sessions", status.sessions},
-            {"sessions_refused", status.sessions_refused},
-            {"boxes", json_of(status.boxes)},
-            {"flash", flash_ ? flash_->describe(*status.flash) : Json()},
-            {"policy", status.policy},
-            {"streams", status.streams},
-            {"shared_streams", status.shared_streams},
-            {"interaction_streams", status.interaction_streams},
-            {"buffered", status.buffered},
-            {"buffered_peak", status.buffered_peak},
-            {"sent", status.sent},
-            {"feedback_datagrams", status.feedback_datagrams},
-            {"events", status.events},
-            {"top_titles", top_titles()},
-            {"store",
-             {{"batches", saves.batches},
-              {"failed_batches", saves.failed_batches},
-              {"dropped", saves.dropped}}}};
+    return {
+        {"trouble", trouble_of(status)},
+        {"serving", status.serving},
+        {"draining", status.draining},
+        {"busy", status.busy},
+        {"lag_s", status.lag},
+        {"drained", status.drained},
+        {"budget", {{"streams", to_streams(status.budget)}, {"buffer_s", budgets.synch_buffer_s}}},
+        {"capacity", to_streams(status.capacity)},
+        {"servers_up", status.servers_up},
+        {"sessions", status.sessions},
+        {"sessions_refused", status.sessions_refused},
+        {"boxes", json_of(status.boxes)},
+        {"flash", flash_ ? flash_->describe(*status.flash) : Json()},
+        {"policy", figures_of(status.policy)},
+        {"streams", status.streams},
+        {"shared_streams", status.shared_streams},
+        {"interaction_streams", status.interaction_streams},
+        {"buffered", to_stream_seconds(status.buffered)},
+        {"buffered_peak", to_stream_seconds(status.buffered_peak)},
+        {"sent", status.sent},
+        {"feedback_datagrams", status.feedback_datagrams},
+        {"events", status.events},
+        {"top_titles", top_titles()},
+        {"store",
+         {{"batches", saves.batches},
+          {"failed_batches", saves.failed_batches},
+          {"dropped", saves.dropped}}}};
   }
 
   Troubles troubles(Time now) const override {

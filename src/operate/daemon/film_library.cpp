@@ -71,7 +71,8 @@ void FilmLibrary::review(Time now) {
   }
   const cluster::Budgets& budgets = shell_.cluster.budgets;
   const sharing::Load load = server_.status().load;
-  replicator_.set_spare((load.capacity - load.reserved) * bytes_per_s(budgets.bitrate_kbps));
+  replicator_.set_spare(to_streams(load.capacity - load.reserved) *
+                        bytes_per_s(budgets.bitrate_kbps));
 }
 
 void FilmLibrary::review_awaited() {
@@ -95,7 +96,7 @@ void FilmLibrary::review_awaited() {
 }
 
 Inventory FilmLibrary::take_stock(Time now) const {
-  const double load_of_a_stream = Inventory::kWholeServer / server_.status().budget;
+  const double load_of_a_stream = Inventory::kWholeServer / to_streams(server_.status().budget);
   Inventory stock{.takes_films = assets_.condition().trouble.empty(), .leaving = leaving_};
   for (const TitleId film : assets_.whole_films()) {
     stock.films.insert(film);

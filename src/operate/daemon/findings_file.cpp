@@ -21,7 +21,8 @@ std::optional<double> number_at(const store::Entries& entries, const char* key) 
 
 FindingsFile::FindingsFile(const std::filesystem::path& folder) : file_(folder / "limits", true) {
   const store::Entries entries = file_.read().value_or(store::Entries{});
-  kept_ = {number_at(entries, kLinkStreams), number_at(entries, kMostViewers)};
+  if (const auto link = number_at(entries, kLinkStreams)) kept_.link_streams = from_streams(*link);
+  kept_.most_viewers = number_at(entries, kMostViewers);
 }
 
 void FindingsFile::keep(Time now, const access::Findings& findings) {
@@ -29,7 +30,9 @@ void FindingsFile::keep(Time now, const access::Findings& findings) {
   rests_until_ = now + kRest;
   kept_ = findings;
   store::Entries entries;
-  if (findings.link_streams) entries[kLinkStreams] = std::to_string(*findings.link_streams);
+  if (findings.link_streams) {
+    entries[kLinkStreams] = std::to_string(to_streams(*findings.link_streams));
+  }
   if (findings.most_viewers) entries[kMostViewers] = std::to_string(*findings.most_viewers);
   file_.write_soon(std::move(entries));
 }

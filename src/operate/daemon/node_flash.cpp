@@ -12,7 +12,7 @@ NodeFlash::NodeFlash(Shell& shell)
 flash::Config NodeFlash::config() {
   // To the millisecond, so that a size that was worked out from a time gives that time.
   const Seconds capacity = shell_.node.flash->bytes() / flash::stored_bytes_per_s(stream_bytes_);
-  return {&drive_, &shell_.disk(drive_), std::round(capacity * 1000) / 1000};
+  return {&drive_, &shell_.disk(drive_), from_stream_seconds(std::round(capacity * 1000) / 1000)};
 }
 
 void NodeFlash::steer(access::AccessNode& node) {
@@ -29,17 +29,18 @@ void NodeFlash::steer(access::AccessNode& node) {
 Json NodeFlash::describe(const flash::Status& status) const {
   const double stored = flash::stored_bytes_per_s(stream_bytes_);
   Json json{{"failing", status.failing},
-            {"size_bytes", std::round(status.capacity * stored)},
-            {"used_bytes", std::round(status.used * stored)},
+            {"size_bytes", std::round(to_stream_seconds(status.capacity) * stored)},
+            {"used_bytes", std::round(to_stream_seconds(status.used) * stored)},
             {"titles", status.titles},
             {"scan_tracks", status.scan_tracks},
             {"filling", status.filling},
             {"viewers", status.viewers},
             {"reads", status.reads},
             {"reading_s", status.reading},
-            {"read_s", status.read},
-            {"written_s", status.written},
-            {"drive_writes", status.written_in_life * stored / shell_.node.flash->bytes()}};
+            {"read_s", to_stream_seconds(status.read)},
+            {"written_s", to_stream_seconds(status.written)},
+            {"drive_writes",
+             to_stream_seconds(status.written_in_life) * stored / shell_.node.flash->bytes()}};
   if (status.speed_limit) json["speed_limit"] = *status.speed_limit;
   return json;
 }

@@ -21,7 +21,7 @@ class ServerService final : public Service {
         assets_(shell.node.folder, id_),
         shelf_(id_, shell.directory(), assets_, shell.generated(), shell.loop().poster()),
         server_({.id = id_,
-                 .streams = shell.cluster.budgets.server_streams,
+                 .streams = from_streams(shell.cluster.budgets.server_streams),
                  .bitrate_kbps = shell.cluster.budgets.bitrate_kbps,
                  .groups = shell.cluster.groups(shell.node.name),
                  .cluster_key = shell.keys.cluster,
@@ -39,7 +39,7 @@ class ServerService final : public Service {
     server_.undrain();
     library_.set_leaving(false);
   }
-  void set_budget(double streams) override { server_.set_budget(streams); }
+  void set_budget(double streams) override { server_.set_budget(from_streams(streams)); }
   void directory_changed() override {
     shelf_.directory_changed();
     library_.directory_changed();
@@ -50,14 +50,14 @@ class ServerService final : public Service {
     const server::Status status = server_.status();
     return {{"trouble", status.draining ? Json("draining") : Json()},
             {"draining", status.draining},
-            {"drained", status.draining && status.load.reserved == 0 && status.streams == 0},
-            {"budget", {{"streams", status.budget}}},
+            {"drained", status.draining && status.load.reserved == Rate{} && status.streams == 0},
+            {"budget", {{"streams", to_streams(status.budget)}}},
             {"nodes_up", status.nodes_up},
             {"load",
-             {{"reserved", status.load.reserved},
-              {"capacity", status.load.capacity},
-              {"filling", status.load.filling},
-              {"for_newcomers", status.load.for_newcomers}}},
+             {{"reserved", to_streams(status.load.reserved)},
+              {"capacity", to_streams(status.load.capacity)},
+              {"filling", to_streams(status.load.filling)},
+              {"for_newcomers", to_streams(status.load.for_newcomers)}}},
             {"streams", status.streams},
             {"shared_streams", status.shared_streams},
             {"interaction_streams", status.interaction_streams},

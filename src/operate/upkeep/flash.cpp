@@ -65,7 +65,9 @@ Json flash_titles(const cluster::Cluster& cluster) {
   for (const cluster::Node& node : nodes) largest = std::max(largest, node.flash->bytes());
   const flash::Ranking ranking = popularity->rank(directory);
   const flash::Ranking best = flash::best_contents(
-      ranking, largest / flash::stored_bytes_per_s(bytes_per_s(cluster.budgets.bitrate_kbps)),
+      ranking,
+      from_stream_seconds(largest /
+                          flash::stored_bytes_per_s(bytes_per_s(cluster.budgets.bitrate_kbps))),
       directory);
   const std::set<flash::TrackId> due(best.begin(), best.end());
   Json titles = Json::array();

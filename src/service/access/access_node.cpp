@@ -196,8 +196,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
  private:
   void mount_flash(const Config& config) {
     flash_.emplace(
-        config.flash, plant_of(config).stream_bytes(), config.streams, directory_, policy_,
-        counters_,
+        config.flash, plant_of(config).stream_bytes(), to_streams(config.streams), directory_,
+        policy_, counters_,
         flash::Tier::Owner{.buffered = std::bind_front(&SynchBuffer::use, &buffer_),
                            .arrived = std::bind_front(&transport::Sender::arrived, &sender_),
                            .failed = std::bind_front(&Sessions::report_shunned, &sessions_)});
@@ -370,7 +370,7 @@ void AccessNode::drop_previous_billing_key(Time now) {
   state_->boxes().drop_previous_billing_key(now);
 }
 void AccessNode::undrain() { state_->undrain(); }
-void AccessNode::set_budget(double streams) { state_->gauges().set_budget(streams); }
+void AccessNode::set_budget(Rate streams) { state_->gauges().set_budget(streams); }
 void AccessNode::follow(Time now, const flash::Ranking& ranking) { state_->follow(now, ranking); }
 flash::Viewings AccessNode::take_viewings() { return state_->flash()->stock().take_viewings(); }
 bool AccessNode::has_on_flash(TitleId title) const {
@@ -385,7 +385,7 @@ bool AccessNode::hears(ServerId server) const { return state_->links().is_up(raw
 bool AccessNode::hears(AccessId peer, Time now) const { return state_->policy().hears(peer, now); }
 Findings AccessNode::findings() const { return state_->gauges().findings(); }
 Status AccessNode::status(Time now) const { return state_->status(now); }
-Seconds AccessNode::buffered() const { return state_->buffer().held(); }
+ByteCount AccessNode::buffered() const { return state_->buffer().held(); }
 std::vector<Seconds> AccessNode::take_merge_times() { return state_->policy().take_merge_times(); }
 
 std::vector<ScreenId> AccessNode::screens() const { return state_->sessions().screens(); }

@@ -20,16 +20,16 @@ namespace kvod::access {
 // The limits that a node has measured. A restarted one would otherwise fill its whole budget with
 // newcomers before its own viewers had come home.
 struct Findings {
-  std::optional<double> link_streams;
+  std::optional<Rate> link_streams;
   std::optional<double> most_viewers;  // that its processors can carry
 
   bool operator==(const Findings&) const = default;
 };
 
 struct Config {
-  AccessId id{};       // its beacon group is the directory's
-  double streams = 0;  // the most that it may send to boxes over any second
-  Seconds synch_buffer = 0;
+  AccessId id{};  // its beacon group is the directory's
+  Rate streams;   // the most that it may send to boxes over any second
+  ByteCount synch_buffer;
   Seconds box_buffer = 0;
   double bitrate_kbps = 0;  // of one stream
   GroupRange groups;        // one for each virtual stream that several boxes share
@@ -51,16 +51,16 @@ struct Status {
   bool drained = false;  // no session is left, nor anything that it owes one
   bool busy = false;     // it is short of processor time, and takes no newcomer
   Seconds lag = 0;       // how late its timers have been of late
-  double budget = 0;
-  double capacity = 0;  // as much of that as it has found that it can send
+  Rate budget;
+  Rate capacity;  // as much of that as it has found that it can send
   std::size_t servers_up = 0;
   std::size_t sessions = 0;
   sharing::AccessFigures policy;
   std::size_t streams = 0;
   std::size_t shared_streams = 0;
   std::size_t interaction_streams = 0;
-  Seconds buffered = 0;  // all the film that the synch buffer holds
-  Seconds buffered_peak = 0;
+  ByteCount buffered;  // all the film that the synch buffer holds
+  ByteCount buffered_peak;
   transport::Traffic sent;
   std::uint64_t feedback_datagrams = 0;  // asking for repair
   std::uint64_t sessions_refused = 0;
@@ -106,7 +106,7 @@ class AccessNode final : public wire::Endpoint {
   // Sessions on that key's tokens are stopped, and told why.
   void drop_previous_billing_key(Time now);
   void undrain();
-  void set_budget(double streams);
+  void set_budget(Rate streams);
   // The share of the time since the last call that its busiest thread ran or waited to.
   void note_strain(Time now, double share);
   // For a node with flash: what the cluster watches most, and what this node has to add to that.
@@ -119,7 +119,7 @@ class AccessNode final : public wire::Endpoint {
   bool hears(AccessId peer, Time now) const;
   Findings findings() const;
   Status status(Time now) const;
-  Seconds buffered() const;  // as in Status, but cheap enough for every turn
+  ByteCount buffered() const;  // as in Status, but cheap enough for every turn
   std::vector<SessionView> sessions_of(SubscriberId subscriber, Time now) const;
   TitleView view_of(TitleId title, Time now) const;
   std::vector<ScreenId> screens() const;  // those that have a session here

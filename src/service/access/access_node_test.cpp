@@ -38,7 +38,7 @@ TEST(StrainedNode, TakesNoNewcomerBeforeItIsLateUnlessItsViewersAreFew) {
 
   strain(0.9, 200ms);
   EXPECT_EQ(cluster.viewer(101, 100).status.refusal(), "the service is busy");
-  EXPECT_EQ(cluster.status().capacity, 300) << "those who are in lose nothing";
+  EXPECT_EQ(to_streams(cluster.status().capacity), 300) << "those who are in lose nothing";
   strain(0.7, 7s);
   EXPECT_EQ(cluster.viewer(102, 100).status.granted(), 1);
 
@@ -231,7 +231,7 @@ TEST_F(Node, ADrainedServerHandsItsFeedsOverWithNoHole) {
   Server& server = busy_server();
   server.logic.drain(now);
   run(5s);
-  EXPECT_EQ(server.logic.status().load.reserved, 0);
+  EXPECT_EQ(to_streams(server.logic.status().load.reserved), 0);
   EXPECT_THAT(box.blocks, runs_from(100, 15));
 }
 

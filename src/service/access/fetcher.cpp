@@ -34,9 +34,12 @@ constexpr int kAsksForPackets = 4;
 transport::ReassemblyLimits limits_for(const transport::Hop& plant) {
   constexpr std::size_t kLeast = std::size_t{192} << 20;
   constexpr Seconds kUsualBlock = 0.5;
-  const auto one_each =
-      static_cast<std::size_t>(plant.streams * plant.stream_bytes() * kUsualBlock);
+  const auto one_each = static_cast<std::size_t>(plant.bytes_at(plant.streams) * kUsualBlock);
   return {.bytes = std::max(kLeast, one_each), .round_trip = 4ms, .give_up = 2s};
+}
+
+ByteCount block_size(const Title& title) {
+  return bytes_in(title.timeline.block_length(), title.rate);
 }
 
 wire::link::Ask ask_for(const wire::BlockName& name, const transport::PacketList& packets,
@@ -98,7 +101,7 @@ bool Fetcher::wants(Time now, const wire::BlockName& name) {
   // Somebody has ordered it again, so an old copy must not now make room as if it were unused.
   if (buffer_.use(now, name)) return false;
   const Title* title = directory_.find(name.title);
-  return title != nullptr && buffer_.begin(now, name, title->timeline.block_length());
+  return title != nullptr && buffer_.begin(now, name, block_size(*title));
 }
 
 void Fetcher::assembled(Time now, wire::BlockRef block) {
@@ -106,9 +109,10 @@ void Fetcher::assembled(Time now, wire::BlockRef block) {
   missing_.erase(name);
   const Title* title = directory_.find(name.title);
   if (title == nullptr) return buffer_.abandon(name);
-  const Seconds film = name.track == wire::Track::kPlay ? title->timeline.block_length()
-                                                        : block->shape().bytes / stream_bytes_;
-  taken_in_.add(now, film);
+  const ByteCount film = name.track == wire::Track::kPlay
+                             ? block_size(*title)
+                             : from_stream_seconds(block->shape().bytes / stream_bytes_);
+  taken_in_.add(now, to_stream_seconds(film));
   if (buffer_.put(now, std::move(block), film)) arrived_(now, name);
 }
 
@@ -165,8 +169,8 @@ void Fetcher::advance(Time now) {
 void Fetcher::note_withheld(ServerId server, const wire::BlockName& name) {
   const Title* title = directory_.find(name.title);
   if (title == nullptr || name.track != wire::Track::kPlay) return;
-  health_.of(server).withheld(name.title,
-                              title->timeline.block_length() * stream_bytes_ / wire::kMaxPayload);
+  health_.of(server).withheld(
+      name.title, to_stream_seconds(block_size(*title)) * stream_bytes_ / wire::kMaxPayload);
 }
 
 // With no `packets`, for the whole block.
@@ -186,7 +190,7 @@ bool Fetcher::may_ask(Time now, const wire::BlockName& name, std::size_t packets
   const Title* title = directory_.find(name.title);
   if (title == nullptr) return false;
   const Seconds part = static_cast<double>(packets * wire::kMaxPayload) / stream_bytes_;
-  asked_for_.add(now, packets == 0 ? title->timeline.block_length() : part);
+  asked_for_.add(now, packets == 0 ? to_stream_seconds(block_size(*title)) : part);
   return true;
 }
 

@@ -71,7 +71,7 @@ class Fetcher final : transport::Reassembler::Owner {
   absl::flat_hash_map<Address, ServerId> servers_;
   std::optional<Address> last_server_;  // packets come in runs
   ServerHealth::Record* last_record_ = nullptr;
-  transport::SlidingWindow taken_in_{std::chrono::seconds(1)};  // seconds of film
+  transport::SlidingWindow taken_in_{std::chrono::seconds(1)};  // seconds of one stream
   transport::SlidingWindow asked_for_{std::chrono::seconds(1)};
   transport::Agenda<Missing> agenda_;
   absl::node_hash_map<wire::BlockName, Missing> missing_;

@@ -27,7 +27,7 @@ Gauges::Gauges(const Config& config, const Directory& directory, const Sessions&
       panel_(sessions, sender, boxes, link_, config.seed),
       limits_(limits_of(config, directory)) {}
 
-void Gauges::set_budget(double streams) {
+void Gauges::set_budget(Rate streams) {
   config_.streams = streams;
   sender_.set_budget(streams);
   link_.set_budget(streams);
@@ -76,7 +76,7 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
   sender_.follow(orders);
   sharing::AccessLimits limits = limits_of(config_, directory_);
   limits.streams = std::min(orders.capacity, cpu_.capacity());
-  limits.impairment = std::max(0.0, config_.streams - limits.streams);
+  limits.impairment = std::max(Rate{}, config_.streams - limits.streams);
   limits.allowance = processors_.allowance();
   limits.short_of_time = pace_ != Pace::kPunctual;
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);

@@ -9,14 +9,14 @@ namespace kvod::access {
 
 sharing::AccessLimits limits_of(const Config& config, const Directory& directory);
 
-// What an access node can really send, in streams: the least of its budget, its link and its
+// What an access node can really send: the least of its budget, its link and its
 // processor. It keeps the sender and policy within that.
 class Gauges {
  public:
   Gauges(const Config& config, const Directory& directory, const Sessions& sessions, Boxes& boxes,
          transport::Sender& sender, sharing::AccessPolicy& policy, transport::CpuMeter& cpu);
 
-  void set_budget(double streams);
+  void set_budget(Rate streams);
   // Every 50 ms or so. `lag`: how long after its time this call has come.
   // `lateness`: the longest that the node has lately been held up.
   void review(Time now, Duration lag, Duration lateness);
@@ -26,8 +26,8 @@ class Gauges {
   EchoPanel& panel() { return panel_; }
   const EchoPanel& panel() const { return panel_; }
 
-  double budget() const { return config_.streams; }
-  double capacity() const { return limits_.streams; }
+  Rate budget() const { return config_.streams; }
+  Rate capacity() const { return limits_.streams; }
   bool is_alone() const { return limits_.peers.empty(); }
   Findings findings() const;
   Troubles troubles() const;

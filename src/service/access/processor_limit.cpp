@@ -21,13 +21,13 @@ constexpr double kIdle = 0.2;
 constexpr double kMostStrain = 0.85;
 // With fewer viewers, it is not they that keep it at work.
 constexpr std::size_t kFewest = 32;
-// In streams for each viewer. Whatever the strain, a node that is on time may reserve a little more
+// For each viewer. Whatever the strain, a node that is on time may reserve a little more
 // than it has lately, so that nobody waits for good because the machine is busy with other work.
-constexpr double kCreep = 0.05;
+constexpr Rate kCreep = from_streams(0.05);
 // Starts have this much, or boxes that had starved would take turns until they starved again.
-constexpr double kForStarts = 0.15;
+constexpr Rate kForStarts = from_streams(0.15);
 // In a hub, boxes that starve flee, and each flight is a start at a peer that is no better off.
-constexpr double kForStartsWhenLate = 0.03;
+constexpr Rate kForStartsWhenLate = from_streams(0.03);
 // Newcomers leave this share of the work for a storm of controls, beside the room for a peer's.
 constexpr double kRoomForControls = 0.1;
 // And this much more in a hub, for guests cost more as they land than once they play.
@@ -37,7 +37,8 @@ constexpr double kNear = 0.8;
 constexpr double kFar = 4;
 constexpr Duration kTimeToHearOfViewers = std::chrono::seconds(10);
 
-void blend(double& mean, double value, Seconds elapsed, Seconds over) {
+template <typename Value>
+void blend(Value& mean, Value value, Seconds elapsed, Seconds over) {
   mean += (value - mean) * -std::expm1(-elapsed / over);
 }
 
@@ -51,28 +52,29 @@ double growth_at(double strain) {
 
 void ProcessorLimit::note(Time now, double strain, const Load& load) {
   const Seconds elapsed = to_seconds(now - std::exchange(noted_at_, now));
-  const double leased = load.reserved + load.starting;
+  const Rate leased = load.reserved + load.starting;
   const auto viewers = static_cast<double>(load.viewers);
   // Threads that wait for each other, or are stopped, neither run nor wait for a processor.
   blend(strain_, load.late && strain > kIdle / 2 ? 1 : std::min(strain, 1.0), elapsed, kBriefly);
   blend(leased_, leased, elapsed, kBriefly);
   // A viewer who shares a stream costs time too.
-  blend(work_, std::max(leased, viewers), elapsed, kBriefly);
+  blend(work_, std::max(leased, viewers * kOneStream), elapsed, kBriefly);
   blend(reserved_, load.reserved, elapsed, load.reserved > reserved_ ? kLately : kRemembered);
   // Whoever is let in during a lull stays, so admission goes by the strain's recent peaks.
   blend(peak_, strain_, elapsed, strain_ > peak_ ? kBriefly : kLately);
   review_crowd(now, elapsed, load);
   spent_ = load.viewers >= kFewest && strain_ > kMostStrain;
-  const double proved = load.viewers < kFewest ? kNone : leased_ + growth_at(strain_) * work_;
+  const Rate proved =
+      load.viewers < kFewest ? Rate::unlimited() : leased_ + growth_at(strain_) * work_;
   const bool late_in_a_hub = load.late && load.peers > 0;
-  const double may_creep_to = late_in_a_hub ? 0 : reserved_ + kCreep * viewers;
-  const double for_starts = late_in_a_hub ? kForStartsWhenLate : kForStarts;
+  const Rate may_creep_to = late_in_a_hub ? Rate{} : reserved_ + kCreep * viewers;
+  const Rate for_starts = late_in_a_hub ? kForStartsWhenLate : kForStarts;
   allowance_ = {.reserved = std::max(proved, may_creep_to),
                 .with_starts = std::max(proved, load.reserved + for_starts * viewers)};
 }
 
 void ProcessorLimit::review_crowd(Time now, Seconds elapsed, const Load& load) {
-  away_ = load.away;
+  away_ = load.away / kOneStream;
   const auto viewers = static_cast<double>(load.viewers);
   const double for_a_peer = load.peers == 0 ? 0 : kLanding + 1 / static_cast<double>(load.peers);
   const double surplus =

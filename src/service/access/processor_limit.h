@@ -17,12 +17,12 @@ class ProcessorLimit {
   static constexpr double kNone = std::numeric_limits<double>::infinity();
 
   struct Load {
-    double reserved = 0;  // streams
-    double starting = 0;
+    Rate reserved;
+    Rate starting;
     std::size_t viewers = 0;
     std::size_t peers = 0;
     bool late = false;
-    double away = 0;  // of its own viewers, roughly
+    Rate away;  // what its own viewers will take when they are back
   };
 
   // Several times a second. `strain`: the share of the time since the last call for which its
@@ -46,11 +46,11 @@ class ProcessorLimit {
 
   Time noted_at_;
   Time recalled_until_;
-  double away_ = 0;
+  double away_ = 0;    // viewers, roughly
   double strain_ = 0;  // these three are brief means, and the next two longer ones
-  double leased_ = 0;
-  double work_ = 0;
-  double reserved_ = 0;
+  Rate leased_;
+  Rate work_;
+  Rate reserved_;
   double peak_ = 0;
   capacity::Allowance allowance_;
   double most_viewers_ = kNone;

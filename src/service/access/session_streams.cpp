@@ -90,7 +90,8 @@ const transport::LossRecord& SessionStreams::losses_of(const Session& session) c
 }
 
 sharing::Box SessionStreams::box_of(const Session& session) const {
-  return {.buffer = session.traits.memory,
+  return {.buffer = from_stream_seconds(session.traits.memory),
+          .line = sender_.receiver(raw(session.viewer)).line.rate(),
           .hears_groups = session.traits.hears_multicast,
           .home = session.traits.home,
           .repair_share = losses_of(session).repair_share(),

@@ -34,17 +34,20 @@ constexpr Duration kRankingLifetime = 20ms;
 // A block that has just come or been sent may yet be asked for, and counts as due within this.
 constexpr Duration kPerhapsAskedIn = 1s;
 
+Duration room_for(ByteCount film) { return to_duration(to_stream_seconds(film)); }
+
 }  // namespace
 
-SynchBuffer::SynchBuffer(Seconds budget, Readers& readers, transport::Counters& counters)
-    : budget_(std::chrono::floor<Duration>(std::chrono::duration<Seconds>(budget))),
+SynchBuffer::SynchBuffer(ByteCount budget, Readers& readers, transport::Counters& counters)
+    : budget_(
+          std::chrono::floor<Duration>(std::chrono::duration<Seconds>(to_stream_seconds(budget)))),
       readers_(readers),
       counters_(counters) {}
 
-bool SynchBuffer::begin(Time now, const wire::BlockName& name, Seconds film) {
+bool SynchBuffer::begin(Time now, const wire::BlockName& name, ByteCount film) {
   if (begun_.contains(name)) return true;
-  if (!take_room(now, to_duration(film))) return false;
-  begun_[name] = to_duration(film);
+  if (!take_room(now, room_for(film))) return false;
+  begun_[name] = room_for(film);
   return true;
 }
 
@@ -52,12 +55,12 @@ void SynchBuffer::abandon(const wire::BlockName& name) {
   if (const auto begun = begun_.extract(name)) held_ -= begun.mapped();
 }
 
-bool SynchBuffer::put(Time now, wire::BlockRef block, Seconds film) {
+bool SynchBuffer::put(Time now, wire::BlockRef block, ByteCount film) {
   const wire::BlockName name = block->name();
   abandon(name);
   if (holds(name)) return true;
-  if (!take_room(now, to_duration(film))) return false;
-  entries_[name] = {std::move(block), to_duration(film), used_at(now, name)};
+  if (!take_room(now, room_for(film))) return false;
+  entries_[name] = {std::move(block), room_for(film), used_at(now, name)};
   titles_[name.title].emplace(name.track, name.index);
   return true;
 }

@@ -7,6 +7,7 @@
 
 #include "base/core/blocks.h"
 #include "base/core/time.h"
+#include "base/core/units.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/block.h"
 #include "service/sharing/reading.h"
@@ -33,13 +34,13 @@ class SynchBuffer {
     virtual void evicted(Time now, const wire::BlockName& name) = 0;
   };
 
-  SynchBuffer(Seconds budget, Readers& readers, transport::Counters& counters);
+  SynchBuffer(ByteCount budget, Readers& readers, transport::Counters& counters);
 
   // A block counts from its first packet, until it is put or abandoned. False if there is no room.
-  bool begin(Time now, const wire::BlockName& name, Seconds film);
+  bool begin(Time now, const wire::BlockName& name, ByteCount film);
   void abandon(const wire::BlockName& name);
   // `film` is what the block counts for. False if no room could be made.
-  bool put(Time now, wire::BlockRef block, Seconds film);
+  bool put(Time now, wire::BlockRef block, ByteCount film);
   wire::BlockRef use(Time now, const wire::BlockName& name);  // null if absent
   bool holds(const wire::BlockName& name) const { return find(name) != nullptr; }
   // Of the blocks of that track from `from` up to `until`.
@@ -53,10 +54,11 @@ class SynchBuffer {
   static constexpr std::size_t kTidyRounds = 30;
   void tidy(Time now);
 
-  Seconds held() const { return to_seconds(held_); }
-  Seconds peak() const { return to_seconds(peak_); }
+  ByteCount held() const { return from_stream_seconds(to_seconds(held_)); }
+  ByteCount peak() const { return from_stream_seconds(to_seconds(peak_)); }
 
  private:
+  // Sizes are counted in whole nanoseconds of one stream, so that a block frees what it took.
   struct Entry {
     wire::BlockRef block;
     Duration film;

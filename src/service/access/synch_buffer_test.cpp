@@ -16,7 +16,7 @@ wire::BlockName play(BlockIndex block, std::uint64_t title = 1) {
 }
 
 struct Rig : SynchBuffer::Readers {
-  explicit Rig(Seconds budget) : buffer(budget, *this, counters) {}
+  explicit Rig(Seconds budget) : buffer(from_stream_seconds(budget), *this, counters) {}
 
   std::vector<BlockRange> pins(Time, TitleId title, Track track) const override {
     return (track == Track::kPlay ? pinned : scan_pinned)[title];
@@ -26,7 +26,8 @@ struct Rig : SynchBuffer::Readers {
 
   bool put(const wire::BlockName& name, Seconds film = 1) {
     now += 20ms;
-    return buffer.put(now, std::make_shared<wire::Block>(name, wire::Shape{100}), film);
+    return buffer.put(now, std::make_shared<wire::Block>(name, wire::Shape{100}),
+                      from_stream_seconds(film));
   }
 
   Time now{1s};
@@ -43,7 +44,7 @@ TEST(SynchBuffer, HoldsABlockOnceAndCountsAPictureByItsSize) {
   rig.put(play(1));
   rig.put(play(1));
   rig.put({TitleId{1}, wire::Track::kScan, 1}, 0.25);
-  EXPECT_EQ(rig.buffer.held(), 1.25);
+  EXPECT_EQ(to_stream_seconds(rig.buffer.held()), 1.25);
   EXPECT_TRUE(rig.buffer.holds_any(play(0), 2));
   EXPECT_FALSE(rig.buffer.holds_any(play(2), 9));
 }
@@ -51,24 +52,26 @@ TEST(SynchBuffer, HoldsABlockOnceAndCountsAPictureByItsSize) {
 TEST(SynchBuffer, DropsADoubtedBlockOnlyIfItIsDamaged) {
   constexpr Key kKey{7};
   Rig rig(10);
-  rig.buffer.put(rig.now, media::seal(kKey, play(1), Bytes(100)), 1);
-  rig.buffer.put(rig.now, media::seal(Key{8}, play(2), Bytes(100)), 1);
+  rig.buffer.put(rig.now, media::seal(kKey, play(1), Bytes(100)), from_stream_seconds(1));
+  rig.buffer.put(rig.now, media::seal(Key{8}, play(2), Bytes(100)), from_stream_seconds(1));
   for (const BlockIndex block : {1, 2, 3, 1, 2, 3}) rig.buffer.doubt(play(block), kKey);
   EXPECT_TRUE(rig.buffer.holds(play(1)));
   EXPECT_FALSE(rig.buffer.holds(play(2)));
-  EXPECT_EQ(rig.buffer.held(), 1);
+  EXPECT_EQ(to_stream_seconds(rig.buffer.held()), 1);
 }
 
 TEST(SynchBuffer, ABlockCountsOnceFromItsFirstPacketUntilItIsAbandoned) {
   Rig rig(2);
   rig.put(play(0));
-  for (const BlockIndex block : {1, 1, 2}) EXPECT_TRUE(rig.buffer.begin(rig.now, play(block), 1));
+  for (const BlockIndex block : {1, 1, 2}) {
+    EXPECT_TRUE(rig.buffer.begin(rig.now, play(block), from_stream_seconds(1)));
+  }
   EXPECT_FALSE(rig.buffer.holds(play(0)));
-  EXPECT_FALSE(rig.buffer.begin(rig.now, play(3), 1));
+  EXPECT_FALSE(rig.buffer.begin(rig.now, play(3), from_stream_seconds(1)));
   EXPECT_TRUE(rig.put(play(1)));
   rig.buffer.abandon(play(2));
-  EXPECT_EQ(rig.buffer.held(), 1);
-  EXPECT_EQ(rig.buffer.peak(), 2);
+  EXPECT_EQ(to_stream_seconds(rig.buffer.held()), 1);
+  EXPECT_EQ(to_stream_seconds(rig.buffer.peak()), 2);
 }
 
 TEST(SynchBuffer, TheLongestUnusedSpareMakesRoom) {
@@ -100,9 +103,9 @@ TEST(SynchBuffer, SparesStayForRepairAndThenGo) {
   rig.pinned[TitleId{1}] = {{1, 2}};
   for (const BlockIndex block : {0, 1, 2}) rig.put(play(block));
   rig.buffer.tidy(rig.now + 1s);
-  EXPECT_EQ(rig.buffer.held(), 3);
+  EXPECT_EQ(to_stream_seconds(rig.buffer.held()), 3);
   rig.buffer.tidy(rig.now + 5s);
-  EXPECT_EQ(rig.buffer.held(), 1);
+  EXPECT_EQ(to_stream_seconds(rig.buffer.held()), 1);
   EXPECT_TRUE(rig.buffer.holds(play(1)));
 }
 
@@ -115,7 +118,7 @@ TEST(SynchBuffer, EachTrackHasItsOwnPins) {
     rig.put({TitleId{1}, Track::kScan, block});
   }
   rig.buffer.tidy(rig.now + 1min);
-  EXPECT_EQ(rig.buffer.held(), 2);
+  EXPECT_EQ(to_stream_seconds(rig.buffer.held()), 2);
   EXPECT_TRUE(rig.buffer.holds(play(0)));
   EXPECT_TRUE(rig.buffer.holds({TitleId{1}, Track::kScan, 1}));
 }
@@ -143,7 +146,7 @@ TEST(SynchBuffer, WhenAllIsPinnedWhatWillBeReadLastMakesRoom) {
   rig.now += 1s;
   for (const auto& name : {play(92), play(0, 2), play(93)}) EXPECT_TRUE(rig.put(name));
   EXPECT_EQ(rig.lost, (std::vector<BlockIndex>{10, 21, 20}));
-  EXPECT_EQ(rig.buffer.peak(), 5);
+  EXPECT_EQ(to_stream_seconds(rig.buffer.peak()), 5);
 }
 
 RC_GTEST_PROP(SynchBuffer, KeepsItsBudgetAndEveryPinnedBlockThatFits, (std::uint64_t seed)) {
@@ -162,7 +165,7 @@ RC_GTEST_PROP(SynchBuffer, KeepsItsBudgetAndEveryPinnedBlockThatFits, (std::uint
     if (std::ranges::any_of(rig.pinned[name.title], covers)) pinned.push_back(name);
     if (random.chance(0.1)) rig.buffer.tidy(rig.now += 1s);
   }
-  RC_ASSERT(rig.buffer.peak() <= 20.0);
+  RC_ASSERT(to_stream_seconds(rig.buffer.peak()) <= 20.0);
   for (const wire::BlockName& name : pinned) RC_ASSERT(rig.buffer.holds(name));
 }
 

@@ -152,8 +152,8 @@ class Cluster : store::SessionStore {
 
   // In place of the one that runs, if any.
   void start_node() {
-    node.emplace(Config{.streams = node_streams,
-                        .synch_buffer = 1000,
+    node.emplace(Config{.streams = from_streams(node_streams),
+                        .synch_buffer = from_stream_seconds(1000),
                         .box_buffer = 4,
                         .bitrate_kbps = kBitrateKbps,
                         .groups = {{0xEF020000, 1}, 100},
@@ -252,7 +252,7 @@ inline void Host::send(Address to, ByteView datagram) {
 inline Server::Server(Cluster& cluster, ServerId id)
     : Host(cluster, cluster.directory.servers.at(id)),
       logic({id,
-             100,
+             from_streams(100),
              kBitrateKbps,
              {{0xEF030000 + 1000 * raw(id), 1}, 100},
              cluster.keys.cluster,

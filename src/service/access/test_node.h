@@ -19,7 +19,9 @@ class Node : public testing::Test, public Cluster {
  protected:
   explicit Node(double streams = 100) : Cluster(streams) { run(std::chrono::milliseconds(300)); }
 
-  Server& busy_server() { return servers[servers[0].logic.status().load.reserved > 0 ? 0 : 1]; }
+  Server& busy_server() {
+    return servers[servers[0].logic.status().load.reserved > Rate{} ? 0 : 1];
+  }
 };
 
 // Its plant has room for one newcomer, and one viewer more who was admitted before.

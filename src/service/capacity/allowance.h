@@ -1,14 +1,14 @@
 #pragma once
 
-#include <limits>
+#include "base/core/units.h"
 
 namespace kvod::capacity {
 
 // The streams that a node's processors can afford. Whatever would lease more waits, but what has
 // been leased stands.
 struct Allowance {
-  double reserved = std::numeric_limits<double>::infinity();
-  double with_starts = std::numeric_limits<double>::infinity();
+  Rate reserved = Rate::unlimited();
+  Rate with_starts = Rate::unlimited();
 
   bool operator==(const Allowance&) const = default;
 };

@@ -9,10 +9,13 @@ namespace kvod::capacity {
 namespace {
 
 constexpr double kHeadroom = 0.01;
-constexpr double kLeastHeadroom = 0.5;
+constexpr Rate kLeastHeadroom = from_streams(0.5);
 // A square root is most of a tiny budget, so headroom takes only half of what is beyond this.
-constexpr double kLeastUseful = 4;
-constexpr double kRounding = 1e-6;
+constexpr Rate kLeastUseful = from_streams(4);
+constexpr Rate kRounding = from_streams(1e-6);
+
+// The standard deviation of so much demand, if it comes at random, a stream at a time.
+Rate deviation_of(Rate demand) { return from_streams(std::sqrt(to_streams(demand))); }
 
 }  // namespace
 
@@ -22,21 +25,21 @@ void Budget::advance(Time now) {
   standby_.advance(now);
 }
 
-bool Budget::admits(Priority priority, double before) const {
+bool Budget::admits(Priority priority, Rate before) const {
   // What a failure has missed is leased again beside the streams that go on, for a few seconds.
-  const double catching_up =
-      priority == Priority::kFailover ? (headroom() - kLeastHeadroom) / 2 : 0;
-  const double most = std::min(ceiling(priority) + catching_up, allowance_.reserved);
+  const Rate catching_up =
+      priority == Priority::kFailover ? (headroom() - kLeastHeadroom) / 2 : Rate{};
+  const Rate most = std::min(ceiling(priority) + catching_up, allowance_.reserved);
   return reserved() <= std::max(before, most) + kRounding;
 }
 
 bool Budget::is_overdrawn() const { return reserved() + starting() > streams_ + kRounding; }
 
-double Budget::unleased() const {
+Rate Budget::unleased() const {
   return std::min(streams_, allowance_.with_starts) - reserved() - starting();
 }
 
-double Budget::affordable() const { return std::min(unleased(), allowance_.reserved - reserved()); }
+Rate Budget::affordable() const { return std::min(unleased(), allowance_.reserved - reserved()); }
 
 // A tiny node that is full has no more than its headroom, and must still be able to start.
 bool Budget::can_start(StartRate rate) const {
@@ -45,38 +48,38 @@ bool Budget::can_start(StartRate rate) const {
 
 Lease Budget::hold_start(StartRate rate) { return starts_.book({start_rate(rate.most)}); }
 
-double Budget::start_rate(double most) const {
-  return std::floor(std::clamp(unleased(), 0.0, most) * 100) / 100;
+Rate Budget::start_rate(Rate most) const {
+  return from_streams(std::floor(to_streams(std::clamp(unleased(), Rate{}, most)) * 100) / 100);
 }
 
-Start Budget::start(Time now, Seconds film, StartRate wanted) {
+Start Budget::start(Time now, ByteCount film, StartRate wanted) {
   ensure(can_start(wanted), "a start is leased only from what is free");
-  const double rate = start_rate(wanted.most);
+  const Rate rate = start_rate(wanted.most);
   const Time until = now + to_duration(film / rate);
   starts_.book({rate, now, until}).let_run();
   return {rate, until};
 }
 
 // Demand for controls is Poisson, so a small node needs a larger share for the same odds.
-double Budget::pool_of(double streams) const {
-  const double unharmed = std::max(0.0, streams);
-  return std::max(unharmed * margins_.pool, std::sqrt(unharmed) / 2);
+Rate Budget::pool_of(Rate streams) const {
+  const Rate unharmed = std::max(Rate{}, streams);
+  return std::max(unharmed * margins_.pool, deviation_of(unharmed) / 2);
 }
 
-double Budget::headroom() const {
-  const double for_chance =
-      std::min(margins_.headroom * std::sqrt(streams_), (streams_ - kLeastUseful) / 2);
+Rate Budget::headroom() const {
+  const Rate for_chance =
+      std::min(margins_.headroom * deviation_of(streams_), (streams_ - kLeastUseful) / 2);
   return std::max({kLeastHeadroom, kHeadroom * streams_, for_chance});
 }
 
-double Budget::most_kept() const { return (streams_ - headroom()) / 2; }
+Rate Budget::most_kept() const { return (streams_ - headroom()) / 2; }
 
-double Budget::ceiling(Priority priority) const {
-  const double usable = streams_ - headroom();
+Rate Budget::ceiling(Priority priority) const {
+  const Rate usable = streams_ - headroom();
   if (priority == Priority::kFailover) return usable;
-  const double unharmed = usable - for_failure_;
+  const Rate unharmed = usable - for_failure_;
   // With no room for a failure to fall back on, those who have paused need their standby.
-  const double standby = std::max(standby_.peak(), for_paused_);
+  const Rate standby = std::max(standby_.peak(), for_paused_);
   if (priority == Priority::kControl) {
     return std::min(unharmed + yielding_, usable - std::min(standby, most_kept()));
   }

@@ -8,14 +8,14 @@ namespace kvod::capacity {
 
 // The lease on which a stream that has just begun builds its rider's lead.
 struct Start {
-  double rate = 0;
+  Rate rate;
   Time until;
 };
 
-// A start takes what is free, up to `most` streams, and waits while that is under `least`.
+// A start takes what is free, up to `most`, and waits while that is under `least`.
 struct StartRate {
-  double least = 0;
-  double most = 0;
+  Rate least;
+  Rate most;
 };
 
 struct Margins {
@@ -24,7 +24,7 @@ struct Margins {
   double headroom = 0;
 };
 
-// One node's link, in streams, and who may lease how much of it. From the top down:
+// One node's link, and who may lease how much of it. From the top down:
 //
 //   headroom    only for starts and catching up, so that a full node can still build a lead
 //   a failure   for the viewers of a peer that dies, and for pictures that stand still
@@ -37,61 +37,61 @@ class Budget {
  public:
   static constexpr Duration kStandby = std::chrono::seconds(40);
 
-  Budget(double streams, Margins margins) : streams_(streams), margins_(margins) {}
+  Budget(Rate streams, Margins margins) : streams_(streams), margins_(margins) {}
 
   void advance(Time now);
-  void set_streams(double streams) { streams_ = streams; }
+  void set_streams(Rate streams) { streams_ = streams; }
   void set_allowance(Allowance allowance) { allowance_ = allowance; }
   // Controls may use `yielding` of it.
-  void keep_for_failure(double streams, double yielding = 0) {
+  void keep_for_failure(Rate streams, Rate yielding = {}) {
     for_failure_ = streams;
     yielding_ = yielding;
   }
-  double kept_for_failure() const { return for_failure_; }
+  Rate kept_for_failure() const { return for_failure_; }
 
   // The caller checks afterwards, with `admits`, and gives the lease up if the answer is no.
   [[nodiscard]] Lease book(const Booking& booking) { return lasting_.book(booking); }
   // Whether what is booked now may stand, where `before` was reserved. A change that does not raise
   // the peak always may.
-  bool admits(Priority priority, double before) const;
+  bool admits(Priority priority, Rate before) const;
   // Starts can hold what `admits` would allow, but only for a moment.
   bool is_overdrawn() const;
 
   // It needs `can_start`, and cannot be given back.
-  Start start(Time now, Seconds film, StartRate rate);
+  Start start(Time now, ByteCount film, StartRate rate);
   bool can_start(StartRate rate) const;
   // Keeps what a start would take, for one that is about to be made.
   [[nodiscard]] Lease hold_start(StartRate rate);
   // Takes effect in the instant of a pause, and lapses.
-  [[nodiscard]] Lease stand_by(Time now, double streams = 1) {
+  [[nodiscard]] Lease stand_by(Time now, Rate streams) {
     return standby_.book({streams, now, now + kStandby});
   }
   // What all who are paused will want back, whether or not their standby has lapsed.
-  void keep_for_paused(double streams) { for_paused_ = streams; }
+  void keep_for_paused(Rate streams) { for_paused_ = streams; }
 
-  double streams() const { return streams_; }
-  double reserved() const { return lasting_.peak(); }
-  double starting() const { return starts_.peak(); }
+  Rate streams() const { return streams_; }
+  Rate reserved() const { return lasting_.peak(); }
+  Rate starting() const { return starts_.peak(); }
   // What is neither leased nor beyond the allowance.
-  double affordable() const;
-  double ceiling(Priority priority) const;
-  double free_for(Priority priority) const { return ceiling(priority) - reserved(); }
-  double pool() const { return pool_of(streams_ - for_failure_); }
-  double pool_of(double streams) const;
+  Rate affordable() const;
+  Rate ceiling(Priority priority) const;
+  Rate free_for(Priority priority) const { return ceiling(priority) - reserved(); }
+  Rate pool() const { return pool_of(streams_ - for_failure_); }
+  Rate pool_of(Rate streams) const;
   // The most that is kept from controls for a need that is only estimated.
-  double most_kept() const;
+  Rate most_kept() const;
 
  private:
-  double headroom() const;
-  double start_rate(double most) const;
-  double unleased() const;
+  Rate headroom() const;
+  Rate start_rate(Rate most) const;
+  Rate unleased() const;
 
-  double streams_;
+  Rate streams_;
   Allowance allowance_;
   Margins margins_;
-  double for_failure_ = 0;
-  double yielding_ = 0;
-  double for_paused_ = 0;
+  Rate for_failure_;
+  Rate yielding_;
+  Rate for_paused_;
   Ledger lasting_{std::chrono::milliseconds(250)};
   Ledger starts_{std::chrono::milliseconds(20)};
   Ledger standby_{std::chrono::seconds(1)};

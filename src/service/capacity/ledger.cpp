@@ -17,7 +17,7 @@ Lease::~Lease() {
   if (ledger_ != nullptr) ledger_->enter(entry_, -1);
 }
 
-double Lease::rate() const { return entry_.units / kUnitsPerStream; }
+Rate Lease::rate() const { return from_streams(entry_.units / kUnitsPerStream); }
 
 bool Lease::is_endless() const { return entry_.until == kNoEnd; }
 
@@ -43,8 +43,9 @@ Lease Ledger::book(const Booking& booking) {
   const std::int64_t last = now_ + kSlots - 1;
   const std::int64_t from = std::clamp(slot_of(booking.from), now_, last);
   const std::int64_t until = std::max(slot_of(booking.until), from + 1);
-  const Lease::Entry entry{static_cast<std::int32_t>(std::lround(booking.rate * kUnitsPerStream)),
-                           from, until > last ? kNoEnd : until};
+  const Lease::Entry entry{
+      static_cast<std::int32_t>(std::lround(to_streams(booking.rate) * kUnitsPerStream)), from,
+      until > last ? kNoEnd : until};
   enter(entry, 1);
   return {this, entry};
 }
@@ -76,10 +77,10 @@ Ledger::Change Ledger::over(std::size_t from, std::size_t until) const {
   return left.then(right);
 }
 
-double Ledger::peak() const {
+Rate Ledger::peak() const {
   const std::size_t present = now_ % kSlots;
   const Change ahead = over(present, kSlots).then(over(0, present));
-  return static_cast<double>(level_ + ahead.highest) / kUnitsPerStream;
+  return from_streams(static_cast<double>(level_ + ahead.highest) / kUnitsPerStream);
 }
 
 }  // namespace kvod::capacity

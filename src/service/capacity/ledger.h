@@ -5,14 +5,15 @@
 #include <vector>
 
 #include "base/core/time.h"
+#include "base/core/units.h"
 
 namespace kvod::capacity {
 
 class Ledger;
 
-// A rate, in streams, for a time.
+// A rate for a time.
 struct Booking {
-  double rate = 0;
+  Rate rate;
   Time from = Time::min();
   Time until = kNever;
 };
@@ -30,7 +31,7 @@ class Lease {
   }
   ~Lease();
 
-  double rate() const;
+  Rate rate() const;
   // It has no end, or one that is too far ahead for the ledger to see.
   bool is_endless() const;
   // The booking then stands until its time is over.
@@ -66,7 +67,7 @@ class Ledger {
   [[nodiscard]] Lease book(const Booking& booking);
 
   // The most that is leased at any time from now on.
-  double peak() const;
+  Rate peak() const;
 
  private:
   friend class Lease;

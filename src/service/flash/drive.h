@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/core/units.h"
 #include "film/media/shelf.h"
 #include "service/flash/track_id.h"
 
@@ -14,15 +15,15 @@ namespace kvod::flash {
 class Drive : public media::Shelf {
  public:
   struct Wear {
-    Seconds written = 0;  // in the drive's life
-    Seconds owed = 0;     // to its WriteAllowance
-    Seconds age = 0;      // of these figures
+    ByteCount written;  // in the drive's life
+    ByteCount owed;     // to its WriteAllowance
+    Seconds age = 0;    // of these figures
 
     bool operator==(const Wear&) const = default;
   };
   struct Copy {
     TrackId id;
-    Seconds size = 0;
+    ByteCount size;
   };
   // What has changed since the last survey, other than as the caller asked.
   struct Survey {
@@ -30,7 +31,7 @@ class Drive : public media::Shelf {
     std::vector<Copy> found;
     std::vector<TrackId> lost;
     std::optional<Wear> wear;  // of a drive that has not been seen before
-    Seconds room = 0;          // for all the film on it, which others may have taken
+    ByteCount room;            // for all the film on it, which others may have taken
   };
 
   virtual void survey(std::function<void(Time, Survey)> done) = 0;
@@ -39,7 +40,7 @@ class Drive : public media::Shelf {
                      std::function<void(Time, bool written, std::string trouble)> done) = 0;
   // Makes a track whole and durable once all its blocks are written. Answers with its size.
   virtual void finish(TrackId id, BlockIndex blocks,
-                      std::function<void(Time, Seconds size, std::string trouble)> done) = 0;
+                      std::function<void(Time, ByteCount size, std::string trouble)> done) = 0;
   virtual void erase(TrackId id) = 0;
   virtual void record(const Wear& wear) = 0;
 };

@@ -16,9 +16,9 @@ constexpr double kTakenBackAtOnce = 0.1;  // since each viewer begins with sever
 constexpr Duration kPatience = 5min;
 constexpr Duration kRestAfterStalling = 30min;
 
-Seconds size_of(const Title& title, Track track, const Sizes& measured) {
+ByteCount size_of(const Title& title, Track track, const Sizes& measured) {
   const auto found = measured.find(TrackId{title.id, track});
-  return found != measured.end() ? found->second : usual_size(title.timeline, track);
+  return found != measured.end() ? found->second : usual_size(title, track);
 }
 
 template <typename Value, typename Predicate>
@@ -32,14 +32,14 @@ std::vector<TrackId> tracks_in(const std::map<TrackId, Value>& tracks, const Pre
 
 }  // namespace
 
-Ranking best_contents(const Ranking& ranking, Seconds capacity, const Directory& directory,
+Ranking best_contents(const Ranking& ranking, ByteCount capacity, const Directory& directory,
                       const Sizes& measured) {
   Ranking contents;
-  Seconds used = 0;
+  ByteCount used;
   for (const TrackId id : ranking) {
     const Title* title = directory.find(id.title);
     if (title == nullptr || title->retired) continue;
-    const Seconds size = size_of(*title, id.track, measured);
+    const ByteCount size = size_of(*title, id.track, measured);
     if (size > capacity) continue;
     // Lesser tracks might fit the last gap, but would be rewritten whenever it changed.
     used += size;
@@ -49,7 +49,7 @@ Ranking best_contents(const Ranking& ranking, Seconds capacity, const Directory&
   return contents;
 }
 
-Stock::Stock(Seconds capacity, const Directory& directory, sharing::AccessPolicy& policy,
+Stock::Stock(ByteCount capacity, const Directory& directory, sharing::AccessPolicy& policy,
              Erase erase)
     : capacity_(capacity),
       directory_(directory),
@@ -57,11 +57,11 @@ Stock::Stock(Seconds capacity, const Directory& directory, sharing::AccessPolicy
       erase_(std::move(erase)),
       allowance_(capacity) {}
 
-void Stock::add(Time now, TrackId id, Seconds size) {
+void Stock::add(Time now, TrackId id, ByteCount size) {
   // Nodes that have measured a track must agree with those that have not on what else fits.
   if (const Title* title = directory_.find(id.title)) {
-    const Seconds usual = usual_size(title->timeline, id.track);
-    if (std::abs(size - usual) < kAsUsual * usual) size = usual;
+    const ByteCount usual = usual_size(*title, id.track);
+    if (abs(size - usual) < kAsUsual * usual) size = usual;
   }
   if (const auto fill = fills_.extract(id)) {
     allowance_.spend(now, size - size_of(fill.mapped().title, id.track, measured_));
@@ -118,7 +118,7 @@ void Stock::drop(Time now, TrackId id, Duration rest) {
   erase_(id);
 }
 
-void Stock::restart(Time now, Seconds owed, Seconds ago) {
+void Stock::restart(Time now, ByteCount owed, Seconds ago) {
   while (!fills_.empty()) drop(now, fills_.begin()->first);
   resting_until_.clear();
   allowance_.reset(now - to_duration(ago), owed);
@@ -126,13 +126,13 @@ void Stock::restart(Time now, Seconds owed, Seconds ago) {
 
 void Stock::follow(Time now, const Ranking& ranking) {
   drop_withdrawn(now);
-  make_room(now, 0, ranking);
+  make_room(now, {}, ranking);
   std::erase_if(resting_until_, [now](const auto& rest) { return rest.second <= now; });
   for (const TrackId id : best_contents(ranking, capacity_, directory_, measured_)) {
     if (fills_.size() == kMostFills) break;
     if (holds(id) || fills_.contains(id) || resting_until_.contains(id)) continue;
     const Title& title = *directory_.find(id.title);
-    const Seconds size = size_of(title, id.track, measured_);
+    const ByteCount size = size_of(title, id.track, measured_);
     if (!allowance_.allows(now, size)) break;
     // A fill that has slipped down the ranking may be in the way until it is complete.
     if (!make_room(now, size, ranking)) break;
@@ -145,7 +145,7 @@ void Stock::follow(Time now, const Ranking& ranking) {
 
 // Those who were watching a title when it was retired finish it, as they would from a server.
 void Stock::drop_withdrawn(Time now) {
-  const auto is_over = [&](TrackId id, Seconds /*size*/) {
+  const auto is_over = [&](TrackId id, ByteCount /*size*/) {
     const Title* title = directory_.find(id.title);
     if (title == nullptr) return directory_.purged.contains(id.title);
     return title->retired && policy_.viewers_of(id.title).empty();
@@ -159,22 +159,22 @@ void Stock::drop_withdrawn(Time now) {
 }
 
 // Nothing goes until its room is needed, and then the least watched.
-bool Stock::make_room(Time now, Seconds size, const Ranking& ranking) {
-  Seconds excess = used() + size - capacity_;
-  if (excess <= 0) return true;
+bool Stock::make_room(Time now, ByteCount size, const Ranking& ranking) {
+  ByteCount excess = used() + size - capacity_;
+  if (excess <= ByteCount{}) return true;
   const std::set<TrackId> ranked(ranking.begin(), ranking.end());
   std::vector<TrackId> victims =
-      tracks_in(held_, [&](TrackId id, Seconds /*size*/) { return !ranked.contains(id); });
+      tracks_in(held_, [&](TrackId id, ByteCount /*size*/) { return !ranked.contains(id); });
   const Ranking best = best_contents(ranking, capacity_, directory_, measured_);
   const std::set<TrackId> kept(best.begin(), best.end());
   std::ranges::copy_if(std::views::reverse(ranking), std::back_inserter(victims),
                        [&](TrackId id) { return holds(id) && !kept.contains(id); });
   for (const TrackId id : victims) {
-    if (excess <= 0) break;
+    if (excess <= ByteCount{}) break;
     excess -= held_.at(id);
     drop(now, id);
   }
-  return excess <= 0;
+  return excess <= ByteCount{};
 }
 
 void Stock::received(Time now, TrackId id, const BlockSet& blocks) {
@@ -196,8 +196,8 @@ void Stock::count_viewers(Time now) {
   });
 }
 
-Seconds Stock::used() const {
-  Seconds used = 0;
+ByteCount Stock::used() const {
+  ByteCount used;
   for (const auto& [id, size] : held_) used += size;
   for (const auto& [id, fill] : fills_) used += size_of(fill.title, id.track, measured_);
   return used;

@@ -11,10 +11,10 @@
 
 namespace kvod::flash {
 
-using Sizes = absl::flat_hash_map<TrackId, Seconds>;
+using Sizes = absl::flat_hash_map<TrackId, ByteCount>;
 
 // As much of the top of the ranking as fits a drive, given the sizes that have been measured.
-Ranking best_contents(const Ranking& ranking, Seconds capacity, const Directory& directory,
+Ranking best_contents(const Ranking& ranking, ByteCount capacity, const Directory& directory,
                       const Sizes& measured = {});
 
 // What one access node has on its flash, and what it is taking in. It makes room, has policy order
@@ -32,15 +32,15 @@ class Stock {
   // The track, or the part of it that was written, is to go from the drive.
   using Erase = std::function<void(TrackId)>;
 
-  Stock(Seconds capacity, const Directory& directory, sharing::AccessPolicy& policy, Erase erase);
+  Stock(ByteCount capacity, const Directory& directory, sharing::AccessPolicy& policy, Erase erase);
 
   // The track is whole on the drive: it was found there, or its fill is complete.
-  void add(Time now, TrackId id, Seconds size);
+  void add(Time now, TrackId id, ByteCount size);
   // Gives a track up, whole or not, and does not try it again for `rest`.
   void drop(Time now, TrackId id, Duration rest = {});
   // Another drive is in place, which owed that much to its allowance so long ago.
-  void restart(Time now, Seconds owed, Seconds ago);
-  void set_capacity(Seconds capacity) { capacity_ = capacity; }
+  void restart(Time now, ByteCount owed, Seconds ago);
+  void set_capacity(ByteCount capacity) { capacity_ = capacity; }
   // Leaves tracks to the servers until the viewers of the rest are no more than this. The most
   // watched go first, as they share best.
   void serve_at_most(Time now, double most);
@@ -56,23 +56,23 @@ class Stock {
   bool serves(TrackId id) const { return served_.contains(id); }
   bool serves_all() const { return served_.size() == held_.size(); }
   std::size_t viewers() const;  // of the tracks that it serves, as last counted
-  const std::map<TrackId, Seconds>& held() const { return held_; }
+  const std::map<TrackId, ByteCount>& held() const { return held_; }
   const std::map<TrackId, Fill>& fills() const { return fills_; }
-  Seconds capacity() const { return capacity_; }
-  Seconds used() const;  // with the room that is kept for the fills
+  ByteCount capacity() const { return capacity_; }
+  ByteCount used() const;  // with the room that is kept for the fills
   const WriteAllowance& allowance() const { return allowance_; }
 
  private:
   void serve(Time now, TrackId id, bool served);
   void drop_withdrawn(Time now);
-  bool make_room(Time now, Seconds size, const Ranking& ranking);
+  bool make_room(Time now, ByteCount size, const Ranking& ranking);
 
-  Seconds capacity_;
+  ByteCount capacity_;
   const Directory& directory_;
   sharing::AccessPolicy& policy_;
   Erase erase_;
   WriteAllowance allowance_;
-  std::map<TrackId, Seconds> held_;
+  std::map<TrackId, ByteCount> held_;
   absl::flat_hash_set<TrackId> served_;
   std::map<TrackId, Fill> fills_;
   Sizes measured_;

@@ -10,7 +10,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Key;
 
-constexpr Seconds kLength = 120;
+constexpr ByteCount kSize = from_stream_seconds(120);
 
 TrackId play(int title) { return {TitleId(title), Track::kPlay}; }
 
@@ -30,7 +30,7 @@ class StockTest : public testing::Test, sharing::Streams, sharing::AccessEffects
   }
 
   void hold(const Ranking& tracks) {
-    for (const TrackId id : tracks) stock.add(now, id, kLength);
+    for (const TrackId id : tracks) stock.add(now, id, kSize);
   }
 
   // Returns how many it has written.
@@ -40,7 +40,7 @@ class StockTest : public testing::Test, sharing::Streams, sharing::AccessEffects
       stock.follow(now, ranking);
       EXPECT_LE(stock.used(), stock.capacity());
       for (; !stock.fills().empty(); ++written) {
-        stock.add(now, stock.fills().begin()->first, kLength);
+        stock.add(now, stock.fills().begin()->first, kSize);
       }
     }
     return written;
@@ -48,14 +48,15 @@ class StockTest : public testing::Test, sharing::Streams, sharing::AccessEffects
 
   void watch(int title) {
     policy.open(now, ViewerId{++viewers}, *directory.find(TitleId(title)),
-                sharing::Standing::kAdmitted, {.buffer = 8}, {.number = 1});
+                sharing::Standing::kAdmitted, {.buffer = from_stream_seconds(8)}, {.number = 1});
   }
 
   Time now{1h};
   Directory directory;
-  sharing::AccessPolicy policy{{.streams = 1000, .synch_buffer = 100}, *this, *this};
+  sharing::AccessPolicy policy{
+      {.streams = from_streams(1000), .synch_buffer = from_stream_seconds(100)}, *this, *this};
   std::vector<TrackId> erased;
-  Stock stock{100 * kLength, directory, policy, [this](TrackId id) { erased.push_back(id); }};
+  Stock stock{100 * kSize, directory, policy, [this](TrackId id) { erased.push_back(id); }};
   std::uint32_t viewers = 0;
   int grants = 0;
 
@@ -64,8 +65,8 @@ class StockTest : public testing::Test, sharing::Streams, sharing::AccessEffects
   void ride(Time, StreamId, sharing::RiderId, const BlockSet&) override {}
   void close(Time, StreamId) override {}
   void drop(Time, sharing::RiderId) override {}
-  void lease_start(Time, sharing::RiderId, double, Time) override {}
-  void lease_asks(Time, sharing::RiderId, double) override {}
+  void lease_start(Time, sharing::RiderId, Rate, Time) override {}
+  void lease_asks(Time, sharing::RiderId, Rate) override {}
   void show(sharing::RiderId, Phase) override {}
   void send(ServerId, const sharing::ToServer&) override {}
   std::vector<ServerId> holders(TitleId) const override { return {}; }
@@ -100,7 +101,7 @@ TEST_F(StockTest, TheLeastWatchedMakesRoomAndOnlyWhenItIsNeeded) {
 
 TEST_F(StockTest, ASmallerDriveKeepsTheBest) {
   hold(titles(1, 5));
-  stock.set_capacity(2.5 * kLength);
+  stock.set_capacity(2.5 * kSize);
   follow_for(1min, titles(1, 5));
   EXPECT_THAT(stock.held(), ElementsAre(Key(play(1)), Key(play(2))));
 }
@@ -126,7 +127,8 @@ TEST_F(StockTest, TitlesThatNoServerSendsDoNotHoldUpTheRest) {
   stock.follow(now, titles(1, 5));
   stock.follow(now + 6min, titles(1, 5));
   EXPECT_THAT(stock.fills(), ElementsAre(Key(play(3)), Key(play(4))));
-  EXPECT_NEAR(stock.allowance().owed(now + 6min), 2 * kLength, 1);
+  EXPECT_NEAR(to_stream_seconds(stock.allowance().owed(now + 6min)), to_stream_seconds(2 * kSize),
+              1);
 }
 
 TEST_F(StockTest, ASlowDriveLeavesItsMostWatchedTitlesToTheServers) {

@@ -159,7 +159,7 @@ void Tier::on_written(Time now, const wire::BlockName& name) {
   if (fill == stock_.fills().end() || !fill->second.missing.contains(name.index)) return;
   stock_.received(now, id, BlockRange{name.index, name.index + 1});
   if (!fill->second.missing.empty()) return;
-  const auto done = [this, id](Time then, Seconds size, const std::string& trouble) {
+  const auto done = [this, id](Time then, ByteCount size, const std::string& trouble) {
     if (!trouble.empty()) return give_up(then, id, trouble);
     unwritable_.clear();
     if (stock_.fills().contains(id)) stock_.add(then, id, size);
@@ -174,8 +174,8 @@ void Tier::give_up(Time now, TrackId id, const std::string& trouble) {
   stock_.drop(now, id, kRestAfterFailing);
 }
 
-Seconds Tier::film_in(const wire::Block& block) const {
-  return block.shape().bytes / stream_bytes_;
+ByteCount Tier::film_in(const wire::Block& block) const {
+  return from_stream_seconds(block.shape().bytes / stream_bytes_);
 }
 
 Status Tier::status() const {

@@ -13,13 +13,13 @@ namespace kvod::flash {
 struct Config {
   Drive* drive = nullptr;         // none: the node has no flash
   media::Shelf* shelf = nullptr;  // the drive, or whatever stands in front of its reads
-  Seconds capacity = 0;
+  ByteCount capacity;
 };
 
 struct Status {
   bool failing = false;
-  Seconds capacity = 0;
-  Seconds used = 0;
+  ByteCount capacity;
+  ByteCount used;
   std::size_t titles = 0;
   std::size_t scan_tracks = 0;
   std::size_t filling = 0;
@@ -27,9 +27,9 @@ struct Status {
   std::optional<double> speed_limit;
   std::uint64_t reads = 0;
   Seconds reading = 0;  // the time that they took
-  Seconds read = 0;     // of film, like the next two
-  Seconds written = 0;
-  Seconds written_in_life = 0;
+  ByteCount read;
+  ByteCount written;
+  ByteCount written_in_life;
 };
 
 // The flash under an access node's synch buffer: a Stock, and the drive that has its blocks.
@@ -75,7 +75,7 @@ class Tier final : private media::Shelf {
   void glean(Time now);
   void on_written(Time now, const wire::BlockName& name);
   void give_up(Time now, TrackId id, const std::string& trouble);
-  Seconds film_in(const wire::Block& block) const;
+  ByteCount film_in(const wire::Block& block) const;
 
   Config config_;
   double stream_bytes_;
@@ -98,7 +98,7 @@ class Tier final : private media::Shelf {
   std::string unwritable_;
   Time damaged_until_;
   Status totals_;
-  Seconds recorded_ = 0;  // of `written_in_life`, on the drive
+  ByteCount recorded_;  // of `written_in_life`, on the drive
 };
 
 }  // namespace kvod::flash

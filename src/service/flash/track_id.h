@@ -6,7 +6,7 @@
 
 namespace kvod::flash {
 
-// What a drive keeps whole or not at all. Its size is in seconds of film at the cluster's bit rate.
+// What a drive keeps whole or not at all.
 struct TrackId {
   TitleId title{};
   Track track = Track::kPlay;
@@ -20,10 +20,11 @@ struct TrackId {
 };
 
 // What a track is taken to need until it has been measured. A key frame weighs about five others.
-inline Seconds usual_size(const Timeline& timeline, Track track) {
+inline ByteCount usual_size(const Title& title, Track track) {
+  const Timeline& timeline = title.timeline;
   constexpr double kKeyFrameWeight = 5;
   const double share = kKeyFrameWeight / (kKeyFrameWeight + timeline.frames_per_block - 1);
-  return timeline.length() * (track == Track::kScan ? share : 1);
+  return bytes_in(timeline.length(), title.rate) * (track == Track::kScan ? share : 1);
 }
 
 }  // namespace kvod::flash

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/time.h"
+#include "base/core/units.h"
 
 namespace kvod::flash {
 
@@ -13,27 +14,27 @@ class WriteAllowance {
   static constexpr double kAtOnce = 0.1;
   static constexpr double kEachDay = 0.2;
 
-  explicit WriteAllowance(Seconds drive) : drive_(drive) {}
+  explicit WriteAllowance(ByteCount drive) : drive_(drive) {}
 
   // A track that is larger than all that may go at once waits for all of it.
-  bool allows(Time now, Seconds size) const {
-    return owed(now) <= std::max(0.0, kAtOnce * drive_ - size);
+  bool allows(Time now, ByteCount size) const {
+    return owed(now) <= std::max(ByteCount{}, kAtOnce * drive_ - size);
   }
   // Gives back if `size` is negative.
-  void spend(Time now, Seconds size) { reset(now, std::max(0.0, owed(now) + size)); }
-  void reset(Time then, Seconds owed) {
+  void spend(Time now, ByteCount size) { reset(now, std::max(ByteCount{}, owed(now) + size)); }
+  void reset(Time then, ByteCount owed) {
     owed_ = owed;
     since_ = then;
   }
   // What has been spent and has not yet come back.
-  Seconds owed(Time now) const {
+  ByteCount owed(Time now) const {
     constexpr Seconds kDay = 86'400;
-    return std::max(0.0, owed_ - kEachDay * drive_ * to_seconds(now - since_) / kDay);
+    return std::max(ByteCount{}, owed_ - kEachDay * drive_ * to_seconds(now - since_) / kDay);
   }
 
  private:
-  Seconds drive_;
-  Seconds owed_ = 0;
+  ByteCount drive_;
+  ByteCount owed_;
   Time since_;
 };
 

@@ -12,11 +12,11 @@ Gauges::Gauges(const transport::Hop& hop, const Directory& directory, transport:
       budget_(hop.streams),
       link_(hop.streams, 1, 1) {}
 
-void Gauges::set_budget(double streams) {
+void Gauges::set_budget(Rate streams) {
   budget_ = streams;
   sender_.set_budget(streams);
   link_.set_budget(streams);
-  disk_.set_budget(streams * stream_bytes_);
+  disk_.set_budget(to_streams(streams) * stream_bytes_);
 }
 
 void Gauges::echoed(Time now, transport::Links::PeerId node, const transport::Link::Echo& echo) {
@@ -31,14 +31,15 @@ void Gauges::advance(Time now, Duration lag, const transport::Links& links) {
   if (cpu_.is_late()) {
     const sharing::Load load = policy_.load();
     // Servers do not hear each other. If the access nodes are late too, so are the other servers.
-    cpu_.lower({load.capacity, load.for_newcomers, static_cast<std::size_t>(load.reserved),
+    cpu_.lower({load.capacity, load.for_newcomers,
+                static_cast<std::size_t>(to_streams(load.reserved)),
                 directory_.servers.size() > 1 && !links.most_peers_are_late()});
   }
   sender_.follow(orders);
-  const double streams =
-      std::min({orders.capacity, cpu_.capacity(), disk_.capacity() / stream_bytes_});
+  const Rate streams =
+      std::min({orders.capacity, cpu_.capacity(), from_streams(disk_.capacity() / stream_bytes_)});
   const sharing::ServerLimits limits{streams, static_cast<int>(directory_.servers.size()),
-                                     std::max(0.0, budget_ - streams)};
+                                     std::max(Rate{}, budget_ - streams)};
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

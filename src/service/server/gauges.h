@@ -10,20 +10,20 @@
 
 namespace kvod::server {
 
-// What a server can really send, in streams: the least of its budget, its link, its disk and its
+// What a server can really send: the least of its budget, its link, its disk and its
 // processor. It keeps the sender and policy within that.
 class Gauges {
  public:
   Gauges(const transport::Hop& hop, const Directory& directory, transport::Sender& sender,
          sharing::ServerPolicy& policy, DiskMeter& disk);
 
-  void set_budget(double streams);
+  void set_budget(Rate streams);
   void echoed(Time now, transport::Links::PeerId node, const transport::Link::Echo& echo);
   void forget(transport::Links::PeerId node) { delays_.erase(node); }
   // `lag`: how long after its time this call has come.
   void advance(Time now, Duration lag, const transport::Links& links);
 
-  double budget() const { return budget_; }
+  Rate budget() const { return budget_; }
   Troubles troubles() const;
 
  private:
@@ -32,7 +32,7 @@ class Gauges {
   sharing::ServerPolicy& policy_;
   DiskMeter& disk_;
   double stream_bytes_;
-  double budget_;
+  Rate budget_;
   transport::LinkMeter link_;
   transport::CpuMeter cpu_;
   std::map<transport::Links::PeerId, transport::UsualDelay> delays_;

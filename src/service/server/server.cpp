@@ -36,7 +36,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
         directory_(directory),
         shelf_(shelf),
         network_(network),
-        disk_(config.streams * core_of(config).stream_bytes()),
+        disk_(core_of(config).bytes_at(config.streams)),
         blocks_(shelf, disk_, counters_,
                 [this](Time now, const wire::BlockName& name) { sender_.arrived(now, name); }),
         links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, *this,
@@ -257,7 +257,7 @@ void Server::advance(Time now) { state_->advance(now); }
 Time Server::deadline() const { return state_->deadline(); }
 void Server::drain(Time now) { state_->drain(now); }
 void Server::undrain() { state_->undrain(); }
-void Server::set_budget(double streams) { state_->gauges().set_budget(streams); }
+void Server::set_budget(Rate streams) { state_->gauges().set_budget(streams); }
 Troubles Server::troubles() const { return state_->troubles(); }
 Status Server::status() const { return state_->status(); }
 

@@ -15,7 +15,7 @@ namespace kvod::server {
 
 struct Config {
   ServerId id{};
-  double streams = 0;       // the most that it may send over any second
+  Rate streams;             // the most that it may send over any second
   double bitrate_kbps = 0;  // of one stream
   GroupRange groups;        // one for each stream that several nodes share
   KeyRing cluster_key;
@@ -26,7 +26,7 @@ struct Config {
 
 struct Status {
   bool draining = false;
-  double budget = 0;  // `load` has what it has found that it can send
+  Rate budget;  // `load` has what it has found that it can send
   std::size_t nodes_up = 0;
   sharing::Load load;
   std::size_t streams = 0;
@@ -53,7 +53,7 @@ class Server final : public wire::Endpoint {
   void drain(Time now);
   void undrain();
 
-  void set_budget(double streams);
+  void set_budget(Rate streams);
 
   Status status() const;
   Troubles troubles() const;

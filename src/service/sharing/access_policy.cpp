@@ -215,15 +215,15 @@ BlockSet AccessPolicy::unfilled(TitleId title, Track track) const {
 
 AccessFigures AccessPolicy::figures(Time now) const {
   const capacity::Budget& budget = state_->plant_.budget();
-  const double unleased = budget.streams() - budget.reserved() - budget.starting();
+  const Rate unleased = budget.streams() - budget.reserved() - budget.starting();
   return {.viewers = state_->viewers_.size(),
           .waiting_controls = state_->requests_.waiting(),
           .reserved_streams = budget.reserved() + budget.starting(),
           .starting_streams = budget.starting(),
           .away_streams = state_->plant_.away(),
-          .free_for_controls = std::max(0.0, state_->requests_.room()),
+          .free_for_controls = std::max(Rate{}, state_->requests_.room()),
           .free_in_fair_share = std::max(
-              0.0, std::min(unleased, state_->plant_.free_in_fair_share(Priority::kControl))),
+              Rate{}, std::min(unleased, state_->plant_.free_in_fair_share(Priority::kControl))),
           .only_on_flash = state_->servers_.short_of_backing_flash(),
           .feeds = state_->feeds_.count(),
           .buffered = state_->memory_.held(now),

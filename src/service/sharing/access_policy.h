@@ -14,14 +14,14 @@
 namespace kvod::sharing {
 
 struct AccessLimits {
-  double streams = 0;
-  Seconds synch_buffer = 0;
+  Rate streams;
+  ByteCount synch_buffer;
   int access_nodes = 1;  // in the cluster
   int servers = 1;
   AccessId id{};
   std::vector<AccessId> peers;  // the others of its hub, which can take over its boxes
   bool restarted = false;       // so viewers may be about to come back
-  double impairment = 0;        // the streams of its budget that it cannot carry for now
+  Rate impairment;              // the streams of its budget that it cannot carry for now
   capacity::Allowance allowance;
   bool short_of_time = false;  // so better sharing can wait, and peers should send it nobody
 
@@ -30,7 +30,8 @@ struct AccessLimits {
 
 // What the node knows of a viewer's box and its line.
 struct Box {
-  Seconds buffer = 0;
+  ByteCount buffer;
+  Rate line = kUsualLine;
   bool hears_groups = true;      // otherwise it shares no stream on the plant
   std::optional<AccessId> home;  // if that is another node, it uses the room for a failure
   double repair_share = capacity::kMostRepairShare;
@@ -103,14 +104,14 @@ struct FeedView {
 struct AccessFigures {
   std::size_t viewers = 0;
   std::size_t waiting_controls = 0;
-  double reserved_streams = 0;
-  double starting_streams = 0;    // of those
-  double away_streams = 0;        // that its own viewers will take when they are back
-  double free_for_controls = 0;   // the streams that a control could still book on the plant
-  double free_in_fair_share = 0;  // the same, if every peer were full
-  double only_on_flash = 0;  // streams that neither its peers' flash nor the servers could give
+  Rate reserved_streams;
+  Rate starting_streams;    // of those
+  Rate away_streams;        // that its own viewers will take when they are back
+  Rate free_for_controls;   // the streams that a control could still book on the plant
+  Rate free_in_fair_share;  // the same, if every peer were full
+  Rate only_on_flash;       // streams that neither its peers' flash nor the servers could give
   std::size_t feeds = 0;
-  Seconds buffered = 0;
+  ByteCount buffered;
   Seconds stream_worth = 0;  // the buffered seconds that the node would spend to save one stream
   std::uint64_t merges = 0;
   std::uint64_t merges_failed = 0;

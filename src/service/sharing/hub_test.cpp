@@ -10,8 +10,10 @@ namespace {
 class Hub : public testing::Test {
  protected:
   static AccessLimits limits_of(int node, int nodes) {
-    AccessLimits limits{
-        .streams = 60, .synch_buffer = 300, .access_nodes = 3, .id = AccessId(node)};
+    AccessLimits limits{.streams = from_streams(60),
+                        .synch_buffer = from_stream_seconds(300),
+                        .access_nodes = 3,
+                        .id = AccessId(node)};
     for (int peer = 0; peer < nodes; ++peer) {
       if (peer != node) limits.peers.push_back(AccessId(peer));
     }
@@ -103,7 +105,7 @@ TEST_F(Hub, ANodeThatHasJustRestartedKeepsNewcomersWaitingButRefusesNone) {
 TEST_F(Hub, ACrowdThatPausesLeavesNewcomersAsMuchRoomAsWhenItPlayed) {
   const auto grow = [this](int node) {
     AccessLimits limits = limits_of(node, 2);
-    limits.streams = 120;
+    limits.streams = from_streams(120);
     region.nodes[node].policy.set_limits(region.now, limits);
   };
   grow(0);
@@ -123,12 +125,12 @@ TEST_F(Hub, ACrowdThatPausesLeavesNewcomersAsMuchRoomAsWhenItPlayed) {
 
 TEST_F(Hub, ACrowdThatComesPausedFromAnotherNodeCountsAsOneThatPausedHere) {
   join(2);
-  const double idle = region.server.load().for_newcomers;
+  const double idle = to_streams(region.server.load().for_newcomers);
   for (int viewer = 101; viewer <= 200; ++viewer) {
     region.press(0, viewer, Mode::kPause, 700 + viewer / 50.0, 8, Standing::kAdmitted);
   }
   region.run(4s);
-  EXPECT_NEAR(region.server.load().for_newcomers, idle, 15);
+  EXPECT_NEAR(to_streams(region.server.load().for_newcomers), idle, 15);
 }
 
 TEST_F(Hub, KeepsTheRoomOfBoxesThatFellSilentForAFewMinutes) {
@@ -183,18 +185,18 @@ TEST_F(Hub, ServersKeepRoomForATitleOnFlashUnlessThePeerHasThatVeryTitle) {
   stock(1, 2, 301);
   join(2);
   region.run(5s);
-  const double idle = region.server.load().for_newcomers;
+  const double idle = to_streams(region.server.load().for_newcomers);
   for (int count = 0; count < 20; ++count) ASSERT_TRUE(admits(0));
   region.run(3s);
-  EXPECT_NEAR(region.server.load().for_newcomers, idle - 20, 2);
+  EXPECT_NEAR(to_streams(region.server.load().for_newcomers), idle - 20, 2);
 
   stock(1, 1, 1);
   region.run(40s);
-  EXPECT_NEAR(region.server.load().for_newcomers, idle, 1);
+  EXPECT_NEAR(to_streams(region.server.load().for_newcomers), idle, 1);
 }
 
 TEST(DeadDrive, LeavesNoFilmThatTheNodeOnlyThinksItHolds) {
-  Region region(100, {.streams = 600, .synch_buffer = 3000});
+  Region region(100, {.streams = from_streams(600), .synch_buffer = from_stream_seconds(3000)});
   AccessPolicy& policy = region.nodes[0].policy;
   policy.set_resident(region.now, kFilm.id, Track::kPlay, true);
   for (int viewer = 1; viewer <= 30; ++viewer) region.press(0, viewer, Mode::kPlay, 100);
@@ -206,20 +208,20 @@ TEST(DeadDrive, LeavesNoFilmThatTheNodeOnlyThinksItHolds) {
 TEST(StreamLease, CountsForOneStreamHoweverFarAheadItsPiecesAre) {
   const Timeline opera{.frames = 25 * 3 * 3600};
   const Time now(1h);
-  capacity::Budget budget(100, {});
+  capacity::Budget budget(from_streams(100), {});
   budget.advance(now);
   BlockSet pieces;
   for (BlockIndex from = 0; from + 100 < opera.blocks(); from += 200) {
     pieces.insert({from, from + 100});
   }
   StreamLease lease;
-  lease.book(budget, opera, Phase::passing(0, now), pieces, now);
-  EXPECT_EQ(budget.reserved(), 1);
+  lease.book(budget, opera, kOneStream, Phase::passing(0, now), pieces, now);
+  EXPECT_EQ(budget.reserved(), kOneStream);
 }
 
 TEST(Turns, ACrowdThatIsAnsweredAtOnceIsGrantedOverSeveral) {
   constexpr int kCrowd = 3000;
-  Region region(100, {.streams = 20'000, .synch_buffer = 2000});
+  Region region(100, {.streams = from_streams(20'000), .synch_buffer = from_stream_seconds(2000)});
   const auto playing = [&] {
     return std::ranges::count_if(region.nodes[0].watchers,
                                  [](const auto& each) { return each.second.picture.has_value(); });

@@ -63,10 +63,10 @@ struct Position {
 
 // What a node tells every server of itself.
 struct Outlook {
-  double exposure = 0;       // the streams that its viewers would take of this server if it failed
+  Rate exposure;             // the streams that its viewers would take of this server if it failed
   Seconds stream_worth = 0;  // the seconds of buffer that it would spend to save one
   bool lacks_a_server = false;  // it has lost one, whose streams the others have had to take
-  double paused = 0;            // the streams that its paused viewers will want of this server
+  Rate paused;                  // the streams that its paused viewers will want of this server
 };
 
 // Some of the titles that a node has on flash: all whose marks are in this range, in order.
@@ -78,20 +78,20 @@ struct FlashPage {
   std::vector<std::uint32_t> marks;
 };
 
-// How full an access node is, in streams, for its hub's account.
+// How full an access node is, for its hub's account.
 struct Occupancy {
   AccessId node{};
-  double capacity = 0;    // that viewers may fill, while nothing ails it
-  double streams = 0;     // leased for its own viewers
-  double exposure = 0;    // what those would need if they had to start afresh at its peers
-  double pool = 0;        // what newcomers must leave to controls,
-  double scattering = 0;  // to crowds that break up,
-  double paused = 0;      // to viewers who will play again,
-  double absent = 0;      // and to boxes that have fallen silent
-  std::map<AccessId, double> guests;  // the exposure of other nodes' viewers, by their home
-  double hub_had = 0;                 // the hub's capacity when it could last bear a failure
+  Rate capacity;    // that viewers may fill, while nothing ails it
+  Rate streams;     // leased for its own viewers
+  Rate exposure;    // what those would need if they had to start afresh at its peers
+  Rate pool;        // what newcomers must leave to controls,
+  Rate scattering;  // to crowds that break up,
+  Rate paused;      // to viewers who will play again,
+  Rate absent;      // and to boxes that have fallen silent
+  std::map<AccessId, Rate> guests;  // the exposure of other nodes' viewers, by their home
+  Rate hub_had;                     // the hub's capacity when it could last bear a failure
   FlashPage on_flash;
-  double repair = 0;  // what a lone node's lines would take more if they became lossy; not told
+  Rate repair;  // what a lone node's lines would take more if they became lossy; not told
   bool short_of_time = false;
 };
 
@@ -137,21 +137,21 @@ struct Advice {
 };
 
 // A large server's load changes slowly beside its pool, and takes longer to count.
-inline Duration review_interval(double streams) {
-  return to_duration(0.5 + 0.003 * std::min(streams, 10'000.0));
+inline Duration review_interval(Rate streams) {
+  return to_duration(0.5 + 0.003 * std::min(to_streams(streams), 10'000.0));
 }
 
-// In streams. Word that turns newcomers away is repeated at every review and lapses otherwise,
+// Word that turns newcomers away is repeated at every review and lapses otherwise,
 // since a node that was wrong about it would never ask and find out. Other word is sent when it
 // changes.
 struct Load {
-  double reserved = 0;
-  double capacity = 0;
-  double for_newcomers = 0;  // still free
-  bool waiting = false;      // an admitted viewer waits for it, so its films take no newcomers
-  double lasting = 0;        // what is reserved, but for starts
-  double free = 0;           // for a failure, beside its pool; less than none once that is used too
-  double filling = 0;        // sent for nodes to keep, and for no viewer yet; not told to them
+  Rate reserved;
+  Rate capacity;
+  Rate for_newcomers;    // still free
+  bool waiting = false;  // an admitted viewer waits for it, so its films take no newcomers
+  Rate lasting;          // what is reserved, but for starts
+  Rate free;             // for a failure, beside its pool; less than none once that is used too
+  Rate filling;          // sent for nodes to keep, and for no viewer yet; not told to them
 };
 
 using ToAccess = std::variant<Granted, Denied, StreamNews, Advice, Load, Occupancy>;

@@ -49,7 +49,7 @@ class ServerPolicy::State {
     const Title* title = effects_.held(ask.title);
     const auto denial = title == nullptr ? Denied::Reason::kNoCopy
                         : ask.use == Use::kScan || ask.use == Use::kStandby
-                            ? reserve(now, node, ask)
+                            ? reserve(now, node, ask, title->rate)
                             : seat(now, node, ask, *title);
     if (denial) effects_.send(node, Denied{ask.feed, *denial});
   }
@@ -98,14 +98,14 @@ class ServerPolicy::State {
   void set_limits(Time now, const ServerLimits& limits) {
     budget().advance(now);
     admission_.set_limits(limits);
-    if (budget().free_for(Priority::kFailover) >= 0) return;
+    if (budget().free_for(Priority::kFailover) >= Rate{}) return;
     std::vector<std::pair<StreamId, RiderId>> order;
     for (const auto& [rider, feed] : feeds_) order.emplace_back(feed.stream, rider);
     std::ranges::sort(order, std::greater{});
     StreamId revoking{};
     for (const auto& [stream, rider] : order) {
       const bool begun = stream != StreamId{} && stream == std::exchange(revoking, stream);
-      if (!begun && budget().free_for(Priority::kFailover) >= 0) break;
+      if (!begun && budget().free_for(Priority::kFailover) >= Rate{}) break;
       transport_.drop(now, rider);
       remove(now, rider);
       effects_.send(node_of(rider),
@@ -138,23 +138,23 @@ class ServerPolicy::State {
   }
 
   // What was reserved before the ask, counting the lease that its node is about to give up.
-  double allowance_for(AccessId node, const Subscribe& ask) {
+  Rate allowance_for(AccessId node, const Subscribe& ask) {
     const RiderId old = rider_of(node, ask.replaces);
     const auto feed = feeds_.find(old);
     const Stream* stream = stream_of(old);
-    const bool frees_one =
-        feed != feeds_.end() &&
-        (stream != nullptr ? stream->subscribers.size() == 1 : feed->second.scan);
-    return budget().reserved() + (frees_one ? 1 : 0);
+    Rate freed;
+    if (stream != nullptr && stream->subscribers.size() == 1) freed = stream->rate;
+    if (feed != feeds_.end() && feed->second.scan) freed = feed->second.lease.rate();
+    return budget().reserved() + freed;
   }
 
-  std::optional<Denied::Reason> reserve(Time now, AccessId node, const Subscribe& ask) {
+  std::optional<Denied::Reason> reserve(Time now, AccessId node, const Subscribe& ask, Rate rate) {
     const bool scan = ask.use == Use::kScan;
-    const double before = allowance_for(node, ask);
-    capacity::Lease lease = scan ? budget().book({1}) : budget().stand_by(now);
+    const Rate before = allowance_for(node, ask);
+    capacity::Lease lease = scan ? budget().book({rate}) : budget().stand_by(now, rate);
     if (scan) {
       if (auto denial = admission_.objection(now, ask.priority, before, {})) return denial;
-      admission_.count_scan(now, node, 1);
+      admission_.count_scan(now, node, lease.rate());
     }
     feeds_[rider_of(node, ask.feed)] = {{}, scan, std::move(lease)};
     effects_.send(node, Granted{ask.feed});
@@ -177,13 +177,15 @@ class ServerPolicy::State {
     }
     if (fills) blocks = blocks & stream->coming(now);
 
-    const double before = allowance_for(node, ask);
+    const Rate before = allowance_for(node, ask);
     Subscriber& subscriber = stream->subscribers.emplace_back(
         Subscriber{node, ask.feed, blocks, ask.use == Use::kLead ? blocks : BlockSet{}});
     book(now, *stream);
     const Seconds backlog = (blocks - stream->coming(now)).size() * title.timeline.block_length();
     const bool leads = backlog > 0 && ask.use == Use::kLead;
-    const auto rate = leads ? Backlog{is_alone(now, *stream), ask.hurried}.start() : std::nullopt;
+    const auto rate =
+        leads ? Backlog{title.rate, kUsualLine, is_alone(now, *stream), ask.hurried}.start()
+              : std::nullopt;
     auto denial = keep_catching_up(now, *stream)
                       ? admission_.objection(now, ask.priority, before, rate)
                       : Denied::Reason::kBusy;
@@ -196,15 +198,17 @@ class ServerPolicy::State {
     feeds_[subscriber.rider()] = {stream->id};
     if (opens) transport_.open(now, stream->id, title.id, stream->track, stream->phase);
     transport_.ride(now, stream->id, subscriber.rider(), blocks);
-    if (rate) start(now, subscriber.rider(), backlog, *rate);
+    if (rate) start(now, *stream, subscriber.rider(), bytes_in(backlog, title.rate), *rate);
     if (leads && !rate) stream->catching_up = subscriber.rider();
     if (ask.use == Use::kLead) announcer_.changed(now, *stream);
     effects_.send(node, Granted{ask.feed, stream->id, stream->phase});
     return std::nullopt;
   }
 
-  void start(Time now, RiderId rider, Seconds backlog, capacity::StartRate rate) {
-    const auto start = budget().start(now, std::min(backlog, kLongestStart), rate);
+  void start(Time now, const Stream& stream, RiderId rider, ByteCount backlog,
+             capacity::StartRate rate) {
+    const ByteCount owed = std::min(backlog, bytes_in(kLongestStart, stream.rate));
+    const auto start = budget().start(now, owed, rate);
     transport_.lease_start(now, rider, start.rate, start.until);
   }
 
@@ -219,9 +223,10 @@ class ServerPolicy::State {
   // if there is no room for one.
   bool keep_catching_up(Time now, Stream& stream) {
     if (!stream.catching_up || is_alone(now, stream)) return true;
-    if (const Seconds backlog = transport_.backlog(*stream.catching_up); backlog > 0) {
-      if (!budget().can_start(Backlog::kAsShown)) return false;
-      start(now, *stream.catching_up, backlog, Backlog::kAsShown);
+    if (const ByteCount backlog = transport_.backlog(*stream.catching_up); backlog > ByteCount{}) {
+      const capacity::StartRate as_shown = Backlog::as_shown(stream.rate);
+      if (!budget().can_start(as_shown)) return false;
+      start(now, stream, *stream.catching_up, backlog, as_shown);
     }
     stream.catching_up.reset();
     return true;
@@ -251,12 +256,14 @@ class ServerPolicy::State {
   void book(Time now, Stream& stream) {
     BlockSet blocks;
     for (const Subscriber& subscriber : stream.subscribers) blocks.insert(subscriber.blocks);
-    stream.lease.book(budget(), stream.timeline, stream.phase, blocks, now);
+    stream.lease.book(budget(), stream.timeline, stream.rate, stream.phase, blocks, now);
   }
 
   void remove(Time now, RiderId rider) {
     Stream* stream = stream_of(rider);
-    if (feeds_.extract(rider).mapped().scan) admission_.count_scan(now, node_of(rider), -1);
+    if (const auto feed = feeds_.extract(rider); feed.mapped().scan) {
+      admission_.count_scan(now, node_of(rider), -feed.mapped().lease.rate());
+    }
     if (stream == nullptr) return;
     transport_.ride(now, stream->id, rider, {});
     const Subscriber& subscriber = stream->subscriber(rider);

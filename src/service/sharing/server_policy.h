@@ -8,15 +8,15 @@
 namespace kvod::sharing {
 
 struct ServerLimits {
-  double streams = 0;
-  int servers = 1;        // in the cluster: admission keeps room for losing one
-  double impairment = 0;  // the streams of its budget that it cannot carry for now
+  Rate streams;
+  int servers = 1;  // in the cluster: admission keeps room for losing one
+  Rate impairment;  // the streams of its budget that it cannot carry for now
 
   bool operator==(const ServerLimits&) const = default;
 };
 
 // The streams that such a server lets newcomers fill, beside the room for losing another.
-double server_ceiling(const ServerLimits& limits);
+Rate server_ceiling(const ServerLimits& limits);
 
 // No call may re-enter the policy.
 class ServerEffects {

@@ -6,10 +6,11 @@
 namespace kvod::sharing::test {
 namespace {
 
-const AccessLimits kTwoNodes{.streams = 100, .synch_buffer = 300, .access_nodes = 2};
+const AccessLimits kTwoNodes{
+    .streams = from_streams(100), .synch_buffer = from_stream_seconds(300), .access_nodes = 2};
 
 TEST(Failover, APictureThatWentOnInAGapWhileItWaitedIsFedWhereItIsNow) {
-  Region region(10, {.streams = 10, .synch_buffer = 100});
+  Region region(10, {.streams = from_streams(10), .synch_buffer = from_stream_seconds(100)});
   AccessPolicy& policy = region.nodes[0].policy;
   const ViewerId viewer{1};
   policy.server_down(region.now, ServerId{});
@@ -31,7 +32,7 @@ TEST(Sharing, AViewerBehindTakesAPatchAndThenOneStreamServesBothNodes) {
   EXPECT_EQ(region.core.sending(region.now), 2);
   region.run(20s);
   EXPECT_EQ(region.core.sending(region.now), 1);
-  EXPECT_GT(region.nodes[1].policy.figures(region.now).buffered, 20);
+  EXPECT_GT(to_stream_seconds(region.nodes[1].policy.figures(region.now).buffered), 20);
 }
 
 TEST(Sharing, ABoxWithRoomHoldsTheOffsetItself) {
@@ -41,7 +42,7 @@ TEST(Sharing, ABoxWithRoomHoldsTheOffsetItself) {
   region.run(40s);
   EXPECT_EQ(region.core.sending(region.now), 1);
   EXPECT_EQ(region.nodes[0].plant.sending(region.now), 1);
-  EXPECT_LT(region.nodes[0].policy.figures(region.now).buffered, 4);
+  EXPECT_LT(to_stream_seconds(region.nodes[0].policy.figures(region.now).buffered), 4);
 }
 
 TEST(Sharing, AViewerOutOfReachLeadsAStream) {
@@ -50,7 +51,7 @@ TEST(Sharing, AViewerOutOfReachLeadsAStream) {
   region.press(1, 1, Mode::kPlay, 0);
   region.run(60s);
   EXPECT_EQ(region.core.sending(region.now), 2);
-  EXPECT_LT(region.nodes[1].policy.figures(region.now).buffered, 4);
+  EXPECT_LT(to_stream_seconds(region.nodes[1].policy.figures(region.now).buffered), 4);
 }
 
 TEST(Sharing, WhenItsLeaderLeavesAFollowerLivesOnWhatIsHeld) {
@@ -66,7 +67,7 @@ TEST(Sharing, WhenItsLeaderLeavesAFollowerLivesOnWhatIsHeld) {
 }
 
 TEST(Admission, NewcomersAreRefusedWhileAControlIsStillGranted) {
-  Region region(100, {.streams = 12, .synch_buffer = 30});
+  Region region(100, {.streams = from_streams(12), .synch_buffer = from_stream_seconds(30)});
   int viewers = 0;
   do {
     ++viewers;
@@ -81,7 +82,9 @@ TEST(Admission, NewcomersAreRefusedWhileAControlIsStillGranted) {
 
 TEST(Admission, ACrowdThatAsksAtOnceDoesNotTryAgainAtEachOthersAnswers) {
   constexpr int kCrowd = 200;
-  Region region(4000, {.streams = 4000, .synch_buffer = 2000, .access_nodes = 1});
+  Region region(4000, {.streams = from_streams(4000),
+                       .synch_buffer = from_stream_seconds(2000),
+                       .access_nodes = 1});
   for (int viewer = 1; viewer <= kCrowd; ++viewer) region.press(0, viewer, Mode::kPlay, 4 * viewer);
   region.run(1s);
   for (const auto& [id, watcher] : region.nodes[0].watchers) EXPECT_TRUE(watcher.picture);
@@ -95,13 +98,15 @@ class Evening : public testing::TestWithParam<int> {};
 TEST_P(Evening, KeepsTheInvariant) {
   Random random(GetParam());
   const double server_streams = random.between(15, 60);
-  const AccessLimits limits{random.between(12, 40), random.between(40, 600), 3};
+  const AccessLimits limits{from_streams(random.between(12, 40)),
+                            from_stream_seconds(random.between(40, 600)), 3};
   Region region(server_streams, limits);
   std::size_t plays_checked = 0;
   const auto check = [&] {
-    ASSERT_LE(region.server.load().reserved, server_streams + 1e-6);
+    ASSERT_LE(to_streams(region.server.load().reserved), server_streams + 1e-6);
     for (Region::Node& node : region.nodes) {
-      ASSERT_LE(node.policy.figures(region.now).reserved_streams, limits.streams + 1e-6);
+      ASSERT_LE(to_streams(node.policy.figures(region.now).reserved_streams),
+                to_streams(limits.streams) + 1e-6);
       // The two hops' phases may differ by a moment, in which a block is still on its way.
       BlockSet rings;
       for (const RingView& ring : node.policy.rings(kFilm.id, Track::kPlay, region.now)) {

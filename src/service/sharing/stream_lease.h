@@ -14,8 +14,8 @@ inline BlockRange still_to_come(const Timeline& timeline, Phase phase, Time now)
 class StreamLease {
  public:
   // Those of `blocks` that are due already are left out.
-  void book(capacity::Budget& budget, const Timeline& timeline, Phase phase, const BlockSet& blocks,
-            Time now) {
+  void book(capacity::Budget& budget, const Timeline& timeline, Rate rate, Phase phase,
+            const BlockSet& blocks, Time now) {
     const BlockRange coming = still_to_come(timeline, phase, now);
     BlockSet wanted = blocks & coming;
     const bool unchanged = wanted == (blocks_ & coming);
@@ -23,8 +23,8 @@ class StreamLease {
     if (unchanged) return;
     leases_.clear();
     for (const BlockRange run : blocks_) {
-      leases_.push_back(
-          budget.book({1, due_at(timeline, phase, run.from), due_at(timeline, phase, run.until)}));
+      leases_.push_back(budget.book(
+          {rate, due_at(timeline, phase, run.from), due_at(timeline, phase, run.until)}));
       // That one covers all the later runs, which would otherwise each count as a stream.
       if (leases_.back().is_endless()) break;
     }

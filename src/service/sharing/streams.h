@@ -13,8 +13,9 @@ inline constexpr Seconds kLead = 2.0;
 inline constexpr Seconds kLeadSlack = 0.4;
 // A stream up to this far ahead of what a viewer needs is level with it.
 inline constexpr Seconds kLevel = 0.5;
-// A box's line carries this many streams. It is never booked for more than kMostRides at once.
-inline constexpr double kLineStreams = 8;
+// What a box's line is taken to carry, where no one box is meant or the box has not said.
+inline constexpr Rate kUsualLine = from_streams(8);
+// A line is never booked for more streams at once.
 inline constexpr int kMostRides = 3;
 
 // A box holds on to one run of film beyond its window, if that begins within this of its picture.
@@ -30,11 +31,10 @@ constexpr RiderId rider_of(AccessId node, FeedId feed = {}) {
 }
 constexpr AccessId node_of(RiderId rider) { return static_cast<AccessId>(raw(rider) >> 32); }
 
-// The seam between policy and transport, alike for a server's streams and an access node's. Rates
-// are in streams, of the cluster's bit rate.
+// The seam between policy and transport, alike for a server's streams and an access node's.
 //
 // A block falls due when its stream's phase reaches its start, and goes once to all the riders who
-// are to have it. Policy has leased one stream for that, for as long as any rider has blocks
+// are to have it. Policy has leased the title's rate for that, for as long as any rider has blocks
 // falling due. It has leased nothing else but what it says here, so all else must go from spare
 // capacity.
 class Streams {
@@ -55,17 +55,17 @@ class Streams {
   virtual void drop(Time now, RiderId rider) = 0;
 
   // Leases `rate` more for the rider's backlog, until then.
-  virtual void lease_start(Time now, RiderId rider, double rate, Time until) = 0;
+  virtual void lease_start(Time now, RiderId rider, Rate rate, Time until) = 0;
   // Leases `rate`, until further notice, for what a box or a node asks for by name (repair and a
   // scan's pictures), and for its share of its groups' parity.
-  virtual void lease_asks(Time now, RiderId rider, double rate) = 0;
+  virtual void lease_asks(Time now, RiderId rider, Rate rate) = 0;
   // Film that will very soon be shown is waiting for spare capacity, which a start would take.
   virtual bool is_short_of_spare(Time /*now*/) const { return false; }
   // The phase of a viewer's picture, which says when each of its blocks will be shown.
   virtual void show(RiderId viewer, Phase picture) = 0;
   // The film that has fallen due and is still to be sent to the rider, if that is more than the
   // newest block.
-  virtual Seconds backlog(RiderId /*rider*/) const { return 0; }
+  virtual ByteCount backlog(RiderId /*rider*/) const { return {}; }
   // Starts have cost more than they leased, and the link has yet to make that good. Another start
   // would take the spare capacity that does so.
   virtual bool is_behind(Time /*now*/) const { return false; }

@@ -33,8 +33,8 @@ class Record : public Streams {
   void drop(Time /*now*/, RiderId rider) override {
     for (auto& [id, stream] : streams_) stream.rides.erase(rider);
   }
-  void lease_start(Time /*now*/, RiderId /*rider*/, double /*rate*/, Time /*until*/) override {}
-  void lease_asks(Time /*now*/, RiderId /*rider*/, double /*rate*/) override {}
+  void lease_start(Time /*now*/, RiderId /*rider*/, Rate /*rate*/, Time /*until*/) override {}
+  void lease_asks(Time /*now*/, RiderId /*rider*/, Rate /*rate*/) override {}
   void show(RiderId /*viewer*/, Phase /*picture*/) override {}
   bool is_behind(Time /*now*/) const override {
     ++tries;
@@ -123,7 +123,7 @@ class Region : ServerEffects {
   };
 
   Region(double server_streams, const AccessLimits& limits)
-      : server({server_streams, 1}, core, *this) {
+      : server({from_streams(server_streams), 1}, core, *this) {
     core.sent = [this](RiderId rider, const BlockSet& blocks) {
       nodes[raw(node_of(rider))].buffer.insert(blocks);
     };
@@ -142,7 +142,8 @@ class Region : ServerEffects {
     Watcher& watcher = nodes[node].watchers[id];
     watcher.wanted = {++watcher.command, mode, kFilm.timeline.frame_at(position)};
     if (watcher.command > 1) return nodes[node].policy.control(now, id, watcher.wanted);
-    nodes[node].policy.open(now, id, kFilm, standing, {.buffer = memory, .repair_share = 0},
+    nodes[node].policy.open(now, id, kFilm, standing,
+                            {.buffer = from_stream_seconds(memory), .repair_share = 0},
                             watcher.wanted);
   }
 

@@ -120,7 +120,7 @@ TEST(Link, AnEchoCountsNeitherEndsLateness) {
 
 // The meter goes by echoes, so this takes a real link's.
 TEST(LinkMeter, DoesNotBlameTheLinkForABusyMachine) {
-  constexpr double kBudget = 1000;
+  constexpr Rate kBudget = from_streams(1000);
   constexpr Seconds kSentInABeat = 600 * 0.05;
   Pair pair;
   LinkMeter meter(kBudget, 1, 1);
@@ -133,8 +133,8 @@ TEST(LinkMeter, DoesNotBlameTheLinkForABusyMachine) {
       for (const Link::Echo& echo : std::exchange(pair.ends[0].echoes, {})) {
         meter.hear_echo(pair.now, echo.sent_at, echo.delay, usual);
       }
-      use.sent += kSentInABeat;
-      use.lost = use.asked += loss * kSentInABeat;
+      use.sent += from_stream_seconds(kSentInABeat);
+      use.lost = use.asked += from_stream_seconds(loss * kSentInABeat);
       ASSERT_EQ(meter.advance(pair.now, use, 1).capacity, kBudget);
     }
   }

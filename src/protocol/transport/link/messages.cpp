@@ -33,20 +33,22 @@ BlockSet blocks_of(const Edges& in) {
 
 // No clock or film is so far from another. A phase may also be "never".
 bool is_phase(Seconds offset) { return std::abs(offset) < 1e9 || Phase(offset) == Phase::never(); }
+float on_wire(Rate rate) { return static_cast<float>(to_streams(rate)); }
+
 bool is_amount(double amount) { return amount >= 0 && amount < 1e9; }
 bool is_use(std::uint32_t use) { return use <= raw(sharing::Use::kStandby); }
 
 void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
   constexpr int kMostHomes = 64;  // so that it fits a datagram
   out.set_node(raw(in.node));
-  out.set_capacity(static_cast<float>(in.capacity));
-  out.set_streams(static_cast<float>(in.streams));
-  out.set_exposure(static_cast<float>(in.exposure));
-  out.set_pool(static_cast<float>(in.pool));
-  out.set_scattering(static_cast<float>(in.scattering));
-  out.set_paused(static_cast<float>(in.paused));
-  out.set_absent(static_cast<float>(in.absent));
-  out.set_hub_had(static_cast<float>(in.hub_had));
+  out.set_capacity(on_wire(in.capacity));
+  out.set_streams(on_wire(in.streams));
+  out.set_exposure(on_wire(in.exposure));
+  out.set_pool(on_wire(in.pool));
+  out.set_scattering(on_wire(in.scattering));
+  out.set_paused(on_wire(in.paused));
+  out.set_absent(on_wire(in.absent));
+  out.set_hub_had(on_wire(in.hub_had));
   out.set_short_of_time(in.short_of_time);
   auto& page = *out.mutable_on_flash();
   page.set_first(in.on_flash.first);
@@ -56,7 +58,7 @@ void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
     if (out.guests_size() == kMostHomes) break;
     auto& guests = *out.add_guests();
     guests.set_home(raw(home));
-    guests.set_streams(static_cast<float>(streams));
+    guests.set_streams(on_wire(streams));
   }
 }
 
@@ -64,15 +66,22 @@ std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) 
   const std::array amounts{in.capacity(),   in.streams(), in.exposure(), in.pool(),
                            in.scattering(), in.paused(),  in.absent(),   in.hub_had()};
   if (!std::ranges::all_of(amounts, is_amount)) return std::nullopt;
-  sharing::Occupancy out{AccessId{in.node()}, in.capacity(),   in.streams(), in.exposure(),
-                         in.pool(),           in.scattering(), in.paused(),  in.absent()};
-  out.hub_had = in.hub_had();
+  sharing::Occupancy out{.node = AccessId{in.node()},
+                         .capacity = from_streams(in.capacity()),
+                         .streams = from_streams(in.streams()),
+                         .exposure = from_streams(in.exposure()),
+                         .pool = from_streams(in.pool()),
+                         .scattering = from_streams(in.scattering()),
+                         .paused = from_streams(in.paused()),
+                         .absent = from_streams(in.absent()),
+                         .hub_had = from_streams(in.hub_had())};
   out.short_of_time = in.short_of_time();
   const auto& page = in.on_flash();
   if (std::cmp_greater(page.marks_size(), sharing::FlashPage::kMostTitles)) return std::nullopt;
   out.on_flash = {page.first(), page.last(), {page.marks().begin(), page.marks().end()}};
   for (const auto& guests : in.guests()) {
-    if (is_amount(guests.streams())) out.guests[AccessId{guests.home()}] = guests.streams();
+    if (!is_amount(guests.streams())) continue;
+    out.guests[AccessId{guests.home()}] = from_streams(guests.streams());
   }
   return out;
 }
@@ -117,10 +126,10 @@ struct Encoder {
   }
   void operator()(const sharing::Outlook& in) const {
     auto& out = *message.mutable_outlook();
-    out.set_exposure(static_cast<float>(in.exposure));
+    out.set_exposure(on_wire(in.exposure));
     out.set_stream_worth(static_cast<float>(in.stream_worth));
     out.set_lacks_a_server(in.lacks_a_server);
-    out.set_paused(static_cast<float>(in.paused));
+    out.set_paused(on_wire(in.paused));
   }
   void operator()(const sharing::ForPeers& in) const {
     auto& out = *message.mutable_for_peers();
@@ -155,12 +164,12 @@ struct Encoder {
   }
   void operator()(const sharing::Load& in) const {
     auto& out = *message.mutable_load();
-    out.set_reserved(static_cast<float>(in.reserved));
-    out.set_capacity(static_cast<float>(in.capacity));
-    out.set_for_newcomers(static_cast<float>(in.for_newcomers));
+    out.set_reserved(on_wire(in.reserved));
+    out.set_capacity(on_wire(in.capacity));
+    out.set_for_newcomers(on_wire(in.for_newcomers));
     out.set_waiting(in.waiting);
-    out.set_lasting(static_cast<float>(in.lasting));
-    out.set_free(static_cast<float>(in.free));
+    out.set_lasting(on_wire(in.lasting));
+    out.set_free(on_wire(in.free));
   }
 };
 
@@ -218,7 +227,10 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
       const auto& in = message.outlook();
       const std::array amounts{in.exposure(), in.stream_worth(), in.paused()};
       if (!std::ranges::all_of(amounts, is_amount)) break;
-      return sharing::Outlook{in.exposure(), in.stream_worth(), in.lacks_a_server(), in.paused()};
+      return sharing::Outlook{.exposure = from_streams(in.exposure()),
+                              .stream_worth = in.stream_worth(),
+                              .lacks_a_server = in.lacks_a_server(),
+                              .paused = from_streams(in.paused())};
     }
     case Message::kForPeers: {
       const auto occupancy = occupancy_of(message.for_peers().occupancy());
@@ -260,8 +272,12 @@ std::optional<sharing::ToAccess> decode_to_access(const Message& message, Second
       if (!is_amount(in.reserved()) || !is_amount(in.capacity())) break;
       if (!is_amount(in.for_newcomers()) || !is_amount(in.lasting())) break;
       if (!is_amount(std::abs(in.free()))) break;
-      return sharing::Load{in.reserved(), in.capacity(), in.for_newcomers(),
-                           in.waiting(),  in.lasting(),  in.free()};
+      return sharing::Load{.reserved = from_streams(in.reserved()),
+                           .capacity = from_streams(in.capacity()),
+                           .for_newcomers = from_streams(in.for_newcomers()),
+                           .waiting = in.waiting(),
+                           .lasting = from_streams(in.lasting()),
+                           .free = from_streams(in.free())};
     }
     case Message::kOccupancy:
       return occupancy_of(message.occupancy());

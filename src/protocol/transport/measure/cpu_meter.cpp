@@ -14,9 +14,9 @@ constexpr Duration kLate = 15ms;
 constexpr Duration kLongestLag = 60ms;
 constexpr int kSmoothing = 8;
 
-// Streams for each of the crowd. With a quarter of this, boxes that had starved took turns for so
+// For each of the crowd. With a quarter of this, boxes that had starved took turns for so
 // long that they starved again.
-constexpr double kKeptFree = 0.2;
+constexpr Rate kKeptFree = from_streams(0.2);
 
 // After a second of this, it sheds a fifth of its load in each further second, for three at most.
 constexpr Duration kSwamped = 50ms;
@@ -35,19 +35,19 @@ void CpuMeter::note_lag(Duration lag) {
   swamped_for_ = lag_ > kSwamped ? swamped_for_ + 1 : 0;
   if (is_late()) return;
   capacity_ *= kGrowth;
-  if (capacity_ > kRecovered * lowered_to_) capacity_ = kUnlimited;
+  if (capacity_ > kRecovered * lowered_to_) capacity_ = Rate::unlimited();
 }
 
 void CpuMeter::note_backlog() { lag_ += (kLongestLag - lag_) / 4; }
 
 void CpuMeter::lower(const Load& load) {
   if (load.crowd < kCrowd && !load.strains_it) return;
-  const double surplus = load.free - kKeptFree * static_cast<double>(load.crowd);
-  capacity_ = load.streams - std::max(0.0, surplus);
+  const Rate surplus = load.free - kKeptFree * static_cast<double>(load.crowd);
+  capacity_ = load.streams - std::max(Rate{}, surplus);
   if (load.peers_have_time && swamped_for_ > kShedFrom && swamped_for_ <= kShedUntil) {
     capacity_ *= kShed;
   }
-  lowered_to_ = capacity_ = std::max(capacity_, 1.0);
+  lowered_to_ = capacity_ = std::max(capacity_, kOneStream);
 }
 
 bool CpuMeter::is_late() const { return lag_ > kLate; }
@@ -56,7 +56,7 @@ Troubles CpuMeter::troubles() const {
   if (!is_limited()) return {};
   return {{"cpu_short",
            fmt::format("it is short of processor time, so it takes no more than {:.0f} streams",
-                       capacity_),
+                       to_streams(capacity_)),
            is_late() ? Trouble::Grade::kFault : Trouble::Grade::kNotice}};
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <limits>
-
 #include "base/core/trouble.h"
+#include "base/core/units.h"
 
 namespace kvod::transport {
 
@@ -13,8 +12,8 @@ namespace kvod::transport {
 class CpuMeter {
  public:
   struct Load {
-    double streams = 0;     // that it may lease now
-    double free = 0;        // of those
+    Rate streams;           // that it may lease now
+    Rate free;              // of those
     std::size_t crowd = 0;  // its viewers, or a server's streams
     bool peers_have_time = false;
     bool strains_it = false;  // it is known to be this load that holds the node up
@@ -31,17 +30,15 @@ class CpuMeter {
   void lower(const Load& load);
 
   bool is_late() const;
-  bool is_limited() const { return capacity_ != kUnlimited; }
-  double capacity() const { return capacity_; }
+  bool is_limited() const { return capacity_ != Rate::unlimited(); }
+  Rate capacity() const { return capacity_; }
   Duration lag() const { return lag_; }
   Troubles troubles() const;
 
  private:
-  static constexpr double kUnlimited = std::numeric_limits<double>::infinity();
-
   Duration lag_{};  // the mean of the last few
-  double capacity_ = kUnlimited;
-  double lowered_to_ = 0;
+  Rate capacity_ = Rate::unlimited();
+  Rate lowered_to_;
   int swamped_for_ = 0;  // beats
 };
 

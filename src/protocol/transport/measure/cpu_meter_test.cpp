@@ -7,13 +7,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double kBudget = 4000;
-constexpr double kReserved = 1000;
+constexpr Rate kBudget = from_streams(4000);
+constexpr Rate kReserved = from_streams(1000);
 
 void run(CpuMeter& meter, int beats, Duration lag, bool has_peers = true) {
   for (; beats > 0; --beats) {
     meter.note_lag(lag);
-    const double streams = std::min(kBudget, meter.capacity());
+    const Rate streams = std::min(kBudget, meter.capacity());
     if (meter.is_late()) meter.lower({streams, streams - kReserved, 1000, has_peers});
   }
 }
@@ -27,7 +27,7 @@ TEST(CpuMeter, AHiccupChangesNothing) {
 TEST(CpuMeter, ALateNodeKeepsItsLeasesAndLittleMoreUntilItIsOnTime) {
   CpuMeter meter;
   run(meter, 100, 30ms);
-  EXPECT_EQ(meter.capacity(), kReserved + 200);
+  EXPECT_EQ(meter.capacity(), kReserved + from_streams(200));
   run(meter, 70, 0ms);
   EXPECT_FALSE(meter.is_limited());
 }

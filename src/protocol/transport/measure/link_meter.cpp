@@ -51,10 +51,10 @@ constexpr int kStrikes = 3;
 // A load is tried ahead once it is within a fifth of what has been proved, unless it is tiny.
 constexpr double kNear = 1.25;
 constexpr double kAhead = 1.5;
-constexpr double kTinyLoad = 6;
+constexpr Rate kTinyLoad = from_streams(6);
 constexpr double kDeepCut = 0.25;  // of what a link carried before
 // A block goes at the speed of a box's line, so a small load's peaks are this far above its mean.
-constexpr double kPeaks = 48;
+constexpr Rate kPeaks = from_streams(48);
 constexpr std::size_t kPeaksFrom = 16;  // witnesses
 // A narrow link is tried for this much more, and then for twice as much more while it passes.
 constexpr double kLeastStep = 0.05;
@@ -67,7 +67,8 @@ constexpr double kLeapSlack = 0.25;
 // With less padding in it, a trial's losses may be those of a sender that is busy and slow.
 constexpr double kLeastPadding = 0.1;
 
-void blend(double& mean, double value, Seconds elapsed, Seconds over) {
+template <typename Value>
+void blend(Value& mean, Value value, Seconds elapsed, Seconds over) {
   mean += (value - mean) * -std::expm1(-elapsed / over);
 }
 
@@ -88,19 +89,20 @@ std::optional<Duration> UsualDelay::excess(Duration delay) const {
   return samples_ >= kFewestSamples ? std::optional(delay - mean_) : std::nullopt;
 }
 
-void LinkMeter::set_budget(double streams) {
+void LinkMeter::set_budget(Rate streams) {
   capacity_ = is_narrow() ? std::min(capacity_, streams) : streams;
   budget_ = streams;
   trial_ = std::min(trial_, streams);
 }
 
-void LinkMeter::recall(Time now, double streams) {
-  proved_ = found_with_ = capacity_ = std::clamp(streams, 1.0, std::max(1.0, budget_));
+void LinkMeter::recall(Time now, Rate streams) {
+  proved_ = found_with_ = capacity_ =
+      std::clamp(streams, kOneStream, std::max(kOneStream, budget_));
   found_at_ = confirmed_at_ = now;
   back_off(now);
 }
 
-std::optional<double> LinkMeter::finding() const {
+std::optional<Rate> LinkMeter::finding() const {
   return is_narrow() ? std::optional(capacity_) : std::nullopt;
 }
 
@@ -143,7 +145,7 @@ LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witne
     watch(now, witnesses);
   }
   return {.capacity = capacity_,
-          .padding = stage_ == Stage::kPadding ? trial_ : 0,
+          .padding = stage_ == Stage::kPadding ? trial_ : Rate{},
           // A silence that is over would still keep a late node from making up what it has missed.
           .silent_until = since_ > now ? since_ : Time{},
           .congested = now < congested_until_};
@@ -154,16 +156,16 @@ void LinkMeter::smooth(Time now, const Use& use) {
   const Use earlier = std::exchange(use_, use);
   if (before >= now) return;
   const Seconds elapsed = to_seconds(now - before);
-  const double sent = (use.sent - earlier.sent) / elapsed;
+  const Rate sent = rate_of(use.sent - earlier.sent, elapsed);
   blend(sending_, sent, elapsed, 0.1);
   blend(load_, sent, elapsed, 0.5);
-  blend(asked_, (use.asked - earlier.asked) / elapsed, elapsed, 0.2);
-  blend(lost_, (use.lost - earlier.lost) / elapsed, elapsed, 0.2);
+  blend(asked_, rate_of(use.asked - earlier.asked, elapsed), elapsed, 0.2);
+  blend(lost_, rate_of(use.lost - earlier.lost, elapsed), elapsed, 0.2);
   losing_since_ = is_losing() ? std::min(losing_since_, now) : kNever;
-  if (stage_ == Stage::kWatching && now >= since_ + kTimeToAsk && sending_ > 0) {
+  if (stage_ == Stage::kWatching && now >= since_ + kTimeToAsk && sending_ > Rate{}) {
     blend(resting_loss_, std::min(lost_ / sending_, 1.0), elapsed, 1);
   }
-  if (now >= congested_until_ && sending_ > 0) {
+  if (now >= congested_until_ && sending_ > Rate{}) {
     if (!is_losing()) calm_load_ = load_;
     if (is_narrow()) return;
     blend(usual_loss_, std::min(asked_ / sending_, kWorstUsualLoss), elapsed,
@@ -198,7 +200,7 @@ bool LinkMeter::is_still_overrun(Time now) const {
 void LinkMeter::let_lapse(Time now) {
   if (!is_narrow() || now < confirmed_at_ + kLapse) return;
   capacity_ = budget_;
-  proved_ = 0;
+  proved_ = {};
   proofs_.clear();
   leaps_ = false;
   enter(now, Stage::kWatching);
@@ -212,7 +214,7 @@ void LinkMeter::watch(Time now, std::size_t witnesses) {
   }
   if (std::max(losing_since_, since_) <= now - kPuzzledAfter && 2 * score_ < alarm_) hush(now);
   if (now < std::max(try_at_, since_) || score_ >= kAlertScore) return;
-  const double peaks = witnesses >= kPeaksFrom ? kPeaks : 0;
+  const Rate peaks = witnesses >= kPeaksFrom ? kPeaks : Rate{};
   const bool nears = witnesses >= crowd_ && load_ > kTinyLoad &&
                      proved_ < std::min(budget_, std::max(kNear * load_, load_ + peaks));
   if (leaps_ && !proofs_.empty()) return;
@@ -227,10 +229,10 @@ void LinkMeter::watch(Time now, std::size_t witnesses) {
   enter(now, Stage::kPadding);
 }
 
-double LinkMeter::next_trial(double peaks) const {
+Rate LinkMeter::next_trial(Rate peaks) const {
   if (is_narrow()) {
-    const double known = std::max(passed(), capacity_);
-    return known + std::max(step_ * known, use_.packet / to_seconds(kTrial));
+    const Rate known = std::max(passed(), capacity_);
+    return known + std::max(step_ * known, rate_of(use_.packet, to_seconds(kTrial)));
   }
   return std::clamp(2 * std::max(proved_, load_), kAhead * load_, kAhead * load_ + peaks);
 }
@@ -252,10 +254,10 @@ void LinkMeter::pad(Time now) {
 // A node that runs late pads less than it means to, and has proved only what it sent. False if that
 // is nothing new.
 bool LinkMeter::note_proof(Time now) {
-  const Seconds film = use_.total() - before_.total() + use_.packet;  // one may be just due
-  const double sent = std::min(trial_, film / to_seconds(now - since_));
-  const double before = passed();
-  const double streams =
+  const ByteCount film = use_.total() - before_.total() + use_.packet;  // one may be just due
+  const Rate sent = std::min(trial_, rate_of(film, to_seconds(now - since_)));
+  const Rate before = passed();
+  const Rate streams =
       trial_ == budget_ && sent >= kTrim * budget_ ? budget_ : std::max(before, sent);
   if (is_narrow()) {
     proofs_.push_back({streams, before_, now + kTimeToAsk});
@@ -307,7 +309,7 @@ void LinkMeter::weigh_trials_ahead(Time now) {
   enter(now, Stage::kWatching);
 }
 
-void LinkMeter::find_narrow(Time now, double streams) {
+void LinkMeter::find_narrow(Time now, Rate streams) {
   capacity_ = std::min(streams, kMargin * trial_);
   proved_ = std::min(proved_, capacity_);
   found_with_ = trial_;
@@ -316,10 +318,11 @@ void LinkMeter::find_narrow(Time now, double streams) {
 
 bool LinkMeter::lost_film_since(const Use& before) const {
   const double slack = leaps_ ? kLeapSlack * (1 - capacity_ / trial_) : 0;
-  const Seconds tolerated = (tolerated_loss() + slack) * (use_.sent - before.sent);
+  const ByteCount tolerated = (tolerated_loss() + slack) * (use_.sent - before.sent);
+  const double variance = to_stream_seconds(tolerated) * to_stream_seconds(use_.packet);
   // It takes more to find a link narrow than to keep it so.
-  const Seconds noise =
-      (is_narrow() ? kDeviations / 2 : kDeviations) * std::sqrt(tolerated * use_.packet);
+  const ByteCount noise =
+      (is_narrow() ? kDeviations / 2 : kDeviations) * from_stream_seconds(std::sqrt(variance));
   return use_.lost - before.lost > tolerated + noise + kChanceLosses * use_.packet;
 }
 
@@ -329,7 +332,7 @@ double LinkMeter::tolerated_loss() const {
 }
 
 // A link that is well ahead of its load is as good as any other, and more padding would be waste.
-double LinkMeter::enough() const {
+Rate LinkMeter::enough() const {
   return std::min(budget_, kAhead * std::max(load_, found_with_) + kPeaks);
 }
 
@@ -358,14 +361,14 @@ void LinkMeter::back_off(Time now) {
 
 // By now repair has swollen what is sent, but what is asked for has not been carried.
 void LinkMeter::cut(Time now) {
-  found_with_ = std::max(is_narrow() ? found_with_ : 0, calm_load_);
-  const double carried = std::min({capacity_, sending_, std::max(calm_load_, sending_ - asked_)});
-  const double safe =
+  found_with_ = std::max(is_narrow() ? found_with_ : Rate{}, calm_load_);
+  const Rate carried = std::min({capacity_, sending_, std::max(calm_load_, sending_ - asked_)});
+  const Rate safe =
       asked_ > kDeepLoss * sending_ ? kCut * carried : kTrim * std::min(capacity_, load_ / kCut);
-  proved_ = capacity_ = std::min(budget_, std::max(1.0, safe));
+  proved_ = capacity_ = std::min(budget_, std::max(kOneStream, safe));
   found_at_ = now;
   proofs_.clear();
-  trial_ = 0;
+  trial_ = {};
   back_off(now);
   failed_at_ = carried;
   enter(now + queue_, Stage::kWatching);
@@ -384,7 +387,7 @@ Troubles LinkMeter::troubles() const {
   return {
       {"link_narrow",
        fmt::format("its link carries only about {:.0f} of its {:.0f} streams, so it takes no more",
-                   capacity_, budget_)}};
+                   to_streams(capacity_), to_streams(budget_))}};
 }
 
 }  // namespace kvod::transport

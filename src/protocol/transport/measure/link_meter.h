@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/core/trouble.h"
+#include "base/core/units.h"
 
 namespace kvod::transport {
 
@@ -26,7 +27,7 @@ class UsualDelay {
   Time sampled_at_;
 };
 
-// Finds out how much a node's link really carries, in streams.
+// Finds out how much a node's link really carries.
 //
 // A full link delays the echoes of all receivers at once, whereas a slow or lossy line affects one.
 // The delay is timed by the kernels, so a busy machine at either end does not add to it.
@@ -36,36 +37,36 @@ class UsualDelay {
 // found before too many have been admitted: by delay or by loss that comes and goes with it.
 class LinkMeter {
  public:
-  // Seconds of film since the node started.
+  // Since the node started.
   struct Use {
-    Seconds sent = 0;  // without padding
-    Seconds asked = 0;
-    Seconds padding = 0;
+    ByteCount sent;  // without padding
+    ByteCount asked;
+    ByteCount padding;
     std::uint64_t crowded = 0;  // times that its own messages overfilled a link of full width
     // Of `asked`: no whole block, which may only be late, and a group's packet only once.
-    Seconds lost = 0;
-    Seconds packet = 0;         // the film in one
+    ByteCount lost;
+    ByteCount packet;           // the film in one
     bool viewers_wait = false;  // for a stream, just now
 
-    Seconds total() const { return sent + padding; }
+    ByteCount total() const { return sent + padding; }
   };
   // What the sender is to do.
   struct Orders {
-    double capacity = 0;
-    double padding = 0;      // the total to make up, if any
+    Rate capacity;
+    Rate padding;            // the total to make up, if any
     Time silent_until;       // so that the link's queue empties
     bool congested = false;  // losses are the link's fault, and say nothing of the lines
   };
 
   // It takes the echoes of a `quorum` to find the link narrow, for fewer may have narrow lines.
   // Padding runs ahead of the load only from a `crowd` on, as a switch may flood it to every line.
-  LinkMeter(double budget, std::size_t quorum, std::size_t crowd)
+  LinkMeter(Rate budget, std::size_t quorum, std::size_t crowd)
       : budget_(budget), quorum_(quorum), crowd_(crowd), capacity_(budget) {}
 
-  void set_budget(double streams);
+  void set_budget(Rate streams);
   // An earlier process found the link this narrow. That is tried and lapses like any finding.
-  void recall(Time now, double streams);
-  std::optional<double> finding() const;
+  void recall(Time now, Rate streams);
+  std::optional<Rate> finding() const;
   // Receivers who came while the link was full know no delay but a long one. So a node that
   // can ask for echoes falls silent for a moment when it is in doubt. This is when that ends, and
   // echoes that are sent then show the usual delay.
@@ -84,7 +85,7 @@ class LinkMeter {
 
   // A trial that delayed nothing. The asks for any film that it cost take a moment longer to come.
   struct Proof {
-    double streams = 0;
+    Rate streams;
     Use before;
     Time stands_at;
   };
@@ -95,7 +96,7 @@ class LinkMeter {
   bool note_proof(Time now);
   void weigh_proofs(Time now);
   void weigh_trials_ahead(Time now);
-  void find_narrow(Time now, double streams);
+  void find_narrow(Time now, Rate streams);
   bool lost_film_since(const Use& before) const;
   double tolerated_loss() const;
   void rest(Time now);
@@ -110,21 +111,21 @@ class LinkMeter {
   bool is_losing_much() const;
   bool is_full(Time now) const;
   bool is_still_overrun(Time now) const;
-  double passed() const { return proofs_.empty() ? proved_ : proofs_.back().streams; }
-  double next_trial(double peaks) const;
-  double enough() const;
+  Rate passed() const { return proofs_.empty() ? proved_ : proofs_.back().streams; }
+  Rate next_trial(Rate peaks) const;
+  Rate enough() const;
   void let_lapse(Time now);
 
-  double budget_;
+  Rate budget_;
   std::size_t quorum_;
   std::size_t crowd_;
-  double capacity_;
-  double proved_ = 0;      // that the link carries
-  double trial_ = 0;       // the rate that padding makes up
-  double found_with_ = 0;  // the rate at which it was found narrow
+  Rate capacity_;
+  Rate proved_;      // that the link carries
+  Rate trial_;       // the rate that padding makes up
+  Rate found_with_;  // the rate at which it was found narrow
   double step_ = 0;
-  double failed_at_ = 0;  // about the least rate that it has lately failed to carry
-  bool leaps_ = false;    // the trial goes the whole way in one step
+  Rate failed_at_;      // about the least rate that it has lately failed to carry
+  bool leaps_ = false;  // the trial goes the whole way in one step
   std::deque<Proof> proofs_;
   std::optional<Proof> unweighed_;  // trials ahead of the load, and what was proved before them
   bool began_calm_ = false;         // the trial, with no more loss than usual
@@ -151,11 +152,11 @@ class LinkMeter {
   Use use_;
   Use before_;  // this stage
   Time read_at_ = kNever;
-  double sending_ = 0;  // these are rates: the first three just now, and the others for a while
-  double asked_ = 0;
-  double lost_ = 0;
-  double load_ = 0;
-  double calm_load_ = 0;  // when the link was last not congested
+  Rate sending_;  // the first three just now, and the others for a while
+  Rate asked_;
+  Rate lost_;
+  Rate load_;
+  Rate calm_load_;  // when the link was last not congested
   double usual_loss_ = 0;
   double resting_loss_ = 0;  // of late, between trials
   double calm_loss_ = 0;     // the same with no bound, since some lines may be hopeless

@@ -22,8 +22,8 @@ struct Link {
 
   void run(Duration length) {
     for (const Time until = now + length; now < until;) {
-      const double sent = std::min(wanted, orders.capacity);
-      const double offered = std::max(sent, orders.padding);
+      const double sent = std::min(wanted, capacity());
+      const double offered = std::max(sent, padding());
       tokens = std::min(tokens + (carries - offered) * to_seconds(kBeat), bucket * carries);
       const double excess = std::max(0.0, -tokens / (offered * to_seconds(kBeat)));
       tokens = std::max(tokens, 0.0);
@@ -33,16 +33,19 @@ struct Link {
         meter.hear_echo(now, now, late ? 26ms : 16ms, delays[random.below(kWitnesses)]);
       }
       now += kBeat;
-      use.sent += sent * to_seconds(kBeat);
-      use.padding += std::max(0.0, orders.padding - sent) * to_seconds(kBeat);
-      use.asked += sent * to_seconds(kBeat) * (line_loss + excess);
+      use.sent += from_stream_seconds(sent * to_seconds(kBeat));
+      use.padding += from_stream_seconds(std::max(0.0, padding() - sent) * to_seconds(kBeat));
+      use.asked += from_stream_seconds(sent * to_seconds(kBeat) * (line_loss + excess));
       use.lost = use.asked;
-      use.viewers_wait = lone && wanted > orders.capacity;
+      use.viewers_wait = lone && wanted > capacity();
       orders = meter.advance(now, use, witnesses);
-      least = std::min(least, orders.capacity);
-      if (orders.padding > 0) padded += kBeat;
+      least = std::min(least, capacity());
+      if (padding() > 0) padded += kBeat;
     }
   }
+
+  double capacity() const { return to_streams(orders.capacity); }
+  double padding() const { return to_streams(orders.padding); }
 
   double wanted = 600;
   double carries = 1150;
@@ -56,10 +59,10 @@ struct Link {
   Time now{1s};
   double tokens = 0;
   Random random{1};
-  LinkMeter meter{kBudget, 4, kWitnesses};
+  LinkMeter meter{from_streams(kBudget), 4, kWitnesses};
   std::array<UsualDelay, kWitnesses> delays;
   LinkMeter::Use use;
-  LinkMeter::Orders orders{.capacity = kBudget};
+  LinkMeter::Orders orders{.capacity = from_streams(kBudget)};
   double least = kBudget;
   Duration padded{};
 };
@@ -69,12 +72,12 @@ TEST(LinkMeter, FindsALinkThatHalvesWithinASecondAndRecoversWhenItHeals) {
   link.run(10s);
   link.carries = 300;
   link.run(1s);
-  EXPECT_THAT(link.orders.capacity, AllOf(Ge(250), Le(300)));
+  EXPECT_THAT(link.capacity(), AllOf(Ge(250), Le(300)));
   EXPECT_EQ(link.meter.troubles().at(0).kind, "link_narrow");
-  for (int second = 0; second < 30; ++second, link.run(1s)) ASSERT_LE(link.orders.capacity, 300);
+  for (int second = 0; second < 30; ++second, link.run(1s)) ASSERT_LE(link.capacity(), 300);
   link.carries = 1150;
   link.run(6s);
-  EXPECT_EQ(link.orders.capacity, Link::kBudget);
+  EXPECT_EQ(link.capacity(), Link::kBudget);
   EXPECT_THAT(link.meter.troubles(), IsEmpty());
 }
 
@@ -84,10 +87,10 @@ TEST(LinkMeter, ATrialThatCostsFilmFailsThoughNothingIsLate) {
   link.carries = 300;
   link.run(1s);
   link.queues = false;
-  for (int second = 0; second < 40; ++second, link.run(1s)) ASSERT_LE(link.orders.capacity, 310);
+  for (int second = 0; second < 40; ++second, link.run(1s)) ASSERT_LE(link.capacity(), 310);
   link.carries = 1150;
   link.run(6s);
-  EXPECT_EQ(link.orders.capacity, Link::kBudget);
+  EXPECT_EQ(link.capacity(), Link::kBudget);
 }
 
 TEST(LinkMeter, ANarrowLinkThatGoesOnLosingFilmIsCutFurther) {
@@ -98,7 +101,7 @@ TEST(LinkMeter, ANarrowLinkThatGoesOnLosingFilmIsCutFurther) {
   link.queues = false;
   link.carries = 100;
   link.run(8s);
-  EXPECT_THAT(link.orders.capacity, AllOf(Ge(50), Le(135)));
+  EXPECT_THAT(link.capacity(), AllOf(Ge(50), Le(135)));
 }
 
 TEST(LinkMeter, AFindingLapsesThoughLinesThatHaveTurnedBadFailEveryTrial) {
@@ -109,7 +112,7 @@ TEST(LinkMeter, AFindingLapsesThoughLinesThatHaveTurnedBadFailEveryTrial) {
   link.carries = 1150;
   link.line_loss = 0.23;
   link.run(25s);
-  EXPECT_EQ(link.orders.capacity, Link::kBudget);
+  EXPECT_EQ(link.capacity(), Link::kBudget);
 }
 
 TEST(LinkMeter, FindsALinkThatHasOnlyEverDropped) {
@@ -117,7 +120,7 @@ TEST(LinkMeter, FindsALinkThatHasOnlyEverDropped) {
   link.queues = false;
   link.carries = 500;
   for (link.wanted = 10; link.wanted < 700; link.wanted += 4) link.run(100ms);
-  EXPECT_THAT(link.orders.capacity, AllOf(Ge(420), Le(500)));
+  EXPECT_THAT(link.capacity(), AllOf(Ge(420), Le(500)));
 }
 
 // An open bug. A trial ahead of the load needs a calm link to compare with.
@@ -127,7 +130,7 @@ TEST(LinkMeter, ExpectedToFailFindsALinkThatBeginsToDropUnderItsLoad) {
   link.run(10s);
   link.carries = 300;
   link.run(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.orders.capacity, 300), "capacity");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.capacity(), 300), "capacity");
 }
 
 TEST(LinkMeter, ExpectedToFailFindsAPolicerThatARushPasses) {
@@ -136,7 +139,7 @@ TEST(LinkMeter, ExpectedToFailFindsAPolicerThatARushPasses) {
   link.carries = 500;
   for (link.wanted = 10; link.wanted < 700; link.wanted += 40) link.run(100ms);
   link.run(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.orders.capacity, 500), "capacity");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.capacity(), 500), "capacity");
 }
 
 TEST(LinkMeter, ExpectedToFailFindsAPolicerWhoseBucketHidesATrial) {
@@ -145,7 +148,7 @@ TEST(LinkMeter, ExpectedToFailFindsAPolicerWhoseBucketHidesATrial) {
   link.carries = 500;
   link.bucket = 1;
   for (link.wanted = 10; link.wanted < 700; link.wanted += 4) link.run(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.orders.capacity, 500), "capacity");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.capacity(), 500), "capacity");
 }
 
 TEST(LinkMeter, ALinkThatCarriedNextToNothingIsWholeSoonAfterItHeals) {
@@ -156,7 +159,7 @@ TEST(LinkMeter, ALinkThatCarriedNextToNothingIsWholeSoonAfterItHeals) {
     link.run(narrow_beats * Link::kBeat);
     link.carries = 1150;
     link.run(3s);
-    EXPECT_EQ(link.orders.capacity, Link::kBudget) << narrow_beats;
+    EXPECT_EQ(link.capacity(), Link::kBudget) << narrow_beats;
   }
 }
 
@@ -166,17 +169,17 @@ TEST(LinkMeter, ANarrowLinkIsNotFloodedByTrialsWhileNobodyWaits) {
   link.run(10s);
   link.carries = 200;
   link.run(2s);
-  for (int beat = 0; beat < 600; ++beat, link.run(Link::kBeat)) ASSERT_LT(link.orders.padding, 300);
+  for (int beat = 0; beat < 600; ++beat, link.run(Link::kBeat)) ASSERT_LT(link.padding(), 300);
 }
 
 TEST(LinkMeter, FindsALinkThatWasAlwaysNarrowBeforeTheLoadReachesIt) {
   Link link;
   link.carries = 500;
-  for (link.wanted = 10; link.orders.capacity == Link::kBudget; link.wanted += 4) link.run(100ms);
-  EXPECT_LE(link.wanted, link.orders.capacity);
+  for (link.wanted = 10; link.capacity() == Link::kBudget; link.wanted += 4) link.run(100ms);
+  EXPECT_LE(link.wanted, link.capacity());
   link.wanted = 1000;
   link.run(20s);
-  EXPECT_THAT(link.orders.capacity, AllOf(Ge(420), Le(500)));
+  EXPECT_THAT(link.capacity(), AllOf(Ge(420), Le(500)));
 }
 
 TEST(LinkMeter, BlamesTheLinkNeitherForLossyLinesNorForALongerRoute) {
@@ -218,7 +221,7 @@ TEST(LinkMeter, FindsALinkThatCarriesAHundredthOfTheBudget) {
   Link link;
   link.carries = 10;
   for (link.wanted = 1; link.wanted < 30; link.wanted += 0.2) link.run(100ms);
-  EXPECT_THAT(link.orders.capacity, AllOf(Ge(8), Le(10)));
+  EXPECT_THAT(link.capacity(), AllOf(Ge(8), Le(10)));
 }
 
 TEST(LinkMeter, AFindingThatCannotBeCheckedLapses) {
@@ -243,7 +246,7 @@ TEST(LinkMeter, ALinkThatHasHealedIsNotPaddedFarBeyondItsLoad) {
   link.carries = 30;
   link.run(2s);
   link.carries = 1150;
-  for (int beat = 0; beat < 200; ++beat, link.run(Link::kBeat)) ASSERT_LT(link.orders.padding, 300);
+  for (int beat = 0; beat < 200; ++beat, link.run(Link::kBeat)) ASSERT_LT(link.padding(), 300);
   EXPECT_THAT(link.meter.troubles(), IsEmpty());
 }
 
@@ -260,7 +263,7 @@ TEST(LinkMeter, PadsOnlyForACrowdAndWhileTheLoadIsNew) {
 }
 
 TEST(UsualDelay, OneWrongStampMakesNoLaterEchoLate) {
-  LinkMeter meter(100, 1, 1);
+  LinkMeter meter(from_streams(100), 1, 1);
   UsualDelay usual;
   for (Time now{1s}; now < Time(3s); now += 50ms) {
     meter.hear_echo(now, now, now == Time(2s) ? -1000s : Duration(1ms), usual);

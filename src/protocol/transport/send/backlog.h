@@ -14,6 +14,7 @@ struct Course {
   TitleId title{};
   Track track = Track::kPlay;
   Timeline timeline;
+  Rate rate;
   Phase phase;
   wire::Purpose purpose = wire::Purpose::kService;
 

@@ -21,18 +21,18 @@ GroupFlow::GroupFlow(const Hop& hop, Depot& depot, const Course& course, Address
       depot_(depot),
       experience_(experience),
       hearers_(std::move(hearers)),
-      load_(std::make_shared<GroupLoad>(address, kUsualSpeed * hop.stream_bytes())),
+      load_(std::make_shared<GroupLoad>(address, kUsualSpeed * hop.bytes_at(course.rate))),
       backlog_(course),
       play_(hop),
       parity_lease_(hop) {}
 
 void GroupFlow::add(BlockIndex block, Time leased_until) {
   backlog_.add(BlockRange{block, block + 1});
-  play_.grant(backlog_.course().stream, leased_until);
+  play_.grant(backlog_.course().stream, backlog_.course().rate, leased_until);
 }
 
 SharedRepair& GroupFlow::repair() {
-  if (!repair_) repair_ = std::make_unique<SharedRepair>(hop_, to());
+  if (!repair_) repair_ = std::make_unique<SharedRepair>(hop_, to(), backlog_.course().rate);
   return *repair_;
 }
 
@@ -79,7 +79,7 @@ Trains GroupFlow::take(const Turn& turn) {
   const Time now = turn.now;
   std::size_t most = turn.most;
   if (film_->sent() == 0) begin_block(now);
-  most = std::min(most, longest_train(hop_));
+  most = std::min(most, longest_train(hop_, sharing::kUsualLine));
   if (hop_.to_boxes()) most = std::min(most, GroupLoad::kTrain);
   // Film and parity have different payers, so they go in different trains.
   if (!film_->only_parity_left()) most = std::min(most, film_->block().count() - film_->sent());
@@ -100,7 +100,7 @@ void GroupFlow::begin_block(Time now) {
   share_out(now, hearers, parity);
 
   const double with_parity = 1 + static_cast<double>(parity) / static_cast<double>(shape.packets());
-  normal_bytes_per_s_ = with_parity * hop_.stream_bytes();
+  normal_bytes_per_s_ = with_parity * hop_.bytes_at(backlog_.course().rate);
   scheduled_at_ = std::max(scheduled_at_, backlog_.course().due_at(block));
 }
 
@@ -129,8 +129,8 @@ void GroupFlow::share_out(Time now, const std::vector<Receiver*>& hearers, std::
     hearer->asks.charge(now, bytes);
     paid += bytes;
   }
-  const double block_bytes = backlog_.course().timeline.block_length() * hop_.stream_bytes();
-  parity_lease_.set_rate(now, paid / block_bytes);
+  const double one_stream = backlog_.course().timeline.block_length() * hop_.stream_bytes();
+  parity_lease_.set_rate(now, from_streams(paid / one_stream));
 }
 
 }  // namespace kvod::transport

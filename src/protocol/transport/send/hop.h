@@ -17,16 +17,17 @@ struct Hop {
   enum class Kind : std::uint8_t { kCore, kPlant };
 
   Kind kind = Kind::kCore;
-  double streams = 0;  // the budget
+  Rate streams;  // the budget
   double bitrate_kbps = 0;
   GroupRange groups;
 
   // Boxes, unlike nodes, have thin and lossy lines.
   bool to_boxes() const { return kind == Kind::kPlant; }
-  double stream_bytes() const { return bytes_per_s(bitrate_kbps); }  // a second
-  double line_bytes() const {
-    return std::max(sharing::kLineStreams * stream_bytes(), bytes_per_s(1000));
-  }
+  // These three are in bytes a second.
+  double stream_bytes() const { return bytes_per_s(bitrate_kbps); }
+  double bytes_at(Rate rate) const { return to_streams(rate) * stream_bytes(); }
+  double line_bytes(Rate line) const { return std::max(bytes_at(line), bytes_per_s(1000)); }
+  ByteCount count_of(double bytes) const { return from_stream_seconds(bytes / stream_bytes()); }
 
   ReceiverId receiver_of(sharing::RiderId rider) const {
     return to_boxes() ? raw(sharing::viewer_of(rider)) : raw(sharing::node_of(rider));

@@ -41,7 +41,7 @@ RC_GTEST_PROP(Isolation, ALeasedBlockIsNeverLateUnderAnyUnleasedLoad, (std::uint
   plant.swing = random.chance(0.5) ? 0.7 - kBlock : 0;
   for (ReceiverId box = kFirstHog; box < kFirstHog + kHogs; ++box) {
     plant.deaf.insert(box);
-    plant.sender.lease_asks(plant.now, RiderId{box}, kAsks);
+    plant.sender.lease_asks(plant.now, RiderId{box}, from_streams(kAsks));
   }
 
   constexpr BlockIndex kFirst = 1001;
@@ -59,7 +59,7 @@ RC_GTEST_PROP(Isolation, ALeasedBlockIsNeverLateUnderAnyUnleasedLoad, (std::uint
   }
   for (int step = 0; step < 300; ++step, plant.run(20ms)) hog(plant, random, streams);
 
-  RC_ASSERT(plant.busiest_second <= plant.hop.streams + 0.001);
+  RC_ASSERT(plant.busiest_second <= to_streams(plant.hop.streams) + 0.001);
   for (const auto& [box, phase] : viewers) {
     for (BlockIndex block = kFirst;; ++block) {
       const Time limit = phase.reaches(block * kBlock + kBound);
@@ -75,13 +75,13 @@ TEST(Isolation, ALeasedRepairAndAStartDoNotWaitForUnleasedLoad) {
   Random random(1);
   plant.open(1, 2000 * kBlock);
   for (int step = 0; step < 100; ++step) hog(plant, random, 1);
-  plant.sender.lease_asks(plant.now, RiderId{1}, capacity::kMostRepairShare);
+  plant.sender.lease_asks(plant.now, RiderId{1}, from_streams(capacity::kMostRepairShare));
   plant.run(500ms);
 
   plant.open(2, sharing::kLead);
   plant.show(2, 0);
   plant.ride(2, 2, 0);
-  plant.sender.lease_start(plant.now, RiderId{2}, 7, plant.now + 300ms);
+  plant.sender.lease_start(plant.now, RiderId{2}, from_streams(7), plant.now + 300ms);
   plant.ask(1, 5, {1, 2, 3});
   plant.run(10ms);
   EXPECT_EQ(plant.boxes[1].repaired, 3);

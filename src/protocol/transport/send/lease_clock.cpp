@@ -3,13 +3,13 @@
 namespace kvod::transport {
 namespace {
 
-// In streams. Anything less would never pay for a packet, and would overflow the clock.
-constexpr double kLeastRate = 1e-6;
+// Anything less would never pay for a packet, and would overflow the clock.
+constexpr Rate kLeastRate = from_streams(1e-6);
 
 }  // namespace
 
-void LeaseClock::set_rate(Time now, double streams) {
-  const double rate = streams < kLeastRate ? 0 : streams * stream_bytes_;
+void LeaseClock::set_rate(Time now, Rate streams) {
+  const double rate = streams < kLeastRate ? 0 : to_streams(streams) * stream_bytes_;
   if (rate == rate_) return;
   const double bytes = balance(now);
   rate_ = rate;
@@ -26,18 +26,22 @@ void LeaseClock::set_balance(Time now, double bytes) {
   paid_until_ = now - to_duration(bytes / rate_);
 }
 
-void PlayLease::grant(StreamId stream, Time until, Duration grace) {
+void PlayLease::grant(StreamId stream, Rate rate, Time until, Duration grace) {
   auto same = std::ranges::find(grants_, stream, &Grant::stream);
   if (same == grants_.end()) same = grants_.emplace(same);
-  *same = {stream, until, until + grace};
+  *same = {stream, rate, until, until + grace};
 }
 
 LeaseClock& PlayLease::clock(Time now) {
   const auto lapsed = [now](const Grant& grant) { return grant.lapses <= now; };
   grants_.erase(std::remove_if(grants_.begin(), grants_.end(), lapsed), grants_.end());
-  const auto running = [now](const Grant& grant) { return now < grant.until; };
-  const auto streams = std::max<std::ptrdiff_t>(std::ranges::count_if(grants_, running), 1);
-  clock_.set_rate(now, grants_.empty() ? 0 : static_cast<double>(streams));
+  Rate running;
+  Rate largest;
+  for (const Grant& grant : grants_) {
+    if (now < grant.until) running += grant.rate;
+    largest = std::max(largest, grant.rate);
+  }
+  clock_.set_rate(now, running > Rate{} ? running : largest);
   return clock_;
 }
 

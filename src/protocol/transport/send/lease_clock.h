@@ -15,7 +15,7 @@ class LeaseClock {
  public:
   explicit LeaseClock(const Hop& hop) : stream_bytes_(hop.stream_bytes()) {}
 
-  void set_rate(Time now, double streams);
+  void set_rate(Time now, Rate streams);
   // From when it may pay for a train.
   Time credit_at() const { return rate_ > 0 ? paid_until_ : kNever; }
   Time owed_since(Time now) const { return std::max(paid_until_, now - to_duration(kSavings)); }
@@ -42,13 +42,14 @@ class PlayLease {
   explicit PlayLease(const Hop& hop) : clock_(hop) {}
 
   // For the `grace` after it, a grant counts only while no other is running.
-  void grant(StreamId stream, Time until, Duration grace = kGrace);
-  void revoke(StreamId stream) { grant(stream, Time::min(), {}); }
+  void grant(StreamId stream, Rate rate, Time until, Duration grace = kGrace);
+  void revoke(StreamId stream) { grant(stream, {}, Time::min(), {}); }
   LeaseClock& clock(Time now);
 
  private:
   struct Grant {
     StreamId stream;
+    Rate rate;
     Time until;
     Time lapses;
   };

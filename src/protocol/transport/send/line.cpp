@@ -28,8 +28,8 @@ constexpr double kLeastPrivate = 0.25;
 
 }  // namespace
 
-std::size_t longest_train(const Hop& hop) {
-  const double packets = kLongestTrain * hop.line_bytes() / wire::kMaxPayload;
+std::size_t longest_train(const Hop& hop, Rate line) {
+  const double packets = kLongestTrain * hop.line_bytes(line) / wire::kMaxPayload;
   return std::clamp(static_cast<std::size_t>(packets), kShortestTrain, kRestedTrain);
 }
 
@@ -57,8 +57,9 @@ void Line::forget_silent(Time now) {
   std::erase_if(heard_, [&](const Heard& heard) {
     if (heard.group->bytes_per_s > 0) return heard.left_at <= now - kLeaving;
     if (heard.left_at > now - kLastTrain) return false;
-    const std::size_t packets = std::min(GroupLoad::kTrain, longest_train(hop_));
-    pace_at_ += to_duration(static_cast<double>(packets * wire::kMaxPayload) / hop_.line_bytes());
+    const std::size_t packets = std::min(GroupLoad::kTrain, longest_train(hop_, rate_));
+    pace_at_ +=
+        to_duration(static_cast<double>(packets * wire::kMaxPayload) / hop_.line_bytes(rate_));
     return true;
   });
 }
@@ -74,12 +75,13 @@ Time Line::open_at(Time now, Haste haste) {
   forget_silent(now);
   if (haste == Haste::kStarting) {
     const std::size_t taken =
-        train(now) + groups(now) * std::min(GroupLoad::kTrain, longest_train(hop_));
+        train(now) + groups(now) * std::min(GroupLoad::kTrain, longest_train(hop_, rate_));
     const auto spare = static_cast<double>(kCloseTrain - std::min(taken, kCloseTrain));
     const Duration early = time_for(now, spare * wire::kMaxPayload, Left::kStopped);
     return std::max(soonest_at_, pace_at_ - early) - kTick;
   }
-  const bool rests = haste == Haste::kNone && groups(now) == 0 && longest_train(hop_) > kCloseTrain;
+  const bool rests =
+      haste == Haste::kNone && groups(now) == 0 && longest_train(hop_, rate_) > kCloseTrain;
   return rests ? pace_at_ + kRest : pace_at_ - kTick;
 }
 
@@ -88,7 +90,7 @@ std::size_t Line::train(Time now) const {
   const std::size_t fits = taken == 0 && now >= pace_at_ + kRest
                                ? kRestedTrain
                                : kCloseTrain - std::min(taken, kCloseTrain - kShortestTrain);
-  return std::min(fits, longest_train(hop_));
+  return std::min(fits, longest_train(hop_, rate_));
 }
 
 const wire::DepartureStamp& Line::carry(Time now, double bytes) {
@@ -110,12 +112,12 @@ bool Line::allow_for_last_train() {
 }
 
 Duration Line::time_for(Time now, double bytes, Left left) const {
-  double rate = kFull * hop_.line_bytes();
+  double rate = kFull * hop_.line_bytes(rate_);
   for (const Heard& heard : heard_) {
     if (left == Left::kFlowing || heard.left_at == kNever) rate -= heard.group->bytes_per_s;
   }
   if (now < shared_until_) rate -= kForeignGroups * hop_.stream_bytes();
-  return to_duration(bytes / std::max(rate, kLeastPrivate * hop_.line_bytes()));
+  return to_duration(bytes / std::max(rate, kLeastPrivate * hop_.line_bytes(rate_)));
 }
 
 }  // namespace kvod::transport

@@ -17,7 +17,7 @@ struct GroupLoad {
 };
 
 // The longest train for a box. On a thin line a long one would hold up all that comes after it.
-std::size_t longest_train(const Hop& hop);
+std::size_t longest_train(const Hop& hop, Rate line);
 
 enum class Haste : std::uint8_t {
   kNone,      // it waits for the queue to empty, so that it can be longer, which costs less
@@ -30,7 +30,9 @@ enum class Haste : std::uint8_t {
 // hears.
 class Line {
  public:
-  explicit Line(const Hop& hop) : hop_(hop) {}
+  Line(const Hop& hop, Rate rate) : hop_(hop), rate_(rate) {}
+
+  Rate rate() const { return rate_; }
 
   void join(std::shared_ptr<const GroupLoad> group);
   void leave(Time now, const GroupLoad& group);
@@ -58,6 +60,7 @@ class Line {
   Duration time_for(Time now, double bytes, Left left) const;
 
   const Hop& hop_;
+  Rate rate_;
   std::vector<Heard> heard_;
   Time shared_until_;
   Time pace_at_;     // when what has been sent will have left the queue

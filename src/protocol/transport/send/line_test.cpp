@@ -11,15 +11,16 @@ using namespace std::chrono_literals;
 
 // Private film fills all but a hundredth of the line, so what is in the queue stays there.
 TEST(Line, AllowsForTheLastTrainsOfGroupsThatHaveEnded) {
-  const Hop hop{Hop::Kind::kPlant, 60, 6000};
+  const Hop hop{Hop::Kind::kPlant, from_streams(60), 6000};
   for (std::size_t groups = 1; groups <= 3; ++groups) {
-    Line line(hop);
+    Line line(hop, sharing::kUsualLine);
     Time now{1000s};
     Time empty_at = now;
     const auto queue = [&](std::size_t packets) {
       const auto bytes = static_cast<double>(packets * wire::kMaxPayload);
-      empty_at = std::max(empty_at, now) + to_duration(bytes / hop.line_bytes());
-      EXPECT_LE(to_seconds(empty_at - now) * hop.line_bytes(), 60'000) << groups << " groups";
+      empty_at = std::max(empty_at, now) + to_duration(bytes / hop.line_bytes(line.rate()));
+      EXPECT_LE(to_seconds(empty_at - now) * hop.line_bytes(line.rate()), 60'000)
+          << groups << " groups";
       return bytes;
     };
     for (std::size_t count = 0; count < groups; ++count) {
@@ -35,8 +36,8 @@ TEST(Line, AllowsForTheLastTrainsOfGroupsThatHaveEnded) {
 }
 
 TEST(Line, LetsNoTrainCatchUpWithOneThatLeftLate) {
-  const Hop hop{Hop::Kind::kPlant, 60, 6000};
-  Line line(hop);
+  const Hop hop{Hop::Kind::kPlant, from_streams(60), 6000};
+  Line line(hop, sharing::kUsualLine);
   const Time now{1000s};
   const wire::DepartureStamp left_at = line.carry(now, 32.0 * wire::kMaxPayload);
   const Duration gap = line.open_at(now, Haste::kStarting) - now;

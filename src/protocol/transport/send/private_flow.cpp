@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kStartingBlocks = 2;  // the most that a box needs before it shows a frame
-constexpr double kBriskStart = 3;   // streams
+constexpr Rate kBriskStart = from_streams(3);
 // So long after a start, a box may still be confirming its first groups.
 constexpr Duration kStartLingers = 2s;
 constexpr Duration kPressing = 500ms;
@@ -45,16 +45,17 @@ PrivateFlow::PrivateFlow(const Hop& hop, Depot& depot, sharing::RiderId rider, R
       play_(hop),
       start_(hop) {}
 
-Seconds PrivateFlow::backlog() const {
-  Seconds film = 0;
+ByteCount PrivateFlow::backlog() const {
+  ByteCount film;
   for (const Backlog* backlog : backlogs_) {
     const BlockIndex blocks = backlog->blocks().size();
-    if (blocks > 1) film += blocks * backlog->course().timeline.block_length();
+    const Course& course = backlog->course();
+    if (blocks > 1) film += bytes_in(blocks * course.timeline.block_length(), course.rate);
   }
   return film;
 }
 
-void PrivateFlow::lease_start(Time now, double rate, Time until) {
+void PrivateFlow::lease_start(Time now, Rate rate, Time until) {
   start_ = LeaseClock(hop_);
   start_.set_rate(now, rate);
   starts_slowly_ = rate < kBriskStart;
@@ -158,7 +159,8 @@ void PrivateFlow::choose_film(Time now, Bid& bid) {
 Trains PrivateFlow::take(const Turn& turn) {
   const Time now = turn.now;
   std::size_t most = turn.most;
-  most = std::min(most, hop_.to_boxes() ? receiver_.line.train(now) : longest_train(hop_));
+  const Line& line = receiver_.line;
+  most = std::min(most, hop_.to_boxes() ? line.train(now) : longest_train(hop_, line.rate()));
   // It saves a round trip, but no lease allows for it. A box that gets it with its first block
   // counts on it for the second.
   if (request_ == nullptr && film_->sent() == 0 && starting_ > 0) {

@@ -20,13 +20,13 @@ class PrivateFlow final : public Flow {
   void finish_showing(Time now);
   bool has_rides() const { return !backlogs_.empty(); }
 
-  Seconds backlog() const;
+  ByteCount backlog() const;
   // Its backlog is not leased to go much faster than it is shown.
   bool gains_slowly(Time now) const {
-    return (starts_slowly_ || now >= start_until_) && backlog() > 0;
+    return (starts_slowly_ || now >= start_until_) && backlog() > ByteCount{};
   }
 
-  void lease_start(Time now, double rate, Time until);
+  void lease_start(Time now, Rate rate, Time until);
   PlayLease& play_lease() { return play_; }
   // A viewer is waiting for the next blocks.
   bool is_starting(Time now) const { return starting_ > 0 && now < start_until_; }

@@ -30,7 +30,7 @@ class Receiver {
 
   // Its groups are numbered from `version` on, which should differ from any it has seen before.
   Receiver(const Hop& hop, ReceiverId id, Address address, Version version)
-      : line(hop),
+      : line(hop, sharing::kUsualLine),
         asks(hop),
         hop_(hop),
         id_(id),

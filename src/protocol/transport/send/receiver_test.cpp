@@ -6,7 +6,7 @@ namespace kvod::transport {
 namespace {
 
 TEST(Receiver, OnTheCoreKeepsNothingOfAGroupThatItHasLeft) {
-  const Hop core{Hop::Kind::kCore, 750, 6000};
+  const Hop core{Hop::Kind::kCore, from_streams(750), 6000};
   Receiver node(core, 1, {}, 0);
   const auto group = std::make_shared<GroupLoad>();
   node.join(group);

@@ -9,7 +9,7 @@ Sender::Sender(const Hop& hop, const Directory& directory, wire::Network& networ
     : hop_(hop),
       directory_(directory),
       depot_{source, counters},
-      outlet_(hop.streams * hop.stream_bytes(), network),
+      outlet_(hop.bytes_at(hop.streams), network),
       surroundings_{hop_, depot_, scheduler_, listener, GroupPool(hop.groups)},
       nobody_(reserve_group()) {}
 
@@ -26,7 +26,7 @@ void Sender::remove_receiver(Time now, ReceiverId id) {
 void Sender::open(Time now, StreamId id, TitleId title, Track track, Phase phase) {
   const Title* known = directory_.find(title);
   if (known == nullptr) return;
-  const Course course{id, title, track, known->timeline, phase};
+  const Course course{id, title, track, known->timeline, known->rate, phase};
   const auto [entry, is_new] = streams_.try_emplace(id, now, surroundings_, course);
   if (is_new) by_title_[title].push_back(&entry->second);
 }
@@ -62,7 +62,7 @@ void Sender::drop(Time now, sharing::RiderId rider) {
   retire_flow(*client, rider);
 }
 
-void Sender::lease_start(Time now, sharing::RiderId rider, double rate, Time until) {
+void Sender::lease_start(Time now, sharing::RiderId rider, Rate rate, Time until) {
   Client* client = client_of(rider);
   if (client == nullptr) return;
   PrivateFlow& flow = flow_of(*client, rider);
@@ -70,13 +70,13 @@ void Sender::lease_start(Time now, sharing::RiderId rider, double rate, Time unt
   scheduler_.wake(flow);
 }
 
-void Sender::lease_asks(Time now, sharing::RiderId rider, double rate) {
+void Sender::lease_asks(Time now, sharing::RiderId rider, Rate rate) {
   Client* client = client_of(rider);
   if (client == nullptr) return;
   client->asks_leased[rider] = rate;
-  if (rate <= 0) client->asks_leased.erase(rider);
-  double sum = 0;
-  for (const double each : std::views::values(client->asks_leased)) sum += each;
+  if (rate <= Rate{}) client->asks_leased.erase(rider);
+  Rate sum;
+  for (const Rate each : std::views::values(client->asks_leased)) sum += each;
   client->receiver.asks.set_rate(now, sum);
   scheduler_.wake(flow_of(*client, hop_.first_rider_of(client->receiver.id())));
 }
@@ -85,9 +85,9 @@ void Sender::show(sharing::RiderId viewer, Phase picture) {
   if (Client* client = client_of(viewer)) client->receiver.picture = picture;
 }
 
-Seconds Sender::backlog(sharing::RiderId rider) const {
+ByteCount Sender::backlog(sharing::RiderId rider) const {
   const PrivateFlow* flow = own_flow(rider);
-  return flow == nullptr ? 0 : flow->backlog();
+  return flow == nullptr ? ByteCount{} : flow->backlog();
 }
 
 bool Sender::gains_slowly(Time now, sharing::RiderId rider) const {
@@ -100,12 +100,14 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
   std::ranges::sort(packets);
   packets.erase(std::unique(packets.begin(), packets.end()), packets.end());
   Client& client = clients_.at(id);
-  Seconds whole_block = 0;  // if a stream has sent it
+  ByteCount whole_block;  // if a stream has sent it
   std::size_t sharers = 1;
   for (const auto& [rider, stream] : client.seats) {
     if (stream->course().name_of(name.index) != name) continue;
     if (!stream->trim_ask(now, rider, name.index, packets)) return false;
-    if (name.track == Track::kPlay) whole_block = stream->course().timeline.block_length();
+    if (name.track == Track::kPlay) {
+      whole_block = bytes_in(stream->course().timeline.block_length(), stream->course().rate);
+    }
     sharers = std::max(sharers, stream->sharers(rider, name.index));
     if (!congested_) stream->note_loss(rider, name.index, packets.size());
     if (!stream->share_repair(now, rider, name.index, packets)) return true;
@@ -117,10 +119,10 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
   scheduler_.wake(flow);
   // To ask again for what has yet to be repaired is no further loss.
   if (flow.asks_waiting() > waiting && !second_source) {
-    const Seconds film = lost * wire::kMaxPayload / hop_.stream_bytes();
+    const ByteCount film = hop_.count_of(lost * wire::kMaxPayload);
     asked_ += lost > 0 ? film : whole_block;
     // One who has been shed asks for the rest of what was never sent.
-    const bool is_served = whole_block > 0 && !client.asks_leased.empty();
+    const bool is_served = whole_block > ByteCount{} && !client.asks_leased.empty();
     if (is_served) lost_ += film / static_cast<double>(sharers);
   }
   if (!congested_) client.receiver.losses.asked += lost;
@@ -135,20 +137,20 @@ Time Sender::shown_at(Time now, const Receiver& receiver, const wire::BlockName&
 }
 
 LinkMeter::Use Sender::link_use() const {
-  const Seconds padding = outlet_.sent().padding / hop_.stream_bytes();
-  return {outlet_.sent().total() / hop_.stream_bytes() - padding,
+  const ByteCount padding = hop_.count_of(outlet_.sent().padding);
+  return {hop_.count_of(outlet_.sent().total()) - padding,
           asked_,
           padding,
           outlet_.times_crowded(),
           lost_,
-          wire::kMaxPayload / hop_.stream_bytes()};
+          hop_.count_of(wire::kMaxPayload)};
 }
 
 void Sender::follow(const LinkMeter::Orders& orders) {
   congested_ = orders.congested;
-  const double padding = nobody_ ? orders.padding : 0;
-  outlet_.set_rate(std::max(orders.capacity, padding) * hop_.stream_bytes(), orders.silent_until);
-  outlet_.set_padding(padding * hop_.stream_bytes(), nobody_.value_or(Address{}));
+  const Rate padding = nobody_ ? orders.padding : Rate{};
+  outlet_.set_rate(hop_.bytes_at(std::max(orders.capacity, padding)), orders.silent_until);
+  outlet_.set_padding(hop_.bytes_at(padding), nobody_.value_or(Address{}));
 }
 
 void Sender::arrived(Time now, const wire::BlockName& name) {

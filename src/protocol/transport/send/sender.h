@@ -38,11 +38,11 @@ class Sender final : public sharing::Streams {
   void close(Time now, StreamId stream) override;
   void finish_showing(Time now, sharing::RiderId viewer) override;
   void drop(Time now, sharing::RiderId rider) override;
-  void lease_start(Time now, sharing::RiderId rider, double rate, Time until) override;
-  void lease_asks(Time now, sharing::RiderId rider, double rate) override;
+  void lease_start(Time now, sharing::RiderId rider, Rate rate, Time until) override;
+  void lease_asks(Time now, sharing::RiderId rider, Rate rate) override;
   bool is_short_of_spare(Time now) const override { return scheduler_.is_short_of_spare(now); }
   void show(sharing::RiderId viewer, Phase picture) override;
-  Seconds backlog(sharing::RiderId rider) const override;
+  ByteCount backlog(sharing::RiderId rider) const override;
   bool gains_slowly(Time now, sharing::RiderId rider) const;
   bool is_behind(Time now) const override { return scheduler_.is_behind(now); }
 
@@ -53,9 +53,9 @@ class Sender final : public sharing::Streams {
   void arrived(Time now, const wire::BlockName& name);
 
   Duration rest_after_restart() const {
-    return Outlet::rest_after_restart(hop_.streams * hop_.stream_bytes());
+    return Outlet::rest_after_restart(hop_.bytes_at(hop_.streams));
   }
-  void set_budget(double streams) { outlet_.set_budget(streams * hop_.stream_bytes()); }
+  void set_budget(Rate streams) { outlet_.set_budget(hop_.bytes_at(streams)); }
   LinkMeter::Use link_use() const;
   void leave_room(Time now, double bytes) { outlet_.leave_room(now, meant_for(now), bytes); }
   void follow(const LinkMeter::Orders& orders);
@@ -83,7 +83,7 @@ class Sender final : public sharing::Streams {
 
     Receiver receiver;
     std::map<sharing::RiderId, PrivateFlow> flows;
-    std::map<sharing::RiderId, double> asks_leased;
+    std::map<sharing::RiderId, Rate> asks_leased;
     std::vector<Seat> seats;
   };
 
@@ -106,8 +106,8 @@ class Sender final : public sharing::Streams {
   Stream::Surroundings surroundings_;
   std::optional<Address> nobody_;  // where padding goes
   Time advanced_at_;
-  Seconds asked_ = 0;
-  Seconds lost_ = 0;
+  ByteCount asked_;
+  ByteCount lost_;
   bool congested_ = false;
   TimerWheel<Stream> ticks_;
   absl::node_hash_map<ReceiverId, Client> clients_;

@@ -33,9 +33,9 @@ TEST(Sender, SendsEachBlockWhenItFallsDueAndForgetsAClosedStream) {
 TEST(Sender, CountsNoLossForWhatAnotherWasToSend) {
   Plant plant(100, 1);
   ASSERT_TRUE(plant.sender.repair(plant.now, 1, {kTitle, Track::kPlay, 7}, {1, 2}, true));
-  EXPECT_EQ(plant.sender.link_use().asked, 0);
+  EXPECT_EQ(plant.sender.link_use().asked, ByteCount{});
   ASSERT_TRUE(plant.ask(1, 8, {1, 2}));
-  EXPECT_GT(plant.sender.link_use().asked, 0);
+  EXPECT_GT(plant.sender.link_use().asked, ByteCount{});
   plant.run(200ms);
   EXPECT_EQ(plant.boxes[1].repaired, 4);
 }
@@ -59,7 +59,7 @@ TEST(Sender, StartsAtTheLinesSpeedWithParityAndThenSendsLongTrains) {
   plant.open(1, sharing::kLead);
   plant.show(1, 0);
   plant.ride(1, 1, 0);
-  plant.sender.lease_start(plant.now, RiderId{1}, 7, plant.now + 400ms);
+  plant.sender.lease_start(plant.now, RiderId{1}, from_streams(7), plant.now + 400ms);
   plant.run(125ms);
   EXPECT_THAT(plant.boxes[1].blocks, ElementsAre(0, 1));
   plant.run(1s);
@@ -83,7 +83,7 @@ TEST(Sender, AStartHasParityOnANodeThatSendsInEveryTickAndHasRoom) {
   plant.open(kBoxes + 1, sharing::kLead);
   plant.show(kBoxes + 1, 0);
   plant.ride(kBoxes + 1, kBoxes + 1, 0);
-  plant.sender.lease_start(plant.now, RiderId{kBoxes + 1}, 7, plant.now + 400ms);
+  plant.sender.lease_start(plant.now, RiderId{kBoxes + 1}, from_streams(7), plant.now + 400ms);
   plant.run(200ms);
   EXPECT_GT(plant.sender.sent().parity, 0);
 }
@@ -103,7 +103,7 @@ TEST(Sender, OnAThinLineAStartDoesNotWaitForGroupsThatTheBoxHasLeft) {
   plant.open(1, sharing::kLead);
   plant.show(1, 0);
   plant.ride(1, 1, 0);
-  plant.sender.lease_start(plant.now, RiderId{1}, 7, plant.now + 400ms);
+  plant.sender.lease_start(plant.now, RiderId{1}, from_streams(7), plant.now + 400ms);
   plant.run(140ms);
   EXPECT_TRUE(plant.boxes[1].whole_at.contains(1));
   plant.run(1s);
@@ -176,7 +176,7 @@ TEST(Sender, AViewerWhoJumpsAgainIsFirstSentWhatItIsAboutToShow) {
     plant.open(2, 100 * kBlock + sharing::kLead);
     plant.show(1, 100 * kBlock);
     plant.ride(2, 1, 100);
-    plant.sender.lease_start(plant.now, RiderId{1}, 7, plant.now + 400ms);
+    plant.sender.lease_start(plant.now, RiderId{1}, from_streams(7), plant.now + 400ms);
     while (!plant.boxes[1].packets.contains(100)) plant.run(1ms);
     EXPECT_NEAR(plant.sender.sent().repair / plant.hop.stream_bytes(),
                 std::max(0.0, blocks * kBlock - had), 1e-6);
@@ -314,7 +314,7 @@ RC_GTEST_PROP(Sender, NeverOverfillsALinesQueue, (std::uint64_t seed)) {
     plant.open(stream, sharing::kLead);
     plant.show(jumper, 0);
     plant.ride(stream, jumper, 0);
-    plant.sender.lease_start(plant.now, RiderId{jumper}, 7, plant.now + 300ms);
+    plant.sender.lease_start(plant.now, RiderId{jumper}, from_streams(7), plant.now + 300ms);
     for (int ride = 1; ride < sharing::kMostRides; ++ride) {
       const auto anchor = static_cast<std::uint32_t>(1 + random.below(kAnchors));
       const double reached = 100 * anchor + to_seconds(plant.now - start) / kBlock;

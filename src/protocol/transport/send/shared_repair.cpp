@@ -76,7 +76,8 @@ Bid SharedRepair::bid(Time now) {
 
 Trains SharedRepair::take(const Turn& turn) {
   Shipment& shipment = waiting_.front();
-  Trains trains = shipment.cut(std::min({turn.most, GroupLoad::kTrain, longest_train(hop_)}));
+  const std::size_t longest = longest_train(hop_, sharing::kUsualLine);
+  Trains trains = shipment.cut(std::min({turn.most, GroupLoad::kTrain, longest}));
   pace_at_ = std::max(pace_at_, turn.now) + time_for(bytes_of(trains));
   if (shipment.left() == 0) waiting_.pop_front();
   return trains;

@@ -19,7 +19,7 @@ class SharedRepair final : public Flow {
 
   using Riders = absl::flat_hash_set<sharing::RiderId>;
 
-  SharedRepair(const Hop& hop, Address group) : Flow(group), hop_(hop) {}
+  SharedRepair(const Hop& hop, Address group, Rate rate) : Flow(group), hop_(hop), rate_(rate) {}
 
   // Counts a rider's first ask for the block, of which no `packets` means all. If that makes a
   // crowd for some of it, returns those who have asked, who need no longer be sent it alone.
@@ -46,9 +46,10 @@ class SharedRepair final : public Flow {
   };
 
   Time queue(Time now, const wire::BlockRef& block, const PacketList& packets);
-  Duration time_for(double bytes) const { return to_duration(bytes / hop_.stream_bytes()); }
+  Duration time_for(double bytes) const { return to_duration(bytes / hop_.bytes_at(rate_)); }
 
   const Hop& hop_;
+  Rate rate_;  // of the title
   std::map<BlockIndex, Tally> tallies_;
   std::deque<Shipment> waiting_;
   Time pace_at_;

@@ -44,7 +44,8 @@ bool Stream::ride(Time now, sharing::RiderId rider, PrivateFlow& flow, const Blo
   // The stream runs from now on, and not only once its next block falls due.
   if (now >= leased_until_ && ride.wanted.contains(head_)) {
     payee_ = &ride;
-    flow.play_lease().grant(course_.stream, leased_until_ = course_.due_at(head_), {});
+    flow.play_lease().grant(course_.stream, course_.rate, leased_until_ = course_.due_at(head_),
+                            {});
   }
   around_.scheduler.wake(flow);
   return is_new;
@@ -159,7 +160,9 @@ void Stream::release(Time now, BlockIndex block) {
   }
   payee_ = payee;
   leased_until_ = course_.due_at(block + 1);
-  if (payee != nullptr) return payee->flow.play_lease().grant(course_.stream, leased_until_);
+  if (payee != nullptr) {
+    return payee->flow.play_lease().grant(course_.stream, course_.rate, leased_until_);
+  }
   group_->add(block, leased_until_);
   around_.scheduler.wake(*group_);
 }

@@ -28,7 +28,7 @@ class Plant final : wire::Network, BlockSource, Sender::Listener {
   };
 
   Plant(double streams, ReceiverId box_count, double kbps = 600)
-      : hop{Hop::Kind::kPlant, streams, kbps, {kFirstGroup, 1000}},
+      : hop{Hop::Kind::kPlant, from_streams(streams), kbps, {kFirstGroup, 1000}},
         sender(hop, directory_, *this, *this, *this, counters) {
     directory_.put({.id = kTitle, .name = "film", .timeline = {12 * FrameIndex{kBlocks}}});
     for (ReceiverId box = 1; box <= box_count; ++box) sender.add_receiver(box, {box, 1}, 1);
@@ -92,9 +92,10 @@ class Plant final : wire::Network, BlockSource, Sender::Listener {
   void deliver(Box& box, const wire::Train& train, bool alone) const {
     const wire::Shape shape = train.block->shape();
     const auto bytes = static_cast<double>(train.packets() * shape.payload());
-    box.queue_empty_at = std::max(box.queue_empty_at, now) + to_duration(bytes / hop.line_bytes());
-    box.longest_queue =
-        std::max(box.longest_queue, to_seconds(box.queue_empty_at - now) * hop.line_bytes());
+    box.queue_empty_at = std::max(box.queue_empty_at, now) +
+                         to_duration(bytes / hop.line_bytes(sharing::kUsualLine));
+    box.longest_queue = std::max(box.longest_queue, to_seconds(box.queue_empty_at - now) *
+                                                        hop.line_bytes(sharing::kUsualLine));
     if (train.purpose == wire::Purpose::kRepair) box.repaired += train.packets();
     if (train.purpose == wire::Purpose::kRepair || train.purpose == wire::Purpose::kParity) return;
     const BlockIndex block = train.block->name().index;

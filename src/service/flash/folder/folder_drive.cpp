@@ -72,9 +72,9 @@ void FolderDrive::write(wire::BlockRef block, const Key& key,
 }
 
 void FolderDrive::finish(TrackId id, BlockIndex blocks,
-                         std::function<void(Time, Seconds, std::string)> done) {
+                         std::function<void(Time, ByteCount, std::string)> done) {
   post(workers_->writer, [=, this, &folder = workers_->folder] {
-    Seconds size = 0;
+    ByteCount size;
     const std::string trouble = trouble_with([&] { size = folder.finish(id, blocks); });
     answer(done, size, trouble);
   });

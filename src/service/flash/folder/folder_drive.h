@@ -22,7 +22,7 @@ class FolderDrive final : public Drive {
   void write(wire::BlockRef block, const Key& key,
              std::function<void(Time, bool, std::string)> done) override;
   void finish(TrackId id, BlockIndex blocks,
-              std::function<void(Time, Seconds, std::string)> done) override;
+              std::function<void(Time, ByteCount, std::string)> done) override;
   void erase(TrackId id) override;
   void record(const Wear& wear) override;
 

@@ -77,7 +77,7 @@ Drive::Survey TrackFolder::survey() {
   for (const TrackId id : present) {
     if (unerasable_.contains(id)) continue;
     try {
-      const Seconds size = take_up(id, TrackIndex::read(path_of(id), id, edition_of(id.title)));
+      const ByteCount size = take_up(id, TrackIndex::read(path_of(id), id, edition_of(id.title)));
       survey.found.push_back({id, size});
     } catch (const std::runtime_error& error) {
       spdlog::warn("flash: {} is given up: {}", file_name(id), error.what());
@@ -94,7 +94,8 @@ std::optional<Drive::Wear> TrackFolder::mount() {
   Drive::Wear wear;
   std::uint64_t label = 0;
   std::istringstream text(fs::exists(path) ? first_sector(path) : "");
-  if (text >> label >> wear.written >> wear.owed && label != 0) {
+  if (double written = 0, owed = 0; text >> label >> written >> owed && label != 0) {
+    wear = {.written = from_stream_seconds(written), .owed = from_stream_seconds(owed)};
     wear.age = std::max(0.0, to_seconds(fs::file_time_type::clock::now() - last_write_time(path)));
   } else {
     wear = {};
@@ -109,7 +110,8 @@ void TrackFolder::record(const Drive::Wear& wear) {
   // A drive that was put in since the last survey must not be taken for the old one.
   const fs::path path = label_in(folder_);
   if (!fs::exists(path)) return;
-  os::replace_file(path, fmt::format("{} {} {}\n", label_, wear.written, wear.owed));
+  os::replace_file(path, fmt::format("{} {} {}\n", label_, to_stream_seconds(wear.written),
+                                     to_stream_seconds(wear.owed)));
 }
 
 // It also deletes the drafts that an earlier process left.
@@ -126,14 +128,14 @@ std::set<TrackId> TrackFolder::list() const {
 }
 
 // The file system may have other users, who are left a little.
-Seconds TrackFolder::room() const {
+ByteCount TrackFolder::room() const {
   std::error_code unknown;
   const fs::space_info space = fs::space(folder_, unknown);
   double bytes = static_cast<double>(space.available) - static_cast<double>(space.capacity) / 200;
   for (const auto& [id, draft] : drafts_) bytes += static_cast<double>(draft.bytes());
   const std::scoped_lock lock(mutex_);
   for (const auto& [id, whole] : whole_) bytes += static_cast<double>(whole.file_bytes);
-  return std::max(0.0, bytes) / stored_bytes_per_s(stream_bytes_);
+  return from_stream_seconds(std::max(0.0, bytes) / stored_bytes_per_s(stream_bytes_));
 }
 
 void TrackFolder::write(const wire::Block& block) {
@@ -141,14 +143,15 @@ void TrackFolder::write(const wire::Block& block) {
   drafts_.try_emplace(id, draft_of(id)).first->second.add(block);
 }
 
-Seconds TrackFolder::finish(TrackId id, BlockIndex blocks) {
+ByteCount TrackFolder::finish(TrackId id, BlockIndex blocks) {
   const auto draft = drafts_.extract(id);
   if (!draft) throw Error("{} has not been written", file_name(id));
   return take_up(id, draft.mapped().finish(path_of(id), id, edition_of(id.title), blocks));
 }
 
-Seconds TrackFolder::take_up(TrackId id, TrackIndex index) {
-  const Seconds size = static_cast<double>(index.film_bytes()) / stream_bytes_;
+ByteCount TrackFolder::take_up(TrackId id, TrackIndex index) {
+  const ByteCount size =
+      from_stream_seconds(static_cast<double>(index.film_bytes()) / stream_bytes_);
   Whole whole{std::make_shared<const TrackIndex>(std::move(index)), file_size(path_of(id))};
   unerasable_.erase(id);
   const std::scoped_lock lock(mutex_);

@@ -29,7 +29,7 @@ class TrackFolder {
   // Makes the folder if it can, and checks the index of each track that is new to it.
   Drive::Survey survey();
   void write(const wire::Block& block);
-  Seconds finish(TrackId id, BlockIndex blocks);
+  ByteCount finish(TrackId id, BlockIndex blocks);
   void erase(TrackId id);
   void record(const Drive::Wear& wear);
 
@@ -45,8 +45,8 @@ class TrackFolder {
   std::uint64_t edition_of(TitleId title) const;
   std::optional<Drive::Wear> mount();
   std::set<TrackId> list() const;
-  Seconds take_up(TrackId id, TrackIndex index);
-  Seconds room() const;
+  ByteCount take_up(TrackId id, TrackIndex index);
+  ByteCount room() const;
 
   std::filesystem::path folder_;
   double stream_bytes_;

@@ -56,8 +56,8 @@ TEST_F(TrackFolderTest, AnothersFileCalledLabelIsLeftAloneAndTheWearIsKeptBeside
   const std::string notes = "12 3 2027 bought, for rack 4";
   std::ofstream(path / "label") << notes;
   folder.survey();
-  folder.record({.written = 7, .owed = 5});
-  EXPECT_EQ(restarted().survey().wear.value_or(Drive::Wear{}).written, 7);
+  folder.record({.written = from_stream_seconds(7), .owed = from_stream_seconds(5)});
+  EXPECT_EQ(to_stream_seconds(restarted().survey().wear.value_or(Drive::Wear{}).written), 7);
   std::string line;
   std::getline(std::ifstream(path / "label"), line);
   EXPECT_EQ(line, notes);
@@ -66,13 +66,15 @@ TEST_F(TrackFolderTest, AnothersFileCalledLabelIsLeftAloneAndTheWearIsKeptBeside
 TEST_F(TrackFolderTest, ARestartFindsWholeTracksAndTheWearAndNoDrafts) {
   write(id);
   folder.write(*block(other, 0));
-  folder.record({.written = 7, .owed = 5});
+  folder.record({.written = from_stream_seconds(7), .owed = from_stream_seconds(5)});
   std::ofstream(path / "notes.txt") << "not ours";
   TrackFolder again = restarted();
   const Drive::Survey survey = again.survey();
   ASSERT_THAT(survey.found, SizeIs(1));
-  EXPECT_NEAR(survey.found[0].size, 2, 0.1);
-  EXPECT_EQ(std::tuple(survey.wear->written, survey.wear->owed), std::tuple(7, 5));
+  EXPECT_NEAR(to_stream_seconds(survey.found[0].size), 2, 0.1);
+  EXPECT_EQ(
+      std::tuple(to_stream_seconds(survey.wear->written), to_stream_seconds(survey.wear->owed)),
+      std::tuple(7, 5));
   EXPECT_EQ(read_all(again), blocks);
   EXPECT_EQ(std::distance(fs::directory_iterator(path), {}), 3);
   EXPECT_FALSE(again.survey().wear);

@@ -24,15 +24,15 @@ constexpr Seconds kSplitsEvery = 1200;
 
 }  // namespace
 
-Seconds BufferPrice::limit() const {
+ByteCount BufferPrice::limit() const {
   // A start's lead arrives at once, and stays until the box's line has carried it.
-  constexpr Seconds kRoomForStarts = 4 * kLead;
-  return std::max(
-      1.0, std::min((1 - swing_) * limits_.synch_buffer, limits_.synch_buffer - kRoomForStarts));
+  constexpr ByteCount kRoomForStarts = bytes_in(4 * kLead, kOneStream);
+  return std::max(from_stream_seconds(1), std::min((1 - swing_) * limits_.synch_buffer,
+                                                   limits_.synch_buffer - kRoomForStarts));
 }
 
 void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t viewers,
-                        double spare_streams) {
+                        Rate spare_streams) {
   const Seconds elapsed = to_seconds(std::min(now - steered_at_, 2 * kSteerEvery));
   steered_at_ = now;
   steered_for_ += elapsed;
@@ -42,8 +42,8 @@ void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t view
   const double fill = memory.held(now) / limit();
   const double forecast = memory.forecast() / limit();
   const double leaving = std::clamp(worth_ / kViewersStayFor, kLeastOverbooked, kMostOverbooked);
-  const double overbooked = std::min(leaving, spare_streams * worth_ / 2 / limit());
-  affordable_ = fill < 1 ? std::max(0.0, 1 + overbooked - forecast) * limit() : 0;
+  const double overbooked = std::min(leaving, bytes_in(worth_, spare_streams) / 2 / limit());
+  affordable_ = fill < 1 ? std::max(0.0, 1 + overbooked - forecast) * limit() : ByteCount{};
 
   // The forecast answers a change of price at once, and the fill only as merges complete. So the
   // price follows the forecast, less what that has lately been too high by.
@@ -55,7 +55,7 @@ void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t view
   const double over = memory.imminent() / limit() - 1;
   const double overflow = over > 0 ? kOverflowPush + kOverflowGain * over : 0;
   worth_ *= std::exp(elapsed * std::clamp(change - overflow, -kFastestChange, kFastestChange));
-  worth_ = std::clamp(worth_, kLeastWorth, std::min(kLongestHold, limit() / 2));
+  worth_ = std::clamp(worth_, kLeastWorth, std::min(kLongestHold, limit() / kOneStream / 2));
 }
 
 bool BufferPrice::is_settled() const { return steered_for_ > 2 * kSteersIn; }

@@ -12,11 +12,11 @@ class BufferPrice {
 
   // `spare_streams` is this node's part of what the servers have free. Film that the node finds it
   // cannot hold after all must come on those, so they say how far the buffer may be overbooked.
-  void steer(Time now, const MemoryCalendar& memory, std::size_t viewers, double spare_streams);
+  void steer(Time now, const MemoryCalendar& memory, std::size_t viewers, Rate spare_streams);
   Time deadline() const { return steered_at_ + kSteerEvery; }
 
   // The most that may be held. The rest is for blocks in passing.
-  Seconds limit() const;
+  ByteCount limit() const;
   Seconds stream_worth() const { return worth_; }
   // Until the price has been steered for a while it is only a guess.
   bool is_settled() const;
@@ -29,9 +29,9 @@ class BufferPrice {
   // Whether memory is dear enough to send film to boxes early, which wastes some of the plant.
   bool is_dear() const;
 
-  // What may still be promised to new merges, until the next forecast.
-  Seconds affordable() const { return affordable_; }
-  void spend(Seconds film) { affordable_ = std::max(0.0, affordable_ - film); }
+  // How much of this film may still be promised to new merges, until the next forecast.
+  Seconds affordable(const Film& film) const { return affordable_ / film.rate; }
+  void spend(ByteCount bytes) { affordable_ = std::max(ByteCount{}, affordable_ - bytes); }
 
  private:
   static constexpr Seconds kLongestHold = 3600;
@@ -46,7 +46,7 @@ class BufferPrice {
   double swing_ = 0;
   double optimism_ = 0;  // as a part of the buffer
   Seconds worth_ = kFirstWorth;
-  Seconds affordable_ = 0;
+  ByteCount affordable_;
 };
 
 }  // namespace kvod::sharing

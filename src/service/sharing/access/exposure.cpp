@@ -11,7 +11,7 @@ constexpr Duration kTimeToComeBack = 3500ms;
 // failure. This covers a short cut and the box's start.
 constexpr Duration kTimeToReboot = 3min;
 // A crowd may scatter, and its controls would then wait for whoever had taken streams meanwhile.
-constexpr int kMostForScattering = 40;
+constexpr Rate kMostForScattering = from_streams(40);
 
 // Returns how many others there are under that key.
 template <typename Counts>
@@ -26,25 +26,26 @@ int others_at(Counts& counts, const typename Counts::key_type& key, int change) 
 // A crowd lands on each peer as one stream, and each viewer with the largest lease for repair.
 void Exposure::count(const Viewer& viewer, int change) {
   const AccessId id = viewer.box.home.value_or(limits_.id);
+  const Rate rate = change * viewer.film->rate;
   const double repair =
       limits_.peers.empty() ? viewer.box.repair_share : capacity::kMostRepairShare;
-  unleased_repair_ += change * std::max(0.0, capacity::kMeanRepairAtWorst - repair);
+  unleased_repair_ += rate * std::max(0.0, capacity::kMeanRepairAtWorst - repair);
   double streams = repair + (viewer.mode == Mode::kScan ? 1 : 0);
   if (viewer.plays()) {
     const auto second = static_cast<std::int64_t>(std::floor(viewer.picture.offset()));
     others_at(viewer.film->clusters, second, change);
     const int others = others_at(viewer.film->clusters_by_home, {id, second}, change);
     const bool in_crowd = others > 0 && others >= std::ssize(limits_.peers);
-    if (in_crowd) in_crowds_ += change;
+    if (in_crowd) in_crowds_ += rate;
     streams += (in_crowd ? 0 : 1) + (viewer.box.hears_groups ? 0 : 1);
   }
   if (viewer.mode == Mode::kPause) {
     others_at(viewer.film->pauses, place_of(viewer.position(viewer.since)), change);
-    paused_ += change * viewer.cost.plant;
-    if (viewer.cost.in_crowd) in_crowds_ += change;
+    paused_ += rate * viewer.cost.plant;
+    if (viewer.cost.in_crowd) in_crowds_ += rate;
   }
   Home& home = homes_[id];
-  home = {home.viewers + change, home.streams + change * streams};
+  home = {home.viewers + change, home.streams + rate * streams};
   if (home.viewers == 0) homes_.erase(id);
 }
 
@@ -71,18 +72,18 @@ void Exposure::end_an_absence() {
   if (absences_.empty()) return;
   absent_ -= absences_.front().streams;
   absences_.pop_front();
-  if (absences_.empty()) absent_ = 0;
+  if (absences_.empty()) absent_ = {};
 }
 
 void Exposure::describe(Occupancy& node) const {
   for (const auto& [id, home] : homes_) {
     const bool is_peer = id != limits_.id && std::ranges::count(limits_.peers, id) > 0;
-    (is_peer ? node.guests[id] : node.exposure) += std::max(0.0, home.streams);
+    (is_peer ? node.guests[id] : node.exposure) += std::max(Rate{}, home.streams);
   }
   node.scattering = std::min(kMostForScattering, in_crowds_);
-  node.repair = std::max(0.0, unleased_repair_);
-  node.absent = std::max(0.0, absent_);
-  node.paused = std::max(0.0, paused_);
+  node.repair = std::max(Rate{}, unleased_repair_);
+  node.absent = std::max(Rate{}, absent_);
+  node.paused = std::max(Rate{}, paused_);
 }
 
 }  // namespace kvod::sharing

@@ -26,22 +26,22 @@ class Exposure {
  private:
   struct Home {
     int viewers = 0;
-    double streams = 0;
+    Rate streams;
   };
   struct Absence {
     Time until;
-    double streams = 0;
+    Rate streams;
   };
 
   void end_an_absence();
 
   const AccessLimits& limits_;
   std::map<AccessId, Home> homes_;  // this node among them
-  double paused_ = 0;               // the streams that they will want back
-  int in_crowds_ = 0;               // viewers who count for no stream of their own
-  double unleased_repair_ = 0;
+  Rate paused_;                     // the streams that they will want back
+  Rate in_crowds_;                  // of the viewers who count for no stream of their own
+  Rate unleased_repair_;
   std::deque<Absence> absences_;
-  double absent_ = 0;
+  Rate absent_;
   Time back_by_ = kNever;
 };
 

@@ -77,7 +77,7 @@ bool Feeds::ask_next(Film& film, Feed& feed, Time now) {
   if (feed.untried.empty()) return false;
   feed.server = feed.untried.back();
   feed.untried.pop_back();
-  servers_.count_one_more(feed.server);
+  servers_.count_one_more(feed.server, film.rate);
   ask(film, feed);
   return true;
 }
@@ -139,9 +139,9 @@ void Feeds::unsubscribe(ServerId server, Unsubscribe message) {
 }
 
 // Even a stream that is held for nobody needs some buffer for the blocks that pass through.
-double Feeds::room_in(Seconds buffer) const {
+Rate Feeds::room_in(ByteCount buffer) const {
   constexpr Seconds kWorkingRoomPerFeed = 0.9;
-  return buffer / kWorkingRoomPerFeed - static_cast<double>(count());
+  return rate_of(buffer, kWorkingRoomPerFeed) - static_cast<double>(count()) * kOneStream;
 }
 
 Film* Feeds::film_of(FeedId feed) const {

@@ -52,8 +52,8 @@ class Feeds {
   bool retry_moves(Film& film, Time now);
 
   std::size_t count() const { return films_.size(); }
-  // How many more a synch buffer of this size has room for.
-  double room_in(Seconds buffer) const;
+  // How much more in feeds a synch buffer of this size has room for.
+  Rate room_in(ByteCount buffer) const;
 
  private:
   bool ask_next(Film& film, Feed& feed, Time now);

@@ -6,7 +6,7 @@ Seconds Viewer::room() const {
   // A box starts its picture up to this long after its grant, and so runs behind what is assumed.
   constexpr Seconds kStartSlack = 0.3;
   // It also holds the block that it shows, and the one that starts at the limit.
-  return std::max(kLead, box.buffer - 2 * film->timeline.block_length() - kStartSlack);
+  return std::max(kLead, box.buffer / film->rate - 2 * film->timeline.block_length() - kStartSlack);
 }
 
 Seconds Viewer::useful_room() const { return std::min(room(), film->most_useful_room); }

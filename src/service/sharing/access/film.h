@@ -75,6 +75,7 @@ struct Deferred {
 };
 
 // What a viewer took of each hop when it last played, sharing included, and so will want back.
+// These are shares of its title's rate.
 struct Cost {
   double plant = 1;
   double servers = 1;
@@ -187,13 +188,14 @@ struct Landing {
 
 // The streams that a title's viewers do not take of the servers now, but may.
 struct Claim {
-  double exposure = 0;  // if their node fails
-  double paused = 0;    // when they play again
+  Rate exposure;  // if their node fails
+  Rate paused;    // when they play again
 };
 
 struct Film {
   TitleId id{};
   Timeline timeline;
+  Rate rate;
   std::vector<Viewer*> viewers;
   std::vector<Viewer*> asking;                      // whose requests wait for a server's answer
   absl::flat_hash_map<std::int64_t, int> clusters;  // playing viewers, by second of phase
@@ -223,8 +225,8 @@ struct Film {
   Seconds most_hold = 0;  // until `shed_until`, as the buffer has overflowed
   Time shed_until{};
   Claim claim;
-  double exposure_on_flash = 0;  // its claim's, while it is resident
-  double guests = 0;             // the streams that they take
+  Rate exposure_on_flash;  // its claim's, while it is resident
+  Rate guests;             // the streams that they take
 
   BlockRange all() const { return {0, timeline.blocks()}; }
   BlockIndex block_at(Seconds position) const {

@@ -14,12 +14,12 @@ constexpr Duration kCountedTwiceFor = 5s;
 // Viewers who shared a stream no longer do once they are spread over many peers, and each starts
 // there with the largest repair lease. A node may take on this much more than it sends.
 constexpr double kLostSharing = 0.3;
-constexpr double kNothing = 1e-6;
+constexpr Rate kNothing = from_streams(1e-6);
 
 }  // namespace
 
-double HubAccount::fair_room(double capacity, std::size_t peers) {
-  if (peers == 0) return 0;
+Rate HubAccount::fair_room(Rate capacity, std::size_t peers) {
+  if (peers == 0) return {};
   const auto others = static_cast<double>(peers);
   const double swell = 1 + kLostSharing * (others - 1) / others;
   return capacity * swell / (others + swell);
@@ -67,44 +67,45 @@ bool HubAccount::peers_have_time(Time now) const {
   return with_time > 0 && 2 * with_time >= heard;
 }
 
-double HubAccount::away_from(AccessId home, const Occupancy& own) const {
+Rate HubAccount::away_from(AccessId home, const Occupancy& own) const {
   const auto guests_at = [home](const Occupancy& node) {
     const auto found = node.guests.find(home);
-    return found == node.guests.end() ? 0 : found->second;
+    return found == node.guests.end() ? Rate{} : found->second;
   };
-  double streams = guests_at(own);
-  for (const auto& [id, peer] : peers_) streams += peer.told ? guests_at(*peer.told) : 0;
+  Rate streams = guests_at(own);
+  for (const auto& [id, peer] : peers_) streams += peer.told ? guests_at(*peer.told) : Rate{};
   return streams;
 }
 
-void HubAccount::follow_overlap(AccessId home, double at_home, const Occupancy& own, Time now) {
+void HubAccount::follow_overlap(AccessId home, Rate at_home, const Occupancy& own, Time now) {
   Overlap& overlap = overlaps_.try_emplace(home, Overlap{.empty_at = now}).first->second;
-  const double away = away_from(home, own);
-  const double left = std::max(0.0, away - std::exchange(overlap.away, away));
-  const double found_out = std::max(0.0, std::exchange(overlap.at_home, at_home) - at_home);
+  const Rate away = away_from(home, own);
+  const Rate left = std::max(Rate{}, away - std::exchange(overlap.away, away));
+  const Rate found_out = std::max(Rate{}, std::exchange(overlap.at_home, at_home) - at_home);
   if (left > kNothing) overlap.grew_at = now;
   if (at_home < kNothing) overlap.empty_at = now;
   const bool possible =
       now < overlap.grew_at + kCountedTwiceFor && now >= overlap.empty_at + kCountedTwiceFor;
-  overlap.streams = possible ? std::clamp(overlap.streams + left - found_out, 0.0, at_home) : 0;
+  overlap.streams =
+      possible ? std::clamp(overlap.streams + left - found_out, Rate{}, at_home) : Rate{};
 }
 
 HubAccount::Entry HubAccount::entry_of(AccessId id, const Occupancy& node, const Occupancy& own,
                                        Priority priority) const {
   if (priority != Priority::kNewcomer) return {node.capacity, node.streams, node.exposure};
-  const double away = away_from(id, own);
+  const Rate away = away_from(id, own);
   const auto overlap = overlaps_.find(id);
-  const double twice =
-      overlap == overlaps_.end() ? 0 : std::min(overlap->second.streams, node.exposure);
-  const double to_return = std::max(node.absent, away - twice);
+  const Rate twice =
+      overlap == overlaps_.end() ? Rate{} : std::min(overlap->second.streams, node.exposure);
+  const Rate to_return = std::max(node.absent, away - twice);
   const double sharing = own.exposure > own.streams ? own.streams / own.exposure : 1;
-  const double exposure = node.exposure + to_return + node.scattering;
+  const Rate exposure = node.exposure + to_return + node.scattering;
   return {node.capacity, node.streams + sharing * to_return + node.paused + node.pool,
           exposure + node.paused, exposure + node.pool};
 }
 
 HubAccount::Slack HubAccount::slack(const Occupancy& own, Priority priority) const {
-  constexpr double kAmple = std::numeric_limits<double>::infinity();
+  constexpr Rate kAmple = Rate::unlimited();
   const Entry self = entry_of(limits_.id, own, own, priority);
   const auto free_at = [](const Entry& node) { return node.capacity - node.streams; };
   // A node with no peer must be able to take its own viewers back after a restart. Nor has it any
@@ -118,12 +119,12 @@ HubAccount::Slack HubAccount::slack(const Occupancy& own, Priority priority) con
     return static_cast<double>(peers_.size()) * fair_room(node.capacity, peers_.size()) -
            node.unshared;
   };
-  double free = priority == Priority::kNewcomer ? 0 : lost_;
-  double dearest = 0;
-  double unshared = unshared_room(self);
+  Rate free = priority == Priority::kNewcomer ? Rate{} : lost_;
+  Rate dearest;
+  Rate unshared = unshared_room(self);
   for (const auto& [id, peer] : peers_) {
     const Entry node = entry_of(id, peer.told ? *peer.told : own, own, priority);
-    const double has = std::max(0.0, free_at(node));
+    const Rate has = std::max(Rate{}, free_at(node));
     free += has;
     dearest = std::max(dearest, node.exposure + has);
     unshared += unshared_room(node);
@@ -138,7 +139,7 @@ double HubAccount::part() const {
   return peers_.empty() ? 1 : 0.5 / static_cast<double>(peers_.size() + 1);
 }
 
-double HubAccount::ration(const Occupancy& own) const {
+Rate HubAccount::ration(const Occupancy& own) const {
   return part() * slack(own, Priority::kControl).least();
 }
 
@@ -151,7 +152,7 @@ HubAccount::Verdict HubAccount::judge(const Occupancy& before, const Occupancy& 
   for (std::size_t test = 0; test < left.of.size(); ++test) {
     if (left.of[test] >= was.of[test] - kNothing) continue;
     if (left.of[test] < -kNothing) return Verdict::kFull;
-    const double spent = told.of[test] - left.of[test];
+    const Rate spent = told.of[test] - left.of[test];
     const bool first = was.of[test] >= told.of[test] - kNothing;
     if (spent > part() * told.of[test] && !first) verdict = Verdict::kNotYet;
     if (spent > part() * told.of[test] / 2) tell_soon(now);
@@ -171,8 +172,8 @@ void HubAccount::tell_soon(Time now) {
 }
 
 void HubAccount::review(const Occupancy& own, Time now) {
-  double capacity = own.capacity;
-  double unheard = 0;
+  Rate capacity = own.capacity;
+  Rate unheard;
   follow_overlap(limits_.id, own.exposure, own, now);
   for (auto& [id, peer] : peers_) {
     if (listens_ && !peer.heard_at) peer.heard_at = now;
@@ -184,9 +185,9 @@ void HubAccount::review(const Occupancy& own, Time now) {
     follow_overlap(id, (peer.told ? *peer.told : own).exposure, own, now);
   }
   // As for a newcomer, since guests who count for nothing now will go home.
-  const bool is_sound = slack(own, Priority::kNewcomer).least() >= 0;
+  const bool is_sound = slack(own, Priority::kNewcomer).least() >= Rate{};
   had_ = is_sound ? capacity : std::max(had_, capacity);
-  lost_ = std::max(0.0, had_ - capacity - unheard);
+  lost_ = std::max(Rate{}, had_ - capacity - unheard);
 
   told_ = own;
   told_at_ = now;

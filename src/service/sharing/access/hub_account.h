@@ -26,9 +26,9 @@ class HubAccount {
   };
   // The streams that each test leaves, or lacks.
   struct Slack {
-    std::array<double, kTests> of;
+    std::array<Rate, kTests> of;
 
-    double least() const { return std::ranges::min(of); }
+    Rate least() const { return std::ranges::min(of); }
   };
   enum class Verdict : std::uint8_t {
     kFits,
@@ -48,10 +48,10 @@ class HubAccount {
   void tell_soon(Time now);
 
   // What a node's viewers take as guests of the others.
-  double away_from(AccessId home, const Occupancy& own) const;
+  Rate away_from(AccessId home, const Occupancy& own) const;
   Slack slack(const Occupancy& own, Priority priority) const;
   // What controls here may take of it before the peers have heard again.
-  double ration(const Occupancy& own) const;
+  Rate ration(const Occupancy& own) const;
   // Of a change to this node. One that takes nothing more always fits.
   Verdict judge(const Occupancy& before, const Occupancy& after, Priority priority, Time now);
 
@@ -61,14 +61,14 @@ class HubAccount {
 
   // What the hub's capacity was when it could last bear a failure. A node that restarts learns it
   // from its peers.
-  double had() const { return had_; }
+  Rate had() const { return had_; }
 
   // At the deadline, when the peers are told this occupancy.
   void review(const Occupancy& own, Time now);
   Time deadline() const { return peers_.empty() ? kNever : tell_at_; }
 
   // The room that each of so many equal nodes would have to keep, if all were full.
-  static double fair_room(double capacity, std::size_t peers);
+  static Rate fair_room(Rate capacity, std::size_t peers);
 
  private:
   struct Peer {
@@ -78,21 +78,21 @@ class HubAccount {
   };
   // One node, as the account counts it.
   struct Entry {
-    double capacity = 0;
-    double streams = 0;
-    double exposure = 0;
-    double unshared = 0;
+    Rate capacity;
+    Rate streams;
+    Rate exposure;
+    Rate unshared;
   };
   // Boxes that have left a node without a word are counted there too, until it finds that out.
   struct Overlap {
-    double streams = 0;
+    Rate streams;
     Time grew_at;
     Time empty_at;  // a node that has just started has had no boxes to lose
-    double away = 0;
-    double at_home = 0;
+    Rate away;
+    Rate at_home;
   };
 
-  void follow_overlap(AccessId home, double at_home, const Occupancy& own, Time now);
+  void follow_overlap(AccessId home, Rate at_home, const Occupancy& own, Time now);
   Entry entry_of(AccessId id, const Occupancy& node, const Occupancy& own, Priority priority) const;
   double part() const;
 
@@ -104,8 +104,8 @@ class HubAccount {
   Time told_at_ = Time::min();
   Time tell_at_{};
   bool listens_ = false;
-  double had_ = 0;
-  double lost_ = 0;  // of that
+  Rate had_;
+  Rate lost_;  // of that
 };
 
 }  // namespace kvod::sharing

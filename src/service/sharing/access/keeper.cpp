@@ -17,7 +17,8 @@ double count_at(const Landing& landing, Time now) {
   return landing.count * std::exp(-to_seconds(now - landing.at) / kLandingsFadeIn);
 }
 
-Seconds whole_size(const Film& film) { return (1 + kScanTrackShare) * film.timeline.length(); }
+ByteCount play_size(const Film& film) { return bytes_in(film.timeline.length(), film.rate); }
+ByteCount whole_size(const Film& film) { return (1 + kScanTrackShare) * play_size(film); }
 
 }  // namespace
 
@@ -47,7 +48,7 @@ BlockSet Keeper::landing_places(Film& film, Time now) const {
     const double rate = std::max(count - kByChance, count / 50) / kLandingsFadeIn;
     const double gain = rate * price_.stream_worth();
     if (gain <= 1) continue;
-    const Seconds length = std::min(kUsualPatch * std::log(gain), price_.limit() / 8);
+    const Seconds length = std::min(kUsualPatch * std::log(gain), price_.limit() / film.rate / 8);
     places.insert(film.all() &
                   BlockRange{landing.block, landing.block + film.timeline.block_from(length)});
   }
@@ -59,8 +60,8 @@ bool Keeper::wants_whole(const Film& film) const {
   for (const auto& [second, viewers] : film.clusters) together += viewers > kCrowd ? viewers : 0;
   // Once it has scattered, the crowd is living on what the node holds.
   const double crowd = film.whole ? 2.0 * static_cast<double>(film.viewers.size()) : together;
-  const Seconds others = wholes_ - (film.whole ? whole_size(film) : 0);
-  return crowd * limits_.access_nodes > servers_.largest() / 2 && crowd > kCrowd &&
+  const ByteCount others = wholes_ - (film.whole ? whole_size(film) : ByteCount{});
+  return crowd * limits_.access_nodes * film.rate > servers_.largest() / 2 && crowd > kCrowd &&
          others + whole_size(film) <= price_.limit() / 3;
 }
 
@@ -69,12 +70,12 @@ bool Keeper::wants_whole(const Film& film) const {
 bool Keeper::is_worth_retaining(const Film& film) const {
   constexpr double kToBegin = 1.5;
   constexpr double kToGoOn = 0.9;
-  const Seconds length = film.timeline.length();
-  const double even = limits_.access_nodes * length / price_.stream_worth();
+  const ByteCount size = play_size(film);
+  const double even = limits_.access_nodes * film.timeline.length() / price_.stream_worth();
   const auto apart = static_cast<double>(film.clusters.size());
-  const Seconds others = wholes_ + retained_ - (film.retained ? length : 0);
+  const ByteCount others = wholes_ + retained_ - (film.retained ? size : ByteCount{});
   // The price can weigh a title only if that is a small part of the buffer.
-  const bool fits = length <= price_.limit() / 8 && others + length <= 0.8 * price_.limit();
+  const bool fits = size <= price_.limit() / 8 && others + size <= 0.8 * price_.limit();
   return fits && price_.is_settled() &&
          apart > (film.retained ? kToGoOn : kToBegin) * std::max(even, 1.0);
 }
@@ -91,7 +92,7 @@ void Keeper::review(Film& film, Time now) {
   }
   const bool retained = keeps && !whole && is_worth_retaining(film);
   if (retained != film.retained) {
-    retained_ += retained ? film.timeline.length() : -film.timeline.length();
+    retained_ += retained ? play_size(film) : -play_size(film);
     film.retained = retained;
   }
   if (whole || retained) {
@@ -118,7 +119,8 @@ void Keeper::fill(Film& film, Time now) {
   if (now < film.order_after) return;
 
   // A crowd's film is urgent. What is only for the flash leaves most of the room to newcomers.
-  const double spare = std::min(servers_.spare(film), feeds_.room_in(limits_.synch_buffer));
+  const double spare =
+      std::min(servers_.spare(film), feeds_.room_in(limits_.synch_buffer)) / film.rate;
   const double most =
       std::min(kMostFillStreams, film.whole ? running + spare / 8 : (running + spare) / 8);
   const BlockIndex each = film.timeline.block_from(kFillStream);
@@ -137,17 +139,17 @@ void Keeper::fill(Film& film, Time now) {
 }
 
 // Even a few keep their lead's worth, since the next to join them starts there.
-Seconds Keeper::history(int crowd) const {
+Seconds Keeper::history(const Film& film, int crowd) const {
   constexpr Seconds kMostHistory = 600;
   if (crowd < 3) return 0;
   return std::clamp(price_.stream_worth() * (crowd - kCrowd) / 50, 1.0,
-                    std::clamp(price_.limit() / 4, 1.0, kMostHistory));
+                    std::clamp(price_.limit() / film.rate / 4, 1.0, kMostHistory));
 }
 
-Seconds Keeper::scan_track(const Film& film) {
-  if (!film.whole || film.is_resident(Track::kScan)) return 0;
+ByteCount Keeper::scan_track(const Film& film) {
+  if (!film.whole || film.is_resident(Track::kScan)) return {};
   const BlockIndex arrived = film.timeline.blocks() - film.unfilled[raw(Track::kScan)].size();
-  return kScanTrackShare * arrived * film.timeline.block_length();
+  return bytes_in(kScanTrackShare * arrived * film.timeline.block_length(), film.rate);
 }
 
 }  // namespace kvod::sharing

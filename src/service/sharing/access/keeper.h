@@ -21,10 +21,10 @@ class Keeper {
   // Brings `kept` and `whole` up to date, and orders the film that the node lacks for them.
   void review(Film& film, Time now);
   // How much to keep behind so many viewers who sit together.
-  Seconds history(int crowd) const;
+  Seconds history(const Film& film, int crowd) const;
 
   // The buffer that a title's scan track takes so far, where it is kept.
-  static Seconds scan_track(const Film& film);
+  static ByteCount scan_track(const Film& film);
 
  private:
   bool wants_whole(const Film& film) const;
@@ -36,8 +36,8 @@ class Keeper {
   const BufferPrice& price_;
   const Servers& servers_;
   Feeds& feeds_;
-  Seconds wholes_ = 0;
-  Seconds retained_ = 0;
+  ByteCount wholes_;
+  ByteCount retained_;
 };
 
 }  // namespace kvod::sharing

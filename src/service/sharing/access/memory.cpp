@@ -7,31 +7,37 @@ constexpr std::int64_t kMs = 1000;
 
 std::int64_t ms_of(Seconds seconds) { return std::llround(seconds * kMs); }
 
+// Whole numbers, so that a title takes back exactly what it booked.
+constexpr int kPartsPerStream = 1000;
+
+double stream_ms_of(std::int64_t level) { return static_cast<double>(level) / kPartsPerStream; }
+
 }  // namespace
 
-void MemoryCalendar::book(Entry& entry, const Timeline& timeline, std::span<const Hold> holds,
-                          Seconds fixed, Time now) {
+void MemoryCalendar::book(Entry& entry, const Timeline& timeline, Rate rate,
+                          std::span<const Hold> holds, ByteCount fixed, Time now) {
   advance(now);
   enter(entry, -1);
   entry.bends.clear();
-  entry.level = ms_of(fixed);
+  entry.level = ms_of(to_stream_seconds(fixed)) * kPartsPerStream;
+  const auto parts = static_cast<int>(std::lround(to_streams(rate) * kPartsPerStream));
   const std::int64_t first = second_ * kMs;
   const std::int64_t last = (second_ + kSeconds - 1) * kMs;
   // The phase passes the blocks at normal speed, and adds them to the buffer or takes them away.
-  const auto sweep = [&](BlockRange blocks, Phase phase, int sign) {
+  const auto sweep = [&](BlockRange blocks, Phase phase, int slope) {
     const std::int64_t length = ms_of(blocks.size() * timeline.block_length());
     if (phase == Phase::never()) return;
     const std::int64_t from = phase == Phase::already()
                                   ? first - length
                                   : ms_of(timeline.start_of(blocks.from) - phase.offset());
-    entry.level += sign * std::clamp<std::int64_t>(first - from, 0, length);
+    entry.level += slope * std::clamp<std::int64_t>(first - from, 0, length);
     if (from + length <= first || from >= last) return;
-    entry.bends.push_back({std::max(from, first), sign});
-    if (from + length < last) entry.bends.push_back({from + length, -sign});
+    entry.bends.push_back({std::max(from, first), slope});
+    if (from + length < last) entry.bends.push_back({from + length, -slope});
   };
   for (const Hold& hold : holds) {
-    sweep(hold.blocks, hold.arrives, 1);
-    sweep(hold.blocks, hold.leaves - kLinger, -1);
+    sweep(hold.blocks, hold.arrives, parts);
+    sweep(hold.blocks, hold.leaves - kLinger, -parts);
   }
   enter(entry, 1);
 }
@@ -59,27 +65,27 @@ void MemoryCalendar::advance(Time now) {
   second_ = std::max(second_, second);
 }
 
-Seconds MemoryCalendar::held(Time now) const {
+ByteCount MemoryCalendar::held(Time now) const {
   const Line next = through(second_, past_);
-  const auto before = static_cast<Seconds>(past_.level + past_.slope * second_ * kMs);
-  const auto after = static_cast<Seconds>(next.level + next.slope * (second_ + 1) * kMs);
+  const double before = stream_ms_of(past_.level + past_.slope * second_ * kMs);
+  const double after = stream_ms_of(next.level + next.slope * (second_ + 1) * kMs);
   const double part = std::clamp(to_seconds(now) - static_cast<Seconds>(second_), 0.0, 1.0);
-  return std::max(0.0, std::lerp(before, after, part) / kMs);
+  return from_stream_seconds(std::max(0.0, std::lerp(before, after, part) / kMs));
 }
 
 // Titles are booked at least once a minute, so all have been booked nearly as far as this looks.
-Seconds MemoryCalendar::forecast() const { return most_within(kSeconds - 128); }
+ByteCount MemoryCalendar::forecast() const { return most_within(kSeconds - 128); }
 
-Seconds MemoryCalendar::imminent() const { return most_within(4); }
+ByteCount MemoryCalendar::imminent() const { return most_within(4); }
 
-Seconds MemoryCalendar::most_within(std::int64_t seconds) const {
+ByteCount MemoryCalendar::most_within(std::int64_t seconds) const {
   Line line = past_;
   std::int64_t most = 0;
   for (std::int64_t second = second_; second < second_ + seconds; ++second) {
     line = through(second, line);
     most = std::max(most, line.level + line.slope * (second + 1) * kMs);
   }
-  return static_cast<Seconds>(most) / kMs;
+  return from_stream_seconds(stream_ms_of(most) / kMs);
 }
 
 }  // namespace kvod::sharing

@@ -36,27 +36,27 @@ class MemoryCalendar {
     std::int64_t level = 0;
   };
 
-  // Replaces what `entry` had booked with these holds, and `fixed` seconds more.
-  void book(Entry& entry, const Timeline& timeline, std::span<const Hold> holds, Seconds fixed,
-            Time now);
+  // Replaces what `entry` had booked with these holds, and `fixed` more.
+  void book(Entry& entry, const Timeline& timeline, Rate rate, std::span<const Hold> holds,
+            ByteCount fixed, Time now);
   void advance(Time now);
 
-  Seconds held(Time now) const;
+  ByteCount held(Time now) const;
   // The most that it will hold: ever, or before a merge that is undone now would free its film.
-  Seconds forecast() const;
-  Seconds imminent() const;
+  ByteCount forecast() const;
+  ByteCount imminent() const;
 
  private:
   static constexpr std::int64_t kSeconds = 1024;  // merges are seldom longer, and are booked again
 
-  // A straight line, in milliseconds of film over milliseconds of time.
+  // A straight line over milliseconds of time. Its slope is in thousandths of a stream.
   struct Line {
     std::int64_t level = 0;
     std::int64_t slope = 0;
   };
 
   void enter(const Entry& entry, int sign);
-  Seconds most_within(std::int64_t seconds) const;
+  ByteCount most_within(std::int64_t seconds) const;
   Line through(std::int64_t second, Line line) const;
 
   std::int64_t second_ = 0;  // what bends before it began is in `past_`

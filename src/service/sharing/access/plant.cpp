@@ -24,23 +24,23 @@ void Plant::set_limits() {
   keep_room();
 }
 
-double Plant::fair_room() const {
+Rate Plant::fair_room() const {
   return HubAccount::fair_room(budget_.ceiling(Priority::kFailover), limits_.peers.size());
 }
 
 Occupancy Plant::occupancy() const {
-  const double usable = budget_.ceiling(Priority::kFailover);
+  const Rate usable = budget_.ceiling(Priority::kFailover);
   // To its peers an impairment is a failure, for which they have kept room. A lone node has none.
   Occupancy node{.node = limits_.id,
-                 .capacity = usable + (limits_.peers.empty() ? 0 : limits_.impairment),
-                 .streams = std::max(0.0, budget_.reserved() - guests_),
+                 .capacity = usable + (limits_.peers.empty() ? Rate{} : limits_.impairment),
+                 .streams = std::max(Rate{}, budget_.reserved() - guests_),
                  .pool = budget_.pool_of(usable - fair_room()),
                  .short_of_time = limits_.short_of_time};
   exposure_.describe(node);
   return node;
 }
 
-double Plant::away() const {
+Rate Plant::away() const {
   const Occupancy own = occupancy();
   return std::max(own.absent, hub_.away_from(limits_.id, own));
 }
@@ -52,30 +52,30 @@ double Plant::falls_on_servers(const Film& film) const {
 
 void Plant::keep_room() {
   const Occupancy node = occupancy();
-  const double for_a_peer = node.capacity - node.streams -
-                            hub_.slack(node, Priority::kControl).of[HubAccount::kPeerFails];
+  const Rate for_a_peer = node.capacity - node.streams -
+                          hub_.slack(node, Priority::kControl).of[HubAccount::kPeerFails];
   // A node that is impaired is not to be filled to the limit that it has only just found.
-  const double room = limits_.impairment > 0 ? fair_room() : for_a_peer;
-  const double for_failure = std::max(0.0, room - guests_);
-  const double for_paused = std::max(0.0, node.paused - for_failure);
+  const Rate room = limits_.impairment > Rate{} ? fair_room() : for_a_peer;
+  const Rate for_failure = std::max(Rate{}, room - guests_);
+  const Rate for_paused = std::max(Rate{}, node.paused - for_failure);
   budget_.keep_for_failure(for_failure + for_paused,
-                           std::clamp(node.paused - budget_.most_kept(), 0.0, for_paused));
+                           std::clamp(node.paused - budget_.most_kept(), Rate{}, for_paused));
 }
 
-void Plant::count_guests(Film& film, double streams) {
-  const double change = streams - std::exchange(film.guests, streams);
-  if (change == 0) return;
-  guests_ = std::max(0.0, guests_ + change);
+void Plant::count_guests(Film& film, Rate streams) {
+  const Rate change = streams - std::exchange(film.guests, streams);
+  if (change == Rate{}) return;
+  guests_ = std::max(Rate{}, guests_ + change);
   keep_room();
 }
 
-double Plant::free_for_controls() const {
+Rate Plant::free_for_controls() const {
   return std::min(
       {budget_.free_for(Priority::kControl), hub_.ration(occupancy()), budget_.affordable()});
 }
 
-double Plant::free_in_fair_share(Priority priority) const {
-  const double borrowed = std::max(0.0, fair_room() - guests_ - budget_.kept_for_failure());
+Rate Plant::free_in_fair_share(Priority priority) const {
+  const Rate borrowed = std::max(Rate{}, fair_room() - guests_ - budget_.kept_for_failure());
   return budget_.free_for(priority) - borrowed;
 }
 
@@ -93,7 +93,7 @@ void Plant::book(Film& film, const Timetable& timetable, Time now) {
       stream = film.streams.insert(stream, {slot.phase, slot.only});
     }
     stream->riders = slot.riders;
-    stream->lease.book(budget_, film.timeline, slot.phase, slot.blocks, now);
+    stream->lease.book(budget_, film.timeline, film.rate, slot.phase, slot.blocks, now);
     ++stream;
   }
   while (stream != film.streams.end()) vacate();
@@ -125,7 +125,8 @@ void Plant::board(Viewer& viewer, Route route, Time now) {
 bool Plant::is_catching_up(Film& film) {
   bool any = false;
   for (Viewer* viewer : film.viewers) {
-    viewer->catches_up = viewer->catches_up && transport_.backlog(rider_of(viewer->id)) > 0;
+    viewer->catches_up =
+        viewer->catches_up && transport_.backlog(rider_of(viewer->id)) > ByteCount{};
     any = any || viewer->catches_up;
   }
   return any;

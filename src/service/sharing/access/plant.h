@@ -29,8 +29,8 @@ class Plant {
   void alight(Viewer& viewer, Time now);
 
   // What the viewer's box may ask for by name.
-  static double asks_of(const Viewer& viewer, Mode mode) {
-    return viewer.box.repair_share + (mode == Mode::kScan ? 1 : 0);
+  static Rate asks_of(const Viewer& viewer, Mode mode) {
+    return (viewer.box.repair_share + (mode == Mode::kScan ? 1 : 0)) * viewer.film->rate;
   }
   Streams& transport() { return transport_; }
 
@@ -41,21 +41,21 @@ class Plant {
   // Its spare streams are more than its processors could take in and send.
   bool is_strained() const { return limits_.allowance.with_starts < limits_.streams; }
   // What its own viewers will take when they are back.
-  double away() const;
+  Rate away() const;
   bool is_alone() const { return limits_.peers.empty(); }
   FlashList& on_flash() { return on_flash_; }
   // The share of the film's viewers who would need its servers if the node failed.
   double falls_on_servers(const Film& film) const;
-  void count_guests(Film& film, double streams);
+  void count_guests(Film& film, Rate streams);
   // Brings the room that the budget keeps for a peer's viewers up to date with the hub's account.
   void keep_room();
-  double free_for_controls() const;
+  Rate free_for_controls() const;
   bool is_behind(Time now) const { return transport_.is_behind(now); }
   // As if every peer were full.
-  double free_in_fair_share(Priority priority) const;
+  Rate free_in_fair_share(Priority priority) const;
 
  private:
-  double fair_room() const;
+  Rate fair_room() const;
 
   const AccessLimits& limits_;
   Streams& transport_;
@@ -64,7 +64,7 @@ class Plant {
   HubAccount hub_;
   StreamId last_id_{};
   FlashList on_flash_;
-  double guests_ = 0;  // the streams that they take
+  Rate guests_;  // the streams that they take
 };
 
 }  // namespace kvod::sharing

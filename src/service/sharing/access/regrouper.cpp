@@ -171,7 +171,7 @@ Time Regrouper::regroup(Film& film, Time now) {
   // Prices drift, so every title is looked at again now and then.
   Pass pass{.film = film,
             .now = now,
-            .sources = Sources(film, price_.affordable(), now),
+            .sources = Sources(film, price_.affordable(film), now),
             .may_order = now >= film.order_after,
             .next = now + to_duration(std::clamp(price_.stream_worth() / 4, 2.0, kLongestReview))};
   if (!pass.may_order) pass.next = film.order_after;
@@ -260,7 +260,7 @@ Supply Regrouper::supply_of(Pass& pass, Viewer& viewer) {
       for (const Draw& draw : supply) {
         if (draw.source >= 0 && pass.sources.all()[draw.source].subscribed.empty() &&
             pass.sources.all()[draw.source].wanted.empty()) {
-          price_.spend(std::max(0.0, draw.phase - reader.room));
+          price_.spend(bytes_in(std::max(0.0, draw.phase - reader.room), film.rate));
         }
       }
       pass.sources.adopt(supply, viewer.id);
@@ -299,7 +299,7 @@ bool Regrouper::route(Pass& pass) {
     }
     timetable.add(*passenger.viewer, passenger.route);
   }
-  const double before = budget.reserved();
+  const Rate before = budget.reserved();
   plant_.book(pass.film, timetable, pass.now);
   if (!budget.admits(Priority::kControl, before) || budget.is_overdrawn()) return false;
   for (Passenger& passenger : pass.passengers) {
@@ -357,7 +357,7 @@ void Regrouper::supply_others(Pass& pass) {
     const Seconds reach =
         kPausedReach * reader.held_reach - to_seconds(pass.now - viewer->since) * kPausedFade;
     const BlockRange window{0, due_until(film.timeline, reader.room + reach, pass.now)};
-    const bool joins = pass.may_order && reader.joins && price_.affordable() > reach;
+    const bool joins = pass.may_order && reader.joins && price_.affordable(film) > reach;
     Supply supply = pass.sources.glean(viewer->lacking & window, reader.need, joins);
     pass.sources.adopt(supply, viewer->id);
     for (const Draw& draw : supply) pass.pin(draw, Phase::never(), draw.blocks);
@@ -376,7 +376,7 @@ void Regrouper::hold(Pass& pass) {
     const bool first =
         std::exchange(last_second, second) != second || &passenger == &pass.passengers[0];
     const Seconds history =
-        first && pass.now >= film.shed_until ? keeper_.history(film.clusters.at(second)) : 0;
+        first && pass.now >= film.shed_until ? keeper_.history(film, film.clusters.at(second)) : 0;
     for (const Draw& draw : passenger.supply) {
       for (const Ride& ride : passenger.route) {
         // A ride that is ahead of this source is fed by that of a viewer further on.
@@ -439,20 +439,23 @@ void Regrouper::hold(Pass& pass) {
     film.holds.clear();
     film.longest_hold = 0;
   }
-  memory_.book(film.memory, film.timeline, film.holds, Keeper::scan_track(film), pass.now);
+  memory_.book(film.memory, film.timeline, film.rate, film.holds, Keeper::scan_track(film),
+               pass.now);
 }
 
 void Regrouper::count(Pass& pass) {
   Film& film = pass.film;
-  double guests = 0;
+  Rate guests;
   double playing_guests = 0;
-  double paused = 0;
+  Rate paused;
   for (const Viewer* viewer : film.viewers) {
-    if (viewer->admitted && viewer->mode == Mode::kPause) paused += viewer->cost.servers;
+    if (viewer->admitted && viewer->mode == Mode::kPause) {
+      paused += viewer->cost.servers * film.rate;
+    }
     if (!viewer->box.home) continue;
     if (viewer->plays()) ++playing_guests;
     guests += viewer->asks.rate();
-    if (const int riders = viewer->riders(); riders > 0) guests += 1.0 / riders;
+    if (const int riders = viewer->riders(); riders > 0) guests += film.rate / riders;
   }
   plant_.count_guests(film, guests);
 
@@ -460,8 +463,9 @@ void Regrouper::count(Pass& pass) {
   const double playing = std::max(1.0, static_cast<double>(pass.passengers.size()));
   const double own = plant_.falls_on_servers(film) * (1 - playing_guests / playing);
   const bool needs_servers = !film.is_resident(Track::kPlay) && !film.whole;
-  servers_.claim(film, {own * static_cast<double>(streams_afresh(film, plant_.is_alone())),
-                        needs_servers ? paused : 0});
+  servers_.claim(film,
+                 {own * static_cast<double>(streams_afresh(film, plant_.is_alone())) * film.rate,
+                  needs_servers ? paused : Rate{}});
 
   for (const Passenger& passenger : pass.passengers) {
     Viewer& viewer = *passenger.viewer;

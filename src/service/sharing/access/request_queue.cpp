@@ -96,23 +96,24 @@ bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
   if (film.is_resident(Track::kPlay)) {
     constexpr double kFew = 0.1;  // drives that follow one ranking still differ a little
     return plant_.falls_on_servers(film) > kFew &&
-           (servers_.are_full(now) || !servers_.could_back_flash());
+           (servers_.are_full(film.rate, now) || !servers_.could_back_flash(film.rate));
   }
-  return (servers_.are_full(now) || !servers_.could_lose_one(limits_.servers) ||
-          servers_.is_awaited(film, now));
+  return (servers_.are_full(film.rate, now) ||
+          !servers_.could_lose_one(limits_.servers, film.rate) || servers_.is_awaited(film, now));
 }
 
 // A node does not know how many viewers it had before a restart, if its peers have restarted too.
 // Until they have had time to come back, it lets no more newcomers try than its pool could absorb.
 bool RequestQueue::must_yield(const Viewer& newcomer, Time now) {
   const bool restarting = limits_.restarted && now - kTimeToComeBack < started_at_;
-  if (!restarting) newcomers_ = 0;
+  if (!restarting) newcomers_ = {};
   if (newcomer.standing != Standing::kNewcomer || newcomer.request->state == State::kAsking) {
     return false;
   }
   if (!restarting) return false;
   // While they are still coming, the servers may have less to spare than that.
-  return ++newcomers_ > plant_.occupancy().pool || now < guests_settle_at_;
+  newcomers_ += newcomer.film->rate;
+  return newcomers_ > plant_.occupancy().pool || now < guests_settle_at_;
 }
 
 // Returns whether it got anywhere.
@@ -163,13 +164,15 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
     const bool no_room = outcome == Outcome::kNoRoom && now >= guests_settle_at_;
     // A control that waits only for a start, or an old word of a server's load, soon passes.
     const bool barred = is_barred(viewer, now);
-    const bool full = no_room || servers_full || (barred && servers_.are_full(now));
+    const bool full =
+        no_room || servers_full || (barred && servers_.are_full(viewer.film->rate, now));
     // The time in which it had to yield to the node's own viewers does not count.
     const bool yielded = limits_.restarted && started_at_ != kNever && !barred;
     const Time since =
         yielded ? std::max(request.turn, started_at_ + kTimeToComeBack) : request.turn;
     if (full || now > since + kNewcomerPatience) {
-      const bool unreachable = outcome == Outcome::kNoServer && !full && !barred && newcomers_ == 0;
+      const bool unreachable =
+          outcome == Outcome::kNoServer && !full && !barred && newcomers_ == Rate{};
       viewer.request.reset();
       return results_.push_back(
           {viewer.id, unreachable ? Result::Kind::kNoServer : Result::Kind::kFull});
@@ -183,7 +186,7 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
   // Otherwise all nodes are alike, and a control that moved would spend a peer's room for a
   // failure.
   const bool may_move = request.priority == Priority::kFailover ||
-                        (request.priority == Priority::kControl && limits_.impairment > 0);
+                        (request.priority == Priority::kControl && limits_.impairment > Rate{});
   if (outcome == Outcome::kNoRoom && may_move && now >= request.since + kCrowdedOutAfter &&
       !std::exchange(request.crowded_out, true)) {
     results_.push_back({viewer.id, Result::Kind::kCrowdedOut});
@@ -193,8 +196,8 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
   queue_.emplace(key, &viewer);
 }
 
-double RequestQueue::room() const {
-  const double room = plant_.free_for_controls();
+Rate RequestQueue::room() const {
+  const Rate room = plant_.free_for_controls();
   return first_for_plant_ ? std::min(room, room_after_round_) : room;
 }
 
@@ -215,7 +218,7 @@ void RequestQueue::advance(Time now) {
   while (round_ && !work_.is_spent()) {
     if (step(*round_, now)) continue;
     round_.reset();
-    room_after_round_ = plant_.is_behind(now) ? 0 : plant_.free_for_controls();
+    room_after_round_ = plant_.is_behind(now) ? Rate{} : plant_.free_for_controls();
     retry_at_ = now + kRetryEvery;
   }
 }

@@ -42,7 +42,7 @@ class RequestQueue {
 
   std::vector<Result> take_results() { return std::exchange(results_, {}); }
   // What controls could book. Starts that have ended since the last round are spoken for.
-  double room() const;
+  Rate room() const;
   std::size_t waiting() const { return queue_.size(); }
   std::uint64_t delayed() const { return delayed_; }
 
@@ -83,14 +83,14 @@ class RequestQueue {
   std::deque<Retry> answered_;  // that the last turn had no time for
   std::optional<Round> round_;
   Time left_off_at_{};
-  double room_after_round_ = 0;
+  Rate room_after_round_;
   std::optional<Key> first_for_plant_;
   bool first_lacks_room_ = false;  // and not just a start
   Key resume_from_{};
   Time retry_at_{};
   Time guests_settle_at_{};
   Time started_at_ = kNever;
-  int newcomers_ = 0;     // who have tried since then
+  Rate newcomers_;        // of those who have tried since then
   bool sat_out_ = false;  // in the last round, those who wait for a server
   std::vector<Result> results_;
   std::uint64_t delayed_ = 0;

@@ -26,11 +26,11 @@ void Servers::set_trust(ServerId server, bool trusted) {
   }
 }
 
-void Servers::count_one_more(ServerId server) {
+void Servers::count_one_more(ServerId server, Rate rate) {
   Load& load = loads_.at(server);
-  --load.for_newcomers;
-  --load.free;
-  ++load.lasting;
+  load.for_newcomers -= rate;
+  load.free -= rate;
+  load.lasting += rate;
 }
 
 void Servers::note(ServerId server, const Load& load, Time now) {
@@ -59,11 +59,11 @@ std::vector<ServerId> Servers::rank(const Film& film, Time now, StreamId lost) c
       return entry.first == server && entry.second > now;
     });
     const Load& load = loads_.at(server);
+    const double fullness =
+        load.for_newcomers > Rate{} ? 0 : load.reserved / (load.capacity + kOneStream);
     return std::tuple{trusts(server), welcome,
                       lost != StreamId{} ? Random(raw(lost), raw(server)).unit()
-                      : load.for_newcomers > 0
-                          ? load.for_newcomers
-                          : load.for_newcomers - load.reserved / (load.capacity + 1)};
+                                         : to_streams(load.for_newcomers) - fullness};
   });
   return holders;
 }
@@ -74,68 +74,70 @@ void Servers::shun(Film& film, ServerId server, Time until) {
   film.shunned_until.emplace_back(server, until);
 }
 
-double Servers::spare() const {
-  double streams = 0;
-  for (const auto& [server, load] : loads_) streams += std::max(0.0, load.for_newcomers);
+Rate Servers::spare() const {
+  Rate streams;
+  for (const auto& [server, load] : loads_) streams += std::max(Rate{}, load.for_newcomers);
   return streams;
 }
 
-double Servers::spare(const Film& film) const {
-  double streams = 0;
+Rate Servers::spare(const Film& film) const {
+  Rate streams;
   for (const ServerId server : live_holders(film)) {
-    streams += std::max(0.0, loads_.at(server).for_newcomers);
+    streams += std::max(Rate{}, loads_.at(server).for_newcomers);
   }
   return streams;
 }
 
-bool Servers::are_full(Time now) const {
+bool Servers::are_full(Rate wanted, Time now) const {
   const auto believed = [&](const auto& entry) { return is_believed(entry.first, now); };
-  return largest() > 0 && spare() < 1 && std::ranges::all_of(loads_, believed);
+  return largest() > Rate{} && spare() < wanted && std::ranges::all_of(loads_, believed);
 }
 
 // Each server keeps room as if the others were just like it. They are not if their budgets differ,
 // or once one has come back and left its streams with the others. One that is down counts as an
 // empty one of its own size, so that the room for a failure is not kept twice. If it has never been
 // heard, it may have been as large as any.
-bool Servers::could_lose_one(int servers) const {
+bool Servers::could_lose_one(int servers, Rate wanted) const {
   if (servers < 2 || loads_.empty()) return true;
-  double free = 0;
-  double most = 0;
+  Rate free;
+  Rate most;
   for (const auto& [server, load] : loads_) {
-    const bool has_said = load.free != 0 || load.lasting != 0;
+    const bool has_said = load.free != Rate{} || load.lasting != Rate{};
     if (!has_said) return true;
     free += load.free;
     most = std::max(most, load.free + load.lasting);
   }
-  std::vector<double> down;
+  std::vector<Rate> down;
   for (const auto& [server, size] : sizes_) {
     if (!is_up(server)) down.push_back(size);
   }
   // Some of those may have left the cluster for good.
   std::ranges::sort(down, std::greater{});
   down.resize(std::max<std::ptrdiff_t>(0, servers - std::ssize(loads_)), most);
-  for (const double size : down) free += size;
-  return std::ranges::all_of(loads_, [free](const auto& entry) {
+  for (const Rate size : down) free += size;
+  return std::ranges::all_of(loads_, [free, wanted](const auto& entry) {
     const Load& load = entry.second;
-    return free - load.free - load.lasting >= 1;
+    return free - load.free - load.lasting >= wanted;
   });
 }
 
 // They keep room for those too, but hear of them a second late.
-bool Servers::could_back_flash() const {
-  double free = 0;
+bool Servers::could_back_flash(Rate wanted) const {
+  Rate free;
   for (const auto& [server, load] : loads_) free += load.free;
-  return exposure_on_flash_ + 1 <= free || largest() == 0;
+  return exposure_on_flash_ + wanted <= free || largest() == Rate{};
 }
 
-double Servers::short_of_backing_flash() const {
-  double unleased = 0;
-  for (const auto& [server, load] : loads_) unleased += std::max(0.0, load.capacity - load.lasting);
-  return std::max(0.0, exposure_on_flash_ - unleased);
+Rate Servers::short_of_backing_flash() const {
+  Rate unleased;
+  for (const auto& [server, load] : loads_) {
+    unleased += std::max(Rate{}, load.capacity - load.lasting);
+  }
+  return std::max(Rate{}, exposure_on_flash_ - unleased);
 }
 
-double Servers::largest() const {
-  double streams = 0;
+Rate Servers::largest() const {
+  Rate streams;
   for (const auto& [server, load] : loads_) streams = std::max(streams, load.capacity);
   return streams;
 }
@@ -203,7 +205,7 @@ void Servers::send(const Film& film, ServerId server, Position position) {
 }
 
 void Servers::claim(Film& film, Claim streams) {
-  const double on_flash = film.is_resident(Track::kPlay) ? streams.exposure : 0;
+  const Rate on_flash = film.is_resident(Track::kPlay) ? streams.exposure : Rate{};
   exposure_on_flash_ += on_flash - std::exchange(film.exposure_on_flash, on_flash);
   const Claim old = std::exchange(film.claim, streams);
   const auto holders = static_cast<double>(film.informed.size());
@@ -215,20 +217,24 @@ void Servers::claim(Film& film, Claim streams) {
 }
 
 void Servers::tell(Seconds stream_worth, int servers) {
-  const auto differs = [](double told, double is, double by, double least = 0.5) {
-    return std::abs(is - told) > by * std::max(told, is) + least;
+  const auto differs = [](auto told, auto is, double by, auto least) {
+    using std::abs;
+    return abs(is - told) > by * std::max(told, is) + least;
   };
+  constexpr Rate kLittleExposure = from_streams(0.5);
+  constexpr Seconds kLittleWorth = 0.5;
   // A server adds up what all the nodes leave untold of their paused viewers.
-  constexpr double kFewPaused = 0.2;
+  constexpr Rate kFewPaused = from_streams(0.2);
   // Nobody is turned away for long on old word, either way: a server answers this with its load.
-  const bool bars = spare() < 1 || !could_lose_one(servers);
+  const bool bars = spare() < kOneStream || !could_lose_one(servers, kOneStream);
   const bool lacks_one = has_lost_one_ && std::ssize(loads_) < servers;
   for (const auto& [server, load] : loads_) {
     Outlook& told = told_[server];
-    const double exposure = std::max(0.0, claims_[server].exposure);
-    const double paused = std::max(0.0, claims_[server].paused);
-    if (!bars && told.lacks_a_server == lacks_one && !differs(told.exposure, exposure, 0.05) &&
-        !differs(told.stream_worth, stream_worth, 0.04) &&
+    const Rate exposure = std::max(Rate{}, claims_[server].exposure);
+    const Rate paused = std::max(Rate{}, claims_[server].paused);
+    if (!bars && told.lacks_a_server == lacks_one &&
+        !differs(told.exposure, exposure, 0.05, kLittleExposure) &&
+        !differs(told.stream_worth, stream_worth, 0.04, kLittleWorth) &&
         !differs(told.paused, paused, 0.05, kFewPaused)) {
       continue;
     }

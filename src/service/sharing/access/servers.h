@@ -25,20 +25,20 @@ class Servers {
   // Until when more of the film's holders are expected to come up, if they are.
   std::optional<Time> expects_holders(const Film& film, Time now) const;
   // Until its next report, so that a storm is spread.
-  void count_one_more(ServerId server);
+  void count_one_more(ServerId server, Rate rate);
   static void shun(Film& film, ServerId server, Time until);
 
   // What newcomers could take, from all servers or from the film's.
-  double spare() const;
-  double spare(const Film& film) const;
-  double largest() const;
-  bool are_full(Time now) const;
-  // Whether, with one more stream, the others of so many servers could take over from any one.
-  bool could_lose_one(int servers) const;
+  Rate spare() const;
+  Rate spare(const Film& film) const;
+  Rate largest() const;
+  bool are_full(Rate wanted, Time now) const;
+  // Whether, with `wanted` more, the others of so many servers could take over from any one.
+  bool could_lose_one(int servers, Rate wanted) const;
   // Whether they could take one more of the viewers who play from flash, if all needed them.
-  bool could_back_flash() const;
+  bool could_back_flash(Rate wanted) const;
   // The streams that they would lack for those viewers, though they gave all that they have.
-  double short_of_backing_flash() const;
+  Rate short_of_backing_flash() const;
   // Whether an admitted viewer, at any node, waits for one of the film's holders.
   bool is_awaited(const Film& film, Time now) const;
 
@@ -61,12 +61,12 @@ class Servers {
 
   AccessEffects& effects_;
   absl::btree_map<ServerId, Load> loads_;
-  absl::btree_map<ServerId, double> sizes_;  // as each last said, though it may be down
+  absl::btree_map<ServerId, Rate> sizes_;  // as each last said, though it may be down
   absl::flat_hash_map<ServerId, Time> believed_until_;
   absl::flat_hash_map<ServerId, Claim> claims_;
   absl::flat_hash_map<ServerId, Outlook> told_;
   absl::flat_hash_set<ServerId> distrusted_;
-  double exposure_on_flash_ = 0;
+  Rate exposure_on_flash_;
   bool has_lost_one_ = false;
   Time all_up_by_{};
   ServerId messenger_{};

@@ -51,6 +51,12 @@ bool begins_alone(const Passenger& passenger, const Timetable& timetable, Time n
   });
 }
 
+BlockIndex blocks_due(const Film& film, const Route& route, Time now) {
+  BlockIndex blocks = 0;
+  for (const Ride& ride : route) blocks += (ride.blocks - film.coming(ride.phase, now)).size();
+  return blocks;
+}
+
 // A box that comes home has been admitted already, so it may have the pool, at both hops. Until it
 // has, the controls at its host may be waiting for its room.
 Priority ceiling_of(const Viewer& viewer) {
@@ -116,13 +122,13 @@ class Starter::Trial {
     if (verdict == HubAccount::Verdict::kFull) return Outcome::kNoRoom;
     if (verdict == HubAccount::Verdict::kNotYet) return Outcome::kNoStart;
     const bool yields = !is_hurried(viewer_, now_) && plant_.is_behind(now_);
-    if ((rise_ > 0 && (!terms.may_take || budget.is_overdrawn())) ||
+    if ((rise_ > Rate{} && (!terms.may_take || budget.is_overdrawn())) ||
         (start && (!terms.may_start || yields || !budget.can_start(*start)))) {
       return Outcome::kNoStart;
     }
     return std::nullopt;
   }
-  double rise() const { return std::max(0.0, rise_); }
+  Rate rise() const { return std::max(Rate{}, rise_); }
   // Until its title is next regrouped, a guest counts for what its arrival has leased. Otherwise
   // the room for a failure would be kept beside the very guests that it is for.
   void keep() {
@@ -152,10 +158,10 @@ class Starter::Trial {
   Viewer& viewer_;
   Time now_;
   Timetable old_;
-  double old_asks_;
-  double before_;
+  Rate old_asks_;
+  Rate before_;
   Occupancy occupancy_;
-  double rise_ = 0;
+  Rate rise_;
   bool kept_ = false;
 
  public:
@@ -182,10 +188,10 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   Film& film = *viewer.film;
   Request& request = *viewer.request;
   auto [picture, lacking] = start_of(viewer, now);
-  Sources sources(film, price_.affordable(), now, false);
+  Sources sources(film, price_.affordable(film), now, false);
   Reader reader = regrouper_.reader_of(viewer, picture, std::move(lacking), now);
   // Memory that would be dear is still better than waiting for a server.
-  if (request.delayed) reader.held_reach = std::max(reader.held_reach, price_.affordable() / 4);
+  if (request.delayed) reader.held_reach = std::max(reader.held_reach, price_.affordable(film) / 4);
   reader.join_nothing();
   // It starts just in time, and is regrouped with the rest in a moment.
   const BlockRange in_reach = film.coming(reader.room, now);
@@ -196,7 +202,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   Passenger passenger{&viewer, reader.need, stays_level ? reader.need : reader.room, reader.lacking,
                       sources.choose(reader)};
 
-  double rise = 0;
+  Rate rise;
   std::optional<capacity::StartRate> rate;
   {
     Trial trial(plant_, viewer, now);
@@ -204,11 +210,11 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     choose_route({&passenger, 1}, trial.timetable, {}, now);
     viewer.route = std::move(old);
     trial.timetable.add(viewer, passenger.route);
-    BlockIndex backlog = 0;
-    for (const Ride& ride : passenger.route) {
-      backlog += (ride.blocks - film.coming(ride.phase, now)).size();
+    const BlockIndex backlog = blocks_due(film, passenger.route, now);
+    if (backlog > 0) {
+      const bool alone = begins_alone(passenger, trial.timetable, now);
+      rate = Backlog{film.rate, viewer.box.line, alone, hurried}.start();
     }
-    if (backlog > 0) rate = Backlog{begins_alone(passenger, trial.timetable, now), hurried}.start();
     if (const auto obstacle = trial.book(Mode::kPlay, picture, rate, terms)) return *obstacle;
     rise = trial.rise();
     // Until the title is next regrouped, this keeps the film that it counts on.
@@ -228,7 +234,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       viewer.route.clear();
       plant_.board(viewer, passenger.route, now);
       if (rate) {
-        const Seconds owed = backlog * film.timeline.block_length();
+        const ByteCount owed = bytes_in(backlog * film.timeline.block_length(), film.rate);
         const auto start = plant_.budget().start(now, owed, *rate);
         transport.lease_start(now, rider, start.rate, start.until);
       }
@@ -283,7 +289,7 @@ Outcome Starter::stand(Viewer& viewer, Terms terms, Time now) {
     viewer.cost = cost_of_arrival(film, picture.position_at(now));
   }
 
-  double rise = 0;
+  Rate rise;
   {
     Trial trial(plant_, viewer, now);
     const auto obstacle = trial.book(mode, picture, {}, terms);
@@ -319,7 +325,7 @@ Outcome Starter::stand(Viewer& viewer, Terms terms, Time now) {
 // Newcomers must not take the streams that a viewer who has just paused will want back.
 void Starter::stand_by(Viewer& viewer, Time now) {
   Film& film = *viewer.film;
-  viewer.standby = plant_.budget().stand_by(now, viewer.cost.plant);
+  viewer.standby = plant_.budget().stand_by(now, viewer.cost.plant * film.rate);
   const auto own = std::ranges::find(film.feeds, own_feed(viewer, now), &Feed::id);
   if (own == film.feeds.end() || own->id == FeedId{}) return;
   feeds_.order(film, {.use = Use::kStandby, .server = own->server, .sole_reader = viewer.id}, now);
@@ -353,7 +359,7 @@ void Starter::stop(Viewer& viewer, Time now) {
   plant_.alight(viewer, now);
   viewer.asks = {};
   viewer.split_at.reset();
-  plant_.transport().lease_asks(now, rider_of(viewer.id), 0);
+  plant_.transport().lease_asks(now, rider_of(viewer.id), {});
   if (viewer.admitted) plant_.exposure().count(viewer, -1);
   viewer.picture = Phase::passing(viewer.position(now), now);
   viewer.since = now;

@@ -47,6 +47,7 @@ Film& AccessPolicy::State::film_of(const Title& title) {
   if (first) {
     film.id = title.id;
     film.timeline = title.timeline;
+    film.rate = title.rate;
     if (const auto found = resident_.find(title.id); found != resident_.end()) {
       film.resident = found->second;
     }
@@ -64,7 +65,7 @@ std::vector<Film*> AccessPolicy::State::films() {
 void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standing standing,
                                const Box& box, const Command& command) {
   if (Viewer* old = find(id)) close(now, *old);
-  if (!is_admitted(standing) && feeds_.room_in(limits_.synch_buffer) < 0) {
+  if (!is_admitted(standing) && feeds_.room_in(limits_.synch_buffer) < Rate{}) {
     return effects_.refused(now, id, "the service is full");
   }
   Film& film = film_of(title);
@@ -134,6 +135,7 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
     changed(*viewer.film, now);
   }
   viewer.box.buffer = box.buffer;
+  viewer.box.line = box.line;
   if (box.home != viewer.box.home) {
     if (viewer.admitted) plant_.exposure().count(viewer, -1);
     viewer.box.home = box.home;
@@ -145,9 +147,9 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
   capacity::Budget& budget = plant_.budget();
   double change = box.repair_share - viewer.box.repair_share;
   if (change > 0) {
-    const double unleased = budget.streams() - budget.reserved() - budget.starting();
-    change =
-        std::clamp(std::min(budget.free_for(Priority::kFailover), unleased) - 0.001, 0.0, change);
+    const Rate unleased = budget.streams() - budget.reserved() - budget.starting();
+    const Rate free = std::min(budget.free_for(Priority::kFailover), unleased);
+    change = std::clamp((free - from_streams(0.001)) / viewer.film->rate, 0.0, change);
   }
   if (!viewer.admitted || std::abs(change) < kWorthChanging) return;
   plant_.exposure().count(viewer, -1);
@@ -223,7 +225,7 @@ void AccessPolicy::State::set_limits(Time now, const AccessLimits& limits) {
   limits_ = limits;
   if (rehoused) count_all(1);
   plant_.set_limits();
-  const auto fits = [this] { return plant_.budget().free_for(Priority::kFailover) >= 0; };
+  const auto fits = [this] { return plant_.budget().free_for(Priority::kFailover) >= Rate{}; };
   if (fits()) return;
   std::vector<std::tuple<bool, bool, ViewerId>> order;
   for (const auto& [id, viewer] : viewers_) {
@@ -397,14 +399,15 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
 // Undoes the merges that cost most, and gives up what their titles keep.
 void AccessPolicy::State::shed(Time now) {
   constexpr Duration kShedFor = 20s;
-  Seconds excess = memory_.imminent() - price_.limit();
-  if (excess <= 0) return;
+  ByteCount excess = memory_.imminent() - price_.limit();
+  if (excess <= ByteCount{}) return;
   std::vector<Film*> dearest = films();
   std::ranges::stable_sort(dearest, std::greater{}, &Film::longest_hold);
   for (Film* film : dearest) {
-    if (excess <= 0) break;
+    if (excess <= ByteCount{}) break;
     // One that is shedding already may have nothing more to give.
-    if (now >= film->shed_until) excess -= std::max(film->longest_hold / 2, kLead);
+    const Seconds freed = std::max(film->longest_hold / 2, kLead);
+    if (now >= film->shed_until) excess -= bytes_in(freed, film->rate);
     film->most_hold = film->longest_hold / 2;
     film->shed_until = now + kShedFor;
     regroup_by(*film, now);

@@ -17,7 +17,7 @@ constexpr Duration kTimeToLand = 3s;
 
 }  // namespace
 
-double server_ceiling(const ServerLimits& limits) {
+Rate server_ceiling(const ServerLimits& limits) {
   capacity::Budget budget(limits.streams, kMargins);
   if (limits.servers > 1) {
     budget.keep_for_failure(budget.ceiling(Priority::kFailover) / limits.servers);
@@ -51,8 +51,8 @@ void Admission::node_up(AccessId node) {
 // Its streams have come free, and the first of its viewers to land bring controls that were
 // waiting.
 void Admission::node_down(Time now, AccessId node) {
-  const double exposure = nodes_.extract(node).mapped().outlook.exposure;
-  if (exposure <= 0) return;
+  const Rate exposure = nodes_.extract(node).mapped().outlook.exposure;
+  if (exposure <= Rate{}) return;
   landing_ += exposure;
   landed_by_ = now + kTimeToLand;
   keep_room();
@@ -62,38 +62,38 @@ void Admission::node_down(Time now, AccessId node) {
 // asking any server. So it may grow without bound, and only so much of it is kept from the others.
 // Nor do they wait for the part that other nodes, which take the same streams, are likely to hold.
 void Admission::keep_room() {
-  const double room = std::max(for_a_server_, for_a_node_);
-  const double from_controls =
+  const Rate room = std::max(for_a_server_, for_a_node_);
+  const Rate from_controls =
       std::max(for_a_server_, std::min(held_nowhere_else_, budget_.most_kept()));
   budget_.keep_for_failure(room + landing_, took_over_ ? room : room - from_controls);
 }
 
-void Admission::count_scan(Time now, AccessId id, int change) {
+void Admission::count_scan(Time now, AccessId id, Rate change) {
   Node& node = nodes_.at(id);
   node.scans += change;
   transport_.lease_asks(now, rider_of(id), node.repair.rate() + node.scans);
 }
 
 std::optional<Denied::Reason> Admission::objection(
-    Time now, Priority priority, double before, const std::optional<capacity::StartRate>& start) {
+    Time now, Priority priority, Rate before, const std::optional<capacity::StartRate>& start) {
   const bool takes_more = budget_.reserved() > before;
   const bool outranked = std::ranges::any_of(kept_until_ | std::views::take(raw(priority)),
                                              [now](Time until) { return now < until; });
   // Even a control that only trades its stream takes the spare, from which guests build their
   // leads.
   const bool yields_to_guests = start && priority != Priority::kFailover && now < landed_by_ &&
-                                budget_.free_for(Priority::kControl) < 0;
+                                budget_.free_for(Priority::kControl) < Rate{};
   std::optional<Denied::Reason> reason;
   if (!budget_.admits(priority, before)) {
     reason = Denied::Reason::kFull;
   } else if (budget_.is_overdrawn() || yields_to_guests ||
              (start && (!budget_.can_start(*start) ||
-                        (start->most > 1 && transport_.is_short_of_spare(now)))) ||
+                        (start->most > start->least && transport_.is_short_of_spare(now)))) ||
              (outranked && (takes_more || start))) {
     reason = Denied::Reason::kBusy;
   }
-  if (!reason && priority == Priority::kFailover && takes_more && landing_ > 0) {
-    landing_ = std::max(0.0, landing_ - (budget_.reserved() - before));
+  if (!reason && priority == Priority::kFailover && takes_more && landing_ > Rate{}) {
+    landing_ = std::max(Rate{}, landing_ - (budget_.reserved() - before));
     keep_room();
   }
   if (reason && priority != Priority::kNewcomer) {
@@ -106,25 +106,27 @@ std::optional<Denied::Reason> Admission::objection(
 
 // A dead server's streams go to the other holders of their titles. This one runs about as many of
 // each title as the dead one did.
-double Admission::room_for_a_server(const absl::flat_hash_map<TitleId, int>& sending) const {
-  if (limits_.servers < 2) return 0;
+Rate Admission::room_for_a_server(const absl::flat_hash_map<TitleId, Rate>& sending) const {
+  if (limits_.servers < 2) return {};
   // Whole numbers, so that the order of a hash map cannot change the sums.
   constexpr int kParts = 840;
   absl::flat_hash_map<ServerId, int> shares;
   int most = 0;
   for (const auto& [title, streams] : sending) {
     const std::vector<ServerId> others = effects_.other_holders(title);
+    const auto parts = static_cast<int>(kParts * to_streams(streams));
     for (const ServerId other : others) {
-      most = std::max(most, shares[other] += kParts * streams / static_cast<int>(others.size()));
+      most = std::max(most, shares[other] += parts / static_cast<int>(others.size()));
     }
   }
-  return std::max(budget_.ceiling(Priority::kFailover) / limits_.servers, 1.0 * most / kParts);
+  return std::max(budget_.ceiling(Priority::kFailover) / limits_.servers,
+                  from_streams(most) / kParts);
 }
 
 absl::flat_hash_map<AccessId, Admission::Census> Admission::take_census(Time now) {
   absl::flat_hash_map<AccessId, Census> census;
-  absl::flat_hash_map<TitleId, int> by_title;
-  filling_ = 0;
+  absl::flat_hash_map<TitleId, Rate> by_title;
+  filling_ = {};
   for (const auto& [id, stream] : schedule_.all()) {
     const BlockIndex next = stream.coming(now).from;
     const AccessId first = stream.subscribers.front().node;
@@ -134,11 +136,11 @@ absl::flat_hash_map<AccessId, Admission::Census> Admission::take_census(Time now
       alone = alone && subscriber.node == first;
       if (!subscriber.blocks.contains(next)) continue;
       sending = true;
-      ++census[subscriber.node].riding;
+      census[subscriber.node].riding += stream.rate;
     }
-    if (sending && stream.fills) ++filling_;
-    if (sending && !stream.fills) ++by_title[stream.title];
-    if (sending && alone) ++census[first].alone;
+    if (sending && stream.fills) filling_ += stream.rate;
+    if (sending && !stream.fills) by_title[stream.title] += stream.rate;
+    if (sending && alone) census[first].alone += stream.rate;
   }
   for_a_server_ = room_for_a_server(by_title);
   return census;
@@ -147,25 +149,29 @@ absl::flat_hash_map<AccessId, Admission::Census> Admission::take_census(Time now
 void Admission::review(Time now) {
   review_at_ = now + review_interval(budget_.reserved());
   absl::flat_hash_map<AccessId, Census> census = take_census(now);
-  for_a_node_ = held_nowhere_else_ = 0;
-  if (now >= landed_by_) landing_ = 0;
-  double paused = 0;
+  for_a_node_ = held_nowhere_else_ = {};
+  if (now >= landed_by_) landing_ = {};
+  Rate paused;
   took_over_ = took_over_ && budget_.free_for(Priority::kFailover) < for_a_server_ + budget_.pool();
   for (auto& [id, node] : nodes_) {
     // When a node dies its buffer is lost, and each of its viewers needs a stream for a while.
     const auto [riding, alone] = census[id];
-    const double more = node.outlook.exposure - alone;
+    const Rate more = node.outlook.exposure - alone;
     for_a_node_ = std::max(for_a_node_, more);
-    if (riding > 0) held_nowhere_else_ = std::max(held_nowhere_else_, more * alone / riding);
+    if (riding > Rate{}) {
+      held_nowhere_else_ =
+          std::max(held_nowhere_else_, more * to_streams(alone) / to_streams(riding));
+    }
     paused += node.outlook.paused;
     took_over_ = took_over_ || node.outlook.lacks_a_server;
-    const double old = node.repair.rate();
-    const double free = std::min(budget_.free_for(Priority::kFailover),
-                                 budget_.streams() - budget_.reserved() - budget_.starting());
-    const double feeds = riding + node.scans;
-    const double wanted = feeds > 0 ? node.repair_share * (feeds + 1) : 0;
-    node.repair = budget_.book({std::min(wanted, old + std::max(0.0, free - 0.001))});
-    if (node.repair.rate() != old) count_scan(now, id, 0);
+    const Rate old = node.repair.rate();
+    const Rate free = std::min(budget_.free_for(Priority::kFailover),
+                               budget_.streams() - budget_.reserved() - budget_.starting());
+    const Rate feeds = riding + node.scans;
+    const Rate wanted = feeds > Rate{} ? node.repair_share * (feeds + kOneStream) : Rate{};
+    node.repair =
+        budget_.book({std::min(wanted, old + std::max(Rate{}, free - from_streams(0.001)))});
+    if (node.repair.rate() != old) count_scan(now, id, {});
   }
   keep_room();
   budget_.keep_for_paused(paused);
@@ -175,22 +181,24 @@ void Admission::review(Time now) {
 
 // An impairment is the failure that room was kept for, so it does not lower what counts as free.
 Load Admission::load() const {
-  return {budget_.reserved() + budget_.starting(),
-          budget_.streams(),
-          std::max(0.0, budget_.free_for(Priority::kNewcomer)),
-          waiting_,
-          budget_.reserved(),
-          budget_.free_for(Priority::kNewcomer) + budget_.kept_for_failure() + limits_.impairment,
-          filling_};
+  const Rate for_newcomers = budget_.free_for(Priority::kNewcomer);
+  return {.reserved = budget_.reserved() + budget_.starting(),
+          .capacity = budget_.streams(),
+          .for_newcomers = std::max(Rate{}, for_newcomers),
+          .waiting = waiting_,
+          .lasting = budget_.reserved(),
+          .free = for_newcomers + budget_.kept_for_failure() + limits_.impairment,
+          .filling = filling_};
 }
 
 void Admission::tell_load() {
   constexpr double kSmallChange = 0.03;
   const Load load = this->load();
-  const auto bars = [](const Load& each) { return each.waiting || each.for_newcomers < 1; };
-  const bool news =
-      bars(load) || bars(told_) || load.capacity != told_.capacity ||
-      std::abs(load.for_newcomers - told_.for_newcomers) > kSmallChange * load.capacity;
+  const auto bars = [](const Load& each) {
+    return each.waiting || each.for_newcomers < kOneStream;
+  };
+  const bool news = bars(load) || bars(told_) || load.capacity != told_.capacity ||
+                    abs(load.for_newcomers - told_.for_newcomers) > kSmallChange * load.capacity;
   if (news) told_ = load;
   for (auto& [id, node] : nodes_) {
     if (std::exchange(node.owed_load, false) || news) effects_.send(id, load);

@@ -28,10 +28,10 @@ class Admission {
   // The node is told the load at the next review, whether or not that has changed.
   void owe_load(AccessId node) { nodes_.at(node).owed_load = true; }
   void set_repair_share(AccessId node, double share) { nodes_.at(node).repair_share = share; }
-  void count_scan(Time now, AccessId node, int change);
+  void count_scan(Time now, AccessId node, Rate change);
 
   // Why what has just been booked may not stand, where `before` was reserved.
-  std::optional<Denied::Reason> objection(Time now, Priority priority, double before,
+  std::optional<Denied::Reason> objection(Time now, Priority priority, Rate before,
                                           const std::optional<capacity::StartRate>& start);
 
   // Brings the room and the repair leases up to date, and tells the nodes the load.
@@ -43,17 +43,17 @@ class Admission {
   struct Node {
     Outlook outlook;
     double repair_share = capacity::kMostRepairShare;
-    int scans = 0;
+    Rate scans;
     capacity::Lease repair;
     bool owed_load = false;
   };
   struct Census {
-    double riding = 0;
-    double alone = 0;
+    Rate riding;
+    Rate alone;
   };
 
   absl::flat_hash_map<AccessId, Census> take_census(Time now);
-  double room_for_a_server(const absl::flat_hash_map<TitleId, int>& sending) const;
+  Rate room_for_a_server(const absl::flat_hash_map<TitleId, Rate>& sending) const;
   void tell_load();
   void keep_room();
 
@@ -68,13 +68,13 @@ class Admission {
   Time awaited_since_;
   Time awaited_until_ = Time::min();
   bool waiting_ = false;
-  double for_a_server_ = 0;
-  double for_a_node_ = 0;
-  double held_nowhere_else_ = 0;  // of that
+  Rate for_a_server_;
+  Rate for_a_node_;
+  Rate held_nowhere_else_;  // of that
   bool took_over_ = false;  // from a server that failed, whose streams still fill the room for that
-  double landing_ = 0;      // what the viewers of a node that has just failed have yet to ask for
+  Rate landing_;            // what the viewers of a node that has just failed have yet to ask for
   Time landed_by_ = Time::min();
-  double filling_ = 0;
+  Rate filling_;
   Load told_;
   Time review_at_{};
 };

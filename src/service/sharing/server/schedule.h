@@ -24,6 +24,7 @@ struct Stream {
   TitleId title{};
   Track track = Track::kPlay;
   Timeline timeline;
+  Rate rate;
   Phase phase;
   bool fills = false;
   bool unicast = false;  // for one node that hears no multicast
@@ -45,7 +46,7 @@ class Schedule {
       last_id_ = StreamId{raw(last_id_) + 1};
     } while (last_id_ == StreamId{} || streams_.contains(last_id_));
     titles_[title.id].emplace(phase, last_id_);
-    return streams_[last_id_] = {last_id_, title.id, track, title.timeline, phase};
+    return streams_[last_id_] = {last_id_, title.id, track, title.timeline, title.rate, phase};
   }
 
   void close(const Stream& stream) {
